@@ -1,0 +1,78 @@
+// Package limits holds every limit of the protocol. docs/limits.md lists them for users.
+package limits
+
+import (
+	"cmp"
+
+	"harbourline.example/calltree/wire"
+)
+
+// Version is the version of every signed and stored protocol message.
+const Version = 1
+
+// A ledger's validators.
+const (
+	Seats  = 7
+	Faulty = 2
+	Quorum = Seats - Faulty
+)
+
+// What a client may send.
+const (
+	NameBytes         = 64 // an id, or the name of a ledger, contract, method, member, event or code
+	Signers           = 16
+	ArgsBytes         = 64 << 10 // also a result
+	RequestBytes      = 80 << 10 // one signed call or query
+	QueryItems        = 1000     // keys and calls in one query
+	AnswerBytes       = 4 << 20
+	DefaultDeadlineMs = 10_000
+	DeadlineMs        = 10 * 60_000
+	LifetimeMs        = 7 * 24 * 3600_000 // how far ahead a call may expire
+	SourceBytes       = 256 << 10         // a deployed contract
+	DecreeBytes       = SourceBytes + 16<<10
+)
+
+// What a tree may do.
+const (
+	Depth       = 16   // levels below the root
+	FanOut      = 64   // calls started by one segment
+	Segments    = 256  // segments of one tree on one ledger
+	Operations  = 4096 // reads, writes, calls and events of one segment
+	KeyBytes    = 512
+	ValueBytes  = 64 << 10 // a record, or an event's data
+	TreeBytes   = 8 << 20  // what one tree reads, writes and sends on one ledger
+	ScanEntries = 1000
+	ReasonBytes = 1024
+	TraceBytes  = 32 << 10 // spans past this are left out of a trace
+)
+
+// Blocks and streams.
+const (
+	PayloadBytes = 8 << 20
+	BatchBytes   = 1 << 20 // a batch is closed once it passes this
+)
+
+// Times, in a ledger's own milliseconds.
+const (
+	LeaseGraceMs      = 2000 // a shared lock outlives its tree's deadline by this
+	FundsWaitMs       = 2000 // a reservation that depends on undecided trees waits this long
+	WoundAfterMs      = 250  // an older tree waits this long, plus two round trips, before it wounds a younger one
+	TickMs            = 200  // a ledger with anything in flight makes a block at least this often
+	StallMs           = 500  // a longer gap between two blocks is this ledger's own stall
+	SuspectAfterMs    = 1400 // plus two round trips
+	SuspectCapMs      = 6000
+	SlowestRoundTrip  = 5000 // a slower acknowledgement is an outage, and teaches nothing
+	CheckpointEveryMs = 4000
+	OldHoldMs         = 2000
+)
+
+// WithDefaults fills in the limits that a ledger's governance has not set.
+func WithDefaults(set *wire.Limits) *wire.Limits {
+	return &wire.Limits{
+		IdRetentionMs:     cmp.Or(set.GetIdRetentionMs(), 3600_000),
+		Trees:             cmp.Or(set.GetTrees(), 40_000),
+		LocksPerRoot:      cmp.Or(set.GetLocksPerRoot(), 1900),
+		HoldsPerRoot:      cmp.Or(set.GetHoldsPerRoot(), 200_000),
+		StreamWindowBytes: cmp.Or(set.GetStreamWindowBytes(), 16<<20),
+	}
+}

@@ -1,0 +1,99 @@
+// Package order is the boundary between a validator and the engine that orders its ledger's blocks.
+//
+// An engine agrees on opaque payloads and keeps them: its log is the only copy of the blocks since the validator's
+// last checkpoint. It judges no payload but by its size, because execution passes over whatever does not check out.
+package order
+
+import (
+	"context"
+	"crypto"
+	"errors"
+	"log/slog"
+
+	"harbourline.example/calltree/wire"
+)
+
+// NodeKey is a validator's Ed25519 public key, by which its peers know it.
+type NodeKey = [32]byte
+
+// Block is a payload whose place in the log is final. Heights count from 1, without gaps, across epochs.
+type Block struct {
+	Height  uint64
+	Payload []byte
+}
+
+// Application is what an engine orders blocks for. Its methods are safe for concurrent use.
+type Application interface {
+	// Propose returns the payload for the next block, or nil if there is no reason for one yet. It does not block.
+	// An engine that needs a block anyway orders an empty payload. What was proposed and is not delivered in time is
+	// offered again.
+	Propose() []byte
+	// Preview shows a payload that will probably be delivered, so that its checks can begin. It does not block.
+	Preview(payload []byte)
+	// Deliver executes the next block, which the engine has already synced to this validator's disk. Calls do not
+	// overlap. A non-nil set ends the epoch: that set orders the blocks from here on, and whatever the old one has
+	// ordered ahead may be dropped. An error stops the engine.
+	Deliver(Block) (next *wire.ValidatorSet, err error)
+}
+
+// Network carries messages to the ledger's other validators, and to a newcomer or a leaver that is following the log.
+// Messages to one peer arrive in order. Some may be lost, but only just before Engine.Connected reports that peer.
+type Network interface {
+	// Send does not block, and keeps the message, which must not change afterwards.
+	Send(to NodeKey, message []byte)
+}
+
+// Anchor is what an engine needs to carry on from a snapshot instead of from its own log.
+type Anchor struct {
+	// Agreed is the same on every honest validator, and is covered by the snapshot's hash.
+	Agreed []byte
+	// Proof may differ between validators. The engine checks it against Agreed.
+	Proof []byte
+}
+
+// Config starts an engine.
+type Config struct {
+	// Dir is the engine's own folder. It may be empty, or older than the validator's last votes.
+	Dir        string
+	Consortium []byte
+	// Height is the last block that the application has executed. Delivery starts after it.
+	Height uint64
+	// Validators order the block after Height. If Key is not among them, the engine follows without voting.
+	Validators *wire.ValidatorSet
+	// Anchor is the anchor for Height if the application's state came from a snapshot at that height, else nil.
+	Anchor      *Anchor
+	Key         crypto.Signer
+	Network     Network
+	Application Application
+	Log         *slog.Logger
+}
+
+// ErrBehind ends Run when the blocks that the validator lacks can be had neither from its disk nor from its peers.
+// The validator then fetches a snapshot and starts a new engine on the same folder.
+var ErrBehind = errors.New("the missing blocks have been pruned")
+
+// Engine orders one ledger's blocks. Its methods are safe for concurrent use, and only Run and Anchor block.
+type Engine interface {
+	// Run orders and delivers blocks until the context ends, or a write or a delivery fails.
+	Run(ctx context.Context) error
+	// Receive takes a message from an authenticated peer, which may be lying. The engine keeps the message.
+	Receive(from NodeKey, message []byte)
+	// Connected reports a fresh link to or from a peer, after which earlier messages may have been lost.
+	Connected(peer NodeKey)
+	// Wake says that this validator has something for a block. A leader calls Propose; the others expect progress.
+	Wake()
+	// Complain says that blocks keep leaving out something valid, so the leader should be replaced.
+	Complain()
+	// Leader returns the seat that proposes next. If leaders change with every block, stable is false, and every
+	// validator needs every input.
+	Leader() (seat int, stable bool)
+	// CaughtUp reports whether, since it started, the engine has delivered up to a tip that its peers proved.
+	CaughtUp() bool
+	// Anchor returns the anchor for a delivered height that has not been pruned.
+	Anchor(height uint64) (*Anchor, error)
+	// Prune allows the engine to drop the blocks below a height that the application has checkpointed.
+	Prune(below uint64)
+}
+
+// Factory opens an engine.
+type Factory func(Config) (Engine, error)
