@@ -1,0 +1,142 @@
+package mesh
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/wire"
+)
+
+// Roster is what a validator's ledger says about who is who. Nothing in it may change once it has been handed over.
+type Roster struct {
+	// Validators are this ledger's.
+	Validators *wire.ValidatorSet
+	// Guests follow this ledger without a seat: an approved newcomer, or those who have yet to certify a handover.
+	Guests []*wire.Validator
+	// Handovers[n] ended this ledger's epoch n.
+	Handovers []*wire.Certificate
+	// Peers are the other ledgers.
+	Peers []*wire.ValidatorSet
+}
+
+type entry struct {
+	Peer
+	address string
+}
+
+// directory knows the validators in the roster, and those to whom handovers lead from there. Without the second kind, a
+// validator that missed some rotations could never hear from those who can tell it about them.
+type directory struct {
+	follow func(*wire.ValidatorSet, *wire.Certificate) (*wire.ValidatorSet, error)
+
+	mu      sync.RWMutex
+	roster  Roster
+	listed  map[string]*wire.ValidatorSet // by the roster
+	proven  map[string]*wire.ValidatorSet // the same, or newer
+	entries map[Key]entry
+}
+
+func newDirectory(follow func(*wire.ValidatorSet, *wire.Certificate) (*wire.ValidatorSet, error)) *directory {
+	return &directory{follow: follow, listed: map[string]*wire.ValidatorSet{}, proven: map[string]*wire.ValidatorSet{}}
+}
+
+// update reports whether the entries may have changed.
+func (d *directory) update(roster Roster) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	changed := !slices.EqualFunc(roster.Guests, d.roster.Guests, same)
+	d.roster = roster
+	for _, set := range append([]*wire.ValidatorSet{roster.Validators}, roster.Peers...) {
+		ledger := set.GetLedger()
+		if same(set, d.listed[ledger]) {
+			continue
+		}
+		changed = true
+		d.listed[ledger] = set
+		if set.GetEpoch() >= d.proven[ledger].GetEpoch() {
+			d.proven[ledger] = set
+		}
+	}
+	if changed {
+		d.index()
+	}
+	return changed
+}
+
+func same[M interface {
+	comparable
+	proto.Message
+}](a, b M) bool {
+	return a == b || proto.Equal(a, b)
+}
+
+// index rebuilds the entries. This ledger's go in last, so that another cannot claim one of its keys.
+func (d *directory) index() {
+	d.entries = map[Key]entry{}
+	add := func(ledger string, validators []*wire.Validator) {
+		for _, v := range validators {
+			if len(v.GetNodeKey()) == len(Key{}) {
+				key := Key(v.GetNodeKey())
+				d.entries[key] = entry{Peer{key, ledger, v.GetName()}, v.GetPeerAddress()}
+			}
+		}
+	}
+	for _, peer := range d.roster.Peers {
+		add(peer.GetLedger(), d.proven[peer.GetLedger()].GetValidators())
+	}
+	own := d.roster.Validators.GetLedger()
+	add(own, slices.Concat(d.roster.Guests, d.roster.Validators.GetValidators(), d.proven[own].GetValidators()))
+}
+
+// learn follows a ledger's handovers from the given set, and reports whether that led past what was known.
+func (d *directory) learn(set *wire.ValidatorSet, handovers []*wire.Certificate) (*wire.ValidatorSet, bool, error) {
+	for _, handover := range handovers {
+		next, err := d.follow(set, handover)
+		if err != nil {
+			return nil, false, fmt.Errorf("the handover of %s from epoch %d: %w", set.GetLedger(), set.GetEpoch(), err)
+		}
+		set = next
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	newer := set.GetEpoch() > d.proven[set.GetLedger()].GetEpoch()
+	if newer {
+		d.proven[set.GetLedger()] = set
+		d.index()
+	}
+	return set, newer, nil
+}
+
+func (d *directory) newest(ledger string) *wire.ValidatorSet {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.proven[ledger]
+}
+
+func (d *directory) find(key Key) (entry, bool) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	found, ok := d.entries[key]
+	return found, ok
+}
+
+func (d *directory) keys(ledger string) []Key {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	var keys []Key
+	for key, entry := range d.entries {
+		if entry.Ledger == ledger {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func (d *directory) handovers() []*wire.Certificate {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.roster.Handovers
+}

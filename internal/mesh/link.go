@@ -1,0 +1,139 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+var errOverflow = errors.New("too much was queued for it")
+
+// frameCost is what a queued frame takes besides its message.
+const frameCost = 64
+
+// link is the queue of messages for one validator.
+type link struct {
+	entry
+	queued chan struct{} // something has been pushed
+	alive  chan struct{} // the peer has dialled in
+	ended  context.Context
+	end    context.CancelFunc
+
+	mu     sync.Mutex
+	frames []frame
+	bytes  int
+	reset  context.CancelCauseFunc // ends the current connection; nil if there is none
+}
+
+func newLink(to entry) *link {
+	l := &link{entry: to, queued: make(chan struct{}, 1), alive: make(chan struct{}, 1)}
+	l.ended, l.end = context.WithCancel(context.Background())
+	return l
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (l *link) push(f frame) {
+	l.mu.Lock()
+	if l.bytes+len(f.message) > queueBytes {
+		l.frames, l.bytes = nil, 0
+		if l.reset != nil {
+			l.reset(errOverflow)
+		}
+	}
+	l.frames = append(l.frames, f)
+	l.bytes += len(f.message) + frameCost
+	l.mu.Unlock()
+	signal(l.queued)
+}
+
+// take empties the queue, and lets it reuse the slice that the last take returned.
+func (l *link) take(spent []frame) []frame {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	frames := l.frames
+	l.frames, l.bytes = spent[:0], 0
+	return frames
+}
+
+func (l *link) onOverflow(reset context.CancelCauseFunc) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.reset = reset
+}
+
+// maintain connects a link whenever it is needed, until it ends.
+func (m *Mesh) maintain(ctx context.Context, l *link) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(l.ended, cancel)
+	for ctx.Err() == nil {
+		c := m.connect(ctx, l)
+		if c == nil {
+			return
+		}
+		err := m.carry(ctx, l, c)
+		if ctx.Err() == nil {
+			m.config.Log.Info("lost a link", "to", l.Name, "error", err)
+		}
+		// A peer that hangs up at once must not make this loop spin.
+		time.Sleep(firstRedialAfter)
+	}
+}
+
+// carry writes a link's messages to a connection until that fails. TCP alone would go on retrying through a partition,
+// ever more rarely, and so be slow to notice the end of it. Therefore a ping goes along with the messages now and then,
+// and must be answered.
+func (m *Mesh) carry(ctx context.Context, l *link, c *conn) error {
+	ctx, reset := context.WithCancelCause(ctx)
+	defer reset(nil)
+	context.AfterFunc(ctx, c.close)
+	l.onOverflow(reset)
+	defer l.onOverflow(nil)
+
+	var answered atomic.Bool
+	m.workers.Go(func() {
+		for ctx.Err() == nil {
+			if _, err := readFrame(c, 0); err != nil {
+				reset(err)
+			}
+			_ = c.SetReadDeadline(time.Time{})
+			answered.Store(true)
+		}
+	})
+	if l.Ledger == m.ledger {
+		m.workers.Go(func() { m.handler.Connected(l.Key) })
+	}
+
+	var frames []frame
+	var pinged time.Time
+	for answered.Store(true); ; {
+		frames = l.take(frames)
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		now := time.Now()
+		if now.Sub(pinged) >= pingEvery && answered.Swap(false) {
+			pinged = now
+			_ = c.SetReadDeadline(now.Add(pongTimeout))
+			_ = c.SetWriteDeadline(now.Add(writeTimeout))
+			frames = slices.Insert(frames, 0, frame{channel: ping})
+		}
+		if err := c.send(frames...); err != nil {
+			reset(err)
+		}
+		clear(frames)
+		select {
+		case <-l.queued:
+		case <-ctx.Done():
+		}
+	}
+}
