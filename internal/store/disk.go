@@ -1,0 +1,140 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// DefaultCacheBytes covers the memtables too, which Pebble takes out of its cache.
+	DefaultCacheBytes = 64 << 20
+	bloomBitsPerKey   = 10
+)
+
+// ErrDamaged means that the disk returned something other than what was written.
+var ErrDamaged = errors.New("the stored state is damaged")
+
+// Options say where and how a store is kept.
+type Options struct {
+	Dir string
+	// CacheBytes is DefaultCacheBytes if zero.
+	CacheBytes int64
+	// FS is the operating system's if nil.
+	FS  vfs.FS
+	Log *slog.Logger
+	// Failed is called once, from any goroutine, when the store can no longer be used.
+	Failed func(error)
+}
+
+// disk is Pebble, and the first thing that went wrong with it.
+type disk struct {
+	db      *pebble.DB
+	log     *slog.Logger
+	failed  func(error)
+	failure atomic.Pointer[error]
+	// wedged is set when Pebble gave up while it may have held its own locks.
+	wedged atomic.Bool
+}
+
+func openDisk(options Options) (*disk, error) {
+	d := &disk{log: options.Log, failed: options.Failed}
+	cacheBytes := cmp.Or(options.CacheBytes, DefaultCacheBytes)
+	settings := &pebble.Options{
+		FS:                         options.FS,
+		FormatMajorVersion:         pebble.FormatWALSyncChunks,
+		CacheSize:                  cacheBytes,
+		MemTableSize:               uint64(min(cacheBytes/4, 128<<20)),
+		L0CompactionThreshold:      4,
+		L0StopWritesThreshold:      32,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		Logger:                     d,
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { _ = d.fail(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.fail(info.Details) },
+		},
+	}
+	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	settings.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	db, err := pebble.Open(options.Dir, settings)
+	if err != nil {
+		// Pebble marks only some of the ways in which its files can fail to make sense. What is left when the
+		// operating system has no complaint, or misses a file that Pebble wrote, is damage as well.
+		if _, refused := errors.AsType[syscall.Errno](err); !refused || errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		return nil, err
+	}
+	d.db = db
+	return d, nil
+}
+
+// Err returns the failure that ended the store's use, if there has been one.
+func (d *disk) Err() error {
+	if failure := d.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// DiskBytes returns the space that the store takes.
+func (d *disk) DiskBytes() uint64 {
+	return d.db.Metrics().DiskSpaceUsage()
+}
+
+func (d *disk) close() error {
+	if d.wedged.Load() {
+		return d.Err()
+	}
+	return d.db.Close()
+}
+
+func (d *disk) record(reader pebble.Reader) ([]byte, error) {
+	value, closer, err := reader.Get([]byte(recordKey))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, d.fail(err)
+	}
+	return cloneValue(value), closer.Close()
+}
+
+// fail records a failure, and returns the first one.
+func (d *disk) fail(err error) error {
+	if pebble.IsCorruptionError(err) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else {
+		err = fmt.Errorf("the disk that holds the state failed: %w", err)
+	}
+	if d.failure.CompareAndSwap(nil, &err) {
+		d.failed(err)
+	}
+	return d.Err()
+}
+
+// Infof implements pebble.Logger.
+func (d *disk) Infof(format string, args ...any) {
+	d.log.Debug("pebble", "detail", fmt.Sprintf(format, args...))
+}
+
+// Errorf implements pebble.Logger.
+func (d *disk) Errorf(format string, args ...any) {
+	d.log.Error("pebble", "detail", fmt.Sprintf(format, args...))
+}
+
+// Fatalf is how Pebble reports a failed write or sync. It must not return, so it ends the calling goroutine.
+func (d *disk) Fatalf(format string, args ...any) {
+	d.wedged.Store(true)
+	_ = d.fail(fmt.Errorf(format, args...))
+	runtime.Goexit()
+}

@@ -1,0 +1,40 @@
+package store
+
+import "github.com/cockroachdb/pebble/v2"
+
+// Snapshot is the state as it was at one moment. It is safe for concurrent use.
+type Snapshot struct {
+	disk   *disk
+	stored *pebble.Snapshot
+	layers []*layer
+}
+
+// Snapshot returns the last committed checkpoint.
+func (s *Store) Snapshot() *Snapshot {
+	return &Snapshot{disk: s.disk, stored: s.db.NewSnapshot()}
+}
+
+// Present returns the state with every write so far, committed or not.
+func (s *Store) Present() *Snapshot {
+	snapshot := s.Snapshot()
+	snapshot.layers = s.layers(s.active.clone())
+	return snapshot
+}
+
+// Record returns the record of the last checkpoint that the snapshot includes.
+func (s *Snapshot) Record() ([]byte, error) {
+	return s.disk.record(s.stored)
+}
+
+// Scan is Store.Scan, except that it returns a failure.
+func (s *Snapshot) Scan(prefix, after string, yield func(key string, value []byte) bool) error {
+	if err := scan(s.stored, s.layers, prefix, after, yield); err != nil {
+		return s.disk.fail(err)
+	}
+	return nil
+}
+
+// Close lets Pebble drop the old values.
+func (s *Snapshot) Close() {
+	_ = s.stored.Close() // It never fails.
+}
