@@ -1,0 +1,106 @@
+package identity
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
+
+	"harbourline.example/calltree/wire"
+)
+
+// expandedKeys is how many Ed25519 keys are kept with their tables, at about 1.5 KB each.
+const expandedKeys = 1024
+
+// rule is ZIP-215, under which a signature gets the same verdict alone and in any batch, except that a key must also
+// pass CheckKey: anyone can sign for a key of small order.
+var rule = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true, AllowNonCanonicalR: true}}
+
+var expanded = cache.NewVerifier(cache.NewLRUCache(expandedKeys))
+
+// Claim says that a digest was signed. Whether the key belongs to the right party is for the caller to check.
+type Claim struct {
+	Digest    Digest
+	Signature *wire.Signature
+}
+
+// CheckKey refuses a public key that is malformed, or for which anyone could sign.
+func CheckKey(public []byte) error {
+	switch len(public) {
+	case ed25519.PublicKeySize:
+		encoded := curve.CompressedEdwardsY(public)
+		point, err := new(curve.EdwardsPoint).SetCompressedY(&encoded)
+		if err != nil || !encoded.IsCanonicalVartime() {
+			return errors.New("the public key is not a point of Ed25519")
+		}
+		if point.IsSmallOrder() {
+			return errors.New("the public key has small order, so anyone could sign for it")
+		}
+		return nil
+	case p256KeyBytes:
+		_, err := parseP256(public)
+		return err
+	default:
+		return fmt.Errorf("the public key has %d bytes, and must have 32 for Ed25519 or 33 for P-256", len(public))
+	}
+}
+
+// Verify reports which claims are true. It is several times faster for many claims at once than for one at a time.
+func Verify(claims []Claim) []bool {
+	valid := make([]bool, len(claims))
+	batch := ed25519.NewBatchVerifierWithCapacity(len(claims))
+	batched := make([]int, 0, len(claims))
+	for i := range claims {
+		claim := &claims[i]
+		key, signature := claim.Signature.GetPublicKey(), claim.Signature.GetSignature()
+		switch {
+		case len(signature) != SignatureBytes:
+		case len(key) == p256KeyBytes:
+			valid[i] = verifyP256(key, claim.Digest, signature)
+		case len(key) != ed25519.PublicKeySize:
+		case len(claims) == 1:
+			valid[i] = expanded.VerifyWithOptions(key, claim.Digest[:], signature, rule)
+		default:
+			expanded.AddWithOptions(batch, key, claim.Digest[:], signature, rule)
+			batched = append(batched, i)
+		}
+	}
+	_, verdicts := batch.Verify(nil)
+	for n, i := range batched {
+		valid[i] = verdicts[n]
+	}
+	return valid
+}
+
+// Valid reports whether one claim is true.
+func (c Claim) Valid() bool {
+	return Verify([]Claim{c})[0]
+}
+
+func verifyP256(public []byte, digest Digest, signature []byte) bool {
+	key, err := parseP256(public)
+	if err != nil {
+		return false
+	}
+	hashed := sha256.Sum256(digest[:])
+	r, s := new(big.Int).SetBytes(signature[:scalarBytes]), new(big.Int).SetBytes(signature[scalarBytes:])
+	return ecdsa.Verify(key, hashed[:], r, s)
+}
+
+func parseP256(compressed []byte) (*ecdsa.PublicKey, error) {
+	x, y := elliptic.UnmarshalCompressed(elliptic.P256(), compressed)
+	if x == nil {
+		return nil, errors.New("the public key is not a compressed point of P-256")
+	}
+	point := make([]byte, 1+2*scalarBytes)
+	point[0] = 4
+	x.FillBytes(point[1 : 1+scalarBytes])
+	y.FillBytes(point[1+scalarBytes:])
+	return ecdsa.ParseUncompressedPublicKey(elliptic.P256(), point)
+}
