@@ -45,3 +45,5 @@ require (
 	golang.org/x/sys v0.51.0 // indirect
 	golang.org/x/text v0.45.0 // indirect
 )
+
+require github.com/go-json-experiment/json v1.27.2

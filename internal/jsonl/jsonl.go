@@ -1,0 +1,104 @@
+// Package jsonl reads and writes JSON Lines.
+package jsonl
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// LineBytes is the longest line that a Reader takes.
+const LineBytes = 1 << 20
+
+const bufferBytes = 256 << 10
+
+// Reader reads one value from each line. It passes over blank lines, carriage returns and a byte order mark.
+type Reader struct {
+	name    string
+	scanner *bufio.Scanner
+	options []json.Options
+	number  int
+}
+
+// NewReader reads from r, and calls it name in errors.
+func NewReader(name string, r io.Reader, options ...json.Options) *Reader {
+	scanner := bufio.NewScanner(r)
+	scanner.Buffer(make([]byte, bufferBytes), LineBytes)
+	return &Reader{name: name, scanner: scanner, options: options}
+}
+
+// Read decodes the next line into value. After the last line it returns io.EOF.
+func (r *Reader) Read(value any) error {
+	for r.number++; r.scanner.Scan(); r.number++ {
+		line := bytes.TrimSpace(bytes.TrimPrefix(r.scanner.Bytes(), []byte("\ufeff")))
+		if len(line) > 0 {
+			return r.Blame(explain(json.Unmarshal(line, value, r.options...)))
+		}
+	}
+	if errors.Is(r.scanner.Err(), bufio.ErrTooLong) {
+		return r.Blame(fmt.Errorf("the line is longer than %d bytes", LineBytes))
+	}
+	if err := r.scanner.Err(); err != nil {
+		return r.Blame(err)
+	}
+	return io.EOF
+}
+
+// Blame adds the name and the number of the line last read to an error. It returns nil for nil.
+func (r *Reader) Blame(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s, line %d: %w", r.name, r.number, err)
+}
+
+// explain leaves Go's types out of a decoding error, since they mean nothing to the author of the file.
+func explain(err error) error {
+	if syntactic, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return fmt.Errorf("bad JSON at column %d: %w", syntactic.ByteOffset+1, syntactic.Err)
+	}
+	semantic, ok := errors.AsType[*json.SemanticError](err)
+	switch {
+	case !ok:
+		return err
+	case errors.Is(err, json.ErrUnknownName):
+		return fmt.Errorf("unknown field %q", semantic.JSONPointer.LastToken())
+	case semantic.JSONPointer == "":
+		return errors.New("the line is not a JSON object")
+	}
+	return fmt.Errorf("%q has the wrong type, or is out of range", semantic.JSONPointer[1:])
+}
+
+// Writer writes one value on each line. It buffers, and keeps the first error for Flush.
+type Writer struct {
+	buffer  *bufio.Writer
+	encoder *jsontext.Encoder
+	err     error
+}
+
+// NewWriter writes to w.
+func NewWriter(w io.Writer) *Writer {
+	buffer := bufio.NewWriterSize(w, bufferBytes)
+	return &Writer{buffer: buffer, encoder: jsontext.NewEncoder(buffer)}
+}
+
+// Write writes one line, and reports whether everything so far has been written.
+func (w *Writer) Write(value any) bool {
+	if w.err == nil {
+		w.err = json.MarshalEncode(w.encoder, value)
+	}
+	return w.err == nil
+}
+
+// Flush writes what is buffered, and returns the first error.
+func (w *Writer) Flush() error {
+	if w.err == nil {
+		w.err = w.buffer.Flush()
+	}
+	return w.err
+}
