@@ -1,68 +1,35 @@
-// Package fault describes the faults that can be done to a devnet, as a workload line or a command gives them.
+// Package fault describes what can be done to a devnet, as a workload line or a command gives it.
 package fault
 
 import (
-	"cmp"
-	"errors"
+	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/go-json-experiment/json"
+	"time"
 
 	"harbourline.example/calltree/internal/limits"
 )
 
-// Kind is what a fault does.
-type Kind string
-
-// Faults of validators.
-const (
-	Kill    Kind = "kill"
-	Pause   Kind = "pause"
-	Wipe    Kind = "wipe"
-	Rewind  Kind = "rewind"
-	Lie     Kind = "lie"
-	Recover Kind = "recover"
-	Skew    Kind = "skew"
-	Rotate  Kind = "rotate"
-)
-
-// Faults of the network.
-const (
-	Isolate Kind = "isolate"
-	Cut     Kind = "cut"
-	Split   Kind = "split"
-	Heal    Kind = "heal"
-	Delay   Kind = "delay"
-)
-
-// OfNetwork reports whether the fault acts on links, and not on validators.
-func (k Kind) OfNetwork() bool {
-	return k == Isolate || k == Cut || k == Split || k == Heal || k == Delay
-}
-
-// Lies are the ways in which a validator can be made to lie.
-var Lies = []string{"equivocate", "forge", "censor", "garbage"}
-
-// Fault is one fault. Which fields it uses depends on its kind.
+// Fault is something done to a running network. Its JSON form is that of a workload's fault line.
 type Fault struct {
-	Kind      Kind     `json:"fault,omitzero"`
-	Ledger    string   `json:"ledger,omitzero"`
-	Validator Target   `json:"validator,omitzero"`
-	How       string   `json:"how,omitzero"`
-	Ms        *float64 `json:"ms,omitzero"`
-	Direction string   `json:"direction,omitzero"` // in, out or (the default) both
-	Peer      string   `json:"peer,omitzero"`
-	Between   string   `json:"between,omitzero"` // ledgers or (the default) validators
+	Kind      string   `json:"fault,omitempty"`
+	Ledger    string   `json:"ledger,omitempty"`
+	Validator Target   `json:"validator,omitempty"`
+	How       string   `json:"how,omitempty"`
+	Ms        *float64 `json:"ms,omitempty"`
+	Direction string   `json:"direction,omitempty"`
+	Peer      string   `json:"peer,omitempty"`
+	Between   string   `json:"between,omitempty"`
 }
 
-// Target names validators of a ledger: Leader, All, or a seat in decimal.
+// Target is the validator that a fault hits: a seat's number, Leader or All.
 type Target string
 
-// Targets that are not a fixed seat.
+// The targets that are not seats.
 const (
 	Leader Target = "leader"
 	All    Target = "all"
@@ -77,7 +44,7 @@ func (t Target) Seat() (int, bool) {
 	return seat, err == nil && seat >= 0 && seat < limits.Seats
 }
 
-// MarshalJSON writes a seat as a number, and any other target as a string.
+// MarshalJSON writes a seat as a number.
 func (t Target) MarshalJSON() ([]byte, error) {
 	if seat, ok := t.Seat(); ok {
 		return json.Marshal(seat)
@@ -85,88 +52,130 @@ func (t Target) MarshalJSON() ([]byte, error) {
 	return json.Marshal(string(t))
 }
 
-// UnmarshalJSON takes any value, and leaves it to Check to say what is wrong with it.
+// UnmarshalJSON takes a string, or any other value as its text, which Check then judges.
 func (t *Target) UnmarshalJSON(data []byte) error {
-	*t = Target(strings.Trim(string(data), `"`))
+	if data[0] == '"' {
+		return json.Unmarshal(data, (*string)(t))
+	}
+	*t = Target(data)
 	return nil
 }
 
-type fields struct{ needed, optional string }
-
-var fieldsOf = map[Kind]fields{
-	Kill:    {needed: "ledger validator"},
-	Pause:   {needed: "ledger validator"},
-	Wipe:    {needed: "ledger validator"},
-	Rewind:  {needed: "ledger validator"},
-	Lie:     {needed: "ledger validator how"},
-	Recover: {needed: "ledger"},
-	Skew:    {needed: "ledger validator ms"},
-	Rotate:  {needed: "ledger validator"},
-	Isolate: {needed: "ledger", optional: "direction"},
-	Cut:     {needed: "ledger peer"},
-	Split:   {needed: "ledger"},
-	Heal:    {},
-	Delay:   {needed: "ms", optional: "between"},
+// Kind describes one kind of fault.
+type Kind struct {
+	Effect string
+	// Needs and Allows name the fields that a fault of this kind must and may have.
+	Needs, Allows []string
+	// Network is set if the fault needs Config.NetworkFaults.
+	Network bool
+	// WholeLedger is set if its target may be All.
+	WholeLedger bool
 }
 
-// Check says what is wrong with a fault on a network of these ledgers.
+var oneValidator = []string{"ledger", "validator"}
+
+// Kinds holds every kind of fault, by name.
+var Kinds = map[string]Kind{
+	"kill":    {Effect: "Kill a validator with SIGKILL", Needs: oneValidator, WholeLedger: true},
+	"pause":   {Effect: "Freeze a validator with SIGSTOP", Needs: oneValidator, WholeLedger: true},
+	"wipe":    {Effect: "Kill a validator and delete its data, but not its keys", Needs: oneValidator},
+	"rewind":  {Effect: "Kill a validator and put back the data of its last kill, or of the start", Needs: oneValidator},
+	"lie":     {Effect: "Restart a validator as a liar", Needs: []string{"ledger", "validator", "how"}},
+	"recover": {Effect: "Restart or wake a ledger's killed, paused and lying validators", Needs: []string{"ledger"}},
+	"skew":    {Effect: "Set a validator's clock ahead, or behind", Needs: []string{"ledger", "validator", "ms"}},
+	"rotate":  {Effect: "Give a seat to a new validator, with new keys and an empty disk", Needs: oneValidator},
+	"isolate": {
+		Effect: "Silently drop a ledger's traffic with the other ledgers",
+		Needs:  []string{"ledger"}, Allows: []string{"direction"}, Network: true,
+	},
+	"cut":   {Effect: "Silently drop the traffic between two ledgers", Needs: []string{"ledger", "peer"}, Network: true},
+	"split": {Effect: "Cut a ledger's seats 0 to 2 off from its seats 3 to 6", Needs: []string{"ledger"}, Network: true},
+	"heal":  {Effect: "End every isolate, cut and split"},
+	"delay": {
+		Effect: "Delay the traffic between validators, each way",
+		Needs:  []string{"ms"}, Allows: []string{"between"}, Network: true,
+	},
+}
+
+// Lies are the ways in which a validator can be made to lie.
+var Lies = []string{"equivocate", "forge", "censor", "garbage"}
+
+const longestMs = 100 * 365 * 24 * 3600_000
+
+// Choices returns the values that a field may have in a network of these ledgers, or nil if it is a number.
+func (k Kind) Choices(field string, ledgers []string) []string {
+	switch field {
+	case "ledger", "peer":
+		return ledgers
+	case "how":
+		return Lies
+	case "direction":
+		return []string{"in", "out", "both"}
+	case "between":
+		return []string{"validators", "ledgers"}
+	case "validator":
+		var targets []string
+		for seat := range limits.Seats {
+			targets = append(targets, string(Seat(seat)))
+		}
+		if k.WholeLedger {
+			return append(targets, string(Leader), string(All))
+		}
+		return append(targets, string(Leader))
+	}
+	return nil
+}
+
+// Check reports what is wrong with a fault that is meant for a network of these ledgers.
 func (f Fault) Check(ledgers []string) error {
-	if err := f.checkFields(); err != nil {
-		return err
-	}
-	if _, ok := f.Validator.Seat(); !ok && f.Validator != "" && f.Validator != Leader && f.Validator != All {
-		return fmt.Errorf("validator %q is not a seat from 0 to %d, leader or all", f.Validator, limits.Seats-1)
-	}
-	switch {
-	case f.Validator == All && f.Kind != Kill && f.Kind != Pause:
-		return fmt.Errorf("%s cannot hit all of a ledger's validators", f.Kind)
-	case f.Kind == Cut && f.Peer == f.Ledger:
-		return errors.New("cut needs two different ledgers")
-	case f.Kind == Delay && *f.Ms < 0:
-		return errors.New("a delay cannot be negative")
-	}
-	return cmp.Or(
-		oneOf("ledger", f.Ledger, ledgers...),
-		oneOf("peer", f.Peer, ledgers...),
-		oneOf("how", f.How, Lies...),
-		oneOf("direction", f.Direction, "in", "out", "both"),
-		oneOf("between", f.Between, "validators", "ledgers"),
-	)
-}
-
-func (f Fault) checkFields() error {
-	want, ok := fieldsOf[f.Kind]
+	kind, ok := Kinds[f.Kind]
 	if !ok {
-		return fmt.Errorf("fault %q is not one of %v", f.Kind, slices.Sorted(maps.Keys(fieldsOf)))
+		return fmt.Errorf("unknown fault %q: use one of %s", f.Kind, strings.Join(slices.Sorted(maps.Keys(Kinds)), ", "))
 	}
-	given := map[string]bool{
-		"ledger": f.Ledger != "", "validator": f.Validator != "", "how": f.How != "", "ms": f.Ms != nil,
-		"direction": f.Direction != "", "peer": f.Peer != "", "between": f.Between != "",
-	}
-	for _, name := range slices.Sorted(maps.Keys(given)) {
-		needed := slices.Contains(strings.Fields(want.needed), name)
+	for _, field := range f.fields() {
+		needed, choices := slices.Contains(kind.Needs, field.name), kind.Choices(field.name, ledgers)
 		switch {
-		case needed && !given[name]:
-			return fmt.Errorf("%s needs %q", f.Kind, name)
-		case given[name] && !needed && name != want.optional:
-			return fmt.Errorf("%s takes no %q", f.Kind, name)
+		case field.value == "" && needed:
+			return fmt.Errorf("%s needs %q", f.Kind, field.name)
+		case field.value == "":
+		case !needed && !slices.Contains(kind.Allows, field.name):
+			return fmt.Errorf("%s takes no %q", f.Kind, field.name)
+		case choices != nil && !slices.Contains(choices, field.value):
+			return fmt.Errorf("%s: %s is %q, not one of %s", f.Kind, field.name, field.value, strings.Join(choices, ", "))
 		}
 	}
+	switch {
+	case f.Kind == "cut" && f.Peer == f.Ledger:
+		return fmt.Errorf("cut needs two ledgers, and has %q twice", f.Ledger)
+	case f.Ms != nil && (!(math.Abs(*f.Ms) <= longestMs) || f.Kind == "delay" && *f.Ms < 0):
+		return fmt.Errorf("%s: ms is out of range: %v", f.Kind, *f.Ms)
+	}
 	return nil
 }
 
-func oneOf(field, value string, choices ...string) error {
-	if value == "" || slices.Contains(choices, value) {
-		return nil
+type field struct{ name, value string }
+
+func (f Fault) fields() []field {
+	ms := ""
+	if f.Ms != nil {
+		ms = strconv.FormatFloat(*f.Ms, 'f', -1, 64)
 	}
-	return fmt.Errorf("%s %q is not one of %s", field, value, strings.Join(choices, ", "))
+	return []field{
+		{"ledger", f.Ledger}, {"validator", string(f.Validator)}, {"how", f.How}, {"ms", ms},
+		{"direction", f.Direction}, {"peer", f.Peer}, {"between", f.Between},
+	}
 }
 
-// String gives the fault in a few words, such as "kill cash 3".
+// String gives the fault as the arguments of the command that applies it.
 func (f Fault) String() string {
-	words := []string{string(f.Kind), f.Ledger, string(f.Validator), f.How, f.Direction, f.Peer}
-	if f.Ms != nil {
-		words = append(words, fmt.Sprintf("%gms", *f.Ms), f.Between)
+	words := []string{f.Kind}
+	for _, field := range f.fields() {
+		if field.value != "" {
+			words = append(words, field.value)
+		}
 	}
-	return strings.Join(slices.DeleteFunc(words, func(word string) bool { return word == "" }), " ")
+	return strings.Join(words, " ")
 }
+
+// Duration is Ms as a duration.
+func (f Fault) Duration() time.Duration { return time.Duration(*f.Ms * float64(time.Millisecond)) }
