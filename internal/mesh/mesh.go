@@ -54,6 +54,7 @@ const (
 	Order
 	Pool
 	Shares
+	Clock
 	Snapshot
 	Relay
 )
