@@ -1,0 +1,94 @@
+package hold
+
+import (
+	"math"
+
+	"harbourline.example/calltree/internal/ledger/tree"
+)
+
+// Balances take reservations instead of locks, by O'Neil's escrow method. For every balance,
+//
+//	0 <= committed + sum of the holders' lowest running sums
+//	     committed + sum of the holders' highest running sums <= MaxInt64
+//
+// so whichever trees commit, and in whatever order, no step of any of them leaves the range. A change is granted if it
+// keeps both lines true, and fails for good if it would be out of range however the other trees end. Between the two,
+// it waits for them.
+//
+// Counting other trees' net changes is simpler, and wrong. A tree that debits 100 and credits it back nets to nothing,
+// but needs the 100 to be there at its place in the serial order.
+//
+// A balance is never deleted, so that it exists can be known without a lock. That it does not exist is a shared lock.
+
+// Add reserves a change to a balance.
+func (t *Table) Add(owner *Owner, at tree.Position, key string, amount int64) Verdict {
+	e, own := t.find(owner, Target{Key: key})
+	if !e.base(own).IsBalance() {
+		_, verdict := t.Amount(owner, at, key)
+		return verdict
+	}
+	h, verdict := t.acquire(owner, at, e, own, Reserved, amount)
+	if verdict == Granted {
+		h.reserve(h.net+amount, min(h.low, h.net+amount), max(h.high, h.net+amount))
+	}
+	return verdict
+}
+
+// Amount returns a balance as the tree sees it, under a shared lock.
+func (t *Table) Amount(owner *Owner, at tree.Position, key string) (int64, Verdict) {
+	e, own := t.find(owner, Target{Key: key})
+	h, verdict := t.acquire(owner, at, e, own, Shared, 0)
+	if verdict != Granted {
+		return 0, verdict
+	}
+	switch value := h.value(); {
+	case value == nil:
+		return 0, Missing
+	case value.IsRecord():
+		return 0, WrongKind
+	default:
+		return value.Amount(), Granted
+	}
+}
+
+// Open provisionally creates a balance of zero, unless there is one.
+func (t *Table) Open(owner *Owner, at tree.Position, key string) (created bool, _ Verdict) {
+	e, own := t.find(owner, Target{Key: key})
+	if e.committed.IsBalance() {
+		return false, Granted
+	}
+	h, verdict := t.acquire(owner, at, e, own, Exclusive, 0)
+	switch {
+	case verdict != Granted || h.value().IsBalance():
+		return false, verdict
+	case h.value() != nil:
+		return false, WrongKind
+	}
+	h.written, h.provisional = true, Balance(0)
+	return true, Granted
+}
+
+func (h *Hold) reserve(net, low, high int64) {
+	h.entry.low += low - h.low
+	h.entry.high += high - h.high
+	h.net, h.low, h.high = net, low, high
+}
+
+// covers judges a change by the least and the most that the tree could find in the balance. Its own changes are certain.
+func (e *entry) covers(own *Hold, amount int64) Verdict {
+	base := e.base(own).Amount()
+	least, most := base+e.low, base+e.high
+	if own != nil {
+		least += own.net - own.low
+		most += own.net - own.high
+	}
+	switch {
+	case amount < 0 && most+amount < 0:
+		return Insufficient
+	case amount > 0 && least > math.MaxInt64-amount:
+		return Overflow
+	case amount < 0 && least+amount < 0, amount > 0 && most > math.MaxInt64-amount:
+		return Uncertain
+	}
+	return Granted
+}

@@ -1,0 +1,206 @@
+package hold
+
+import (
+	"slices"
+
+	"harbourline.example/calltree/internal/ledger/tree"
+)
+
+// Owner is one tree's holds and waits.
+type Owner struct {
+	tree.Age
+	// Quota is shared by the trees of one foreign root. It is nil for a tree rooted here.
+	Quota *Quota
+	// Private is for a dry run: it sees its own writes, but is in nobody's way, and nobody is in its way.
+	Private bool
+
+	holds []*Hold
+	// index is built once there are too many holds to search.
+	index   map[Target]*Hold
+	scanned bool
+	waiters []*Waiter
+}
+
+const searchLimit = 16
+
+// Holds returns the tree's holds in the order that it took them.
+func (o *Owner) Holds() []*Hold { return o.holds }
+
+// Waiters returns the tree's waits in the order that they began.
+func (o *Owner) Waiters() []*Waiter { return o.waiters }
+
+func (o *Owner) find(target Target) *Hold {
+	if o.index != nil {
+		return o.index[target]
+	}
+	for _, h := range o.holds {
+		if h.entry.Target == target {
+			return h
+		}
+	}
+	return nil
+}
+
+func (o *Owner) add(h *Hold) {
+	if o.holds == nil {
+		o.holds = make([]*Hold, 0, 4)
+	}
+	o.holds = append(o.holds, h)
+	o.scanned = o.scanned || h.entry.Prefix
+	switch {
+	case o.index != nil:
+		o.index[h.entry.Target] = h
+	case len(o.holds) > searchLimit:
+		o.index = map[Target]*Hold{}
+		for _, each := range o.holds {
+			o.index[each.entry.Target] = each
+		}
+	}
+}
+
+// ordered reports whether every conflicting touch of the target by this same tree is certain to come before this one.
+func (o *Owner) ordered(at tree.Position, target Target, own *Hold, mode Mode) bool {
+	if !o.scanned && !target.Prefix {
+		return own == nil || own.precedes(at, mode)
+	}
+	return !slices.ContainsFunc(o.holds, func(h *Hold) bool { return h.entry.overlaps(target) && !h.precedes(at, mode) })
+}
+
+// Hold is one tree's hold on one target.
+type Hold struct {
+	SinceMs int64
+
+	owner *Owner
+	entry *entry
+	slot  int // in entry.holders
+	modes Mode
+	kind  Kind
+
+	written     bool
+	provisional Value
+	// The running sum of the tree's changes to a balance, and the lowest and highest that it has been.
+	net, low, high int64
+
+	touches    []touch
+	firstTouch [1]touch
+}
+
+// touch is the latest use of a hold, in one mode, by one segment.
+type touch struct {
+	tree.Step
+	mode Mode
+}
+
+// Kind is what a hold counts as.
+type Kind uint8
+
+// The kinds of hold.
+const (
+	SharedLock Kind = iota
+	ExclusiveLock
+	Insert
+	Reservation
+)
+
+func (k Kind) String() string {
+	return [...]string{"shared", "exclusive", "insert", "reservation"}[k]
+}
+
+func (e *entry) kind(modes Mode) Kind {
+	switch {
+	case modes&Exclusive != 0 && e.committed == nil:
+		return Insert
+	case modes&Exclusive != 0:
+		return ExclusiveLock
+	case modes&Reserved != 0:
+		return Reservation
+	}
+	return SharedLock
+}
+
+// Kind is the strongest way in which the target is held.
+func (h *Hold) Kind() Kind { return h.kind }
+
+// Key is the key or prefix that is held.
+func (h *Hold) Key() string { return h.entry.Key }
+
+// Net is the change that the tree has reserved on a balance.
+func (h *Hold) Net() int64 { return h.net }
+
+// TouchedBy reports whether the segment at a path has used the hold.
+func (h *Hold) TouchedBy(path string) bool {
+	return slices.ContainsFunc(h.touches, func(t touch) bool { return t.Path == path })
+}
+
+// value is the key as its holder sees it.
+func (h *Hold) value() Value {
+	if h.net != 0 {
+		return Balance(h.entry.base(h).Amount() + h.net)
+	}
+	return h.entry.base(h)
+}
+
+// base is the key as a tree sees it, before its reservations.
+func (e *entry) base(own *Hold) Value {
+	if own != nil && own.written {
+		return own.provisional
+	}
+	return e.committed
+}
+
+func (h *Hold) setModes(modes Mode) {
+	e := h.entry
+	e.shared += modes.count(Shared) - h.modes.count(Shared)
+	e.exclusive += modes.count(Exclusive) - h.modes.count(Exclusive)
+	e.reserved += modes.count(Reserved) - h.modes.count(Reserved)
+	h.owner.Quota.charge(h.kind, -1)
+	h.modes, h.kind = modes, e.kind(modes)
+	h.owner.Quota.charge(h.kind, 1)
+}
+
+func (h *Hold) touch(step tree.Step, mode Mode) {
+	for i := range h.touches {
+		if old := &h.touches[i]; old.mode == mode && old.Path == step.Path {
+			old.Step = step
+			return
+		}
+	}
+	h.touches = append(h.touches, touch{step, mode})
+}
+
+func (h *Hold) precedes(at tree.Position, mode Mode) bool {
+	for _, earlier := range h.touches {
+		if earlier.mode&mode.conflicts() != 0 && !at.Follows(earlier.Step) {
+			return false
+		}
+	}
+	return true
+}
+
+// Quota counts what a root that goes missing would leave stranded. Shared locks are not counted, since they lapse.
+type Quota struct {
+	// Locks are exclusive locks on existing records, which keep everybody out.
+	Locks int
+	// Others are inserts and reservations, which block only their own key or amount.
+	Others int
+}
+
+func (q *Quota) charge(kind Kind, count int) {
+	switch {
+	case q == nil || kind == SharedLock:
+	case kind == ExclusiveLock:
+		q.Locks += count
+	default:
+		q.Others += count
+	}
+}
+
+func (t *Table) capped(owner *Owner, e *entry, own *Hold, mode Mode) bool {
+	if owner.Quota == nil || mode == Shared || own != nil && own.kind != SharedLock {
+		return false
+	}
+	if e.kind(mode) == ExclusiveLock {
+		return owner.Quota.Locks >= t.Caps.Locks
+	}
+	return owner.Quota.Others >= t.Caps.Others
+}

@@ -1,0 +1,127 @@
+package hold
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Waiter is one segment's wait for a hold.
+type Waiter struct {
+	Owner  *Owner
+	Path   string
+	Mode   Mode
+	Amount int64
+	// ForFunds is set if no tree is in the way, but the amount depends on how others end.
+	ForFunds bool
+	SinceMs  int64
+
+	entry *entry // nil once the wait is over
+}
+
+// Key is the key or prefix that is wanted.
+func (w *Waiter) Key() string { return w.entry.Key }
+
+// Kind is the kind of hold that is wanted.
+func (w *Waiter) Kind() Kind { return w.entry.kind(w.Mode) }
+
+func (w *Waiter) line() *[]*Waiter {
+	if w.ForFunds {
+		return &w.entry.uncertain
+	}
+	return &w.entry.queue
+}
+
+func (w *Waiter) place() int {
+	place, _ := slices.BinarySearchFunc(*w.line(), w, func(a, b *Waiter) int {
+		return cmp.Or(a.Owner.Compare(b.Owner.Age), cmp.Compare(a.Path, b.Path))
+	})
+	return place
+}
+
+func (t *Table) enqueue(e *entry, w *Waiter) {
+	if e.unused() {
+		t.entries(e.Target)[e.Key] = e
+	}
+	w.entry = e
+	*w.line() = slices.Insert(*w.line(), w.place(), w)
+	w.Owner.waiters = append(w.Owner.waiters, w)
+}
+
+func (t *Table) dequeue(w *Waiter) {
+	e, line := w.entry, w.line()
+	if place := w.place(); place == 0 {
+		(*line)[0] = nil
+		*line = (*line)[1:]
+	} else {
+		*line = slices.Delete(*line, place, place+1)
+	}
+	w.entry = nil
+	w.Owner.waiters = slices.DeleteFunc(w.Owner.waiters, func(other *Waiter) bool { return other == w })
+	t.changed(e)
+}
+
+// Cancel ends a tree's waits.
+func (t *Table) Cancel(owner *Owner) {
+	for len(owner.waiters) > 0 {
+		t.dequeue(owner.waiters[0])
+	}
+}
+
+// changed notes that a holder or a waiter has left an entry.
+func (t *Table) changed(e *entry) {
+	if e.unused() {
+		delete(t.entries(e.Target), e.Key)
+	}
+	t.stir(e)
+	for _, other := range t.neighbours(e) {
+		t.stir(other)
+	}
+}
+
+func (t *Table) stir(e *entry) {
+	if !e.stirred && len(e.queue)+len(e.uncertain) > 0 {
+		e.stirred = true
+		t.stirred = append(t.stirred, e)
+	}
+}
+
+// Next ends and returns a wait whose request would now get another verdict, or nil if there is none. The caller must
+// repeat that request before it does anything else with the table.
+func (t *Table) Next() *Waiter {
+	for len(t.candidates)+len(t.stirred) > 0 {
+		if len(t.candidates) == 0 {
+			e := t.stirred[0]
+			t.stirred, e.stirred = t.stirred[1:], false
+			t.candidates = slices.Concat(e.uncertain, e.queue)
+			continue
+		}
+		w := t.candidates[0]
+		t.candidates = t.candidates[1:]
+		if w.entry == nil {
+			continue
+		}
+		verdict := t.judge(w.Owner, w.entry, w.Owner.find(w.entry.Target), w.Mode, w.Amount)
+		if w.ForFunds && verdict != Uncertain || !w.ForFunds && verdict != Queued {
+			t.dequeue(w)
+			return w
+		}
+	}
+	return nil
+}
+
+// Blockers returns the trees whose holds keep a waiter back, oldest first.
+func (t *Table) Blockers(w *Waiter) []*Owner {
+	var blockers []*Owner
+	for _, e := range append(t.neighbours(w.entry), w.entry) {
+		if e.othersModes(w.Owner.find(e.Target))&w.Mode.conflicts() == 0 {
+			continue
+		}
+		for _, h := range e.holders {
+			if h.owner != w.Owner && h.modes&w.Mode.conflicts() != 0 {
+				blockers = append(blockers, h.owner)
+			}
+		}
+	}
+	slices.SortFunc(blockers, func(a, b *Owner) int { return a.Compare(b.Age) })
+	return slices.Compact(blockers)
+}

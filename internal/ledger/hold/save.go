@@ -1,0 +1,54 @@
+package hold
+
+import (
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/ledger/tree"
+)
+
+// Save returns a tree's holds and waits as plain data.
+func (o *Owner) Save() (holds []*ledgerpb.Hold, waits []*ledgerpb.Wait) {
+	for _, h := range o.holds {
+		saved := &ledgerpb.Hold{
+			Key: h.entry.Key, Prefix: h.entry.Prefix, Modes: uint32(h.modes), SinceMs: h.SinceMs,
+			Written: h.written, Value: h.provisional, Net: h.net, Low: h.low, High: h.high,
+		}
+		if o.Private {
+			saved.Seen = h.entry.committed
+		}
+		for _, t := range h.touches {
+			saved.Touches = append(saved.Touches, &ledgerpb.Touch{Path: []byte(t.Path), Started: uint32(t.Started), Mode: uint32(t.mode)})
+		}
+		holds = append(holds, saved)
+	}
+	for _, w := range o.waiters {
+		waits = append(waits, &ledgerpb.Wait{
+			Key: w.entry.Key, Prefix: w.entry.Prefix, Path: []byte(w.Path), Mode: uint32(w.Mode),
+			Amount: w.Amount, ForFunds: w.ForFunds, SinceMs: w.SinceMs,
+		})
+	}
+	return holds, waits
+}
+
+// Restore gives a new owner what Save returned.
+func (t *Table) Restore(owner *Owner, holds []*ledgerpb.Hold, waits []*ledgerpb.Wait) {
+	for _, saved := range holds {
+		e, _ := t.find(owner, Target{saved.Key, saved.Prefix})
+		if owner.Private {
+			e.committed = saved.Seen
+		}
+		h := t.attach(owner, e, saved.SinceMs)
+		h.written, h.provisional = saved.Written, saved.Value
+		h.setModes(Mode(saved.Modes))
+		h.reserve(saved.Net, saved.Low, saved.High)
+		for _, touched := range saved.Touches {
+			h.touch(tree.Step{Path: string(touched.Path), Started: int(touched.Started)}, Mode(touched.Mode))
+		}
+	}
+	for _, saved := range waits {
+		e, _ := t.find(owner, Target{saved.Key, saved.Prefix})
+		t.enqueue(e, &Waiter{
+			Owner: owner, Path: string(saved.Path), Mode: Mode(saved.Mode),
+			Amount: saved.Amount, ForFunds: saved.ForFunds, SinceMs: saved.SinceMs,
+		})
+	}
+}

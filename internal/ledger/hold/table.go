@@ -1,0 +1,309 @@
+// Package hold keeps what undecided trees hold on one ledger: locks, reservations and provisional writes.
+//
+// Trees are serializable by strict two-phase locking in three modes. Shared holds go together, reservations go
+// together, and nothing else does. So thousands of trees share one balance, and only a reader of its exact amount has
+// to wait for them. A shared hold on a prefix stands for every key beneath it, present or not.
+//
+// Provisional writes stay in their holds. The store sees them only in Release, when the tree has committed.
+//
+// Waiters queue by age, so a waiter is kept back only by holders and by older waiters. Every cycle of waits, across
+// any number of ledgers, therefore has an older tree waiting for a younger holder, and the ledger breaks it there.
+//
+// Nothing that the table returns depends on the order of a map or on how the table was rebuilt.
+package hold
+
+import (
+	"slices"
+	"strings"
+
+	"harbourline.example/calltree/internal/ledger/tree"
+)
+
+// Store is committed state.
+type Store interface {
+	// Get returns nil if there is no such key.
+	Get(key string) []byte
+	Set(key string, value []byte)
+	Delete(key string)
+	// Scan yields, in order, the keys that begin with prefix and sort after the key after.
+	Scan(prefix, after string, yield func(key string, value []byte) bool)
+}
+
+// Mode is a way to hold a key, or a set of them.
+type Mode uint8
+
+// The modes.
+const (
+	Shared Mode = 1 << iota
+	Exclusive
+	Reserved
+)
+
+// conflicts returns the modes that cannot be held beside m.
+func (m Mode) conflicts() Mode {
+	all := Shared | Exclusive | Reserved
+	if m == Exclusive {
+		return all
+	}
+	return all &^ m
+}
+
+// Target is a key, or every key that begins with it.
+type Target struct {
+	Key    string
+	Prefix bool
+}
+
+func (t Target) overlaps(other Target) bool {
+	return t == other || t.Prefix && strings.HasPrefix(other.Key, t.Key) || other.Prefix && strings.HasPrefix(t.Key, other.Key)
+}
+
+// Verdict answers a request for a hold.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Granted      Verdict = iota
+	Queued               // another tree is in the way
+	Uncertain            // the funds depend on undecided trees; the request is queued, and blocks nobody
+	Insufficient         // short however the undecided trees end
+	Overflow             // too large however the undecided trees end
+	Missing              // no such balance
+	WrongKind            // a record where a balance is wanted, or the reverse
+	Unordered            // another branch of the same tree has touched the key
+	Capped               // the tree's root holds too much here
+)
+
+// entry is a target that some tree holds or waits for.
+type entry struct {
+	Target
+	committed Value
+	holders   []*Hold
+	// How many holders have each mode.
+	shared, exclusive, reserved int
+	// The sums of the holders' lowest and highest running sums.
+	low, high int64
+	// Waiters for the hold and for funds, oldest first.
+	queue, uncertain []*Waiter
+	stirred          bool
+}
+
+// Table is every hold on one ledger.
+type Table struct {
+	// Caps is the most that the trees of one foreign root may hold.
+	Caps Quota
+	// TimeMs dates new holds, and ActiveMs new waits.
+	TimeMs, ActiveMs int64
+
+	store          Store
+	keys, prefixes map[string]*entry
+	// Entries whose waiters may be able to go on, and the waiters that are being looked at.
+	stirred    []*entry
+	candidates []*Waiter
+}
+
+// NewTable returns an empty table.
+func NewTable(store Store) *Table {
+	return &Table{store: store, keys: map[string]*entry{}, prefixes: map[string]*entry{}}
+}
+
+func (t *Table) entries(target Target) map[string]*entry {
+	if target.Prefix {
+		return t.prefixes
+	}
+	return t.keys
+}
+
+// find returns the target's entry, and the owner's hold on it if it has one. A new entry is not in the table until it
+// is held or waited for. A private owner's never is.
+func (t *Table) find(owner *Owner, target Target) (*entry, *Hold) {
+	if own := owner.find(target); own != nil {
+		return own.entry, own
+	}
+	if found := t.entries(target)[target.Key]; found != nil && !owner.Private {
+		return found, nil
+	}
+	fresh := &entry{Target: target}
+	if !target.Prefix {
+		fresh.committed = t.store.Get(target.Key)
+	}
+	return fresh, nil
+}
+
+func (e *entry) unused() bool { return len(e.holders)+len(e.queue)+len(e.uncertain) == 0 }
+
+// neighbours returns the prefixes above a key, or the keys beneath a prefix, in order. Prefixes are only ever shared,
+// so they do not concern each other.
+func (t *Table) neighbours(e *entry) []*entry {
+	var found []*entry
+	switch {
+	case e.Prefix:
+		for key, other := range t.keys {
+			if strings.HasPrefix(key, e.Key) {
+				found = append(found, other)
+			}
+		}
+		slices.SortFunc(found, func(a, b *entry) int { return strings.Compare(a.Key, b.Key) })
+	case len(t.prefixes) > 0:
+		for end := range len(e.Key) {
+			if other := t.prefixes[e.Key[:end+1]]; other != nil {
+				found = append(found, other)
+			}
+		}
+	}
+	return found
+}
+
+// acquire grants a mode, or queues the request.
+func (t *Table) acquire(owner *Owner, at tree.Position, e *entry, own *Hold, mode Mode, amount int64) (*Hold, Verdict) {
+	verdict := t.judge(owner, e, own, mode, amount)
+	switch {
+	case verdict == Queued || verdict == Uncertain:
+		t.enqueue(e, &Waiter{
+			Owner: owner, Path: at.Path, Mode: mode, Amount: amount, ForFunds: verdict == Uncertain, SinceMs: t.ActiveMs,
+		})
+		return nil, verdict
+	case verdict != Granted:
+		return nil, verdict
+	case !owner.ordered(at, e.Target, own, mode):
+		return nil, Unordered
+	case t.capped(owner, e, own, mode):
+		return nil, Capped
+	}
+	if own == nil {
+		own = t.attach(owner, e, t.TimeMs)
+	}
+	own.setModes(own.modes | mode)
+	own.touch(at.Step, mode)
+	return own, Granted
+}
+
+// judge says what other trees leave room for.
+func (t *Table) judge(owner *Owner, e *entry, own *Hold, mode Mode, amount int64) Verdict {
+	if !owner.Private && (own == nil || own.modes&mode == 0) && t.blocked(owner, e, own, mode) {
+		return Queued
+	}
+	if mode == Reserved {
+		return e.covers(own, amount)
+	}
+	return Granted
+}
+
+func (t *Table) blocked(owner *Owner, e *entry, own *Hold, mode Mode) bool {
+	if e.blocks(owner, own, mode) {
+		return true
+	}
+	for _, other := range t.neighbours(e) {
+		if other.blocks(owner, owner.find(other.Target), mode) {
+			return true
+		}
+	}
+	return false
+}
+
+// blocks reports whether this entry's holders or older waiters keep a tree from a mode. A tree that is a holder
+// already does not queue, since the waiters are waiting for it.
+func (e *entry) blocks(owner *Owner, own *Hold, mode Mode) bool {
+	if e.othersModes(own)&mode.conflicts() != 0 {
+		return true
+	}
+	if own != nil {
+		return false
+	}
+	for _, waiter := range e.queue {
+		if waiter.Owner.Compare(owner.Age) >= 0 {
+			break
+		}
+		if waiter.Mode&mode.conflicts() != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *entry) othersModes(own *Hold) Mode {
+	var mine, others Mode
+	if own != nil {
+		mine = own.modes
+	}
+	if e.shared > mine.count(Shared) {
+		others |= Shared
+	}
+	if e.exclusive > mine.count(Exclusive) {
+		others |= Exclusive
+	}
+	if e.reserved > mine.count(Reserved) {
+		others |= Reserved
+	}
+	return others
+}
+
+func (m Mode) count(one Mode) int {
+	if m&one != 0 {
+		return 1
+	}
+	return 0
+}
+
+func (t *Table) attach(owner *Owner, e *entry, sinceMs int64) *Hold {
+	if e.unused() && !owner.Private {
+		t.entries(e.Target)[e.Key] = e
+	}
+	h := &Hold{owner: owner, entry: e, slot: len(e.holders), SinceMs: sinceMs}
+	h.touches = h.firstTouch[:0]
+	e.holders = append(e.holders, h)
+	owner.add(h)
+	return h
+}
+
+func (t *Table) detach(h *Hold) {
+	e := h.entry
+	h.setModes(0)
+	e.low -= h.low
+	e.high -= h.high
+	last := len(e.holders) - 1
+	e.holders[h.slot], e.holders[last].slot = e.holders[last], h.slot
+	e.holders[last] = nil
+	e.holders = e.holders[:last]
+	if !h.owner.Private {
+		t.changed(e)
+	}
+}
+
+// Release ends all of a tree's holds and waits. If it committed, its writes and reservations go to the store.
+func (t *Table) Release(owner *Owner, commit bool) {
+	t.Cancel(owner)
+	for _, h := range owner.holds {
+		if commit && (h.written || h.net != 0) {
+			t.apply(h)
+		}
+		t.detach(h)
+	}
+	owner.holds, owner.index = nil, nil
+}
+
+func (t *Table) apply(h *Hold) {
+	h.entry.committed = h.value()
+	if h.entry.committed == nil {
+		t.store.Delete(h.entry.Key)
+	} else {
+		t.store.Set(h.entry.Key, h.entry.committed)
+	}
+}
+
+// EndLease drops a tree's shared holds. Its other holds wait for the decision, however late.
+func (t *Table) EndLease(owner *Owner) {
+	holds := owner.holds
+	owner.holds, owner.index = nil, nil
+	for _, h := range holds {
+		if h.modes == Shared {
+			t.detach(h)
+			continue
+		}
+		owner.add(h)
+		if h.modes&Shared != 0 && !owner.Private {
+			h.setModes(h.modes &^ Shared)
+			t.changed(h.entry)
+		}
+	}
+}

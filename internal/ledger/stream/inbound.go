@@ -1,0 +1,84 @@
+package stream
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/merkle"
+	"harbourline.example/calltree/wire"
+)
+
+// Parcel is a delivery whose head is under its header's Merkle root. Its certificate has not been checked.
+type Parcel struct {
+	*wire.Delivery
+	Header *wire.Header
+	head   *wire.StreamHead
+	// The digests of the delivered batches and of the later ones.
+	digests [][]byte
+	// A batch that cannot be decoded is nil.
+	decoded []*ledgerpb.Batch
+}
+
+// Unpack does the checks and the decoding that need no state.
+func Unpack(delivery *wire.Delivery, consortium []byte, destination string) (*Parcel, error) {
+	p := &Parcel{Delivery: delivery, Header: &wire.Header{}}
+	leaf := &wire.Leaf{}
+	if proto.Unmarshal(delivery.GetCertificate().GetHeader(), p.Header) != nil || proto.Unmarshal(delivery.GetHead().GetLeaf(), leaf) != nil {
+		return nil, errors.New("malformed header or head")
+	}
+	p.head = leaf.GetStreamHead()
+	count := uint64(len(delivery.Batches) + len(delivery.Later))
+	switch {
+	case p.Header.Version != limits.Version || !bytes.Equal(p.Header.Consortium, consortium):
+		return nil, errors.New("header of another version or consortium")
+	case p.head == nil || p.head.Destination != destination || !merkle.Verify(p.Header.LeafRoot, delivery.Head):
+		return nil, errors.New("the head is not that of a stream to this ledger")
+	case delivery.First == 0 || count > p.head.Sequence || delivery.First != p.head.Sequence-count+1:
+		return nil, errors.New("the batches do not lead up to the head")
+	}
+	for _, encoded := range delivery.Batches {
+		digest := sha256.Sum256(encoded)
+		batch := &ledgerpb.Batch{}
+		if proto.Unmarshal(encoded, batch) != nil {
+			batch = nil
+		}
+		p.digests, p.decoded = append(p.digests, digest[:]), append(p.decoded, batch)
+	}
+	p.digests = append(p.digests, delivery.Later...)
+	return p, nil
+}
+
+// Consume takes a parcel whose certificate has been checked, and returns the batches in it that come next. It returns
+// none if there is a gap, or if the batches are not the ones that the head certifies, or of an unknown version.
+func (s *Stream) Consume(p *Parcel) []*ledgerpb.Batch {
+	if p.First > s.Received+1 || s.Received+1-p.First >= uint64(len(p.decoded)) {
+		return nil
+	}
+	known := int(s.Received + 1 - p.First)
+	chain, consumed := s.ReceivedChain, s.ReceivedChain
+	for i := known; i < len(p.digests); i++ {
+		chain = Link(chain, p.digests[i])
+		if i < len(p.decoded) {
+			consumed = chain
+		}
+	}
+	if !bytes.Equal(chain, p.head.Chain) {
+		return nil
+	}
+	fresh := p.decoded[known:]
+	for _, batch := range fresh {
+		if batch.GetVersion() != limits.Version {
+			return nil
+		}
+	}
+	for _, batch := range fresh {
+		s.owesAck = s.owesAck || batch.WantsAcknowledgement
+	}
+	s.Received, s.ReceivedChain, s.Latest = s.Received+uint64(len(fresh)), consumed, p.Certificate
+	return fresh
+}

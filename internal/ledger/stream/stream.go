@@ -1,0 +1,140 @@
+// Package stream is a ledger's end of the two streams between it and one peer: numbered, chained batches that are
+// consumed in order and exactly once, and kept until they are acknowledged.
+package stream
+
+import (
+	"crypto/sha256"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// Batch is one sealed batch of an outgoing stream.
+type Batch struct {
+	Destination string
+	Sequence    uint64
+	Bytes       []byte
+	Digest      [32]byte
+}
+
+// Stream is both directions between this ledger and one peer.
+type Stream struct {
+	*ledgerpb.Stream
+	// Interest counts the undecided trees that need the peer.
+	Interest int
+
+	// The batches that the current block is filling, and about how large the last is.
+	open      []*ledgerpb.Batch
+	openBytes int
+	// backlog includes the estimated size of the open batches.
+	backlog, estimated int
+	owesAck   bool
+}
+
+// New returns a stream that has carried nothing.
+func New(validators *wire.ValidatorSet) *Stream {
+	return Restore(&ledgerpb.Stream{Validators: validators, SentChain: make([]byte, sha256.Size), ReceivedChain: make([]byte, sha256.Size)})
+}
+
+// Restore returns the stream that was saved between two blocks.
+func Restore(saved *ledgerpb.Stream) *Stream {
+	s := &Stream{Stream: saved}
+	for _, sent := range saved.Unacknowledged {
+		s.backlog += len(sent.Batch)
+	}
+	return s
+}
+
+// Peer is the other ledger's name.
+func (s *Stream) Peer() string { return s.Validators.Ledger }
+
+// Backlog is the size of what has been sent and not acknowledged.
+func (s *Stream) Backlog() int { return s.backlog }
+
+// Acknowledged is the last batch that the peer is known to have consumed.
+func (s *Stream) Acknowledged() uint64 { return s.Sent - uint64(len(s.Unacknowledged)) }
+
+// Used reports whether anything has ever been sent.
+func (s *Stream) Used() bool { return s.Sent > 0 }
+
+// Open returns the batch to which a message of about this size must be added. That batch will be number Filling.
+func (s *Stream) Open(size int) *ledgerpb.Batch {
+	if len(s.open) == 0 || s.openBytes > limits.BatchBytes {
+		s.open, s.openBytes = append(s.open, &ledgerpb.Batch{WantsAcknowledgement: true}), 0
+	}
+	s.openBytes += size
+	s.backlog += size
+	s.estimated += size
+	return s.open[len(s.open)-1]
+}
+
+// Filling is the sequence number of the batch that Open last returned.
+func (s *Stream) Filling() uint64 { return s.Sent + uint64(len(s.open)) }
+
+// Seal closes the block's batches, and appends them to sealed.
+func (s *Stream) Seal(sealed []Batch, stamp, activeMs int64) []Batch {
+	if len(s.open) == 0 && s.owesAck {
+		s.open = append(s.open, &ledgerpb.Batch{})
+	}
+	for i, batch := range s.open {
+		batch.Version, batch.Stamp = limits.Version, stamp
+		if i == len(s.open)-1 {
+			batch.Acknowledged = s.Received
+		}
+		encoded, err := proto.Marshal(batch)
+		if err != nil {
+			panic(err)
+		}
+		digest := sha256.Sum256(encoded)
+		s.Sent++
+		s.SentChain = Link(s.SentChain, digest[:])
+		s.Unacknowledged = append(s.Unacknowledged,
+			&ledgerpb.SentBatch{Batch: encoded, SentMs: activeMs, WantsAcknowledgement: batch.WantsAcknowledgement})
+		s.backlog += len(encoded)
+		sealed = append(sealed, Batch{s.Peer(), s.Sent, encoded, digest})
+	}
+	s.backlog -= s.estimated
+	s.open, s.estimated, s.owesAck = nil, 0, false
+	return sealed
+}
+
+// Head is the leaf that certifies everything sent so far.
+func (s *Stream) Head() *wire.StreamHead {
+	return &wire.StreamHead{Destination: s.Peer(), Sequence: s.Sent, Chain: s.SentChain}
+}
+
+// Outbox returns the batches that have not been acknowledged.
+func (s *Stream) Outbox() []Batch {
+	batches := make([]Batch, len(s.Unacknowledged))
+	for i, sent := range s.Unacknowledged {
+		batches[i] = Batch{s.Peer(), s.Acknowledged() + 1 + uint64(i), sent.Batch, sha256.Sum256(sent.Batch)}
+	}
+	return batches
+}
+
+// Acknowledge drops the batches up to a sequence number, and reports whether that is news.
+func (s *Stream) Acknowledge(sequence uint64, activeMs int64) bool {
+	if sequence <= s.Acknowledged() || sequence > s.Sent {
+		return false
+	}
+	done := s.Unacknowledged[:sequence-s.Acknowledged()]
+	s.Unacknowledged = s.Unacknowledged[len(done):]
+	s.heard(done, activeMs)
+	for _, sent := range done {
+		s.backlog -= len(sent.Batch)
+	}
+	clear(done)
+	return true
+}
+
+// Link returns the chain hash of a batch, from that of the batch before and its own digest.
+func Link(chain, digest []byte) []byte {
+	var both [2 * sha256.Size]byte
+	copy(both[:], chain)
+	copy(both[sha256.Size:], digest)
+	linked := sha256.Sum256(both[:])
+	return linked[:]
+}

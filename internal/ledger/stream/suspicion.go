@@ -1,0 +1,55 @@
+package stream
+
+import (
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/limits"
+)
+
+// A peer is suspected when it has owed an acknowledgement, and given none, for much longer than its usual round trip.
+// Only an acknowledgement ends that: calls that still arrive prove nothing about the other direction. All times here
+// are by the ledger's active clock, so its own stalls are not held against a peer.
+
+// heard learns from an acknowledgement of these batches.
+func (s *Stream) heard(batches []*ledgerpb.SentBatch, activeMs int64) {
+	s.HeardMs, s.Suspected = activeMs, false
+	newest := batches[len(batches)-1]
+	sample := activeMs - newest.SentMs
+	switch {
+	case !newest.WantsAcknowledgement || sample > limits.SlowestRoundTrip:
+	case sample > s.RoundTripMs:
+		s.RoundTripMs += (sample - s.RoundTripMs + 1) / 2
+	default:
+		s.RoundTripMs -= (s.RoundTripMs - sample) / 4
+	}
+}
+
+// Silence is how long the peer has owed an acknowledgement and given none. It is negative if the peer owes none.
+func (s *Stream) Silence(activeMs int64) int64 {
+	for _, sent := range s.Unacknowledged {
+		if sent.WantsAcknowledgement {
+			return activeMs - max(sent.SentMs, s.HeardMs)
+		}
+	}
+	return -1
+}
+
+// Late reports whether the peer is silent for longer than usual, though perhaps not for long enough to suspect it.
+func (s *Stream) Late(activeMs int64) bool {
+	return s.Silence(activeMs) > limits.StallMs+2*s.RoundTripMs
+}
+
+// Watch reports whether the peer has just become suspected.
+func (s *Stream) Watch(activeMs int64) bool {
+	if s.Suspected || s.Silence(activeMs) <= min(limits.SuspectAfterMs+2*s.RoundTripMs, limits.SuspectCapMs) {
+		return false
+	}
+	s.Suspected = true
+	return true
+}
+
+// Probe asks for an acknowledgement, unless one is owed or has just come.
+func (s *Stream) Probe(activeMs int64) {
+	if s.Silence(activeMs) < 0 && activeMs-s.HeardMs >= limits.TickMs {
+		s.Open(0)
+	}
+}
