@@ -1,0 +1,48 @@
+package contract
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Context is the segment that a method runs in. It is valid until the method returns.
+type Context struct{ host Host }
+
+// Ledger is the name of the ledger that runs this segment.
+func (c Context) Ledger() string { return c.host.Ledger() }
+
+// ID is the id that the submitter gave the tree's call. Two submitters may choose the same one.
+func (c Context) ID() string { return c.host.ID() }
+
+// Submitter is the member that submitted the tree's call.
+func (c Context) Submitter() string { return c.host.Signers()[0] }
+
+// Signers are the members that signed the tree's call, the submitter first.
+func (c Context) Signers() []string { return slices.Clone(c.host.Signers()) }
+
+// Caller is the calling contract as ledger/contract, or empty at the root of the tree.
+func (c Context) Caller() string { return c.host.Caller() }
+
+// Time is the root ledger's time when the tree started. It is the same in every segment.
+func (c Context) Time() time.Time { return time.UnixMilli(c.host.TimeMs()).UTC() }
+
+// SignedBy reports whether a member signed the tree's call.
+func (c Context) SignedBy(member string) bool { return slices.Contains(c.host.Signers(), member) }
+
+// RequireSigner rejects the call as unauthorized unless the member signed it.
+func (c Context) RequireSigner(member string) {
+	if !c.SignedBy(member) {
+		c.Reject(Unauthorized, "the call needs the signature of %q", member)
+	}
+}
+
+// Reject aborts the whole tree for good, and does not return. The call's signers see the code and the reason.
+func (c Context) Reject(code, format string, args ...any) {
+	c.host.Reject(code, fmt.Sprintf(format, args...))
+}
+
+// Emit records an event, which appears only if the tree commits.
+func (c Context) Emit(name string, data any) {
+	c.host.Emit(name, operand(c, data))
+}

@@ -1,0 +1,53 @@
+package contract
+
+import "slices"
+
+// Native is a program written in Go.
+type Native struct {
+	Methods map[string]Handler
+	// Readable reports whether a member may read a committed key. Without it, only auditors read anything.
+	Readable func(member, key string) bool
+}
+
+// Method implements Program.
+func (n Native) Method(name string) Handler { return n.Methods[name] }
+
+// MayRead implements Program.
+func (n Native) MayRead(member, key string) bool { return n.Readable != nil && n.Readable(member, key) }
+
+// Func makes a method of a function. A call must meet one of the rules, so with none, nobody may call it.
+//
+// Arguments are checked strictly against A, and a call that does not fit is rejected as invalid: every field must be
+// there unless it is tagged omitempty, no other may be, and an integer is not 1.0, "1" or null. Func panics if A holds
+// a type that cannot be an argument, such as a float. An error from run rejects the call as failed.
+func Func[A, R any](run func(Context, A) (R, error), rules ...Rule) Handler {
+	return &function[A, R]{run: run, rules: rules, args: shapeOf[A]()}
+}
+
+type function[A, R any] struct {
+	run   func(Context, A) (R, error)
+	rules []Rule
+	args  *shape
+}
+
+func (f *function[A, R]) Allows(host Host) bool {
+	return slices.ContainsFunc(f.rules, func(allows Rule) bool { return allows(Context{host}) })
+}
+
+func (f *function[A, R]) Run(host Host, encoded []byte) []byte {
+	ctx := Context{host}
+	if !host.Replaying() { // Otherwise the first run has checked them.
+		if err := f.args.check(encoded, refuseUnknown); err != nil {
+			ctx.Reject(Invalid, "arguments: %v", err)
+		}
+	}
+	args, ok := decode[A](encoded)
+	if !ok {
+		ctx.Reject(Invalid, "arguments: %v", errMalformed)
+	}
+	result, err := f.run(ctx, args)
+	if err != nil {
+		ctx.Reject(Failed, "%v", err)
+	}
+	return encode(ctx, result)
+}

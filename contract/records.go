@@ -1,0 +1,79 @@
+package contract
+
+import "iter"
+
+// scanPage is how many entries a scan fetches at a time.
+const scanPage = 100
+
+// Records is the records of one type whose keys begin with this prefix, such as "cargo/". They are stored as JSON. A
+// stored field that T lacks is ignored, and a field that a stored record lacks is zero.
+type Records[T any] string
+
+// Get reads a record under a shared lock, so that neither it nor its absence changes until the tree is decided.
+func (r Records[T]) Get(ctx Context, key string) (record T, found bool) {
+	return r.get(ctx, key, Shared)
+}
+
+// GetForUpdate reads a record that the method will write, taking the exclusive lock at once.
+func (r Records[T]) GetForUpdate(ctx Context, key string) (record T, found bool) {
+	return r.get(ctx, key, ForUpdate)
+}
+
+// Peek reads the committed value without a lock, like a quote. It never waits and holds up no writer, but the record
+// may change before the tree commits.
+func (r Records[T]) Peek(ctx Context, key string) (record T, found bool) {
+	return r.get(ctx, key, Unlocked)
+}
+
+// Put writes a record under an exclusive lock.
+func (r Records[T]) Put(ctx Context, key string, record T) {
+	ctx.host.Put(string(r)+key, operand(ctx, record))
+}
+
+// Insert writes a new record, and rejects the call as invalid if the key is taken.
+func (r Records[T]) Insert(ctx Context, key string, record T) {
+	key = string(r) + key
+	if ctx.host.Get(key, ForUpdate) != nil {
+		ctx.Reject(Invalid, "%s exists already", key)
+	}
+	ctx.host.Put(key, operand(ctx, record))
+}
+
+// Delete removes a record under an exclusive lock.
+func (r Records[T]) Delete(ctx Context, key string) { ctx.host.Delete(string(r) + key) }
+
+// Scan yields, in key order, the records whose keys begin with prefix and sort after the key after. It takes a shared
+// lock on the whole prefix, so that no other tree adds, changes or deletes one of them.
+func (r Records[T]) Scan(ctx Context, prefix, after string) iter.Seq2[string, T] {
+	return func(yield func(string, T) bool) {
+		for last := string(r) + after; ; {
+			page := ctx.host.Scan(string(r)+prefix, last, scanPage)
+			for _, entry := range page {
+				if !yield(entry.Key[len(r):], stored[T](ctx, entry.Key, entry.Value)) {
+					return
+				}
+			}
+			if len(page) < scanPage {
+				return
+			}
+			last = page[len(page)-1].Key
+		}
+	}
+}
+
+func (r Records[T]) get(ctx Context, key string, lock Lock) (record T, found bool) {
+	key = string(r) + key
+	encoded := ctx.host.Get(key, lock)
+	if encoded == nil {
+		return record, false
+	}
+	return stored[T](ctx, key, encoded), true
+}
+
+func stored[T any](ctx Context, key string, encoded []byte) T {
+	record, ok := decode[T](encoded)
+	if !ok {
+		ctx.Reject(Failed, "the record %s is not of the type that the contract expects", key)
+	}
+	return record
+}

@@ -1,0 +1,48 @@
+package contract
+
+// Remote names a method as ledger/contract.method, with the types of its arguments and its result. It may be on this
+// ledger or any other. If a call fails, the whole tree aborts, so there is no error to handle.
+type Remote[A, R any] string
+
+// Call makes a call and waits for its result.
+func (r Remote[A, R]) Call(ctx Context, args A) R { return r.Start(ctx, args).Wait() }
+
+// Start begins a call that runs beside the caller. The tree commits only if it succeeds, even if nobody waits for it.
+func (r Remote[A, R]) Start(ctx Context, args A) Pending[R] {
+	return Pending[R]{ctx: ctx, method: string(r), call: ctx.host.Start(string(r), operand(ctx, args))}
+}
+
+// Forward ends the method with a call whose result becomes the method's own. The result skips this ledger on its way
+// back, which saves a block. Forward does not return; its results only let a method end in a return statement.
+func (r Remote[A, R]) Forward(ctx Context, args A) (result R, err error) {
+	ctx.host.Forward(string(r), encode(ctx, args), nil)
+	return result, nil
+}
+
+// ForwardWith is Forward for a method that adds fields of its own. Its result, Joined, is the fields of own together
+// with those of the call's result. The called ledger sees own.
+func ForwardWith[Joined, A, R, Own any](ctx Context, r Remote[A, R], args A, own Own) (result Joined, err error) {
+	ctx.host.Forward(string(r), encode(ctx, args), encode(ctx, own))
+	return result, nil
+}
+
+// Pending is a call that has been started.
+type Pending[R any] struct {
+	ctx    Context
+	method string
+	call   int
+}
+
+// Wait returns the call's result. The tree is rejected as failed if that lacks a field of R or has one of another
+// type. Fields that R does not know are ignored, so that the called contract can add some.
+func (p Pending[R]) Wait() R {
+	encoded := p.ctx.host.Wait(p.call)
+	if err := shapeOf[R]().check(encoded, ignoreUnknown); err != nil {
+		p.ctx.Reject(Failed, "the result of %s: %v", p.method, err)
+	}
+	result, ok := decode[R](encoded)
+	if !ok {
+		p.ctx.Reject(Failed, "the result of %s: %v", p.method, errMalformed)
+	}
+	return result
+}

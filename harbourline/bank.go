@@ -1,0 +1,159 @@
+package harbourline
+
+import (
+	"strings"
+
+	"harbourline.example/calltree/contract"
+)
+
+const (
+	balances contract.Balances = "balance/"
+
+	bankSettle contract.Remote[settlement, conversion] = "cash/bank.settle"
+	bankCharge contract.Remote[charge, none]           = "cash/bank.charge"
+)
+
+func bank() contract.Program {
+	return contract.Native{
+		Methods: map[string]contract.Handler{
+			"finance":      contract.Func(finance, contract.AnyMember),
+			"transfer":     contract.Func(transfer, contract.AnyMember),
+			"open_account": contract.Func(openAccount, contract.AnyMember),
+			"deposit":      contract.Func(deposit, contract.SignedBy(Treasury)),
+			"settle":       contract.Func(settle, anyRegion(Customs), ownRegion(Title)),
+			"charge":       contract.Func(collect, anyRegion(Insurance)),
+		},
+		Readable: func(member, key string) bool { return strings.HasPrefix(key, string(balances)+member+":") },
+	}
+}
+
+func balanceKey(account, currency string) string { return account + "/" + currency }
+
+// Financing is the arguments of cash/bank.finance: a sale, partly paid by a loan against the cargo.
+type Financing struct {
+	Cargo   string `json:"cargo"`
+	Seller  string `json:"seller"`
+	Buyer   string `json:"buyer"`
+	Price   int64  `json:"price"`
+	Advance int64  `json:"advance"`
+	Pool    string `json:"pool"`
+	Insurer string `json:"insurer"`
+	Country string `json:"country"`
+	Route
+}
+
+// Financed is the result of cash/bank.finance.
+type Financed struct {
+	Version int64 `json:"version"`
+	Duty    int64 `json:"duty"`
+	Edition int64 `json:"edition"`
+	Premium int64 `json:"premium"`
+}
+
+func finance(ctx contract.Context, deal Financing) (Financed, error) {
+	deal.check(ctx)
+	requirePositive(ctx, "advance", deal.Advance)
+	if deal.Advance > deal.Price {
+		ctx.Reject(contract.Invalid, "the advance of %d is above the price of %d", deal.Advance, deal.Price)
+	}
+	requireTrade(ctx, deal.Seller, deal.Buyer, deal.Price)
+
+	pledging := routed(registryPledge, ctx.Ledger(), deal.Route).Start(ctx, pledge{
+		Seller: deal.Seller,
+		Drawing: drawing{
+			Loan:  Loan{Pool: deal.Pool, Borrower: deal.Buyer, Amount: deal.Advance},
+			Cover: Policy{Cargo: deal.Cargo, Insurer: deal.Insurer, Value: deal.Price},
+			Route: deal.Route,
+		},
+	})
+	assessing := routed(officeAssess, ctx.Ledger(), deal.Route).Start(ctx, goods{deal.Country, deal.Price})
+	pledged, assessed := pledging.Wait(), assessing.Wait()
+
+	balances.Debit(ctx, balanceKey(deal.Buyer, USD), sum(ctx, deal.Price-deal.Advance, pledged.Premium, assessed.Duty))
+	balances.Credit(ctx, balanceKey(deal.Seller, USD), deal.Price)
+	return Financed{pledged.Version, assessed.Duty, assessed.Edition, pledged.Premium}, nil
+}
+
+// Transfer is the arguments of cash/bank.transfer.
+type Transfer struct {
+	Payer    string `json:"payer"`
+	Payee    string `json:"payee"`
+	Amount   int64  `json:"amount"`
+	Currency string `json:"currency"`
+}
+
+func transfer(ctx contract.Context, t Transfer) (none, error) {
+	requirePayment(ctx, t.Payer, t.Payee, "amount", t.Amount)
+	balances.Debit(ctx, balanceKey(t.Payer, t.Currency), t.Amount)
+	balances.Credit(ctx, balanceKey(t.Payee, t.Currency), t.Amount)
+	return none{}, nil
+}
+
+// Opening is the arguments of cash/bank.open_account, which the account's institution signs.
+type Opening struct {
+	Account string `json:"account"`
+}
+
+func openAccount(ctx contract.Context, opening Opening) (none, error) {
+	requireAccountName(ctx, opening.Account)
+	ctx.RequireSigner(institutionOf(opening.Account))
+	for _, currency := range currencies {
+		if !balances.Open(ctx, balanceKey(opening.Account, currency)) {
+			ctx.Reject(contract.Invalid, "the account %s is open already", opening.Account)
+		}
+	}
+	ctx.Emit("account_opened", opening)
+	return none{}, nil
+}
+
+// Deposit is the arguments of cash/bank.deposit, which the treasury and the account's institution sign.
+type Deposit struct {
+	Account  string `json:"account"`
+	Amount   int64  `json:"amount"`
+	Currency string `json:"currency"`
+}
+
+func deposit(ctx contract.Context, d Deposit) (none, error) {
+	requirePositive(ctx, "amount", d.Amount)
+	ctx.RequireSigner(institutionOf(d.Account))
+	balances.Credit(ctx, balanceKey(d.Account, d.Currency), d.Amount)
+	ctx.Emit("deposited", d)
+	return none{}, nil
+}
+
+// payment is a payer's promise to pay, in a currency of its choice, what a deal costs in USD.
+type payment struct {
+	Payer    string `json:"payer"`
+	Currency string `json:"currency"`
+	Route
+}
+
+type settlement struct {
+	payment
+	Due int64 `json:"due"`
+	// The payee, if the amount is not zero, gets that much in USD.
+	Payee  string `json:"payee,omitempty"`
+	Amount int64  `json:"amount,omitempty"`
+}
+
+func settle(ctx contract.Context, s settlement) (conversion, error) {
+	if s.Amount != 0 {
+		balances.Credit(ctx, balanceKey(s.Payee, USD), s.Amount)
+	}
+	paid := conversion{Cost: s.Due}
+	if s.Currency != USD {
+		paid = routed(deskConvert, ctx.Ledger(), s.Route).Call(ctx, exchange{Due: s.Due, Currency: s.Currency})
+	}
+	balances.Debit(ctx, balanceKey(s.Payer, s.Currency), paid.Cost)
+	return paid, nil
+}
+
+type charge struct {
+	Payer  string `json:"payer"`
+	Amount int64  `json:"amount"`
+}
+
+func collect(ctx contract.Context, c charge) (none, error) {
+	balances.Debit(ctx, balanceKey(c.Payer, USD), c.Amount)
+	return none{}, nil
+}

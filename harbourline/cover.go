@@ -1,0 +1,55 @@
+package harbourline
+
+import "harbourline.example/calltree/contract"
+
+const (
+	policies   contract.Records[Policy] = "policy/"
+	capacities contract.Balances        = "capacity/"
+	premiums   contract.Balances        = "premiums/"
+
+	coverBind       contract.Remote[binding, underwriting] = "insurance/cover.bind"
+	coverUnderwrite contract.Remote[Policy, underwriting]  = "insurance/cover.underwrite"
+)
+
+// Policy is the record insurance/cover/policy/ID.
+type Policy struct {
+	Cargo   string `json:"cargo"`
+	Insurer string `json:"insurer"`
+	Value   int64  `json:"value"`
+}
+
+func cover() contract.Program {
+	return contract.Native{
+		Methods: map[string]contract.Handler{
+			"underwrite": contract.Func(underwrite, anyRegion(Pool)),
+			"bind":       contract.Func(bind, anyRegion(Title)),
+		},
+	}
+}
+
+type underwriting struct {
+	Premium int64 `json:"premium"`
+}
+
+func underwrite(ctx contract.Context, policy Policy) (underwriting, error) {
+	return insure(ctx, policy), nil
+}
+
+func insure(ctx contract.Context, policy Policy) underwriting {
+	premium := up(ctx, policy.Value, premiumBps, basisPoints)
+	capacities.Debit(ctx, policy.Insurer, policy.Value)
+	premiums.Credit(ctx, policy.Insurer, premium)
+	policies.Insert(ctx, ctx.ID(), policy)
+	return underwriting{premium}
+}
+
+type binding struct {
+	Policy
+	Payer string `json:"payer"`
+}
+
+func bind(ctx contract.Context, b binding) (underwriting, error) {
+	insured := insure(ctx, b.Policy)
+	routed(bankCharge, callerLedger(ctx), Route{}).Start(ctx, charge{Payer: b.Payer, Amount: insured.Premium})
+	return insured, nil
+}
