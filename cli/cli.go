@@ -1,0 +1,106 @@
+// Package cli is the whole calltree program, less its contracts. A short main that lists some contracts builds a
+// validator, a devnet and a client for them.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"harbourline.example/calltree/contract"
+)
+
+// App is what tells one program from another.
+type App struct {
+	Name string
+	// Contracts holds every version that the validators can run.
+	Contracts []contract.Definition
+	// Devnet returns the consortium that the devnet command starts. It is called after DevnetFlags have been parsed.
+	Devnet      func() (Layout, error)
+	DevnetFlags *pflag.FlagSet
+	// Commands are added to the standard ones.
+	Commands []*cobra.Command
+}
+
+// Layout is the members and ledgers of a devnet.
+type Layout struct {
+	// Auditors are those of the Members who see everything.
+	Members, Auditors []string
+	Ledgers           []Ledger
+}
+
+// Ledger is how one ledger of a devnet begins.
+type Ledger struct {
+	Name string
+	// Contracts names the contracts that are active at the start, each at its lowest version.
+	Contracts []string
+	// State, if not nil, writes the first state as lines of {"key": "ledger/contract/rest", "value": JSON}.
+	State func(io.Writer) error
+}
+
+// Exit codes, besides 0.
+const (
+	exitFailed   = 1
+	exitUsage    = 2
+	exitRejected = 3 // for good
+	exitRefused  = 4 // nothing changed, and a retry may work
+	exitUnknown  = 5 // the outcome is not known
+)
+
+// exitError is an error with an exit code of its own.
+type exitError struct {
+	error
+	code int
+}
+
+// Main runs the command line, and exits.
+func Main(app App) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	context.AfterFunc(ctx, stop) // A second Ctrl-C ends the program at once.
+	os.Exit(Run(ctx, app, os.Args[1:], os.Stdout, os.Stderr))
+}
+
+// Run runs one command, and returns its exit code.
+func Run(ctx context.Context, app App, args []string, stdout, stderr io.Writer) int {
+	root := app.rootCommand()
+	root.SetArgs(append([]string{}, args...))
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	began := false
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+		began = err == nil
+		return err
+	}
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintf(stderr, "%s: %v\n", app.Name, err)
+	if exit, ok := errors.AsType[exitError](err); ok {
+		return exit.code
+	}
+	if !began {
+		fmt.Fprintf(stderr, "See '%s --help'.\n", command.CommandPath())
+		return exitUsage
+	}
+	return exitFailed
+}
+
+func (app App) rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           app.Name,
+		Short:         "Atomic call trees across BFT ledgers",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.AddCommand(app.Commands...)
+	return root
+}

@@ -1,0 +1,14 @@
+// Command calltree runs validators, devnets and clients, with the Harbourline contracts and their load generator.
+package main
+
+import (
+	"harbourline.example/calltree/cli"
+	"harbourline.example/calltree/harbourline"
+)
+
+func main() {
+	cli.Main(cli.App{
+		Name:      "calltree",
+		Contracts: harbourline.Contracts(),
+	})
+}

@@ -1,0 +1,171 @@
+// Package faultproxy is a SOCKS5 proxy that delays and drops the traffic between a devnet's validators, so that
+// network faults need neither root nor any code in the validator.
+//
+// Validators send only on connections that they dialled, so a connection has one direction. A partition treats it as
+// badly as a real network can: nothing gets through, nobody is told, and the sender's buffers fill. When the partition
+// ends the connection is broken, and what was in flight is lost.
+package faultproxy
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	chunkBytes     = 32 << 10
+	chunksInFlight = 512 // on one delayed connection, each way
+)
+
+// Proxy connects the validators that it was told about, and nothing else.
+type Proxy struct {
+	listener net.Listener
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+	rules    atomic.Pointer[rules]
+
+	mu        sync.Mutex
+	byName    map[string]Place
+	byAddress map[string]Place
+}
+
+// Serve starts a proxy, which takes over the listener.
+func Serve(listener net.Listener) *Proxy {
+	ctx, stop := context.WithCancel(context.Background())
+	p := &Proxy{listener: listener, stop: stop, byName: map[string]Place{}, byAddress: map[string]Place{}}
+	p.rules.Store(&rules{replaced: make(chan struct{})})
+	p.running.Go(func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			p.running.Go(func() { p.connect(ctx, conn) })
+		}
+	})
+	return p
+}
+
+// Address is where validators reach the proxy.
+func (p *Proxy) Address() string { return p.listener.Addr().String() }
+
+// Admit lets a validator dial, with its name as the user name, and be dialled at its address.
+func (p *Proxy) Admit(name, address string, place Place) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.byName[name], p.byAddress[address] = place, place
+}
+
+// Close breaks every connection.
+func (p *Proxy) Close() {
+	p.stop()
+	p.listener.Close()
+	p.running.Wait()
+}
+
+func (p *Proxy) route(name, address string) (*route, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	from, knowsName := p.byName[name]
+	to, knowsAddress := p.byAddress[address]
+	return &route{rules: &p.rules, from: from, to: to}, knowsName && knowsAddress
+}
+
+func (p *Proxy) connect(ctx context.Context, caller net.Conn) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { caller.Close() })
+
+	name, address, err := readRequest(caller)
+	if err != nil {
+		return
+	}
+	route, known := p.route(name, address)
+	if !known {
+		reply(caller, replyForbidden)
+		return
+	}
+	if !route.passes(ctx) {
+		return
+	}
+	callee, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		reply(caller, replyRefused)
+		return
+	}
+	context.AfterFunc(ctx, func() { callee.Close() })
+	reply(caller, replyConnected)
+
+	p.running.Go(func() {
+		route.carry(ctx, caller, callee)
+		hangUp()
+	})
+	route.carry(ctx, callee, caller)
+}
+
+// route is the way from the validator that dialled to the one that it dialled.
+type route struct {
+	rules    *atomic.Pointer[rules]
+	from, to Place
+}
+
+// passes reports whether the route is open. If it is not, it returns only when the partition has ended.
+func (r *route) passes(ctx context.Context) bool {
+	for open := true; ; open = false {
+		rules := r.rules.Load()
+		if !rules.drops(r.from, r.to) {
+			return open
+		}
+		select {
+		case <-rules.replaced:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+type chunk struct {
+	bytes []byte
+	due   time.Time
+}
+
+// carry copies one way, until the source ends or a partition has swallowed something.
+func (r *route) carry(ctx context.Context, source, destination net.Conn) {
+	inFlight := make(chan chunk, chunksInFlight)
+	go r.collect(ctx, source, inFlight)
+	for next := range inFlight {
+		if wait := time.Until(next.due); wait > 0 {
+			select {
+			case <-time.After(wait):
+			case <-ctx.Done():
+				return
+			}
+		}
+		if !r.passes(ctx) {
+			return
+		}
+		if _, err := destination.Write(next.bytes); err != nil {
+			return
+		}
+	}
+	r.passes(ctx) // A partition also hides that the other end has gone.
+}
+
+func (r *route) collect(ctx context.Context, source net.Conn, inFlight chan<- chunk) {
+	defer close(inFlight)
+	buffer := make([]byte, chunkBytes)
+	for {
+		size, err := source.Read(buffer)
+		if err != nil {
+			return
+		}
+		select {
+		case inFlight <- chunk{bytes.Clone(buffer[:size]), time.Now().Add(r.rules.Load().delay(r.from, r.to))}:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package faultproxy
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/net/proxy"
+)
+
+func listen(t *testing.T) net.Listener {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+// echoBehindProxy admits a caller named cash-0, and a validator of fx that sends back what it gets.
+func echoBehindProxy(t *testing.T) (p *Proxy, echoAddress string) {
+	t.Helper()
+	echo := listen(t)
+	go func() {
+		for {
+			conn, err := echo.Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				defer conn.Close()
+				_, _ = io.Copy(conn, conn)
+			}()
+		}
+	}()
+	p = Serve(listen(t))
+	t.Cleanup(p.Close)
+	p.Admit("cash-0", listen(t).Addr().String(), Place{"cash", 0})
+	p.Admit("fx-0", echo.Addr().String(), Place{"fx", 0})
+	return p, echo.Addr().String()
+}
+
+func dial(p *Proxy, user, address string) (net.Conn, error) {
+	dialer, err := proxy.SOCKS5("tcp", p.Address(), &proxy.Auth{User: user, Password: "-"}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return dialer.Dial("tcp", address)
+}
+
+func mustDial(t *testing.T, p *Proxy, address string) net.Conn {
+	t.Helper()
+	conn, err := dial(p, "cash-0", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func roundTrip(conn net.Conn, patience time.Duration) error {
+	_, writeErr := conn.Write([]byte{1})
+	deadlineErr := conn.SetReadDeadline(time.Now().Add(patience))
+	_, readErr := conn.Read(make([]byte, 1))
+	return errors.Join(writeErr, deadlineErr, readErr)
+}
+
+func TestPartitionIsSilentAndLosesWhatWasInFlight(t *testing.T) {
+	p, address := echoBehindProxy(t)
+	conn := mustDial(t, p, address)
+	p.Cut(Inbound("cash"))
+	if err := roundTrip(conn, time.Minute); err != nil {
+		t.Fatalf("a partition of the other direction stopped the link: %v", err)
+	}
+	p.Cut(Outbound("cash"))
+	if err := roundTrip(conn, 500*time.Millisecond); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("during the partition: %v, want silence", err)
+	}
+	p.Heal()
+	if err := roundTrip(conn, time.Minute); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("after the partition: %v, want a broken link", err)
+	}
+	if err := roundTrip(mustDial(t, p, address), time.Minute); err != nil {
+		t.Fatalf("on a fresh link: %v", err)
+	}
+}
+
+func TestDelayHoldsBytesBackEachWay(t *testing.T) {
+	const delay = 30 * time.Millisecond
+	p, address := echoBehindProxy(t)
+	p.Delay(0, delay)
+	conn := mustDial(t, p, address)
+	began := time.Now()
+	if err := roundTrip(conn, time.Minute); err != nil || time.Since(began) < 2*delay {
+		t.Fatalf("came back after %v with %v", time.Since(began), err)
+	}
+}
+
+func TestConnectsOnlyAdmittedValidators(t *testing.T) {
+	p, address := echoBehindProxy(t)
+	if _, err := dial(p, "stranger", address); err == nil {
+		t.Error("a stranger got through")
+	}
+	if _, err := dial(p, "cash-0", listen(t).Addr().String()); err == nil {
+		t.Error("reached an address that is no validator's")
+	}
+}
+
+func TestPartitions(t *testing.T) {
+	cash2, cash3, cash6, fx0, pool0 := Place{"cash", 2}, Place{"cash", 3}, Place{"cash", 6}, Place{"fx", 0}, Place{"pool", 0}
+	for name, c := range map[string]struct {
+		partition      Partition
+		dropped, spare [][2]Place
+	}{
+		"inbound":  {Inbound("cash"), [][2]Place{{fx0, cash2}}, [][2]Place{{cash2, fx0}, {cash2, cash3}, {fx0, pool0}}},
+		"outbound": {Outbound("cash"), [][2]Place{{cash2, fx0}}, [][2]Place{{fx0, cash2}, {cash2, cash3}, {fx0, pool0}}},
+		"between":  {Between("cash", "fx"), [][2]Place{{cash2, fx0}, {fx0, cash2}}, [][2]Place{{cash2, pool0}, {cash2, cash3}}},
+		"within":   {Within("cash", 3), [][2]Place{{cash2, cash3}, {cash6, cash2}}, [][2]Place{{cash3, cash6}, {cash6, fx0}}},
+	} {
+		for _, link := range c.dropped {
+			if !c.partition(link[0], link[1]) {
+				t.Errorf("%s spares %v", name, link)
+			}
+		}
+		for _, link := range c.spare {
+			if c.partition(link[0], link[1]) {
+				t.Errorf("%s drops %v", name, link)
+			}
+		}
+	}
+}
+
+func FuzzReadRequest(f *testing.F) {
+	f.Add([]byte("\x05\x01\x02\x01\x01a\x01b\x05\x01\x00\x01\x7f\x00\x00\x01\x00\x50"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _, err := readRequest(struct {
+			io.Reader
+			io.Writer
+		}{bytes.NewReader(data), io.Discard})
+		if err == nil && data[0] != socksVersion {
+			t.Fatal("accepted another protocol")
+		}
+	})
+}

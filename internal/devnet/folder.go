@@ -1,0 +1,210 @@
+package devnet
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/config"
+	"harbourline.example/calltree/internal/devnet/faultproxy"
+	"harbourline.example/calltree/internal/genesis"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/wire"
+)
+
+// What a devnet's folder holds, besides what every network folder does.
+const (
+	lockFile         = "devnet.lock"
+	seatsFile        = "seats.json" // for each ledger, the names of its validators by seat
+	validatorsFolder = "validators"
+	stateFolder      = "state"
+)
+
+type seating map[string][limits.Seats]string
+
+// open loads the devnet in the folder, after founding it if the folder is empty.
+func (n *Network) open() error {
+	var seats seating
+	err := readJSON(filepath.Join(n.Dir, seatsFile), &seats)
+	if errors.Is(err, fs.ErrNotExist) {
+		seats, err = n.found()
+	}
+	if err != nil {
+		return err
+	}
+	folder, err := config.OpenNetwork(n.Dir)
+	if err != nil {
+		return err
+	}
+	n.Genesis = folder.Genesis
+	if n.Keys, err = folder.Keys(); err != nil {
+		return err
+	}
+	for name, names := range seats {
+		n.ledgers[name] = new(ledger)
+		for seat, validatorName := range names {
+			if n.ledgers[name].seats[seat], err = n.load(validatorName, faultproxy.Place{Ledger: name, Seat: seat}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (n *Network) found() (seating, error) {
+	if entries, _ := os.ReadDir(n.Dir); len(entries) > 1 {
+		return nil, fmt.Errorf("%s holds something other than a devnet: choose an empty folder", n.Dir)
+	}
+	var members []*wire.Member
+	for _, name := range n.config.Members {
+		member, _, err := config.NewMember(n.Dir, name, identity.GenerateKey())
+		if err != nil {
+			return nil, err
+		}
+		member.Auditor = slices.Contains(n.config.Auditors, name)
+		members = append(members, member)
+	}
+	ledgers := make([]*wire.LedgerGenesis, len(n.config.Ledgers))
+	var founding errgroup.Group
+	for i, ledger := range n.config.Ledgers {
+		founding.Go(func() (err error) {
+			ledgers[i], err = n.foundLedger(ledger)
+			return err
+		})
+	}
+	if err := founding.Wait(); err != nil {
+		return nil, err
+	}
+	file, err := genesis.Assemble(cmp.Or(n.config.Name, "devnet"), members, ledgers)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(filepath.Join(n.Dir, config.GenesisFile), file.Bytes, 0o644); err != nil {
+		return nil, err
+	}
+	seats := seating{}
+	for _, ledger := range ledgers {
+		var names [limits.Seats]string
+		for seat, validator := range ledger.Validators.Validators {
+			names[seat] = validator.Name
+		}
+		seats[ledger.Validators.Ledger] = names
+	}
+	return seats, writeJSON(filepath.Join(n.Dir, seatsFile), seats)
+}
+
+func (n *Network) foundLedger(ledger Ledger) (founding *wire.LedgerGenesis, err error) {
+	if err := request.CheckName("ledger name", ledger.Name); err != nil {
+		return nil, err
+	}
+	founding = &wire.LedgerGenesis{
+		Validators: &wire.ValidatorSet{Ledger: ledger.Name, Scheme: cmp.Or(ledger.Scheme, genesis.DefaultScheme)},
+		Engine:     cmp.Or(ledger.Engine, genesis.DefaultEngine), Contracts: ledger.Contracts, Limits: ledger.Limits,
+	}
+	if ledger.State != nil {
+		if founding.StateHash, err = writeState(filepath.Join(n.Dir, stateFile(ledger.Name)), ledger.State); err != nil {
+			return nil, fmt.Errorf("the first state of %s: %w", ledger.Name, err)
+		}
+	}
+	for seat := range limits.Seats {
+		public, err := n.create(fmt.Sprintf("%s-v%d", ledger.Name, seat), ledger.Name, ledger.State != nil)
+		if err != nil {
+			return nil, err
+		}
+		founding.Validators.Validators = append(founding.Validators.Validators, public)
+	}
+	return founding, nil
+}
+
+func stateFile(ledger string) string { return filepath.Join(stateFolder, ledger+".jsonl") }
+
+func writeState(path string, write func(io.Writer) error) (hash []byte, err error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	buffered := bufio.NewWriter(file)
+	if err := errors.Join(write(buffered), buffered.Flush(), file.Close()); err != nil {
+		return nil, err
+	}
+	return genesis.HashState(path)
+}
+
+// create makes a validator's folder, with new keys and ports.
+func (n *Network) create(name, ledger string, hasState bool) (*wire.Validator, error) {
+	ports, err := n.ports.take(3)
+	if err != nil {
+		return nil, err
+	}
+	settings := config.DefaultValidator()
+	settings.Name, settings.Ledger = name, ledger
+	settings.Genesis = filepath.Join("..", "..", config.GenesisFile)
+	if hasState {
+		settings.State = filepath.Join("..", "..", stateFile(ledger))
+	}
+	settings.PeerListen = net.JoinHostPort(loopback, strconv.Itoa(ports[0]))
+	settings.APIListen = net.JoinHostPort(n.ports.host, strconv.Itoa(ports[1]))
+	settings.AdminListen = net.JoinHostPort(loopback, strconv.Itoa(ports[2]))
+	if n.config.Configure != nil {
+		n.config.Configure(settings)
+	}
+	return settings.Create(filepath.Join(n.Dir, validatorsFolder, name), settings.PeerListen, settings.APIListen)
+}
+
+// load takes charge of a validator's folder.
+func (n *Network) load(name string, place faultproxy.Place) (v *validator, err error) {
+	v = &validator{network: n, place: place, dir: filepath.Join(n.Dir, validatorsFolder, name)}
+	if v.settings, err = config.LoadValidator(v.dir); err != nil {
+		return nil, err
+	}
+	if v.public, err = config.ReadPublicValidator(filepath.Join(v.dir, config.PublicFile)); err != nil {
+		return nil, err
+	}
+	for _, address := range []string{v.settings.PeerListen, v.settings.APIListen, v.settings.AdminListen} {
+		if err := n.ports.retake(address); err != nil {
+			return nil, err
+		}
+	}
+	if n.proxy != nil {
+		n.proxy.Admit(name, v.public.PeerAddress, place)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.stopped {
+		return nil, errors.New("the devnet has stopped")
+	}
+	n.all = append(n.all, v)
+	return v, nil
+}
+
+func readJSON(path string, value any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, value)
+}
+
+func writeJSON(path string, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o600)
+}
