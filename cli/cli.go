@@ -3,12 +3,16 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/signal"
+	"runtime/debug"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -60,6 +64,10 @@ type exitError struct {
 	code int
 }
 
+func usageError(format string, args ...any) error {
+	return exitError{fmt.Errorf(format, args...), exitUsage}
+}
+
 // Main runs the command line, and exits.
 func Main(app App) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
@@ -98,9 +106,46 @@ func (app App) rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           app.Name,
 		Short:         "Atomic call trees across BFT ledgers",
+		Version:       version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(app.Commands...)
+	for _, section := range []struct {
+		title    string
+		commands []*cobra.Command
+	}{
+		{"Try it:", append(slices.Clone(app.Commands), app.devnetCommand())},
+		{"For members:", []*cobra.Command{
+			app.profileCommand(),
+		}},
+		{"For operators:", []*cobra.Command{
+			app.memberCommand(), app.genesisCommand(),
+		}},
+	} {
+		root.AddGroup(&cobra.Group{ID: section.title, Title: section.title})
+		for _, command := range section.commands {
+			command.GroupID = section.title
+			root.AddCommand(command)
+		}
+	}
 	return root
+}
+
+// group makes a command that only holds others.
+func group(name, short string, commands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs}
+	command.RunE = func(*cobra.Command, []string) error { return command.Help() }
+	command.AddCommand(commands...)
+	return command
+}
+
+// examples lays out command lines for a command's help.
+func (app App) examples(lines ...string) string {
+	return "  " + app.Name + " " + strings.Join(lines, "\n  "+app.Name+" ")
+}
+
+// version is the module's version as Go recorded it: a tag, or a commit.
+func version() string {
+	info, _ := debug.ReadBuildInfo()
+	return cmp.Or(info.Main.Version, "(devel)")
 }

@@ -7,8 +7,11 @@ import (
 )
 
 func main() {
+	devnetFlags, devnet := scenarioDevnet()
 	cli.Main(cli.App{
-		Name:      "calltree",
-		Contracts: harbourline.Contracts(),
+		Name:        "calltree",
+		Contracts:   harbourline.Contracts(),
+		Devnet:      devnet,
+		DevnetFlags: devnetFlags,
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/genesis"
@@ -100,4 +101,17 @@ func NewMember(dir, name string, key crypto.Signer) (member *wire.Member, public
 		return nil, "", err
 	}
 	return member, stem + ".json", WriteMessage(stem+".json", member)
+}
+
+// Foundings returns how each ledger began.
+func (n *Network) Foundings() []*wire.LedgerGenesis {
+	return slices.Concat(n.Genesis.Ledgers, n.Joined)
+}
+
+// Ledgers names the ledgers.
+func (n *Network) Ledgers() (names []string) {
+	for _, ledger := range n.Foundings() {
+		names = append(names, ledger.Validators.Ledger)
+	}
+	return names
 }

@@ -179,3 +179,28 @@ func (f Fault) String() string {
 
 // Duration is Ms as a duration.
 func (f Fault) Duration() time.Duration { return time.Duration(*f.Ms * float64(time.Millisecond)) }
+
+// Parse reads the fields of a fault from a command's arguments, those that its kind needs first, and checks it.
+func Parse(kind string, args, ledgers []string) (Fault, error) {
+	f := Fault{Kind: kind}
+	texts := map[string]*string{
+		"ledger": &f.Ledger, "validator": (*string)(&f.Validator), "how": &f.How,
+		"direction": &f.Direction, "peer": &f.Peer, "between": &f.Between,
+	}
+	fields := slices.Concat(Kinds[kind].Needs, Kinds[kind].Allows)
+	if len(args) > len(fields) {
+		return f, fmt.Errorf("%s takes at most %d arguments", kind, len(fields))
+	}
+	for i, arg := range args {
+		if text := texts[fields[i]]; text != nil {
+			*text = arg
+			continue
+		}
+		ms, err := strconv.ParseFloat(arg, 64)
+		if err != nil {
+			return f, fmt.Errorf("%s: %q is not a number of milliseconds", kind, arg)
+		}
+		f.Ms = &ms
+	}
+	return f, f.Check(ledgers)
+}

@@ -57,3 +57,13 @@ func Resolve(file string, paths ...*string) {
 		}
 	}
 }
+
+// WriteNew writes a file that does not exist yet.
+func WriteNew(path string, data []byte) error {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Close())
+}

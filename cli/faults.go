@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/internal/devnet"
+	"harbourline.example/calltree/internal/fault"
+)
+
+func (app App) faultCommands() (commands []*cobra.Command) {
+	for _, name := range slices.Sorted(maps.Keys(fault.Kinds)) {
+		commands = append(commands, app.faultCommand(name, fault.Kinds[name]))
+	}
+	return commands
+}
+
+func (app App) faultCommand(name string, kind fault.Kind) *cobra.Command {
+	samples := map[string]string{
+		"ledger": "cash", "peer": "fx", "validator": "3", "how": "forge", "ms": "400", "direction": "in", "between": "ledgers",
+	}
+	fields := slices.Concat(kind.Needs, kind.Allows)
+	use, example, long := name, "devnet "+name, kind.Effect+".\n"
+	for i, field := range fields {
+		placeholder := strings.ToUpper(field)
+		if choices := kind.Choices(field, nil); choices != nil {
+			long += "\n" + placeholder + " is one of " + strings.Join(choices, ", ") + "."
+		}
+		if i >= len(kind.Needs) {
+			placeholder = "[" + placeholder + "]"
+		}
+		use, example = use+" "+placeholder, example+" "+samples[field]
+	}
+	if name == "skew" {
+		long += "\nPut -- before a negative MS."
+	}
+	command := &cobra.Command{
+		Use: use, Short: kind.Effect, Long: long, Example: app.examples(example),
+		Args: cobra.RangeArgs(len(kind.Needs), len(fields)),
+	}
+	target := app.targetFlags(command)
+	command.ValidArgsFunction = func(_ *cobra.Command, args []string, _ string) ([]string, cobra.ShellCompDirective) {
+		if len(args) >= len(fields) {
+			return nil, cobra.ShellCompDirectiveNoFileComp
+		}
+		return kind.Choices(fields[len(args)], target.ledgerNames()), cobra.ShellCompDirectiveNoFileComp
+	}
+	command.RunE = func(command *cobra.Command, args []string) error {
+		network, err := target.open()
+		if err != nil {
+			return err
+		}
+		f, err := fault.Parse(name, args, network.Ledgers())
+		if err != nil {
+			return usageError("%w", err)
+		}
+		return devnet.Send(command.Context(), network.Dir, f)
+	}
+	return command
+}

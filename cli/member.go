@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/config"
+)
+
+func (app App) memberCommand() *cobra.Command {
+	var p256 bool
+	create := &cobra.Command{
+		Use:     "init NAME NETWORK",
+		Short:   "Make a member's key in a network folder, and the public file to pass on",
+		Example: app.examples("member init inst07 ~/harbourline"),
+		Args:    cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, args []string) (err error) {
+			var key crypto.Signer = identity.GenerateKey()
+			if p256 {
+				if key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {
+					return err
+				}
+			}
+			member, publicFile, err := config.NewMember(args[1], args[0], key)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Made the key of %s: %x\nPass on %s.\n", member.Name, member.PublicKey, publicFile)
+			return nil
+		},
+	}
+	create.Flags().BoolVar(&p256, "p256", false, "make a P-256 key instead of an Ed25519 one")
+	return group("member", "Make a member's key", create)
+}
