@@ -16,14 +16,14 @@ import (
 
 // Fault is something done to a running network. Its JSON form is that of a workload's fault line.
 type Fault struct {
-	Kind      string   `json:"fault,omitempty"`
-	Ledger    string   `json:"ledger,omitempty"`
-	Validator Target   `json:"validator,omitempty"`
-	How       string   `json:"how,omitempty"`
-	Ms        *float64 `json:"ms,omitempty"`
-	Direction string   `json:"direction,omitempty"`
-	Peer      string   `json:"peer,omitempty"`
-	Between   string   `json:"between,omitempty"`
+	Kind      string   `json:"fault,omitzero"`
+	Ledger    string   `json:"ledger,omitzero"`
+	Validator Target   `json:"validator,omitzero"`
+	How       string   `json:"how,omitzero"`
+	Ms        *float64 `json:"ms,omitzero"`
+	Direction string   `json:"direction,omitzero"`
+	Peer      string   `json:"peer,omitzero"`
+	Between   string   `json:"between,omitzero"`
 }
 
 // Target is the validator that a fault hits: a seat's number, Leader or All.
