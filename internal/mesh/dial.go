@@ -81,7 +81,10 @@ func (m *Mesh) dial(ctx context.Context, to entry) (*conn, error) {
 	config.Certificates = []tls.Certificate{m.certificate}
 	c := newConn(raw, tls.Client, config)
 	defer context.AfterFunc(ctx, c.close)()
-	if err := m.introduce(c, to.Ledger); err != nil {
+	if err = c.Handshake(); err == nil {
+		err = m.introduce(c, to.Ledger)
+	}
+	if err != nil {
 		c.close()
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 
@@ -30,8 +29,6 @@ type entry struct {
 // directory knows the validators in the roster, and those to whom handovers lead from there. Without the second kind, a
 // validator that missed some rotations could never hear from those who can tell it about them.
 type directory struct {
-	follow func(*wire.ValidatorSet, *wire.Certificate) (*wire.ValidatorSet, error)
-
 	mu      sync.RWMutex
 	roster  Roster
 	listed  map[string]*wire.ValidatorSet // by the roster
@@ -39,8 +36,8 @@ type directory struct {
 	entries map[Key]entry
 }
 
-func newDirectory(follow func(*wire.ValidatorSet, *wire.Certificate) (*wire.ValidatorSet, error)) *directory {
-	return &directory{follow: follow, listed: map[string]*wire.ValidatorSet{}, proven: map[string]*wire.ValidatorSet{}}
+func newDirectory() *directory {
+	return &directory{listed: map[string]*wire.ValidatorSet{}, proven: map[string]*wire.ValidatorSet{}}
 }
 
 // update reports whether the entries may have changed.
@@ -91,15 +88,8 @@ func (d *directory) index() {
 	add(own, slices.Concat(d.roster.Guests, d.roster.Validators.GetValidators(), d.proven[own].GetValidators()))
 }
 
-// learn follows a ledger's handovers from the given set, and reports whether that led past what was known.
-func (d *directory) learn(set *wire.ValidatorSet, handovers []*wire.Certificate) (*wire.ValidatorSet, bool, error) {
-	for _, handover := range handovers {
-		next, err := d.follow(set, handover)
-		if err != nil {
-			return nil, false, fmt.Errorf("the handover of %s from epoch %d: %w", set.GetLedger(), set.GetEpoch(), err)
-		}
-		set = next
-	}
+// learn takes a set that handovers have led to, and reports whether it is newer than what was known.
+func (d *directory) learn(set *wire.ValidatorSet) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	newer := set.GetEpoch() > d.proven[set.GetLedger()].GetEpoch()
@@ -107,7 +97,7 @@ func (d *directory) learn(set *wire.ValidatorSet, handovers []*wire.Certificate)
 		d.proven[set.GetLedger()] = set
 		d.index()
 	}
-	return set, newer, nil
+	return newer
 }
 
 func (d *directory) newest(ledger string) *wire.ValidatorSet {

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/mesh/meshpb"
 	"harbourline.example/calltree/wire"
@@ -111,10 +112,10 @@ func (g *greeting) take(message []byte) error {
 	case g.theirs == nil || g.theirs.GetLedger() != g.heard.GetLedger():
 		return fmt.Errorf("its ledger %.64q is not registered here", g.heard.GetLedger())
 	}
-	theirs, newer, err := g.mesh.directory.learn(g.theirs, g.heard.GetHandovers())
-	if newer {
+	var err error
+	g.theirs, err = certify.Follow(g.mesh.config.Verifier, g.mesh.config.Consortium, g.theirs, g.heard.GetHandovers())
+	if g.mesh.directory.learn(g.theirs) {
 		g.mesh.reconcile()
 	}
-	g.theirs = theirs
 	return err
 }

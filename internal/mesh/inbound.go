@@ -55,7 +55,7 @@ func (m *Mesh) serve(ctx, greeting context.Context, raw net.Conn) {
 	defer context.AfterFunc(ctx, c.close)()
 
 	greeted := context.AfterFunc(greeting, c.close)
-	peer, err := m.identify(greeting, c)
+	peer, err := m.identify(c)
 	greeted()
 	if err != nil {
 		m.config.Log.Debug("turned a link away", "from", raw.RemoteAddr(), "error", err)
@@ -70,8 +70,8 @@ func (m *Mesh) serve(ctx, greeting context.Context, raw net.Conn) {
 }
 
 // identify finds out who has dialled, and waits for the ping by which a dialler picks one of its attempts.
-func (m *Mesh) identify(ctx context.Context, c *conn) (Peer, error) {
-	if err := c.HandshakeContext(ctx); err != nil {
+func (m *Mesh) identify(c *conn) (Peer, error) {
+	if err := c.Handshake(); err != nil {
 		return Peer{}, err
 	}
 	key, err := pin.Key(c.ConnectionState())

@@ -81,7 +81,7 @@ func (m *Mesh) maintain(ctx context.Context, l *link) {
 			return
 		}
 		err := m.carry(ctx, l, c)
-		if ctx.Err() == nil {
+		if err != nil && ctx.Err() == nil {
 			m.config.Log.Info("lost a link", "to", l.Name, "error", err)
 		}
 		// A peer that hangs up at once must not make this loop spin.
@@ -89,7 +89,7 @@ func (m *Mesh) maintain(ctx context.Context, l *link) {
 	}
 }
 
-// carry writes a link's messages to a connection until that fails. TCP alone would go on retrying through a partition,
+// carry writes a link's messages to a connection until that fails or is idle. TCP alone would go on retrying through a partition,
 // ever more rarely, and so be slow to notice the end of it. Therefore a ping goes along with the messages now and then,
 // and must be answered.
 func (m *Mesh) carry(ctx context.Context, l *link, c *conn) error {
@@ -109,8 +109,11 @@ func (m *Mesh) carry(ctx context.Context, l *link, c *conn) error {
 			answered.Store(true)
 		}
 	})
+	var idle <-chan time.Time
 	if l.Ledger == m.ledger {
 		m.workers.Go(func() { m.handler.Connected(l.Key) })
+	} else {
+		idle = time.Tick(idleTimeout)
 	}
 
 	var frames []frame
@@ -121,7 +124,7 @@ func (m *Mesh) carry(ctx context.Context, l *link, c *conn) error {
 			return context.Cause(ctx)
 		}
 		now := time.Now()
-		if now.Sub(pinged) >= pingEvery && answered.Swap(false) {
+		if now.Sub(pinged) >= pingEvery && (len(frames) > 0 || pinged.IsZero()) && answered.Swap(false) {
 			pinged = now
 			_ = c.SetReadDeadline(now.Add(pongTimeout))
 			_ = c.SetWriteDeadline(now.Add(writeTimeout))
@@ -133,6 +136,10 @@ func (m *Mesh) carry(ctx context.Context, l *link, c *conn) error {
 		clear(frames)
 		select {
 		case <-l.queued:
+		case <-idle:
+			if time.Since(pinged) >= idleTimeout {
+				return nil
+			}
 		case <-ctx.Done():
 		}
 	}

@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/net/proxy"
 
+	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/pin"
 	"harbourline.example/calltree/wire"
@@ -38,6 +39,7 @@ const (
 	pongTimeout      = limits.SuspectCapMs * time.Millisecond
 	pingEvery        = 500 * time.Millisecond // and only while there is something to send
 	writeTimeout     = 30 * time.Second
+	idleTimeout      = time.Minute // of a link to another ledger
 	firstRedialAfter = 25 * time.Millisecond
 	redialEvery      = time.Second
 )
@@ -89,10 +91,10 @@ type Config struct {
 	Listener net.Listener
 	// Proxy is the address of a SOCKS5 proxy to dial through, with Name as the user, or empty.
 	Proxy string
-	// Follow checks that a certificate ends a set's epoch, and returns the next set.
-	Follow func(*wire.ValidatorSet, *wire.Certificate) (*wire.ValidatorSet, error)
-	Roster Roster
-	Log    *slog.Logger
+	// Verifier checks the handovers that other validators show.
+	Verifier certify.Checker
+	Roster   Roster
+	Log      *slog.Logger
 }
 
 // Mesh is one validator's links. Its methods are safe for concurrent use.
@@ -128,7 +130,7 @@ func New(config Config) (*Mesh, error) {
 		ledger:      config.Roster.Validators.GetLedger(),
 		certificate: certificate,
 		dialer:      &net.Dialer{},
-		directory:   newDirectory(config.Follow),
+		directory:   newDirectory(),
 		links:       map[Key]*link{},
 		inbound:     map[Key]*inbound{},
 	}
@@ -137,7 +139,7 @@ func New(config Config) (*Mesh, error) {
 		if err != nil {
 			return nil, fmt.Errorf("proxy %s: %w", config.Proxy, err)
 		}
-		m.dialer = socks.(proxy.ContextDialer) //nolint:forcetypeassert // proxy.SOCKS5 documents no other kind.
+		m.dialer = socks.(proxy.ContextDialer)
 	}
 	m.Update(config.Roster)
 	return m, nil

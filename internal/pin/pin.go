@@ -30,7 +30,7 @@ func Certificate(key crypto.Signer) (tls.Certificate, error) {
 func Client(nodeKey []byte) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
-		InsecureSkipVerify: true, //nolint:gosec // The pinned key takes the place of a chain and a host name.
+		InsecureSkipVerify: true, // The pinned key takes the place of a chain and a host name.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			key, err := Key(state)
 			if err == nil && !bytes.Equal(key, nodeKey) {
