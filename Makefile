@@ -1,13 +1,24 @@
-.PHONY: build test lint generate
+.PHONY: build test lint generate release
+
+VERSION = $(shell git describe --tags --always --dirty --match 'v[0-9]*')
+RELEASE = calltree-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 build:
 	go build -o bin/ ./cmd/...
 
 test:
-	go test ./...
+	go test -timeout 30m ./...
 
 lint:
 	go tool -modfile=tools/lint/go.mod golangci-lint run
 
 generate:
 	go tool -modfile=tools/buf/go.mod buf generate
+
+release:
+	rm -rf dist/$(RELEASE)
+	go build -trimpath -ldflags=-s -o dist/$(RELEASE)/ ./cmd/...
+	git archive HEAD | tar -x -C dist/$(RELEASE) LICENSE README.md docs deploy examples
+	tar -czf dist/$(RELEASE).tar.gz -C dist $(RELEASE)
+	rm -r dist/$(RELEASE)
+	cd dist && shasum -a 256 $(RELEASE).tar.gz | tee $(RELEASE).tar.gz.sha256

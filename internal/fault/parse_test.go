@@ -1,0 +1,36 @@
+package fault
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestParse(t *testing.T) {
+	for line, wantErr := range map[string]string{
+		"kill cash all":         "",
+		"lie cash leader forge": "",
+		"skew fx 6 -1500.5":     "",
+		"isolate cash in":       "",
+		"delay 400 ledgers":     "",
+		"heal":                  "",
+		"melt":                  `unknown fault "melt"`,
+		"kill cash":             `needs "validator"`,
+		"kill cash 7":           `validator is "7"`,
+		"wipe cash all":         `validator is "all"`,
+		"split title":           `ledger is "title"`,
+		"cut cash cash":         "two ledgers",
+		"delay soon":            "not a number",
+		"delay -1":              "out of range",
+		"skew cash 0 NaN":       "out of range",
+		"heal cash":             "at most 0",
+	} {
+		words := strings.Fields(line)
+		f, err := Parse(words[0], words[1:], []string{"cash", "fx"})
+		switch {
+		case wantErr == "" && (err != nil || f.String() != line):
+			t.Errorf("%s: read as %q, %v", line, f, err)
+		case wantErr != "" && (err == nil || !strings.Contains(err.Error(), wantErr)):
+			t.Errorf("%s: got %v, want %q", line, err, wantErr)
+		}
+	}
+}
