@@ -29,6 +29,7 @@ const (
 	Window = 128
 
 	shareBytes         = 16 << 10
+	noticeBytes        = 256 << 10
 	recentCertificates = 1024
 	// askAfter doubles with each question, up to askEvery.
 	askAfter = 120 * time.Millisecond
@@ -176,7 +177,7 @@ func (n *Notary) finish(height uint64, certificate *wire.Certificate) {
 // Receive takes a message from a validator of this ledger, which may be lying.
 func (n *Notary) Receive(from order.NodeKey, message []byte) {
 	var notice nodepb.Notice
-	if len(message) > Window*shareBytes || proto.Unmarshal(message, &notice) != nil {
+	if len(message) > noticeBytes || proto.Unmarshal(message, &notice) != nil {
 		return
 	}
 	for _, share := range notice.GetShares() {
@@ -185,7 +186,7 @@ func (n *Notary) Receive(from order.NodeKey, message []byte) {
 		}
 	}
 	if wanted := notice.GetWanted(); wanted > 0 {
-		if shares := n.answer(from, wanted); len(shares) > 0 {
+		for shares := range slices.Chunk(n.answer(from, wanted), noticeBytes/shareBytes-1) {
 			n.Network.Send(from, encode(&nodepb.Notice{Shares: shares}))
 		}
 	}

@@ -15,13 +15,24 @@ const (
 	censoredBlocks = 8
 )
 
+// Wait is since when the leader has had something that belongs in a block. The zero Wait is for nothing.
+type Wait struct {
+	Since  time.Time
+	Height uint64
+}
+
+// Censored reports whether the wait has been too long for an honest leader.
+func (w Wait) Censored(now time.Time, height uint64) bool {
+	return !w.Since.IsZero() && now.Sub(w.Since) >= censoredAfter && height >= w.Height+censoredBlocks
+}
+
 // Review returns the requests that every validator should be shown, and whether blocks keep leaving one out.
 func (p *Pool) Review(now time.Time) (spread []Request, censored bool) {
 	for _, q := range p.queues {
 		oldest := q.items[0]
-		waited, blocks := now.Sub(oldest.since), p.height-oldest.sinceHeight
-		censored = censored || waited >= censoredAfter && blocks >= censoredBlocks
-		late := waited >= spreadAfter || waited >= stalledAfter && blocks == 0
+		censored = censored || oldest.wait.Censored(now, p.height)
+		waited := now.Sub(oldest.wait.Since)
+		late := waited >= spreadAfter || waited >= stalledAfter && p.height == oldest.wait.Height
 		if late && len(spread) < witnesses && now.Sub(oldest.spreadAt) >= max(spreadAfter, waited/2) {
 			oldest.spreadAt = now
 			spread = append(spread, oldest.Request)
@@ -33,6 +44,6 @@ func (p *Pool) Review(now time.Time) (spread []Request, censored bool) {
 // NewLeader starts every request's wait again.
 func (p *Pool) NewLeader(now time.Time) {
 	for _, waiting := range p.items {
-		waiting.since, waiting.sinceHeight = now, p.height
+		waiting.wait = Wait{now, p.height}
 	}
 }

@@ -53,10 +53,8 @@ type item struct {
 	origin    Origin
 	queue     *queue
 	delivered bool
-	// The request has waited for the present leader since this time and height.
-	since       time.Time
-	sinceHeight uint64
-	spreadAt    time.Time
+	wait      Wait // for the present leader
+	spreadAt  time.Time
 }
 
 func (i *item) cost() int { return len(i.Raw) + itemOverhead }
@@ -89,16 +87,15 @@ type Pool struct {
 	recent, older map[uint64]uint64
 }
 
-// New returns an empty pool.
-func New() *Pool {
-	return &Pool{seed: maphash.MakeSeed(), items: map[uint64]*item{}, lanes: map[lane]*queue{}, recent: map[uint64]uint64{}}
+// New returns an empty pool for a ledger at a height.
+func New(height uint64) *Pool {
+	return &Pool{
+		seed: maphash.MakeSeed(), items: map[uint64]*item{}, lanes: map[lane]*queue{}, height: height, recent: map[uint64]uint64{},
+	}
 }
 
 // Len returns the number of requests that have not been delivered.
 func (p *Pool) Len() int { return len(p.items) }
-
-// Height returns the last delivered height.
-func (p *Pool) Height() uint64 { return p.height }
 
 // Has reports whether a request is waiting.
 func (p *Pool) Has(raw []byte) bool { return p.items[p.key(raw)] != nil }
@@ -116,7 +113,7 @@ func (p *Pool) Add(now time.Time, origin Origin, request Request) bool {
 	if p.items[key] != nil {
 		return true
 	}
-	added := &item{Request: request, origin: origin, since: now, sinceHeight: p.height}
+	added := &item{Request: request, origin: origin, wait: Wait{now, p.height}}
 	lane := lane{request.Kind, request.Submitter}
 	q := p.lanes[lane]
 	if p.bytes[origin]+added.cost() > originBytes || q != nil && q.bytes[origin]+added.cost() > p.share() {

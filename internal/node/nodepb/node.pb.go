@@ -515,9 +515,9 @@ type Manifest struct {
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Height  uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Anchor  []byte                 `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
-	// The SHA-256 of each part. The first record_parts are the checkpoint's record, and the rest are runs of keys.
-	Parts         [][]byte `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
-	RecordParts   uint32   `protobuf:"varint,5,opt,name=record_parts,json=recordParts,proto3" json:"record_parts,omitempty"`
+	// The SHA-256 of each part, end to end. The first record_parts hold Checkpoint.saved, and the rest are runs of keys.
+	Parts         []byte `protobuf:"bytes,4,opt,name=parts,proto3" json:"parts,omitempty"`
+	RecordParts   uint32 `protobuf:"varint,5,opt,name=record_parts,json=recordParts,proto3" json:"record_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,7 +573,7 @@ func (x *Manifest) GetAnchor() []byte {
 	return nil
 }
 
-func (x *Manifest) GetParts() [][]byte {
+func (x *Manifest) GetParts() []byte {
 	if x != nil {
 		return x.Parts
 	}
@@ -889,7 +889,7 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06anchor\x18\x03 \x01(\fR\x06anchor\x12\x14\n" +
-	"\x05parts\x18\x04 \x03(\fR\x05parts\x12!\n" +
+	"\x05parts\x18\x04 \x01(\fR\x05parts\x12!\n" +
 	"\frecord_parts\x18\x05 \x01(\rR\vrecordParts\"H\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +

@@ -1,0 +1,213 @@
+package snapshot
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/store"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	askEvery     = 100 * time.Millisecond
+	renewEvery   = pinIdle / 10
+	listPatience = 3 * time.Second
+	// vouchPatience doubles each time that it runs out, since the state may be large.
+	vouchPatience = time.Minute
+	// partPatience doubles each time that every source has been tried, up to lastPatience.
+	partPatience  = 500 * time.Millisecond
+	lastPatience  = 8 * time.Second
+	listedHeights = 64
+)
+
+// ErrUnavailable means that no checkpoint could be had this time.
+var ErrUnavailable = errors.New("too few validators offer a snapshot")
+
+// Fetcher gets checkpoints from the other validators.
+type Fetcher struct {
+	Config
+	inbox
+	validators func() *wire.ValidatorSet
+	patience   time.Duration
+}
+
+// NewFetcher returns a Fetcher that believes three of the newest validators that it knows.
+func NewFetcher(config Config, validators func() *wire.ValidatorSet) *Fetcher {
+	return &Fetcher{Config: config, inbox: make(inbox, queuedMessages), validators: validators, patience: vouchPatience}
+}
+
+// offer is a checkpoint that enough validators have vouched for.
+type offer struct {
+	*nodepb.Manifest
+	sources []order.NodeKey
+	proof   []byte
+}
+
+// Fetch fills an empty store with a checkpoint at or above a height, and returns the record to commit with it.
+func (f *Fetcher) Fetch(ctx context.Context, atLeast uint64, state *store.Store) (*nodepb.Checkpoint, error) {
+	o, err := f.agree(ctx, max(atLeast, 1))
+	if err != nil {
+		return nil, err
+	}
+	f.Log.Info("fetching a snapshot", "height", o.GetHeight(), "parts", len(o.GetParts())/sha256.Size)
+	record := &nodepb.Checkpoint{
+		Consortium: f.Consortium,
+		Ledger:     f.Ledger,
+		Height:     o.GetHeight(),
+		Anchor:     &nodepb.Anchor{Agreed: o.GetAnchor(), Proof: o.proof},
+	}
+	return record, f.download(ctx, o, func(index uint32, part []byte) error {
+		if index >= o.GetRecordParts() {
+			return writePart(state, part)
+		}
+		record.Saved = append(record.Saved, part...)
+		return nil
+	})
+}
+
+// agree pins the newest checkpoint that three validators hold, and waits for three to describe it alike.
+func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
+	ticker := time.NewTicker(askEvery)
+	defer ticker.Stop()
+	held, vouches := map[order.NodeKey][]uint64{}, map[order.NodeKey]*nodepb.Vouch{}
+	var height uint64
+	for began := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case m := <-f.inbox:
+			if heights := m.GetHeld().GetHeights(); m.GetHeld() != nil && len(heights) <= listedHeights {
+				held[m.from] = heights
+			}
+			if f.signed(m.from, m.GetVouch()) {
+				vouches[m.from] = m.GetVouch()
+				if o, err := f.match(vouches, m.GetVouch(), height); o != nil || err != nil {
+					return o, err
+				}
+			}
+		case <-ticker.C:
+			seats := f.seats()
+			if common := commonHeights(held, seats, atLeast); !slices.Contains(common, height) {
+				height = slices.Max(append(common, 0))
+			}
+			if height == 0 && time.Since(began) > listPatience {
+				return nil, ErrUnavailable
+			}
+			if time.Since(began) > f.patience {
+				f.patience *= 2
+				return nil, ErrUnavailable
+			}
+			f.ask(seats, &nodepb.Transfer{Step: &nodepb.Transfer_List{List: true}})
+			f.ask(seats, &nodepb.Transfer{Step: &nodepb.Transfer_Pin{Pin: height}})
+		}
+	}
+}
+
+func (f *Fetcher) seats() (keys []order.NodeKey) {
+	for _, validator := range f.validators().GetValidators() {
+		keys = append(keys, order.NodeKey(validator.GetNodeKey()))
+	}
+	return keys
+}
+
+func (f *Fetcher) ask(peers []order.NodeKey, transfer *nodepb.Transfer) {
+	for _, peer := range peers {
+		f.send(peer, transfer)
+	}
+}
+
+func commonHeights(held map[order.NodeKey][]uint64, seats []order.NodeKey, atLeast uint64) (common []uint64) {
+	holders := map[uint64]int{}
+	for _, seat := range seats {
+		for _, height := range slices.Compact(slices.Sorted(slices.Values(held[seat]))) {
+			if holders[height]++; holders[height] == vouchers && height >= atLeast {
+				common = append(common, height)
+			}
+		}
+	}
+	return common
+}
+
+func (f *Fetcher) signed(by order.NodeKey, vouch *nodepb.Vouch) bool {
+	signature := &wire.Signature{PublicKey: by[:], Signature: vouch.GetSignature()}
+	return vouch != nil && identity.Claim{Digest: f.digest(vouch.GetManifest()), Signature: signature}.Valid()
+}
+
+// match returns an offer if enough seats have signed the same manifest as the latest vouch, for the wanted height.
+func (f *Fetcher) match(vouches map[order.NodeKey]*nodepb.Vouch, latest *nodepb.Vouch, height uint64) (*offer, error) {
+	o := &offer{Manifest: &nodepb.Manifest{}}
+	o.sources = slices.DeleteFunc(f.seats(), func(seat order.NodeKey) bool {
+		return vouches[seat] == nil || !bytes.Equal(vouches[seat].GetManifest(), latest.GetManifest())
+	})
+	if len(o.sources) < vouchers || proto.Unmarshal(latest.GetManifest(), o.Manifest) != nil || o.GetHeight() != height {
+		return nil, nil
+	}
+	if o.GetVersion() > limits.Version {
+		return nil, fmt.Errorf("the ledger's snapshots are of version %d: this validator needs a newer binary", o.GetVersion())
+	}
+	// A source is drawn at random, so that one whose anchor the engine refuses is not chosen for ever.
+	rand.Shuffle(len(o.sources), func(i, j int) { o.sources[i], o.sources[j] = o.sources[j], o.sources[i] })
+	o.proof = vouches[o.sources[0]].GetAnchorProof()
+	return o, nil
+}
+
+// download hands over the parts in order. It uses one source until the right part is slow to come from it.
+func (f *Fetcher) download(ctx context.Context, o *offer, use func(index uint32, part []byte) error) error {
+	hashes := slices.Collect(slices.Chunk(o.GetParts(), sha256.Size))
+	arrived := map[uint32][]byte{}
+	var next, asked uint32
+	source, patience := 0, partPatience
+	slow, renew := time.NewTimer(patience), time.NewTicker(renewEvery)
+	defer slow.Stop()
+	defer renew.Stop()
+	for int(next) < len(hashes) {
+		for ; int(asked) < len(hashes) && asked < next+partsInFlight; asked++ {
+			wanted := &nodepb.Part{Height: o.GetHeight(), Index: asked}
+			f.send(o.sources[source], &nodepb.Transfer{Step: &nodepb.Transfer_Fetch{Fetch: wanted}})
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-renew.C:
+			f.ask(f.seats(), &nodepb.Transfer{Step: &nodepb.Transfer_Pin{Pin: o.GetHeight()}})
+		case <-slow.C:
+			if source = (source + 1) % len(o.sources); source == 0 {
+				patience *= 2
+			}
+			if patience > lastPatience {
+				return ErrUnavailable
+			}
+			asked = next
+			slow.Reset(patience)
+		case m := <-f.inbox:
+			part, index := m.GetPart(), m.GetPart().GetIndex()
+			if part.GetHeight() != o.GetHeight() || index < next || index >= asked {
+				continue
+			}
+			if !bytes.Equal(hashPart(part.GetData()), hashes[index]) {
+				continue
+			}
+			arrived[index] = part.GetData()
+			for ; arrived[next] != nil; next++ {
+				if err := use(next, arrived[next]); err != nil {
+					return err
+				}
+				delete(arrived, next)
+				slow.Reset(patience)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,221 @@
+package snapshot
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/store"
+)
+
+// A pin keeps old state and old blocks on disk, and makes this validator read its whole state. So a peer has one pin at
+// a time, and both its rest between pins and the life of a pin grow with the time that the reading took.
+const (
+	pinIdle     = 30 * time.Second
+	pinLife     = time.Minute
+	lifePerRead = 100
+	restPerRead = 2
+)
+
+// Server offers a validator's checkpoints to the others.
+type Server struct {
+	Config
+	inbox
+	anchor  func(height uint64) (*order.Anchor, error)
+	workers sync.WaitGroup
+
+	mu   sync.Mutex
+	held []*checkpoint // oldest first
+	pins map[order.NodeKey]*pin
+}
+
+type checkpoint struct {
+	height uint64
+	state  *store.Snapshot
+	// users is how many goroutines are reading the state.
+	users      int
+	describing bool
+	*description
+}
+
+type description struct {
+	vouch *nodepb.Vouch
+	saved [][]byte
+	// after holds the key before each run of keys.
+	after []string
+	took  time.Duration
+}
+
+type pin struct {
+	*checkpoint
+	began, used time.Time
+}
+
+// NewServer returns a server with no checkpoint. The function is the ordering engine's Anchor.
+func NewServer(config Config, anchor func(height uint64) (*order.Anchor, error)) *Server {
+	return &Server{Config: config, inbox: make(inbox, queuedMessages), anchor: anchor, pins: map[order.NodeKey]*pin{}}
+}
+
+// Add takes over the newest checkpoint. It returns the height of the oldest one that is still offered.
+func (s *Server) Add(height uint64, state *store.Snapshot) (oldest uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.held = append(s.held, &checkpoint{height: height, state: state})
+	wanted := slices.Clone(s.held[max(0, len(s.held)-heldCheckpoints):])
+	for peer, p := range s.pins {
+		if p.description != nil && time.Since(p.began) > pinLife+lifePerRead*p.took || time.Since(p.used) > pinIdle {
+			delete(s.pins, peer)
+		} else {
+			wanted = append(wanted, p.checkpoint)
+		}
+	}
+	s.held = slices.DeleteFunc(s.held, func(c *checkpoint) bool {
+		unwanted := c.users == 0 && !slices.Contains(wanted, c)
+		if unwanted {
+			c.state.Close()
+		}
+		return unwanted
+	})
+	return s.held[0].height
+}
+
+// Run answers requests until the context ends.
+func (s *Server) Run(ctx context.Context) {
+	defer s.workers.Wait()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case request := <-s.inbox:
+			switch step := request.GetStep().(type) {
+			case *nodepb.Transfer_List:
+				s.list(request.from)
+			case *nodepb.Transfer_Pin:
+				s.pin(ctx, request.from, step.Pin)
+			case *nodepb.Transfer_Fetch:
+				s.fetch(request.from, step.Fetch)
+			}
+		}
+	}
+}
+
+// Close releases the checkpoints, after Run has returned.
+func (s *Server) Close() {
+	for _, c := range s.held {
+		c.state.Close()
+	}
+}
+
+func (s *Server) list(to order.NodeKey) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	held := &nodepb.Held{}
+	for _, c := range s.held {
+		held.Heights = append(held.Heights, c.height)
+	}
+	s.send(to, &nodepb.Transfer{Step: &nodepb.Transfer_Held{Held: held}})
+}
+
+func (s *Server) pin(ctx context.Context, peer order.NodeKey, height uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := s.pins[peer]
+	if p == nil || p.height != height {
+		newest := s.held[max(0, len(s.held)-heldCheckpoints):]
+		i := slices.IndexFunc(newest, func(c *checkpoint) bool { return c.height == height })
+		resting := p != nil && (p.describing || p.description != nil && time.Since(p.began) < restPerRead*p.took)
+		if i < 0 || resting {
+			return
+		}
+		p = &pin{checkpoint: newest[i], began: time.Now()}
+		s.pins[peer] = p
+	}
+	p.used = time.Now()
+	if p.description != nil {
+		s.send(peer, &nodepb.Transfer{Step: &nodepb.Transfer_Vouch{Vouch: p.vouch}})
+	} else if !p.describing {
+		p.describing = true
+		p.users++
+		s.workers.Go(func() {
+			described, err := s.describe(ctx, p.checkpoint)
+			if err != nil && ctx.Err() == nil {
+				s.Log.Warn("cannot offer a snapshot", "height", height, "error", err)
+			}
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			p.description, p.describing = described, false
+			p.users--
+		})
+	}
+}
+
+func (s *Server) describe(ctx context.Context, c *checkpoint) (*description, error) {
+	began := time.Now()
+	anchor, err := s.anchor(c.height)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := c.state.Record()
+	if err != nil {
+		return nil, err
+	}
+	var record nodepb.Checkpoint
+	if err := proto.Unmarshal(encoded, &record); err != nil {
+		return nil, err
+	}
+	d := &description{saved: slices.Collect(slices.Chunk(record.GetSaved(), partBytes))}
+	manifest := &nodepb.Manifest{
+		Version: limits.Version, Height: c.height, Anchor: anchor.Agreed, RecordParts: uint32(len(d.saved)),
+	}
+	for _, part := range d.saved {
+		manifest.Parts = append(manifest.Parts, hashPart(part)...)
+	}
+	for after := ""; ctx.Err() == nil; {
+		part, last, err := readPart(c.state, after)
+		if err != nil {
+			return nil, err
+		}
+		if len(part) == 0 {
+			d.vouch, err = s.vouch(manifest, anchor)
+			d.took = time.Since(began)
+			return d, err
+		}
+		manifest.Parts = append(manifest.Parts, hashPart(part)...)
+		d.after, after = append(d.after, after), last
+	}
+	return nil, ctx.Err()
+}
+
+func (s *Server) vouch(manifest *nodepb.Manifest, anchor *order.Anchor) (*nodepb.Vouch, error) {
+	encoded, err := proto.Marshal(manifest)
+	if err != nil {
+		return nil, err
+	}
+	signature, err := identity.Sign(s.Key, s.digest(encoded))
+	return &nodepb.Vouch{Manifest: encoded, Signature: signature.GetSignature(), AnchorProof: anchor.Proof}, err
+}
+
+func (s *Server) fetch(peer order.NodeKey, wanted *nodepb.Part) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := s.pins[peer]
+	if p == nil || p.height != wanted.GetHeight() || p.description == nil {
+		return
+	}
+	part := &nodepb.Part{Height: p.height, Index: wanted.GetIndex()}
+	switch index := int(wanted.GetIndex()); {
+	case index < len(p.saved):
+		part.Data = p.saved[index]
+	case index < len(p.saved)+len(p.after):
+		// The store reports its own failure, and the peer finds that the part does not match.
+		part.Data, _, _ = readPart(p.state, p.after[index-len(p.saved)])
+	}
+	s.send(peer, &nodepb.Transfer{Step: &nodepb.Transfer_Part{Part: part}})
+}

@@ -1,0 +1,100 @@
+// Package snapshot copies a checkpoint to a validator that cannot get there by replaying blocks.
+//
+// Every validator keeps its last few checkpoints readable, at no cost until one is asked for. The asker picks a height
+// that several hold, and pins it. Each of them then cuts that checkpoint into parts and signs the list of their hashes.
+// Three equal lists include an honest one, so each part can be checked as it arrives, whoever sends it.
+package snapshot
+
+import (
+	"crypto"
+	"crypto/sha256"
+	"errors"
+	"log/slog"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/store"
+)
+
+const (
+	vouchers = limits.Faulty + 1
+	// partBytes is the size past which a part is closed.
+	partBytes = 1 << 20
+	// partsInFlight is how many parts are asked for at once.
+	partsInFlight = 8
+	// heldCheckpoints is how many of the newest checkpoints can be pinned.
+	heldCheckpoints = 3
+	// queuedMessages wait to be handled. Past that they are dropped, and their sender asks again.
+	queuedMessages = 4 * partsInFlight
+)
+
+// Config is what both ends of a transfer need.
+type Config struct {
+	Consortium []byte
+	Ledger     string
+	Key        crypto.Signer
+	Network    order.Network
+	Log        *slog.Logger
+}
+
+func (c *Config) digest(manifest []byte) identity.Digest {
+	return identity.Hash("calltree/snapshot", c.Consortium, []byte(c.Ledger), manifest)
+}
+
+func (c *Config) send(to order.NodeKey, transfer *nodepb.Transfer) {
+	message, _ := proto.Marshal(transfer) // It has no strings, which alone can make this fail.
+	c.Network.Send(to, message)
+}
+
+type message struct {
+	from order.NodeKey
+	*nodepb.Transfer
+}
+
+// inbox is the queue between the network and one end of a transfer.
+type inbox chan message
+
+// Receive takes a message from a validator of this ledger, which may be lying. It does not block.
+func (in inbox) Receive(from order.NodeKey, encoded []byte) {
+	transfer := &nodepb.Transfer{}
+	if proto.Unmarshal(encoded, transfer) != nil {
+		return
+	}
+	select {
+	case in <- message{from, transfer}:
+	default:
+	}
+}
+
+// readPart encodes the run of keys that follows a key, and returns the last one. At the end the part is empty.
+func readPart(state *store.Snapshot, after string) (part []byte, last string, err error) {
+	part = make([]byte, 0, partBytes+partBytes/8)
+	err = state.Scan("", after, func(key string, value []byte) bool {
+		part, last = protowire.AppendBytes(protowire.AppendString(part, key), value), key
+		return len(part) < partBytes
+	})
+	return part, last, err
+}
+
+func writePart(state *store.Store, part []byte) error {
+	for len(part) > 0 {
+		key, keyBytes := protowire.ConsumeString(part)
+		value, valueBytes := protowire.ConsumeBytes(part[max(keyBytes, 0):])
+		if keyBytes < 0 || valueBytes < 0 {
+			return errors.New("a part that three validators vouched for is malformed")
+		}
+		state.Set(key, value)
+		part = part[keyBytes+valueBytes:]
+	}
+	return state.Spill()
+}
+
+func hashPart(part []byte) []byte {
+	hash := sha256.Sum256(part)
+	return hash[:]
+}
