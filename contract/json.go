@@ -13,10 +13,20 @@ var errMalformed = errors.New("malformed JSON")
 // usualBytes holds most values, so that encoding one allocates once.
 const usualBytes = 128
 
-func decode[T any](encoded []byte) (value T, ok bool) {
+// parse decodes JSON that a client or another contract wrote.
+func parse[T any](encoded []byte, unknown unknownFields) (value T, err error) {
+	if err := shapeOf[T]().check(encoded, unknown); err != nil {
+		return value, err
+	}
+	return decode[T](encoded)
+}
+
+func decode[T any](encoded []byte) (value T, err error) {
 	const flags = json.DontCopyString | json.DontMatchCaseInsensitiveStructFields | json.UseNumber
-	rest, err := json.Parse(encoded, &value, flags)
-	return value, err == nil && len(rest) == 0
+	if rest, err := json.Parse(encoded, &value, flags); err != nil || len(rest) > 0 {
+		return value, errMalformed
+	}
+	return value, nil
 }
 
 func encode[T any](ctx Context, value T) []byte {

@@ -21,13 +21,13 @@ func (n Native) MayRead(member, key string) bool { return n.Readable != nil && n
 // there unless it is tagged omitempty, no other may be, and an integer is not 1.0, "1" or null. Func panics if A holds
 // a type that cannot be an argument, such as a float. An error from run rejects the call as failed.
 func Func[A, R any](run func(Context, A) (R, error), rules ...Rule) Handler {
-	return &function[A, R]{run: run, rules: rules, args: shapeOf[A]()}
+	shapeOf[A]()
+	return &function[A, R]{run: run, rules: rules}
 }
 
 type function[A, R any] struct {
 	run   func(Context, A) (R, error)
 	rules []Rule
-	args  *shape
 }
 
 func (f *function[A, R]) Allows(host Host) bool {
@@ -36,18 +36,20 @@ func (f *function[A, R]) Allows(host Host) bool {
 
 func (f *function[A, R]) Run(host Host, encoded []byte) []byte {
 	ctx := Context{host}
-	if !host.Replaying() { // Otherwise the first run has checked them.
-		if err := f.args.check(encoded, refuseUnknown); err != nil {
-			ctx.Reject(Invalid, "arguments: %v", err)
-		}
-	}
-	args, ok := decode[A](encoded)
-	if !ok {
-		ctx.Reject(Invalid, "arguments: %v", errMalformed)
+	args, err := f.arguments(host, encoded)
+	if err != nil {
+		ctx.Reject(Invalid, "arguments: %v", err)
 	}
 	result, err := f.run(ctx, args)
 	if err != nil {
 		ctx.Reject(Failed, "%v", err)
 	}
 	return encode(ctx, result)
+}
+
+func (f *function[A, R]) arguments(host Host, encoded []byte) (A, error) {
+	if host.Replaying() { // The first run has checked them.
+		return decode[A](encoded)
+	}
+	return parse[A](encoded, refuseUnknown)
 }

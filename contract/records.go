@@ -71,8 +71,8 @@ func (r Records[T]) get(ctx Context, key string, lock Lock) (record T, found boo
 }
 
 func stored[T any](ctx Context, key string, encoded []byte) T {
-	record, ok := decode[T](encoded)
-	if !ok {
+	record, err := decode[T](encoded)
+	if err != nil {
 		ctx.Reject(Failed, "the record %s is not of the type that the contract expects", key)
 	}
 	return record

@@ -36,13 +36,9 @@ type Pending[R any] struct {
 // Wait returns the call's result. The tree is rejected as failed if that lacks a field of R or has one of another
 // type. Fields that R does not know are ignored, so that the called contract can add some.
 func (p Pending[R]) Wait() R {
-	encoded := p.ctx.host.Wait(p.call)
-	if err := shapeOf[R]().check(encoded, ignoreUnknown); err != nil {
+	result, err := parse[R](p.ctx.host.Wait(p.call), ignoreUnknown)
+	if err != nil {
 		p.ctx.Reject(Failed, "the result of %s: %v", p.method, err)
-	}
-	result, ok := decode[R](encoded)
-	if !ok {
-		p.ctx.Reject(Failed, "the result of %s: %v", p.method, errMalformed)
 	}
 	return result
 }
