@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,8 +25,27 @@ type Parcel struct {
 	decoded []*ledgerpb.Batch
 }
 
+// Hashes are a batch's own digest, and the chain hash of its stream up to it.
+type Hashes struct{ Digest, Chain []byte }
+
 // Unpack does the checks and the decoding that need no state.
 func Unpack(delivery *wire.Delivery, consortium []byte, destination string) (*Parcel, error) {
+	p, err := Prove(delivery, consortium, destination)
+	if err != nil {
+		return nil, err
+	}
+	for _, encoded := range delivery.Batches {
+		batch := &ledgerpb.Batch{}
+		if proto.Unmarshal(encoded, batch) != nil {
+			batch = nil
+		}
+		p.decoded = append(p.decoded, batch)
+	}
+	return p, nil
+}
+
+// Prove does only the checks, which is all that a carrier needs.
+func Prove(delivery *wire.Delivery, consortium []byte, destination string) (*Parcel, error) {
 	p := &Parcel{Delivery: delivery, Header: &wire.Header{}}
 	leaf := &wire.Leaf{}
 	if proto.Unmarshal(delivery.GetCertificate().GetHeader(), p.Header) != nil || proto.Unmarshal(delivery.GetHead().GetLeaf(), leaf) != nil {
@@ -40,37 +60,44 @@ func Unpack(delivery *wire.Delivery, consortium []byte, destination string) (*Pa
 		return nil, errors.New("the head is not that of a stream to this ledger")
 	case delivery.First == 0 || count > p.head.Sequence || delivery.First != p.head.Sequence-count+1:
 		return nil, errors.New("the batches do not lead up to the head")
+	case slices.ContainsFunc(delivery.Later, func(digest []byte) bool { return len(digest) != sha256.Size }):
+		return nil, errors.New("a digest of the wrong size")
 	}
 	for _, encoded := range delivery.Batches {
 		digest := sha256.Sum256(encoded)
-		batch := &ledgerpb.Batch{}
-		if proto.Unmarshal(encoded, batch) != nil {
-			batch = nil
-		}
-		p.digests, p.decoded = append(p.digests, digest[:]), append(p.decoded, batch)
+		p.digests = append(p.digests, digest[:])
 	}
 	p.digests = append(p.digests, delivery.Later...)
 	return p, nil
 }
 
-// Consume takes a parcel whose certificate has been checked, and returns the batches in it that come next. It returns
-// none if there is a gap, or if the batches are not the ones that the head certifies, or of an unknown version.
-func (s *Stream) Consume(p *Parcel) []*ledgerpb.Batch {
-	if p.First > s.Received+1 || s.Received+1-p.First >= uint64(len(p.decoded)) {
+// Links returns the hashes of the delivered batches that follow a point in the stream. It returns none if there is a gap,
+// or if the chain from that point does not lead to the head.
+func (p *Parcel) Links(received uint64, chain []byte) []Hashes {
+	if p.First > received+1 || received+1-p.First >= uint64(len(p.Batches)) {
 		return nil
 	}
-	known := int(s.Received + 1 - p.First)
-	chain, consumed := s.ReceivedChain, s.ReceivedChain
-	for i := known; i < len(p.digests); i++ {
+	var links []Hashes
+	for i := int(received + 1 - p.First); i < len(p.digests); i++ {
 		chain = Link(chain, p.digests[i])
-		if i < len(p.decoded) {
-			consumed = chain
+		if i < len(p.Batches) {
+			links = append(links, Hashes{p.digests[i], chain})
 		}
 	}
 	if !bytes.Equal(chain, p.head.Chain) {
 		return nil
 	}
-	fresh := p.decoded[known:]
+	return links
+}
+
+// Consume takes a parcel whose certificate has been checked, and returns the batches in it that come next. It returns
+// none if there is a gap, or if the batches are not the ones that the head certifies, or of an unknown version.
+func (s *Stream) Consume(p *Parcel) []*ledgerpb.Batch {
+	links := p.Links(s.Received, s.ReceivedChain)
+	if links == nil {
+		return nil
+	}
+	fresh := p.decoded[len(p.decoded)-len(links):]
 	for _, batch := range fresh {
 		if batch.GetVersion() != limits.Version {
 			return nil
@@ -79,6 +106,6 @@ func (s *Stream) Consume(p *Parcel) []*ledgerpb.Batch {
 	for _, batch := range fresh {
 		s.owesAck = s.owesAck || batch.WantsAcknowledgement
 	}
-	s.Received, s.ReceivedChain, s.Latest = s.Received+uint64(len(fresh)), consumed, p.Certificate
+	s.Received, s.ReceivedChain, s.Latest = s.Received+uint64(len(fresh)), links[len(links)-1].Chain, p.Certificate
 	return fresh
 }
