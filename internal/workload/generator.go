@@ -30,7 +30,7 @@ type generator struct {
 }
 
 func newGenerator(m Mix) *generator {
-	random := rand.New(rand.NewPCG(m.Seed, 0)) //nolint:gosec // A workload must repeat from its seed.
+	random := rand.New(rand.NewPCG(m.Seed, 0))
 	g := &generator{
 		Mix: m, random: random, endMs: m.Duration.Seconds() * 1000, balances: map[string]int64{},
 		accounts:  newZipf(random, m.Accounts, m.Skew),

@@ -53,6 +53,7 @@ const (
 	RateFeed       = "ratefeed"
 	CustomsOfficer = "customs"
 	Auditor        = "auditor"
+	Treasury       = "treasury"
 )
 
 // USD is the currency that prices are in.
@@ -66,7 +67,7 @@ var (
 	Insurers     = numbered("ins%d", 8)
 	Pools        = append([]string{"main"}, numbered("p%d", 9)...)
 	Institutions = numbered("inst%02d", 40)
-	Members      = slices.Concat(Institutions, []string{RateFeed, CustomsOfficer, Auditor})
+	Members      = slices.Concat(Institutions, []string{RateFeed, CustomsOfficer, Auditor, Treasury})
 )
 
 func numbered(format string, count int) []string {
