@@ -48,8 +48,11 @@ const (
 
 // Blocks and streams.
 const (
-	PayloadBytes = 8 << 20
-	BatchBytes   = 1 << 20 // a batch is closed once it passes this
+	PayloadBytes     = 8 << 20
+	Deliveries       = 256     // in one block
+	Forgotten        = 20_000  // ids forgotten in one block
+	CheckpointBlocks = 2000    // at most this many blocks lie between two checkpoints
+	BatchBytes       = 1 << 20 // a batch is closed once it passes this
 )
 
 // Times, in a ledger's own milliseconds.
@@ -58,6 +61,9 @@ const (
 	FundsWaitMs       = 2000 // a reservation that depends on undecided trees waits this long
 	WoundAfterMs      = 250  // an older tree waits this long, plus two round trips, before it wounds a younger one
 	TickMs            = 200  // a ledger with anything in flight makes a block at least this often
+	SweepMs           = 50   // timers are looked at no more often than this
+	LeadSlackMs       = 1000 // a peer's time may be this far ahead before it counts as a leap
+	RetryAfterMs      = 500  // advice to a client whose call was refused as unavailable or overloaded
 	StallMs           = 500  // a longer gap between two blocks is this ledger's own stall
 	SuspectAfterMs    = 1400 // plus two round trips
 	SuspectCapMs      = 6000

@@ -134,8 +134,10 @@ type Chain struct {
 	CheckpointMs          int64  `protobuf:"varint,4,opt,name=checkpoint_ms,json=checkpointMs,proto3" json:"checkpoint_ms,omitempty"`
 	SweepMs               int64  `protobuf:"varint,5,opt,name=sweep_ms,json=sweepMs,proto3" json:"sweep_ms,omitempty"`
 	BlocksSinceCheckpoint uint64 `protobuf:"varint,6,opt,name=blocks_since_checkpoint,json=blocksSinceCheckpoint,proto3" json:"blocks_since_checkpoint,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// How many commits have been sent to holders.
+	Commits       uint64 `protobuf:"varint,7,opt,name=commits,proto3" json:"commits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chain) Reset() {
@@ -206,6 +208,13 @@ func (x *Chain) GetSweepMs() int64 {
 func (x *Chain) GetBlocksSinceCheckpoint() uint64 {
 	if x != nil {
 		return x.BlocksSinceCheckpoint
+	}
+	return 0
+}
+
+func (x *Chain) GetCommits() uint64 {
+	if x != nil {
+		return x.Commits
 	}
 	return 0
 }
@@ -291,17 +300,19 @@ func (x *Clock) GetLead() int64 {
 
 // Charter is what governance decides.
 type Charter struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Validators    *wire.ValidatorSet      `protobuf:"bytes,1,opt,name=validators,proto3" json:"validators,omitempty"`
-	Rotation      *wire.Rotation          `protobuf:"bytes,2,opt,name=rotation,proto3" json:"rotation,omitempty"`
-	Unsealed      []byte                  `protobuf:"bytes,3,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
-	Previous      *wire.ValidatorSet      `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
-	Handovers     []*wire.Certificate     `protobuf:"bytes,5,rep,name=handovers,proto3" json:"handovers,omitempty"`
-	Members       []*wire.Member          `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
-	Limits        *wire.Limits            `protobuf:"bytes,7,opt,name=limits,proto3" json:"limits,omitempty"`
-	Contracts     []*wire.ContractVersion `protobuf:"bytes,8,rep,name=contracts,proto3" json:"contracts,omitempty"`
-	Activations   []*wire.Activation      `protobuf:"bytes,9,rep,name=activations,proto3" json:"activations,omitempty"`
-	Enacted       uint64                  `protobuf:"varint,10,opt,name=enacted,proto3" json:"enacted,omitempty"`
+	state       protoimpl.MessageState  `protogen:"open.v1"`
+	Validators  *wire.ValidatorSet      `protobuf:"bytes,1,opt,name=validators,proto3" json:"validators,omitempty"`
+	Rotation    *wire.Rotation          `protobuf:"bytes,2,opt,name=rotation,proto3" json:"rotation,omitempty"`
+	Unsealed    []byte                  `protobuf:"bytes,3,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
+	Previous    *wire.ValidatorSet      `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	Handovers   []*wire.Certificate     `protobuf:"bytes,5,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	Members     []*wire.Member          `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	Limits      *wire.Limits            `protobuf:"bytes,7,opt,name=limits,proto3" json:"limits,omitempty"`
+	Contracts   []*wire.ContractVersion `protobuf:"bytes,8,rep,name=contracts,proto3" json:"contracts,omitempty"`
+	Activations []*wire.Activation      `protobuf:"bytes,9,rep,name=activations,proto3" json:"activations,omitempty"`
+	Enacted     uint64                  `protobuf:"varint,10,opt,name=enacted,proto3" json:"enacted,omitempty"`
+	// Every version that the genesis or a decree has named.
+	Known         []*wire.ContractVersion `protobuf:"bytes,11,rep,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +415,13 @@ func (x *Charter) GetEnacted() uint64 {
 		return x.Enacted
 	}
 	return 0
+}
+
+func (x *Charter) GetKnown() []*wire.ContractVersion {
+	if x != nil {
+		return x.Known
+	}
+	return nil
 }
 
 type Retention struct {
@@ -663,9 +681,11 @@ type Presence struct {
 	SegmentsRun uint32   `protobuf:"varint,8,opt,name=segments_run,json=segmentsRun,proto3" json:"segments_run,omitempty"`
 	BytesUsed   uint32   `protobuf:"varint,9,opt,name=bytes_used,json=bytesUsed,proto3" json:"bytes_used,omitempty"`
 	// The tree is bound to abort, so nothing more runs for it here.
-	Failed        bool `protobuf:"varint,10,opt,name=failed,proto3" json:"failed,omitempty"`
-	Wounded       bool `protobuf:"varint,11,opt,name=wounded,proto3" json:"wounded,omitempty"`
-	LeaseOver     bool `protobuf:"varint,12,opt,name=lease_over,json=leaseOver,proto3" json:"lease_over,omitempty"`
+	Failed    bool `protobuf:"varint,10,opt,name=failed,proto3" json:"failed,omitempty"`
+	Wounded   bool `protobuf:"varint,11,opt,name=wounded,proto3" json:"wounded,omitempty"`
+	LeaseOver bool `protobuf:"varint,12,opt,name=lease_over,json=leaseOver,proto3" json:"lease_over,omitempty"`
+	// The latest ledger but the root to have called this one: a way round if the root is cut off.
+	Via           string `protobuf:"bytes,13,opt,name=via,proto3" json:"via,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,13 +804,22 @@ func (x *Presence) GetLeaseOver() bool {
 	return false
 }
 
+func (x *Presence) GetVia() string {
+	if x != nil {
+		return x.Via
+	}
+	return ""
+}
+
 type Attempt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Intent        []byte                 `protobuf:"bytes,2,opt,name=intent,proto3" json:"intent,omitempty"`
-	Method        string                 `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
-	DeadlineMs    int64                  `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	ExpiresMs     int64                  `protobuf:"varint,5,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Number     uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Intent     []byte                 `protobuf:"bytes,2,opt,name=intent,proto3" json:"intent,omitempty"`
+	Method     string                 `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
+	DeadlineMs int64                  `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	ExpiresMs  int64                  `protobuf:"varint,5,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	// Answers the root's own call.
+	Token         uint64 `protobuf:"fixed64,6,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -856,6 +885,13 @@ func (x *Attempt) GetDeadlineMs() int64 {
 func (x *Attempt) GetExpiresMs() int64 {
 	if x != nil {
 		return x.ExpiresMs
+	}
+	return 0
+}
+
+func (x *Attempt) GetToken() uint64 {
+	if x != nil {
+		return x.Token
 	}
 	return 0
 }
@@ -1401,7 +1437,9 @@ type Committed struct {
 	Id        string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	Holders   []string               `protobuf:"bytes,4,rep,name=holders,proto3" json:"holders,omitempty"`
 	// The batch that carries the commit to each holder, or zero once it is acknowledged.
-	Sequences     []uint64 `protobuf:"varint,5,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	Sequences []uint64 `protobuf:"varint,5,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	// Its place among the ledger's commits.
+	Number        uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1469,6 +1507,13 @@ func (x *Committed) GetSequences() []uint64 {
 		return x.Sequences
 	}
 	return nil
+}
+
+func (x *Committed) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
 }
 
 // Memo is what a ledger remembers of an id.
@@ -1591,20 +1636,21 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\tretention\x18\x05 \x01(\v2\x1d.calltree.ledger.v1.RetentionR\tretention\x124\n" +
 	"\astreams\x18\x06 \x03(\v2\x1a.calltree.ledger.v1.StreamR\astreams\x12:\n" +
 	"\tpresences\x18\a \x03(\v2\x1c.calltree.ledger.v1.PresenceR\tpresences\x12;\n" +
-	"\tcommitted\x18\b \x03(\v2\x1d.calltree.ledger.v1.CommittedR\tcommitted\"\xce\x01\n" +
+	"\tcommitted\x18\b \x03(\v2\x1d.calltree.ledger.v1.CommittedR\tcommitted\"\xe8\x01\n" +
 	"\x05Chain\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12!\n" +
 	"\fstate_digest\x18\x02 \x01(\fR\vstateDigest\x12\x12\n" +
 	"\x04seed\x18\x03 \x01(\fR\x04seed\x12#\n" +
 	"\rcheckpoint_ms\x18\x04 \x01(\x03R\fcheckpointMs\x12\x19\n" +
 	"\bsweep_ms\x18\x05 \x01(\x03R\asweepMs\x126\n" +
-	"\x17blocks_since_checkpoint\x18\x06 \x01(\x04R\x15blocksSinceCheckpoint\"\x87\x01\n" +
+	"\x17blocks_since_checkpoint\x18\x06 \x01(\x04R\x15blocksSinceCheckpoint\x12\x18\n" +
+	"\acommits\x18\a \x01(\x04R\acommits\"\x87\x01\n" +
 	"\x05Clock\x12\x1a\n" +
 	"\breadings\x18\x01 \x03(\x03R\breadings\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\tactive_ms\x18\x03 \x01(\x03R\bactiveMs\x12\x18\n" +
 	"\alogical\x18\x04 \x01(\x03R\alogical\x12\x12\n" +
-	"\x04lead\x18\x05 \x01(\x03R\x04lead\"\xef\x03\n" +
+	"\x04lead\x18\x05 \x01(\x03R\x04lead\"\xa3\x04\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -1618,7 +1664,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\tcontracts\x18\b \x03(\v2\x1c.calltree.v1.ContractVersionR\tcontracts\x129\n" +
 	"\vactivations\x18\t \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12\x18\n" +
 	"\aenacted\x18\n" +
-	" \x01(\x04R\aenacted\"[\n" +
+	" \x01(\x04R\aenacted\x122\n" +
+	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\"[\n" +
 	"\tRetention\x12\x1d\n" +
 	"\n" +
 	"horizon_ms\x18\x01 \x01(\x03R\thorizonMs\x12\x16\n" +
@@ -1642,7 +1689,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
-	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\"\xe6\x03\n" +
+	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\"\xf8\x03\n" +
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SegmentR\bsegments\x12.\n" +
@@ -1658,7 +1705,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	" \x01(\bR\x06failed\x12\x18\n" +
 	"\awounded\x18\v \x01(\bR\awounded\x12\x1d\n" +
 	"\n" +
-	"lease_over\x18\f \x01(\bR\tleaseOver\"\x91\x01\n" +
+	"lease_over\x18\f \x01(\bR\tleaseOver\x12\x10\n" +
+	"\x03via\x18\r \x01(\tR\x03via\"\xa7\x01\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +
@@ -1666,7 +1714,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x1d\n" +
 	"\n" +
-	"expires_ms\x18\x05 \x01(\x03R\texpiresMs\"\xe6\x02\n" +
+	"expires_ms\x18\x05 \x01(\x03R\texpiresMs\x12\x14\n" +
+	"\x05token\x18\x06 \x01(\x06R\x05token\"\xe6\x02\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +
@@ -1715,13 +1764,14 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\rR\x04mode\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x12R\x06amount\x12\x1b\n" +
 	"\tfor_funds\x18\x06 \x01(\bR\bforFunds\x12\x19\n" +
-	"\bsince_ms\x18\a \x01(\x03R\asinceMs\"\x89\x01\n" +
+	"\bsince_ms\x18\a \x01(\x03R\asinceMs\"\xa1\x01\n" +
 	"\tCommitted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x1c\n" +
 	"\tsubmitter\x18\x02 \x01(\tR\tsubmitter\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x18\n" +
 	"\aholders\x18\x04 \x03(\tR\aholders\x12\x1c\n" +
-	"\tsequences\x18\x05 \x03(\x04R\tsequences\"U\n" +
+	"\tsequences\x18\x05 \x03(\x04R\tsequences\x12\x16\n" +
+	"\x06number\x18\x06 \x01(\x04R\x06number\"U\n" +
 	"\x04Memo\x12\x12\n" +
 	"\x04leaf\x18\x01 \x01(\fR\x04leaf\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1d\n" +
@@ -1789,23 +1839,24 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	22, // 12: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
 	23, // 13: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
 	24, // 14: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
-	18, // 15: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	20, // 16: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
-	6,  // 17: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	25, // 18: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	9,  // 19: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	12, // 20: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	14, // 21: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	11, // 22: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	8,  // 23: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	26, // 24: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	10, // 25: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	13, // 26: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	23, // 15: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
+	18, // 16: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	20, // 17: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	6,  // 18: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
+	25, // 19: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	9,  // 20: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	12, // 21: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	14, // 22: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	11, // 23: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	8,  // 24: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	26, // 25: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	10, // 26: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	13, // 27: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }

@@ -31,7 +31,7 @@ type Stream struct {
 	openBytes int
 	// backlog includes the estimated size of the open batches.
 	backlog, estimated int
-	owesAck   bool
+	owesAck            bool
 }
 
 // New returns a stream that has carried nothing.

@@ -1,0 +1,144 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/ledger/tree"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/wire"
+)
+
+// admit takes one signed attempt. It starts a tree only if the id is new, or if its latest attempt was an earlier one
+// and was refused. Anything else repeats what is known.
+func (l *Ledger) admit(call *request.Call) {
+	stranger, genuine := l.checkSigners(call)
+	if !genuine {
+		return
+	}
+	memo := &ledgerpb.Memo{Priority: l.clock.Logical, ExpiresMs: call.ExpiresMs}
+	if !call.DryRun && !l.recall(call, memo) {
+		return
+	}
+	p := l.startTree(call, memo.Priority, memo.ExpiresMs)
+	if fault := l.turnAway(call, stranger); fault != nil {
+		fault.Method = call.Method
+		l.abort(p, fault, nil)
+		return
+	}
+	l.startSegment(p, &ledgerpb.Call{Tree: p.Tree, Method: call.Method, Args: call.Args, ReplyTo: l.name, Token: p.Attempt.Token})
+}
+
+// checkSigners returns a co-signer who is no member, if there is one. A call is not genuine if anyone could have put a
+// wrong key on it in transit. Such a call must get no outcome, which would stand for the real one.
+func (l *Ledger) checkSigners(call *request.Call) (stranger string, genuine bool) {
+	for i, name := range call.Signers {
+		switch {
+		case l.signedBy(name, call.Claims[i].Signature):
+		case i > 0 && l.members[name] == nil:
+			stranger = name
+		default:
+			return "", false
+		}
+	}
+	return stranger, true
+}
+
+func (l *Ledger) signedBy(member string, signature *wire.Signature) bool {
+	return l.members[member] != nil && bytes.Equal(l.members[member].PublicKey, signature.GetPublicKey())
+}
+
+// recall answers an attempt from what is remembered of its id, or reports that it is fresh. A retry then gets the age
+// of the first attempt, and the latest expiry of any.
+func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
+	key := idKey(call.Signers[0], call.Id)
+	if p := l.running[key]; p != nil {
+		p.Attempt.ExpiresMs = max(p.Attempt.ExpiresMs, call.ExpiresMs)
+		if !bytes.Equal(p.Attempt.Intent, call.Intent[:]) {
+			l.emitClash(call)
+		}
+		return false
+	}
+	memo, outcome := l.remembered(key)
+	switch {
+	case memo == nil && call.ExpiresMs <= l.retention.HorizonMs:
+		l.emitOutcome(unstarted(call, wire.Status_STATUS_TOO_OLD))
+		return false
+	case memo == nil:
+		return true
+	case call.ExpiresMs > memo.ExpiresMs:
+		memo.ExpiresMs = call.ExpiresMs
+		l.remember(key, memo)
+	}
+	switch {
+	case !bytes.Equal(outcome.Intent, call.Intent[:]):
+		l.emitClash(call)
+	case outcome.Status == wire.Status_STATUS_REFUSED && call.Attempt > outcome.Attempt:
+		next.Priority, next.ExpiresMs = memo.Priority, memo.ExpiresMs
+		return true
+	default:
+		l.emitOutcome(outcome)
+	}
+	return false
+}
+
+func unstarted(call *request.Call, status wire.Status) *wire.Outcome {
+	return &wire.Outcome{
+		Signers: call.Signers, Id: call.Id, Intent: call.Intent[:], Method: call.Method, Attempt: call.Attempt, Status: status,
+	}
+}
+
+func (l *Ledger) emitClash(call *request.Call) {
+	outcome := unstarted(call, wire.Status_STATUS_REJECTED)
+	outcome.Fault = l.fault(contract.Invalid, "%s has already used the id %s for another call", call.Signers[0], call.Id)
+	l.emitOutcome(outcome)
+}
+
+func (l *Ledger) emitOutcome(outcome *wire.Outcome) []byte {
+	return l.emit(&wire.Leaf{Statement: &wire.Leaf_Outcome{Outcome: outcome}})
+}
+
+func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *presence {
+	id := tree.ID{Root: l.name, Serial: l.random.Uint64()}
+	for l.presences[id] != nil || l.committed[id.Serial] != nil {
+		id.Serial = l.random.Uint64()
+	}
+	deadline := int64(cmp.Or(call.DeadlineMs, limits.DefaultDeadlineMs))
+	return l.join(&ledgerpb.Presence{
+		Tree: &ledgerpb.Tree{
+			Root: id.Root, Serial: id.Serial, Id: call.Id, Signers: call.Signers, Priority: priority, DryRun: call.DryRun,
+			StartedMs: l.clock.TimeMs, LeaseEnd: l.clock.Logical + deadline + limits.LeaseGraceMs,
+		},
+		Attempt: &ledgerpb.Attempt{
+			Number: call.Attempt, Intent: call.Intent[:], Method: call.Method,
+			DeadlineMs: l.clock.TimeMs + deadline, ExpiresMs: expiresMs, Token: l.random.Uint64(),
+		},
+	})
+}
+
+// turnAway returns the reason why a tree that has just been started may not run, if there is one. Once half of the
+// places for trees are taken, no submitter gets more than an eighth of them.
+func (l *Ledger) turnAway(call *request.Call, stranger string) *wire.Fault {
+	places := int(l.charter.Limits.Trees)
+	switch {
+	case stranger != "":
+		return l.fault(contract.Unauthorized, "signer %s is not a member", stranger)
+	case call.ExpiresMs < l.clock.TimeMs:
+		return l.fault(contract.Expired, "the call expired %d ms ago", l.clock.TimeMs-call.ExpiresMs)
+	case call.ExpiresMs > l.clock.TimeMs+limits.LifetimeMs:
+		// The ledger's time may be stale after a long idle spell, so this cannot be final.
+		return l.fault(contract.Deadline, "the call expires more than %d hours ahead", limits.LifetimeMs/3600_000)
+	case l.undecided > places, l.undecided > places/2 && l.bySubmitter[call.Signers[0]] > places/8:
+		return l.overloaded("%d trees are in flight", l.undecided-1)
+	}
+	return nil
+}
+
+func (l *Ledger) overloaded(format string, args ...any) *wire.Fault {
+	fault := l.fault(contract.Overloaded, format, args...)
+	fault.RetryAfterMs = limits.RetryAfterMs
+	return fault
+}

@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/wire"
+)
+
+type programKey struct {
+	name    string
+	version uint32
+}
+
+func (k programKey) sourceKey() string {
+	return fmt.Sprintf("%s%s/%d", sourcePrefix, k.name, k.version)
+}
+
+// activeVersion returns the version of a contract that new segments run, or nil.
+func (l *Ledger) activeVersion(name string) *wire.ContractVersion {
+	for _, active := range l.charter.Contracts {
+		if active.Name == name {
+			return active
+		}
+	}
+	return nil
+}
+
+// program returns a version that has been active. If this validator lacks it, the validator is broken: others may have
+// it, so no answer that it could give would be theirs.
+func (l *Ledger) program(name string, version uint32) contract.Program {
+	key := programKey{name, version}
+	if l.programs[key] == nil {
+		program, err := l.loadProgram(key)
+		if err != nil {
+			l.broken = fmt.Errorf("ledger %s needs version %d of contract %s: %w", l.name, version, name, err)
+			return nil
+		}
+		l.programs[key] = program
+	}
+	return l.programs[key]
+}
+
+func (l *Ledger) loadProgram(key programKey) (contract.Program, error) {
+	if source := l.store.Get(key.sourceKey()); source != nil {
+		return l.compile(key.name, string(source))
+	}
+	for _, definition := range l.config.Contracts {
+		if definition.Name == key.name && definition.Version == key.version {
+			return definition.Program, nil
+		}
+	}
+	return nil, errors.New("this binary does not have it")
+}
+
+func (l *Ledger) compile(name, source string) (contract.Program, error) {
+	if l.config.Compile == nil {
+		l.broken = errors.New("this binary cannot run deployed contracts")
+		return nil, l.broken
+	}
+	return l.config.Compile(name, source)
+}
+
+func (l *Ledger) scheduleActivation(activation *wire.Activation) error {
+	if err := request.CheckName("contract", activation.Contract.GetName()); err != nil {
+		return err
+	}
+	if activation.Source != "" {
+		if err := l.deploy(programKey{activation.Contract.Name, activation.Contract.Version}, activation.Source); err != nil {
+			return err
+		}
+	}
+	// A later activation of a contract replaces one that is still to come.
+	c := l.charter
+	c.Known = append(c.Known, activation.Contract)
+	c.Activations = slices.DeleteFunc(c.Activations, func(a *wire.Activation) bool { return a.Contract.Name == activation.Contract.Name })
+	c.Activations = append(c.Activations, &wire.Activation{Contract: activation.Contract, Height: activation.Height})
+	l.activateContracts()
+	return nil
+}
+
+// deploy stores a new version's source. A version's meaning never changes, since segments in flight depend on it.
+func (l *Ledger) deploy(key programKey, source string) error {
+	for _, known := range l.charter.Known {
+		if known.Name == key.name && known.Version == key.version {
+			return fmt.Errorf("contract %s has a version %d already; deploy this source under a new number", key.name, key.version)
+		}
+	}
+	if _, err := l.compile(key.name, source); err != nil {
+		return err
+	}
+	l.store.Set(key.sourceKey(), []byte(source))
+	return nil
+}
+
+func (l *Ledger) activateContracts() {
+	c := l.charter
+	c.Activations = keep(c.Activations, func(activation *wire.Activation) bool {
+		if activation.Height > l.chain.Height {
+			return true
+		}
+		next := activation.Contract
+		c.Contracts = slices.DeleteFunc(slices.Clone(c.Contracts), func(old *wire.ContractVersion) bool { return old.Name == next.Name })
+		c.Contracts = append(c.Contracts, next)
+		l.program(next.Name, next.Version)
+		return false
+	})
+}

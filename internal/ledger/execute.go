@@ -1,0 +1,141 @@
+package ledger
+
+import (
+	"math/rand/v2"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/merkle"
+	"harbourline.example/calltree/wire"
+)
+
+const saltBytes = 16
+
+// Result is what one block produced. It does not change afterwards.
+type Result struct {
+	Header      *wire.Header
+	HeaderBytes []byte
+	// Leaves end with a StreamHead for every stream that has been used, so any certificate covers a whole backlog.
+	Leaves  []Leaf
+	Tree    *merkle.Tree
+	Batches []Batch
+	View    *View
+	// Checkpoint marks the blocks after which every validator saves its ledger.
+	Checkpoint bool
+	// Skipped is set if the block's deliveries and requests were ignored, because the ledger has no time yet or
+	// awaits the certificate of a handover.
+	Skipped bool
+}
+
+// Leaf is one statement of a block, with its encoding.
+type Leaf struct {
+	*wire.Leaf
+	Bytes, Salt []byte
+}
+
+// Batch is one sealed batch of an outgoing stream.
+type Batch = stream.Batch
+
+// Proof places a leaf under the header's Merkle root.
+func (r *Result) Proof(leaf int) *wire.Proof {
+	return &wire.Proof{Leaf: r.Leaves[leaf].Bytes, Salt: r.Leaves[leaf].Salt, Index: uint32(leaf), Path: r.Tree.Path(leaf)}
+}
+
+// Execute executes the next block. An error means that this validator lacks something that the others may have, and
+// must stop.
+func (l *Ledger) Execute(block *Block) (*Result, error) {
+	l.chain.Height++
+	seed := identity.Hash("calltree seed", l.chain.Seed, block.Hash[:])
+	l.chain.Seed, l.random = seed[:], rand.NewChaCha8(identity.Hash("calltree random", seed[:]))
+	rotation := l.charter.Rotation
+
+	sealed := l.sealHandover(block.Handover)
+	result := &Result{Skipped: true}
+	var next *wire.ValidatorSet
+	if l.charter.Unsealed == nil {
+		l.readClocks(block.Readings)
+		if l.clock.TimeMs > 0 {
+			result.Skipped = false
+			l.executeInputs(block)
+			next = l.nextValidators(block.Readings)
+		}
+	}
+	if l.broken != nil {
+		return nil, l.broken
+	}
+	l.closeBlock(result, next)
+	if next != nil {
+		l.beginEpoch(next, result.HeaderBytes)
+	}
+	result.Checkpoint = l.checkpoint(l.chain.Height == 1 || sealed || l.charter.Rotation != rotation)
+	result.View = l.View()
+	return result, nil
+}
+
+func (l *Ledger) executeInputs(block *Block) {
+	l.holds.TimeMs, l.holds.ActiveMs = l.clock.TimeMs, l.clock.ActiveMs
+	l.holds.Caps = hold.Quota{Locks: int(l.charter.Limits.LocksPerRoot), Others: int(l.charter.Limits.HoldsPerRoot)}
+	l.activateContracts()
+	l.deliver(block)
+	l.sweep()
+	for _, call := range block.Calls {
+		l.admit(call)
+		l.settle()
+	}
+	for _, query := range block.Queries {
+		l.answer(query)
+	}
+	for _, decree := range block.Decrees {
+		l.govern(decree)
+	}
+	l.listExpiring()
+}
+
+func (l *Ledger) closeBlock(result *Result, next *wire.ValidatorSet) {
+	for _, p := range l.peers {
+		result.Batches = p.Seal(result.Batches, l.clock.Logical, l.clock.ActiveMs)
+		if p.Used() {
+			l.emit(&wire.Leaf{Statement: &wire.Leaf_StreamHead{StreamHead: p.Head()}})
+		}
+	}
+	result.Leaves, l.leaves = l.leaves, make([]Leaf, 0, len(l.leaves))
+	salts := make([]byte, saltBytes*len(result.Leaves))
+	_, _ = l.random.Read(salts) // It cannot fail.
+	hashes := make([][32]byte, len(result.Leaves))
+	for i := range result.Leaves {
+		leaf := &result.Leaves[i]
+		leaf.Salt = salts[i*saltBytes:][:saltBytes:saltBytes]
+		hashes[i] = merkle.LeafHash(leaf.Salt, leaf.Bytes)
+	}
+	result.Tree = merkle.New(hashes)
+	root := result.Tree.Root()
+	digest := identity.Hash("calltree state", l.chain.StateDigest, l.chain.Seed, l.store.writes, root[:])
+	l.chain.StateDigest, l.store.writes = digest[:], l.store.writes[:0]
+	result.Header = &wire.Header{
+		Version: limits.Version, Consortium: l.config.Consortium, Ledger: l.name, Epoch: l.charter.Validators.Epoch,
+		Height: l.chain.Height, TimeMs: l.clock.TimeMs, StateDigest: digest[:], LeafRoot: root[:], Next: next,
+	}
+	result.HeaderBytes = encode(result.Header)
+}
+
+// emit adds a leaf to the block, and returns its encoding.
+func (l *Ledger) emit(leaf *wire.Leaf) []byte {
+	encoded := encode(leaf)
+	l.leaves = append(l.leaves, Leaf{Leaf: leaf, Bytes: encoded})
+	return encoded
+}
+
+// checkpoint decides whether this block is one. None falls within a handover, so that a restart executes the old
+// epoch's last block again, and can still certify it.
+func (l *Ledger) checkpoint(wanted bool) bool {
+	l.chain.BlocksSinceCheckpoint++
+	due := l.clock.TimeMs-l.chain.CheckpointMs >= limits.CheckpointEveryMs ||
+		l.chain.BlocksSinceCheckpoint >= limits.CheckpointBlocks
+	if l.charter.Unsealed != nil || !wanted && !due {
+		return false
+	}
+	l.chain.CheckpointMs, l.chain.BlocksSinceCheckpoint = l.clock.TimeMs, 0
+	return true
+}

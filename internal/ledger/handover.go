@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"harbourline.example/calltree/internal/certify"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// A seat changes hands in three blocks. One enacts the rotation, which lets the newcomer follow the log. One carries
+// the newcomer's first reading, which says that it has caught up: that block's header names the next set, and ends
+// the epoch. One carries the old set's certificate of that header.
+//
+// Nothing is executed between the last two. Otherwise the new set could certify decisions that nobody outside can
+// check, because the old set left without signing the handover that leads to it.
+
+func (l *Ledger) approveRotation(rotation *wire.Rotation) error {
+	if rotation.Seat >= limits.Seats {
+		return fmt.Errorf("there is no seat %d", rotation.Seat)
+	}
+	if err := certify.CheckSet(l.config.Verifier, l.rotated(rotation)); err != nil {
+		return err
+	}
+	l.charter.Rotation = rotation
+	return nil
+}
+
+func (l *Ledger) rotated(rotation *wire.Rotation) *wire.ValidatorSet {
+	old := l.charter.Validators
+	next := &wire.ValidatorSet{Ledger: old.Ledger, Epoch: old.Epoch + 1, Scheme: old.Scheme, Validators: slices.Clone(old.Validators)}
+	next.Validators[rotation.Seat] = rotation.Newcomer
+	return next
+}
+
+// nextValidators returns the next epoch's set if the newcomer has reported, or nil.
+func (l *Ledger) nextValidators(readings []*wire.Reading) *wire.ValidatorSet {
+	rotation := l.charter.Rotation
+	reports := func(r *wire.Reading) bool { return bytes.Equal(r.Signature.GetPublicKey(), rotation.Newcomer.NodeKey) }
+	if rotation == nil || !slices.ContainsFunc(readings, reports) {
+		return nil
+	}
+	return l.rotated(rotation)
+}
+
+func (l *Ledger) beginEpoch(next *wire.ValidatorSet, lastHeader []byte) {
+	c := l.charter
+	l.clock.Readings[c.Rotation.Seat] = 0
+	c.Previous, c.Validators, c.Rotation, c.Unsealed = c.Validators, next, nil, lastHeader
+}
+
+// sealHandover reports whether a certificate is the one that the epoch was waiting for.
+func (l *Ledger) sealHandover(certificate *wire.Certificate) bool {
+	c := l.charter
+	if c.Unsealed == nil || !bytes.Equal(certificate.GetHeader(), c.Unsealed) ||
+		!l.config.Verifier.Certificates([]certify.Claim{{Set: c.Previous, Certificate: certificate}})[0] {
+		return false
+	}
+	c.Handovers, c.Unsealed = append(slices.Clip(c.Handovers), certificate), nil
+	return true
+}

@@ -1,0 +1,147 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"unicode/utf8"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/limits"
+)
+
+func (h *host) Get(key string, lock contract.Lock) []byte {
+	if answer, replayed := h.begin('g', key); replayed {
+		return answer
+	}
+	var value hold.Value
+	verdict := hold.Granted
+	switch lock {
+	case contract.Unlocked:
+		value = h.ledger.store.Get(h.fullKey(key))
+	case contract.ForUpdate:
+		value, verdict = h.ledger.holds.Read(h.owner(), h.at, h.fullKey(key), hold.Exclusive)
+	default:
+		value, verdict = h.ledger.holds.Read(h.owner(), h.at, h.fullKey(key), hold.Shared)
+	}
+	h.obey(verdict, key)
+	record := value.JSON()
+	h.end('g', key, record, 0)
+	return record
+}
+
+func (h *host) Put(key string, value []byte) {
+	if _, replayed := h.begin('p', key); !replayed {
+		h.checkValue(value)
+		h.obey(h.ledger.holds.Write(h.owner(), h.at, h.fullKey(key), hold.Record(value)), key)
+		h.end('p', key, nil, len(value))
+	}
+}
+
+func (h *host) Delete(key string) {
+	if _, replayed := h.begin('d', key); !replayed {
+		h.obey(h.ledger.holds.Write(h.owner(), h.at, h.fullKey(key), nil), key)
+		h.end('d', key, nil, 0)
+	}
+}
+
+func (h *host) Scan(prefix, after string, limit int) []contract.Entry {
+	answer, replayed := h.begin('s', prefix)
+	if !replayed {
+		if limit < 1 || limit > limits.ScanEntries {
+			h.reject(contract.Failed, "a scan's limit must be from 1 to %d", limits.ScanEntries)
+		}
+		base := h.segment.contract + "/"
+		found, verdict := h.ledger.holds.Scan(h.owner(), h.at, h.fullPrefix(prefix), base+after, limit)
+		h.obey(verdict, prefix)
+		for _, each := range found {
+			answer = appendField(appendField(answer, each.Key[len(base):]), each.Value.JSON())
+		}
+		h.end('s', prefix, answer, 0)
+	}
+	var entries []contract.Entry
+	for len(answer) > 0 {
+		var key, value []byte
+		key, answer = cutField(answer)
+		value, answer = cutField(answer)
+		entries = append(entries, contract.Entry{Key: string(key), Value: value})
+	}
+	return entries
+}
+
+func (h *host) Open(key string) bool {
+	answer, replayed := h.begin('o', key)
+	if !replayed {
+		created, verdict := h.ledger.holds.Open(h.owner(), h.at, h.fullKey(key))
+		h.obey(verdict, key)
+		if created {
+			answer = []byte{1}
+		}
+		h.end('o', key, answer, 0)
+	}
+	return answer != nil
+}
+
+func (h *host) Add(key string, amount int64) {
+	if _, replayed := h.begin('a', key); !replayed {
+		h.obey(h.ledger.holds.Add(h.owner(), h.at, h.fullKey(key), amount), key)
+		h.end('a', key, nil, 0)
+	}
+}
+
+func (h *host) Balance(key string) (int64, bool) {
+	answer, replayed := h.begin('b', key)
+	if !replayed {
+		amount, verdict := h.ledger.holds.Amount(h.owner(), h.at, h.fullKey(key))
+		if verdict != hold.Missing {
+			h.obey(verdict, key)
+			answer = binary.AppendVarint(nil, amount)
+		}
+		h.end('b', key, answer, 0)
+	}
+	amount, _ := binary.Varint(answer)
+	return amount, answer != nil
+}
+
+func (h *host) owner() *hold.Owner { return &h.segment.presence.owner }
+
+func (h *host) fullKey(key string) string {
+	if key == "" {
+		h.reject(contract.Invalid, "a key is empty")
+	}
+	return h.fullPrefix(key)
+}
+
+func (h *host) fullPrefix(prefix string) string {
+	full := h.segment.contract + "/" + prefix
+	if len(full) > limits.KeyBytes || !utf8.ValidString(prefix) {
+		h.reject(contract.Invalid, "a key must be UTF-8, and at most %d bytes with its contract's name", limits.KeyBytes)
+	}
+	return full
+}
+
+func (h *host) checkValue(value []byte) {
+	if len(value) == 0 || len(value) > limits.ValueBytes {
+		h.reject(contract.Failed, "a value must be from 1 to %d bytes", limits.ValueBytes)
+	}
+}
+
+// obey returns only if a hold was granted.
+func (h *host) obey(verdict hold.Verdict, key string) {
+	switch verdict {
+	case hold.Granted:
+	case hold.Queued, hold.Uncertain:
+		h.unwind()
+	case hold.Insufficient:
+		h.reject(contract.Insufficient, "%s is too low", key)
+	case hold.Overflow:
+		h.reject(contract.Invalid, "%s would pass 2^63-1", key)
+	case hold.Missing:
+		h.reject(contract.NotFound, "there is no %s", key)
+	case hold.WrongKind:
+		h.reject(contract.Failed, "%s is used both as a record and as a balance", key)
+	case hold.Unordered:
+		h.reject(contract.Failed, "two branches of the tree touch %s, and no call or awaited result orders them", key)
+	case hold.Capped:
+		h.fail(h.ledger.overloaded("trees rooted at %s hold too much here", h.owner().Root))
+	}
+}

@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// Inspect sums up what the ledger has in flight.
+func (l *Ledger) Inspect() *wire.Inspection {
+	c := l.charter
+	inspection := &wire.Inspection{
+		Ledger: l.name, Height: l.chain.Height, TimeMs: l.clock.TimeMs, StateDigest: l.chain.StateDigest,
+		Validators: c.Validators, Rotation: c.Rotation, NextProposal: c.Enacted, Limits: c.Limits, Contracts: c.Contracts,
+		Undecided: uint32(l.undecided), Unacknowledged: uint32(len(l.committed)),
+	}
+	for _, p := range l.peers {
+		inspection.Peers = append(inspection.Peers, &wire.PeerState{
+			Ledger: p.Peer(), Epoch: p.Validators.Epoch, Suspected: p.Suspected, RoundTripMs: p.RoundTripMs,
+			Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received, BacklogBytes: uint64(p.Backlog()),
+		})
+	}
+	roots := map[string]*wire.RootHolds{}
+	l.eachPresence(holding, func(p *presence) {
+		root := roots[p.Tree.Root]
+		if root == nil {
+			root = &wire.RootHolds{Root: p.Tree.Root, All: &wire.HoldCounts{}, Old: &wire.HoldCounts{}}
+			roots[root.Root] = root
+		}
+		for _, h := range p.owner.Holds() {
+			age := l.clock.TimeMs - h.SinceMs
+			root.OldestMs = max(root.OldestMs, age)
+			if count(root.All, h.Kind()); age > limits.OldHoldMs {
+				count(root.Old, h.Kind())
+			}
+		}
+	})
+	for _, name := range slices.Sorted(maps.Keys(roots)) {
+		inspection.Roots = append(inspection.Roots, roots[name])
+	}
+	return inspection
+}
+
+func holding(p *presence) bool {
+	return !p.Tree.DryRun && len(p.owner.Holds())+len(p.owner.Waiters()) > 0
+}
+
+func count(counts *wire.HoldCounts, kind hold.Kind) {
+	switch kind {
+	case hold.Insert:
+		counts.Inserts++
+	case hold.Reservation:
+		counts.Reservations++
+	default:
+		counts.Locks++
+	}
+}
+
+// Holds lists the holds on a key, and the waits for it, of the trees of a root. An empty key or root stands for any.
+func (l *Ledger) Holds(key, root string) []*wire.HoldDetail {
+	var details []*wire.HoldDetail
+	l.eachPresence(func(p *presence) bool { return holding(p) && (root == "" || p.Tree.Root == root) }, func(p *presence) {
+		add := func(detail *wire.HoldDetail) {
+			if key == "" || detail.Key == key {
+				detail.Root, detail.Signers, detail.Id, detail.WaitingFor = p.Tree.Root, p.Tree.Signers, p.Tree.Id, waitingFor(p)
+				details = append(details, detail)
+			}
+		}
+		for _, h := range p.owner.Holds() {
+			add(&wire.HoldDetail{Key: h.Key(), Mode: h.Kind().String(), Amount: h.Net(), AgeMs: l.clock.TimeMs - h.SinceMs})
+		}
+		for _, w := range p.owner.Waiters() {
+			add(&wire.HoldDetail{Key: w.Key(), Mode: w.Kind().String(), Amount: w.Amount, AgeMs: l.clock.ActiveMs - w.SinceMs, Queued: true})
+		}
+	})
+	return details
+}
+
+func waitingFor(p *presence) string {
+	var awaited []string
+	for _, w := range p.owner.Waiters() {
+		awaited = append(awaited, "a hold on "+w.Key())
+	}
+	for _, s := range p.segments {
+		for i, child := range s.Children {
+			if s.Outstanding>>i&1 == 1 {
+				awaited = append(awaited, "the result of "+child.Method)
+			}
+		}
+	}
+	switch {
+	case len(awaited) > 0:
+		return strings.Join(awaited, ", and ")
+	case p.isRoot():
+		return "the result of its last call"
+	}
+	return "the decision of " + p.Tree.Root
+}

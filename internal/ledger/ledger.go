@@ -1,0 +1,149 @@
+// Package ledger is the whole protocol, as a pure state machine: an ordered block goes in, and new state, batches for
+// other ledgers and leaves for clients come out. It has no clock, socket or goroutine, and no result depends on the
+// order of a map. Bad input gets an answer or is passed over; only a broken invariant or a failed disk panics.
+//
+// A deal passes through the files in this order:
+//
+//	admit.go     the root checks a signed call against what it remembers of the id, and starts a tree
+//	segment.go   a method runs, through host.go, until it returns or must wait
+//	send.go      its calls and its result go into streams
+//	receive.go   another ledger consumes them, and runs segments of its own
+//	decide.go    the root commits or aborts; holders apply that, and the root hears that they have
+//	sweep.go     deadlines, leases, wounds and suspicion end the trees that do not end by themselves
+//
+// docs/protocol.md gives the rules and the reasons for them.
+package ledger
+
+import (
+	"container/list"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/certify"
+	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/ledger/tree"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// Verifier checks signatures. Its verdicts depend on its arguments alone.
+type Verifier interface {
+	certify.Checker
+	Signatures([]identity.Claim) []bool
+}
+
+// Store is committed state. It keeps the values that it is given, and panics if its disk fails.
+type Store = hold.Store
+
+// Config is what a ledger is built from.
+type Config struct {
+	Consortium []byte
+	Genesis    *wire.Genesis
+	Ledger     *wire.LedgerGenesis
+	Store      Store
+	Verifier   Verifier
+	// Contracts are the versions that are compiled in, and Compile builds those that are deployed as source.
+	Contracts []contract.Definition
+	Compile   func(name, source string) (contract.Program, error)
+}
+
+// Ledger is one replica of one ledger. It is not safe for concurrent use.
+type Ledger struct {
+	config Config
+	name   string
+	store  *digestingStore
+
+	chain     *ledgerpb.Chain
+	clock     *ledgerpb.Clock
+	charter   *ledgerpb.Charter
+	retention *ledgerpb.Retention
+	members   map[string]*wire.Member
+	programs  map[programKey]contract.Program
+
+	// Peers by name, and in the order of their names.
+	streams map[string]*peer
+	peers   []*peer
+
+	holds *hold.Table
+	// Undecided trees by id, and in the order in which they came here.
+	presences map[tree.ID]*presence
+	arrivals  list.List
+	// Trees rooted here. They are running, by id key, until they are decided. Commits then wait for their holders.
+	running     map[string]*presence
+	undecided   int
+	bySubmitter map[string]int
+	committed   map[uint64]*committed
+	unapplied   map[string]*committed
+
+	// The rest lasts for one block.
+	random   *rand.ChaCha8
+	ready    []*segment
+	leaves   []Leaf
+	expiring map[int64][]string
+	host     host
+	// broken is why this validator cannot go on.
+	broken error
+}
+
+// peer is another registered ledger.
+type peer struct {
+	*stream.Stream
+	quota hold.Quota
+	// The commits that it has not acknowledged, in the order in which they were sent.
+	owed []owedCommit
+}
+
+// New returns a ledger at height 0. The store holds its first state.
+func New(config Config) (*Ledger, error) {
+	founded := identity.Hash("calltree ledger", config.Consortium, []byte(config.Ledger.GetValidators().GetLedger()))
+	saved := &ledgerpb.Saved{
+		Chain: &ledgerpb.Chain{StateDigest: config.Ledger.StateHash, Seed: founded[:]},
+		Clock: &ledgerpb.Clock{Readings: make([]int64, limits.Seats)},
+		Charter: &ledgerpb.Charter{
+			Validators: config.Ledger.Validators,
+			Members:    slices.Clone(config.Genesis.Members),
+			Limits:     limits.WithDefaults(config.Ledger.Limits),
+			Contracts:  slices.Clone(config.Ledger.Contracts),
+			Known:      slices.Clone(config.Ledger.Contracts),
+		},
+		Retention: &ledgerpb.Retention{},
+	}
+	for _, other := range config.Genesis.Ledgers {
+		if other.Validators.Ledger != config.Ledger.Validators.Ledger {
+			saved.Streams = append(saved.Streams, stream.New(other.Validators).Stream)
+		}
+	}
+	return load(config, saved)
+}
+
+func (l *Ledger) addPeer(s *stream.Stream) {
+	l.streams[s.Peer()] = &peer{Stream: s}
+	l.peers = append(l.peers, l.streams[s.Peer()])
+	slices.SortFunc(l.peers, func(a, b *peer) int { return strings.Compare(a.Peer(), b.Peer()) })
+}
+
+// digestingStore hashes a block's writes as they are made.
+type digestingStore struct {
+	Store
+	writes []byte
+}
+
+func (s *digestingStore) Set(key string, value []byte) {
+	s.writes = appendField(appendField(s.writes, key), value)
+	s.Store.Set(key, value)
+}
+
+func (s *digestingStore) Delete(key string) {
+	s.writes = appendField(appendField(s.writes, key), "")
+	s.Store.Delete(key)
+}
+
+func (l *Ledger) fault(code, format string, args ...any) *wire.Fault {
+	return &wire.Fault{Code: code, Ledger: l.name, Reason: clip(fmt.Sprintf(format, args...))}
+}

@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// An id's memo outlasts every signed attempt that has been seen for it. Each block lists the memos that it wrote by
+// the second in which they expire, so that forgetting them takes no search.
+
+const secondDigits = 16
+
+func idKey(submitter, id string) string { return memoPrefix + submitter + "/" + id }
+
+// remembered returns an id's memo and its outcome as that is repeated, or nil.
+func (l *Ledger) remembered(key string) (*ledgerpb.Memo, *wire.Outcome) {
+	stored := l.store.Get(key)
+	if stored == nil {
+		return nil, nil
+	}
+	memo := decodeStored(stored, &ledgerpb.Memo{})
+	outcome := decodeStored(memo.Leaf, &wire.Leaf{}).GetOutcome()
+	outcome.Repeated = true
+	outcome.Applied = outcome.Status == wire.Status_STATUS_COMMITTED && l.unapplied[key] == nil
+	return memo, outcome
+}
+
+func (l *Ledger) remember(key string, memo *ledgerpb.Memo) {
+	memo.ExpiresMs = min(max(memo.ExpiresMs, l.clock.TimeMs), latestTime)
+	l.store.Set(key, encode(memo))
+	second := memo.ExpiresMs/1000 + 1
+	l.expiring[second] = append(l.expiring[second], key)
+}
+
+func (l *Ledger) listExpiring() {
+	for _, second := range slices.Sorted(maps.Keys(l.expiring)) {
+		key := fmt.Sprintf("%s%0*x%016x", expiryPrefix, secondDigits, second, l.chain.Height)
+		l.store.Set(key, encode(&ledgerpb.ExpiryList{Keys: l.expiring[second]}))
+		if r := l.retention; r.NextMs == 0 || second*1000 < r.NextMs {
+			r.NextMs = second * 1000
+		}
+	}
+	clear(l.expiring)
+}
+
+// forget moves the horizon on, and drops the memos behind it. The horizon never goes back, even if the retention is
+// raised, since an id behind it can no longer be told from a new one.
+func (l *Ledger) forget() {
+	r := l.retention
+	r.HorizonMs = max(r.HorizonMs, l.clock.TimeMs-l.charter.Limits.IdRetentionMs)
+	if r.NextMs == 0 || r.NextMs > r.HorizonMs {
+		return
+	}
+	var lists, keys []string
+	r.NextMs = 0
+	l.store.Scan(expiryPrefix, r.Cursor, func(list string, value []byte) bool {
+		second, _ := strconv.ParseInt(list[len(expiryPrefix):][:secondDigits], 16, 64) // listExpiring wrote it.
+		if second*1000 > r.HorizonMs || len(keys) >= limits.Forgotten {
+			r.NextMs = second * 1000
+			return false
+		}
+		lists, keys = append(lists, list), append(keys, decodeStored(value, &ledgerpb.ExpiryList{}).Keys...)
+		return true
+	})
+	for _, list := range lists {
+		l.store.Delete(list)
+		r.Cursor = list
+	}
+	for _, key := range keys {
+		stored := l.store.Get(key)
+		if stored == nil {
+			continue
+		}
+		switch memo := decodeStored(stored, &ledgerpb.Memo{}); {
+		case memo.ExpiresMs > r.HorizonMs:
+		case l.unapplied[key] != nil:
+			l.remember(key, memo)
+		default:
+			l.store.Delete(key)
+		}
+	}
+}

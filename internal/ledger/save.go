@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/ledger/tree"
+	"harbourline.example/calltree/internal/limits"
+)
+
+// Save returns all that the ledger keeps outside its store. The bytes are the same on every validator.
+func (l *Ledger) Save() []byte {
+	saved := &ledgerpb.Saved{Version: limits.Version, Chain: l.chain, Clock: l.clock, Charter: l.charter, Retention: l.retention}
+	for _, p := range l.peers {
+		saved.Streams = append(saved.Streams, p.Stream.Stream)
+	}
+	l.eachPresence(every, func(p *presence) {
+		p.Holds, p.Waits = p.owner.Save()
+		for _, s := range p.segments {
+			p.Segments = append(p.Segments, s.Segment)
+		}
+		saved.Presences = append(saved.Presences, p.Presence)
+	})
+	for _, c := range l.committed {
+		saved.Committed = append(saved.Committed, c.Committed)
+	}
+	slices.SortFunc(saved.Committed, func(a, b *ledgerpb.Committed) int { return cmp.Compare(a.Number, b.Number) })
+	encoded := encode(saved)
+	for _, p := range saved.Presences {
+		p.Segments, p.Holds, p.Waits = nil, nil, nil
+	}
+	return encoded
+}
+
+// Restore returns the ledger that was saved. The store must be as it was then.
+func Restore(config Config, encoded []byte) (*Ledger, error) {
+	saved := &ledgerpb.Saved{}
+	if err := proto.Unmarshal(encoded, saved); err != nil {
+		return nil, fmt.Errorf("the saved ledger is damaged: %w", err)
+	}
+	if saved.Version != limits.Version {
+		return nil, fmt.Errorf("the saved ledger has format %d, and this binary reads format %d", saved.Version, limits.Version)
+	}
+	return load(config, saved)
+}
+
+func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
+	l := &Ledger{
+		config: config, name: config.Ledger.Validators.Ledger, store: &digestingStore{Store: config.Store},
+		chain: saved.Chain, clock: saved.Clock, charter: saved.Charter, retention: saved.Retention,
+		programs: map[programKey]contract.Program{}, streams: map[string]*peer{}, presences: map[tree.ID]*presence{},
+		running: map[string]*presence{}, bySubmitter: map[string]int{},
+		committed: map[uint64]*committed{}, unapplied: map[string]*committed{}, expiring: map[int64][]string{},
+	}
+	l.holds = hold.NewTable(l.store)
+	l.setMembers(l.charter.Members)
+	for _, active := range l.charter.Contracts {
+		l.program(active.Name, active.Version)
+	}
+	for _, s := range saved.Streams {
+		l.addPeer(stream.Restore(s))
+	}
+	for _, state := range saved.Presences {
+		p := l.join(state)
+		l.holds.Restore(&p.owner, state.Holds, state.Waits)
+		for _, s := range state.Segments {
+			p.addSegment(s)
+		}
+		state.Segments, state.Holds, state.Waits = nil, nil, nil
+	}
+	for _, c := range saved.Committed {
+		l.awaitHolders(idKey(c.Submitter, c.Id), c)
+	}
+	if l.broken != nil {
+		return nil, l.broken
+	}
+	return l, nil
+}

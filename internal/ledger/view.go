@@ -1,0 +1,58 @@
+package ledger
+
+import "harbourline.example/calltree/wire"
+
+// View is what the rest of a validator needs to know of its ledger after a block. It never changes, and may be shared.
+type View struct {
+	Height uint64
+	TimeMs int64
+	// WakeAtMs is when a block is wanted even if there is nothing for it, or 0 if the ledger is idle.
+	WakeAtMs   int64
+	Validators *wire.ValidatorSet
+	// Rotation has been approved, and waits for the newcomer's reading.
+	Rotation *wire.Rotation
+	// Unsealed is the header of the last epoch's last block, until its certificate is in the log.
+	Unsealed []byte
+	// Previous is the last epoch's set.
+	Previous *wire.ValidatorSet
+	// Handovers[n] ended epoch n.
+	Handovers []*wire.Certificate
+	Members   map[string]*wire.Member
+	Limits    *wire.Limits
+	Peers     map[string]*Peer
+}
+
+// Peer is the state of the two streams with another ledger.
+type Peer struct {
+	Validators                   *wire.ValidatorSet
+	Sent, Acknowledged, Received uint64
+	Suspected                    bool
+	// Latest is the peer's certificate for the last batch received.
+	Latest *wire.Certificate
+}
+
+// View returns the ledger as of its last block.
+func (l *Ledger) View() *View {
+	c := l.charter
+	view := &View{
+		Height: l.chain.Height, TimeMs: l.clock.TimeMs, WakeAtMs: l.wakeAt(),
+		Validators: c.Validators, Rotation: c.Rotation, Unsealed: c.Unsealed, Previous: c.Previous, Handovers: c.Handovers,
+		Members: l.members, Limits: c.Limits, Peers: make(map[string]*Peer, len(l.peers)),
+	}
+	for _, p := range l.peers {
+		view.Peers[p.Peer()] = &Peer{
+			Validators: p.Validators, Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received,
+			Suspected: p.Suspected, Latest: p.Latest,
+		}
+	}
+	return view
+}
+
+// Outbox returns every batch that has not been acknowledged.
+func (l *Ledger) Outbox() []Batch {
+	var batches []Batch
+	for _, p := range l.peers {
+		batches = append(batches, p.Outbox()...)
+	}
+	return batches
+}
