@@ -6,6 +6,8 @@ import "harbourline.example/calltree/wire"
 type View struct {
 	Height uint64
 	TimeMs int64
+	// Logical is the time by which leases end.
+	Logical int64
 	// WakeAtMs is when a block is wanted even if there is nothing for it, or 0 if the ledger is idle.
 	WakeAtMs   int64
 	Validators *wire.ValidatorSet
@@ -27,6 +29,8 @@ type Peer struct {
 	Validators                   *wire.ValidatorSet
 	Sent, Acknowledged, Received uint64
 	Suspected                    bool
+	// Chain is the chain hash of the last batch received.
+	Chain []byte
 	// Latest is the peer's certificate for the last batch received.
 	Latest *wire.Certificate
 }
@@ -35,14 +39,14 @@ type Peer struct {
 func (l *Ledger) View() *View {
 	c := l.charter
 	view := &View{
-		Height: l.chain.Height, TimeMs: l.clock.TimeMs, WakeAtMs: l.wakeAt(),
+		Height: l.chain.Height, TimeMs: l.clock.TimeMs, Logical: l.clock.Logical, WakeAtMs: l.wakeAt(),
 		Validators: c.Validators, Rotation: c.Rotation, Unsealed: c.Unsealed, Previous: c.Previous, Handovers: c.Handovers,
 		Members: l.members, Limits: c.Limits, Peers: make(map[string]*Peer, len(l.peers)),
 	}
 	for _, p := range l.peers {
 		view.Peers[p.Peer()] = &Peer{
 			Validators: p.Validators, Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received,
-			Suspected: p.Suspected, Latest: p.Latest,
+			Suspected: p.Suspected, Chain: p.ReceivedChain, Latest: p.Latest,
 		}
 	}
 	return view
