@@ -26,7 +26,8 @@ type generator struct {
 	accounts  zipf
 	countries zipf
 	insurers  zipf
-	balances  map[string]int64
+	payer     func() int       // draws a deal's buyer or payer
+	balances  map[string]int64 // those with another first value
 }
 
 func newGenerator(m Mix) *generator {
@@ -37,6 +38,7 @@ func newGenerator(m Mix) *generator {
 		countries: newZipf(random, len(Countries), m.Skew),
 		insurers:  newZipf(random, len(Insurers), m.Skew),
 	}
+	g.payer = g.accounts.draw
 	for r := range Region(m.Regions) {
 		g.regions = append(g.regions, &region{Region: r})
 	}

@@ -22,7 +22,7 @@ type Mix struct {
 	Patience time.Duration
 
 	// script adds faults and special traffic. It runs before the first line.
-	script func(*generator)
+	script script
 }
 
 // Standard is the scenario's standard mix.

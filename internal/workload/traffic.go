@@ -32,7 +32,7 @@ type holding struct {
 }
 
 func (g *generator) standardTraffic() {
-	g.arrivals(g.Rate, func() { g.deal(pick(g, g.regions), g.accounts.draw()) })
+	g.arrivals(g.Rate, func() { g.deal(pick(g, g.regions), g.payer()) })
 	for _, home := range g.regions {
 		for _, currency := range Currencies[1:] {
 			rate := firstRates[currency]
