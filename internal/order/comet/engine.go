@@ -1,0 +1,118 @@
+// Package comet orders blocks with CometBFT's consensus state machine.
+//
+// Each height is a CometBFT chain of one block, whose only transaction is the payload's hash. So the validators and
+// the first proposer can be chosen afresh for every height: an epoch ends at once, the author of a block leads the next
+// one, an idle ledger runs no state machine, and a snapshot needs no anchor. Safety is Tendermint's, and does not depend
+// on who proposes.
+//
+// CometBFT's reactors poll, so they are not used. A validator sends its own proposals and votes to everyone, once. If a
+// height stalls, it asks its peers where they are; they answer with the votes that they hold, and whoever is ahead is
+// asked for decisions.
+package comet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/order"
+)
+
+const (
+	proposeTimeout   = 600 * time.Millisecond
+	proposeIncrement = 300 * time.Millisecond // for each further round
+	voteTimeout      = 50 * time.Millisecond  // for a quorum that does not agree
+	voteIncrement    = 100 * time.Millisecond
+	firstStall       = 200 * time.Millisecond // without a block, before peers are asked; it doubles up to lastStall
+	lastStall        = time.Second
+	fetchTimeout     = time.Second
+	resumeAfter      = 2 * time.Second // without a block, before a starter votes from its own record
+	complaintLasts   = 2 * time.Second
+	followerLease    = 5 * time.Second // a follower hears of new blocks for this long after it last spoke
+
+	maxPeers       = 32
+	queuedMessages = 512 // for each peer
+	queuedBytes    = 3 * limits.PayloadBytes
+	earlyHeights   = 8   // how far ahead proposals and votes are kept
+	votesPerStall  = 128 // taken from each peer
+	heldPayloads   = 8   // by one instance
+	fetchBlocks    = 128
+	fetchBytes     = 2 << 20
+)
+
+// engine is the concurrent face of a replica.
+type engine struct {
+	order.Config
+	inbox      *inbox
+	fetches    *mailbox[uint64]   // the height that each peer last asked for
+	strangers  *mailbox[struct{}] // peers whose messages may have been lost
+	wakes      signal
+	complaints signal
+
+	next       atomic.Uint64 // the first height not yet delivered
+	pruneBelow atomic.Uint64
+	proposer   atomic.Int32
+	caughtUp   atomic.Bool
+}
+
+// New returns an engine. It opens its folder when it is run.
+func New(config order.Config) (order.Engine, error) {
+	if seats := len(config.Validators.GetValidators()); seats != limits.Seats {
+		return nil, fmt.Errorf("a ledger has %d validators, not %d", limits.Seats, seats)
+	}
+	e := &engine{
+		Config:     config,
+		inbox:      newInbox(),
+		fetches:    newMailbox[uint64](),
+		strangers:  newMailbox[struct{}](),
+		wakes:      newSignal(),
+		complaints: newSignal(),
+	}
+	e.next.Store(config.Height + 1)
+	return e, nil
+}
+
+func (e *engine) Run(ctx context.Context) (err error) {
+	log, err := openLog(e.Dir, e.Log)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, log.close()) }()
+
+	var server sync.WaitGroup
+	defer server.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	server.Go(func() { e.serveFetches(ctx, log) })
+	return newReplica(e, log).run(ctx)
+}
+
+func (e *engine) Receive(from order.NodeKey, data []byte) {
+	message, err := decode(data)
+	switch {
+	case err != nil:
+		e.Log.Debug("bad ordering message", "error", err)
+	case message.GetFetch() != nil:
+		e.fetches.put(from, message.Height)
+	case !e.inbox.put(envelope{from, message, len(data)}):
+		e.Connected(from)
+	}
+}
+
+func (e *engine) Connected(peer order.NodeKey) { e.strangers.put(peer, struct{}{}) }
+
+func (e *engine) Wake() { e.wakes.raise() }
+
+func (e *engine) Complain() { e.complaints.raise() }
+
+func (e *engine) Leader() (seat int, stable bool) { return int(e.proposer.Load()), true }
+
+func (e *engine) CaughtUp() bool { return e.caughtUp.Load() }
+
+func (e *engine) Anchor(uint64) (*order.Anchor, error) { return &order.Anchor{}, nil }
+
+func (e *engine) Prune(below uint64) { e.pruneBelow.Store(below) }

@@ -1,0 +1,97 @@
+package comet
+
+import (
+	"context"
+	"time"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/comet/cometpb"
+)
+
+// fetch is the one request for decisions that a replica has open. The zero value is none.
+type fetch struct {
+	source  *peer
+	began   time.Time
+	timeout <-chan time.Time
+}
+
+func (r *replica) isAhead(p *peer) bool { return p.height > r.chain.height }
+
+func (r *replica) hasPruned(p *peer) bool { return p.status.GetBase() > r.chain.height }
+
+// isPrunedAway reports that an honest peer has dropped the next block, and that no other serves it.
+func (r *replica) isPrunedAway() bool {
+	const patience = 4 // stalls, for peers that claim to have the block
+	return r.countPeers(r.hasPruned) > limits.Faulty && (r.fetch.source == nil || r.stalls >= patience)
+}
+
+func (r *replica) startFetch() {
+	if r.fetch.source != nil {
+		return
+	}
+	var source *peer
+	for _, p := range r.peers {
+		if r.isAhead(p) && !r.hasPruned(p) && (source == nil || p.restUntil.Before(source.restUntil)) {
+			source = p
+		}
+	}
+	if source != nil {
+		r.fetch = fetch{source: source, began: time.Now(), timeout: time.After(fetchTimeout)}
+		r.Network.Send(source.key, seal(r.chain.height, &cometpb.Message{Body: &cometpb.Message_Fetch{Fetch: &cometpb.Fetch{}}}))
+	}
+}
+
+// endFetch rests the source in proportion to the time it took, so that slow and lying peers waste little. Its height is
+// forgotten, unless it has just sent its last decision.
+func (r *replica) endFetch(height uint64) {
+	source := r.fetch.source
+	source.height, source.restUntil = height, time.Now().Add(limits.Seats*time.Since(r.fetch.began))
+	r.fetch = fetch{}
+	r.startFetch()
+}
+
+func (r *replica) receiveDecision(from *peer, decision *cometpb.Decision) error {
+	if from != r.fetch.source {
+		return nil
+	}
+	if decision.Height == r.chain.height && r.chain.proves(decision) {
+		if err := r.decide(decision); err != nil {
+			return err
+		}
+	}
+	switch {
+	case decision.Height >= r.chain.height:
+		r.endFetch(0)
+	case decision.Last:
+		r.endFetch(from.height)
+	}
+	return nil
+}
+
+// serveFetches has its own goroutine, so that serving and delivering do not wait for each other.
+func (e *engine) serveFetches(ctx context.Context, log *blockLog) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.fetches.filled:
+			for peer, height := range e.fetches.take() {
+				e.serveFetch(log, peer, height)
+			}
+		}
+	}
+}
+
+func (e *engine) serveFetch(log *blockLog, to order.NodeKey, height uint64) {
+	decision := log.decision(height)
+	for blocks, bytes := 1, 0; decision != nil; blocks++ {
+		var following *cometpb.Decision
+		if bytes += len(decision.Payload); blocks < fetchBlocks && bytes < fetchBytes {
+			following = log.decision(decision.Height + 1)
+		}
+		decision.Last = following == nil
+		e.Network.Send(to, seal(e.next.Load(), &cometpb.Message{Body: &cometpb.Message_Decision{Decision: decision}}))
+		decision = following
+	}
+}

@@ -1,0 +1,129 @@
+package comet
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/comet/cometpb"
+)
+
+// envelope is a peer's message. It counts against the peer's share of the inbox until it is released.
+type envelope struct {
+	from order.NodeKey
+	*cometpb.Message
+	size int
+}
+
+func decode(data []byte) (*cometpb.Message, error) {
+	message := new(cometpb.Message)
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, message); err != nil {
+		return nil, err
+	}
+	if message.Version != limits.Version {
+		return nil, fmt.Errorf("message of version %d, but this program knows version %d", message.Version, limits.Version)
+	}
+	proposal, decision := message.GetProposal(), message.GetDecision()
+	if max(len(proposal.GetPayload()), len(decision.GetPayload())) > limits.PayloadBytes {
+		return nil, errors.New("the payload is too large")
+	}
+	if max(proposal.GetAuthor(), decision.GetAuthor(), message.GetStatus().GetLeader()) >= limits.Seats {
+		return nil, errors.New("there is no such seat")
+	}
+	return message, nil
+}
+
+// encode panics on failure, which only invalid strings cause. These messages have no strings.
+func encode(message proto.Message) []byte {
+	data, err := proto.Marshal(message)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+// seal encodes a message from a validator at the given height.
+func seal(height uint64, message *cometpb.Message) []byte {
+	message.Version, message.Height = limits.Version, height
+	return encode(message)
+}
+
+// inbox queues messages, with a share for each peer so that a flood drops only the flooder's.
+type inbox struct {
+	queue chan envelope
+	mu    sync.Mutex
+	used  map[order.NodeKey]share
+}
+
+type share struct{ messages, bytes int }
+
+func newInbox() *inbox {
+	return &inbox{queue: make(chan envelope, maxPeers*queuedMessages), used: map[order.NodeKey]share{}}
+}
+
+// put reports whether there was room for the message.
+func (in *inbox) put(e envelope) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	used, known := in.used[e.from]
+	if used.messages == queuedMessages || used.bytes+e.size > queuedBytes || !known && len(in.used) == maxPeers {
+		return false
+	}
+	in.used[e.from] = share{used.messages + 1, used.bytes + e.size}
+	in.queue <- e
+	return true
+}
+
+func (in *inbox) release(e envelope) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if used := in.used[e.from]; used.messages == 1 {
+		delete(in.used, e.from)
+	} else {
+		in.used[e.from] = share{used.messages - 1, used.bytes - e.size}
+	}
+}
+
+// mailbox keeps the latest value from each peer.
+type mailbox[T any] struct {
+	filled signal
+	mu     sync.Mutex
+	latest map[order.NodeKey]T
+}
+
+func newMailbox[T any]() *mailbox[T] {
+	return &mailbox[T]{filled: newSignal(), latest: map[order.NodeKey]T{}}
+}
+
+func (m *mailbox[T]) put(from order.NodeKey, value T) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.latest) < maxPeers {
+		m.latest[from] = value
+	}
+	m.filled.raise()
+}
+
+func (m *mailbox[T]) take() map[order.NodeKey]T {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	taken := m.latest
+	m.latest = map[order.NodeKey]T{}
+	return taken
+}
+
+// signal stays raised until it is received.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

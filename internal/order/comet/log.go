@@ -1,0 +1,212 @@
+package comet
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/order/comet/cometpb"
+)
+
+// A key is a height and one of these. Keys are thus written in order, and Pebble has little to compact.
+const (
+	payloadEntry  = iota // of the decision, or before it of the lock
+	recordEntry          // until the decision
+	decisionEntry        // without its payload
+)
+
+// headerKey sorts before every height. Its value is the format's version and the base.
+var headerKey = []byte{0}
+
+func entryKey(height uint64, entry byte) []byte {
+	return append(binary.BigEndian.AppendUint64(nil, height), entry)
+}
+
+// blockLog keeps decisions and vote records. Writers take turns; decisions may be read at any time.
+type blockLog struct {
+	db     *pebble.DB
+	logger *slog.Logger
+	base   atomic.Uint64 // the lowest height that has not been pruned
+
+	// The payload last written, so that a block is not written once as a lock and again as a decision.
+	payloadHeight uint64
+	payload       []byte
+}
+
+// openLog starts afresh if the log is damaged: peers have the blocks, and startup allows for forgotten votes.
+func openLog(dir string, logger *slog.Logger) (*blockLog, error) {
+	log, err := openExisting(dir, logger)
+	if pebble.IsCorruptionError(err) {
+		logger.Warn("the block log is damaged, and will be fetched again", "error", err)
+		if err = os.RemoveAll(dir); err == nil {
+			log, err = openExisting(dir, logger)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("opening the block log in %s: %w", dir, err)
+	}
+	return log, nil
+}
+
+func openExisting(dir string, logger *slog.Logger) (*blockLog, error) {
+	options := &pebble.Options{
+		FormatMajorVersion: pebble.FormatWALSyncChunks,
+		CacheSize:          1 << 20,
+		Logger:             pebbleLogger{logger},
+		// By default Pebble ends the process. Here the read that met the damage fails.
+		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return nil, err
+	}
+	log := &blockLog{db: db, logger: logger}
+	if err := log.readHeader(); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return log, nil
+}
+
+type logHeader struct {
+	Version uint32
+	Base    uint64
+}
+
+func (l *blockLog) readHeader() error {
+	data, err := l.get(headerKey)
+	if data == nil {
+		return err
+	}
+	var header logHeader
+	if _, err := binary.Decode(data, binary.BigEndian, &header); err != nil {
+		return err
+	}
+	if header.Version > limits.Version {
+		return fmt.Errorf("it has format %d, but this program knows only format %d", header.Version, limits.Version)
+	}
+	l.base.Store(header.Base)
+	return nil
+}
+
+func (l *blockLog) close() error { return l.db.Close() }
+
+// get returns nil if there is no such key.
+func (l *blockLog) get(key []byte) ([]byte, error) {
+	value, closer, err := l.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return append([]byte{}, value...), nil
+}
+
+// read decodes an entry, and returns the payload beside it.
+func (l *blockLog) read(height uint64, entry byte, into proto.Message) (payload []byte, found bool, err error) {
+	data, err := l.get(entryKey(height, entry))
+	if data == nil {
+		return nil, false, err
+	}
+	payload, err = l.get(entryKey(height, payloadEntry))
+	if err = errors.Join(err, proto.Unmarshal(data, into)); err != nil {
+		return nil, false, err
+	}
+	return payload, true, nil
+}
+
+// decision returns nil if the block is missing or unreadable.
+func (l *blockLog) decision(height uint64) *cometpb.Decision {
+	decision := new(cometpb.Decision)
+	payload, found, err := l.read(height, decisionEntry, decision)
+	if err != nil {
+		l.logger.Warn("a block cannot be read", "height", height, "error", err)
+	}
+	if !found || payload == nil { // The payload may have been pruned between the two reads.
+		return nil
+	}
+	decision.Payload = payload
+	return decision
+}
+
+// record returns the vote record of an undecided height, or nil if there is none or it is damaged.
+func (l *blockLog) record(height uint64) (record *cometpb.Record, locked []byte, err error) {
+	record = new(cometpb.Record)
+	locked, found, err := l.read(height, recordEntry, record)
+	if err != nil && !pebble.IsCorruptionError(err) {
+		return nil, nil, fmt.Errorf("reading the vote record: %w", err)
+	}
+	if !found {
+		return nil, nil, nil
+	}
+	return record, locked, nil
+}
+
+func (l *blockLog) saveRecord(height uint64, record *cometpb.Record) error {
+	batch := l.db.NewBatch()
+	return l.sync(batch, batch.Set(entryKey(height, recordEntry), encode(record), nil))
+}
+
+func (l *blockLog) saveLock(height uint64, record *cometpb.Record, payload []byte) error {
+	batch := l.db.NewBatch()
+	return l.sync(batch, l.setPayload(batch, height, payload), batch.Set(entryKey(height, recordEntry), encode(record), nil))
+}
+
+func (l *blockLog) saveDecision(d *cometpb.Decision) error {
+	bare := &cometpb.Decision{Height: d.Height, Author: d.Author, Votes: d.Votes}
+	batch := l.db.NewBatch()
+	return l.sync(batch,
+		l.setPayload(batch, d.Height, d.Payload),
+		batch.Delete(entryKey(d.Height, recordEntry), nil),
+		batch.Set(entryKey(d.Height, decisionEntry), encode(bare), nil))
+}
+
+func (l *blockLog) setPayload(batch *pebble.Batch, height uint64, payload []byte) error {
+	if height == l.payloadHeight && bytes.Equal(payload, l.payload) {
+		return nil
+	}
+	l.payloadHeight, l.payload = height, payload
+	return batch.Set(entryKey(height, payloadEntry), payload, nil)
+}
+
+func (l *blockLog) prune(below uint64) error {
+	base := l.base.Load()
+	if below <= base {
+		return nil
+	}
+	l.base.Store(below)
+	header, err := binary.Append(nil, binary.BigEndian, logHeader{Version: limits.Version, Base: below})
+	batch := l.db.NewBatch()
+	return l.sync(batch, err, batch.DeleteRange(entryKey(base, 0), entryKey(below, 0), nil), batch.Set(headerKey, header, nil))
+}
+
+// sync commits a batch, unless filling it failed. A plain commit would end the process if the sync failed.
+func (l *blockLog) sync(batch *pebble.Batch, filling ...error) error {
+	defer batch.Close()
+	err := errors.Join(filling...)
+	if err == nil {
+		err = l.db.ApplyNoSyncWait(batch, pebble.Sync)
+	}
+	if err == nil {
+		err = batch.SyncWait()
+	}
+	if err != nil {
+		return fmt.Errorf("writing the block log: %w", err)
+	}
+	return nil
+}
+
+type pebbleLogger struct{ *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLogger) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
+func (pebbleLogger) Fatalf(format string, args ...any)   { panic(fmt.Errorf(format, args...)) }

@@ -1,0 +1,322 @@
+package comet
+
+import (
+	"context"
+	"crypto/ed25519"
+	"sync/atomic"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/comet/cometpb"
+)
+
+// replica is the engine's goroutine. It runs an instance for each height that somebody wants, and delivers decisions.
+type replica struct {
+	*engine
+	log  *blockLog
+	self ed25519.PublicKey
+
+	chain       chain // of the next height
+	leaderKnown bool
+	instance    *instance // nil while no block is wanted
+	proposals   [limits.Seats]*cometpb.Proposal
+	early       []envelope // proposals and votes that the replica is not ready for
+	wokenLate   bool       // by something that this height's proposal cannot hold
+	deposedTill atomic.Pointer[time.Time]
+
+	peers   map[order.NodeKey]*peer
+	fetch   fetch
+	startup startup
+	stalls  int // since the last block
+	stall   <-chan time.Time
+}
+
+func newReplica(e *engine, log *blockLog) *replica {
+	return &replica{
+		engine:      e,
+		log:         log,
+		self:        e.Key.Public().(ed25519.PublicKey),
+		chain:       newChain(e.Consortium, e.Validators, e.Height+1, 0),
+		leaderKnown: e.Height == 0,
+		peers:       map[order.NodeKey]*peer{},
+		startup:     newStartup(),
+	}
+}
+
+func (r *replica) run(ctx context.Context) error {
+	defer r.closeInstance()
+	if err := r.replay(ctx); err != nil {
+		return err
+	}
+	r.askAll()
+	for ctx.Err() == nil {
+		r.watchForStall()
+		if err := r.step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replica) step(ctx context.Context) error {
+	running := r.instance
+	if running == nil {
+		running = idle
+	}
+	select {
+	case <-ctx.Done():
+	case err := <-running.failed:
+		return err
+	case decision := <-running.decided:
+		return r.decide(decision)
+	case <-running.newRound:
+		return r.offerProposal()
+	case e := <-r.inbox.queue:
+		return r.receive(e)
+	case <-r.strangers.filled:
+		for peer := range r.strangers.take() {
+			r.ask(peer)
+		}
+	case <-r.wakes:
+		return r.wake()
+	case <-r.complaints:
+		r.deposedTill.Store(new(time.Now().Add(complaintLasts)))
+		return r.openInstance(nil)
+	case <-r.stall:
+		return r.stalled()
+	case <-r.fetch.timeout:
+		r.endFetch(0)
+	case <-r.startup.timeout:
+		return r.resumeVoting()
+	}
+	return nil
+}
+
+// idle stands for no instance. Its channels are never ready.
+var idle = new(instance)
+
+// replay delivers the blocks that the log holds beyond the application's height.
+func (r *replica) replay(ctx context.Context) error {
+	if last := r.log.decision(r.Height); last != nil {
+		r.chain.leader, r.leaderKnown = int(last.Author), true
+		r.proposer.Store(int32(last.Author))
+	} else if err := r.log.prune(r.Height + 1); err != nil {
+		return err
+	}
+	for ctx.Err() == nil {
+		decision := r.log.decision(r.chain.height)
+		if decision == nil {
+			break
+		}
+		if err := r.deliver(decision); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replica) decide(decision *cometpb.Decision) error {
+	r.closeInstance()
+	if err := r.log.saveDecision(decision); err != nil {
+		return err
+	}
+	if err := r.deliver(decision); err != nil {
+		return err
+	}
+	if err := r.log.prune(min(r.pruneBelow.Load(), decision.Height)); err != nil {
+		return err
+	}
+	r.tellFollowers()
+	if err := r.progressStartup(); err != nil {
+		return err
+	}
+	if r.wokenLate || r.leads() {
+		r.wokenLate = false
+		r.wakes.raise()
+	}
+	return r.receiveEarly()
+}
+
+func (r *replica) deliver(decision *cometpb.Decision) error {
+	leader := int(decision.Author)
+	if leader != r.chain.leader {
+		r.deposedTill.Store(nil)
+	}
+	r.proposer.Store(int32(leader))
+	set, err := r.Application.Deliver(order.Block{Height: decision.Height, Payload: decision.Payload})
+	if err != nil {
+		return err
+	}
+	if set == nil {
+		set = r.chain.set
+	}
+	r.chain, r.leaderKnown = newChain(r.Consortium, set, decision.Height+1, leader), true
+	r.next.Store(r.chain.height)
+	clear(r.proposals[:])
+	r.stalls, r.stall = 0, nil
+	r.refillAllowances()
+	return nil
+}
+
+func (r *replica) leads() bool { return r.chain.seat(r.self) == r.chain.leader }
+
+func (r *replica) takesPart() bool { return r.CaughtUp() && r.chain.seat(r.self) >= 0 }
+
+func (r *replica) wake() error {
+	switch {
+	case r.instance != nil:
+		r.wokenLate = r.wokenLate || r.instance.offers > 0
+	case !r.leads():
+		return r.openInstance(nil)
+	case r.takesPart():
+		if payload := r.Application.Propose(); payload != nil {
+			return r.openInstance(payload)
+		}
+	}
+	return nil
+}
+
+// openInstance begins this height's agreement, unless it has begun. A leader may already have its payload.
+func (r *replica) openInstance(payload []byte) error {
+	if r.instance != nil || !r.takesPart() {
+		return nil
+	}
+	chain, seat := r.chain, r.chain.seat(r.self)
+	in := &instance{
+		chain:    chain,
+		seat:     seat,
+		nodeKey:  r.Key,
+		abstains: r.abstains(),
+		log:      r.log,
+		propose: func() []byte {
+			if payload == nil {
+				payload = r.Application.Propose()
+			}
+			r.preview(payload)
+			return payload
+		},
+		broadcast: func(message *cometpb.Message) { r.broadcast(chain, seal(chain.height, message)) },
+		deposed: func() bool {
+			till := r.deposedTill.Load()
+			return till != nil && time.Now().Before(*till)
+		},
+	}
+	if err := in.start(); err != nil {
+		return err
+	}
+	r.instance = in
+	return r.offerProposal()
+}
+
+func (r *replica) closeInstance() {
+	if r.instance != nil {
+		r.instance.stop()
+		r.instance = nil
+	}
+}
+
+// reopenInstance replaces the instance with one that knows only the vote record, and asks for the rest.
+func (r *replica) reopenInstance() error {
+	r.closeInstance()
+	if err := r.openInstance(nil); err != nil {
+		return err
+	}
+	r.askAll()
+	return nil
+}
+
+func (r *replica) preview(payload []byte) {
+	if len(payload) > 0 {
+		r.Application.Preview(payload)
+	}
+}
+
+func (r *replica) broadcast(c chain, message []byte) {
+	for _, validator := range c.set.Validators {
+		if !r.self.Equal(ed25519.PublicKey(validator.NodeKey)) {
+			r.Network.Send(order.NodeKey(validator.NodeKey), message)
+		}
+	}
+}
+
+func (r *replica) receive(e envelope) error {
+	from := r.heardFrom(e)
+	if r.isEarly(e) {
+		r.early = append(r.early, e)
+		return nil
+	}
+	r.inbox.release(e)
+	switch {
+	case from == nil:
+		return nil
+	case e.GetStatus() != nil:
+		return r.receiveStatus(from, e.GetStatus())
+	case e.GetDecision() != nil:
+		return r.receiveDecision(from, e.GetDecision())
+	case e.Height > r.chain.height:
+		r.startFetch()
+	case e.Height == r.chain.height && r.takesPart():
+		return r.receiveConsensus(from, e.Message)
+	}
+	return nil
+}
+
+func (r *replica) isEarly(e envelope) bool {
+	if e.GetProposal() == nil && e.GetVotes() == nil || e.Height < r.chain.height {
+		return false
+	}
+	ahead := e.Height - r.chain.height
+	return ahead <= earlyHeights && (ahead > 0 || !r.CaughtUp())
+}
+
+func (r *replica) receiveEarly() error {
+	early := r.early
+	r.early = nil
+	for _, e := range early {
+		if err := r.receive(e); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// receiveConsensus takes a proposal or votes for this height.
+func (r *replica) receiveConsensus(from *peer, message *cometpb.Message) error {
+	seat := r.chain.seat(from.key[:])
+	if seat < 0 {
+		return nil
+	}
+	data := message.GetVotes()
+	if proposal := message.GetProposal(); proposal != nil {
+		if proposal.PolkaRound < 0 && int(proposal.Author) != seat {
+			return nil
+		}
+		r.proposals[seat], data = proposal, proposal.PolkaVotes
+	}
+	if err := r.openInstance(nil); err != nil {
+		return err
+	}
+	if from.allowance -= len(data) / ballotBytes; from.allowance >= 0 {
+		r.instance.addVotes(p2p.ID(from.key[:]), r.chain.decodeVotes(data))
+	}
+	return r.offerProposal()
+}
+
+// offerProposal gives the instance its round's proposal, which it would drop at any other time.
+func (r *replica) offerProposal() error {
+	seat := r.chain.proposer(r.instance.round.Load())
+	r.proposer.Store(int32(seat))
+	proposal := r.proposals[seat]
+	if proposal == nil || !r.instance.wants(proposal) {
+		return nil
+	}
+	if r.instance.offers == heldPayloads {
+		return r.reopenInstance()
+	}
+	r.instance.offer(proposal)
+	r.preview(proposal.Payload)
+	return nil
+}

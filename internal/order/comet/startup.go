@@ -1,0 +1,72 @@
+package comet
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"harbourline.example/calltree/internal/limits"
+)
+
+// startup guards against votes that the disk has forgotten, since an old disk looks like any other.
+//
+// A validator that voted at height h had seen five precommits for h-1, from validators that had delivered h-2. Of any
+// four peers that answer it now, two are among those, and only one other validator may be faulty. So once it has
+// delivered as much as four peers report, it cannot have voted more than two heights past that tip, and it abstains
+// through those. If the ledger cannot make them without it, it trusts its record after all: should the record be stale,
+// it is one of the two faults that the ledger tolerates.
+type startup struct {
+	question uint64 // tells answers since the start from older messages
+	through  uint64 // the last height at which it may have voted, once it has caught up
+	resumed  bool
+	timeout  <-chan time.Time
+	timedAt  uint64 // the height that the timeout is for
+}
+
+func newStartup() startup { return startup{question: rand.Uint64() | 1} }
+
+func (r *replica) starting() bool { return !r.CaughtUp() || r.chain.height <= r.startup.through }
+
+func (r *replica) abstains() bool { return r.starting() && !r.startup.resumed }
+
+// progressStartup is called whenever the replica or a peer has moved.
+func (r *replica) progressStartup() error {
+	if !r.CaughtUp() {
+		reached := r.countPeers(func(p *peer) bool { return r.seated(p) && p.answered != 0 && p.answered <= r.chain.height })
+		if reached < limits.Quorum-1 {
+			return nil
+		}
+		r.startup.through = r.chain.height + 1
+		r.caughtUp.Store(true)
+		if err := r.receiveEarly(); err != nil {
+			return err
+		}
+	}
+	if !r.starting() || !r.takesPart() {
+		r.startup.timeout = nil
+		return nil
+	}
+	starters := 1 + r.countPeers(func(p *peer) bool {
+		return r.seated(p) && p.status.GetStarting() && p.height <= r.startup.through
+	})
+	if r.abstains() && starters > limits.Faulty {
+		return r.resumeVoting()
+	}
+	if r.startup.timedAt == r.chain.height {
+		return nil
+	}
+	r.startup.timedAt, r.startup.timeout = r.chain.height, time.After(resumeAfter)
+	if err := r.openInstance(nil); err != nil {
+		return err
+	}
+	r.askAll()
+	return nil
+}
+
+func (r *replica) resumeVoting() error {
+	if !r.abstains() {
+		return nil
+	}
+	r.Log.Info("voting from this validator's own record, since the ledger has no quorum without it", "height", r.chain.height)
+	r.startup.resumed = true
+	return r.reopenInstance()
+}

@@ -1,0 +1,296 @@
+// Package ordertest holds every ordering engine to what package order promises. It runs seven real engines on real
+// folders, over a network in memory, and knows nothing about their messages.
+package ordertest
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/order"
+)
+
+// Run tests an engine. Every case also checks that no height is skipped or delivered with two different payloads.
+func Run(t *testing.T, factory order.Factory) {
+	cases := map[string]func(*ledger){
+		"orders, then falls silent":       ordersThenFallsSilent,
+		"orders the largest payload":      ordersLargestPayload,
+		"stops if delivery fails":         stopsIfDeliveryFails,
+		"replaces two dead leaders":       replacesDeadLeaders,
+		"replaces a censoring leader":     replacesCensoringLeader,
+		"waits for a quorum":              waitsForQuorum,
+		"works over slow links":           worksOverSlowLinks,
+		"replays its own log":             replaysOwnLog,
+		"survives restarts of all":        survivesRestartsOfAll,
+		"rebuilds wiped and rewound logs": rebuildsLostDisks,
+		"rejoins from a snapshot":         rejoinsFromSnapshot,
+		"replaces every validator":        replacesEveryValidator,
+		"withstands garbage":              withstandsGarbage,
+		"withstands twins":                withstandsTwins,
+	}
+	// The cases mostly wait for timeouts, so they all run at once however few cores there are.
+	var running sync.WaitGroup
+	for name, run := range cases {
+		running.Go(func() { t.Run(name, func(t *testing.T) { run(newLedger(t, factory)) }) })
+	}
+	running.Wait()
+}
+
+// Benchmark times one block after another, for all seven validators together.
+func Benchmark(b *testing.B, factory order.Factory) {
+	for _, size := range []int64{1 << 10, 512 << 10} {
+		b.Run(fmt.Sprint(size>>10, "KB"), func(b *testing.B) {
+			l := newLedger(b, factory)
+			l.payloadBytes.Store(size)
+			l.order(5)
+			for b.Loop() {
+				l.order(1)
+			}
+		})
+	}
+}
+
+func ordersThenFallsSilent(l *ledger) {
+	l.order(20)
+	l.settle()
+	l.order(1)
+	l.settle()
+	leader := l.leader()
+	l.awaitAll("name the leader", nil, func(v *validator) bool {
+		seat, stable := v.engine().Leader()
+		return seat == leader || !stable
+	})
+}
+
+func ordersLargestPayload(l *ledger) {
+	late := l.from(l.leader())[1]
+	late.stop()
+	l.payloadBytes.Store(limits.PayloadBytes)
+	l.order(1)
+	l.payloadBytes.Store(0)
+	late.restart()
+	l.order(1)
+}
+
+func stopsIfDeliveryFails(l *ledger) {
+	l.order(1)
+	l.seats[3].failing.Store(true)
+	l.submit()
+	l.seats[3].awaitFailure(errDelivery)
+	l.order(1)
+}
+
+func replacesDeadLeaders(l *ledger) {
+	dead := l.from(l.leader())[:limits.Faulty]
+	for _, v := range dead {
+		v.stop()
+	}
+	l.order(10)
+	for _, v := range dead {
+		v.restart()
+	}
+	l.order(3)
+}
+
+func replacesCensoringLeader(l *ledger) {
+	byTurn := l.from(l.leader())
+	for _, v := range byTurn[:limits.Faulty] {
+		v.censors.Store(true)
+	}
+	done := l.submit()
+	l.every(500*time.Millisecond, func() {
+		for _, v := range byTurn[limits.Faulty:] {
+			if v.current().Done < done {
+				v.ifRunning(order.Engine.Complain)
+			}
+		}
+	})
+	l.awaitAll("deliver the censored input", nil, func(v *validator) bool { return v.current().Done >= done })
+}
+
+func waitsForQuorum(l *ledger) {
+	l.order(3)
+	minority := l.seats[:3]
+	l.partition(func(a, b *validator) bool { return slices.Contains(minority, a) && !slices.Contains(minority, b) })
+	done := l.submit()
+	time.Sleep(2 * time.Second)
+	if l.tip().Done >= done {
+		l.t.Fatal("four validators ordered a block")
+	}
+	l.partition(nil)
+	l.order(3)
+}
+
+func worksOverSlowLinks(l *ledger) {
+	l.delay.Store(int64(100 * time.Millisecond))
+	l.seats[l.leader()].stop()
+	l.order(3)
+}
+
+func replaysOwnLog(l *ledger) {
+	l.order(10)
+	v := l.seats[2]
+	v.stop()
+	reached := v.current().Height
+	l.partition(func(a, _ *validator) bool { return a == v })
+	v.start(3, nil)
+	l.await("the replay", func() bool { return v.current().Height >= reached })
+	if v.engine().CaughtUp() {
+		l.t.Fatal("a validator that has heard from nobody claims to have caught up")
+	}
+	l.partition(nil)
+	l.order(3)
+	l.await("it to catch up", v.engine().CaughtUp)
+}
+
+func survivesRestartsOfAll(l *ledger) {
+	random := rand.New(rand.NewPCG(1, 1))
+	l.load()
+	for range 6 {
+		l.order(2)
+		time.Sleep(time.Duration(random.IntN(20_000)) * time.Microsecond)
+		l.partition(func(_, _ *validator) bool { return true })
+		for _, v := range l.seats {
+			v.stop()
+		}
+		l.partition(nil)
+		for _, v := range l.seats {
+			v.start(random.Uint64N(v.current().Height+1), nil)
+		}
+	}
+	l.order(2)
+}
+
+func rebuildsLostDisks(l *ledger) {
+	byTurn := l.from(l.leader())
+	wiped, rewound := byTurn[0], byTurn[1]
+	rewound.stop()
+	backup, backupHeight := l.t.TempDir(), rewound.current().Height
+	l.must(os.CopyFS(backup, os.DirFS(rewound.dir)))
+	rewound.restart()
+	l.order(20)
+
+	wiped.wipe()
+	rewound.wipe()
+	l.must(os.CopyFS(rewound.dir, os.DirFS(backup)))
+	wiped.start(0, nil)
+	rewound.start(backupHeight, nil)
+	l.order(3)
+	byTurn[2].stop()
+	byTurn[3].stop()
+	l.order(3)
+}
+
+func rejoinsFromSnapshot(l *ledger) {
+	// An engine may prune in large pieces, so there must be something worth pruning.
+	const blocks, blockBytes = 24, 1 << 20
+	byTurn := l.from(l.leader())
+	late, peers := byTurn[6], byTurn[:6]
+	late.wipe()
+	l.payloadBytes.Store(blockBytes)
+	l.order(blocks)
+	l.payloadBytes.Store(0)
+	snapshot := l.tip().Height
+	l.order(1)
+	anchor, err := peers[0].engine().Anchor(snapshot)
+	l.must(err)
+	for _, v := range peers {
+		other, err := v.engine().Anchor(snapshot)
+		l.must(err)
+		if !bytes.Equal(other.Agreed, anchor.Agreed) {
+			l.t.Fatalf("anchors differ: %x and %x", anchor.Agreed, other.Agreed)
+		}
+		v.engine().Prune(snapshot)
+	}
+	l.order(3)
+
+	late.start(0, nil)
+	late.awaitFailure(order.ErrBehind)
+	late.start(snapshot, anchor)
+	l.order(3)
+	peers[0].stop()
+	peers[1].stop()
+	l.order(3)
+	late.stop()
+	late.restart()
+	l.order(1)
+}
+
+func replacesEveryValidator(l *ledger) {
+	l.load()
+	for seat, leaver := range l.seats {
+		newcomer := l.newValidator()
+		recent := l.tip()
+		l.awaitAll("reach the tip", nil, func(v *validator) bool { return v.current().Height >= recent.Height })
+		if recent.Height == 0 {
+			newcomer.start(0, nil)
+		} else {
+			anchor, err := leaver.engine().Anchor(recent.Height)
+			l.must(err)
+			newcomer.start(recent.Height, anchor)
+		}
+		l.order(3)
+		l.await("the newcomer to catch up", newcomer.engine().CaughtUp)
+		l.seats[seat] = newcomer
+		l.nameEpoch()
+		l.order(2, leaver)
+		l.await("the leaver to see its epoch end", func() bool { return leaver.current().Epoch == uint64(seat+1) })
+		leaver.stop()
+	}
+	l.seats[0].stop()
+	l.seats[1].stop()
+	l.order(3)
+}
+
+func withstandsGarbage(l *ledger) {
+	liars := l.from(l.leader())[:limits.Faulty]
+	random := rand.New(rand.NewPCG(2, 2))
+	var overheard [][]byte
+	l.setTamper(func(from *validator, message []byte) [][]byte {
+		overheard = append(overheard, message)
+		if !slices.Contains(liars, from) {
+			return [][]byte{message}
+		}
+		flipped := slices.Clone(message)
+		flipped[random.IntN(len(flipped))] ^= 1 << random.IntN(8)
+		return [][]byte{flipped, message[:random.IntN(len(message))], overheard[random.IntN(len(overheard))], message}
+	})
+	l.order(20, liars...)
+	late := l.seats[slices.IndexFunc(l.seats[:], func(v *validator) bool { return !slices.Contains(liars, v) })]
+	late.stop()
+	late.restart()
+	l.order(10, liars...)
+}
+
+// withstandsTwins runs two copies each of the leader and its successor, on opposite sides of shifting partitions.
+func withstandsTwins(l *ledger) {
+	random := rand.New(rand.NewPCG(3, 3))
+	byTurn := l.from(l.leader())
+	originals, honest := byTurn[:limits.Faulty], byTurn[limits.Faulty:]
+	var twins []*validator
+	for _, v := range originals {
+		twin := l.withKey(v.private)
+		twin.start(0, nil)
+		twins = append(twins, twin)
+	}
+	liars := slices.Concat(originals, twins)
+	l.load()
+	for range 5 {
+		l.order(2, liars...)
+		random.Shuffle(len(honest), func(i, j int) { honest[i], honest[j] = honest[j], honest[i] })
+		side, apart := slices.Concat(twins, honest[:2]), random.IntN(2) == 0
+		l.partition(func(a, b *validator) bool {
+			return slices.Contains(side, a) && !slices.Contains(side, b) &&
+				(apart || slices.Contains(liars, a) || slices.Contains(liars, b))
+		})
+		time.Sleep(time.Second)
+		l.partition(nil)
+	}
+	l.order(3, liars...)
+}

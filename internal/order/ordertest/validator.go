@@ -1,0 +1,176 @@
+package ordertest
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/wire"
+)
+
+// offerAgain is how long a validator waits for what it proposed before it proposes it again.
+const offerAgain = 100 * time.Millisecond
+
+var errDelivery = errors.New("the application failed")
+
+// state is the toy application's whole state. A payload is a state too: it raises Done and Epoch to its own.
+type state struct {
+	Height, Done, Epoch uint64
+	Proposer            order.NodeKey
+	Nonce               int64 // so that no two proposals are alike
+}
+
+func (s state) after(payload []byte) state {
+	var p state
+	_, _ = binary.Decode(payload, binary.BigEndian, &p) // An empty payload changes nothing.
+	return state{Height: s.Height + 1, Done: max(s.Done, p.Done), Epoch: max(s.Epoch, p.Epoch), Proposer: p.Proposer}
+}
+
+// validator is an engine's application and network.
+type validator struct {
+	*ledger
+	private ed25519.PrivateKey
+	key     order.NodeKey
+	dir     string
+	censors atomic.Bool // it proposes blocks that get nothing done
+	failing atomic.Bool // its deliveries fail
+	process atomic.Pointer[process]
+
+	mu        sync.Mutex
+	state     state
+	offered   uint64
+	offeredAt time.Time
+}
+
+// process is one run of an engine.
+type process struct {
+	engine order.Engine
+	cancel context.CancelFunc
+	ended  chan struct{}
+	err    error
+}
+
+func (v *validator) Send(to order.NodeKey, message []byte) { v.send(v, to, message) }
+
+func (v *validator) Preview([]byte) {}
+
+func (v *validator) Propose() []byte {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	wanted := v.wanted.Load()
+	if wanted <= v.state.Done || wanted <= v.offered && time.Since(v.offeredAt) < offerAgain {
+		return nil
+	}
+	v.offered, v.offeredAt = wanted, time.Now()
+	proposal := state{Done: wanted, Epoch: v.wantedEpoch.Load(), Proposer: v.key, Nonce: v.nonces.Add(1)}
+	if v.censors.Load() {
+		proposal.Done = 0
+	}
+	payload := make([]byte, max(v.payloadBytes.Load(), int64(binary.Size(proposal))))
+	if _, err := binary.Encode(payload, binary.BigEndian, proposal); err != nil {
+		v.t.Error(err)
+	}
+	return payload
+}
+
+func (v *validator) Deliver(block order.Block) (*wire.ValidatorSet, error) {
+	if v.failing.Load() {
+		return nil, errDelivery
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	before := v.state
+	v.state = before.after(block.Payload)
+	if block.Height != v.state.Height {
+		v.t.Errorf("block %d was delivered after block %d", block.Height, before.Height)
+	}
+	v.witness(block, v.state)
+	if v.state.Epoch == before.Epoch {
+		return nil, nil
+	}
+	return v.set(v.state.Epoch), nil
+}
+
+func (v *validator) current() state {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.state
+}
+
+// start runs a new engine on the validator's folder, with the application as it was at a height.
+func (v *validator) start(height uint64, anchor *order.Anchor) {
+	v.t.Helper()
+	v.mu.Lock()
+	v.state, v.offered = v.stateAt(height), 0
+	v.mu.Unlock()
+	engine, err := v.factory(order.Config{
+		Dir:         v.dir,
+		Consortium:  []byte("consortium"),
+		Height:      height,
+		Validators:  v.set(v.stateAt(height).Epoch),
+		Anchor:      anchor,
+		Key:         v.private,
+		Network:     v,
+		Application: v,
+		Log:         slog.New(slog.NewTextHandler(v.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
+	})
+	v.must(err)
+	ctx, cancel := context.WithCancel(context.Background())
+	p := &process{engine: engine, cancel: cancel, ended: make(chan struct{})}
+	v.process.Store(p)
+	go func() {
+		defer close(p.ended)
+		p.err = engine.Run(ctx)
+	}()
+	v.announce(v)
+}
+
+func (v *validator) restart() { v.start(v.current().Height, nil) }
+
+func (v *validator) stop() {
+	if p := v.process.Swap(nil); p != nil {
+		p.cancel()
+		if <-p.ended; p.err != nil && !errors.Is(p.err, context.Canceled) {
+			v.t.Errorf("the engine failed: %v", p.err)
+		}
+	}
+}
+
+// awaitFailure waits for the engine to stop by itself with the given error.
+func (v *validator) awaitFailure(want error) {
+	v.t.Helper()
+	p := v.process.Load()
+	select {
+	case <-p.ended:
+	case <-time.After(patience):
+		v.t.Fatalf("the engine did not stop with %q", want)
+	}
+	v.process.Store(nil)
+	p.cancel()
+	if !errors.Is(p.err, want) {
+		v.t.Fatalf("the engine stopped with %v, want %v", p.err, want)
+	}
+}
+
+func (v *validator) wipe() {
+	v.stop()
+	v.must(os.RemoveAll(v.dir))
+	v.must(os.Mkdir(v.dir, 0o700))
+}
+
+func (v *validator) running() bool { return v.process.Load() != nil }
+
+func (v *validator) engine() order.Engine { return v.process.Load().engine }
+
+func (v *validator) ifRunning(use func(order.Engine)) {
+	if p := v.process.Load(); p != nil {
+		use(p.engine)
+	}
+}
