@@ -1,0 +1,227 @@
+// Package blocklog is a Simplex validator's disk: the blocks that it holds, which of them are final, and its pledge.
+//
+// The log is append-only, and every record stands alone: a block under its hash, a finalization, or a whole pledge.
+// Whatever subset of them survives is therefore true, and recovery only has to leave out what fails its checksum. A lost
+// block is fetched again. A lost pledge is a rewound disk, which the replica expects after any restart.
+package blocklog
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+)
+
+// recentBlocks is how many of the latest blocks stay in memory, so that delivering them reads nothing.
+const recentBlocks = 4
+
+// Hash names a block.
+type Hash = [32]byte
+
+// Position is a place in the chain. An epoch may finalize blocks past its end, so a height alone is not enough.
+type Position struct {
+	Epoch, Height uint64
+}
+
+// Final is what is known of the final block at a position.
+type Final struct {
+	Hash Hash
+	// Certificate is nil if the block is final only through a descendant.
+	Certificate *simplexpb.Certificate
+}
+
+// stored is where a block is, and enough of it to follow the chain without reading it.
+type stored struct {
+	Position
+	parent []byte
+	size   int
+	file   *file
+	offset int64
+}
+
+// Log is not safe for concurrent use. A failed write is reported by the next Sync, and nothing is written after it.
+type Log struct {
+	fs        vfs.FS
+	dir       string
+	fileBytes int64
+	files     []*file
+	frame     []byte
+	reader    frameReader
+	damaged   int
+
+	unsynced, unsyncedBlocks bool
+	err                      error
+
+	pledge *simplexpb.Pledge
+	blocks map[Hash]stored
+	finals map[Position]Final
+	// gaps are the positions whose final block is known only by its hash.
+	gaps map[Position]struct{}
+	// floor is the lowest height that has not been pruned.
+	floor  uint64
+	recent []*simplexpb.StoredBlock
+}
+
+// Open reads the log in a folder, or begins one. A new file is started whenever one passes fileBytes.
+func Open(fs vfs.FS, dir string, fileBytes int64) (*Log, error) {
+	l := &Log{
+		fs: fs, dir: dir, fileBytes: fileBytes,
+		blocks: map[Hash]stored{}, finals: map[Position]Final{}, gaps: map[Position]struct{}{},
+	}
+	l.err = l.load()
+	if l.startFile(); l.err != nil {
+		return nil, fmt.Errorf("opening the block log: %w", l.Close())
+	}
+	return l, nil
+}
+
+// Damaged is how many stretches of the log Open could not read, not counting a torn last write.
+func (l *Log) Damaged() int {
+	return l.damaged
+}
+
+// Pledge returns the latest pledge, or nil.
+func (l *Log) Pledge() *simplexpb.Pledge {
+	return l.pledge
+}
+
+// SetPledge replaces the pledge.
+func (l *Log) SetPledge(pledge *simplexpb.Pledge) {
+	l.append(&simplexpb.Record{Entry: &simplexpb.Record_Pledge{Pledge: pledge}})
+}
+
+// Add stores a block, unless it is there already or has been pruned.
+func (l *Log) Add(hash Hash, block *simplexpb.Block) {
+	if l.Has(hash) || block.Height < l.floor {
+		return
+	}
+	entry := &simplexpb.StoredBlock{Hash: hash[:], Block: block}
+	l.append(&simplexpb.Record{Entry: &simplexpb.Record_Block{Block: entry}})
+	l.unsyncedBlocks = true
+	if len(l.recent) == recentBlocks {
+		l.recent = append(l.recent[:0], l.recent[1:]...)
+	}
+	l.recent = append(l.recent, entry)
+}
+
+// Has reports whether a block is stored.
+func (l *Log) Has(hash Hash) bool {
+	_, found := l.blocks[hash]
+	return found
+}
+
+// Size returns the size of a block's payload, if the block is stored.
+func (l *Log) Size(hash Hash) (int, bool) {
+	block, found := l.blocks[hash]
+	return block.size, found
+}
+
+// Block returns a stored block, or nil. One that can no longer be read is forgotten, and so leaves a gap if it is final.
+func (l *Log) Block(hash Hash) *simplexpb.Block {
+	where, found := l.blocks[hash]
+	if !found {
+		return nil
+	}
+	for _, entry := range l.recent {
+		if Hash(entry.Hash) == hash {
+			return entry.Block
+		}
+	}
+	record, _, err := l.reader.read(where.file, where.offset)
+	if err != nil {
+		delete(l.blocks, hash)
+		l.descend(where.Position)
+	}
+	return record.GetBlock().GetBlock()
+}
+
+// Finalize records that a block, and so each of its ancestors, is final. The blocks may come before or after.
+func (l *Log) Finalize(finalization *simplexpb.Certificate) {
+	l.append(&simplexpb.Record{Entry: &simplexpb.Record_Finalization{Finalization: finalization}})
+}
+
+// Final returns what is known to be final at a position.
+func (l *Log) Final(at Position) (Final, bool) {
+	final, found := l.finals[at]
+	return final, found
+}
+
+// Latest returns an epoch's highest finalization, or nil.
+func (l *Log) Latest(epoch uint64) *simplexpb.Certificate {
+	var latest *simplexpb.Certificate
+	for at, final := range l.finals {
+		if at.Epoch == epoch && final.Certificate != nil && at.Height > latest.GetStatement().GetHeight() {
+			latest = final.Certificate
+		}
+	}
+	return latest
+}
+
+// Gap returns the lowest height, from a position upwards, whose final block is known only by its hash, or else 0.
+func (l *Log) Gap(from Position) (height uint64, hash Hash) {
+	for at := range l.gaps {
+		if at.Epoch == from.Epoch && at.Height >= from.Height {
+			height = min(cmp.Or(height, at.Height), at.Height)
+		}
+	}
+	return height, l.finals[Position{from.Epoch, height}].Hash
+}
+
+// Prune forgets everything below a height.
+func (l *Log) Prune(below uint64) {
+	if below <= l.floor {
+		return
+	}
+	l.floor = below
+	maps.DeleteFunc(l.blocks, func(_ Hash, block stored) bool { return block.Height < below })
+	maps.DeleteFunc(l.finals, func(at Position, _ Final) bool { return at.Height < below })
+	maps.DeleteFunc(l.gaps, func(at Position, _ struct{}) bool { return at.Height < below })
+	l.deleteFiles()
+}
+
+// index takes in a record, whether it has just been written or is being replayed.
+func (l *Log) index(record *simplexpb.Record, f *file, offset int64) {
+	switch entry := record.Entry.(type) {
+	case *simplexpb.Record_Pledge:
+		l.pledge = entry.Pledge
+	case *simplexpb.Record_Block:
+		block := entry.Block.GetBlock()
+		at := Position{block.GetEpoch(), block.GetHeight()}
+		l.blocks[toHash(entry.Block.Hash)] = stored{at, block.GetParent(), len(block.GetPayload()), f, offset}
+		f.top = max(f.top, at.Height)
+		l.descend(at)
+	case *simplexpb.Record_Finalization:
+		statement := entry.Finalization.GetStatement()
+		at := Position{statement.GetEpoch(), statement.GetHeight()}
+		l.finals[at] = Final{toHash(statement.GetHash()), entry.Finalization}
+		f.top = max(f.top, at.Height)
+		l.descend(at)
+	}
+}
+
+// descend passes finality from a position to its ancestors, until it meets one that has it, or a gap.
+func (l *Log) descend(at Position) {
+	final, found := l.finals[at]
+	for found {
+		block, held := l.blocks[final.Hash]
+		if !held {
+			l.gaps[at] = struct{}{}
+			return
+		}
+		delete(l.gaps, at)
+		at.Height--
+		if _, known := l.finals[at]; known || len(block.parent) == 0 || at.Height < l.floor {
+			return
+		}
+		final = Final{Hash: toHash(block.parent)}
+		l.finals[at] = final
+	}
+}
+
+func toHash(bytes []byte) (hash Hash) {
+	copy(hash[:], bytes)
+	return hash
+}

@@ -1,0 +1,48 @@
+package simplex
+
+import (
+	"time"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/simplex/replica"
+)
+
+// host gives a replica the real network, clock, keys and application.
+type host struct {
+	order.Network
+	config order.Config
+	origin time.Time
+	finals chan final
+}
+
+// final is a block on its way to the application.
+type final struct {
+	order.Block
+	epoch uint64
+}
+
+func newHost(config order.Config) *host {
+	return &host{
+		Network: config.Network,
+		config:  config,
+		origin:  time.Now().Add(-time.Nanosecond),
+		// The blocks that an epoch ordered past its end may still be queued when the next one's arrive.
+		finals: make(chan final, 2*replica.Deliveries),
+	}
+}
+
+func (h *host) Now() time.Duration { return time.Since(h.origin) }
+
+func (h *host) Sign(digest identity.Digest) ([]byte, error) {
+	signature, err := identity.Sign(h.config.Key, digest)
+	return signature.GetSignature(), err
+}
+
+func (h *host) Verify(claims []identity.Claim) []bool { return identity.Verify(claims) }
+
+func (h *host) Propose() []byte { return h.config.Application.Propose() }
+
+func (h *host) Preview(payload []byte) { h.config.Application.Preview(payload) }
+
+func (h *host) Deliver(epoch uint64, block order.Block) { h.finals <- final{block, epoch} }

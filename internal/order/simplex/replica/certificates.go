@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"slices"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/wire"
+)
+
+// ballotsKept is how many of a seat's votes of one kind are kept, since some seats are heard later than others.
+const ballotsKept = 8
+
+// ballot is a vote whose signature is checked only once it would complete a quorum.
+type ballot struct {
+	statement
+	signature []byte
+	verified  bool
+}
+
+// ballots holds the latest votes by kind and seat.
+type ballots [kinds][limits.Seats][ballotsKept]ballot
+
+func (b *ballots) find(seat int, s statement) *ballot {
+	if kept := &b[s.kind][seat][s.slot%ballotsKept]; kept.statement == s {
+		return kept
+	}
+	return nil
+}
+
+// skipping counts the seats that have voted to skip a slot.
+func (b *ballots) skipping(slot uint64) (seats int) {
+	for seat := range limits.Seats {
+		if b[skip][seat][slot%ballotsKept].slot == slot {
+			seats++
+		}
+	}
+	return seats
+}
+
+func (r *Replica) receiveVote(seat int, vote *simplexpb.Vote) {
+	if vote != nil && vote.Statement.Epoch == r.number {
+		r.expect(min(vote.Statement.Slot, r.slot()))
+		r.tally(seat, vote)
+	}
+}
+
+// tally counts a vote, and adopts the certificate that it completes.
+func (r *Replica) tally(seat int, vote *simplexpb.Vote) {
+	s := statementOf(vote.Statement)
+	if r.ballots.find(seat, s) == nil {
+		r.ballots[s.kind][seat][s.slot%ballotsKept] = ballot{s, vote.Signature, seat == r.seat}
+	}
+	if !r.isNews(s) {
+		return
+	}
+	var seats, unverified []int
+	for seat := range limits.Seats {
+		if ballot := r.ballots.find(seat, s); ballot != nil {
+			seats = append(seats, seat)
+			if !ballot.verified {
+				unverified = append(unverified, seat)
+			}
+		}
+	}
+	if len(seats) < limits.Quorum {
+		return
+	}
+	valid := r.verify(vote.Statement, unverified, func(i int) []byte { return r.ballots.find(unverified[i], s).signature })
+	for i, seat := range unverified {
+		ballot := r.ballots.find(seat, s)
+		if ballot.verified = valid[i]; !valid[i] {
+			ballot.statement = statement{}
+			seats = slices.DeleteFunc(seats, func(other int) bool { return other == seat })
+		}
+	}
+	if len(seats) < limits.Quorum {
+		return
+	}
+	proof := &simplexpb.Certificate{Statement: vote.Statement}
+	for _, seat := range seats[:limits.Quorum] {
+		proof.Signers |= 1 << seat
+		proof.Signatures = append(proof.Signatures, r.ballots.find(seat, s).signature...)
+	}
+	r.adopt(certificate{s, proof})
+}
+
+// learn adopts a peer's certificate if it is news, and true.
+func (r *Replica) learn(proof *simplexpb.Certificate) {
+	if proof != nil && r.isNews(statementOf(proof.Statement)) {
+		if c, valid := r.check(proof); valid {
+			r.adopt(c)
+		}
+	}
+}
+
+// check verifies a certificate, unless the replica holds one that says the same.
+func (r *Replica) check(proof *simplexpb.Certificate) (certificate, bool) {
+	if proof == nil || proof.Statement.Epoch != r.number {
+		return certificate{}, false
+	}
+	s := statementOf(proof.Statement)
+	for _, held := range []certificate{r.notarized, r.skipped, r.finalized} {
+		if held.statement == s {
+			return held, true
+		}
+	}
+	var seats []int
+	for seat := range limits.Seats {
+		if proof.Signers&(1<<seat) != 0 {
+			seats = append(seats, seat)
+		}
+	}
+	valid := r.verify(proof.Statement, seats, func(i int) []byte {
+		return proof.Signatures[i*identity.SignatureBytes:][:identity.SignatureBytes]
+	})
+	return certificate{s, proof}, !slices.Contains(valid, false)
+}
+
+func (r *Replica) verify(s *simplexpb.Statement, seats []int, signature func(i int) []byte) []bool {
+	digest := r.digest(s)
+	claims := make([]identity.Claim, len(seats))
+	for i, seat := range seats {
+		claims[i] = identity.Claim{Digest: digest, Signature: &wire.Signature{PublicKey: r.keys[seat][:], Signature: signature(i)}}
+	}
+	return r.host.Verify(claims)
+}
+
+func (r *Replica) digest(s *simplexpb.Statement) identity.Digest {
+	return Digest(r.config.Consortium, r.config.Validators.Ledger, s)
+}
+
+// isNews reports whether a certificate for a statement would be of use.
+func (r *Replica) isNews(s statement) bool {
+	switch s.kind {
+	case notarize:
+		return s.slot > r.notarized.slot
+	case skip:
+		// A skip is useless to a leader without the notarization that it starts from. Honest peers send both.
+		return s.slot >= r.slot() && s.since <= r.notarized.slot
+	default:
+		_, known := r.log.Final(r.at(s.height))
+		return s.slot > r.finalized.slot || s.height > r.tip && !known
+	}
+}
+
+func (r *Replica) adopt(c certificate) {
+	if c.kind == skip {
+		r.skipped = c
+		r.demand(r.slot())
+		r.restartTimer()
+		return
+	}
+	if c.slot > r.notarized.slot {
+		r.notarized = c
+		r.expect(c.slot)
+	}
+	if c.kind == finalize {
+		r.log.Finalize(c.proof)
+		if c.slot > r.finalized.slot {
+			r.finalized = c
+			r.noteFinalization()
+		}
+	}
+	r.storeCertifiedOffers()
+}

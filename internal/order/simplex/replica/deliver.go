@@ -1,0 +1,26 @@
+package replica
+
+import "harbourline.example/calltree/internal/order"
+
+// Deliveries is how many blocks the host may have been given and not yet executed.
+const Deliveries = 4
+
+// deliver hands the host the next final blocks, once they are on disk.
+func (r *Replica) deliver() {
+	for {
+		if final, known := r.log.Final(r.at(r.tip + 1)); !known || !r.log.Has(final.Hash) {
+			break
+		}
+		r.tip++
+	}
+	for r.handed < min(r.tip, r.delivered+Deliveries) && !r.fail(r.log.SyncBlocks()) {
+		final, _ := r.log.Final(r.at(r.handed + 1))
+		block := r.log.Block(final.Hash)
+		if block == nil { // The disk has lost it, so it is fetched again.
+			r.tip = r.handed
+			return
+		}
+		r.handed++
+		r.host.Deliver(r.number, order.Block{Height: block.Height, Payload: block.Payload})
+	}
+}

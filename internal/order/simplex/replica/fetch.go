@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/simplex/blocklog"
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+)
+
+const (
+	// fetchGrace is how long a missing block is given to arrive unasked, and the pause after a fruitless answer.
+	fetchGrace = 20 * time.Millisecond
+	// An answer ends with the block that takes it past answerBytes, each block counting for at least leastBlockBytes.
+	answerBytes     = 2 << 20
+	leastBlockBytes = 8 << 10
+	// servedBytesPerSecond is the most that one peer can make a validator read and send.
+	servedBytesPerSecond = 50 << 20
+)
+
+// fetcher gets the final blocks that a replica lacks, from one seat after another. It trusts none of them: a block is
+// taken only if a finalization, or a child that was taken, names its hash.
+type fetcher struct {
+	// at is when to ask next, and asked the seat that was asked last.
+	at    time.Duration
+	asked int
+	// fruitless counts the requests since a block last came, and gone has a bit for each seat that has pruned it.
+	fruitless int
+	gone      uint
+}
+
+func (r *Replica) fetch() {
+	f := &r.fetcher
+	lacking := r.tip < r.finalized.height
+	switch {
+	case !lacking && !slices.ContainsFunc(r.peers[:], r.isAhead):
+		*f = fetcher{asked: f.asked}
+		return
+	case f.at == 0:
+		f.at = r.now + fetchGrace
+	}
+	if r.now < f.at {
+		return
+	}
+	if bits.OnesCount(f.gone) > limits.Faulty && f.fruitless >= limits.Seats && r.delivered == r.tip {
+		r.fail(order.ErrBehind)
+		return
+	}
+	if lacking && f.fruitless == 0 {
+		f.asked += r.stepsToLiveSeat(f.asked) - 1
+	}
+	for f.asked = (f.asked + 1) % limits.Seats; f.asked == r.seat || !lacking && !r.isAhead(r.peers[f.asked]); {
+		f.asked = (f.asked + 1) % limits.Seats
+	}
+	request := &simplexpb.Fetch{From: r.tip + 1}
+	if height, hash := r.log.Gap(r.at(request.From)); height != 0 {
+		request.GapHeight, request.GapHash = height, hash[:]
+	}
+	r.send(r.keys[f.asked], &simplexpb.Message{Fetch: request})
+	r.peers[f.asked].epoch = 0 // Its claim is spent until it speaks again.
+	f.fruitless++
+	f.at = r.now + r.timeout()
+}
+
+func (r *Replica) isAhead(p peer) bool {
+	return p.epoch > r.number
+}
+
+func (r *Replica) receiveFetched(seat int, m *Message) {
+	f := &r.fetcher
+	if block := m.Fetched; block != nil && block.Height > r.tip && !r.log.Has(m.hash) {
+		if final, _ := r.log.Final(r.at(block.Height)); final.Hash == m.hash {
+			r.log.Add(m.hash, block)
+			f.fruitless, f.gone = 0, 0
+		}
+	}
+	end := m.FetchEnd
+	if end == nil || end.Epoch != r.number || f.at == 0 {
+		return
+	}
+	if end.Gone && end.From == r.tip+1 {
+		f.gone |= 1 << seat
+	}
+	if seat == f.asked {
+		if f.at = min(f.at, r.now+fetchGrace); f.fruitless == 0 {
+			f.at = r.now
+		}
+	}
+}
+
+func (r *Replica) answerFetch(to order.NodeKey, seat int, m *Message) {
+	end := &simplexpb.FetchEnd{Epoch: m.Epoch, From: m.Fetch.From}
+	if r.peers[seat].restUntil <= r.now {
+		finalization, blocks, bytes := r.gather(m.Epoch, m.Fetch)
+		if finalization != nil {
+			r.send(to, &simplexpb.Message{Finalized: finalization})
+		}
+		for _, block := range blocks {
+			r.send(to, &simplexpb.Message{Fetched: block})
+		}
+		r.rest(seat, bytes)
+		end.Gone = len(blocks) == 0 && m.Fetch.From <= r.delivered
+	}
+	r.send(to, &simplexpb.Message{FetchEnd: end})
+}
+
+// gather returns an answer's blocks from the top down, and the finalization of the top one unless it is the asker's gap.
+func (r *Replica) gather(epoch uint64, f *simplexpb.Fetch) (_ *simplexpb.Certificate, blocks []*simplexpb.Block, bytes int) {
+	top := r.answerTop(epoch, f)
+	for hash := top.Hash; bytes < answerBytes; {
+		block := r.log.Block(hash)
+		if block == nil || block.Height < f.From {
+			break
+		}
+		blocks, bytes = append(blocks, block), bytes+cost(block)
+		if len(block.Parent) == 0 {
+			break
+		}
+		hash = blocklog.Hash(block.Parent)
+	}
+	return top.Certificate, blocks, bytes
+}
+
+// answerTop returns the highest block that the asker can check and from which one answer reaches down to what it has.
+// If there is none, it returns the lowest that the asker can check, and the next request carries on beneath it.
+func (r *Replica) answerTop(epoch uint64, f *simplexpb.Fetch) (top blocklog.Final) {
+	copy(top.Hash[:], f.GapHash)
+	for height, bytes := f.From, 0; ; height++ {
+		final, _ := r.log.Final(blocklog.Position{Epoch: epoch, Height: height})
+		size, held := r.log.Size(final.Hash)
+		switch {
+		case !held && height == f.From && f.From <= r.delivered && f.GapHeight != f.From:
+			return blocklog.Final{} // Later blocks are no use without this one.
+		case !held || bytes >= answerBytes && top.Certificate != nil:
+			return top
+		case height == f.GapHeight:
+			return blocklog.Final{Hash: final.Hash}
+		case final.Certificate != nil:
+			top = final
+		}
+		bytes += max(size, leastBlockBytes)
+	}
+}
+
+func cost(block *simplexpb.Block) int {
+	return max(len(block.Payload), leastBlockBytes)
+}
+
+func (r *Replica) rest(seat, bytes int) {
+	r.peers[seat].restUntil = r.now + time.Duration(bytes)*time.Second/servedBytesPerSecond
+}

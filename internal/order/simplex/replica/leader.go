@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"slices"
+
+	"harbourline.example/calltree/internal/limits"
+)
+
+// election decides who leads. A leader keeps its term, across slots and epochs, until it fails or censors.
+//
+// Every message carries the term that its sender wishes for. A replica shares the third-highest wish, which some honest
+// validator holds, and enters the fifth-highest, which three do. Those three bring everyone else along. This is the view
+// synchronizer of Bravo, Chockler and Gotsman (2020), except that a term also falls back when no three wishes hold it
+// up, as happens when most of a ledger restarts.
+type election struct {
+	term, wish uint64
+	// announced is the wish that was last sent to everyone.
+	announced uint64
+}
+
+// Leader returns the seat that leads, as far as this replica knows.
+func (r *Replica) Leader() int {
+	return int(r.term % limits.Seats)
+}
+
+// Complain wishes for another leader.
+func (r *Replica) Complain() {
+	if r.seat == guest || r.wish > r.term {
+		return
+	}
+	r.now = r.host.Now()
+	r.wish = r.term + uint64(r.stepsToLiveSeat(r.Leader()))
+	r.elect()
+}
+
+// stepsToLiveSeat returns how far after a seat the next one is that has been heard from lately. It passes over at most
+// two, so that two liars cannot hand the lead back and forth.
+func (r *Replica) stepsToLiveSeat(after int) int {
+	for steps := 1; steps <= limits.Faulty; steps++ {
+		seat := (after + steps) % limits.Seats
+		if heard := r.peers[seat].heard; seat == r.seat || heard != 0 && r.now-heard <= r.timeout()-r.nudgeAfter() {
+			return steps
+		}
+	}
+	return limits.Faulty + 1
+}
+
+func (r *Replica) hear(seat int, m *Message) {
+	p := &r.peers[seat]
+	p.epoch, p.abstaining = m.Epoch, m.Abstaining
+	if !m.Abstaining {
+		p.heard = r.now
+	}
+	if p.wish != m.Wish {
+		p.wish = m.Wish
+		r.elect()
+	}
+}
+
+func (r *Replica) elect() {
+	r.wish = max(r.wish, r.wishOf(limits.Faulty+1))
+	term := min(max(r.term, r.wishOf(limits.Quorum)), r.wishOf(limits.Faulty+1))
+	if term == r.term {
+		return
+	}
+	r.term = term
+	r.mayHaveInput = true
+	r.demand(r.slot())
+	r.noteNewTerm()
+}
+
+// wishOf returns the highest term that so many seats wish for.
+func (r *Replica) wishOf(seats int) uint64 {
+	var wishes [limits.Seats]uint64
+	for seat := range wishes {
+		if wishes[seat] = r.peers[seat].wish; seat == r.seat {
+			wishes[seat] = r.wish
+		}
+	}
+	slices.Sort(wishes[:])
+	return wishes[limits.Seats-seats]
+}

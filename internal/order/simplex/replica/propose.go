@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"time"
+
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+)
+
+const (
+	// leadWindow is how far a leader proposes past the last block that it has executed.
+	leadWindow = 4
+	// forcedGap is the least time between blocks that are made only because a peer asked, as a liar may do all day.
+	forcedGap = 20 * time.Millisecond
+)
+
+// proposer is a replica's state as leader.
+type proposer struct {
+	// proposal is the latest that it made, with its justification, and proposedAt is when.
+	proposal   *simplexpb.Message
+	proposedAt time.Duration
+	// mayHaveInput is false from when the application proposes nothing until something changes.
+	mayHaveInput bool
+	// demanded is the slot up to which blocks are wanted, even empty ones, and forceAt is when the next is allowed.
+	demanded uint64
+	forceAt  time.Duration
+}
+
+func (r *Replica) demand(slot uint64) {
+	r.demanded = max(r.demanded, slot)
+}
+
+// propose makes a block for the current slot, if this replica leads and there is a reason for one. A proposal is not
+// signed and binds nobody, so it goes out before the sync, and even while the leader abstains.
+func (r *Replica) propose() {
+	r.forceAt = 0
+	slot := r.slot()
+	spoken := max(r.proposal.GetProposal().GetSlot(), r.voted, r.skippedSlot)
+	if r.Leader() != r.seat || !r.inStep() || spoken >= slot {
+		return
+	}
+	block := &simplexpb.Block{Epoch: r.number, Slot: slot, Height: r.base + 1}
+	if parent := r.notarized; parent.slot > 0 {
+		block.Height, block.Parent = parent.height+1, parent.hash[:]
+	}
+	skipped := r.skipCertificate()
+	roomy := block.Height <= r.delivered+leadWindow
+	if !roomy && skipped == nil {
+		return
+	}
+	if roomy && (r.mayHaveInput || slot <= r.demanded) {
+		block.Payload = r.host.Propose()
+		r.mayHaveInput = block.Payload != nil
+	}
+	if block.Payload == nil {
+		if slot > r.demanded {
+			return
+		}
+		if allowed := r.proposedAt + forcedGap; r.proposal != nil && r.now < allowed {
+			r.forceAt = allowed
+			return
+		}
+	}
+	r.proposal, r.proposedAt = &simplexpb.Message{Proposal: block, Notarized: r.notarized.proof, Skipped: skipped}, r.now
+	r.broadcast(r.proposal)
+	r.offers[r.seat] = offer{block, HashBlock(block), skipped != nil}
+	r.expect(slot)
+}
+
+// repeatProposal sends the current slot's proposal again to a seat that may have missed it.
+func (r *Replica) repeatProposal(seat int) {
+	if block := r.proposal.GetProposal(); block.GetSlot() == r.slot() && r.peers[seat].restUntil <= r.now {
+		r.send(r.keys[seat], r.proposal)
+		r.rest(seat, cost(block))
+	}
+}
+
+// skipCertificate returns the certificate by which the replica entered its slot, or nil if that was a notarization.
+func (r *Replica) skipCertificate() *simplexpb.Certificate {
+	if r.skipped.slot > r.notarized.slot {
+		return r.skipped.proof
+	}
+	return nil
+}

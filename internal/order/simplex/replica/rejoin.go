@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"math/bits"
+	"time"
+
+	"harbourline.example/calltree/internal/limits"
+)
+
+// rejoin keeps a validator from contradicting votes that it has forgotten. A rewound disk looks like any restart, so
+// every start goes through it.
+//
+// A validator signs in a slot only after a quorum has signed in the one before. Three of that quorum are honest others
+// with their disks, and one of them is among any four others. So once four have answered a fresh nudge, the starter can
+// have signed nothing past the slot after the one that they put it in. It abstains through there, and asks for blocks
+// meanwhile. If the others cannot get there without it, it resumes from its own pledge.
+type rejoin struct {
+	// answered has a bit for each seat that has echoed this start's nonce.
+	answered uint
+	proved   bool
+	// height is the finalized height that they proved, and horizon the last slot to abstain in.
+	height, horizon uint64
+	// resumeAt is when to stop abstaining if the replica is still in the slot that it was stuckIn.
+	resumeAt time.Duration
+	stuckIn  uint64
+	resumed  bool
+}
+
+// inStep reports whether the replica has a seat, and has executed all that its peers proved.
+func (r *Replica) inStep() bool {
+	return r.seat != guest && !r.superseded && r.rejoin.proved && r.delivered >= r.rejoin.height
+}
+
+func (r *Replica) maySign(slot uint64) bool {
+	return r.inStep() && (slot > r.rejoin.horizon || r.rejoin.resumed)
+}
+
+// receiveEcho counts an answer. One from a later epoch proves nothing that this replica can check, so it must follow first.
+func (r *Replica) receiveEcho(seat int, m *Message) {
+	j := &r.rejoin
+	if j.proved || m.Echo != r.config.Nonce || m.Epoch > r.number {
+		return
+	}
+	if j.answered |= 1 << seat; bits.OnesCount(j.answered) >= limits.Quorum-1 {
+		j.proved, j.height, j.horizon = true, r.finalized.height, r.slot()+1
+		r.restartTimer()
+	}
+}
+
+func (r *Replica) considerRejoining() {
+	j := &r.rejoin
+	r.caughtUp = r.caughtUp || j.proved && r.delivered >= j.height
+	if !r.inStep() || r.maySign(r.slot()) {
+		j.resumeAt = 0
+		return
+	}
+	abstaining := 1
+	for _, p := range r.peers {
+		if p.abstaining {
+			abstaining++
+		}
+	}
+	switch {
+	case abstaining > limits.Faulty || j.stuckIn == r.slot() && r.now >= j.resumeAt:
+		j.resumed, j.resumeAt = true, 0
+	case j.stuckIn != r.slot():
+		r.greet = r.greet || j.stuckIn == 0
+		j.stuckIn, j.resumeAt = r.slot(), r.now+2*r.timeout()
+		r.grant(j.horizon)
+	}
+}
+
+// clearOfPastVotes reports, as an epoch ends, whether its last block is too new for this validator to have executed it
+// before it started. If so, it has signed nothing in the next epoch, and need not abstain there.
+func (r *Replica) clearOfPastVotes() bool {
+	last, _ := r.log.Final(r.at(r.delivered))
+	return r.rejoin.proved && r.log.Block(last.Hash).GetSlot() > r.rejoin.horizon
+}

@@ -1,0 +1,286 @@
+// Package replica is one validator's part in Simplex (Chan and Pass, 2023), as a deterministic state machine. It has no
+// goroutine, socket or clock of its own.
+//
+// Time is divided into slots. In each, a validator votes to notarize at most one block. When it sees five such votes it
+// enters the next slot and votes to finalize that block, unless it has voted to skip the slot. Five skips also open the
+// next slot. A block may follow a notarized parent only if every slot between them is skipped.
+//
+// Any two quorums share an honest validator. So a slot has at most one notarized block, and no slot is both finalized
+// and skipped. No later block can then be notarized with a parent from before a finalized slot, and by induction every
+// later notarized block descends from the finalized one.
+//
+// One skip vote stands for the paper's dummy votes on all the slots since the voter's latest notarization. Two
+// certificates therefore justify any proposal, and are all that a validator must store or be told in order to take part.
+//
+// The argument never mentions who proposes. Choosing the leader is a separate matter (leader.go), which can cost time
+// but never safety, and so needs no signature and no disk.
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/simplex/blocklog"
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/wire"
+)
+
+// guest is the seat of a peer that has none.
+const guest = limits.Seats
+
+// Host is everything outside a replica but its log. No method may call back into the replica.
+type Host interface {
+	order.Network
+	// Now is a monotonic clock that is above zero.
+	Now() time.Duration
+	Sign(identity.Digest) ([]byte, error)
+	Verify([]identity.Claim) []bool
+	// Propose and Preview are the application's.
+	Propose() []byte
+	Preview(payload []byte)
+	// Deliver queues a final block, of which at most Deliveries are outstanding. The host executes them in order, and
+	// calls Delivered for each. It drops those that are still queued when their epoch ends.
+	Deliver(epoch uint64, block order.Block)
+}
+
+// Config starts a replica.
+type Config struct {
+	Consortium []byte
+	// Height is the last block that the application has executed, and Validators order the next.
+	Height     uint64
+	Validators *wire.ValidatorSet
+	Self       order.NodeKey
+	// Nonce is not zero, and differs at every start.
+	Nonce uint64
+	Log   *blocklog.Log
+	Host  Host
+}
+
+// Replica is not safe for concurrent use. Its inputs only take note, and Advance acts on them.
+type Replica struct {
+	config Config
+	host   Host
+	log    *blocklog.Log
+	now    time.Duration
+	err    error
+
+	// delivered is the last height executed, handed the last given to the host, and tip the last that could be.
+	delivered, handed, tip uint64
+	// peers has one more entry, which all guests share.
+	peers [limits.Seats + 1]peer
+	election
+	pace
+	caughtUp bool
+	epoch
+}
+
+// peer is what a seat has said of itself. None of it is proved.
+type peer struct {
+	epoch, wish uint64
+	abstaining  bool
+	// heard is when it last spoke without abstaining.
+	heard time.Duration
+	// restUntil is when it may next be sent blocks that it asks for.
+	restUntil time.Duration
+}
+
+// epoch is the state that a handover ends.
+type epoch struct {
+	number uint64
+	keys   [limits.Seats]order.NodeKey
+	seat   int
+	// base is the height before the epoch's first block. After a restart it may be later, but by then that block is final.
+	base uint64
+	// superseded means that this validator has voted in a later epoch, and is only replaying this one.
+	superseded bool
+
+	// The latest certificates. A finalization proves a notarization too, so it may stand as both.
+	finalized, notarized, skipped certificate
+
+	voter
+	proposer
+	timer
+	ballots ballots
+	rejoin  rejoin
+	fetcher fetcher
+}
+
+// New returns a replica that carries on from its log.
+func New(config Config) (*Replica, error) {
+	r := &Replica{config: config, host: config.Host, log: config.Log, now: config.Host.Now(), delivered: config.Height}
+	r.enter(config.Validators)
+	return r, r.err
+}
+
+// enter begins an epoch, or takes it up again, at the height after the last one delivered.
+func (r *Replica) enter(set *wire.ValidatorSet) {
+	malformed := func(v *wire.Validator) bool { return len(v.GetNodeKey()) != len(order.NodeKey{}) }
+	if len(set.GetValidators()) != limits.Seats || slices.ContainsFunc(set.Validators, malformed) {
+		r.err = errors.New("a ledger needs seven validators, each with an Ed25519 node key")
+		return
+	}
+	previous := r.keys
+	r.epoch = epoch{number: set.Epoch, base: r.delivered, finalized: trusted(r.log.Latest(set.Epoch))}
+	for seat, validator := range set.Validators {
+		if r.keys[seat] = order.NodeKey(validator.NodeKey); r.keys[seat] != previous[seat] {
+			r.peers[seat] = peer{}
+		}
+	}
+	r.seat = r.seatOf(r.config.Self)
+	r.handed, r.tip = r.delivered, r.delivered
+	r.recall(r.log.Pledge())
+	if r.finalized.slot > r.notarized.slot {
+		r.notarized = r.finalized
+	}
+	r.mayHaveInput = true
+	r.greet = true
+}
+
+// Receive takes a message from an authenticated peer.
+func (r *Replica) Receive(from order.NodeKey, m *Message) {
+	r.now = r.host.Now()
+	seat := r.seatOf(from)
+	if from == r.config.Self {
+		return
+	}
+	if seat != guest {
+		r.hear(seat, m)
+		r.learn(m.Finalized)
+		r.learn(m.Notarized)
+		r.learn(m.Skipped)
+		r.receiveProposal(seat, m)
+		r.receiveVote(seat, m.Notarize)
+		r.receiveVote(seat, m.Finalize)
+		r.receiveVote(seat, m.Skip)
+		r.receiveEcho(seat, m)
+		r.receiveFetched(seat, m)
+	}
+	if m.Nudge != nil {
+		r.answerNudge(from, seat, m)
+	}
+	if m.Fetch != nil {
+		r.answerFetch(from, seat, m)
+	}
+}
+
+// Connected makes up for whatever was lost on the way to or from a peer.
+func (r *Replica) Connected(key order.NodeKey) {
+	if seat := r.seatOf(key); seat != guest && seat != r.seat {
+		r.now = r.host.Now()
+		r.send(key, r.nudge())
+		r.repeatProposal(seat)
+	}
+}
+
+// Wake says that the application has something for a block.
+func (r *Replica) Wake() {
+	r.mayHaveInput = true
+	if r.Leader() != r.seat {
+		r.expect(max(r.slot(), r.voted+1))
+	}
+}
+
+// Delivered reports that the oldest block given to the host has been executed, and the next set if it ended the epoch.
+func (r *Replica) Delivered(next *wire.ValidatorSet) {
+	r.delivered++
+	r.mayHaveInput = true
+	if next == nil {
+		return
+	}
+	// Validators still in the old epoch may need its last finalization, and nobody in the new one will make another.
+	r.fail(r.log.Sync())
+	proved := r.clearOfPastVotes()
+	r.enter(next)
+	r.rejoin.proved = proved
+}
+
+// Advance does all that the inputs so far, and the time, call for. It returns when it should next be called if no input
+// comes first, or 0. After an error the replica is of no more use.
+func (r *Replica) Advance() (time.Duration, error) {
+	for again := true; again && r.err == nil; {
+		r.now = r.host.Now()
+		r.deliver()
+		r.considerRejoining()
+		r.propose()
+		r.watch()
+		r.vote()
+		again = r.cast()
+	}
+	if r.err != nil {
+		return 0, r.err
+	}
+	r.fetch()
+	if r.announced != r.wish {
+		r.broadcast(new(simplexpb.Message))
+	}
+	return earliest(r.alarm, r.fetcher.at, r.forceAt, r.rejoin.resumeAt), r.err
+}
+
+// CaughtUp reports whether the replica has delivered up to a tip that its peers proved after it started.
+func (r *Replica) CaughtUp() bool {
+	return r.caughtUp
+}
+
+// slot is the slot that the replica is in.
+func (r *Replica) slot() uint64 {
+	return max(r.notarized.slot, r.skipped.slot) + 1
+}
+
+func (r *Replica) seatOf(key order.NodeKey) int {
+	if seat := slices.Index(r.keys[:], key); seat >= 0 {
+		return seat
+	}
+	return guest
+}
+
+func (r *Replica) at(height uint64) blocklog.Position {
+	return blocklog.Position{Epoch: r.number, Height: height}
+}
+
+func (r *Replica) send(to order.NodeKey, m *simplexpb.Message) {
+	r.host.Send(to, r.encode(m))
+}
+
+func (r *Replica) broadcast(m *simplexpb.Message) {
+	encoded := r.encode(m)
+	for seat, key := range r.keys {
+		if seat != r.seat {
+			r.host.Send(key, encoded)
+		}
+	}
+	r.announced = r.wish
+}
+
+func (r *Replica) encode(m *simplexpb.Message) []byte {
+	m.Version, m.Epoch, m.Wish, m.Abstaining = limits.Version, r.number, r.wish, !r.maySign(r.slot())
+	encoded, err := proto.Marshal(m)
+	if err != nil {
+		panic(fmt.Sprintf("simplex: encoding a message: %v", err))
+	}
+	return encoded
+}
+
+// fail keeps the first error, and reports whether there has been one.
+func (r *Replica) fail(err error) bool {
+	if r.err == nil {
+		r.err = err
+	}
+	return r.err != nil
+}
+
+// earliest returns the least time that is not 0.
+func earliest(times ...time.Duration) (least time.Duration) {
+	for _, t := range times {
+		if t != 0 && (least == 0 || t < least) {
+			least = t
+		}
+	}
+	return least
+}

@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"time"
+
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+)
+
+// The timeout is the least one plus four times the usual wait from vote to finalization. It doubles with each leader
+// that finalizes nothing.
+const (
+	leastTimeout    = 250 * time.Millisecond
+	greatestTimeout = 5 * time.Second
+	// greatestLatency caps a sample, so that an outage teaches little.
+	greatestLatency = time.Second
+	greatestBackoff = 5
+)
+
+// pace is what a replica has learned of how fast its ledger is.
+type pace struct {
+	latency     time.Duration
+	failedTerms int
+}
+
+// timer is how a replica notices that its ledger is stuck. It runs only while a block is due, so an
+// idle ledger is silent. After a third of the timeout the replica nudges everyone, which repairs lost messages, starts
+// their timers, and obliges the leader to propose. After the rest, it skips the slot and wishes for another leader.
+type timer struct {
+	// due is the slot that the replica waits to see finalized.
+	due    uint64
+	alarm  time.Duration
+	nudged bool
+	// greet asks for a nudge at once.
+	greet bool
+	// sampledSlot is the vote that is being timed, and sampledAt is when it was cast.
+	sampledSlot uint64
+	sampledAt   time.Duration
+}
+
+// expect notes that a slot, or a later one, should be finalized soon.
+func (r *Replica) expect(slot uint64) {
+	r.due = max(r.due, slot)
+}
+
+func (r *Replica) timeout() time.Duration {
+	return min((leastTimeout+4*r.latency)<<r.failedTerms, greatestTimeout)
+}
+
+func (r *Replica) nudgeAfter() time.Duration {
+	return r.timeout() / 3
+}
+
+func (r *Replica) restartTimer() {
+	r.alarm, r.nudged = 0, false
+}
+
+// waiting reports whether the replica waits for its peers. One that has blocks to execute waits for nobody.
+func (r *Replica) waiting() bool {
+	return r.seat == guest || !r.rejoin.proved || r.due > r.finalized.slot && r.delivered == r.tip
+}
+
+func (r *Replica) watch() {
+	if r.greet {
+		r.greet = false
+		r.broadcast(r.nudge())
+	}
+	switch {
+	case !r.waiting():
+		r.restartTimer()
+	case r.alarm == 0:
+		r.alarm = r.now + r.nudgeAfter()
+	case r.now < r.alarm:
+	case r.nudged && r.inStep() && r.delivered >= r.finalized.height:
+		r.skipWanted = r.slot()
+		r.alarm, r.nudged = r.now+r.nudgeAfter(), false
+		r.Complain()
+	default:
+		// The rest counts from now, so a replica that was itself stalled gives its peers time to answer.
+		r.alarm, r.nudged = r.now+r.timeout()-r.nudgeAfter(), true
+		r.grant(r.due)
+		r.broadcast(r.nudge())
+	}
+}
+
+func (r *Replica) nudge() *simplexpb.Message {
+	m := r.status()
+	wantsProposal := r.voted < r.slot() && r.offers[r.Leader()].GetSlot() < r.slot()
+	m.Nudge = &simplexpb.Nudge{Nonce: r.config.Nonce, Due: r.due, WantsProposal: wantsProposal}
+	return m
+}
+
+func (r *Replica) answerNudge(from order.NodeKey, seat int, m *Message) {
+	answer := r.status()
+	answer.Echo = m.Nudge.Nonce
+	r.send(from, answer)
+	if seat == guest || m.Epoch != r.number {
+		return
+	}
+	r.grant(min(m.Nudge.Due, r.slot()+1))
+	if m.Nudge.WantsProposal {
+		r.repeatProposal(seat)
+	}
+}
+
+// grant takes up a wait for a slot that has gone on too long: it needs a block, whether or not there is any input.
+func (r *Replica) grant(due uint64) {
+	if due > r.finalized.slot {
+		r.expect(due)
+		r.demand(max(due, r.slot()))
+	}
+}
+
+func (r *Replica) noteVote(slot uint64) {
+	if r.sampledSlot <= r.finalized.slot || r.failedTerms > 0 {
+		r.sampledSlot, r.sampledAt = slot, r.now
+	}
+}
+
+func (r *Replica) noteFinalization() {
+	if r.sampledSlot == r.finalized.slot {
+		sample := min(r.now-r.sampledAt, greatestLatency)
+		if r.latency += (sample - r.latency) / 8; r.failedTerms > 0 {
+			r.latency = max(r.latency, sample/2) // The timeout may have been too short, so it must not fall back there.
+		}
+	}
+	r.failedTerms = 0
+	r.restartTimer()
+}
+
+func (r *Replica) noteNewTerm() {
+	r.failedTerms = min(r.failedTerms+1, greatestBackoff)
+	r.restartTimer()
+}

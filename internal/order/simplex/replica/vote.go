@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"bytes"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/order/simplex/blocklog"
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+)
+
+// voteWindow is how far a validator votes past the last block that it has executed, so that ordering cannot outrun
+// execution. An empty block after a skip is exempt: it is how a full window of notarized blocks becomes final.
+const voteWindow = 12
+
+// voter is a replica's own votes.
+type voter struct {
+	// The latest slots in which it has voted each way.
+	voted, finalizedSlot, skippedSlot uint64
+	// skipWanted is the latest slot that it has lost patience with.
+	skipWanted uint64
+	// offers holds each seat's latest justified proposal, since a seat may lead before this replica knows it.
+	offers [limits.Seats]offer
+	// intended are the statements that it will sign once its pledge is durable, and signed the latest that it has.
+	intended []*simplexpb.Statement
+	signed   [kinds]*simplexpb.Vote
+}
+
+type offer struct {
+	*simplexpb.Block
+	hash      blocklog.Hash
+	afterSkip bool
+}
+
+// recall takes up the pledge from before a restart.
+func (r *Replica) recall(pledge *simplexpb.Pledge) {
+	r.superseded = pledge.GetEpoch() > r.number
+	if pledge != nil && pledge.Epoch == r.number {
+		r.voted, r.skippedSlot, r.skipWanted = pledge.Voted, pledge.Skipped, pledge.Skipped
+		r.notarized, r.skipped = trusted(pledge.Notarization), trusted(pledge.Skip)
+		r.expect(max(r.voted, r.notarized.slot))
+	}
+}
+
+func (r *Replica) receiveProposal(seat int, m *Message) {
+	if m.Proposal == nil || m.Proposal.Epoch != r.number || m.Proposal.Height <= r.tip {
+		return
+	}
+	parent, justified := r.justify(m)
+	if !justified {
+		return
+	}
+	if previous := r.offers[seat]; previous.Block != nil && previous.hash == parent.hash {
+		r.store(previous)
+	}
+	r.offers[seat] = offer{m.Proposal, m.hash, parent.slot+1 < m.Proposal.Slot}
+	r.storeCertifiedOffers()
+}
+
+// justify checks that a proposal's parent is notarized, and that every slot between them is skipped. The parent need
+// not be the latest notarized block that this replica knows: a liar may have kept that one from an honest leader.
+func (r *Replica) justify(m *Message) (parent certificate, justified bool) {
+	block := m.Proposal
+	if len(block.Parent) == 0 {
+		justified = block.Height == r.base+1
+	} else {
+		if parent = r.notarized; !bytes.Equal(parent.hash[:], block.Parent) {
+			if parent, justified = r.check(m.Notarized); !justified {
+				return parent, false
+			}
+		}
+		justified = parent.slot > 0 && bytes.Equal(parent.hash[:], block.Parent) && block.Height == parent.height+1
+	}
+	if !justified || parent.slot >= block.Slot {
+		return parent, false
+	}
+	if parent.slot+1 == block.Slot {
+		return parent, true
+	}
+	skipped, valid := r.check(m.Skipped)
+	return parent, valid && skipped.slot+1 == block.Slot && skipped.since <= parent.slot
+}
+
+// storeCertifiedOffers keeps the blocks that a quorum accepted without this replica's vote.
+func (r *Replica) storeCertifiedOffers() {
+	for _, offer := range r.offers {
+		if offer.Block == nil {
+			continue
+		}
+		if final, _ := r.log.Final(r.at(offer.Height)); offer.hash == final.Hash || offer.hash == r.notarized.hash {
+			r.store(offer)
+		}
+	}
+}
+
+func (r *Replica) store(o offer) {
+	if !r.log.Has(o.hash) && o.Height > r.tip {
+		if o.Height <= r.delivered+voteWindow {
+			r.host.Preview(o.Payload)
+		}
+		r.log.Add(o.hash, o.Block)
+	}
+}
+
+// vote decides what to sign. These are the protocol's three rules.
+func (r *Replica) vote() {
+	slot := r.slot()
+	if o := r.offers[r.Leader()]; o.GetSlot() == slot && r.voted < slot && r.maySign(slot) &&
+		(o.Height <= r.delivered+voteWindow || o.afterSkip && len(o.Payload) == 0) {
+		r.store(o)
+		r.voted = slot
+		r.intend(&simplexpb.Statement{Kind: notarize, Slot: slot, Height: o.Height, Hash: o.hash[:]})
+		r.expect(slot)
+		r.noteVote(slot)
+	}
+	if n := r.notarized; n.slot > max(r.finalizedSlot, r.skippedSlot) && r.maySign(n.slot) {
+		r.finalizedSlot = n.slot
+		r.intend(&simplexpb.Statement{Kind: finalize, Slot: n.slot, Height: n.height, Hash: n.hash[:]})
+	}
+	// Once three have skipped the slot it cannot be finalized, so there is nothing to wait for.
+	if (r.skipWanted == slot || r.ballots.skipping(slot) > limits.Faulty) && r.maySign(slot) {
+		if last := r.signed[skip].GetStatement(); last.GetSlot() != slot || last.GetSince() != r.notarized.slot {
+			r.skipWanted, r.skippedSlot = slot, slot
+			r.intend(&simplexpb.Statement{Kind: skip, Slot: slot, Since: r.notarized.slot})
+			r.expect(slot)
+		}
+	}
+}
+
+func (r *Replica) intend(s *simplexpb.Statement) {
+	s.Epoch = r.number
+	r.intended = append(r.intended, s)
+}
+
+// cast makes the intended votes durable, with the block that they name, and only then signs, sends and counts them. It
+// reports whether there were any.
+func (r *Replica) cast() bool {
+	if len(r.intended) == 0 {
+		return false
+	}
+	r.log.SetPledge(&simplexpb.Pledge{
+		Epoch: r.number, Voted: r.voted, Skipped: r.skippedSlot, Notarization: r.notarized.proof, Skip: r.skipCertificate(),
+	})
+	if r.fail(r.log.Sync()) {
+		return false
+	}
+	var votes [kinds]*simplexpb.Vote
+	for _, s := range r.intended {
+		signature, err := r.host.Sign(r.digest(s))
+		if r.fail(err) {
+			return false
+		}
+		votes[s.Kind] = &simplexpb.Vote{Statement: s, Signature: signature}
+		r.signed[s.Kind] = votes[s.Kind]
+	}
+	r.intended = r.intended[:0]
+	if votes[skip] != nil {
+		r.broadcast(r.status()) // Skips add up only among validators that know the same notarization.
+	} else {
+		r.broadcast(&simplexpb.Message{Notarize: votes[notarize], Finalize: votes[finalize]})
+	}
+	for _, vote := range votes {
+		if vote != nil {
+			r.tally(r.seat, vote)
+		}
+	}
+	return true
+}
+
+// status is all that a peer needs to hear from this replica, however many messages it has missed.
+func (r *Replica) status() *simplexpb.Message {
+	return &simplexpb.Message{
+		Finalized: r.finalized.proof, Notarized: r.notarized.proof, Skipped: r.skipCertificate(),
+		Notarize: r.signed[notarize], Finalize: r.signed[finalize], Skip: r.signed[skip],
+	}
+}
