@@ -50,9 +50,8 @@ func ParseCall(consortium, raw []byte) (*Call, error) {
 		if !wellFormed(signature) {
 			return nil, fmt.Errorf("the signature of %s is missing or malformed", body.Signers[i])
 		}
-		claims[i] = identity.Claim{Digest: digest, Signature: signature}
+		claims[i] = identity.Claim{Digest: SignerDigest(digest, i, signed.Attempt), Signature: signature}
 	}
-	claims[0].Digest = AttemptDigest(digest, signed.Attempt)
 	call := &Call{Call: body, Attempt: signed.Attempt, Intent: Intent(body), Claims: claims, Raw: raw}
 	call.Ledger, call.Contract, call.Name, _ = SplitMethod(body.Method)
 	return call, nil
@@ -96,13 +95,16 @@ func CheckCall(call *wire.Call) error {
 	return CheckName("id", call.Id)
 }
 
-// CallDigest is what every signer but the submitter signs.
+// CallDigest identifies an encoded Call.
 func CallDigest(encoded []byte) identity.Digest {
 	return identity.Hash("calltree/v1/call", encoded)
 }
 
-// AttemptDigest is what the submitter signs.
-func AttemptDigest(call identity.Digest, attempt uint32) identity.Digest {
+// SignerDigest is what the signer in a given place signs. Only the first, the submitter, signs each attempt.
+func SignerDigest(call identity.Digest, place int, attempt uint32) identity.Digest {
+	if place > 0 {
+		return call
+	}
 	return identity.Hash("calltree/v1/attempt", call[:], binary.BigEndian.AppendUint32(nil, attempt))
 }
 
@@ -124,11 +126,7 @@ func SignCall(call *wire.Call, attempt uint32, keys ...crypto.Signer) ([]byte, e
 	agreed := CallDigest(encoded)
 	signatures := make([]*wire.Signature, len(keys))
 	for i, key := range keys {
-		digest := agreed
-		if i == 0 {
-			digest = AttemptDigest(agreed, attempt)
-		}
-		if signatures[i], err = identity.Sign(key, digest); err != nil {
+		if signatures[i], err = identity.Sign(key, SignerDigest(agreed, i, attempt)); err != nil {
 			return nil, err
 		}
 	}

@@ -1,0 +1,201 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	// DefaultPatience is how long refusals are retried, and how long GoRead waits.
+	DefaultPatience = 10 * time.Second
+	// OneAttempt is the patience that retries nothing.
+	OneAttempt time.Duration = -1
+	// DefaultLifetime is how long a call is valid beyond its patience. It lets a call outlast an outage of its ledger.
+	DefaultLifetime = 30 * time.Minute
+)
+
+// Call is a deal to submit.
+type Call struct {
+	// ID is the submitter's name for the call: 1 to 64 letters, digits, - or _. The default is random. Submitting the
+	// same call under the same ID again never commits it twice: it gives the first outcome, or retries a refusal.
+	ID string
+	// Method is ledger/contract.method.
+	Method string
+	// Args is JSON. The default is {}.
+	Args []byte
+	// Signers all sign. The first is the submitter.
+	Signers []Signer
+	// Deadline is how long one attempt may take. The default is 10 s.
+	Deadline time.Duration
+	// Patience is how long new attempts are begun after a refusal. An attempt that has begun is followed to its end.
+	Patience time.Duration
+	// Expires is when the ledger stops taking attempts, at most seven days ahead.
+	Expires time.Time
+	// DryRun runs the tree and reports on it, changing and holding nothing.
+	DryRun bool
+	// Draft, if set, is the call as its parties have signed it, and takes the place of every field but Patience and
+	// Signers. Signers are then those who have yet to sign; a refusal is retried only if the submitter is one of them.
+	Draft *Draft
+}
+
+// Callbacks are told how a call ends. Either may be nil. They must not block: a ledger's callbacks share a goroutine.
+// A call that is malformed is failed before Go returns.
+type Callbacks struct {
+	// Saved is called once. With no error, the call has committed, or its dry run would have. With an error, the
+	// outcome is nil unless the ledger certified one.
+	Saved func(*Outcome, error)
+	// Applied is called once, after Saved has had no error: every ledger in the tree has applied the commit.
+	Applied func(*Outcome, error)
+}
+
+func (c Callbacks) saved(outcome *Outcome, err error) {
+	if c.Saved != nil {
+		c.Saved(outcome, err)
+	}
+}
+
+func (c Callbacks) applied(outcome *Outcome, err error) {
+	if c.Applied != nil {
+		c.Applied(outcome, err)
+	}
+}
+
+// Go submits a call and returns at once. Calls made close together travel as one batch.
+func (c *Client) Go(call Call, callbacks Callbacks) {
+	c.launch(call, callbacks)
+}
+
+func (c *Client) launch(call Call, callbacks Callbacks) *flight {
+	f, err := c.newFlight(call)
+	if err != nil {
+		callbacks.saved(nil, rejected(contract.Invalid, "", err))
+		return nil
+	}
+	f.waiters = []Callbacks{callbacks}
+	if err := c.post(f.draft.ledger(), func(r *route, now time.Time) { r.calls.add(now, f) }); err != nil {
+		callbacks.saved(nil, err)
+		return nil
+	}
+	return f
+}
+
+func (c *Client) newFlight(call Call) (*flight, error) {
+	now := time.Now()
+	f := &flight{retryUntil: now.Add(cmp.Or(call.Patience, DefaultPatience))}
+	if call.Draft != nil {
+		f.draft = call.Draft.clone()
+		if err := f.draft.checkConsortium(c.Trust().Consortium()); err != nil {
+			return nil, err
+		}
+	} else {
+		if call.Expires.IsZero() {
+			const longest = limits.LifetimeMs * time.Millisecond / 2
+			call.Expires = now.Add(min(call.Patience, longest) + DefaultLifetime)
+		}
+		var err error
+		if f.draft, err = Prepare(c.Trust().Consortium(), call); err != nil {
+			return nil, err
+		}
+	}
+	f.keys = make([]crypto.Signer, len(f.draft.call.Signers))
+	for _, signer := range call.Signers {
+		seat, err := f.draft.place(signer)
+		if err != nil {
+			return nil, err
+		}
+		f.keys[seat] = signer.Key
+	}
+	for i, name := range f.draft.call.Signers {
+		if f.keys[i] == nil && !f.draft.signed(i) {
+			return nil, fmt.Errorf("%s has not signed the call", name)
+		}
+	}
+	f.intent = request.Intent(f.draft.call)
+	return f, nil
+}
+
+func (call Call) body(consortium []byte) (*wire.Call, error) {
+	if limit := limits.DeadlineMs * time.Millisecond; call.Deadline < 0 || call.Deadline > limit {
+		return nil, fmt.Errorf("the deadline is %v, and must be from 0 to %v", call.Deadline, limit)
+	}
+	body := &wire.Call{
+		Version:    limits.Version,
+		Consortium: consortium,
+		Method:     call.Method,
+		Args:       call.Args,
+		Signers:    make([]string, len(call.Signers)),
+		Id:         call.ID,
+		ExpiresMs:  call.Expires.UnixMilli(),
+		DeadlineMs: uint32((call.Deadline + time.Millisecond - 1).Milliseconds()),
+		DryRun:     call.DryRun,
+	}
+	if body.Id == "" {
+		body.Id = rand.Text()
+	}
+	if len(body.Args) == 0 {
+		body.Args = []byte("{}")
+	}
+	for i, signer := range call.Signers {
+		body.Signers[i] = signer.Name
+	}
+	return body, request.CheckCall(body)
+}
+
+// Pending is a call that has been submitted.
+type Pending struct {
+	flight         *flight
+	saved, applied *future[*Outcome]
+}
+
+// Submit is Go with something to wait on instead of callbacks.
+func (c *Client) Submit(call Call) *Pending {
+	if call.Draft != nil {
+		call.Method = call.Draft.call.Method
+	}
+	ledger, _, _, _ := request.SplitMethod(call.Method)
+	p := &Pending{saved: newFuture[*Outcome](c, ledger), applied: newFuture[*Outcome](c, ledger)}
+	p.flight = c.launch(call, Callbacks{Saved: p.saved.resolve, Applied: p.applied.resolve})
+	return p
+}
+
+// ID returns the call's id, or nothing if the call was never sent.
+func (p *Pending) ID() string {
+	if p.flight == nil {
+		return ""
+	}
+	return p.flight.key().id
+}
+
+// Saved waits for the call's final, certified outcome. If the context ends first, the call goes on.
+func (p *Pending) Saved(ctx context.Context) (*Outcome, error) {
+	return p.saved.wait(ctx)
+}
+
+// Applied is Saved, and then waits until every ledger in the tree has applied a commit. If it returns both a commit
+// and an error, the commit stands: only the wait was cut short.
+func (p *Pending) Applied(ctx context.Context) (*Outcome, error) {
+	outcome, err := p.Saved(ctx)
+	if err == nil {
+		_, err = p.applied.wait(ctx)
+	}
+	return outcome, err
+}
+
+// Do submits a call and waits until it is applied. If the context ends first, no further attempt is begun.
+func (c *Client) Do(ctx context.Context, call Call) (*Outcome, error) {
+	p := c.Submit(call)
+	outcome, err := p.Applied(ctx)
+	if f := p.flight; f != nil && ctx.Err() != nil {
+		_ = c.post(f.draft.ledger(), func(_ *route, now time.Time) { f.retryUntil = now }) // A closed client retries nothing.
+	}
+	return outcome, err
+}

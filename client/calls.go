@@ -1,0 +1,185 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	// flightsPerLedger bounds a client's memory. Further calls are refused as overloaded.
+	flightsPerLedger = 500_000
+	// signedTogether is how many calls one goroutine signs.
+	signedTogether = 128
+	// overloadPause is the time to retry in a refusal of the client's own.
+	overloadPause = 500 * time.Millisecond
+)
+
+// calls are the flights to one ledger.
+type calls struct {
+	route   *route
+	flights map[flightKey]*flight
+	resting map[*flight]struct{}
+	lanes   map[string]*lane
+	outages outages
+	toSign  []*flight
+}
+
+func newCalls(r *route) calls {
+	return calls{
+		route:   r,
+		flights: map[flightKey]*flight{},
+		resting: map[*flight]struct{}{},
+		lanes:   map[string]*lane{},
+		outages: outages{},
+	}
+}
+
+func (c *calls) busy() bool     { return len(c.flights) > 0 }
+func (c *calls) unsigned() bool { return len(c.toSign) > 0 }
+
+func (c *calls) add(now time.Time, f *flight) {
+	key := f.key()
+	if first := c.flights[key]; first != nil {
+		first.join(f)
+		return
+	}
+	if len(c.flights) >= flightsPerLedger {
+		f.waiters[0].saved(nil, c.overloaded())
+		return
+	}
+	if c.lanes[key.submitter] == nil {
+		c.lanes[key.submitter] = newLane()
+	}
+	f.calls, f.lane, c.flights[key] = c, c.lanes[key.submitter], f
+	c.admit(now, f)
+}
+
+// join lets a second submission of an id share the first one's fate.
+func (f *flight) join(second *flight) {
+	waiter := second.waiters[0]
+	if second.intent != f.intent {
+		waiter.saved(nil, second.reused())
+		return
+	}
+	f.waiters = append(f.waiters, waiter)
+	if second.retryUntil.After(f.retryUntil) {
+		f.retryUntil = second.retryUntil
+	}
+	if f.stage == applying {
+		waiter.saved(f.outcome, nil)
+	}
+}
+
+// admit begins a flight's next attempt, or holds it back while its submitter's window is full.
+func (c *calls) admit(now time.Time, f *flight) {
+	switch {
+	case f.lane.hasRoom() && len(f.lane.held) == 0:
+		c.begin(f)
+	case now.After(f.retryUntil):
+		f.giveUp(c.overloaded())
+	default:
+		f.enter(held)
+		f.lane.held = append(f.lane.held, f)
+	}
+}
+
+func (c *calls) begin(f *flight) {
+	f.enter(signing)
+	c.toSign = append(c.toSign, f)
+}
+
+func (c *calls) overloaded() *Error {
+	refusal := refused(contract.Overloaded, c.route.ledger, errors.New("the ledger is busy, so the call was not sent"))
+	refusal.RetryAfter = overloadPause
+	return refusal
+}
+
+// sign works off the loop, since a key may be in an HSM.
+func (c *calls) sign() {
+	for batch := range slices.Chunk(c.toSign, signedTogether) {
+		go func() {
+			signed, errs := make([][]byte, len(batch)), make([]error, len(batch))
+			for i, f := range batch {
+				signed[i], errs[i] = f.draft.attempt(f.attempt+1, f.keys)
+			}
+			c.route.loop.Rush(func(now time.Time) {
+				for i, f := range batch {
+					c.send(now, f, signed[i], errs[i])
+				}
+			})
+		}()
+	}
+	c.toSign = nil
+}
+
+func (c *calls) send(now time.Time, f *flight, signed []byte, err error) {
+	if err != nil {
+		f.end(nil, refused(CodeSigner, "", err))
+		return
+	}
+	f.attempt++
+	f.enter(deciding)
+	f.errand = c.route.courier.Send(now, &wire.Item{Signed: &wire.Item_Call{Call: signed}}, f)
+}
+
+func (c *calls) decided(now time.Time, statement receipt.Statement) {
+	outcome := statement.GetOutcome()
+	if len(outcome.Signers) == 0 {
+		return
+	}
+	if f := c.flights[flightKey{outcome.Signers[0], outcome.Id}]; f != nil {
+		f.decided(now, &Outcome{Outcome: outcome, Statement: statement})
+		c.release(now, f.lane)
+	}
+}
+
+func (c *calls) applied(applied *wire.Applied) {
+	if f := c.flights[flightKey{applied.Submitter, applied.Id}]; f != nil && f.stage == applying {
+		f.end(f.outcome, nil)
+	}
+}
+
+// release begins held flights while there is room, oldest first, and gives up on those that are out of patience.
+func (c *calls) release(now time.Time, l *lane) {
+	for ; len(l.held) > 0; l.held = l.held[1:] {
+		switch f := l.held[0]; {
+		case now.After(f.retryUntil):
+			f.giveUp(c.overloaded())
+		case l.hasRoom():
+			c.begin(f)
+		default:
+			return
+		}
+		l.held[0] = nil
+	}
+}
+
+func (c *calls) sweep(now time.Time) {
+	c.outages.sweep()
+	for f := range c.resting {
+		switch {
+		case now.After(f.retryUntil):
+			f.giveUp(nil)
+		case !now.Before(f.retryAt) && c.outages.allow(now, f):
+			c.admit(now, f)
+		}
+	}
+	for _, l := range c.lanes {
+		c.release(now, l)
+	}
+}
+
+func (c *calls) close() {
+	for _, f := range c.flights {
+		if f.stage == deciding || f.stage == applying {
+			f.end(nil, unknown(CodePending, c.route.ledger, c.route.explain(errClosed)))
+		} else {
+			f.giveUp(refused(contract.Unavailable, c.route.ledger, errClosed))
+		}
+	}
+}

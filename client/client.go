@@ -1,0 +1,166 @@
+// Package client is the Go SDK: it submits calls, follows them to their certified outcome, and reads.
+//
+// One Client serves any number of signers and goroutines over one connection to each ledger. It trusts no single
+// validator: it checks every certificate, moves on when a validator is dead, silent or lying, follows rotations, and
+// retries what is retryable. Every failure is an *Error that is one of ErrRejected, ErrRefused and ErrUnknown.
+package client
+
+import (
+	"context"
+	"crypto"
+	"errors"
+	"sync"
+	"time"
+
+	"harbourline.example/calltree/client/internal/courier"
+	"harbourline.example/calltree/client/internal/dial"
+	"harbourline.example/calltree/client/internal/loop"
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/receipt"
+)
+
+// Signer is a member, or for Validator's methods also a validator, with its Ed25519 or P-256 key.
+type Signer struct {
+	Name string
+	Key  crypto.Signer
+}
+
+// Config describes a client.
+type Config struct {
+	// Trust names the consortium and its validators. The client adds the handovers that it sees.
+	Trust *receipt.Trust
+	// Seeds are the API addresses of more validators, by ledger. They are not trusted, and are needed only when every
+	// validator that Trust knows has retired and its address is gone.
+	Seeds map[string][]string
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	config Config
+	ctx    context.Context
+	cancel context.CancelFunc
+	loops  sync.WaitGroup
+
+	mu     sync.RWMutex
+	routes map[string]*route
+	conns  map[string]*dial.Conn
+}
+
+// New returns a client, which connects to each ledger when it is first needed.
+func New(config Config) *Client {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Client{config: config, ctx: ctx, cancel: cancel, routes: map[string]*route{}, conns: map[string]*dial.Conn{}}
+}
+
+// Trust returns what the client knows about the consortium's validators.
+func (c *Client) Trust() *receipt.Trust { return c.config.Trust }
+
+// Close hangs up, and fails whatever is still waiting. It must not be called from a callback.
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.cancel()
+	for _, conn := range c.conns {
+		conn.Close()
+	}
+	c.mu.Unlock()
+	c.loops.Wait()
+}
+
+var errClosed = errors.New("the client is closed")
+
+// route is everything that is under way on one ledger. Only its loop touches it.
+type route struct {
+	ledger     string
+	consortium []byte
+	loop       *loop.Loop
+	courier    *courier.Courier
+	calls      calls
+	queries    queries
+	sweepAt    time.Time
+	signAt     time.Time
+}
+
+// post runs a task on a ledger's loop.
+func (c *Client) post(ledger string, task func(r *route, now time.Time)) *Error {
+	r, err := c.route(ledger)
+	if err != nil {
+		return err
+	}
+	if !r.loop.Post(func(now time.Time) { task(r, now) }) {
+		return refused(contract.Unavailable, ledger, errClosed)
+	}
+	return nil
+}
+
+func (c *Client) route(ledger string) (*route, *Error) {
+	c.mu.RLock()
+	r := c.routes[ledger]
+	c.mu.RUnlock()
+	if r != nil {
+		return r, nil
+	}
+	if _, err := c.validators(ledger); err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() != nil {
+		return nil, refused(contract.Unavailable, ledger, errClosed)
+	}
+	if c.routes[ledger] == nil {
+		c.routes[ledger] = c.startRoute(ledger)
+	}
+	return c.routes[ledger], nil
+}
+
+func (c *Client) startRoute(ledger string) *route {
+	r := &route{ledger: ledger, consortium: c.Trust().Consortium(), loop: loop.New()}
+	r.calls, r.queries = newCalls(r), newQueries(r)
+	r.courier = courier.New(c.ctx, courier.Config{
+		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds[ledger], Loop: r.loop, Deliver: r.deliver,
+	})
+	c.loops.Go(func() {
+		r.loop.Run(c.ctx, r.endPass)
+		r.calls.close()
+		r.queries.close()
+	})
+	return r
+}
+
+func (r *route) deliver(now time.Time, statement receipt.Statement) {
+	switch {
+	case statement.GetOutcome() != nil:
+		r.calls.decided(now, statement)
+	case statement.GetApplied() != nil:
+		r.calls.applied(statement.GetApplied())
+	case statement.GetAnswer() != nil:
+		r.queries.answered(now, statement)
+	}
+}
+
+func (r *route) endPass(now time.Time) {
+	if !now.Before(r.sweepAt) {
+		r.sweepAt = now.Add(courier.Tick)
+		r.calls.sweep(now)
+		r.queries.sweep(now)
+		r.courier.Sweep(now)
+	}
+	if r.calls.unsigned() || r.queries.unsigned() {
+		r.sign(now)
+	}
+	r.courier.Flush()
+	if r.courier.Busy() || r.calls.busy() {
+		r.loop.WakeBy(r.sweepAt)
+	}
+}
+
+// sign signs at most once a linger, because a validator verifies a batch at a third of the cost of its calls singly.
+func (r *route) sign(now time.Time) {
+	if now.Before(r.signAt) {
+		r.loop.WakeBy(r.signAt)
+		return
+	}
+	r.signAt = now.Add(loop.Linger)
+	r.calls.sign()
+	r.queries.sign(now)
+}

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"bytes"
+	"crypto"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/wire"
+)
+
+// DraftLifetime is how long a prepared call is valid, unless it says otherwise.
+const DraftLifetime = 24 * time.Hour
+
+// Draft is a call that passes from party to party for signing, with no network. It is submitted as Call.Draft.
+type Draft struct {
+	call    *wire.Call
+	encoded []byte
+	// One for each signer, empty until that one signs. The submitter's is for the first attempt.
+	signatures []*wire.Signature
+}
+
+// Prepare returns a draft that nobody has signed. Of the signers it uses only the names.
+func Prepare(consortium []byte, call Call) (*Draft, error) {
+	if call.Expires.IsZero() {
+		call.Expires = time.Now().Add(DraftLifetime)
+	}
+	body, err := call.body(consortium)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := proto.Marshal(body)
+	if err != nil {
+		return nil, err
+	}
+	return &Draft{call: body, encoded: encoded, signatures: make([]*wire.Signature, len(body.Signers))}, nil
+}
+
+// ParseDraft reads what Marshal wrote, and checks that the signatures so far are for this very call. Whether their
+// keys are the members' own is for the ledger to say.
+func ParseDraft(consortium, file []byte) (*Draft, error) {
+	var signed wire.SignedCall
+	if len(file) > limits.RequestBytes || proto.Unmarshal(file, &signed) != nil || len(signed.Call) == 0 {
+		return nil, errors.New("not a prepared call")
+	}
+	body, err := request.OpenCall(consortium, signed.Call)
+	if err != nil {
+		return nil, err
+	}
+	if len(signed.Signatures) != len(body.Signers) {
+		return nil, fmt.Errorf("the call has %d signers and room for %d signatures", len(body.Signers), len(signed.Signatures))
+	}
+	d := &Draft{call: body, encoded: signed.Call, signatures: signed.Signatures}
+	for i, signature := range d.signatures {
+		if d.signed(i) && !(identity.Claim{Digest: request.SignerDigest(d.Digest(), i, 1), Signature: signature}).Valid() {
+			return nil, fmt.Errorf("the signature of %s does not match: the call has been changed since", body.Signers[i])
+		}
+	}
+	return d, nil
+}
+
+// Marshal returns the draft as an encoded SignedCall.
+func (d *Draft) Marshal() ([]byte, error) {
+	return proto.Marshal(&wire.SignedCall{Call: d.encoded, Attempt: 1, Signatures: d.signatures})
+}
+
+// Call returns a copy of what the parties are asked to agree on.
+func (d *Draft) Call() *wire.Call { return proto.CloneOf(d.call) }
+
+// Digest identifies what is signed, so that the parties can compare drafts.
+func (d *Draft) Digest() identity.Digest { return request.CallDigest(d.encoded) }
+
+// Missing returns the names of those who have yet to sign.
+func (d *Draft) Missing() []string {
+	var names []string
+	for i, name := range d.call.Signers {
+		if !d.signed(i) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// Sign adds one party's signature. Once all have signed, whoever has the draft can submit its first attempt.
+func (d *Draft) Sign(signer Signer) error {
+	i, err := d.place(signer)
+	if err != nil {
+		return err
+	}
+	signature, err := identity.Sign(signer.Key, request.SignerDigest(d.Digest(), i, 1))
+	if err == nil {
+		d.signatures[i] = signature
+	}
+	return err
+}
+
+func (d *Draft) place(signer Signer) (int, error) {
+	i := slices.Index(d.call.Signers, signer.Name)
+	if i < 0 {
+		return 0, fmt.Errorf("%.80q is not one of the call's signers, %v", signer.Name, d.call.Signers)
+	}
+	return i, signer.check()
+}
+
+func (s Signer) check() error {
+	if s.Key == nil {
+		return fmt.Errorf("signer %.80q has no key", s.Name)
+	}
+	return request.CheckName("signer", s.Name)
+}
+
+func (d *Draft) signed(i int) bool { return len(d.signatures[i].GetSignature()) > 0 }
+
+func (d *Draft) ledger() string {
+	ledger, _, _, _ := request.SplitMethod(d.call.Method)
+	return ledger
+}
+
+func (d *Draft) clone() *Draft {
+	return &Draft{call: d.call, encoded: d.encoded, signatures: slices.Clone(d.signatures)}
+}
+
+func (d *Draft) checkConsortium(consortium []byte) error {
+	if !bytes.Equal(d.call.Consortium, consortium) {
+		return errors.New("the call was prepared for another consortium")
+	}
+	return nil
+}
+
+// attempt returns an encoded SignedCall. It signs with the keys that it is given, and the other parties only once.
+func (d *Draft) attempt(attempt uint32, keys []crypto.Signer) ([]byte, error) {
+	agreed := d.Digest()
+	for i, key := range keys {
+		if key == nil || i > 0 && d.signed(i) {
+			continue
+		}
+		signature, err := identity.Sign(key, request.SignerDigest(agreed, i, attempt))
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", d.call.Signers[i], err)
+		}
+		d.signatures[i] = signature
+	}
+	return proto.Marshal(&wire.SignedCall{Call: d.encoded, Attempt: attempt, Signatures: d.signatures})
+}

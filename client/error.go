@@ -1,0 +1,112 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/wire"
+)
+
+// The three kinds of Error, for errors.Is.
+var (
+	// ErrRejected is final: the same call will never commit.
+	ErrRejected = errors.New("rejected")
+	// ErrRefused means that nothing changed, and that the same call may work later.
+	ErrRefused = errors.New("refused")
+	// ErrUnknown means that the call may or may not have committed. Submitting the same call again finds out.
+	ErrUnknown = errors.New("not known")
+)
+
+// Codes that only the client gives. The others are in package contract, or are a contract's own.
+const (
+	// CodeIDReused rejects a call whose submitter has used its id for a different call.
+	CodeIDReused = "id_reused"
+	// CodeSigner refuses a request because a key failed to sign it.
+	CodeSigner = "signer"
+	// CodePending means that the wait ended before the answer came.
+	CodePending = "pending"
+	// CodeTooOld means that the call expired so long ago that its ledger cannot tell whether it ran.
+	CodeTooOld = "too_old"
+	// CodeNoRecord means that the ledger remembers no such call that the asker may see.
+	CodeNoRecord = "no_record"
+)
+
+// Error says why a call did not commit, or why a question was not answered.
+type Error struct {
+	// Kind is ErrRejected, ErrRefused or ErrUnknown.
+	Kind error
+	Code string
+	// Ledger caused it. For unavailable, it is the missing one.
+	Ledger string
+	// Method is the one that failed, as ledger/contract.method, if any did.
+	Method string
+	Reason string
+	// RetryAfter is how long to wait before trying again, if that is known.
+	RetryAfter time.Duration
+	// Attempts is how many attempts were made. A call refused by the client itself, before it was signed, has none.
+	Attempts int
+
+	cause error
+}
+
+func (e *Error) Error() string {
+	text := fmt.Sprintf("%v: %s", e.Kind, e.Code)
+	if where := cmp.Or(e.Method, e.Ledger); where != "" {
+		text += " at " + where
+	}
+	if e.Code == contract.Unavailable && e.Method != "" {
+		text += ", which needs ledger " + e.Ledger
+	}
+	if e.Reason != "" {
+		text += ": " + e.Reason
+	}
+	return text
+}
+
+// Unwrap returns the kind, and the cause if there is one, such as a context's error.
+func (e *Error) Unwrap() []error {
+	if e.cause == nil {
+		return []error{e.Kind}
+	}
+	return []error{e.Kind, e.cause}
+}
+
+func newError(kind error, code, ledger string, cause error) *Error {
+	return &Error{Kind: kind, Code: code, Ledger: ledger, Reason: cause.Error(), cause: cause}
+}
+
+func rejected(code, ledger string, cause error) *Error {
+	return newError(ErrRejected, code, ledger, cause)
+}
+func refused(code, ledger string, cause error) *Error {
+	return newError(ErrRefused, code, ledger, cause)
+}
+func unknown(code, ledger string, cause error) *Error {
+	return newError(ErrUnknown, code, ledger, cause)
+}
+
+func faultError(fault *wire.Fault) *Error {
+	kind := ErrRejected
+	if contract.Retryable(fault.GetCode()) {
+		kind = ErrRefused
+	}
+	return &Error{
+		Kind:       kind,
+		Code:       fault.GetCode(),
+		Ledger:     fault.GetLedger(),
+		Method:     fault.GetMethod(),
+		Reason:     fault.GetReason(),
+		RetryAfter: time.Duration(fault.GetRetryAfterMs()) * time.Millisecond,
+	}
+}
+
+// declineError is the word of three validators, so at least one of them is honest.
+func declineError(ledger string, decline *wire.Decline, taken bool) *Error {
+	if taken {
+		return unknown(decline.Code, ledger, fmt.Errorf("%.1024s, but another validator may have taken it before", decline.Reason))
+	}
+	return rejected(decline.Code, ledger, fmt.Errorf("%.1024s", decline.Reason))
+}

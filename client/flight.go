@@ -1,0 +1,174 @@
+package client
+
+import (
+	"crypto"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"harbourline.example/calltree/client/internal/courier"
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	backoffFirst = 20 * time.Millisecond
+	backoffCap   = time.Second
+)
+
+type flightKey struct{ submitter, id string }
+
+// stage is where a flight is. A refusal takes it from deciding back to resting.
+type stage uint8
+
+const (
+	resting  stage = iota // until retryAt, and until the ledger that it missed is back
+	held                  // until its submitter's window has room
+	signing               // on another goroutine
+	deciding              // with the courier
+	applying              // committed, and still with the courier
+	ended
+)
+
+// flight is one id on its way, through all its attempts, for everyone who submitted it.
+//
+// A signed attempt may run at any time, whatever a validator says, so only a certified outcome ends one. That is why
+// a refusal counts only if it is for the newest attempt, and why overload is met before signing.
+type flight struct {
+	calls   *calls
+	lane    *lane
+	draft   *Draft
+	keys    []crypto.Signer // by signer; nil for one that signed the draft elsewhere
+	intent  identity.Digest
+	waiters []Callbacks
+
+	stage      stage
+	attempt    uint32 // the newest that was signed, or that the ledger has refused
+	errand     *courier.Errand
+	outcome    *Outcome // the last refusal, or the commit
+	retryAt    time.Time
+	retryUntil time.Time
+	// missing is the ledger that the last attempt found unavailable.
+	missing string
+}
+
+func (f *flight) key() flightKey { return flightKey{f.draft.call.Signers[0], f.draft.call.Id} }
+
+// Bounced implements courier.Owner.
+func (f *flight) Bounced(now time.Time) { f.lane.bounced(now) }
+
+// Denied implements courier.Owner.
+func (f *flight) Denied(_ time.Time, decline *wire.Decline, taken bool) {
+	f.end(nil, declineError(f.calls.route.ledger, decline, taken))
+}
+
+func (f *flight) decided(now time.Time, outcome *Outcome) {
+	if f.stage == applying && outcome.Applied {
+		f.calls.route.courier.Progress(now, f.errand, 0)
+		f.end(f.outcome, nil)
+	}
+	same := string(outcome.Intent) == string(f.intent[:])
+	if f.stage != deciding || same && outcome.Status == wire.Status_STATUS_REFUSED && outcome.Attempt < f.attempt {
+		return
+	}
+	ran := time.Duration(outcome.DecidedMs-outcome.StartedMs) * time.Millisecond
+	f.calls.route.courier.Progress(now, f.errand, ran)
+	f.lane.answered(now)
+	if !same {
+		f.end(nil, f.reused())
+		return
+	}
+	failure := outcome.failure()
+	f.calls.outages.report(now, f, failure)
+	f.outcome = outcome
+	switch {
+	case failure == nil:
+		f.calls.route.courier.Ran(ran)
+		f.save()
+	case outcome.Status == wire.Status_STATUS_REFUSED:
+		f.retry(now, failure)
+	default:
+		f.end(outcome, failure)
+	}
+}
+
+func (f *flight) reused() *Error {
+	return rejected(CodeIDReused, f.draft.ledger(), errors.New("the submitter has used this id for a different call"))
+}
+
+func (f *flight) save() {
+	f.enter(applying)
+	for _, waiter := range f.waiters {
+		waiter.saved(f.outcome, nil)
+	}
+	if f.outcome.Applied || f.outcome.Status == wire.Status_STATUS_REHEARSED {
+		f.end(f.outcome, nil)
+	}
+}
+
+func (f *flight) retry(now time.Time, refusal *Error) {
+	// The refusal of an earlier submission of this id: the present one has not had an attempt yet.
+	inherited := f.outcome.Repeated && (f.outcome.Attempt > f.attempt || !f.errand.Resent())
+	f.attempt = f.outcome.Attempt
+	if refusal.Code == contract.Overloaded && !inherited {
+		f.lane.bounced(now)
+	}
+	pause := min(backoffFirst<<min(f.attempt-1, 8), backoffCap)
+	f.retryAt = now.Add(max(refusal.RetryAfter, pause/2) + rand.N(pause/2))
+	switch {
+	case f.keys[0] == nil, !inherited && f.retryAt.After(f.retryUntil):
+		f.end(f.outcome, refusal)
+	case inherited:
+		f.enter(resting)
+		f.calls.admit(now, f)
+	default:
+		f.enter(resting)
+	}
+}
+
+// giveUp ends a flight that has no attempt under way.
+func (f *flight) giveUp(unsent *Error) {
+	if f.outcome != nil {
+		f.end(f.outcome, f.outcome.failure())
+	} else {
+		f.end(nil, unsent)
+	}
+}
+
+// enter keeps the lane's count and the courier in step with the stage.
+func (f *flight) enter(next stage) {
+	if f.stage == signing || f.stage == deciding {
+		f.lane.open--
+	}
+	if next == signing || next == deciding {
+		f.lane.open++
+	}
+	if f.errand != nil && next != deciding && next != applying {
+		f.calls.route.courier.End(f.errand)
+		f.errand = nil
+	}
+	if f.stage == resting {
+		delete(f.calls.resting, f)
+	}
+	if f.stage = next; next == resting {
+		f.calls.resting[f] = struct{}{}
+	}
+}
+
+func (f *flight) end(outcome *Outcome, failure *Error) {
+	var err error
+	if failure != nil {
+		failure.Attempts, err = max(failure.Attempts, int(f.attempt)), failure
+	}
+	saved := f.stage == applying
+	f.enter(ended)
+	delete(f.calls.flights, f.key())
+	for _, waiter := range f.waiters {
+		if saved {
+			waiter.applied(f.outcome, err)
+		} else {
+			waiter.saved(outcome, err)
+		}
+	}
+}

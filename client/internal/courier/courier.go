@@ -1,0 +1,253 @@
+// Package courier gets signed requests into one ledger's blocks, and brings back what the ledger certifies about them.
+//
+// It talks to one validator at a time, the leader if it can, and takes no validator's word for anything final. It
+// leaves one that hangs up, falls silent or sends a false proof. A validator can also look healthy and sit on a request,
+// which from outside is like a tree that waits for a lock. So an overdue request is sent to a second validator as
+// well, and the first is blamed only if the certified times then show that the delay was not in the tree.
+//
+// Sending a request again is always safe, and a wrong suspicion costs one hop, since any validator forwards to the leader.
+package courier
+
+import (
+	"context"
+	"math/bits"
+	"time"
+
+	"harbourline.example/calltree/client/internal/dial"
+	"harbourline.example/calltree/client/internal/loop"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	// Tick is how often Sweep wants to be called while there are errands.
+	Tick = 25 * time.Millisecond
+
+	overdueAfter = time.Second // plus twice what a tree usually takes
+	overdueCap   = 8 * time.Second
+	blameAfter   = overdueAfter / 2
+	busyCap      = time.Second
+	redialAfter  = 100 * time.Millisecond
+	discoverGap  = time.Second
+)
+
+// Owner is told what becomes of an errand, short of its certified answer.
+type Owner interface {
+	// Bounced says that a validator was busy. The errand will be sent again.
+	Bounced(now time.Time)
+	// Denied says that so many validators have declined the errand that an honest one has. It has ended. If taken is
+	// set, another validator had it before, so it may have run.
+	Denied(now time.Time, decline *wire.Decline, taken bool)
+}
+
+// Errand is one signed request on its way.
+type Errand struct {
+	item  *wire.Item
+	owner Owner
+
+	holder *session // nil while it waits for sendAt
+	sendAt time.Time
+	// The present wait began at since, on the seat origin, and is overdue at overdueAt.
+	since, overdueAt time.Time
+	origin, seat     int
+	rescues          int
+	sends, bounces   int
+	// Bitmaps of seats.
+	sent, denied uint8
+}
+
+// Resent reports whether more than one block may have seen the request.
+func (e *Errand) Resent() bool { return e.sends-e.bounces > 1 }
+
+// Config describes a courier.
+type Config struct {
+	Trust  *receipt.Trust
+	Ledger string
+	// Seeds are more addresses to ask for handovers.
+	Seeds []string
+	// Loop is the only goroutine that may use the courier, and is the one that calls back.
+	Loop *loop.Loop
+	// Deliver is given every statement of the current epoch that a validator proves.
+	Deliver func(now time.Time, statement receipt.Statement)
+}
+
+// Courier carries one ledger's errands.
+type Courier struct {
+	Config
+	ctx     context.Context
+	seats   seats
+	errands map[uint64]*Errand
+	tag     uint64
+	// usual is a smoothed upper estimate of how long a tree runs, by certified times that no validator can stretch.
+	usual time.Duration
+	// tolerance is the sweeps of silence that false alarms have added to the usual allowance.
+	tolerance   int
+	toleratedAt time.Time
+	discoverAt  time.Time
+	trouble     error
+}
+
+// New returns a courier that connects when it first has an errand, and hangs up when the context ends.
+func New(ctx context.Context, config Config) *Courier {
+	return &Courier{Config: config, ctx: ctx, seats: newSeats(config.Trust.Validators(config.Ledger)), errands: map[uint64]*Errand{}}
+}
+
+// Busy reports whether there are errands.
+func (c *Courier) Busy() bool { return len(c.errands) > 0 }
+
+// Trouble returns the last failure of a connection, unless the ledger has certified something since.
+func (c *Courier) Trouble() error { return c.trouble }
+
+// Send begins an errand, which goes on until it is ended or denied.
+func (c *Courier) Send(now time.Time, item *wire.Item, owner Owner) *Errand {
+	c.tag++
+	item.Tag = c.tag
+	e := &Errand{item: item, owner: owner}
+	c.errands[item.Tag] = e
+	c.dispatch(now, e, c.seats.choose(now))
+	c.beginWait(now, e)
+	return e
+}
+
+// Progress says that an errand has had a certified answer, on which the ledger spent ran. That shows whether a
+// validator sat on it, or denied it falsely. Unless it is ended, it waits for another.
+func (c *Courier) Progress(now time.Time, e *Errand, ran time.Duration) {
+	if e.rescues > 0 && now.Sub(e.since)-ran > blameAfter {
+		c.seats.shun(now, e.origin)
+	}
+	for ; e.denied != 0; e.denied &= e.denied - 1 {
+		c.seats.shun(now, bits.TrailingZeros8(e.denied))
+	}
+	c.beginWait(now, e)
+}
+
+// Ran records how long a tree ran by its root's certified times.
+func (c *Courier) Ran(ran time.Duration) {
+	if ran > c.usual {
+		c.usual += (ran - c.usual) / 8
+	} else {
+		c.usual -= (c.usual - ran) / 128
+	}
+}
+
+// End ends an errand.
+func (c *Courier) End(e *Errand) {
+	e.release()
+	delete(c.errands, e.item.Tag)
+}
+
+func (e *Errand) release() {
+	if e.holder != nil {
+		e.holder.owed--
+		e.holder = nil
+	}
+}
+
+func (c *Courier) beginWait(now time.Time, e *Errand) {
+	e.since, e.origin, e.rescues = now, e.seat, 0
+	e.overdueAt = now.Add(c.overdue(0))
+}
+
+func (c *Courier) overdue(rescues int) time.Duration {
+	return min((overdueAfter+2*c.usual)<<min(rescues, 3), overdueCap)
+}
+
+func (c *Courier) dispatch(now time.Time, e *Errand, seat int) {
+	e.release()
+	e.seat = seat
+	s := c.session(now, seat)
+	if s == nil {
+		e.sendAt = now.Add(redialAfter)
+		return
+	}
+	e.holder, e.sent = s, e.sent|1<<seat
+	e.sends++
+	s.owed++
+	s.pending = append(s.pending, e.item)
+}
+
+// session returns nil if the seat's last connection failed only just now.
+func (c *Courier) session(now time.Time, seat int) *session {
+	record := &c.seats.records[seat]
+	if record.session == nil && !now.Before(record.redialAt) {
+		record.session = c.open(seat)
+	}
+	return record.session
+}
+
+// Flush hands what has been sent since the last flush to the connections.
+func (c *Courier) Flush() {
+	for seat := range c.seats.records {
+		if s := c.seats.records[seat].session; s != nil {
+			s.flush()
+		}
+	}
+}
+
+// Sweep leaves silent validators, and sends again what is due.
+func (c *Courier) Sweep(now time.Time) {
+	c.followRotation(now)
+	for seat := range c.seats.records {
+		if s := c.seats.records[seat].session; s != nil {
+			c.listen(now, s)
+		}
+	}
+	for _, e := range c.errands {
+		switch {
+		case now.After(e.overdueAt):
+			e.rescues++
+			e.overdueAt = now.Add(c.overdue(e.rescues))
+			c.dispatch(now, e, c.seats.other(now, 1<<e.seat|e.denied, e.seat))
+		case e.holder == nil && !now.Before(e.sendAt):
+			c.dispatch(now, e, c.seats.other(now, e.denied, e.seat))
+		}
+	}
+}
+
+func (c *Courier) decline(now time.Time, s *session, decline *wire.Decline) {
+	e := c.errands[decline.GetTag()]
+	if e == nil || e.holder != s {
+		return
+	}
+	e.release()
+	if decline.Code == request.Busy {
+		e.sendAt = now.Add(min(max(time.Duration(decline.RetryAfterMs)*time.Millisecond, Tick<<min(e.bounces, 8)), busyCap))
+		e.bounces++
+		c.seats.busy(now, s.seat)
+		e.owner.Bounced(now)
+		return
+	}
+	if e.denied |= 1 << s.seat; bits.OnesCount8(e.denied) <= limits.Faulty {
+		c.dispatch(now, e, c.seats.other(now, e.denied, s.seat))
+		return
+	}
+	c.End(e)
+	e.owner.Denied(now, decline, e.sent != e.denied)
+}
+
+// reassign sends everything that a session owes to another validator.
+func (c *Courier) reassign(now time.Time, s *session) {
+	for _, e := range c.errands {
+		if e.holder == s {
+			c.dispatch(now, e, c.seats.other(now, 1<<s.seat|e.denied, s.seat))
+			c.beginWait(now, e)
+		}
+	}
+}
+
+func (c *Courier) followRotation(now time.Time) {
+	for _, s := range c.seats.update(c.Trust.Validators(c.Ledger)) {
+		s.hangUp()
+		c.reassign(now, s)
+	}
+}
+
+// discover looks for handovers in the background, in case a validator failed because it has retired.
+func (c *Courier) discover(now time.Time) {
+	if now.After(c.discoverAt) {
+		c.discoverAt = now.Add(discoverGap)
+		go dial.Discover(c.ctx, c.Trust, c.Ledger, c.Seeds)
+	}
+}

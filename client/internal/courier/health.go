@@ -1,0 +1,99 @@
+package courier
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+// Silence is counted in sweeps, not by the clock, so that a stall of this process is not blamed on a validator.
+const (
+	silentSweeps    = int(3*limits.Heartbeat/Tick) + 2 // doubled after each false alarm
+	silentSweepsCap = int(3 * time.Second / Tick)
+	deadSweeps      = int(10 * time.Second / Tick)
+
+	toleranceHalfLife = 10 * time.Second
+)
+
+var errSilent = errors.New("it has stopped answering")
+
+// listen counts a sweep in which a session should have spoken.
+func (c *Courier) listen(now time.Time, s *session) {
+	if s.owed == 0 && s.greeted && !s.silent {
+		s.quiet = 0
+		return
+	}
+	s.quiet++
+	switch {
+	case s.quiet > deadSweeps:
+		c.fail(now, s, errSilent)
+	case s.quiet > silentSweeps+c.tolerance && (!s.silent || s.owed > 0 && s.quiet%silentSweeps == 0):
+		s.silent = true
+		c.leave(now, s, errSilent)
+	}
+}
+
+// heard takes a session's update, whose excerpts have been checked and opened.
+func (c *Courier) heard(now time.Time, s *session, update *wire.Update, statements []receipt.Statement) {
+	if len(statements) > 0 {
+		c.trouble = nil
+	}
+	for _, statement := range statements {
+		c.Deliver(now, statement)
+	}
+	c.followRotation(now)
+	if c.seats.records[s.seat].session != s {
+		return
+	}
+	if s.silent && s.quiet <= silentSweepsCap {
+		c.tolerance = min(silentSweeps+2*c.tolerance, silentSweepsCap)
+		c.toleratedAt = now
+		c.seats.pardon(now, s.seat)
+	} else if c.tolerance > 0 && now.Sub(c.toleratedAt) > toleranceHalfLife {
+		c.tolerance, c.toleratedAt = c.tolerance/2, now
+	}
+	s.greeted, s.silent, s.quiet = true, false, 0
+	for _, decline := range update.Declines {
+		c.decline(now, s, decline)
+	}
+	if s.seat == c.seats.current {
+		c.followLeader(now, int(update.Leader))
+	}
+}
+
+// followLeader moves to the seat that the current validator names, but only once that one has answered.
+func (c *Courier) followLeader(now time.Time, leader int) {
+	if leader < 0 || leader >= limits.Seats || c.seats.shunned(now, leader) {
+		return
+	}
+	if c.session(now, leader); c.seats.answers(leader) {
+		c.seats.current = leader
+	}
+}
+
+// fail closes a session that has broken, or lied.
+func (c *Courier) fail(now time.Time, s *session, cause error) {
+	s.hangUp()
+	record := &c.seats.records[s.seat]
+	if record.session != s {
+		return
+	}
+	record.session = nil
+	if s.owed > 0 || !s.greeted || s.silent {
+		c.leave(now, s, cause)
+	} else {
+		record.redialAt = now.Add(redialAfter)
+	}
+}
+
+func (c *Courier) leave(now time.Time, s *session, cause error) {
+	c.trouble = fmt.Errorf("validator %s at %s: %w", s.validator.Name, s.validator.ApiAddress, cause)
+	c.seats.records[s.seat].redialAt = now.Add(redialAfter)
+	c.seats.shun(now, s.seat)
+	c.reassign(now, s)
+	c.discover(now)
+}

@@ -1,0 +1,133 @@
+package courier
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"time"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	shunFirst = 2 * time.Second // doubled for each offence within forgiveAfter of the last
+	shunCap   = time.Minute
+	// forgiveAfter also bounds how often a validator that is always dead or lying gets another chance.
+	forgiveAfter = 2 * time.Minute
+	// A validator that keeps saying busy, with no gap of busyGap, is left after busyPatience, in case it is lying.
+	busyGap      = time.Second
+	busyPatience = 5 * time.Second
+)
+
+// record is what a courier knows about the validator in one seat.
+type record struct {
+	session           *session
+	redialAt          time.Time
+	shunnedUntil      time.Time
+	offences          int
+	busySince, busyAt time.Time
+}
+
+// seats decides which validator to talk to.
+type seats struct {
+	set     *wire.ValidatorSet
+	records [limits.Seats]record
+	current int
+}
+
+func newSeats(set *wire.ValidatorSet) seats {
+	return seats{set: set, current: rand.IntN(limits.Seats)}
+}
+
+// update takes in a newer set, and returns the sessions with validators that have left.
+func (s *seats) update(set *wire.ValidatorSet) (retired []*session) {
+	if set == s.set {
+		return nil
+	}
+	for seat, validator := range set.Validators {
+		if bytes.Equal(validator.NodeKey, s.set.Validators[seat].NodeKey) {
+			continue
+		}
+		if old := s.records[seat].session; old != nil {
+			retired = append(retired, old)
+		}
+		s.records[seat] = record{}
+	}
+	s.set = set
+	return retired
+}
+
+func (s *seats) shunned(now time.Time, seat int) bool {
+	return now.Before(s.records[seat].shunnedUntil)
+}
+
+func (s *seats) shun(now time.Time, seat int) {
+	r := &s.records[seat]
+	if s.shunned(now, seat) {
+		return
+	}
+	if now.Sub(r.shunnedUntil) > forgiveAfter {
+		r.offences = 0
+	}
+	r.shunnedUntil = now.Add(min(shunFirst<<min(r.offences, 8), shunCap))
+	r.offences++
+}
+
+// pardon takes back the last shunning.
+func (s *seats) pardon(now time.Time, seat int) {
+	if r := &s.records[seat]; s.shunned(now, seat) {
+		r.shunnedUntil = now
+		r.offences--
+	}
+}
+
+func (s *seats) busy(now time.Time, seat int) {
+	r := &s.records[seat]
+	if now.Sub(r.busyAt) > busyGap {
+		r.busySince = now
+	}
+	if r.busyAt = now; now.Sub(r.busySince) > busyPatience {
+		r.busySince = now
+		s.shun(now, seat)
+	}
+}
+
+// choose returns the seat for new errands. If all are shunned, it stays with one that still answers.
+func (s *seats) choose(now time.Time) int {
+	if s.shunned(now, s.current) {
+		if next := s.next(now, 0, s.current); !s.shunned(now, next) || !s.answers(s.current) {
+			s.current = next
+		}
+	}
+	return s.current
+}
+
+func (s *seats) answers(seat int) bool {
+	session := s.records[seat].session
+	return session != nil && session.greeted && !session.silent
+}
+
+// other returns the current seat or, if that is in the bitmap to avoid, the best one that follows after.
+func (s *seats) other(now time.Time, avoid uint8, after int) int {
+	if seat := s.choose(now); avoid&(1<<seat) == 0 {
+		return seat
+	}
+	return s.next(now, avoid, after)
+}
+
+// next returns the first seat after one that is neither avoided nor shunned. Failing that, it returns the first that
+// answers, or else the one that was last tried longest ago.
+func (s *seats) next(now time.Time, avoid uint8, after int) int {
+	best := -1
+	for step := 1; step <= limits.Seats; step++ {
+		seat := (after + step) % limits.Seats
+		switch {
+		case avoid&(1<<seat) != 0:
+		case !s.shunned(now, seat):
+			return seat
+		case best < 0, !s.answers(best) && (s.answers(seat) || s.records[seat].redialAt.Before(s.records[best].redialAt)):
+			best = seat
+		}
+	}
+	return best
+}

@@ -1,0 +1,138 @@
+package courier
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/client/internal/dial"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+// unreadUpdates bounds what a validator can pile up ahead of the loop.
+const unreadUpdates = 8
+
+type stream = connect.BidiStreamForClient[wire.SubmitRequest, wire.Update]
+
+// session is a stream to one validator, with a goroutine for each direction.
+type session struct {
+	seat      int
+	validator *wire.Validator
+	hangUp    context.CancelFunc
+
+	// These belong to the loop.
+	pending         []*wire.Item
+	owed            int // errands that it holds
+	quiet           int // sweeps since it spoke
+	greeted, silent bool
+
+	wake   chan struct{}
+	mu     sync.Mutex
+	unsent []*wire.Item
+}
+
+func (c *Courier) open(seat int) *session {
+	ctx, hangUp := context.WithCancel(c.ctx)
+	s := &session{seat: seat, validator: c.seats.set.Validators[seat], hangUp: hangUp, wake: make(chan struct{}, 1)}
+	epoch := c.seats.set.Epoch
+	go func() {
+		conn := dial.Validator(s.validator)
+		defer conn.Close()
+		stream := conn.Session(ctx)
+		var writer sync.WaitGroup
+		writer.Go(func() { s.write(ctx, stream, epoch) })
+		err := c.read(ctx, s, stream)
+		hangUp()
+		writer.Wait()
+		_ = stream.CloseResponse() // The stream has already failed.
+		c.Loop.Rush(func(now time.Time) { c.fail(now, s, err) })
+	}()
+	return s
+}
+
+func (s *session) flush() {
+	if len(s.pending) == 0 {
+		return
+	}
+	s.mu.Lock()
+	s.unsent = append(s.unsent, s.pending...)
+	s.mu.Unlock()
+	clear(s.pending)
+	s.pending = s.pending[:0]
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// write leaves errors to the reader, which gets the better account of them. Its first request may be empty.
+func (s *session) write(ctx context.Context, stream *stream, epoch uint64) {
+	defer func() { _ = stream.CloseRequest() }()
+	for items := s.take(); stream.Send(&wire.SubmitRequest{Items: items, Epoch: epoch}) == nil; {
+		for items = s.take(); len(items) == 0; items = s.take() {
+			select {
+			case <-s.wake:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+func (s *session) take() []*wire.Item {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := 0
+	for size := 0; n < min(len(s.unsent), limits.APIItems) && size < limits.APIRequestBytes/2; n++ {
+		size += proto.Size(s.unsent[n])
+	}
+	items := s.unsent[:n:n]
+	if s.unsent = s.unsent[n:]; len(s.unsent) == 0 {
+		s.unsent = nil
+	}
+	return items
+}
+
+func (c *Courier) read(ctx context.Context, s *session, stream *stream) error {
+	unread := make(chan struct{}, unreadUpdates)
+	for {
+		update, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		statements, err := c.openExcerpts(update.Excerpts)
+		if err != nil {
+			return err
+		}
+		select {
+		case unread <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		c.Loop.Rush(func(now time.Time) {
+			<-unread
+			c.heard(now, s, update, statements)
+		})
+	}
+}
+
+func (c *Courier) openExcerpts(excerpts []*wire.Excerpt) ([]receipt.Statement, error) {
+	var statements []receipt.Statement
+	for _, excerpt := range excerpts {
+		opened, err := c.Trust.Open(c.Ledger, excerpt)
+		if err != nil {
+			return nil, err
+		}
+		if len(opened) > 0 && opened[0].Header().Epoch < c.Trust.Validators(c.Ledger).Epoch {
+			return nil, errors.New("it answers with the keys of an epoch that has ended")
+		}
+		statements = append(statements, opened...)
+	}
+	return statements, nil
+}

@@ -1,0 +1,85 @@
+// Package dial connects to validators' client API.
+package dial
+
+import (
+	"context"
+	"crypto/tls"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/pin"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+	"harbourline.example/calltree/wire/wireconnect"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	discoveryTimeout = 3 * time.Second
+)
+
+// Conn is an HTTP/2 connection of its own to one validator, made when it is first used.
+type Conn struct {
+	wireconnect.ValidatorServiceClient
+	transport *http.Transport
+}
+
+// Validator returns a connection that talks only to the holder of the validator's node key.
+func Validator(validator *wire.Validator) *Conn {
+	return open(validator.GetApiAddress(), pin.Client(validator.GetNodeKey()))
+}
+
+func open(address string, config *tls.Config) *Conn {
+	transport := &http.Transport{
+		TLSClientConfig:     config,
+		TLSHandshakeTimeout: handshakeTimeout,
+		DisableCompression:  true,
+		Protocols:           new(http.Protocols),
+	}
+	transport.Protocols.SetHTTP2(true)
+	service := wireconnect.NewValidatorServiceClient(&http.Client{Transport: transport, CheckRedirect: noRedirect}, "https://"+address,
+		connect.WithReadMaxBytes(limits.APIReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	return &Conn{ValidatorServiceClient: service, transport: transport}
+}
+
+func noRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+
+// Close hangs up, once the requests on the connection have ended.
+func (c *Conn) Close() { c.transport.CloseIdleConnections() }
+
+// Discover asks a ledger's known validators, and the seeds, for handovers that the trust lacks, and follows them. It
+// returns when a newer set is known or nobody has one.
+func Discover(ctx context.Context, trust *receipt.Trust, ledger string, seeds []string) {
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	addresses := seeds[:len(seeds):len(seeds)]
+	for _, validator := range trust.Validators(ledger).GetValidators() {
+		addresses = append(addresses, validator.ApiAddress)
+	}
+	advanced := make(chan bool, len(addresses))
+	for _, address := range addresses {
+		go func() { advanced <- follow(ctx, trust, ledger, address) }()
+	}
+	for range addresses {
+		if <-advanced {
+			return
+		}
+	}
+}
+
+// follow pins no key: handovers are public and prove themselves, and a newcomer may have taken over the address.
+func follow(ctx context.Context, trust *receipt.Trust, ledger, address string) (advanced bool) {
+	conn := open(address, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true})
+	defer conn.Close()
+	for {
+		epoch := trust.Validators(ledger).Epoch
+		reply, err := conn.Handovers(ctx, connect.NewRequest(&wire.HandoversRequest{Epoch: epoch}))
+		if err != nil || trust.Follow(ledger, reply.Msg.Handovers) != nil || trust.Validators(ledger).Epoch == epoch {
+			return advanced
+		}
+		advanced = true
+	}
+}

@@ -1,0 +1,222 @@
+package client
+
+import (
+	"crypto/rand"
+	"errors"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/client/internal/courier"
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	// questionsTogether keeps a query within its limits, and its answer too, however large the values are.
+	questionsTogether = limits.AnswerBytes/(limits.ValueBytes+limits.TraceBytes+limits.ReasonBytes) - 1
+	// queryLifetime is generous, since it has to cover the difference between the client's clock and the ledger's.
+	queryLifetime = 10 * time.Minute
+	nonceBytes    = 16
+)
+
+var errNoAnswer = errors.New("the ledger has not answered")
+
+// question is one key, one call's status, or else a decree.
+type question struct {
+	key   string
+	call  *wire.CallRef
+	until time.Time
+	// done gets the answer, and the question's place among its values or its outcomes.
+	done func(answer receipt.Statement, n int, err error)
+}
+
+func (q *question) fail(err *Error) { q.done(receipt.Statement{}, 0, err) }
+
+// inquiry is a signed query or decree on its way.
+type inquiry struct {
+	queries   *queries
+	digest    identity.Digest
+	errand    *courier.Errand
+	questions []*question
+}
+
+// queries gathers one ledger's questions into signed queries, by signer.
+type queries struct {
+	route     *route
+	toSign    []batch
+	signing   map[*batch]struct{}
+	inquiries map[identity.Digest]*inquiry
+}
+
+type batch struct {
+	signer    Signer
+	public    string
+	questions []*question
+}
+
+func newQueries(r *route) queries {
+	return queries{route: r, signing: map[*batch]struct{}{}, inquiries: map[identity.Digest]*inquiry{}}
+}
+
+func (qs *queries) unsigned() bool { return len(qs.toSign) > 0 }
+
+// add never lets a question travel under another's key, even one that goes by the same name.
+func (qs *queries) add(signer Signer, q *question) {
+	public, err := identity.PublicKey(signer.Key)
+	if err != nil {
+		q.fail(refused(CodeSigner, "", err))
+		return
+	}
+	for i := range slices.Backward(qs.toSign) {
+		b := &qs.toSign[i]
+		if b.signer.Name == signer.Name && b.public == string(public) && len(b.questions) < questionsTogether {
+			b.questions = append(b.questions, q)
+			return
+		}
+	}
+	qs.toSign = append(qs.toSign, batch{signer: signer, public: string(public), questions: []*question{q}})
+}
+
+func (qs *queries) sign(now time.Time) {
+	for _, b := range qs.toSign {
+		qs.signing[&b] = struct{}{}
+		go func() {
+			digest, item, err := b.sign(qs.route.consortium, qs.route.ledger, now)
+			qs.route.loop.Rush(func(now time.Time) {
+				delete(qs.signing, &b)
+				if err != nil {
+					failAll(b.questions, refused(CodeSigner, "", err))
+					return
+				}
+				qs.send(now, digest, item, b.questions)
+			})
+		}()
+	}
+	qs.toSign = nil
+}
+
+func (b *batch) sign(consortium []byte, ledger string, now time.Time) (identity.Digest, *wire.Item, error) {
+	query := &wire.Query{
+		Version:    limits.Version,
+		Consortium: consortium,
+		Ledger:     ledger,
+		Signer:     b.signer.Name,
+		Nonce:      make([]byte, nonceBytes),
+		ExpiresMs:  now.Add(queryLifetime).UnixMilli(),
+	}
+	rand.Read(query.Nonce)
+	for _, q := range b.questions {
+		if q.call != nil {
+			query.Calls = append(query.Calls, q.call)
+		} else {
+			query.Keys = append(query.Keys, q.key)
+		}
+	}
+	signed, err := request.SignQuery(query, b.signer.Key)
+	if err != nil {
+		return identity.Digest{}, nil, err
+	}
+	parsed, err := request.ParseQuery(consortium, signed)
+	if err != nil {
+		return identity.Digest{}, nil, err
+	}
+	return parsed.Claim.Digest, &wire.Item{Signed: &wire.Item_Query{Query: signed}}, nil
+}
+
+// send joins an inquiry that is under way only if the same decree is submitted twice.
+func (qs *queries) send(now time.Time, digest identity.Digest, item *wire.Item, questions []*question) {
+	in := qs.inquiries[digest]
+	if in == nil {
+		in = &inquiry{queries: qs, digest: digest}
+		in.errand = qs.route.courier.Send(now, item, in)
+		qs.inquiries[digest] = in
+	}
+	in.questions = append(in.questions, questions...)
+}
+
+func (qs *queries) answered(now time.Time, statement receipt.Statement) {
+	answer := statement.GetAnswer()
+	var digest identity.Digest
+	copy(digest[:], answer.Digest)
+	in := qs.inquiries[digest]
+	if in == nil {
+		return
+	}
+	qs.route.courier.Progress(now, in.errand, 0)
+	if answer.Fault != nil {
+		in.fail(faultError(answer.Fault))
+		return
+	}
+	in.end()
+	values, outcomes := 0, 0
+	for _, q := range in.questions {
+		if q.call != nil {
+			q.done(statement, outcomes, nil)
+			outcomes++
+		} else {
+			q.done(statement, values, nil)
+			values++
+		}
+	}
+}
+
+func (qs *queries) sweep(now time.Time) {
+	for _, in := range qs.inquiries {
+		if !slices.ContainsFunc(in.questions, func(q *question) bool { return now.Before(q.until) }) {
+			in.abandon(errNoAnswer)
+		}
+	}
+}
+
+func (qs *queries) close() {
+	closed := refused(contract.Unavailable, qs.route.ledger, errClosed)
+	for _, b := range qs.toSign {
+		failAll(b.questions, closed)
+	}
+	for b := range qs.signing {
+		failAll(b.questions, closed)
+	}
+	for _, in := range qs.inquiries {
+		in.abandon(errClosed)
+	}
+}
+
+// Bounced implements courier.Owner.
+func (*inquiry) Bounced(time.Time) {}
+
+// Denied implements courier.Owner.
+func (in *inquiry) Denied(_ time.Time, decline *wire.Decline, taken bool) {
+	in.fail(declineError(in.queries.route.ledger, decline, taken && in.isDecree()))
+}
+
+func (in *inquiry) isDecree() bool { return in.questions[0].key == "" && in.questions[0].call == nil }
+
+// abandon stops waiting. A query changes nothing, but a decree may yet be enacted.
+func (in *inquiry) abandon(cause error) {
+	r := in.queries.route
+	if in.isDecree() {
+		in.fail(unknown(CodePending, r.ledger, r.explain(cause)))
+	} else {
+		in.fail(refused(contract.Unavailable, r.ledger, r.explain(cause)))
+	}
+}
+
+func (in *inquiry) fail(err *Error) {
+	in.end()
+	failAll(in.questions, err)
+}
+
+func (in *inquiry) end() {
+	in.queries.route.courier.End(in.errand)
+	delete(in.queries.inquiries, in.digest)
+}
+
+func failAll(questions []*question, err *Error) {
+	for _, q := range questions {
+		q.fail(err)
+	}
+}

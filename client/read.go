@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+// GoRead reads the committed value of ledger/contract/rest, and calls done once, as Callbacks are called. The value is
+// nil if there is no such key. Reads are ordered and certified, so they are fresh; those made close together travel as
+// one query. With no answer within DefaultPatience, the read is refused as unavailable.
+func (c *Client) GoRead(signer Signer, key string, done func(value json.RawMessage, err error)) {
+	c.read(signer, key, time.Now().Add(DefaultPatience), done)
+}
+
+// Read is GoRead for several keys, which may be on different ledgers. It returns their values in order, or the first
+// error. It waits until the context's deadline, if it has one.
+func (c *Client) Read(ctx context.Context, signer Signer, keys ...string) ([]json.RawMessage, error) {
+	futures, until := make([]*future[json.RawMessage], len(keys)), deadline(ctx)
+	for i, key := range keys {
+		ledger, _, _ := strings.Cut(key, "/")
+		futures[i] = newFuture[json.RawMessage](c, ledger)
+		c.read(signer, key, until, futures[i].resolve)
+	}
+	values := make([]json.RawMessage, len(keys))
+	for i, result := range futures {
+		var err error
+		if values[i], err = result.wait(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+func deadline(ctx context.Context) time.Time {
+	if at, ok := ctx.Deadline(); ok {
+		return at
+	}
+	return time.Now().Add(DefaultPatience)
+}
+
+func (c *Client) read(signer Signer, key string, until time.Time, done func(json.RawMessage, error)) {
+	ledger, rest, _ := strings.Cut(key, "/")
+	if err := request.CheckKey(rest); err != nil {
+		done(nil, rejected(contract.Invalid, "", fmt.Errorf("%.200q is not ledger/contract/rest: %w", key, err)))
+		return
+	}
+	c.ask(ledger, signer, &question{key: rest, until: until, done: func(answer receipt.Statement, n int, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		switch value := answer.GetAnswer().Values[n]; {
+		case value.GetFault() != nil:
+			done(nil, faultError(value.Fault))
+		case len(value.GetJson()) == 0:
+			done(nil, nil)
+		default:
+			done(value.Json, nil)
+		}
+	}})
+}
+
+// Status returns what a root ledger has certified about a submitter's call, for one of its signers or an auditor.
+// The error is about asking; the outcome's Err is about the call, which may be running or unknown.
+func (c *Client) Status(ctx context.Context, signer Signer, ledger, submitter, id string) (*Outcome, error) {
+	call := &wire.CallRef{Submitter: submitter, Id: id}
+	if err := request.CheckCallRef(call); err != nil {
+		return nil, rejected(contract.Invalid, "", err)
+	}
+	result := newFuture[*Outcome](c, ledger)
+	c.ask(ledger, signer, &question{call: call, until: deadline(ctx), done: func(answer receipt.Statement, n int, err error) {
+		if err != nil {
+			result.resolve(nil, err)
+			return
+		}
+		result.resolve(&Outcome{Outcome: answer.GetAnswer().Outcomes[n], Statement: answer}, nil)
+	}})
+	return result.wait(ctx)
+}
+
+func (c *Client) ask(ledger string, signer Signer, q *question) {
+	if err := signer.check(); err != nil {
+		q.fail(rejected(contract.Invalid, "", err))
+	} else if err := c.post(ledger, func(r *route, _ time.Time) { r.queries.add(signer, q) }); err != nil {
+		q.fail(err)
+	}
+}
+
+// Enact submits an encoded Decree, and waits for its ledger's certified answer.
+func (c *Client) Enact(ctx context.Context, decree []byte) error {
+	parsed, err := request.ParseDecree(c.Trust().Consortium(), decree)
+	if err != nil {
+		return rejected(contract.Invalid, "", err)
+	}
+	result := newFuture[struct{}](c, parsed.Ledger)
+	q := &question{until: deadline(ctx), done: func(_ receipt.Statement, _ int, err error) { result.resolve(struct{}{}, err) }}
+	item := &wire.Item{Signed: &wire.Item_Decree{Decree: decree}}
+	send := func(r *route, now time.Time) { r.queries.send(now, parsed.Digest, item, []*question{q}) }
+	if err := c.post(parsed.Ledger, send); err != nil {
+		return err
+	}
+	_, err = result.wait(ctx)
+	return err
+}

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"time"
+
+	"harbourline.example/calltree/contract"
+)
+
+const (
+	windowMin = 4
+	windowMax = 100_000
+	// Bounces within cutGap of a cut are taken to be from the same burst.
+	cutGap = 100 * time.Millisecond
+	// A window grows by an eighth each round trip, and doubles once there has been no bounce for calmAfter.
+	calmAfter = time.Second
+)
+
+// lane limits one submitter's undecided attempts on one ledger, much as TCP limits packets. It is wide open until a
+// validator says busy or the ledger says overloaded.
+type lane struct {
+	open   int
+	window float64
+	cutAt  time.Time
+	held   []*flight
+}
+
+func newLane() *lane { return &lane{window: windowMax} }
+
+func (l *lane) hasRoom() bool { return l.open < int(l.window) }
+
+func (l *lane) bounced(now time.Time) {
+	if now.Sub(l.cutAt) > cutGap {
+		l.cutAt, l.window = now, min(l.window, float64(l.open))*7/8
+	}
+	l.window = max(l.window, windowMin)
+}
+
+func (l *lane) answered(now time.Time) {
+	if now.Sub(l.cutAt) > calmAfter {
+		l.window++
+	} else {
+		l.window += 1.0 / 8
+	}
+	l.window = min(l.window, windowMax)
+}
+
+const (
+	probeGap = 100 * time.Millisecond
+	// releasedPerSweep paces the retries that waited for a ledger, so that they do not crowd out new calls.
+	releasedPerSweep = 25
+)
+
+// outages hold back the retries that need a missing ledger, but for one now and then that finds out whether it is back.
+type outages map[string]*outage
+
+type outage struct {
+	over      bool
+	probeAt   time.Time
+	allowance int
+}
+
+// report takes in how a flight's attempt ended.
+func (o outages) report(now time.Time, f *flight, failure *Error) {
+	missed := f.missing
+	f.missing = ""
+	switch {
+	case failure != nil && failure.Code == contract.Unavailable:
+		f.missing = failure.Ledger
+		if known := o[f.missing]; known == nil || known.over {
+			o[f.missing] = &outage{probeAt: now.Add(probeGap)}
+		}
+	case failure == nil && missed != "":
+		o[missed].over = true
+	}
+}
+
+func (o outages) sweep() {
+	for _, known := range o {
+		known.allowance = releasedPerSweep
+	}
+}
+
+// allow reports whether a resting flight may be retried now.
+func (o outages) allow(now time.Time, f *flight) bool {
+	switch known := o[f.missing]; {
+	case known == nil:
+		return true
+	case known.over:
+		known.allowance--
+		return known.allowance >= 0
+	case now.Before(known.probeAt):
+		return false
+	default:
+		known.probeAt = now.Add(probeGap)
+		return true
+	}
+}

@@ -1,0 +1,161 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbourline.example/calltree/client/internal/dial"
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/wire"
+)
+
+// Validator is a connection to one validator, for watching it. What it says is its own word, and is not certified.
+type Validator struct {
+	*wire.Validator
+	consortium []byte
+	ledger     string
+	conn       *dial.Conn
+}
+
+// Health asks one validator how it is, over a connection of its own. It needs no signature.
+func Health(ctx context.Context, validator *wire.Validator) (*wire.HealthResponse, error) {
+	v := &Validator{Validator: validator, conn: dial.Validator(validator)}
+	defer v.conn.Close()
+	return v.Health(ctx)
+}
+
+func (c *Client) validators(ledger string) (*wire.ValidatorSet, *Error) {
+	set := c.Trust().Validators(ledger)
+	if set == nil {
+		return nil, rejected(contract.NotFound, "", fmt.Errorf("there is no ledger %.80q, only %v", ledger, c.Trust().Ledgers()))
+	}
+	return set, nil
+}
+
+// Validators returns a ledger's validators by seat, as of the newest handover that the client has seen. Their
+// connections are shared, and last until the client is closed.
+func (c *Client) Validators(ledger string) ([]*Validator, error) {
+	set, err := c.validators(ledger)
+	if err != nil {
+		return nil, err
+	}
+	validators := make([]*Validator, len(set.Validators))
+	for seat, validator := range set.Validators {
+		validators[seat] = &Validator{Validator: validator, consortium: c.Trust().Consortium(), ledger: ledger, conn: c.conn(validator)}
+	}
+	return validators, nil
+}
+
+func (c *Client) conn(validator *wire.Validator) *dial.Conn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	key := validator.ApiAddress + string(validator.NodeKey)
+	if c.conns[key] == nil {
+		c.conns[key] = dial.Validator(validator)
+	}
+	return c.conns[key]
+}
+
+// Refresh looks for handovers that the client has not seen, on every ledger. Calls and reads do this by themselves.
+func (c *Client) Refresh(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, ledger := range c.Trust().Ledgers() {
+		group.Go(func() { dial.Discover(ctx, c.Trust(), ledger, c.config.Seeds[ledger]) })
+	}
+	group.Wait()
+}
+
+// Health asks the validator how it is.
+func (v *Validator) Health(ctx context.Context) (*wire.HealthResponse, error) {
+	return unary(ctx, v, v.conn.Health, &wire.HealthRequest{})
+}
+
+// Inspect returns what the validator's ledger has in flight, in counts. Any member or validator may ask.
+func (v *Validator) Inspect(ctx context.Context, signer Signer) (*wire.Inspection, error) {
+	permit, err := v.permit(signer, "Inspect")
+	if err != nil {
+		return nil, err
+	}
+	return unary(ctx, v, v.conn.Inspect, &wire.InspectRequest{Permit: permit})
+}
+
+// Holds lists who holds or awaits a key, written contract/rest, for the trees of a root. Either may be empty for any.
+// Only auditors and validators may ask.
+func (v *Validator) Holds(ctx context.Context, signer Signer, key, root string) (*wire.HoldsResponse, error) {
+	permit, err := v.permit(signer, "Holds")
+	if err != nil {
+		return nil, err
+	}
+	return unary(ctx, v, v.conn.Holds, &wire.HoldsRequest{Permit: permit, Key: key, Root: root})
+}
+
+// Export yields every committed key, as contract/rest, in order and as of one height. It stops at yield's first error.
+// Only auditors and validators may ask.
+func (v *Validator) Export(ctx context.Context, signer Signer, yield func(key string, json []byte) error) error {
+	permit, err := v.permit(signer, "Export")
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := v.conn.Export(ctx, connect.NewRequest(&wire.ExportRequest{Permit: permit}))
+	if err != nil {
+		return v.failure(err)
+	}
+	for stream.Receive() {
+		for _, entry := range stream.Msg().Entries {
+			if err := yield(entry.GetKey(), entry.GetJson()); err != nil {
+				return err
+			}
+		}
+	}
+	if err := errors.Join(stream.Err(), stream.Close()); err != nil {
+		return v.failure(err)
+	}
+	return nil
+}
+
+func (v *Validator) permit(signer Signer, method string) (*wire.SignedPermit, error) {
+	if err := signer.check(); err != nil {
+		return nil, rejected(contract.Invalid, "", err)
+	}
+	permit, err := request.SignPermit(&wire.Permit{
+		Version:    limits.Version,
+		Consortium: v.consortium,
+		Ledger:     v.ledger,
+		Signer:     signer.Name,
+		Method:     method,
+		ExpiresMs:  time.Now().Add(limits.PermitLife / 2).UnixMilli(),
+	}, signer.Key)
+	if err != nil {
+		return nil, refused(CodeSigner, "", err)
+	}
+	return permit, nil
+}
+
+type method[Request, Reply any] func(context.Context, *connect.Request[Request]) (*connect.Response[Reply], error)
+
+func unary[Request, Reply any](ctx context.Context, v *Validator, call method[Request, Reply], request *Request) (*Reply, error) {
+	reply, err := call(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, v.failure(err)
+	}
+	return reply.Msg, nil
+}
+
+func (v *Validator) failure(err error) *Error {
+	cause := fmt.Errorf("validator %s at %s: %w", v.Name, v.ApiAddress, err)
+	switch connect.CodeOf(err) {
+	case connect.CodeUnauthenticated, connect.CodePermissionDenied:
+		return rejected(contract.Unauthorized, v.ledger, cause)
+	default:
+		return refused(contract.Unavailable, v.ledger, cause)
+	}
+}

@@ -1,0 +1,112 @@
+package receipt
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/certify"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/merkle"
+	"harbourline.example/calltree/wire"
+)
+
+// Statement is a leaf whose certificate and proof have been checked. Only a Trust makes one.
+type Statement struct {
+	*wire.Leaf
+	proof *wire.Proof
+	block *block
+}
+
+// block is shared by the statements of one excerpt.
+type block struct {
+	header      *wire.Header
+	certificate *wire.Certificate
+	validators  *wire.ValidatorSet
+	handovers   []*wire.Certificate
+}
+
+// Header returns the header of the block that made the statement.
+func (s Statement) Header() *wire.Header { return s.block.header }
+
+// Index returns the statement's place in its block.
+func (s Statement) Index() uint32 { return s.proof.Index }
+
+// SignedBy returns the names of the validators that signed the block.
+func (s Statement) SignedBy() []string {
+	var names []string
+	for _, seat := range certify.Seats(s.block.certificate.Signers) {
+		names = append(names, s.block.validators.Validators[seat].Name)
+	}
+	return names
+}
+
+// Receipt returns the evidence for the statement, for anyone who has the genesis.
+func (s Statement) Receipt() *wire.Receipt {
+	return &wire.Receipt{
+		Version:     limits.Version,
+		Ledger:      s.block.header.Ledger,
+		Handovers:   s.block.handovers,
+		Certificate: s.block.certificate,
+		Proof:       s.proof,
+	}
+}
+
+// Verify returns what a receipt proves.
+func (t *Trust) Verify(receipt *wire.Receipt) (Statement, error) {
+	if err := checkVersion("receipt", receipt); err != nil {
+		return Statement{}, err
+	}
+	excerpt := &wire.Excerpt{Handovers: receipt.Handovers, Certificate: receipt.Certificate, Proofs: []*wire.Proof{receipt.Proof}}
+	statements, err := t.Open(receipt.Ledger, excerpt)
+	if err != nil {
+		return Statement{}, err
+	}
+	return statements[0], nil
+}
+
+// Open checks an excerpt of one of a ledger's blocks, and returns one statement for each proof.
+func (t *Trust) Open(ledger string, excerpt *wire.Excerpt) ([]Statement, error) {
+	if err := t.Follow(ledger, excerpt.GetHandovers()); err != nil {
+		return nil, err
+	}
+	certified, err := t.openBlock(ledger, excerpt.GetCertificate())
+	if err != nil {
+		return nil, err
+	}
+	statements := make([]Statement, len(excerpt.Proofs))
+	for i, proof := range excerpt.Proofs {
+		if !merkle.Verify(certified.header.LeafRoot, proof) {
+			return nil, errors.New("the statement is not in the certified block")
+		}
+		statements[i] = Statement{Leaf: new(wire.Leaf), proof: proof, block: certified}
+		if err := proto.Unmarshal(proof.Leaf, statements[i].Leaf); err != nil {
+			return nil, fmt.Errorf("the statement is malformed: %w", err)
+		}
+	}
+	return statements, nil
+}
+
+func (t *Trust) openBlock(ledger string, certificate *wire.Certificate) (*block, error) {
+	known, err := t.lineage(ledger)
+	if err != nil {
+		return nil, err
+	}
+	header, err := certify.ParseHeader(t.consortium, ledger, certificate.GetHeader())
+	if err != nil {
+		return nil, err
+	}
+	first, last := known.sets[0].Epoch, known.newest().Epoch
+	if header.Epoch < first || header.Epoch > last {
+		return nil, fmt.Errorf("the block is from epoch %d of %s, and only epochs %d to %d are known", header.Epoch, ledger, first, last)
+	}
+	n := header.Epoch - first
+	if header.Epoch < last && header.Height > known.ends[n] {
+		return nil, fmt.Errorf("block %d is signed by validators that retired at block %d", header.Height, known.ends[n])
+	}
+	if _, err := certify.Open(t.verifier, t.consortium, known.sets[n], certificate); err != nil {
+		return nil, err
+	}
+	return &block{header: header, certificate: certificate, validators: known.sets[n], handovers: known.handovers[:n:n]}, nil
+}

@@ -1,0 +1,175 @@
+// Package receipt checks what ledgers have certified, with no network: from the genesis or a newer checkpoint, through
+// any number of validator rotations, to one statement in one block.
+package receipt
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+
+	"harbourline.example/calltree/internal/certify"
+	"harbourline.example/calltree/internal/genesis"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// Trust is what is known about each ledger's validators. It grows with every handover that it is shown, and is safe
+// for concurrent use.
+type Trust struct {
+	consortium []byte
+	verifier   *certify.Verifier
+
+	mu      sync.RWMutex
+	ledgers map[string]lineage
+}
+
+// lineage is a ledger's epochs, oldest first. handovers[n] ended sets[n], at height ends[n]. The slices only grow.
+type lineage struct {
+	sets      []*wire.ValidatorSet
+	handovers []*wire.Certificate
+	ends      []uint64
+}
+
+func (l lineage) newest() *wire.ValidatorSet { return l.sets[len(l.sets)-1] }
+
+func newTrust(consortium []byte) *Trust {
+	return &Trust{consortium: consortium, verifier: certify.NewVerifier(), ledgers: map[string]lineage{}}
+}
+
+// FromGenesis trusts the validators that founded a consortium, given the bytes of its genesis file.
+func FromGenesis(file []byte) (*Trust, error) {
+	founding, err := genesis.Parse(file)
+	if err != nil {
+		return nil, err
+	}
+	trust := newTrust(founding.ID)
+	for _, ledger := range founding.Ledgers {
+		trust.ledgers[ledger.Validators.Ledger] = lineage{sets: []*wire.ValidatorSet{ledger.Validators}}
+	}
+	return trust, nil
+}
+
+// FromCheckpoint trusts a file that Checkpoint wrote.
+func FromCheckpoint(file []byte) (*Trust, error) {
+	checkpoint := new(wire.Checkpoint)
+	if err := decode("checkpoint", file, checkpoint); err != nil {
+		return nil, err
+	}
+	if len(checkpoint.Consortium) != sha256.Size {
+		return nil, errors.New("the checkpoint names no consortium")
+	}
+	trust := newTrust(checkpoint.Consortium)
+	for _, ledger := range checkpoint.Ledgers {
+		if err := trust.AddLedger(ledger.GetFirst()); err != nil {
+			return nil, err
+		}
+		if err := trust.Follow(ledger.First.Ledger, ledger.Handovers); err != nil {
+			return nil, err
+		}
+	}
+	return trust, nil
+}
+
+// Load trusts a file that holds either a genesis or a checkpoint.
+func Load(path string) (*Trust, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	parse := FromGenesis
+	if bytes.HasPrefix(trimText(file), []byte("{")) {
+		parse = FromCheckpoint
+	}
+	trust, err := parse(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return trust, nil
+}
+
+// Checkpoint returns everything that is trusted so far, as JSON. Whoever starts from it cannot be shown another line of
+// handovers by validators that have since retired.
+func (t *Trust) Checkpoint() ([]byte, error) {
+	checkpoint := &wire.Checkpoint{Version: limits.Version, Consortium: t.consortium}
+	for _, name := range t.Ledgers() {
+		known, _ := t.lineage(name)
+		checkpoint.Ledgers = append(checkpoint.Ledgers, &wire.Lineage{First: known.sets[0], Handovers: known.handovers})
+	}
+	return encode(checkpoint)
+}
+
+// AddLedger trusts the first validators of a ledger that joined after the genesis.
+func (t *Trust) AddLedger(first *wire.ValidatorSet) error {
+	if err := certify.CheckSet(t.verifier, first); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, known := t.ledgers[first.Ledger]; known {
+		return fmt.Errorf("there is already a ledger named %s", first.Ledger)
+	}
+	t.ledgers[first.Ledger] = lineage{sets: []*wire.ValidatorSet{first}}
+	return nil
+}
+
+// Consortium returns the consortium's id.
+func (t *Trust) Consortium() []byte { return t.consortium }
+
+// Ledgers returns the names of the known ledgers, in order.
+func (t *Trust) Ledgers() []string {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return slices.Sorted(maps.Keys(t.ledgers))
+}
+
+// Validators returns a ledger's newest known validators, which must not be changed, or nil for an unknown ledger.
+func (t *Trust) Validators(ledger string) *wire.ValidatorSet {
+	known, err := t.lineage(ledger)
+	if err != nil {
+		return nil
+	}
+	return known.newest()
+}
+
+func (t *Trust) lineage(ledger string) (lineage, error) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	known, ok := t.ledgers[ledger]
+	if !ok {
+		return lineage{}, fmt.Errorf("the genesis or checkpoint has no ledger named %.80q", ledger)
+	}
+	return known, nil
+}
+
+// Follow checks a ledger's handovers in order, passing over those of epochs that are known to have ended.
+func (t *Trust) Follow(ledger string, handovers []*wire.Certificate) error {
+	for _, handover := range handovers {
+		known, err := t.lineage(ledger)
+		if err != nil {
+			return err
+		}
+		next, err := certify.Follow(t.verifier, t.consortium, known.newest(), []*wire.Certificate{handover})
+		if err != nil {
+			return err
+		}
+		header, err := certify.ParseHeader(t.consortium, ledger, handover.Header)
+		if err != nil {
+			return err
+		}
+		t.extend(next, handover, header.Height)
+	}
+	return nil
+}
+
+func (t *Trust) extend(next *wire.ValidatorSet, handover *wire.Certificate, height uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if known := t.ledgers[next.Ledger]; next.Epoch == known.newest().Epoch+1 {
+		t.ledgers[next.Ledger] = lineage{append(known.sets, next), append(known.handovers, handover), append(known.ends, height)}
+	}
+}
