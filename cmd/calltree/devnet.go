@@ -17,7 +17,15 @@ func scenarioDevnet() (*pflag.FlagSet, func() (cli.Layout, error)) {
 	flags.IntVar(&first.Accounts, "accounts", 1000, "accounts in each region")
 	flags.IntVar(&first.Cargoes, "cargoes", 5000, "cargoes in each region")
 	flags.IntVar(&first.Regions, "regions", 1, "how many times the six ledgers are repeated")
+	file := flags.String("workload", "", "begin in the first state of the workload in this `file`, for bench to drive")
 	return flags, func() (cli.Layout, error) {
+		if *file != "" {
+			w, err := readWorkload(*file)
+			if err != nil {
+				return cli.Layout{}, err
+			}
+			first = w.Genesis
+		}
 		if err := first.Check(); err != nil {
 			return cli.Layout{}, err
 		}

@@ -2,6 +2,8 @@
 package main
 
 import (
+	"github.com/spf13/cobra"
+
 	"harbourline.example/calltree/cli"
 	"harbourline.example/calltree/harbourline"
 )
@@ -13,5 +15,6 @@ func main() {
 		Contracts:   harbourline.Contracts(),
 		Devnet:      devnet,
 		DevnetFlags: devnetFlags,
+		Commands:    []*cobra.Command{benchCommand(), workloadCommand(), auditCommand()},
 	})
 }

@@ -11,8 +11,6 @@ import (
 	"harbourline.example/calltree/internal/workload"
 )
 
-const defaultDeadlineMs = 10_000.0
-
 var retryable = []string{"conflict", "deadline", "unavailable", "overloaded"}
 
 // repeat is what has been answered so far to an id that is on several lines.
@@ -89,7 +87,7 @@ func (a *Auditor) takeCommit(asked *workload.Line, answer *history.Line, earlier
 		decidedMs > answer.SavedMs {
 		a.wrong("times out of order", "%s", asked.ID)
 	}
-	if answer.DecidedMs-answer.StartedMs > *cmp.Or(asked.DeadlineMs, new(defaultDeadlineMs))+history.RoundingMs {
+	if workload.Milliseconds(answer.DecidedMs-answer.StartedMs-history.RoundingMs) > asked.Deadline() {
 		a.wrong("committed after its deadline", "%s", asked.ID)
 	}
 	call, faults := parseCall(asked, a.workload.Genesis)

@@ -35,13 +35,11 @@ type anyLine struct {
 
 func (l *anyLine) timed() bool { return l.opening == opening{} }
 
-// Read checks a whole workload file, and names the first bad line. The workload reads the file again for its lines.
-func Read(name string, file io.ReaderAt) (*Workload, error) {
-	open := func() *jsonl.Reader {
-		return jsonl.NewReader(name, io.NewSectionReader(file, 0, math.MaxInt64), json.RejectUnknownMembers(true))
-	}
+// Read checks a whole workload file, and names the first bad line. The workload takes its lines from again, which must
+// have the same bytes by then.
+func Read(name string, file io.Reader, again io.ReaderAt) (*Workload, error) {
 	c := checker{Workload: &Workload{Repeated: map[string]bool{}}, seed: maphash.MakeSeed(), asked: map[uint64]uint64{}}
-	for reader := open(); ; {
+	for reader := jsonl.NewReader(name, file, json.RejectUnknownMembers(true)); ; {
 		line := &anyLine{Line: Line{AtMs: math.NaN()}}
 		err := reader.Read(line)
 		if errors.Is(err, io.EOF) {
@@ -58,15 +56,24 @@ func Read(name string, file io.ReaderAt) (*Workload, error) {
 		return nil, fmt.Errorf("%s is empty: a workload begins with a genesis line", name)
 	}
 	c.Lines = func(yield func(*Line, error) bool) {
-		for reader := open(); ; {
-			line := new(anyLine)
-			err := reader.Read(line)
-			if errors.Is(err, io.EOF) || (err != nil || line.timed()) && !yield(&line.Line, err) || err != nil {
-				return
-			}
-		}
+		timedLines(jsonl.NewReader(name, io.NewSectionReader(again, 0, math.MaxInt64)), yield)
 	}
 	return c.Workload, nil
+}
+
+func timedLines(reader *jsonl.Reader, yield func(*Line, error) bool) {
+	for {
+		line := new(anyLine)
+		switch err := reader.Read(line); {
+		case errors.Is(err, io.EOF):
+			return
+		case err != nil:
+			yield(nil, err)
+			return
+		case line.timed() && !yield(&line.Line, nil):
+			return
+		}
+	}
 }
 
 type checker struct {

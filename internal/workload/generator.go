@@ -107,7 +107,7 @@ func (g *generator) newID(prefix string) string {
 // call emits a call, signed by these members, and returns its id.
 func (g *generator) call(method string, args object, signers ...string) string {
 	line := &Line{ID: g.newID("d"), Call: method, Signers: slices.Compact(signers), Args: args.close()}
-	if g.Deadline != 0 {
+	if g.Deadline != DefaultDeadline {
 		line.DeadlineMs = new(float64(g.Deadline / time.Millisecond))
 	}
 	if g.Patience != DefaultPatience {

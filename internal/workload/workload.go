@@ -13,8 +13,11 @@ import (
 	"harbourline.example/calltree/internal/jsonl"
 )
 
-// DefaultPatience is how long after it is due a call is retried, unless its line says otherwise.
-const DefaultPatience = 10 * time.Second
+// What a call gets unless its line says otherwise.
+const (
+	DefaultPatience = 10 * time.Second
+	DefaultDeadline = 10 * time.Second
+)
 
 // Line is a timed line of a workload: a call, a read or a fault.
 type Line struct {
@@ -27,6 +30,22 @@ type Line struct {
 	PatienceMs *float64       `json:"patience_ms,omitzero"`
 	Read       string         `json:"read,omitzero"`
 	fault.Fault
+}
+
+// Patience is how long after it is due the call is retried.
+func (l *Line) Patience() time.Duration {
+	if l.PatienceMs == nil {
+		return DefaultPatience
+	}
+	return Milliseconds(*l.PatienceMs)
+}
+
+// Deadline is how long one attempt of the call may take.
+func (l *Line) Deadline() time.Duration {
+	if l.DeadlineMs == nil {
+		return DefaultDeadline
+	}
+	return Milliseconds(*l.DeadlineMs)
 }
 
 // Milliseconds turns one of a workload's times into a duration.

@@ -1,0 +1,85 @@
+package bench
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/history"
+	"harbourline.example/calltree/internal/workload"
+)
+
+func (d *driver) call(line *workload.Line, answer *history.Line) {
+	call := client.Call{
+		ID: line.ID, Method: line.Call, Args: line.Args, Deadline: line.Deadline(),
+		Patience: line.Patience() - workload.Milliseconds(answer.SentMs-line.AtMs),
+	}
+	if call.Patience <= 0 {
+		call.Patience = client.OneAttempt
+	}
+	for i, name := range line.Signers {
+		if !slices.Contains(line.Signers[:i], name) {
+			call.Signers = append(call.Signers, d.network.Signer(name))
+		}
+	}
+	d.longest = max(d.longest, line.Patience()+line.Deadline())
+	d.network.Client.Go(call, client.Callbacks{
+		Saved: func(_ *client.Outcome, err error) {
+			if answer.SavedMs = d.nowMs(); err != nil {
+				d.fail(answer, err)
+			}
+		},
+		Applied: func(outcome *client.Outcome, err error) {
+			if err != nil {
+				d.fail(answer, err)
+				return
+			}
+			answer.Attempts, answer.Commit = int(outcome.Attempt), &history.Commit{
+				StartedMs: d.ms(time.UnixMilli(outcome.StartedMs)), DecidedMs: d.ms(time.UnixMilli(outcome.DecidedMs)),
+				AppliedMs: d.nowMs(), Result: outcome.Result,
+			}
+			d.finish(answer, history.Committed)
+		},
+	})
+}
+
+func (d *driver) read(line *workload.Line, answer *history.Line) {
+	d.network.Client.GoRead(d.network.Signer(workload.Auditor), line.Read, func(value json.RawMessage, err error) {
+		if answer.DoneMs = d.nowMs(); err != nil {
+			d.fail(answer, err)
+			return
+		}
+		answer.Value = orNull(value)
+		d.finish(answer, history.Read)
+	})
+}
+
+func orNull(value []byte) []byte {
+	if len(value) == 0 {
+		return []byte("null")
+	}
+	return value
+}
+
+func (d *driver) fail(answer *history.Line, err error) {
+	if failure, ok := errors.AsType[*client.Error](err); ok {
+		answer.Attempts, answer.Code, answer.Ledger, answer.Reason = failure.Attempts, failure.Code, failure.Ledger, failure.Reason
+	}
+	switch {
+	case errors.Is(err, client.ErrRejected):
+		d.finish(answer, history.Rejected)
+	case errors.Is(err, client.ErrRefused):
+		d.finish(answer, history.Refused)
+	default:
+		d.finish(answer, history.Unknown)
+	}
+}
+
+func (d *driver) finish(answer *history.Line, outcome string) {
+	answer.Outcome = outcome
+	d.counts.answered(outcome)
+	d.recorder.record(answer)
+	d.pending.Done()
+}

@@ -1,0 +1,89 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/shirou/gopsutil/v4/process"
+)
+
+const megabyte = 1 << 20
+
+// Usage is what a run cost, from its start until its last outcome. Only a devnet's validators can be measured.
+type Usage struct {
+	Seconds          float64 `json:"seconds"`
+	DriverCPUSeconds float64 `json:"driver_cpu_seconds"`
+	DriverPeakMB     int     `json:"driver_peak_mb"`
+	// LatestSendMs is the furthest that the driver fell behind the workload.
+	LatestSendMs        float64 `json:"latest_send_ms"`
+	Validators          int     `json:"validators"`
+	ValidatorCPUSeconds float64 `json:"validator_cpu_seconds"`
+	// MeanMB and LargestMB are the validators' resident memory, sampled each second.
+	MeanMB    []int `json:"mean_mb"`
+	LargestMB []int `json:"largest_mb"`
+	// Checks are the signature checks of all the validators together.
+	Checks map[string]float64 `json:"checks,omitempty"`
+}
+
+// measure samples each second until the context ends.
+func (n *Network) measure(ctx context.Context) *Usage {
+	began, u := time.Now(), &Usage{}
+	driverBefore, validatorsBefore := n.sample(&Usage{})
+	for running := true; running; {
+		running = sleep(ctx, time.Second)
+		driver, validators := n.sample(u)
+		u.DriverCPUSeconds, u.ValidatorCPUSeconds = driver-driverBefore, validators-validatorsBefore
+	}
+	u.Seconds = time.Since(began).Seconds()
+	return u
+}
+
+// sample notes the memory in use now, and returns the processor time used so far.
+func (n *Network) sample(u *Usage) (driverSeconds, validatorSeconds float64) {
+	driverSeconds, driverMB := measureProcess(os.Getpid())
+	u.DriverPeakMB = max(u.DriverPeakMB, driverMB)
+	validators := n.validators()
+	var running, totalMB, largestMB int
+	for _, v := range validators {
+		if validatorSeconds += v.EndedCPU.Seconds(); v.PID != 0 {
+			seconds, mb := measureProcess(v.PID)
+			validatorSeconds, running, totalMB, largestMB = validatorSeconds+seconds, running+1, totalMB+mb, max(largestMB, mb)
+		}
+	}
+	if running > 0 {
+		u.Validators, u.MeanMB, u.LargestMB = len(validators), append(u.MeanMB, totalMB/running), append(u.LargestMB, largestMB)
+	}
+	return driverSeconds, validatorSeconds
+}
+
+// measureProcess gives zeros for a process that has just ended.
+func measureProcess(pid int) (cpuSeconds float64, residentMB int) {
+	p := process.Process{Pid: int32(pid)}
+	times, timesErr := p.Times()
+	memory, memoryErr := p.MemoryInfo()
+	if timesErr != nil || memoryErr != nil {
+		return 0, 0
+	}
+	return times.User + times.System, int(memory.RSS / megabyte)
+}
+
+func (u *Usage) print(out io.Writer, deals int) {
+	cost := func(cpuSeconds float64) string {
+		cores := fmt.Sprintf("%.2f cores", cpuSeconds/u.Seconds)
+		if deals == 0 {
+			return cores
+		}
+		return fmt.Sprintf("%s, %.3f CPU-ms a deal", cores, cpuSeconds*1000/float64(deals))
+	}
+	if u.Validators > 0 {
+		fmt.Fprintf(out, "Validators  all %d: %s; each at most %d MB on average, and the largest %d MB\n",
+			u.Validators, cost(u.ValidatorCPUSeconds), slices.Max(u.MeanMB), slices.Max(u.LargestMB))
+	}
+	fmt.Fprintf(out, "Driver      %s, %d MB; it sent at most %.0f ms late\n",
+		cost(u.DriverCPUSeconds), u.DriverPeakMB, math.Ceil(u.LatestSendMs))
+}
