@@ -63,7 +63,7 @@ func (c *calls) add(now time.Time, f *flight) {
 func (f *flight) join(second *flight) {
 	waiter := second.waiters[0]
 	if second.intent != f.intent {
-		waiter.saved(nil, second.reused())
+		waiter.saved(nil, rejected(contract.Invalid, f.draft.ledger(), errors.New("a different call with this id is under way")))
 		return
 	}
 	f.waiters = append(f.waiters, waiter)
@@ -132,14 +132,16 @@ func (c *calls) decided(now time.Time, statement receipt.Statement) {
 	if len(outcome.Signers) == 0 {
 		return
 	}
-	if f := c.flights[flightKey{outcome.Signers[0], outcome.Id}]; f != nil {
-		f.decided(now, &Outcome{Outcome: outcome, Statement: statement})
-		c.release(now, f.lane)
+	for _, dryRun := range []bool{false, true} {
+		if f := c.flights[flightKey{outcome.Signers[0], outcome.Id, dryRun}]; f != nil {
+			f.decided(now, &Outcome{Outcome: outcome, Statement: statement})
+			c.release(now, f.lane)
+		}
 	}
 }
 
 func (c *calls) applied(applied *wire.Applied) {
-	if f := c.flights[flightKey{applied.Submitter, applied.Id}]; f != nil && f.stage == applying {
+	if f := c.flights[flightKey{applied.Submitter, applied.Id, false}]; f != nil && f.stage == applying {
 		f.end(f.outcome, nil)
 	}
 }

@@ -22,8 +22,6 @@ var (
 
 // Codes that only the client gives. The others are in package contract, or are a contract's own.
 const (
-	// CodeIDReused rejects a call whose submitter has used its id for a different call.
-	CodeIDReused = "id_reused"
 	// CodeSigner refuses a request because a key failed to sign it.
 	CodeSigner = "signer"
 	// CodePending means that the wait ended before the answer came.

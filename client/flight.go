@@ -2,7 +2,6 @@ package client
 
 import (
 	"crypto"
-	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -17,7 +16,11 @@ const (
 	backoffCap   = time.Second
 )
 
-type flightKey struct{ submitter, id string }
+// flightKey keeps a dry run, which the ledger does not remember, apart from the real call.
+type flightKey struct {
+	submitter, id string
+	dryRun        bool
+}
 
 // stage is where a flight is. A refusal takes it from deciding back to resting.
 type stage uint8
@@ -53,7 +56,9 @@ type flight struct {
 	missing string
 }
 
-func (f *flight) key() flightKey { return flightKey{f.draft.call.Signers[0], f.draft.call.Id} }
+func (f *flight) key() flightKey {
+	return flightKey{f.draft.call.Signers[0], f.draft.call.Id, f.draft.call.DryRun}
+}
 
 // Bounced implements courier.Owner.
 func (f *flight) Bounced(now time.Time) { f.lane.bounced(now) }
@@ -64,21 +69,19 @@ func (f *flight) Denied(_ time.Time, decline *wire.Decline, taken bool) {
 }
 
 func (f *flight) decided(now time.Time, outcome *Outcome) {
+	if string(outcome.Intent) != string(f.intent[:]) {
+		return
+	}
 	if f.stage == applying && outcome.Applied {
 		f.calls.route.courier.Progress(now, f.errand, 0)
 		f.end(f.outcome, nil)
 	}
-	same := string(outcome.Intent) == string(f.intent[:])
-	if f.stage != deciding || same && outcome.Status == wire.Status_STATUS_REFUSED && outcome.Attempt < f.attempt {
+	if f.stage != deciding || outcome.Status == wire.Status_STATUS_REFUSED && outcome.Attempt < f.attempt {
 		return
 	}
 	ran := time.Duration(outcome.DecidedMs-outcome.StartedMs) * time.Millisecond
 	f.calls.route.courier.Progress(now, f.errand, ran)
 	f.lane.answered(now)
-	if !same {
-		f.end(nil, f.reused())
-		return
-	}
 	failure := outcome.failure()
 	f.calls.outages.report(now, f, failure)
 	f.outcome = outcome
@@ -91,10 +94,6 @@ func (f *flight) decided(now time.Time, outcome *Outcome) {
 	default:
 		f.end(outcome, failure)
 	}
-}
-
-func (f *flight) reused() *Error {
-	return rejected(CodeIDReused, f.draft.ledger(), errors.New("the submitter has used this id for a different call"))
 }
 
 func (f *flight) save() {

@@ -834,8 +834,10 @@ type HistoryResponse struct {
 	// Everything that the signer may see from the height that it asked for up to, and not including, next.
 	Excerpts []*Excerpt `protobuf:"bytes,1,rep,name=excerpts,proto3" json:"excerpts,omitempty"`
 	Next     uint64     `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
-	// The oldest height that this validator has kept. If the request was for an older one, nothing else is set.
-	Oldest        uint64 `protobuf:"varint,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	// The oldest height that this validator has kept. If the request was for an older one, next is 0.
+	Oldest uint64 `protobuf:"varint,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	// The height of the block that will be certified next.
+	End           uint64 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -887,6 +889,13 @@ func (x *HistoryResponse) GetNext() uint64 {
 func (x *HistoryResponse) GetOldest() uint64 {
 	if x != nil {
 		return x.Oldest
+	}
+	return 0
+}
+
+func (x *HistoryResponse) GetEnd() uint64 {
+	if x != nil {
+		return x.End
 	}
 	return 0
 }
@@ -1251,11 +1260,12 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"o\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\x81\x01\n" +
 	"\x0fHistoryResponse\x120\n" +
 	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x16\n" +
-	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"C\n" +
+	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\x04R\x03end\"C\n" +
 	"\x0eInspectRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\"g\n" +
 	"\fHoldsRequest\x121\n" +

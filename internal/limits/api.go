@@ -2,11 +2,18 @@ package limits
 
 import "time"
 
-// Between a client and one validator.
+// Between clients and one validator.
 const (
-	APIRequestBytes = 1 << 20 // one request, or one message of a session
-	APIItems        = 4096    // items in one request
-	APIReplyBytes   = 8 << 20 // one reply, or one message of a stream
+	APIRequestBytes = 1 << 20  // one request, or one message of a session
+	APIItems        = 4096     // items in one request
+	APIReplyBytes   = 8 << 20  // one message of a stream, or one reply that the SDK reads
+	APIUnreadBytes  = 32 << 20 // a client that leaves more unread is cut off
+	APIConnections  = 4096
+	APIStreams      = 256     // on one connection
+	APIRequests     = 4096    // sessions, and requests that wait
+	APIWatches      = 100_000 // unanswered items of one submitter
+	APIHandovers    = 1000    // in one reply
+	APIHolds        = 4000    // in one reply
 	APIWait         = 30 * time.Second
 	PermitLife      = 10 * time.Minute
 	Heartbeat       = 100 * time.Millisecond // a session that owes an answer is never quiet for longer
