@@ -90,7 +90,7 @@ func (f *benchFlags) run(ctx context.Context, w *workload.Workload) (report *ben
 	if f.network == "" {
 		network, err = bench.Start(ctx, w, f.devnet)
 	} else {
-		network, err = bench.Open(f.network, w.Genesis)
+		network, err = bench.Connect(ctx, f.network, w)
 	}
 	if err != nil {
 		return nil, err

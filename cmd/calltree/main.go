@@ -15,6 +15,6 @@ func main() {
 		Contracts:   harbourline.Contracts(),
 		Devnet:      devnet,
 		DevnetFlags: devnetFlags,
-		Commands:    []*cobra.Command{benchCommand(), workloadCommand(), auditCommand()},
+		Commands:    []*cobra.Command{demoCommand(), benchCommand(), workloadCommand(), auditCommand()},
 	})
 }

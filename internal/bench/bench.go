@@ -42,12 +42,9 @@ type Progress struct {
 	Last bool
 }
 
-// Run runs a workload on a network that is in the workload's first state. The report may show violations; an error
+// Run runs a workload on a network that Start or Connect gave for it. The report may show violations; an error
 // means that the run could not be made or judged.
 func Run(ctx context.Context, network *Network, w *workload.Workload, options Options) (*Report, error) {
-	if err := network.fits(ctx, w); err != nil {
-		return nil, err
-	}
 	scratch, err := os.MkdirTemp("", "calltree-bench-")
 	if err != nil {
 		return nil, err

@@ -68,11 +68,30 @@ func Start(ctx context.Context, w *workload.Workload, options Devnet) (*Network,
 	if err != nil {
 		return nil, err
 	}
-	network, err := Open(running.Dir, w.Genesis)
+	network, err := connect(ctx, running.Dir, w.Genesis)
 	if err != nil {
 		return nil, errors.Join(err, running.Close())
 	}
 	network.devnet = running
+	return network, nil
+}
+
+// Connect opens a running network, and makes sure that it is in a workload's first state.
+func Connect(ctx context.Context, dir string, w *workload.Workload) (*Network, error) {
+	if len(w.Faults) > 0 {
+		return nil, errors.New("a workload's faults can be applied only to a devnet that bench starts itself")
+	}
+	return connect(ctx, dir, w.Genesis)
+}
+
+func connect(ctx context.Context, dir string, first workload.Genesis) (*Network, error) {
+	network, err := Open(dir, first)
+	if err != nil {
+		return nil, err
+	}
+	if err := network.checkFirstState(ctx, first); err != nil {
+		return nil, errors.Join(err, network.Close())
+	}
 	return network, nil
 }
 
@@ -123,21 +142,18 @@ func (n *Network) crashes() error {
 	return n.devnet.Err()
 }
 
-// fits reads the keys that would show a network to be of another size than the workload's, or to have been used. That
-// also opens the connections before the clock starts.
-func (n *Network) fits(ctx context.Context, w *workload.Workload) error {
-	if len(w.Faults) > 0 && n.devnet == nil {
-		return errors.New("a workload's faults can be applied only to a devnet that bench starts itself")
-	}
+// checkFirstState reads the keys that would show a network to be of another size, or to have been used. That also opens
+// the connections before a run's clock starts.
+func (n *Network) checkFirstState(ctx context.Context, first workload.Genesis) error {
 	ctx, cancel := within(ctx, firstAnswerTime, "the network's first answer")
 	defer cancel()
-	keys := telltaleKeys(w.Genesis)
+	keys := telltaleKeys(first)
 	values, err := n.Client.Read(ctx, n.Signer(workload.Auditor), keys...)
 	if err != nil {
 		return fmt.Errorf("reading the first state: %w", err)
 	}
 	for i, key := range keys {
-		want, err := json.Marshal(w.Genesis.Value(key))
+		want, err := json.Marshal(first.Value(key))
 		if err != nil {
 			return err
 		}

@@ -11,18 +11,21 @@ import (
 	"harbourline.example/calltree/internal/workload"
 )
 
-func (d *driver) call(line *workload.Line, answer *history.Line) {
-	call := client.Call{
-		ID: line.ID, Method: line.Call, Args: line.Args, Deadline: line.Deadline(),
-		Patience: line.Patience() - workload.Milliseconds(answer.SentMs-line.AtMs),
-	}
-	if call.Patience <= 0 {
-		call.Patience = client.OneAttempt
-	}
+// Call is the call that a workload's line stands for.
+func (n *Network) Call(line *workload.Line) client.Call {
+	call := client.Call{ID: line.ID, Method: line.Call, Args: line.Args, Deadline: line.Deadline()}
 	for i, name := range line.Signers {
 		if !slices.Contains(line.Signers[:i], name) {
-			call.Signers = append(call.Signers, d.network.Signer(name))
+			call.Signers = append(call.Signers, n.Signer(name))
 		}
+	}
+	return call
+}
+
+func (d *driver) call(line *workload.Line, answer *history.Line) {
+	call := d.network.Call(line)
+	if call.Patience = line.Patience() - workload.Milliseconds(answer.SentMs-line.AtMs); call.Patience <= 0 {
+		call.Patience = client.OneAttempt
 	}
 	d.longest = max(d.longest, line.Patience()+line.Deadline())
 	d.network.Client.Go(call, client.Callbacks{

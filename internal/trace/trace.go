@@ -1,0 +1,65 @@
+// Package trace turns the spans of a certified outcome into its call tree, and draws it as text.
+package trace
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"harbourline.example/calltree/wire"
+)
+
+// Segment is one call of a tree.
+type Segment struct {
+	*wire.Span
+	// Failed is set on the segment that the outcome's fault names.
+	Failed bool
+	Calls  []*Segment
+}
+
+// Tree returns the root segment. A segment whose parent the root did not hear of hangs from its nearest known ancestor.
+func Tree(outcome *wire.Outcome, spans []*wire.Span) *Segment {
+	byPath := map[string]*Segment{"": {Span: &wire.Span{Method: outcome.Method}}}
+	for _, span := range spans {
+		byPath[string(span.Path)] = &Segment{Span: span}
+	}
+	if fault := outcome.Fault; fault.GetMethod() != "" {
+		if byPath[string(fault.Path)] == nil {
+			byPath[string(fault.Path)] = &Segment{Span: &wire.Span{Path: fault.Path, Method: fault.Method}}
+		}
+		byPath[string(fault.Path)].Failed = true
+	}
+	for _, path := range slices.Sorted(maps.Keys(byPath))[1:] {
+		parent := path[:len(path)-1]
+		for byPath[parent] == nil {
+			parent = parent[:len(parent)-1]
+		}
+		byPath[parent].Calls = append(byPath[parent].Calls, byPath[path])
+	}
+	return byPath[""]
+}
+
+// Draw visits the segments from the top down. Each label is the segment's method, after the branches that lead to it.
+func (s *Segment) Draw(visit func(label string, segment *Segment)) { s.draw("", "", visit) }
+
+func (s *Segment) draw(branch, indent string, visit func(string, *Segment)) {
+	visit(branch+s.Method, s)
+	for i, call := range s.Calls {
+		if i < len(s.Calls)-1 {
+			call.draw(indent+"├─ ", indent+"│  ", visit)
+		} else {
+			call.draw(indent+"└─ ", indent+"   ", visit)
+		}
+	}
+}
+
+// Timing says when the segment ran, counting from the start of its tree.
+func (s *Segment) Timing() string {
+	switch {
+	case s.Failed:
+		return "failed"
+	case s.EndedMs == nil:
+		return fmt.Sprintf("from %d ms", s.StartedMs)
+	}
+	return fmt.Sprintf("%d to %d ms", s.StartedMs, *s.EndedMs)
+}
