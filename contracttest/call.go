@@ -1,0 +1,100 @@
+package contracttest
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+// Submission is a call that has been submitted, and what has become of it so far.
+type Submission struct {
+	ID string
+	// Decided is false while the tree waits. The other fields are set once it is true.
+	Decided bool
+	// Result is the JSON that a committed call returned.
+	Result json.RawMessage
+	// Code is empty for a commit. Otherwise the tree aborted because of this method on this ledger.
+	Code, Ledger, Method, Reason string
+
+	network *Network
+	call    *wire.Call
+}
+
+// Call submits a call to ledger/contract.method, signed by the given members, and runs it as far as it can go. That is
+// to the end, unless it meets a held message or another tree's hold. Its id is call-1, call-2 and so on.
+func (n *Network) Call(method string, args any, signers ...string) *Submission {
+	n.t.Helper()
+	return n.CallWithID(fmt.Sprintf("call-%d", len(n.calls)+1), method, args, signers...)
+}
+
+// CallWithID is Call with an id of the test's choice.
+func (n *Network) CallWithID(id, method string, args any, signers ...string) *Submission {
+	n.t.Helper()
+	call := &wire.Call{Method: method, Args: n.encode(args), Signers: signers, Id: id, ExpiresMs: n.expiryMs()}
+	if err := request.CheckCall(call); err != nil {
+		n.t.Fatalf("contracttest: %v", err)
+	}
+	for _, signer := range signers {
+		n.requireMember(signer)
+	}
+	s := &Submission{ID: id, network: n, call: call}
+	n.calls = append(n.calls, s)
+	n.execute(n.ledger(s.root()), &wire.Payload{Calls: [][]byte{testbed.SignCall(call, 1)}})
+	n.settle()
+	return s
+}
+
+func (n *Network) record(root string, outcome *wire.Outcome) {
+	for _, s := range n.calls {
+		if !s.Decided && s.ID == outcome.Id && s.call.Signers[0] == outcome.Signers[0] && s.root() == root {
+			fault := outcome.Fault
+			s.Decided, s.Result = true, outcome.Result
+			s.Code, s.Ledger, s.Method, s.Reason = fault.GetCode(), fault.GetLedger(), fault.GetMethod(), fault.GetReason()
+		}
+	}
+}
+
+func (s *Submission) root() string {
+	ledger, _, _, _ := request.SplitMethod(s.call.Method)
+	return ledger
+}
+
+// Committed reports whether the tree has committed.
+func (s *Submission) Committed() bool { return s.Decided && s.Code == "" }
+
+// MustCommit fails the test unless the tree has committed. It decodes the result into result, unless that is nil.
+func (s *Submission) MustCommit(result any) {
+	t := s.network.t
+	t.Helper()
+	if !s.Committed() {
+		t.Fatalf("%v; want it committed", s)
+	}
+	if result == nil {
+		return
+	}
+	if err := json.Unmarshal(s.Result, result); err != nil {
+		t.Fatalf("%v, which does not fit a %T: %v", s, result, err)
+	}
+}
+
+// MustAbort fails the test unless the tree has been rejected or refused with this code.
+func (s *Submission) MustAbort(code string) {
+	t := s.network.t
+	t.Helper()
+	if s.Code != code {
+		t.Fatalf("%v; want it aborted as %s", s, code)
+	}
+}
+
+func (s *Submission) String() string {
+	switch {
+	case !s.Decided:
+		return s.call.Method + " is still waiting"
+	case s.Committed():
+		return fmt.Sprintf("%s committed with %s", s.call.Method, s.Result)
+	}
+	return fmt.Sprintf("%s aborted as %s on %s, in %s: %s", s.call.Method, s.Code, s.Ledger, s.Method, s.Reason)
+}

@@ -1,0 +1,193 @@
+// Package contracttest runs contracts on real ledgers in memory, so that a test of a whole call tree takes
+// milliseconds. A test can fail any method, hold back any message and move the clock. Every method is also run again
+// many times on the same answers, and the test fails if it ever behaves differently.
+package contracttest
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+// Auditor is a member of every network, and may read everything.
+const Auditor = testbed.Auditor
+
+// Config describes a network.
+type Config struct {
+	// Members are those who may sign calls.
+	Members []string
+	Ledgers []Ledger
+}
+
+// Ledger describes one ledger.
+type Ledger struct {
+	Name string
+	// Contracts may list several versions of one contract. The first is active until Activate names another.
+	Contracts []contract.Definition
+	// State is the first state, by contract/rest. An integer is a balance, and anything else a record.
+	State map[string]any
+}
+
+// Network is a consortium in memory. Each of its methods runs the ledgers until nothing more can happen without time
+// passing, and fails the test if it is misused. It is not safe for concurrent use.
+type Network struct {
+	t       testing.TB
+	members []string
+	ledgers []*testbed.Ledger
+	nowMs   int64
+
+	calls   []*Submission
+	events  []Event
+	held    []*Message
+	failing map[string]bool
+	// The first sign that a method is not deterministic.
+	divergence string
+}
+
+// New starts a network.
+func New(t testing.TB, config Config) *Network {
+	t.Helper()
+	n := &Network{t: t, members: append([]string{Auditor}, config.Members...), nowMs: testbed.StartMs, failing: map[string]bool{}}
+	bed := testbed.Config{Members: config.Members}
+	for _, l := range config.Ledgers {
+		described := testbed.LedgerConfig{Name: l.Name, Contracts: slices.Clone(l.Contracts), State: map[string][]byte{}}
+		for i, definition := range l.Contracts {
+			described.Contracts[i].Program = watched{definition.Program, n, definition.Name}
+		}
+		for key, value := range l.State {
+			described.State[key] = n.encode(value)
+		}
+		bed.Ledgers = append(bed.Ledgers, described)
+	}
+	var err error
+	if n.ledgers, err = testbed.New(bed); err != nil {
+		t.Fatalf("contracttest: %v", err)
+	}
+	return n
+}
+
+// Advance lets time pass, so that deadlines fall due and silent ledgers come under suspicion.
+func (n *Network) Advance(d time.Duration) {
+	n.t.Helper()
+	for end := n.nowMs + d.Milliseconds(); n.nowMs < end; {
+		next := end
+		for _, l := range n.ledgers {
+			if wake := l.View().WakeAtMs; wake != 0 {
+				next = min(next, max(wake, n.nowMs)+1)
+			}
+		}
+		n.nowMs = next
+		for _, l := range n.ledgers {
+			if wake := l.View().WakeAtMs; wake != 0 && wake < n.nowMs {
+				n.execute(l, &wire.Payload{})
+			}
+		}
+		n.settle()
+	}
+}
+
+// Activate makes new segments on a ledger run another version of a contract, as its governance would.
+func (n *Network) Activate(ledgerName, contractName string, version uint32) {
+	n.t.Helper()
+	n.enact(ledgerName, &wire.Activation{Contract: &wire.ContractVersion{Name: contractName, Version: version}})
+}
+
+func (n *Network) enact(ledgerName string, activation *wire.Activation) {
+	n.t.Helper()
+	l := n.ledger(ledgerName)
+	decree := l.Decree(&wire.Proposal{Change: &wire.Proposal_Activation{Activation: activation}})
+	if fault := n.ask(l, &wire.Payload{Decrees: [][]byte{decree}}).Fault; fault != nil {
+		n.t.Fatalf("contracttest: %s", fault.Reason)
+	}
+}
+
+// settle carries messages until none can move.
+func (n *Network) settle() {
+	n.t.Helper()
+	for moved := true; moved; {
+		moved = false
+		for _, to := range n.ledgers {
+			var payload wire.Payload
+			for _, from := range n.ledgers {
+				if first, last := n.deliverable(from, to); first <= last {
+					payload.Deliveries = append(payload.Deliveries, from.Delivery(to, first, last))
+				}
+			}
+			if len(payload.Deliveries) > 0 {
+				n.execute(to, &payload)
+				moved = true
+			}
+		}
+	}
+}
+
+func (n *Network) execute(l *testbed.Ledger, payload *wire.Payload) *ledger.Result {
+	n.t.Helper()
+	payload.Readings = l.Readings(n.nowMs)
+	result, err := l.Execute(payload)
+	if err != nil {
+		n.t.Fatalf("contracttest: ledger %s stopped: %v", l.Name, err)
+	}
+	if n.divergence != "" {
+		n.t.Fatalf("contracttest: %s", n.divergence)
+	}
+	for _, leaf := range result.Leaves {
+		if outcome := leaf.GetOutcome(); outcome != nil {
+			n.record(l.Name, outcome)
+		}
+		if e := leaf.GetEvent(); e != nil {
+			n.events = append(n.events, Event{Contract: l.Name + "/" + e.Contract, Name: e.Name, ID: e.Id, Data: e.Data})
+		}
+	}
+	return result
+}
+
+// ask orders one query or decree, and returns its answer.
+func (n *Network) ask(l *testbed.Ledger, payload *wire.Payload) *wire.Answer {
+	n.t.Helper()
+	leaves := n.execute(l, payload).Leaves
+	n.settle()
+	i := slices.IndexFunc(leaves, func(leaf ledger.Leaf) bool { return leaf.GetAnswer() != nil })
+	if i < 0 {
+		n.t.Fatalf("contracttest: ledger %s passed over a malformed request", l.Name)
+	}
+	return leaves[i].GetAnswer()
+}
+
+func (n *Network) ledger(name string) *testbed.Ledger {
+	n.t.Helper()
+	i := slices.IndexFunc(n.ledgers, func(l *testbed.Ledger) bool { return l.Name == name })
+	if i < 0 {
+		n.t.Fatalf("contracttest: the config has no ledger %q", name)
+	}
+	return n.ledgers[i]
+}
+
+func (n *Network) requireMember(name string) {
+	n.t.Helper()
+	if !slices.Contains(n.members, name) {
+		n.t.Fatalf("contracttest: the config has no member %q", name)
+	}
+}
+
+func (n *Network) expiryMs() int64 { return n.nowMs + limits.DeadlineMs }
+
+// encode passes a json.RawMessage through even if it is malformed, so that a test can send bad arguments.
+func (n *Network) encode(value any) []byte {
+	n.t.Helper()
+	if raw, ok := value.(json.RawMessage); ok {
+		return raw
+	}
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		n.t.Fatalf("contracttest: %v", err)
+	}
+	return encoded
+}

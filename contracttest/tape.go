@@ -1,0 +1,115 @@
+package contracttest
+
+import (
+	"fmt"
+
+	"harbourline.example/calltree/contract"
+)
+
+// tape is a host that records what a method does. If it has an original, it takes its answers from that instead of
+// from the ledger.
+type tape struct {
+	contract.Host
+	original *tape
+	failing  bool
+	steps    []step
+}
+
+type step struct {
+	operation string
+	// An operation that waits or fails has no answer.
+	answered bool
+	answer   any
+}
+
+func (t *tape) operation(i int) string {
+	if i >= len(t.steps) {
+		return "nothing more"
+	}
+	return t.steps[i].operation
+}
+
+func ask[T any](t *tape, live func() T, format string, args ...any) T {
+	i := len(t.steps)
+	t.steps = append(t.steps, step{operation: fmt.Sprintf(format, args...)})
+	if t.original == nil {
+		answer := live()
+		t.steps[i].answered, t.steps[i].answer = true, answer
+		return answer
+	}
+	if t.original.operation(i) != t.operation(i) || !t.original.steps[i].answered {
+		panic("contracttest: end of tape")
+	}
+	return t.original.steps[i].answer.(T)
+}
+
+func (t *tape) do(live func(), format string, args ...any) {
+	ask(t, func() bool { live(); return true }, format, args...)
+}
+
+func (t *tape) run(handler contract.Handler, args []byte) []byte {
+	result := handler.Run(t, args)
+	t.do(t.failIfAsked, "return %s", result)
+	return result
+}
+
+func (t *tape) failIfAsked() {
+	if t.failing {
+		t.Host.Reject(contract.Failed, "the test made this method fail")
+	}
+}
+
+// Replaying makes the method encode every operand, so that they can be compared.
+func (t *tape) Replaying() bool { return false }
+
+func (t *tape) Get(key string, lock contract.Lock) []byte {
+	return ask(t, func() []byte { return t.Host.Get(key, lock) }, "get %q in lock mode %d", key, lock)
+}
+
+func (t *tape) Put(key string, value []byte) {
+	t.do(func() { t.Host.Put(key, value) }, "put %q %s", key, value)
+}
+
+func (t *tape) Delete(key string) { t.do(func() { t.Host.Delete(key) }, "delete %q", key) }
+
+func (t *tape) Scan(prefix, after string, limit int) []contract.Entry {
+	scan := func() []contract.Entry { return t.Host.Scan(prefix, after, limit) }
+	return ask(t, scan, "scan %d of %q after %q", limit, prefix, after)
+}
+
+func (t *tape) Open(key string) bool {
+	return ask(t, func() bool { return t.Host.Open(key) }, "open %q", key)
+}
+
+func (t *tape) Add(key string, amount int64) {
+	t.do(func() { t.Host.Add(key, amount) }, "add %d to %q", amount, key)
+}
+
+func (t *tape) Balance(key string) (amount int64, found bool) {
+	type balance struct {
+		amount int64
+		found  bool
+	}
+	b := ask(t, func() (b balance) { b.amount, b.found = t.Host.Balance(key); return b }, "read balance %q", key)
+	return b.amount, b.found
+}
+
+func (t *tape) Start(method string, args []byte) int {
+	return ask(t, func() int { return t.Host.Start(method, args) }, "call %s %s", method, args)
+}
+
+func (t *tape) Wait(call int) []byte {
+	return ask(t, func() []byte { return t.Host.Wait(call) }, "wait for call %d", call)
+}
+
+func (t *tape) Forward(method string, args, fields []byte) {
+	t.do(func() { t.failIfAsked(); t.Host.Forward(method, args, fields) }, "forward to %s %s with %s", method, args, fields)
+}
+
+func (t *tape) Emit(name string, data []byte) {
+	t.do(func() { t.Host.Emit(name, data) }, "emit %s %s", name, data)
+}
+
+func (t *tape) Reject(code, reason string) {
+	t.do(func() { t.Host.Reject(code, reason) }, "reject as %s: %s", code, reason)
+}

@@ -1,0 +1,68 @@
+package contracttest
+
+import (
+	"cmp"
+	"fmt"
+
+	"harbourline.example/calltree/contract"
+)
+
+// reruns is how often each run of a method is repeated. Go orders a map of two keys differently one time in eight, so
+// this many miss that about once in 5,000 tests.
+const reruns = 64
+
+// Fail makes every segment of ledger/contract.method fail at its very end, once it has made its writes and calls,
+// until restore is called. The tree is rejected as failed.
+func (n *Network) Fail(method string) (restore func()) {
+	n.failing[method] = true
+	return func() { delete(n.failing, method) }
+}
+
+// watched is a program whose methods can be made to fail, and are checked for determinism.
+type watched struct {
+	contract.Program
+	network *Network
+	name    string
+}
+
+func (w watched) Method(name string) contract.Handler {
+	handler := w.Program.Method(name)
+	if handler == nil {
+		return nil
+	}
+	return watchedHandler{handler, w.network, w.name + "." + name}
+}
+
+type watchedHandler struct {
+	contract.Handler
+	network *Network
+	name    string
+}
+
+func (w watchedHandler) Run(host contract.Host, args []byte) []byte {
+	method := host.Ledger() + "/" + w.name
+	first := &tape{Host: host, failing: w.network.failing[method]}
+	defer func() { // A run that waits or fails unwinds through here.
+		for range reruns {
+			w.network.divergence = cmp.Or(w.network.divergence, w.rerun(method, first, args))
+		}
+	}()
+	return first.run(w.Handler, args)
+}
+
+// rerun runs the method on the answers of the first run, and says how it differed.
+func (w watchedHandler) rerun(method string, first *tape, args []byte) (divergence string) {
+	again := &tape{Host: first.Host, original: first}
+	defer func() {
+		_ = recover() // Running off the end of the tape, or the method's own panic.
+		for i := range max(len(first.steps), len(again.steps)) {
+			if was, is := first.operation(i), again.operation(i); was != is {
+				divergence = fmt.Sprintf("%s is not deterministic: on the same answers, step %d was\n\t%s\nand then\n\t%s",
+					method, i+1, was, is)
+				return
+			}
+		}
+	}()
+	again.run(w.Handler, args)
+	return ""
+}
