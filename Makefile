@@ -1,4 +1,4 @@
-.PHONY: build test lint generate release
+.PHONY: build test soak lint generate release
 
 VERSION = $(shell git describe --tags --always --dirty --match 'v[0-9]*')
 RELEASE = calltree-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
@@ -8,6 +8,12 @@ build:
 
 test:
 	go test -timeout 30m ./...
+
+FIRST = 1
+SEEDS = 100000
+
+soak:
+	GOGC=400 go test ./internal/sim -count 1 -timeout 0 -v -run TestSeeds -first $(FIRST) -seeds $(SEEDS)
 
 lint:
 	go tool -modfile=tools/lint/go.mod golangci-lint run

@@ -1,0 +1,85 @@
+package sim
+
+import "harbourline.example/calltree/wire"
+
+const (
+	resendMs = 150
+	// lossRun is the most deliveries in a row that a link loses or garbles, so that the checks can bound its delay.
+	lossRun = 3
+)
+
+// link carries one stream, unreliably.
+type link struct {
+	from, to *node
+	// pushed is the last batch that has been sent once, and delivered the last that has really arrived.
+	pushed, delivered uint64
+	resending         bool
+	lost              int
+	// cuts counts the faults that block the link, and changedMs is when it was last cut or healed.
+	cuts      int
+	changedMs int64
+}
+
+// worstDelayMs bounds how long a working link takes to get a batch executed.
+func (p plan) worstDelayMs() int64 { return (lossRun+2)*(p.latencyMs+p.blockMs+resendMs) + p.blockMs }
+
+func (l *link) sent() uint64 { return uint64(len(l.from.Sent(l.to.Name))) }
+
+func (l *link) push() {
+	if l.pushed < l.sent() {
+		l.pushed = l.sent()
+		l.send()
+	}
+}
+
+// send carries what the receiver lacks, and keeps doing so until it has it.
+func (l *link) send() {
+	w := l.from.world
+	first, last := l.to.Received(l.from.Name)+1, l.sent()
+	if first > last || l.cuts > 0 {
+		return
+	}
+	if !l.resending {
+		l.resending = true
+		w.after(w.latencyMs+w.blockMs+resendMs, func() { l.resending = false; l.send() })
+	}
+	if l.lost < lossRun && w.chance(w.lossPercent) {
+		l.lost++
+		l.garble()
+		return
+	}
+	l.lost = 0
+	l.carry(first, last, w.between(w.latencyMs/2, w.latencyMs))
+}
+
+// garble sends nothing, or any run of the stream at any time: old, partial or beyond a gap.
+func (l *link) garble() {
+	w := l.from.world
+	if w.chance(50) {
+		last := l.sent() - w.Uint64N(min(l.sent(), 3))
+		l.carry(last-w.Uint64N(min(last, 5)), last, pick(w, w.latencyMs, w.between(0, 5000)))
+	}
+}
+
+func (l *link) carry(first, last uint64, delayMs int64) {
+	delivery := l.from.Delivery(l.to.Ledger, first, last)
+	l.from.world.after(delayMs, func() {
+		if l.cuts == 0 {
+			l.delivered = max(l.delivered, last)
+			l.to.offer(&wire.Payload{Deliveries: []*wire.Delivery{delivery}})
+		}
+	})
+}
+
+func (l *link) cutFor(durationMs int64) {
+	w := l.from.world
+	if l.cuts++; l.cuts == 1 {
+		l.changedMs = w.nowMs
+	}
+	w.after(durationMs, func() {
+		if l.cuts--; l.cuts == 0 {
+			l.changedMs = w.nowMs
+			l.send()
+		}
+	})
+}

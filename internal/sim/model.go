@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// state is the reference model of one ledger: each key's JSON, with no holds and no concurrency.
+type state map[string]string
+
+func (s state) amount(key string) int64 {
+	amount, _ := strconv.ParseInt(s[key], 10, 64)
+	return amount
+}
+
+func (s state) setAmount(key string, amount int64) { s[key] = strconv.FormatInt(amount, 10) }
+
+// fits reports whether a balance can take a change.
+func fits(balance, change int64) bool {
+	if change < 0 {
+		return balance+change >= 0
+	}
+	return balance <= math.MaxInt64-change
+}
+
+// expect reports whether a step that ran alone on this state would have been answered as it was.
+func (s state) expect(done answered) bool {
+	switch done.operation {
+	case getShared, getForUpdate, readBalance:
+		return done.answer == s[done.key]
+	case open:
+		return done.answer == strconv.FormatBool(s[done.key] == "")
+	case add:
+		return s[done.key] != "" && fits(s.amount(done.key), done.amount)
+	case scan:
+		var found []string
+		for _, key := range slices.Sorted(maps.Keys(s)) {
+			if strings.HasPrefix(key, done.key) && len(found) < scanLimit {
+				found = append(found, key+"="+s[key]+" ")
+			}
+		}
+		return done.answer == strings.Join(found, "")
+	}
+	return true
+}
+
+func (s state) apply(done answered) {
+	switch {
+	case done.operation == put:
+		s[done.key] = done.answer
+	case done.operation == remove:
+		delete(s, done.key)
+	case done.operation == add:
+		s.setAmount(done.key, s.amount(done.key)+done.amount)
+	case done.operation == open && done.answer == "true":
+		s.setAmount(done.key, 0)
+	}
+}
+
+// checkSerializable replays the committed trees one at a time. Each must be told what it really was, and the ledgers
+// must end as the model does.
+//
+// The order is that of the decisions in real time, which makes it strict. Wild clocks let a lease lapse on one ledger
+// before its root's clock gets there, so then it is by logical time.
+func (w *world) checkSerializable() {
+	order := slices.Clone(w.committed)
+	if w.wildClocks {
+		slices.SortStableFunc(order, func(a, b *attempt) int { return cmp.Compare(a.committedAt, b.committedAt) })
+	}
+	models := map[*node]state{}
+	for _, n := range w.nodes {
+		models[n] = maps.Clone(n.first)
+	}
+	for _, a := range order {
+		for _, done := range a.history {
+			if !models[done.node].expect(done) {
+				w.violate(Serializable, "%v: on %s, %+v was told %q, but in series the state is %v",
+					a, done.node.Name, done.step, done.answer, models[done.node])
+			}
+			models[done.node].apply(done)
+		}
+	}
+	for _, n := range w.nodes {
+		if !maps.Equal(models[n], n.state()) {
+			w.violate(Serializable, "%s ends as %v, but in series as %v", n.Name, n.state(), models[n])
+		}
+	}
+}
+
+// checkConserved adds up every balance. The sum may wrap round, which does it no harm.
+func (w *world) checkConserved() {
+	var gained int64
+	for _, n := range w.nodes {
+		last := n.state()
+		for key := range last {
+			gained += last.amount(key) - n.first.amount(key)
+		}
+	}
+	if gained != 0 {
+		w.violate(Atomic, "the consortium has gained %d from nowhere", gained)
+	}
+}
+
+// checkRejection demands that a change to a balance was rejected for a reason that did not rest on undecided trees: at
+// some moment of the attempt, the trees that had committed and its own changes left no room for it.
+func (w *world) checkRejection(a *attempt, failed *segment) {
+	if failed == nil || len(failed.answers) == len(failed.steps) || failed.steps[len(failed.answers)].operation != add {
+		w.violate(Rejection, "%v was rejected over a balance by a step that changes none", a)
+		return
+	}
+	refused := answered{node: failed.node, step: failed.steps[len(failed.answers)]}
+	concerns := func(done answered) bool { return done.node == refused.node && done.key == refused.key }
+	model := maps.Clone(refused.node.first)
+	for commits := 0; commits <= len(w.committed); commits++ {
+		if commits >= a.commitsBefore && !model.alwaysAllows(refused, a.history, concerns) {
+			return
+		}
+		for i := 0; commits < len(w.committed) && i < len(w.committed[commits].history); i++ {
+			if done := w.committed[commits].history[i]; concerns(done) {
+				model.apply(done)
+			}
+		}
+	}
+	w.violate(Rejection, "%v: on %s, %+v was rejected, though it always fitted", a, refused.node.Name, refused.step)
+}
+
+// alwaysAllows reports whether a step fits after a tree's own history, which stops on its ledger when the step fails.
+func (s state) alwaysAllows(refused answered, own []answered, concerns func(answered) bool) bool {
+	s = maps.Clone(s)
+	for _, done := range own {
+		if concerns(done) {
+			s.apply(done)
+		}
+	}
+	return s.expect(refused)
+}

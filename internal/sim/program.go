@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"strconv"
+	"strings"
+
+	"harbourline.example/calltree/contract"
+)
+
+const (
+	contractName = "script"
+	// scriptedCode is the code of a script's own rejection.
+	scriptedCode = "scripted"
+)
+
+// program is the contract that runs scripts, and reports to the checks everything that the ledger tells it.
+type program struct {
+	node    *node
+	version uint32
+}
+
+func (p program) Method(string) contract.Handler { return p }
+func (program) MayRead(_, _ string) bool         { return true }
+func (program) Allows(contract.Host) bool        { return true }
+
+func (s *script) method() string { return s.node.Name + "/" + contractName + ".run" }
+func (s *script) args() []byte   { return []byte(`"` + s.path + `"`) }
+
+// attempt is one tree, as the contract saw it.
+type attempt struct {
+	*call
+	// By the root's clock.
+	startedMs, deadlineMs int64
+	segments              map[string]*segment
+	// history has every segment's steps, in the order that they were done.
+	history []answered
+	// How many trees had committed when this one began.
+	commitsBefore int
+
+	decided, committed bool
+	// By the root's logical time.
+	leaseEnd, committedAt int64
+}
+
+// segment is what a script's first runs were told.
+type segment struct {
+	*script
+	version uint32
+	answers []string
+	// progressMs is the real time of the latest answer.
+	progressMs int64
+	// field is what the segment adds to its caller's result. It is set once the script has run to its end.
+	field string
+	// emitted is set when its event has been certified.
+	emitted bool
+}
+
+type answered struct {
+	node *node
+	step
+	answer string
+}
+
+func (p program) Run(host contract.Host, args []byte) []byte {
+	n := p.node
+	if n.world.flaws.host != nil {
+		host = n.world.flaws.host(n, host)
+	}
+	c := n.world.byID[host.ID()]
+	if c == nil {
+		n.world.violate(Unforgeable, "%s ran call %s, which nobody signed", n.Name, host.ID())
+		return nil
+	}
+	r := &execution{Host: host, node: n, script: c.scripts[strings.Trim(string(args), `"`)]}
+	if !n.replaying {
+		r.attempt = n.world.attemptOf(c, host.TimeMs())
+		r.segment = r.attempt.segmentOf(r.script, p)
+	}
+	for i, next := range r.script.steps {
+		r.observe(i, next, r.perform(next))
+	}
+	return r.finish()
+}
+
+func (a *attempt) segmentOf(s *script, p program) *segment {
+	if a.segments[s.path] == nil {
+		a.segments[s.path] = &segment{script: s, version: p.version}
+	}
+	switch found := a.segments[s.path]; {
+	case p.node != s.node || found.field != "" && !s.does(forward):
+		p.node.world.violate(Rerun, "%v: segment %q ran again after its end, or on the wrong ledger", a, s.path)
+	case found.version != p.version:
+		p.node.world.violate(Rerun, "%v: segment %q began on version %d and went on with %d", a, s.path, found.version, p.version)
+	}
+	return a.segments[s.path]
+}
+
+// execution is one run of a script. While its ledger replays old blocks, it has no attempt or segment.
+type execution struct {
+	contract.Host
+	node    *node
+	script  *script
+	attempt *attempt
+	segment *segment
+	// digest covers every answer so far.
+	digest uint32
+}
+
+func (r *execution) perform(s step) (answer string) {
+	switch s.operation {
+	case getShared:
+		return string(r.Get(s.key, contract.Shared))
+	case getForUpdate:
+		return string(r.Get(s.key, contract.ForUpdate))
+	case peek:
+		return string(r.Get(s.key, contract.Unlocked))
+	case put:
+		answer = fmt.Sprintf(`"%s@%d/%s/%x"`, r.ID(), r.TimeMs(), r.script.path, r.digest)
+		r.Put(s.key, r.operand([]byte(answer)))
+	case remove:
+		r.Delete(s.key)
+	case scan:
+		for _, entry := range r.Scan(s.key, "", scanLimit) {
+			answer += entry.Key + "=" + string(entry.Value) + " "
+		}
+	case open:
+		return strconv.FormatBool(r.Open(s.key))
+	case readBalance:
+		if amount, found := r.Balance(s.key); found {
+			return strconv.FormatInt(amount, 10)
+		}
+	case add:
+		r.Add(s.key, s.amount)
+	case emit:
+		r.Emit("ran", r.operand(fmt.Appendf(nil, `"%d %s"`, r.TimeMs(), r.script.path)))
+	case start:
+		r.Start(r.script.children[s.child].method(), r.operand(r.script.children[s.child].args()))
+	case wait:
+		return string(r.Wait(s.child))
+	case forward:
+		r.Forward(r.script.children[s.child].method(), r.script.children[s.child].args(), r.finish())
+	case reject:
+		r.Reject(scriptedCode, "the script says so")
+	case crash:
+		panic("the script says so")
+	}
+	return answer
+}
+
+func (r *execution) operand(value []byte) []byte {
+	if r.Replaying() {
+		return nil
+	}
+	return value
+}
+
+func (r *execution) observe(i int, s step, answer string) {
+	r.digest = crc32.Update(r.digest, crc32.IEEETable, []byte(answer+";"))
+	w := r.node.world
+	switch {
+	case r.segment == nil:
+		return
+	case i < len(r.segment.answers):
+		if first := r.segment.answers[i]; answer != first {
+			w.violate(Rerun, "%v: step %d of segment %q was told %s, and later %s", r.attempt, i, r.script.path, first, answer)
+		}
+		return
+	case s.operation == wait:
+		w.checkResult(r.attempt, r.script.children[s.child], []byte(answer))
+	case s.operation == peek:
+		r.node.reads = append(r.node.reads, read{s.key, answer})
+	}
+	r.segment.answers, r.segment.progressMs = append(r.segment.answers, answer), w.nowMs
+	r.attempt.history = append(r.attempt.history, answered{r.node, s, answer})
+}
+
+func (r *execution) finish() []byte {
+	field := strconv.FormatUint(uint64(r.digest), 16)
+	if r.segment != nil {
+		r.segment.field = field
+	}
+	return fmt.Appendf(nil, `{"%s":"%s"}`, r.script.path, field)
+}
+
+// checkResult demands that a call's result is what its segment returned, joined with what that forwarded to, and that
+// every call beneath it has ended.
+func (w *world) checkResult(a *attempt, s *script, result []byte) {
+	for path := range a.scripts {
+		if strings.HasPrefix(path, s.path) && (a.segments[path] == nil || a.segments[path].field == "") {
+			w.violate(Atomic, "%v: segment %q has a result before %q has ended", a, s.path, path)
+			return
+		}
+	}
+	want := map[string]string{s.path: a.segments[s.path].field}
+	for s.does(forward) {
+		s = s.children[len(s.children)-1]
+		want[s.path] = a.segments[s.path].field
+	}
+	var got map[string]string
+	if err := json.Unmarshal(result, &got); err != nil || !maps.Equal(got, want) {
+		w.violate(Unforgeable, "%v: the result is %s, and should be %v", a, result, want)
+	}
+}
+
+func (a *attempt) String() string { return fmt.Sprintf("%s@%d", a.id, a.startedMs) }

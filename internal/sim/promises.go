@@ -1,0 +1,41 @@
+package sim
+
+import "fmt"
+
+// Promise is something that the simulator checks.
+type Promise string
+
+// The six promises.
+const (
+	Atomic      Promise = "every ledger applies exactly the root's decision, once"
+	Isolated    Promise = "no committed read sees a provisional write"
+	Unforgeable Promise = "two liars on a ledger forge nothing"
+	Deadline    Promise = "a tree aborts at its deadline, and its holds are released once its root is reachable"
+	Answered    Promise = "no call is dropped"
+	Durable     Promise = "a restart changes no answer"
+)
+
+// The rules that they rest on.
+const (
+	Serializable Promise = "committed trees are serializable"
+	OneOutcome   Promise = "an attempt has one outcome, and an id at most one commit"
+	Rerun        Promise = "a segment that is run again gets the same answers from the same version"
+	Rejection    Promise = "a rejection does not depend on undecided trees"
+	Suspicion    Promise = "a silent ledger is suspected, and a slow one is not"
+	Lease        Promise = "a shared lock lapses with its lease"
+	Cap          Promise = "a foreign root holds no more than its caps"
+	Handover     Promise = "every approved rotation takes effect"
+	Liveness     Promise = "ledgers keep running, and fall idle when there is nothing to do"
+)
+
+// ViolationError is a broken promise, with the seed that shows it.
+type ViolationError struct {
+	Seed    uint64
+	Promise Promise
+	AtMs    int64
+	Detail  string
+}
+
+func (v *ViolationError) Error() string {
+	return fmt.Sprintf("seed %d breaks %q at %d ms: %s", v.Seed, v.Promise, v.AtMs, v.Detail)
+}

@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"slices"
+	"strconv"
+)
+
+type operation uint8
+
+const (
+	getShared operation = iota
+	getForUpdate
+	peek
+	put
+	remove
+	scan
+	open
+	readBalance
+	plainOperations // Those above are drawn one at a time.
+
+	add
+	emit
+	start
+	wait
+	forward
+	reject
+	crash
+)
+
+// script is what one segment does. A call's arguments are only the path of its script, which the contract looks up.
+type script struct {
+	node *node
+	// path has one digit for each level below the root.
+	path     string
+	steps    []step
+	children []*script
+}
+
+type step struct {
+	operation operation
+	key       string
+	amount    int64
+	// child is the call that a start, wait or forward concerns.
+	child int
+}
+
+const (
+	scriptDepth = 3
+	scanLimit   = 3
+)
+
+// drawTree returns the scripts of one random tree, the root's first. Its debits equal its credits.
+func (w *world) drawTree() []*script {
+	var scripts []*script
+	w.drawScript("", &scripts)
+	for range w.IntN(3) {
+		amount := w.between(1, largestAmount)
+		w.insert(pick(w, scripts...), step{operation: add, key: w.drawBalance(), amount: -amount})
+		w.insert(pick(w, scripts...), step{operation: add, key: w.drawBalance(), amount: amount})
+	}
+	if w.chance(8) {
+		w.insert(pick(w, scripts...), step{operation: pick(w, reject, crash)})
+	}
+	for _, s := range scripts {
+		// The checks learn from these events when a ledger applies a tree.
+		if s.does(put, remove, open, add) {
+			s.steps = slices.Insert(s.steps, 0, step{operation: emit})
+		}
+	}
+	return scripts
+}
+
+func (w *world) drawScript(path string, scripts *[]*script) *script {
+	s := &script{node: pick(w, w.nodes...), path: path}
+	*scripts = append(*scripts, s)
+	if len(path) < scriptDepth {
+		for child := range pick(w, 0, 1, 1, 1, 2, 3) - min(len(path), w.IntN(2)) {
+			s.children = append(s.children, w.drawScript(path+strconv.Itoa(child), scripts))
+		}
+	}
+	var pending []step
+	for child := range s.children {
+		if w.chance(50) {
+			s.steps, pending = append(s.steps, pending...), nil
+		}
+		if child == len(s.children)-1 && w.chance(30) {
+			s.steps, pending = append(s.steps, step{operation: forward, child: child}), nil
+			break
+		}
+		s.steps = append(s.steps, step{operation: start, child: child})
+		if w.chance(80) {
+			pending = slices.Insert(pending, w.IntN(len(pending)+1), step{operation: wait, child: child})
+		}
+	}
+	s.steps = append(s.steps, pending...)
+	for range pick(w, 0, 1, 1, 2) {
+		w.insert(s, w.drawStep())
+	}
+	return s
+}
+
+func (w *world) drawStep() step {
+	switch kind := pick(w, w.operations...); kind {
+	case scan:
+		return step{operation: scan, key: pick(w, "record/", "record/0", "balance/")}
+	case open, readBalance:
+		return step{operation: kind, key: balanceKey(w.IntN(w.balances + 1))}
+	default:
+		return step{operation: kind, key: recordKey(w.IntN(w.records))}
+	}
+}
+
+// drawBalance now and then names the balance that may not be open yet.
+func (w *world) drawBalance() string {
+	if w.chance(4) {
+		return balanceKey(w.balances)
+	}
+	return balanceKey(w.IntN(w.balances))
+}
+
+// insert puts a step anywhere but after a forward.
+func (w *world) insert(s *script, added step) {
+	places := len(s.steps) + 1
+	if s.does(forward) {
+		places--
+	}
+	s.steps = slices.Insert(s.steps, w.IntN(places), added)
+}
+
+func (s *script) does(operations ...operation) bool {
+	return slices.ContainsFunc(s.steps, func(each step) bool { return slices.Contains(operations, each.operation) })
+}
