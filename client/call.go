@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"time"
 
@@ -77,7 +78,11 @@ func (c *Client) Go(call Call, callbacks Callbacks) {
 func (c *Client) launch(call Call, callbacks Callbacks) *flight {
 	f, err := c.newFlight(call)
 	if err != nil {
-		callbacks.saved(nil, rejected(contract.Invalid, "", err))
+		code := contract.Invalid
+		if errors.Is(err, request.ErrMethodName) {
+			code = contract.NotFound
+		}
+		callbacks.saved(nil, rejected(code, "", err))
 		return nil
 	}
 	f.waiters = []Callbacks{callbacks}

@@ -28,6 +28,8 @@ const (
 	CodePending = "pending"
 	// CodeTooOld means that the call expired so long ago that its ledger cannot tell whether it ran.
 	CodeTooOld = "too_old"
+	// CodePruned rejects a cursor that is older than what the validators keep.
+	CodePruned = "pruned"
 	// CodeNoRecord means that the ledger remembers no such call that the asker may see.
 	CodeNoRecord = "no_record"
 )

@@ -67,9 +67,13 @@ func (c *Client) conn(validator *wire.Validator) *dial.Conn {
 func (c *Client) Refresh(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, ledger := range c.Trust().Ledgers() {
-		group.Go(func() { dial.Discover(ctx, c.Trust(), ledger, c.config.Seeds[ledger]) })
+		group.Go(func() { c.discover(ctx, ledger) })
 	}
 	group.Wait()
+}
+
+func (c *Client) discover(ctx context.Context, ledger string) {
+	dial.Discover(ctx, c.Trust(), ledger, c.config.Seeds[ledger])
 }
 
 // Health asks the validator how it is.

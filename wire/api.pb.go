@@ -761,12 +761,13 @@ func (x *SignedPermit) GetSignature() *Signature {
 type HistoryRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Permit *SignedPermit          `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
-	// The first height wanted.
-	From uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	From   *Position              `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// The newest epoch that the client knows.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// How long to wait if there is no block at that height yet. The limit is 30 s.
-	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Not only the calls that the signer signed. This is for auditors and validators.
+	Everyone      bool `protobuf:"varint,5,opt,name=everyone,proto3" json:"everyone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,11 +809,11 @@ func (x *HistoryRequest) GetPermit() *SignedPermit {
 	return nil
 }
 
-func (x *HistoryRequest) GetFrom() uint64 {
+func (x *HistoryRequest) GetFrom() *Position {
 	if x != nil {
 		return x.From
 	}
-	return 0
+	return nil
 }
 
 func (x *HistoryRequest) GetEpoch() uint64 {
@@ -829,22 +830,80 @@ func (x *HistoryRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *HistoryRequest) GetEveryone() bool {
+	if x != nil {
+		return x.Everyone
+	}
+	return false
+}
+
+// Position is a leaf's place in its ledger, which is the same on every validator.
+type Position struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Position) Reset() {
+	*x = Position{}
+	mi := &file_calltree_v1_api_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Position) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Position) ProtoMessage() {}
+
+func (x *Position) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_api_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Position.ProtoReflect.Descriptor instead.
+func (*Position) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Position) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Position) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type HistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Everything that the signer may see from the height that it asked for up to, and not including, next.
+	// Everything from the position that was asked for up to, and not including, next.
 	Excerpts []*Excerpt `protobuf:"bytes,1,rep,name=excerpts,proto3" json:"excerpts,omitempty"`
-	Next     uint64     `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
-	// The oldest height that this validator has kept. If the request was for an older one, next is 0.
-	Oldest uint64 `protobuf:"varint,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
-	// The height of the block that will be certified next.
-	End           uint64 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	Next     *Position  `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The oldest height that this validator has kept. If the request was for an older one, nothing else is set.
+	Oldest        uint64 `protobuf:"varint,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[12]
+	mi := &file_calltree_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +915,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[12]
+	mi := &file_calltree_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +928,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryResponse) GetExcerpts() []*Excerpt {
@@ -879,23 +938,16 @@ func (x *HistoryResponse) GetExcerpts() []*Excerpt {
 	return nil
 }
 
-func (x *HistoryResponse) GetNext() uint64 {
+func (x *HistoryResponse) GetNext() *Position {
 	if x != nil {
 		return x.Next
 	}
-	return 0
+	return nil
 }
 
 func (x *HistoryResponse) GetOldest() uint64 {
 	if x != nil {
 		return x.Oldest
-	}
-	return 0
-}
-
-func (x *HistoryResponse) GetEnd() uint64 {
-	if x != nil {
-		return x.End
 	}
 	return 0
 }
@@ -909,7 +961,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[13]
+	mi := &file_calltree_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +973,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[13]
+	mi := &file_calltree_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +986,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InspectRequest) GetPermit() *SignedPermit {
@@ -957,7 +1009,7 @@ type HoldsRequest struct {
 
 func (x *HoldsRequest) Reset() {
 	*x = HoldsRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[14]
+	mi := &file_calltree_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1021,7 @@ func (x *HoldsRequest) String() string {
 func (*HoldsRequest) ProtoMessage() {}
 
 func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[14]
+	mi := &file_calltree_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1034,7 @@ func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
 func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HoldsRequest) GetPermit() *SignedPermit {
@@ -1017,7 +1069,7 @@ type HoldsResponse struct {
 
 func (x *HoldsResponse) Reset() {
 	*x = HoldsResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[15]
+	mi := &file_calltree_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1081,7 @@ func (x *HoldsResponse) String() string {
 func (*HoldsResponse) ProtoMessage() {}
 
 func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[15]
+	mi := &file_calltree_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1094,7 @@ func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsResponse.ProtoReflect.Descriptor instead.
 func (*HoldsResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HoldsResponse) GetHolds() []*HoldDetail {
@@ -1068,7 +1120,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[16]
+	mi := &file_calltree_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1132,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[16]
+	mi := &file_calltree_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1145,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExportRequest) GetPermit() *SignedPermit {
@@ -1113,7 +1165,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[17]
+	mi := &file_calltree_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1177,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[17]
+	mi := &file_calltree_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1190,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExportResponse) GetEntries() []*StateEntry {
@@ -1159,7 +1211,7 @@ type StateEntry struct {
 
 func (x *StateEntry) Reset() {
 	*x = StateEntry{}
-	mi := &file_calltree_v1_api_proto_msgTypes[18]
+	mi := &file_calltree_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1223,7 @@ func (x *StateEntry) String() string {
 func (*StateEntry) ProtoMessage() {}
 
 func (x *StateEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[18]
+	mi := &file_calltree_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1236,7 @@ func (x *StateEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateEntry.ProtoReflect.Descriptor instead.
 func (*StateEntry) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StateEntry) GetKey() string {
@@ -1255,17 +1307,20 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\"\\\n" +
 	"\fSignedPermit\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\fR\x06permit\x124\n" +
-	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\x86\x01\n" +
+	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xb9\x01\n" +
 	"\x0eHistoryRequest\x121\n" +
-	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
+	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12)\n" +
+	"\x04from\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04from\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\x81\x01\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x1a\n" +
+	"\beveryone\x18\x05 \x01(\bR\beveryone\"8\n" +
+	"\bPosition\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\x86\x01\n" +
 	"\x0fHistoryResponse\x120\n" +
-	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x16\n" +
-	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\x04R\x03end\"C\n" +
+	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x12)\n" +
+	"\x04next\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04next\x12\x16\n" +
+	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"C\n" +
 	"\x0eInspectRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\"g\n" +
 	"\fHoldsRequest\x121\n" +
@@ -1305,7 +1360,7 @@ func file_calltree_v1_api_proto_rawDescGZIP() []byte {
 	return file_calltree_v1_api_proto_rawDescData
 }
 
-var file_calltree_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_calltree_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_calltree_v1_api_proto_goTypes = []any{
 	(*HealthRequest)(nil),     // 0: calltree.v1.HealthRequest
 	(*HealthResponse)(nil),    // 1: calltree.v1.HealthResponse
@@ -1319,56 +1374,59 @@ var file_calltree_v1_api_proto_goTypes = []any{
 	(*Permit)(nil),            // 9: calltree.v1.Permit
 	(*SignedPermit)(nil),      // 10: calltree.v1.SignedPermit
 	(*HistoryRequest)(nil),    // 11: calltree.v1.HistoryRequest
-	(*HistoryResponse)(nil),   // 12: calltree.v1.HistoryResponse
-	(*InspectRequest)(nil),    // 13: calltree.v1.InspectRequest
-	(*HoldsRequest)(nil),      // 14: calltree.v1.HoldsRequest
-	(*HoldsResponse)(nil),     // 15: calltree.v1.HoldsResponse
-	(*ExportRequest)(nil),     // 16: calltree.v1.ExportRequest
-	(*ExportResponse)(nil),    // 17: calltree.v1.ExportResponse
-	(*StateEntry)(nil),        // 18: calltree.v1.StateEntry
-	(*Certificate)(nil),       // 19: calltree.v1.Certificate
-	(*Proof)(nil),             // 20: calltree.v1.Proof
-	(*Signature)(nil),         // 21: calltree.v1.Signature
-	(*HoldDetail)(nil),        // 22: calltree.v1.HoldDetail
-	(*Inspection)(nil),        // 23: calltree.v1.Inspection
+	(*Position)(nil),          // 12: calltree.v1.Position
+	(*HistoryResponse)(nil),   // 13: calltree.v1.HistoryResponse
+	(*InspectRequest)(nil),    // 14: calltree.v1.InspectRequest
+	(*HoldsRequest)(nil),      // 15: calltree.v1.HoldsRequest
+	(*HoldsResponse)(nil),     // 16: calltree.v1.HoldsResponse
+	(*ExportRequest)(nil),     // 17: calltree.v1.ExportRequest
+	(*ExportResponse)(nil),    // 18: calltree.v1.ExportResponse
+	(*StateEntry)(nil),        // 19: calltree.v1.StateEntry
+	(*Certificate)(nil),       // 20: calltree.v1.Certificate
+	(*Proof)(nil),             // 21: calltree.v1.Proof
+	(*Signature)(nil),         // 22: calltree.v1.Signature
+	(*HoldDetail)(nil),        // 23: calltree.v1.HoldDetail
+	(*Inspection)(nil),        // 24: calltree.v1.Inspection
 }
 var file_calltree_v1_api_proto_depIdxs = []int32{
-	19, // 0: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
+	20, // 0: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
 	5,  // 1: calltree.v1.SubmitRequest.items:type_name -> calltree.v1.Item
 	7,  // 2: calltree.v1.Update.excerpts:type_name -> calltree.v1.Excerpt
 	8,  // 3: calltree.v1.Update.declines:type_name -> calltree.v1.Decline
-	19, // 4: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
-	19, // 5: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
-	20, // 6: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
-	21, // 7: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
+	20, // 4: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
+	20, // 5: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
+	21, // 6: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
+	22, // 7: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
 	10, // 8: calltree.v1.HistoryRequest.permit:type_name -> calltree.v1.SignedPermit
-	7,  // 9: calltree.v1.HistoryResponse.excerpts:type_name -> calltree.v1.Excerpt
-	10, // 10: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
-	10, // 11: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
-	22, // 12: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
-	10, // 13: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
-	18, // 14: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
-	0,  // 15: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
-	2,  // 16: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
-	4,  // 17: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
-	4,  // 18: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
-	11, // 19: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
-	13, // 20: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
-	14, // 21: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
-	16, // 22: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
-	1,  // 23: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
-	3,  // 24: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
-	6,  // 25: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
-	6,  // 26: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
-	12, // 27: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
-	23, // 28: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
-	15, // 29: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
-	17, // 30: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
-	23, // [23:31] is the sub-list for method output_type
-	15, // [15:23] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 9: calltree.v1.HistoryRequest.from:type_name -> calltree.v1.Position
+	7,  // 10: calltree.v1.HistoryResponse.excerpts:type_name -> calltree.v1.Excerpt
+	12, // 11: calltree.v1.HistoryResponse.next:type_name -> calltree.v1.Position
+	10, // 12: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
+	10, // 13: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
+	23, // 14: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
+	10, // 15: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
+	19, // 16: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
+	0,  // 17: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
+	2,  // 18: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
+	4,  // 19: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
+	4,  // 20: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
+	11, // 21: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
+	14, // 22: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
+	15, // 23: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
+	17, // 24: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
+	1,  // 25: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
+	3,  // 26: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
+	6,  // 27: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
+	6,  // 28: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
+	13, // 29: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
+	24, // 30: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
+	16, // 31: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
+	18, // 32: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
+	25, // [25:33] is the sub-list for method output_type
+	17, // [17:25] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_api_proto_init() }
@@ -1390,7 +1448,7 @@ func file_calltree_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_api_proto_rawDesc), len(file_calltree_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -67,11 +67,18 @@ type Server struct {
 	watchers *watchers
 	// requests has a place for each request or session that is being served.
 	requests chan struct{}
+	// reading has a place for the one request that is reading the archive.
+	reading chan struct{}
 }
 
 // New returns a server that has published nothing.
 func New(config Config) *Server {
-	return &Server{config: config, watchers: newWatchers(), requests: make(chan struct{}, limits.APIRequests)}
+	return &Server{
+		config:   config,
+		watchers: newWatchers(),
+		requests: make(chan struct{}, limits.APIRequests),
+		reading:  make(chan struct{}, 1),
+	}
 }
 
 // Publish shows a certified block's leaves to those who wait for them. Blocks come in order of height.

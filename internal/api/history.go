@@ -3,29 +3,30 @@ package api
 import (
 	"context"
 	"errors"
-	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/archive"
-	"harbourline.example/calltree/internal/certify"
-	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/merkle"
 	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/request"
 	"harbourline.example/calltree/wire"
 )
 
-// A page of history ends with the block that takes it past either limit.
+// A page of history ends when it has shown, or looked through, this much.
 const (
 	pageBytes    = 2 << 20
 	scannedBytes = 16 << 20
 )
 
 // History implements the service.
-func (s *Server) History(ctx context.Context, req *connect.Request[wire.HistoryRequest]) (*connect.Response[wire.HistoryResponse], error) {
-	who, _, err := s.authorize(req.Msg.Permit, "History")
+func (s *Server) History(
+	ctx context.Context, req *connect.Request[wire.HistoryRequest],
+) (*connect.Response[wire.HistoryResponse], error) {
+	member, err := s.authorize(req.Msg.Permit, "History", req.Msg.Everyone)
 	if err != nil {
 		return nil, err
 	}
@@ -34,20 +35,31 @@ func (s *Server) History(ctx context.Context, req *connect.Request[wire.HistoryR
 		return nil, err
 	}
 	defer leave()
-	past := s.config.Backend.Archive()
+	past, from := s.config.Backend.Archive(), req.Msg.From.GetHeight()
 	if past == nil {
 		return nil, errNotReady()
 	}
-	s.awaitBlock(ctx, past, req.Msg.From, waitFor(req.Msg.WaitMs))
-	p := &page{server: s, who: who, epoch: req.Msg.Epoch, reply: new(wire.HistoryResponse)}
-	p.reply.Oldest, p.reply.End = past.Span()
-	if req.Msg.From >= p.reply.Oldest {
-		p.reply.Next = req.Msg.From
-		if err := errors.Join(past.Read(req.Msg.From, p.add), p.err); err != nil {
+	s.awaitBlock(ctx, past, from, waitFor(req.Msg.WaitMs))
+	p := &page{backend: s.config.Backend, member: member, everyone: req.Msg.Everyone, epoch: req.Msg.Epoch}
+	if p.reply.Oldest, _ = past.Span(); from >= p.reply.Oldest {
+		p.reply.Next = &wire.Position{Height: from, Index: req.Msg.From.GetIndex()}
+		if err := s.fill(ctx, p, past); err != nil {
 			return nil, connect.NewError(connect.CodeUnavailable, err)
 		}
 	}
-	return connect.NewResponse(p.reply), nil
+	return connect.NewResponse(&p.reply), nil
+}
+
+// fill reads one page at a time, so that history takes at most one core from the ledger.
+func (s *Server) fill(ctx context.Context, p *page, past *archive.Archive) error {
+	select {
+	case s.reading <- struct{}{}:
+		defer func() { <-s.reading }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	err := past.Read(p.reply.Next.Height, p.add)
+	return errors.Join(err, p.err)
 }
 
 func (s *Server) awaitBlock(ctx context.Context, past *archive.Archive, height uint64, wait time.Duration) {
@@ -67,63 +79,58 @@ func (s *Server) awaitBlock(ctx context.Context, past *archive.Archive, height u
 
 // page gathers one reply.
 type page struct {
-	server         *Server
-	who            viewer
+	backend        Backend
+	member         string
+	everyone       bool
 	epoch          uint64
-	reply          *wire.HistoryResponse
+	reply          wire.HistoryResponse
 	shown, scanned int
 	err            error
 }
 
 func (p *page) add(block *nodepb.Archived) (more bool) {
-	var visible []int
-	for i, encoded := range block.Leaves {
-		var leaf wire.Leaf
-		if p.err = proto.Unmarshal(encoded, &leaf); p.err != nil {
+	next, proofs := p.reply.Next, []*wire.Proof(nil)
+	tree := sync.OnceValue(func() *merkle.Tree { return treeOf(block) })
+	for ; int(next.Index) < len(block.Leaves) && p.shown < pageBytes; next.Index++ {
+		i, leaf := int(next.Index), new(wire.Leaf)
+		if p.err = proto.Unmarshal(block.Leaves[i], leaf); p.err != nil {
 			return false
 		}
-		if p.scanned += len(encoded); p.who.sees(&leaf) {
-			visible = append(visible, i)
+		if p.scanned += len(block.Leaves[i]); request.InHistory(leaf, p.member, p.everyone) {
+			proof := &wire.Proof{Leaf: block.Leaves[i], Salt: block.Salts[i], Index: next.Index, Path: tree().Path(i)}
+			proofs, p.shown = append(proofs, proof), p.shown+proto.Size(proof)
 		}
 	}
-	if len(visible) > 0 {
-		if p.err = p.show(p.server.config.Backend.View(), block, visible); p.err != nil {
-			return false
-		}
+	if len(proofs) > 0 {
+		p.err = p.show(block.Certificate, proofs)
 	}
-	p.scanned += len(block.Certificate.GetHeader())
-	p.reply.Next = block.Height + 1
-	return p.shown < pageBytes && p.scanned < scannedBytes
+	if int(next.Index) >= len(block.Leaves) {
+		next.Height, next.Index = block.Height+1, 0
+	}
+	p.scanned += proto.Size(block.Certificate)
+	return p.err == nil && p.shown < pageBytes && p.scanned < scannedBytes
 }
 
-// sees passes each outcome once, in the block that decided it, and each event.
-func (v viewer) sees(leaf *wire.Leaf) bool {
-	signers := leaf.GetEvent().GetSigners()
-	if outcome := leaf.GetOutcome(); outcome != nil && !outcome.Repeated {
-		signers = outcome.Signers
-	}
-	return len(signers) > 0 && (v.seesAll || slices.Contains(signers, v.name))
-}
-
-func (p *page) show(view *ledger.View, block *nodepb.Archived, visible []int) error {
-	header, err := certify.ParseHeader(p.server.config.Consortium, p.server.config.Ledger, block.Certificate.GetHeader())
-	if err != nil {
+func (p *page) show(certificate *wire.Certificate, proofs []*wire.Proof) error {
+	var header wire.Header
+	if err := proto.Unmarshal(certificate.GetHeader(), &header); err != nil {
 		return err
 	}
+	view := p.backend.View()
 	if view == nil {
 		return errNotReady()
 	}
+	excerpt := &wire.Excerpt{Handovers: handovers(view, p.epoch, header.Epoch), Certificate: certificate, Proofs: proofs}
+	p.epoch += uint64(len(excerpt.Handovers))
+	p.shown += proto.Size(certificate)
+	p.reply.Excerpts = append(p.reply.Excerpts, excerpt)
+	return nil
+}
+
+func treeOf(block *nodepb.Archived) *merkle.Tree {
 	hashes := make([][32]byte, len(block.Leaves))
 	for i, leaf := range block.Leaves {
 		hashes[i] = merkle.LeafHash(block.Salts[i], leaf)
 	}
-	tree := merkle.New(hashes)
-	excerpt := &wire.Excerpt{Handovers: handovers(view, p.epoch, header.Epoch), Certificate: block.Certificate}
-	for _, i := range visible {
-		excerpt.Proofs = append(excerpt.Proofs, &wire.Proof{Leaf: block.Leaves[i], Salt: block.Salts[i], Index: uint32(i), Path: tree.Path(i)})
-	}
-	p.epoch += uint64(len(excerpt.Handovers))
-	p.shown += proto.Size(excerpt)
-	p.reply.Excerpts = append(p.reply.Excerpts, excerpt)
-	return nil
+	return merkle.New(hashes)
 }

@@ -24,16 +24,21 @@ type viewer struct {
 }
 
 // authorize checks a permit for one method, on a validator that has caught up.
-func (s *Server) authorize(signed *wire.SignedPermit, method string) (viewer, *ledger.View, error) {
+// If it is to see all, its signer must be one who does.
+func (s *Server) authorize(signed *wire.SignedPermit, method string, all bool) (signer string, err error) {
 	view, err := s.ready()
 	if err != nil {
-		return viewer{}, nil, err
+		return "", err
 	}
 	who, err := s.identify(view, signed, method)
 	if err != nil {
-		return viewer{}, nil, connect.NewError(connect.CodeUnauthenticated, err)
+		return "", connect.NewError(connect.CodeUnauthenticated, err)
 	}
-	return who, view, nil
+	if all && !who.seesAll {
+		err := fmt.Errorf("only auditors and validators see other members' business, and %s is neither", who.name)
+		return "", connect.NewError(connect.CodePermissionDenied, err)
+	}
+	return who.name, nil
 }
 
 func (s *Server) identify(view *ledger.View, signed *wire.SignedPermit, method string) (viewer, error) {
@@ -63,17 +68,9 @@ func (s *Server) identify(view *ledger.View, signed *wire.SignedPermit, method s
 	return who, nil
 }
 
-func (s *Server) authorizeAll(signed *wire.SignedPermit, method string) error {
-	who, _, err := s.authorize(signed, method)
-	if err == nil && !who.seesAll {
-		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s is for auditors and validators, and %s is neither", method, who.name))
-	}
-	return err
-}
-
 // Inspect implements the service.
 func (s *Server) Inspect(ctx context.Context, req *connect.Request[wire.InspectRequest]) (*connect.Response[wire.Inspection], error) {
-	if _, _, err := s.authorize(req.Msg.Permit, "Inspect"); err != nil {
+	if _, err := s.authorize(req.Msg.Permit, "Inspect", false); err != nil {
 		return nil, err
 	}
 	inspection, err := s.config.Backend.Inspect(ctx)
@@ -85,7 +82,7 @@ func (s *Server) Inspect(ctx context.Context, req *connect.Request[wire.InspectR
 
 // Holds implements the service.
 func (s *Server) Holds(ctx context.Context, req *connect.Request[wire.HoldsRequest]) (*connect.Response[wire.HoldsResponse], error) {
-	if err := s.authorizeAll(req.Msg.Permit, "Holds"); err != nil {
+	if _, err := s.authorize(req.Msg.Permit, "Holds", true); err != nil {
 		return nil, err
 	}
 	holds, err := s.config.Backend.Holds(ctx, req.Msg.Key, req.Msg.Root)
@@ -100,7 +97,7 @@ func (s *Server) Holds(ctx context.Context, req *connect.Request[wire.HoldsReque
 func (s *Server) Export(
 	ctx context.Context, req *connect.Request[wire.ExportRequest], stream *connect.ServerStream[wire.ExportResponse],
 ) error {
-	if err := s.authorizeAll(req.Msg.Permit, "Export"); err != nil {
+	if _, err := s.authorize(req.Msg.Permit, "Export", true); err != nil {
 		return err
 	}
 	var (

@@ -15,6 +15,9 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
+// ErrMethodName refuses a string that could name no method.
+var ErrMethodName = errors.New("a method is written ledger/contract.method")
+
 // Call is one well-formed attempt of a call.
 type Call struct {
 	*wire.Call
@@ -72,7 +75,7 @@ func OpenCall(consortium, encoded []byte) (*wire.Call, error) {
 // CheckCall refuses a call with a bad name, or one that is past a limit.
 func CheckCall(call *wire.Call) error {
 	if _, _, _, ok := SplitMethod(call.Method); !ok {
-		return fmt.Errorf("method %.200q must be written ledger/contract.method", call.Method)
+		return fmt.Errorf("%w, not %.200q", ErrMethodName, call.Method)
 	}
 	switch {
 	case len(call.Args) > limits.ArgsBytes:

@@ -67,7 +67,7 @@ type ValidatorServiceClient interface {
 	// Session is Submit without end. It replies to the first request at once, and at least every 100 ms while it owes
 	// an answer. It follows every commit until it is applied.
 	Session(context.Context) *connect.BidiStreamForClient[wire.SubmitRequest, wire.Update]
-	// History waits for, and returns, the outcomes and events that the signer may see.
+	// History waits for, and returns, the outcomes and events of the calls that the signer signed.
 	History(context.Context, *connect.Request[wire.HistoryRequest]) (*connect.Response[wire.HistoryResponse], error)
 	// Inspect is for members and validators.
 	Inspect(context.Context, *connect.Request[wire.InspectRequest]) (*connect.Response[wire.Inspection], error)
@@ -202,7 +202,7 @@ type ValidatorServiceHandler interface {
 	// Session is Submit without end. It replies to the first request at once, and at least every 100 ms while it owes
 	// an answer. It follows every commit until it is applied.
 	Session(context.Context, *connect.BidiStream[wire.SubmitRequest, wire.Update]) error
-	// History waits for, and returns, the outcomes and events that the signer may see.
+	// History waits for, and returns, the outcomes and events of the calls that the signer signed.
 	History(context.Context, *connect.Request[wire.HistoryRequest]) (*connect.Response[wire.HistoryResponse], error)
 	// Inspect is for members and validators.
 	Inspect(context.Context, *connect.Request[wire.InspectRequest]) (*connect.Response[wire.Inspection], error)

@@ -1,0 +1,241 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	// witnesses is how many validators must have covered a stretch of history, so that an honest one has.
+	witnesses = limits.Faulty + 1
+	// pageGrace is how long more pages are awaited once there are enough, in case a liar's is short.
+	pageGrace = 30 * time.Millisecond
+	pageWait  = 5 * time.Second
+	pagePause = 200 * time.Millisecond
+)
+
+// Range says which part of a ledger's history is wanted.
+type Range struct {
+	// From is an entry's Next, to resume after it. Zero means the oldest that the validators keep.
+	From Cursor
+	// Follow waits for more, through outages, instead of stopping at the present.
+	Follow bool
+	// Everyone is for auditors: every call, and not only those that the signer signed.
+	Everyone bool
+}
+
+// Entry is an outcome, on its root ledger, or an event, on the ledger whose contract emitted it.
+type Entry struct {
+	receipt.Statement
+}
+
+func (e Entry) cursor() Cursor { return Cursor{e.Header().Height, e.Index()} }
+
+// Next is the cursor that resumes after this entry.
+func (e Entry) Next() Cursor { return Cursor{e.Header().Height, e.Index() + 1} }
+
+// History yields, in order and each once, the outcomes and events of the calls that a member signed. It ends at the
+// first error. A certificate cannot show that nothing was left out, so every stretch is the union of what at least three
+// validators say it holds.
+func (c *Client) History(ctx context.Context, signer Signer, ledger string, span Range) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		h := &history{client: c, signer: signer, ledger: ledger, Range: span, anywhere: span.From == Cursor{}}
+		if err := h.run(ctx, yield); err != nil {
+			yield(Entry{}, err)
+		}
+	}
+}
+
+type history struct {
+	Range
+	client *Client
+	signer Signer
+	ledger string
+	// anywhere is set while From may still move up to what the validators keep.
+	anywhere bool
+}
+
+func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error {
+	// Any ordered answer shows, with a certificate, how far the ledger has come and who its validators are.
+	fresh, err := h.client.Status(ctx, h.signer, h.ledger, h.signer.Name, "-")
+	if err != nil {
+		return err
+	}
+	present := fresh.Statement.Header().Height
+	for progressAt := time.Now(); h.Follow || h.From.Height < present; {
+		from := h.From
+		entries, err := h.advance(ctx)
+		for _, entry := range entries {
+			if !yield(entry, nil) {
+				return nil
+			}
+		}
+		switch {
+		case h.From != from:
+			progressAt = time.Now()
+		case errors.Is(err, ErrRejected):
+			return err
+		case h.client.ctx.Err() != nil:
+			return refused(contract.Unavailable, h.ledger, errClosed)
+		case !h.Follow && time.Since(progressAt) > DefaultPatience:
+			return cmp.Or(err, error(refused(contract.Unavailable, h.ledger, errNoAnswer)))
+		default:
+			if err := h.pause(ctx, err); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (h *history) pause(ctx context.Context, trouble error) error {
+	if trouble != nil {
+		h.client.discover(ctx, h.ledger)
+	}
+	select {
+	case <-time.After(pagePause):
+		return nil
+	case <-ctx.Done():
+		return refused(contract.Unavailable, h.ledger, context.Cause(ctx))
+	}
+}
+
+// page is one validator's account of a stretch that begins at From.
+type page struct {
+	entries []Entry
+	next    Cursor
+	oldest  uint64
+	err     error
+}
+
+// tally is the pages of one round, by what they say.
+type tally struct {
+	covered []page
+	pruned  []uint64
+	denied  []error
+	trouble error
+}
+
+// advance asks every validator, and moves From as far as it safely can.
+func (h *history) advance(ctx context.Context) ([]Entry, error) {
+	t, err := h.poll(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(t.covered) >= witnesses:
+		return h.merge(t.covered), nil
+	case len(t.denied) >= witnesses:
+		return nil, t.denied[0]
+	case len(t.pruned) < witnesses:
+		return nil, t.trouble
+	}
+	// Two more say as much or more, so this is no higher than an honest validator's.
+	slices.Sort(t.pruned)
+	oldest := t.pruned[min(limits.Faulty, len(t.pruned)-witnesses)]
+	if h.anywhere {
+		h.From = Cursor{Height: oldest}
+		return nil, nil
+	}
+	if len(t.pruned)+len(t.covered) < limits.Quorum {
+		return nil, t.trouble
+	}
+	return nil, rejected(CodePruned, h.ledger, fmt.Errorf("history at %v has been pruned; it now begins at about height %d", h.From, oldest))
+}
+
+func (h *history) poll(ctx context.Context) (t tally, err error) {
+	validators, err := h.client.Validators(h.ledger)
+	if err != nil {
+		return t, err
+	}
+	permit, err := validators[0].permit(h.signer, "History")
+	if err != nil {
+		return t, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*pageWait)
+	defer cancel()
+	pages, from := make(chan page, len(validators)), h.From
+	for _, validator := range validators {
+		go func() { pages <- h.fetch(ctx, validator, permit, from) }()
+	}
+	var grace <-chan time.Time
+	for range validators {
+		select {
+		case p := <-pages:
+			t.add(p, from)
+		case <-grace:
+			return t, nil
+		}
+		if grace == nil && (max(len(t.covered), len(t.denied)) >= witnesses || len(t.pruned) >= limits.Quorum) {
+			grace = time.After(pageGrace)
+		}
+	}
+	return t, nil
+}
+
+func (t *tally) add(p page, from Cursor) {
+	switch {
+	case errors.Is(p.err, ErrRejected):
+		t.denied = append(t.denied, p.err)
+	case p.err != nil:
+		t.trouble = p.err
+	case p.next.Compare(from) > 0:
+		t.covered = append(t.covered, p)
+	case p.oldest > from.Height:
+		t.pruned = append(t.pruned, p.oldest)
+	}
+}
+
+func (h *history) fetch(ctx context.Context, v *Validator, permit *wire.SignedPermit, from Cursor) page {
+	trust := h.client.Trust()
+	reply, err := unary(ctx, v, v.conn.History, &wire.HistoryRequest{
+		Permit:   permit,
+		From:     &wire.Position{Height: from.Height, Index: from.Index},
+		Epoch:    trust.Validators(h.ledger).Epoch,
+		WaitMs:   uint32(pageWait.Milliseconds()),
+		Everyone: h.Everyone,
+	})
+	if err != nil {
+		return page{err: err}
+	}
+	p := page{next: Cursor{reply.Next.GetHeight(), reply.Next.GetIndex()}, oldest: reply.Oldest}
+	for _, excerpt := range reply.Excerpts {
+		statements, err := trust.Open(h.ledger, excerpt)
+		if err != nil {
+			return page{err: v.failure(err)}
+		}
+		for _, statement := range statements {
+			if request.InHistory(statement.Leaf, h.signer.Name, h.Everyone) {
+				p.entries = append(p.entries, Entry{statement})
+			}
+		}
+	}
+	return p
+}
+
+// merge returns the union of the pages, as far as enough of them reach.
+func (h *history) merge(pages []page) []Entry {
+	slices.SortFunc(pages, func(a, b page) int { return b.next.Compare(a.next) })
+	from, next := h.From, pages[witnesses-1].next
+	var entries []Entry
+	for _, p := range pages {
+		for _, entry := range p.entries {
+			if at := entry.cursor(); at.Compare(from) >= 0 && at.Compare(next) < 0 {
+				entries = append(entries, entry)
+			}
+		}
+	}
+	h.From, h.anywhere = next, false
+	slices.SortFunc(entries, func(a, b Entry) int { return a.cursor().Compare(b.cursor()) })
+	return slices.CompactFunc(entries, func(a, b Entry) bool { return a.cursor() == b.cursor() })
+}
