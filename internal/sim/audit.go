@@ -80,12 +80,13 @@ func (n *node) checkCaps(holds []*wire.HoldDetail) {
 	}
 }
 
+// checkLease allows for logical time standing still, for up to the lead's slack, after a stamp from a faster clock.
 func (n *node) checkLease(h *wire.HoldDetail) {
 	var longestMs int64
 	for _, a := range n.world.byID[h.Id].attempts {
 		longestMs = max(longestMs, a.deadlineMs-a.startedMs)
 	}
-	if h.Mode == hold.SharedLock.String() && h.AgeMs > longestMs+limits.LeaseGraceMs+slackMs {
+	if h.Mode == hold.SharedLock.String() && h.AgeMs > longestMs+limits.LeaseGraceMs+limits.LeadSlackMs+limits.SweepMs {
 		n.world.violate(Lease, "%s has held %s for %s for %d ms", n.Name, h.Key, h.Id, h.AgeMs)
 	}
 }
