@@ -45,7 +45,8 @@ func sourceFlags(command *cobra.Command) *source {
 	command.Flags().AddFlagSet(s.shape)
 	command.MarkFlagsMutuallyExclusive("workload", "name")
 	s.shape.VisitAll(func(flag *pflag.Flag) { command.MarkFlagsMutuallyExclusive("workload", flag.Name) })
-	cobra.CheckErr(command.RegisterFlagCompletionFunc("name", cobra.FixedCompletions(mixNames(), cobra.ShellCompDirectiveNoFileComp)))
+	names := cobra.FixedCompletions(mixNames(), cobra.ShellCompDirectiveNoFileComp)
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("name", names))
 	return s
 }
 

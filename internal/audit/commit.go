@@ -1,6 +1,6 @@
 package audit
 
-import "math"
+import "slices"
 
 // commit is a call that committed.
 type commit struct {
@@ -53,7 +53,7 @@ func (c *commit) precedes(other *commit) { c.later = append(c.later, other) }
 
 // fold reports whether the commit was over by this moment, and if so takes it out of the serial order.
 func (c *commit) fold(ms float64) bool {
-	if c.folded = c.replayed && math.Max(c.savedMs, c.appliedMs) < ms; c.folded {
+	if c.folded = c.replayed && max(c.savedMs, c.appliedMs) < ms; c.folded {
 		c.later = nil
 	}
 	return c.folded
@@ -74,8 +74,7 @@ func narrow(commits []*commit) []*commit {
 			c.misplaced, misplaced = true, append(misplaced, c)
 		}
 	}
-	for i := len(order) - 1; i >= 0; i-- {
-		c := order[i]
+	for _, c := range slices.Backward(order) {
 		for _, next := range c.later {
 			c.savedMs = min(c.savedMs, next.savedMs)
 		}

@@ -10,7 +10,8 @@ func (b *books) grounds(asked *workload.Line, during span) codes {
 	}
 	if faults != 0 {
 		// A faulty call may meet a business rule before its fault is noticed.
-		return faults | notOwner | encumbered | embargoed | insufficient | invalid | (unauthorized | notFound).when(c.method == workload.Repay)
+		faults |= (unauthorized | notFound).when(c.method == workload.Repay)
+		return faults | notOwner | encumbered | embargoed | insufficient | invalid
 	}
 	var grounds codes
 	var bps, rate int64

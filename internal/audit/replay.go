@@ -36,11 +36,15 @@ type numbering[V any] struct {
 }
 
 var (
-	versions = numbering[title]{"version", func(t title) int64 { return t.version }, func(c *commit) int64 { return c.claimed.Version }}
+	versions = numbering[title]{
+		"version", func(t title) int64 { return t.version }, func(c *commit) int64 { return c.claimed.Version },
+	}
 	editions = numbering[workload.Tariff]{
 		"edition", func(t workload.Tariff) int64 { return t.Edition }, func(c *commit) int64 { return c.claimed.Edition },
 	}
-	ticks = numbering[workload.Rate]{"tick", func(r workload.Rate) int64 { return r.Tick }, func(c *commit) int64 { return c.claimed.Tick }}
+	ticks = numbering[workload.Rate]{
+		"tick", func(r workload.Rate) int64 { return r.Tick }, func(c *commit) int64 { return c.claimed.Tick },
+	}
 )
 
 func (a *Auditor) placeWriters(arrivedMs float64) {
@@ -144,7 +148,8 @@ func (a *Auditor) expectedResult(c *commit, e *effects) string {
 	}
 	switch c.method {
 	case workload.Sell:
-		return fmt.Sprintf(`{"cost":%s,"duty":%s,"edition":%d,"premium":%s,"tick":%d,"version":%d}`, e.cost, e.duty, edition, e.premium, tick, version)
+		return fmt.Sprintf(`{"cost":%s,"duty":%s,"edition":%d,"premium":%s,"tick":%d,"version":%d}`,
+			e.cost, e.duty, edition, e.premium, tick, version)
 	case workload.Finance:
 		return fmt.Sprintf(`{"duty":%s,"edition":%d,"premium":%s,"version":%d}`, e.duty, edition, e.premium, version)
 	case workload.Repay:

@@ -61,7 +61,7 @@ func (a *Auditor) CheckState(state *jsonl.Reader) error {
 	}
 	for _, ledger := range a.workload.Genesis.Ledgers() {
 		if expected := a.books.expectedKeys(ledger); found[ledger] != expected {
-			a.wrong("wrong final state", "%s has %d keys, which are not the %d that it should have", ledger, found[ledger].count, expected.count)
+			a.wrong("wrong final state", "%s has %d keys, and not the right %d", ledger, found[ledger].count, expected.count)
 		}
 	}
 	return nil

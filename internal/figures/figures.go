@@ -159,8 +159,9 @@ func newSample(asked *workload.Line, answer *history.Line) sample {
 	if answer.Commit != nil {
 		endMs = answer.AppliedMs
 	}
-	s := sample{atMs: float32(asked.AtMs), waitMs: float32(endMs - asked.AtMs), outcome: outcomes[answer.Outcome], method: readMethod}
+	s := sample{atMs: float32(asked.AtMs), waitMs: float32(endMs - asked.AtMs), outcome: outcomes[answer.Outcome]}
 	if asked.Read != "" {
+		s.method = readMethod
 		return s
 	}
 	_, name := workload.SplitRegion(asked.Call)
@@ -193,7 +194,8 @@ func (t *Tally) Figures() *Figures {
 		f.Calls[methods[index].name] = summarize(samples)
 	}
 	if submitted := groupBy(deals, func(s sample) int { return int(s.submitter) }); len(submitted) > 0 {
-		busiest := slices.MaxFunc(slices.Sorted(maps.Keys(submitted)), func(a, b int) int { return len(submitted[a]) - len(submitted[b]) })
+		byDeals := func(a, b int) int { return len(submitted[a]) - len(submitted[b]) }
+		busiest := slices.MaxFunc(slices.Sorted(maps.Keys(submitted)), byDeals)
 		f.Busiest, f.BusiestDeals = workload.Members[busiest], summarize(submitted[busiest])
 		f.OthersDeals = summarize(where(deals, func(s sample) bool { return int(s.submitter) != busiest }))
 	}

@@ -155,7 +155,8 @@ func (g *generator) repay(home *region, loan holding) {
 	g.call(home.Name(Repay), args, signer(loan.owner))
 	g.readBack(func() []string {
 		return []string{
-			route.name(CargoKey + cargoName(loan.cargo)), route.name(LoanKey + cargoName(loan.cargo)), route.balance(loan.owner, currency),
+			route.name(CargoKey + cargoName(loan.cargo)), route.name(LoanKey + cargoName(loan.cargo)),
+			route.balance(loan.owner, currency),
 		}
 	})
 }
