@@ -1,0 +1,140 @@
+package relay
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/wire"
+)
+
+// inbox is the checked part of one incoming stream that the ledger has not executed yet.
+type inbox struct {
+	executed *ledger.Peer
+	// handovers lead from the executed epoch to validators.
+	handovers  []*wire.Certificate
+	validators *wire.ValidatorSet
+	// batches follow the executed ones without a gap, and evidence proves them all to those validators.
+	batches  []batch
+	bytes    int
+	evidence evidence
+
+	proposed   progress
+	proposedAt time.Time
+	// awaited is what the leader should have put in a block by now, given that it could have since awaitedAt.
+	awaited   progress
+	awaitedAt time.Time
+}
+
+type batch struct {
+	bytes []byte
+	stream.Hashes
+}
+
+type evidence struct {
+	certificate *wire.Certificate
+	head        *wire.Proof
+	later       [][]byte
+}
+
+func (in *inbox) received() progress {
+	return progress{in.executed.Received, in.executed.Validators.GetEpoch()}
+}
+
+func (in *inbox) held() progress {
+	return progress{in.executed.Received + uint64(len(in.batches)), in.validators.GetEpoch()}
+}
+
+func (in *inbox) holding() bool {
+	return len(in.batches) > 0 || len(in.handovers) > 0
+}
+
+func (in *inbox) chain() []byte {
+	if len(in.batches) == 0 {
+		return in.executed.Chain
+	}
+	return in.batches[len(in.batches)-1].Chain
+}
+
+// advance drops what the ledger has executed, and whatever it would now refuse.
+func (in *inbox) advance(executed *ledger.Peer) {
+	if len(in.batches) > 0 && executed.Received > in.executed.Received {
+		done := min(executed.Received-in.executed.Received, uint64(len(in.batches)))
+		if !bytes.Equal(in.batches[done-1].Chain, executed.Chain) {
+			done = uint64(len(in.batches))
+		}
+		in.drop(int(done))
+	}
+	in.executed = executed
+	epoch, known := executed.Validators.GetEpoch(), in.validators.GetEpoch()
+	if epoch < known {
+		in.handovers = in.handovers[len(in.handovers)-int(known-epoch):]
+		return
+	}
+	if epoch > known {
+		in.drop(len(in.batches))
+	}
+	in.handovers, in.validators = nil, executed.Validators
+}
+
+func (in *inbox) drop(count int) {
+	for _, b := range in.batches[:count] {
+		in.bytes -= len(b.bytes)
+	}
+	in.batches = slices.Delete(in.batches, 0, count)
+	if len(in.batches) == 0 {
+		in.evidence = evidence{}
+	}
+}
+
+// handOver follows the source to a later epoch. What its retired keys certified no longer counts.
+func (in *inbox) handOver(handovers []*wire.Certificate, validators *wire.ValidatorSet) {
+	in.handovers, in.validators = append(in.handovers, handovers...), validators
+	in.drop(len(in.batches))
+	in.proposed = progress{}
+}
+
+// extend adds a checked run of batches, of which the ledger may meanwhile have executed some.
+func (in *inbox) extend(after uint64, batches []batch, proof evidence) {
+	held := in.held().sequence
+	if after > held || after+uint64(len(batches)) <= held {
+		return
+	}
+	for _, b := range batches[held-after:] {
+		in.batches, in.bytes = append(in.batches, b), in.bytes+len(b.bytes)
+	}
+	in.evidence = proof
+}
+
+// delivery returns what is held past a point, as far as it fits in a budget, or nil. It also returns where that ends.
+func (in *inbox) delivery(after progress, budget int) (*wire.Delivery, progress) {
+	end := progress{max(after.sequence, in.executed.Received), in.validators.GetEpoch()}
+	d := &wire.Delivery{Handovers: slices.Clone(in.handovers)}
+	if end.sequence < in.held().sequence {
+		d.Certificate, d.Head, d.First = in.evidence.certificate, in.evidence.head, end.sequence+1
+		for _, b := range in.batches[end.sequence-in.executed.Received:] {
+			if budget -= len(b.bytes); budget >= 0 {
+				d.Batches = append(d.Batches, b.bytes)
+			} else {
+				d.Later = append(d.Later, b.Digest)
+			}
+		}
+		d.Later = append(d.Later, in.evidence.later...)
+		end.sequence += uint64(len(d.Batches))
+	}
+	switch {
+	case len(d.Batches) > 0:
+		return d, end
+	case len(d.Handovers) > 0 && after.epoch < end.epoch:
+		return &wire.Delivery{Handovers: d.Handovers}, end
+	}
+	return nil, after
+}
+
+// unproposed reports whether there is something that no block under way has taken.
+func (in *inbox) unproposed() bool {
+	return len(in.batches) > 0 && in.proposed.sequence < in.held().sequence ||
+		len(in.handovers) > 0 && in.proposed.epoch < in.held().epoch
+}

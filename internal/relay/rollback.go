@@ -1,0 +1,71 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/certify"
+	"harbourline.example/calltree/internal/mesh"
+	"harbourline.example/calltree/wire"
+)
+
+// ErrRolledBack means that the whole ledger was restored to a point behind what another ledger has seen from it.
+var ErrRolledBack = errors.New("this ledger has been rolled back")
+
+const timelineMoments = 1024
+
+// timeline is the newest block, and the latest few that followed a pause.
+//
+// A ledger's time never goes back. So if a block of ours is no higher than a certified header but later, that header is
+// not in our history. A restored ledger's first new block is such a block for every header that was lost, and it follows
+// a pause. A validator that is merely behind has no such block.
+type timeline []moment
+
+type moment struct {
+	height     uint64
+	timeMs     int64
+	afterPause bool
+}
+
+func (t *timeline) record(height uint64, timeMs int64) {
+	const pauseMs = 250
+	moments := *t
+	next := moment{height: height, timeMs: timeMs}
+	if last := len(moments) - 1; last >= 0 {
+		next.afterPause = timeMs-moments[last].timeMs >= pauseMs
+		if !moments[last].afterPause {
+			moments = moments[:last]
+		}
+	}
+	*t = append(moments[max(0, len(moments)-timelineMoments):], next)
+}
+
+func (t timeline) excludes(header *wire.Header) bool {
+	return slices.ContainsFunc(t, func(m moment) bool { return m.height <= header.GetHeight() && m.timeMs > header.GetTimeMs() })
+}
+
+// checkRollback stops the relay if a peer shows a certificate of this ledger that is not in its history. Only the
+// current epoch's keys are believed, since retired ones may have been kept.
+func (r *Relay) checkRollback(from mesh.Peer, latest *wire.Certificate) {
+	r.mu.Lock()
+	validators := r.view.Validators
+	header, err := certify.ParseHeader(r.config.Consortium, validators.GetLedger(), latest.GetHeader())
+	suspicious := err == nil && header.GetEpoch() == validators.GetEpoch() && r.timeline.excludes(header)
+	r.mu.Unlock()
+	if !suspicious {
+		return
+	}
+	if _, err := certify.Open(r.config.Verifier, r.config.Consortium, validators, latest); err != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.shun(from, err)
+		return
+	}
+	select {
+	case r.halt <- fmt.Errorf("%w: %s has seen its block %d of %s, which is not in this history", ErrRolledBack,
+		from.Ledger, header.GetHeight(), time.UnixMilli(header.GetTimeMs()).UTC().Format(time.RFC3339)):
+	default:
+	}
+}
