@@ -66,7 +66,7 @@ type validator struct {
 func (v *validator) Send(to mesh.Key, _ mesh.Channel, message []byte) {
 	v.world.mu.Lock()
 	defer v.world.mu.Unlock()
-	v.world.flying = append(v.world.flying, packet{v, to, message, time.Now().Add(v.world.delay)})
+	v.world.flying = append(v.world.flying, packet{v, to, message, time.Now().Add(max(step, v.world.delay))})
 }
 
 type toy struct {
