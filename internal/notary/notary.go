@@ -6,7 +6,6 @@
 package notary
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -100,7 +99,7 @@ func New(config Config) *Notary {
 // Sign takes the next header, which the given set is to certify, and sends out a share if this validator is in it.
 func (n *Notary) Sign(height uint64, header []byte, set *wire.ValidatorSet) error {
 	var own *nodepb.Share
-	if Seat(set, n.Self) >= 0 {
+	if set.Seat(n.Self[:]) >= 0 {
 		signature, err := n.Keys.Sign(set.GetScheme(), header)
 		if err != nil {
 			return fmt.Errorf("signing header %d: %w", height, err)
@@ -257,9 +256,4 @@ func (n *Notary) broadcast(notice *nodepb.Notice) {
 func encode(notice *nodepb.Notice) []byte {
 	message, _ := proto.Marshal(notice) // It has no strings, which alone can make this fail.
 	return message
-}
-
-// Seat returns the seat of a node key in a set, or -1.
-func Seat(set *wire.ValidatorSet, key order.NodeKey) int {
-	return slices.IndexFunc(set.GetValidators(), func(v *wire.Validator) bool { return bytes.Equal(v.GetNodeKey(), key[:]) })
 }

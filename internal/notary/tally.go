@@ -41,7 +41,7 @@ func (t *tally) count(shares map[order.NodeKey]*nodepb.Share) (*wire.Certificate
 	dissent := map[string]int{}
 	t.gone = 0
 	for from, share := range shares {
-		seat := Seat(t.set, from)
+		seat := t.set.Seat(from[:])
 		switch {
 		case share.GetCertificate() != nil:
 			if certificate, err := t.check(from, share.GetCertificate()); certificate != nil || err != nil {

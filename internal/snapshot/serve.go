@@ -87,12 +87,12 @@ func (s *Server) Add(height uint64, state *store.Snapshot) (oldest uint64) {
 }
 
 // Run answers requests until the context ends.
-func (s *Server) Run(ctx context.Context) {
+func (s *Server) Run(ctx context.Context) error {
 	defer s.workers.Wait()
 	for {
 		select {
 		case <-ctx.Done():
-			return
+			return nil
 		case request := <-s.inbox:
 			switch step := request.GetStep().(type) {
 			case *nodepb.Transfer_List:

@@ -24,19 +24,14 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Offer is input for a block, on its way to the leader.
+// Offer is clients' requests on their way to the leader.
 type Offer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last block that the sender has executed.
-	Height  uint64        `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Calls   [][]byte      `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`
-	Queries [][]byte      `protobuf:"bytes,3,rep,name=queries,proto3" json:"queries,omitempty"`
-	Decrees [][]byte      `protobuf:"bytes,4,rep,name=decrees,proto3" json:"decrees,omitempty"`
-	Reading *wire.Reading `protobuf:"bytes,5,opt,name=reading,proto3" json:"reading,omitempty"`
-	// The sender is about to propose, and lacks fresh readings.
-	WantsReadings bool `protobuf:"varint,6,opt,name=wants_readings,json=wantsReadings,proto3" json:"wants_readings,omitempty"`
-	// The sender has just started, and has no certified block to show to other ledgers.
-	WantsBlock    bool `protobuf:"varint,7,opt,name=wants_block,json=wantsBlock,proto3" json:"wants_block,omitempty"`
+	Height        uint64   `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Calls         [][]byte `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`
+	Queries       [][]byte `protobuf:"bytes,3,rep,name=queries,proto3" json:"queries,omitempty"`
+	Decrees       [][]byte `protobuf:"bytes,4,rep,name=decrees,proto3" json:"decrees,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,21 +94,63 @@ func (x *Offer) GetDecrees() [][]byte {
 	return nil
 }
 
-func (x *Offer) GetReading() *wire.Reading {
+// Pulse is the sender's clock.
+type Pulse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Reading *wire.Reading          `protobuf:"bytes,1,opt,name=reading,proto3" json:"reading,omitempty"`
+	// The sender is about to propose, and lacks fresh readings.
+	WantsReadings bool `protobuf:"varint,2,opt,name=wants_readings,json=wantsReadings,proto3" json:"wants_readings,omitempty"`
+	// The sender has just started, and has no certified block to show to other ledgers.
+	WantsBlock    bool `protobuf:"varint,3,opt,name=wants_block,json=wantsBlock,proto3" json:"wants_block,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pulse) Reset() {
+	*x = Pulse{}
+	mi := &file_calltree_node_v1_node_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pulse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pulse) ProtoMessage() {}
+
+func (x *Pulse) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_node_v1_node_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
+func (*Pulse) Descriptor() ([]byte, []int) {
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Pulse) GetReading() *wire.Reading {
 	if x != nil {
 		return x.Reading
 	}
 	return nil
 }
 
-func (x *Offer) GetWantsReadings() bool {
+func (x *Pulse) GetWantsReadings() bool {
 	if x != nil {
 		return x.WantsReadings
 	}
 	return false
 }
 
-func (x *Offer) GetWantsBlock() bool {
+func (x *Pulse) GetWantsBlock() bool {
 	if x != nil {
 		return x.WantsBlock
 	}
@@ -132,7 +169,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[1]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -144,7 +181,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[1]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -157,7 +194,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{1}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Notice) GetShares() []*Share {
@@ -191,7 +228,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[2]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +240,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[2]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +253,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{2}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Share) GetHeight() uint64 {
@@ -272,7 +309,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[3]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +321,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[3]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +334,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{3}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Transfer) GetStep() isTransfer_Step {
@@ -412,7 +449,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[4]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +461,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[4]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +474,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Held) GetHeights() []uint64 {
@@ -460,7 +497,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[5]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +509,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[5]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +522,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Vouch) GetManifest() []byte {
@@ -524,7 +561,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[6]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +573,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[6]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +586,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Manifest) GetVersion() uint32 {
@@ -598,7 +635,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[7]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +647,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[7]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +660,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Part) GetHeight() uint64 {
@@ -663,7 +700,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[8]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +712,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[8]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +725,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Checkpoint) GetConsortium() []byte {
@@ -736,7 +773,7 @@ type Anchor struct {
 
 func (x *Anchor) Reset() {
 	*x = Anchor{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[9]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +785,7 @@ func (x *Anchor) String() string {
 func (*Anchor) ProtoMessage() {}
 
 func (x *Anchor) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[9]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +798,7 @@ func (x *Anchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Anchor.ProtoReflect.Descriptor instead.
 func (*Anchor) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Anchor) GetAgreed() []byte {
@@ -792,7 +829,7 @@ type Archived struct {
 
 func (x *Archived) Reset() {
 	*x = Archived{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +841,7 @@ func (x *Archived) String() string {
 func (*Archived) ProtoMessage() {}
 
 func (x *Archived) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +854,7 @@ func (x *Archived) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archived.ProtoReflect.Descriptor instead.
 func (*Archived) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Archived) GetHeight() uint64 {
@@ -852,15 +889,16 @@ var File_calltree_node_v1_node_proto protoreflect.FileDescriptor
 
 const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcalltree/node/v1/node.proto\x12\x10calltree.node.v1\x1a\x17calltree/v1/block.proto\"\xe1\x01\n" +
+	"\x1bcalltree/node/v1/node.proto\x12\x10calltree.node.v1\x1a\x17calltree/v1/block.proto\"i\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05calls\x18\x02 \x03(\fR\x05calls\x12\x18\n" +
 	"\aqueries\x18\x03 \x03(\fR\aqueries\x12\x18\n" +
-	"\adecrees\x18\x04 \x03(\fR\adecrees\x12.\n" +
-	"\areading\x18\x05 \x01(\v2\x14.calltree.v1.ReadingR\areading\x12%\n" +
-	"\x0ewants_readings\x18\x06 \x01(\bR\rwantsReadings\x12\x1f\n" +
-	"\vwants_block\x18\a \x01(\bR\n" +
+	"\adecrees\x18\x04 \x03(\fR\adecrees\"\x7f\n" +
+	"\x05Pulse\x12.\n" +
+	"\areading\x18\x01 \x01(\v2\x14.calltree.v1.ReadingR\areading\x12%\n" +
+	"\x0ewants_readings\x18\x02 \x01(\bR\rwantsReadings\x12\x1f\n" +
+	"\vwants_block\x18\x03 \x01(\bR\n" +
 	"wantsBlock\"Q\n" +
 	"\x06Notice\x12/\n" +
 	"\x06shares\x18\x01 \x03(\v2\x17.calltree.node.v1.ShareR\x06shares\x12\x16\n" +
@@ -925,32 +963,33 @@ func file_calltree_node_v1_node_proto_rawDescGZIP() []byte {
 	return file_calltree_node_v1_node_proto_rawDescData
 }
 
-var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_calltree_node_v1_node_proto_goTypes = []any{
 	(*Offer)(nil),            // 0: calltree.node.v1.Offer
-	(*Notice)(nil),           // 1: calltree.node.v1.Notice
-	(*Share)(nil),            // 2: calltree.node.v1.Share
-	(*Transfer)(nil),         // 3: calltree.node.v1.Transfer
-	(*Held)(nil),             // 4: calltree.node.v1.Held
-	(*Vouch)(nil),            // 5: calltree.node.v1.Vouch
-	(*Manifest)(nil),         // 6: calltree.node.v1.Manifest
-	(*Part)(nil),             // 7: calltree.node.v1.Part
-	(*Checkpoint)(nil),       // 8: calltree.node.v1.Checkpoint
-	(*Anchor)(nil),           // 9: calltree.node.v1.Anchor
-	(*Archived)(nil),         // 10: calltree.node.v1.Archived
-	(*wire.Reading)(nil),     // 11: calltree.v1.Reading
-	(*wire.Certificate)(nil), // 12: calltree.v1.Certificate
+	(*Pulse)(nil),            // 1: calltree.node.v1.Pulse
+	(*Notice)(nil),           // 2: calltree.node.v1.Notice
+	(*Share)(nil),            // 3: calltree.node.v1.Share
+	(*Transfer)(nil),         // 4: calltree.node.v1.Transfer
+	(*Held)(nil),             // 5: calltree.node.v1.Held
+	(*Vouch)(nil),            // 6: calltree.node.v1.Vouch
+	(*Manifest)(nil),         // 7: calltree.node.v1.Manifest
+	(*Part)(nil),             // 8: calltree.node.v1.Part
+	(*Checkpoint)(nil),       // 9: calltree.node.v1.Checkpoint
+	(*Anchor)(nil),           // 10: calltree.node.v1.Anchor
+	(*Archived)(nil),         // 11: calltree.node.v1.Archived
+	(*wire.Reading)(nil),     // 12: calltree.v1.Reading
+	(*wire.Certificate)(nil), // 13: calltree.v1.Certificate
 }
 var file_calltree_node_v1_node_proto_depIdxs = []int32{
-	11, // 0: calltree.node.v1.Offer.reading:type_name -> calltree.v1.Reading
-	2,  // 1: calltree.node.v1.Notice.shares:type_name -> calltree.node.v1.Share
-	12, // 2: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
-	4,  // 3: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
-	5,  // 4: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
-	7,  // 5: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
-	7,  // 6: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
-	9,  // 7: calltree.node.v1.Checkpoint.anchor:type_name -> calltree.node.v1.Anchor
-	12, // 8: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
+	12, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
+	3,  // 1: calltree.node.v1.Notice.shares:type_name -> calltree.node.v1.Share
+	13, // 2: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
+	5,  // 3: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
+	6,  // 4: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
+	8,  // 5: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
+	8,  // 6: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
+	10, // 7: calltree.node.v1.Checkpoint.anchor:type_name -> calltree.node.v1.Anchor
+	13, // 8: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -963,7 +1002,7 @@ func file_calltree_node_v1_node_proto_init() {
 	if File_calltree_node_v1_node_proto != nil {
 		return
 	}
-	file_calltree_node_v1_node_proto_msgTypes[3].OneofWrappers = []any{
+	file_calltree_node_v1_node_proto_msgTypes[4].OneofWrappers = []any{
 		(*Transfer_List)(nil),
 		(*Transfer_Held)(nil),
 		(*Transfer_Pin)(nil),
@@ -977,7 +1016,7 @@ func file_calltree_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_node_v1_node_proto_rawDesc), len(file_calltree_node_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

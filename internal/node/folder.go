@@ -1,0 +1,129 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// format is the version of everything in a validator's folder. It is kept in a file's name, where no damage to the
+// contents of files can make a newer folder look like a broken one.
+const (
+	format       = 1
+	formatPrefix = "format-"
+)
+
+// What a validator's folder holds.
+const (
+	stateDir    = "state"
+	incomingDir = "state.incoming" // being imported or fetched
+	discardDir  = "state.discarded"
+	orderDir    = "order"
+	archiveDir  = "archive"
+	lockFile    = "lock"
+)
+
+type folder struct {
+	dir  string
+	lock io.Closer
+}
+
+func openFolder(dir string) (*folder, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		suffix, marker := strings.CutPrefix(entry.Name(), formatPrefix)
+		if found, err := strconv.Atoi(suffix); marker && err == nil && found > format {
+			return nil, fmt.Errorf("the data in %s is of format %d, and this binary reads up to %d: run a newer one", dir, found, format)
+		}
+	}
+	f := &folder{dir: dir}
+	if f.lock, err = vfs.Default.Lock(f.path(lockFile)); err != nil {
+		return nil, fmt.Errorf("%s is in use by another validator: %w", dir, err)
+	}
+	marker := os.WriteFile(f.path(formatPrefix+strconv.Itoa(format)), nil, 0o600)
+	if err := errors.Join(marker, os.MkdirAll(f.path(orderDir), 0o700), f.sync(), syncDir(filepath.Dir(dir))); err != nil {
+		f.close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *folder) path(name string) string { return filepath.Join(f.dir, name) }
+
+func (f *folder) close() { _ = f.lock.Close() }
+
+func (f *folder) hasState() (bool, error) {
+	_, err := os.Stat(f.path(stateDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return true, err
+}
+
+// discardState renames the state before deleting it, so that a crash cannot leave half of it in place.
+func (f *folder) discardState() error {
+	if err := os.RemoveAll(f.path(discardDir)); err != nil {
+		return err
+	}
+	if err := os.Rename(f.path(stateDir), f.path(discardDir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := f.sync(); err != nil {
+		return err
+	}
+	return os.RemoveAll(f.path(discardDir))
+}
+
+// adoptIncoming replaces the state.
+func (f *folder) adoptIncoming() error {
+	if err := f.discardState(); err != nil {
+		return err
+	}
+	if err := os.Rename(f.path(incomingDir), f.path(stateDir)); err != nil {
+		return err
+	}
+	return f.sync()
+}
+
+func (f *folder) sync() error { return syncDir(f.dir) }
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+type diskUsage struct{ order, free uint64 }
+
+func (f *folder) usage() (diskUsage, error) {
+	disk, err := vfs.Default.GetDiskUsage(f.dir)
+	if err != nil {
+		return diskUsage{}, err
+	}
+	usage := diskUsage{free: disk.AvailBytes}
+	err = filepath.WalkDir(f.path(orderDir), func(_ string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if info, err := entry.Info(); err == nil { // The engine may have pruned it.
+			usage.order += uint64(info.Size())
+		}
+		return nil
+	})
+	return usage, err
+}

@@ -1,0 +1,141 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/jsonl"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/notary"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/snapshot"
+	"harbourline.example/calltree/internal/store"
+)
+
+// replicate keeps a replica running, and finds it a new state whenever the one on disk will not do.
+func (n *node) replicate(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if err := n.advance(ctx); err != nil && !errors.Is(err, snapshot.ErrUnavailable) {
+			return err
+		}
+	}
+	return nil
+}
+
+// advance runs a replica until it needs a new state, and tries once to get that.
+func (n *node) advance(ctx context.Context) error {
+	present, err := n.folder.hasState()
+	if err != nil {
+		return err
+	}
+	if !present {
+		return n.begin(ctx)
+	}
+	height, err := n.runReplica(ctx)
+	switch {
+	case errors.Is(err, store.ErrDamaged):
+		n.Log.Error("discarding the state, to rebuild it", "error", err)
+		return n.folder.discardState()
+	case errors.Is(err, order.ErrBehind), errors.Is(err, notary.ErrGone), errors.Is(err, errOutdated):
+		n.Log.Info("too far behind to replay blocks", "height", height, "reason", err)
+		return n.fetch(ctx, height)
+	}
+	return err
+}
+
+// begin gets a first state: from the genesis for a founder that has its file, and otherwise from the other validators.
+func (n *node) begin(ctx context.Context) error {
+	founder := n.Ledger.GetValidators().Seat(n.self[:]) >= 0
+	if !founder || len(n.Ledger.GetStateHash()) > 0 && n.StateFile == "" {
+		n.Log.Info("waiting for a snapshot from the ledger's validators", "founder", founder, "state_file", n.StateFile)
+		return n.fetch(ctx, 0)
+	}
+	return n.install(func(state *store.Store) (*nodepb.Checkpoint, error) {
+		return &nodepb.Checkpoint{Consortium: n.consortium, Ledger: n.ledgerName}, n.importState(ctx, state)
+	})
+}
+
+func (n *node) fetch(ctx context.Context, atLeast uint64) error {
+	return n.install(func(state *store.Store) (*nodepb.Checkpoint, error) { return n.fetcher.Fetch(ctx, atLeast, state) })
+}
+
+// install fills a new store beside the old one, and swaps them once it is whole.
+func (n *node) install(fill func(*store.Store) (*nodepb.Checkpoint, error)) error {
+	dir := n.folder.path(incomingDir)
+	if err := os.RemoveAll(dir); err != nil {
+		return err
+	}
+	state, err := store.Open(store.Options{Dir: dir, CacheBytes: n.CacheBytes, Log: n.Log, Failed: n.stop})
+	if err != nil {
+		return err
+	}
+	checkpoint, err := fill(state)
+	if err == nil {
+		err = commit(state, state.Freeze(), checkpoint)
+	}
+	if err = errors.Join(err, state.Close()); err != nil {
+		return err
+	}
+	n.metrics.installs.Inc()
+	n.Log.Info("installed a state", "height", checkpoint.GetHeight())
+	return n.folder.adoptIncoming()
+}
+
+func commit(state *store.Store, writes *store.Frozen, checkpoint *nodepb.Checkpoint) error {
+	record, err := proto.Marshal(checkpoint)
+	if err != nil {
+		return err
+	}
+	return state.Commit(writes, record)
+}
+
+// importState reads lines of {"key": "ledger/contract/rest", "value": ...}, as they are exported.
+func (n *node) importState(ctx context.Context, state *store.Store) error {
+	if len(n.Ledger.GetStateHash()) == 0 {
+		if n.StateFile != "" {
+			return fmt.Errorf("the genesis gives ledger %s no first state, so %s cannot be used", n.ledgerName, n.StateFile)
+		}
+		return nil
+	}
+	file, err := os.Open(n.StateFile)
+	if err != nil {
+		return fmt.Errorf("the first state of ledger %s: %w", n.ledgerName, err)
+	}
+	defer file.Close()
+	hash := sha256.New()
+	lines := jsonl.NewReader(n.StateFile, io.TeeReader(file, hash), json.RejectUnknownMembers(true))
+	for ctx.Err() == nil {
+		var line struct {
+			Key   string         `json:"key"`
+			Value jsontext.Value `json:"value"`
+		}
+		switch err := lines.Read(&line); {
+		case errors.Is(err, io.EOF) && bytes.Equal(hash.Sum(nil), n.Ledger.GetStateHash()):
+			return nil
+		case errors.Is(err, io.EOF):
+			return fmt.Errorf("%s is not the first state of ledger %s: its SHA-256 is %x, and the genesis names %x",
+				n.StateFile, n.ledgerName, hash.Sum(nil), n.Ledger.GetStateHash())
+		case err != nil:
+			return err
+		}
+		name, key, _ := strings.Cut(line.Key, "/")
+		if name != n.ledgerName {
+			return lines.Blame(fmt.Errorf("the key %q does not begin with %s/", line.Key, n.ledgerName))
+		}
+		if err := errors.Join(lines.Blame(ledger.Import(state, key, line.Value)), state.Spill()); err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
