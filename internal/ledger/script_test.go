@@ -1,0 +1,117 @@
+package ledger_test
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"harbourline.example/calltree/contract"
+)
+
+// script is a contract whose one method runs its argument, such as "get k call b [ add x -5 ]", and returns what it
+// saw. Keys that begin with "secret" are for auditors only.
+type script struct{ version int }
+
+func (s script) Method(name string) contract.Handler {
+	if name == "run" {
+		return s
+	}
+	return nil
+}
+
+func (script) MayRead(_, key string) bool { return !strings.HasPrefix(key, "secret") }
+
+func (script) Allows(host contract.Host) bool { return host.Signers()[0] != "mallory" }
+
+func (s script) Run(host contract.Host, args []byte) []byte {
+	r := &scriptRun{Host: host, words: strings.Fields(string(args)), version: s.version}
+	for len(r.words) > 0 {
+		r.step(r.word())
+	}
+	return r.result()
+}
+
+type scriptRun struct {
+	contract.Host
+	words, seen []string
+	version     int
+}
+
+func (r *scriptRun) word() string {
+	word := r.words[0]
+	r.words = r.words[1:]
+	return word
+}
+
+func (r *scriptRun) number() int64 {
+	number, err := strconv.ParseInt(r.word(), 10, 64)
+	if err != nil {
+		panic(err)
+	}
+	return number
+}
+
+func (r *scriptRun) call() (method string, args []byte) {
+	method = r.word()
+	if !strings.Contains(method, "/") {
+		method += "/s.run"
+	}
+	var inner []string
+	for depth := 0; ; {
+		word := r.word()
+		depth += strings.Count(word, "[") - strings.Count(word, "]")
+		if depth == 0 {
+			return method, []byte(strings.Join(inner[1:], " "))
+		}
+		inner = append(inner, word)
+	}
+}
+
+func (r *scriptRun) see(format string, args ...any) { r.seen = append(r.seen, fmt.Sprintf(format, args...)) }
+
+func (r *scriptRun) result() []byte { return []byte("{" + strings.Join(r.seen, ",") + "}") }
+
+func (r *scriptRun) step(verb string) {
+	locks := map[string]contract.Lock{"get": contract.Shared, "update": contract.ForUpdate, "peek": contract.Unlocked}
+	switch verb {
+	case "get", "update", "peek":
+		key := r.word()
+		r.see("%s=%s", key, r.Get(key, locks[verb]))
+	case "put":
+		r.Put(r.word(), []byte(strconv.Quote(r.word())))
+	case "delete":
+		r.Delete(r.word())
+	case "scan":
+		for _, entry := range r.Scan(r.word(), "", 100) {
+			r.see("%s=%s", entry.Key, entry.Value)
+		}
+	case "open":
+		r.see("opened=%t", r.Open(r.word()))
+	case "add":
+		r.Add(r.word(), r.number())
+	case "balance":
+		key := r.word()
+		amount, _ := r.Balance(key)
+		r.see("%s=%d", key, amount)
+	case "start":
+		r.Start(r.call())
+	case "wait":
+		r.see("%s", r.Wait(int(r.number())))
+	case "call":
+		r.see("%s", r.Wait(r.Start(r.call())))
+	case "forward":
+		method, args := r.call()
+		r.Forward(method, args, r.result())
+	case "emit":
+		r.Emit(r.word(), []byte("{}"))
+	case "version":
+		r.see("v%d", r.version)
+	case "reject":
+		r.Reject(r.word(), "as asked")
+	case "swallow":
+		defer func() { _ = recover() }()
+		r.step(r.word())
+	default:
+		panic("no verb " + verb)
+	}
+}
