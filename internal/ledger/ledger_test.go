@@ -253,7 +253,9 @@ func TestLogicalTimeAdvancesAfterALeapWithoutRatcheting(t *testing.T) {
 	const hour = 3600_000
 	w := newWorld(t, "", nil)
 	w.skew["a"] = hour
-	w.submit(w.call("leap", "a", "start b [ ] start c [ ]"))
+	leap := w.call("leap", "a", "start b [ ] start c [ ]")
+	leap.ExpiresMs += hour
+	w.submit(leap)
 	w.settle()
 	for n := range 100 {
 		w.nowMs += 100
