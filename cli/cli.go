@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/contract"
 )
 
@@ -31,6 +32,15 @@ type App struct {
 	DevnetFlags *pflag.FlagSet
 	// Commands are added to the standard ones.
 	Commands []*cobra.Command
+}
+
+func (app App) versions(contractName string) (versions []uint32) {
+	for _, definition := range app.Contracts {
+		if definition.Name == contractName {
+			versions = append(versions, definition.Version)
+		}
+	}
+	return versions
 }
 
 // Layout is the members and ledgers of a devnet.
@@ -58,14 +68,10 @@ const (
 	exitUnknown  = 5 // the outcome is not known
 )
 
-// exitError is an error with an exit code of its own.
-type exitError struct {
-	error
-	code int
-}
+type misuseError struct{ error }
 
 func usageError(format string, args ...any) error {
-	return exitError{fmt.Errorf(format, args...), exitUsage}
+	return misuseError{fmt.Errorf(format, args...)}
 }
 
 // Main runs the command line, and exits.
@@ -91,13 +97,25 @@ func Run(ctx context.Context, app App, args []string, stdout, stderr io.Writer) 
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintf(stderr, "%s: %v\n", app.Name, err)
-	if exit, ok := errors.AsType[exitError](err); ok {
-		return exit.code
-	}
+	fmt.Fprintf(stderr, "%s: %s\n", app.Name, plainLines(strings.TrimSpace(err.Error())))
 	if !began {
 		fmt.Fprintf(stderr, "See '%s --help'.\n", command.CommandPath())
 		return exitUsage
+	}
+	return exitCode(err)
+}
+
+func exitCode(err error) int {
+	_, misused := errors.AsType[misuseError](err)
+	switch {
+	case misused:
+		return exitUsage
+	case errors.Is(err, client.ErrRejected):
+		return exitRejected
+	case errors.Is(err, client.ErrRefused):
+		return exitRefused
+	case errors.Is(err, client.ErrUnknown):
+		return exitUnknown
 	}
 	return exitFailed
 }
@@ -116,10 +134,14 @@ func (app App) rootCommand() *cobra.Command {
 	}{
 		{"Try it:", append(slices.Clone(app.Commands), app.devnetCommand())},
 		{"For members:", []*cobra.Command{
-			app.profileCommand(),
+			app.callCommand(), app.statusCommand(), app.readCommand(),
+			app.prepareCommand(), app.showCommand(), app.signCommand(), app.submitCommand(),
+			app.verifyCommand(), app.checkpointCommand(), app.profileCommand(),
 		}},
 		{"For operators:", []*cobra.Command{
-			app.memberCommand(), app.genesisCommand(),
+			app.validatorCommand(), app.childCommand(), app.memberCommand(), app.genesisCommand(),
+			app.proposeCommand(), app.reviewCommand(), app.approveCommand(), app.enactCommand(),
+			app.healthCommand(), app.holdsCommand(), app.inDoubtCommand(), app.exportCommand(),
 		}},
 	} {
 		root.AddGroup(&cobra.Group{ID: section.title, Title: section.title})
@@ -137,6 +159,12 @@ func group(name, short string, commands ...*cobra.Command) *cobra.Command {
 	command.RunE = func(*cobra.Command, []string) error { return command.Help() }
 	command.AddCommand(commands...)
 	return command
+}
+
+func require(command *cobra.Command, flags ...string) {
+	for _, flag := range flags {
+		cobra.CheckErr(command.MarkFlagRequired(flag))
+	}
 }
 
 // examples lays out command lines for a command's help.

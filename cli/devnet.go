@@ -57,7 +57,7 @@ Other commands find the devnet by themselves. Its subcommands apply faults to it
 	flags.StringSliceVar(&o.members, "members", nil, "admit these members, and one named auditor, instead of the usual ones")
 	flags.BoolVar(&o.direct, "direct", false, "link validators directly, which is faster but rules out faults of the network")
 	flags.AddFlagSet(app.DevnetFlags)
-	command.AddCommand(app.faultCommands()...)
+	command.AddCommand(append(app.faultCommands(), app.devnetApproveCommand(), app.deployCommand())...)
 	return command
 }
 
@@ -105,12 +105,7 @@ func (app App) devnetConfig(o devnetOptions) (devnet.Config, error) {
 func (app App) firstVersions(names []string) ([]*wire.ContractVersion, error) {
 	var first []*wire.ContractVersion
 	for _, name := range names {
-		var versions []uint32
-		for _, definition := range app.Contracts {
-			if definition.Name == name {
-				versions = append(versions, definition.Version)
-			}
-		}
+		versions := app.versions(name)
 		if versions == nil {
 			return nil, fmt.Errorf("this program has no contract named %q", name)
 		}

@@ -42,6 +42,15 @@ func plain(text string) string {
 	return shown.String()
 }
 
+// plainLines is plain for text of several lines, which may be indented with tabs.
+func plainLines(text string) string {
+	lines := strings.Split(strings.NewReplacer("\r\n", "\n", "\t", "    ").Replace(text), "\n")
+	for i, line := range lines {
+		lines[i] = plain(line)
+	}
+	return strings.Join(lines, "\n")
+}
+
 // printJSON writes one line.
 func printJSON(out io.Writer, value any) error {
 	encoder := json.NewEncoder(out)
@@ -50,3 +59,7 @@ func printJSON(out io.Writer, value any) error {
 }
 
 func milliseconds(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
+
+func timestamp(ms int64) string {
+	return time.UnixMilli(ms).UTC().Format("2006-01-02 15:04:05.000 MST")
+}

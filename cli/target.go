@@ -2,6 +2,7 @@ package cli
 
 import (
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +13,7 @@ import (
 const (
 	networkVariable = "CALLTREE_NETWORK"
 	profileVariable = "CALLTREE_PROFILE"
+	askerUsage      = "the `member` who asks (default the profile's, or the folder's only one, or its auditor)"
 )
 
 // target is the consortium that a command is meant for, and the members who sign.
@@ -19,6 +21,10 @@ type target struct {
 	app          App
 	dir, profile string
 	as           []string
+	// validator is the folder of the validator whose operator signs, if no member does.
+	validator string
+	seeds     map[string][]string
+	timeout   time.Duration
 }
 
 func (app App) targetFlags(command *cobra.Command) *target {
@@ -42,8 +48,28 @@ func (app App) signerFlags(command *cobra.Command, usage string) *target {
 	return t
 }
 
+// operatorFlags is signerFlags for a command that a validator's operator may also sign.
+func (app App) operatorFlags(command *cobra.Command) *target {
+	t := app.signerFlags(command, askerUsage).orValidator(command)
+	command.MarkFlagsMutuallyExclusive("as", "validator")
+	return t
+}
+
+// orValidator lets a validator's folder stand for a network folder.
+func (t *target) orValidator(command *cobra.Command) *target {
+	command.Flags().StringVar(&t.validator, "validator", "", "act as the operator of the validator in this `folder`")
+	return t
+}
+
 // open finds the network folder. No profile is ever taken by default, so that what is meant for a devnet stays there.
 func (t *target) open() (*config.Network, error) {
+	if t.dir == "" && t.profile == "" && t.validator != "" {
+		settings, err := config.LoadValidator(t.validator)
+		if err != nil {
+			return nil, err
+		}
+		return settings.Network()
+	}
 	if t.dir == "" && t.profile == "" {
 		t.dir, t.profile = os.Getenv(networkVariable), os.Getenv(profileVariable)
 	}

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"crypto"
 	"errors"
 	"fmt"
@@ -9,17 +10,21 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/google/renameio/v2"
+
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/genesis"
 	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
 
 // What a network folder holds.
 const (
-	GenesisFile   = "genesis.pb"
-	MembersFolder = "members" // NAME.key and NAME.json for each member whose key is here
-	LedgersFolder = "ledgers" // NAME.pb for each ledger that joined after the genesis
+	GenesisFile    = "genesis.pb"
+	CheckpointFile = "checkpoint.json" // the handovers seen so far, if there have been any
+	MembersFolder  = "members"         // NAME.key and NAME.json for each member whose key is here
+	LedgersFolder  = "ledgers"         // NAME.pb for each ledger that joined after the genesis
 )
 
 // Network is a folder with all that a client knows about a consortium.
@@ -39,6 +44,11 @@ func OpenNetwork(dir string) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
+	return surround(file, dir)
+}
+
+// surround reads what lies beside a genesis.
+func surround(file *genesis.File, dir string) (*Network, error) {
 	network := &Network{Dir: dir, Genesis: file}
 	names, _ := fs.Glob(os.DirFS(dir), LedgersFolder+"/*.pb")
 	for _, name := range names {
@@ -114,4 +124,47 @@ func (n *Network) Ledgers() (names []string) {
 		names = append(names, ledger.Validators.Ledger)
 	}
 	return names
+}
+
+// Trust returns what the folder knows about the validators: the genesis, later ledgers, and the checkpoint.
+func (n *Network) Trust() (*receipt.Trust, error) {
+	path := filepath.Join(n.Dir, CheckpointFile)
+	trust, err := receipt.Load(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		trust, err = receipt.FromGenesis(n.Genesis.Bytes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(trust.Consortium(), n.Genesis.ID) {
+		return nil, fmt.Errorf("%s is a checkpoint of another consortium", path)
+	}
+	for _, ledger := range n.Joined {
+		if trust.Validators(ledger.Validators.Ledger) == nil {
+			err = errors.Join(err, trust.AddLedger(ledger.Validators))
+		}
+	}
+	return trust, err
+}
+
+// Remember makes the handovers that have been seen the folder's checkpoint, so that retired keys stay retired.
+func (n *Network) Remember(trust *receipt.Trust) error {
+	checkpoint, err := trust.Checkpoint()
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(n.Dir, CheckpointFile), checkpoint, 0o644)
+}
+
+// Network returns the validator's own view of the consortium, in which its operator can act as a client.
+func (v *Validator) Network() (*Network, error) {
+	file, ledger, err := v.Founding()
+	if err != nil {
+		return nil, err
+	}
+	network, err := surround(file, filepath.Dir(v.Genesis))
+	if err == nil && !slices.Contains(network.Ledgers(), v.Ledger) {
+		network.Joined = append(network.Joined, ledger)
+	}
+	return network, err
 }

@@ -38,6 +38,10 @@ type Validator struct {
 	AdminListen string `toml:"admin_listen" comment:"Metrics, health and profiles, for anyone who can reach it."`
 	Proxy       string `toml:"proxy" comment:"A SOCKS5 proxy through which to dial other validators."`
 
+	CacheMiB    uint32 `toml:"cache_mib" comment:"Memory for the state's cache. For this and the next two, 0 is the default."`
+	BlockLogMiB uint32 `toml:"block_log_mib" comment:"Disk for old blocks, from which other validators catch up."`
+	ArchiveMiB  uint32 `toml:"archive_mib" comment:"Disk for old outcomes and events, which members export."`
+
 	LogLevel slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 }
 

@@ -43,7 +43,7 @@ func (n *Network) apply(ctx context.Context, f fault.Fault) error {
 		case "skew":
 			return v.skew(f.Duration())
 		case "rotate":
-			return errors.ErrUnsupported
+			return n.rotate(ctx, v.place)
 		default:
 			return v.revive()
 		}

@@ -24,6 +24,7 @@ import (
 	"harbourline.example/calltree/internal/devnet/faultproxy"
 	"harbourline.example/calltree/internal/genesis"
 	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
 
@@ -75,9 +76,12 @@ type Network struct {
 	Keys map[string]crypto.Signer
 
 	config Config
+	folder *config.Network
 	lock   *flock.Flock
 	ports  *ports
 	proxy  *faultproxy.Proxy
+
+	remembering sync.Mutex // held while the folder's checkpoint is renewed
 
 	mu      sync.Mutex
 	ledgers map[string]*ledger
@@ -151,6 +155,9 @@ func (n *Network) start(ctx context.Context) (err error) {
 
 // Ledgers returns the ledgers' names, sorted.
 func (n *Network) Ledgers() []string { return slices.Sorted(maps.Keys(n.ledgers)) }
+
+// Trust returns what a new client needs to know: the genesis, and every handover so far.
+func (n *Network) Trust() (*receipt.Trust, error) { return n.folder.Trust() }
 
 // Validator describes one validator at one moment.
 type Validator struct {

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
 	"harbourline.example/calltree/identity"
@@ -33,7 +34,16 @@ const (
 	stateFolder      = "state"
 )
 
+// archiveMiB is small, since all the validators share one disk.
+const archiveMiB = 256
+
 type seating map[string][limits.Seats]string
+
+func (s seating) add(place faultproxy.Place, name string) {
+	names := s[place.Ledger]
+	names[place.Seat] = name
+	s[place.Ledger] = names
+}
 
 // open loads the devnet in the folder, after founding it if the folder is empty.
 func (n *Network) open() error {
@@ -45,18 +55,17 @@ func (n *Network) open() error {
 	if err != nil {
 		return err
 	}
-	folder, err := config.OpenNetwork(n.Dir)
-	if err != nil {
+	if n.folder, err = config.OpenNetwork(n.Dir); err != nil {
 		return err
 	}
-	n.Genesis = folder.Genesis
-	if n.Keys, err = folder.Keys(); err != nil {
+	n.Genesis = n.folder.Genesis
+	if n.Keys, err = n.folder.Keys(); err != nil {
 		return err
 	}
 	for name, names := range seats {
 		n.ledgers[name] = new(ledger)
-		for seat, validatorName := range names {
-			if n.ledgers[name].seats[seat], err = n.load(validatorName, faultproxy.Place{Ledger: name, Seat: seat}); err != nil {
+		for seat, holder := range names {
+			if n.ledgers[name].seats[seat], err = n.load(holder, faultproxy.Place{Ledger: name, Seat: seat}); err != nil {
 				return err
 			}
 		}
@@ -97,11 +106,9 @@ func (n *Network) found() (seating, error) {
 	}
 	seats := seating{}
 	for _, ledger := range ledgers {
-		var names [limits.Seats]string
 		for seat, validator := range ledger.Validators.Validators {
-			names[seat] = validator.Name
+			seats.add(faultproxy.Place{Ledger: ledger.Validators.Ledger, Seat: seat}, validator.Name)
 		}
-		seats[ledger.Validators.Ledger] = names
 	}
 	return seats, writeJSON(filepath.Join(n.Dir, seatsFile), seats)
 }
@@ -120,7 +127,7 @@ func (n *Network) foundLedger(ledger Ledger) (founding *wire.LedgerGenesis, err 
 		}
 	}
 	for seat := range limits.Seats {
-		public, err := n.create(fmt.Sprintf("%s-v%d", ledger.Name, seat), ledger.Name, ledger.State != nil)
+		public, err := n.create(validatorName(ledger.Name, seat), ledger.Name, ledger.State != nil)
 		if err != nil {
 			return nil, err
 		}
@@ -146,6 +153,8 @@ func writeState(path string, write func(io.Writer) error) (hash []byte, err erro
 	return genesis.HashState(path)
 }
 
+func validatorName(ledger string, seat int) string { return fmt.Sprintf("%s-v%d", ledger, seat) }
+
 // create makes a validator's folder, with new keys and ports.
 func (n *Network) create(name, ledger string, hasState bool) (*wire.Validator, error) {
 	ports, err := n.ports.take(3)
@@ -153,7 +162,7 @@ func (n *Network) create(name, ledger string, hasState bool) (*wire.Validator, e
 		return nil, err
 	}
 	settings := config.DefaultValidator()
-	settings.Name, settings.Ledger = name, ledger
+	settings.Name, settings.Ledger, settings.ArchiveMiB = name, ledger, archiveMiB
 	settings.Genesis = filepath.Join("..", "..", config.GenesisFile)
 	if hasState {
 		settings.State = filepath.Join("..", "..", stateFile(ledger))
@@ -206,5 +215,5 @@ func writeJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, data, 0o600)
+	return renameio.WriteFile(path, data, 0o600)
 }

@@ -16,8 +16,9 @@ const (
 )
 
 type health struct {
-	Ready  bool `json:"ready"`
-	Leader int  `json:"leader"`
+	Ready   bool `json:"ready"`
+	Signing bool `json:"signing"`
+	Leader  int  `json:"leader"`
 }
 
 func (v *validator) health(ctx context.Context) (h health, err error) {

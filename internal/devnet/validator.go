@@ -21,9 +21,6 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// ChildCommand is the hidden command by which a program built on package cli runs as a devnet's validator.
-const ChildCommand = "devnet-child"
-
 const (
 	liarBinary = "calltree-liar"
 	logFile    = "validator.log"
@@ -70,6 +67,9 @@ func (v *validator) command(lie string) *exec.Cmd {
 	cores := runtime.GOMAXPROCS(0)
 	share := min(cores, max(2, 3*cores/(len(n.ledgers)*limits.Seats)))
 	command.Env = slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", share)}, os.Environ(), n.config.Env)
+	if n.proxy != nil {
+		command.Env = append(command.Env, proxyVariable+"="+n.proxy.Address())
+	}
 	return command
 }
 

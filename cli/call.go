@@ -1,0 +1,206 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/request"
+)
+
+const callHelp = `METHOD is ledger/contract.method. ARGS is JSON, or @FILE, or - for standard input; the default is {}.`
+
+const exitHelp = `The exit code is 0 for a commit, 3 for a rejection, which is final, 4 for a refusal, after which the
+same call may work, and 5 if the outcome is not known yet.`
+
+func (app App) callCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "call METHOD [ARGS]",
+		Short: "Sign a call, and follow it until every ledger has applied it",
+		Long:  "Sign a call, and follow it until every ledger has applied it.\n\n" + callHelp + "\n\n" + exitHelp,
+		Example: app.examples(
+			`call cash/bank.transfer --as inst01 '{"payer":"inst01:0","payee":"inst02:1","amount":500,"currency":"USD"}'`,
+			"call title/registry.sell @sale.json --as inst02,inst01 --id sale-17 --receipt sale-17.json",
+			"call title/registry.sell @sale.json --as inst02,inst01 --dry-run"),
+		Args: cobra.RangeArgs(1, 2),
+	}
+	call, delivery := termsFlags(command), deliveryFlags(command)
+	target := app.signerFlags(command, "the `members` who sign, the submitter first").waits(command)
+	command.RunE = target.run(func(ctx context.Context, s *session, args []string) (err error) {
+		if call.Method, call.Args, err = s.readCall(args, command.InOrStdin()); err != nil {
+			return err
+		}
+		if call.Signers, err = s.signers(); err != nil {
+			return err
+		}
+		return delivery.submit(ctx, s, *call)
+	})
+	return command
+}
+
+// termsFlags are the parts of a call that its signers agree on.
+func termsFlags(command *cobra.Command) *client.Call {
+	call, flags := new(client.Call), command.Flags()
+	flags.StringVar(&call.ID, "id", "", "the submitter's name for the call, which commits at most once (default random)")
+	flags.DurationVar(&call.Deadline, "deadline", milliseconds(limits.DefaultDeadlineMs), "how long one attempt may take")
+	flags.BoolVar(&call.DryRun, "dry-run", false, "show the tree, its result and its holds, and change nothing")
+	return call
+}
+
+// readCall reads METHOD [ARGS].
+func (s *session) readCall(args []string, stdin io.Reader) (method string, arguments []byte, err error) {
+	if _, _, _, ok := request.SplitMethod(args[0]); !ok {
+		return "", nil, usageError("%.200q is not a method: write ledger/contract.method", args[0])
+	}
+	if _, err := s.ledgerOf(args[0]); err != nil || len(args) == 1 {
+		return args[0], nil, err
+	}
+	source := io.Reader(strings.NewReader(args[1]))
+	if path, ok := strings.CutPrefix(args[1], "@"); ok {
+		file, err := os.Open(path)
+		if err != nil {
+			return "", nil, err
+		}
+		defer file.Close()
+		source = file
+	} else if args[1] == "-" {
+		source = stdin
+	}
+	text, err := io.ReadAll(io.LimitReader(source, limits.ArgsBytes+1))
+	if err != nil {
+		return "", nil, err
+	}
+	if len(text) > limits.ArgsBytes {
+		return "", nil, usageError("the arguments are longer than the limit of %d bytes", limits.ArgsBytes)
+	}
+	var compact bytes.Buffer
+	if err := json.Compact(&compact, bytes.TrimPrefix(text, []byte("\ufeff"))); err != nil {
+		return "", nil, usageError("the arguments are not JSON: %w", err)
+	}
+	return args[0], compact.Bytes(), nil
+}
+
+// delivery is how a call is followed and reported.
+type delivery struct {
+	patience time.Duration
+	saved    bool
+	report   *outcomeReport
+}
+
+func deliveryFlags(command *cobra.Command) *delivery {
+	d := &delivery{report: reportFlags(command)}
+	command.Flags().DurationVar(&d.patience, "patience", client.DefaultPatience, "retry refusals for this long; 0 is one attempt")
+	command.Flags().BoolVar(&d.saved, "saved", false, "return once the decision is saved, before every ledger has applied it")
+	return d
+}
+
+func (d *delivery) submit(ctx context.Context, s *session, call client.Call) error {
+	if call.Patience = d.patience; d.patience <= 0 {
+		call.Patience = client.OneAttempt
+	}
+	pending := s.Submit(call)
+	outcome, err := pending.Saved(ctx)
+	view := viewOutcome(pending.ID(), outcome, err)
+	if err == nil && !d.saved && !view.Applied && view.Outcome == committed {
+		if _, appliedErr := pending.Applied(ctx); appliedErr == nil {
+			view.Applied = true
+		}
+	}
+	if errors.Is(err, client.ErrUnknown) {
+		err = fmt.Errorf("%w\nTo find out, send the same call again under its id, %s. It cannot commit twice", err, pending.ID())
+	}
+	d.report.write(s, view, outcome)
+	return err
+}
+
+func (app App) statusCommand() *cobra.Command {
+	var submitter string
+	command := &cobra.Command{
+		Use:     "status LEDGER ID",
+		Short:   "Ask a call's root ledger what became of it",
+		Long:    "Ask a call's root ledger what became of it. Only its signers and auditors are told.\n\n" + exitHelp,
+		Example: app.examples("status title sale-17 --as inst02", "status title sale-17 --as inst01 --submitter inst02 --json"),
+		Args:    cobra.ExactArgs(2),
+	}
+	command.Flags().StringVar(&submitter, "submitter", "", "the `member` whose id it is (default the one who asks)")
+	report := reportFlags(command)
+	target := app.signerFlags(command, askerUsage).waits(command)
+	command.ValidArgsFunction = completeWith(target.ledgerNames)
+	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
+		ledger, err := s.ledgerOf(args[0])
+		if err != nil {
+			return err
+		}
+		if len(target.as) == 0 && submitter == "" && len(s.network.Signers()) > 1 {
+			return usageError("an id belongs to its submitter: name that member with --as or --submitter")
+		}
+		asker, err := s.asker()
+		if err != nil {
+			return err
+		}
+		outcome, err := s.Status(ctx, asker, ledger, cmp.Or(submitter, asker.Name), args[1])
+		if err != nil {
+			return err
+		}
+		report.write(s, viewOutcome(args[1], outcome, outcome.Err()), outcome)
+		return outcome.Err()
+	})
+	return command
+}
+
+func (app App) readCommand() *cobra.Command {
+	var asJSON bool
+	command := &cobra.Command{
+		Use:     "read KEY...",
+		Short:   "Read committed values, fresh and certified",
+		Long:    "Read committed values, fresh and certified. A KEY is ledger/contract/rest. One that does not exist reads as null.",
+		Example: app.examples("read title/registry/cargo/c7", "read cash/bank/balance/inst01:0/USD --as inst01 --json"),
+		Args:    cobra.MinimumNArgs(1),
+	}
+	command.Flags().BoolVar(&asJSON, "json", false, `print a line of {"key", "value"} for each key`)
+	target := app.signerFlags(command, askerUsage).waits(command)
+	command.RunE = target.run(func(ctx context.Context, s *session, keys []string) error {
+		for _, key := range keys {
+			if _, err := s.ledgerOf(key); err != nil {
+				return err
+			}
+		}
+		asker, err := s.asker()
+		if err != nil {
+			return err
+		}
+		values, err := s.Read(ctx, asker, keys...)
+		if err != nil {
+			return err
+		}
+		table := newTable(s.out)
+		for i, key := range keys {
+			switch value := cmp.Or(string(values[i]), "null"); {
+			case asJSON:
+				err = cmp.Or(err, printJSON(s.out, stateLine{key, values[i]}))
+			case len(keys) == 1:
+				table.row(value)
+			default:
+				table.row(key, value)
+			}
+		}
+		return errors.Join(err, table.Flush())
+	})
+	return command
+}
+
+type stateLine struct {
+	Key   string          `json:"key"`
+	Value json.RawMessage `json:"value"`
+}

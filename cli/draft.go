@@ -1,0 +1,207 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/config"
+	"harbourline.example/calltree/internal/limits"
+)
+
+func (app App) prepareCommand() *cobra.Command {
+	var (
+		signers  []string
+		file     string
+		lifetime time.Duration
+	)
+	command := &cobra.Command{
+		Use:   "prepare METHOD [ARGS]",
+		Short: "Write a call to a file, for its parties to sign on their own machines",
+		Long:  "Write a call to a file, for its parties to sign on their own machines. It needs no connection.\n\n" + callHelp,
+		Example: app.examples(
+			"prepare title/registry.sell @sale.json --signers inst02,inst01 --out sale.call",
+			"sign sale.call --as inst01      # at the seller's",
+			"submit sale.call --as inst02    # at the buyer's"),
+		Args: cobra.RangeArgs(1, 2),
+	}
+	call := termsFlags(command)
+	command.Flags().StringSliceVar(&signers, "signers", nil, "the `members` who are to sign, the submitter first")
+	command.Flags().StringVarP(&file, "out", "o", "", "the `file` to write")
+	command.Flags().DurationVar(&lifetime, "valid-for", client.DraftLifetime, "how long the call can be submitted")
+	require(command, "signers", "out")
+	command.RunE = app.targetFlags(command).run(func(_ context.Context, s *session, args []string) (err error) {
+		if lifetime <= 0 || lifetime > milliseconds(limits.LifetimeMs) {
+			return usageError("--valid-for must be positive, and at most %v", milliseconds(limits.LifetimeMs))
+		}
+		if call.Method, call.Args, err = s.readCall(args, command.InOrStdin()); err != nil {
+			return err
+		}
+		call.Expires = time.Now().Add(lifetime)
+		for _, name := range signers {
+			call.Signers = append(call.Signers, client.Signer{Name: name})
+		}
+		draft, err := client.Prepare(s.network.Genesis.ID, *call)
+		if err != nil {
+			return err
+		}
+		if err := create(file, draft); err != nil {
+			return err
+		}
+		return s.showDraft(draft)
+	})
+	return command
+}
+
+func (app App) showCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "show FILE", Short: "Show a prepared call in plain words",
+		Example: app.examples("show sale.call"), Args: cobra.ExactArgs(1),
+	}
+	command.RunE = app.targetFlags(command).run(func(_ context.Context, s *session, args []string) error {
+		draft, err := load(s, args[0], client.ParseDraft)
+		if err != nil {
+			return err
+		}
+		return s.showDraft(draft)
+	})
+	return command
+}
+
+func (app App) signCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "sign FILE", Short: "Add a signature to a prepared call, with no connection",
+		Example: app.examples("sign sale.call --as inst01"), Args: cobra.ExactArgs(1),
+	}
+	target := app.signerFlags(command, "the `members` who sign")
+	command.RunE = target.run(func(_ context.Context, s *session, args []string) error {
+		draft, err := load(s, args[0], client.ParseDraft)
+		if err != nil {
+			return err
+		}
+		signers, err := s.signers()
+		if err != nil {
+			return err
+		}
+		for _, signer := range signers {
+			if err := draft.Sign(signer); err != nil {
+				return err
+			}
+		}
+		if err := replace(args[0], draft); err != nil {
+			return err
+		}
+		return s.showDraft(draft)
+	})
+	return command
+}
+
+func (app App) submitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "submit FILE",
+		Short: "Submit a prepared call",
+		Long: `Submit a prepared call. Anyone may submit one that all have signed, but only its submitter can retry a refusal.
+
+` + exitHelp,
+		Example: app.examples("submit sale.call --as inst02 --receipt sale.json"),
+		Args:    cobra.ExactArgs(1),
+	}
+	delivery := deliveryFlags(command)
+	target := app.signerFlags(command, "the `members` who sign it now").waits(command)
+	command.RunE = target.run(func(ctx context.Context, s *session, args []string) (err error) {
+		var call client.Call
+		if call.Draft, err = load(s, args[0], client.ParseDraft); err != nil {
+			return err
+		}
+		// Nobody signs by default, except the submitter of a call that it has signed already.
+		submitter := call.Draft.Call().Signers[0]
+		if !command.Flags().Changed("as") {
+			target.as = nil
+			if !slices.Contains(call.Draft.Missing(), submitter) && slices.Contains(s.network.Signers(), submitter) {
+				target.as = []string{submitter}
+			}
+		}
+		if len(target.as) > 0 {
+			if call.Signers, err = s.signers(); err != nil {
+				return err
+			}
+		}
+		return delivery.submit(ctx, s, call)
+	})
+	return command
+}
+
+func (s *session) showDraft(draft *client.Draft) error {
+	call := draft.Call()
+	table := newTable(s.out)
+	table.row("Consortium", s.network.Genesis.Name)
+	table.row("Call", call.Method)
+	for _, argument := range arguments(call.Args) {
+		table.row("  "+argument[0], argument[1])
+	}
+	if call.DryRun {
+		table.row("Dry run", "it changes nothing")
+	}
+	table.row("Id", fmt.Sprintf("%s, submitted by %s", call.Id, call.Signers[0]))
+	table.row("Valid until", timestamp(call.ExpiresMs))
+	table.row("Deadline", fmt.Sprintf("%v for each attempt", milliseconds(cmp.Or(int64(call.DeadlineMs), limits.DefaultDeadlineMs))))
+	table.row("Parties", strings.Join(call.Signers, ", "))
+	table.row("Yet to sign", cmp.Or(strings.Join(draft.Missing(), ", "), "nobody"))
+	table.row("Fingerprint", fmt.Sprintf("%x", draft.Digest()))
+	return table.Flush()
+}
+
+// arguments lists an object's fields as they were written, so that one given twice shows twice.
+func arguments(args []byte) (fields [][2]string) {
+	decoder := json.NewDecoder(bytes.NewReader(args))
+	if open, _ := decoder.Token(); open != json.Delim('{') || !json.Valid(args) {
+		return [][2]string{{"arguments", string(args)}}
+	}
+	for decoder.More() {
+		var value json.RawMessage
+		name, _ := decoder.Token()
+		_ = decoder.Decode(&value) // The whole is valid.
+		fields = append(fields, [2]string{fmt.Sprint(name), string(value)})
+	}
+	return fields
+}
+
+// document is a file that passes from hand to hand to gather signatures.
+type document interface{ Marshal() ([]byte, error) }
+
+func load[T document](s *session, path string, parse func(consortium, file []byte) (T, error)) (loaded T, err error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return loaded, err
+	}
+	if loaded, err = parse(s.network.Genesis.ID, file); err != nil {
+		return loaded, fmt.Errorf("%s: %w", path, err)
+	}
+	return loaded, nil
+}
+
+func create(path string, d document) error {
+	data, err := d.Marshal()
+	if err != nil {
+		return err
+	}
+	return config.WriteNew(path, data)
+}
+
+func replace(path string, d document) error {
+	data, err := d.Marshal()
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, data, 0o600)
+}

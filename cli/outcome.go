@@ -1,0 +1,199 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/trace"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	committed = "committed"
+	rehearsed = "rehearsed"
+)
+
+var failureNames = map[error]string{client.ErrRejected: "rejected", client.ErrRefused: "refused", client.ErrUnknown: "unknown"}
+
+// outcomeView is the JSON form of what became of a call.
+type outcomeView struct {
+	ID      string   `json:"id"`
+	Call    string   `json:"call,omitempty"`
+	Signers []string `json:"signers,omitempty"`
+	// Outcome is committed, rehearsed, rejected, refused or unknown.
+	Outcome  string          `json:"outcome"`
+	Applied  bool            `json:"applied,omitempty"`
+	Attempts int             `json:"attempts,omitempty"`
+	Result   json.RawMessage `json:"result,omitempty"`
+
+	Code         string `json:"code,omitempty"`
+	Ledger       string `json:"ledger,omitempty"`
+	Method       string `json:"method,omitempty"`
+	Reason       string `json:"reason,omitempty"`
+	RetryAfterMs int64  `json:"retry_after_ms,omitempty"`
+
+	Height    uint64        `json:"height,omitempty"`
+	StartedMs int64         `json:"started_ms,omitempty"`
+	DecidedMs int64         `json:"decided_ms,omitempty"`
+	SignedBy  []string      `json:"signed_by,omitempty"`
+	Tree      []segmentView `json:"tree,omitempty"`
+}
+
+// segmentView is one segment of a call's tree.
+type segmentView struct {
+	Method string `json:"method"`
+	// Path says which of its parent's calls this is, at each level below the root.
+	Path   []int `json:"path"`
+	Failed bool  `json:"failed,omitempty"`
+	// Holds and HiddenHolds are only in a dry run.
+	Holds       []holdView `json:"holds,omitempty"`
+	HiddenHolds uint32     `json:"hidden_holds,omitempty"`
+
+	label, timing string
+}
+
+type holdView struct {
+	Key    string `json:"key"`
+	Mode   string `json:"mode"`
+	Amount int64  `json:"amount,omitempty"`
+}
+
+// viewOutcome describes what the client returned for a call. The outcome is nil if none was certified.
+func viewOutcome(id string, outcome *client.Outcome, err error) outcomeView {
+	view := outcomeView{ID: id, Outcome: committed}
+	if failure, ok := errors.AsType[*client.Error](err); ok {
+		view.Outcome = failureNames[failure.Kind]
+		view.Code, view.Ledger, view.Method, view.Reason = failure.Code, failure.Ledger, failure.Method, failure.Reason
+		view.RetryAfterMs, view.Attempts = failure.RetryAfter.Milliseconds(), failure.Attempts
+	}
+	if outcome == nil {
+		return view
+	}
+	view.Call, view.Signers, view.Attempts = outcome.Method, outcome.Signers, int(outcome.Attempt)
+	view.Result, view.Applied = outcome.Result, outcome.Applied
+	view.Height, view.StartedMs, view.DecidedMs = outcome.Height, outcome.StartedMs, outcome.DecidedMs
+	view.SignedBy = outcome.Statement.SignedBy()
+	if outcome.Status == wire.Status_STATUS_REHEARSED {
+		view.Outcome, view.Applied = rehearsed, false
+	}
+	if spans, _ := outcome.Spans(); len(spans) > 0 {
+		trace.Tree(outcome.Outcome, spans).Draw(func(label string, segment *trace.Segment) {
+			view.Tree = append(view.Tree, viewSegment(label, segment))
+		})
+	}
+	return view
+}
+
+func viewSegment(label string, segment *trace.Segment) segmentView {
+	view := segmentView{
+		Method: segment.Method, Path: []int{}, Failed: segment.Failed, HiddenHolds: segment.HiddenHolds,
+		label: label, timing: segment.Timing(),
+	}
+	for _, step := range segment.Path {
+		view.Path = append(view.Path, int(step))
+	}
+	for _, hold := range segment.Holds {
+		view.Holds = append(view.Holds, holdView{hold.Key, hold.Mode, hold.Amount})
+	}
+	return view
+}
+
+// show puts an outcome in words.
+func (v outcomeView) show(out io.Writer) error {
+	table := newTable(out)
+	switch {
+	case v.Outcome == rehearsed:
+		table.row("Outcome", "would commit; this was a dry run, and nothing changed")
+	case v.Outcome == committed && v.Applied:
+		table.row("Outcome", "committed, and applied on every ledger")
+	case v.Outcome == committed:
+		table.row("Outcome", "committed; some ledgers may have yet to apply it")
+	default:
+		table.row("Outcome", fmt.Sprintf("%s: %s at %s", v.Outcome, v.Code, cmp.Or(v.Method, v.Ledger, "the client")))
+	}
+	if len(v.Result) > 0 {
+		table.row("Result", string(v.Result))
+	}
+	table.row("Id", v.ID)
+	if v.Call != "" {
+		table.row("Call", v.Call+", signed by "+strings.Join(v.Signers, ", "))
+	}
+	if v.DecidedMs != 0 {
+		table.row("Decided", fmt.Sprintf("%s, in block %d, on attempt %d", timestamp(v.DecidedMs), v.Height, v.Attempts))
+		table.row("Certified by", strings.Join(v.SignedBy, ", "))
+	}
+	if len(v.Tree) > 0 {
+		table.row()
+	}
+	for _, segment := range v.Tree {
+		segment.show(table)
+	}
+	return table.Flush()
+}
+
+func (v segmentView) show(t table) {
+	if v.Failed {
+		t.row(v.label, v.timing+", failed here")
+	} else {
+		t.row(v.label, v.timing)
+	}
+	for _, hold := range v.Holds {
+		t.row("", hold.describe()+" on "+hold.Key)
+	}
+	if v.HiddenHolds > 0 {
+		t.row("", fmt.Sprintf("%d holds on keys that you may not read", v.HiddenHolds))
+	}
+}
+
+func (v holdView) describe() string {
+	if v.Amount != 0 {
+		return fmt.Sprintf("%s of %+d", v.Mode, v.Amount)
+	}
+	return v.Mode
+}
+
+// outcomeReport is what the user wants to be given about an outcome.
+type outcomeReport struct {
+	asJSON      bool
+	receiptFile string
+}
+
+func reportFlags(command *cobra.Command) *outcomeReport {
+	r := new(outcomeReport)
+	command.Flags().BoolVar(&r.asJSON, "json", false, "print the outcome as one line of JSON")
+	command.Flags().StringVar(&r.receiptFile, "receipt", "", "write the outcome's receipt to this `file`")
+	return r
+}
+
+// write never turns a commit into a failure, lest a script that sees the exit code should send the call afresh.
+func (r *outcomeReport) write(s *session, view outcomeView, outcome *client.Outcome) {
+	var err error
+	if r.asJSON {
+		err = printJSON(s.out, view)
+	} else if outcome != nil && view.Call != "" {
+		err = view.show(s.out)
+	}
+	if r.receiptFile != "" && outcome != nil {
+		err = errors.Join(err, writeReceipt(r.receiptFile, outcome.Statement))
+	}
+	if err != nil {
+		fmt.Fprintf(s.notes, "Call %s is %s, but reporting it failed: %v\n", view.ID, view.Outcome, err)
+	}
+}
+
+func writeReceipt(path string, statement receipt.Statement) error {
+	line, err := receipt.Marshal(statement.Receipt())
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(line, '\n'), 0o600)
+}

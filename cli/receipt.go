@@ -1,0 +1,189 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/config"
+	"harbourline.example/calltree/internal/genesis"
+	"harbourline.example/calltree/internal/jsonl"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+// statementView is the JSON form of something that a ledger has certified.
+type statementView struct {
+	Ledger string       `json:"ledger"`
+	Epoch  uint64       `json:"epoch"`
+	Height uint64       `json:"height"`
+	TimeMs int64        `json:"time_ms"`
+	Call   *outcomeView `json:"call,omitempty"`
+	Event  *eventView   `json:"event,omitempty"`
+}
+
+type eventView struct {
+	Contract string          `json:"contract"`
+	Name     string          `json:"name"`
+	Data     json.RawMessage `json:"data"`
+	Root     string          `json:"root"`
+	Signers  []string        `json:"signers"`
+	ID       string          `json:"id"`
+}
+
+// viewStatement returns a view of each outcome or event in a statement.
+func viewStatement(statement receipt.Statement) (views []statementView) {
+	header := statement.Header()
+	block := statementView{Ledger: header.Ledger, Epoch: header.Epoch, Height: header.Height, TimeMs: header.TimeMs}
+	if e := statement.GetEvent(); e != nil {
+		block.Event = &eventView{e.Contract, e.Name, e.Data, e.Root, e.Signers, e.Id}
+		return []statementView{block}
+	}
+	outcomes := statement.GetAnswer().GetOutcomes()
+	if outcome := statement.GetOutcome(); outcome != nil {
+		outcomes = []*wire.Outcome{outcome}
+	}
+	for _, certified := range outcomes {
+		outcome := &client.Outcome{Outcome: certified, Statement: statement}
+		block.Call = new(viewOutcome(certified.Id, outcome, outcome.Err()))
+		views = append(views, block)
+	}
+	return views
+}
+
+func (v statementView) String() string {
+	where := fmt.Sprintf("%s block %d  %s  ", v.Ledger, v.Height, timestamp(v.TimeMs))
+	if e := v.Event; e != nil {
+		return where + plain(fmt.Sprintf("event %s.%s %s, in call %s of %s", e.Contract, e.Name, e.Data, e.ID, strings.Join(e.Signers, ", ")))
+	}
+	c := v.Call
+	return where + plain(fmt.Sprintf("call %s of %s to %s: %s %s", c.ID, strings.Join(c.Signers, ", "), c.Call, c.Outcome, c.Code+string(c.Result)))
+}
+
+func (v statementView) print(out io.Writer, asJSON bool) error {
+	if asJSON {
+		return printJSON(out, v)
+	}
+	_, err := fmt.Fprintln(out, v)
+	return err
+}
+
+func (app App) verifyCommand() *cobra.Command {
+	var trustFile string
+	command := &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Check receipts with no connection, and show what they prove",
+		Long: `Check receipts with no connection, and show what they prove. FILE has one receipt on each line.
+
+The exit code is 0 if every receipt is genuine, even one that proves a rejection.`,
+		Example: app.examples("verify sale-17.json", "verify outcomes.jsonl --trust genesis.pb"),
+		Args:    cobra.ExactArgs(1),
+	}
+	command.Flags().StringVar(&trustFile, "trust", "", "a genesis or checkpoint `file` to trust (default the network folder)")
+	asJSON, target := jsonFlag(command), app.targetFlags(command)
+	command.MarkFlagsMutuallyExclusive("trust", "network", "profile")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		verify := func(trust *receipt.Trust) error {
+			return verifyFile(trust, args[0], func(v statementView) error { return v.print(command.OutOrStdout(), *asJSON) })
+		}
+		if trustFile == "" {
+			return target.run(func(_ context.Context, s *session, _ []string) error { return verify(s.Trust()) })(command, args)
+		}
+		trust, err := receipt.Load(trustFile)
+		if err != nil {
+			return err
+		}
+		return verify(trust)
+	}
+	return command
+}
+
+func verifyFile(trust *receipt.Trust, path string, proven func(statementView) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	lines := jsonl.NewReader(path, file)
+	for count := 0; ; count++ {
+		var line jsontext.Value
+		err := lines.Read(&line)
+		if errors.Is(err, io.EOF) && count > 0 {
+			return nil
+		} else if errors.Is(err, io.EOF) {
+			return fmt.Errorf("%s holds no receipt", path)
+		} else if err != nil {
+			return err
+		}
+		if err := verifyLine(trust, line, proven); err != nil {
+			return lines.Blame(err)
+		}
+	}
+}
+
+func verifyLine(trust *receipt.Trust, line []byte, proven func(statementView) error) error {
+	evidence, err := receipt.Unmarshal(line)
+	if err != nil {
+		return err
+	}
+	statement, err := trust.Verify(evidence)
+	if err != nil {
+		return err
+	}
+	views := viewStatement(statement)
+	if len(views) == 0 {
+		return errors.New("the receipt is genuine, but is of no outcome or event")
+	}
+	for _, view := range views {
+		if err := proven(view); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (app App) checkpointCommand() *cobra.Command {
+	var seeds []string
+	command := &cobra.Command{
+		Use:   "checkpoint",
+		Short: "Follow every ledger's handovers, and save them in the network folder",
+		Long: `Follow every ledger's handovers, and save them in the network folder. Other commands save those that they meet.
+
+If every validator that the folder knows has retired, name a current one with --seed. A seed is not trusted.`,
+		Example: app.examples("checkpoint", "checkpoint --seed cash=cash.inst09.example:7001"),
+		Args:    cobra.NoArgs,
+	}
+	command.Flags().StringSliceVar(&seeds, "seed", nil, "a validator's client address, as `ledger=host:port`")
+	target := app.targetFlags(command).orValidator(command).waits(command)
+	command.PreRunE = func(*cobra.Command, []string) error {
+		target.seeds = map[string][]string{}
+		for _, seed := range seeds {
+			ledger, address, _ := strings.Cut(seed, "=")
+			if _, err := genesis.SplitAddress(address); err != nil {
+				return usageError("--seed takes ledger=host:port, not %.200q", seed)
+			}
+			target.seeds[ledger] = append(target.seeds[ledger], address)
+		}
+		return nil
+	}
+	command.RunE = target.run(func(ctx context.Context, s *session, _ []string) error {
+		s.Refresh(ctx)
+		if err := s.network.Remember(s.Trust()); err != nil {
+			return err
+		}
+		fmt.Fprintln(s.out, "Wrote", filepath.Join(s.network.Dir, config.CheckpointFile))
+		return printRows(s, false, s.Trust().Ledgers(), []any{"LEDGER", "EPOCH"}, func(ledger string) []any {
+			return []any{ledger, s.Trust().Validators(ledger).Epoch}
+		})
+	})
+	return command
+}

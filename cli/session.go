@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/config"
+	"harbourline.example/calltree/receipt"
+)
+
+// session is one command's dealings with a consortium. Its client connects only when it is used.
+type session struct {
+	*client.Client
+	target  *target
+	network *config.Network
+	// out takes the command's result, and notes whatever else it has to say.
+	out, notes io.Writer
+}
+
+// run makes the body of a command that needs a consortium.
+func (t *target) run(body func(context.Context, *session, []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, args []string) error {
+		network, err := t.open()
+		if err != nil {
+			return err
+		}
+		trust, err := network.Trust()
+		if err != nil {
+			return err
+		}
+		s := &session{
+			Client: client.New(client.Config{Trust: trust, Seeds: t.seeds}),
+			target: t, network: network, out: command.OutOrStdout(), notes: command.ErrOrStderr(),
+		}
+		defer s.close(handovers(trust))
+		ctx := command.Context()
+		if t.timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, t.timeout)
+			defer cancel()
+		}
+		return body(ctx, s, args)
+	}
+}
+
+// waits lets the user choose how long a command waits for the network.
+func (t *target) waits(command *cobra.Command) *target {
+	command.Flags().DurationVar(&t.timeout, "timeout", 30*time.Second, "give up waiting after this long; 0 is never")
+	return t
+}
+
+func handovers(trust *receipt.Trust) (count uint64) {
+	for _, ledger := range trust.Ledgers() {
+		count += trust.Validators(ledger).Epoch
+	}
+	return count
+}
+
+func (s *session) close(handoversKnown uint64) {
+	s.Close()
+	if handovers(s.Trust()) == handoversKnown {
+		return
+	}
+	if err := s.network.Remember(s.Trust()); err != nil {
+		fmt.Fprintf(s.notes, "Validators have been replaced, but the checkpoint could not be saved: %v\n", err)
+	}
+}
+
+// ledgerOf returns the ledger that a ledger's name, a method or a key begins with.
+func (s *session) ledgerOf(name string) (string, error) {
+	ledger, _, _ := strings.Cut(name, "/")
+	if ledgers := s.Trust().Ledgers(); !slices.Contains(ledgers, ledger) {
+		return "", usageError("there is no ledger %.80q; there are %s", ledger, abridge(ledgers))
+	}
+	return ledger, nil
+}
+
+// signers returns the members that the user has named, or the folder's only one.
+func (s *session) signers() (signers []client.Signer, err error) {
+	names, here := s.target.as, s.network.Signers()
+	if len(names) == 0 {
+		if names = here; len(here) != 1 {
+			return nil, usageError("say who signs with --as; the keys in %s are those of: %s", s.network.Dir, abridge(here))
+		}
+	}
+	for _, name := range names {
+		key, err := s.network.Key(name)
+		if err != nil {
+			return nil, err
+		}
+		signers = append(signers, client.Signer{Name: name, Key: key})
+	}
+	return signers, nil
+}
+
+// asker returns who signs a question: an operator, a member, or else an auditor whose key is in the folder.
+func (s *session) asker() (client.Signer, error) {
+	if s.target.validator != "" {
+		operator, _, err := loadOperator(s.target.validator)
+		return operator, err
+	}
+	for _, member := range s.network.Genesis.Members {
+		if len(s.target.as) == 0 && member.Auditor && slices.Contains(s.network.Signers(), member.Name) {
+			s.target.as = []string{member.Name}
+		}
+	}
+	signers, err := s.signers()
+	if err != nil {
+		return client.Signer{}, err
+	}
+	if len(signers) > 1 {
+		return client.Signer{}, usageError("--as takes one member here")
+	}
+	return signers[0], nil
+}
+
+// askable returns the ledgers that the asker can ask about: a validator is known only to its own.
+func (s *session) askable() ([]string, error) {
+	if s.target.validator == "" {
+		return s.Trust().Ledgers(), nil
+	}
+	_, ledger, err := loadOperator(s.target.validator)
+	return []string{ledger}, err
+}
+
+func loadOperator(folder string) (operator client.Signer, ledger string, err error) {
+	settings, err := config.LoadValidator(folder)
+	if err != nil {
+		return operator, "", err
+	}
+	keys, err := settings.Keys()
+	return client.Signer{Name: settings.Name, Key: keys.Node}, settings.Ledger, err
+}

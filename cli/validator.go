@@ -1,0 +1,165 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/config"
+	"harbourline.example/calltree/internal/devnet"
+	"harbourline.example/calltree/internal/genesis"
+	"harbourline.example/calltree/internal/node"
+	"harbourline.example/calltree/wire"
+)
+
+func (app App) validatorCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "validator FOLDER",
+		Short: "Run one validator",
+		Long: `Run the validator whose validator.toml is in FOLDER, until SIGINT or SIGTERM. It logs JSON lines on standard error.
+
+It exits with 0 when it is stopped or has handed its seat over, and with 1 when it cannot safely go on.`,
+		Example: app.examples("validator /srv/calltree/cash"),
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			cfg, err := app.loadNode(args[0], command.ErrOrStderr())
+			if err != nil {
+				return err
+			}
+			return node.Run(command.Context(), cfg)
+		},
+	}
+	command.AddCommand(app.validatorInitCommand(), app.validatorCheckCommand())
+	return command
+}
+
+func (app App) loadNode(path string, log io.Writer) (node.Config, error) {
+	settings, err := config.LoadValidator(path)
+	if err != nil {
+		return node.Config{}, err
+	}
+	cfg, err := settings.Node(app.Contracts, log)
+	if err != nil {
+		return cfg, err
+	}
+	return cfg, genesis.Verify(append(slices.Clone(cfg.Genesis.Ledgers), cfg.Ledger)...)
+}
+
+func (app App) childCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: devnet.ChildCommand + " SETTINGS", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			ctx, cfg, err := devnet.Child(command.Context(), args[0], app.Contracts)
+			if err != nil {
+				return err
+			}
+			return node.Run(ctx, cfg)
+		},
+	}
+}
+
+func (app App) validatorInitCommand() *cobra.Command {
+	settings := config.DefaultValidator()
+	var peerAddress, apiAddress string
+	command := &cobra.Command{
+		Use:   "init FOLDER",
+		Short: "Make a validator's keys and settings, and the public file to pass on",
+		Example: app.examples("validator init /srv/calltree/cash --name inst07-cash --ledger cash \\\n" +
+			"      --peer-address cash.inst07.example:7000 --api-address cash.inst07.example:7001 --admin-listen 127.0.0.1:7002"),
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			public, err := settings.Create(args[0], peerAddress, apiAddress)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Made the keys of %s. Its node key is %x\nPass on %s.\n",
+				public.Name, public.NodeKey, filepath.Join(args[0], config.PublicFile))
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&settings.Name, "name", "", "a name that no other validator in the consortium has")
+	flags.StringVar(&settings.Ledger, "ledger", "", "the ledger that it validates")
+	flags.StringVar(&peerAddress, "peer-address", "", "the `host:port` at which other validators reach it")
+	flags.StringVar(&apiAddress, "api-address", "", "the `host:port` at which clients reach it")
+	flags.StringVar(&settings.AdminListen, "admin-listen", "", "the private `host:port` for metrics and health (default none)")
+	flags.StringVar(&settings.State, "state", "", "the `file` with the ledger's first state, relative to FOLDER")
+	flags.StringVar(&settings.LedgerGenesis, "ledger-genesis", "", "for a ledger that joins later: its `file`, relative to FOLDER")
+	require(command, "name", "ledger", "peer-address", "api-address")
+	return command
+}
+
+func (app App) validatorCheckCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "check FOLDER",
+		Short:   "Check a validator's settings, keys, contracts and first state against the genesis",
+		Example: app.examples("validator check /srv/calltree/cash"),
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			cfg, err := app.loadNode(args[0], io.Discard)
+			if err != nil {
+				return err
+			}
+			seat, seatErr := foundingSeat(cfg)
+			if err := errors.Join(seatErr, checkState(cfg), app.checkContracts(cfg.Ledger.Contracts)); err != nil {
+				return err
+			}
+			out := command.OutOrStdout()
+			fmt.Fprintf(out, "Consortium %s, id %x\n", cfg.Genesis.Name, cfg.Genesis.ID)
+			if err := showLedger(out, cfg.Ledger); err != nil {
+				return err
+			}
+			if seat < 0 {
+				fmt.Fprintf(out, "\n%s is NOT a founding validator. It can only take a seat by rotation.\n", cfg.Name)
+			} else {
+				fmt.Fprintf(out, "\n%s has seat %d, with the keys in this folder.\n", cfg.Name, seat)
+			}
+			return nil
+		},
+	}
+}
+
+// foundingSeat returns the seat that the genesis gives a validator, or -1.
+func foundingSeat(cfg node.Config) (int, error) {
+	nodeKey, err := identity.PublicKey(cfg.Keys.Node)
+	if err != nil {
+		return -1, err
+	}
+	blsKey, _ := cfg.Keys.BLS.Public().([]byte)
+	for seat, founder := range cfg.Ledger.Validators.Validators {
+		sameName, sameNodeKey := founder.Name == cfg.Name, bytes.Equal(founder.NodeKey, nodeKey)
+		if sameName && sameNodeKey && bytes.Equal(founder.BlsKey, blsKey) {
+			return seat, nil
+		}
+		if sameName || sameNodeKey {
+			return -1, fmt.Errorf("seat %d of the genesis, %s, does not match this folder's name and keys", seat, founder.Name)
+		}
+	}
+	return -1, nil
+}
+
+func checkState(cfg node.Config) error {
+	if cfg.StateFile == "" {
+		return nil
+	}
+	hash, err := genesis.HashState(cfg.StateFile)
+	if err == nil && !bytes.Equal(hash, cfg.Ledger.StateHash) {
+		err = fmt.Errorf("state: %s is not the first state that the genesis names", cfg.StateFile)
+	}
+	return err
+}
+
+func (app App) checkContracts(active []*wire.ContractVersion) error {
+	for _, wanted := range active {
+		if !slices.Contains(app.versions(wanted.Name), wanted.Version) {
+			return fmt.Errorf("this program does not have contract %s", describeContracts(wanted))
+		}
+	}
+	return nil
+}

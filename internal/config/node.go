@@ -1,0 +1,46 @@
+package config
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/node"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/comet"
+	"harbourline.example/calltree/internal/order/simplex"
+)
+
+var engines = map[string]order.Factory{"comet": comet.New, "simplex": simplex.New}
+
+// Node reads the files that the settings name, and returns all that a validator needs to run. It logs JSON lines.
+func (v *Validator) Node(contracts []contract.Definition, log io.Writer) (node.Config, error) {
+	file, ledger, foundingErr := v.Founding()
+	keys, keysErr := v.Keys()
+	return node.Config{
+		Name: v.Name, Dir: v.Data, Genesis: file, Ledger: ledger, StateFile: v.State,
+		Keys: keys, EraseKeys: v.EraseKeys,
+		PeerListen: v.PeerListen, APIListen: v.APIListen, AdminListen: v.AdminListen, Proxy: v.Proxy,
+		Contracts: contracts, Engines: engines,
+		CacheBytes: int64(v.CacheMiB) << 20, LogBytes: int64(v.BlockLogMiB) << 20, ArchiveBytes: int64(v.ArchiveMiB) << 20,
+		Log: slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: v.LogLevel})),
+	}, errors.Join(foundingErr, keysErr)
+}
+
+// EraseKeys overwrites and removes the validator's private keys, if it still has them.
+func (v *Validator) EraseKeys() error { return errors.Join(erase(v.NodeKey), erase(v.BLSKey)) }
+
+func erase(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	const moreThanAnyKey = 4096
+	_, err = file.Write(make([]byte, moreThanAnyKey))
+	return errors.Join(err, file.Sync(), file.Close(), os.Remove(path))
+}

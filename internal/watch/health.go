@@ -1,0 +1,113 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// stuckAfter is longer than any tree with the default deadline holds anything.
+const stuckAfter = (limits.DefaultDeadlineMs + limits.LeaseGraceMs) * time.Millisecond
+
+// Health is the state of one ledger.
+type Health struct {
+	Ledger string `json:"ledger"`
+	Epoch  uint64 `json:"epoch"`
+	Height uint64 `json:"height"`
+	// Ready counts the validators that have caught up and answer.
+	Ready    int      `json:"ready"`
+	Leader   string   `json:"leader,omitempty"`
+	Flight   *Flight  `json:"in_flight,omitempty"`
+	Problems []string `json:"problems"`
+}
+
+// Flight is what a ledger has in flight.
+type Flight struct {
+	Trees        uint32 `json:"trees"`
+	Holds        uint32 `json:"holds"`
+	OldestMs     int64  `json:"oldest_hold_ms"`
+	BacklogBytes uint64 `json:"backlog_bytes"`
+}
+
+// Consortium reports on every ledger. Flight is filled in where signerFor has someone who may inspect the ledger.
+func Consortium(ctx context.Context, c *client.Client, signerFor func(ledger string) (client.Signer, bool)) []Health {
+	ledgers := c.Trust().Ledgers()
+	report := make([]Health, len(ledgers))
+	var asking sync.WaitGroup
+	for i, ledger := range ledgers {
+		asking.Go(func() {
+			health := &report[i]
+			*health = Health{Ledger: ledger, Epoch: c.Trust().Validators(ledger).Epoch, Problems: []string{}}
+			health.addValidators(ctx, c)
+			if signer, ok := signerFor(ledger); ok && health.Ready > 0 {
+				health.addFlight(ctx, c, signer)
+			}
+		})
+	}
+	asking.Wait()
+	return report
+}
+
+func (h *Health) problem(format string, args ...any) {
+	h.Problems = append(h.Problems, fmt.Sprintf(format, args...))
+}
+
+func (h *Health) addValidators(ctx context.Context, c *client.Client) {
+	replies, err := askAll(ctx, c, h.Ledger, (*client.Validator).Health)
+	if err != nil {
+		h.problem("%v", err)
+	}
+	var ready []*wire.HealthResponse
+	for seat, reply := range replies {
+		switch {
+		case reply.err != nil:
+			h.problem("%s (seat %d, %s) does not answer", reply.from.Name, seat, reply.from.ApiAddress)
+		case !reply.value.Ready:
+			h.problem("%s (seat %d) is catching up, at block %d", reply.from.Name, seat, reply.value.Height)
+		default:
+			ready = append(ready, reply.value)
+		}
+	}
+	if h.Ready = len(ready); h.Ready < limits.Quorum {
+		h.problem("no quorum: %d validators are ready, and it takes %d", h.Ready, limits.Quorum)
+	}
+	if h.Ready == 0 {
+		return
+	}
+	typical := thirdHighest(ready, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.Height, b.Height) })
+	h.Height = typical.Height
+	if seat := int(typical.Leader); seat >= 0 && seat < len(replies) {
+		h.Leader = replies[seat].from.Name
+	}
+}
+
+func (h *Health) addFlight(ctx context.Context, c *client.Client, signer client.Signer) {
+	inspection, err := Inspect(ctx, c, signer, h.Ledger)
+	if err != nil {
+		h.problem("%v", err)
+		return
+	}
+	h.Flight = &Flight{Trees: inspection.Undecided}
+	for _, peer := range inspection.Peers {
+		h.Flight.BacklogBytes += peer.BacklogBytes
+		if peer.Suspected {
+			h.problem("cannot reach %s", peer.Ledger)
+		}
+	}
+	for _, root := range inspection.Roots {
+		h.Flight.Holds += root.All.GetLocks() + root.All.GetInserts() + root.All.GetReservations()
+		h.Flight.OldestMs = max(h.Flight.OldestMs, root.OldestMs)
+		if age := time.Duration(root.OldestMs) * time.Millisecond; age > stuckAfter {
+			h.problem("has waited %v for a decision from %s", age.Round(time.Second), root.Root)
+		}
+	}
+	if rotation := inspection.Rotation; rotation != nil {
+		h.problem("seat %d waits for %s to catch up and take it", rotation.Seat, rotation.Newcomer.GetName())
+	}
+}
