@@ -76,7 +76,7 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) error {
 	// A later activation of a contract replaces one that is still to come.
 	c := l.charter
 	c.Known = append(c.Known, activation.Contract)
-	c.Activations = slices.DeleteFunc(c.Activations, func(a *wire.Activation) bool { return a.Contract.Name == activation.Contract.Name })
+	c.Activations = keep(c.Activations, func(a *wire.Activation) bool { return a.Contract.Name != activation.Contract.Name })
 	c.Activations = append(c.Activations, &wire.Activation{Contract: activation.Contract, Height: activation.Height})
 	l.activateContracts()
 	return nil
@@ -103,7 +103,7 @@ func (l *Ledger) activateContracts() {
 			return true
 		}
 		next := activation.Contract
-		c.Contracts = slices.DeleteFunc(slices.Clone(c.Contracts), func(old *wire.ContractVersion) bool { return old.Name == next.Name })
+		c.Contracts = keep(slices.Clone(c.Contracts), func(old *wire.ContractVersion) bool { return old.Name != next.Name })
 		c.Contracts = append(c.Contracts, next)
 		l.program(next.Name, next.Version)
 		return false

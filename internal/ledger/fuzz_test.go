@@ -58,7 +58,8 @@ func FuzzBatch(f *testing.F) {
 		header := &wire.Header{Version: limits.Version, Consortium: testbed.Consortium, Ledger: "a", LeafRoot: root[:]}
 		certificate := testbed.Certify(w.ledger("a").View().Validators, testbed.Quorum, testbed.Encode(header))
 		b := w.ledger("b")
-		w.block(b, &wire.Payload{Deliveries: []*wire.Delivery{{Certificate: certificate, Head: proof, First: 1, Batches: [][]byte{batch}}}})
+		delivery := &wire.Delivery{Certificate: certificate, Head: proof, First: 1, Batches: [][]byte{batch}}
+		w.block(b, &wire.Payload{Deliveries: []*wire.Delivery{delivery}})
 		w.nowMs += limits.DefaultDeadlineMs + 1
 		if w.block(b, &wire.Payload{}); w.outcomes["t1"] == nil {
 			t.Error("a tree outlived its deadline")

@@ -30,7 +30,9 @@ func (l *Ledger) approveRotation(rotation *wire.Rotation) error {
 
 func (l *Ledger) rotated(rotation *wire.Rotation) *wire.ValidatorSet {
 	old := l.charter.Validators
-	next := &wire.ValidatorSet{Ledger: old.Ledger, Epoch: old.Epoch + 1, Scheme: old.Scheme, Validators: slices.Clone(old.Validators)}
+	next := &wire.ValidatorSet{
+		Ledger: old.Ledger, Epoch: old.Epoch + 1, Scheme: old.Scheme, Validators: slices.Clone(old.Validators),
+	}
 	next.Validators[rotation.Seat] = rotation.Newcomer
 	return next
 }

@@ -74,7 +74,8 @@ func (l *Ledger) Holds(key, root string) []*wire.HoldDetail {
 			add(&wire.HoldDetail{Key: h.Key(), Mode: h.Kind().String(), Amount: h.Net(), AgeMs: l.clock.TimeMs - h.SinceMs})
 		}
 		for _, w := range p.owner.Waiters() {
-			add(&wire.HoldDetail{Key: w.Key(), Mode: w.Kind().String(), Amount: w.Amount, AgeMs: l.clock.ActiveMs - w.SinceMs, Queued: true})
+			waited := l.clock.ActiveMs - w.SinceMs
+			add(&wire.HoldDetail{Key: w.Key(), Mode: w.Kind().String(), Amount: w.Amount, AgeMs: waited, Queued: true})
 		}
 	})
 	return details

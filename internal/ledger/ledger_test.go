@@ -190,7 +190,8 @@ func TestNewEpochWaitsForItsHandover(t *testing.T) {
 	last := w.block(a, &wire.Payload{Readings: []*wire.Reading{a.Reading(newcomer, w.nowMs)}})
 	calls := [][]byte{testbed.SignCall(w.call("t", "a", "put k x"), 1)}
 	byNewSet := testbed.Certify(last.Header.Next, testbed.Quorum, last.HeaderBytes)
-	if early := w.block(a, &wire.Payload{Handover: byNewSet, Calls: calls}); !early.Skipped || early.Checkpoint || len(a.State()) > 0 {
+	early := w.block(a, &wire.Payload{Handover: byNewSet, Calls: calls})
+	if !early.Skipped || early.Checkpoint || len(a.State()) > 0 {
 		t.Fatal("the new epoch began without the old set's certificate")
 	}
 	if w.block(a, &wire.Payload{Calls: calls}); len(a.State()) != 1 {

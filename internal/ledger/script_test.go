@@ -67,7 +67,9 @@ func (r *scriptRun) call() (method string, args []byte) {
 	}
 }
 
-func (r *scriptRun) see(format string, args ...any) { r.seen = append(r.seen, fmt.Sprintf(format, args...)) }
+func (r *scriptRun) see(format string, args ...any) {
+	r.seen = append(r.seen, fmt.Sprintf(format, args...))
+}
 
 func (r *scriptRun) result() []byte { return []byte("{" + strings.Join(r.seen, ",") + "}") }
 

@@ -134,7 +134,9 @@ func (l *Ledger) reply(s *segment) {
 		return
 	}
 	t := s.Call.Tree
-	result := &ledgerpb.Result{Root: t.Root, Serial: t.Serial, Path: s.Call.Path[:s.Call.ReplyDepth], Token: s.Call.Token, Value: value}
+	result := &ledgerpb.Result{
+		Root: t.Root, Serial: t.Serial, Path: s.Call.Path[:s.Call.ReplyDepth], Token: s.Call.Token, Value: value,
+	}
 	result.Holders, result.Trace = l.finish(s)
 	l.sendResult(s, result)
 }

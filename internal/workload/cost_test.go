@@ -30,7 +30,10 @@ func BenchmarkExecuteDeal(b *testing.B) {
 		ledger string
 	}
 	calls, unanswered := map[slot][][]byte{}, 0
-	for line := range load.Lines {
+	for line, err := range load.Lines {
+		if err != nil {
+			b.Fatal(err)
+		}
 		call := &wire.Call{Method: line.Call, Args: line.Args, Signers: line.Signers, Id: line.ID, ExpiresMs: testbed.StartMs + 3600_000}
 		at := slot{int64(line.AtMs) / blockMs, workload.LedgerOf(line.Call)}
 		calls[at] = append(calls[at], testbed.SignCall(call, 1))
@@ -73,7 +76,8 @@ func inMemory(b *testing.B, genesis workload.Genesis) []*testbed.Ledger {
 	config := testbed.Config{Members: workload.Members}
 	for _, name := range genesis.Ledgers() {
 		other := func(d contract.Definition) bool { return d.Name != harbourline.ContractOf(name) }
-		each := testbed.LedgerConfig{Name: name, Contracts: slices.DeleteFunc(harbourline.Contracts(), other), State: map[string][]byte{}}
+		each := testbed.LedgerConfig{Name: name, State: map[string][]byte{}}
+		each.Contracts = slices.DeleteFunc(harbourline.Contracts(), other)
 		for key := range genesis.Keys(name) {
 			each.State[strings.TrimPrefix(key, name+"/")], _ = json.Marshal(genesis.Value(key))
 		}

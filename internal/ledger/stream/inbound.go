@@ -48,7 +48,8 @@ func Unpack(delivery *wire.Delivery, consortium []byte, destination string) (*Pa
 func Prove(delivery *wire.Delivery, consortium []byte, destination string) (*Parcel, error) {
 	p := &Parcel{Delivery: delivery, Header: &wire.Header{}}
 	leaf := &wire.Leaf{}
-	if proto.Unmarshal(delivery.GetCertificate().GetHeader(), p.Header) != nil || proto.Unmarshal(delivery.GetHead().GetLeaf(), leaf) != nil {
+	if proto.Unmarshal(delivery.GetCertificate().GetHeader(), p.Header) != nil ||
+		proto.Unmarshal(delivery.GetHead().GetLeaf(), leaf) != nil {
 		return nil, errors.New("malformed header or head")
 	}
 	p.head = leaf.GetStreamHead()

@@ -36,7 +36,8 @@ type Stream struct {
 
 // New returns a stream that has carried nothing.
 func New(validators *wire.ValidatorSet) *Stream {
-	return Restore(&ledgerpb.Stream{Validators: validators, SentChain: make([]byte, sha256.Size), ReceivedChain: make([]byte, sha256.Size)})
+	start := make([]byte, sha256.Size)
+	return Restore(&ledgerpb.Stream{Validators: validators, SentChain: start, ReceivedChain: start})
 }
 
 // Restore returns the stream that was saved between two blocks.
