@@ -42,16 +42,18 @@ type world struct {
 	// tamper sees each message as it arrives, and returns false to lose it.
 	tamper func(from, to *validator, message *relaypb.Message) bool
 
-	mu                  sync.Mutex
-	flying              []packet
-	messages, delivered int // of any kind, and the bytes of those that are deliveries
+	// What has been sent: messages of any kind, and the bytes of deliveries.
+	messages, delivered int
+
+	mu     sync.Mutex
+	flying []packet
 }
 
 type packet struct {
 	from  *validator
 	to    mesh.Key
 	bytes []byte
-	due   time.Time
+	sent  time.Time
 }
 
 type validator struct {
@@ -66,7 +68,7 @@ type validator struct {
 func (v *validator) Send(to mesh.Key, _ mesh.Channel, message []byte) {
 	v.world.mu.Lock()
 	defer v.world.mu.Unlock()
-	v.world.flying = append(v.world.flying, packet{v, to, message, time.Now().Add(max(step, v.world.delay))})
+	v.world.flying = append(v.world.flying, packet{v, to, message, time.Now()})
 }
 
 type toy struct {
@@ -264,9 +266,7 @@ func (w *world) run(d time.Duration) {
 	for range d / step {
 		time.Sleep(step)
 		synctest.Wait()
-		for len(w.flying) > 0 && !w.flying[0].due.After(time.Now()) {
-			p := w.flying[0]
-			w.flying = w.flying[1:]
+		for _, p := range w.landing() {
 			w.arrive(p)
 			synctest.Wait()
 		}
@@ -276,6 +276,15 @@ func (w *world) run(d time.Duration) {
 		}
 	}
 	synctest.Wait()
+}
+
+func (w *world) landing() (packets []packet) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for len(w.flying) > 0 && time.Since(w.flying[0].sent) >= w.delay {
+		packets, w.flying = append(packets, w.flying[0]), w.flying[1:]
+	}
+	return packets
 }
 
 func (w *world) arrive(p packet) {
