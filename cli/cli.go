@@ -136,7 +136,7 @@ func (app App) rootCommand() *cobra.Command {
 		{"For members:", []*cobra.Command{
 			app.callCommand(), app.statusCommand(), app.readCommand(),
 			app.prepareCommand(), app.showCommand(), app.signCommand(), app.submitCommand(),
-			app.verifyCommand(), app.checkpointCommand(), app.profileCommand(),
+			app.eventsCommand(), app.verifyCommand(), app.checkpointCommand(), app.profileCommand(),
 		}},
 		{"For operators:", []*cobra.Command{
 			app.validatorCommand(), app.childCommand(), app.memberCommand(), app.genesisCommand(),

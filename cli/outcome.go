@@ -141,22 +141,21 @@ func (v outcomeView) show(out io.Writer) error {
 }
 
 func (v segmentView) show(t table) {
-	if v.Failed {
-		t.row(v.label, v.timing+", failed here")
-	} else {
-		t.row(v.label, v.timing)
-	}
+	t.row(v.label, v.timing)
 	for _, hold := range v.Holds {
 		t.row("", hold.describe()+" on "+hold.Key)
 	}
 	if v.HiddenHolds > 0 {
-		t.row("", fmt.Sprintf("%d holds on keys that you may not read", v.HiddenHolds))
+		t.row("", fmt.Sprintf("holds that you may not see: %d", v.HiddenHolds))
 	}
 }
 
 func (v holdView) describe() string {
-	if v.Amount != 0 {
-		return fmt.Sprintf("%s of %+d", v.Mode, v.Amount)
+	switch v.Mode {
+	case "reservation":
+		return fmt.Sprintf("reservation of %+d", v.Amount)
+	case "shared", "exclusive":
+		return v.Mode + " lock"
 	}
 	return v.Mode
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,10 +24,12 @@ import (
 
 // statementView is the JSON form of something that a ledger has certified.
 type statementView struct {
-	Ledger string       `json:"ledger"`
-	Epoch  uint64       `json:"epoch"`
-	Height uint64       `json:"height"`
-	TimeMs int64        `json:"time_ms"`
+	Ledger string `json:"ledger"`
+	Epoch  uint64 `json:"epoch"`
+	Height uint64 `json:"height"`
+	TimeMs int64  `json:"time_ms"`
+	// Cursor resumes a history after this statement.
+	Cursor string       `json:"cursor,omitempty"`
 	Call   *outcomeView `json:"call,omitempty"`
 	Event  *eventView   `json:"event,omitempty"`
 }
@@ -61,12 +64,13 @@ func viewStatement(statement receipt.Statement) (views []statementView) {
 }
 
 func (v statementView) String() string {
-	where := fmt.Sprintf("%s block %d  %s  ", v.Ledger, v.Height, timestamp(v.TimeMs))
+	where := fmt.Sprintf("%s %s  %s  ", v.Ledger, cmp.Or(v.Cursor, fmt.Sprint("block ", v.Height)), timestamp(v.TimeMs))
 	if e := v.Event; e != nil {
-		return where + plain(fmt.Sprintf("event %s.%s %s, in call %s of %s", e.Contract, e.Name, e.Data, e.ID, strings.Join(e.Signers, ", ")))
+		signers := strings.Join(e.Signers, ", ")
+		return where + plain(fmt.Sprintf("event %s.%s %s, in call %s of %s", e.Contract, e.Name, e.Data, e.ID, signers))
 	}
-	c := v.Call
-	return where + plain(fmt.Sprintf("call %s of %s to %s: %s %s", c.ID, strings.Join(c.Signers, ", "), c.Call, c.Outcome, c.Code+string(c.Result)))
+	c, signers := v.Call, strings.Join(v.Call.Signers, ", ")
+	return where + plain(fmt.Sprintf("call %s of %s to %s: %s %s", c.ID, signers, c.Call, c.Outcome, c.Code+string(c.Result)))
 }
 
 func (v statementView) print(out io.Writer, asJSON bool) error {

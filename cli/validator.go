@@ -35,7 +35,7 @@ It exits with 0 when it is stopped or has handed its seat over, and with 1 when 
 			return node.Run(command.Context(), cfg)
 		},
 	}
-	command.AddCommand(app.validatorInitCommand(), app.validatorCheckCommand())
+	command.AddCommand(app.validatorInitCommand(), app.validatorCheckCommand(), app.backupCommand(), app.restoreCommand())
 	return command
 }
 

@@ -13,6 +13,7 @@ import (
 	"harbourline.example/calltree/internal/config"
 	"harbourline.example/calltree/internal/devnet/faultproxy"
 	"harbourline.example/calltree/internal/govern"
+	"harbourline.example/calltree/internal/node"
 	"harbourline.example/calltree/wire"
 )
 
@@ -67,7 +68,7 @@ func (n *Network) rotate(ctx context.Context, place faultproxy.Place) error {
 	if err := newcomer.restart(""); err != nil {
 		return err
 	}
-	if err := newcomer.await(ctx, func(h health) bool { return h.Signing }); err != nil {
+	if err := newcomer.await(ctx, func(h node.Health) bool { return h.Signing }); err != nil {
 		return err
 	}
 	if err := errors.Join(leaver.retire(), leaver.discard()); err != nil {

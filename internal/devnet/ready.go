@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"harbourline.example/calltree/internal/node"
 )
 
 const (
@@ -15,13 +17,7 @@ const (
 	askPatience = time.Second
 )
 
-type health struct {
-	Ready   bool `json:"ready"`
-	Signing bool `json:"signing"`
-	Leader  int  `json:"leader"`
-}
-
-func (v *validator) health(ctx context.Context) (h health, err error) {
+func (v *validator) health(ctx context.Context) (h node.Health, err error) {
 	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+v.settings.AdminListen+"/health", nil)
@@ -37,7 +33,7 @@ func (v *validator) health(ctx context.Context) (h health, err error) {
 }
 
 // await returns when a validator's health meets a condition, or the validator has stopped.
-func (v *validator) await(ctx context.Context, condition func(health) bool) error {
+func (v *validator) await(ctx context.Context, condition func(node.Health) bool) error {
 	for {
 		if h, err := v.health(ctx); err == nil && condition(h) {
 			return nil
@@ -56,7 +52,7 @@ func (v *validator) await(ctx context.Context, condition func(health) bool) erro
 func (n *Network) Ready(ctx context.Context) error {
 	waiting, ctx := errgroup.WithContext(ctx)
 	for _, v := range n.seated() {
-		waiting.Go(func() error { return v.await(ctx, func(h health) bool { return h.Ready }) })
+		waiting.Go(func() error { return v.await(ctx, func(h node.Health) bool { return h.Ready }) })
 	}
 	return waiting.Wait()
 }

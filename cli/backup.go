@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/internal/node"
+)
+
+func (app App) backupCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "backup FOLDER FILE",
+		Short: "Write a stopped validator's data to a file",
+		Long: `Write a stopped validator's data to a file. The ledger carries on meanwhile with its other validators.
+
+The file holds all of the ledger's business, and none of the validator's keys.`,
+		Example: app.examples("validator backup /srv/calltree/cash /backups/cash.tar.gz"),
+		Args:    cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, args []string) error {
+			cfg, err := app.loadNode(args[0], io.Discard)
+			if err != nil {
+				return err
+			}
+			file, err := renameio.NewPendingFile(args[1], renameio.WithStaticPermissions(0o600))
+			if err != nil {
+				return err
+			}
+			defer func() { _ = file.Cleanup() }()
+			if err := node.Backup(cfg, file); err != nil {
+				return err
+			}
+			if err := file.CloseAtomicallyReplace(); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Backed up %s to %s.\n", cfg.Name, args[1])
+			return nil
+		},
+	}
+}
+
+func (app App) restoreCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "restore FOLDER FILE",
+		Short: "Give a validator that has lost its data a backup of the same ledger",
+		Long: `Give a validator that has lost its data a backup of the same ledger.
+
+One or two validators need no backup: they catch up by themselves. If a ledger has lost three disks or more, follow the
+runbook in docs/operating.md before you start anything.`,
+		Example: app.examples("validator restore /srv/calltree/cash /backups/cash.tar.gz"),
+		Args:    cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, args []string) error {
+			cfg, err := app.loadNode(args[0], io.Discard)
+			if err != nil {
+				return err
+			}
+			file, err := os.Open(args[1])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			source, err := node.Restore(cfg, file)
+			if err != nil {
+				return fmt.Errorf("restoring %s: %w", args[1], err)
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Restored %s from the backup of %s.\n", cfg.Name, plain(source))
+			return nil
+		},
+	}
+}

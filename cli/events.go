@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/receipt"
+)
+
+func (app App) eventsCommand() *cobra.Command {
+	var (
+		span     client.Range
+		from     string
+		receipts bool
+	)
+	command := &cobra.Command{
+		Use:   "events LEDGER",
+		Short: "Print or export the outcomes and events of a member's calls",
+		Long: `Print or export the outcomes and events of a member's calls, in order, with no gap or repeat.
+
+An outcome is on its call's root ledger, and an event on the ledger of the contract that emitted it. Each line has the
+cursor that resumes after it. Validators keep only so much, so export receipts regularly.`,
+		Example: app.examples(
+			"events title --as inst02 --follow",
+			"events title --as inst02 --from 1042.7 --json",
+			"events title --as inst02 --receipts >> title-receipts.jsonl"),
+		Args: cobra.ExactArgs(1),
+	}
+	flags := command.Flags()
+	flags.StringVar(&from, "from", "", "the `cursor` to resume from (default the oldest that is kept)")
+	flags.BoolVarP(&span.Follow, "follow", "f", false, "wait for more, until Ctrl-C")
+	flags.BoolVar(&span.Everyone, "everyone", false, "for an auditor: every member's calls")
+	flags.BoolVar(&receipts, "receipts", false, "print each one's receipt, for the verify command")
+	asJSON, target := jsonFlag(command), app.signerFlags(command, askerUsage)
+	command.MarkFlagsMutuallyExclusive("json", "receipts")
+	command.ValidArgsFunction = completeWith(target.ledgerNames)
+	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
+		ledger, err := s.ledgerOf(args[0])
+		if err != nil {
+			return err
+		}
+		if from != "" {
+			if span.From, err = client.ParseCursor(from); err != nil {
+				return usageError("--from: %w", err)
+			}
+		}
+		// An auditor who was not named is only standing in for the user, and has no calls of its own.
+		span.Everyone = span.Everyone || len(target.as) == 0 && len(s.network.Signers()) > 1
+		asker, err := s.asker()
+		if err != nil {
+			return err
+		}
+		next := span.From
+		defer func() {
+			if next != (client.Cursor{}) {
+				fmt.Fprintf(s.notes, "Resume with --from %s\n", next)
+			}
+		}()
+		for entry, err := range s.History(ctx, asker, ledger, span) {
+			if err != nil && span.Follow && ctx.Err() != nil {
+				return nil
+			}
+			if err == nil {
+				err = s.printEntry(entry, *asJSON, receipts)
+			}
+			if err != nil {
+				return err
+			}
+			next = entry.Next()
+		}
+		return nil
+	})
+	return command
+}
+
+func (s *session) printEntry(entry client.Entry, asJSON, asReceipt bool) error {
+	if asReceipt {
+		line, err := receipt.Marshal(entry.Receipt())
+		if err == nil {
+			_, err = s.out.Write(append(line, '\n'))
+		}
+		return err
+	}
+	for _, view := range viewStatement(entry.Statement) {
+		view.Cursor = entry.Next().String()
+		if err := view.print(s.out, asJSON); err != nil {
+			return err
+		}
+	}
+	return nil
+}
