@@ -19,7 +19,9 @@ func (w *world) audit() {
 	}
 	busy := slices.ContainsFunc(w.calls, func(c *call) bool { return !c.final })
 	for _, n := range w.nodes {
-		holds := slices.DeleteFunc(n.Holds("", ""), func(h *wire.HoldDetail) bool { return h.Queued })
+		holds := n.Holds("", "")
+		n.checkQueues(holds)
+		holds = slices.DeleteFunc(holds, func(h *wire.HoldDetail) bool { return h.Queued })
 		n.checkCaps(holds)
 		for _, h := range holds {
 			n.checkLease(h)
@@ -56,6 +58,21 @@ func (w *world) checkSuspicion(a *attempt) {
 			silentMs := w.nowMs - max(l.changedMs, root.progressMs, a.root.stalledUntilMs)
 			if l.cuts > 0 && silentMs > limits.SuspectCapMs+slackMs {
 				w.violate(Suspicion, "%v still waits for %s, which has been cut off for %d ms", a, callee.node.Name, silentMs)
+			}
+		}
+	}
+}
+
+// checkQueues demands that nothing waits behind the exclusive lock of a tree whose root is suspected.
+func (n *node) checkQueues(holds []*wire.HoldDetail) {
+	peers := n.View().Peers
+	for _, h := range holds {
+		if h.Queued || h.Mode != hold.ExclusiveLock.String() || h.Root == n.Name || !peers[h.Root].Suspected {
+			continue
+		}
+		for _, waiter := range holds {
+			if waiter.Queued && waiter.Key == h.Key && waiter.AgeMs > limits.TickMs {
+				n.world.violate(Suspicion, "on %s, %s waits behind %s, whose root is suspected", n.Name, waiter.Id, h.Id)
 			}
 		}
 	}

@@ -14,6 +14,7 @@ import (
 // checkBlock holds what one block certified against the promises.
 func (n *node) checkBlock(payload *wire.Payload, result *ledger.Result) {
 	n.checkUnforgeable(result)
+	n.checkGuards(result.View)
 	var events []*wire.Event
 	var applied []string
 	answers, commitsBefore := 0, len(n.world.committed)
@@ -52,10 +53,15 @@ func (n *node) checkBlock(payload *wire.Payload, result *ledger.Result) {
 	}
 }
 
-// dateAttempts notes the lease of each tree that began in this block, and a logical time for each that committed in it.
+// dateAttempts notes the age and lease of each tree that began in this block, and a logical time for each that committed in it.
 // Logical time rises during a block, so that is the latest one that the leases and the order of the commits allow.
 func (n *node) dateAttempts(committed []*attempt, logical int64) {
-	for _, a := range slices.Concat(n.world.running, committed) {
+	for _, c := range n.world.calls {
+		if c.root == n && c.priority == 0 && len(c.attempts)+len(c.outcomes) > 0 {
+			c.priority = logical
+		}
+	}
+	for _, a := range n.begun {
 		if a.leaseEnd == 0 {
 			a.leaseEnd = logical + a.deadlineMs - a.startedMs + limits.LeaseGraceMs
 		}
@@ -77,6 +83,19 @@ func (n *node) checkUnforgeable(result *ledger.Result) {
 				w.violate(Unforgeable, "%s took a batch or a handover that %s never delivered", n.Name, peer.Name)
 			}
 		}
+	}
+}
+
+// checkGuards demands that a missing root gains no segments, and that ledgers do not ratchet up each other's logical time.
+func (n *node) checkGuards(after *ledger.View) {
+	w := n.world
+	for _, a := range n.begun {
+		if a.root != n && n.before.Peers[a.root.Name].Suspected && after.Peers[a.root.Name].Suspected {
+			w.violate(Suspicion, "%s began a segment of %v, whose root it suspects", n.Name, a)
+		}
+	}
+	if after.Logical > w.nowMs+w.aheadMs {
+		w.violate(Lease, "the logical time of %s is %d ms ahead of what the clocks explain", n.Name, after.Logical-w.nowMs-w.aheadMs)
 	}
 }
 

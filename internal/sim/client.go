@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
-	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/testbed"
 	"harbourline.example/calltree/wire"
@@ -28,6 +26,8 @@ type call struct {
 	outcomes []*wire.Outcome
 	attempts []*attempt
 
+	// priority is the root's logical time at the first attempt.
+	priority       int64
 	final, applied bool
 	// decidedMs is the real time of the latest decision.
 	decidedMs int64
@@ -100,6 +100,9 @@ func (w *world) attemptOf(c *call, startedMs int64) *attempt {
 	if c.final || slices.ContainsFunc(c.attempts, func(a *attempt) bool { return !a.decided }) || len(c.attempts) == len(c.sent) {
 		w.violate(OneOutcome, "%s started again, though its client has not retried", c.id)
 	}
+	if startedMs > c.signed.ExpiresMs {
+		w.violate(OneOutcome, "%s started after it had expired", c.id)
+	}
 	a := &attempt{
 		call: c, startedMs: startedMs, deadlineMs: startedMs + int64(c.signed.DeadlineMs),
 		segments: map[string]*segment{}, commitsBefore: len(w.committed),
@@ -113,72 +116,4 @@ func (c *call) attemptAt(startedMs int64) *attempt {
 		return c.attempts[i]
 	}
 	return nil
-}
-
-func (w *world) onOutcome(n *node, outcome *wire.Outcome) {
-	c := w.byID[outcome.Id]
-	switch {
-	case c == nil:
-		return // An impostor's.
-	case outcome.Status == wire.Status_STATUS_TOO_OLD:
-		w.tally["too old"]++
-		if c.final = true; n.clockMs() < c.signed.ExpiresMs {
-			w.violate(OneOutcome, "%s is too old before it has expired", c.id)
-		}
-	case int(outcome.Attempt) <= len(c.outcomes):
-		w.tally["repeated outcomes"]++
-		first := c.outcomes[outcome.Attempt-1]
-		if outcome.Status != first.Status || !bytes.Equal(outcome.Result, first.Result) ||
-			outcome.Fault.GetCode() != first.Fault.GetCode() {
-			w.violate(OneOutcome, "%s had the outcome %v, and then %v", c.id, first, outcome)
-		}
-	default:
-		c.outcomes, c.decidedMs = append(c.outcomes, outcome), w.nowMs
-		w.onDecision(c, outcome)
-	}
-}
-
-func (w *world) onDecision(c *call, outcome *wire.Outcome) {
-	code := outcome.Fault.GetCode()
-	w.tally[outcome.Status.String()+" "+code]++
-	a := c.attemptAt(outcome.StartedMs)
-	if a != nil {
-		w.end(a)
-	}
-	switch {
-	case outcome.Status == wire.Status_STATUS_COMMITTED:
-		w.onCommit(a, outcome)
-	case code == contract.Unavailable && w.quiet():
-		w.violate(Suspicion, "%s was refused because of %s, which is only slow", c.id, outcome.Fault.Ledger)
-	case (code == contract.Insufficient || code == contract.Invalid || code == contract.NotFound) && !c.signed.DryRun:
-		w.checkRejection(a, a.segments[digits(outcome.Fault.Path)])
-	}
-	if c.final = outcome.Status != wire.Status_STATUS_REFUSED; !c.final {
-		w.after(w.between(1, 50<<min(len(c.sent), 7)), func() { w.submit(c) })
-	}
-}
-
-func (w *world) end(a *attempt) {
-	a.decided = true
-	w.running = slices.DeleteFunc(w.running, func(other *attempt) bool { return other == a })
-}
-
-func (w *world) onCommit(a *attempt, outcome *wire.Outcome) {
-	if a.final || a.signed.DryRun {
-		w.violate(OneOutcome, "%v committed after a final outcome, or as a dry run", a)
-	}
-	if outcome.DecidedMs > a.deadlineMs {
-		w.violate(Deadline, "%v committed %d ms after its deadline", a, outcome.DecidedMs-a.deadlineMs)
-	}
-	w.checkResult(a, a.scripts[""], outcome.Result)
-	a.committed = true
-	w.committed = append(w.committed, a)
-}
-
-func digits(path []byte) string {
-	text := make([]byte, len(path))
-	for i, child := range path {
-		text[i] = '0' + child
-	}
-	return string(text)
 }

@@ -76,8 +76,9 @@ func (w *world) restart() {
 
 // leap puts all of a ledger's honest clocks forward.
 func (w *world) leap() {
-	n := pick(w, w.nodes...)
-	n.skewMs += pick[int64](w, 1500, 5000, 20_000, 3600_000)
+	n, leapMs := pick(w, w.nodes...), pick[int64](w, 1500, 5000, 20_000, 3600_000)
+	n.skewMs += leapMs
+	w.aheadMs += leapMs
 	n.stalledUntilMs = max(n.stalledUntilMs, w.nowMs) // To its own clock, it has just stalled.
 	n.wakeAfter(0)
 }

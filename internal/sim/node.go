@@ -39,8 +39,10 @@ type node struct {
 
 	// first is the state at genesis, and applied adds the trees that this ledger says it has applied.
 	first, applied state
-	// reads are the committed reads of the current block.
-	reads []read
+	// The ledger before the current block, that block's committed reads, and the trees that it began segments for.
+	before *ledger.View
+	reads  []read
+	begun  []*attempt
 }
 
 type logged struct {
@@ -57,6 +59,7 @@ func (w *world) startNodes() {
 		if n.applied = maps.Clone(n.first); w.wildClocks {
 			n.skewMs = w.between(-15_000, 15_000)
 		}
+		w.aheadMs = max(w.aheadMs, n.skewMs)
 		described := testbed.LedgerConfig{Name: fmt.Sprintf("l%d", i), State: map[string][]byte{}, Limits: w.limits}
 		for key, value := range n.first {
 			described.State[contractName+"/"+key] = []byte(value)
@@ -116,6 +119,7 @@ func (n *node) wakeAfter(delayMs int64) {
 }
 
 func (n *node) makeBlock() {
+	n.before, n.begun = n.View(), nil
 	w, payload := n.world, n.propose()
 	result, err := n.Execute(payload)
 	must(err)
@@ -157,7 +161,7 @@ func (n *node) scheduleNextBlock(view *ledger.View) {
 
 // propose takes the inbox, and adds what the validators themselves put in a block.
 func (n *node) propose() *wire.Payload {
-	w, view, payload := n.world, n.View(), n.inbox
+	w, view, payload := n.world, n.before, n.inbox
 	n.inbox = &wire.Payload{}
 	for seat, validator := range view.Validators.Validators[:limits.Quorum] {
 		switch {

@@ -13,6 +13,8 @@ import (
 type plan struct {
 	ledgers, records, balances int
 	callCount                  int
+	// The most levels and transfers that a tree has, and the most other steps in one of its scripts.
+	depth, transfers, stepCount int
 	// Calls arrive and faults begin during loadMs. Every fault has ended at calmMs.
 	loadMs, calmMs int64
 	// The longest that a block, and a message, usually takes.
@@ -36,7 +38,8 @@ var members = []string{"alice", "bob", "carol"}
 
 func (w *world) drawPlan() plan {
 	p := plan{
-		ledgers: 2 + w.IntN(4), records: pick(w, 1, 2, 4, 12), balances: 1 + w.IntN(3), callCount: 5 + w.IntN(30),
+		ledgers: pick(w, 2, 2, 3, 3, 4, 5), records: pick(w, 1, 2, 4, 12), balances: 1 + w.IntN(3), callCount: 5 + w.IntN(30),
+		depth: pick(w, 1, 2, 3, 3), transfers: pick(w, 0, 2, 4), stepCount: pick(w, 0, 1, 2, 3),
 		loadMs:  pick[int64](w, 100, 1000, 4000, 10_000),
 		blockMs: pick[int64](w, 3, 20, 80), latencyMs: pick[int64](w, 1, 10, 60, 400),
 	}
@@ -53,7 +56,7 @@ func (w *world) drawPlan() plan {
 			HoldsPerRoot: pick[uint32](w, 0, 2, 5), StreamWindowBytes: pick[uint32](w, 0, 400),
 		}
 	}
-	if w.chance(15) {
+	if w.chance(25) {
 		return p
 	}
 	p.lossPercent, p.wildClocks = pick(w, 0, 5, 30), w.chance(30)
@@ -84,7 +87,7 @@ func (w *world) firstState() state {
 		}
 	}
 	for n := range w.balances {
-		first.setAmount(balanceKey(n), pick[int64](w, largestAmount, 3*largestAmount, 1e6, 1e6, math.MaxInt64-2*largestAmount))
+		first.setAmount(balanceKey(n), pick[int64](w, largestAmount, 2*largestAmount, 1e6, math.MaxInt64-largestAmount))
 	}
 	return first
 }

@@ -89,6 +89,7 @@ func (p program) Run(host contract.Host, args []byte) []byte {
 func (a *attempt) segmentOf(s *script, p program) *segment {
 	if a.segments[s.path] == nil {
 		a.segments[s.path] = &segment{script: s, version: p.version}
+		p.node.begun = append(p.node.begun, a)
 	}
 	switch found := a.segments[s.path]; {
 	case p.node != s.node || found.field != "" && !s.does(forward):

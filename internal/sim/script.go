@@ -44,19 +44,21 @@ type step struct {
 	child int
 }
 
-const (
-	scriptDepth = 3
-	scanLimit   = 3
-)
+const scanLimit = 3
 
 // drawTree returns the scripts of one random tree, the root's first. Its debits equal its credits.
 func (w *world) drawTree() []*script {
 	var scripts []*script
 	w.drawScript("", &scripts)
-	for range w.IntN(3) {
+	for range w.IntN(1 + w.transfers) {
 		amount := w.between(1, largestAmount)
-		w.insert(pick(w, scripts...), step{operation: add, key: w.drawBalance(), amount: -amount})
-		w.insert(pick(w, scripts...), step{operation: add, key: w.drawBalance(), amount: amount})
+		payer, debit := pick(w, scripts...), step{operation: add, key: w.drawBalance(), amount: -amount}
+		payee, credit := pick(w, scripts...), step{operation: add, key: w.drawBalance(), amount: amount}
+		if w.chance(25) { // It nets to nothing, but still needs the funds.
+			payee, credit.key = payer, debit.key
+		}
+		w.insert(payer, debit)
+		w.insert(payee, credit)
 	}
 	if w.chance(8) {
 		w.insert(pick(w, scripts...), step{operation: pick(w, reject, crash)})
@@ -73,7 +75,7 @@ func (w *world) drawTree() []*script {
 func (w *world) drawScript(path string, scripts *[]*script) *script {
 	s := &script{node: pick(w, w.nodes...), path: path}
 	*scripts = append(*scripts, s)
-	if len(path) < scriptDepth {
+	if len(path) < w.depth {
 		for child := range pick(w, 0, 1, 1, 1, 2, 3) - min(len(path), w.IntN(2)) {
 			s.children = append(s.children, w.drawScript(path+strconv.Itoa(child), scripts))
 		}
@@ -93,7 +95,7 @@ func (w *world) drawScript(path string, scripts *[]*script) *script {
 		}
 	}
 	s.steps = append(s.steps, pending...)
-	for range pick(w, 0, 1, 1, 2) {
+	for range w.IntN(1 + w.stepCount) {
 		w.insert(s, w.drawStep())
 	}
 	return s

@@ -43,8 +43,10 @@ type world struct {
 	plan
 	flaws flaws
 	// nowMs is real time. The ledgers' clocks differ from it.
-	nowMs  int64
-	agenda []event // latest first
+	nowMs int64
+	// aheadMs is the largest skew at the start, plus every leap since.
+	aheadMs int64
+	agenda  []event // latest first
 
 	nodes []*node
 	calls []*call

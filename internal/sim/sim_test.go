@@ -13,7 +13,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first", 1, "the first seed to simulate")
-	seedCount = flag.Uint64("seeds", 300, "how many seeds to simulate")
+	seedCount = flag.Uint64("seeds", 500, "how many seeds to simulate")
 )
 
 // reportLimit ends a run that fails for most seeds.
