@@ -150,7 +150,7 @@ func (h *history) advance(ctx context.Context) ([]Entry, error) {
 	if len(t.pruned)+len(t.covered) < limits.Quorum {
 		return nil, t.trouble
 	}
-	return nil, rejected(CodePruned, h.ledger, fmt.Errorf("history at %v has been pruned; it now begins at about height %d", h.From, oldest))
+	return nil, rejected(CodePruned, h.ledger, fmt.Errorf("history at %v is gone; it now begins at height %d", h.From, oldest))
 }
 
 func (h *history) poll(ctx context.Context) (t tally, err error) {

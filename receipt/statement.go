@@ -99,7 +99,7 @@ func (t *Trust) openBlock(ledger string, certificate *wire.Certificate) (*block,
 	}
 	first, last := known.sets[0].Epoch, known.newest().Epoch
 	if header.Epoch < first || header.Epoch > last {
-		return nil, fmt.Errorf("the block is from epoch %d of %s, and only epochs %d to %d are known", header.Epoch, ledger, first, last)
+		return nil, fmt.Errorf("the block is from epoch %d of %s, and only %d to %d are known", header.Epoch, ledger, first, last)
 	}
 	n := header.Epoch - first
 	if header.Epoch < last && header.Height > known.ends[n] {

@@ -38,7 +38,8 @@ func (s *Server) admit(sn *session, items []*wire.Item) error {
 		return err
 	}
 	if len(items) > limits.APIItems {
-		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the request has %d items, and the limit is %d", len(items), limits.APIItems))
+		err := fmt.Errorf("the request has %d items, and the limit is %d", len(items), limits.APIItems)
+		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	var declines []*wire.Decline
 	entrants := make([]*entrant, 0, len(items))
@@ -60,7 +61,8 @@ func (s *Server) admit(sn *session, items []*wire.Item) error {
 		sn.trusted.Store(true)
 	}
 	for _, e := range s.watchers.watch(sn, entrants, s.config.Backend.Submit) {
-		declines = append(declines, &wire.Decline{Tag: e.tag, Code: request.Busy, Reason: "the submitter's queue is full", RetryAfterMs: busyForMs})
+		busy := &wire.Decline{Tag: e.tag, Code: request.Busy, Reason: "the submitter's queue is full", RetryAfterMs: busyForMs}
+		declines = append(declines, busy)
 	}
 	s.watchers.decline(sn, declines)
 	return nil

@@ -96,9 +96,11 @@ func Serve(ctx context.Context, listener net.Listener, nodeKey crypto.Signer, se
 	mux.Handle(wireconnect.NewValidatorServiceHandler(service,
 		connect.WithReadMaxBytes(limits.APIRequestBytes), connect.WithCompression("gzip", nil, nil)))
 	server := &http.Server{
-		Handler:           mux,
-		TLSConfig:         &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}},
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: limits.APIStreams, SendPingTimeout: pingAfter, WriteByteTimeout: idleTimeout},
+		Handler:   mux,
+		TLSConfig: &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}},
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: limits.APIStreams, SendPingTimeout: pingAfter, WriteByteTimeout: idleTimeout,
+		},
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    16 << 10,
@@ -106,7 +108,8 @@ func Serve(ctx context.Context, listener net.Listener, nodeKey crypto.Signer, se
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.ServeTLS(netutil.LimitListener(listener, limits.APIConnections), "", ""); !errors.Is(err, http.ErrServerClosed) {
+	listener = netutil.LimitListener(listener, limits.APIConnections)
+	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

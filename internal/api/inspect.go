@@ -69,7 +69,9 @@ func (s *Server) identify(view *ledger.View, signed *wire.SignedPermit, method s
 }
 
 // Inspect implements the service.
-func (s *Server) Inspect(ctx context.Context, req *connect.Request[wire.InspectRequest]) (*connect.Response[wire.Inspection], error) {
+func (s *Server) Inspect(
+	ctx context.Context, req *connect.Request[wire.InspectRequest],
+) (*connect.Response[wire.Inspection], error) {
 	if _, err := s.authorize(req.Msg.Permit, "Inspect", false); err != nil {
 		return nil, err
 	}
@@ -81,7 +83,9 @@ func (s *Server) Inspect(ctx context.Context, req *connect.Request[wire.InspectR
 }
 
 // Holds implements the service.
-func (s *Server) Holds(ctx context.Context, req *connect.Request[wire.HoldsRequest]) (*connect.Response[wire.HoldsResponse], error) {
+func (s *Server) Holds(
+	ctx context.Context, req *connect.Request[wire.HoldsRequest],
+) (*connect.Response[wire.HoldsResponse], error) {
 	if _, err := s.authorize(req.Msg.Permit, "Holds", true); err != nil {
 		return nil, err
 	}

@@ -90,7 +90,8 @@ func (s *Server) Submit(ctx context.Context, req *connect.Request[wire.SubmitReq
 		if err != nil {
 			return nil, err
 		}
-		reply.Excerpts, reply.Declines = append(reply.Excerpts, update.GetExcerpts()...), append(reply.Declines, update.GetDeclines()...)
+		reply.Excerpts = append(reply.Excerpts, update.GetExcerpts()...)
+		reply.Declines = append(reply.Declines, update.GetDeclines()...)
 		if size += proto.Size(update); !owed {
 			break
 		}

@@ -77,7 +77,8 @@ func TestSwappedSignaturesDoNotCancelInABatch(t *testing.T) {
 	c := certifytest.New("cash", wire.Scheme_SCHEME_BLS)
 	a, b := c.Certify([]byte("a")), c.Certify([]byte("b"))
 	a.Signature, b.Signature = b.Signature, a.Signature
-	if got := certify.NewVerifier().Certificates([]certify.Claim{{Set: c.Set, Certificate: a}, {Set: c.Set, Certificate: b}}); slices.Contains(got, true) {
+	claims := []certify.Claim{{Set: c.Set, Certificate: a}, {Set: c.Set, Certificate: b}}
+	if got := certify.NewVerifier().Certificates(claims); slices.Contains(got, true) {
 		t.Errorf("got %v", got)
 	}
 }
@@ -99,7 +100,8 @@ func TestGatheringPassesOverBadShares(t *testing.T) {
 				}
 				certificate = gathering.Add(seat, c.Certify(header, seat).Signature)
 			}
-			if certificate.GetSigners() != 0b1111100 || !certify.NewVerifier().Certificates([]certify.Claim{{Set: c.Set, Certificate: certificate}})[0] {
+			claims := []certify.Claim{{Set: c.Set, Certificate: certificate}}
+			if certificate.GetSigners() != 0b1111100 || !certify.NewVerifier().Certificates(claims)[0] {
 				t.Fatalf("got certificate %v", certificate)
 			}
 			if after, _ := verifier.Work(); block > 0 && after.Checks-before.Checks != 3 {

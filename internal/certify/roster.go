@@ -65,7 +65,8 @@ type attestation struct {
 }
 
 func (a attestation) key() identity.Digest {
-	return identity.Hash("calltree/v1/attestation", a.roster.digest[:], a.digest[:], binary.BigEndian.AppendUint32(nil, a.signers), a.signature)
+	signers := binary.BigEndian.AppendUint32(nil, a.signers)
+	return identity.Hash("calltree/v1/attestation", a.roster.digest[:], a.digest[:], signers, a.signature)
 }
 
 func (a attestation) equation() (equation, bool) {

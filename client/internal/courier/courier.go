@@ -49,13 +49,13 @@ type Errand struct {
 
 	holder *session // nil while it waits for sendAt
 	sendAt time.Time
-	// The present wait began at since, on the seat origin, and is overdue at overdueAt.
+	// The present wait began at since, and is overdue at overdueAt.
 	since, overdueAt time.Time
-	origin, seat     int
+	seat             int
 	rescues          int
 	sends, bounces   int
-	// Bitmaps of seats.
-	sent, denied uint8
+	// Bitmaps of seats. The slow ones have had it in the present wait, and let it become overdue.
+	sent, denied, slow uint8
 }
 
 // Resent reports whether more than one block may have seen the request.
@@ -114,12 +114,15 @@ func (c *Courier) Send(now time.Time, item *wire.Item, owner Owner) *Errand {
 // Progress says that an errand has had a certified answer, on which the ledger spent ran. That shows whether a
 // validator sat on it, or denied it falsely. Unless it is ended, it waits for another.
 func (c *Courier) Progress(now time.Time, e *Errand, ran time.Duration) {
-	if e.rescues > 0 && now.Sub(e.since)-ran > blameAfter {
-		c.seats.shun(now, e.origin)
+	blamed := e.denied
+	if now.Sub(e.since)-ran > blameAfter {
+		blamed |= e.slow
 	}
-	for ; e.denied != 0; e.denied &= e.denied - 1 {
-		c.seats.shun(now, bits.TrailingZeros8(e.denied))
+	// If more than the faulty ones were slow, it was the ledger that was.
+	for ; blamed != 0 && bits.OnesCount8(blamed) <= limits.Faulty; blamed &= blamed - 1 {
+		c.seats.shun(now, bits.TrailingZeros8(blamed))
 	}
+	e.denied = 0
 	c.beginWait(now, e)
 }
 
@@ -146,12 +149,21 @@ func (e *Errand) release() {
 }
 
 func (c *Courier) beginWait(now time.Time, e *Errand) {
-	e.since, e.origin, e.rescues = now, e.seat, 0
+	e.since, e.slow, e.rescues = now, 0, 0
 	e.overdueAt = now.Add(c.overdue(0))
 }
 
+// overdue backs off only once an honest validator must have had the errand.
 func (c *Courier) overdue(rescues int) time.Duration {
-	return min((overdueAfter+2*c.usual)<<min(rescues, 3), overdueCap)
+	return min((overdueAfter+2*c.usual)<<min(max(rescues+1-limits.Faulty, 0), 3), overdueCap)
+}
+
+// resend avoids the seats that have failed an errand, until that would leave too few.
+func (c *Courier) resend(now time.Time, e *Errand, avoid uint8) {
+	if avoid |= e.denied; bits.OnesCount8(avoid|e.slow) <= 2*limits.Faulty {
+		avoid |= e.slow
+	}
+	c.dispatch(now, e, c.seats.other(now, avoid, e.seat))
 }
 
 func (c *Courier) dispatch(now time.Time, e *Errand, seat int) {
@@ -198,10 +210,11 @@ func (c *Courier) Sweep(now time.Time) {
 		switch {
 		case now.After(e.overdueAt):
 			e.rescues++
+			e.slow |= 1 << e.seat
 			e.overdueAt = now.Add(c.overdue(e.rescues))
-			c.dispatch(now, e, c.seats.other(now, 1<<e.seat|e.denied, e.seat))
+			c.resend(now, e, 1<<e.seat)
 		case e.holder == nil && !now.Before(e.sendAt):
-			c.dispatch(now, e, c.seats.other(now, e.denied, e.seat))
+			c.resend(now, e, 0)
 		}
 	}
 }
@@ -220,7 +233,7 @@ func (c *Courier) decline(now time.Time, s *session, decline *wire.Decline) {
 		return
 	}
 	if e.denied |= 1 << s.seat; bits.OnesCount8(e.denied) <= limits.Faulty {
-		c.dispatch(now, e, c.seats.other(now, e.denied, s.seat))
+		c.resend(now, e, 0)
 		return
 	}
 	c.End(e)
@@ -231,8 +244,8 @@ func (c *Courier) decline(now time.Time, s *session, decline *wire.Decline) {
 func (c *Courier) reassign(now time.Time, s *session) {
 	for _, e := range c.errands {
 		if e.holder == s {
-			c.dispatch(now, e, c.seats.other(now, 1<<s.seat|e.denied, s.seat))
-			c.beginWait(now, e)
+			e.overdueAt = now.Add(c.overdue(e.rescues))
+			c.resend(now, e, 1<<s.seat)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net/http"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -40,7 +41,8 @@ func open(address string, config *tls.Config) *Conn {
 		Protocols:           new(http.Protocols),
 	}
 	transport.Protocols.SetHTTP2(true)
-	service := wireconnect.NewValidatorServiceClient(&http.Client{Transport: transport, CheckRedirect: noRedirect}, "https://"+address,
+	client := &http.Client{Transport: transport, CheckRedirect: noRedirect}
+	service := wireconnect.NewValidatorServiceClient(client, "https://"+address,
 		connect.WithReadMaxBytes(limits.APIReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	return &Conn{ValidatorServiceClient: service, transport: transport}
 }
@@ -55,7 +57,7 @@ func (c *Conn) Close() { c.transport.CloseIdleConnections() }
 func Discover(ctx context.Context, trust *receipt.Trust, ledger string, seeds []string) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
-	addresses := seeds[:len(seeds):len(seeds)]
+	addresses := slices.Clone(seeds)
 	for _, validator := range trust.Validators(ledger).GetValidators() {
 		addresses = append(addresses, validator.ApiAddress)
 	}

@@ -1,0 +1,309 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/api"
+	"harbourline.example/calltree/internal/archive"
+	"harbourline.example/calltree/internal/certify"
+	"harbourline.example/calltree/internal/certify/certifytest"
+	"harbourline.example/calltree/internal/genesis"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/merkle"
+	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/pool"
+	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+	"harbourline.example/calltree/wire/wireconnect"
+)
+
+func member(name string) client.Signer { return client.Signer{Name: name, Key: certifytest.Key(name)} }
+
+var alice, bob, auditor = member("alice"), member("bob"), member("auditor")
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// script is a ledger whose decisions a test dictates, behind seven real API servers with real certificates.
+type script struct {
+	t       *testing.T
+	genesis *genesis.File
+	archive *archive.Archive
+	inbox   chan []pool.Request
+	view    atomic.Pointer[ledger.View]
+
+	mu        sync.Mutex
+	committee *certifytest.Committee
+	doors     [limits.Seats]*door
+	height    uint64
+	outcomes  map[string]*wire.Outcome
+	attempts  int
+	queries   int
+	// decide gives an attempt's fault, or nil to commit it.
+	decide func(*request.Call) *wire.Fault
+	// slowApply leaves commits unapplied until apply is called.
+	slowApply bool
+}
+
+// door is one validator. What it does with requests, and what it says, can be changed before it is used.
+type door struct {
+	*script
+	server *api.Server
+	stop   func()
+	take   func([]pool.Request) (taken bool)
+	wireconnect.ValidatorServiceHandler
+}
+
+func newScript(t *testing.T) *script {
+	t.Helper()
+	s := &script{
+		t:         t,
+		committee: certifytest.New("cash", wire.Scheme_SCHEME_ED25519),
+		archive:   must(archive.Open(t.TempDir(), 0, 1<<30)),
+		inbox:     make(chan []pool.Request, 1<<16),
+		outcomes:  map[string]*wire.Outcome{},
+		decide:    func(*request.Call) *wire.Fault { return nil },
+	}
+	view := &ledger.View{Validators: s.committee.Set, Members: map[string]*wire.Member{}}
+	var members []*wire.Member
+	for _, signer := range []client.Signer{alice, bob, auditor} {
+		m := &wire.Member{Name: signer.Name, PublicKey: must(identity.PublicKey(signer.Key)), Auditor: signer.Name == auditor.Name}
+		members, view.Members[m.Name] = append(members, m), m
+	}
+	s.view.Store(view)
+	var listeners [limits.Seats]net.Listener
+	for seat := range listeners {
+		listeners[seat] = listen(s.committee.Set.Validators[seat])
+	}
+	s.genesis = must(genesis.Assemble("test", members, []*wire.LedgerGenesis{{Validators: s.committee.Set, Engine: "simplex"}}))
+	for seat, listener := range listeners {
+		s.open(seat, listener)
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		s.run(t.Context())
+	}()
+	t.Cleanup(func() {
+		<-done
+		_ = s.archive.Close()
+	})
+	return s
+}
+
+func listen(validator *wire.Validator) net.Listener {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	validator.ApiAddress, validator.PeerAddress = listener.Addr().String(), validator.Name+".invalid:1"
+	return listener
+}
+
+func (s *script) open(seat int, listener net.Listener) {
+	d := &door{script: s, take: s.order}
+	d.server = api.New(api.Config{Consortium: s.genesis.ID, Ledger: "cash", Verifier: certify.NewVerifier(), Backend: backend{d}})
+	d.ValidatorServiceHandler = d.server
+	ctx, cancel := context.WithCancel(s.t.Context())
+	done, key := make(chan struct{}), s.committee.Keys[seat].Node
+	d.stop = func() { cancel(); <-done }
+	go func() {
+		defer close(done)
+		if err := api.Serve(ctx, listener, key, d); err != nil {
+			s.t.Error(err)
+		}
+	}()
+	s.t.Cleanup(d.stop)
+	s.doors[seat] = d
+}
+
+func (s *script) client() *client.Client {
+	c := client.New(client.Config{Trust: must(receipt.FromGenesis(s.genesis.Bytes))})
+	s.t.Cleanup(c.Close)
+	return c
+}
+
+func (s *script) order(requests []pool.Request) bool {
+	s.inbox <- requests
+	return true
+}
+
+func (s *script) run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case requests := <-s.inbox:
+			s.with(func() {
+				var leaves []*wire.Leaf
+				for _, r := range requests {
+					leaves = append(leaves, s.execute(r)...)
+				}
+				s.seal(nil, leaves...)
+			})
+		}
+	}
+}
+
+func (s *script) with(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+}
+
+func (s *script) count() (attempts, queries int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.attempts, s.queries
+}
+
+func outcomeLeaf(outcome *wire.Outcome) *wire.Leaf {
+	return &wire.Leaf{Statement: &wire.Leaf_Outcome{Outcome: proto.CloneOf(outcome)}}
+}
+
+func (s *script) execute(r pool.Request) []*wire.Leaf {
+	if r.Kind == pool.Query {
+		return []*wire.Leaf{{Statement: &wire.Leaf_Answer{Answer: s.answer(must(request.ParseQuery(s.genesis.ID, r.Raw)))}}}
+	}
+	call := must(request.ParseCall(s.genesis.ID, r.Raw))
+	key := call.Signers[0] + "/" + call.Id
+	if known := s.outcomes[key]; known != nil && (known.Status != wire.Status_STATUS_REFUSED || call.Attempt <= known.Attempt) {
+		known.Repeated = true
+		return []*wire.Leaf{outcomeLeaf(known)}
+	}
+	s.attempts++
+	outcome := &wire.Outcome{Signers: call.Signers, Id: call.Id, Intent: call.Intent[:], Attempt: call.Attempt}
+	outcome.Fault = s.decide(call)
+	s.outcomes[key] = outcome
+	switch code := outcome.Fault.GetCode(); code {
+	case "":
+		outcome.Status, outcome.Result, outcome.Applied = wire.Status_STATUS_COMMITTED, call.Args, !s.slowApply
+		event := &wire.Event{Signers: call.Signers, Id: call.Id, Name: "paid"}
+		return []*wire.Leaf{outcomeLeaf(outcome), {Statement: &wire.Leaf_Event{Event: event}}}
+	case "conflict", "unavailable", "overloaded":
+		outcome.Status = wire.Status_STATUS_REFUSED
+	default:
+		outcome.Status = wire.Status_STATUS_REJECTED
+	}
+	return []*wire.Leaf{outcomeLeaf(outcome)}
+}
+
+func (s *script) answer(query *request.Query) *wire.Answer {
+	s.queries++
+	answer := &wire.Answer{Digest: query.Claim.Digest[:]}
+	for _, key := range query.Keys {
+		value := &wire.Value{Json: fmt.Appendf(nil, "%q", key)}
+		if strings.HasSuffix(key, "/secret") {
+			value = &wire.Value{Fault: &wire.Fault{Code: "unauthorized"}}
+		} else if strings.HasSuffix(key, "/absent") {
+			value = &wire.Value{}
+		}
+		answer.Values = append(answer.Values, value)
+	}
+	for _, call := range query.Calls {
+		outcome := s.outcomes[call.Submitter+"/"+call.Id]
+		if outcome == nil {
+			outcome = &wire.Outcome{Status: wire.Status_STATUS_UNKNOWN}
+		}
+		answer.Outcomes = append(answer.Outcomes, proto.CloneOf(outcome))
+	}
+	return answer
+}
+
+func (s *script) apply(submitter, id string) {
+	s.with(func() {
+		s.outcomes[submitter+"/"+id].Applied = true
+		s.seal(nil, &wire.Leaf{Statement: &wire.Leaf_Applied{Applied: &wire.Applied{Submitter: submitter, Id: id}}})
+	})
+}
+
+// seal certifies, archives and publishes a block.
+func (s *script) seal(next *wire.ValidatorSet, leaves ...*wire.Leaf) *wire.Certificate {
+	s.height++
+	result := &ledger.Result{View: s.view.Load()}
+	archived := &nodepb.Archived{Height: s.height}
+	var hashes [][32]byte
+	for i, leaf := range leaves {
+		encoded, salt := must(proto.Marshal(leaf)), []byte{byte(i)}
+		result.Leaves = append(result.Leaves, ledger.Leaf{Leaf: leaf, Bytes: encoded, Salt: salt})
+		hashes = append(hashes, merkle.LeafHash(salt, encoded))
+		archived.Leaves, archived.Salts = append(archived.Leaves, encoded), append(archived.Salts, salt)
+	}
+	result.Tree = merkle.New(hashes)
+	root := result.Tree.Root()
+	result.Header = &wire.Header{Height: s.height, LeafRoot: root[:], Next: next}
+	archived.Certificate = s.committee.Seal(s.genesis.ID, result.Header)
+	if err := s.archive.Append(archived); err != nil {
+		s.t.Error(err)
+	}
+	for _, d := range s.doors {
+		d.server.Publish(result, archived.Certificate)
+	}
+	return archived.Certificate
+}
+
+// rotate replaces a validator by one at a new address.
+func (s *script) rotate(seat int) {
+	leaver := s.doors[seat]
+	s.with(func() {
+		next := s.committee.Rotate(seat)
+		listener := listen(next.Set.Validators[seat])
+		view := *s.view.Load()
+		view.Validators, view.Handovers = next.Set, append(view.Handovers, s.seal(next.Set))
+		s.view.Store(&view)
+		s.committee = next
+		s.open(seat, listener)
+	})
+	leaver.stop()
+}
+
+// backend names seat 0 as the leader, so that a client is drawn to it.
+type backend struct{ *door }
+
+func (backend) Health() *wire.HealthResponse { return &wire.HealthResponse{Ready: true} }
+func (b backend) View() *ledger.View         { return b.view.Load() }
+func (b backend) Archive() *archive.Archive  { return b.archive }
+
+func (b backend) Submit(requests []pool.Request) []bool {
+	return slices.Repeat([]bool{b.take(requests)}, len(requests))
+}
+
+func (backend) Inspect(context.Context) (*wire.Inspection, error) {
+	return &wire.Inspection{Ledger: "cash"}, nil
+}
+
+func (backend) Holds(_ context.Context, key, _ string) ([]*wire.HoldDetail, error) {
+	return []*wire.HoldDetail{{Key: key}}, nil
+}
+
+const exportedKeys = 30_000
+
+func (backend) Export(_ context.Context, yield func(string, []byte) bool) error {
+	for n := 0; n < exportedKeys && yield(fmt.Sprintf("bank/balance/%08d", n), []byte("1")); {
+		n++
+	}
+	return nil
+}
+
+// patient is a context that ends only if a test has hung.
+func patient(t *testing.T) context.Context {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	return ctx
+}
