@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/certify"
+	"harbourline.example/calltree/contract/script"
 	"harbourline.example/calltree/internal/config"
 	"harbourline.example/calltree/internal/genesis"
 	"harbourline.example/calltree/internal/govern"
@@ -168,7 +169,9 @@ func (a activation) fill(app App, proposal *wire.Proposal, now *wire.Inspection)
 	case a.sourceFile == "":
 		err = app.checkContracts([]*wire.ContractVersion{contract})
 	default:
-		source, err = config.ReadText(a.sourceFile)
+		if source, err = config.ReadText(a.sourceFile); err == nil {
+			_, err = script.Compile(a.name, string(source))
+		}
 	}
 	proposal.Change = &wire.Proposal_Activation{Activation: &wire.Activation{Contract: contract, Height: a.height, Source: string(source)}}
 	return err

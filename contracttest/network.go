@@ -55,7 +55,7 @@ type Network struct {
 func New(t testing.TB, config Config) *Network {
 	t.Helper()
 	n := &Network{t: t, members: append([]string{Auditor}, config.Members...), nowMs: testbed.StartMs, failing: map[string]bool{}}
-	bed := testbed.Config{Members: config.Members}
+	bed := testbed.Config{Members: config.Members, Compile: n.compile}
 	for _, l := range config.Ledgers {
 		described := testbed.LedgerConfig{Name: l.Name, Contracts: slices.Clone(l.Contracts), State: map[string][]byte{}}
 		for i, definition := range l.Contracts {

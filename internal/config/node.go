@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/contract/script"
 	"harbourline.example/calltree/internal/node"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet"
@@ -23,7 +24,7 @@ func (v *Validator) Node(contracts []contract.Definition, log io.Writer) (node.C
 		Name: v.Name, Dir: v.Data, Genesis: file, Ledger: ledger, StateFile: v.State,
 		Keys: keys, EraseKeys: v.EraseKeys,
 		PeerListen: v.PeerListen, APIListen: v.APIListen, AdminListen: v.AdminListen, Proxy: v.Proxy,
-		Contracts: contracts, Engines: engines,
+		Contracts: contracts, Compile: script.Compile, Engines: engines,
 		CacheBytes: int64(v.CacheMiB) << 20, LogBytes: int64(v.BlockLogMiB) << 20, ArchiveBytes: int64(v.ArchiveMiB) << 20,
 		Log: slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: v.LogLevel})),
 	}, errors.Join(foundingErr, keysErr)

@@ -46,6 +46,17 @@ const (
 	TraceBytes  = 32 << 10 // spans past this are left out of a trace
 )
 
+// What one run of a Starlark method may do. A step is one node of the source, one element, or 16 bytes of a string.
+const (
+	ScriptSteps       = 500_000 // also the top level of a file
+	ScriptReadSteps   = 10_000  // one call of may_read
+	ScriptIntBits     = 256
+	ScriptNesting     = 32 // of values
+	ScriptCallDepth   = 64
+	ScriptParameters  = 64
+	ScriptSyntaxDepth = 200
+)
+
 // Blocks and streams.
 const (
 	PayloadBytes     = 8 << 20

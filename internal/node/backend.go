@@ -25,21 +25,21 @@ func (b backend) Health() *wire.HealthResponse {
 }
 
 func (b backend) View() *ledger.View {
-	if r := b.current.Load(); r != nil {
+	if r := b.replica.Load(); r != nil {
 		return r.view.Load()
 	}
 	return nil
 }
 
 func (b backend) Archive() *archive.Archive {
-	if r := b.current.Load(); r != nil {
+	if r := b.replica.Load(); r != nil {
 		return r.archive
 	}
 	return nil
 }
 
 func (b backend) Submit(requests []pool.Request) []bool {
-	r := b.current.Load()
+	r := b.replica.Load()
 	if r == nil {
 		return make([]bool, len(requests))
 	}
@@ -93,7 +93,7 @@ func (e *exported) Scan(prefix, after string, yield func(key string, value []byt
 
 // inspect calls a function between two blocks.
 func (n *node) inspect(look func(*replica)) (err error) {
-	r := n.current.Load()
+	r := n.replica.Load()
 	if r == nil {
 		return errNoReplica
 	}

@@ -43,7 +43,7 @@ type node struct {
 	fetcher    *snapshot.Fetcher
 	stop       context.CancelCauseFunc
 
-	current atomic.Pointer[replica]
+	replica atomic.Pointer[replica]
 	// seatedUntil is one more than the last epoch in which this validator is known to have had a seat, or zero.
 	seatedUntil atomic.Uint64
 }
@@ -171,7 +171,7 @@ func (n *node) snapshotConfig() snapshot.Config {
 
 // Receive implements mesh.Handler. Without a replica, only a snapshot is of interest.
 func (n *node) Receive(from mesh.Peer, channel mesh.Channel, message []byte) {
-	if r := n.current.Load(); r != nil {
+	if r := n.replica.Load(); r != nil {
 		r.receive(from, channel, message)
 	} else if channel == mesh.Snapshot {
 		n.fetcher.Receive(from.Key, message)
@@ -180,7 +180,7 @@ func (n *node) Receive(from mesh.Peer, channel mesh.Channel, message []byte) {
 
 // Connected implements mesh.Handler.
 func (n *node) Connected(peer mesh.Key) {
-	if r := n.current.Load(); r != nil {
+	if r := n.replica.Load(); r != nil {
 		r.engine.Connected(peer)
 		r.intake.Connected(peer)
 	}

@@ -67,7 +67,7 @@ func (decisionSink) LoadBlockMeta(int64) *types.BlockMeta { return nil }
 
 func (d decisionSink) SaveBlock(b *types.Block, _ *types.PartSet, commit *types.Commit) {
 	author, payload := d.contents(b)
-	votes := appendVotes(nil, d.machine.Votes.Precommits(commit.Round).List()...)
+	votes := appendSet(nil, d.machine.Votes.Precommits(commit.Round))
 	d.decided <- &cometpb.Decision{Height: d.height, Author: author, Payload: payload, Votes: votes}
 }
 

@@ -180,8 +180,7 @@ func relevantVotes(state *cstypes.RoundState) []byte {
 	slices.Sort(rounds)
 	var data []byte
 	for _, round := range slices.Compact(rounds) {
-		data = appendVotes(data, state.Votes.Prevotes(round).List()...)
-		data = appendVotes(data, state.Votes.Precommits(round).List()...)
+		data = appendSet(appendSet(data, state.Votes.Prevotes(round)), state.Votes.Precommits(round))
 	}
 	return data
 }

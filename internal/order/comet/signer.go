@@ -35,7 +35,7 @@ func (s signer) SignProposal(chainID string, proposal *cmtproto.Proposal) (err e
 	}
 	if valid := s.machine.ValidBlock; valid != nil {
 		message.Author, message.Payload = s.contents(valid)
-		message.PolkaVotes = appendVotes(nil, s.machine.Votes.Prevotes(proposal.PolRound).List()...)
+		message.PolkaVotes = appendSet(nil, s.machine.Votes.Prevotes(proposal.PolRound))
 	}
 	s.broadcast(&cometpb.Message{Body: &cometpb.Message_Proposal{Proposal: message}})
 	return nil
@@ -54,7 +54,7 @@ func (s signer) SignVote(chainID string, vote *cmtproto.Vote) (err error) {
 	if err != nil {
 		return err
 	}
-	cast := appendVotes(nil, *signed)
+	cast := appendVote(nil, signed)
 	if err := s.remember(vote, cast); err != nil {
 		s.fail(err)
 		return err

@@ -26,13 +26,21 @@ type ballot struct {
 
 var ballotBytes = binary.Size(ballot{})
 
-func appendVotes(data []byte, votes ...types.Vote) []byte {
-	for _, vote := range votes {
-		b := ballot{Seat: uint8(vote.ValidatorIndex), Precommit: vote.Type == precommit, Round: vote.Round}
-		copy(b.Hash[:], vote.BlockID.Hash)
-		copy(b.Parts[:], vote.BlockID.PartSetHeader.Hash)
-		copy(b.Signature[:], vote.Signature)
-		data, _ = binary.Append(data, binary.BigEndian, &b) // It fails only for a type of no fixed size.
+func appendVote(data []byte, vote *types.Vote) []byte {
+	b := ballot{Seat: uint8(vote.ValidatorIndex), Precommit: vote.Type == precommit, Round: vote.Round}
+	copy(b.Hash[:], vote.BlockID.Hash)
+	copy(b.Parts[:], vote.BlockID.PartSetHeader.Hash)
+	copy(b.Signature[:], vote.Signature)
+	data, _ = binary.Append(data, binary.BigEndian, &b) // It fails only for a type of no fixed size.
+	return data
+}
+
+// appendSet goes seat by seat, because VoteSet.List takes no lock.
+func appendSet(data []byte, set *types.VoteSet) []byte {
+	for seat := range int32(limits.Seats) {
+		if vote := set.GetByIndex(seat); vote != nil {
+			data = appendVote(data, vote)
+		}
 	}
 	return data
 }

@@ -135,12 +135,7 @@ func (l *Log) write(record *simplexpb.Record) {
 	l.unsynced = true
 }
 
-// Err returns the first write or sync that failed.
-func (l *Log) Err() error {
-	return l.err
-}
-
-// Sync makes everything that was written durable, and returns Err.
+// Sync makes everything that was written durable. Once a write or a sync has failed, it returns that error for good.
 func (l *Log) Sync() error {
 	if l.err == nil && l.unsynced {
 		l.err = l.newest().SyncData()

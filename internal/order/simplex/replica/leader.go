@@ -23,19 +23,12 @@ func (r *Replica) Leader() int {
 	return int(r.term % limits.Seats)
 }
 
-// Complain says that the leader's blocks leave something out. A leader that has yet to finalize any is left to the timer,
-// which a stream of complaints would otherwise keep restarting.
+// Complain wishes for another leader.
 func (r *Replica) Complain() {
-	if r.failedTerms == 0 {
-		r.now = r.host.Now()
-		r.wishForNextLeader()
-	}
-}
-
-func (r *Replica) wishForNextLeader() {
 	if r.seat == guest || r.wish > r.term {
 		return
 	}
+	r.now = r.host.Now()
 	r.wish = r.term + uint64(r.stepsToLiveSeat(r.Leader()))
 	r.elect()
 }

@@ -213,7 +213,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 		r.vote()
 		again = r.cast()
 	}
-	if r.fail(r.log.Err()) {
+	if r.err != nil {
 		return 0, r.err
 	}
 	r.fetch()

@@ -44,11 +44,7 @@ func (r *Replica) expect(slot uint64) {
 }
 
 func (r *Replica) timeout() time.Duration {
-	return min(r.usualTimeout()<<r.failedTerms, greatestTimeout)
-}
-
-func (r *Replica) usualTimeout() time.Duration {
-	return leastTimeout + 4*r.latency
+	return min((leastTimeout+4*r.latency)<<r.failedTerms, greatestTimeout)
 }
 
 func (r *Replica) nudgeAfter() time.Duration {
@@ -78,7 +74,7 @@ func (r *Replica) watch() {
 	case r.nudged && r.inStep() && r.delivered >= r.finalized.height:
 		r.skipWanted = r.slot()
 		r.alarm, r.nudged = r.now+r.nudgeAfter(), false
-		r.wishForNextLeader()
+		r.Complain()
 	default:
 		// The rest counts from now, so a replica that was itself stalled gives its peers time to answer.
 		r.alarm, r.nudged = r.now+r.timeout()-r.nudgeAfter(), true

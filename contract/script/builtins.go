@@ -1,0 +1,191 @@
+package script
+
+import (
+	"errors"
+	"slices"
+
+	"go.starlark.net/starlark"
+)
+
+// invocation is a call of a builtin function, or of a method of a builtin type.
+type invocation struct {
+	*meter
+	thread   *starlark.Thread
+	name     string
+	receiver starlark.Value
+	args     starlark.Tuple
+	kwargs   []starlark.Tuple
+}
+
+// price returns the most steps that an invocation can take, or refuses it.
+type price func(*invocation) (int, error)
+
+// The library's functions and methods that a contract may use. Those left out make floats, sets or lazy values, reach
+// methods by name, or are of no use in a contract.
+var (
+	functionPrices = map[string]price{
+		"abs": constant, "bool": constant, "chr": constant, "len": constant, "range": constant, "type": constant,
+		"all": linear, "any": linear, "enumerate": linear, "fail": linear, "list": linear, "ord": linear,
+		"repr": linear, "reversed": linear, "str": linear, "tuple": linear, "zip": linear,
+		"int": parsing, "max": ordering, "min": ordering, "sorted": ordering, "dict": filling,
+	}
+	methodPrices = map[string]map[string]price{
+		"list": {
+			"append": constant, "extend": linear, "clear": listing, "insert": listing, "pop": listing,
+			"index": searching, "remove": searching,
+		},
+		"dict": {
+			"get": keyed, "pop": keyed, "setdefault": keyed, "update": filling,
+			"clear": listing, "items": listing, "keys": listing, "values": listing,
+		},
+		"string": {
+			"count": searching, "endswith": searching, "find": searching, "index": searching, "isalnum": searching,
+			"isalpha": searching, "isdigit": searching, "join": searching, "lower": searching, "lstrip": searching,
+			"partition": searching, "removeprefix": searching, "removesuffix": searching, "rfind": searching,
+			"rpartition": searching, "rstrip": searching, "startswith": searching, "strip": searching, "upper": searching,
+			"format": expanding, "replace": expanding, "rsplit": expanding, "split": expanding, "splitlines": expanding,
+		},
+	}
+)
+
+// builtins is every name that a file begins with, but for method.
+var builtins = func() starlark.StringDict {
+	all := starlark.StringDict{"None": starlark.None, "True": starlark.True, "False": starlark.False}
+	for name, price := range functionPrices {
+		all[name] = priced(name, price)
+	}
+	all["$dict"] = all["dict"]
+	for name, hook := range hooks() {
+		all[name] = builtin(name, func(call *invocation) (starlark.Value, error) { return hook(call.thread, call.meter, call.args) })
+	}
+	return all
+}()
+
+// methods is by type and name.
+var methods = func() map[string]map[string]*starlark.Builtin {
+	all := map[string]map[string]*starlark.Builtin{contextType: contextMethods(), pendingType: {"wait": builtin("wait", wait)}}
+	for kind, prices := range methodPrices {
+		all[kind] = map[string]*starlark.Builtin{}
+		for name, price := range prices {
+			all[kind][name] = priced(name, price)
+		}
+	}
+	return all
+}()
+
+func builtin(name string, run func(*invocation) (starlark.Value, error)) *starlark.Builtin {
+	return starlark.NewBuiltin(name,
+		func(thread *starlark.Thread, b *starlark.Builtin, args starlark.Tuple, kwargs []starlark.Tuple) (starlark.Value, error) {
+			return run(&invocation{meterOf(thread), thread, name, b.Receiver(), args, kwargs})
+		})
+}
+
+// priced returns the library's function or method of that name, behind a charge.
+func priced(name string, price price) *starlark.Builtin {
+	return builtin(name, func(call *invocation) (starlark.Value, error) {
+		steps, err := price(call)
+		if err == nil {
+			err = call.charge(steps)
+		}
+		if err != nil {
+			return nil, err
+		}
+		original := starlark.Universe[name]
+		if call.receiver != nil {
+			original, _ = call.receiver.(starlark.HasAttrs).Attr(name) // Builtin types return no error.
+		}
+		result, err := original.(*starlark.Builtin).CallInternal(call.thread, call.args, call.kwargs)
+		if err != nil {
+			return nil, err
+		}
+		return result, checkInt(result)
+	})
+}
+
+func constant(*invocation) (int, error) { return 1, nil }
+
+func linear(call *invocation) (int, error) {
+	return 2 * call.weighArguments(call.args, call.kwargs), nil
+}
+
+func listing(call *invocation) (int, error) { return 1 + 2*starlark.Len(call.receiver), nil }
+
+// searching allows for every part of the receiver to meet all the arguments.
+func searching(call *invocation) (int, error) {
+	return call.weigh(call.receiver) * call.weighArguments(call.args, call.kwargs), nil
+}
+
+// expanding allows for every byte of a string to become a copy of all the arguments.
+func expanding(call *invocation) (int, error) {
+	return (1 + starlark.Len(call.receiver)) * call.weighArguments(call.args, call.kwargs), nil
+}
+
+func parsing(call *invocation) (int, error) {
+	for _, arg := range slices.Concat(append([]starlark.Tuple{call.args}, call.kwargs...)...) {
+		if text, ok := arg.(starlark.String); ok && len(text) > intDigits {
+			return 0, errLargeInt
+		}
+	}
+	return linear(call)
+}
+
+func keyed(call *invocation) (int, error) {
+	if len(call.args) == 0 {
+		return 1, nil
+	}
+	return call.weigh(call.args[0]) + lookUpSteps(call.receiver.(*starlark.Dict)), checkKey(call.args[0])
+}
+
+// filling is dict and update, which take a dict or pairs, and keywords.
+func filling(call *invocation) (int, error) {
+	steps, entries := call.weighArguments(call.args, call.kwargs), len(call.kwargs)
+	if len(call.args) > 0 && steps <= call.left {
+		entries += max(starlark.Len(call.args[0]), 0)
+		if pairs, ok := call.args[0].(starlark.Indexable); ok {
+			for i := range pairs.Len() {
+				pair, ok := pairs.Index(i).(starlark.Indexable)
+				if !ok || pair.Len() != 2 {
+					return 0, errors.New("a dict is made from a dict or from pairs")
+				}
+				if err := checkKey(pair.Index(0)); err != nil {
+					return 0, err
+				}
+			}
+		}
+	}
+	if dict, ok := call.receiver.(*starlark.Dict); ok {
+		steps += entries * lookUpSteps(dict)
+	}
+	return steps + fillSteps(entries), nil
+}
+
+// comparisons is about how often sorting looks at one element.
+const comparisons = 16
+
+// ordering is sorted, min and max. What a key function returns is compared later, so it must not be able to grow.
+func ordering(call *invocation) (int, error) {
+	if call.name == "sorted" && len(call.args) > 1 {
+		return 0, errors.New("sorted takes key and reverse by name")
+	}
+	for _, pair := range call.kwargs {
+		if function := pair[1]; pair[0] == starlark.String("key") {
+			pair[1] = builtin("key", func(call *invocation) (starlark.Value, error) { return sortKey(call, function) })
+		}
+	}
+	return comparisons * call.weighArguments(call.args, call.kwargs), nil
+}
+
+func sortKey(call *invocation, function starlark.Value) (starlark.Value, error) {
+	key, err := starlark.Call(call.thread, function, call.args, nil)
+	if err != nil {
+		return nil, err
+	}
+	parts, ok := key.(starlark.Tuple)
+	if !ok {
+		parts = starlark.Tuple{key}
+	}
+	if slices.ContainsFunc(parts, func(part starlark.Value) bool { return checkKey(part) != nil }) {
+		return nil, errors.New("a sort key is a string, an int, a bool or a tuple of those")
+	}
+	return key, call.charge(comparisons * call.weigh(key))
+}

@@ -1,0 +1,244 @@
+package script
+
+import (
+	"fmt"
+
+	"go.starlark.net/starlark"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/limits"
+)
+
+const (
+	contextType = "context"
+	pendingType = "pending call"
+
+	records  = contract.Records[any]("")
+	balances = contract.Balances("")
+
+	hostSteps   = 32 // for each use of the context
+	defaultScan = 100
+)
+
+// handle is a value that is good only for its methods.
+type handle string
+
+func (h handle) String() string        { return "<" + string(h) + ">" }
+func (h handle) Type() string          { return string(h) }
+func (handle) Freeze()                 {}
+func (handle) Truth() starlark.Bool    { return true }
+func (h handle) Hash() (uint32, error) { return 0, fmt.Errorf("unhashable type: %s", string(h)) }
+
+// context is a method's first argument.
+type context struct {
+	handle
+	contract.Context
+}
+
+func newContext(ctx contract.Context) *context { return &context{contextType, ctx} }
+
+type pending struct {
+	handle
+	contract.Pending[any]
+}
+
+var properties = map[string]func(contract.Context) starlark.Value{
+	"ledger":    func(ctx contract.Context) starlark.Value { return starlark.String(ctx.Ledger()) },
+	"id":        func(ctx contract.Context) starlark.Value { return starlark.String(ctx.ID()) },
+	"submitter": func(ctx contract.Context) starlark.Value { return starlark.String(ctx.Submitter()) },
+	"caller":    func(ctx contract.Context) starlark.Value { return starlark.String(ctx.Caller()) },
+	"time_ms":   func(ctx contract.Context) starlark.Value { return starlark.MakeInt64(ctx.Time().UnixMilli()) },
+	"signers": func(ctx contract.Context) starlark.Value {
+		var signers starlark.Tuple
+		for _, signer := range ctx.Signers() {
+			signers = append(signers, starlark.String(signer))
+		}
+		return signers
+	},
+}
+
+// operation is a method of the context. Each takes a key, a name or a code first, which is its subject.
+type operation func(call *invocation, ctx contract.Context, subject string) (starlark.Value, error)
+
+func contextMethods() map[string]*starlark.Builtin {
+	all := map[string]*starlark.Builtin{}
+	for name, operate := range map[string]operation{
+		"get": reading(records.Get), "get_for_update": reading(records.GetForUpdate), "peek": reading(records.Peek),
+		"put": writing(records.Put), "insert": writing(records.Insert), "delete": doing(records.Delete), "scan": scan,
+		"open": asking(balances.Open), "credit": moving(balances.Credit), "debit": moving(balances.Debit), "balance": balance,
+		"start": start, "call": callAndWait, "forward": forward,
+		"emit": writing(contract.Context.Emit), "reject": reject,
+		"signed_by": asking(contract.Context.SignedBy), "require_signer": doing(contract.Context.RequireSigner),
+	} {
+		all[name] = builtin(name, func(call *invocation) (starlark.Value, error) {
+			var subject starlark.String
+			if err := starlark.UnpackPositionalArgs(name, call.args[:min(1, len(call.args))], nil, 1, &subject); err != nil {
+				return nil, err
+			}
+			if err := call.charge(hostSteps + call.weigh(subject)); err != nil {
+				return nil, err
+			}
+			if err := checkText(subject); err != nil {
+				return nil, err
+			}
+			call.args = call.args[1:]
+			return operate(call, call.receiver.(*context).Context, string(subject))
+		})
+	}
+	return all
+}
+
+// unpack takes the arguments after the subject.
+func (call *invocation) unpack(namesAndVariables ...any) error {
+	return starlark.UnpackArgs(call.name, call.args, call.kwargs, namesAndVariables...)
+}
+
+// operand takes the one argument after the subject, as JSON.
+func (call *invocation) operand(name string) (any, error) {
+	var value starlark.Value = new(starlark.Dict)
+	if err := call.unpack(name, &value); err != nil {
+		return nil, err
+	}
+	return call.toJSON(value)
+}
+
+func doing(do func(contract.Context, string)) operation {
+	return func(call *invocation, ctx contract.Context, subject string) (starlark.Value, error) {
+		if err := call.unpack(); err != nil {
+			return nil, err
+		}
+		do(ctx, subject)
+		return starlark.None, nil
+	}
+}
+
+func asking(ask func(contract.Context, string) bool) operation {
+	return func(call *invocation, ctx contract.Context, subject string) (starlark.Value, error) {
+		if err := call.unpack(); err != nil {
+			return nil, err
+		}
+		return starlark.Bool(ask(ctx, subject)), nil
+	}
+}
+
+func reading(read func(contract.Context, string) (any, bool)) operation {
+	return func(call *invocation, ctx contract.Context, key string) (starlark.Value, error) {
+		if err := call.unpack(); err != nil {
+			return nil, err
+		}
+		record, _ := read(ctx, key)
+		return call.fromJSON(record)
+	}
+}
+
+func writing(write func(contract.Context, string, any)) operation {
+	return func(call *invocation, ctx contract.Context, subject string) (starlark.Value, error) {
+		data, err := call.operand("value")
+		if err != nil {
+			return nil, err
+		}
+		write(ctx, subject, data)
+		return starlark.None, nil
+	}
+}
+
+func moving(move func(contract.Context, string, int64)) operation {
+	return func(call *invocation, ctx contract.Context, key string) (starlark.Value, error) {
+		var amount starlark.Int
+		if err := call.unpack("amount", &amount); err != nil {
+			return nil, err
+		}
+		small, fits := amount.Int64()
+		if !fits {
+			ctx.Reject(contract.Invalid, "the amount %v does not fit a balance", amount)
+		}
+		move(ctx, key, small)
+		return starlark.None, nil
+	}
+}
+
+func balance(call *invocation, ctx contract.Context, key string) (starlark.Value, error) {
+	if err := call.unpack(); err != nil {
+		return nil, err
+	}
+	if amount, found := balances.Get(ctx, key); found {
+		return starlark.MakeInt64(amount), nil
+	}
+	return starlark.None, nil
+}
+
+func scan(call *invocation, ctx contract.Context, prefix string) (starlark.Value, error) {
+	after, limit := "", defaultScan
+	if err := call.unpack("after?", &after, "limit?", &limit); err != nil {
+		return nil, err
+	}
+	if limit < 1 || limit > limits.ScanEntries {
+		return nil, fmt.Errorf("scan: the limit is from 1 to %d", limits.ScanEntries)
+	}
+	var entries []starlark.Value
+	for key, record := range records.Scan(ctx, prefix, after) {
+		entry, err := call.fromJSON([]any{key, record})
+		if err != nil {
+			return nil, err
+		}
+		if entries = append(entries, entry); len(entries) == limit {
+			break
+		}
+	}
+	return starlark.NewList(entries), nil
+}
+
+func start(call *invocation, ctx contract.Context, method string) (starlark.Value, error) {
+	args, err := call.operand("args?")
+	if err != nil {
+		return nil, err
+	}
+	return &pending{pendingType, contract.Remote[any, any](method).Start(ctx, args)}, nil
+}
+
+func wait(call *invocation) (starlark.Value, error) {
+	if err := call.unpack(); err != nil {
+		return nil, err
+	}
+	return call.fromJSON(call.receiver.(*pending).Wait())
+}
+
+func callAndWait(call *invocation, ctx contract.Context, method string) (starlark.Value, error) {
+	args, err := call.operand("args?")
+	if err != nil {
+		return nil, err
+	}
+	return call.fromJSON(contract.Remote[any, any](method).Call(ctx, args))
+}
+
+// forward does not return, unless its arguments are wrong.
+func forward(call *invocation, ctx contract.Context, method string) (starlark.Value, error) {
+	var args starlark.Value = new(starlark.Dict)
+	var fields *starlark.Dict
+	if err := call.unpack("args?", &args, "fields?", &fields); err != nil {
+		return nil, err
+	}
+	remote := contract.Remote[any, any](method)
+	data, err := call.toJSON(args)
+	if err != nil {
+		return nil, err
+	}
+	if fields == nil {
+		_, err = remote.Forward(ctx, data)
+		return nil, err
+	}
+	own, err := call.toJSON(fields)
+	if err == nil {
+		_, err = contract.ForwardWith[any](ctx, remote, data, own)
+	}
+	return nil, err
+}
+
+func reject(call *invocation, ctx contract.Context, code string) (starlark.Value, error) {
+	var reason string
+	if err := call.unpack("reason", &reason); err != nil {
+		return nil, err
+	}
+	ctx.Reject(code, "%s", reason)
+	return starlark.None, nil
+}

@@ -1,0 +1,116 @@
+package script
+
+import (
+	"fmt"
+
+	"go.starlark.net/starlark"
+
+	"harbourline.example/calltree/internal/limits"
+)
+
+// A step stands for a small, fixed amount of time and memory, so one budget bounds both.
+const (
+	bytesPerStep = 16
+	dictSteps    = 16 // even an empty dict is about 500 bytes
+	// Keys can be chosen to collide, so a look-up is charged as a search of the whole dict.
+	entriesPerStep = 8
+)
+
+var errNesting = fmt.Errorf("a value is nested more than %d deep, or contains itself", limits.ScriptNesting)
+
+// meter is the budget of one run. It counts nothing of the interpreter's own, whose steps change between releases.
+type meter struct {
+	budget, left int
+	tooDeep      bool
+}
+
+const meterKey = "meter"
+
+func newThread(budget int) (*starlark.Thread, *meter) {
+	thread, m := new(starlark.Thread), &meter{budget: budget, left: budget}
+	thread.SetLocal(meterKey, m)
+	return thread, m
+}
+
+func meterOf(thread *starlark.Thread) *meter { return thread.Local(meterKey).(*meter) }
+
+func (m *meter) charge(steps int) error {
+	if m.tooDeep {
+		return errNesting
+	}
+	if m.left -= steps; m.left < 0 {
+		return fmt.Errorf("the contract takes more than %d steps", m.budget)
+	}
+	return nil
+}
+
+// weigh returns the steps that it takes to compare, print or copy a value, counting shared parts each time they appear.
+// It stops once that is more than is left, so the caller must charge at least the result.
+func (m *meter) weigh(value starlark.Value) int { return m.add(0, value, 0) }
+
+func (m *meter) weighArguments(args starlark.Tuple, kwargs []starlark.Tuple) int {
+	total := m.weigh(args)
+	for _, pair := range kwargs {
+		total = m.add(total, pair, 0)
+	}
+	return total
+}
+
+func (m *meter) add(total int, value starlark.Value, depth int) int {
+	if m.tooDeep = m.tooDeep || depth > limits.ScriptNesting+1; m.tooDeep || total > m.left {
+		return m.left + 1
+	}
+	total++
+	switch value := value.(type) {
+	case starlark.String:
+		total += len(value) / bytesPerStep
+	case starlark.Indexable: // a list, tuple or range
+		for i := 0; i < value.Len() && total <= m.left; i++ {
+			total = m.add(total, value.Index(i), depth+1)
+		}
+	case *starlark.Dict:
+		total += value.Len() * lookUpSteps(value)
+		for key, element := range value.Entries() {
+			total = m.add(m.add(total, key, depth+1), element, depth+1)
+		}
+	case *starlark.Builtin:
+		total = m.add(total, value.Receiver(), depth+1)
+	case *starlark.Function:
+		for i := range value.NumParams() {
+			total = m.add(total, value.ParamDefault(i), depth+1)
+		}
+		for i := range value.NumFreeVars() {
+			_, captured := value.FreeVar(i)
+			total = m.add(total, captured, depth+1)
+		}
+	}
+	return min(total, m.left+1)
+}
+
+func lookUpSteps(dict *starlark.Dict) int { return dict.Len() / entriesPerStep }
+
+// fillSteps is the cost of making a dict of so many entries.
+func fillSteps(entries int) int { return dictSteps + entries*(2+entries/entriesPerStep) }
+
+// checkKey allows only keys that are compared in one step.
+func checkKey(key starlark.Value) error {
+	switch key.(type) {
+	case starlark.String, starlark.Int, starlark.Bool:
+		return nil
+	}
+	return fmt.Errorf("a key or an index is a string, an int or a bool, not %s", key.Type())
+}
+
+func checkInt(value starlark.Value) error {
+	if n, ok := value.(starlark.Int); ok {
+		if _, small := n.Int64(); !small && n.BigInt().BitLen() > limits.ScriptIntBits {
+			return errLargeInt
+		}
+	}
+	return nil
+}
+
+var errLargeInt = fmt.Errorf("an int is larger than %d bits", limits.ScriptIntBits)
+
+// intDigits is more than any int takes, in any base. Parsing a longer one would take quadratic time.
+const intDigits = limits.ScriptIntBits + 8
