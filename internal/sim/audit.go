@@ -26,6 +26,7 @@ func (w *world) audit() {
 		for _, h := range holds {
 			n.checkLease(h)
 			n.checkReleased(h)
+			n.checkRootWatched(h)
 		}
 		busy = busy || len(holds) > 0
 	}
@@ -54,13 +55,23 @@ func (w *world) checkSuspicion(a *attempt) {
 		if a.segments[callee.path] != nil && !callee.does(emit) {
 			continue // It may have answered, and hold nothing.
 		}
-		for _, l := range []*link{a.root.links[callee.node], callee.node.links[a.root]} {
-			silentMs := w.nowMs - max(l.changedMs, root.progressMs, a.root.stalledUntilMs)
-			if l.cuts > 0 && silentMs > limits.SuspectCapMs+slackMs {
-				w.violate(Suspicion, "%v still waits for %s, which has been cut off for %d ms", a, callee.node.Name, silentMs)
-			}
+		if a.root.mustSuspect(callee.node, w.nowMs-root.progressMs) {
+			w.violate(Suspicion, "%v still waits for %s, which has long been cut off", a, callee.node.Name)
 		}
 	}
+}
+
+func (n *node) checkRootWatched(h *wire.HoldDetail) {
+	if n.mustSuspect(n.world.byID[h.Id].root, h.AgeMs) && !n.View().Peers[h.Root].Suspected {
+		n.world.violate(Suspicion, "%s holds %s for %s, which has long been cut off, and does not suspect it", n.Name, h.Key, h.Root)
+	}
+}
+
+// mustSuspect reports whether a peer has been cut off, in either direction, for longer than any ledger may wait.
+func (n *node) mustSuspect(peer *node, awaitedMs int64) bool {
+	return slices.ContainsFunc([]*link{n.links[peer], peer.links[n]}, func(l *link) bool {
+		return l.cuts > 0 && min(awaitedMs, n.world.nowMs-max(l.changedMs, n.stalledUntilMs)) > limits.SuspectCapMs+slackMs
+	})
 }
 
 // checkQueues demands that nothing waits behind the exclusive lock of a tree whose root is suspected.

@@ -15,13 +15,18 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
+// staleMs is how old a block's clock readings may be.
+const staleMs = 200
+
 // node is one ledger, with stand-ins for its seven validators. It makes a block only when it has input or has asked
 // to be woken. The first two seats lie.
 type node struct {
 	*testbed.Ledger
 	world  *world
 	skewMs int64
-	links  map[*node]*link // outgoing
+	// readingMs is what the honest validators last reported. It may be a little stale.
+	readingMs int64
+	links     map[*node]*link // outgoing
 
 	inbox *wire.Payload
 	// dueMs is when the next block is scheduled, or zero. No block is made before stalledUntilMs.
@@ -163,10 +168,11 @@ func (n *node) scheduleNextBlock(view *ledger.View) {
 func (n *node) propose() *wire.Payload {
 	w, view, payload := n.world, n.before, n.inbox
 	n.inbox = &wire.Payload{}
+	n.readingMs = max(n.readingMs+1, n.clockMs()-pick(w, 0, 0, w.between(0, staleMs)))
 	for seat, validator := range view.Validators.Validators[:limits.Quorum] {
 		switch {
 		case seat >= limits.Faulty:
-			payload.Readings = append(payload.Readings, n.Reading(validator, n.clockMs()))
+			payload.Readings = append(payload.Readings, n.Reading(validator, n.readingMs))
 		case w.chance(2):
 			payload.Readings = append(payload.Readings, n.Reading(validator, n.clockMs()+w.between(-dayMs, dayMs)))
 		}
