@@ -87,13 +87,16 @@ func (s *Server) Publish(result *ledger.Result, certificate *wire.Certificate) {
 }
 
 // Serve answers clients over TLS, under the node key, until the context ends.
-func Serve(ctx context.Context, listener net.Listener, nodeKey crypto.Signer, service wireconnect.ValidatorServiceHandler) error {
+func Serve(
+	ctx context.Context, listener net.Listener, nodeKey crypto.Signer,
+	service wireconnect.ValidatorServiceHandler, interceptors ...connect.Interceptor,
+) error {
 	certificate, err := pin.Certificate(nodeKey)
 	if err != nil {
 		return err
 	}
 	mux := http.NewServeMux()
-	mux.Handle(wireconnect.NewValidatorServiceHandler(service,
+	mux.Handle(wireconnect.NewValidatorServiceHandler(service, connect.WithInterceptors(interceptors...),
 		connect.WithReadMaxBytes(limits.APIRequestBytes), connect.WithCompression("gzip", nil, nil)))
 	server := &http.Server{
 		Handler:   mux,

@@ -4,13 +4,14 @@ import (
 	"log/slog"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/genesis"
 	"harbourline.example/calltree/internal/mesh"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/wire"
-	"harbourline.example/calltree/wire/wireconnect"
 )
 
 // What a Config gets for a zero.
@@ -51,7 +52,7 @@ type Config struct {
 	// Clock is the time that the validator reports. It is time.Now if nil.
 	Clock func() time.Time
 	Log   *slog.Logger
-	// WrapNetwork and WrapAPI, if set, stand between the validator and everything that it says.
-	WrapNetwork func(mesh.Sender) mesh.Sender
-	WrapAPI     func(wireconnect.ValidatorServiceHandler) wireconnect.ValidatorServiceHandler
+	// WrapNetwork and Interceptors, if set, stand between the validator and everything that it says.
+	WrapNetwork  func(mesh.Sender) mesh.Sender
+	Interceptors []connect.Interceptor
 }

@@ -25,7 +25,6 @@ import (
 	"harbourline.example/calltree/internal/mesh"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/snapshot"
-	"harbourline.example/calltree/wire/wireconnect"
 )
 
 type node struct {
@@ -115,17 +114,13 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	n.api = api.New(api.Config{Consortium: n.consortium, Ledger: n.ledgerName, Verifier: n.verifier, Backend: backend{n}})
-	var handler wireconnect.ValidatorServiceHandler = n.api
-	if n.WrapAPI != nil {
-		handler = n.WrapAPI(handler)
-	}
 
 	parts, ctx := errgroup.WithContext(ctx)
 	if n.AdminListen != "" {
 		parts.Go(func() error { return n.serveAdmin(ctx) })
 	}
 	parts.Go(func() error { return n.mesh.Run(ctx, n) })
-	parts.Go(func() error { return api.Serve(ctx, clients, n.Keys.Node, handler) })
+	parts.Go(func() error { return api.Serve(ctx, clients, n.Keys.Node, n.api, n.Interceptors...) })
 	parts.Go(func() error { return n.awaitRetirement(ctx) })
 	parts.Go(func() error { return n.replicate(ctx) })
 	return parts.Wait()

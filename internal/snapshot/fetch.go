@@ -142,7 +142,7 @@ func commonHeights(held map[order.NodeKey][]uint64, seats []order.NodeKey, atLea
 
 func (f *Fetcher) signed(by order.NodeKey, vouch *nodepb.Vouch) bool {
 	signature := &wire.Signature{PublicKey: by[:], Signature: vouch.GetSignature()}
-	return vouch != nil && identity.Claim{Digest: f.digest(vouch.GetManifest()), Signature: signature}.Valid()
+	return vouch != nil && identity.Claim{Digest: Digest(f.Consortium, f.Ledger, vouch.GetManifest()), Signature: signature}.Valid()
 }
 
 // match returns an offer if enough seats have signed the same manifest as the latest vouch, for the wanted height.

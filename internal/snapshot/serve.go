@@ -198,7 +198,7 @@ func (s *Server) vouch(manifest *nodepb.Manifest, anchor *order.Anchor) (*nodepb
 	if err != nil {
 		return nil, err
 	}
-	signature, err := identity.Sign(s.Key, s.digest(encoded))
+	signature, err := identity.Sign(s.Key, Digest(s.Consortium, s.Ledger, encoded))
 	return &nodepb.Vouch{Manifest: encoded, Signature: signature.GetSignature(), AnchorProof: anchor.Proof}, err
 }
 

@@ -42,8 +42,9 @@ type Config struct {
 	Log        *slog.Logger
 }
 
-func (c *Config) digest(manifest []byte) identity.Digest {
-	return identity.Hash("calltree/snapshot", c.Consortium, []byte(c.Ledger), manifest)
+// Digest is what a validator signs to vouch for an encoded manifest.
+func Digest(consortium []byte, ledger string, manifest []byte) identity.Digest {
+	return identity.Hash("calltree/snapshot", consortium, []byte(ledger), manifest)
 }
 
 func (c *Config) send(to order.NodeKey, transfer *nodepb.Transfer) {

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"hash/crc32"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/mesh"
+	"harbourline.example/calltree/internal/relay/relaypb"
+	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/wire"
+)
+
+// censor votes and signs like anyone else. It tells clients and other ledgers that it leads, and passes on nothing that
+// they give it. If it does lead, its blocks leave out about half of the members and half of the other ledgers.
+func censor(l *liar) {
+	l.say = func(_ mesh.Key, channel mesh.Channel, message []byte) [][]byte {
+		var relayed relaypb.Message
+		switch {
+		case channel == mesh.Pool, channel == mesh.Snapshot && oneIn(2):
+			return nil
+		case channel != mesh.Relay:
+			return [][]byte{message}
+		case proto.Unmarshal(message, &relayed) != nil || relayed.GetPosition() == nil:
+			return nil
+		}
+		relayed.GetPosition().Leader = uint32(l.seat())
+		relayed.GetPosition().Received.Sequence += 1 << 20
+		return [][]byte{encode(&relayed)}
+	}
+	l.propose = func(payload []byte) []byte {
+		return rewrite(payload, func(p *wire.Payload) {
+			p.Calls = slices.DeleteFunc(p.Calls, func(raw []byte) bool {
+				call, err := request.ParseCall(l.Genesis.ID, raw)
+				return err == nil && disliked(call.Signers[0])
+			})
+			p.Deliveries = slices.DeleteFunc(p.Deliveries, func(d *wire.Delivery) bool {
+				var header wire.Header
+				return proto.Unmarshal(d.GetCertificate().GetHeader(), &header) != nil || disliked(header.Ledger)
+			})
+			p.Queries, p.Decrees = nil, nil
+		})
+	}
+	l.reply = func(answer proto.Message) {
+		if update, ok := answer.(*wire.Update); ok {
+			update.Leader = int32(l.seat())
+		}
+	}
+}
+
+func disliked(name string) bool { return crc32.ChecksumIEEE([]byte(name))%2 == 0 }
