@@ -18,10 +18,11 @@ func (n Native) MayRead(member, key string) bool { return n.Readable != nil && n
 // Func makes a method of a function. A call must meet one of the rules, so with none, nobody may call it.
 //
 // Arguments are checked strictly against A, and a call that does not fit is rejected as invalid: every field must be
-// there unless it is tagged omitempty, no other may be, and an integer is not 1.0, "1" or null. Func panics if A holds
-// a type that cannot be an argument, such as a float. An error from run rejects the call as failed.
+// there unless it is tagged omitempty, no other may be, and an integer is not 1.0, "1" or null. Func panics if A or R
+// holds a type that cannot cross ledgers, such as a float. An error from run rejects the call as failed.
 func Func[A, R any](run func(Context, A) (R, error), rules ...Rule) Handler {
 	shapeOf[A]()
+	shapeOf[R]()
 	return &function[A, R]{run: run, rules: rules}
 }
 
