@@ -50,6 +50,6 @@ type binding struct {
 
 func bind(ctx contract.Context, b binding) (underwriting, error) {
 	insured := insure(ctx, b.Policy)
-	routed(bankCharge, callerLedger(ctx), Route{}).Start(ctx, charge{Payer: b.Payer, Amount: insured.Premium})
-	return insured, nil
+	charging := routed(bankCharge, callerLedger(ctx), Route{})
+	return contract.ForwardWith[underwriting](ctx, charging, charge{Payer: b.Payer, Amount: insured.Premium}, insured)
 }

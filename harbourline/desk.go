@@ -51,11 +51,11 @@ type Remitted struct {
 func remit(ctx contract.Context, r Remittance) (Remitted, error) {
 	r.check(ctx)
 	requirePayment(ctx, r.Payer, r.Payee, "amount", r.Amount)
-	return routed(officeScreen, ctx.Ledger(), r.Route).Call(ctx, shipment{
+	return routed(officeScreen, ctx.Ledger(), r.Route).Forward(ctx, shipment{
 		goods:   goods{Country: r.Country, Value: r.Amount},
 		payment: payment{Payer: r.Payer, Currency: r.Currency, Route: r.Route},
 		Payee:   r.Payee,
-	}), nil
+	})
 }
 
 // RateChange is the arguments of fx/desk.set_rate.

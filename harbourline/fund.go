@@ -61,12 +61,15 @@ func repay(ctx contract.Context, r Repayment) (Repaid, error) {
 	funds.Credit(ctx, loan.Pool, due)
 	lines.Credit(ctx, institution, loan.Amount)
 	loans.Delete(ctx, r.Cargo)
-	freed := routed(registryRelease, ctx.Ledger(), Route{}).Call(ctx, release{
+	return contract.ForwardWith[Repaid](ctx, routed(registryRelease, ctx.Ledger(), Route{}), release{
 		payment: payment{Payer: loan.Borrower, Currency: r.Currency, Route: r.Route},
 		Cargo:   r.Cargo,
 		Due:     due,
-	})
-	return Repaid{freed.Version, due, freed.Cost, freed.Tick}, nil
+	}, dues{due})
+}
+
+type dues struct {
+	Due int64 `json:"due"`
 }
 
 // PoolRef is the arguments of pool/fund.statement.
@@ -96,7 +99,7 @@ func draw(ctx contract.Context, d drawing) (underwriting, error) {
 	funds.Debit(ctx, d.Loan.Pool, d.Loan.Amount)
 	lines.Debit(ctx, institutionOf(d.Loan.Borrower), d.Loan.Amount)
 	loans.Put(ctx, d.Cover.Cargo, d.Loan)
-	return routed(coverUnderwrite, ctx.Ledger(), d.Route).Call(ctx, d.Cover), nil
+	return routed(coverUnderwrite, ctx.Ledger(), d.Route).Forward(ctx, d.Cover)
 }
 
 type debt struct {

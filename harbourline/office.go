@@ -110,13 +110,13 @@ type cleared struct {
 
 func clearShipment(ctx contract.Context, s shipment) (cleared, error) {
 	assessed := levy(ctx, s.goods)
-	paid := routed(bankSettle, callerLedger(ctx), Route{}).Call(ctx, s.settlement(sum(ctx, s.Value, assessed.Duty)))
-	return cleared{assessed, paid}, nil
+	due := sum(ctx, s.Value, assessed.Duty)
+	return contract.ForwardWith[cleared](ctx, routed(bankSettle, callerLedger(ctx), Route{}), s.settlement(due), assessed)
 }
 
 func screen(ctx contract.Context, s shipment) (Remitted, error) {
 	tariff := tradingTariff(ctx, s.Country)
 	declarations.Insert(ctx, ctx.ID(), Declaration{Country: s.Country, Value: s.Value})
-	paid := routed(bankSettle, callerLedger(ctx), Route{}).Call(ctx, s.settlement(s.Value))
-	return Remitted{tariff.Edition, paid.Cost, paid.Tick}, nil
+	settle := routed(bankSettle, callerLedger(ctx), Route{})
+	return contract.ForwardWith[Remitted](ctx, settle, s.settlement(s.Value), edition{tariff.Edition})
 }

@@ -72,23 +72,30 @@ type Sold struct {
 	Premium int64 `json:"premium"`
 }
 
+// uninsured is the registry's own part of Sold when there is no insurer.
+type uninsured struct {
+	Version int64 `json:"version"`
+	Premium int64 `json:"premium"`
+}
+
 func sell(ctx contract.Context, sale Sale) (Sold, error) {
 	sale.check(ctx)
 	requireTrade(ctx, sale.Seller, sale.Buyer, sale.Price)
 	version := convey(ctx, sale.Cargo, sale.Seller, sale.Buyer, false)
 
-	clearing := routed(officeClear, ctx.Ledger(), sale.Route).Start(ctx, shipment{
+	clearance, shipped := routed(officeClear, ctx.Ledger(), sale.Route), shipment{
 		goods:   goods{Country: sale.Country, Value: sale.Price},
 		payment: payment{Payer: sale.Buyer, Currency: sale.Currency, Route: sale.Route},
 		Payee:   sale.Seller,
-	})
-	var insured underwriting
-	if sale.Insurer != nil {
-		insured = routed(coverBind, ctx.Ledger(), sale.Route).Call(ctx, binding{
-			Policy: Policy{Cargo: sale.Cargo, Insurer: *sale.Insurer, Value: sale.Price},
-			Payer:  sale.Buyer,
-		})
 	}
+	if sale.Insurer == nil {
+		return contract.ForwardWith[Sold](ctx, clearance, shipped, uninsured{Version: version})
+	}
+	clearing := clearance.Start(ctx, shipped)
+	insured := routed(coverBind, ctx.Ledger(), sale.Route).Call(ctx, binding{
+		Policy: Policy{Cargo: sale.Cargo, Insurer: *sale.Insurer, Value: sale.Price},
+		Payer:  sale.Buyer,
+	})
 	cleared := clearing.Wait()
 	return Sold{version, cleared.Duty, cleared.Edition, cleared.Cost, cleared.Tick, insured.Premium}, nil
 }
@@ -131,15 +138,20 @@ type pledge struct {
 	Drawing drawing `json:"drawing"`
 }
 
-type pledged struct {
+type revision struct {
 	Version int64 `json:"version"`
+}
+
+type pledged struct {
+	revision
 	underwriting
 }
 
-// takePledge and liftLien lock the cargo late, because only another ledger can release that lock.
+// takePledge locks the cargo late, because only another ledger can release that lock.
 func takePledge(ctx contract.Context, p pledge) (pledged, error) {
 	insured := routed(fundDraw, ctx.Ledger(), Route{}).Call(ctx, p.Drawing)
-	return pledged{convey(ctx, p.Drawing.Cover.Cargo, p.Seller, p.Drawing.Loan.Borrower, true), insured}, nil
+	version := convey(ctx, p.Drawing.Cover.Cargo, p.Seller, p.Drawing.Loan.Borrower, true)
+	return pledged{revision{version}, insured}, nil
 }
 
 type release struct {
@@ -149,15 +161,16 @@ type release struct {
 }
 
 type released struct {
-	Version int64 `json:"version"`
+	revision
 	conversion
 }
 
+// liftLien locks the cargo early, unlike takePledge. Locking late would make a repayment the slowest of the deals.
 func liftLien(ctx contract.Context, r release) (released, error) {
-	paid := routed(bankSettle, ctx.Ledger(), Route{}).Call(ctx, settlement{payment: r.payment, Due: r.Due})
 	title := existing(ctx, cargoes.GetForUpdate, "cargo", r.Cargo)
 	title.Lien = false
 	title.Version++
 	cargoes.Put(ctx, r.Cargo, title)
-	return released{title.Version, paid}, nil
+	settle := routed(bankSettle, ctx.Ledger(), Route{})
+	return contract.ForwardWith[released](ctx, settle, settlement{payment: r.payment, Due: r.Due}, revision{title.Version})
 }
