@@ -4,12 +4,11 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
@@ -32,7 +31,7 @@ type Block struct {
 func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier) *Block {
 	block := &Block{Hash: sha256.Sum256(payload)}
 	in := &wire.Payload{}
-	if proto.Unmarshal(payload, in) != nil || in.Version != limits.Version {
+	if untrusted.Unmarshal(payload, in) != nil || in.Version != limits.Version {
 		return block
 	}
 	block.Handover = in.Handover

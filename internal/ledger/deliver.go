@@ -1,10 +1,9 @@
 package ledger
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
@@ -36,7 +35,7 @@ func (l *Ledger) deliver(block *Block) {
 func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {
 	for _, delivery := range deliveries {
 		first := &wire.Header{}
-		if len(delivery.Handovers) == 0 || proto.Unmarshal(delivery.Handovers[0].Header, first) != nil {
+		if len(delivery.Handovers) == 0 || untrusted.Unmarshal(delivery.Handovers[0].Header, first) != nil {
 			continue
 		}
 		if from := l.streams[first.Ledger]; from != nil {

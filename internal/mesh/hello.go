@@ -10,6 +10,7 @@ import (
 	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/mesh/meshpb"
+	"harbourline.example/calltree/internal/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
@@ -98,7 +99,7 @@ func (g *greeting) hear() error {
 
 func (g *greeting) take(message []byte) error {
 	g.heard = &meshpb.Hello{}
-	if err := proto.Unmarshal(message, g.heard); err != nil {
+	if err := untrusted.Unmarshal(message, g.heard); err != nil {
 		return fmt.Errorf("a malformed hello: %w", err)
 	}
 	if g.theirs == nil {

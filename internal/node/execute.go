@@ -7,12 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/node/nodepb"
 	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
@@ -90,7 +89,7 @@ func (r *replica) decode(payload []byte) *ledger.Block {
 	var claims []certify.Claim
 	for _, delivery := range block.Deliveries {
 		var header wire.Header
-		if proto.Unmarshal(delivery.GetCertificate().GetHeader(), &header) != nil {
+		if untrusted.Unmarshal(delivery.GetCertificate().GetHeader(), &header) != nil {
 			continue
 		}
 		if peer := peers[header.GetLedger()]; peer != nil && peer.Validators.GetEpoch() == header.GetEpoch() {

@@ -25,6 +25,7 @@ import (
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/mesh"
 	"harbourline.example/calltree/internal/relay/relaypb"
+	"harbourline.example/calltree/internal/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
@@ -135,8 +136,7 @@ func (r *Relay) advance(view *ledger.View, batches []ledger.Batch) {
 // Receive takes a message from the mesh's Relay channel. It may take as long as checking a certificate does.
 func (r *Relay) Receive(from mesh.Peer, encoded []byte) {
 	var message relaypb.Message
-	// Unknown fields would let a carrier pad a good delivery until no block could take it.
-	if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, &message) != nil {
+	if untrusted.Unmarshal(encoded, &message) != nil {
 		return
 	}
 	r.mu.Lock()

@@ -29,6 +29,8 @@ const (
 	partsInFlight = 8
 	// heldCheckpoints is how many of the newest checkpoints can be pinned.
 	heldCheckpoints = 3
+	// listedHeights is far more than an honest validator holds.
+	listedHeights = 64
 	// queuedMessages wait to be handled. Past that they are dropped, and their sender asks again.
 	queuedMessages = 4 * partsInFlight
 )
@@ -63,7 +65,7 @@ type inbox chan message
 // Receive takes a message from a validator of this ledger, which may be lying. It does not block.
 func (in inbox) Receive(from order.NodeKey, encoded []byte) {
 	transfer := &nodepb.Transfer{}
-	if proto.Unmarshal(encoded, transfer) != nil {
+	if proto.Unmarshal(encoded, transfer) != nil || len(transfer.GetHeld().GetHeights()) > listedHeights {
 		return
 	}
 	select {

@@ -26,10 +26,19 @@ var ErrSwarm = errors.New("the message has too many parts for its size")
 // Unmarshal is proto.Unmarshal in memory proportional to the input. It drops unknown fields, which could pad a message
 // that is passed on.
 func Unmarshal(encoded []byte, message proto.Message) error {
+	return Options{DiscardUnknown: true}.Unmarshal(encoded, message)
+}
+
+// Options are protobuf's own, for a caller that must see unknown fields.
+type Options proto.UnmarshalOptions
+
+// Unmarshal decodes a message unless it is a swarm.
+func (o Options) Unmarshal(encoded []byte, message proto.Message) error {
 	if words(encoded, message.ProtoReflect().Descriptor(), depth) > spareWords+len(encoded) {
 		return ErrSwarm
 	}
-	return proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: depth}.Unmarshal(encoded, message)
+	o.RecursionLimit = depth
+	return proto.UnmarshalOptions(o).Unmarshal(encoded, message)
 }
 
 // words stops where the decoder will stop: at malformed input, and past the depth.

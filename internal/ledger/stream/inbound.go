@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/merkle"
+	"harbourline.example/calltree/internal/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
@@ -36,7 +37,7 @@ func Unpack(delivery *wire.Delivery, consortium []byte, destination string) (*Pa
 	}
 	for _, encoded := range delivery.Batches {
 		batch := &ledgerpb.Batch{}
-		if proto.Unmarshal(encoded, batch) != nil {
+		if untrusted.Unmarshal(encoded, batch) != nil {
 			batch = nil
 		}
 		p.decoded = append(p.decoded, batch)
@@ -48,8 +49,8 @@ func Unpack(delivery *wire.Delivery, consortium []byte, destination string) (*Pa
 func Prove(delivery *wire.Delivery, consortium []byte, destination string) (*Parcel, error) {
 	p := &Parcel{Delivery: delivery, Header: &wire.Header{}}
 	leaf := &wire.Leaf{}
-	if proto.Unmarshal(delivery.GetCertificate().GetHeader(), p.Header) != nil ||
-		proto.Unmarshal(delivery.GetHead().GetLeaf(), leaf) != nil {
+	if untrusted.Unmarshal(delivery.GetCertificate().GetHeader(), p.Header) != nil ||
+		untrusted.Unmarshal(delivery.GetHead().GetLeaf(), leaf) != nil {
 		return nil, errors.New("malformed header or head")
 	}
 	p.head = leaf.GetStreamHead()
@@ -99,8 +100,15 @@ func (s *Stream) Consume(p *Parcel) []*ledgerpb.Batch {
 		return nil
 	}
 	fresh := p.decoded[len(p.decoded)-len(links):]
-	for _, batch := range fresh {
-		if batch.GetVersion() != limits.Version {
+	for i, batch := range fresh {
+		if batch == nil {
+			// It was too dense to decode on a carrier's word, and is now known to be the peer's.
+			fresh[i] = &ledgerpb.Batch{}
+			if proto.Unmarshal(p.Batches[len(p.Batches)-len(fresh)+i], fresh[i]) != nil {
+				return nil
+			}
+		}
+		if fresh[i].Version != limits.Version {
 			return nil
 		}
 	}
