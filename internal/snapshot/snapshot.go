@@ -29,8 +29,6 @@ const (
 	partsInFlight = 8
 	// heldCheckpoints is how many of the newest checkpoints can be pinned.
 	heldCheckpoints = 3
-	// listedHeights is far more than an honest validator holds.
-	listedHeights = 64
 	// queuedMessages wait to be handled. Past that they are dropped, and their sender asks again.
 	queuedMessages = 4 * partsInFlight
 )

@@ -74,6 +74,16 @@ func twoHit(kind, how string) script {
 	}
 }
 
+// lyingLeaders turns the second seat first, so that it is ready to take over when the first, which leads, is restarted.
+func lyingLeaders(g *generator, args []string) {
+	fromMs, untilMs := g.window()
+	for _, ledger := range g.ledgers() {
+		g.fault(fromMs/2, fault.Fault{Kind: "lie", Ledger: ledger, Validator: fault.Seat(1), How: args[0]})
+		g.fault(fromMs, fault.Fault{Kind: "lie", Ledger: ledger, Validator: fault.Seat(0), How: args[0]})
+		g.recover(untilMs, ledger)
+	}
+}
+
 func skewClocks(g *generator) {
 	fromMs, _ := g.window()
 	for n, ledger := range g.ledgers() {

@@ -61,6 +61,7 @@ var Catalogue = []Named{
 	{"lie:HOW", "two of each lie: " + strings.Join(fault.Lies, ", "), func(m *Mix, args []string) {
 		m.script = twoHit("lie", args[0])
 	}},
+	{"lying-leaders:HOW", "the same, with each ledger's leader and the next in line as the liars", withArgs(lyingLeaders)},
 	{"skew", "two clocks of each ledger are an hour out", scripted(skewClocks)},
 	{"kill-leaders", "each ledger's leader is killed in turn", scripted(inTurn("kill", fault.Leader))},
 	{"pause-leaders", "each ledger's leader is frozen in turn", scripted(inTurn("pause", fault.Leader))},
