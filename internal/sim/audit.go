@@ -67,10 +67,12 @@ func (n *node) checkRootWatched(h *wire.HoldDetail) {
 	}
 }
 
-// mustSuspect reports whether a peer has been cut off, in either direction, for longer than any ledger may wait.
+// mustSuspect reports whether a peer has been cut off, in either direction, for longer than any ledger may wait. If
+// only the way there is cut, what it acknowledges from before may still arrive, and the wait begins again.
 func (n *node) mustSuspect(peer *node, awaitedMs int64) bool {
+	sinceMs := max(n.stalledUntilMs, n.links[peer].acknowledgedMs)
 	return slices.ContainsFunc([]*link{n.links[peer], peer.links[n]}, func(l *link) bool {
-		return l.cuts > 0 && min(awaitedMs, n.world.nowMs-max(l.changedMs, n.stalledUntilMs)) > limits.SuspectCapMs+slackMs
+		return l.cuts > 0 && min(awaitedMs, n.world.nowMs-max(l.changedMs, sinceMs)) > limits.SuspectCapMs+slackMs
 	})
 }
 

@@ -13,8 +13,10 @@ type link struct {
 	from, to *node
 	// pushed is the last batch that has been sent once, and delivered the last that has really arrived.
 	pushed, delivered uint64
-	resending         bool
-	lost              int
+	// acknowledgedMs is when the sender last learnt of progress.
+	acknowledgedMs int64
+	resending      bool
+	lost           int
 	// cuts counts the faults that block the link, and changedMs is when it was last cut or healed.
 	cuts      int
 	changedMs int64

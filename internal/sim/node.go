@@ -150,6 +150,9 @@ func (n *node) makeBlock() {
 		n.checkpoints[len(n.log)] = n.Checkpoint()
 	}
 	for _, peer := range w.nodes {
+		if peer != n && result.View.Peers[peer.Name].Acknowledged > n.before.Peers[peer.Name].Acknowledged {
+			n.links[peer].acknowledgedMs = w.nowMs
+		}
 		n.links[peer].push()
 	}
 	n.scheduleNextBlock(result.View)
