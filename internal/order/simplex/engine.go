@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,10 +30,9 @@ type engine struct {
 	host   *host
 	inbox  *inbox
 
-	// stepping guards the replica and its log.
-	stepping sync.Mutex
-	replica  *replica.Replica
-	log      *blocklog.Log
+	// Only the ordering goroutine touches the replica and its log.
+	replica *replica.Replica
+	log     *blocklog.Log
 
 	leader   atomic.Int32
 	caughtUp atomic.Bool
@@ -77,10 +75,7 @@ func (e *engine) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return e.order(ctx) })
 	group.Go(func() error { return e.execute(ctx) })
-	err := group.Wait()
-	e.stepping.Lock()
-	defer e.stepping.Unlock()
-	return cmp.Or(err, e.log.Close())
+	return cmp.Or(group.Wait(), e.log.Close())
 }
 
 // order steps the replica whenever it has input or its time has come.
@@ -107,8 +102,6 @@ func (e *engine) order(ctx context.Context) error {
 }
 
 func (e *engine) step() (next time.Duration, err error) {
-	e.stepping.Lock()
-	defer e.stepping.Unlock()
 	e.inbox.drain(e.replica)
 	e.log.Prune(e.floor.Load())
 	e.publishLeader()
@@ -166,15 +159,12 @@ func (e *engine) Leader() (seat int, stable bool) { return int(e.leader.Load()),
 
 func (e *engine) CaughtUp() bool { return e.caughtUp.Load() }
 
-// Anchor is empty: certificates stand alone, so a height and a validator set are enough to carry on from. It syncs the
-// log, so that a checkpoint never outlives the finalization that slower validators will ask for.
+// Anchor is empty: certificates stand alone, so a height and a validator set are enough to carry on from.
 func (e *engine) Anchor(height uint64) (*order.Anchor, error) {
 	if height < e.floor.Load() || height > e.handed.Load() {
 		return nil, fmt.Errorf("block %d has been pruned, or has not been delivered", height)
 	}
-	e.stepping.Lock()
-	defer e.stepping.Unlock()
-	return new(order.Anchor), e.log.Sync()
+	return new(order.Anchor), nil
 }
 
 func (e *engine) Prune(below uint64) {

@@ -135,7 +135,12 @@ func (l *Log) write(record *simplexpb.Record) {
 	l.unsynced = true
 }
 
-// Sync makes everything that was written durable. Once a write or a sync has failed, it returns that error for good.
+// Err returns the first write or sync that failed.
+func (l *Log) Err() error {
+	return l.err
+}
+
+// Sync makes everything that was written durable, and returns Err.
 func (l *Log) Sync() error {
 	if l.err == nil && l.unsynced {
 		l.err = l.newest().SyncData()

@@ -42,7 +42,7 @@ type stored struct {
 	offset int64
 }
 
-// Log is not safe for concurrent use. A failed write is reported by the next Sync, and nothing is written after it.
+// Log is not safe for concurrent use. Once a write has failed, nothing more is written.
 type Log struct {
 	fs        vfs.FS
 	dir       string

@@ -62,7 +62,7 @@ func (r *Replica) fetch() {
 	r.send(r.keys[f.asked], &simplexpb.Message{Fetch: request})
 	r.peers[f.asked].epoch = 0 // Its claim is spent until it speaks again.
 	f.fruitless++
-	f.at = r.now + r.timeout()
+	f.at = r.now + r.usualTimeout()
 }
 
 func (r *Replica) isAhead(p peer) bool {

@@ -23,12 +23,19 @@ func (r *Replica) Leader() int {
 	return int(r.term % limits.Seats)
 }
 
-// Complain wishes for another leader.
+// Complain says that the leader's blocks leave something out. A leader that is too new to have a record is left to the
+// timer, which a stream of complaints would otherwise keep restarting.
 func (r *Replica) Complain() {
+	if r.backoff == 0 {
+		r.now = r.host.Now()
+		r.wishForNextLeader()
+	}
+}
+
+func (r *Replica) wishForNextLeader() {
 	if r.seat == guest || r.wish > r.term {
 		return
 	}
-	r.now = r.host.Now()
 	r.wish = r.term + uint64(r.stepsToLiveSeat(r.Leader()))
 	r.elect()
 }

@@ -213,7 +213,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 		r.vote()
 		again = r.cast()
 	}
-	if r.err != nil {
+	if r.fail(r.log.Err()) {
 		return 0, r.err
 	}
 	r.fetch()

@@ -7,8 +7,8 @@ import (
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 )
 
-// The timeout is the least one plus four times the usual wait from vote to finalization. It doubles with each leader
-// that finalizes nothing.
+// The timeout is the least one plus four times the usual wait from vote to finalization. It doubles with each change
+// of leader, and halves again with each finalization.
 const (
 	leastTimeout    = 250 * time.Millisecond
 	greatestTimeout = 5 * time.Second
@@ -19,8 +19,8 @@ const (
 
 // pace is what a replica has learned of how fast its ledger is.
 type pace struct {
-	latency     time.Duration
-	failedTerms int
+	latency time.Duration
+	backoff int
 }
 
 // timer is how a replica notices that its ledger is stuck. It runs only while a block is due, so an
@@ -44,7 +44,11 @@ func (r *Replica) expect(slot uint64) {
 }
 
 func (r *Replica) timeout() time.Duration {
-	return min((leastTimeout+4*r.latency)<<r.failedTerms, greatestTimeout)
+	return min(r.usualTimeout()<<r.backoff, greatestTimeout)
+}
+
+func (r *Replica) usualTimeout() time.Duration {
+	return leastTimeout + 4*r.latency
 }
 
 func (r *Replica) nudgeAfter() time.Duration {
@@ -74,7 +78,7 @@ func (r *Replica) watch() {
 	case r.nudged && r.inStep() && r.delivered >= r.finalized.height:
 		r.skipWanted = r.slot()
 		r.alarm, r.nudged = r.now+r.nudgeAfter(), false
-		r.Complain()
+		r.wishForNextLeader()
 	default:
 		// The rest counts from now, so a replica that was itself stalled gives its peers time to answer.
 		r.alarm, r.nudged = r.now+r.timeout()-r.nudgeAfter(), true
@@ -112,7 +116,7 @@ func (r *Replica) grant(due uint64) {
 }
 
 func (r *Replica) noteVote(slot uint64) {
-	if r.sampledSlot <= r.finalized.slot || r.failedTerms > 0 {
+	if r.sampledSlot <= r.finalized.slot {
 		r.sampledSlot, r.sampledAt = slot, r.now
 	}
 }
@@ -120,15 +124,15 @@ func (r *Replica) noteVote(slot uint64) {
 func (r *Replica) noteFinalization() {
 	if r.sampledSlot == r.finalized.slot {
 		sample := min(r.now-r.sampledAt, greatestLatency)
-		if r.latency += (sample - r.latency) / 8; r.failedTerms > 0 {
-			r.latency = max(r.latency, sample/2) // The timeout may have been too short, so it must not fall back there.
+		if r.latency += (sample - r.latency) / 8; r.backoff > 0 {
+			r.latency = max(r.latency, sample) // The timeout may have been too short, so it must not fall back there.
 		}
 	}
-	r.failedTerms = 0
+	r.backoff = max(r.backoff-1, 0)
 	r.restartTimer()
 }
 
 func (r *Replica) noteNewTerm() {
-	r.failedTerms = min(r.failedTerms+1, greatestBackoff)
+	r.backoff = min(r.backoff+1, greatestBackoff)
 	r.restartTimer()
 }

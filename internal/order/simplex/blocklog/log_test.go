@@ -1,0 +1,199 @@
+package blocklog
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+)
+
+const firstFile = "log/000000000001.log"
+
+func hashAt(height uint64) Hash { return sha256.Sum256(fmt.Append(nil, height)) }
+
+func blockAt(height uint64) *simplexpb.Block {
+	block := &simplexpb.Block{Slot: height, Height: height, Payload: fmt.Append(nil, "payload ", height)}
+	if parent := hashAt(height - 1); height > 1 {
+		block.Parent = parent[:]
+	}
+	return block
+}
+
+func finalizationAt(height uint64) *simplexpb.Certificate {
+	hash := hashAt(height)
+	return &simplexpb.Certificate{Statement: &simplexpb.Statement{Height: height, Hash: hash[:]}}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func reopen(t testing.TB, l *Log) *Log {
+	t.Helper()
+	if err := l.Close(); err != nil {
+		t.Fatal(err)
+	}
+	return must(Open(l.fs, l.dir, l.fileBytes))
+}
+
+// sample returns a file with three blocks, each followed by a pledge, and where each pledge ends.
+func sample() (file []byte, ends []int) {
+	fs := vfs.NewMem()
+	l := must(Open(fs, "log", 1<<20))
+	for height := uint64(1); height <= 3; height++ {
+		l.Add(hashAt(height), blockAt(height))
+		l.SetPledge(&simplexpb.Pledge{Voted: height})
+		ends = append(ends, int(l.newest().size))
+	}
+	return must(io.ReadAll(must(fs.Open(firstFile)))), ends
+}
+
+func openWith(file []byte) (*Log, error) {
+	fs := vfs.NewMem()
+	must(0, fs.MkdirAll("log", 0o700))
+	must(must(fs.Create(firstFile, vfs.WriteCategoryUnspecified)).Write(slices.Clone(file)))
+	return Open(fs, "log", 1<<20)
+}
+
+// held counts the sample's blocks that a log has, and fails if any has changed.
+func held(t *testing.T, l *Log) (blocks int) {
+	for height := uint64(1); height <= 3; height++ {
+		if block := l.Block(hashAt(height)); block != nil {
+			if blocks++; !proto.Equal(block, blockAt(height)) {
+				t.Errorf("block %d came back as %v", height, block)
+			}
+		}
+	}
+	return blocks
+}
+
+func TestTornWriteAtEveryByte(t *testing.T) {
+	file, ends := sample()
+	for size := range len(file) + 1 {
+		whole, _ := slices.BinarySearch(ends, size+1)
+		l := must(openWith(file[:size]))
+		if got := l.Pledge().GetVoted(); got != uint64(whole) || held(t, l) < whole || l.Damaged() != 0 {
+			t.Fatalf("cut at %d: pledge %d and %d blocks, want %d; %d damaged", size, got, held(t, l), whole, l.Damaged())
+		}
+		l.SetPledge(&simplexpb.Pledge{Voted: 9})
+		if l = reopen(t, l); l.Pledge().GetVoted() != 9 || l.Damaged() != 0 {
+			t.Fatalf("cut at %d: the next write was lost, or the tear taken for damage", size)
+		}
+	}
+}
+
+func TestDamageAtEveryByte(t *testing.T) {
+	file, _ := sample()
+	lastRecord := len(file) - proto.Size(&simplexpb.Record{Entry: &simplexpb.Record_Pledge{Pledge: &simplexpb.Pledge{Voted: 3}}})
+	for at := range lastRecord {
+		damaged := slices.Clone(file)
+		damaged[at] ^= 0x10
+		if l := must(openWith(damaged)); l.Damaged() == 0 {
+			t.Fatalf("a flipped bit at %d went unnoticed, with %d blocks held", at, held(t, l))
+		}
+	}
+}
+
+func TestDamagedBlockCostsOnlyThatBlock(t *testing.T) {
+	file, _ := sample()
+	file[bytes.Index(file, blockAt(2).Payload)]++
+	l := must(openWith(file))
+	l.Finalize(finalizationAt(3))
+	if gap, hash := l.Gap(Position{Height: 1}); held(t, l) != 2 || l.Pledge().GetVoted() != 3 || gap != 2 || hash != hashAt(2) {
+		t.Errorf("%d blocks, pledge %v, gap at %d", held(t, l), l.Pledge(), gap)
+	}
+}
+
+func TestNewerFormatIsRefused(t *testing.T) {
+	file := must(appendFrame(nil, &simplexpb.Record{Entry: &simplexpb.Record_Version{Version: limits.Version + 1}}))
+	if _, err := openWith(file); err == nil || !strings.Contains(err.Error(), "its format is version 2") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestOrderOfRecordsDoesNotMatter(t *testing.T) {
+	for seed := range uint64(100) {
+		l := must(Open(vfs.NewMem(), "log", 200))
+		for _, record := range rand.New(rand.NewPCG(seed, 0)).Perm(12) {
+			switch height := uint64(record + 1); height {
+			case 11:
+				l.Finalize(finalizationAt(4))
+			case 12:
+				l.Finalize(finalizationAt(9))
+			default:
+				l.Add(hashAt(height), blockAt(height))
+			}
+		}
+		if seed%2 == 0 {
+			l = reopen(t, l)
+		}
+		for height := uint64(1); height <= 10; height++ {
+			if final, known := l.Final(Position{Height: height}); known != (height <= 9) || known && final.Hash != hashAt(height) {
+				t.Fatalf("seed %d: block %d is final: %t", seed, height, known)
+			}
+		}
+		if gap, _ := l.Gap(Position{Height: 1}); gap != 0 || !proto.Equal(l.Latest(0), finalizationAt(9)) || l.Latest(1) != nil {
+			t.Fatalf("seed %d: gap at %d, latest %v", seed, gap, l.Latest(0))
+		}
+	}
+}
+
+func TestPruningBoundsTheFolderAndKeepsThePledge(t *testing.T) {
+	fs := vfs.NewMem()
+	l := must(Open(fs, "log", 1000))
+	l.SetPledge(&simplexpb.Pledge{Voted: 7})
+	for height := uint64(1); height <= 500; height++ {
+		l.Add(hashAt(height), blockAt(height))
+		l.Finalize(finalizationAt(height))
+		l.Prune(max(height, 10) - 10)
+	}
+	if files := must(fs.List("log")); len(files) > 4 || len(l.blocks) != 11 || len(l.finals) != 11 || len(l.gaps) != 0 {
+		t.Errorf("%d files, %d blocks, %d finals and %d gaps are left", len(files), len(l.blocks), len(l.finals), len(l.gaps))
+	}
+	if l = reopen(t, l); l.Pledge().GetVoted() != 7 || !proto.Equal(l.Block(hashAt(490)), blockAt(490)) {
+		t.Errorf("pledge %v, block %v", l.Pledge(), l.Block(hashAt(490)))
+	}
+}
+
+func TestFailedSyncIsNeverForgotten(t *testing.T) {
+	toggle := &errorfs.Toggle{Injector: errorfs.ErrInjected}
+	l := must(Open(errorfs.Wrap(vfs.NewMem(), toggle), "log", 1<<20))
+	l.SetPledge(&simplexpb.Pledge{Voted: 1})
+	toggle.On()
+	first := l.Sync()
+	toggle.Off()
+	l.SetPledge(&simplexpb.Pledge{Voted: 2})
+	if !errors.Is(first, errorfs.ErrInjected) || !errors.Is(l.Sync(), errorfs.ErrInjected) || l.Pledge().Voted != 1 {
+		t.Errorf("got %v, then %v, with pledge %v", first, l.Sync(), l.Pledge())
+	}
+}
+
+func FuzzOpen(f *testing.F) {
+	file, _ := sample()
+	f.Add(file)
+	f.Fuzz(func(t *testing.T, file []byte) {
+		l, err := openWith(file)
+		if err != nil {
+			return
+		}
+		l.SetPledge(&simplexpb.Pledge{Voted: 9})
+		if l = reopen(t, l); l.Pledge().GetVoted() != 9 {
+			t.Errorf("the log came back with pledge %v", l.Pledge())
+		}
+	})
+}

@@ -1,0 +1,12 @@
+package simplex_test
+
+import (
+	"testing"
+
+	"harbourline.example/calltree/internal/order/ordertest"
+	"harbourline.example/calltree/internal/order/simplex"
+)
+
+func TestConformance(t *testing.T) { ordertest.Run(t, simplex.New) }
+
+func BenchmarkBlock(b *testing.B) { ordertest.Benchmark(b, simplex.New) }

@@ -1,0 +1,252 @@
+package replica
+
+import (
+	"bytes"
+	"math"
+	"testing"
+	"time"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+)
+
+// All times here are simulated, and so exact.
+
+// load submits an input to everyone at a steady rate.
+func (w *world) load() { w.every(20*time.Millisecond, func() { w.submit(w.nodes...) }) }
+
+// timeToBlock returns how long it is until a node executes an input that has yet to be submitted.
+func (w *world) timeToBlock(n *node) time.Duration {
+	start, input := w.now, w.input
+	w.await("a block", func() bool { return n.state.input > input })
+	return w.now - start
+}
+
+func TestBlockCostsTwoSyncsAndEightChecks(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		const blocks = 5
+		n := w.seats[3]
+		syncs, checks, sent, files := n.disk.syncs, n.checks, w.sent, len(n.disk.listed)
+		for range blocks {
+			w.order()
+		}
+		w.run(time.Second)
+		syncs += 2 * (len(n.disk.listed) - files) // Starting a file syncs the old one and the new.
+		if got := n.disk.syncs - syncs; got > 2*blocks {
+			t.Errorf("%d blocks took %d syncs", blocks, got)
+		}
+		if got := n.checks - checks; got != 8*blocks {
+			t.Errorf("%d blocks took %d signature checks", blocks, got)
+		}
+		if got, want := w.sent-sent, blocks*(1+2*limits.Seats)*(limits.Seats-1); got != want {
+			t.Errorf("%d blocks took %d messages, want %d", blocks, got, want)
+		}
+	})
+}
+
+func TestDeadLeaderAndDeadSuccessorCostOneTimeout(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		w.load()
+		w.run(time.Second)
+		w.seats[0].kill()
+		w.seats[1].kill()
+		if pause := w.timeToBlock(w.seats[3]); pause > 320*time.Millisecond {
+			t.Errorf("the ledger paused for %v", pause)
+		}
+		if w.run(10 * time.Second); w.seats[3].replica.term != 2 {
+			t.Errorf("the term is %d, want 2", w.seats[3].replica.term)
+		}
+	})
+}
+
+func TestOneFollowerWakesAnIdleLedgerWithADeadLeader(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		w.seats[0].kill()
+		start, height := w.now, w.seats[3].state.height
+		w.seats[5].take((*Replica).Wake)
+		w.await("a block", func() bool { return w.seats[3].state.height > height })
+		if pause := w.now - start; pause > 400*time.Millisecond {
+			t.Errorf("the first block took %v", pause)
+		}
+	})
+}
+
+func TestSlowLinksSettleOnOneLeader(t *testing.T) {
+	for _, delayMs := range []int{40, 100, 400, 1000} {
+		play(t, settledWorld(1), func(w *world) {
+			w.load()
+			w.delay = time.Duration(delayMs) * time.Millisecond
+			w.jitter = w.delay / 2
+			w.run(30 * time.Second)
+			n := w.seats[3]
+			term, height := n.replica.term, n.state.height
+			w.run(100 * w.delay)
+			if blocks := n.state.height - height; n.replica.term != term || blocks < 33 {
+				t.Errorf("with %v links: %d leader changes and %d blocks in 100 delays", w.delay, n.replica.term-term, blocks)
+			}
+		})
+	}
+}
+
+func TestSlowExecutionDeposesNobody(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		w.load()
+		for _, n := range w.nodes {
+			n.slowness = 400 * time.Millisecond
+		}
+		for range 300 {
+			w.run(100 * time.Millisecond)
+			if r := w.seats[0].replica; r.notarized.height > r.delivered+leadWindow || r.term != 0 {
+				t.Fatalf("term %d, with block %d notarized and %d executed", r.term, r.notarized.height, r.delivered)
+			}
+		}
+	})
+}
+
+func TestTwoCannotDeposeALeaderAndThreeCan(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		for complaints, want := range []int{0, 0, 1} {
+			w.seats[3+complaints].take((*Replica).Complain)
+			if w.order(); w.seats[6].leader() != want {
+				t.Errorf("after %d complaints seat %d leads", complaints+1, w.seats[6].leader())
+			}
+		}
+	})
+}
+
+func TestStreamOfComplaintsDoesNotStopTheLedger(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		w.delay = 40 * time.Millisecond
+		w.every(100*time.Millisecond, func() {
+			for _, n := range w.nodes {
+				n.take((*Replica).Complain)
+			}
+		})
+		for range 20 {
+			w.order()
+		}
+	})
+}
+
+func TestRestartedLeaderKeepsLeading(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		w.seats[0].kill()
+		w.seats[0].start()
+		w.run(time.Second)
+		if r := w.seats[0].replica; r.term != 0 || !r.maySign(r.slot()) || r.rejoin.resumed {
+			t.Errorf("term %d, %+v", r.term, r.rejoin)
+		}
+	})
+}
+
+func TestWipedValidatorAbstainsThroughTwoSlots(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		n, tip := w.seats[3], w.seats[3].replica.finalized.slot
+		w.forget(n)
+		n.kill()
+		n.disk = newDisk()
+		n.start()
+		w.run(time.Second)
+		w.order()
+		if first := w.votes[n][0]; first.slot != tip+3 {
+			t.Errorf("with the tip at slot %d, its first vote was in slot %d", tip, first.slot)
+		}
+	})
+}
+
+func TestStarterResumesIfNoQuorumFormsWithoutIt(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		for _, n := range w.seats[4:] {
+			n.kill()
+		}
+		w.submit(w.nodes...)
+		w.run(5 * time.Minute)
+		w.seats[4].start()
+		w.load()
+		if pause := w.timeToBlock(w.seats[3]); pause > 2*time.Second {
+			t.Errorf("the first block took %v", pause)
+		}
+	})
+}
+
+func TestStaleAnswersProveNothing(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		n := w.seats[3]
+		nonce := n.replica.config.Nonce
+		n.kill()
+		w.filter = func(_, to *node, m *Message) *Message {
+			if to == n {
+				m.Echo = nonce
+			}
+			return m
+		}
+		n.start()
+		if w.run(10 * time.Second); n.replica.CaughtUp() {
+			t.Error("it took answers to its earlier life for fresh ones")
+		}
+	})
+}
+
+func TestLiarGetsFewBlocksMadeOrServed(t *testing.T) {
+	play(t, settledWorld(1, 6), func(w *world) {
+		liar, leader := w.seats[6], w.seats[0]
+		height, served := leader.state.height, 0
+		w.filter = func(_, to *node, m *Message) *Message {
+			if to == liar && m.Fetched != nil {
+				served += cost(m.Fetched)
+			}
+			return m
+		}
+		w.every(100*time.Microsecond, func() {
+			w.tell(liar, leader, &simplexpb.Message{Nudge: &simplexpb.Nudge{Due: math.MaxUint64}, Fetch: &simplexpb.Fetch{From: 1}})
+		})
+		w.run(time.Second)
+		if blocks := leader.state.height - height; blocks > uint64(time.Second/forcedGap) {
+			t.Errorf("it forced %d blocks in a second", blocks)
+		}
+		if served == 0 || served > servedBytesPerSecond+answerBytes {
+			t.Errorf("it was served %d bytes in a second", served)
+		}
+	})
+}
+
+func TestLongRunOfUnfinalizedBlocksIsFetchedInParts(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		late, height := w.seats[6], w.seats[6].state.height
+		late.kill()
+		w.padding = answerBytes
+		w.filter = func(_, _ *node, m *Message) *Message { return without(m, withheld{finalizations: true}) }
+		for range leadWindow {
+			w.submit(w.seats[0])
+			w.run(10 * time.Millisecond)
+		}
+		if r := w.seats[0].replica; r.notarized.height != height+leadWindow || r.finalized.height != height {
+			t.Fatalf("block %d is notarized and %d final, from %d", r.notarized.height, r.finalized.height, height)
+		}
+		w.padding = 0
+		w.heal()
+		w.order()
+		late.start()
+		w.order()
+	})
+}
+
+func TestBlockThatRotsOnDiskIsFetchedAgain(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		n := w.seats[3]
+		n.kill()
+		n.start() // It replays from height 0, and has read its log but no block.
+		w.rot(n, w.chain[1])
+		w.order()
+	})
+}
+
+func (w *world) rot(n *node, payload []byte) {
+	for _, file := range n.disk.listed {
+		if at := bytes.Index(file.data, payload); at >= 0 && len(payload) > 0 {
+			file.data[at]++
+			return
+		}
+	}
+	violate("script: the payload is not on the disk")
+}

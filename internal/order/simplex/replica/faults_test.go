@@ -1,0 +1,286 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+)
+
+// storm is a world's random faults.
+type storm struct {
+	*world
+	liars int
+	// backups are old copies of disks, to be rewound to.
+	backups map[*node]backup
+}
+
+type backup struct {
+	disk       *disk
+	checkpoint state
+}
+
+// simulate runs the world that a seed chooses: faults under load, then a calm in which it demands progress and silence.
+func simulate(w *world) {
+	s := &storm{world: w, liars: pick(w, []int{0, 1, 2, 2}), backups: map[*node]backup{}}
+	w.delay, w.jitter = w.upTo(100*time.Millisecond), w.upTo(50*time.Millisecond)
+	w.checkpointEvery = pick(w, []uint64{0, 3, 10, 30})
+	s.corrupt()
+	w.startAll()
+
+	stormy := true
+	w.every(10*time.Millisecond+w.upTo(400*time.Millisecond), func() {
+		if stormy {
+			w.submit(pick(w, w.nodes), pick(w, w.nodes), w.seats[pick(w, w.nodes).leader()])
+		}
+	})
+	// Each seed leaves out some kinds of fault, so that the others strike more often.
+	faults := slices.DeleteFunc([]func(){
+		s.crash, s.crashAtWrite, s.crashMany, s.loseDisk, s.loseDisk, s.pause, s.leapClock, s.leapClock, s.slowDown, s.complain,
+		s.partition, s.partition, s.loseVotes, s.loseVotes, s.loseVotes, w.heal, s.rotate,
+	}, func(func()) bool { return w.chance(3) })
+	faults = append(faults, w.heal)
+	for range 5 + w.random.IntN(30) {
+		w.run(w.upTo(time.Second))
+		pick(w, faults)()
+	}
+
+	stormy = false
+	s.calm()
+}
+
+// corrupt chooses the liars. Each is silent, one replica, or twins, and a schemer may speak for them all.
+func (s *storm) corrupt() {
+	first, gap := s.random.IntN(3), 1+s.random.IntN(3)
+	schemer := &schemer{world: s.world}
+	for i := range s.liars {
+		n := s.seats[first+i*gap]
+		n.liar, n.censors, n.retired = true, s.chance(4), s.chance(4)
+		if !n.retired && !s.chance(4) {
+			s.newNode(n.key).liar = true
+		}
+		schemer.liars = append(schemer.liars, n)
+	}
+	if s.liars > 0 && !s.chance(3) {
+		s.every(10*time.Millisecond+s.upTo(100*time.Millisecond), schemer.scheme)
+	}
+}
+
+// calm ends every fault but lying.
+func (s *storm) calm() {
+	for _, n := range s.nodes {
+		n.disk.failAt, n.slowness = 0, min(n.slowness, 5*time.Millisecond)
+	}
+	s.startAll()
+	s.heal()
+	for range 3 {
+		s.order()
+	}
+	for slices.ContainsFunc(s.seats[:], func(n *node) bool { return !n.liar && int(n.state.epoch) < len(s.sets)-1 }) {
+		s.order()
+	}
+	for _, n := range s.nodes {
+		if !n.liar && !slices.Contains(s.seats[:], n) {
+			n.retire()
+		}
+	}
+	s.await("every validator to catch up", func() bool {
+		return !slices.ContainsFunc(s.seats[:], func(n *node) bool { return !n.liar && (!n.running() || !n.replica.CaughtUp()) })
+	})
+	if s.liars == 0 {
+		s.awaitSilence()
+	}
+}
+
+func (w *world) awaitSilence() {
+	for range 10 {
+		sent := w.sent
+		if w.run(2 * greatestTimeout); w.sent == sent {
+			return
+		}
+	}
+	violate("silence: an idle ledger goes on talking\n%s", w)
+}
+
+func (n *node) retire() {
+	n.kill()
+	n.retired = true
+}
+
+func (n *node) leader() int {
+	if !n.running() {
+		return 0
+	}
+	return n.replica.Leader()
+}
+
+// victim is a validator, and often the leader.
+func (s *storm) victim() *node {
+	if s.chance(3) {
+		return s.seats[pick(s.world, s.nodes).leader()]
+	}
+	return pick(s.world, s.nodes)
+}
+
+func (s *storm) stop(n *node) {
+	if n.kill(); s.chance(2) {
+		s.backups[n] = backup{n.disk.clone(), n.checkpoint}
+	}
+	if s.chance(2) {
+		n.disk.losePower(s.random)
+	}
+	s.after(s.upTo(3*time.Second), n.start)
+}
+
+func (s *storm) crash() { s.stop(s.victim()) }
+
+func (s *storm) crashAtWrite() {
+	n := s.victim()
+	n.disk.failAt = n.disk.writes + 1 + s.random.IntN(12)
+	n.onDiskFailure = func() { s.stop(n) }
+	if s.chance(4) {
+		n.onDiskFailure = func() {
+			s.stop(n)
+			s.crashMany()
+		}
+	}
+}
+
+func (s *storm) crashMany() {
+	spared := pick(s.world, []*node{nil, s.victim()})
+	for _, n := range s.nodes {
+		if n != spared {
+			s.stop(n)
+		}
+	}
+}
+
+// loseDisk wipes, rewinds or damages a disk, unless that would make a third validator faulty.
+func (s *storm) loseDisk() {
+	n := s.victim()
+	if _, again := s.forgot[n]; !again && !n.liar && s.liars+len(s.forgot) >= limits.Faulty {
+		return
+	}
+	if !n.liar {
+		s.forget(n)
+	}
+	switch old, saved := s.backups[n]; {
+	case saved && s.chance(2):
+		n.disk, n.checkpoint = old.disk.clone(), old.checkpoint
+	case s.chance(3):
+		n.disk, n.checkpoint = newDisk(), state{}
+	case s.chance(2):
+		n.disk = newDisk()
+	default:
+		n.disk.flipBit(s.random)
+	}
+	s.stop(n)
+}
+
+func (s *storm) pause() { s.victim().pausedUntil = s.now + s.upTo(3*time.Second) }
+
+// leapClock makes some validators run out of patience early.
+func (s *storm) leapClock() {
+	for _, n := range s.nodes {
+		if n.running() && s.chance(2) {
+			for range 2 {
+				s.after(s.upTo(s.delay), n.guard(func() {
+					n.clock, n.alarm = n.clock+greatestTimeout, 0
+					n.take(nil)
+				}))
+			}
+		}
+	}
+}
+
+func (s *storm) slowDown() { s.victim().slowness = s.upTo(300 * time.Millisecond) }
+
+func (s *storm) complain() {
+	for _, n := range s.nodes {
+		if n.running() && s.chance(2) {
+			n.take((*Replica).Complain)
+		}
+	}
+}
+
+// partition splits the nodes in two, one way or both. Twins often land on opposite sides.
+func (s *storm) partition() {
+	s.heal()
+	left, oneWay := s.some(), s.chance(3)
+	s.filter = func(from, to *node, m *Message) *Message {
+		if left[from] && !left[to] || left[to] && !left[from] && !oneWay {
+			return nil
+		}
+		return m
+	}
+}
+
+// loseVotes keeps each kind of news from some validators, which is how they come to know different things.
+func (s *storm) loseVotes() {
+	s.heal()
+	proposals, notarizations, finalizations, skips := s.some(), s.some(), s.some(), s.some()
+	s.filter = func(_, to *node, m *Message) *Message {
+		return without(m, withheld{proposals[to], notarizations[to], finalizations[to], skips[to]})
+	}
+}
+
+// some returns a set of nodes, of any size.
+func (s *storm) some() map[*node]bool {
+	set, share := map[*node]bool{}, s.random.IntN(5)
+	for _, n := range s.nodes {
+		set[n] = s.random.IntN(4) < share
+	}
+	return set
+}
+
+// rotate starts a newcomer, and gives it a seat at the next block. The leaver stops a while after.
+func (s *storm) rotate() {
+	if int(s.snapshot.epoch) < len(s.sets)-1 && s.checkpointEvery > 0 || len(s.sets) > 3 {
+		return
+	}
+	seat := s.random.IntN(limits.Seats)
+	leaver, epoch := s.seats[seat], uint64(len(s.sets))
+	s.seats[seat] = s.newNode(s.newKey())
+	s.seats[seat].checkpoint = s.snapshot
+	s.nameEpoch()
+	s.seats[seat].start()
+	s.every(time.Second, func() {
+		// It stays until a quorum of its own set has executed the handover, since they must certify it.
+		passed := 0
+		for _, n := range s.nodes {
+			if !n.liar && n.checkpoint.epoch >= epoch {
+				passed++
+			}
+		}
+		if !leaver.liar && passed >= limits.Quorum {
+			leaver.retire()
+		}
+	})
+}
+
+// withheld says which parts of a message are lost.
+type withheld struct{ proposals, notarizations, finalizations, skips bool }
+
+func without(sent *Message, lost withheld) *Message {
+	if lost == (withheld{}) {
+		return sent
+	}
+	// What is left is not a whole answer, so it has no echo.
+	m := &simplexpb.Message{Epoch: sent.Epoch, Wish: sent.Wish, Abstaining: sent.Abstaining, Nudge: sent.Nudge, Fetch: sent.Fetch}
+	if !lost.proposals {
+		m.Proposal, m.Fetched, m.FetchEnd = sent.Proposal, sent.Fetched, sent.FetchEnd
+	}
+	if !lost.notarizations {
+		m.Notarize, m.Notarized = sent.Notarize, sent.Notarized
+	}
+	if !lost.finalizations {
+		m.Finalize, m.Finalized = sent.Finalize, sent.Finalized
+	} else if m.Notarized.GetStatement().GetKind() == finalize {
+		m.Notarized = nil
+	}
+	if !lost.skips {
+		m.Skip, m.Skipped = sent.Skip, sent.Skipped
+	}
+	return &Message{m, sent.hash}
+}

@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/simplex/blocklog"
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+)
+
+// judge checks a world. It does not wait for a fork to be delivered: it takes a statement as certified as soon as the
+// liars could certify it, and checks each step of the protocol's proof against all such statements.
+type judge struct {
+	chain  [][]byte
+	blocks map[blocklog.Hash]*simplexpb.Block
+	// signers has a bit for each seat that has sent a vote for a statement.
+	signers map[said]uint32
+	// certified lists the statements that could be certified, by epoch and kind, in the order in which they became so.
+	certified map[uint64]*[kinds][]statement
+	// votes is what each honest validator has signed on its present disk.
+	votes map[*node][]said
+	// forgot is the latest vote of each validator that has lost its disk. It counts as faulty until it has passed that.
+	forgot map[*node]said
+}
+
+type said struct {
+	epoch uint64
+	statement
+}
+
+func (s said) isAfter(other said) bool {
+	return s.epoch > other.epoch || s.epoch == other.epoch && s.slot > other.slot
+}
+
+func newJudge() judge {
+	return judge{
+		blocks: map[blocklog.Hash]*simplexpb.Block{}, signers: map[said]uint32{}, certified: map[uint64]*[kinds][]statement{},
+		votes: map[*node][]said{}, forgot: map[*node]said{},
+	}
+}
+
+func (w *world) witness(n *node, block order.Block) {
+	switch {
+	case block.Height != n.state.height:
+		violate("order: block %d was delivered in place of block %d", block.Height, n.state.height)
+	case block.Height > uint64(len(w.chain)):
+		w.chain = append(w.chain, block.Payload)
+	case !bytes.Equal(w.chain[block.Height-1], block.Payload):
+		violate("agreement: two blocks were delivered at height %d", block.Height)
+	}
+}
+
+func (w *world) overhear(from *node, m *Message) {
+	if m.Proposal != nil {
+		w.blocks[m.hash] = m.Proposal
+	}
+	for _, vote := range []*simplexpb.Vote{m.Notarize, m.Finalize, m.Skip} {
+		if vote == nil || from.liar {
+			continue
+		}
+		s := said{vote.Statement.Epoch, statementOf(vote.Statement)}
+		before := w.signers[s] | w.liarSeats(s.epoch)
+		after := before | 1<<from.replica.seat
+		if after == before {
+			continue
+		}
+		w.signers[s] |= 1 << from.replica.seat
+		w.checkVote(from, s)
+		if bits.OnesCount32(after) == limits.Quorum {
+			w.checkCertified(s)
+		}
+	}
+}
+
+func (w *world) liarSeats(epoch uint64) (seats uint32) {
+	for seat, validator := range w.sets[epoch].Validators {
+		if w.nodes[validator.NodeKey[0]-1].liar {
+			seats |= 1 << seat
+		}
+	}
+	return seats
+}
+
+// contradicts reports whether two statements of one epoch cannot both be made honestly.
+func contradicts(a, b statement) bool {
+	if a.kind > b.kind {
+		a, b = b, a
+	}
+	if b.kind == skip {
+		return a.kind == finalize && b.since < a.slot && a.slot <= b.slot
+	}
+	return a.kind == b.kind && a.slot == b.slot && a.hash != b.hash
+}
+
+func (w *world) checkVote(n *node, s said) {
+	if last, lost := w.forgot[n]; lost && !s.isAfter(last) && !n.replica.rejoin.resumed {
+		violate("abstention: a validator signed %+v, having forgotten %+v", s, last)
+	} else if lost && s.isAfter(last) && s.kind == finalize {
+		delete(w.forgot, n)
+	}
+	for _, earlier := range w.votes[n] {
+		if earlier.epoch == s.epoch && contradicts(earlier.statement, s.statement) {
+			violate("pledge: a validator signed both %+v and %+v", earlier, s)
+		}
+	}
+	w.votes[n] = append(w.votes[n], s)
+	if s.kind == notarize && !n.disk.holdsDurably(w.blocks[s.hash].Payload) && s.height >= n.checkpoint.height {
+		violate("durability: a validator voted for block %d before it was synced", s.height)
+	}
+}
+
+// forget notes that a validator's disk may no longer hold its votes.
+func (w *world) forget(n *node) {
+	last := w.forgot[n]
+	for _, s := range w.votes[n] {
+		if s.isAfter(last) {
+			last = s
+		}
+	}
+	w.forgot[n] = last
+	delete(w.votes, n)
+}
+
+func (w *world) certifiedIn(epoch uint64) *[kinds][]statement {
+	if w.certified[epoch] == nil {
+		w.certified[epoch] = new([kinds][]statement)
+	}
+	return w.certified[epoch]
+}
+
+func (w *world) checkCertified(s said) {
+	certified := w.certifiedIn(s.epoch)
+	for _, others := range certified {
+		for _, other := range others {
+			if contradicts(other, s.statement) || w.forks(other, s.statement) || w.forks(s.statement, other) {
+				violate("agreement: both %+v and %+v can be certified in epoch %d", other, s.statement, s.epoch)
+			}
+		}
+	}
+	certified[s.kind] = append(certified[s.kind], s.statement)
+	if s.kind != notarize {
+		return
+	}
+	if parent := w.blocks[s.hash].Parent; len(parent) > 0 &&
+		!slices.ContainsFunc(certified[notarize], func(p statement) bool { return bytes.Equal(p.hash[:], parent) }) {
+		violate("agreement: the block in slot %d can be notarized, and its parent cannot", s.slot)
+	}
+}
+
+// forks reports whether a notarized block passes over a finalized one.
+func (w *world) forks(finalized, notarized statement) bool {
+	if finalized.kind != finalize || notarized.kind != notarize || notarized.slot <= finalized.slot {
+		return false
+	}
+	parent := w.blocks[notarized.hash].Parent
+	return len(parent) == 0 || w.blocks[blocklog.Hash(parent)].GetSlot() < finalized.slot
+}

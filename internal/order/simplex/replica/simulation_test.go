@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"bytes"
+	"flag"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 200, "how many worlds to simulate")
+	firstSeed = flag.Uint64("seed", 1, "the first world to simulate")
+)
+
+// attempt runs a script in a world, and returns the check that failed, if any.
+func attempt(w *world, script func(*world)) (failed violation) {
+	defer func() {
+		if caught := recover(); caught != nil {
+			var ok bool
+			if failed, ok = caught.(violation); !ok {
+				panic(caught)
+			}
+		}
+	}()
+	script(w)
+	return ""
+}
+
+func TestSimulation(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(1000))
+	var next, blocks atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := next.Add(1); n <= *seeds && !t.Failed(); n = next.Add(1) {
+				seed := *firstSeed + n - 1
+				w := newWorld(seed)
+				if failed := attempt(w, simulate); failed != "" {
+					t.Errorf("replay with -seed %d -seeds 1: %s", seed, failed)
+				}
+				blocks.Add(uint64(len(w.chain)))
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d worlds, %d blocks", min(next.Load(), *seeds), blocks.Load())
+}
+
+func play(t *testing.T, w *world, script func(*world)) {
+	t.Helper()
+	if failed := attempt(w, script); failed != "" {
+		t.Fatal(failed)
+	}
+}
+
+func TestSeedReplaysItsWorld(t *testing.T) {
+	for seed := range uint64(10) {
+		first, second := newWorld(seed), newWorld(seed)
+		play(t, first, simulate)
+		play(t, second, simulate)
+		if first.serial != second.serial || first.now != second.now || !slices.EqualFunc(first.chain, second.chain, bytes.Equal) {
+			t.Errorf("seed %d gave two different worlds", seed)
+		}
+	}
+}
+
+// TestCrashAtEveryWrite fails each write of a leader's or a follower's life in turn, through a leader change, a
+// handover and pruning. The unsynced writes are then kept or lost, on that validator alone or on all at once.
+func TestCrashAtEveryWrite(t *testing.T) {
+	for _, seat := range []int{1, 4} {
+		for _, aftermath := range []struct{ everyone, powerLoss bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+			for write, crashed := 1, true; crashed; write++ {
+				crashed = false
+				play(t, newWorld(uint64(write)), func(w *world) {
+					victim := w.seats[seat]
+					victim.disk.failAt = write
+					victim.onDiskFailure = func() {
+						crashed = true
+						for _, n := range w.nodes {
+							if n == victim || aftermath.everyone {
+								if n.kill(); aftermath.powerLoss {
+									n.disk.losePower(nil)
+								}
+								w.after(10*time.Millisecond, n.start)
+							}
+						}
+					}
+					eventfulLife(w)
+				})
+				if !crashed && write < 40 {
+					t.Fatalf("seat %d made only %d writes", seat, write-1)
+				}
+			}
+		}
+	}
+}
+
+func eventfulLife(w *world) {
+	w.checkpointEvery = 4
+	w.startAll()
+	w.order()
+	w.seats[0].retire()
+	w.order()
+	w.seats[0] = w.newNode(w.newKey())
+	w.seats[0].start()
+	w.nameEpoch()
+	for range 8 {
+		w.order()
+	}
+	w.startAll()
+	w.run(time.Second)
+	w.order()
+}
+
+// TestPlantedBugsAreCaught shows that each check can fail, by breaking the rule that it guards.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	bugs := map[string]struct {
+		check  string
+		meddle func(*node)
+	}{
+		"forgets that it voted":   {"pledge", func(n *node) { n.replica.voted = min(n.replica.voted, n.replica.slot()-1) }},
+		"forgets that it skipped": {"pledge", func(n *node) { n.replica.skippedSlot = 0 }},
+		"never abstains":          {"abstention", func(n *node) { n.replica.rejoin.horizon = 0 }},
+		"never times out":         {"progress", func(n *node) { n.replica.restartTimer() }},
+		"always expects a block":  {"silence", func(n *node) { n.replica.expect(n.replica.slot()) }},
+		"does not sync":           {"durability", func(n *node) { n.disk.ignoresSyncs = true }},
+		"checks no signature":     {"agreement", func(n *node) { n.credulous = true }},
+	}
+	for name, bug := range bugs {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(300) {
+				w := newWorld(seed)
+				w.meddle = bug.meddle
+				if strings.HasPrefix(string(attempt(w, simulate)), bug.check+":") {
+					return
+				}
+			}
+			t.Errorf("the %s check did not notice", bug.check)
+		})
+	}
+}

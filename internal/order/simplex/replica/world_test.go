@@ -1,0 +1,222 @@
+package replica
+
+import (
+	"container/heap"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	// patience is how long, in simulated time, a ledger without faults is given to make progress.
+	patience = time.Minute
+	// offerAgain is how long the application waits for a block to have an input before it offers it again.
+	offerAgain = 300 * time.Millisecond
+)
+
+// world is one ledger's validators, disks and network, run from a seed on one goroutine.
+type world struct {
+	random *rand.Rand
+	now    time.Duration
+	events events
+	serial uint64
+
+	nodes []*node
+	// seats are the validators of the latest set, and sets are all the sets by epoch.
+	seats [limits.Seats]*node
+	sets  []*wire.ValidatorSet
+	// input is the number of the latest input, which a block has done once its payload names that number or a later one.
+	input uint64
+	// padding is added to each payload.
+	padding int
+	// checkpointEvery is in blocks, or 0 for never, and snapshot is the latest checkpoint that any validator has made.
+	checkpointEvery uint64
+	snapshot        state
+
+	// delay is the least time that a message takes, and jitter the most that is added.
+	delay, jitter time.Duration
+	arrivals      map[[2]*node]time.Duration
+	// filter returns what a message turns into on its way, or nil to lose it.
+	filter func(from, to *node, m *Message) *Message
+	broken [][2]*node
+	sent   int
+
+	judge
+	// meddle plants a bug. It is called before each step of an honest replica.
+	meddle func(*node)
+}
+
+// violation is what a world panics with when a check fails.
+type violation string
+
+func violate(format string, args ...any) { panic(violation(fmt.Sprintf(format, args...))) }
+
+// newWorld returns seven validators that have not started.
+func newWorld(seed uint64) *world {
+	w := &world{
+		random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, delay: time.Millisecond,
+		arrivals: map[[2]*node]time.Duration{}, judge: newJudge(),
+	}
+	for seat := range w.seats {
+		w.seats[seat] = w.newNode(w.newKey())
+	}
+	w.nameEpoch()
+	w.every(offerAgain, func() {
+		for _, n := range w.nodes {
+			n.remind()
+		}
+	})
+	return w
+}
+
+func (w *world) newKey() order.NodeKey { return order.NodeKey{byte(len(w.nodes) + 1)} }
+
+// nameEpoch makes the present seats the next epoch's set, which the next block with an input begins.
+func (w *world) nameEpoch() {
+	set := &wire.ValidatorSet{Ledger: "ledger", Epoch: uint64(len(w.sets))}
+	for _, n := range w.seats {
+		set.Validators = append(set.Validators, &wire.Validator{NodeKey: n.key[:]})
+	}
+	w.sets = append(w.sets, set)
+}
+
+func (w *world) startAll() {
+	for _, n := range w.nodes {
+		n.start()
+	}
+}
+
+// submit tells the given validators of a new input. The others hear of it when they are next reminded.
+func (w *world) submit(first ...*node) {
+	w.input++
+	for _, n := range first {
+		n.remind()
+	}
+}
+
+// order submits an input, and waits until every honest validator that is running has executed it.
+func (w *world) order() {
+	w.submit(w.nodes...)
+	w.await("an input to be executed everywhere", func() bool {
+		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.running() && !n.liar && n.state.input < w.input })
+	})
+}
+
+func (w *world) await(what string, reached func() bool) {
+	for deadline := w.now + patience; !reached(); w.runOne() {
+		if w.now > deadline {
+			violate("progress: gave up waiting for %s\n%s", what, w)
+		}
+	}
+}
+
+func (w *world) run(span time.Duration) {
+	end := w.now + span
+	for w.events[0].at <= end {
+		w.runOne()
+	}
+	w.now = end
+}
+
+func (w *world) runOne() {
+	e := heap.Pop(&w.events).(*event)
+	w.now = e.at
+	e.do()
+}
+
+func (w *world) after(span time.Duration, do func()) {
+	w.serial++
+	heap.Push(&w.events, &event{w.now + span, w.serial, do})
+}
+
+func (w *world) every(period time.Duration, do func()) {
+	w.after(period, func() {
+		do()
+		w.every(period, do)
+	})
+}
+
+// upTo returns a random span that is as often a tenth of the greatest as near it.
+func (w *world) upTo(greatest time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(int64(greatest)+1)) >> w.random.IntN(5)
+}
+
+func (w *world) chance(oneIn int) bool { return w.random.IntN(oneIn) == 0 }
+
+func pick[T any](w *world, among []T) T { return among[w.random.IntN(len(among))] }
+
+// carry takes a message to every node with a key, in order on each link.
+func (w *world) carry(from *node, to order.NodeKey, sent *Message) {
+	w.sent++
+	for _, n := range w.nodes {
+		if n.key != to || !n.running() {
+			continue
+		}
+		link, m := [2]*node{from, n}, sent
+		if w.filter != nil {
+			m = w.filter(from, n, sent)
+		}
+		if m != sent && !slices.Contains(w.broken, link) {
+			w.broken = append(w.broken, link)
+		}
+		if m == nil {
+			continue
+		}
+		w.arrivals[link] = max(w.arrivals[link], w.now+w.delay+w.upTo(w.jitter))
+		w.after(w.arrivals[link]-w.now, n.guard(func() { n.take(func(r *Replica) { r.Receive(from.key, m) }) }))
+	}
+}
+
+// heal ends all loss, and reports a fresh link at both ends of each one that lost anything.
+func (w *world) heal() {
+	for _, link := range w.broken {
+		connect(link[0], link[1])
+		connect(link[1], link[0])
+	}
+	w.filter, w.broken = nil, nil
+}
+
+func connect(n, peer *node) {
+	if n.running() && peer.running() {
+		n.take(func(r *Replica) { r.Connected(peer.key) })
+	}
+}
+
+func (w *world) String() (s string) {
+	for i, n := range w.nodes {
+		s += fmt.Sprintf("node %d: liar %t, %+v", i, n.liar, n.state)
+		if r := n.replica; r != nil {
+			s += fmt.Sprintf(", seat %d, slot %d, notarized %d, finalized %d at height %d, tip %d, due %d, term %d, wish %d, %+v, %+v",
+				r.seat, r.slot(), r.notarized.slot, r.finalized.slot, r.finalized.height, r.tip, r.due, r.term, r.wish, r.rejoin, r.fetcher)
+		}
+		s += "\n"
+	}
+	return s
+}
+
+type event struct {
+	at     time.Duration
+	serial uint64
+	do     func()
+}
+
+type events []*event
+
+func (e events) Len() int      { return len(e) }
+func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(x any)   { *e = append(*e, x.(*event)) }
+
+func (e events) Less(i, j int) bool {
+	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].serial < e[j].serial
+}
+
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}
