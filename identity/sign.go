@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"math/big"
 
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
 	"harbourline.example/calltree/wire"
 )
 
@@ -49,7 +51,9 @@ func Sign(signer crypto.Signer, digest Digest) (*wire.Signature, error) {
 		return nil, err
 	}
 	var signature []byte
-	if len(public) == p256KeyBytes {
+	if key, inMemory := signer.(ed25519.PrivateKey); inMemory {
+		signature = voi.Sign(voi.PrivateKey(key), digest[:]) // the same bytes as the standard library's, in half the time
+	} else if len(public) == p256KeyBytes {
 		signature, err = signP256(signer, digest)
 	} else {
 		signature, err = signer.Sign(rand.Reader, digest[:], crypto.Hash(0))

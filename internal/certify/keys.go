@@ -33,11 +33,12 @@ func HeaderDigest(header []byte) identity.Digest {
 
 // Sign returns this validator's share of an encoded header's certificate.
 func (k Keys) Sign(scheme wire.Scheme, header []byte) ([]byte, error) {
-	key, digest := k.Node, HeaderDigest(header)
+	digest := HeaderDigest(header)
 	if scheme == wire.Scheme_SCHEME_BLS {
-		key = k.BLS
+		return k.BLS.Sign(rand.Reader, digest[:], crypto.Hash(0))
 	}
-	return key.Sign(rand.Reader, digest[:], crypto.Hash(0))
+	signature, err := identity.Sign(k.Node, digest)
+	return signature.GetSignature(), err
 }
 
 // BLSKey is a BLS12-381 private key, with signatures in G1 and the public key in G2.
