@@ -19,12 +19,12 @@ func garble(l *liar) {
 	var overheard memory[[]byte]
 	l.say = func(_ mesh.Key, _ mesh.Channel, message []byte) [][]byte {
 		old := overheard.swap(message)
-		switch {
-		case oneIn(2):
+		switch rand.IntN(8) {
+		case 0, 1, 2, 3:
 			return [][]byte{spoil(message), message}
-		case oneIn(4):
+		case 4:
 			return [][]byte{old, message}
-		case oneIn(4):
+		case 5:
 			return [][]byte{spoil(message)}
 		}
 		return [][]byte{message}

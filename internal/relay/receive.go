@@ -68,7 +68,7 @@ func (r *Relay) position(p *peer, wants bool) *relaypb.Position {
 		Latest:   p.in.executed.Latest,
 	}
 	if wants {
-		position.WantsAfter = proto.Uint64(p.in.held().sequence)
+		position.WantsAfter = new(p.in.held().sequence)
 	}
 	return position
 }

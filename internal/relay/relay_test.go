@@ -309,7 +309,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add([]byte{}, uint16(0), false)
 	f.Add([]byte{1}, uint16(200), false)
 	f.Add(encode(&relaypb.Message{Body: &relaypb.Message_Position{Position: &relaypb.Position{
-		WantsAfter: proto.Uint64(1 << 63), Offer: &relaypb.Progress{Sequence: 9}, Leader: 6,
+		WantsAfter: new(uint64(1 << 63)), Offer: &relaypb.Progress{Sequence: 9}, Leader: 6,
 	}}}), uint16(0), true)
 	f.Fuzz(func(t *testing.T, noise []byte, offset uint16, alone bool) {
 		simulate(t, func(_ *testing.T, w *world) {

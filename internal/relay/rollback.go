@@ -31,15 +31,14 @@ type moment struct {
 
 func (t *timeline) record(height uint64, timeMs int64) {
 	const pauseMs = 250
-	moments := *t
 	next := moment{height: height, timeMs: timeMs}
-	if last := len(moments) - 1; last >= 0 {
-		next.afterPause = timeMs-moments[last].timeMs >= pauseMs
-		if !moments[last].afterPause {
-			moments = moments[:last]
+	if last := len(*t) - 1; last >= 0 {
+		next.afterPause = timeMs-(*t)[last].timeMs >= pauseMs
+		if !(*t)[last].afterPause {
+			*t = (*t)[:last]
 		}
 	}
-	*t = append(moments[max(0, len(moments)-timelineMoments):], next)
+	*t = append((*t)[max(0, len(*t)-timelineMoments):], next)
 }
 
 func (t timeline) excludes(header *wire.Header) bool {
