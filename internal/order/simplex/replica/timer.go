@@ -33,9 +33,13 @@ type timer struct {
 	nudged bool
 	// greet asks for a nudge at once.
 	greet bool
-	// sampledSlot is the vote that is being timed, and sampledAt is when it was cast.
-	sampledSlot uint64
-	sampledAt   time.Duration
+	// stopwatches time the latest votes for blocks.
+	stopwatches [leadWindow]stopwatch
+}
+
+type stopwatch struct {
+	slot    uint64
+	started time.Duration
 }
 
 // expect notes that a slot, or a later one, should be finalized soon.
@@ -116,14 +120,12 @@ func (r *Replica) grant(due uint64) {
 }
 
 func (r *Replica) noteVote(slot uint64) {
-	if r.sampledSlot <= r.finalized.slot {
-		r.sampledSlot, r.sampledAt = slot, r.now
-	}
+	r.stopwatches[slot%leadWindow] = stopwatch{slot, r.now}
 }
 
 func (r *Replica) noteFinalization() {
-	if r.sampledSlot == r.finalized.slot {
-		sample := min(r.now-r.sampledAt, greatestLatency)
+	if watch := r.stopwatches[r.finalized.slot%leadWindow]; watch.slot == r.finalized.slot {
+		sample := min(r.now-watch.started, greatestLatency)
 		if r.latency += (sample - r.latency) / 8; r.backoff > 0 {
 			r.latency = max(r.latency, sample) // The timeout may have been too short, so it must not fall back there.
 		}
