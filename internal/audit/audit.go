@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	roundAnswers = 20_000 // the fewest answers between two rounds
+	roundAnswers = 4000 // the fewest answers between two rounds
 	shownPerKind = 5
 )
 

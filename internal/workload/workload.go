@@ -93,6 +93,9 @@ func (w *Workload) Write(to io.Writer) error {
 
 // Canonical writes a JSON value in one fixed way, so that equal values have equal text. Numbers stay as they are.
 func Canonical(value jsontext.Value) string {
+	if value.Kind() == '0' {
+		return string(value)
+	}
 	value = value.Clone()
 	if err := value.Format(jsontext.ReorderRawObjects(true)); err != nil {
 		return ""
