@@ -56,7 +56,10 @@ var builtins = func() starlark.StringDict {
 	}
 	all["$dict"] = all["dict"]
 	for name, hook := range hooks() {
-		all[name] = builtin(name, func(call *invocation) (starlark.Value, error) { return hook(call.thread, call.meter, call.args) })
+		all[name] = starlark.NewBuiltin(name,
+			func(thread *starlark.Thread, _ *starlark.Builtin, args starlark.Tuple, _ []starlark.Tuple) (starlark.Value, error) {
+				return hook(thread, meterOf(thread), args)
+			})
 	}
 	return all
 }()

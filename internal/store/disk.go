@@ -65,17 +65,22 @@ func openDisk(options Options) (*disk, error) {
 	}
 	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	settings.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
-	db, err := pebble.Open(options.Dir, settings)
+	db, err := OpenPebble(options.Dir, settings)
 	if err != nil {
-		// Pebble marks only some of the ways in which its files can fail to make sense. What is left when the
-		// operating system has no complaint, or misses a file that Pebble wrote, is damage as well.
-		if _, refused := errors.AsType[syscall.Errno](err); !refused || errors.Is(err, fs.ErrNotExist) {
-			err = fmt.Errorf("%w: %w", ErrDamaged, err)
-		}
 		return nil, err
 	}
 	d.db = db
 	return d, nil
+}
+
+// OpenPebble is pebble.Open, with ErrDamaged for files that make no sense. Pebble marks only some of those. What is
+// left when the operating system has no complaint, or misses a file that Pebble wrote, is damage as well.
+func OpenPebble(dir string, settings *pebble.Options) (*pebble.DB, error) {
+	db, err := pebble.Open(dir, settings)
+	if _, refused := errors.AsType[syscall.Errno](err); err != nil && (!refused || errors.Is(err, fs.ErrNotExist)) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return db, err
 }
 
 // Err returns the failure that ended the store's use, if there has been one.

@@ -86,6 +86,16 @@ func (l *Ledger) Received(source string) uint64 {
 	return 0
 }
 
+// Undelivered returns all that other ledgers have sent to this one and it has not received.
+func (l *Ledger) Undelivered(sources []*Ledger) (deliveries []*wire.Delivery) {
+	for _, source := range sources {
+		if first, last := l.Received(source.Name)+1, uint64(len(source.Sent(l.Name))); first <= last {
+			deliveries = append(deliveries, source.Delivery(l, first, last))
+		}
+	}
+	return deliveries
+}
+
 // Delivery returns the batches from first to last under the latest certificate, with the handovers that the
 // destination has not seen.
 func (l *Ledger) Delivery(destination *Ledger, first, last uint64) *wire.Delivery {

@@ -46,11 +46,7 @@ func BenchmarkExecuteDeal(b *testing.B) {
 		payloads := make([]*wire.Payload, len(ledgers))
 		for i, l := range ledgers {
 			payloads[i] = &wire.Payload{Readings: l.Readings(testbed.StartMs + round*blockMs), Calls: calls[slot{round, l.Name}]}
-			for _, from := range ledgers {
-				if first, last := l.Received(from.Name)+1, uint64(len(from.Sent(l.Name))); first <= last {
-					payloads[i].Deliveries = append(payloads[i].Deliveries, from.Delivery(l, first, last))
-				}
-			}
+			payloads[i].Deliveries = l.Undelivered(ledgers)
 		}
 		for i, l := range ledgers {
 			result, err := l.Execute(payloads[i])

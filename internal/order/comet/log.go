@@ -14,6 +14,7 @@ import (
 
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
+	"harbourline.example/calltree/internal/store"
 )
 
 // A key is a height and one of these. Keys are thus written in order, and Pebble has little to compact.
@@ -44,7 +45,7 @@ type blockLog struct {
 // openLog starts afresh if the log is damaged: peers have the blocks, and startup allows for forgotten votes.
 func openLog(dir string, logger *slog.Logger) (*blockLog, error) {
 	log, err := openExisting(dir, logger)
-	if pebble.IsCorruptionError(err) {
+	if errors.Is(err, store.ErrDamaged) || pebble.IsCorruptionError(err) {
 		logger.Warn("the block log is damaged, and will be fetched again", "error", err)
 		if err = os.RemoveAll(dir); err == nil {
 			log, err = openExisting(dir, logger)
@@ -65,7 +66,7 @@ func openExisting(dir string, logger *slog.Logger) (*blockLog, error) {
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	db, err := pebble.Open(dir, options)
+	db, err := store.OpenPebble(dir, options)
 	if err != nil {
 		return nil, err
 	}
@@ -179,14 +180,18 @@ func (l *blockLog) setPayload(batch *pebble.Batch, height uint64, payload []byte
 }
 
 func (l *blockLog) prune(below uint64) error {
-	base := l.base.Load()
-	if below <= base {
-		return nil
+	if base := l.base.Load(); base < below {
+		return l.drop(base, below)
 	}
+	return nil
+}
+
+// drop deletes a range of heights, and makes its end the base.
+func (l *blockLog) drop(from, below uint64) error {
 	l.base.Store(below)
 	header, err := binary.Append(nil, binary.BigEndian, logHeader{Version: limits.Version, Base: below})
 	batch := l.db.NewBatch()
-	return l.sync(batch, err, batch.DeleteRange(entryKey(base, 0), entryKey(below, 0), nil), batch.Set(headerKey, header, nil))
+	return l.sync(batch, err, batch.DeleteRange(entryKey(from, 0), entryKey(below, 0), nil), batch.Set(headerKey, header, nil))
 }
 
 // sync commits a batch, unless filling it failed. A plain commit would end the process if the sync failed.

@@ -1,0 +1,167 @@
+package comet
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cometbft/cometbft/types"
+
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/comet/cometpb"
+	"harbourline.example/calltree/wire"
+)
+
+// driven is a replica that a test steps by hand, so that none of its timers fires. It is its own application and network.
+type driven struct {
+	*replica
+	t         testing.TB
+	delivered []string
+
+	votes atomic.Int32
+}
+
+func drive(t testing.TB, height uint64) *driven {
+	d := &driven{t: t}
+	e, err := New(order.Config{Height: height, Validators: validators, Key: keys[ourSeat], Network: d, Application: d, Log: quiet})
+	must(t, err)
+	d.replica = newReplica(e.(*engine), openTestLog(t, t.TempDir()))
+	t.Cleanup(func() {
+		d.closeInstance()
+		must(t, d.log.close())
+	})
+	return d
+}
+
+func (d *driven) Propose() []byte { return nil }
+func (d *driven) Preview([]byte)  {}
+
+func (d *driven) Deliver(block order.Block) (*wire.ValidatorSet, error) {
+	d.delivered = append(d.delivered, string(block.Payload))
+	return nil, nil
+}
+
+func (d *driven) Send(_ order.NodeKey, data []byte) {
+	message, _ := decode(data)
+	if slices.ContainsFunc(chainAt(message.GetHeight()).decodeVotes(message.GetVotes()), isOurs) {
+		d.votes.Add(1)
+	}
+}
+
+func isOurs(vote *types.Vote) bool { return vote.ValidatorIndex == ourSeat }
+
+func (d *driven) hearBytes(seat int, data []byte) {
+	d.Receive(order.NodeKey(validators.Validators[seat].NodeKey), data)
+	for len(d.inbox.queue) > 0 {
+		must(d.t, d.receive(<-d.inbox.queue))
+	}
+}
+
+// answer has peers answer the replica's question from a height.
+func (d *driven) answer(height uint64, status *cometpb.Status, seats ...int) {
+	status.Echo = d.startup.question
+	for _, seat := range seats {
+		d.hearBytes(seat, seal(height, &cometpb.Message{Body: &cometpb.Message_Status{Status: status}}))
+	}
+}
+
+// agree has five peers decide the next block, and reports whether the replica voted too.
+func (d *driven) agree() (voted bool) {
+	c, before := d.chain, d.votes.Load()
+	proposal := c.proposal(0, -1, uint32(c.leader), "block")
+	d.hearBytes(c.leader, seal(c.height, &cometpb.Message{Body: &cometpb.Message_Proposal{Proposal: proposal}}))
+	votes := c.precommits(0, c.idOf(proposal.Author, "block"), 0, 1, 2, 3, 4)
+	d.hearBytes(1, seal(c.height, &cometpb.Message{Body: &cometpb.Message_Votes{Votes: votes}}))
+	must(d.t, d.decide(next(d.t, d.instance.decided)))
+	return d.votes.Load() > before
+}
+
+func TestStarterAbstainsForTwoHeights(t *testing.T) {
+	d := drive(t, 0)
+	for seat := range ourSeat {
+		d.hearBytes(seat, seal(1, &cometpb.Message{Body: &cometpb.Message_Status{Status: &cometpb.Status{}}}))
+	}
+	if d.answer(1, &cometpb.Status{}, 0, 1, 2); d.CaughtUp() {
+		t.Fatal("caught up on three answers and some messages that may be old")
+	}
+	if d.answer(2, &cometpb.Status{}, 3); d.CaughtUp() {
+		t.Fatal("caught up while behind the fourth answer")
+	}
+	d.hearBytes(3, seal(2, &cometpb.Message{Body: &cometpb.Message_Decision{Decision: chainAt(1).decision("fetched")}}))
+	if !d.CaughtUp() {
+		t.Fatal("not caught up after fetching the tip")
+	}
+	if voted := []bool{d.agree(), d.agree(), d.agree()}; !slices.Equal(voted, []bool{false, false, true}) {
+		t.Errorf("voted at the three heights past the tip: %v", voted)
+	}
+}
+
+func TestStarterVotesIfNoQuorumIsLeftWithoutIt(t *testing.T) {
+	d := drive(t, 0)
+	d.answer(1, &cometpb.Status{}, 0, 1, 2)
+	if d.answer(1, &cometpb.Status{Starting: true}, 3); !d.abstains() {
+		t.Fatal("it votes although five others can")
+	}
+	if d.answer(1, &cometpb.Status{Starting: true}, 4); !d.agree() {
+		t.Fatal("it abstains although only four others vote")
+	}
+}
+
+func TestTwoLiarsNameNoLeaderAndForceNoSnapshot(t *testing.T) {
+	d := drive(t, 10)
+	if d.answer(11, &cometpb.Status{Leader: new(uint32(5))}, 0, 1); d.leaderKnown {
+		t.Error("two peers named the leader")
+	}
+	if d.answer(11, &cometpb.Status{Leader: new(uint32(3))}, 2, 3, 4); d.chain.leader != 3 {
+		t.Error("three peers did not name the leader")
+	}
+	d.answer(99, &cometpb.Status{Base: 50}, 0, 1)
+	must(t, d.stalled())
+	if d.answer(99, &cometpb.Status{Base: 50}, 2); !errors.Is(d.stalled(), order.ErrBehind) {
+		t.Error("three peers have pruned the next block, yet the replica goes on waiting")
+	}
+}
+
+func TestFloodFillsOnlyTheFloodersShare(t *testing.T) {
+	d := drive(t, 0)
+	d.answer(1, &cometpb.Status{}, 0, 1, 2, 3)
+	for range 2 * queuedMessages {
+		d.hearBytes(5, seal(3, &cometpb.Message{Body: &cometpb.Message_Votes{Votes: make([]byte, ballotBytes)}}))
+	}
+	if d.agree(); len(d.early) != queuedMessages || len(d.delivered) != 1 {
+		t.Errorf("%d messages are held and %d blocks delivered", len(d.early), len(d.delivered))
+	}
+}
+
+// FuzzReceive has one peer, the leader, say anything. It must not crash the replica, or have it deliver another block.
+func FuzzReceive(f *testing.F) {
+	c := chainAt(1)
+	ahead := seal(9, &cometpb.Message{Body: &cometpb.Message_Status{Status: &cometpb.Status{Question: 1, Leader: new(uint32(2))}}})
+	proposal := seal(1, &cometpb.Message{Body: &cometpb.Message_Proposal{Proposal: c.proposal(0, -1, 0, "block")}})
+	f.Add(ahead, seal(9, &cometpb.Message{Body: &cometpb.Message_Decision{Decision: c.decision("block")}}))
+	f.Add(proposal, seal(1, &cometpb.Message{Body: &cometpb.Message_Votes{Votes: c.prevotes(0, c.idOf(0, "block"), 0, 1, 2, 3, 4)}}))
+	f.Add(proposal, seal(1, &cometpb.Message{Body: &cometpb.Message_Fetch{Fetch: &cometpb.Fetch{}}}))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		d := drive(t, 0)
+		d.answer(1, &cometpb.Status{Starting: true}, 1, 2, 3, 4)
+		d.hearBytes(0, first)
+		d.hearBytes(0, second)
+		for peer, height := range d.fetches.take() {
+			d.serveFetch(d.log, peer, height)
+		}
+		if len(d.delivered) == 0 { // The honest peers' votes queue behind the liar's, so it has been heard out.
+			in := d.instance
+			in.addVotes("honest", c.decodeVotes(c.prevotes(9, none, 1, 2, 3, 4, 5)))
+			for in.round.Load() < 9 && len(in.decided)+len(in.failed) == 0 {
+				runtime.Gosched()
+			}
+			if len(in.failed) > 0 {
+				t.Fatal(<-in.failed)
+			}
+		} else if !slices.Equal(d.delivered, []string{"block"}) {
+			t.Fatalf("delivered %q", d.delivered)
+		}
+	})
+}
