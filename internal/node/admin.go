@@ -30,7 +30,7 @@ type Health struct {
 
 func (n *node) health() Health {
 	health := Health{Ledger: n.ledgerName, Name: n.Name, Seat: -1, Leader: -1}
-	if r := n.replica.Load(); r != nil {
+	if r := n.current.Load(); r != nil {
 		view := r.view.Load()
 		health.Height, health.Epoch, health.Seat = view.Height, view.Validators.GetEpoch(), view.Validators.Seat(n.self[:])
 		health.Leader, _ = r.engine.Leader()

@@ -25,21 +25,21 @@ func (b backend) Health() *wire.HealthResponse {
 }
 
 func (b backend) View() *ledger.View {
-	if r := b.replica.Load(); r != nil {
+	if r := b.current.Load(); r != nil {
 		return r.view.Load()
 	}
 	return nil
 }
 
 func (b backend) Archive() *archive.Archive {
-	if r := b.replica.Load(); r != nil {
+	if r := b.current.Load(); r != nil {
 		return r.archive
 	}
 	return nil
 }
 
 func (b backend) Submit(requests []pool.Request) []bool {
-	r := b.replica.Load()
+	r := b.current.Load()
 	if r == nil {
 		return make([]bool, len(requests))
 	}
@@ -93,7 +93,7 @@ func (e *exported) Scan(prefix, after string, yield func(key string, value []byt
 
 // inspect calls a function between two blocks.
 func (n *node) inspect(look func(*replica)) (err error) {
-	r := n.replica.Load()
+	r := n.current.Load()
 	if r == nil {
 		return errNoReplica
 	}

@@ -114,7 +114,8 @@ func newCluster(t *testing.T, engine string) *cluster {
 		ledger.Validators.Validators = append(ledger.Validators.Validators, c.seats[seat].public)
 	}
 	public, _ := identity.PublicKey(alice.Key)
-	file, err := genesis.Assemble("test", []*wire.Member{{Name: alice.Name, PublicKey: public, Auditor: true}}, []*wire.LedgerGenesis{ledger})
+	members := []*wire.Member{{Name: alice.Name, PublicKey: public, Auditor: true}}
+	file, err := genesis.Assemble("test", members, []*wire.LedgerGenesis{ledger})
 	c.must(err)
 	for _, v := range c.seats {
 		v.Genesis, v.Ledger, v.StateFile = file, ledger, stateFile

@@ -42,7 +42,7 @@ type node struct {
 	fetcher    *snapshot.Fetcher
 	stop       context.CancelCauseFunc
 
-	replica atomic.Pointer[replica]
+	current atomic.Pointer[replica]
 	// seatedUntil is one more than the last epoch in which this validator is known to have had a seat, or zero.
 	seatedUntil atomic.Uint64
 }
@@ -166,7 +166,7 @@ func (n *node) snapshotConfig() snapshot.Config {
 
 // Receive implements mesh.Handler. Without a replica, only a snapshot is of interest.
 func (n *node) Receive(from mesh.Peer, channel mesh.Channel, message []byte) {
-	if r := n.replica.Load(); r != nil {
+	if r := n.current.Load(); r != nil {
 		r.receive(from, channel, message)
 	} else if channel == mesh.Snapshot {
 		n.fetcher.Receive(from.Key, message)
@@ -175,7 +175,7 @@ func (n *node) Receive(from mesh.Peer, channel mesh.Channel, message []byte) {
 
 // Connected implements mesh.Handler.
 func (n *node) Connected(peer mesh.Key) {
-	if r := n.replica.Load(); r != nil {
+	if r := n.current.Load(); r != nil {
 		r.engine.Connected(peer)
 		r.intake.Connected(peer)
 	}

@@ -176,12 +176,12 @@ func (r *replica) run(stop context.CancelCauseFunc) {
 			return nil
 		})
 	}
-	r.node.replica.Store(r)
+	r.current.Store(r)
 	for _, peer := range r.audience(view) {
 		r.engine.Connected(peer) // What it sent until now was dropped.
 	}
 	<-r.ctx.Done()
-	r.node.replica.Store(nil)
+	r.current.Store(nil)
 	_ = parts.Wait()
 
 	r.executing.Lock()

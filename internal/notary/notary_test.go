@@ -27,7 +27,9 @@ var (
 	verifier   = certify.NewVerifier()
 )
 
-func key(seat int) order.NodeKey { return order.NodeKey(committee.Set.GetValidators()[seat].GetNodeKey()) }
+func key(seat int) order.NodeKey {
+	return order.NodeKey(committee.Set.GetValidators()[seat].GetNodeKey())
+}
 
 func encode(message proto.Message) []byte {
 	encoded, _ := proto.Marshal(message)

@@ -29,7 +29,9 @@ const (
 
 var committee = certifytest.New("cash", wire.Scheme_SCHEME_ED25519)
 
-func key(seat int) order.NodeKey { return order.NodeKey(committee.Set.GetValidators()[seat].GetNodeKey()) }
+func key(seat int) order.NodeKey {
+	return order.NodeKey(committee.Set.GetValidators()[seat].GetNodeKey())
+}
 
 func must(t testing.TB, err error) {
 	t.Helper()
