@@ -22,21 +22,6 @@ const (
 	offerBytes    = 256 << 10
 )
 
-// Submit takes requests from this validator's clients, and reports for each whether there was room for it.
-func (in *Intake) Submit(requests []pool.Request) []bool {
-	taken := make([]bool, len(requests))
-	in.step(func(now time.Time) {
-		var added []pool.Request
-		for i, request := range requests {
-			if taken[i] = in.pool.Add(now, pool.Client, request); taken[i] {
-				added = append(added, request)
-			}
-		}
-		in.forward(added, in.toLeader())
-	})
-	return taken
-}
-
 // Connected sends the leader again what it may have missed.
 func (in *Intake) Connected(peer mesh.Key) {
 	in.step(func(time.Time) {
@@ -44,13 +29,6 @@ func (in *Intake) Connected(peer mesh.Key) {
 			in.forward(in.pool.Waiting(), leader)
 		}
 	})
-}
-
-// Waiting returns the number of requests that are not in a block yet.
-func (in *Intake) Waiting() int {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return in.pool.Len()
 }
 
 func (in *Intake) forward(requests []pool.Request, to []mesh.Key) {

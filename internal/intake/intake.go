@@ -65,11 +65,12 @@ type Intake struct {
 	// alarm wakes the engine once the time between proposals has passed, or the ledger's timer has come.
 	alarm *time.Timer
 
-	mu     sync.Mutex
-	view   *ledger.View
-	leader int
-	pool   *pool.Pool
-	clock  clock
+	mu        sync.Mutex
+	view      *ledger.View
+	leader    int
+	pool      *pool.Pool
+	clock     clock
+	admission admission
 	// due is when a block is needed though there may be nothing to put in it. It is zero if never.
 	due time.Time
 	// introduced is set once a block has been executed at the tip, whose certificate other ledgers can be shown.
@@ -87,7 +88,10 @@ type Intake struct {
 
 // New returns an Intake for a ledger that has just been created or restored.
 func New(config Config, view *ledger.View) *Intake {
-	in := &Intake{Config: config, roused: make(chan struct{}, 1), view: view, leader: -1, pool: pool.New(view.Height)}
+	in := &Intake{
+		Config: config, roused: make(chan struct{}, 1),
+		view: view, leader: -1, pool: pool.New(view.Height), admission: newAdmission(),
+	}
 	in.alarm = time.AfterFunc(time.Hour, func() { in.step(func(time.Time) {}) })
 	in.alarm.Stop()
 	return in
@@ -125,6 +129,7 @@ func (in *Intake) tick() (active bool, err error) {
 	var censored bool
 	in.step(func(now time.Time) {
 		in.report(now, reading, caughtUp)
+		in.judge(now, caughtUp)
 		var spread []pool.Request
 		spread, censored = in.pool.Review(now)
 		in.forward(spread, in.others())
@@ -194,10 +199,11 @@ func (in *Intake) Executed(payload []byte, block *ledger.Block, result *ledger.R
 	in.step(func(now time.Time) {
 		view := result.View
 		replaced := in.view.Validators.GetEpoch() != view.Validators.GetEpoch()
+		in.pool.Delivered(view.Height, executedRequests(block, result))
+		in.admission.executed(now, in.view, view, in.pool.Calls())
 		in.view, in.introduced = view, in.introduced || caughtUp
 		in.rouse(now)
 		in.clock.executed(in.Self, block.Readings)
-		in.pool.Delivered(view.Height, executedRequests(block, result))
 		if lost = in.settle(payload) || result.Skipped || replaced; lost {
 			in.proposals = nil
 			in.pool.Reoffer()

@@ -1,6 +1,10 @@
 package ledger
 
-import "harbourline.example/calltree/wire"
+import (
+	"maps"
+
+	"harbourline.example/calltree/wire"
+)
 
 // View is what the rest of a validator needs to know of its ledger after a block. It never changes, and may be shared.
 type View struct {
@@ -22,6 +26,8 @@ type View struct {
 	Members   map[string]*wire.Member
 	Limits    *wire.Limits
 	Peers     map[string]*Peer
+	// Undecided counts the trees rooted here that have no decision, by submitter.
+	Undecided map[string]int
 }
 
 // Peer is the state of the two streams with another ledger.
@@ -42,6 +48,7 @@ func (l *Ledger) View() *View {
 		Height: l.chain.Height, TimeMs: l.clock.TimeMs, Logical: l.clock.Logical, WakeAtMs: l.wakeAt(),
 		Validators: c.Validators, Rotation: c.Rotation, Unsealed: c.Unsealed, Previous: c.Previous, Handovers: c.Handovers,
 		Members: l.members, Limits: c.Limits, Peers: make(map[string]*Peer, len(l.peers)),
+		Undecided: maps.Clone(l.bySubmitter),
 	}
 	for _, p := range l.peers {
 		view.Peers[p.Peer()] = &Peer{

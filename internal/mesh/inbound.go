@@ -126,7 +126,7 @@ func (m *Mesh) listen(c *conn, peer Peer) error {
 			if err := c.send(frame{channel: ping}); err != nil {
 				return err
 			}
-		case f.channel == Relay || f.channel < Relay && peer.Ledger == m.ledger:
+		case f.channel == Relay || f.channel == Strain || f.channel < Relay && peer.Ledger == m.ledger:
 			m.handler.Receive(peer, f.channel, f.message)
 		default:
 			return fmt.Errorf("it may not use channel %d", f.channel)

@@ -50,7 +50,7 @@ type Key = [ed25519.PublicKeySize]byte
 // Channel says which part of a validator a message is for.
 type Channel byte
 
-// Validators of another ledger are heard only on Relay.
+// Validators of another ledger are heard only on Relay and Strain.
 const (
 	ping Channel = iota
 	Order
@@ -59,6 +59,7 @@ const (
 	Clock
 	Snapshot
 	Relay
+	Strain
 )
 
 // Peer is the authenticated sender of a message. It may be lying.

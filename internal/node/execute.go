@@ -36,6 +36,7 @@ func (r *replica) Preview(payload []byte) { r.decoder.begin(payload, r.decode) }
 // Deliver implements order.Application.
 func (r *replica) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	began := time.Now()
+	r.intake.Executing()
 	block := r.decoder.finish(ordered.Payload, r.decode)
 	r.metrics.observe(phaseDecode, began)
 

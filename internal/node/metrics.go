@@ -113,7 +113,10 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	s.put("check_seconds_total", "Time spent checking signatures.", signatures.Time.Seconds(), "of", "signatures")
 
 	_ = g.inspect(func(r *replica) { // Without a replica there is nothing more to report.
-		s.put("waiting_requests", "Requests that are not in a block yet.", float64(r.intake.Waiting()))
+		load := r.intake.Load()
+		s.put("waiting_requests", "Requests that are not in a block yet.", float64(load.Waiting))
+		s.put("call_limit", "Undecided calls past which submitters are held to equal shares.", float64(load.Limit))
+		s.put("strain", "0 if calm, 1 if busy, 2 if this ledger or one that it calls is overloaded.", float64(load.Strain))
 		s.put("uncertified_blocks", "Blocks executed and not yet certified.", float64(len(r.executed)))
 		s.put("disk_bytes", "Space taken on disk.", float64(r.store.DiskBytes()), "part", stateDir)
 		s.put("disk_bytes", "Space taken on disk.", float64(r.archive.Bytes()), "part", archiveDir)

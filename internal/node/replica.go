@@ -205,6 +205,8 @@ func (r *replica) receive(from mesh.Peer, channel mesh.Channel, message []byte) 
 		r.snapshots.Receive(from.Key, message)
 	case mesh.Relay:
 		r.relay.Receive(from, message)
+	case mesh.Strain:
+		r.intake.ReceiveStrain(from)
 	}
 }
 

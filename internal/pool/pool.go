@@ -97,6 +97,17 @@ func New(height uint64) *Pool {
 // Len returns the number of requests that have not been delivered.
 func (p *Pool) Len() int { return len(p.items) }
 
+// Calls returns how many calls each submitter has waiting.
+func (p *Pool) Calls() map[string]int {
+	calls := make(map[string]int, len(p.queues))
+	for _, q := range p.queues {
+		if q.kind == Call {
+			calls[q.submitter] = len(q.items)
+		}
+	}
+	return calls
+}
+
 // Has reports whether a request is waiting.
 func (p *Pool) Has(raw []byte) bool { return p.items[p.key(raw)] != nil }
 

@@ -1,0 +1,121 @@
+// Package throttle decides how many undecided calls a validator lets each submitter have.
+//
+// Past what the validators can execute, more calls only make blocks larger and slower, until trees miss their deadlines
+// and all the work is wasted. No fixed limit prevents that: the number in flight that drowns a small machine is needed
+// to fill a slow link. Latency cannot tell those two apart either. The time that blocks take to execute can, so the
+// limit shrinks while this ledger or one that it hears from is strained, and otherwise stays well ahead of demand.
+//
+// Nothing here is agreed between validators, and nothing reads a clock.
+package throttle
+
+import (
+	"math"
+	"time"
+)
+
+// Period is how often strain is judged.
+const Period = 200 * time.Millisecond
+
+const (
+	// A limit that nothing has strained is at least restingCalls, and no strain takes it below leastCalls.
+	restingCalls = 2048
+	leastCalls   = 128
+
+	cut = 0.9
+	// For cautiousFor after a cut, a limit grows by cautiousGrowth each period.
+	cautiousFor    = 3 * time.Second
+	cautiousGrowth = 1.08
+	growth         = 1.5
+
+	// A submitter dominates if it has this many times the calls of all the others together, and they have some.
+	dominance  = 2
+	otherCalls = 8
+
+	// Calls come and go a block at a time, so they are counted by a peak that fades by this much each period.
+	peakFade = 0.9
+)
+
+// Throttle is one validator's limits. It is not safe for concurrent use.
+type Throttle struct {
+	// all holds back everyone when blocks are slow. dominant holds back a flood far sooner, as soon as the others
+	// would notice it.
+	all, dominant limit
+	// others is how many calls all but the largest submitter have lately had.
+	others   float64
+	judgedAt time.Time
+
+	calls map[string]int
+	total int
+}
+
+// New returns a Throttle that has seen no strain.
+func New() *Throttle {
+	return &Throttle{all: limit{calls: restingCalls}, dominant: limit{calls: restingCalls / 4}, calls: map[string]int{}}
+}
+
+// Limit returns how many calls may be in flight before submitters are held to equal shares.
+func (t *Throttle) Limit() int { return int(t.all.calls) }
+
+// Count replaces what is in flight by the sum of some counts by submitter.
+func (t *Throttle) Count(counts ...map[string]int) {
+	clear(t.calls)
+	t.total = 0
+	for _, bySubmitter := range counts {
+		for submitter, count := range bySubmitter {
+			if count > 0 {
+				t.calls[submitter] += count
+				t.total += count
+			}
+		}
+	}
+}
+
+// Take counts one more call until the next Count.
+func (t *Throttle) Take(submitter string) {
+	t.calls[submitter]++
+	t.total++
+}
+
+// HasRoom reports whether a submitter may have one more call. One that has less than an equal share always may.
+func (t *Throttle) HasRoom(submitter string) bool {
+	own := float64(t.calls[submitter])
+	if t.others >= otherCalls && own >= max(dominance*t.others, t.dominant.calls) {
+		return false
+	}
+	return float64(t.total) < t.all.calls || own*float64(len(t.calls)) < t.all.calls
+}
+
+// Judge moves the limits, given the worst strain since it was last called.
+func (t *Throttle) Judge(now time.Time, strain Strain) {
+	periods := float64(now.Sub(t.judgedAt)) / float64(Period)
+	t.judgedAt = now
+	largest := 0
+	for _, count := range t.calls {
+		largest = max(largest, count)
+	}
+	t.others = max(float64(t.total-largest), t.others*math.Pow(peakFade, periods))
+	t.all.move(now, periods, float64(t.total), restingCalls, strain >= Overloaded)
+	t.dominant.move(now, periods, float64(largest), restingCalls/4, strain >= Busy)
+}
+
+type limit struct {
+	calls, peak float64
+	cutAt       time.Time
+}
+
+func (l *limit) move(now time.Time, periods, used, resting float64, strained bool) {
+	l.peak = max(used, l.peak*math.Pow(peakFade, periods))
+	if strained {
+		l.cutAt = now
+		// Until the last cut has taken effect, the strain says nothing about it.
+		if used*cut <= l.calls {
+			l.calls = max(min(l.calls, l.peak)*cut, leastCalls)
+		}
+		return
+	}
+	factor := growth
+	if now.Sub(l.cutAt) < cautiousFor {
+		factor = cautiousGrowth
+	}
+	l.calls = min(l.calls*math.Pow(factor, periods), max(resting, 2*l.peak))
+}
