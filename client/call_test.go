@@ -18,13 +18,13 @@ func pay(id string, signers ...client.Signer) client.Call {
 	return client.Call{ID: id, Method: "cash/bank.pay", Args: fmt.Appendf(nil, "%q", id), Signers: signers}
 }
 
-func wantError(t *testing.T, err, kind error, code string) *client.Error {
+func wantError(t *testing.T, err, kind error, code string) client.Error {
 	t.Helper()
 	failure, ok := errors.AsType[*client.Error](err)
 	if !ok || !errors.Is(err, kind) || failure.Code != code {
 		t.Fatalf("got %v, want %v: %s", err, kind, code)
 	}
-	return failure
+	return *failure
 }
 
 // payMany submits calls at once, and requires each to commit with its own result.
@@ -210,7 +210,8 @@ func TestADraftIsSignedApartAndSubmittedByAnyone(t *testing.T) {
 
 	_, err := c.Do(patient(t), client.Call{Draft: draft})
 	wantError(t, err, client.ErrRefused, "conflict")
-	if outcome, err := c.Do(patient(t), client.Call{Draft: draft, Signers: []client.Signer{alice}}); err != nil || outcome.Attempt != 2 {
+	retry := client.Call{Draft: draft, Signers: []client.Signer{alice}}
+	if outcome, err := c.Do(patient(t), retry); err != nil || outcome.Attempt != 2 {
 		t.Errorf("the submitter's retry gave %v, %v", outcome, err)
 	}
 }
@@ -228,6 +229,9 @@ func TestReadsAreBatchedAndAnsweredOneByOne(t *testing.T) {
 		if got := string(values[i+1]); got != fmt.Sprintf("%q", strings.TrimPrefix(key, "cash/")) {
 			t.Fatalf("%s is %s", key, got)
 		}
+	}
+	if _, queries := s.count(); queries > len(keys)/2 {
+		t.Errorf("%d keys took %d queries", len(keys), queries)
 	}
 	if values[0] != nil {
 		t.Errorf("an absent key is %s", values[0])

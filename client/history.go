@@ -198,7 +198,7 @@ func (t *tally) add(p page, from Cursor) {
 
 func (h *history) fetch(ctx context.Context, v *Validator, permit *wire.SignedPermit, from Cursor) page {
 	trust := h.client.Trust()
-	reply, err := unary(ctx, v, v.conn.History, &wire.HistoryRequest{
+	reply, err := unary(ctx, v, v.conn.Wary.History, &wire.HistoryRequest{
 		Permit:   permit,
 		From:     &wire.Position{Height: from.Height, Index: from.Index},
 		Epoch:    trust.Validators(h.ledger).Epoch,

@@ -21,8 +21,10 @@ func describe(entry client.Entry) string {
 	return "outcome " + entry.GetOutcome().Id
 }
 
-func readHistory(t *testing.T, c *client.Client, signer client.Signer, span client.Range) (lines []string, cursors []client.Cursor) {
+func readHistory(t *testing.T, c *client.Client, signer client.Signer, span client.Range) ([]string, []client.Cursor) {
 	t.Helper()
+	var lines []string
+	var cursors []client.Cursor
 	for entry, err := range c.History(patient(t), signer, "cash", span) {
 		if err != nil {
 			t.Fatal(err)

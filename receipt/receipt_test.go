@@ -110,6 +110,7 @@ func TestReceiptsOfEveryEpochVerifyFromGenesisAndFromACheckpoint(t *testing.T) {
 
 func TestFalseReceipts(t *testing.T) {
 	w := newWorld()
+	last := w.epochs["cash"][2]
 	for cause, spoil := range map[string]func(*wire.Receipt){
 		"upgrade it":                 func(r *wire.Receipt) { r.Version = 2 },
 		`no ledger named "title"`:    func(r *wire.Receipt) { r.Ledger = "title" },
@@ -117,8 +118,8 @@ func TestFalseReceipts(t *testing.T) {
 		"not in the certified block": func(r *wire.Receipt) { r.Proof.Leaf[len(r.Proof.Leaf)-1]++ },
 		"only 0 to 1 are known":      func(r *wire.Receipt) { r.Handovers = r.Handovers[:1] },
 		"handover:":                  func(r *wire.Receipt) { r.Handovers = r.Handovers[1:] },
-		"not signed by 5":            func(r *wire.Receipt) { r.Certificate = w.epochs["cash"][2].Certify(r.Certificate.Header, 0, 1, 2, 3) },
-		"another consortium":         func(r *wire.Receipt) { r.Certificate = w.epochs["cash"][2].Seal([]byte("other"), &wire.Header{}) },
+		"not signed by 5":            func(r *wire.Receipt) { r.Certificate = last.Certify(r.Certificate.Header, 0, 1, 2, 3) },
+		"another consortium":         func(r *wire.Receipt) { r.Certificate = last.Seal([]byte("other"), &wire.Header{}) },
 		"retired at block 10":        func(r *wire.Receipt) { r.Certificate = w.receipt("cash", 0, 11).Certificate },
 	} {
 		bad := w.receipt("cash", 2, 30)

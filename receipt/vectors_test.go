@@ -38,7 +38,8 @@ func vectors() object {
 		Version: 1, Consortium: id, Ledger: "cash", Signer: "alice", Nonce: []byte("0123456789abcdef"), ExpiresMs: 1.8e12,
 		Keys: []string{"bank/balance/a"}, Calls: []*wire.CallRef{{Submitter: "alice", Id: "d1"}},
 	}
-	proposal := &wire.Proposal{Version: 1, Consortium: id, Ledger: "cash", Change: &wire.Proposal_Member{Member: &wire.Member{Name: "bob"}}}
+	removal := &wire.Proposal_Member{Member: &wire.Member{Name: "bob"}}
+	proposal := &wire.Proposal{Version: 1, Consortium: id, Ledger: "cash", Change: removal}
 	permit := &wire.Permit{Version: 1, Consortium: id, Ledger: "cash", Signer: "alice", Method: "History", ExpiresMs: 1.8e12}
 	agreed := request.CallDigest(must(proto.Marshal(call)))
 	example := w.receipt("cash", 0, 5)
@@ -62,7 +63,9 @@ func vectors() object {
 		"decree":        must(request.SignDecree(proposal, alice)),
 		"signedPermit":  must(proto.Marshal(must(request.SignPermit(permit, alice)))),
 		"readingDigest": bytesOf(request.ReadingDigest(id, "cash", 1.8e12)),
-		"header":        object{"encoded": example.Certificate.Header, "digest": bytesOf(certify.HeaderDigest(example.Certificate.Header))},
+		"header": object{
+			"encoded": example.Certificate.Header, "digest": bytesOf(certify.HeaderDigest(example.Certificate.Header)),
+		},
 		"leaf": object{
 			"encoded": example.Proof.Leaf, "salt": example.Proof.Salt,
 			"hash": bytesOf(merkle.LeafHash(example.Proof.Salt, example.Proof.Leaf)),

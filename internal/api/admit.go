@@ -28,8 +28,10 @@ type entrant struct {
 	watch   watch
 }
 
-// errUnauthorized marks a reason to decline that is about who signed, not about what.
-var errUnauthorized = errors.New("not authorized")
+// signerError is a reason to decline that is about who signed, not about what.
+type signerError struct{ error }
+
+func unauthorized(format string, args ...any) error { return signerError{fmt.Errorf(format, args...)} }
 
 // admit passes a batch's good items on to the ledger, and declines the others.
 func (s *Server) admit(sn *session, items []*wire.Item) error {
@@ -55,7 +57,7 @@ func (s *Server) admit(sn *session, items []*wire.Item) error {
 	}
 	entrants, forged := s.verify(entrants)
 	for _, e := range forged {
-		declines = append(declines, decline(e.tag, fmt.Errorf("%w: a signature does not match what was signed", errUnauthorized)))
+		declines = append(declines, decline(e.tag, unauthorized("a signature does not match what was signed")))
 	}
 	if len(entrants) > 0 {
 		sn.trusted.Store(true)
@@ -69,7 +71,7 @@ func (s *Server) admit(sn *session, items []*wire.Item) error {
 }
 
 func decline(tag uint64, err error) *wire.Decline {
-	if errors.Is(err, errUnauthorized) {
+	if _, ok := errors.AsType[signerError](err); ok {
 		return &wire.Decline{Tag: tag, Code: request.Unauthorized, Reason: err.Error()}
 	}
 	return &wire.Decline{Tag: tag, Code: request.Invalid, Reason: err.Error()}
@@ -163,7 +165,7 @@ func (s *Server) screenDecree(view *ledger.View, raw []byte) (*entrant, error) {
 		}
 	}
 	if approvals < limits.Quorum {
-		return nil, fmt.Errorf("%w: %d of the present validators have approved, and %d must", errUnauthorized, approvals, limits.Quorum)
+		return nil, unauthorized("%d of the present validators have approved, and %d must", approvals, limits.Quorum)
 	}
 	return &entrant{
 		request: pool.Request{Kind: pool.Decree, Raw: raw},
@@ -189,9 +191,9 @@ func checkExpiry(now time.Time, expiresMs int64) error {
 func checkMember(view *ledger.View, name string, claim identity.Claim) error {
 	switch member := view.Members[name]; {
 	case member == nil:
-		return fmt.Errorf("%w: %s is not a member", errUnauthorized, name)
+		return unauthorized("%s is not a member", name)
 	case !bytes.Equal(member.PublicKey, claim.Signature.PublicKey):
-		return fmt.Errorf("%w: key %.8x is not the key of %s", errUnauthorized, claim.Signature.PublicKey, name)
+		return unauthorized("key %.8x is not the key of %s", claim.Signature.PublicKey, name)
 	}
 	return nil
 }

@@ -23,6 +23,7 @@ import (
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/pin"
 	"harbourline.example/calltree/internal/pool"
+	"harbourline.example/calltree/internal/untrusted"
 	"harbourline.example/calltree/wire"
 	"harbourline.example/calltree/wire/wireconnect"
 )
@@ -65,8 +66,6 @@ type Config struct {
 type Server struct {
 	config   Config
 	watchers *watchers
-	// requests has a place for each request or session that is being served.
-	requests chan struct{}
 	// reading has a place for the one request that is reading the archive.
 	reading chan struct{}
 }
@@ -76,7 +75,6 @@ func New(config Config) *Server {
 	return &Server{
 		config:   config,
 		watchers: newWatchers(),
-		requests: make(chan struct{}, limits.APIRequests),
 		reading:  make(chan struct{}, 1),
 	}
 }
@@ -97,9 +95,10 @@ func Serve(
 	}
 	mux := http.NewServeMux()
 	mux.Handle(wireconnect.NewValidatorServiceHandler(service, connect.WithInterceptors(interceptors...),
+		connect.WithCodec(untrusted.Codec{}),
 		connect.WithReadMaxBytes(limits.APIRequestBytes), connect.WithCompression("gzip", nil, nil)))
 	server := &http.Server{
-		Handler:   mux,
+		Handler:   admitting(limits.APIRequests, mux),
 		TLSConfig: &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}},
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: limits.APIStreams, SendPingTimeout: pingAfter, WriteByteTimeout: idleTimeout,
@@ -116,6 +115,20 @@ func Serve(
 		return err
 	}
 	return nil
+}
+
+// admitting bounds the requests and sessions that are being served, before any of their bytes are read.
+func admitting(limit int, handler http.Handler) http.Handler {
+	places := make(chan struct{}, limit)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case places <- struct{}{}:
+			defer func() { <-places }()
+			handler.ServeHTTP(w, r)
+		default:
+			http.Error(w, "this validator has too many requests; ask another", http.StatusServiceUnavailable)
+		}
+	})
 }
 
 // Health implements the service.
@@ -152,16 +165,6 @@ func (s *Server) ready() (*ledger.View, error) {
 
 func errNotReady() error {
 	return connect.NewError(connect.CodeUnavailable, errors.New("this validator is catching up; ask another"))
-}
-
-// enter takes a place for a request that waits, and returns the function that gives it back.
-func (s *Server) enter() (leave func(), err error) {
-	select {
-	case s.requests <- struct{}{}:
-		return func() { <-s.requests }, nil
-	default:
-		return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("this validator has too many requests; ask another"))
-	}
 }
 
 func waitFor(milliseconds uint32) time.Duration {

@@ -30,11 +30,6 @@ func (s *Server) History(
 	if err != nil {
 		return nil, err
 	}
-	leave, err := s.enter()
-	if err != nil {
-		return nil, err
-	}
-	defer leave()
 	past, from := s.config.Backend.Archive(), req.Msg.From.GetHeight()
 	if past == nil {
 		return nil, errNotReady()

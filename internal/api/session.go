@@ -72,11 +72,6 @@ func (sn *session) show(result *ledger.Result, certificate *wire.Certificate, le
 
 // Submit implements the service.
 func (s *Server) Submit(ctx context.Context, req *connect.Request[wire.SubmitRequest]) (*connect.Response[wire.Update], error) {
-	leave, err := s.enter()
-	if err != nil {
-		return nil, err
-	}
-	defer leave()
 	sn := s.watchers.open(req.Msg.Epoch, req.Msg.UntilApplied)
 	defer s.watchers.close(sn, errEnded)
 	if err := s.admit(sn, req.Msg.Items); err != nil {
@@ -110,11 +105,6 @@ type stream = connect.BidiStream[wire.SubmitRequest, wire.Update]
 
 // Session implements the service. It ends when the client closes its side.
 func (s *Server) Session(ctx context.Context, stream *stream) error {
-	leave, err := s.enter()
-	if err != nil {
-		return err
-	}
-	defer leave()
 	sn := s.watchers.open(0, true)
 	defer s.watchers.close(sn, errEnded)
 	stranger := time.AfterFunc(strangerLife, func() {

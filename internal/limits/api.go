@@ -10,7 +10,7 @@ const (
 	APIUnreadBytes  = 32 << 20 // a client that leaves more unread is cut off
 	APIConnections  = 4096
 	APIStreams      = 256     // on one connection
-	APIRequests     = 4096    // sessions, and requests that wait
+	APIRequests     = 1024    // requests and sessions being served
 	APIWatches      = 100_000 // unanswered items of one submitter
 	APIHandovers    = 1000    // in one reply
 	APIHolds        = 4000    // in one reply

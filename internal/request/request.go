@@ -63,7 +63,7 @@ type Addressed interface {
 // Open decodes the signed part of a request, and refuses one of another version or consortium. A field that this
 // version does not know is refused too, since its signer meant something by it.
 func Open(what string, consortium, encoded []byte, body Addressed) error {
-	if err := (untrusted.Options{}).Unmarshal(encoded, body); err != nil {
+	if err := (untrusted.Options{SmallParts: limits.QueryItems}).Unmarshal(encoded, body); err != nil {
 		return fmt.Errorf("the %s is malformed: %w", what, err)
 	}
 	switch {

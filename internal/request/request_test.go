@@ -115,6 +115,14 @@ func TestBadCalls(t *testing.T) {
 	wantCause(t, err, "malformed")
 }
 
+func TestAQueryOfManySmallItems(t *testing.T) {
+	full := query()
+	full.Keys, full.Calls = nil, slices.Repeat([]*wire.CallRef{{Submitter: "a", Id: "1"}}, limits.QueryItems)
+	if _, err := request.ParseQuery(consortium, must(request.SignQuery(full, alice))); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestBadQueries(t *testing.T) {
 	for cause, spoil := range map[string]func(*wire.Query){
 		"asks for 1001":   func(q *wire.Query) { q.Keys = slices.Repeat(q.Keys, limits.QueryItems+1) },
@@ -154,12 +162,12 @@ func FuzzParse(f *testing.F) {
 	for _, seed := range seeds {
 		f.Add(seed)
 		for _, claim := range claimsOf(seed) {
-			genuine[fmt.Sprint(claim.Digest, claim.Signature.PublicKey)] = claim.Valid()
+			genuine[fmt.Sprintf("%x %x", claim.Digest, claim.Signature.PublicKey)] = claim.Valid()
 		}
 	}
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		for _, claim := range claimsOf(raw) {
-			if claim.Valid() && !genuine[fmt.Sprint(claim.Digest, claim.Signature.PublicKey)] {
+			if claim.Valid() && !genuine[fmt.Sprintf("%x %x", claim.Digest, claim.Signature.PublicKey)] {
 				t.Error("a signature stands for something that was not signed")
 			}
 		}

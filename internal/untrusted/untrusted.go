@@ -29,16 +29,19 @@ func Unmarshal(encoded []byte, message proto.Message) error {
 	return Options{DiscardUnknown: true}.Unmarshal(encoded, message)
 }
 
-// Options are protobuf's own, for a caller that must see unknown fields.
-type Options proto.UnmarshalOptions
+// Options are for a caller that must see unknown fields, or that allows many small parts.
+type Options struct {
+	DiscardUnknown bool
+	// SmallParts is how many messages may be nested inside however few bytes they have.
+	SmallParts int
+}
 
 // Unmarshal decodes a message unless it is a swarm.
 func (o Options) Unmarshal(encoded []byte, message proto.Message) error {
-	if words(encoded, message.ProtoReflect().Descriptor(), depth) > spareWords+len(encoded) {
+	if words(encoded, message.ProtoReflect().Descriptor(), depth) > spareWords+o.SmallParts*messageWords+len(encoded) {
 		return ErrSwarm
 	}
-	o.RecursionLimit = depth
-	return proto.UnmarshalOptions(o).Unmarshal(encoded, message)
+	return proto.UnmarshalOptions{DiscardUnknown: o.DiscardUnknown, RecursionLimit: depth}.Unmarshal(encoded, message)
 }
 
 // words stops where the decoder will stop: at malformed input, and past the depth.

@@ -44,7 +44,7 @@ func (c *Courier) open(seat int) *session {
 	go func() {
 		conn := dial.Validator(s.validator)
 		defer conn.Close()
-		stream := conn.Session(ctx)
+		stream := conn.Wary.Session(ctx)
 		var writer sync.WaitGroup
 		writer.Go(func() { s.write(ctx, stream, epoch) })
 		err := c.read(ctx, s, stream)

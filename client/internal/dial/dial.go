@@ -12,6 +12,7 @@ import (
 
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/pin"
+	"harbourline.example/calltree/internal/untrusted"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 	"harbourline.example/calltree/wire/wireconnect"
@@ -25,6 +26,9 @@ const (
 // Conn is an HTTP/2 connection of its own to one validator, made when it is first used.
 type Conn struct {
 	wireconnect.ValidatorServiceClient
+	// Wary is for replies that the client acts on by itself. It refuses one that would swell when decoded, which an
+	// honest inspection or export may do.
+	Wary      wireconnect.ValidatorServiceClient
 	transport *http.Transport
 }
 
@@ -41,10 +45,14 @@ func open(address string, config *tls.Config) *Conn {
 		Protocols:           new(http.Protocols),
 	}
 	transport.Protocols.SetHTTP2(true)
-	client := &http.Client{Transport: transport, CheckRedirect: noRedirect}
-	service := wireconnect.NewValidatorServiceClient(client, "https://"+address,
+	client, url := &http.Client{Transport: transport, CheckRedirect: noRedirect}, "https://"+address
+	options := connect.WithClientOptions(
 		connect.WithReadMaxBytes(limits.APIReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
-	return &Conn{ValidatorServiceClient: service, transport: transport}
+	return &Conn{
+		ValidatorServiceClient: wireconnect.NewValidatorServiceClient(client, url, options),
+		Wary:                   wireconnect.NewValidatorServiceClient(client, url, options, connect.WithCodec(untrusted.Codec{})),
+		transport:              transport,
+	}
 }
 
 func noRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
@@ -78,7 +86,7 @@ func follow(ctx context.Context, trust *receipt.Trust, ledger, address string) (
 	defer conn.Close()
 	for {
 		epoch := trust.Validators(ledger).Epoch
-		reply, err := conn.Handovers(ctx, connect.NewRequest(&wire.HandoversRequest{Epoch: epoch}))
+		reply, err := conn.Wary.Handovers(ctx, connect.NewRequest(&wire.HandoversRequest{Epoch: epoch}))
 		if err != nil || trust.Follow(ledger, reply.Msg.Handovers) != nil || trust.Validators(ledger).Epoch == epoch {
 			return advanced
 		}
