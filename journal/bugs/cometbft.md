@@ -1,0 +1,7 @@
+# Bugs in the CometBFT engine
+
+| found by | bug | fix |
+| --- | --- | --- |
+| the conformance cases with two validators dead | The signer replaced a proposal's time, but CometBFT copies back only the signature, so each leader refused its own proposal. Six other votes hid it; with exactly five alive, no block was ever made. | The time is sent with the proposal. |
+| the race detector | `VoteSet.List` is the one accessor that takes no lock, and answers to stalled peers called it while the state machine added votes. | Votes are read seat by seat. |
+| flipping about 150 bits in each file of a log | Two flips in Pebble's options file gave an error that Pebble does not mark as corruption, so the validator would never have started again. | Any failure to open that is not the operating system's counts as damage, and the log is fetched again. |

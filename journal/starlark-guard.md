@@ -1,0 +1,48 @@
+# Bounding Starlark
+
+## The problem
+
+A deployed contract runs inside every validator's executor, on arguments that a client chooses. It must stop at the
+same point on all of them, before it takes much time or memory. The design study found that the interpreter's step
+limit does not do that: `[0]*1000000000` ends the process and `x*=x` hangs it.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| a timer and a memory limit, in a child process | not built: validators would disagree on which calls fail |
+| the library's step counter, plus a cap on operands | not enough; see below |
+| an interpreter of our own | not built: all of the language's semantics would be ours to get right |
+| rewrite the syntax tree so that everything pays first | chosen |
+
+Capping the size of operands was the first idea. Reading the library turned up inputs that it misses, and each is now
+among the 41 in `TestBombsAreDefused`:
+
+- Thirty steps of `x = (x, x, x, x)` make a small value that takes for ever to print, compare, hash or freeze. So a value
+  is weighed with its shared parts counted each time, and the weighing stops when the budget does.
+- Ints hash by their low 32 bits, so `d[i << 32]` fills one chain. Look-ups are charged by the size of the dict.
+- A closure that captures itself sends `Freeze` into endless recursion, which Go cannot recover from.
+- `add = [].append` at the top level keeps state between calls, unless the wrapped method freezes its receiver.
+- `sorted` compares what its key function returns, which no check of its arguments sees.
+
+The meter counts nothing of the library's, because its step counter counts calls and backward jumps, which is an
+internal choice. A test pins the charge of one program.
+
+## Numbers
+
+The slowest input found is a loop of colliding keys. Charging a step for 16 entries let it run for 0.8 s on a busy
+machine, so the charge is now a step for 8. That makes a dict of about 2,000 entries the most that one call can build.
+
+`FuzzGuard` checks that any source allocates at most 256 bytes for each step of the budget, and that what the guard lets
+finish has the value that the plain interpreter gives. Within seconds it found that the parser takes a NUL byte for the
+end of the file, so that approvers could have read code that never ran. That is now refused.
+
+Starlark runs on the typed Go API rather than on the raw host, so strict arguments, rules and scans are written once. The
+price is that JSON passes through Go maps, which are a third of what a Starlark booking allocates. docs/performance.md
+has the cost beside Go.
+
+## Still open
+
+Error texts and Unicode tables come from the library and from Go, and reach certified outcomes. Validators that differ in
+either could disagree on a reason or on a rare character, and those in the minority would stop. Upgrading the library is
+therefore a protocol change.
