@@ -16,7 +16,8 @@ const megabyte = 1 << 20
 
 // Usage is what a run cost, from its start until its last outcome. Only a devnet's validators can be measured.
 type Usage struct {
-	Seconds          float64 `json:"seconds"`
+	Seconds float64 `json:"seconds"`
+	// The driver's process also runs the proxy that applies faults of the network.
 	DriverCPUSeconds float64 `json:"driver_cpu_seconds"`
 	DriverPeakMB     int     `json:"driver_peak_mb"`
 	// LatestSendMs is the furthest that the driver fell behind the workload.
@@ -26,20 +27,19 @@ type Usage struct {
 	// MeanMB and LargestMB are the validators' resident memory, sampled each second.
 	MeanMB    []int `json:"mean_mb"`
 	LargestMB []int `json:"largest_mb"`
-	// Checks are the signature checks of all the validators together.
-	Checks map[string]float64 `json:"checks,omitempty"`
+	Work      *Work `json:"work,omitzero"`
 }
 
 // measure samples each second until the context ends.
 func (n *Network) measure(ctx context.Context) *Usage {
-	began, u := time.Now(), &Usage{}
+	began, u, workBefore := time.Now(), &Usage{}, n.work(ctx)
 	driverBefore, validatorsBefore := n.sample(&Usage{})
 	for running := true; running; {
 		running = sleep(ctx, time.Second)
 		driver, validators := n.sample(u)
 		u.DriverCPUSeconds, u.ValidatorCPUSeconds = driver-driverBefore, validators-validatorsBefore
 	}
-	u.Seconds = time.Since(began).Seconds()
+	u.Seconds, u.Work = time.Since(began).Seconds(), workBetween(workBefore, n.work(context.WithoutCancel(ctx)))
 	return u
 }
 
@@ -83,6 +83,11 @@ func (u *Usage) print(out io.Writer, deals int) {
 	if u.Validators > 0 {
 		fmt.Fprintf(out, "Validators  all %d: %s; each at most %d MB on average, and the largest %d MB\n",
 			u.Validators, cost(u.ValidatorCPUSeconds), slices.Max(u.MeanMB), slices.Max(u.LargestMB))
+	}
+	if w := u.Work; w != nil {
+		fmt.Fprintf(out, "Checks      a second: %.0f of certificates in %.2f s, %.0f of signatures in %.2f s; %.1f blocks a ledger\n",
+			w.Certificates/u.Seconds, w.CertificateSeconds/u.Seconds, w.Signatures/u.Seconds, w.SignatureSeconds/u.Seconds,
+			w.Blocks/u.Seconds/float64(u.Validators))
 	}
 	fmt.Fprintf(out, "Driver      %s, %d MB; it sent at most %.0f ms late\n",
 		cost(u.DriverCPUSeconds), u.DriverPeakMB, math.Ceil(u.LatestSendMs))
