@@ -17,6 +17,9 @@ const (
 	deliveryBytes = limits.PayloadBytes / 2
 	// proposalsAhead is how far ordering may run ahead of execution.
 	proposalsAhead = 3
+	// overlapAfter is how long a proposal waits for the one before to be executed. Waiting makes blocks fewer and larger
+	// when the machines are busy. Not waiting for ever keeps the pipeline full when the links are slow.
+	overlapAfter = 50 * time.Millisecond
 	// lostAfter is when a proposal is given up, if no other block has shown it to be lost.
 	lostAfter = 3 * time.Second
 )
@@ -61,7 +64,11 @@ func (in *Intake) gather(now time.Time, deliverable bool) *wire.Payload {
 	if len(in.proposals) >= proposalsAhead {
 		return nil
 	}
-	if early := in.BlockInterval - now.Sub(in.proposedAt); early > 0 {
+	gap := in.BlockInterval
+	if len(in.proposals) > 0 {
+		gap = max(gap, overlapAfter)
+	}
+	if early := gap - now.Sub(in.proposedAt); early > 0 {
 		in.alarm.Reset(early)
 		return nil
 	}
