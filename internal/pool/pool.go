@@ -97,12 +97,14 @@ func New(height uint64) *Pool {
 // Len returns the number of requests that have not been delivered.
 func (p *Pool) Len() int { return len(p.items) }
 
-// Calls returns how many calls each submitter has waiting.
+// Calls returns how many calls each submitter has waiting that it sent here itself. Forwarded ones may be a liar's replays.
 func (p *Pool) Calls() map[string]int {
 	calls := make(map[string]int, len(p.queues))
 	for _, q := range p.queues {
-		if q.kind == Call {
-			calls[q.submitter] = len(q.items)
+		for _, waiting := range q.items {
+			if q.kind == Call && waiting.origin == Client {
+				calls[q.submitter]++
+			}
 		}
 	}
 	return calls

@@ -1,0 +1,169 @@
+package throttle_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"harbourline.example/calltree/internal/throttle"
+)
+
+// network is a crude model of a root ledger. A tree takes ten blocks and the wire's delay, and a block takes as long as
+// its share of the trees in flight takes to execute.
+type network struct {
+	throttle *throttle.Throttle
+	gauge    throttle.Gauge
+	now      time.Time
+	wire     time.Duration
+	started  [][]string // by block, oldest first
+	times    []time.Time
+	flying   map[string]int
+	owed     map[string]float64
+	judgedAt time.Time
+}
+
+const (
+	treeBlocks = 10
+	callCost   = 100 * time.Microsecond
+	capacity   = float64(time.Second / callCost)
+	blockGap   = 15 * time.Millisecond
+)
+
+type figures struct {
+	taken, refused map[string]int
+	longestBlock   time.Duration
+}
+
+func newNetwork(wire time.Duration) *network {
+	return &network{
+		throttle: throttle.New(), now: time.Unix(1000, 0), wire: wire, flying: map[string]int{}, owed: map[string]float64{},
+	}
+}
+
+func (n *network) run(length time.Duration, rates map[string]float64) figures {
+	f := figures{taken: map[string]int{}, refused: map[string]int{}}
+	cycle := blockGap
+	for end := n.now.Add(length); n.now.Before(end); {
+		var block []string
+		for submitter, rate := range rates {
+			n.owed[submitter] += rate * cycle.Seconds()
+		}
+		for more := true; more; {
+			more = false
+			for submitter := range rates {
+				if n.owed[submitter] < 1 {
+					continue
+				}
+				more = true
+				if n.owed[submitter]--; n.throttle.HasRoom(submitter) {
+					n.throttle.Take(submitter)
+					block = append(block, submitter)
+					n.flying[submitter]++
+					f.taken[submitter]++
+				} else {
+					f.refused[submitter]++
+				}
+			}
+		}
+		n.started, n.times = append(n.started, block), append(n.times, n.now)
+		// A call's cost is spread over the blocks that its tree takes.
+		var work time.Duration
+		for _, earlier := range n.started[max(0, len(n.started)-treeBlocks):] {
+			work += time.Duration(len(earlier)) * callCost / treeBlocks
+		}
+		n.gauge.Begin(n.now)
+		n.gauge.End(n.now.Add(work))
+		cycle = max(blockGap, work+blockGap/3)
+		n.now, f.longestBlock = n.now.Add(cycle), max(f.longestBlock, work)
+		n.decide()
+	}
+	return f
+}
+
+func (n *network) decide() {
+	for len(n.started) > treeBlocks && n.now.Sub(n.times[treeBlocks]) >= n.wire {
+		for _, submitter := range n.started[0] {
+			n.flying[submitter]--
+		}
+		n.started, n.times = n.started[1:], n.times[1:]
+	}
+	n.throttle.Count(n.flying)
+	if n.now.Sub(n.judgedAt) >= throttle.Period {
+		n.judgedAt = n.now
+		n.throttle.Judge(n.now, n.gauge.Read(n.now))
+	}
+}
+
+func evenly(total float64) map[string]float64 {
+	rates := map[string]float64{}
+	for member := range 40 {
+		rates[fmt.Sprint("member", member)] = total / 40
+	}
+	return rates
+}
+
+func sum(counts map[string]int) (total int) {
+	for _, count := range counts {
+		total += count
+	}
+	return total
+}
+
+func TestOverloadKeepsTheRateAndShortBlocksAndThenEnds(t *testing.T) {
+	n := newNetwork(0)
+	n.run(3*time.Second, evenly(3*capacity))
+	during := n.run(20*time.Second, evenly(3*capacity))
+	if rate := float64(sum(during.taken)) / 20; rate < 0.8*capacity || during.longestBlock > 150*time.Millisecond {
+		t.Fatalf("%.0f calls a second of %.0f, in blocks of up to %v", rate, capacity, during.longestBlock)
+	}
+	n.run(3*time.Second, evenly(capacity/2))
+	if after := n.run(5*time.Second, evenly(capacity/2)); sum(after.refused) > 0 {
+		t.Fatalf("%d refused after the overload", sum(after.refused))
+	}
+}
+
+func TestSlowLinksAreNotOverload(t *testing.T) {
+	n := newNetwork(0)
+	n.run(5*time.Second, evenly(capacity/4))
+	n.wire = 16 * time.Second
+	if slow := n.run(40*time.Second, evenly(capacity/4)); sum(slow.refused) > 0 {
+		t.Fatalf("%d refused, with %d in flight", sum(slow.refused), sum(n.flying))
+	}
+}
+
+func TestOnlyTheFlooderIsHeldBack(t *testing.T) {
+	n, rates := newNetwork(0), evenly(capacity/5)
+	n.run(2*time.Second, rates)
+	rates["flooder"] = 3 * capacity
+	flood := n.run(20*time.Second, rates)
+	if others := sum(flood.refused) - flood.refused["flooder"]; others > 0 || flood.longestBlock > 2*blockGap {
+		t.Fatalf("%d of the others' calls refused, and blocks of up to %v", others, flood.longestBlock)
+	}
+	if flood.taken["flooder"] < sum(flood.taken)/2 {
+		t.Fatalf("the flooder got only %d of %d", flood.taken["flooder"], sum(flood.taken))
+	}
+}
+
+func TestLoneSubmitterMayUseTheWholeLedger(t *testing.T) {
+	n, rates := newNetwork(0), map[string]float64{"only": 0.8 * capacity, "feed": 10}
+	n.run(3*time.Second, rates)
+	if alone := n.run(10*time.Second, rates); sum(alone.refused) > 0 {
+		t.Fatalf("%d refused", sum(alone.refused))
+	}
+}
+
+func TestOneSlowBlockIsNoStrainButOneThatNeverEndsIs(t *testing.T) {
+	n := newNetwork(0)
+	n.run(5*time.Second, evenly(capacity/5))
+	n.gauge.Begin(n.now)
+	if strain := n.gauge.Read(n.now.Add(throttle.Period)); strain == throttle.Overloaded {
+		t.Fatal("a checkpoint's pause is taken for overload")
+	}
+	var strain throttle.Strain
+	for period := range time.Duration(10) {
+		strain = n.gauge.Read(n.now.Add((period + 2) * throttle.Period))
+	}
+	if strain != throttle.Overloaded {
+		t.Fatalf("two seconds on one block read as %v", strain)
+	}
+}
