@@ -16,8 +16,8 @@ import (
 
 // What a ledger gets if it does not choose.
 const (
-	DefaultEngine = "comet"
-	DefaultScheme = wire.Scheme_SCHEME_BLS
+	DefaultEngine = "simplex"
+	DefaultScheme = wire.Scheme_SCHEME_ED25519
 )
 
 // Engines names the ordering engines.
