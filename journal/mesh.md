@@ -11,7 +11,7 @@ three runs each:
 | TLS straight on the socket | 508 to 527 | 2.40 to 2.51 s |
 | 64 KiB buffers beneath TLS | 555 to 574 | 2.18 to 2.23 s |
 
-The guess had been a gain of a third. It is a tenth, and was kept. A 200-byte message in a burst of 16 takes 2.3 µs.
+The gain is a tenth, and the buffer was kept. A 200-byte message in a burst of 16 takes 2.3 µs.
 
 ## Coming back after a partition
 
