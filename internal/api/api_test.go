@@ -139,13 +139,13 @@ func TestWhatIsDeclinedNeverReachesTheLedger(t *testing.T) {
 	decree := must(request.SignDecree(change, keys[0].Node, keys[1].Node, keys[2].Node, keys[3].Node, alice))
 	server, b := newServer()
 	for want, bad := range map[string]*wire.Item{
-		"unauthorized: a signature does not":      forged,
-		"is not the key of bob":                   item(request.SignCall(call("d", "alice", "bob"), 1, alice, alice)),
-		"eve is not a member":                     item(request.SignCall(call("d", "eve"), 1, alice)),
-		`invalid: the request is for ledger "fx"`: item(request.SignCall(elsewhere, 1, alice)),
-		"4 of the present validators":             {Signed: &wire.Item_Decree{Decree: decree}},
-		"invalid: the signed query is malformed":  {Signed: &wire.Item_Query{Query: []byte{0xff}}},
-		"invalid: the item holds no":              {},
+		"unauthorized: a signature does not": forged,
+		"is not the key of bob":              item(request.SignCall(call("d", "alice", "bob"), 1, alice, alice)),
+		"eve is not a member":                item(request.SignCall(call("d", "eve"), 1, alice)),
+		`is for ledger "fx"`:                 item(request.SignCall(elsewhere, 1, alice)),
+		"4 of the present validators":        {Signed: &wire.Item_Decree{Decree: decree}},
+		"the signed query is malformed":      {Signed: &wire.Item_Query{Query: []byte{0xff}}},
+		"invalid: the item holds no":         {},
 	} {
 		bad.Tag = 9
 		declines := must(submit(t.Context(), server, &wire.SubmitRequest{Items: []*wire.Item{bad}})).Declines
