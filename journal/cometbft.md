@@ -25,7 +25,7 @@ A chain of one block removed more than it added:
 | --- | --- |
 | each block carries the last commit, and `ValidateBlock` checks it three times | there is no last commit |
 | the proposer rotates, so every validator needs every input | the last block's author leads until it fails or three complain |
-| a snapshot needs the last block id, time, commit and proposer priorities | the anchor is empty |
+| a snapshot needs the last block id, time, commit and proposer priorities | a height and a validator set are enough |
 | sleeping when idle needs a mempool and a dummy transaction | no state machine runs until a block is wanted |
 
 The block's only transaction is the payload's SHA-256, so CometBFT never copies or hashes the payload. Each validator

@@ -191,7 +191,7 @@ func (f *forger) snapshot(transfer *nodepb.Transfer) {
 	if vouch := transfer.GetVouch(); vouch != nil && oneIn(2) {
 		vouch.Manifest = rewrite(vouch.Manifest, func(m *nodepb.Manifest) { slices.Reverse(m.Parts) })
 		signature, _ := identity.Sign(f.Keys.Node, snapshot.Digest(f.Genesis.ID, f.validators.Load().GetLedger(), vouch.Manifest))
-		vouch.Signature, vouch.AnchorProof = signature.GetSignature(), nil
+		vouch.Signature = signature.GetSignature()
 	}
 }
 

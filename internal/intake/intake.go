@@ -31,7 +31,7 @@ const (
 type Engine interface {
 	Wake()
 	Complain()
-	Leader() (seat int, stable bool)
+	Leader() int
 	CaughtUp() bool
 }
 
@@ -146,7 +146,7 @@ func (in *Intake) tick() (active bool, err error) {
 
 // step makes a change under the lock, with the leader up to date, and wakes the engine if a block is wanted.
 func (in *Intake) step(change func(now time.Time)) {
-	leader, _ := in.Engine.Leader()
+	leader := in.Engine.Leader()
 	now := time.Now()
 	in.mu.Lock()
 	lost := leader != in.leader

@@ -74,7 +74,7 @@ type seat struct {
 
 func (s *seat) Wake()                   { s.woken.Store(true) }
 func (s *seat) Complain()               { s.complained.Store(true) }
-func (s *seat) Leader() (int, bool)     { return int(s.seats.leader.Load()), true }
+func (s *seat) Leader() int             { return int(s.seats.leader.Load()) }
 func (*seat) CaughtUp() bool            { return true }
 func (*seat) Pending() bool             { return false }
 func (*seat) Take(int) []*wire.Delivery { return nil }

@@ -33,7 +33,7 @@ func (n *node) health() Health {
 	if r := n.current.Load(); r != nil {
 		view := r.view.Load()
 		health.Height, health.Epoch, health.Seat = view.Height, view.Validators.GetEpoch(), view.Validators.Seat(n.self[:])
-		health.Leader, _ = r.engine.Leader()
+		health.Leader = r.engine.Leader()
 		health.Ready, health.Signing = r.ready(), r.signing.Load()
 	}
 	return health

@@ -85,7 +85,7 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 		return 0, fmt.Errorf("opening the archive: %w", err)
 	}
 	defer func() { err = errors.Join(err, r.archive.Close()) }()
-	if err := r.assemble(last); err != nil {
+	if err := r.assemble(); err != nil {
 		return 0, err
 	}
 	r.run(stop)
@@ -127,16 +127,12 @@ func (r *replica) survive(err *error) {
 	}
 }
 
-func (r *replica) assemble(last *nodepb.Checkpoint) (err error) {
+func (r *replica) assemble() (err error) {
 	view := r.ledger.View()
 	r.view.Store(view)
 	r.follow(view)
-	var anchor *order.Anchor
-	if last.GetAnchor() != nil {
-		anchor = &order.Anchor{Agreed: last.GetAnchor().GetAgreed(), Proof: last.GetAnchor().GetProof()}
-	}
 	r.engine, err = r.newEngine(order.Config{
-		Dir: r.folder.path(orderDir), Consortium: r.consortium, Height: view.Height, Validators: view.Validators, Anchor: anchor,
+		Dir: r.folder.path(orderDir), Consortium: r.consortium, Height: view.Height, Validators: view.Validators,
 		Key: r.Keys.Node, Network: r.channel(mesh.Order), Application: r, Log: r.Log,
 	})
 	if err != nil {
@@ -156,7 +152,7 @@ func (r *replica) assemble(last *nodepb.Checkpoint) (err error) {
 		Height: view.Height, Archived: r.archivedCertificates,
 		Audience: func() []mesh.Key { return r.audience(r.view.Load()) },
 	})
-	r.snapshots = snapshot.NewServer(r.snapshotConfig(), r.engine.Anchor)
+	r.snapshots = snapshot.NewServer(r.snapshotConfig())
 	if view.Height > 0 {
 		r.snapshots.Add(view.Height, r.store.Snapshot())
 	}

@@ -43,25 +43,16 @@ type Network interface {
 	Send(to NodeKey, message []byte)
 }
 
-// Anchor is what an engine needs to carry on from a snapshot instead of from its own log.
-type Anchor struct {
-	// Agreed is the same on every honest validator, and is covered by the snapshot's hash.
-	Agreed []byte
-	// Proof may differ between validators. The engine checks it against Agreed.
-	Proof []byte
-}
-
 // Config starts an engine.
 type Config struct {
 	// Dir is the engine's own folder. It may be empty, or older than the validator's last votes.
 	Dir        string
 	Consortium []byte
-	// Height is the last block that the application has executed. Delivery starts after it.
+	// Height is the last block that the application has executed. Delivery starts after it. The application may have
+	// got there by a snapshot, so the folder need hold nothing near it.
 	Height uint64
 	// Validators order the block after Height. If Key is not among them, the engine follows without voting.
-	Validators *wire.ValidatorSet
-	// Anchor is the anchor for Height if the application's state came from a snapshot at that height, else nil.
-	Anchor      *Anchor
+	Validators  *wire.ValidatorSet
 	Key         crypto.Signer
 	Network     Network
 	Application Application
@@ -72,7 +63,7 @@ type Config struct {
 // The validator then fetches a snapshot and starts a new engine on the same folder.
 var ErrBehind = errors.New("the missing blocks have been pruned")
 
-// Engine orders one ledger's blocks. Its methods are safe for concurrent use, and only Run and Anchor block.
+// Engine orders one ledger's blocks. Its methods are safe for concurrent use, and only Run blocks.
 type Engine interface {
 	// Run orders and delivers blocks until the context ends, or a write or a delivery fails.
 	Run(ctx context.Context) error
@@ -84,13 +75,10 @@ type Engine interface {
 	Wake()
 	// Complain says that blocks keep leaving out something valid, so the leader should be replaced.
 	Complain()
-	// Leader returns the seat that proposes next. If leaders change with every block, stable is false, and every
-	// validator needs every input.
-	Leader() (seat int, stable bool)
+	// Leader returns the seat that proposes blocks. It stays the same until that seat fails or is complained of.
+	Leader() int
 	// CaughtUp reports whether, since it started, the engine has delivered up to a tip that its peers proved.
 	CaughtUp() bool
-	// Anchor returns the anchor for a delivered height that has not been pruned.
-	Anchor(height uint64) (*Anchor, error)
 	// Prune allows the engine to drop the blocks below a height that the application has checkpointed.
 	Prune(below uint64)
 }

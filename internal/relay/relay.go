@@ -57,7 +57,7 @@ type Config struct {
 	Validators func(ledger string) *wire.ValidatorSet
 	Verifier   certify.Checker
 	// Leader, Wake and Complain are the ordering engine's.
-	Leader   func() (seat int, stable bool)
+	Leader   func() int
 	Wake     func()
 	Complain func()
 	Log      *slog.Logger
@@ -192,7 +192,7 @@ func (r *Relay) tick() (outstanding bool) {
 
 // step makes a change under the lock, with the leader up to date, and then tells the engine what it needs to know.
 func (r *Relay) step(change func(now time.Time) (censored bool)) {
-	leader, _ := r.config.Leader()
+	leader := r.config.Leader()
 	now := time.Now()
 	r.mu.Lock()
 	changed := r.leader != leader

@@ -127,7 +127,7 @@ func (l *toy) start(seat int) {
 			return l.other.committee.Set
 		},
 		Verifier: w.verifier,
-		Leader:   func() (int, bool) { return l.leading(), true },
+		Leader:   l.leading,
 		Wake:     func() {},
 		Complain: func() { l.complain(v) },
 		Log:      slog.New(slog.DiscardHandler),

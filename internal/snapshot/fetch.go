@@ -52,7 +52,6 @@ func NewFetcher(config Config, validators func() *wire.ValidatorSet) *Fetcher {
 type offer struct {
 	*nodepb.Manifest
 	sources []order.NodeKey
-	proof   []byte
 }
 
 // Fetch fills an empty store with a checkpoint at or above a height, and returns the record to commit with it.
@@ -62,12 +61,7 @@ func (f *Fetcher) Fetch(ctx context.Context, atLeast uint64, state *store.Store)
 		return nil, err
 	}
 	f.Log.Info("fetching a snapshot", "height", o.GetHeight(), "parts", len(o.GetParts())/sha256.Size)
-	record := &nodepb.Checkpoint{
-		Consortium: f.Consortium,
-		Ledger:     f.Ledger,
-		Height:     o.GetHeight(),
-		Anchor:     &nodepb.Anchor{Agreed: o.GetAnchor(), Proof: o.proof},
-	}
+	record := &nodepb.Checkpoint{Consortium: f.Consortium, Ledger: f.Ledger, Height: o.GetHeight()}
 	return record, f.download(ctx, o, func(index uint32, part []byte) error {
 		if index >= o.GetRecordParts() {
 			return writePart(state, part)
@@ -157,9 +151,8 @@ func (f *Fetcher) match(vouches map[order.NodeKey]*nodepb.Vouch, latest *nodepb.
 	if o.GetVersion() > limits.Version {
 		return nil, fmt.Errorf("the ledger's snapshots are of version %d: this validator needs a newer binary", o.GetVersion())
 	}
-	// A source is drawn at random, so that one whose anchor the engine refuses is not chosen for ever.
+	// The order is random, so that two who fetch at once seldom burden the same source.
 	rand.Shuffle(len(o.sources), func(i, j int) { o.sources[i], o.sources[j] = o.sources[j], o.sources[i] })
-	o.proof = vouches[o.sources[0]].GetAnchorProof()
 	return o, nil
 }
 

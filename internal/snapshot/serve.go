@@ -28,7 +28,6 @@ const (
 type Server struct {
 	Config
 	inbox
-	anchor  func(height uint64) (*order.Anchor, error)
 	workers sync.WaitGroup
 
 	mu   sync.Mutex
@@ -58,9 +57,9 @@ type pin struct {
 	began, used time.Time
 }
 
-// NewServer returns a server with no checkpoint. The function is the ordering engine's Anchor.
-func NewServer(config Config, anchor func(height uint64) (*order.Anchor, error)) *Server {
-	return &Server{Config: config, inbox: make(inbox, queuedMessages), anchor: anchor, pins: map[order.NodeKey]*pin{}}
+// NewServer returns a server with no checkpoint.
+func NewServer(config Config) *Server {
+	return &Server{Config: config, inbox: make(inbox, queuedMessages), pins: map[order.NodeKey]*pin{}}
 }
 
 // Add takes over the newest checkpoint. It returns the height of the oldest one that is still offered.
@@ -158,10 +157,6 @@ func (s *Server) pin(ctx context.Context, peer order.NodeKey, height uint64) {
 
 func (s *Server) describe(ctx context.Context, c *checkpoint) (*description, error) {
 	began := time.Now()
-	anchor, err := s.anchor(c.height)
-	if err != nil {
-		return nil, err
-	}
 	encoded, err := c.state.Record()
 	if err != nil {
 		return nil, err
@@ -171,9 +166,7 @@ func (s *Server) describe(ctx context.Context, c *checkpoint) (*description, err
 		return nil, err
 	}
 	d := &description{saved: slices.Collect(slices.Chunk(record.GetSaved(), partBytes))}
-	manifest := &nodepb.Manifest{
-		Version: limits.Version, Height: c.height, Anchor: anchor.Agreed, RecordParts: uint32(len(d.saved)),
-	}
+	manifest := &nodepb.Manifest{Version: limits.Version, Height: c.height, RecordParts: uint32(len(d.saved))}
 	for _, part := range d.saved {
 		manifest.Parts = append(manifest.Parts, hashPart(part)...)
 	}
@@ -183,7 +176,7 @@ func (s *Server) describe(ctx context.Context, c *checkpoint) (*description, err
 			return nil, err
 		}
 		if len(part) == 0 {
-			d.vouch, err = s.vouch(manifest, anchor)
+			d.vouch, err = s.vouch(manifest)
 			d.took = time.Since(began)
 			return d, err
 		}
@@ -193,13 +186,13 @@ func (s *Server) describe(ctx context.Context, c *checkpoint) (*description, err
 	return nil, ctx.Err()
 }
 
-func (s *Server) vouch(manifest *nodepb.Manifest, anchor *order.Anchor) (*nodepb.Vouch, error) {
+func (s *Server) vouch(manifest *nodepb.Manifest) (*nodepb.Vouch, error) {
 	encoded, err := proto.Marshal(manifest)
 	if err != nil {
 		return nil, err
 	}
 	signature, err := identity.Sign(s.Key, Digest(s.Consortium, s.Ledger, encoded))
-	return &nodepb.Vouch{Manifest: encoded, Signature: signature.GetSignature(), AnchorProof: anchor.Proof}, err
+	return &nodepb.Vouch{Manifest: encoded, Signature: signature.GetSignature()}, err
 }
 
 func (s *Server) fetch(peer order.NodeKey, wanted *nodepb.Part) {

@@ -92,9 +92,7 @@ func (l *ledger) serve(seat int, at uint64, state string, tamper func([]byte) []
 		s.Set(fmt.Sprint(n), value(state, n))
 	}
 	must(l.t, s.Commit(s.Freeze(), encode(&nodepb.Checkpoint{Height: at, Saved: bytes.Repeat(value(state, 0), 15)})))
-	server := snapshot.NewServer(l.config(seat, tamper), func(uint64) (*order.Anchor, error) {
-		return &order.Anchor{Agreed: []byte("agreed"), Proof: []byte{byte(seat)}}, nil
-	})
+	server := snapshot.NewServer(l.config(seat, tamper))
 	server.Add(at, s.Snapshot())
 	l.nodes.Store(key(seat), server)
 	var running sync.WaitGroup
@@ -116,8 +114,7 @@ func (l *ledger) wantGoodState() {
 	s := l.store()
 	record, err := l.fetcher().Fetch(l.t.Context(), 0, s)
 	must(l.t, err)
-	if record.GetHeight() != height || !bytes.Equal(record.GetSaved(), bytes.Repeat(value("good", 0), 15)) ||
-		string(record.GetAnchor().GetAgreed()) != "agreed" {
+	if record.GetHeight() != height || !bytes.Equal(record.GetSaved(), bytes.Repeat(value("good", 0), 15)) {
 		l.t.Fatalf("got a wrong record, of height %d", record.GetHeight())
 	}
 	for n := range keys {

@@ -486,11 +486,9 @@ func (x *Held) GetHeights() []uint64 {
 
 // Vouch is a signed Manifest.
 type Vouch struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Manifest  []byte                 `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The proof of the engine's anchor, which may differ between validators.
-	AnchorProof   []byte `protobuf:"bytes,3,opt,name=anchor_proof,json=anchorProof,proto3" json:"anchor_proof,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Manifest      []byte                 `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,22 +537,14 @@ func (x *Vouch) GetSignature() []byte {
 	return nil
 }
 
-func (x *Vouch) GetAnchorProof() []byte {
-	if x != nil {
-		return x.AnchorProof
-	}
-	return nil
-}
-
 // Manifest describes a checkpoint, and is the same on every honest validator.
 type Manifest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Height  uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	Anchor  []byte                 `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	// The SHA-256 of each part, end to end. The first record_parts hold Checkpoint.saved, and the rest are runs of keys.
-	Parts         []byte `protobuf:"bytes,4,opt,name=parts,proto3" json:"parts,omitempty"`
-	RecordParts   uint32 `protobuf:"varint,5,opt,name=record_parts,json=recordParts,proto3" json:"record_parts,omitempty"`
+	Parts         []byte `protobuf:"bytes,3,opt,name=parts,proto3" json:"parts,omitempty"`
+	RecordParts   uint32 `protobuf:"varint,4,opt,name=record_parts,json=recordParts,proto3" json:"record_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,13 +591,6 @@ func (x *Manifest) GetHeight() uint64 {
 		return x.Height
 	}
 	return 0
-}
-
-func (x *Manifest) GetAnchor() []byte {
-	if x != nil {
-		return x.Anchor
-	}
-	return nil
 }
 
 func (x *Manifest) GetParts() []byte {
@@ -691,9 +674,7 @@ type Checkpoint struct {
 	Ledger     string                 `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	Height     uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	// What the ledger had in flight. It is empty at height 0.
-	Saved []byte `protobuf:"bytes,4,opt,name=saved,proto3" json:"saved,omitempty"`
-	// Only if the state came from another validator at this height.
-	Anchor        *Anchor `protobuf:"bytes,5,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	Saved         []byte `protobuf:"bytes,4,opt,name=saved,proto3" json:"saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,65 +737,6 @@ func (x *Checkpoint) GetSaved() []byte {
 	return nil
 }
 
-func (x *Checkpoint) GetAnchor() *Anchor {
-	if x != nil {
-		return x.Anchor
-	}
-	return nil
-}
-
-type Anchor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Agreed        []byte                 `protobuf:"bytes,1,opt,name=agreed,proto3" json:"agreed,omitempty"`
-	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Anchor) Reset() {
-	*x = Anchor{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Anchor) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Anchor) ProtoMessage() {}
-
-func (x *Anchor) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Anchor.ProtoReflect.Descriptor instead.
-func (*Anchor) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Anchor) GetAgreed() []byte {
-	if x != nil {
-		return x.Agreed
-	}
-	return nil
-}
-
-func (x *Anchor) GetProof() []byte {
-	if x != nil {
-		return x.Proof
-	}
-	return nil
-}
-
 // Archived is a certified block's statements.
 type Archived struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -829,7 +751,7 @@ type Archived struct {
 
 func (x *Archived) Reset() {
 	*x = Archived{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +763,7 @@ func (x *Archived) String() string {
 func (*Archived) ProtoMessage() {}
 
 func (x *Archived) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +776,7 @@ func (x *Archived) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archived.ProtoReflect.Descriptor instead.
 func (*Archived) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Archived) GetHeight() uint64 {
@@ -918,21 +840,19 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x04part\x18\x06 \x01(\v2\x16.calltree.node.v1.PartH\x00R\x04partB\x06\n" +
 	"\x04step\" \n" +
 	"\x04Held\x12\x18\n" +
-	"\aheights\x18\x01 \x03(\x04R\aheights\"d\n" +
+	"\aheights\x18\x01 \x03(\x04R\aheights\"A\n" +
 	"\x05Vouch\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\x12!\n" +
-	"\fanchor_proof\x18\x03 \x01(\fR\vanchorProof\"\x8d\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"u\n" +
 	"\bManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x16\n" +
-	"\x06anchor\x18\x03 \x01(\fR\x06anchor\x12\x14\n" +
-	"\x05parts\x18\x04 \x01(\fR\x05parts\x12!\n" +
-	"\frecord_parts\x18\x05 \x01(\rR\vrecordParts\"H\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05parts\x18\x03 \x01(\fR\x05parts\x12!\n" +
+	"\frecord_parts\x18\x04 \x01(\rR\vrecordParts\"H\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xa4\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"r\n" +
 	"\n" +
 	"Checkpoint\x12\x1e\n" +
 	"\n" +
@@ -940,11 +860,7 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"consortium\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05saved\x18\x04 \x01(\fR\x05saved\x120\n" +
-	"\x06anchor\x18\x05 \x01(\v2\x18.calltree.node.v1.AnchorR\x06anchor\"6\n" +
-	"\x06Anchor\x12\x16\n" +
-	"\x06agreed\x18\x01 \x01(\fR\x06agreed\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\"\x8c\x01\n" +
+	"\x05saved\x18\x04 \x01(\fR\x05saved\"\x8c\x01\n" +
 	"\bArchived\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12:\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12\x16\n" +
@@ -963,7 +879,7 @@ func file_calltree_node_v1_node_proto_rawDescGZIP() []byte {
 	return file_calltree_node_v1_node_proto_rawDescData
 }
 
-var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_calltree_node_v1_node_proto_goTypes = []any{
 	(*Offer)(nil),            // 0: calltree.node.v1.Offer
 	(*Pulse)(nil),            // 1: calltree.node.v1.Pulse
@@ -975,26 +891,24 @@ var file_calltree_node_v1_node_proto_goTypes = []any{
 	(*Manifest)(nil),         // 7: calltree.node.v1.Manifest
 	(*Part)(nil),             // 8: calltree.node.v1.Part
 	(*Checkpoint)(nil),       // 9: calltree.node.v1.Checkpoint
-	(*Anchor)(nil),           // 10: calltree.node.v1.Anchor
-	(*Archived)(nil),         // 11: calltree.node.v1.Archived
-	(*wire.Reading)(nil),     // 12: calltree.v1.Reading
-	(*wire.Certificate)(nil), // 13: calltree.v1.Certificate
+	(*Archived)(nil),         // 10: calltree.node.v1.Archived
+	(*wire.Reading)(nil),     // 11: calltree.v1.Reading
+	(*wire.Certificate)(nil), // 12: calltree.v1.Certificate
 }
 var file_calltree_node_v1_node_proto_depIdxs = []int32{
-	12, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
+	11, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
 	3,  // 1: calltree.node.v1.Notice.shares:type_name -> calltree.node.v1.Share
-	13, // 2: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
+	12, // 2: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
 	5,  // 3: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
 	6,  // 4: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
 	8,  // 5: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
 	8,  // 6: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
-	10, // 7: calltree.node.v1.Checkpoint.anchor:type_name -> calltree.node.v1.Anchor
-	13, // 8: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 7: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_calltree_node_v1_node_proto_init() }
@@ -1016,7 +930,7 @@ func file_calltree_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_node_v1_node_proto_rawDesc), len(file_calltree_node_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,7 +2,7 @@
 //
 // Each height is a CometBFT chain of one block, whose only transaction is the payload's hash. So the validators and
 // the first proposer can be chosen afresh for every height: an epoch ends at once, the author of a block leads the next
-// one, an idle ledger runs no state machine, and a snapshot needs no anchor. Safety is Tendermint's, and does not depend
+// one, an idle ledger runs no state machine, and a snapshot needs nothing else. Safety is Tendermint's, and does not depend
 // on who proposes.
 //
 // CometBFT's reactors poll, so they are not used. A validator sends its own proposals and votes to everyone, once. If a
@@ -109,10 +109,8 @@ func (e *engine) Wake() { e.wakes.raise() }
 
 func (e *engine) Complain() { e.complaints.raise() }
 
-func (e *engine) Leader() (seat int, stable bool) { return int(e.proposer.Load()), true }
+func (e *engine) Leader() int { return int(e.proposer.Load()) }
 
 func (e *engine) CaughtUp() bool { return e.caughtUp.Load() }
-
-func (e *engine) Anchor(uint64) (*order.Anchor, error) { return &order.Anchor{}, nil }
 
 func (e *engine) Prune(below uint64) { e.pruneBelow.Store(below) }

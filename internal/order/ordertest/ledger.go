@@ -45,7 +45,7 @@ func newLedger(t testing.TB, factory order.Factory) *ledger {
 	t.Cleanup(l.close)
 	l.every(offerAgain, l.wake)
 	for _, v := range l.seats {
-		v.start(0, nil)
+		v.start(0)
 	}
 	return l
 }

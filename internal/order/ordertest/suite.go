@@ -3,7 +3,6 @@
 package ordertest
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -63,8 +62,7 @@ func ordersThenFallsSilent(l *ledger) {
 	l.settle()
 	leader := l.leader()
 	l.awaitAll("name the leader", nil, func(v *validator) bool {
-		seat, stable := v.engine().Leader()
-		return seat == leader || !stable
+		return v.engine().Leader() == leader
 	})
 }
 
@@ -139,7 +137,7 @@ func replaysOwnLog(l *ledger) {
 	v.stop()
 	reached := v.current().Height
 	l.partition(func(a, _ *validator) bool { return a == v })
-	v.start(3, nil)
+	v.start(3)
 	l.await("the replay", func() bool { return v.current().Height >= reached })
 	if v.engine().CaughtUp() {
 		l.t.Fatal("a validator that has heard from nobody claims to have caught up")
@@ -161,7 +159,7 @@ func survivesRestartsOfAll(l *ledger) {
 		}
 		l.partition(nil)
 		for _, v := range l.seats {
-			v.start(random.Uint64N(v.current().Height+1), nil)
+			v.start(random.Uint64N(v.current().Height + 1))
 		}
 	}
 	l.order(2)
@@ -179,8 +177,8 @@ func rebuildsLostDisks(l *ledger) {
 	wiped.wipe()
 	rewound.wipe()
 	l.must(os.CopyFS(rewound.dir, os.DirFS(backup)))
-	wiped.start(0, nil)
-	rewound.start(backupHeight, nil)
+	wiped.start(0)
+	rewound.start(backupHeight)
 	l.order(3)
 	byTurn[2].stop()
 	byTurn[3].stop()
@@ -198,21 +196,14 @@ func rejoinsFromSnapshot(l *ledger) {
 	l.payloadBytes.Store(0)
 	snapshot := l.tip().Height
 	l.order(1)
-	anchor, err := peers[0].engine().Anchor(snapshot)
-	l.must(err)
 	for _, v := range peers {
-		other, err := v.engine().Anchor(snapshot)
-		l.must(err)
-		if !bytes.Equal(other.Agreed, anchor.Agreed) {
-			l.t.Fatalf("anchors differ: %x and %x", anchor.Agreed, other.Agreed)
-		}
 		v.engine().Prune(snapshot)
 	}
 	l.order(3)
 
-	late.start(0, nil)
+	late.start(0)
 	late.awaitFailure(order.ErrBehind)
-	late.start(snapshot, anchor)
+	late.start(snapshot)
 	l.order(3)
 	peers[0].stop()
 	peers[1].stop()
@@ -228,13 +219,7 @@ func replacesEveryValidator(l *ledger) {
 		newcomer := l.newValidator()
 		recent := l.tip()
 		l.awaitAll("reach the tip", nil, func(v *validator) bool { return v.current().Height >= recent.Height })
-		if recent.Height == 0 {
-			newcomer.start(0, nil)
-		} else {
-			anchor, err := leaver.engine().Anchor(recent.Height)
-			l.must(err)
-			newcomer.start(recent.Height, anchor)
-		}
+		newcomer.start(recent.Height)
 		l.order(3)
 		l.await("the newcomer to catch up", newcomer.engine().CaughtUp)
 		l.seats[seat] = newcomer
@@ -276,7 +261,7 @@ func withstandsTwins(l *ledger) {
 	var twins []*validator
 	for _, v := range originals {
 		twin := l.withKey(v.private)
-		twin.start(0, nil)
+		twin.start(0)
 		twins = append(twins, twin)
 	}
 	liars := slices.Concat(originals, twins)

@@ -105,7 +105,7 @@ func (v *validator) current() state {
 }
 
 // start runs a new engine on the validator's folder, with the application as it was at a height.
-func (v *validator) start(height uint64, anchor *order.Anchor) {
+func (v *validator) start(height uint64) {
 	v.t.Helper()
 	v.mu.Lock()
 	v.state, v.offered = v.stateAt(height), 0
@@ -115,7 +115,6 @@ func (v *validator) start(height uint64, anchor *order.Anchor) {
 		Consortium:  []byte("consortium"),
 		Height:      height,
 		Validators:  v.set(v.stateAt(height).Epoch),
-		Anchor:      anchor,
 		Key:         v.private,
 		Network:     v,
 		Application: v,
@@ -132,7 +131,7 @@ func (v *validator) start(height uint64, anchor *order.Anchor) {
 	v.announce(v)
 }
 
-func (v *validator) restart() { v.start(v.current().Height, nil) }
+func (v *validator) restart() { v.start(v.current().Height) }
 
 func (v *validator) stop() {
 	if p := v.process.Swap(nil); p != nil {

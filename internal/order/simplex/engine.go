@@ -36,7 +36,7 @@ type engine struct {
 
 	leader   atomic.Int32
 	caughtUp atomic.Bool
-	// The heights from floor to handed have anchors.
+	// Blocks below floor may be pruned. Those up to handed have gone to the application.
 	floor, handed atomic.Uint64
 }
 
@@ -48,9 +48,6 @@ func New(config order.Config) (order.Engine, error) {
 	}
 	if len(self) != len(order.NodeKey{}) {
 		return nil, errors.New("a validator's node key must be Ed25519")
-	}
-	if anchor := config.Anchor; anchor != nil && len(anchor.Agreed)+len(anchor.Proof) > 0 {
-		return nil, errors.New("the snapshot's anchor was not made by the Simplex engine")
 	}
 	log, err := blocklog.Open(vfs.Default, config.Dir, fileBytes)
 	if err != nil {
@@ -155,17 +152,9 @@ func (e *engine) Wake() { e.inbox.raise(&e.inbox.woken) }
 
 func (e *engine) Complain() { e.inbox.raise(&e.inbox.complained) }
 
-func (e *engine) Leader() (seat int, stable bool) { return int(e.leader.Load()), true }
+func (e *engine) Leader() int { return int(e.leader.Load()) }
 
 func (e *engine) CaughtUp() bool { return e.caughtUp.Load() }
-
-// Anchor is empty: certificates stand alone, so a height and a validator set are enough to carry on from.
-func (e *engine) Anchor(height uint64) (*order.Anchor, error) {
-	if height < e.floor.Load() || height > e.handed.Load() {
-		return nil, fmt.Errorf("block %d has been pruned, or has not been delivered", height)
-	}
-	return new(order.Anchor), nil
-}
 
 func (e *engine) Prune(below uint64) {
 	e.floor.Store(min(below, e.handed.Load()))
