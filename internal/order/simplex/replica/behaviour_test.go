@@ -169,6 +169,19 @@ func TestStarterResumesIfNoQuorumFormsWithoutIt(t *testing.T) {
 	})
 }
 
+func TestStarterAsksAgainWhileBlocksFlow(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		n := w.seats[3]
+		w.load()
+		n.kill()
+		n.start()
+		w.filter = apart(n)
+		w.run(10 * time.Millisecond)
+		w.filter = nil
+		w.await("the starter to catch up", n.replica.CaughtUp)
+	})
+}
+
 func TestStaleAnswersProveNothing(t *testing.T) {
 	play(t, settledWorld(1), func(w *world) {
 		n := w.seats[3]
@@ -206,6 +219,20 @@ func TestLiarGetsFewBlocksMadeOrServed(t *testing.T) {
 		}
 		if served == 0 || served > servedBytesPerSecond+answerBytes {
 			t.Errorf("it was served %d bytes in a second", served)
+		}
+	})
+}
+
+func TestLiarGetsFewSignaturesChecked(t *testing.T) {
+	play(t, settledWorld(1, 6), func(w *world) {
+		liar, mark := w.seats[6], w.seats[3]
+		liar.retire()
+		forged := w.certify(said{0, statement{kind: finalize, slot: 99, height: 99}})
+		checks := mark.checks
+		w.every(time.Millisecond, func() { w.tell(liar, mark, &simplexpb.Message{Finalized: forged}) })
+		w.run(5 * shunFor)
+		if got := mark.checks - checks; got != 5*limits.Quorum {
+			t.Errorf("5,000 forged certificates cost %d checks", got)
 		}
 	})
 }

@@ -72,6 +72,7 @@ func (r *Replica) tally(seat int, vote *simplexpb.Vote) {
 		ballot := r.ballots.find(seat, s)
 		if ballot.verified = valid[i]; !valid[i] {
 			ballot.statement = statement{}
+			r.shun(seat)
 			seats = slices.DeleteFunc(seats, func(other int) bool { return other == seat })
 		}
 	}
@@ -86,13 +87,16 @@ func (r *Replica) tally(seat int, vote *simplexpb.Vote) {
 	r.adopt(certificate{s, proof})
 }
 
-// learn adopts a peer's certificate if it is news, and true.
-func (r *Replica) learn(proof *simplexpb.Certificate) {
-	if proof != nil && r.isNews(statementOf(proof.Statement)) {
-		if c, valid := r.check(proof); valid {
-			r.adopt(c)
-		}
+// learn adopts a peer's certificate if it is news. It returns false if the certificate turns out to be forged.
+func (r *Replica) learn(proof *simplexpb.Certificate) bool {
+	if proof == nil || proof.Statement.Epoch != r.number || !r.isNews(statementOf(proof.Statement)) {
+		return true
 	}
+	c, valid := r.check(proof)
+	if valid {
+		r.adopt(c)
+	}
+	return valid
 }
 
 // check verifies a certificate, unless the replica holds one that says the same.

@@ -46,14 +46,15 @@ func simulate(w *world) {
 		pick(w, faults)()
 	}
 
-	stormy = false
 	s.calm()
+	stormy = false
+	s.settle()
 }
 
 // corrupt chooses the liars. Each is silent, one replica, or twins, and a schemer may speak for them all.
 func (s *storm) corrupt() {
 	first, gap := s.random.IntN(3), 1+s.random.IntN(3)
-	schemer := &schemer{world: s.world}
+	schemer := &schemer{world: s.world, forgiving: !s.chance(4)}
 	for i := range s.liars {
 		n := s.seats[first+i*gap]
 		n.liar, n.censors, n.retired = true, s.chance(4), s.chance(4)
@@ -67,16 +68,24 @@ func (s *storm) corrupt() {
 	}
 }
 
-// calm ends every fault but lying.
+// calm ends every fault but lying, and waits under load for every validator to catch up.
 func (s *storm) calm() {
 	for _, n := range s.nodes {
 		n.disk.failAt, n.slowness = 0, min(n.slowness, 5*time.Millisecond)
 	}
 	s.startAll()
-	s.heal()
-	for range 3 {
-		s.order()
+	if s.chance(2) {
+		s.broken = nil // A full inbox loses messages without a word.
 	}
+	s.heal()
+	s.await("every validator to catch up", func() bool {
+		return !slices.ContainsFunc(s.seats[:], func(n *node) bool { return !n.liar && (!n.running() || !n.replica.CaughtUp()) })
+	})
+}
+
+// settle demands progress, with and without the validators that have left, and then silence.
+func (s *storm) settle() {
+	s.order()
 	for slices.ContainsFunc(s.seats[:], func(n *node) bool { return !n.liar && int(n.state.epoch) < len(s.sets)-1 }) {
 		s.order()
 	}
@@ -85,9 +94,8 @@ func (s *storm) calm() {
 			n.retire()
 		}
 	}
-	s.await("every validator to catch up", func() bool {
-		return !slices.ContainsFunc(s.seats[:], func(n *node) bool { return !n.liar && (!n.running() || !n.replica.CaughtUp()) })
-	})
+	s.order()
+	s.order()
 	if s.liars == 0 {
 		s.awaitSilence()
 	}

@@ -32,8 +32,11 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// guest is the seat of a peer that has none.
-const guest = limits.Seats
+const (
+	// guest is the seat of a peer that has none.
+	guest   = limits.Seats
+	shunFor = time.Second
+)
 
 // Host is everything outside a replica but its log. No method may call back into the replica.
 type Host interface {
@@ -89,6 +92,8 @@ type peer struct {
 	heard time.Duration
 	// restUntil is when it may next be sent blocks that it asks for.
 	restUntil time.Duration
+	// shunUntil is when it will be listened to again, having sent something that no honest validator would.
+	shunUntil time.Duration
 }
 
 // epoch is the state that a handover ends.
@@ -147,15 +152,15 @@ func (r *Replica) enter(set *wire.ValidatorSet) {
 func (r *Replica) Receive(from order.NodeKey, m *Message) {
 	r.now = r.host.Now()
 	seat := r.seatOf(from)
-	if from == r.config.Self {
+	if from == r.config.Self || r.now < r.peers[seat].shunUntil {
 		return
 	}
 	if seat != guest {
 		r.hear(seat, m)
-		r.learn(m.Finalized)
-		r.learn(m.Notarized)
-		r.learn(m.Skipped)
-		r.receiveProposal(seat, m)
+		if !r.learn(m.Finalized) || !r.learn(m.Notarized) || !r.learn(m.Skipped) || !r.receiveProposal(seat, m) {
+			r.shun(seat)
+			return
+		}
 		r.receiveVote(seat, m.Notarize)
 		r.receiveVote(seat, m.Finalize)
 		r.receiveVote(seat, m.Skip)
@@ -168,6 +173,11 @@ func (r *Replica) Receive(from order.NodeKey, m *Message) {
 	if m.Fetch != nil {
 		r.answerFetch(from, seat, m)
 	}
+}
+
+// shun ignores a liar for a while, since checking its lies takes much longer than telling them.
+func (r *Replica) shun(seat int) {
+	r.peers[seat].shunUntil = r.now + shunFor
 }
 
 // Connected makes up for whatever was lost on the way to or from a peer.

@@ -105,6 +105,7 @@ func TestNewLeaderWithUnsignedOrStaleEvidence(t *testing.T) {
 				if votes := votesFor(w, rival); votes != 0 {
 					t.Errorf("seats %07b voted for a block that passes over a final one", votes)
 				}
+				w.seats[1].forgive()
 				// The same leader is followed in the same slot if it builds on the secret block.
 				heir := &simplexpb.Block{Slot: slot, Height: secret.height + 1, Parent: secret.hash[:], Payload: w.junk()}
 				offerToAll(w, &simplexpb.Message{Proposal: heir, Notarized: w.certify(said{0, secret}), Skipped: skipped})
@@ -124,6 +125,15 @@ func skipOneSlot(w *world) *simplexpb.Certificate {
 	}
 	w.run(time.Second)
 	return w.seats[2].replica.skipped.proof
+}
+
+// forgive has every validator listen to a liar again at once.
+func (n *node) forgive() {
+	for _, other := range n.nodes {
+		if other.running() {
+			other.replica.peers[other.replica.seatOf(n.key)].shunUntil = 0
+		}
+	}
 }
 
 func makeSeatOneLead(w *world) {

@@ -15,6 +15,8 @@ import (
 type schemer struct {
 	*world
 	liars []*node
+	// forgiving worlds shun nobody for long, so that more lies are tried on each replica.
+	forgiving bool
 }
 
 // scheme tells one lie to some of the honest validators.
@@ -33,6 +35,9 @@ func (s *schemer) scheme() {
 		for _, liar := range s.liars {
 			m.Epoch, m.Wish = max(m.Epoch, r.number), pick(s.world, []uint64{0, r.term, r.term, r.term + 1, math.MaxUint64})
 			s.tell(liar, n, m)
+			if s.forgiving {
+				liar.forgive()
+			}
 		}
 	}
 }

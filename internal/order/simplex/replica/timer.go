@@ -7,8 +7,8 @@ import (
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 )
 
-// The timeout is the least one plus four times the usual wait from vote to finalization. It doubles with each change
-// of leader, and halves again with each finalization.
+// The timeout is the least one plus six times the usual wait from a vote to finalize until the finalization. It doubles
+// with each change of leader, and halves again with each finalization.
 const (
 	leastTimeout    = 250 * time.Millisecond
 	greatestTimeout = 5 * time.Second
@@ -33,7 +33,7 @@ type timer struct {
 	nudged bool
 	// greet asks for a nudge at once.
 	greet bool
-	// stopwatches time the latest votes for blocks.
+	// stopwatches time the latest votes to finalize. A leader could draw out any earlier step, and so win itself patience.
 	stopwatches [leadWindow]stopwatch
 }
 
@@ -52,15 +52,18 @@ func (r *Replica) timeout() time.Duration {
 }
 
 func (r *Replica) usualTimeout() time.Duration {
-	return leastTimeout + 4*r.latency
+	return leastTimeout + 6*r.latency
 }
 
 func (r *Replica) nudgeAfter() time.Duration {
 	return r.timeout() / 3
 }
 
+// restartTimer marks progress. A starter that still lacks answers must go on asking, however well the others do.
 func (r *Replica) restartTimer() {
-	r.alarm, r.nudged = 0, false
+	if r.rejoin.proved {
+		r.alarm, r.nudged = 0, false
+	}
 }
 
 // waiting reports whether the replica waits for its peers. One that has blocks to execute waits for nobody.
@@ -119,7 +122,7 @@ func (r *Replica) grant(due uint64) {
 	}
 }
 
-func (r *Replica) noteVote(slot uint64) {
+func (r *Replica) startStopwatch(slot uint64) {
 	r.stopwatches[slot%leadWindow] = stopwatch{slot, r.now}
 }
 

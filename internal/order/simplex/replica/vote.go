@@ -41,19 +41,21 @@ func (r *Replica) recall(pledge *simplexpb.Pledge) {
 	}
 }
 
-func (r *Replica) receiveProposal(seat int, m *Message) {
-	if m.Proposal == nil || m.Proposal.Epoch != r.number || m.Proposal.Height <= r.tip {
-		return
+// receiveProposal keeps a seat's first proposal for a slot. It returns false if the proposal turns out to be unjustified.
+func (r *Replica) receiveProposal(seat int, m *Message) bool {
+	if block := m.Proposal; block.GetSlot() <= r.offers[seat].GetSlot() || block.Epoch != r.number || block.Height <= r.tip {
+		return true
 	}
 	parent, justified := r.justify(m)
 	if !justified {
-		return
+		return false
 	}
 	if previous := r.offers[seat]; previous.Block != nil && previous.hash == parent.hash {
 		r.store(previous)
 	}
 	r.offers[seat] = offer{m.Proposal, m.hash, parent.slot+1 < m.Proposal.Slot}
 	r.storeCertifiedOffers()
+	return true
 }
 
 // justify checks that a proposal's parent is notarized, and that every slot between them is skipped. The parent need
@@ -110,10 +112,10 @@ func (r *Replica) vote() {
 		r.voted = slot
 		r.intend(&simplexpb.Statement{Kind: notarize, Slot: slot, Height: o.Height, Hash: o.hash[:]})
 		r.expect(slot)
-		r.noteVote(slot)
 	}
 	if n := r.notarized; n.slot > max(r.finalizedSlot, r.skippedSlot) && r.maySign(n.slot) {
 		r.finalizedSlot = n.slot
+		r.startStopwatch(n.slot)
 		r.intend(&simplexpb.Statement{Kind: finalize, Slot: n.slot, Height: n.height, Hash: n.hash[:]})
 	}
 	// Once three have skipped the slot it cannot be finalized, so there is nothing to wait for.
@@ -153,11 +155,12 @@ func (r *Replica) cast() bool {
 		r.signed[s.Kind] = votes[s.Kind]
 	}
 	r.intended = r.intended[:0]
-	if votes[skip] != nil {
-		r.broadcast(r.status()) // Skips add up only among validators that know the same notarization.
-	} else {
-		r.broadcast(&simplexpb.Message{Notarize: votes[notarize], Finalize: votes[finalize]})
+	m := &simplexpb.Message{Notarize: votes[notarize], Finalize: votes[finalize], Skip: votes[skip]}
+	if m.Finalize != nil || m.Skip != nil {
+		// Liars may have shown these to some validators only, and the others cannot vote alike without them.
+		m.Notarized, m.Skipped = r.notarized.proof, r.skipCertificate()
 	}
+	r.broadcast(m)
 	for _, vote := range votes {
 		if vote != nil {
 			r.tally(r.seat, vote)
