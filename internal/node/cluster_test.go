@@ -27,6 +27,7 @@ import (
 	"harbourline.example/calltree/internal/node"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet"
+	"harbourline.example/calltree/internal/order/simplex"
 	"harbourline.example/calltree/internal/request"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
@@ -38,7 +39,7 @@ const (
 )
 
 var (
-	engines = map[string]order.Factory{"comet": comet.New}
+	engines = map[string]order.Factory{"comet": comet.New, "simplex": simplex.New}
 	alice   = client.Signer{Name: "alice", Key: certifytest.Key("alice")}
 )
 
