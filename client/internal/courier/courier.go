@@ -29,7 +29,6 @@ const (
 	overdueCap   = 8 * time.Second
 	blameAfter   = overdueAfter / 2
 	busyCap      = time.Second
-	redialAfter  = 100 * time.Millisecond
 	discoverGap  = time.Second
 )
 
@@ -171,13 +170,12 @@ func (c *Courier) dispatch(now time.Time, e *Errand, seat int) {
 	e.seat = seat
 	s := c.session(now, seat)
 	if s == nil {
-		e.sendAt = now.Add(redialAfter)
+		e.sendAt = c.seats.records[seat].redialAt
 		return
 	}
-	e.holder, e.sent = s, e.sent|1<<seat
-	e.sends++
+	e.holder = s
 	s.owed++
-	s.pending = append(s.pending, e.item)
+	s.pending = append(s.pending, e)
 }
 
 // session returns nil if the seat's last connection failed only just now.
@@ -189,10 +187,11 @@ func (c *Courier) session(now time.Time, seat int) *session {
 	return record.session
 }
 
-// Flush hands what has been sent since the last flush to the connections.
+// Flush hands errands to their connections. One that has not answered yet gets none, so that trying a dead validator
+// costs a handshake and not a backlog.
 func (c *Courier) Flush() {
 	for seat := range c.seats.records {
-		if s := c.seats.records[seat].session; s != nil {
+		if s := c.seats.records[seat].session; s != nil && s.greeted {
 			s.flush()
 		}
 	}

@@ -41,6 +41,7 @@ func (c *Courier) listen(now time.Time, s *session) {
 func (c *Courier) heard(now time.Time, s *session, update *wire.Update, statements []receipt.Statement) {
 	if len(statements) > 0 {
 		c.trouble = nil
+		c.seats.proved(now, s.seat)
 	}
 	for _, statement := range statements {
 		c.Deliver(now, statement)
@@ -85,14 +86,12 @@ func (c *Courier) fail(now time.Time, s *session, cause error) {
 	record.session = nil
 	if s.owed > 0 || !s.greeted || s.silent {
 		c.leave(now, s, cause)
-	} else {
-		record.redialAt = now.Add(redialAfter)
 	}
 }
 
 func (c *Courier) leave(now time.Time, s *session, cause error) {
 	c.trouble = fmt.Errorf("validator %s at %s: %w", s.validator.Name, s.validator.ApiAddress, cause)
-	c.seats.records[s.seat].redialAt = now.Add(redialAfter)
+	c.seats.records[s.seat].failed(now)
 	c.seats.shun(now, s.seat)
 	c.reassign(now, s)
 	c.discover(now)

@@ -10,6 +10,9 @@ import (
 )
 
 const (
+	redialFirst = 50 * time.Millisecond // doubled for each failure since the seat last proved something
+	redialCap   = time.Second
+
 	shunFirst = 2 * time.Second // doubled for each offence within forgiveAfter of the last
 	shunCap   = time.Minute
 	// forgiveAfter also bounds how often a validator that is always dead or lying gets another chance.
@@ -23,9 +26,15 @@ const (
 type record struct {
 	session           *session
 	redialAt          time.Time
+	failures          int
 	shunnedUntil      time.Time
 	offences          int
 	busySince, busyAt time.Time
+}
+
+func (r *record) failed(now time.Time) {
+	r.redialAt = now.Add(min(redialFirst<<min(r.failures, 8), redialCap))
+	r.failures++
 }
 
 // seats decides which validator to talk to.
@@ -78,6 +87,24 @@ func (s *seats) pardon(now time.Time, seat int) {
 	if r := &s.records[seat]; s.shunned(now, seat) {
 		r.shunnedUntil = now
 		r.offences--
+	}
+}
+
+// proved takes note that the ledger is making blocks. If a quorum of seats is shunned, the fault was an outage of the
+// ledger or of this client's network, and says nothing about who is to be avoided now.
+func (s *seats) proved(now time.Time, seat int) {
+	s.records[seat].failures = 0
+	shunned := 0
+	for seat := range s.records {
+		if s.shunned(now, seat) {
+			shunned++
+		}
+	}
+	if shunned < limits.Quorum {
+		return
+	}
+	for seat := range s.records {
+		s.records[seat].shunnedUntil = time.Time{}
 	}
 }
 

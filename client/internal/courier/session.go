@@ -27,7 +27,7 @@ type session struct {
 	hangUp    context.CancelFunc
 
 	// These belong to the loop.
-	pending         []*wire.Item
+	pending         []*Errand
 	owed            int // errands that it holds
 	quiet           int // sweeps since it spoke
 	greeted, silent bool
@@ -61,7 +61,12 @@ func (s *session) flush() {
 		return
 	}
 	s.mu.Lock()
-	s.unsent = append(s.unsent, s.pending...)
+	for _, e := range s.pending {
+		if e.holder == s {
+			s.unsent, e.sent = append(s.unsent, e.item), e.sent|1<<s.seat
+			e.sends++
+		}
+	}
 	s.mu.Unlock()
 	clear(s.pending)
 	s.pending = s.pending[:0]
@@ -71,10 +76,10 @@ func (s *session) flush() {
 	}
 }
 
-// write leaves errors to the reader, which gets the better account of them. Its first request may be empty.
+// write leaves errors to the reader, which gets the better account of them. Its first request is empty.
 func (s *session) write(ctx context.Context, stream *stream, epoch uint64) {
 	defer func() { _ = stream.CloseRequest() }()
-	for items := s.take(); stream.Send(&wire.SubmitRequest{Items: items, Epoch: epoch}) == nil; {
+	for items := []*wire.Item(nil); stream.Send(&wire.SubmitRequest{Items: items, Epoch: epoch}) == nil; {
 		for items = s.take(); len(items) == 0; items = s.take() {
 			select {
 			case <-s.wake:
