@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -33,7 +34,7 @@ type control struct {
 
 // Control takes faults from Send until the context ends, and reports each one that has been applied.
 func (n *Network) Control(ctx context.Context, applied func(fault.Fault)) error {
-	listener, err := listen(loopback, 0)
+	listener, err := net.Listen("tcp", loopback+":0")
 	if err != nil {
 		return err
 	}

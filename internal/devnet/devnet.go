@@ -3,7 +3,6 @@
 package devnet
 
 import (
-	"cmp"
 	"context"
 	"crypto"
 	"errors"
@@ -22,6 +21,7 @@ import (
 
 	"harbourline.example/calltree/internal/config"
 	"harbourline.example/calltree/internal/devnet/faultproxy"
+	"harbourline.example/calltree/internal/devnet/ports"
 	"harbourline.example/calltree/internal/genesis"
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/receipt"
@@ -78,7 +78,7 @@ type Network struct {
 	config Config
 	folder *config.Network
 	lock   *flock.Flock
-	ports  *ports
+	ports  ports.Pool
 	proxy  *faultproxy.Proxy
 
 	remembering sync.Mutex // held while the folder's checkpoint is renewed
@@ -99,7 +99,6 @@ type ledger struct {
 // Start returns once every validator is ready. The context bounds only the start.
 func Start(ctx context.Context, cfg Config) (*Network, error) {
 	n := &Network{config: cfg, ledgers: map[string]*ledger{}}
-	n.ports = &ports{host: cmp.Or(cfg.Host, loopback), owned: map[int]net.Listener{}}
 	if err := n.claimFolder(); err != nil {
 		return nil, err
 	}
@@ -134,7 +133,7 @@ func (n *Network) start(ctx context.Context) (err error) {
 		}
 	}
 	if n.config.NetworkFaults {
-		listener, err := listen(loopback, 0)
+		listener, err := net.Listen("tcp", loopback+":0")
 		if err != nil {
 			return err
 		}
@@ -230,7 +229,7 @@ func (n *Network) Close() error {
 	if n.proxy != nil {
 		n.proxy.Close()
 	}
-	n.ports.release()
+	n.ports.Release()
 	err := n.lock.Unlock()
 	if n.config.Dir == "" {
 		return os.RemoveAll(n.Dir)

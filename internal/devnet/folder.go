@@ -8,11 +8,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
@@ -50,7 +48,7 @@ func (n *Network) open() error {
 	var seats seating
 	err := readJSON(filepath.Join(n.Dir, seatsFile), &seats)
 	if errors.Is(err, fs.ErrNotExist) {
-		seats, err = n.found()
+		seats, err = n.foundOrClear()
 	}
 	if err != nil {
 		return err
@@ -73,10 +71,22 @@ func (n *Network) open() error {
 	return nil
 }
 
-func (n *Network) found() (seating, error) {
+// foundOrClear leaves nothing half made, so that the user can try again in the same folder.
+func (n *Network) foundOrClear() (seating, error) {
 	if entries, _ := os.ReadDir(n.Dir); len(entries) > 1 {
-		return nil, fmt.Errorf("%s holds something other than a devnet: choose an empty folder", n.Dir)
+		return nil, errors.Join(
+			fmt.Errorf("%s holds something other than a devnet: choose an empty folder", n.Dir), os.Remove(n.lock.Path()))
 	}
+	seats, err := n.found()
+	if err != nil {
+		for _, made := range []string{config.MembersFolder, config.GenesisFile, validatorsFolder, stateFolder} {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(n.Dir, made)))
+		}
+	}
+	return seats, err
+}
+
+func (n *Network) found() (seating, error) {
 	var members []*wire.Member
 	for _, name := range n.config.Members {
 		member, _, err := config.NewMember(n.Dir, name, identity.GenerateKey())
@@ -127,7 +137,7 @@ func (n *Network) foundLedger(ledger Ledger) (founding *wire.LedgerGenesis, err 
 		}
 	}
 	for seat := range limits.Seats {
-		public, err := n.create(validatorName(ledger.Name, seat), ledger.Name, ledger.State != nil)
+		public, err := n.create(validatorName(ledger.Name, seat), ledger.Name, cmp.Or(n.config.Host, loopback), ledger.State != nil)
 		if err != nil {
 			return nil, err
 		}
@@ -156,20 +166,20 @@ func writeState(path string, write func(io.Writer) error) (hash []byte, err erro
 func validatorName(ledger string, seat int) string { return fmt.Sprintf("%s-v%d", ledger, seat) }
 
 // create makes a validator's folder, with new keys and ports.
-func (n *Network) create(name, ledger string, hasState bool) (*wire.Validator, error) {
-	ports, err := n.ports.take(3)
-	if err != nil {
-		return nil, err
-	}
+func (n *Network) create(name, ledger, host string, hasState bool) (*wire.Validator, error) {
 	settings := config.DefaultValidator()
 	settings.Name, settings.Ledger, settings.ArchiveMiB = name, ledger, archiveMiB
 	settings.Genesis = filepath.Join("..", "..", config.GenesisFile)
 	if hasState {
 		settings.State = filepath.Join("..", "..", stateFile(ledger))
 	}
-	settings.PeerListen = net.JoinHostPort(loopback, strconv.Itoa(ports[0]))
-	settings.APIListen = net.JoinHostPort(n.ports.host, strconv.Itoa(ports[1]))
-	settings.AdminListen = net.JoinHostPort(loopback, strconv.Itoa(ports[2]))
+	var peerErr, apiErr, adminErr error
+	settings.PeerListen, peerErr = n.ports.Take(loopback)
+	settings.APIListen, apiErr = n.ports.Take(host)
+	settings.AdminListen, adminErr = n.ports.Take(loopback)
+	if err := cmp.Or(peerErr, apiErr, adminErr); err != nil {
+		return nil, err
+	}
 	if n.config.Configure != nil {
 		n.config.Configure(settings)
 	}
@@ -186,7 +196,7 @@ func (n *Network) load(name string, place faultproxy.Place) (v *validator, err e
 		return nil, err
 	}
 	for _, address := range []string{v.settings.PeerListen, v.settings.APIListen, v.settings.AdminListen} {
-		if err := n.ports.retake(address); err != nil {
+		if err := n.ports.Retake(address); err != nil {
 			return nil, err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 
@@ -80,12 +81,13 @@ func (n *Network) rotate(ctx context.Context, place faultproxy.Place) error {
 
 // recruit makes a validator to succeed another.
 func (n *Network) recruit(leaver *validator) (*validator, error) {
+	host, _, _ := net.SplitHostPort(leaver.public.ApiAddress)
 	for generation := 1; ; generation++ {
 		name := fmt.Sprintf("%s-%d", validatorName(leaver.place.Ledger, leaver.place.Seat), generation)
 		if _, err := os.Stat(filepath.Join(n.Dir, validatorsFolder, name)); err == nil {
 			continue
 		}
-		if _, err := n.create(name, leaver.place.Ledger, leaver.settings.State != ""); err != nil {
+		if _, err := n.create(name, leaver.place.Ledger, host, leaver.settings.State != ""); err != nil {
 			return nil, err
 		}
 		return n.load(name, leaver.place)

@@ -59,7 +59,7 @@ func (h *Health) problem(format string, args ...any) {
 }
 
 func (h *Health) addValidators(ctx context.Context, c *client.Client) {
-	replies, err := askAll(ctx, c, h.Ledger, (*client.Validator).Health)
+	replies, err := askAll(ctx, c, h.Ledger, limits.Seats, (*client.Validator).Health)
 	if err != nil {
 		h.problem("%v", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harbourline.example/calltree/client"
@@ -23,8 +24,9 @@ type reply[T any] struct {
 	err   error
 }
 
+// askAll asks every validator, and stops waiting for the rest once enough have answered.
 func askAll[T any](
-	ctx context.Context, c *client.Client, ledger string, ask func(*client.Validator, context.Context) (T, error),
+	ctx context.Context, c *client.Client, ledger string, enough int32, ask func(*client.Validator, context.Context) (T, error),
 ) ([]reply[T], error) {
 	validators, err := c.Validators(ledger)
 	if err != nil {
@@ -34,10 +36,14 @@ func askAll[T any](
 	defer cancel()
 	replies := make([]reply[T], len(validators))
 	var asking sync.WaitGroup
+	var answered atomic.Int32
 	for seat, validator := range validators {
 		asking.Go(func() {
 			value, err := ask(validator, ctx)
 			replies[seat] = reply[T]{validator, value, err}
+			if err == nil && answered.Add(1) == enough {
+				cancel()
+			}
 		})
 	}
 	asking.Wait()
@@ -52,7 +58,7 @@ type Witness struct {
 
 // Inspect returns the inspection of a validator that is as far on as some honest one.
 func Inspect(ctx context.Context, c *client.Client, signer client.Signer, ledger string) (Witness, error) {
-	replies, err := askAll(ctx, c, ledger, func(v *client.Validator, ctx context.Context) (*wire.Inspection, error) {
+	replies, err := askAll(ctx, c, ledger, limits.Quorum, func(v *client.Validator, ctx context.Context) (*wire.Inspection, error) {
 		return v.Inspect(ctx, signer)
 	})
 	var witnesses []Witness

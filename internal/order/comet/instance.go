@@ -73,13 +73,18 @@ func (in *instance) start() error {
 	if err != nil {
 		return err
 	}
+	// A record ends with its author's vote. One restored from another validator's backup says nothing of this one's.
+	votes := in.decodeVotes(record.GetVotes())
+	if len(votes) > 0 && int(votes[len(votes)-1].ValidatorIndex) != in.seat {
+		record, votes = nil, nil
+	}
 	if record != nil {
 		in.resume(record, locked)
 	}
 	if err := in.machine.Start(); err != nil {
 		return fmt.Errorf("starting CometBFT: %w", err)
 	}
-	in.addVotes("record", in.decodeVotes(record.GetVotes()))
+	in.addVotes("record", votes)
 	return nil
 }
 

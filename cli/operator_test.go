@@ -1,0 +1,216 @@
+package cli_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"harbourline.example/calltree/internal/devnet/ports"
+	"harbourline.example/calltree/internal/genesis"
+	"harbourline.example/calltree/internal/limits"
+)
+
+// consortium is set up and run as docs/operating.md says: with a folder for each party, and only public files shared.
+type consortium struct {
+	user
+	root    string
+	ports   ports.Pool
+	running map[string]*process
+	// auditor and alice work in their own network folders.
+	auditor, alice user
+}
+
+func (c *consortium) path(parts ...string) string {
+	return filepath.Join(c.root, filepath.Join(parts...))
+}
+
+func (c *consortium) pass(from, to string) {
+	must(c.T, os.MkdirAll(filepath.Dir(c.path(to)), 0o700))
+	write(c.T, c.path(to), read(c.T, c.path(from)))
+}
+
+func seats(ledger string) (names []string) {
+	for seat := range limits.Seats {
+		names = append(names, fmt.Sprint(ledger, seat))
+	}
+	return names
+}
+
+func (c *consortium) initValidator(name, ledger, flags string) {
+	peer, peerErr := c.ports.Take("127.0.0.1")
+	api, apiErr := c.ports.Take("127.0.0.1")
+	must(c.T, errors.Join(peerErr, apiErr))
+	c.run("validator init %s --name %s --ledger %s --peer-address %s --api-address %s %s", c.path(name), name, ledger, peer, api, flags)
+	settings := c.path(name, "validator.toml")
+	write(c.T, settings, strings.ReplaceAll(read(c.T, settings), "listen = ':", "listen = '127.0.0.1:"))
+	c.pass(name+"/public.json", "shared/"+name+".json")
+}
+
+// planLedger makes a ledger's validators, and returns its part of a plan.
+func (c *consortium) planLedger(ledger, engine, flags string) string {
+	write(c.T, c.path("shared", ledger+".jsonl"), firstState(ledger))
+	var files string
+	for _, name := range seats(ledger) {
+		c.initValidator(name, ledger, "--state first.jsonl "+flags)
+		c.pass("shared/"+ledger+".jsonl", name+"/first.jsonl")
+		files += fmt.Sprintf("%q,", name+".json")
+	}
+	return fmt.Sprintf("[[ledger]]\nname = %q\nengine = %q\nstate = %q\ncontracts = {wallet = 1}\nvalidators = [%s]\n",
+		ledger, engine, ledger+".jsonl", files)
+}
+
+func found(t *testing.T, engine string) *consortium {
+	c := &consortium{user: user{T: t}, root: t.TempDir(), running: map[string]*process{}}
+	t.Cleanup(c.ports.Release)
+	c.auditor, c.alice = user{t, "-n " + c.path("auditor")}, user{t, "-n " + c.path("alice")}
+	members := []string{"alice", "auditor"}
+	for _, name := range members {
+		c.run("member init %s %s", name, c.path(name))
+		c.pass(name+"/members/"+name+".json", "shared/"+name+".json")
+	}
+	plan := "name = 'wallets'\nmembers = ['alice.json']\nauditors = ['auditor.json']\n" + c.planLedger("east", engine, "")
+	c.run("genesis assemble %s %s", write(t, c.path("shared/plan.toml"), plan), c.path("shared/genesis.pb"))
+	for _, name := range append(seats("east"), members...) {
+		c.pass("shared/genesis.pb", name+"/genesis.pb")
+	}
+	return c
+}
+
+func (c *consortium) start(names ...string) {
+	for _, name := range names {
+		c.running[name] = startProcess(c.T, nil, "validator", c.path(name))
+	}
+}
+
+func (c *consortium) kill(names ...string) {
+	for _, name := range names {
+		must(c.T, c.running[name].Process.Kill())
+	}
+	for _, name := range names {
+		<-c.running[name].ended
+	}
+}
+
+func (c *consortium) loseDisks(names ...string) {
+	for _, name := range names {
+		must(c.T, os.RemoveAll(c.path(name, "data")))
+	}
+}
+
+// govern has east's last five founders approve a proposal, each on a copy of its own.
+func (c *consortium) govern(format string, args ...any) {
+	c.Helper()
+	dir := c.TempDir()
+	file := filepath.Join(dir, "proposal")
+	c.run("propose "+format+" --validator "+c.path("east6")+" --out "+file, args...)
+	var copies []string
+	for _, name := range seats("east")[limits.Faulty:] {
+		copies = append(copies, write(c.T, filepath.Join(dir, name), read(c.T, file)))
+		c.run("approve %s --validator %s", copies[len(copies)-1], c.path(name)).says("1 of the 5", name)
+	}
+	c.alice.try("enact %s %s", copies[1], strings.Join(copies[1:], " ")).exits(1).says("4 of the validators of east")
+	c.alice.run("enact %s", strings.Join(copies, " "))
+}
+
+func TestEachOperatorCanCheckTheGenesis(t *testing.T) {
+	c := found(t, genesis.DefaultEngine)
+	c.run("validator check %s", c.path("east3")).says("east3 has seat 3")
+	c.alice.run("genesis check").says("your key", "auditor: sees everything", "wallet version 1")
+	c.run("genesis assemble %s %s", c.path("shared/plan.toml"), c.path("again.pb"))
+	if read(t, c.path("again.pb")) != read(t, c.path("shared/genesis.pb")) {
+		t.Error("the same plan gave another genesis")
+	}
+
+	c.pass("east1/node.key", "east3/node.key")
+	c.try("validator check %s", c.path("east3")).exits(1).says("does not match")
+	write(t, c.path("east2/first.jsonl"), firstState("east")+`{"key":"east/wallet/of/me","value":9}`)
+	c.try("validator check %s", c.path("east2")).exits(1).says("state: ")
+	c.try("validator %s", c.path("east2")).exits(1).says("is not the first state")
+	must(t, os.Chmod(c.path("east4/node.key"), 0o640))
+	c.try("validator %s", c.path("east4")).exits(1).says("node_key: ")
+	c.pass("auditor/members/auditor.key", "alice/members/alice.key")
+	c.alice.try("genesis check").exits(1).says("gives alice another key")
+}
+
+func TestALedgerJoinsAndValidatorsChangeUnderLoad(t *testing.T) {
+	c := found(t, genesis.DefaultEngine)
+	c.start(seats("east")...)
+	c.auditor.awaitHealth()
+	c.alice.try("call %s", payWest).exits(3).says("west")
+
+	plan := write(t, c.path("shared/west.toml"), c.planLedger("west", genesis.DefaultEngine, "--ledger-genesis west.pb"))
+	c.run("genesis assemble --joining %s %s", plan, c.path("shared/west.pb"))
+	for _, name := range seats("west") {
+		c.pass("shared/genesis.pb", name+"/genesis.pb")
+		c.pass("shared/west.pb", name+"/west.pb")
+	}
+	c.pass("shared/west.pb", "auditor/ledgers/west.pb")
+	c.start(seats("west")...)
+	c.govern("ledger east %s", c.path("shared/west.pb"))
+	load := startLoad(t, c.path("alice"), "west", 5)
+	load.await(1)
+
+	for _, name := range seats("east") {
+		if code := c.running[name].stop(syscall.SIGTERM); code != 0 {
+			t.Fatalf("%s stopped with exit code %d", name, code)
+		}
+		c.start(name)
+		c.auditor.awaitHealth()
+		load.await(1)
+	}
+
+	c.initValidator("heir", "east", "")
+	c.pass("shared/genesis.pb", "heir/genesis.pb")
+	c.run("validator check %s", c.path("heir")).says("only take a seat by rotation")
+	c.govern("rotation east 0 %s", c.path("shared/heir.json"))
+	c.start("heir")
+	c.auditor.await(`"ledger":"east","epoch":1`, "health --json")
+	c.auditor.awaitHealth()
+	<-c.running["east0"].ended
+	if keys, _ := filepath.Glob(c.path("east0", "*.key")); len(keys) > 0 || !c.running["east0"].ProcessState.Success() {
+		t.Errorf("the leaver kept %v, and ended with %v", keys, c.running["east0"].ProcessState)
+	}
+	load.await(1)
+	load.audit(c.auditor, "west")
+}
+
+// TestLostDisksRunbook kills a ledger in mid-block, and follows the runbook for three disks lost and for six.
+func TestLostDisksRunbook(t *testing.T) {
+	for _, engine := range genesis.Engines {
+		t.Run(engine, func(t *testing.T) {
+			c, all := found(t, engine), seats("east")
+			c.start(all...)
+			load := startLoad(t, c.path("alice"), "east", 5)
+			restart := func() {
+				c.start(all[:limits.Quorum]...)
+				load.await(1)
+				c.start(all[limits.Quorum:]...)
+				c.auditor.awaitHealth()
+			}
+			load.await(1)
+			c.auditor.awaitHealth()
+			backup := c.path("backup.tar.gz")
+			c.try("validator backup %s %s", c.path("east0"), backup).exits(1).says("in use")
+
+			c.kill(all...)
+			c.loseDisks(all[4:]...)
+			restart()
+
+			c.kill(all...)
+			c.loseDisks(all[1:]...)
+			c.run("validator backup %s %s", c.path("east0"), backup)
+			c.try("validator restore %s %s", c.path("east0"), backup).exits(1).says("holds a state")
+			whole := read(t, backup)
+			c.try("validator restore %s %s", c.path("east1"), write(t, backup+"-cut", whole[:len(whole)-4])).exits(1).says("damaged")
+			for _, name := range all[1:limits.Quorum] {
+				c.run("validator restore %s %s", c.path(name), backup)
+			}
+			restart()
+			load.audit(c.auditor, "east")
+		})
+	}
+}
