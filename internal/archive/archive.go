@@ -54,11 +54,8 @@ type Archive struct {
 	next     uint64
 }
 
-// Open opens an archive that goes on after a height, and that keeps about limit bytes.
+// Open opens the archive in a folder. It goes on after a height, and keeps about limit bytes.
 func Open(dir string, height uint64, limit int64) (*Archive, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err

@@ -228,6 +228,15 @@ func (c *cluster) ready(validators ...*validator) {
 	}
 }
 
+// wantInstalls checks how many states a validator has imported or fetched since it started.
+func (c *cluster) wantInstalls(v *validator, count int) {
+	c.t.Helper()
+	want := fmt.Sprintf(`calltree_state_installs_total{ledger="main",validator=%q} %d`, v.Name, count)
+	if !strings.Contains(string(v.get("/metrics")), want) {
+		c.t.Fatal("the metrics lack", want)
+	}
+}
+
 // add commits one call, and checks that no earlier one was lost or repeated.
 func (c *cluster) add(padding int) {
 	c.t.Helper()

@@ -53,8 +53,12 @@ func openFolder(dir string) (*folder, error) {
 	if f.lock, err = vfs.Default.Lock(f.path(lockFile)); err != nil {
 		return nil, fmt.Errorf("%s is in use by another validator: %w", dir, err)
 	}
-	marker := os.WriteFile(f.path(formatPrefix+strconv.Itoa(format)), nil, 0o600)
-	if err := errors.Join(marker, os.MkdirAll(f.path(orderDir), 0o700), f.sync(), syncDir(filepath.Dir(dir))); err != nil {
+	err = errors.Join(
+		os.WriteFile(f.path(formatPrefix+strconv.Itoa(format)), nil, 0o600),
+		os.MkdirAll(f.path(orderDir), 0o700), os.MkdirAll(f.path(archiveDir), 0o700),
+		f.sync(), syncDir(filepath.Dir(dir)),
+	)
+	if err != nil {
 		f.close()
 		return nil, err
 	}

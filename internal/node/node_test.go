@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -46,9 +45,12 @@ func TestWipedPairRejoinsAfterPruningAndThenCarriesTheLedger(t *testing.T) {
 		for _, v := range wiped {
 			c.must(os.RemoveAll(v.Dir))
 		}
-		wiped[0].StateFile = ""
+		wiped[0].StateFile += ".deleted"
 		c.start(wiped...)
 		c.ready(wiped...)
+		// One imported the genesis first, and found that the blocks after it had gone.
+		c.wantInstalls(wiped[0], 1)
+		c.wantInstalls(wiped[1], 2)
 		c.add(0)
 		c.stop(c.seats[:2]...)
 		c.add(0)
@@ -73,9 +75,7 @@ func TestDamagedStateIsRebuilt(t *testing.T) {
 		}
 		c.start(victim)
 		c.add(0)
-		if !bytes.Contains(victim.get("/metrics"), []byte(`calltree_state_installs_total{ledger="main",validator="founder0"} 1`)) {
-			c.t.Fatal("the damaged state was not replaced")
-		}
+		c.wantInstalls(victim, 1)
 	})
 }
 

@@ -23,6 +23,9 @@ import (
 	"harbourline.example/calltree/internal/store"
 )
 
+// quickImportBytes is a first state that takes about as long to import as it takes to learn that there is no snapshot.
+const quickImportBytes = 128 << 20
+
 // replicate keeps a replica running, and finds it a new state whenever the one on disk will not do.
 func (n *node) replicate(ctx context.Context) error {
 	for ctx.Err() == nil {
@@ -54,12 +57,18 @@ func (n *node) advance(ctx context.Context) error {
 	return err
 }
 
-// begin gets a first state: from the genesis for a founder that has its file, and otherwise from the other validators.
+// begin gets a first state. A founder can import the genesis and replay from there, but asks for a snapshot first if the
+// file is large or gone.
 func (n *node) begin(ctx context.Context) error {
-	founder := n.Ledger.GetValidators().Seat(n.self[:]) >= 0
-	if !founder || len(n.Ledger.GetStateHash()) > 0 && n.StateFile == "" {
+	needsFile := len(n.Ledger.GetStateHash()) > 0
+	if founder := n.Ledger.GetValidators().Seat(n.self[:]) >= 0; !founder || needsFile && n.StateFile == "" {
 		n.Log.Info("waiting for a snapshot from the ledger's validators", "founder", founder, "state_file", n.StateFile)
 		return n.fetch(ctx, 0)
+	}
+	if file, err := os.Stat(n.StateFile); needsFile && (err != nil || file.Size() > quickImportBytes) {
+		if err := n.fetch(ctx, 0); !errors.Is(err, snapshot.ErrUnavailable) {
+			return err
+		}
 	}
 	return n.install(func(state *store.Store) (*nodepb.Checkpoint, error) {
 		return &nodepb.Checkpoint{Consortium: n.consortium, Ledger: n.ledgerName}, n.importState(ctx, state)

@@ -165,7 +165,7 @@ func (r *replica) run(stop context.CancelCauseFunc) {
 	r.Log.Info("starting", "height", view.Height, "epoch", view.Validators.GetEpoch(), "seat", view.Validators.Seat(r.self[:]))
 	var parts errgroup.Group
 	for _, part := range []func(context.Context) error{
-		r.engine.Run, r.intake.Run, r.relay.Run, r.snapshots.Run, r.publish, r.persist, r.watchEpoch,
+		r.engine.Run, r.intake.Run, r.relay.Run, r.publish, r.persist, r.watchEpoch,
 	} {
 		parts.Go(func() error {
 			stop(part(r.ctx))

@@ -17,6 +17,9 @@ const (
 	// queueBytes bounds what one submitter has queued through one validator, and originBytes what all of them have.
 	queueBytes  = 2 << 20
 	originBytes = 8 << 20
+	// A query costs little to send and much to answer, so one submitter has less room for them, in a queue and in a block.
+	queryQueueBytes = 256 << 10
+	queryBlockBytes = 64 << 10
 	// itemOverhead is charged for each request on top of its bytes.
 	itemOverhead = 256
 	// rememberedRequests is how many delivered requests are recognised, at least, when a peer forwards one late.
@@ -129,7 +132,7 @@ func (p *Pool) Add(now time.Time, origin Origin, request Request) bool {
 	added := &item{Request: request, origin: origin, wait: Wait{now, p.height}}
 	lane := lane{request.Kind, request.Submitter}
 	q := p.lanes[lane]
-	if p.bytes[origin]+added.cost() > originBytes || q != nil && q.bytes[origin]+added.cost() > p.share() {
+	if p.bytes[origin]+added.cost() > originBytes || q != nil && q.bytes[origin]+added.cost() > p.share(request.Kind) {
 		return false
 	}
 	if q == nil {
@@ -146,8 +149,12 @@ func (p *Pool) Add(now time.Time, origin Origin, request Request) bool {
 }
 
 // share leaves room for as many queues again as there are now.
-func (p *Pool) share() int {
-	return min(queueBytes, originBytes/(2*len(p.queues)))
+func (p *Pool) share(kind Kind) int {
+	share := min(queueBytes, originBytes/(2*len(p.queues)))
+	if kind == Query {
+		return min(share, queryQueueBytes)
+	}
+	return share
 }
 
 // Unproposed reports whether Propose would return anything, given room.
@@ -158,16 +165,20 @@ func (p *Pool) Unproposed() bool {
 // Propose takes requests from the queues in turn, up to a count and a size. They are not proposed again until Reoffer.
 func (p *Pool) Propose(count, bytes int) []Request {
 	var requests []Request
+	queried := map[*queue]int{}
 	for empty := 0; empty < len(p.queues) && len(requests) < count; p.turn++ {
 		p.turn %= len(p.queues)
 		q := p.queues[p.turn]
 		next := q.peek()
-		if next == nil {
+		if next == nil || q.kind == Query && queried[q] >= queryBlockBytes {
 			empty++
 			continue
 		}
 		if bytes -= next.cost(); bytes < 0 {
 			break
+		}
+		if q.kind == Query {
+			queried[q] += next.cost()
 		}
 		requests = append(requests, next.Request)
 		q.next++

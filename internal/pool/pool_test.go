@@ -94,6 +94,16 @@ func TestFloodsLeaveRoomForOthers(t *testing.T) {
 	}
 }
 
+func TestOneSubmittersQueriesFillOnlyPartOfABlock(t *testing.T) {
+	p := pool.New(0)
+	for n := 0; p.Add(start, pool.Client, pool.Request{Kind: pool.Query, Submitter: "a", Raw: fmt.Appendf(nil, "%10000d", n)}); {
+		n++
+	}
+	if proposed := len(p.Propose(plenty, plenty)); proposed == 0 || proposed > p.Len()/3 || !p.Unproposed() {
+		t.Fatalf("%d of %d proposed at once", proposed, p.Len())
+	}
+}
+
 func TestMemoryIsBoundedHoweverManySubmit(t *testing.T) {
 	p, total := pool.New(0), 0
 	for n := range 2000 {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -38,14 +39,34 @@ var ErrUnavailable = errors.New("too few validators offer a snapshot")
 // Fetcher gets checkpoints from the other validators.
 type Fetcher struct {
 	Config
-	inbox
+	// inbox has no buffer, so each peer waits its turn, and holds one message at most.
+	inbox chan message
+	// finished is closed while no fetch is under way.
+	finished   atomic.Pointer[chan struct{}]
 	validators func() *wire.ValidatorSet
 	patience   time.Duration
 }
 
 // NewFetcher returns a Fetcher that believes three of the newest validators that it knows.
 func NewFetcher(config Config, validators func() *wire.ValidatorSet) *Fetcher {
-	return &Fetcher{Config: config, inbox: make(inbox, queuedMessages), validators: validators, patience: vouchPatience}
+	return &Fetcher{Config: config, inbox: make(chan message), validators: validators, patience: vouchPatience}
+}
+
+type message struct {
+	from order.NodeKey
+	*nodepb.Transfer
+}
+
+// Receive takes a message from a validator of this ledger, which may be lying. During a fetch it waits to be heard.
+func (f *Fetcher) Receive(from order.NodeKey, encoded []byte) {
+	finished, transfer := f.finished.Load(), &nodepb.Transfer{}
+	if finished == nil || proto.Unmarshal(encoded, transfer) != nil {
+		return
+	}
+	select {
+	case f.inbox <- message{from, transfer}:
+	case <-*finished:
+	}
 }
 
 // offer is a checkpoint that enough validators have vouched for.
@@ -56,6 +77,9 @@ type offer struct {
 
 // Fetch fills an empty store with a checkpoint at or above a height, and returns the record to commit with it.
 func (f *Fetcher) Fetch(ctx context.Context, atLeast uint64, state *store.Store) (*nodepb.Checkpoint, error) {
+	finished := make(chan struct{})
+	f.finished.Store(&finished)
+	defer close(finished)
 	o, err := f.agree(ctx, max(atLeast, 1))
 	if err != nil {
 		return nil, err

@@ -24,10 +24,14 @@ const (
 	restPerRead = 2
 )
 
+const requestBytes = 64
+
 // Server offers a validator's checkpoints to the others.
 type Server struct {
 	Config
-	inbox
+	// ctx ends with Close.
+	ctx     context.Context
+	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
 	mu   sync.Mutex
@@ -36,10 +40,8 @@ type Server struct {
 }
 
 type checkpoint struct {
-	height uint64
-	state  *store.Snapshot
-	// users is how many goroutines are reading the state.
-	users      int
+	height     uint64
+	state      *store.Snapshot
 	describing bool
 	*description
 }
@@ -59,7 +61,8 @@ type pin struct {
 
 // NewServer returns a server with no checkpoint.
 func NewServer(config Config) *Server {
-	return &Server{Config: config, inbox: make(inbox, queuedMessages), pins: map[order.NodeKey]*pin{}}
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Server{Config: config, ctx: ctx, cancel: cancel, pins: map[order.NodeKey]*pin{}}
 }
 
 // Add takes over the newest checkpoint. It returns the height of the oldest one that is still offered.
@@ -76,7 +79,7 @@ func (s *Server) Add(height uint64, state *store.Snapshot) (oldest uint64) {
 		}
 	}
 	s.held = slices.DeleteFunc(s.held, func(c *checkpoint) bool {
-		unwanted := c.users == 0 && !slices.Contains(wanted, c)
+		unwanted := !c.describing && !slices.Contains(wanted, c)
 		if unwanted {
 			c.state.Close()
 		}
@@ -85,36 +88,39 @@ func (s *Server) Add(height uint64, state *store.Snapshot) (oldest uint64) {
 	return s.held[0].height
 }
 
-// Run answers requests until the context ends.
-func (s *Server) Run(ctx context.Context) error {
-	defer s.workers.Wait()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case request := <-s.inbox:
-			switch step := request.GetStep().(type) {
-			case *nodepb.Transfer_List:
-				s.list(request.from)
-			case *nodepb.Transfer_Pin:
-				s.pin(ctx, request.from, step.Pin)
-			case *nodepb.Transfer_Fetch:
-				s.fetch(request.from, step.Fetch)
-			}
-		}
+// Receive answers a validator of this ledger, which may be lying. It may take as long as reading one part does.
+func (s *Server) Receive(from order.NodeKey, message []byte) {
+	var request nodepb.Transfer
+	if len(message) > requestBytes || proto.Unmarshal(message, &request) != nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return
+	}
+	switch step := request.GetStep().(type) {
+	case *nodepb.Transfer_List:
+		s.list(from)
+	case *nodepb.Transfer_Pin:
+		s.pin(from, step.Pin)
+	case *nodepb.Transfer_Fetch:
+		s.fetch(from, step.Fetch)
 	}
 }
 
-// Close releases the checkpoints, after Run has returned.
+// Close releases the checkpoints.
 func (s *Server) Close() {
+	s.mu.Lock()
+	s.cancel()
+	s.mu.Unlock()
+	s.workers.Wait()
 	for _, c := range s.held {
 		c.state.Close()
 	}
 }
 
 func (s *Server) list(to order.NodeKey) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	held := &nodepb.Held{}
 	for _, c := range s.held {
 		held.Heights = append(held.Heights, c.height)
@@ -122,9 +128,7 @@ func (s *Server) list(to order.NodeKey) {
 	s.send(to, &nodepb.Transfer{Step: &nodepb.Transfer_Held{Held: held}})
 }
 
-func (s *Server) pin(ctx context.Context, peer order.NodeKey, height uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (s *Server) pin(peer order.NodeKey, height uint64) {
 	p := s.pins[peer]
 	if p == nil || p.height != height {
 		newest := s.held[max(0, len(s.held)-heldCheckpoints):]
@@ -141,21 +145,19 @@ func (s *Server) pin(ctx context.Context, peer order.NodeKey, height uint64) {
 		s.send(peer, &nodepb.Transfer{Step: &nodepb.Transfer_Vouch{Vouch: p.vouch}})
 	} else if !p.describing {
 		p.describing = true
-		p.users++
 		s.workers.Go(func() {
-			described, err := s.describe(ctx, p.checkpoint)
-			if err != nil && ctx.Err() == nil {
+			described, err := s.describe(p.checkpoint)
+			if err != nil && s.ctx.Err() == nil {
 				s.Log.Warn("cannot offer a snapshot", "height", height, "error", err)
 			}
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			p.description, p.describing = described, false
-			p.users--
 		})
 	}
 }
 
-func (s *Server) describe(ctx context.Context, c *checkpoint) (*description, error) {
+func (s *Server) describe(c *checkpoint) (*description, error) {
 	began := time.Now()
 	encoded, err := c.state.Record()
 	if err != nil {
@@ -170,7 +172,7 @@ func (s *Server) describe(ctx context.Context, c *checkpoint) (*description, err
 	for _, part := range d.saved {
 		manifest.Parts = append(manifest.Parts, hashPart(part)...)
 	}
-	for after := ""; ctx.Err() == nil; {
+	for after := ""; s.ctx.Err() == nil; {
 		part, last, err := readPart(c.state, after)
 		if err != nil {
 			return nil, err
@@ -183,7 +185,7 @@ func (s *Server) describe(ctx context.Context, c *checkpoint) (*description, err
 		manifest.Parts = append(manifest.Parts, hashPart(part)...)
 		d.after, after = append(d.after, after), last
 	}
-	return nil, ctx.Err()
+	return nil, s.ctx.Err()
 }
 
 func (s *Server) vouch(manifest *nodepb.Manifest) (*nodepb.Vouch, error) {
@@ -196,8 +198,6 @@ func (s *Server) vouch(manifest *nodepb.Manifest) (*nodepb.Vouch, error) {
 }
 
 func (s *Server) fetch(peer order.NodeKey, wanted *nodepb.Part) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	p := s.pins[peer]
 	if p == nil || p.height != wanted.GetHeight() || p.description == nil {
 		return

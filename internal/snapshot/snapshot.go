@@ -29,8 +29,6 @@ const (
 	partsInFlight = 8
 	// heldCheckpoints is how many of the newest checkpoints can be pinned.
 	heldCheckpoints = 3
-	// queuedMessages wait to be handled. Past that they are dropped, and their sender asks again.
-	queuedMessages = 4 * partsInFlight
 )
 
 // Config is what both ends of a transfer need.
@@ -50,26 +48,6 @@ func Digest(consortium []byte, ledger string, manifest []byte) identity.Digest {
 func (c *Config) send(to order.NodeKey, transfer *nodepb.Transfer) {
 	message, _ := proto.Marshal(transfer) // It has no strings, which alone can make this fail.
 	c.Network.Send(to, message)
-}
-
-type message struct {
-	from order.NodeKey
-	*nodepb.Transfer
-}
-
-// inbox is the queue between the network and one end of a transfer.
-type inbox chan message
-
-// Receive takes a message from a validator of this ledger, which may be lying. It does not block.
-func (in inbox) Receive(from order.NodeKey, encoded []byte) {
-	transfer := &nodepb.Transfer{}
-	if proto.Unmarshal(encoded, transfer) != nil || len(transfer.GetHeld().GetHeights()) > listedHeights {
-		return
-	}
-	select {
-	case in <- message{from, transfer}:
-	default:
-	}
 }
 
 // readPart encodes the run of keys that follows a key, and returns the last one. At the end the part is empty.

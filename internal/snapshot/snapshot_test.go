@@ -67,7 +67,7 @@ func (l link) Send(to order.NodeKey, message []byte) {
 		message = l.tamper(message)
 	}
 	if node, ok := l.nodes.Load(to); ok {
-		node.(receiver).Receive(l.from, message)
+		go node.(receiver).Receive(l.from, message)
 	}
 }
 
@@ -95,12 +95,7 @@ func (l *ledger) serve(seat int, at uint64, state string, tamper func([]byte) []
 	server := snapshot.NewServer(l.config(seat, tamper))
 	server.Add(at, s.Snapshot())
 	l.nodes.Store(key(seat), server)
-	var running sync.WaitGroup
-	running.Go(func() { _ = server.Run(l.t.Context()) })
-	l.t.Cleanup(func() {
-		running.Wait()
-		server.Close()
-	})
+	l.t.Cleanup(server.Close)
 	return server, s
 }
 
@@ -183,10 +178,13 @@ func FuzzReceive(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message []byte) {
 		fetcher := l.fetcher()
 		server.Receive(key(2), message)
-		fetcher.Receive(key(2), message)
-		fetcher.Receive(key(3), message)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Millisecond)
 		defer cancel()
+		go func() {
+			for seat := 0; ctx.Err() == nil; seat++ {
+				fetcher.Receive(key(2+seat%2), message)
+			}
+		}()
 		if _, err := fetcher.Fetch(ctx, 0, state); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatalf("two validators' bytes gave %v", err)
 		}

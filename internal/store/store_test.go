@@ -24,14 +24,14 @@ func options(dir string, fs vfs.FS) store.Options {
 	return store.Options{Dir: dir, FS: fs, Log: slog.New(slog.DiscardHandler), Failed: func(error) {}}
 }
 
-func open(t *testing.T, options store.Options) *store.Store {
+func open(t testing.TB, options store.Options) *store.Store {
 	t.Helper()
 	s, err := store.Open(options)
 	must(t, err)
 	return s
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
