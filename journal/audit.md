@@ -1,0 +1,44 @@
+# An audit that streams
+
+## The problem
+
+The scenario's `check.py` holds a whole run in memory. On the baseline run (180,868 deals) it peaked at 1,529 MB, which
+would be 45 GB for the 30-minute run at 3,000 deals a second. It also knows only one region. The audit inside `bench` has
+to find the same things in far less.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Check only the sums: money is conserved, and the final state matches | Not built. It misses stale reads, groundless rejections, a passing overdraft and a broken serial order, which are the faults that locks and leases can have |
+| Audit live, as answers arrive | Not built. It takes CPU from the run that it measures, and cannot merge several drivers |
+| The batch algorithm with compact records | Not built. Memory still grows with the history, and so does every sort |
+| Rounds behind a moving horizon, over the recorded history | Chosen |
+
+No commit takes effect before it is sent, so what was saved before the oldest unanswered line can be judged for good.
+One horizon is not enough: a commit's times are narrowed by its neighbours in the serial order, whose own reads must have
+been replayed first. Hence three, each derived from the last. `internal/audit/audit.go` has the argument.
+
+What has been judged is folded into one value for each key, under a 64-bit fingerprint of the key. Missing keys in the
+final state are found by a count and a sum of fingerprints, so the audit says which ledger lacks a key but not which key.
+
+## Does it catch what `check.py` catches?
+
+1,400 mutants were made from three real runs (`contention`, `hot-row`, `hot-dry`), each with one random change: a result,
+a rejection's code, an outcome, a dropped line, a commit or a read moved in time, a read's value, an argument, a first
+balance, or a key of the final state. Both checkers judged each one.
+
+| answers between rounds | both found it wrong | both passed it | they disagreed | same kinds of violation |
+| --- | --- | --- | --- | --- |
+| 4,000 (one round) | 922 | 478 | 0 | 922 |
+| 20 | 922 | 478 | 0 | 908 |
+
+The mutants that both passed are changes that leave a legal history, such as a commit moved within its window. With
+small rounds, 14 mutants were reported under other kinds. `TestEveryPlantedFaultIsCaught` keeps at least one planted
+fault for every kind that `check.py` has, at three sizes of round.
+
+## Cost
+
+On the baseline run, on a machine with a load average near 90: `check.py` 23 s of CPU and 1,529 MB, the audit 12 s and
+255 MB. Going from rounds of 20,000 answers to 4,000 changed neither figure, which was a wrong guess: the profile is
+flat, over JSON, maps and the collector.
