@@ -1,0 +1,51 @@
+# Certificates after a restart, snapshots and pruning
+
+## Certifying blocks that are replayed
+
+Shares of a header are sent once, when a block is executed. A validator that replays blocks gets none, yet its archive
+needs a certificate for each, or events would have gaps. And when a whole ledger dies, the last certificates may exist
+nowhere, though the blocks are safe in the log.
+
+| option | why not |
+| --- | --- |
+| sync each certificate | one more sync in every block's path, to save something that can be made again |
+| certify only the tip | a later header covers streams, but not an earlier block's outcomes |
+| resend shares on every reconnection | does not help a validator that is a thousand blocks behind |
+
+Execution is deterministic, so signing a replayed header is signing the same bytes again. A validator therefore signs all
+that it executes, and one request, "from this height", is answered with certificates where the peer has them and with its
+own shares where it has not. The same request covers lost messages.
+
+A checkpoint waits for its certificate and for the archive's sync. That gave two things for free: the archive needs no
+repair after a crash, since a restart begins a new segment at the checkpoint, and a validator that diverged restarts from
+a good state once its binary is fixed.
+
+## Snapshots
+
+The state digest is a running hash of writes, so it cannot check a copy of the state.
+
+| option | cost | |
+| --- | --- | --- |
+| a Merkle tree or a set hash over the state | hashing on every write, for ever | not built |
+| hash every checkpoint | a full scan every 4 s | not built |
+| one hash, on demand | a liar wastes a whole download before it is caught | not built |
+| a list of part hashes, on demand | a scan on each validator when someone asks | chosen |
+
+The ordering interface first had an "anchor": engine data that travels with a snapshot, with a proof that could differ
+between validators. Both engines turned out to need none. Worse, the proof came from one voucher, unsigned, and Simplex
+refused a non-empty one at every start, so one liar could have stopped a rebuilt validator for good. We removed it.
+
+Weak spot: a voucher that sends each part just inside the timeout slows a download to about 2 MiB/s.
+
+## How many blocks to keep
+
+Replaying costs about as much as the blocks weigh, and a snapshot as much as the state does. So a validator keeps as many
+bytes of blocks as it has of state, and at least 64 MiB. A fixed time would have been too much for a small, busy ledger,
+and too little for one with 100 million records.
+
+## Retiring
+
+A leaver must not erase its keys while it may be needed: with two validators down, its share is the fifth on the handover,
+and if all restart before that certificate is in the log it must sign again. So the mesh stays in the old epoch until the
+handover is sealed, and shows only sealed handovers. One rule then serves both the live leaver and one that was dead at the
+time: retire when a proven later set lacks this key.
