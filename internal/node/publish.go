@@ -10,8 +10,9 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// blockOverhead is roughly what an engine's log spends on a block besides its payload.
-const blockOverhead = 2 << 10
+// blockOverhead is what a block counts for besides its payload. An engine indexes its blocks in memory, so this is high
+// enough that a log of tiny blocks does not have millions.
+const blockOverhead = 16 << 10
 
 // checkpoint goes to disk only once its block is certified, so a state that has diverged is never saved.
 type checkpoint struct {

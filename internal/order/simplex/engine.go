@@ -49,7 +49,7 @@ func New(config order.Config) (order.Engine, error) {
 	if len(self) != len(order.NodeKey{}) {
 		return nil, errors.New("a validator's node key must be Ed25519")
 	}
-	log, err := blocklog.Open(vfs.Default, config.Dir, fileBytes)
+	log, err := blocklog.Open(blocklog.Config{FS: vfs.Default, Dir: config.Dir, FileBytes: fileBytes, Checkpoint: config.Height})
 	if err != nil {
 		return nil, err
 	}

@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,93 +24,34 @@ type file struct {
 }
 
 func (l *Log) path(number uint64) string {
-	return l.fs.PathJoin(l.dir, fmt.Sprintf("%012d%s", number, suffix))
-}
-
-// load replays the folder's files, oldest first.
-func (l *Log) load() error {
-	if err := l.fs.MkdirAll(l.dir, 0o700); err != nil {
-		return err
-	}
-	if err := l.syncFolder(l.fs.PathDir(l.dir)); err != nil {
-		return err
-	}
-	names, err := l.fs.List(l.dir)
-	if err != nil {
-		return err
-	}
-	slices.Sort(names)
-	for _, name := range names {
-		number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64)
-		if err != nil || !strings.HasSuffix(name, suffix) {
-			continue
-		}
-		handle, err := l.fs.OpenReadWrite(l.path(number), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		l.files = append(l.files, &file{File: handle, number: number})
-		if err := l.replay(l.newest()); err != nil {
-			return fmt.Errorf("%s: %w", l.path(number), err)
-		}
-	}
-	if len(l.files) == 0 {
-		return nil
-	}
-	// What a killed process wrote can be read back without having reached the disk.
-	return l.newest().SyncData()
-}
-
-// replay takes in every record of a file that is whole. A bad record at the end is a torn write, and was never relied on.
-func (l *Log) replay(f *file) error {
-	bad := 0
-	for offset := int64(0); ; {
-		record, next, err := l.reader.read(f, offset)
-		switch {
-		case errors.Is(err, io.EOF):
-			return nil
-		case errors.Is(err, errBadHead):
-			l.damaged += bad + 1
-			return nil
-		case errors.Is(err, errBadRecord):
-			bad++
-		case err != nil:
-			return err
-		case record.GetVersion() > limits.Version:
-			return fmt.Errorf("its format is version %d, and this program reads up to %d", record.GetVersion(), limits.Version)
-		default:
-			l.damaged, bad = l.damaged+bad, 0
-			l.index(record, f, offset)
-		}
-		offset = next
-	}
+	return l.FS.PathJoin(l.Dir, fmt.Sprintf("%012d%s", number, suffix))
 }
 
 // startFile begins a new file. It repeats the pledge, so that any older file can be deleted.
 func (l *Log) startFile() {
-	number := uint64(1)
-	if len(l.files) > 0 {
-		number = l.newest().number + 1
+	number, preface := uint64(1), &simplexpb.Preface{Version: limits.Version}
+	for _, f := range l.files {
+		number, preface.EarlierTop = f.number+1, max(preface.EarlierTop, f.top)
 	}
 	if l.Sync() != nil {
 		return
 	}
-	handle, err := l.fs.Create(l.path(number), vfs.WriteCategoryUnspecified)
+	handle, err := l.FS.Create(l.path(number), vfs.WriteCategoryUnspecified)
 	if l.err = err; err != nil {
 		return
 	}
 	l.files = append(l.files, &file{File: handle, number: number})
-	l.write(&simplexpb.Record{Entry: &simplexpb.Record_Version{Version: limits.Version}})
+	l.write(&simplexpb.Record{Entry: &simplexpb.Record_Preface{Preface: preface}})
 	if l.pledge != nil {
 		l.write(&simplexpb.Record{Entry: &simplexpb.Record_Pledge{Pledge: l.pledge}})
 	}
 	if l.Sync() == nil {
-		l.err = l.syncFolder(l.dir)
+		l.err = l.syncFolder(l.Dir)
 	}
 }
 
 func (l *Log) append(record *simplexpb.Record) {
-	if l.newest().size >= l.fileBytes {
+	if l.newest().size >= l.FileBytes {
 		l.startFile()
 	}
 	l.write(record)
@@ -158,7 +96,7 @@ func (l *Log) SyncBlocks() error {
 }
 
 func (l *Log) syncFolder(path string) error {
-	folder, err := l.fs.OpenDir(path)
+	folder, err := l.FS.OpenDir(path)
 	if err != nil {
 		return err
 	}
@@ -172,9 +110,13 @@ func (l *Log) deleteFiles() {
 		if l.err != nil || f == newest || f.top >= l.floor {
 			return false
 		}
-		l.err = cmp.Or(f.Close(), l.fs.Remove(l.path(f.number)))
+		l.err = l.deleteFile(f)
 		return true
 	})
+}
+
+func (l *Log) deleteFile(f *file) error {
+	return cmp.Or(f.Close(), l.FS.Remove(l.path(f.number)))
 }
 
 // Close syncs the log and closes its files.

@@ -29,28 +29,47 @@ type Position struct {
 // Final is what is known of the final block at a position.
 type Final struct {
 	Hash Hash
-	// Certificate is nil if the block is final only through a descendant.
-	Certificate *simplexpb.Certificate
+	// finalization is where the block's own certificate is. It has none if it is final only through a descendant.
+	finalization place
+}
+
+// Certified reports whether the block has a finalization of its own.
+func (f Final) Certified() bool {
+	return f.finalization.file != nil
+}
+
+// place is where a record is.
+type place struct {
+	file   *file
+	offset int64
 }
 
 // stored is where a block is, and enough of it to follow the chain without reading it.
 type stored struct {
 	Position
-	parent []byte
+	place
+	// parent is zero for an epoch's first block.
+	parent Hash
 	size   int
-	file   *file
-	offset int64
+}
+
+// Config says where a log is.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	// FileBytes is the size past which a new file is started.
+	FileBytes int64
+	// Checkpoint is the height of the application's state on disk. Open may drop blocks that are far below it.
+	Checkpoint uint64
 }
 
 // Log is not safe for concurrent use. Once a write has failed, nothing more is written.
 type Log struct {
-	fs        vfs.FS
-	dir       string
-	fileBytes int64
-	files     []*file
-	frame     []byte
-	reader    frameReader
-	damaged   int
+	Config
+	files   []*file
+	frame   []byte
+	reader  frameReader
+	damaged int
 
 	unsynced, unsyncedBlocks bool
 	err                      error
@@ -65,13 +84,10 @@ type Log struct {
 	recent []*simplexpb.StoredBlock
 }
 
-// Open reads the log in a folder, or begins one. A new file is started whenever one passes fileBytes.
-func Open(fs vfs.FS, dir string, fileBytes int64) (*Log, error) {
-	l := &Log{
-		fs: fs, dir: dir, fileBytes: fileBytes,
-		blocks: map[Hash]stored{}, finals: map[Position]Final{}, gaps: map[Position]struct{}{},
-	}
-	l.err = l.load()
+// Open reads the log in a folder, or begins one.
+func Open(config Config) (*Log, error) {
+	l := &Log{Config: config, blocks: map[Hash]stored{}, finals: map[Position]Final{}, gaps: map[Position]struct{}{}}
+	l.err = l.recover()
 	if l.startFile(); l.err != nil {
 		return nil, fmt.Errorf("opening the block log: %w", l.Close())
 	}
@@ -149,15 +165,24 @@ func (l *Log) Final(at Position) (Final, bool) {
 	return final, found
 }
 
+// Finalization returns a final block's own certificate, or nil if it has none that can be read.
+func (l *Log) Finalization(final Final) *simplexpb.Certificate {
+	if !final.Certified() {
+		return nil
+	}
+	record, _, _ := l.reader.read(final.finalization.file, final.finalization.offset)
+	return record.GetFinalization()
+}
+
 // Latest returns an epoch's highest finalization, or nil.
 func (l *Log) Latest(epoch uint64) *simplexpb.Certificate {
-	var latest *simplexpb.Certificate
-	for at, final := range l.finals {
-		if at.Epoch == epoch && final.Certificate != nil && at.Height > latest.GetStatement().GetHeight() {
-			latest = final.Certificate
+	latest := Position{Epoch: epoch}
+	for at := range l.finals {
+		if at.Epoch == epoch {
+			latest.Height = max(latest.Height, at.Height)
 		}
 	}
-	return latest
+	return l.Finalization(l.finals[latest])
 }
 
 // Gap returns the lowest height, from a position upwards, whose final block is known only by its hash, or else 0.
@@ -190,13 +215,13 @@ func (l *Log) index(record *simplexpb.Record, f *file, offset int64) {
 	case *simplexpb.Record_Block:
 		block := entry.Block.GetBlock()
 		at := Position{block.GetEpoch(), block.GetHeight()}
-		l.blocks[toHash(entry.Block.Hash)] = stored{at, block.GetParent(), len(block.GetPayload()), f, offset}
+		l.blocks[toHash(entry.Block.Hash)] = stored{at, place{f, offset}, toHash(block.GetParent()), len(block.GetPayload())}
 		f.top = max(f.top, at.Height)
 		l.descend(at)
 	case *simplexpb.Record_Finalization:
 		statement := entry.Finalization.GetStatement()
 		at := Position{statement.GetEpoch(), statement.GetHeight()}
-		l.finals[at] = Final{toHash(statement.GetHash()), entry.Finalization}
+		l.finals[at] = Final{toHash(statement.GetHash()), place{f, offset}}
 		f.top = max(f.top, at.Height)
 		l.descend(at)
 	}
@@ -213,10 +238,10 @@ func (l *Log) descend(at Position) {
 		}
 		delete(l.gaps, at)
 		at.Height--
-		if _, known := l.finals[at]; known || len(block.parent) == 0 || at.Height < l.floor {
+		if _, known := l.finals[at]; known || block.parent == (Hash{}) || at.Height < l.floor {
 			return
 		}
-		final = Final{Hash: toHash(block.parent)}
+		final = Final{Hash: block.parent}
 		l.finals[at] = final
 	}
 }

@@ -48,13 +48,13 @@ func reopen(t testing.TB, l *Log) *Log {
 	if err := l.Close(); err != nil {
 		t.Fatal(err)
 	}
-	return must(Open(l.fs, l.dir, l.fileBytes))
+	return must(Open(l.Config))
 }
 
 // sample returns a file with three blocks, each followed by a pledge, and where each pledge ends.
 func sample() (file []byte, ends []int) {
 	fs := vfs.NewMem()
-	l := must(Open(fs, "log", 1<<20))
+	l := must(Open(Config{FS: fs, Dir: "log", FileBytes: 1 << 20}))
 	for height := uint64(1); height <= 3; height++ {
 		l.Add(hashAt(height), blockAt(height))
 		l.SetPledge(&simplexpb.Pledge{Voted: height})
@@ -67,7 +67,7 @@ func openWith(file []byte) (*Log, error) {
 	fs := vfs.NewMem()
 	must(0, fs.MkdirAll("log", 0o700))
 	must(must(fs.Create(firstFile, vfs.WriteCategoryUnspecified)).Write(slices.Clone(file)))
-	return Open(fs, "log", 1<<20)
+	return Open(Config{FS: fs, Dir: "log", FileBytes: 1 << 20})
 }
 
 // held counts the sample's blocks that a log has, and fails if any has changed.
@@ -120,7 +120,8 @@ func TestDamagedBlockCostsOnlyThatBlock(t *testing.T) {
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
-	file := must(appendFrame(nil, &simplexpb.Record{Entry: &simplexpb.Record_Version{Version: limits.Version + 1}}))
+	preface := &simplexpb.Preface{Version: limits.Version + 1}
+	file := must(appendFrame(nil, &simplexpb.Record{Entry: &simplexpb.Record_Preface{Preface: preface}}))
 	if _, err := openWith(file); err == nil || !strings.Contains(err.Error(), "its format is version 2") {
 		t.Errorf("got %v", err)
 	}
@@ -128,7 +129,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 
 func TestOrderOfRecordsDoesNotMatter(t *testing.T) {
 	for seed := range uint64(100) {
-		l := must(Open(vfs.NewMem(), "log", 200))
+		l := must(Open(Config{FS: vfs.NewMem(), Dir: "log", FileBytes: 200}))
 		for _, record := range rand.New(rand.NewPCG(seed, 0)).Perm(12) {
 			switch height := uint64(record + 1); height {
 			case 11:
@@ -155,7 +156,7 @@ func TestOrderOfRecordsDoesNotMatter(t *testing.T) {
 
 func TestPruningBoundsTheFolderAndKeepsThePledge(t *testing.T) {
 	fs := vfs.NewMem()
-	l := must(Open(fs, "log", 1000))
+	l := must(Open(Config{FS: fs, Dir: "log", FileBytes: 1000}))
 	l.SetPledge(&simplexpb.Pledge{Voted: 7})
 	for height := uint64(1); height <= 500; height++ {
 		l.Add(hashAt(height), blockAt(height))
@@ -170,9 +171,29 @@ func TestPruningBoundsTheFolderAndKeepsThePledge(t *testing.T) {
 	}
 }
 
+func TestRestartReadsBackToTheCheckpointAndLittleFurther(t *testing.T) {
+	const blocks = 1000
+	for checkpoint, lowest := range map[uint64][2]uint64{0: {1, 1}, 300: {290, 300}, blocks: {850, 950}} {
+		l := must(Open(Config{FS: vfs.NewMem(), Dir: "log", FileBytes: 500}))
+		l.SetPledge(&simplexpb.Pledge{Voted: 7})
+		for height := uint64(1); height <= blocks; height++ {
+			l.Add(hashAt(height), blockAt(height))
+		}
+		l.Checkpoint = checkpoint
+		l = reopen(t, l)
+		first := uint64(blocks - len(l.blocks) + 1)
+		if first < lowest[0] || first > lowest[1] || !l.Has(hashAt(first)) || l.Pledge().GetVoted() != 7 {
+			t.Errorf("with a checkpoint at %d, the log starts at %d, with pledge %v", checkpoint, first, l.Pledge())
+		}
+		if files := must(l.FS.List("log")); len(files) != len(l.files) {
+			t.Errorf("%d files are left, and %d in use", len(files), len(l.files))
+		}
+	}
+}
+
 func TestFailedSyncIsNeverForgotten(t *testing.T) {
 	toggle := &errorfs.Toggle{Injector: errorfs.ErrInjected}
-	l := must(Open(errorfs.Wrap(vfs.NewMem(), toggle), "log", 1<<20))
+	l := must(Open(Config{FS: errorfs.Wrap(vfs.NewMem(), toggle), Dir: "log", FileBytes: 1 << 20}))
 	l.SetPledge(&simplexpb.Pledge{Voted: 1})
 	toggle.On()
 	first := l.Sync()

@@ -88,6 +88,16 @@ func TestSlowLinksSettleOnOneLeader(t *testing.T) {
 	}
 }
 
+func TestSlowLinksFallSilent(t *testing.T) {
+	for delay := 20 * time.Millisecond; delay < time.Second; delay += delay / 2 {
+		play(t, settledWorld(1), func(w *world) {
+			w.delay = delay
+			w.order()
+			w.awaitSilence()
+		})
+	}
+}
+
 func TestSlowExecutionDeposesNobody(t *testing.T) {
 	play(t, settledWorld(1), func(w *world) {
 		w.load()
@@ -124,78 +134,6 @@ func TestStreamOfComplaintsDoesNotStopTheLedger(t *testing.T) {
 		})
 		for range 20 {
 			w.order()
-		}
-	})
-}
-
-func TestRestartedLeaderKeepsLeading(t *testing.T) {
-	play(t, settledWorld(1), func(w *world) {
-		w.seats[0].kill()
-		w.seats[0].start()
-		w.run(time.Second)
-		if r := w.seats[0].replica; r.term != 0 || !r.maySign(r.slot()) || r.rejoin.resumed {
-			t.Errorf("term %d, %+v", r.term, r.rejoin)
-		}
-	})
-}
-
-func TestWipedValidatorAbstainsThroughTwoSlots(t *testing.T) {
-	play(t, settledWorld(1), func(w *world) {
-		n, tip := w.seats[3], w.seats[3].replica.finalized.slot
-		w.forget(n)
-		n.kill()
-		n.disk = newDisk()
-		n.start()
-		w.run(time.Second)
-		w.order()
-		if first := w.votes[n][0]; first.slot != tip+3 {
-			t.Errorf("with the tip at slot %d, its first vote was in slot %d", tip, first.slot)
-		}
-	})
-}
-
-func TestStarterResumesIfNoQuorumFormsWithoutIt(t *testing.T) {
-	play(t, settledWorld(1), func(w *world) {
-		for _, n := range w.seats[4:] {
-			n.kill()
-		}
-		w.submit(w.nodes...)
-		w.run(5 * time.Minute)
-		w.seats[4].start()
-		w.load()
-		if pause := w.timeToBlock(w.seats[3]); pause > 2*time.Second {
-			t.Errorf("the first block took %v", pause)
-		}
-	})
-}
-
-func TestStarterAsksAgainWhileBlocksFlow(t *testing.T) {
-	play(t, settledWorld(1), func(w *world) {
-		n := w.seats[3]
-		w.load()
-		n.kill()
-		n.start()
-		w.filter = apart(n)
-		w.run(10 * time.Millisecond)
-		w.filter = nil
-		w.await("the starter to catch up", n.replica.CaughtUp)
-	})
-}
-
-func TestStaleAnswersProveNothing(t *testing.T) {
-	play(t, settledWorld(1), func(w *world) {
-		n := w.seats[3]
-		nonce := n.replica.config.Nonce
-		n.kill()
-		w.filter = func(_, to *node, m *Message) *Message {
-			if to == n {
-				m.Echo = nonce
-			}
-			return m
-		}
-		n.start()
-		if w.run(10 * time.Second); n.replica.CaughtUp() {
-			t.Error("it took answers to its earlier life for fresh ones")
 		}
 	})
 }

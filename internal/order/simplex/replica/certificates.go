@@ -40,10 +40,13 @@ func (b *ballots) skipping(slot uint64) (seats int) {
 }
 
 func (r *Replica) receiveVote(seat int, vote *simplexpb.Vote) {
-	if vote != nil && vote.Statement.Epoch == r.number {
-		r.expect(min(vote.Statement.Slot, r.slot()))
-		r.tally(seat, vote)
+	if vote == nil || vote.Statement.Epoch != r.number {
+		return
 	}
+	if vote.Statement.Kind != skip {
+		r.expect(min(vote.Statement.Slot, r.slot()))
+	}
+	r.tally(seat, vote)
 }
 
 // tally counts a vote, and adopts the certificate that it completes.
@@ -158,7 +161,7 @@ func (r *Replica) adopt(c certificate) {
 	}
 	if c.slot > r.notarized.slot {
 		r.notarized = c
-		r.expect(c.slot)
+		r.noteNotarization()
 	}
 	if c.kind == finalize {
 		r.log.Finalize(c.proof)

@@ -150,4 +150,13 @@ func (h handle) Sync() error {
 	return err
 }
 
+func (h handle) Stat() (vfs.FileInfo, error) { return size{bytes: len(h.file.data)}, nil }
+
+type size struct {
+	vfs.FileInfo
+	bytes int
+}
+
+func (s size) Size() int64 { return int64(s.bytes) }
+
 func (h handle) Close() error { return nil }

@@ -121,7 +121,7 @@ func (r *Replica) gather(epoch uint64, f *simplexpb.Fetch) (_ *simplexpb.Certifi
 		}
 		hash = blocklog.Hash(block.Parent)
 	}
-	return top.Certificate, blocks, bytes
+	return r.log.Finalization(top), blocks, bytes
 }
 
 // answerTop returns the highest block that the asker can check and from which one answer reaches down to what it has.
@@ -134,11 +134,11 @@ func (r *Replica) answerTop(epoch uint64, f *simplexpb.Fetch) (top blocklog.Fina
 		switch {
 		case !held && height == f.From && f.From <= r.delivered && f.GapHeight != f.From:
 			return blocklog.Final{} // Later blocks are no use without this one.
-		case !held || bytes >= answerBytes && top.Certificate != nil:
+		case !held || bytes >= answerBytes && top.Certified():
 			return top
 		case height == f.GapHeight:
 			return blocklog.Final{Hash: final.Hash}
-		case final.Certificate != nil:
+		case final.Certified():
 			top = final
 		}
 		bytes += max(size, leastBlockBytes)

@@ -12,9 +12,6 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// fileBytes is small, so that logs often start new files.
-const fileBytes = 8 << 10
-
 var consortium = []byte("consortium")
 
 // state is the toy application's whole state. A payload is a nonce, and then an input and an epoch to rise to.
@@ -83,7 +80,7 @@ func (n *node) start() {
 	if n.running() || n.retired {
 		return
 	}
-	log, err := blocklog.Open(n.disk, "", fileBytes)
+	log, err := blocklog.Open(blocklog.Config{FS: n.disk, FileBytes: n.fileBytes, Checkpoint: n.checkpoint.height})
 	if err != nil {
 		n.stopWith(err)
 		return

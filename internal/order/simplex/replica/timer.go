@@ -7,7 +7,7 @@ import (
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 )
 
-// The timeout is the least one plus six times the usual wait from a vote to finalize until the finalization. It doubles
+// The timeout is the least one plus six times the usual wait from a notarization to its finalization. It doubles
 // with each change of leader, and halves again with each finalization.
 const (
 	leastTimeout    = 250 * time.Millisecond
@@ -33,7 +33,7 @@ type timer struct {
 	nudged bool
 	// greet asks for a nudge at once.
 	greet bool
-	// stopwatches time the latest votes to finalize. A leader could draw out any earlier step, and so win itself patience.
+	// stopwatches start at the latest notarizations. A leader could draw out any earlier step, and so win itself patience.
 	stopwatches [leadWindow]stopwatch
 }
 
@@ -89,7 +89,9 @@ func (r *Replica) watch() {
 	default:
 		// The rest counts from now, so a replica that was itself stalled gives its peers time to answer.
 		r.alarm, r.nudged = r.now+r.timeout()-r.nudgeAfter(), true
-		r.grant(r.due)
+		if r.due > r.finalized.slot {
+			r.demand(max(r.due, r.slot())) // A notarized block that some have skipped needs a child to make it final.
+		}
 		r.broadcast(r.nudge())
 	}
 }
@@ -116,14 +118,21 @@ func (r *Replica) answerNudge(from order.NodeKey, seat int, m *Message) {
 
 // grant takes up a wait for a slot that has gone on too long: it needs a block, whether or not there is any input.
 func (r *Replica) grant(due uint64) {
-	if due > r.finalized.slot {
-		r.expect(due)
-		r.demand(max(due, r.slot()))
-	}
+	r.expect(due)
+	r.demand(due)
 }
 
-func (r *Replica) startStopwatch(slot uint64) {
-	r.stopwatches[slot%leadWindow] = stopwatch{slot, r.now}
+// noteNotarization gives a leader's block time to be finalized, before the leader makes another just for its sake. The
+// others count only finalization as progress.
+func (r *Replica) noteNotarization() {
+	slot := r.notarized.slot
+	r.expect(slot)
+	if r.notarized.kind == notarize {
+		r.stopwatches[slot%leadWindow] = stopwatch{slot, r.now}
+	}
+	if r.Leader() == r.seat {
+		r.restartTimer()
+	}
 }
 
 func (r *Replica) noteFinalization() {

@@ -115,7 +115,6 @@ func (r *Replica) vote() {
 	}
 	if n := r.notarized; n.slot > max(r.finalizedSlot, r.skippedSlot) && r.maySign(n.slot) {
 		r.finalizedSlot = n.slot
-		r.startStopwatch(n.slot)
 		r.intend(&simplexpb.Statement{Kind: finalize, Slot: n.slot, Height: n.height, Hash: n.hash[:]})
 	}
 	// Once three have skipped the slot it cannot be finalized, so there is nothing to wait for.
@@ -123,7 +122,6 @@ func (r *Replica) vote() {
 		if last := r.signed[skip].GetStatement(); last.GetSlot() != slot || last.GetSince() != r.notarized.slot {
 			r.skipWanted, r.skippedSlot = slot, slot
 			r.intend(&simplexpb.Statement{Kind: skip, Slot: slot, Since: r.notarized.slot})
-			r.expect(slot)
 		}
 	}
 }

@@ -33,7 +33,8 @@ type world struct {
 	// input is the number of the latest input, which a block has done once its payload names that number or a later one.
 	input uint64
 	// padding is added to each payload.
-	padding int
+	padding   int
+	fileBytes int64
 	// checkpointEvery is in blocks, or 0 for never, and snapshot is the latest checkpoint that any validator has made.
 	checkpointEvery uint64
 	snapshot        state
@@ -59,7 +60,7 @@ func violate(format string, args ...any) { panic(violation(fmt.Sprintf(format, a
 // newWorld returns seven validators that have not started.
 func newWorld(seed uint64) *world {
 	w := &world{
-		random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, delay: time.Millisecond,
+		random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, delay: time.Millisecond, fileBytes: 8 << 10,
 		arrivals: map[[2]*node]time.Duration{}, judge: newJudge(),
 	}
 	for seat := range w.seats {

@@ -801,7 +801,7 @@ type Record struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Entry:
 	//
-	//	*Record_Version
+	//	*Record_Preface
 	//	*Record_Block
 	//	*Record_Finalization
 	//	*Record_Pledge
@@ -847,13 +847,13 @@ func (x *Record) GetEntry() isRecord_Entry {
 	return nil
 }
 
-func (x *Record) GetVersion() uint32 {
+func (x *Record) GetPreface() *Preface {
 	if x != nil {
-		if x, ok := x.Entry.(*Record_Version); ok {
-			return x.Version
+		if x, ok := x.Entry.(*Record_Preface); ok {
+			return x.Preface
 		}
 	}
-	return 0
+	return nil
 }
 
 func (x *Record) GetBlock() *StoredBlock {
@@ -887,9 +887,8 @@ type isRecord_Entry interface {
 	isRecord_Entry()
 }
 
-type Record_Version struct {
-	// The first record of every file.
-	Version uint32 `protobuf:"varint,1,opt,name=version,proto3,oneof"`
+type Record_Preface struct {
+	Preface *Preface `protobuf:"bytes,1,opt,name=preface,proto3,oneof"`
 }
 
 type Record_Block struct {
@@ -904,13 +903,67 @@ type Record_Pledge struct {
 	Pledge *Pledge `protobuf:"bytes,4,opt,name=pledge,proto3,oneof"`
 }
 
-func (*Record_Version) isRecord_Entry() {}
+func (*Record_Preface) isRecord_Entry() {}
 
 func (*Record_Block) isRecord_Entry() {}
 
 func (*Record_Finalization) isRecord_Entry() {}
 
 func (*Record_Pledge) isRecord_Entry() {}
+
+// Preface is the first record of every file.
+type Preface struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// No earlier file names a greater height than this.
+	EarlierTop    uint64 `protobuf:"varint,2,opt,name=earlier_top,json=earlierTop,proto3" json:"earlier_top,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Preface) Reset() {
+	*x = Preface{}
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Preface) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Preface) ProtoMessage() {}
+
+func (x *Preface) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Preface.ProtoReflect.Descriptor instead.
+func (*Preface) Descriptor() ([]byte, []int) {
+	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Preface) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Preface) GetEarlierTop() uint64 {
+	if x != nil {
+		return x.EarlierTop
+	}
+	return 0
+}
 
 type StoredBlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -922,7 +975,7 @@ type StoredBlock struct {
 
 func (x *StoredBlock) Reset() {
 	*x = StoredBlock{}
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[10]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +987,7 @@ func (x *StoredBlock) String() string {
 func (*StoredBlock) ProtoMessage() {}
 
 func (x *StoredBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[10]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1000,7 @@ func (x *StoredBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredBlock.ProtoReflect.Descriptor instead.
 func (*StoredBlock) Descriptor() ([]byte, []int) {
-	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{10}
+	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredBlock) GetHash() []byte {
@@ -1029,13 +1082,17 @@ const file_calltree_simplex_v1_simplex_proto_rawDesc = "" +
 	"\x05voted\x18\x02 \x01(\x04R\x05voted\x12\x18\n" +
 	"\askipped\x18\x03 \x01(\x04R\askipped\x12D\n" +
 	"\fnotarization\x18\x04 \x01(\v2 .calltree.simplex.v1.CertificateR\fnotarization\x124\n" +
-	"\x04skip\x18\x05 \x01(\v2 .calltree.simplex.v1.CertificateR\x04skip\"\xe6\x01\n" +
-	"\x06Record\x12\x1a\n" +
-	"\aversion\x18\x01 \x01(\rH\x00R\aversion\x128\n" +
+	"\x04skip\x18\x05 \x01(\v2 .calltree.simplex.v1.CertificateR\x04skip\"\x84\x02\n" +
+	"\x06Record\x128\n" +
+	"\apreface\x18\x01 \x01(\v2\x1c.calltree.simplex.v1.PrefaceH\x00R\apreface\x128\n" +
 	"\x05block\x18\x02 \x01(\v2 .calltree.simplex.v1.StoredBlockH\x00R\x05block\x12F\n" +
 	"\ffinalization\x18\x03 \x01(\v2 .calltree.simplex.v1.CertificateH\x00R\ffinalization\x125\n" +
 	"\x06pledge\x18\x04 \x01(\v2\x1b.calltree.simplex.v1.PledgeH\x00R\x06pledgeB\a\n" +
-	"\x05entry\"S\n" +
+	"\x05entry\"D\n" +
+	"\aPreface\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
+	"\vearlier_top\x18\x02 \x01(\x04R\n" +
+	"earlierTop\"S\n" +
 	"\vStoredBlock\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x120\n" +
 	"\x05block\x18\x02 \x01(\v2\x1a.calltree.simplex.v1.BlockR\x05block*Q\n" +
@@ -1058,7 +1115,7 @@ func file_calltree_simplex_v1_simplex_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_simplex_v1_simplex_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_calltree_simplex_v1_simplex_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_calltree_simplex_v1_simplex_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_calltree_simplex_v1_simplex_proto_goTypes = []any{
 	(Kind)(0),           // 0: calltree.simplex.v1.Kind
 	(*Block)(nil),       // 1: calltree.simplex.v1.Block
@@ -1071,7 +1128,8 @@ var file_calltree_simplex_v1_simplex_proto_goTypes = []any{
 	(*FetchEnd)(nil),    // 8: calltree.simplex.v1.FetchEnd
 	(*Pledge)(nil),      // 9: calltree.simplex.v1.Pledge
 	(*Record)(nil),      // 10: calltree.simplex.v1.Record
-	(*StoredBlock)(nil), // 11: calltree.simplex.v1.StoredBlock
+	(*Preface)(nil),     // 11: calltree.simplex.v1.Preface
+	(*StoredBlock)(nil), // 12: calltree.simplex.v1.StoredBlock
 }
 var file_calltree_simplex_v1_simplex_proto_depIdxs = []int32{
 	0,  // 0: calltree.simplex.v1.Statement.kind:type_name -> calltree.simplex.v1.Kind
@@ -1090,15 +1148,16 @@ var file_calltree_simplex_v1_simplex_proto_depIdxs = []int32{
 	8,  // 13: calltree.simplex.v1.Message.fetch_end:type_name -> calltree.simplex.v1.FetchEnd
 	4,  // 14: calltree.simplex.v1.Pledge.notarization:type_name -> calltree.simplex.v1.Certificate
 	4,  // 15: calltree.simplex.v1.Pledge.skip:type_name -> calltree.simplex.v1.Certificate
-	11, // 16: calltree.simplex.v1.Record.block:type_name -> calltree.simplex.v1.StoredBlock
-	4,  // 17: calltree.simplex.v1.Record.finalization:type_name -> calltree.simplex.v1.Certificate
-	9,  // 18: calltree.simplex.v1.Record.pledge:type_name -> calltree.simplex.v1.Pledge
-	1,  // 19: calltree.simplex.v1.StoredBlock.block:type_name -> calltree.simplex.v1.Block
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 16: calltree.simplex.v1.Record.preface:type_name -> calltree.simplex.v1.Preface
+	12, // 17: calltree.simplex.v1.Record.block:type_name -> calltree.simplex.v1.StoredBlock
+	4,  // 18: calltree.simplex.v1.Record.finalization:type_name -> calltree.simplex.v1.Certificate
+	9,  // 19: calltree.simplex.v1.Record.pledge:type_name -> calltree.simplex.v1.Pledge
+	1,  // 20: calltree.simplex.v1.StoredBlock.block:type_name -> calltree.simplex.v1.Block
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_calltree_simplex_v1_simplex_proto_init() }
@@ -1107,7 +1166,7 @@ func file_calltree_simplex_v1_simplex_proto_init() {
 		return
 	}
 	file_calltree_simplex_v1_simplex_proto_msgTypes[9].OneofWrappers = []any{
-		(*Record_Version)(nil),
+		(*Record_Preface)(nil),
 		(*Record_Block)(nil),
 		(*Record_Finalization)(nil),
 		(*Record_Pledge)(nil),
@@ -1118,7 +1177,7 @@ func file_calltree_simplex_v1_simplex_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_simplex_v1_simplex_proto_rawDesc), len(file_calltree_simplex_v1_simplex_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

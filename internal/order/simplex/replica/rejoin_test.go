@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+)
+
+func TestRestartedLeaderKeepsLeading(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		w.seats[0].kill()
+		w.seats[0].start()
+		w.run(time.Second)
+		if r := w.seats[0].replica; r.term != 0 || !r.maySign(r.slot()) || r.rejoin.resumed {
+			t.Errorf("term %d, %+v", r.term, r.rejoin)
+		}
+	})
+}
+
+func TestWipedValidatorAbstainsThroughTwoSlots(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		n, tip := w.seats[3], w.seats[3].replica.finalized.slot
+		w.forget(n)
+		n.kill()
+		n.disk = newDisk()
+		n.start()
+		w.run(time.Second)
+		w.order()
+		if first := w.votes[n][0]; first.slot != tip+3 {
+			t.Errorf("with the tip at slot %d, its first vote was in slot %d", tip, first.slot)
+		}
+	})
+}
+
+func TestStarterResumesIfNoQuorumFormsWithoutIt(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		for _, n := range w.seats[4:] {
+			n.kill()
+		}
+		w.submit(w.nodes...)
+		w.run(5 * time.Minute)
+		w.seats[4].start()
+		w.load()
+		if pause := w.timeToBlock(w.seats[3]); pause > 2*time.Second {
+			t.Errorf("the first block took %v", pause)
+		}
+	})
+}
+
+// TestStarterOutwaitsVotesThatOnlyAQuorumSaw is the worst case for abstaining. The starter voted in a slot that only it
+// and a liar had entered, and of those who answer it, two never saw even the slot before that begin.
+func TestStarterOutwaitsVotesThatOnlyAQuorumSaw(t *testing.T) {
+	play(t, settledWorld(1, 0), func(w *world) {
+		liar, starter, witnesses, ignorant := w.seats[0], w.seats[1], w.seats[2:5], w.seats[5:]
+		first := starter.replica.slot()
+		w.filter = func(_, to *node, m *Message) *Message {
+			if slices.Contains(ignorant, to) {
+				return nil
+			}
+			late := max(m.Notarize.GetStatement().GetSlot(), m.Notarized.GetStatement().GetSlot()) > first
+			return without(m, withheld{notarizations: late && slices.Contains(witnesses, to), finalizations: true})
+		}
+		for range 3 {
+			w.submit(liar)
+			w.run(10 * time.Millisecond)
+		}
+		if voted, entered := starter.replica.voted, witnesses[0].replica.slot(); voted != first+2 || entered != first+1 {
+			t.Fatalf("from slot %d, the starter voted in %d and the witnesses entered %d", first, voted, entered)
+		}
+
+		liar.retire()
+		starter.kill()
+		starter.disk = newDisk()
+		w.filter = apart(witnesses...)
+		starter.start()
+		w.tell(liar, starter, &simplexpb.Message{Echo: starter.replica.config.Nonce})
+		if w.run(10 * time.Millisecond); starter.replica.rejoin.proved {
+			t.Fatal("a liar and two validators that are behind were enough proof")
+		}
+		w.filter = apart(witnesses[1:]...)
+		connect(starter, witnesses[0])
+		if w.run(10 * time.Millisecond); starter.replica.rejoin.horizon != first+2 {
+			t.Errorf("it abstains through slot %d, having voted in %d", starter.replica.rejoin.horizon, first+2)
+		}
+	})
+}
+
+func TestStarterAsksAgainWhileBlocksFlow(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		n := w.seats[3]
+		w.load()
+		n.kill()
+		n.start()
+		w.filter = apart(n)
+		w.run(10 * time.Millisecond)
+		w.filter = nil
+		w.await("the starter to catch up", n.replica.CaughtUp)
+	})
+}
+
+func TestStaleAnswersProveNothing(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		n := w.seats[3]
+		nonce := n.replica.config.Nonce
+		n.kill()
+		w.filter = func(_, to *node, m *Message) *Message {
+			if to == n {
+				m.Echo = nonce
+			}
+			return m
+		}
+		n.start()
+		if w.run(10 * time.Second); n.replica.CaughtUp() {
+			t.Error("it took answers to its earlier life for fresh ones")
+		}
+	})
+}
