@@ -19,10 +19,10 @@ func atSeatZero() (*seats, *certifytest.Committee) {
 func TestARepeatOffenderIsAvoidedForLonger(t *testing.T) {
 	s, _ := atSeatZero()
 	now := start
-	for _, seconds := range []time.Duration{2, 4, 8, 16, 32, 60, 60} {
+	for _, seconds := range []int{2, 4, 8, 16, 32, 60, 60} {
 		s.shun(now, 0)
 		s.shun(now, 0)
-		if now = now.Add(seconds * time.Second); !s.shunned(now.Add(-1), 0) || s.shunned(now, 0) {
+		if now = now.Add(time.Duration(seconds) * time.Second); !s.shunned(now.Add(-1), 0) || s.shunned(now, 0) {
 			t.Fatalf("not shunned for %d s", seconds)
 		}
 	}
