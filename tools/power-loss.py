@@ -18,7 +18,7 @@ from pathlib import Path
 
 CALLTREE = Path(__file__).resolve().parent.parent / "bin" / "calltree"
 LEDGERS = ["cash", "title", "customs", "insurance", "fx", "pool"]
-MOVE_MS, FIRST_CUT_MS, TURN_MS, DOWN_MS = 500, 9000, 6000, 2000
+MOVE_MS, FIRST_CUT_MS, TURN_MS, DOWN_MS = 500, 9000, 7000, 2000
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
 
 
@@ -68,7 +68,7 @@ class Disk:
         return {path: path.stat().st_size for path in self.mounted.rglob("*") if path.is_file()}
 
     def cut(self):
-        canary = self.mounted / "unsynced"
+        began, canary = time.monotonic(), self.mounted / "unsynced"
         canary.write_text("this must be lost")
         before = self.sizes()
         if not self.mounted.is_mount():
@@ -76,7 +76,11 @@ class Disk:
         descriptor = os.open(self.mounted, os.O_RDONLY)
         fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
         os.close(descriptor)
-        run("umount", self.mounted)
+        # A killed process leaves the process list a moment before its files are closed.
+        while subprocess.run(["umount", self.mounted], stderr=subprocess.DEVNULL).returncode != 0:
+            if time.monotonic() - began > DOWN_MS / 1000:
+                sys.exit(f"{self.mounted} is still in use")
+            time.sleep(0.02)
         self.mount()
         after = self.sizes()
         if after.get(canary):
