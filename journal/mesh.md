@@ -25,6 +25,14 @@ after the network has healed. Stranded holds must go within 3 s. Three rules giv
 - The listener adopts a connection only when the dialler sends on it. Otherwise, on a slow link, each late attempt would
   displace the one that had just won.
 
+## Cold links
+
+Links to other ledgers were at first dialled on demand, so that a validator paid only for the ledgers that it talks to. The
+slow run showed the cost. With 400 ms between ledgers, the first acknowledgement on a cold link took about 4 s, suspicion came at
+1.4 s, and each hop of a tree met its own cold link in turn: 36% of a 20 s run was refused. Links now stand ready in a consortium of up to
+eight ledgers. One that is down is redialled only when there is something to send or its validator dials in, so a partition
+does not become a storm of dials. Larger consortia still dial on demand, and still have that cost on slow links.
+
 ## Who may connect
 
 A validator that missed some rotations knows none of the keys that could tell it about them. So the two ends show each other

@@ -10,6 +10,7 @@ import (
 
 // connect dials until it succeeds, or returns nil when the context ends. An attempt that hangs may be on a slow link or
 // may have been swallowed by a partition, so it is left to run while new ones start beside it.
+// One to another ledger is repeated only if there is something to send, or that validator has dialled in.
 func (m *Mesh) connect(ctx context.Context, l *link) *conn {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -32,9 +33,10 @@ func (m *Mesh) connect(ctx context.Context, l *link) *conn {
 	due := time.NewTimer(0)
 	defer due.Stop()
 	wait, complained := firstRedialAfter, false
+	eager := l.standing
 	var wanted <-chan struct{} // set while an attempt waits only for something to send
 	start := func() {
-		wanted = nil
+		wanted, eager = nil, l.Ledger == m.ledger
 		m.workers.Go(attempt)
 		due.Reset(redialEvery)
 	}
@@ -43,12 +45,12 @@ func (m *Mesh) connect(ctx context.Context, l *link) *conn {
 		case <-ctx.Done():
 			return nil
 		case <-l.alive:
-			if wait > firstRedialAfter {
+			if eager = l.standing; wait > firstRedialAfter || wanted != nil {
 				wait = firstRedialAfter
 				due.Reset(0)
 			}
 		case <-due.C:
-			if l.Ledger == m.ledger {
+			if eager {
 				start()
 			} else {
 				wanted = l.queued

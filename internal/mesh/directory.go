@@ -23,7 +23,8 @@ type Roster struct {
 
 type entry struct {
 	Peer
-	address string
+	address  string
+	standing bool
 }
 
 // directory knows the validators in the roster, and those to whom handovers lead from there. Without the second kind, a
@@ -73,18 +74,19 @@ func same[M interface {
 // index rebuilds the entries. This ledger's go in last, so that another cannot claim one of its keys.
 func (d *directory) index() {
 	d.entries = map[Key]entry{}
+	own := d.roster.Validators.GetLedger()
 	add := func(ledger string, validators []*wire.Validator) {
+		standing := ledger == own || len(d.roster.Peers) <= standingPeers
 		for _, v := range validators {
 			if len(v.GetNodeKey()) == len(Key{}) {
 				key := Key(v.GetNodeKey())
-				d.entries[key] = entry{Peer{key, ledger, v.GetName()}, v.GetPeerAddress()}
+				d.entries[key] = entry{Peer{key, ledger, v.GetName()}, v.GetPeerAddress(), standing}
 			}
 		}
 	}
 	for _, peer := range d.roster.Peers {
 		add(peer.GetLedger(), d.proven[peer.GetLedger()].GetValidators())
 	}
-	own := d.roster.Validators.GetLedger()
 	add(own, slices.Concat(d.roster.Guests, d.roster.Validators.GetValidators(), d.proven[own].GetValidators()))
 }
 
@@ -113,12 +115,12 @@ func (d *directory) find(key Key) (entry, bool) {
 	return found, ok
 }
 
-func (d *directory) keys(ledger string) []Key {
+func (d *directory) standing() []Key {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	var keys []Key
 	for key, entry := range d.entries {
-		if entry.Ledger == ledger {
+		if entry.standing {
 			keys = append(keys, key)
 		}
 	}

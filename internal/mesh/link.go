@@ -109,10 +109,11 @@ func (m *Mesh) carry(ctx context.Context, l *link, c *conn) error {
 			answered.Store(true)
 		}
 	})
-	var idle <-chan time.Time
 	if l.Ledger == m.ledger {
 		m.workers.Go(func() { m.handler.Connected(l.Key) })
-	} else {
+	}
+	var idle <-chan time.Time
+	if !l.standing {
 		idle = time.Tick(idleTimeout)
 	}
 

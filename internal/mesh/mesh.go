@@ -2,8 +2,11 @@
 //
 // A link is mutual TLS between two node keys, and carries messages one way, from the dialler to the listener. Messages
 // on it arrive in order. They are lost only when a link is reset: because it broke, fell silent or had too much queued.
-// Links within a ledger are kept up, and each fresh one is reported. A link to another ledger is dialled when there is
-// something to send on it.
+// Links within a ledger are kept up, and each fresh one is reported.
+//
+// Dialling takes three round trips, which on a slow link is long enough for a ledger to be suspected. So in a small
+// consortium, links to other ledgers stand ready too. In a large one they are dialled when there is something to send
+// and closed when idle, so that a validator pays only for the ledgers that it talks to.
 package mesh
 
 import (
@@ -34,12 +37,13 @@ const (
 	bufferBytes      = 64 << 10         // read or written in one system call
 	helloBytes       = 256 << 10
 	helloHandovers   = 16
+	standingPeers    = 7                // the most other ledgers to which links stand ready
 	maxGreetings     = 256              // accepted connections that have not yet shown who they are
 	greetingTimeout  = 20 * time.Second // several round trips of the slowest link
 	pongTimeout      = limits.SuspectCapMs * time.Millisecond
 	pingEvery        = 500 * time.Millisecond // and only while there is something to send
 	writeTimeout     = 30 * time.Second
-	idleTimeout      = time.Minute // of a link to another ledger
+	idleTimeout      = time.Minute // of a link that does not stand
 	firstRedialAfter = 25 * time.Millisecond
 	redialEvery      = time.Second
 )
@@ -195,7 +199,7 @@ func (m *Mesh) Validators(ledger string) *wire.ValidatorSet {
 	return m.directory.newest(ledger)
 }
 
-// reconcile ends the links of those who have left the directory, and opens one to each validator of this ledger.
+// reconcile ends the links of those who have left the directory, and opens those that stand.
 func (m *Mesh) reconcile() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -210,7 +214,7 @@ func (m *Mesh) reconcile() {
 			in.conn.close()
 		}
 	}
-	for _, key := range m.directory.keys(m.ledger) {
+	for _, key := range m.directory.standing() {
 		m.open(key)
 	}
 }

@@ -49,10 +49,15 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 	})
 }
 
-func TestAnotherLedgerIsDialledOnDemandAndHeardOnlyOnRelay(t *testing.T) {
+func TestInALargeConsortiumAnotherLedgerIsDialledOnDemandAndHeardOnlyOnRelay(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		cash, fx := newHistory("cash", 0), newHistory("fx", 0)
-		a, b := n.start(cash.seat(0, 0, fx.set(0))), n.start(fx.seat(0, 0, cash.set(0)))
+		var others []*wire.ValidatorSet
+		for i := range standingPeers {
+			others = append(others, &wire.ValidatorSet{Ledger: "other" + strconv.Itoa(i)})
+		}
+		a := n.start(cash.seat(0, 0, append(slices.Clone(others), fx.set(0))...))
+		b := n.start(fx.seat(0, 0, append(others, cash.set(0))...))
 		dials := func(want int) {
 			t.Helper()
 			n.set(func() {
@@ -75,6 +80,26 @@ func TestAnotherLedgerIsDialledOnDemandAndHeardOnlyOnRelay(t *testing.T) {
 		a.Send(b.self, Relay, []byte("after idling"))
 		a.Send(b.self, Order, []byte("vote"))
 		expect(t, b, "after idling")
+	})
+}
+
+func TestInASmallConsortiumLinksStandReady(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		n.delay = 400 * time.Millisecond
+		cash, fx := newHistory("cash", 0), newHistory("fx", 0)
+		a := n.start(cash.seat(0, 0, fx.set(0)))
+		time.Sleep(time.Minute)
+		n.set(func() {
+			if n.dials["fx-0"] != 1 {
+				t.Errorf("an absent validator was dialled %d times", n.dials["fx-0"])
+			}
+		})
+		b := n.start(fx.seat(0, 0, cash.set(0)))
+		time.Sleep(3 * idleTimeout)
+		a.Send(b.self, Relay, []byte("there"))
+		expect(t, b, "there")
+		b.Send(a.self, Relay, []byte("back"))
+		expect(t, a, "back")
 	})
 }
 
