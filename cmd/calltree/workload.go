@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"slices"
 	"text/tabwriter"
 
@@ -106,6 +107,7 @@ func workloadCommand() *cobra.Command {
 	list := command.Flags().Bool("list", false, "list the named workloads")
 	ledger := command.Flags().String("first-state", "", "print this `ledger`'s first state instead, for a validator to import")
 	command.RunE = func(*cobra.Command, []string) error {
+		signal.Reset() // There is nothing to clean up, so Ctrl-C need not wait for a long workload.
 		if *list {
 			return listMixes(command.OutOrStdout())
 		}

@@ -6,6 +6,7 @@ import (
 
 	"harbourline.example/calltree/internal/fault"
 	"harbourline.example/calltree/internal/history"
+	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/workload"
 )
 
@@ -38,7 +39,8 @@ type Partition struct {
 	Dependants       Group   `json:"dependants"`
 	Named            int     `json:"named"`
 	SlowestRefusalMs float64 `json:"slowest_refusal_ms"`
-	// What the healthy ledgers held for over 2 s for a missing root: 3 s into the phase, and at its end.
+	// What the healthy ledgers held for a missing root: from the phase's first 3 s, and at its end. A sample tells a
+	// hold's root only once it is old, so the first is taken that much later.
 	StrandedFirst history.Counts `json:"stranded_first"`
 	StrandedLast  history.Counts `json:"stranded_last"`
 	// OldForOthers is the most that they held for over 2 s for roots that they can reach, from 3 s into the phase.
@@ -135,10 +137,10 @@ func (t *Tally) partition(f fault.Fault, during period) *Partition {
 			p.Named++
 		}
 	}
-	for i, line := range t.holdsIn(period{during.fromMs + noticeMs, during.untilMs}) {
+	for _, line := range t.holdsIn(period{during.fromMs + noticeMs, during.untilMs}) {
 		stranded, others := oldHolds(line.Holds, f)
 		p.StrandedLast, p.OldForOthers = stranded, max(p.OldForOthers, others.Locks+others.Inserts+others.Reservations)
-		if i == 0 {
+		if line.AtMs < during.fromMs+noticeMs+limits.OldHoldMs {
 			p.StrandedFirst = stranded
 		}
 	}

@@ -93,7 +93,7 @@ func (p *Partition) print(out io.Writer, title string) {
 		row("bystanders\t%s", p.Bystanders.cells())
 		row("dependants\t%s", p.Dependants.cells())
 		row("%d refusals named what is missing. The slowest refusal took %.0f ms.", p.Named, p.SlowestRefusalMs)
-		row("Stranded after 3 s: %s. At the end: %s.", counted(p.StrandedFirst), counted(p.StrandedLast))
+		row("Stranded in the first 3 s: %s. At the end: %s.", counted(p.StrandedFirst), counted(p.StrandedLast))
 		row("Old holds for roots within reach: at most %d.", p.OldForOthers)
 	})
 }
