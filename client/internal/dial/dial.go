@@ -4,6 +4,7 @@ package dial
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -28,8 +29,9 @@ type Conn struct {
 	wireconnect.ValidatorServiceClient
 	// Wary is for replies that the client acts on by itself. It refuses one that would swell when decoded, which an
 	// honest inspection or export may do.
-	Wary      wireconnect.ValidatorServiceClient
-	transport *http.Transport
+	Wary wireconnect.ValidatorServiceClient
+	// Close hangs up, which fails the requests that are under way.
+	Close context.CancelFunc
 }
 
 // Validator returns a connection that talks only to the holder of the validator's node key.
@@ -38,7 +40,11 @@ func Validator(validator *wire.Validator) *Conn {
 }
 
 func open(address string, config *tls.Config) *Conn {
+	life, hangUp := context.WithCancel(context.Background())
 	transport := &http.Transport{
+		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
+			return dial(life, network, address)
+		},
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: handshakeTimeout,
 		DisableCompression:  true,
@@ -51,14 +57,30 @@ func open(address string, config *tls.Config) *Conn {
 	return &Conn{
 		ValidatorServiceClient: wireconnect.NewValidatorServiceClient(client, url, options),
 		Wary:                   wireconnect.NewValidatorServiceClient(client, url, options, connect.WithCodec(untrusted.Codec{})),
-		transport:              transport,
+		Close:                  hangUp,
 	}
 }
 
 func noRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
-// Close hangs up, once the requests on the connection have ended.
-func (c *Conn) Close() { c.transport.CloseIdleConnections() }
+// dial ties a socket to a context. The transport by itself closes only those that it knows to be idle.
+func dial(life context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(life, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return socket{conn, context.AfterFunc(life, func() { _ = conn.Close() })}, nil
+}
+
+type socket struct {
+	net.Conn
+	untie func() bool
+}
+
+func (s socket) Close() error {
+	s.untie()
+	return s.Conn.Close()
+}
 
 // Discover asks a ledger's known validators, and the seeds, for handovers that the trust lacks, and follows them. It
 // returns when a newer set is known or nobody has one.
