@@ -74,8 +74,8 @@ func (n *node) dateAttempts(committed []*attempt, logical int64) {
 
 func (n *node) checkUnforgeable(result *ledger.Result) {
 	w := n.world
-	if result.Header.TimeMs != n.readingMs {
-		w.violate(Unforgeable, "the time of %s is %d ms from its honest clocks", n.Name, result.Header.TimeMs-n.readingMs)
+	if result.Header.TimeMs != n.timeMs {
+		w.violate(Unforgeable, "the time of %s is %d ms from its honest clocks", n.Name, result.Header.TimeMs-n.timeMs)
 	}
 	for _, peer := range w.nodes {
 		if known := result.View.Peers[peer.Name]; known != nil {

@@ -45,7 +45,8 @@ func (w *world) scheduleCalls() {
 			c.signed = &wire.Call{
 				Method: c.scripts[""].method(), Args: c.scripts[""].args(), Signers: []string{pick(w, members...)}, Id: c.id,
 				ExpiresMs:  c.root.clockMs() + pick[int64](w, 3000, dayMs, dayMs, dayMs, dayMs),
-				DeadlineMs: pick[uint32](w, 200, 1500, 4000, limits.DefaultDeadlineMs), DryRun: w.chance(4),
+				DeadlineMs: pick[uint32](w, 200, 1500, 4000, limits.DefaultDeadlineMs),
+				DryRun:     w.chance(4) && c.root.committee == nil, // An engine may order it twice.
 			}
 			w.submit(c)
 		})

@@ -23,7 +23,9 @@ type link struct {
 }
 
 // worstDelayMs bounds how long a working link takes to get a batch executed.
-func (p plan) worstDelayMs() int64 { return (lossRun+2)*(p.latencyMs+p.blockMs+resendMs) + p.blockMs }
+func (p plan) worstDelayMs() int64 {
+	return (lossRun+2)*(p.latencyMs+p.blockMs+resendMs) + p.blockMs + 2*remindMs
+}
 
 func (l *link) sent() uint64 { return uint64(len(l.from.Sent(l.to.Name))) }
 

@@ -64,11 +64,11 @@ func (s state) apply(done answered) {
 // checkSerializable replays the committed trees one at a time. Each must be told what it really was, and the ledgers
 // must end as the model does.
 //
-// The order is that of the decisions in real time, which makes it strict. Wild clocks let a lease lapse on one ledger
-// before its root's clock gets there, so then it is by logical time.
+// The order is that of the decisions in real time, which makes it strict. Wild clocks, or a block that is ordered
+// long after its readings, let a lease lapse on one ledger before its root's time gets there. Then it is by logical time.
 func (w *world) checkSerializable() {
 	order := slices.Clone(w.committed)
-	if w.wildClocks {
+	if w.wildClocks || w.simplex {
 		slices.SortStableFunc(order, func(a, b *attempt) int { return cmp.Compare(a.committedAt, b.committedAt) })
 	}
 	models := map[*node]state{}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -24,8 +25,10 @@ type node struct {
 	*testbed.Ledger
 	world  *world
 	skewMs int64
-	// readingMs is what the honest validators last reported. It may be a little stale.
-	readingMs int64
+	// readingMs is what the honest validators last reported, and timeMs the latest of that to have been executed.
+	readingMs, timeMs int64
+	// committee is nil unless a real engine orders this ledger's blocks.
+	committee *committee
 	links     map[*node]*link // outgoing
 
 	inbox *wire.Payload
@@ -40,6 +43,7 @@ type node struct {
 	epochs []*wire.ValidatorSet
 	// decrees wait their turn, since each must carry the next number.
 	decrees  []*wire.Proposal
+	enacted  uint64
 	upgraded bool
 
 	// first is the state at genesis, and applied adds the trees that this ledger says it has applied.
@@ -84,6 +88,9 @@ func (w *world) startNodes() {
 			n.links[other] = &link{from: n, to: other}
 		}
 	}
+	if w.simplex {
+		w.nodes[0].committee = newCommittee(w.nodes[0])
+	}
 }
 
 func (n *node) clockMs() int64 { return n.world.nowMs + n.skewMs }
@@ -119,13 +126,17 @@ func (n *node) wakeAfter(delayMs int64) {
 			n.wakeAfter(0)
 			return
 		}
-		n.makeBlock()
+		if n.committee != nil {
+			n.committee.want()
+		} else {
+			n.execute(n.propose())
+		}
 	})
 }
 
-func (n *node) makeBlock() {
+func (n *node) execute(payload *wire.Payload) *ledger.Result {
 	n.before, n.begun = n.View(), nil
-	w, payload := n.world, n.propose()
+	w := n.world
 	result, err := n.Execute(payload)
 	must(err)
 	w.tally["blocks"]++
@@ -136,15 +147,18 @@ func (n *node) makeBlock() {
 	if result.Skipped {
 		w.tally["blocks without their handover"]++
 		n.offer(payload)
-		return
+		return result
+	}
+	if len(payload.Readings) > 0 {
+		n.timeMs = payload.Readings[0].TimeMs
 	}
 	n.checkBlock(payload, result)
 	if set := result.View.Validators; set.Epoch == uint64(len(n.epochs)) {
 		n.epochs = append(n.epochs, set)
 		w.tally["handovers"]++
 	}
-	if len(payload.Decrees) > 0 {
-		n.decrees = n.decrees[1:]
+	if len(payload.Decrees) > 0 && n.Inspect().NextProposal > n.enacted {
+		n.decrees, n.enacted = n.decrees[1:], n.enacted+1
 	}
 	if w.nowMs < w.calmMs && (result.Checkpoint || w.chance(3)) {
 		n.checkpoints[len(n.log)] = n.Checkpoint()
@@ -156,6 +170,7 @@ func (n *node) makeBlock() {
 		n.links[peer].push()
 	}
 	n.scheduleNextBlock(result.View)
+	return result
 }
 
 func (n *node) scheduleNextBlock(view *ledger.View) {
@@ -169,10 +184,10 @@ func (n *node) scheduleNextBlock(view *ledger.View) {
 
 // propose takes the inbox, and adds what the validators themselves put in a block.
 func (n *node) propose() *wire.Payload {
-	w, view, payload := n.world, n.before, n.inbox
+	w, view, payload := n.world, n.View(), n.inbox
 	n.inbox = &wire.Payload{}
 	n.readingMs = max(n.readingMs+1, n.clockMs()-pick(w, 0, 0, w.between(0, staleMs)))
-	for seat, validator := range view.Validators.Validators[:limits.Quorum] {
+	for seat, validator := range slices.Backward(view.Validators.Validators[:limits.Quorum]) {
 		switch {
 		case seat >= limits.Faulty:
 			payload.Readings = append(payload.Readings, n.Reading(validator, n.readingMs))
@@ -183,7 +198,7 @@ func (n *node) propose() *wire.Payload {
 	switch {
 	case view.Unsealed != nil && w.chance(20):
 		payload.Handover = testbed.Certify(view.Previous, testbed.Quorum>>1, view.Unsealed)
-	case view.Rotation != nil && w.chance(40):
+	case view.Rotation != nil && w.chance(40) && (n.committee == nil || n.committee.ready(view.Rotation.Newcomer)):
 		payload.Readings = append(payload.Readings, n.Reading(view.Rotation.Newcomer, n.clockMs()))
 	case view.Rotation == nil && len(n.decrees) > 0:
 		payload.Decrees = [][]byte{n.Decree(proto.CloneOf(n.decrees[0]))}

@@ -104,7 +104,7 @@ func (w *world) checkWound(a *attempt) {
 
 func (a *attempt) crashes() bool {
 	for _, s := range a.segments {
-		if s.does(crash) {
+		if s.does(panics) {
 			return true
 		}
 	}

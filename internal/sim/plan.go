@@ -23,6 +23,8 @@ type plan struct {
 	lossPercent int
 	// Wild clocks disagree by more than a lease's grace, and may leap.
 	wildClocks bool
+	// simplex gives the first ledger a real engine.
+	simplex    bool
 	faults     []func()
 	operations []operation
 	limits     *wire.Limits
@@ -31,7 +33,8 @@ type plan struct {
 const (
 	longestFaultMs = 14_000
 	// largestAmount is the most that one step of a script moves.
-	largestAmount = 40
+	largestAmount  = 40
+	simplexPercent = 15
 )
 
 var members = []string{"alice", "bob", "carol"}
@@ -64,6 +67,9 @@ func (w *world) drawPlan() plan {
 		if w.chance(60) {
 			p.faults = append(p.faults, fault)
 		}
+	}
+	if p.simplex = w.chance(simplexPercent); p.simplex {
+		p.faults = append(p.faults, w.crash)
 	}
 	if p.wildClocks {
 		p.faults = append(p.faults, w.leap)

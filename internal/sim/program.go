@@ -146,7 +146,7 @@ func (r *execution) perform(s step) (answer string) {
 		r.Forward(r.script.children[s.child].method(), r.script.children[s.child].args(), r.finish())
 	case reject:
 		r.Reject(scriptedCode, "the script says so")
-	case crash:
+	case panics:
 		panic("the script says so")
 	}
 	return answer

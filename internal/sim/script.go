@@ -24,7 +24,7 @@ const (
 	wait
 	forward
 	reject
-	crash
+	panics
 )
 
 // script is what one segment does. A call's arguments are only the path of its script, which the contract looks up.
@@ -61,7 +61,7 @@ func (w *world) drawTree() []*script {
 		w.insert(payee, credit)
 	}
 	if w.chance(8) {
-		w.insert(pick(w, scripts...), step{operation: pick(w, reject, crash)})
+		w.insert(pick(w, scripts...), step{operation: pick(w, reject, panics)})
 	}
 	for _, s := range scripts {
 		// The checks learn from these events when a ledger applies a tree.

@@ -1,8 +1,9 @@
 // Package sim runs the real ledger code of a whole consortium from one seed, and checks every promise throughout.
 //
 // A seed chooses the ledgers, their limits and clocks, random call trees over a few hot keys, and the faults: lost,
-// repeated, late and forged batches, cut links, stalls, restarts, leaps in time and handovers. Then the faults stop,
-// and every call must end and every ledger fall idle. The same seed always gives the same run.
+// repeated, late and forged batches, cut links, stalls, restarts, leaps in time and handovers. In some seeds one
+// ledger's blocks come from real Simplex replicas, which lose power and disks. Then the faults stop, and every call must
+// end and every ledger fall idle. The same seed always gives the same run.
 package sim
 
 import (
@@ -20,8 +21,8 @@ import (
 const (
 	// Once the faults stop, every call must end within this time.
 	recoveryMs = 15 * 60_000
-	// A run that takes this many blocks is not going to fall idle.
-	blockLimit = 400_000
+	// A run in which this many things happen is not going to fall idle.
+	eventLimit = 2_000_000
 	auditMs    = 500
 )
 
@@ -86,13 +87,13 @@ func run(seed uint64, flaws flaws) (tally Tally, err error) {
 }
 
 func (w *world) runUntilIdle() {
-	for len(w.agenda) > 0 && w.violation == nil {
+	for events := 0; len(w.agenda) > 0 && w.violation == nil; events++ {
 		next := w.agenda[len(w.agenda)-1]
 		w.agenda = w.agenda[:len(w.agenda)-1]
 		w.nowMs = next.atMs
 		next.do()
-		if w.tally["blocks"] > blockLimit {
-			w.violate(Liveness, "the ledgers are still making blocks")
+		if events > eventLimit {
+			w.violate(Liveness, "the ledgers or their engines are still busy, after %d blocks", w.tally["blocks"])
 		}
 	}
 }

@@ -24,7 +24,7 @@ var cases = []string{
 	"STATUS_COMMITTED ", "STATUS_REHEARSED ", "STATUS_REFUSED conflict", "STATUS_REFUSED deadline", "STATUS_REFUSED unavailable",
 	"STATUS_REFUSED overloaded", "STATUS_REJECTED insufficient", "STATUS_REJECTED invalid", "STATUS_REJECTED not_found",
 	"STATUS_REJECTED failed", "STATUS_REJECTED expired", "too old", "repeated outcomes", "restarts", "forged deliveries",
-	"handovers", "blocks without their handover",
+	"handovers", "blocks without their handover", "blocks ordered by Simplex", "power cuts", "lost disks", "snapshots",
 }
 
 func TestSeeds(t *testing.T) {
