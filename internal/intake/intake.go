@@ -80,7 +80,8 @@ type Intake struct {
 	handover *wire.Certificate
 	rotating pool.Wait
 
-	proposals  [][]byte // not yet delivered, oldest first
+	pace       pace
+	proposals  []proposal // not yet delivered, oldest first
 	proposedAt time.Time
 	activeAt   time.Time
 	ticking    bool
@@ -204,7 +205,7 @@ func (in *Intake) Executed(payload []byte, block *ledger.Block, result *ledger.R
 		in.view, in.introduced = view, in.introduced || caughtUp
 		in.rouse(now)
 		in.clock.executed(in.Self, block.Readings)
-		if lost = in.settle(payload) || result.Skipped || replaced; lost {
+		if lost = in.settle(now, payload) || result.Skipped || replaced; lost {
 			in.proposals = nil
 			in.pool.Reoffer()
 		}

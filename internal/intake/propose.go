@@ -17,14 +17,16 @@ const (
 	deliveryBytes = limits.PayloadBytes / 2
 	// proposalsAhead is how far ordering may run ahead of execution.
 	proposalsAhead = 3
-	// overlapAfter is how long a proposal waits for the one before to be executed. Waiting makes blocks fewer and larger
-	// when the machines are busy. Not waiting for ever keeps the pipeline full when the links are slow.
-	overlapAfter = 50 * time.Millisecond
 	// lostAfter is when a proposal is given up, if no other block has shown it to be lost.
 	lostAfter = 3 * time.Second
 )
 
-// Propose implements order.Application. Every block has a fixed cost, so it lets inputs gather between proposals.
+type proposal struct {
+	payload []byte
+	at      time.Time
+}
+
+// Propose implements order.Application.
 func (in *Intake) Propose() []byte {
 	deliverable := in.Deliveries.Pending()
 	now := time.Now()
@@ -49,7 +51,7 @@ func (in *Intake) Propose() []byte {
 
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.proposals = append(in.proposals, encoded)
+	in.proposals = append(in.proposals, proposal{encoded, now})
 	return encoded
 }
 
@@ -64,11 +66,7 @@ func (in *Intake) gather(now time.Time, deliverable bool) *wire.Payload {
 	if len(in.proposals) >= proposalsAhead {
 		return nil
 	}
-	gap := in.BlockInterval
-	if len(in.proposals) > 0 {
-		gap = max(gap, overlapAfter)
-	}
-	if early := gap - now.Sub(in.proposedAt); early > 0 {
+	if early := max(in.BlockInterval, in.pace.gap()) - now.Sub(in.proposedAt); early > 0 {
 		in.alarm.Reset(early)
 		return nil
 	}
@@ -89,13 +87,14 @@ func (in *Intake) gather(now time.Time, deliverable bool) *wire.Payload {
 }
 
 // settle takes note of a delivered payload, and reports whether it shows that a proposal was lost.
-func (in *Intake) settle(payload []byte) (lost bool) {
+func (in *Intake) settle(now time.Time, payload []byte) (lost bool) {
 	if len(in.proposals) == 0 || len(payload) == 0 {
 		return false
 	}
 	oldest := in.proposals[0]
 	in.proposals = in.proposals[1:]
-	return !bytes.Equal(oldest, payload)
+	in.pace.observe(now.Sub(oldest.at))
+	return !bytes.Equal(oldest.payload, payload)
 }
 
 func byKind(requests []pool.Request) (calls, queries, decrees [][]byte) {

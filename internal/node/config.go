@@ -17,8 +17,11 @@ import (
 // What a Config gets for a zero.
 const (
 	DefaultLogBytes      = 64 << 20
-	DefaultBlockInterval = 15 * time.Millisecond
+	DefaultBlockInterval = 20 * time.Millisecond
 )
+
+// gcPercent trades memory for CPU. A validator keeps little, and makes garbage fast.
+const gcPercent = 400
 
 // Config is all that one validator needs.
 type Config struct {

@@ -13,6 +13,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -76,6 +78,9 @@ func Run(ctx context.Context, config Config) error {
 func newNode(config Config) (*node, error) {
 	config.LogBytes = cmp.Or(config.LogBytes, DefaultLogBytes)
 	config.ArchiveBytes = cmp.Or(config.ArchiveBytes, archive.DefaultBytes)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	config.BlockInterval = cmp.Or(config.BlockInterval, DefaultBlockInterval)
 	if config.Clock == nil {
 		config.Clock = time.Now
