@@ -13,7 +13,8 @@ const payWest = `east/wallet.pay {"ledger":"west","amount":100}`
 func TestMembers(t *testing.T) {
 	_, dir := startDevnet(t, "--engine", "comet,simplex")
 	for name, scenario := range map[string]func(user, string){
-		"calls": testCalls, "privacy": testPrivacy, "co-signing": testCosigning, "receipts": testReceipts,
+		"privacy in the SDK": testPrivacyInTheSDK,
+		"calls":              testCalls, "privacy": testPrivacy, "co-signing": testCosigning, "receipts": testReceipts,
 		"profiles": testProfiles, "governance": testGovernance,
 	} {
 		t.Run(name, func(t *testing.T) { scenario(user{T: t}, dir) })

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/contract/script"
+	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/config"
 	"harbourline.example/calltree/internal/genesis"
 	"harbourline.example/calltree/internal/govern"
