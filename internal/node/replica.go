@@ -141,8 +141,7 @@ func (r *replica) assemble() (err error) {
 	r.relay = relay.New(relay.Config{
 		Consortium: r.consortium, Key: r.self, Network: r.network, Validators: r.mesh.Validators, Verifier: r.verifier,
 		Leader: r.engine.Leader, Wake: r.engine.Wake, Complain: r.engine.Complain, Log: r.Log,
-	})
-	r.relay.Reset(view, r.ledger.Outbox())
+	}, view, r.ledger.Outbox())
 	r.intake = intake.New(intake.Config{
 		Consortium: r.consortium, Ledger: r.ledgerName, Self: r.self, Key: r.Keys.Node, Verifier: r.verifier, Network: r.network,
 		Engine: r.engine, Deliveries: r.relay, Clock: r.Clock, BlockInterval: r.BlockInterval,

@@ -14,7 +14,6 @@ package relay
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -63,7 +62,7 @@ type Config struct {
 	Log      *slog.Logger
 }
 
-// Relay is one validator's end of its ledger's streams. Its methods are safe for concurrent use. Reset comes first.
+// Relay is one validator's end of its ledger's streams. Its methods are safe for concurrent use.
 type Relay struct {
 	config Config
 	busy   chan struct{}
@@ -89,18 +88,14 @@ type peer struct {
 	checking sync.Mutex
 }
 
-// New returns a relay that knows no ledger yet.
-func New(config Config) *Relay {
-	return &Relay{config: config, busy: make(chan struct{}, 1), halt: make(chan error, 1)}
-}
-
-// Reset starts from a ledger that has just been created or restored, and its unacknowledged batches.
-func (r *Relay) Reset(view *ledger.View, unacknowledged []ledger.Batch) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.peers, r.order, r.shunned = map[string]*peer{}, nil, map[mesh.Key]time.Time{}
-	r.certified, r.timeline = nil, nil
+// New returns a relay for a ledger that has just been created or restored, with its unacknowledged batches.
+func New(config Config, view *ledger.View, unacknowledged []ledger.Batch) *Relay {
+	r := &Relay{
+		config: config, busy: make(chan struct{}, 1), halt: make(chan error, 1),
+		peers: map[string]*peer{}, shunned: map[mesh.Key]time.Time{},
+	}
 	r.advance(view, unacknowledged)
+	return r
 }
 
 // Executed follows the ledger through one block.
@@ -112,10 +107,7 @@ func (r *Relay) Executed(result *ledger.Result) {
 }
 
 func (r *Relay) advance(view *ledger.View, batches []ledger.Batch) {
-	if r.view == nil || r.view.Validators != view.Validators {
-		r.seat = seatOf(view.Validators, r.config.Key)
-	}
-	r.view = view
+	r.view, r.seat = view, view.Validators.Seat(r.config.Key[:])
 	r.timeline.record(view.Height, view.TimeMs)
 	for name := range view.Peers {
 		if r.peers[name] == nil {
@@ -141,7 +133,7 @@ func (r *Relay) Receive(from mesh.Peer, encoded []byte) {
 	}
 	r.mu.Lock()
 	source := from.Ledger
-	if r.view != nil && source == r.view.Validators.GetLedger() && message.GetDelivery() != nil {
+	if source == r.view.Validators.GetLedger() && message.GetDelivery() != nil {
 		source = message.GetSource()
 	}
 	p, shunned := r.peers[source], time.Now().Before(r.shunned[from.Key])
@@ -229,10 +221,6 @@ func (r *Relay) send(to mesh.Key, message *relaypb.Message) {
 		panic(err) // Its only string is the name of a registered ledger.
 	}
 	r.config.Network.Send(to, mesh.Relay, encoded)
-}
-
-func seatOf(set *wire.ValidatorSet, key mesh.Key) int {
-	return slices.IndexFunc(set.GetValidators(), func(v *wire.Validator) bool { return mesh.Key(v.GetNodeKey()) == key })
 }
 
 func keyOf(set *wire.ValidatorSet, seat int) mesh.Key {

@@ -88,7 +88,7 @@ func (r *Relay) hear(from mesh.Peer, p *peer, position *relaypb.Position, shunne
 	}
 	r.step(func(now time.Time) bool {
 		destination := r.config.Validators(p.name)
-		n := seatOf(destination, from.Key)
+		n := destination.Seat(from.Key[:])
 		if n < 0 || r.seat < 0 || position.GetLeader() >= limits.Seats {
 			return false
 		}

@@ -131,8 +131,7 @@ func (l *toy) start(seat int) {
 		Wake:     func() {},
 		Complain: func() { l.complain(v) },
 		Log:      slog.New(slog.DiscardHandler),
-	})
-	v.Reset(l.view(), l.stream.Outbox())
+	}, l.view(), l.stream.Outbox())
 	if last := l.seats[seat]; last != nil {
 		last.dead = true
 	}
