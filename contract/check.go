@@ -17,7 +17,7 @@ const maxNesting = 32
 var (
 	errNesting = fmt.Errorf("nested more than %d deep", maxNesting)
 	errNull    = errors.New("must not be null")
-	anyJSON    = &shape{kind: reflect.Interface}
+	anyJSON    = &shape{kind: reflect.Interface, nilable: true}
 )
 
 type unknownFields bool
@@ -63,10 +63,12 @@ func (c *checker) value(s *shape) error {
 		return errMalformed
 	case c.Depth > maxNesting:
 		return errNesting
+	case c.Value.Null() && s.nilable:
+		return nil
+	case c.Value.Null():
+		return errNull
 	case s.kind == reflect.Interface:
 		return c.skip()
-	case s.nilable && c.Value.Null():
-		return nil
 	case s.kind == reflect.Int || s.kind == reflect.Uint:
 		return c.integer(s)
 	case s.kind == reflect.String && c.Value.String(), s.kind == reflect.Bool && (c.Value.True() || c.Value.False()):

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 )
 
 type party struct {
@@ -24,6 +25,7 @@ type order struct {
 	Extra   json.RawMessage  `json:"extra,omitempty"`
 	Huge    *big.Int         `json:"huge,omitempty"`
 	Blob    []byte           `json:"blob,omitempty"`
+	When    []time.Time      `json:"when,omitempty"`
 	Skipped int              `json:"-"`
 }
 
@@ -31,6 +33,7 @@ var argumentCases = []struct{ json, complaint string }{
 	{`{"name":"a","count":1}`, ""},
 	{" {\r\n\"count\" : -9223372036854775808, \"n\\u0061me\":\"é\"}\n", ""},
 	{`{"name":"a","count":1,"note":"","urgent":true,"small":255,"pair":[1,2],"blob":"AA=="}`, ""},
+	{`{"name":"a","count":1,"when":["2027-01-05T12:00:00Z"]}`, ""},
 	{`{"name":"a","count":1,"parts":[{"name":"b","count":2,"parts":[]},{"name":"c","count":3}]}`, ""},
 	{`{"name":"a","count":1,"prices":{"x":1},"extra":[{},{"a":null},1.5],"huge":123456789012345678901234567890}`, ""},
 	{`{"name":"a"}`, `"count" is missing`},
@@ -38,14 +41,15 @@ var argumentCases = []struct{ json, complaint string }{
 	{`{"name":"a","Count":1}`, `"Count" is not a known field`},
 	{`{"name":"a","count":1,"Skipped":1}`, `"Skipped" is not a known field`},
 	{`{"name":"a","count":1,"count":2}`, `"count" appears twice`},
-	{`{"name":"a","count":null}`, `"count": must be an integer that fits int64`},
-	{`{"name":"a","count":1.0}`, `"count": must be an integer`},
+	{`{"name":"a","count":null}`, `"count": must not be null`},
+	{`{"name":"a","count":1.0}`, `"count": must be an integer that fits int64`},
 	{`{"name":"a","count":1e3}`, `"count": must be an integer`},
 	{`{"name":"a","count":"1"}`, `"count": must be an integer`},
 	{`{"name":"a","count":true}`, `"count": must be an integer`},
 	{`{"name":"a","count":9223372036854775808}`, `"count": must be an integer`},
 	{`{"name":"a","count":1,"small":256}`, `"small": must be an integer that fits uint8`},
-	{`{"name":null,"count":1}`, `"name": must be a string`},
+	{`{"name":"a","count":1,"when":[null]}`, `"when": element 0: must not be null`},
+	{`{"name":1,"count":1}`, `"name": must be a string`},
 	{`{"name":"a","count":1,"note":null}`, `"note": must not be null`},
 	{`{"name":"a","count":1,"urgent":1}`, `"urgent": must be true or false`},
 	{`{"name":"a","count":1,"pair":[1]}`, `"pair": must have 2 elements`},
@@ -54,7 +58,7 @@ var argumentCases = []struct{ json, complaint string }{
 	{`{"name":"a","count":1,"extra":` + strings.Repeat("[", 5000), "nested more than"},
 	{"{\"name\":\"\xff\",\"count\":1}", "not UTF-8"},
 	{`[]`, "must be an object"},
-	{`null`, "must be an object"},
+	{`null`, "must not be null"},
 	{``, "malformed"},
 	{`{"name":"a","count":1`, "malformed"},
 	{`{"name":"a" "count":1}`, "malformed"},
@@ -91,14 +95,31 @@ func TestNilThatGoWritesAsNullIsAccepted(t *testing.T) {
 	}
 }
 
-func TestFloatsCannotBeArguments(t *testing.T) {
-	defer func() {
-		if message, _ := recover().(string); !strings.Contains(message, "float64") {
-			t.Errorf("got %q", message)
-		}
-	}()
-	Func(func(Context, struct{ Price float64 }) (bool, error) { return true, nil })
+func TestUnfitTypesAreRefusedWhenTheMethodIsMade(t *testing.T) {
+	type clash struct {
+		party
+		Alias string `json:"name"`
+	}
+	type zeroable struct {
+		Count int `json:"count,omitzero"`
+	}
+	for want, define := range map[string]func(){
+		"float64": defineWith[struct{ Price float64 }], "time.Duration": defineWith[[]time.Duration],
+		"embeds a pointer": defineWith[struct{ *party }], `two fields named "name"`: defineWith[clash],
+		"tagged omitzero": defineWith[zeroable],
+	} {
+		t.Run(want, func(t *testing.T) {
+			defer func() {
+				if message, _ := recover().(string); !strings.Contains(message, want) {
+					t.Errorf("got %q", message)
+				}
+			}()
+			define()
+		})
+	}
 }
+
+func defineWith[A any]() { Func(func(Context, A) (bool, error) { return true, nil }) }
 
 // Whatever is accepted must mean the same to the standard library, with which signers may have looked at it.
 func FuzzArguments(f *testing.F) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/segmentio/encoding/json"
 )
@@ -32,6 +33,8 @@ type field struct {
 	shape    *shape
 }
 
+var nilableKinds = []reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface}
+
 var shapes sync.Map // reflect.Type to *shape
 
 func shapeOf[T any]() *shape {
@@ -50,12 +53,14 @@ func (begun shaper) of(t reflect.Type) *shape {
 	if s := begun[t]; s != nil {
 		return s
 	}
-	s := &shape{nilable: slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Map}, t.Kind())}
+	s := &shape{nilable: slices.Contains(nilableKinds, t.Kind())}
 	begun[t] = s
 	for t.Kind() == reflect.Pointer {
 		t = t.Elem()
 	}
 	switch zero, pointer := reflect.Zero(t), reflect.PointerTo(t); {
+	case t == reflect.TypeFor[time.Duration]():
+		panic("contract: JSON libraries disagree on a time.Duration; use an integer, and name its unit")
 	case t.Kind() == reflect.Interface, t == reflect.TypeFor[json.Number](),
 		pointer.Implements(reflect.TypeFor[json.Unmarshaler]()):
 		s.kind = reflect.Interface
@@ -74,9 +79,6 @@ func (begun shaper) of(t reflect.Type) *shape {
 		s.kind, s.element = t.Kind(), begun.of(t.Elem())
 	case t.Kind() == reflect.Struct:
 		s.kind, s.fields = reflect.Struct, begun.fields(t)
-		if len(s.fields) > maxFields {
-			panic(fmt.Sprintf("contract: %v has more than %d fields", t, maxFields))
-		}
 	default:
 		panic(fmt.Sprintf("contract: a %v cannot be an argument or a result", t))
 	}
@@ -86,18 +88,26 @@ func (begun shaper) of(t reflect.Type) *shape {
 func (begun shaper) fields(t reflect.Type) (fields []field) {
 	for f := range t.Fields() {
 		tag := strings.Split(f.Tag.Get("json"), ",")
-		name, options := tag[0], tag[1:]
+		name, options := cmp.Or(tag[0], f.Name), tag[1:]
+		optional := slices.Contains(options, "omitempty")
 		switch {
-		case f.Anonymous && name == "" && f.Type.Kind() == reflect.Struct:
+		case f.Anonymous && tag[0] == "" && f.Type.Kind() == reflect.Struct:
 			fields = append(fields, begun.fields(f.Type)...)
+		case f.Anonymous && tag[0] == "" && f.Type.Kind() == reflect.Pointer:
+			panic(fmt.Sprintf("contract: %v embeds a pointer; embed %v itself", t, f.Type.Elem()))
 		case !f.IsExported() || name == "-":
+		case slices.Contains(options, "omitzero"):
+			panic(fmt.Sprintf("contract: %v.%s is tagged omitzero; an optional field is tagged omitempty", t, f.Name))
 		case slices.Contains(options, "string"):
-			fields = append(fields, field{cmp.Or(name, f.Name), optional(options), &shape{kind: reflect.String}})
+			fields = append(fields, field{name, optional, &shape{kind: reflect.String}})
 		default:
-			fields = append(fields, field{cmp.Or(name, f.Name), optional(options), begun.of(f.Type)})
+			fields = append(fields, field{name, optional, begun.of(f.Type)})
+		}
+	}
+	for i, f := range fields {
+		if i == maxFields || slices.ContainsFunc(fields[:i], func(earlier field) bool { return earlier.name == f.name }) {
+			panic(fmt.Sprintf("contract: %v has two fields named %q, or more than %d fields", t, f.name, maxFields))
 		}
 	}
 	return fields
 }
-
-func optional(options []string) bool { return slices.Contains(options, "omitempty") }

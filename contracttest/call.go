@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/request"
 	"harbourline.example/calltree/internal/testbed"
 	"harbourline.example/calltree/wire"
@@ -20,7 +21,8 @@ type Submission struct {
 	Code, Ledger, Method, Reason string
 
 	network *Network
-	call    *wire.Call
+	method  string
+	intent  identity.Digest
 }
 
 // Call submits a call to ledger/contract.method, signed by the given members, and runs it as far as it can go. That is
@@ -40,26 +42,21 @@ func (n *Network) CallWithID(id, method string, args any, signers ...string) *Su
 	for _, signer := range signers {
 		n.requireMember(signer)
 	}
-	s := &Submission{ID: id, network: n, call: call}
+	s := &Submission{ID: id, network: n, method: method, intent: request.Intent(call)}
 	n.calls = append(n.calls, s)
-	n.execute(n.ledger(s.root()), &wire.Payload{Calls: [][]byte{testbed.SignCall(call, 1)}})
+	n.execute(n.ledgerOf(method), &wire.Payload{Calls: [][]byte{testbed.SignCall(call, 1)}})
 	n.settle()
 	return s
 }
 
-func (n *Network) record(root string, outcome *wire.Outcome) {
+func (n *Network) record(outcome *wire.Outcome) {
 	for _, s := range n.calls {
-		if !s.Decided && s.ID == outcome.Id && s.call.Signers[0] == outcome.Signers[0] && s.root() == root {
+		if !s.Decided && s.ID == outcome.Id && s.intent == identity.Digest(outcome.Intent) {
 			fault := outcome.Fault
 			s.Decided, s.Result = true, outcome.Result
 			s.Code, s.Ledger, s.Method, s.Reason = fault.GetCode(), fault.GetLedger(), fault.GetMethod(), fault.GetReason()
 		}
 	}
-}
-
-func (s *Submission) root() string {
-	ledger, _, _, _ := request.SplitMethod(s.call.Method)
-	return ledger
 }
 
 // Committed reports whether the tree has committed.
@@ -92,9 +89,9 @@ func (s *Submission) MustAbort(code string) {
 func (s *Submission) String() string {
 	switch {
 	case !s.Decided:
-		return s.call.Method + " is still waiting"
+		return s.method + " is still waiting"
 	case s.Committed():
-		return fmt.Sprintf("%s committed with %s", s.call.Method, s.Result)
+		return fmt.Sprintf("%s committed with %s", s.method, s.Result)
 	}
-	return fmt.Sprintf("%s aborted as %s on %s, in %s: %s", s.call.Method, s.Code, s.Ledger, s.Method, s.Reason)
+	return fmt.Sprintf("%s aborted as %s on %s, in %s: %s", s.method, s.Code, s.Ledger, s.Method, s.Reason)
 }

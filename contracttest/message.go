@@ -43,6 +43,9 @@ func (n *Network) HoldBack(m Message) (release func()) {
 			n.ledger(name)
 		}
 	}
+	if m.Method != "" {
+		n.ledgerOf(m.Method)
+	}
 	n.held = append(n.held, &m)
 	return func() {
 		n.t.Helper()

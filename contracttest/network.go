@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/request"
 	"harbourline.example/calltree/internal/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -140,7 +141,7 @@ func (n *Network) execute(l *testbed.Ledger, payload *wire.Payload) *ledger.Resu
 	}
 	for _, leaf := range result.Leaves {
 		if outcome := leaf.GetOutcome(); outcome != nil {
-			n.record(l.Name, outcome)
+			n.record(outcome)
 		}
 		if e := leaf.GetEvent(); e != nil {
 			n.events = append(n.events, Event{Contract: l.Name + "/" + e.Contract, Name: e.Name, ID: e.Id, Data: e.Data})
@@ -168,6 +169,15 @@ func (n *Network) ledger(name string) *testbed.Ledger {
 		n.t.Fatalf("contracttest: the config has no ledger %q", name)
 	}
 	return n.ledgers[i]
+}
+
+func (n *Network) ledgerOf(method string) *testbed.Ledger {
+	n.t.Helper()
+	name, _, _, ok := request.SplitMethod(method)
+	if !ok {
+		n.t.Fatalf("contracttest: method %q must be written ledger/contract.method", method)
+	}
+	return n.ledger(name)
 }
 
 func (n *Network) requireMember(name string) {

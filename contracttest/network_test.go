@@ -110,6 +110,18 @@ func TestHeldCallIsGivenUpAsTimePasses(t *testing.T) {
 	}
 }
 
+func TestReusedIDGetsItsOwnOutcome(t *testing.T) {
+	network := travel(t)
+	release := network.HoldBack(contracttest.Message{Kind: contracttest.Result})
+	first := network.CallWithID("x", "travel/agent.book", 3, "alice")
+	again := network.CallWithID("x", "travel/agent.book", 3, "alice")
+	network.CallWithID("x", "travel/agent.book", 4, "alice").MustAbort(contract.Invalid)
+	release()
+	if !first.Committed() || !again.Committed() || network.Balance("rail/desk/seats/train") != 7 {
+		t.Errorf("%v, and %v, leaving %v", first, again, network.State())
+	}
+}
+
 func TestActivateSwitchesVersion(t *testing.T) {
 	network := travel(t)
 	var before, after receipt

@@ -14,6 +14,8 @@ const reruns = 64
 // Fail makes every segment of ledger/contract.method fail at its very end, once it has made its writes and calls,
 // until restore is called. The tree is rejected as failed.
 func (n *Network) Fail(method string) (restore func()) {
+	n.t.Helper()
+	n.ledgerOf(method)
 	n.failing[method] = true
 	return func() { delete(n.failing, method) }
 }

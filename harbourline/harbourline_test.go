@@ -49,7 +49,7 @@ var firstState = map[string]map[string]any{
 
 // start runs two regions.
 func start(t testing.TB) *contracttest.Network {
-	config := contracttest.Config{Members: []string{"a", "b", harbourline.RateFeed, harbourline.CustomsService, harbourline.Treasury}}
+	config := contracttest.Config{Members: append([]string{harbourline.Treasury}, everybody...)}
 	for _, kind := range slices.Sorted(maps.Keys(firstState)) {
 		contracts := slices.DeleteFunc(harbourline.Contracts(), func(d contract.Definition) bool {
 			return d.Name != harbourline.ContractOf(kind)

@@ -74,7 +74,8 @@ func (w *world) read(n *node) {
 
 // readKeys are the keys that every query asks for.
 func (w *world) readKeys() []string {
-	return []string{contractName + "/" + recordKey(0), contractName + "/" + recordKey(w.records-1), contractName + "/" + balanceKey(0)}
+	const prefix = contractName + "/"
+	return []string{prefix + recordKey(0), prefix + recordKey(w.records-1), prefix + balanceKey(0)}
 }
 
 // replayForgottenCalls waits until every id may have been pruned, and submits each call's last attempt again.
