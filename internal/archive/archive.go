@@ -158,13 +158,6 @@ func (a *Archive) Span() (first, next uint64) {
 	return a.segments[0].first, a.next
 }
 
-// Bytes returns the space that the archive takes.
-func (a *Archive) Bytes() int64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.bytes()
-}
-
 func (a *Archive) bytes() (total int64) {
 	for _, s := range a.segments {
 		total += s.bytes

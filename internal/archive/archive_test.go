@@ -7,8 +7,11 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"harbourline.example/calltree/internal/archive"
 	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/store"
 )
 
 const (
@@ -63,10 +66,11 @@ func TestRestartRepeatsAndSkipsNothing(t *testing.T) {
 }
 
 func TestOldBlocksAreDroppedAndSaidToBe(t *testing.T) {
-	a := grow(t, t.TempDir(), 0, 300)
+	dir := t.TempDir()
+	a := grow(t, dir, 0, 300)
 	first, _ := a.Span()
-	if first == 1 || a.Bytes() > limit+limit/2 || a.Bytes() < limit/2 {
-		t.Fatalf("kept %d bytes, from height %d", a.Bytes(), first)
+	if kept := store.FolderBytes(vfs.Default, dir); first == 1 || kept > limit+limit/2 || kept < limit/2 {
+		t.Fatalf("kept %d bytes, from height %d", kept, first)
 	}
 	if next, err := read(t, a, first); next != 301 || err != nil {
 		t.Fatalf("stopped at %d: %v", next, err)

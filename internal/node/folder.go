@@ -111,23 +111,3 @@ func syncDir(path string) error {
 	}
 	return errors.Join(dir.Sync(), dir.Close())
 }
-
-type diskUsage struct{ order, free uint64 }
-
-func (f *folder) usage() (diskUsage, error) {
-	disk, err := vfs.Default.GetDiskUsage(f.dir)
-	if err != nil {
-		return diskUsage{}, err
-	}
-	usage := diskUsage{free: disk.AvailBytes}
-	err = filepath.WalkDir(f.path(orderDir), func(_ string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		if info, err := entry.Info(); err == nil { // The engine may have pruned it.
-			usage.order += uint64(info.Size())
-		}
-		return nil
-	})
-	return usage, err
-}

@@ -5,10 +5,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"harbourline.example/calltree/internal/store"
 	"harbourline.example/calltree/wire"
 )
 
@@ -118,13 +120,13 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		s.put("call_limit", "Undecided calls past which submitters are held to equal shares.", float64(load.Limit))
 		s.put("strain", "0 if calm, 1 if busy, 2 if this ledger or one that it calls is overloaded.", float64(load.Strain))
 		s.put("uncertified_blocks", "Blocks executed and not yet certified.", float64(len(r.executed)))
-		s.put("disk_bytes", "Space taken on disk.", float64(r.store.DiskBytes()), "part", stateDir)
-		s.put("disk_bytes", "Space taken on disk.", float64(r.archive.Bytes()), "part", archiveDir)
 		s.ledger(r.ledger.Inspect())
 	})
-	if usage, err := g.folder.usage(); err == nil {
-		s.put("disk_bytes", "Space taken on disk.", float64(usage.order), "part", orderDir)
-		s.put("disk_free_bytes", "Space left on the validator's disk.", float64(usage.free))
+	for _, part := range []string{orderDir, stateDir, archiveDir} {
+		s.put("disk_bytes", "Space taken on disk.", float64(store.FolderBytes(vfs.Default, g.folder.path(part))), "part", part)
+	}
+	if usage, err := vfs.Default.GetDiskUsage(g.Dir); err == nil {
+		s.put("disk_free_bytes", "Space left on the validator's disk.", float64(usage.AvailBytes))
 	}
 }
 

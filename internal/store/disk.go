@@ -16,9 +16,11 @@ import (
 )
 
 const (
-	// DefaultCacheBytes covers the memtables too, which Pebble takes out of its cache.
-	DefaultCacheBytes = 64 << 20
-	bloomBitsPerKey   = 10
+	// The cache covers the memtables too, which Pebble takes out of it. Unless it is set, it grows with the state.
+	leastCacheBytes = 64 << 20
+	mostCacheBytes  = 1 << 30
+	statePerCache   = 16
+	bloomBitsPerKey = 10
 )
 
 // ErrDamaged means that the disk returned something other than what was written.
@@ -27,7 +29,7 @@ var ErrDamaged = errors.New("the stored state is damaged")
 // Options say where and how a store is kept.
 type Options struct {
 	Dir string
-	// CacheBytes is DefaultCacheBytes if zero.
+	// CacheBytes is chosen from the size of the state if zero.
 	CacheBytes int64
 	// FS is the operating system's if nil.
 	FS  vfs.FS
@@ -38,23 +40,25 @@ type Options struct {
 
 // disk is Pebble, and the first thing that went wrong with it.
 type disk struct {
-	db      *pebble.DB
-	log     *slog.Logger
-	failed  func(error)
-	failure atomic.Pointer[error]
+	db         *pebble.DB
+	cacheBytes int64
+	log        *slog.Logger
+	failed     func(error)
+	failure    atomic.Pointer[error]
 	// wedged is set when Pebble gave up while it may have held its own locks.
 	wedged atomic.Bool
 }
 
 func openDisk(options Options) (*disk, error) {
-	d := &disk{log: options.Log, failed: options.Failed}
-	cacheBytes := cmp.Or(options.CacheBytes, DefaultCacheBytes)
+	files := cmp.Or(options.FS, vfs.Default)
+	cacheBytes := cmp.Or(options.CacheBytes, min(max(FolderBytes(files, options.Dir)/statePerCache, leastCacheBytes), mostCacheBytes))
+	d := &disk{cacheBytes: cacheBytes, log: options.Log, failed: options.Failed}
 	settings := &pebble.Options{
-		FS:                         options.FS,
+		FS:                         files,
 		FormatMajorVersion:         pebble.FormatWALSyncChunks,
 		CacheSize:                  cacheBytes,
 		MemTableSize:               uint64(min(cacheBytes/4, 128<<20)),
-		L0CompactionThreshold:      4,
+		L0CompactionThreshold:      12,
 		L0StopWritesThreshold:      32,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		Logger:                     d,
@@ -63,6 +67,7 @@ func openDisk(options Options) (*disk, error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.fail(info.Details) },
 		},
 	}
+	settings.Experimental.ReadSamplingMultiplier = -1 // Point reads gain nothing from compactions of their own.
 	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	settings.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	db, err := OpenPebble(options.Dir, settings)
@@ -94,6 +99,25 @@ func (d *disk) Err() error {
 // DiskBytes returns the space that the store takes.
 func (d *disk) DiskBytes() uint64 {
 	return d.db.Metrics().DiskSpaceUsage()
+}
+
+// filtersFit reports whether the bottom level's Bloom filters can stay in the cache. Each is read whole, so once they
+// cannot, they cost far more than the reads that they save.
+func (d *disk) filtersFit() bool {
+	levels := d.db.Metrics().Levels
+	return levels[len(levels)-1].TablesSize < 4*d.cacheBytes
+}
+
+// FolderBytes adds up the files under a path, passing over any that it cannot see.
+func FolderBytes(files vfs.FS, path string) (total int64) {
+	if info, err := files.Stat(path); err == nil && !info.IsDir() {
+		return info.Size()
+	}
+	names, _ := files.List(path)
+	for _, name := range names {
+		total += FolderBytes(files, files.PathJoin(path, name))
+	}
+	return total
 }
 
 func (d *disk) close() error {

@@ -161,10 +161,10 @@ func (s *Store) commit(frozen *Frozen, record []byte, sync *pebble.WriteOptions)
 	return nil
 }
 
-// find reads a key through one long-lived iterator, which unlike Pebble's Get uses the bottom level's Bloom filters.
+// find reads a key through one long-lived iterator, which unlike Pebble's Get can use the bottom level's Bloom filters.
 func (s *Store) find(key string) []byte {
 	if s.finder == nil {
-		finder, err := s.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+		finder, err := s.db.NewIter(&pebble.IterOptions{UseL6Filters: s.filtersFit()})
 		s.must(err)
 		s.finder = finder
 	}

@@ -34,9 +34,9 @@ type figures struct {
 	longestBlock   time.Duration
 }
 
-func newNetwork(wire time.Duration) *network {
+func newNetwork() *network {
 	return &network{
-		throttle: throttle.New(), now: time.Unix(1000, 0), wire: wire, flying: map[string]int{}, owed: map[string]float64{},
+		throttle: throttle.New(), now: time.Unix(1000, 0), flying: map[string]int{}, owed: map[string]float64{},
 	}
 }
 
@@ -110,7 +110,7 @@ func sum(counts map[string]int) (total int) {
 }
 
 func TestOverloadKeepsTheRateAndShortBlocksAndThenEnds(t *testing.T) {
-	n := newNetwork(0)
+	n := newNetwork()
 	n.run(3*time.Second, evenly(3*capacity))
 	during := n.run(20*time.Second, evenly(3*capacity))
 	if rate := float64(sum(during.taken)) / 20; rate < 0.8*capacity || during.longestBlock > 150*time.Millisecond {
@@ -123,7 +123,7 @@ func TestOverloadKeepsTheRateAndShortBlocksAndThenEnds(t *testing.T) {
 }
 
 func TestSlowLinksAreNotOverload(t *testing.T) {
-	n := newNetwork(0)
+	n := newNetwork()
 	n.run(5*time.Second, evenly(capacity/4))
 	n.wire = 16 * time.Second
 	if slow := n.run(40*time.Second, evenly(capacity/4)); sum(slow.refused) > 0 {
@@ -132,7 +132,7 @@ func TestSlowLinksAreNotOverload(t *testing.T) {
 }
 
 func TestOnlyTheFlooderIsHeldBack(t *testing.T) {
-	n, rates := newNetwork(0), evenly(capacity/5)
+	n, rates := newNetwork(), evenly(capacity/5)
 	n.run(2*time.Second, rates)
 	rates["flooder"] = 3 * capacity
 	flood := n.run(20*time.Second, rates)
@@ -145,7 +145,7 @@ func TestOnlyTheFlooderIsHeldBack(t *testing.T) {
 }
 
 func TestLoneSubmitterMayUseTheWholeLedger(t *testing.T) {
-	n, rates := newNetwork(0), map[string]float64{"only": 0.8 * capacity, "feed": 10}
+	n, rates := newNetwork(), map[string]float64{"only": 0.8 * capacity, "feed": 10}
 	n.run(3*time.Second, rates)
 	if alone := n.run(10*time.Second, rates); sum(alone.refused) > 0 {
 		t.Fatalf("%d refused", sum(alone.refused))
@@ -153,15 +153,15 @@ func TestLoneSubmitterMayUseTheWholeLedger(t *testing.T) {
 }
 
 func TestOneSlowBlockIsNoStrainButOneThatNeverEndsIs(t *testing.T) {
-	n := newNetwork(0)
+	n := newNetwork()
 	n.run(5*time.Second, evenly(capacity/5))
 	n.gauge.Begin(n.now)
 	if strain := n.gauge.Read(n.now.Add(throttle.Period)); strain == throttle.Overloaded {
 		t.Fatal("a checkpoint's pause is taken for overload")
 	}
 	var strain throttle.Strain
-	for period := range time.Duration(10) {
-		strain = n.gauge.Read(n.now.Add((period + 2) * throttle.Period))
+	for period := range 10 {
+		strain = n.gauge.Read(n.now.Add(time.Duration(period+2) * throttle.Period))
 	}
 	if strain != throttle.Overloaded {
 		t.Fatalf("two seconds on one block read as %v", strain)
