@@ -41,7 +41,7 @@ func (app App) approveCommand() *cobra.Command {
 	require(command, "validator")
 	command.RunE = target.run(func(_ context.Context, s *session, args []string) error {
 		return s.approve(args[0], func(motion *govern.Motion) ([]client.Signer, error) {
-			operator, ledger, err := loadOperator(target.validator)
+			operator, ledger, err := target.operator()
 			if err != nil {
 				return nil, err
 			}
@@ -197,7 +197,7 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 			t.row("  AUDITOR", "it will see every call and every key")
 		}
 	case *wire.Proposal_Peer:
-		t.row("Change", fmt.Sprintf("trust the validators below as ledger %s, from its epoch %d", change.Peer.Ledger, change.Peer.Epoch))
+		t.row("Change", fmt.Sprintf("trust these validators as ledger %s, from epoch %d", change.Peer.Ledger, change.Peer.Epoch))
 	case *wire.Proposal_Limits:
 		t.row("Change", "set the limits: "+describeLimits(change.Limits))
 	case *wire.Proposal_Activation:

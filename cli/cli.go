@@ -5,6 +5,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"io"
@@ -30,6 +31,9 @@ type App struct {
 	// Devnet returns the consortium that the devnet command starts. It is called after DevnetFlags have been parsed.
 	Devnet      func() (Layout, error)
 	DevnetFlags *pflag.FlagSet
+	// OpenKey, if not nil, opens a validator's or a member's key that lives elsewhere, such as in an HSM. The reference
+	// is what was given to `init --key`. If the signer has a method Destroy() error, a retiring validator calls it.
+	OpenKey func(reference string) (crypto.Signer, error)
 	// Commands are added to the standard ones.
 	Commands []*cobra.Command
 }

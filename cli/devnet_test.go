@@ -47,6 +47,7 @@ func TestOperatorsSeeWhatAPartitionStrands(t *testing.T) {
 	u.awaitHealth()
 	u.run("in-doubt").says("None")
 
+	u.run(`call west/wallet.pay {"ledger":"east","amount":1} --as alice`)
 	u.run("devnet delay 200 ledgers")
 	load := startLoad(t, dir, "west", 40)
 	load.await(1)
@@ -61,6 +62,7 @@ func TestOperatorsSeeWhatAPartitionStrands(t *testing.T) {
 		t.Errorf("in doubt: %+v, want a credit of 1 for each tree", doubt)
 	}
 	u.run("holds west/wallet/of/bob").says("reservation of +1", "alice", "decision")
+	checkMonitoring(t, filepath.Join(dir, "validators", "west-v0"))
 	u.try("call %s --as alice --patience 0", payWest).exits(4).says("unavailable", "west")
 	u.await("west: cannot reach east", "health").exits(1)
 	u.run("devnet kill west 4")

@@ -28,6 +28,7 @@ type commit struct{ fee, startedMs, decidedMs int64 }
 func startLoad(t *testing.T, dir, payeeLedger string, payers int) *load {
 	network, err := config.OpenNetwork(dir)
 	must(t, err)
+	network.Vault = openSealedKey
 	trust, err := network.Trust()
 	must(t, err)
 	key, err := network.Key("alice")

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 
 	"harbourline.example/calltree/cli"
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/devnet"
 )
 
@@ -54,6 +56,7 @@ func exitWithTheTest() {
 var wallets = cli.App{
 	Name:      "wallets",
 	Contracts: []contract.Definition{wallet(1), wallet(2)},
+	OpenKey:   openSealedKey,
 	Devnet: func() (cli.Layout, error) {
 		layout := cli.Layout{Members: []string{"alice", "bob", "auditor"}, Auditors: []string{"auditor"}}
 		for _, name := range []string{"east", "west"} {
@@ -64,6 +67,19 @@ var wallets = cli.App{
 		}
 		return layout, nil
 	},
+}
+
+// sealedKey stands for a key in an HSM: it can sign and be destroyed, but has no type that could be exported.
+type sealedKey struct {
+	crypto.Signer
+	path string
+}
+
+func (k sealedKey) Destroy() error { return os.Remove(k.path) }
+
+func openSealedKey(path string) (crypto.Signer, error) {
+	key, err := identity.ReadKey(path)
+	return sealedKey{key, path}, err
 }
 
 const firstBalance = 1_000_000
@@ -141,10 +157,10 @@ func (u user) run(format string, args ...any) result {
 }
 
 // await repeats a command until it says something.
-func (u user) await(text, format string, args ...any) result {
+func (u user) await(text, line string) result {
 	u.Helper()
 	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
-		if r := u.try(format, args...); strings.Contains(r.stdout+r.stderr, text) || time.Now().After(deadline) {
+		if r := u.try("%s", line); strings.Contains(r.stdout+r.stderr, text) || time.Now().After(deadline) {
 			return r.says(text)
 		}
 	}
@@ -153,11 +169,7 @@ func (u user) await(text, format string, args ...any) result {
 // awaitHealth returns when every validator is ready and every link is up.
 func (u user) awaitHealth() {
 	u.Helper()
-	for deadline := time.Now().Add(patience); u.try("health").code != 0; time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			u.run("health")
-		}
-	}
+	u.run("health --wait %v", patience/2)
 }
 
 func (r result) exits(code int) result {
@@ -178,12 +190,11 @@ func (r result) says(texts ...string) result {
 	return r
 }
 
-func (r result) omits(text string) result {
+func (r result) omits(text string) {
 	r.Helper()
 	if strings.Contains(r.stdout+r.stderr, text) {
 		r.Fatalf("%s\nsays %q:\n%s%s", r.line, text, r.stdout, r.stderr)
 	}
-	return r
 }
 
 // lineWith keeps only the first line of output that has some text.

@@ -15,17 +15,22 @@ import (
 
 func (app App) memberCommand() *cobra.Command {
 	var p256 bool
+	var reference string
 	create := &cobra.Command{
 		Use:     "init NAME NETWORK",
 		Short:   "Make a member's key in a network folder, and the public file to pass on",
 		Example: app.examples("member init inst07 ~/harbourline"),
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, args []string) (err error) {
-			var key crypto.Signer = identity.GenerateKey()
+			var fresh crypto.Signer = identity.GenerateKey()
 			if p256 {
-				if key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {
+				if fresh, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {
 					return err
 				}
+			}
+			key, err := app.newKey(reference, fresh)
+			if err != nil {
+				return err
 			}
 			member, publicFile, err := config.NewMember(args[1], args[0], key)
 			if err != nil {
@@ -36,5 +41,19 @@ func (app App) memberCommand() *cobra.Command {
 		},
 	}
 	create.Flags().BoolVar(&p256, "p256", false, "make a P-256 key instead of an Ed25519 one")
+	app.keyFlag(create, &reference)
 	return group("member", "Make a member's key", create)
+}
+
+func (app App) keyFlag(command *cobra.Command, reference *string) {
+	if app.OpenKey != nil {
+		command.Flags().StringVar(reference, "key", "", "the `reference` of a key in an HSM, to use instead of making one")
+	}
+}
+
+func (app App) newKey(reference string, fresh crypto.Signer) (config.Key, error) {
+	if reference == "" {
+		return config.Key{Signer: fresh}, nil
+	}
+	return config.Vault(app.OpenKey).Open(reference)
 }

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/devnet/ports"
 	"harbourline.example/calltree/internal/genesis"
 	"harbourline.example/calltree/internal/limits"
@@ -40,13 +41,21 @@ func seats(ledger string) (names []string) {
 	return names
 }
 
+// sealKey makes a key that its owner's folder will only refer to, and returns the flag that says so.
+func (c *consortium) sealKey(owner string) string {
+	must(c.T, identity.WriteKey(c.path(owner+".sealed"), identity.GenerateKey()))
+	return " --key " + c.path(owner+".sealed")
+}
+
 func (c *consortium) initValidator(name, ledger, flags string) {
 	peer, peerErr := c.ports.Take("127.0.0.1")
 	api, apiErr := c.ports.Take("127.0.0.1")
 	must(c.T, errors.Join(peerErr, apiErr))
-	c.run("validator init %s --name %s --ledger %s --peer-address %s --api-address %s %s", c.path(name), name, ledger, peer, api, flags)
-	settings := c.path(name, "validator.toml")
-	write(c.T, settings, strings.ReplaceAll(read(c.T, settings), "listen = ':", "listen = '127.0.0.1:"))
+	if name == "east0" || name == "east6" {
+		flags += c.sealKey(name)
+	}
+	c.run("validator init %s --name %s --ledger %s --peer-address %s --api-address %s %s",
+		c.path(name), name, ledger, peer, api, flags)
 	c.pass(name+"/public.json", "shared/"+name+".json")
 }
 
@@ -69,7 +78,7 @@ func found(t *testing.T, engine string) *consortium {
 	c.auditor, c.alice = user{t, "-n " + c.path("auditor")}, user{t, "-n " + c.path("alice")}
 	members := []string{"alice", "auditor"}
 	for _, name := range members {
-		c.run("member init %s %s", name, c.path(name))
+		c.run("member init %s %s %s", name, c.path(name), c.sealKey(name))
 		c.pass(name+"/members/"+name+".json", "shared/"+name+".json")
 	}
 	plan := "name = 'wallets'\nmembers = ['alice.json']\nauditors = ['auditor.json']\n" + c.planLedger("east", engine, "")
@@ -171,7 +180,9 @@ func TestALedgerJoinsAndValidatorsChangeUnderLoad(t *testing.T) {
 	c.auditor.await(`"ledger":"east","epoch":1`, "health --json")
 	c.auditor.awaitHealth()
 	<-c.running["east0"].ended
-	if keys, _ := filepath.Glob(c.path("east0", "*.key")); len(keys) > 0 || !c.running["east0"].ProcessState.Success() {
+	files, _ := filepath.Glob(c.path("east0", "*.key"))
+	sealed, _ := filepath.Glob(c.path("east0.sealed"))
+	if keys := append(files, sealed...); len(keys) > 0 || !c.running["east0"].ProcessState.Success() {
 		t.Errorf("the leaver kept %v, and ended with %v", keys, c.running["east0"].ProcessState)
 	}
 	load.await(1)

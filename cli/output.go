@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -9,6 +10,8 @@ import (
 	"text/tabwriter"
 	"time"
 	"unicode"
+
+	"github.com/spf13/cobra"
 )
 
 type table struct{ *tabwriter.Writer }
@@ -62,4 +65,27 @@ func milliseconds(ms int64) time.Duration { return time.Duration(ms) * time.Mill
 
 func timestamp(ms int64) string {
 	return time.UnixMilli(ms).UTC().Format("2006-01-02 15:04:05.000 MST")
+}
+
+// printRows prints a line of JSON for each row, or else a table.
+func printRows[T any](out io.Writer, asJSON bool, rows []T, headings []any, cells func(T) []any) (err error) {
+	if asJSON {
+		for _, row := range rows {
+			err = cmp.Or(err, printJSON(out, row))
+		}
+		return err
+	}
+	if len(rows) == 0 {
+		fmt.Fprintln(out, "None.")
+		return nil
+	}
+	table := newTable(out, headings...)
+	for _, row := range rows {
+		table.row(cells(row)...)
+	}
+	return table.Flush()
+}
+
+func jsonFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("json", false, "print lines of JSON")
 }

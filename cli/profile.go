@@ -71,8 +71,8 @@ func (app App) profileCommand() *cobra.Command {
 				return err
 			}
 			network, err := config.OpenNetwork(dir)
-			if err == nil && as != "" {
-				_, err = network.Key(as)
+			if err == nil && as != "" && !slices.Contains(network.Signers(), as) {
+				err = fmt.Errorf("%s holds no key for member %.80q", dir, as)
 			}
 			if err != nil {
 				return err

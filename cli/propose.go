@@ -173,6 +173,7 @@ func (a activation) fill(app App, proposal *wire.Proposal, now *wire.Inspection)
 			_, err = script.Compile(a.name, string(source))
 		}
 	}
-	proposal.Change = &wire.Proposal_Activation{Activation: &wire.Activation{Contract: contract, Height: a.height, Source: string(source)}}
+	activation := &wire.Activation{Contract: contract, Height: a.height, Source: string(source)}
+	proposal.Change = &wire.Proposal_Activation{Activation: activation}
 	return err
 }

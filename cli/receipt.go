@@ -121,11 +121,12 @@ func verifyFile(trust *receipt.Trust, path string, proven func(statementView) er
 	for count := 0; ; count++ {
 		var line jsontext.Value
 		err := lines.Read(&line)
-		if errors.Is(err, io.EOF) && count > 0 {
+		switch {
+		case errors.Is(err, io.EOF) && count > 0:
 			return nil
-		} else if errors.Is(err, io.EOF) {
+		case errors.Is(err, io.EOF):
 			return fmt.Errorf("%s holds no receipt", path)
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
 		if err := verifyLine(trust, line, proven); err != nil {
@@ -185,7 +186,7 @@ If every validator that the folder knows has retired, name a current one with --
 			return err
 		}
 		fmt.Fprintln(s.out, "Wrote", filepath.Join(s.network.Dir, config.CheckpointFile))
-		return printRows(s, false, s.Trust().Ledgers(), []any{"LEDGER", "EPOCH"}, func(ledger string) []any {
+		return printRows(s.out, false, s.Trust().Ledgers(), []any{"LEDGER", "EPOCH"}, func(ledger string) []any {
 			return []any{ledger, s.Trust().Validators(ledger).Epoch}
 		})
 	})

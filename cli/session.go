@@ -12,6 +12,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/config"
+	"harbourline.example/calltree/internal/watch"
 	"harbourline.example/calltree/receipt"
 )
 
@@ -103,7 +104,7 @@ func (s *session) signers() (signers []client.Signer, err error) {
 // asker returns who signs a question: an operator, a member, or else an auditor whose key is in the folder.
 func (s *session) asker() (client.Signer, error) {
 	if s.target.validator != "" {
-		operator, _, err := loadOperator(s.target.validator)
+		operator, _, err := s.target.operator()
 		return operator, err
 	}
 	for _, member := range s.network.Genesis.Members {
@@ -126,15 +127,29 @@ func (s *session) askable() ([]string, error) {
 	if s.target.validator == "" {
 		return s.Trust().Ledgers(), nil
 	}
-	_, ledger, err := loadOperator(s.target.validator)
+	_, ledger, err := s.target.operator()
 	return []string{ledger}, err
 }
 
-func loadOperator(folder string) (operator client.Signer, ledger string, err error) {
-	settings, err := config.LoadValidator(folder)
+func (t *target) operator() (operator client.Signer, ledger string, err error) {
+	settings, err := t.app.loadSettings(t.validator)
 	if err != nil {
 		return operator, "", err
 	}
 	keys, err := settings.Keys()
 	return client.Signer{Name: settings.Name, Key: keys.Node}, settings.Ledger, err
+}
+
+// inspect finds an up-to-date validator of the ledger that a name begins with, and returns who asked it.
+func (s *session) inspect(ctx context.Context, name string) (witness watch.Witness, asker client.Signer, err error) {
+	ledger, err := s.ledgerOf(name)
+	if err != nil {
+		return witness, asker, err
+	}
+	if asker, err = s.asker(); err != nil {
+		return witness, asker, err
+	}
+	s.Refresh(ctx)
+	witness, err = watch.Inspect(ctx, s.Client, asker, ledger)
+	return witness, asker, err
 }

@@ -61,8 +61,16 @@ func (t *target) orValidator(command *cobra.Command) *target {
 	return t
 }
 
-// open finds the network folder. No profile is ever taken by default, so that what is meant for a devnet stays there.
 func (t *target) open() (*config.Network, error) {
+	network, err := t.find()
+	if err == nil {
+		network.Vault = t.app.OpenKey
+	}
+	return network, err
+}
+
+// find reads the network folder. No profile is ever taken by default, so that what is meant for a devnet stays there.
+func (t *target) find() (*config.Network, error) {
 	if t.dir == "" && t.profile == "" && t.validator != "" {
 		settings, err := config.LoadValidator(t.validator)
 		if err != nil {

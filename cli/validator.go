@@ -39,8 +39,16 @@ It exits with 0 when it is stopped or has handed its seat over, and with 1 when 
 	return command
 }
 
-func (app App) loadNode(path string, log io.Writer) (node.Config, error) {
+func (app App) loadSettings(path string) (*config.Validator, error) {
 	settings, err := config.LoadValidator(path)
+	if err == nil {
+		settings.Vault = app.OpenKey
+	}
+	return settings, err
+}
+
+func (app App) loadNode(path string, log io.Writer) (node.Config, error) {
+	settings, err := app.loadSettings(path)
 	if err != nil {
 		return node.Config{}, err
 	}
@@ -66,7 +74,7 @@ func (app App) childCommand() *cobra.Command {
 
 func (app App) validatorInitCommand() *cobra.Command {
 	settings := config.DefaultValidator()
-	var peerAddress, apiAddress string
+	var peerAddress, apiAddress, reference string
 	command := &cobra.Command{
 		Use:   "init FOLDER",
 		Short: "Make a validator's keys and settings, and the public file to pass on",
@@ -74,7 +82,11 @@ func (app App) validatorInitCommand() *cobra.Command {
 			"      --peer-address cash.inst07.example:7000 --api-address cash.inst07.example:7001 --admin-listen 127.0.0.1:7002"),
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			public, err := settings.Create(args[0], peerAddress, apiAddress)
+			key, err := app.newKey(reference, identity.GenerateKey())
+			if err != nil {
+				return err
+			}
+			public, err := settings.Create(args[0], key, peerAddress, apiAddress)
 			if err != nil {
 				return err
 			}
@@ -91,6 +103,7 @@ func (app App) validatorInitCommand() *cobra.Command {
 	flags.StringVar(&settings.AdminListen, "admin-listen", "", "the private `host:port` for metrics and health (default none)")
 	flags.StringVar(&settings.State, "state", "", "the `file` with the ledger's first state, relative to FOLDER")
 	flags.StringVar(&settings.LedgerGenesis, "ledger-genesis", "", "for a ledger that joins later: its `file`, relative to FOLDER")
+	app.keyFlag(command, &reference)
 	require(command, "name", "ledger", "peer-address", "api-address")
 	return command
 }

@@ -30,7 +30,7 @@ func wantError(t *testing.T, err error, want string) {
 func create(dir, name string) error {
 	settings := DefaultValidator()
 	settings.Name, settings.Ledger = name, "cash"
-	_, err := settings.Create(dir, name+".test:7000", name+".test:7001")
+	_, err := settings.Create(dir, Key{Signer: identity.GenerateKey()}, name+".test:7000", name+".test:7001")
 	return err
 }
 
@@ -88,7 +88,7 @@ func TestKeysArePrivateAndNeverReplaced(t *testing.T) {
 func TestGenesisFromPublicFiles(t *testing.T) {
 	dir := t.TempDir()
 	for _, name := range []string{"alice", "audit"} {
-		if _, _, err := NewMember(dir, name, identity.GenerateKey()); err != nil {
+		if _, _, err := NewMember(dir, name, Key{Signer: identity.GenerateKey()}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -128,6 +128,12 @@ validators = [` + validators + "]"
 	}
 	if cash.Contracts[0].Name != "bank" || cash.Limits.IdRetentionMs != 7_200_000 || len(cash.StateHash) == 0 {
 		t.Errorf("the plan was not followed: %v", cash)
+	}
+
+	byHash := strings.Replace(plan, `state = "cash.jsonl"`, fmt.Sprintf(`state_sha256 = "%x"`, cash.StateHash), 1)
+	same, err := AssembleGenesis(write(t, filepath.Join(dir, "plan.toml"), byHash))
+	if err != nil || !bytes.Equal(same.ID, file.ID) {
+		t.Errorf("naming the state by its hash gave another genesis, or %v", err)
 	}
 
 	_, err = AssembleGenesis(write(t, filepath.Join(dir, "plan.toml"), strings.Replace(plan, "v1/", "v0/", 1)))

@@ -33,6 +33,7 @@ type Network struct {
 	Genesis *genesis.File
 	// Joined holds the ledgers that are not in the genesis.
 	Joined []*wire.LedgerGenesis
+	Vault  Vault
 }
 
 // OpenNetwork reads a network folder.
@@ -67,7 +68,7 @@ func (n *Network) Key(member string) (crypto.Signer, error) {
 		return nil, err
 	}
 	path := filepath.Join(n.Dir, MembersFolder, member+".key")
-	key, err := identity.ReadKey(path)
+	key, err := n.Vault.read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("no key for member %q: there is no %s", member, path)
 	}
@@ -95,9 +96,9 @@ func (n *Network) Keys() (keys map[string]crypto.Signer, err error) {
 }
 
 // NewMember keeps a member's key in a network folder, and writes the member's public file beside it.
-func NewMember(dir, name string, key crypto.Signer) (member *wire.Member, publicFile string, err error) {
+func NewMember(dir, name string, key Key) (member *wire.Member, publicFile string, err error) {
 	member = &wire.Member{Name: name}
-	if member.PublicKey, err = identity.PublicKey(key); err != nil {
+	if member.PublicKey, err = identity.PublicKey(key.Signer); err != nil {
 		return nil, "", err
 	}
 	if err := genesis.CheckMember(member); err != nil {
@@ -107,7 +108,7 @@ func NewMember(dir, name string, key crypto.Signer) (member *wire.Member, public
 	if err := os.MkdirAll(filepath.Dir(stem), 0o700); err != nil {
 		return nil, "", err
 	}
-	if err := identity.WriteKey(stem+".key", key); err != nil {
+	if err := key.write(stem + ".key"); err != nil {
 		return nil, "", err
 	}
 	return member, stem + ".json", WriteMessage(stem+".json", member)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"os"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/contract/script"
@@ -31,17 +30,6 @@ func (v *Validator) Node(contracts []contract.Definition, log io.Writer) (node.C
 }
 
 // EraseKeys overwrites and removes the validator's private keys, if it still has them.
-func (v *Validator) EraseKeys() error { return errors.Join(erase(v.NodeKey), erase(v.BLSKey)) }
-
-func erase(path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	const moreThanAnyKey = 4096
-	_, err = file.Write(make([]byte, moreThanAnyKey))
-	return errors.Join(err, file.Sync(), file.Close(), os.Remove(path))
+func (v *Validator) EraseKeys() error {
+	return errors.Join(v.Vault.erase(v.NodeKey), v.Vault.erase(v.BLSKey))
 }

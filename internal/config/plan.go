@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -26,6 +27,7 @@ type ledgerPlan struct {
 	Scheme     string            `toml:"scheme"`
 	Contracts  map[string]uint32 `toml:"contracts"`
 	State      string            `toml:"state"`
+	StateHash  string            `toml:"state_sha256"`
 	Validators []string          `toml:"validators"`
 	Limits     Limits            `toml:"limits"`
 }
@@ -122,13 +124,23 @@ func (p ledgerPlan) assemble(planFile string) (*wire.LedgerGenesis, error) {
 		}
 		ledger.Validators.Validators = append(ledger.Validators.Validators, validator)
 	}
-	if Resolve(planFile, &p.State); p.State != "" {
-		if ledger.StateHash, err = genesis.HashState(p.State); err != nil {
-			return nil, blame(where, err)
-		}
+	if ledger.StateHash, err = p.stateHash(planFile); err != nil {
+		return nil, blame(where, err)
 	}
 	if err := genesis.CheckLedger(ledger); err != nil {
 		return nil, blame(planFile, err)
 	}
 	return ledger, blame(planFile, genesis.Verify(ledger))
+}
+
+func (p ledgerPlan) stateHash(planFile string) ([]byte, error) {
+	switch {
+	case p.State == "":
+		hash, err := hex.DecodeString(p.StateHash)
+		return hash, blame("state_sha256", err)
+	case p.StateHash != "":
+		return nil, errors.New("give either state or state_sha256")
+	}
+	Resolve(planFile, &p.State)
+	return genesis.HashState(p.State)
 }

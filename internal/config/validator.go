@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/genesis"
 	"harbourline.example/calltree/internal/request"
@@ -43,6 +42,8 @@ type Validator struct {
 	ArchiveMiB  uint32 `toml:"archive_mib" comment:"Disk for old outcomes and events, which members export."`
 
 	LogLevel slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
+
+	Vault Vault `toml:"-"`
 }
 
 // DefaultValidator has the settings that a file may leave out.
@@ -96,20 +97,20 @@ func optionalAddress(address string) error {
 	return err
 }
 
-// Create fills a folder with new keys, these settings, and the public file of a validator that others reach at the
-// given addresses. Unless the settings say otherwise, it listens on those ports on every interface.
-func (v *Validator) Create(dir, peerAddress, apiAddress string) (*wire.Validator, error) {
-	node, bls := identity.GenerateKey(), certify.GenerateBLSKey()
-	public, err := bls.Validator(v.Name, node)
+// Create fills a folder with a node key, a new BLS key, these settings, and the public file of a validator that others reach at the
+// given addresses. Unless the settings say otherwise, it listens on their ports.
+func (v *Validator) Create(dir string, node Key, peerAddress, apiAddress string) (*wire.Validator, error) {
+	bls := certify.GenerateBLSKey()
+	public, err := bls.Validator(v.Name, node.Signer)
 	if err != nil {
 		return nil, err
 	}
 	public.PeerAddress, public.ApiAddress = peerAddress, apiAddress
-	if err := genesis.CheckValidator(public); err != nil {
+	if err := errors.Join(genesis.CheckValidator(public), certify.NewVerifier().Validator(public)); err != nil {
 		return nil, err
 	}
 	if v.PeerListen == "" {
-		v.PeerListen, v.APIListen = everyInterface(peerAddress), everyInterface(apiAddress)
+		v.PeerListen, v.APIListen = listenFor(peerAddress), listenFor(apiAddress)
 	}
 	if err := v.check(); err != nil {
 		return nil, err
@@ -120,20 +121,24 @@ func (v *Validator) Create(dir, peerAddress, apiAddress string) (*wire.Validator
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(identity.WriteKey(filepath.Join(dir, v.NodeKey), node), bls.Write(filepath.Join(dir, v.BLSKey))); err != nil {
+	if err := errors.Join(node.write(filepath.Join(dir, v.NodeKey)), bls.Write(filepath.Join(dir, v.BLSKey))); err != nil {
 		return nil, err
 	}
 	return public, errors.Join(WriteTOML(filepath.Join(dir, ValidatorFile), v), WriteMessage(filepath.Join(dir, PublicFile), public))
 }
 
-func everyInterface(address string) string {
-	_, port, _ := net.SplitHostPort(address)
+// listenFor takes every interface, since a public address is often not one of the machine's own. Loopback stays private.
+func listenFor(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return address
+	}
 	return ":" + port
 }
 
 // Keys reads the validator's private keys.
 func (v *Validator) Keys() (certify.Keys, error) {
-	node, nodeErr := identity.ReadKey(v.NodeKey)
+	node, nodeErr := v.Vault.read(v.NodeKey)
 	bls, blsErr := certify.ReadBLSKey(v.BLSKey)
 	return certify.Keys{Node: node, BLS: bls}, errors.Join(blame("node_key", nodeErr), blame("bls_key", blsErr))
 }

@@ -89,7 +89,7 @@ func (n *Network) foundOrClear() (seating, error) {
 func (n *Network) found() (seating, error) {
 	var members []*wire.Member
 	for _, name := range n.config.Members {
-		member, _, err := config.NewMember(n.Dir, name, identity.GenerateKey())
+		member, _, err := config.NewMember(n.Dir, name, config.Key{Signer: identity.GenerateKey()})
 		if err != nil {
 			return nil, err
 		}
@@ -183,7 +183,8 @@ func (n *Network) create(name, ledger, host string, hasState bool) (*wire.Valida
 	if n.config.Configure != nil {
 		n.config.Configure(settings)
 	}
-	return settings.Create(filepath.Join(n.Dir, validatorsFolder, name), settings.PeerListen, settings.APIListen)
+	key := config.Key{Signer: identity.GenerateKey()}
+	return settings.Create(filepath.Join(n.Dir, validatorsFolder, name), key, settings.PeerListen, settings.APIListen)
 }
 
 // load takes charge of a validator's folder.

@@ -102,7 +102,8 @@ func (m *Motion) approvalBy(key []byte) *wire.Signature {
 
 // Approvers returns the validators of a set that have approved.
 func (m *Motion) Approvers(set *wire.ValidatorSet) []*wire.Validator {
-	return slices.DeleteFunc(slices.Clone(set.GetValidators()), func(v *wire.Validator) bool { return m.approvalBy(v.NodeKey) == nil })
+	silent := func(v *wire.Validator) bool { return m.approvalBy(v.NodeKey) == nil }
+	return slices.DeleteFunc(slices.Clone(set.GetValidators()), silent)
 }
 
 // Enact submits the approvals of the ledger's current validators, and waits for its certified answer.

@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+func (app App) exportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export LEDGER",
+		Short: "Print a ledger's committed state, in the format of a first state",
+		Long: `Print a ledger's committed state, in the format of a first state. It is for auditors and operators.
+
+The state is one validator's, as of one block, and is not certified.`,
+		Example: app.examples("export cash > cash.jsonl"),
+		Args:    cobra.ExactArgs(1),
+	}
+	target := app.operatorFlags(command)
+	command.ValidArgsFunction = completeWith(target.ledgerNames)
+	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
+		witness, asker, err := s.inspect(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		ledger, _, _ := strings.Cut(args[0], "/")
+		out := bufio.NewWriter(s.out)
+		err = witness.Validator.Export(ctx, asker, func(key string, value []byte) error {
+			return printJSON(out, stateLine{ledger + "/" + key, value})
+		})
+		return errors.Join(err, out.Flush())
+	})
+	return command
+}

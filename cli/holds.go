@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/watch"
+)
+
+type heldView struct {
+	holdView
+	Root       string   `json:"root"`
+	Signers    []string `json:"signers"`
+	ID         string   `json:"id"`
+	AgeMs      int64    `json:"age_ms"`
+	Queued     bool     `json:"queued"`
+	WaitingFor string   `json:"waiting_for"`
+}
+
+func (v heldView) cells() []any {
+	mode := v.describe()
+	if v.Queued {
+		mode = "wants " + mode
+	}
+	return []any{v.Key, mode, v.Root, strings.Join(v.Signers, ","), v.ID, milliseconds(v.AgeMs), v.WaitingFor}
+}
+
+func (app App) holdsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "holds KEY|LEDGER",
+		Short:   "Show who holds a key, who queues for it, and what each is waiting for",
+		Long:    "Show who holds a key, who queues for it, and what each is waiting for. It is for auditors and operators.",
+		Example: app.examples("holds pool/fund/funds/main", "holds title --validator /srv/calltree/title"),
+		Args:    cobra.ExactArgs(1),
+	}
+	asJSON := jsonFlag(command)
+	command.RunE = app.operatorFlags(command).waits(command).run(func(ctx context.Context, s *session, args []string) error {
+		witness, asker, err := s.inspect(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		ledger, key, _ := strings.Cut(args[0], "/")
+		listed, err := witness.Validator.Holds(ctx, asker, key, "")
+		if err != nil {
+			return err
+		}
+		var views []heldView
+		for _, h := range listed.Holds {
+			held := holdView{ledger + "/" + h.Key, h.Mode, h.Amount}
+			views = append(views, heldView{held, h.Root, h.Signers, h.Id, h.AgeMs, h.Queued, h.WaitingFor})
+		}
+		defer s.noteUnlisted(ledger, int(listed.Omitted))
+		return printRows(s.out, *asJSON, views, []any{"KEY", "HOLD", "ROOT", "SIGNERS", "ID", "AGE", "WAITING FOR"}, heldView.cells)
+	})
+	return command
+}
+
+func (s *session) noteUnlisted(ledger string, count int) {
+	if count > 0 {
+		fmt.Fprintf(s.notes, "Ledger %s has %d more holds than a validator will list, which are left out.\n", ledger, count)
+	}
+}
+
+func (app App) inDoubtCommand() *cobra.Command {
+	var age time.Duration
+	command := &cobra.Command{
+		Use:   "in-doubt [ROOT]",
+		Short: "List what the ledgers hold for each root's overdue decisions, with amounts",
+		Long: `List what the ledgers hold for each root's overdue decisions, with amounts. It is for auditors and operators.
+
+Only the root can release these holds, and does so by itself when it can be reached again.`,
+		Example: app.examples("in-doubt", "in-doubt cash --older-than 1m --json"),
+		Args:    cobra.MaximumNArgs(1),
+	}
+	command.Flags().DurationVar(&age, "older-than", milliseconds(limits.OldHoldMs), "leave out younger holds")
+	asJSON, target := jsonFlag(command), app.operatorFlags(command).waits(command)
+	command.ValidArgsFunction = completeWith(target.ledgerNames)
+	command.RunE = target.run(func(ctx context.Context, s *session, args []string) (err error) {
+		var root string
+		if len(args) > 0 {
+			root, err = s.ledgerOf(args[0])
+		}
+		asker, askerErr := s.asker()
+		ledgers, ledgersErr := s.askable()
+		if err := cmp.Or(err, askerErr, ledgersErr); err != nil {
+			return err
+		}
+		s.Refresh(ctx)
+		var all []*watch.Doubt
+		var unanswered []error
+		for _, ledger := range ledgers {
+			doubts, unlisted, err := watch.InDoubt(ctx, s.Client, asker, ledger, root, age)
+			all, unanswered = append(all, doubts...), append(unanswered, err)
+			s.noteUnlisted(ledger, unlisted)
+		}
+		if err = errors.Join(unanswered...); err != nil && len(all) == 0 {
+			return err
+		}
+		slices.SortStableFunc(all, func(a, b *watch.Doubt) int { return cmp.Compare(a.Root, b.Root) })
+		headings := []any{"ROOT", "KEY", "HOLD", "TREES", "DEBITS", "CREDITS", "OLDEST"}
+		return errors.Join(err, printRows(s.out, *asJSON, all, headings, func(d *watch.Doubt) []any {
+			return []any{d.Root, d.Key, d.Mode, d.Trees, d.Debits, d.Credits, milliseconds(d.OldestMs)}
+		}))
+	})
+	return command
+}

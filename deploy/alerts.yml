@@ -1,0 +1,75 @@
+# Each rule needs only one validator's metrics, since an operator may see no others.
+# docs/operating.md says what to do about each.
+groups:
+  - name: calltree
+    rules:
+      - alert: ValidatorDown
+        expr: up{job="calltree"} == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: ValidatorNotReady
+        expr: calltree_ready == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.validator }} has not caught up, or has no seat"
+
+      - alert: LedgerStalled
+        expr: calltree_waiting_requests + calltree_undecided_trees > 0 and changes(calltree_height[20s]) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.ledger }} has work and makes no blocks"
+
+      - alert: PeerSuspected
+        expr: max by (ledger, peer) (calltree_peer_suspected) == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.ledger }} gets no answer from {{ $labels.peer }}"
+
+      - alert: HoldsInDoubt
+        expr: max by (ledger, root) (calltree_oldest_hold_seconds) > 60
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.ledger }} has waited {{ $value | humanizeDuration }} for a decision from {{ $labels.root }}"
+
+      - alert: StreamBacklog
+        expr: max by (ledger, peer) (calltree_peer_backlog_bytes) > 8 * 1024 * 1024
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.peer }} has yet to acknowledge {{ $value | humanize1024 }}B from {{ $labels.ledger }}"
+
+      - alert: CallsRefused
+        expr: >
+          sum by (ledger) (rate(calltree_outcomes_total{status="refused"}[5m]))
+          / sum by (ledger) (rate(calltree_outcomes_total[5m])) > 0.05
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.ledger }} refuses {{ $value | humanizePercentage }} of attempts"
+
+      - alert: DecisionsSlow
+        expr: histogram_quantile(0.99, sum by (ledger, le) (rate(calltree_decision_seconds_bucket[5m]))) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One in a hundred trees rooted on {{ $labels.ledger }} takes over {{ $value | humanizeDuration }}"
+
+      - alert: Overloaded
+        expr: max by (ledger) (calltree_strain) == 2
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.ledger }}, or a ledger that it calls, is overloaded"
+
+      - alert: DiskFilling
+        expr: calltree_disk_free_bytes < 2e9 or predict_linear(calltree_disk_free_bytes[1h], 12 * 3600) < 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.validator }} is nearly full, or will be within 12 hours"

@@ -1,0 +1,79 @@
+package config
+
+import (
+	"crypto"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"harbourline.example/calltree/identity"
+)
+
+const referenceLabel = "CALLTREE KEY REFERENCE"
+
+// Vault opens a key that is kept elsewhere, such as in an HSM, and of which a key file holds only a reference.
+// It is nil in a program that knows only plain key files.
+type Vault func(reference string) (crypto.Signer, error)
+
+// Key is a private key on its way to a key file.
+type Key struct {
+	crypto.Signer
+	// reference is what the file holds, if not the key itself.
+	reference string
+}
+
+// Open returns the key that a reference names.
+func (open Vault) Open(reference string) (Key, error) {
+	if open == nil {
+		return Key{}, fmt.Errorf("this program was built with no way to open the key %.200q", reference)
+	}
+	signer, err := open(reference)
+	if err != nil {
+		return Key{}, fmt.Errorf("opening the key %.200q: %w", reference, err)
+	}
+	return Key{signer, reference}, nil
+}
+
+func (k Key) write(path string) error {
+	if k.reference != "" {
+		return identity.WriteSecret(path, referenceLabel, []byte(k.reference))
+	}
+	return identity.WriteKey(path, k.Signer)
+}
+
+func (open Vault) read(path string) (crypto.Signer, error) {
+	reference, err := identity.ReadSecret(path, referenceLabel)
+	if err != nil {
+		return identity.ReadKey(path)
+	}
+	key, err := open.Open(string(reference))
+	return key.Signer, err
+}
+
+// erase destroys the key of a file, if it is still there. The file of a key that cannot be destroyed is kept.
+func (open Vault) erase(path string) error {
+	if reference, err := identity.ReadSecret(path, referenceLabel); err == nil {
+		key, err := open.Open(string(reference))
+		if err != nil {
+			return err
+		}
+		destroyer, ok := key.Signer.(interface{ Destroy() error })
+		if !ok {
+			return fmt.Errorf("the key %.200q is retired, and this program cannot destroy it: do so by hand", reference)
+		}
+		if err := destroyer.Destroy(); err != nil {
+			return err
+		}
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	const moreThanAnyKey = 4096
+	_, err = file.Write(make([]byte, moreThanAnyKey))
+	return errors.Join(err, file.Sync(), file.Close(), os.Remove(path))
+}
