@@ -28,7 +28,7 @@ func wantError(t *testing.T, err, kind error, code string) client.Error {
 }
 
 // payMany submits calls at once, and requires each to commit with its own result.
-func payMany(t *testing.T, c *client.Client, prefix string, count int) {
+func payMany(t testing.TB, c *client.Client, prefix string, count int) {
 	t.Helper()
 	pending := make([]*client.Pending, count)
 	for i := range pending {

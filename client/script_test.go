@@ -44,7 +44,7 @@ func must[T any](value T, err error) T {
 
 // script is a ledger whose decisions a test dictates, behind seven real API servers with real certificates.
 type script struct {
-	t       *testing.T
+	t       testing.TB
 	genesis *genesis.File
 	archive *archive.Archive
 	inbox   chan []pool.Request
@@ -72,7 +72,7 @@ type door struct {
 	wireconnect.ValidatorServiceHandler
 }
 
-func newScript(t *testing.T) *script {
+func newScript(t testing.TB) *script {
 	t.Helper()
 	s := &script{
 		t:         t,
@@ -301,7 +301,7 @@ func (backend) Export(_ context.Context, yield func(string, []byte) bool) error 
 }
 
 // patient is a context that ends only if a test has hung.
-func patient(t *testing.T) context.Context {
+func patient(t testing.TB) context.Context {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)

@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// Linger is how long work that is not urgent waits for company, counted from the previous pass. On an idle loop it
-// does not wait at all.
+// Linger is how long work that is not urgent waits for company, counted from the last pass that had such work. A
+// task that comes alone does not wait at all.
 const Linger = 3 * time.Millisecond
 
 // Task is given the time of the pass that runs it.
@@ -21,8 +21,10 @@ type Loop struct {
 	mu     sync.Mutex
 	tasks  []Task
 	wakeAt time.Time // zero if the timer is not set
-	passAt time.Time
-	closed bool
+	// lingering is set while a task that is not urgent is queued. Such tasks were last run at lingeredAt.
+	lingering  bool
+	lingeredAt time.Time
+	closed     bool
 }
 
 // New returns a loop that has yet to be run.
@@ -43,7 +45,8 @@ func (l *Loop) post(task Task, linger time.Duration) bool {
 	defer l.mu.Unlock()
 	if !l.closed {
 		l.tasks = append(l.tasks, task)
-		l.wakeBy(l.passAt.Add(linger))
+		l.lingering = l.lingering || linger > 0
+		l.wakeBy(l.lingeredAt.Add(linger))
 	}
 	return !l.closed
 }
@@ -73,7 +76,10 @@ func (l *Loop) Run(ctx context.Context, after Task) {
 		now, closed := time.Now(), ctx.Err() != nil
 		l.mu.Lock()
 		tasks, l.tasks = l.tasks, tasks[:0]
-		l.wakeAt, l.passAt, l.closed = time.Time{}, now, closed
+		if l.lingering {
+			l.lingeredAt = now
+		}
+		l.wakeAt, l.lingering, l.closed = time.Time{}, false, closed
 		l.mu.Unlock()
 		for _, task := range tasks {
 			task(now)
