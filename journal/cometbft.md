@@ -38,6 +38,16 @@ counted again, and a liar's second vote is counted only after a peer has claimed
 signer syncs a record of its round, lock and the votes behind them with each vote, and a restart sets those fields
 directly. That is three syncs a block: prevote, precommit with the payload, and decision.
 
+## Numbers
+
+`BenchmarkBlocks` orders one block after another on seven engines in one process, with real syncs. On a shared 32-core
+AMD EPYC at a load average of about 55, a 1 KB block took 4.1 ms and a 512 KB block 8.8 ms. The design study's stock node
+took 14 ms for 1 KB, in a different harness.
+
+With 42 processes at 100 to 300 deals a second, on the same machine far past saturation, `check.py` passed and no deal
+was refused in one run each of: `kill-leaders`, `two-down`, `wipe`, `rewind`, `blackout`, `kill-ledgers`, `rebuild:cash`,
+`rotate-dead`, `rotate-all` and the four `lying-leaders`. In `kill-leaders`, the longest pause after a kill was 1.0 s.
+
 ## The price
 
 - Two private fields are reached by reflection (`observer.go`): the log, and a statistics queue that only the reactor

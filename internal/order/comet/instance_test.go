@@ -90,6 +90,17 @@ func TestLockSurvivesRestart(t *testing.T) {
 	}
 }
 
+func TestAnotherValidatorsRecordIsIgnored(t *testing.T) {
+	v := newVoter(t)
+	v.shutDown()
+	log := openTestLog(t, v.dir)
+	must(t, log.saveRecord(1, &cometpb.Record{Votes: v.prevotes(0, none, 2), LockedRound: -1}))
+	must(t, log.close())
+	v.boot()
+	v.offer(v.proposal(0, -1, 0, "block"))
+	v.expect(v.prevotes(0, v.idOf(0, "block"), ourSeat))
+}
+
 func TestLiarCannotHideAPolka(t *testing.T) {
 	v := newVoter(t)
 	id := v.idOf(0, "block")
