@@ -1,6 +1,8 @@
 package intake
 
 import (
+	"encoding/binary"
+	"slices"
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
@@ -11,8 +13,9 @@ import (
 )
 
 const (
-	// strainLasts is how long another ledger's validator is taken to be overloaded after it has said so.
-	strainLasts = 3 * throttle.Period / 2
+	// A noticeable strain is reported to other ledgers this often, and sooner if it changes by more than a fifth.
+	reportEvery = time.Second
+	reportLasts = reportEvery + 2*throttle.Period
 	// A ledger that has sent nothing for fedLately is not the cause of an overload, and is not told of it.
 	fedLately = 3 * time.Second
 )
@@ -21,16 +24,23 @@ const (
 type admission struct {
 	throttle *throttle.Throttle
 	gauge    throttle.Gauge
-	strain   throttle.Strain
+	// strain is the highest at the last judgement.
+	strain   time.Duration
 	judgedAt time.Time
-	// warned is when each seat of each other ledger last said that it is overloaded.
-	warned map[string]*[limits.Seats]time.Time
+	// told is what this validator last reported, and reports what each seat of each other ledger did.
+	told    report
+	reports map[string]*[limits.Seats]report
 	// fedAt is when each other ledger last sent this one a batch.
 	fedAt map[string]time.Time
 }
 
+type report struct {
+	strain time.Duration
+	at     time.Time
+}
+
 func newAdmission() admission {
-	return admission{throttle: throttle.New(), warned: map[string]*[limits.Seats]time.Time{}, fedAt: map[string]time.Time{}}
+	return admission{throttle: throttle.New(), reports: map[string]*[limits.Seats]report{}, fedAt: map[string]time.Time{}}
 }
 
 // Load is how full a validator is.
@@ -38,8 +48,9 @@ type Load struct {
 	// Waiting requests are not in a block yet.
 	Waiting int
 	// Limit is how many undecided calls it takes before it holds submitters to equal shares.
-	Limit  int
-	Strain throttle.Strain
+	Limit int
+	// Strain is how long a block takes to execute, here or on the busiest ledger that this one sends to.
+	Strain time.Duration
 }
 
 // Load returns how full this validator is.
@@ -86,50 +97,61 @@ func (a *admission) executed(now time.Time, before, after *ledger.View, waiting 
 	}
 }
 
-// judge moves the limits once a period, and warns the ledgers that are sending work here if it is too much.
+// judge moves the limits once a period. Another ledger's strain is the third highest that its seats report.
 func (in *Intake) judge(now time.Time, caughtUp bool) {
 	a := &in.admission
 	if now.Sub(a.judgedAt) < throttle.Period {
 		return
 	}
-	own := a.gauge.Read(now)
+	a.judgedAt, a.strain = now, a.gauge.Read(now)
 	if !caughtUp {
-		own = throttle.Calm
+		a.strain = 0
 	}
-	a.judgedAt, a.strain = now, own
-	for name, peer := range in.view.Peers {
-		if own == throttle.Overloaded && now.Sub(a.fedAt[name]) < fedLately {
-			for _, validator := range peer.Validators.GetValidators() {
-				in.Network.Send(mesh.Key(validator.GetNodeKey()), mesh.Strain, nil)
+	in.reportStrain(now, a.strain)
+	for _, reports := range a.reports {
+		var strains [limits.Seats]time.Duration
+		for seat, report := range reports {
+			if now.Sub(report.at) < reportLasts {
+				strains[seat] = report.strain
 			}
 		}
-	}
-	for _, seats := range a.warned {
-		warnings := 0
-		for _, at := range seats {
-			if now.Sub(at) < strainLasts {
-				warnings++
-			}
-		}
-		if warnings > limits.Faulty {
-			a.strain = throttle.Overloaded
-		}
+		slices.Sort(strains[:])
+		a.strain = max(a.strain, strains[limits.Quorum-1])
 	}
 	a.throttle.Judge(now, a.strain)
 }
 
-// ReceiveStrain takes a message from the mesh's Strain channel, which says only that its sender is overloaded.
-func (in *Intake) ReceiveStrain(from mesh.Peer) {
+// reportStrain tells the ledgers that are sending work here.
+func (in *Intake) reportStrain(now time.Time, strain time.Duration) {
+	a := &in.admission
+	changed := 5*(strain-a.told.strain).Abs() > a.told.strain
+	if max(strain, a.told.strain) < throttle.NoticeableStrain/2 || !changed && now.Sub(a.told.at) < reportEvery {
+		return
+	}
+	a.told = report{strain, now}
+	message := binary.BigEndian.AppendUint32(nil, uint32(min(strain, time.Minute).Microseconds()))
+	for name, peer := range in.view.Peers {
+		if now.Sub(a.fedAt[name]) < fedLately {
+			for _, validator := range peer.Validators.GetValidators() {
+				in.Network.Send(mesh.Key(validator.GetNodeKey()), mesh.Strain, message)
+			}
+		}
+	}
+}
+
+// ReceiveStrain takes a message from the mesh's Strain channel: four big-endian bytes of microseconds.
+func (in *Intake) ReceiveStrain(from mesh.Peer, message []byte) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	peer := in.view.Peers[from.Ledger]
-	if peer == nil {
+	if peer == nil || len(message) != 4 {
 		return
 	}
 	if seat := peer.Validators.Seat(from.Key[:]); seat >= 0 {
-		if in.admission.warned[from.Ledger] == nil {
-			in.admission.warned[from.Ledger] = new([limits.Seats]time.Time)
+		if in.admission.reports[from.Ledger] == nil {
+			in.admission.reports[from.Ledger] = new([limits.Seats]report)
 		}
-		in.admission.warned[from.Ledger][seat] = time.Now()
+		strain := time.Duration(binary.BigEndian.Uint32(message)) * time.Microsecond
+		in.admission.reports[from.Ledger][seat] = report{strain, time.Now()}
 	}
 }

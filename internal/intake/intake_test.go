@@ -1,6 +1,7 @@
 package intake_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -278,11 +279,11 @@ func TestForwardedForgeriesAreNeitherOrderedNorMissed(t *testing.T) {
 }
 
 func TestItTakesThreeOfAnotherLedgerToHoldClientsBack(t *testing.T) {
-	for warners, want := range map[int]throttle.Strain{2: throttle.Calm, 3: throttle.Overloaded} {
+	for warners, want := range map[int]time.Duration{2: 0, 3: time.Second} {
 		run(t, func(s *seats) {
 			for range 10 {
 				for seat := range warners {
-					s.all[0].ReceiveStrain(mesh.Peer{Key: keyOf(neighbour, seat), Ledger: "title"})
+					s.all[0].ReceiveStrain(mesh.Peer{Key: keyOf(neighbour, seat), Ledger: "title"}, binary.BigEndian.AppendUint32(nil, 1e6))
 				}
 				s.deliver(nil)
 				time.Sleep(throttle.Period / 2)
@@ -292,7 +293,7 @@ func TestItTakesThreeOfAnotherLedgerToHoldClientsBack(t *testing.T) {
 				calls = append(calls, pool.Request{Kind: pool.Call, Submitter: "alice", Raw: fmt.Append(nil, n)})
 			}
 			busy := slices.Contains(s.all[0].Submit(calls), false)
-			if got := s.all[0].Load().Strain; got != want || busy != (want == throttle.Overloaded) {
+			if got := s.all[0].Load().Strain; got != want || busy != (want > 0) {
 				t.Errorf("with %d warners the strain is %v, and busy is %v", warners, got, busy)
 			}
 		})
@@ -307,6 +308,7 @@ func FuzzReceive(f *testing.F) {
 		for liar := 5; liar < limits.Seats; liar++ {
 			s.all[0].ReceiveOffer(keyOf(committee, liar), message)
 			s.all[0].ReceivePulse(keyOf(committee, liar), message)
+			s.all[0].ReceiveStrain(mesh.Peer{Key: keyOf(neighbour, liar), Ledger: "title"}, message)
 		}
 		if payload := s.all[0].Propose(); payload != nil {
 			t.Fatal("two validators' bytes stood in for five clocks")

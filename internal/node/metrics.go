@@ -118,7 +118,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		load := r.intake.Load()
 		s.put("waiting_requests", "Requests that are not in a block yet.", float64(load.Waiting))
 		s.put("call_limit", "Undecided calls past which submitters are held to equal shares.", float64(load.Limit))
-		s.put("strain", "0 if calm, 1 if busy, 2 if this ledger or one that it calls is overloaded.", float64(load.Strain))
+		s.put("strain_seconds", "How long a block takes to execute, here or on a ledger that this one sends to.", load.Strain.Seconds())
 		s.put("uncertified_blocks", "Blocks executed and not yet certified.", float64(len(r.executed)))
 		s.ledger(r.ledger.Inspect())
 	})

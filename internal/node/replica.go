@@ -201,7 +201,7 @@ func (r *replica) receive(from mesh.Peer, channel mesh.Channel, message []byte) 
 	case mesh.Relay:
 		r.relay.Receive(from, message)
 	case mesh.Strain:
-		r.intake.ReceiveStrain(from)
+		r.intake.ReceiveStrain(from, message)
 	}
 }
 

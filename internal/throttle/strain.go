@@ -5,31 +5,14 @@ import (
 	"time"
 )
 
-// Strain is how hard a validator is working.
-type Strain uint8
-
-const (
-	// Calm means that more calls would slow nobody.
-	Calm Strain = iota
-	// Busy means that execution adds noticeably to each block's latency.
-	Busy
-	// Overloaded means that it adds most of it.
-	Overloaded
-)
-
-// A deal waits for about eight blocks, and each of those waits for two or three like it, so overloadedBlock is a deal
-// of about a second. Long blocks alone are no strain: slow links between validators make few and large ones.
-const (
-	busyBlock       = 6 * time.Millisecond
-	busyShare       = 0.2
-	overloadedBlock = 40 * time.Millisecond
-	overloadedShare = 0.35
-)
+// fullShare is the share of its time above which a validator's long blocks are all its own doing. Below that they are
+// discounted: slow links between validators also make few and large blocks, with time to spare between them.
+const fullShare = 0.35
 
 // memory is the weight of the past in each reading, so that one slow block, such as a checkpoint, is no strain.
 const memory = 0.75
 
-// Gauge measures the time that a validator spends on blocks.
+// Gauge measures strain: the time that a validator takes to execute a block.
 type Gauge struct {
 	readAt time.Time
 	// working is when the block in hand began, or was last counted. It is zero between blocks.
@@ -49,22 +32,16 @@ func (g *Gauge) End(now time.Time) {
 }
 
 // Read returns the strain of the last few periods.
-func (g *Gauge) Read(now time.Time) Strain {
+func (g *Gauge) Read(now time.Time) time.Duration {
 	if !g.working.IsZero() {
 		g.work += float64(now.Sub(g.working))
 		g.working = now
 	}
 	passed := float64(now.Sub(g.readAt))
 	g.readAt, g.elapsed = now, g.elapsed+passed
-	block, share := time.Duration(g.work/max(g.blocks, 1)), g.work/g.elapsed
+	block, share := g.work/max(g.blocks, 1), g.work/g.elapsed
 
 	fade := math.Pow(memory, passed/float64(Period))
 	g.work, g.blocks, g.elapsed = g.work*fade, g.blocks*fade, g.elapsed*fade
-	switch {
-	case block >= overloadedBlock && share >= overloadedShare:
-		return Overloaded
-	case block >= busyBlock && share >= busyShare:
-		return Busy
-	}
-	return Calm
+	return time.Duration(block * min(1, share/fullShare))
 }

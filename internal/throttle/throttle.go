@@ -17,15 +17,20 @@ import (
 const Period = 200 * time.Millisecond
 
 const (
-	// A limit that nothing has strained is at least restingCalls, and no strain takes it below leastCalls.
-	restingCalls = 2048
-	leastCalls   = 128
+	// The limit on everyone settles where blocks take fullStrain. They are then large enough for their fixed cost not to
+	// matter, and a deal takes a second or two. The limit on a dominant submitter settles at NoticeableStrain.
+	fullStrain       = 90 * time.Millisecond
+	NoticeableStrain = 5 * time.Millisecond
 
-	cut = 0.9
-	// For cautiousFor after a cut, a limit grows by cautiousGrowth each period.
-	cautiousFor    = 3 * time.Second
-	cautiousGrowth = 1.08
-	growth         = 1.5
+	// Each period, a limit moves by the ratio of those to the strain, raised to gain. Calls take several periods to
+	// become strain, so a higher gain would swing.
+	gain       = 0.15
+	mostGrowth = 1.5
+	deepestCut = 0.8
+
+	// An unstrained limit is at least restingCalls, and no strain takes it below leastCalls.
+	restingCalls = 4096
+	leastCalls   = 128
 
 	// A submitter dominates if it has this many times the calls of all the others together, and they have some.
 	dominance  = 2
@@ -50,7 +55,9 @@ type Throttle struct {
 
 // New returns a Throttle that has seen no strain.
 func New() *Throttle {
-	return &Throttle{all: limit{calls: restingCalls}, dominant: limit{calls: restingCalls / 4}, calls: map[string]int{}}
+	return &Throttle{
+		all: newLimit(fullStrain, restingCalls), dominant: newLimit(NoticeableStrain, restingCalls/8), calls: map[string]int{},
+	}
 }
 
 // Limit returns how many calls may be in flight before submitters are held to equal shares.
@@ -85,8 +92,8 @@ func (t *Throttle) HasRoom(submitter string) bool {
 	return float64(t.total) < t.all.calls || own*float64(len(t.calls)) < t.all.calls
 }
 
-// Judge moves the limits, given the worst strain since it was last called.
-func (t *Throttle) Judge(now time.Time, strain Strain) {
+// Judge moves the limits, given the highest strain of this ledger and those that it sends work to.
+func (t *Throttle) Judge(now time.Time, strain time.Duration) {
 	periods := float64(now.Sub(t.judgedAt)) / float64(Period)
 	t.judgedAt = now
 	largest := 0
@@ -94,28 +101,26 @@ func (t *Throttle) Judge(now time.Time, strain Strain) {
 		largest = max(largest, count)
 	}
 	t.others = max(float64(t.total-largest), t.others*math.Pow(peakFade, periods))
-	t.all.move(now, periods, float64(t.total), restingCalls, strain >= Overloaded)
-	t.dominant.move(now, periods, float64(largest), restingCalls/4, strain >= Busy)
+	t.all.move(periods, float64(t.total), strain)
+	t.dominant.move(periods, float64(largest), strain)
 }
 
 type limit struct {
-	calls, peak float64
-	cutAt       time.Time
+	target         time.Duration
+	resting, calls float64
+	peak           float64
 }
 
-func (l *limit) move(now time.Time, periods, used, resting float64, strained bool) {
+func newLimit(target time.Duration, resting float64) limit {
+	return limit{target: target, resting: resting, calls: resting}
+}
+
+func (l *limit) move(periods, used float64, strain time.Duration) {
 	l.peak = max(used, l.peak*math.Pow(peakFade, periods))
-	if strained {
-		l.cutAt = now
-		// Until the last cut has taken effect, the strain says nothing about it.
-		if used*cut <= l.calls {
-			l.calls = max(min(l.calls, l.peak)*cut, leastCalls)
-		}
-		return
+	factor := math.Pow(float64(l.target)/float64(max(strain, 1)), gain)
+	if factor < 1 {
+		l.calls = max(min(l.calls, l.peak)*max(factor, deepestCut), leastCalls)
+	} else {
+		l.calls = min(l.calls*math.Pow(min(factor, mostGrowth), periods), max(l.resting, 2*l.peak))
 	}
-	factor := growth
-	if now.Sub(l.cutAt) < cautiousFor {
-		factor = cautiousGrowth
-	}
-	l.calls = min(l.calls*math.Pow(factor, periods), max(resting, 2*l.peak))
 }

@@ -156,14 +156,14 @@ func TestOneSlowBlockIsNoStrainButOneThatNeverEndsIs(t *testing.T) {
 	n := newNetwork()
 	n.run(5*time.Second, evenly(capacity/5))
 	n.gauge.Begin(n.now)
-	if strain := n.gauge.Read(n.now.Add(throttle.Period)); strain == throttle.Overloaded {
+	if strain := n.gauge.Read(n.now.Add(throttle.Period)); strain > 2*blockGap {
 		t.Fatal("a checkpoint's pause is taken for overload")
 	}
-	var strain throttle.Strain
+	var strain time.Duration
 	for period := range 10 {
 		strain = n.gauge.Read(n.now.Add(time.Duration(period+2) * throttle.Period))
 	}
-	if strain != throttle.Overloaded {
+	if strain < 10*blockGap {
 		t.Fatalf("two seconds on one block read as %v", strain)
 	}
 }
