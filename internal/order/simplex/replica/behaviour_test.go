@@ -50,7 +50,7 @@ func TestDeadLeaderAndDeadSuccessorCostOneTimeout(t *testing.T) {
 		w.run(time.Second)
 		w.seats[0].kill()
 		w.seats[1].kill()
-		if pause := w.timeToBlock(w.seats[3]); pause > 320*time.Millisecond {
+		if pause := w.timeToBlock(w.seats[3]); pause > 250*time.Millisecond {
 			t.Errorf("the ledger paused for %v", pause)
 		}
 		if w.run(10 * time.Second); w.seats[3].replica.term != 2 {
@@ -65,7 +65,7 @@ func TestOneFollowerWakesAnIdleLedgerWithADeadLeader(t *testing.T) {
 		start, height := w.now, w.seats[3].state.height
 		w.seats[5].take((*Replica).Wake)
 		w.await("a block", func() bool { return w.seats[3].state.height > height })
-		if pause := w.now - start; pause > 400*time.Millisecond {
+		if pause := w.now - start; pause > 300*time.Millisecond {
 			t.Errorf("the first block took %v", pause)
 		}
 	})
@@ -101,6 +101,7 @@ func TestSlowLinksFallSilent(t *testing.T) {
 func TestSlowExecutionDeposesNobody(t *testing.T) {
 	play(t, settledWorld(1), func(w *world) {
 		w.load()
+		w.blockCost = 400 * time.Millisecond
 		for _, n := range w.nodes {
 			n.slowness = 400 * time.Millisecond
 		}

@@ -74,6 +74,7 @@ func (s *storm) calm() {
 	for _, n := range s.nodes {
 		n.disk.failAt, n.slowness = 0, min(n.slowness, 5*time.Millisecond)
 	}
+	s.retention = 5 * time.Second // Nobody can catch up if a snapshot is out of date before it is installed.
 	s.startAll()
 	if s.chance(2) {
 		s.broken = nil // A full inbox loses messages without a word.
@@ -86,10 +87,12 @@ func (s *storm) calm() {
 
 // settle demands progress, with and without the validators that have left, and then silence.
 func (s *storm) settle() {
-	s.order()
-	for slices.ContainsFunc(s.seats[:], func(n *node) bool { return !n.liar && int(n.state.epoch) < len(s.sets)-1 }) {
+	for range s.sets { // A block begins at most one epoch.
 		s.order()
 	}
+	s.await("every validator to enter the last epoch", func() bool {
+		return !slices.ContainsFunc(s.seats[:], func(n *node) bool { return !n.liar && int(n.state.epoch) < len(s.sets)-1 })
+	})
 	for _, n := range s.nodes {
 		if !n.liar && !slices.Contains(s.seats[:], n) {
 			n.retire()

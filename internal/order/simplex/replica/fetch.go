@@ -49,12 +49,7 @@ func (r *Replica) fetch() {
 		r.fail(order.ErrBehind)
 		return
 	}
-	if lacking && f.fruitless == 0 {
-		f.asked += r.stepsToLiveSeat(f.asked) - 1
-	}
-	for f.asked = (f.asked + 1) % limits.Seats; f.asked == r.seat || !lacking && !r.isAhead(r.peers[f.asked]); {
-		f.asked = (f.asked + 1) % limits.Seats
-	}
+	f.asked = r.nextSource(lacking)
 	request := &simplexpb.Fetch{From: r.tip + 1}
 	if height, hash := r.log.Gap(r.at(request.From)); height != 0 {
 		request.GapHeight, request.GapHash = height, hash[:]
@@ -63,6 +58,19 @@ func (r *Replica) fetch() {
 	r.peers[f.asked].epoch = 0 // Its claim is spent until it speaks again.
 	f.fruitless++
 	f.at = r.now + r.usualTimeout()
+}
+
+// nextSource returns the seat to ask. With no proof that it lacks anything, a replica asks only those who claim to be in
+// a later epoch. It passes over silent seats unless it is having no luck.
+func (r *Replica) nextSource(lacking bool) int {
+	seat := r.fetcher.asked + 1
+	if r.fetcher.fruitless == 0 {
+		seat = r.fetcher.asked + r.stepsToLiveSeat(r.fetcher.asked)
+	}
+	for seat %= limits.Seats; seat == r.seat || !lacking && !r.isAhead(r.peers[seat]); {
+		seat = (seat + 1) % limits.Seats
+	}
+	return seat
 }
 
 func (r *Replica) isAhead(p peer) bool {

@@ -45,7 +45,7 @@ func (r *Replica) wishForNextLeader() {
 func (r *Replica) stepsToLiveSeat(after int) int {
 	for steps := 1; steps <= limits.Faulty; steps++ {
 		seat := (after + steps) % limits.Seats
-		if heard := r.peers[seat].heard; seat == r.seat || heard != 0 && r.now-heard <= r.timeout()-r.nudgeAfter() {
+		if heard := r.peers[seat].heard; seat == r.seat || heard != 0 && r.now-heard <= r.halfTimeout() {
 			return steps
 		}
 	}

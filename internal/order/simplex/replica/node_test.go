@@ -234,7 +234,7 @@ func (n *node) Deliver(epoch uint64, block order.Block) {
 	if !n.disk.holdsDurably(block.Payload) {
 		violate("durability: block %d was delivered before it was synced", block.Height)
 	}
-	n.busyUntil = max(n.busyUntil, n.now) + n.upTo(n.slowness)
+	n.busyUntil = max(n.busyUntil, n.now) + n.blockCost + n.upTo(n.slowness)
 	n.after(n.busyUntil-n.now, n.guard(func() {
 		if epoch == n.state.epoch {
 			n.execute(block)
@@ -262,7 +262,8 @@ func (n *node) execute(block order.Block) {
 }
 
 func (n *node) saveCheckpoint() {
-	n.log.Prune(n.checkpoint.height)
+	below := n.checkpoint.height
+	n.after(n.retention, n.guard(func() { n.log.Prune(below) }))
 	n.checkpoint, n.sealing = n.state, false
 	if n.state.height > n.snapshot.height {
 		n.snapshot = n.state

@@ -7,13 +7,13 @@ import (
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 )
 
-// The timeout is the least one plus six times the usual wait from a notarization to its finalization. It doubles
-// with each change of leader, and halves again with each finalization.
+// The timeout is the least one plus six times the usual wait from a notarization to its finalization. It doubles with
+// each change of leader, and halves again with each finalization.
 const (
-	leastTimeout    = 250 * time.Millisecond
+	leastTimeout    = 180 * time.Millisecond
 	greatestTimeout = 5 * time.Second
-	// greatestLatency caps a sample, so that an outage teaches little.
-	greatestLatency = time.Second
+	// greatestSample keeps an outage from teaching much.
+	greatestSample  = time.Second
 	greatestBackoff = 5
 )
 
@@ -23,9 +23,9 @@ type pace struct {
 	backoff int
 }
 
-// timer is how a replica notices that its ledger is stuck. It runs only while a block is due, so an
-// idle ledger is silent. After a third of the timeout the replica nudges everyone, which repairs lost messages, starts
-// their timers, and obliges the leader to propose. After the rest, it skips the slot and wishes for another leader.
+// timer is how a replica notices that its ledger is stuck. It runs only while a block is due, so an idle ledger is
+// silent. After half the timeout the replica nudges everyone, which repairs lost messages, starts their timers, and
+// obliges the leader to propose. After the other half, it skips the slot and wishes for another leader.
 type timer struct {
 	// due is the slot that the replica waits to see finalized.
 	due    uint64
@@ -55,8 +55,8 @@ func (r *Replica) usualTimeout() time.Duration {
 	return leastTimeout + 6*r.latency
 }
 
-func (r *Replica) nudgeAfter() time.Duration {
-	return r.timeout() / 3
+func (r *Replica) halfTimeout() time.Duration {
+	return r.timeout() / 2
 }
 
 // restartTimer marks progress. A starter that still lacks answers must go on asking, however well the others do.
@@ -80,15 +80,15 @@ func (r *Replica) watch() {
 	case !r.waiting():
 		r.restartTimer()
 	case r.alarm == 0:
-		r.alarm = r.now + r.nudgeAfter()
+		r.alarm = r.now + r.halfTimeout()
 	case r.now < r.alarm:
 	case r.nudged && r.inStep() && r.delivered >= r.finalized.height:
 		r.skipWanted = r.slot()
-		r.alarm, r.nudged = r.now+r.nudgeAfter(), false
+		r.alarm, r.nudged = r.now+r.halfTimeout(), false
 		r.wishForNextLeader()
 	default:
-		// The rest counts from now, so a replica that was itself stalled gives its peers time to answer.
-		r.alarm, r.nudged = r.now+r.timeout()-r.nudgeAfter(), true
+		// The second half counts from now, so a replica that was itself stalled gives its peers time to answer.
+		r.alarm, r.nudged = r.now+r.halfTimeout(), true
 		if r.due > r.finalized.slot {
 			r.demand(max(r.due, r.slot())) // A notarized block that some have skipped needs a child to make it final.
 		}
@@ -137,7 +137,7 @@ func (r *Replica) noteNotarization() {
 
 func (r *Replica) noteFinalization() {
 	if watch := r.stopwatches[r.finalized.slot%leadWindow]; watch.slot == r.finalized.slot {
-		sample := min(r.now-watch.started, greatestLatency)
+		sample := min(r.now-watch.started, greatestSample)
 		if r.latency += (sample - r.latency) / 8; r.backoff > 0 {
 			r.latency = max(r.latency, sample) // The timeout may have been too short, so it must not fall back there.
 		}

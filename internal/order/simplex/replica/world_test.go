@@ -35,9 +35,13 @@ type world struct {
 	// padding is added to each payload.
 	padding   int
 	fileBytes int64
+	// blockCost is the least time that executing a block takes.
+	blockCost time.Duration
 	// checkpointEvery is in blocks, or 0 for never, and snapshot is the latest checkpoint that any validator has made.
 	checkpointEvery uint64
 	snapshot        state
+	// retention is how long after a checkpoint the blocks before the previous one are pruned.
+	retention time.Duration
 
 	// delay is the least time that a message takes, and jitter the most that is added.
 	delay, jitter time.Duration
