@@ -14,6 +14,7 @@ SEEDS = 100000
 
 soak:
 	GOGC=400 go test ./internal/sim -count 1 -timeout 0 -v -run TestSeeds -first $(FIRST) -seeds $(SEEDS)
+	go test ./internal/order/simplex/replica -count 1 -timeout 0 -v -run TestSimulation -seed $(FIRST) -seeds $(SEEDS)
 
 lint:
 	go tool -modfile=tools/lint/go.mod golangci-lint run

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -172,6 +173,26 @@ func TestLiarGetsFewSignaturesChecked(t *testing.T) {
 		w.run(5 * shunFor)
 		if got := mark.checks - checks; got != 5*limits.Quorum {
 			t.Errorf("5,000 forged certificates cost %d checks", got)
+		}
+	})
+}
+
+func TestLeaderCannotWinPatienceByDrawingOutVotes(t *testing.T) {
+	play(t, settledWorld(1, 0), func(w *world) {
+		early, late := w.seats[1], w.seats[4:]
+		w.filter = func(_, to *node, m *Message) *Message {
+			if m.Proposal != nil && slices.Contains(late, to) && !to.replica.nudged {
+				return nil
+			}
+			return m
+		}
+		w.load()
+		w.run(time.Second)
+		if pause := w.timeToBlock(early) + w.timeToBlock(early); pause < leastTimeout/2 {
+			t.Fatalf("two blocks took only %v", pause)
+		}
+		if w.run(10 * time.Second); early.replica.timeout() > leastTimeout+6*w.delay {
+			t.Errorf("the timeout has grown to %v", early.replica.timeout())
 		}
 	})
 }

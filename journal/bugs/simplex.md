@@ -1,0 +1,23 @@
+# Bugs in the Simplex engine
+
+None of these could fork a ledger. Each has a test now.
+
+| what went wrong | how it was found | the fix |
+| --- | --- | --- |
+| A ledger stopped for good. Two leaders had split the votes of one slot, and each complaint from the application changed the leader and restarted the timer before it could skip that slot | the simulator, at seed 31 of its first run. The conformance suite's censoring leader hung on the same run | complaints about a leader that is too new to have a record are left to the timer |
+| A validator whose disk had failed asked for the same block for ever. A failed write was reported by the next sync, and one that is catching up does not sync | the simulator, at seed 29 of its first run | every step checks the log's error |
+| A starter never counted as caught up, and so never voted. It had lost some answers to its first nudge, and each finalization restarted the timer that would have repeated it | real processes, in about half of the runs of the operator's runbook. The simulator reported every lost message as a reconnection, and stopped the load before it demanded progress | progress does not restart that timer. The simulator now loses messages silently too, and demands catching up under load |
+| An idle ledger on slow links made empty blocks for ever. A nudge about a block in flight made the leader add another, which was then in flight in its turn | the simulator's check for silence, at seed 956 | a nudge demands only the slot that it names. Only the leader's own timer, counted from the notarization, adds a child |
+| The same, by another road: a validator that skips a slot did not time it, so it never learned that the links were slow, and its skip made another block due | the test written for the bug above | every notarization is timed, and a skip makes nothing due |
+| With links of 1 s, the leader changed 10 times in 100 s. One vote was timed at once, it was usually one in a slot that was skipped, and the back-off ended at the first finalization | a test of slow links | the last four slots are timed, and the back-off halves instead of ending |
+| Forged certificates cost five checks each and nothing to send, so a liar could occupy the engine | reading the code as a liar would | a peer that sends one is ignored for a second |
+| A leader could lengthen the timeout to over 4 s, by sending its block to three validators early and to the rest late | the same | latency is measured from the notarization, which every vote to finalize carries |
+
+## Tests that were wrong
+
+| test | what was wrong | what replaced it |
+| --- | --- | --- |
+| the simulator's message filter | it stripped certificates from an answer and left its nonce, which no network can do, and so showed a starter a false tip (seed 271) | an answer that loses a part loses its nonce |
+| the simulator's calm | it went on pruning 60 ms behind the tip, so that no snapshot was of use by the time that it was installed (seed 2807) | pruning lags by 5 s once the faults stop |
+| `TestSlowExecutionDeposesNobody` | it gave single blocks up to 400 ms where the mean was 78, and passed a 250 ms timeout by luck. A leader that alone stalls for a whole timeout is meant to be replaced | every block takes 400 to 800 ms on every validator |
+| `TestSlowLinksSettleOnOneLeader` | its application complained of censorship after 3 s, which is less than a block takes on its slowest links | it complains after 3 s plus ten delays |
