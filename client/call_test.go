@@ -240,6 +240,8 @@ func TestReadsAreBatchedAndAnsweredOneByOne(t *testing.T) {
 	wantError(t, err, client.ErrRejected, "unauthorized")
 	_, err = c.Read(patient(t), client.Signer{Name: "alice", Key: bob.Key}, "cash/bank/1")
 	wantError(t, err, client.ErrRejected, "unauthorized")
+	_, err = c.Read(patient(t), alice, "cash/bank/skipped")
+	wantError(t, err, client.ErrRejected, "failed")
 	_, err = c.Read(patient(t), alice, "cash")
 	wantError(t, err, client.ErrRejected, "invalid")
 }

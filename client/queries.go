@@ -151,6 +151,10 @@ func (qs *queries) answered(now time.Time, statement receipt.Statement) {
 		in.fail(faultError(answer.Fault))
 		return
 	}
+	if !in.fits(answer) {
+		in.fail(rejected(contract.Failed, qs.route.ledger, errors.New("the ledger's answer does not fit the query")))
+		return
+	}
 	in.end()
 	values, outcomes := 0, 0
 	for _, q := range in.questions {
@@ -162,6 +166,18 @@ func (qs *queries) answered(now time.Time, statement receipt.Statement) {
 			values++
 		}
 	}
+}
+
+func (in *inquiry) fits(answer *wire.Answer) bool {
+	values, outcomes := len(answer.Values), len(answer.Outcomes)
+	for _, q := range in.questions {
+		if q.call != nil {
+			outcomes--
+		} else if q.key != "" {
+			values--
+		}
+	}
+	return values == 0 && outcomes == 0
 }
 
 func (qs *queries) sweep(now time.Time) {

@@ -207,6 +207,9 @@ func (s *script) answer(query *request.Query) *wire.Answer {
 	s.queries++
 	answer := &wire.Answer{Digest: query.Claim.Digest[:]}
 	for _, key := range query.Keys {
+		if strings.HasSuffix(key, "/skipped") {
+			continue
+		}
 		value := &wire.Value{Json: fmt.Appendf(nil, "%q", key)}
 		if strings.HasSuffix(key, "/secret") {
 			value = &wire.Value{Fault: &wire.Fault{Code: "unauthorized"}}
