@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -86,13 +87,15 @@ func (f *Fetcher) Fetch(ctx context.Context, atLeast uint64, state *store.Store)
 	}
 	f.Log.Info("fetching a snapshot", "height", o.GetHeight(), "parts", len(o.GetParts())/sha256.Size)
 	record := &nodepb.Checkpoint{Consortium: f.Consortium, Ledger: f.Ledger, Height: o.GetHeight()}
-	return record, f.download(ctx, o, func(index uint32, part []byte) error {
+	loader := state.Load()
+	err = f.download(ctx, o, func(index uint32, part []byte) error {
 		if index >= o.GetRecordParts() {
-			return writePart(state, part)
+			return writePart(loader, part)
 		}
 		record.Saved = append(record.Saved, part...)
 		return nil
 	})
+	return record, cmp.Or(loader.Flush(), err)
 }
 
 // agree pins the newest checkpoint that three validators hold, and waits for three to describe it alike.

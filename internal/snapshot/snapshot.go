@@ -60,17 +60,19 @@ func readPart(state *store.Snapshot, after string) (part []byte, last string, er
 	return part, last, err
 }
 
-func writePart(state *store.Store, part []byte) error {
+func writePart(state *store.Loader, part []byte) error {
 	for len(part) > 0 {
-		key, keyBytes := protowire.ConsumeString(part)
+		key, keyBytes := protowire.ConsumeBytes(part)
 		value, valueBytes := protowire.ConsumeBytes(part[max(keyBytes, 0):])
 		if keyBytes < 0 || valueBytes < 0 {
 			return errors.New("a part that three validators vouched for is malformed")
 		}
-		state.Set(key, value)
+		if err := state.Add(key, value); err != nil {
+			return err
+		}
 		part = part[keyBytes+valueBytes:]
 	}
-	return state.Spill()
+	return nil
 }
 
 func hashPart(part []byte) []byte {

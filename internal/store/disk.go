@@ -40,11 +40,12 @@ type Options struct {
 
 // disk is Pebble, and the first thing that went wrong with it.
 type disk struct {
-	db         *pebble.DB
-	cacheBytes int64
-	log        *slog.Logger
-	failed     func(error)
-	failure    atomic.Pointer[error]
+	db       *pebble.DB
+	dir      string
+	settings *pebble.Options
+	log      *slog.Logger
+	failed   func(error)
+	failure  atomic.Pointer[error]
 	// wedged is set when Pebble gave up while it may have held its own locks.
 	wedged atomic.Bool
 }
@@ -52,7 +53,7 @@ type disk struct {
 func openDisk(options Options) (*disk, error) {
 	files := cmp.Or(options.FS, vfs.Default)
 	cacheBytes := cmp.Or(options.CacheBytes, min(max(FolderBytes(files, options.Dir)/statePerCache, leastCacheBytes), mostCacheBytes))
-	d := &disk{cacheBytes: cacheBytes, log: options.Log, failed: options.Failed}
+	d := &disk{dir: options.Dir, log: options.Log, failed: options.Failed}
 	settings := &pebble.Options{
 		FS:                         files,
 		FormatMajorVersion:         pebble.FormatWALSyncChunks,
@@ -70,11 +71,12 @@ func openDisk(options Options) (*disk, error) {
 	settings.Experimental.ReadSamplingMultiplier = -1 // Point reads gain nothing from compactions of their own.
 	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	settings.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	settings.EnsureDefaults()
 	db, err := OpenPebble(options.Dir, settings)
 	if err != nil {
 		return nil, err
 	}
-	d.db = db
+	d.db, d.settings = db, settings
 	return d, nil
 }
 
@@ -105,7 +107,7 @@ func (d *disk) DiskBytes() uint64 {
 // cannot, they cost far more than the reads that they save.
 func (d *disk) filtersFit() bool {
 	levels := d.db.Metrics().Levels
-	return levels[len(levels)-1].TablesSize < 4*d.cacheBytes
+	return levels[len(levels)-1].TablesSize < 4*d.settings.CacheSize
 }
 
 // FolderBytes adds up the files under a path, passing over any that it cannot see.

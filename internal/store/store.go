@@ -212,7 +212,7 @@ func (s *Store) must(err error) {
 	}
 }
 
-func diskKey(buffer []byte, key string) []byte {
+func diskKey[Key string | []byte](buffer []byte, key Key) []byte {
 	return append(append(buffer[:0], statePrefix), key...)
 }
 

@@ -84,9 +84,14 @@ func takeOldest(queue *[]holding) holding {
 	return oldest
 }
 
+// freshCargo scatters its picks over a registry that was asked to be large, so that no cache can hold them.
 func (g *generator) freshCargo(home *region) holding {
-	home.cargoes++
-	return holding{cargo: home.cargoes - 1, owner: (home.cargoes - 1) % g.Accounts}
+	const stride = 1_618_033_999 // a prime above MaxRecords, so no cargo comes twice
+	cargo := home.cargoes
+	if home.cargoes++; cargo < g.Cargoes {
+		cargo = cargo * stride % g.Cargoes
+	}
+	return holding{cargo: cargo, owner: cargo % g.Accounts}
 }
 
 func (g *generator) sale(home *region, buyer int, insurer string) {

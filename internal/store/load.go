@@ -1,0 +1,58 @@
+package store
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	loadFile       = "loading.tmp"
+	loadTableBytes = 16 << 20
+)
+
+// Loader fills a new store with keys that come in order. It writes Pebble's tables directly, which is several times
+// faster than Set and Spill.
+type Loader struct {
+	disk  *disk
+	path  string
+	table *sstable.Writer
+	key   []byte
+}
+
+// Load returns a Loader, which must be flushed before the store is used or closed.
+func (s *Store) Load() *Loader {
+	return &Loader{disk: s.disk, path: s.settings.FS.PathJoin(s.dir, loadFile)}
+}
+
+// Add takes a key above all earlier ones. It keeps neither slice.
+func (l *Loader) Add(key, value []byte) error {
+	if l.table == nil {
+		file, err := l.disk.settings.FS.Create(l.path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		options := l.disk.settings.MakeWriterOptions(len(l.disk.settings.Levels)-1, l.disk.db.TableFormat())
+		l.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	}
+	l.key = diskKey(l.key, key)
+	if err := l.table.Set(l.key, value); err != nil || l.table.Raw().EstimatedSize() < loadTableBytes {
+		return err
+	}
+	return l.Flush()
+}
+
+// Flush puts every key so far into the store.
+func (l *Loader) Flush() error {
+	table := l.table
+	if table == nil {
+		return nil
+	}
+	l.table = nil
+	if err := table.Close(); err != nil {
+		return err
+	}
+	return l.disk.db.Ingest(context.Background(), []string{l.path})
+}
