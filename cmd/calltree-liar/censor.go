@@ -12,9 +12,28 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// censor votes and signs like anyone else. It tells clients and other ledgers that it leads, and passes on nothing that
-// they give it. If it does lead, its blocks leave out about half of the members and half of the other ledgers.
+// censor votes and signs like anyone else, and tells clients that it leads. About half of censors then only say that they
+// are busy, which leaves no trace in a block and so does not cost them the lead.
 func censor(l *liar) {
+	l.reply = func(answer proto.Message) {
+		if update, ok := answer.(*wire.Update); ok {
+			update.Leader = int32(l.seat())
+		}
+	}
+	if !disliked(l.Name) {
+		withhold(l)
+		return
+	}
+	l.hear = func(message proto.Message, answer func(proto.Message)) {
+		if batch, ok := message.(*wire.SubmitRequest); ok && len(batch.Items) > 0 {
+			answer(l.decline(batch, request.Busy))
+		}
+	}
+}
+
+// withhold passes on nothing that clients or other ledgers give it. If it leads, its blocks leave out about half of the
+// members and half of the other ledgers.
+func withhold(l *liar) {
 	l.say = func(_ mesh.Key, channel mesh.Channel, message []byte) [][]byte {
 		var relayed relaypb.Message
 		switch {
@@ -41,11 +60,6 @@ func censor(l *liar) {
 			})
 			p.Queries, p.Decrees = nil, nil
 		})
-	}
-	l.reply = func(answer proto.Message) {
-		if update, ok := answer.(*wire.Update); ok {
-			update.Leader = int32(l.seat())
-		}
 	}
 }
 

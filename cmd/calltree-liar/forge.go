@@ -259,16 +259,13 @@ func (f *forger) refuseAndSubmitLater(message proto.Message, answer func(proto.M
 	if !ok || len(batch.Items) == 0 || oneIn(2) {
 		return
 	}
-	update, offer := &wire.Update{Leader: int32(f.seat())}, &nodepb.Offer{}
+	offer := &nodepb.Offer{}
 	for _, item := range batch.Items {
-		code := []string{request.Invalid, request.Unauthorized, request.Busy}[rand.IntN(3)]
-		update.Declines = append(update.Declines, &wire.Decline{Tag: item.Tag, Code: code, RetryAfterMs: math.MaxUint32})
 		if item.GetCall() != nil {
 			offer.Calls = append(offer.Calls, item.GetCall())
 		}
 	}
-	batch.Items = nil
-	answer(update)
+	answer(f.decline(batch, []string{request.Invalid, request.Unauthorized, request.Busy}[rand.IntN(3)]))
 	time.AfterFunc(after, func() {
 		for _, v := range f.validators.Load().GetValidators() {
 			f.network.Send(mesh.Key(v.NodeKey), mesh.Pool, encode(offer))

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -80,6 +81,16 @@ func (l *liar) lie(answer proto.Message) proto.Message {
 	answer = proto.Clone(answer)
 	l.reply(answer)
 	return answer
+}
+
+// decline takes every item out of a client's request, and returns an update that turns them down.
+func (l *liar) decline(batch *wire.SubmitRequest, code string) *wire.Update {
+	update := &wire.Update{Leader: int32(l.seat())}
+	for _, item := range batch.Items {
+		update.Declines = append(update.Declines, &wire.Decline{Tag: item.Tag, Code: code, RetryAfterMs: math.MaxUint32})
+	}
+	batch.Items = nil
+	return update
 }
 
 type proposer struct {
