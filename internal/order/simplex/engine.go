@@ -36,8 +36,8 @@ type engine struct {
 
 	leader   atomic.Int32
 	caughtUp atomic.Bool
-	// Blocks below floor may be pruned. Those up to handed have gone to the application.
-	floor, handed atomic.Uint64
+	// Blocks below floor may be pruned.
+	floor atomic.Uint64
 }
 
 // New opens an engine on its folder, which stays open until Run returns.
@@ -57,7 +57,6 @@ func New(config order.Config) (order.Engine, error) {
 		config.Log.Warn("parts of the block log are damaged, and will be fetched again if needed", "parts", log.Damaged())
 	}
 	e := &engine{config: config, host: newHost(config), inbox: newInbox(), log: log}
-	e.handed.Store(config.Height)
 	e.replica, err = replica.New(replica.Config{
 		Consortium: config.Consortium, Height: config.Height, Validators: config.Validators,
 		Self: order.NodeKey(self), Nonce: rand.Uint64() | 1, Log: log, Host: e.host,
@@ -124,7 +123,6 @@ func (e *engine) execute(ctx context.Context) error {
 			if final.epoch != epoch {
 				continue
 			}
-			e.handed.Store(final.Height)
 			next, err := e.config.Application.Deliver(final.Block)
 			if err != nil {
 				return err
@@ -157,6 +155,6 @@ func (e *engine) Leader() int { return int(e.leader.Load()) }
 func (e *engine) CaughtUp() bool { return e.caughtUp.Load() }
 
 func (e *engine) Prune(below uint64) {
-	e.floor.Store(min(below, e.handed.Load()))
+	e.floor.Store(below)
 	e.inbox.signal()
 }

@@ -1,0 +1,21 @@
+package simplex
+
+import (
+	"testing"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/order"
+)
+
+func TestFloodingPeerFillsOnlyItsOwnShare(t *testing.T) {
+	for bytes, share := range map[int]int{1: peerBytes / leastMessageBytes, limits.PayloadBytes: 3} {
+		in := newInbox()
+		for range 10_000 {
+			in.receive(order.NodeKey{1}, nil, bytes)
+		}
+		in.receive(order.NodeKey{2}, nil, bytes)
+		if len(in.inputs) != share+1 {
+			t.Errorf("%d messages of %d bytes are queued, want %d and the other peer's", len(in.inputs), bytes, share)
+		}
+	}
+}
