@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -39,18 +40,25 @@ func (p *process) start(crashed func(error)) error {
 	if p.lifeline, err = p.command.StdinPipe(); err != nil {
 		return err
 	}
-	if err := p.command.Start(); err != nil {
-		return err
-	}
+	started := make(chan error)
 	p.ended = make(chan struct{})
 	go func() {
 		defer close(p.ended)
+		// The child takes its scheduling from this thread and dies with it. The thread ends with the goroutine.
+		runtime.LockOSThread()
+		err := shareMachine()
+		if err == nil {
+			err = p.command.Start()
+		}
+		if started <- err; err != nil {
+			return
+		}
 		// A validator that has been rotated out ends by itself, without an error.
 		if err := p.command.Wait(); err != nil && !p.dismissed.Load() {
 			crashed(p.obituary())
 		}
 	}()
-	return nil
+	return <-started
 }
 
 func (p *process) running() bool {

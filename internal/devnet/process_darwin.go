@@ -7,3 +7,6 @@ import "syscall"
 func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true}
 }
+
+// shareMachine has nothing to set here.
+func shareMachine() error { return nil }
