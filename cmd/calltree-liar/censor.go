@@ -1,7 +1,7 @@
 package main
 
 import (
-	"hash/crc32"
+	"crypto/sha256"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -63,4 +63,4 @@ func withhold(l *liar) {
 	}
 }
 
-func disliked(name string) bool { return crc32.ChecksumIEEE([]byte(name))%2 == 0 }
+func disliked(name string) bool { return sha256.Sum256([]byte(name))[0]%2 == 0 }
