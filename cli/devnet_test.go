@@ -17,7 +17,7 @@ func TestTreesInFlightFinishOnTheirOwnVersion(t *testing.T) {
 	_, dir := startDevnet(t)
 	u := user{t, "-n " + dir}
 	u.run("devnet delay 200 ledgers")
-	load := startLoad(t, dir, "west", 25)
+	load := startLoad(t, dir, "west")
 	load.await(1)
 
 	var east struct{ Height uint64 }
@@ -49,7 +49,7 @@ func TestOperatorsSeeWhatAPartitionStrands(t *testing.T) {
 
 	u.run(`call west/wallet.pay {"ledger":"east","amount":1} --as alice`)
 	u.run("devnet delay 200 ledgers")
-	load := startLoad(t, dir, "west", 40)
+	load := startLoad(t, dir, "west")
 	load.await(1)
 	u.run("devnet isolate east")
 
@@ -66,7 +66,8 @@ func TestOperatorsSeeWhatAPartitionStrands(t *testing.T) {
 	u.try("call %s --as alice --patience 0", payWest).exits(4).says("unavailable", "west")
 	u.await("west: cannot reach east", "health").exits(1)
 	u.run("devnet kill west 4")
-	u.try("health").exits(1).says("6/7", "west-v4 (seat 4")
+	u.run("devnet split west")
+	u.try("health").exits(1).says("6/7", "west-v4 (seat 4", "west: has certified no block")
 
 	u.run("devnet delay 0")
 	u.run("devnet heal")
@@ -79,7 +80,7 @@ func TestOperatorsSeeWhatAPartitionStrands(t *testing.T) {
 func TestFaultsOfValidatorsLoseNothing(t *testing.T) {
 	_, dir := startDevnet(t)
 	u := user{t, "-n " + dir}
-	load := startLoad(t, dir, "west", 5)
+	load := startLoad(t, dir, "west")
 	for _, faults := range [][]string{
 		{"kill east leader", "pause west leader"},
 		{"wipe east 1", "rewind west 2", "skew east 3 3600000"},

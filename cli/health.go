@@ -5,12 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/watch"
 )
@@ -24,20 +22,21 @@ func (app App) healthCommand() *cobra.Command {
 		Short: "Show the health of every ledger",
 		Long: `Show the health of every ledger, and exit with 1 if there is any problem.
 
-With no key it shows the validators. A member's or an operator's key adds what is in flight, and the links between ledgers.`,
+With no key it shows the validators. A member's or an operator's key adds what is in flight, and the links between ledgers.
+A member's also has each ledger make a block, to prove that it can.`,
 		Example: app.examples("health", "health --validator /srv/calltree/cash --wait 5m --json"),
 		Args:    cobra.NoArgs,
 	}
 	command.Flags().DurationVar(&wait, "wait", 0, "wait this long for the problems to end")
 	asJSON := jsonFlag(command)
 	command.RunE = app.operatorFlags(command).run(func(ctx context.Context, s *session, _ []string) error {
-		signerFor, err := s.inspector()
+		asker, err := s.optionalAsker()
 		if err != nil {
 			return err
 		}
 		for until := time.Now().Add(wait); ; time.Sleep(healthEvery) {
 			s.Refresh(ctx)
-			report := watch.Consortium(ctx, s.Client, signerFor)
+			report := watch.Consortium(ctx, s.Client, asker)
 			if err := problems(report); err == nil || ctx.Err() != nil || time.Now().After(until) {
 				headings := []any{"LEDGER", "READY", "LEADER", "EPOCH", "HEIGHT", "TREES", "HOLDS", "OLDEST", "BACKLOG"}
 				return errors.Join(printRows(s.out, *asJSON, report, headings, healthCells), err)
@@ -47,16 +46,16 @@ With no key it shows the validators. A member's or an operator's key adds what i
 	return command
 }
 
-// inspector says who can inspect each ledger. Nobody need be able to, unless the user has named a signer.
-func (s *session) inspector() (func(ledger string) (client.Signer, bool), error) {
-	asker, err := s.asker()
-	if err != nil && (len(s.target.as) > 0 || s.target.validator != "") {
-		return nil, err
+// optionalAsker is nobody if the user has named no signer, and there is none to take by default.
+func (s *session) optionalAsker() (asker watch.Asker, err error) {
+	if s.target.validator != "" {
+		asker.Signer, asker.Validates, err = s.target.operator()
+		return asker, err
 	}
-	askable, err := s.askable()
-	return func(ledger string) (client.Signer, bool) {
-		return asker, asker.Key != nil && slices.Contains(askable, ledger)
-	}, err
+	if asker.Signer, err = s.asker(); len(s.target.as) == 0 {
+		return asker, nil
+	}
+	return asker, err
 }
 
 func problems(report []watch.Health) error {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -57,16 +56,9 @@ func (app App) holdsCommand() *cobra.Command {
 			held := holdView{ledger + "/" + h.Key, h.Mode, h.Amount}
 			views = append(views, heldView{held, h.Root, h.Signers, h.Id, h.AgeMs, h.Queued, h.WaitingFor})
 		}
-		defer s.noteUnlisted(ledger, int(listed.Omitted))
 		return printRows(s.out, *asJSON, views, []any{"KEY", "HOLD", "ROOT", "SIGNERS", "ID", "AGE", "WAITING FOR"}, heldView.cells)
 	})
 	return command
-}
-
-func (s *session) noteUnlisted(ledger string, count int) {
-	if count > 0 {
-		fmt.Fprintf(s.notes, "Ledger %s has %d more holds than a validator will list, which are left out.\n", ledger, count)
-	}
 }
 
 func (app App) inDoubtCommand() *cobra.Command {
@@ -97,9 +89,8 @@ Only the root can release these holds, and does so by itself when it can be reac
 		var all []*watch.Doubt
 		var unanswered []error
 		for _, ledger := range ledgers {
-			doubts, unlisted, err := watch.InDoubt(ctx, s.Client, asker, ledger, root, age)
+			doubts, err := watch.InDoubt(ctx, s.Client, asker, ledger, root, age)
 			all, unanswered = append(all, doubts...), append(unanswered, err)
-			s.noteUnlisted(ledger, unlisted)
 		}
 		if err = errors.Join(unanswered...); err != nil && len(all) == 0 {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,7 +14,7 @@ import (
 	"harbourline.example/calltree/internal/config"
 )
 
-// load is a steady flow of payments of 1 from alice on east, all of which must commit.
+// load is a steady flow of payments of 1 from alice on east, all of which must commit. None waits for another.
 type load struct {
 	*testing.T
 	stopping atomic.Bool
@@ -23,9 +24,12 @@ type load struct {
 	commits []commit
 }
 
-type commit struct{ fee, startedMs, decidedMs int64 }
+type commit struct {
+	sent time.Time
+	fee, startedMs, decidedMs int64
+}
 
-func startLoad(t *testing.T, dir, payeeLedger string, payers int) *load {
+func startLoad(t *testing.T, dir, payeeLedger string) *load {
 	network, err := config.OpenNetwork(dir)
 	must(t, err)
 	network.Vault = openSealedKey
@@ -42,18 +46,16 @@ func startLoad(t *testing.T, dir, payeeLedger string, payers int) *load {
 		Method: "east/wallet.pay", Args: fmt.Appendf(nil, `{"ledger":%q,"amount":1}`, payeeLedger),
 		Signers: []client.Signer{{Name: "alice", Key: key}}, Patience: patience,
 	}
-	for i := range payers {
-		l.payers.Go(func() {
-			time.Sleep(time.Duration(i) * 20 * time.Millisecond)
-			for !l.stopping.Load() && l.pay(c, call) {
-				time.Sleep(20 * time.Millisecond)
-			}
-		})
-	}
+	l.payers.Go(func() {
+		for ; !l.stopping.Load(); time.Sleep(20 * time.Millisecond) {
+			l.payers.Go(func() { l.pay(c, call) })
+		}
+	})
 	return l
 }
 
-func (l *load) pay(c *client.Client, call client.Call) bool {
+func (l *load) pay(c *client.Client, call client.Call) {
+	sent := time.Now()
 	ctx, cancel := context.WithTimeout(l.Context(), patience)
 	defer cancel()
 	var result paid
@@ -62,29 +64,28 @@ func (l *load) pay(c *client.Client, call client.Call) bool {
 		err = json.Unmarshal(outcome.Result, &result)
 	}
 	if err != nil {
-		l.Errorf("a payment failed: %v", err)
-		return false
+		if !l.Failed() {
+			l.Errorf("a payment failed: %v", err)
+		}
+		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.commits = append(l.commits, commit{result.Fee, outcome.StartedMs, outcome.DecidedMs})
-	return true
+	l.commits = append(l.commits, commit{sent, result.Fee, outcome.StartedMs, outcome.DecidedMs})
 }
 
-// await returns after one more payment with this fee.
+// await returns when a payment that is yet to be sent has committed with this fee.
 func (l *load) await(fee int64) {
 	l.Helper()
-	for seen := -1; !l.Failed(); time.Sleep(10 * time.Millisecond) {
+	for began := time.Now(); !l.Failed() && time.Since(began) < patience; time.Sleep(10 * time.Millisecond) {
 		l.mu.Lock()
 		commits := l.commits
 		l.mu.Unlock()
-		if seen < 0 {
-			seen = len(commits)
-		} else if len(commits) > seen && commits[len(commits)-1].fee == fee {
+		if slices.ContainsFunc(commits, func(c commit) bool { return c.fee == fee && c.sent.After(began) }) {
 			return
 		}
 	}
-	l.FailNow()
+	l.Fatalf("no payment with a fee of %d committed", fee)
 }
 
 func (l *load) stop() {

@@ -160,7 +160,7 @@ func TestALedgerJoinsAndValidatorsChangeUnderLoad(t *testing.T) {
 	c.pass("shared/west.pb", "auditor/ledgers/west.pb")
 	c.start(seats("west")...)
 	c.govern("ledger east %s", c.path("shared/west.pb"))
-	load := startLoad(t, c.path("alice"), "west", 5)
+	load := startLoad(t, c.path("alice"), "west")
 	load.await(1)
 
 	for _, name := range seats("east") {
@@ -195,7 +195,7 @@ func TestLostDisksRunbook(t *testing.T) {
 		t.Run(engine, func(t *testing.T) {
 			c, all := found(t, engine), seats("east")
 			c.start(all...)
-			load := startLoad(t, c.path("alice"), "east", 5)
+			load := startLoad(t, c.path("alice"), "east")
 			restart := func() {
 				c.start(all[:limits.Quorum]...)
 				load.await(1)

@@ -125,7 +125,7 @@ func TestOnlyAuditorsAndValidatorsSeeEverything(t *testing.T) {
 	for _, signer := range []client.Signer{auditor, operator} {
 		keys := 0
 		err := v.Export(ctx, signer, func(string, []byte) error { keys++; return nil })
-		if err != nil || keys != exportedKeys || len(must(v.Holds(ctx, signer, "bank/a", "")).Holds) != 1 {
+		if err != nil || keys != exportedKeys || len(must(v.Holds(ctx, signer, "bank/a", "")).Holds) != listedHolds {
 			t.Errorf("%s exported %d keys: %v", signer.Name, keys, err)
 		}
 	}

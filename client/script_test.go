@@ -291,10 +291,13 @@ func (backend) Inspect(context.Context) (*wire.Inspection, error) {
 }
 
 func (backend) Holds(_ context.Context, key, _ string) ([]*wire.HoldDetail, error) {
-	return []*wire.HoldDetail{{Key: key}}, nil
+	return slices.Repeat([]*wire.HoldDetail{{Key: key}}, listedHolds), nil
 }
 
-const exportedKeys = 30_000
+const (
+	exportedKeys = 30_000
+	listedHolds  = 9000 // more than one reply carries
+)
 
 func (backend) Export(_ context.Context, yield func(string, []byte) bool) error {
 	for n := 0; n < exportedKeys && yield(fmt.Sprintf("bank/balance/%08d", n), []byte("1")); {

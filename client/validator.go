@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/client/internal/dial"
 	"harbourline.example/calltree/contract"
@@ -97,7 +98,23 @@ func (v *Validator) Holds(ctx context.Context, signer Signer, key, root string) 
 	if err != nil {
 		return nil, err
 	}
-	return unary(ctx, v, v.conn.Holds, &wire.HoldsRequest{Permit: permit, Key: key, Root: root})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := v.conn.Holds(ctx, connect.NewRequest(&wire.HoldsRequest{Permit: permit, Key: key, Root: root}))
+	if err != nil {
+		return nil, v.failure(err)
+	}
+	all, size := new(wire.HoldsResponse), 0
+	for stream.Receive() {
+		all.Holds, size = append(all.Holds, stream.Msg().Holds...), size+proto.Size(stream.Msg())
+		if len(all.Holds) > limits.ListedHolds || size > limits.ListedHoldBytes {
+			return nil, v.failure(errors.New("there are too many holds to list: name a key or a root"))
+		}
+	}
+	if err := errors.Join(stream.Err(), stream.Close()); err != nil {
+		return nil, v.failure(err)
+	}
+	return all, nil
 }
 
 // Export yields every committed key, as contract/rest, in order and as of one height. It stops at yield's first error.

@@ -1058,11 +1058,10 @@ func (x *HoldsRequest) GetRoot() string {
 	return ""
 }
 
+// HoldsResponse is the next part of a list that is as of one height.
 type HoldsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Holds []*HoldDetail          `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
-	// How many more there are than one reply carries.
-	Omitted       uint32 `protobuf:"varint,2,opt,name=omitted,proto3" json:"omitted,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holds         []*HoldDetail          `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,13 +1101,6 @@ func (x *HoldsResponse) GetHolds() []*HoldDetail {
 		return x.Holds
 	}
 	return nil
-}
-
-func (x *HoldsResponse) GetOmitted() uint32 {
-	if x != nil {
-		return x.Omitted
-	}
-	return 0
 }
 
 type ExportRequest struct {
@@ -1326,10 +1318,9 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\fHoldsRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\tR\x04root\"X\n" +
+	"\x04root\x18\x03 \x01(\tR\x04root\">\n" +
 	"\rHoldsResponse\x12-\n" +
-	"\x05holds\x18\x01 \x03(\v2\x17.calltree.v1.HoldDetailR\x05holds\x12\x18\n" +
-	"\aomitted\x18\x02 \x01(\rR\aomitted\"B\n" +
+	"\x05holds\x18\x01 \x03(\v2\x17.calltree.v1.HoldDetailR\x05holds\"B\n" +
 	"\rExportRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\"C\n" +
 	"\x0eExportResponse\x121\n" +
@@ -1337,15 +1328,15 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"StateEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
-	"\x04json\x18\x02 \x01(\fR\x04json2\xb2\x04\n" +
+	"\x04json\x18\x02 \x01(\fR\x04json2\xb4\x04\n" +
 	"\x10ValidatorService\x12F\n" +
 	"\x06Health\x12\x1a.calltree.v1.HealthRequest\x1a\x1b.calltree.v1.HealthResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\tHandovers\x12\x1d.calltree.v1.HandoversRequest\x1a\x1e.calltree.v1.HandoversResponse\"\x03\x90\x02\x01\x129\n" +
 	"\x06Submit\x12\x1a.calltree.v1.SubmitRequest\x1a\x13.calltree.v1.Update\x12>\n" +
 	"\aSession\x12\x1a.calltree.v1.SubmitRequest\x1a\x13.calltree.v1.Update(\x010\x01\x12D\n" +
 	"\aHistory\x12\x1b.calltree.v1.HistoryRequest\x1a\x1c.calltree.v1.HistoryResponse\x12?\n" +
-	"\aInspect\x12\x1b.calltree.v1.InspectRequest\x1a\x17.calltree.v1.Inspection\x12>\n" +
-	"\x05Holds\x12\x19.calltree.v1.HoldsRequest\x1a\x1a.calltree.v1.HoldsResponse\x12C\n" +
+	"\aInspect\x12\x1b.calltree.v1.InspectRequest\x1a\x17.calltree.v1.Inspection\x12@\n" +
+	"\x05Holds\x12\x19.calltree.v1.HoldsRequest\x1a\x1a.calltree.v1.HoldsResponse0\x01\x12C\n" +
 	"\x06Export\x12\x1a.calltree.v1.ExportRequest\x1a\x1b.calltree.v1.ExportResponse0\x01B#Z!harbourline.example/calltree/wireb\x06proto3"
 
 var (

@@ -230,7 +230,7 @@ func TestStrangersOverPlainJSON(t *testing.T) {
 		"the server has node key":    post(1, "Health", "json", "{}"),
 		"unauthenticated":            post(0, "Inspect", "json", "{}"),
 		"signed by a member":         post(0, "History", "json", "{}"),
-		"needs a permit":             post(0, "Holds", "json", "{}"),
+		"needs a permit":             post(0, "Holds", "connect+json", "\x00\x00\x00\x00\x02{}"),
 		"invalid_argument":           post(0, "Submit", "json", "{"),
 		"the limit is 4096":          post(0, "Submit", "json", `{"items":[{}`+strings.Repeat(",{}", limits.APIItems)+"]}"),
 		"larger than configured max": post(0, "Submit", "json", strings.Repeat(" ", limits.APIRequestBytes+1)),

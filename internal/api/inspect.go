@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -84,17 +85,21 @@ func (s *Server) Inspect(
 
 // Holds implements the service.
 func (s *Server) Holds(
-	ctx context.Context, req *connect.Request[wire.HoldsRequest],
-) (*connect.Response[wire.HoldsResponse], error) {
+	ctx context.Context, req *connect.Request[wire.HoldsRequest], stream *connect.ServerStream[wire.HoldsResponse],
+) error {
 	if _, err := s.authorize(req.Msg.Permit, "Holds", true); err != nil {
-		return nil, err
+		return err
 	}
 	holds, err := s.config.Backend.Holds(ctx, req.Msg.Key, req.Msg.Root)
 	if err != nil {
-		return nil, connect.NewError(connect.CodeUnavailable, err)
+		return connect.NewError(connect.CodeUnavailable, err)
 	}
-	shown := min(len(holds), limits.APIHolds)
-	return connect.NewResponse(&wire.HoldsResponse{Holds: holds[:shown], Omitted: uint32(len(holds) - shown)}), nil
+	for part := range slices.Chunk(holds, limits.APIHolds) {
+		if err := stream.Send(&wire.HoldsResponse{Holds: part}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Export implements the service.

@@ -13,7 +13,9 @@ const (
 	APIRequests     = 1024    // requests and sessions being served
 	APIWatches      = 100_000 // unanswered items of one submitter
 	APIHandovers    = 1000    // in one reply
-	APIHolds        = 4000    // in one reply
+	ListedHolds     = 1 << 20 // that a client takes from all the replies together
+	ListedHoldBytes = 128 << 20
+	APIHolds        = 4000 // in one reply
 	APIWait         = 30 * time.Second
 	PermitLife      = 10 * time.Minute
 	Heartbeat       = 100 * time.Millisecond // a session that owes an answer is never quiet for longer

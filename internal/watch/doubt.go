@@ -24,14 +24,13 @@ type Doubt struct {
 	OldestMs int64    `json:"oldest_ms"`
 }
 
-// InDoubt sums up a ledger's holds that are at least of some age, for one root or with "" for all. It also returns
-// how many holds were too many for the validator to list.
+// InDoubt sums up a ledger's holds that are at least of some age, for one root or with "" for all.
 func InDoubt(
 	ctx context.Context, c *client.Client, signer client.Signer, ledger, root string, age time.Duration,
-) (doubts []*Doubt, unlisted int, err error) {
+) (doubts []*Doubt, err error) {
 	witness, err := Inspect(ctx, c, signer, ledger)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	for _, held := range witness.Roots {
 		if root != "" && held.Root != root || held.OldestMs < age.Milliseconds() {
@@ -39,11 +38,11 @@ func InDoubt(
 		}
 		listed, err := witness.Validator.Holds(ctx, signer, "", held.Root)
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
-		doubts, unlisted = append(doubts, sum(ledger, listed.Holds, age)...), unlisted+int(listed.Omitted)
+		doubts = append(doubts, sum(ledger, listed.Holds, age)...)
 	}
-	return doubts, unlisted, nil
+	return doubts, nil
 }
 
 func sum(ledger string, holds []*wire.HoldDetail, age time.Duration) []*Doubt {

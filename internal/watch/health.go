@@ -3,6 +3,7 @@ package watch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -14,6 +15,8 @@ import (
 
 // stuckAfter is longer than any tree with the default deadline holds anything.
 const stuckAfter = (limits.DefaultDeadlineMs + limits.LeaseGraceMs) * time.Millisecond
+
+const blockPatience = 4 * time.Second
 
 // Health is the state of one ledger.
 type Health struct {
@@ -35,8 +38,15 @@ type Flight struct {
 	BacklogBytes uint64 `json:"backlog_bytes"`
 }
 
-// Consortium reports on every ledger. Flight is filled in where signerFor has someone who may inspect the ledger.
-func Consortium(ctx context.Context, c *client.Client, signerFor func(ledger string) (client.Signer, bool)) []Health {
+// Asker is who signs the questions: a member, a validator, or with no key nobody.
+type Asker struct {
+	client.Signer
+	// Validates is set for a validator, which only its own ledger knows.
+	Validates string
+}
+
+// Consortium reports on every ledger, in as much depth as the asker is allowed.
+func Consortium(ctx context.Context, c *client.Client, asker Asker) []Health {
 	ledgers := c.Trust().Ledgers()
 	report := make([]Health, len(ledgers))
 	var asking sync.WaitGroup
@@ -45,8 +55,11 @@ func Consortium(ctx context.Context, c *client.Client, signerFor func(ledger str
 			health := &report[i]
 			*health = Health{Ledger: ledger, Epoch: c.Trust().Validators(ledger).Epoch, Problems: []string{}}
 			health.addValidators(ctx, c)
-			if signer, ok := signerFor(ledger); ok && health.Ready > 0 {
-				health.addFlight(ctx, c, signer)
+			if asker.Key != nil && cmp.Or(asker.Validates, ledger) == ledger && health.Ready > 0 {
+				health.addFlight(ctx, c, asker.Signer)
+			}
+			if asker.Key != nil && asker.Validates == "" && health.Ready >= limits.Quorum {
+				health.probe(ctx, c, asker.Signer)
 			}
 		})
 	}
@@ -84,6 +97,15 @@ func (h *Health) addValidators(ctx context.Context, c *client.Client) {
 	h.Height = typical.Height
 	if seat := int(typical.Leader); seat >= 0 && seat < len(replies) {
 		h.Leader = replies[seat].from.Name
+	}
+}
+
+// probe asks for something that must be ordered, since validators that each answer may still be cut off from each other.
+func (h *Health) probe(ctx context.Context, c *client.Client, member client.Signer) {
+	ctx, cancel := context.WithTimeout(ctx, blockPatience)
+	defer cancel()
+	if _, err := c.Status(ctx, member, h.Ledger, member.Name, "health"); err != nil && !errors.Is(err, client.ErrRejected) {
+		h.problem("has certified no block within %v", blockPatience)
 	}
 }
 

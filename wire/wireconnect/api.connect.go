@@ -72,7 +72,7 @@ type ValidatorServiceClient interface {
 	// Inspect is for members and validators.
 	Inspect(context.Context, *connect.Request[wire.InspectRequest]) (*connect.Response[wire.Inspection], error)
 	// Holds and Export are for auditors and validators.
-	Holds(context.Context, *connect.Request[wire.HoldsRequest]) (*connect.Response[wire.HoldsResponse], error)
+	Holds(context.Context, *connect.Request[wire.HoldsRequest]) (*connect.ServerStreamForClient[wire.HoldsResponse], error)
 	Export(context.Context, *connect.Request[wire.ExportRequest]) (*connect.ServerStreamForClient[wire.ExportResponse], error)
 }
 
@@ -183,8 +183,8 @@ func (c *validatorServiceClient) Inspect(ctx context.Context, req *connect.Reque
 }
 
 // Holds calls calltree.v1.ValidatorService.Holds.
-func (c *validatorServiceClient) Holds(ctx context.Context, req *connect.Request[wire.HoldsRequest]) (*connect.Response[wire.HoldsResponse], error) {
-	return c.holds.CallUnary(ctx, req)
+func (c *validatorServiceClient) Holds(ctx context.Context, req *connect.Request[wire.HoldsRequest]) (*connect.ServerStreamForClient[wire.HoldsResponse], error) {
+	return c.holds.CallServerStream(ctx, req)
 }
 
 // Export calls calltree.v1.ValidatorService.Export.
@@ -207,7 +207,7 @@ type ValidatorServiceHandler interface {
 	// Inspect is for members and validators.
 	Inspect(context.Context, *connect.Request[wire.InspectRequest]) (*connect.Response[wire.Inspection], error)
 	// Holds and Export are for auditors and validators.
-	Holds(context.Context, *connect.Request[wire.HoldsRequest]) (*connect.Response[wire.HoldsResponse], error)
+	Holds(context.Context, *connect.Request[wire.HoldsRequest], *connect.ServerStream[wire.HoldsResponse]) error
 	Export(context.Context, *connect.Request[wire.ExportRequest], *connect.ServerStream[wire.ExportResponse]) error
 }
 
@@ -256,7 +256,7 @@ func NewValidatorServiceHandler(svc ValidatorServiceHandler, opts ...connect.Han
 		connect.WithSchema(validatorServiceMethods.ByName("Inspect")),
 		connect.WithHandlerOptions(opts...),
 	)
-	validatorServiceHoldsHandler := connect.NewUnaryHandler(
+	validatorServiceHoldsHandler := connect.NewServerStreamHandler(
 		ValidatorServiceHoldsProcedure,
 		svc.Holds,
 		connect.WithSchema(validatorServiceMethods.ByName("Holds")),
@@ -319,8 +319,8 @@ func (UnimplementedValidatorServiceHandler) Inspect(context.Context, *connect.Re
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Inspect is not implemented"))
 }
 
-func (UnimplementedValidatorServiceHandler) Holds(context.Context, *connect.Request[wire.HoldsRequest]) (*connect.Response[wire.HoldsResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Holds is not implemented"))
+func (UnimplementedValidatorServiceHandler) Holds(context.Context, *connect.Request[wire.HoldsRequest], *connect.ServerStream[wire.HoldsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Holds is not implemented"))
 }
 
 func (UnimplementedValidatorServiceHandler) Export(context.Context, *connect.Request[wire.ExportRequest], *connect.ServerStream[wire.ExportResponse]) error {

@@ -171,6 +171,13 @@ func (in *instance) addVotes(peer p2p.ID, votes []*types.Vote) {
 	}
 }
 
+// missedPrevotes reports whether the state machine has a quorum of prevotes and has not moved on. It counts them only
+// when a new one arrives after its own, and its own is not new if a peer had kept it from before a disk was lost.
+func (in *instance) missedPrevotes() bool {
+	state := in.machine.GetRoundState()
+	return state.Step == cstypes.RoundStepPrevote && state.Votes.Prevotes(state.Round).HasTwoThirdsAny()
+}
+
 // votes returns what a stalled peer needs to get as far as this instance.
 func (in *instance) votes() []byte {
 	round := in.machine.GetRoundState()

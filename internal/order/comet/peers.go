@@ -151,5 +151,8 @@ func (r *replica) stalled() error {
 	if r.isPrunedAway() {
 		return order.ErrBehind
 	}
+	if r.instance != nil && r.instance.missedPrevotes() {
+		return r.reopenInstance()
+	}
 	return nil
 }

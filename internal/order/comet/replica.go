@@ -156,7 +156,9 @@ func (r *replica) deliver(decision *cometpb.Decision) error {
 	r.chain, r.leaderKnown = newChain(r.Consortium, set, decision.Height+1, leader), true
 	r.next.Store(r.chain.height)
 	clear(r.proposals[:])
-	r.stalls, r.stall = 0, nil
+	if r.CaughtUp() { // Until then it must go on asking, however well the others do without it.
+		r.stalls, r.stall = 0, nil
+	}
 	r.refillAllowances()
 	return nil
 }
