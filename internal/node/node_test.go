@@ -149,7 +149,10 @@ func TestWrongFilesAreRefusedByName(t *testing.T) {
 			foreign := newCluster(c.t, v.Ledger.GetEngine()).seats[0]
 			foreign.Dir = v.Dir
 			c.start(foreign)
-			c.until("it has a state", func() bool { return foreign.health().Seat == 0 && foreign.health().Name != "" })
+			c.until("it has a state", func() bool {
+				health := foreign.health()
+				return health.Name != "" && health.Seat == 0
+			})
 			c.stop(foreign)
 		},
 		"this binary does not have": func(_ *cluster, v *validator) { v.Engines = nil },
