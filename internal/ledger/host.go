@@ -19,7 +19,9 @@ type host struct {
 	ledger  *Ledger
 	segment *segment
 	// unread is the part of the log that this run has not reached.
-	unread     []byte
+	unread []byte
+	// written is what this run adds to the log. It is kept only if the segment must run again.
+	written    []byte
 	operations int
 	at         tree.Position
 	// inside is set while the ledger's own code runs. A panic there is not the contract's, and must stop the node.
@@ -41,7 +43,8 @@ type unwinding struct{}
 
 func (l *Ledger) run(s *segment) ending {
 	h := &l.host
-	*h = host{ledger: l, segment: s, unread: s.Log, at: tree.Position{Step: tree.Step{Path: s.path}, Above: s.Call.Awaited}}
+	*h = host{ledger: l, segment: s, unread: s.Log, written: h.written[:0]}
+	h.at.Path, h.at.Above = s.path, s.Call.Awaited
 	program := l.program(s.contract, s.ContractVersion)
 	if program == nil {
 		return ending{fault: l.fault(contract.Failed, "the contract is missing")}
@@ -51,6 +54,9 @@ func (l *Ledger) run(s *segment) ending {
 	case h.inside:
 		panic(panicked)
 	case h.over:
+		if h.fault == nil && h.forward == nil {
+			s.Log = append(s.Log, h.written...)
+		}
 	case panicked != nil:
 		h.fault = l.fault(contract.Failed, "the contract panicked: %s", describe(panicked))
 	case len(h.unread) > 0:
@@ -135,10 +141,7 @@ func (h *host) begin(kind byte, subject string) (answer []byte, replayed bool) {
 // end logs an operation's answer, and charges the tree for that and for what else the operation keeps.
 func (h *host) end(kind byte, subject string, answer []byte, kept int) {
 	s := h.segment
-	if s.Log == nil {
-		s.Log = make([]byte, 0, 256)
-	}
-	s.Log = appendField(appendField(append(s.Log, kind), subject), answer)
+	h.written = appendField(appendField(append(h.written, kind), subject), answer)
 	if s.presence.BytesUsed += uint32(operationBytes + len(subject) + len(answer) + kept); s.presence.BytesUsed > limits.TreeBytes {
 		h.reject(contract.Failed, "the tree uses more than %d bytes on one ledger", limits.TreeBytes)
 	}

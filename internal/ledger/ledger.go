@@ -87,6 +87,7 @@ type Ledger struct {
 	leaves   []Leaf
 	expiring map[int64][]string
 	host     host
+	spans    spanWriter
 	// broken is why this validator cannot go on.
 	broken error
 }

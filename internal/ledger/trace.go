@@ -21,22 +21,36 @@ func extendTrace(trace, more []byte) []byte {
 	return append(trace, more...)
 }
 
-func addSpan(trace []byte, span *wire.Span) []byte {
-	if longer := appendEncoded(trace, &wire.Trace{Spans: []*wire.Span{span}}); len(longer) <= limits.TraceBytes {
+// spanWriter is the messages from which every span is encoded, since a deal has too many to allocate them.
+type spanWriter struct {
+	trace   wire.Trace
+	span    wire.Span
+	endedMs int32
+}
+
+func (w *spanWriter) begin(path []byte, method string, startedMs int32) *wire.Span {
+	w.span = wire.Span{Path: path, Method: method, StartedMs: startedMs}
+	return &w.span
+}
+
+// appendTo appends the span that was begun last.
+func (w *spanWriter) appendTo(trace []byte) []byte {
+	w.trace.Spans = append(w.trace.Spans[:0], &w.span)
+	if longer := appendEncoded(trace, &w.trace); len(longer) <= limits.TraceBytes {
 		return longer
 	}
 	return trace
 }
 
 func (l *Ledger) appendSpan(trace []byte, s *segment, ended bool) []byte {
-	span := &wire.Span{Path: s.Call.Path, Method: s.Call.Method, StartedMs: s.StartedMs}
+	span := l.spans.begin(s.Call.Path, s.Call.Method, s.StartedMs)
 	if ended {
-		span.EndedMs = new(l.sinceStart(s.presence))
+		l.spans.endedMs, span.EndedMs = l.sinceStart(s.presence), &l.spans.endedMs
 		if s.Call.Tree.DryRun {
 			l.planHolds(span, s)
 		}
 	}
-	return addSpan(trace, span)
+	return l.spans.appendTo(trace)
 }
 
 // planHolds lists what a segment of a dry run would hold, as far as the submitter may know.
@@ -54,15 +68,16 @@ func (l *Ledger) planHolds(span *wire.Span, s *segment) {
 
 // traceSoFar is what the root knows of a tree that has not finished.
 func (l *Ledger) traceSoFar(p *presence) []byte {
-	trace := addSpan(nil, &wire.Span{Method: p.Attempt.Method})
+	l.spans.begin(nil, p.Attempt.Method, 0)
+	trace := l.spans.appendTo(nil)
 	for _, s := range p.segments {
 		if s.path != "" {
 			trace = l.appendSpan(extendTrace(trace, s.Call.Trail), s, false)
 		}
 		for i, child := range s.Children {
 			if s.Outstanding>>i&1 == 1 {
-				path := append(slices.Clip(s.Call.Path), byte(i))
-				trace = addSpan(trace, &wire.Span{Path: path, Method: child.Method, StartedMs: child.StartedMs})
+				l.spans.begin(append(slices.Clip(s.Call.Path), byte(i)), child.Method, child.StartedMs)
+				trace = l.spans.appendTo(trace)
 			}
 		}
 		trace = extendTrace(trace, s.Trace)
