@@ -130,6 +130,15 @@ func showLedger(out io.Writer, ledger *wire.LedgerGenesis) error {
 	fmt.Fprintf(out, "\nLedger %s: %s ordering, %s certificates\nContracts: %s\nFirst state: %s\nLimits: %s\n",
 		ledger.Validators.Ledger, ledger.Engine, genesis.SchemeName(ledger.Validators.Scheme),
 		describeContracts(ledger.Contracts...), state, describeLimits(ledger.Limits))
+	if len(ledger.Members) > 0 {
+		table := newTable(out, "MEMBER", "KEY", "AUDITOR")
+		for _, member := range ledger.Members {
+			table.row(member.Name, fmt.Sprintf("%x", member.PublicKey), member.Auditor)
+		}
+		if err := table.Flush(); err != nil {
+			return err
+		}
+	}
 	return showValidators(out, ledger.Validators)
 }
 

@@ -59,16 +59,16 @@ func (s *session) optionalAsker() (asker watch.Asker, err error) {
 }
 
 func problems(report []watch.Health) error {
-	var list string
+	var list []error
 	for _, health := range report {
 		for _, problem := range health.Problems {
-			list += "\n  " + health.Ledger + ": " + problem
+			list = append(list, fmt.Errorf("  %s: %s", health.Ledger, problem))
 		}
 	}
-	if list == "" {
+	if list == nil {
 		return nil
 	}
-	return errors.New("not healthy:" + list)
+	return fmt.Errorf("not healthy:\n%w", errors.Join(list...))
 }
 
 func healthCells(h watch.Health) []any {

@@ -25,7 +25,7 @@ type load struct {
 }
 
 type commit struct {
-	sent time.Time
+	sent                      time.Time
 	fee, startedMs, decidedMs int64
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -151,14 +152,17 @@ func TestALedgerJoinsAndValidatorsChangeUnderLoad(t *testing.T) {
 	c.auditor.awaitHealth()
 	c.alice.try("call %s", payWest).exits(3).says("west")
 
-	plan := write(t, c.path("shared/west.toml"), c.planLedger("west", genesis.DefaultEngine, "--ledger-genesis west.pb"))
+	west := c.planLedger("west", genesis.DefaultEngine, "--ledger-genesis west.pb")
+	plan := write(t, c.path("shared/west.toml"), "auditors = ['auditor.json']\n"+west)
 	c.run("genesis assemble --joining %s %s", plan, c.path("shared/west.pb"))
 	for _, name := range seats("west") {
 		c.pass("shared/genesis.pb", name+"/genesis.pb")
 		c.pass("shared/west.pb", name+"/west.pb")
 	}
 	c.pass("shared/west.pb", "auditor/ledgers/west.pb")
+	c.pass("shared/west.pb", "alice/ledgers/west.pb")
 	c.start(seats("west")...)
+	c.alice.try("read west/wallet/of/alice").exits(3).says("member") // It has only the members of its own plan.
 	c.govern("ledger east %s", c.path("shared/west.pb"))
 	load := startLoad(t, c.path("alice"), "west")
 	load.await(1)
@@ -182,7 +186,7 @@ func TestALedgerJoinsAndValidatorsChangeUnderLoad(t *testing.T) {
 	<-c.running["east0"].ended
 	files, _ := filepath.Glob(c.path("east0", "*.key"))
 	sealed, _ := filepath.Glob(c.path("east0.sealed"))
-	if keys := append(files, sealed...); len(keys) > 0 || !c.running["east0"].ProcessState.Success() {
+	if keys := slices.Concat(files, sealed); len(keys) > 0 || !c.running["east0"].ProcessState.Success() {
 		t.Errorf("the leaver kept %v, and ended with %v", keys, c.running["east0"].ProcessState)
 	}
 	load.await(1)

@@ -152,8 +152,10 @@ type LedgerGenesis struct {
 	// The contracts that are active at the start.
 	Contracts []*ContractVersion `protobuf:"bytes,3,rep,name=contracts,proto3" json:"contracts,omitempty"`
 	// The SHA-256 of the file that holds the first state, or empty for none.
-	StateHash     []byte  `protobuf:"bytes,4,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
-	Limits        *Limits `protobuf:"bytes,5,opt,name=limits,proto3" json:"limits,omitempty"`
+	StateHash []byte  `protobuf:"bytes,4,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	Limits    *Limits `protobuf:"bytes,5,opt,name=limits,proto3" json:"limits,omitempty"`
+	// Only for a ledger that joins later, in place of the Genesis's, some of whom may have been removed or re-keyed.
+	Members       []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +221,13 @@ func (x *LedgerGenesis) GetStateHash() []byte {
 func (x *LedgerGenesis) GetLimits() *Limits {
 	if x != nil {
 		return x.Limits
+	}
+	return nil
+}
+
+func (x *LedgerGenesis) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
 	}
 	return nil
 }
@@ -976,7 +985,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
 	"\amembers\x18\x03 \x03(\v2\x13.calltree.v1.MemberR\amembers\x124\n" +
-	"\aledgers\x18\x04 \x03(\v2\x1a.calltree.v1.LedgerGenesisR\aledgers\"\xea\x01\n" +
+	"\aledgers\x18\x04 \x03(\v2\x1a.calltree.v1.LedgerGenesisR\aledgers\"\x99\x02\n" +
 	"\rLedgerGenesis\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -985,7 +994,8 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\tcontracts\x18\x03 \x03(\v2\x1c.calltree.v1.ContractVersionR\tcontracts\x12\x1d\n" +
 	"\n" +
 	"state_hash\x18\x04 \x01(\fR\tstateHash\x12+\n" +
-	"\x06limits\x18\x05 \x01(\v2\x13.calltree.v1.LimitsR\x06limits\"U\n" +
+	"\x06limits\x18\x05 \x01(\v2\x13.calltree.v1.LimitsR\x06limits\x12-\n" +
+	"\amembers\x18\x06 \x03(\v2\x13.calltree.v1.MemberR\amembers\"U\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1086,21 +1096,22 @@ var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	5,  // 2: calltree.v1.LedgerGenesis.validators:type_name -> calltree.v1.ValidatorSet
 	6,  // 3: calltree.v1.LedgerGenesis.contracts:type_name -> calltree.v1.ContractVersion
 	7,  // 4: calltree.v1.LedgerGenesis.limits:type_name -> calltree.v1.Limits
-	0,  // 5: calltree.v1.ValidatorSet.scheme:type_name -> calltree.v1.Scheme
-	4,  // 6: calltree.v1.ValidatorSet.validators:type_name -> calltree.v1.Validator
-	9,  // 7: calltree.v1.Proposal.rotation:type_name -> calltree.v1.Rotation
-	3,  // 8: calltree.v1.Proposal.member:type_name -> calltree.v1.Member
-	5,  // 9: calltree.v1.Proposal.peer:type_name -> calltree.v1.ValidatorSet
-	7,  // 10: calltree.v1.Proposal.limits:type_name -> calltree.v1.Limits
-	10, // 11: calltree.v1.Proposal.activation:type_name -> calltree.v1.Activation
-	4,  // 12: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
-	6,  // 13: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
-	12, // 14: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	3,  // 5: calltree.v1.LedgerGenesis.members:type_name -> calltree.v1.Member
+	0,  // 6: calltree.v1.ValidatorSet.scheme:type_name -> calltree.v1.Scheme
+	4,  // 7: calltree.v1.ValidatorSet.validators:type_name -> calltree.v1.Validator
+	9,  // 8: calltree.v1.Proposal.rotation:type_name -> calltree.v1.Rotation
+	3,  // 9: calltree.v1.Proposal.member:type_name -> calltree.v1.Member
+	5,  // 10: calltree.v1.Proposal.peer:type_name -> calltree.v1.ValidatorSet
+	7,  // 11: calltree.v1.Proposal.limits:type_name -> calltree.v1.Limits
+	10, // 12: calltree.v1.Proposal.activation:type_name -> calltree.v1.Activation
+	4,  // 13: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
+	6,  // 14: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
+	12, // 15: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_consortium_proto_init() }

@@ -65,48 +65,63 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 
 // AssembleGenesis makes and verifies the genesis that a plan describes.
 func AssembleGenesis(planFile string) (*genesis.File, error) {
+	planned, err := readPlan(planFile)
+	if err != nil {
+		return nil, err
+	}
+	file, err := genesis.Assemble(planned.Name, planned.Members, planned.Ledgers)
+	if err == nil {
+		err = genesis.Verify(file.Ledgers...)
+	}
+	return file, blame(planFile, err)
+}
+
+// AssembleLedger makes and verifies the genesis of a ledger that joins later, from a plan of it and its members.
+func AssembleLedger(planFile string) (*wire.LedgerGenesis, error) {
+	planned, err := readPlan(planFile)
+	if err != nil {
+		return nil, err
+	}
+	if len(planned.Ledgers) != 1 || planned.Name != "" {
+		return nil, fmt.Errorf("%s: the plan for a joining ledger has members and one [[ledger]], and no name", planFile)
+	}
+	ledger := planned.Ledgers[0]
+	ledger.Members = planned.Members
+	if err = genesis.CheckJoining(ledger); err == nil {
+		err = genesis.Verify(ledger)
+	}
+	return ledger, blame(planFile, err)
+}
+
+// readPlan gathers what a plan names, and does not check it as a whole.
+func readPlan(planFile string) (*wire.Genesis, error) {
 	var p plan
 	if err := ReadTOML(planFile, &p); err != nil {
 		return nil, err
 	}
-	var members []*wire.Member
+	planned := &wire.Genesis{Name: p.Name}
 	for i, path := range slices.Concat(p.Members, p.Auditors) {
 		Resolve(planFile, &path)
 		member, err := ReadPublicMember(path, i >= len(p.Members))
 		if err != nil {
 			return nil, err
 		}
-		members = append(members, member)
+		planned.Members = append(planned.Members, member)
 	}
-	var ledgers []*wire.LedgerGenesis
 	for _, ledgerPlan := range p.Ledgers {
-		ledger, err := ledgerPlan.assemble(planFile)
+		ledger, err := ledgerPlan.read(planFile)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%s: ledger %q: %w", planFile, ledgerPlan.Name, err)
 		}
-		ledgers = append(ledgers, ledger)
+		planned.Ledgers = append(planned.Ledgers, ledger)
 	}
-	file, err := genesis.Assemble(p.Name, members, ledgers)
-	return file, blame(planFile, err)
+	return planned, nil
 }
 
-// AssembleLedger makes and verifies the genesis of a ledger that joins later, from a plan that holds only that ledger.
-func AssembleLedger(planFile string) (*wire.LedgerGenesis, error) {
-	var p plan
-	if err := ReadTOML(planFile, &p); err != nil {
-		return nil, err
-	}
-	if len(p.Ledgers) != 1 || p.Name != "" || len(p.Members)+len(p.Auditors) > 0 {
-		return nil, fmt.Errorf("%s: the plan for a joining ledger holds one [[ledger]] and nothing else", planFile)
-	}
-	return p.Ledgers[0].assemble(planFile)
-}
-
-func (p ledgerPlan) assemble(planFile string) (*wire.LedgerGenesis, error) {
-	where := fmt.Sprintf("%s: ledger %q", planFile, p.Name)
+func (p ledgerPlan) read(planFile string) (*wire.LedgerGenesis, error) {
 	scheme, err := genesis.ParseScheme(p.Scheme)
 	if err != nil {
-		return nil, blame(where, err)
+		return nil, err
 	}
 	ledger := &wire.LedgerGenesis{
 		Validators: &wire.ValidatorSet{Ledger: p.Name, Scheme: scheme},
@@ -120,17 +135,12 @@ func (p ledgerPlan) assemble(planFile string) (*wire.LedgerGenesis, error) {
 		Resolve(planFile, &path)
 		validator, err := ReadPublicValidator(path)
 		if err != nil {
-			return nil, blame(where, err)
+			return nil, err
 		}
 		ledger.Validators.Validators = append(ledger.Validators.Validators, validator)
 	}
-	if ledger.StateHash, err = p.stateHash(planFile); err != nil {
-		return nil, blame(where, err)
-	}
-	if err := genesis.CheckLedger(ledger); err != nil {
-		return nil, blame(planFile, err)
-	}
-	return ledger, blame(planFile, genesis.Verify(ledger))
+	ledger.StateHash, err = p.stateHash(planFile)
+	return ledger, err
 }
 
 func (p ledgerPlan) stateHash(planFile string) ([]byte, error) {

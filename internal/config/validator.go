@@ -97,8 +97,8 @@ func optionalAddress(address string) error {
 	return err
 }
 
-// Create fills a folder with a node key, a new BLS key, these settings, and the public file of a validator that others reach at the
-// given addresses. Unless the settings say otherwise, it listens on their ports.
+// Create fills a folder with a node key, a new BLS key, these settings, and the public file of a validator that
+// others reach at the given addresses. Unless the settings say otherwise, it listens on their ports.
 func (v *Validator) Create(dir string, node Key, peerAddress, apiAddress string) (*wire.Validator, error) {
 	bls := certify.GenerateBLSKey()
 	public, err := bls.Validator(v.Name, node.Signer)

@@ -28,23 +28,37 @@ func (o owners) claim(owner, what, value string) error {
 }
 
 func check(founding *wire.Genesis) error {
-	if len(founding.Members) == 0 || len(founding.Ledgers) == 0 {
-		return errors.New("a consortium needs at least one member and one ledger")
+	if len(founding.Ledgers) == 0 {
+		return errors.New("a consortium needs at least one ledger")
 	}
 	taken := owners{}
-	errs := []error{request.CheckName("consortium name", founding.Name)}
-	for _, member := range founding.Members {
-		who := fmt.Sprintf("member %q", member.Name)
-		errs = append(errs, CheckMember(member), taken.claim(who, "name", who), taken.claim(who, "key", string(member.PublicKey)))
-	}
+	errs := []error{request.CheckName("consortium name", founding.Name), taken.checkMembers(founding.Members)}
 	for _, ledger := range founding.Ledgers {
+		if len(ledger.Members) > 0 {
+			return errors.New("a founding ledger has members other than the consortium's")
+		}
 		errs = append(errs, taken.checkLedger(ledger))
 	}
 	return errors.Join(errs...)
 }
 
-// CheckLedger checks one ledger's genesis, but for its proofs of possession.
-func CheckLedger(ledger *wire.LedgerGenesis) error { return owners{}.checkLedger(ledger) }
+// CheckJoining checks the genesis of a ledger that joins later, but for its proofs of possession.
+func CheckJoining(ledger *wire.LedgerGenesis) error {
+	taken := owners{}
+	return errors.Join(taken.checkMembers(ledger.Members), taken.checkLedger(ledger))
+}
+
+func (o owners) checkMembers(members []*wire.Member) error {
+	if len(members) == 0 {
+		return errors.New("there must be at least one member")
+	}
+	var errs []error
+	for _, member := range members {
+		who := fmt.Sprintf("member %q", member.Name)
+		errs = append(errs, CheckMember(member), o.claim(who, "name", who), o.claim(who, "key", string(member.PublicKey)))
+	}
+	return errors.Join(errs...)
+}
 
 func (o owners) checkLedger(ledger *wire.LedgerGenesis) error {
 	set := ledger.GetValidators()

@@ -89,7 +89,7 @@ func LoadLedger(path string) (*wire.LedgerGenesis, error) {
 	if err := proto.Unmarshal(data, ledger); err != nil {
 		return nil, fmt.Errorf("%s is not a ledger's genesis", path)
 	}
-	if err := CheckLedger(ledger); err != nil {
+	if err := CheckJoining(ledger); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return ledger, nil

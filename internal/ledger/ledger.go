@@ -100,6 +100,13 @@ type peer struct {
 	owed []owedCommit
 }
 
+func (c Config) firstMembers() []*wire.Member {
+	if len(c.Ledger.Members) > 0 {
+		return c.Ledger.Members
+	}
+	return c.Genesis.Members
+}
+
 // New returns a ledger at height 0. The store holds its first state.
 func New(config Config) (*Ledger, error) {
 	founded := identity.Hash("calltree ledger", config.Consortium, []byte(config.Ledger.GetValidators().GetLedger()))
@@ -108,7 +115,7 @@ func New(config Config) (*Ledger, error) {
 		Clock: &ledgerpb.Clock{Readings: make([]int64, limits.Seats)},
 		Charter: &ledgerpb.Charter{
 			Validators: config.Ledger.Validators,
-			Members:    slices.Clone(config.Genesis.Members),
+			Members:    slices.Clone(config.firstMembers()),
 			Limits:     limits.WithDefaults(config.Ledger.Limits),
 			Contracts:  slices.Clone(config.Ledger.Contracts),
 			Known:      slices.Clone(config.Ledger.Contracts),
