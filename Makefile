@@ -26,6 +26,10 @@ release:
 	rm -rf dist/$(RELEASE)
 	go build -trimpath -ldflags=-s -o dist/$(RELEASE)/ ./cmd/...
 	git archive HEAD | tar -x -C dist/$(RELEASE) LICENSE README.md docs deploy examples
+	go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/... | sort -u | \
+		while read -r module dir; do \
+			echo "==== $$module"; find "$$dir" -maxdepth 1 -type f \( -iname 'licen*' -o -iname 'notice*' -o -iname 'copying*' \) -exec cat {} +; \
+		done >dist/$(RELEASE)/THIRD-PARTY-LICENSES
 	tar -czf dist/$(RELEASE).tar.gz -C dist $(RELEASE)
 	rm -r dist/$(RELEASE)
 	cd dist && shasum -a 256 $(RELEASE).tar.gz | tee $(RELEASE).tar.gz.sha256

@@ -61,11 +61,11 @@ groups:
           summary: "One in a hundred trees rooted on {{ $labels.ledger }} takes over {{ $value | humanizeDuration }}"
 
       - alert: Overloaded
-        expr: max by (ledger) (calltree_strain) == 2
-        for: 1m
+        expr: max by (ledger) (rate(calltree_busy_total[1m])) > 1
+        for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.ledger }}, or a ledger that it calls, is overloaded"
+          summary: "{{ $labels.ledger }} turns away {{ $value | humanize }} requests a second"
 
       - alert: DiskFilling
         expr: calltree_disk_free_bytes < 2e9 or predict_linear(calltree_disk_free_bytes[1h], 12 * 3600) < 0
