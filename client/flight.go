@@ -53,7 +53,8 @@ type flight struct {
 	retryAt    time.Time
 	retryUntil time.Time
 	// missing is the ledger that the last attempt found unavailable.
-	missing string
+	missing  string
+	missedAt time.Time
 }
 
 func (f *flight) key() flightKey {

@@ -48,16 +48,20 @@ const (
 	probeGap = 100 * time.Millisecond
 	// releasedPerSweep paces the retries that waited for a ledger, so that they do not crowd out new calls.
 	releasedPerSweep = 25
+	// Those refused this shortly before an outage was seen to end are new calls too, and do not queue behind the rest.
+	freshFor = 1500 * time.Millisecond
 )
 
 // outages hold back the retries that need a missing ledger, but for one now and then that finds out whether it is back.
 type outages map[string]*outage
 
 type outage struct {
-	over      bool
+	overAt    time.Time // zero while it lasts
 	probeAt   time.Time
 	allowance int
 }
+
+func (o *outage) over() bool { return !o.overAt.IsZero() }
 
 // report takes in how a flight's attempt ended.
 func (o outages) report(now time.Time, f *flight, failure *Error) {
@@ -65,12 +69,12 @@ func (o outages) report(now time.Time, f *flight, failure *Error) {
 	f.missing = ""
 	switch {
 	case failure != nil && failure.Code == contract.Unavailable:
-		f.missing = failure.Ledger
-		if known := o[f.missing]; known == nil || known.over {
+		f.missing, f.missedAt = failure.Ledger, now
+		if known := o[f.missing]; known == nil || known.over() {
 			o[f.missing] = &outage{probeAt: now.Add(probeGap)}
 		}
-	case failure == nil && missed != "":
-		o[missed].over = true
+	case failure == nil && missed != "" && !o[missed].over():
+		o[missed].overAt = now
 	}
 }
 
@@ -85,7 +89,9 @@ func (o outages) allow(now time.Time, f *flight) bool {
 	switch known := o[f.missing]; {
 	case known == nil:
 		return true
-	case known.over:
+	case known.over() && known.overAt.Sub(f.missedAt) < freshFor:
+		return true
+	case known.over():
 		known.allowance--
 		return known.allowance >= 0
 	case now.Before(known.probeAt):

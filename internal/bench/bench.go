@@ -62,7 +62,9 @@ func Run(ctx context.Context, network *Network, w *workload.Workload, options Op
 	if options.Share.Of > 1 {
 		return &Report{Usage: d.usage, Troubles: d.troubles}, nil
 	}
-	if err := network.Export(ctx, record.State); err != nil {
+	if d.unrest != nil {
+		record.State = ""
+	} else if err := network.Export(ctx, record.State); err != nil {
 		d.trouble(err)
 		record.State = ""
 	}

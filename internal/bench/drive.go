@@ -30,6 +30,7 @@ type driver struct {
 	pending  sync.WaitGroup // calls and reads that have no answer yet
 	longest  time.Duration  // that any call may be retried and run
 	usage    *Usage
+	unrest   error // why the network did not come to rest
 
 	mu       sync.Mutex
 	troubles []string
@@ -70,11 +71,14 @@ func (d *driver) run(ctx context.Context, to io.Writer) error {
 	faults := newFaults(ctx, d)
 	latestMs := d.dispatch(ctx, lines, faults)
 	faults.finish()
-	d.awaitOutcomes(ctx)
+	d.unrest = d.awaitOutcomes(ctx)
 	stopWatching()
 	watchers.Wait()
 	d.usage.LatestSendMs = latestMs
-	d.trouble(d.settle(ctx))
+	if d.unrest == nil {
+		d.unrest = d.settle(ctx)
+	}
+	d.trouble(d.unrest)
 	return errors.Join(context.Cause(ctx), d.recorder.close())
 }
 
@@ -146,11 +150,12 @@ func (d *driver) dispatch(ctx context.Context, lines <-chan *workload.Line, faul
 }
 
 // awaitOutcomes gives up in the end by closing the client, which answers what is left as unknown.
-func (d *driver) awaitOutcomes(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, d.longest+recoveryTime)
+func (d *driver) awaitOutcomes(ctx context.Context) error {
+	ctx, cancel := within(ctx, d.longest+recoveryTime, "waiting for the last outcomes")
 	defer cancel()
 	defer context.AfterFunc(ctx, d.network.Client.Close)()
 	d.pending.Wait()
+	return context.Cause(ctx)
 }
 
 // settle takes the last sample of holds, when the network has come to rest or has failed to.

@@ -2,8 +2,8 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -79,7 +79,7 @@ func (n *Network) gather(
 	return sample, err
 }
 
-// each works on all the items at once.
+// each works on all the items at once, and returns the first one's error that has any.
 func each[Item, Result any](items []Item, work func(int, Item) (Result, error)) ([]Result, error) {
 	results, errs := make([]Result, len(items)), make([]error, len(items))
 	var working sync.WaitGroup
@@ -87,7 +87,7 @@ func each[Item, Result any](items []Item, work func(int, Item) (Result, error)) 
 		working.Go(func() { results[i], errs[i] = work(i, item) })
 	}
 	working.Wait()
-	return results, errors.Join(errs...)
+	return results, cmp.Or(errs...)
 }
 
 func heldBy(inspection *wire.Inspection) history.Held {

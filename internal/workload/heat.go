@@ -41,29 +41,47 @@ func hotRow(g *generator) {
 	})
 }
 
-// contention has two parties trade, finance, repay and inspect a few cargoes blindly. An inspection locks the cargo and
-// then its loan, and a repayment the loan and then its cargo.
+const foughtOver = 8
+
+// contention asks more of each cargo than its lock can serve, unless deals take under a tenth of a second.
 func contention(g *generator) {
-	const cargoes, perSecond = 8, 10
-	home := g.regions[0]
-	for range cargoes {
-		fresh := g.freshCargo(home)
-		parties := []int{fresh.owner, g.accounts.drawExcept(fresh.owner)}
-		g.poisson(perSecond, func() {
-			if g.chance(0.5) {
-				slices.Reverse(parties)
-			}
-			switch from := (holding{cargo: fresh.cargo, owner: parties[0]}); g.random.IntN(4) {
-			case 0:
-				g.sell(home, from, parties[1], "")
-			case 1:
-				g.finance(home, from, parties[1])
-			case 2:
-				g.repay(home, from)
-			default:
-				g.inspect(home, from.cargo)
+	for range foughtOver {
+		g.poisson(10, g.fight())
+	}
+}
+
+func brawls(g *generator) {
+	const everyMs, calls = 10_000, 12
+	for n := range foughtOver {
+		blow := g.fight()
+		g.repeat(-everyMs*float64(n)/foughtOver, g.endMs, func() float64 { return everyMs }, func() {
+			for range calls {
+				blow()
 			}
 		})
+	}
+}
+
+// fight returns a step in which one of two parties blindly sells, finances, repays or inspects one cargo. An inspection
+// locks the cargo and then its loan, and a repayment the loan and then its cargo.
+func (g *generator) fight() func() {
+	home := g.regions[0]
+	fresh := g.freshCargo(home)
+	parties := []int{fresh.owner, g.accounts.drawExcept(fresh.owner)}
+	return func() {
+		if g.chance(0.5) {
+			slices.Reverse(parties)
+		}
+		switch from := (holding{cargo: fresh.cargo, owner: parties[0]}); g.random.IntN(4) {
+		case 0:
+			g.sell(home, from, parties[1], "")
+		case 1:
+			g.finance(home, from, parties[1])
+		case 2:
+			g.repay(home, from)
+		default:
+			g.inspect(home, from.cargo)
+		}
 	}
 }
 

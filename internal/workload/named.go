@@ -36,6 +36,7 @@ var Catalogue = []Named{
 	{"hot-dry", "a balance that keeps running dry and being refilled", scripted(dryAccount)},
 	{"hot-row", "every deal reads one tariff, which is rewritten while the hot pool is read exactly", scripted(hotRow)},
 	{"contention", "sales, loans and inspections fight over a few cargoes, in opposite lock orders", scripted(contention)},
+	{"brawls", "the same fights, as a dozen calls at once on each cargo every 10 s", scripted(brawls)},
 	{"overload", "half of --rate, then three times it, then half again, with no retries", func(m *Mix, _ []string) {
 		m.Patience, m.script = 0, overload
 	}},

@@ -9,6 +9,7 @@ package faultproxy
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -88,7 +89,13 @@ func (p *Proxy) connect(ctx context.Context, caller net.Conn) {
 		reply(caller, replyForbidden)
 		return
 	}
-	if !route.passes(ctx) {
+	if p.rules.Load().drops(route.from, route.to) {
+		// Callers give up and dial again for as long as the partition lasts, so their connections must not pile up.
+		p.running.Go(func() {
+			_, _ = io.Copy(io.Discard, caller)
+			hangUp()
+		})
+		route.passes(ctx)
 		return
 	}
 	callee, err := new(net.Dialer).DialContext(ctx, "tcp", address)

@@ -147,3 +147,25 @@ func FuzzReadRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestACallerThatGivesUpDuringAPartitionIsLetGo(t *testing.T) {
+	p, address := echoBehindProxy(t)
+	p.Cut(Outbound("cash"))
+	caller, accepted := net.Pipe()
+	go func() {
+		socks, _ := proxy.SOCKS5("tcp", p.Address(), &proxy.Auth{User: "cash-0", Password: "-"}, givesUp{caller})
+		_, _ = socks.Dial("tcp", address)
+	}()
+	p.connect(t.Context(), accepted)
+	if _, err := accepted.Write([]byte{0}); !errors.Is(err, io.ErrClosedPipe) {
+		t.Fatalf("the connection is still open: %v", err)
+	}
+}
+
+// givesUp dials one connection, on which it waits only briefly.
+type givesUp struct{ net.Conn }
+
+func (g givesUp) Dial(string, string) (net.Conn, error) {
+	time.AfterFunc(200*time.Millisecond, func() { g.Close() })
+	return g.Conn, nil
+}
