@@ -19,7 +19,7 @@ func (l *Ledger) admit(call *request.Call) {
 	if !genuine {
 		return
 	}
-	memo := &ledgerpb.Memo{Priority: l.clock.Logical, ExpiresMs: call.ExpiresMs}
+	memo := &ledgerpb.Memo{Priority: l.nextPriority(), ExpiresMs: call.ExpiresMs}
 	if !call.DryRun && !l.recall(call, memo) {
 		return
 	}
@@ -30,6 +30,13 @@ func (l *Ledger) admit(call *request.Call) {
 		return
 	}
 	l.startSegment(p, &ledgerpb.Call{Tree: p.Tree, Method: call.Method, Args: call.Args, ReplyTo: l.name, Token: p.Attempt.Token})
+}
+
+// nextPriority makes each call younger than the last, though many start within one tick of the clock. Otherwise a call
+// could wound the one that started just before it and rightly has the lock.
+func (l *Ledger) nextPriority() int64 {
+	l.chain.Priority = max(l.chain.Priority+1, l.clock.Logical*1000)
+	return l.chain.Priority
 }
 
 // checkSigners returns a co-signer who is no member, if there is one. A call is not genuine if anyone could have put a

@@ -79,6 +79,21 @@ func TestThousandDebitsAgainstFundsForSixHundred(t *testing.T) {
 	w.wantIdle()
 }
 
+func TestCallsOfOneBlockAreAsOldAsTheirOrder(t *testing.T) {
+	w := newWorld(t, "", nil)
+	var calls []*wire.Call
+	for n := range 20 {
+		calls = append(calls, w.call(fmt.Sprint("t", n), "a", "put k x call b [ put j x ]"))
+	}
+	w.submit(calls...)
+	w.settle()
+	for n, call := range calls[1:] {
+		if before, outcome := w.outcomes[calls[n].Id], w.outcomes[call.Id]; outcome.GetHeight() <= before.GetHeight() {
+			t.Errorf("%s got the lock before %s", call.Id, before.Id)
+		}
+	}
+}
+
 func TestBadDeliveriesAreRefused(t *testing.T) {
 	recertify := func(d *wire.Delivery, set *wire.ValidatorSet, change func(*wire.Header)) {
 		header := &wire.Header{}

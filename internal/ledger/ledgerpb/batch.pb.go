@@ -155,7 +155,7 @@ type Tree struct {
 	Serial  uint64   `protobuf:"fixed64,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	Id      string   `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	Signers []string `protobuf:"bytes,4,rep,name=signers,proto3" json:"signers,omitempty"`
-	// The root's logical time at the id's first attempt. Lower is older, and older goes first.
+	// The root's logical time at the id's first attempt, in microseconds and never twice the same. Lower is older, and older goes first.
 	Priority  int64 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
 	StartedMs int64 `protobuf:"varint,6,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
 	// The logical time at which the tree's shared locks lapse.

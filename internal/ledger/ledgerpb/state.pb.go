@@ -135,7 +135,9 @@ type Chain struct {
 	SweepMs               int64  `protobuf:"varint,5,opt,name=sweep_ms,json=sweepMs,proto3" json:"sweep_ms,omitempty"`
 	BlocksSinceCheckpoint uint64 `protobuf:"varint,6,opt,name=blocks_since_checkpoint,json=blocksSinceCheckpoint,proto3" json:"blocks_since_checkpoint,omitempty"`
 	// How many commits have been sent to holders.
-	Commits       uint64 `protobuf:"varint,7,opt,name=commits,proto3" json:"commits,omitempty"`
+	Commits uint64 `protobuf:"varint,7,opt,name=commits,proto3" json:"commits,omitempty"`
+	// The last priority given to a call.
+	Priority      int64 `protobuf:"varint,8,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *Chain) GetBlocksSinceCheckpoint() uint64 {
 func (x *Chain) GetCommits() uint64 {
 	if x != nil {
 		return x.Commits
+	}
+	return 0
+}
+
+func (x *Chain) GetPriority() int64 {
+	if x != nil {
+		return x.Priority
 	}
 	return 0
 }
@@ -1636,7 +1645,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\tretention\x18\x05 \x01(\v2\x1d.calltree.ledger.v1.RetentionR\tretention\x124\n" +
 	"\astreams\x18\x06 \x03(\v2\x1a.calltree.ledger.v1.StreamR\astreams\x12:\n" +
 	"\tpresences\x18\a \x03(\v2\x1c.calltree.ledger.v1.PresenceR\tpresences\x12;\n" +
-	"\tcommitted\x18\b \x03(\v2\x1d.calltree.ledger.v1.CommittedR\tcommitted\"\xe8\x01\n" +
+	"\tcommitted\x18\b \x03(\v2\x1d.calltree.ledger.v1.CommittedR\tcommitted\"\x84\x02\n" +
 	"\x05Chain\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12!\n" +
 	"\fstate_digest\x18\x02 \x01(\fR\vstateDigest\x12\x12\n" +
@@ -1644,7 +1653,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\rcheckpoint_ms\x18\x04 \x01(\x03R\fcheckpointMs\x12\x19\n" +
 	"\bsweep_ms\x18\x05 \x01(\x03R\asweepMs\x126\n" +
 	"\x17blocks_since_checkpoint\x18\x06 \x01(\x04R\x15blocksSinceCheckpoint\x12\x18\n" +
-	"\acommits\x18\a \x01(\x04R\acommits\"\x87\x01\n" +
+	"\acommits\x18\a \x01(\x04R\acommits\x12\x1a\n" +
+	"\bpriority\x18\b \x01(\x03R\bpriority\"\x87\x01\n" +
 	"\x05Clock\x12\x1a\n" +
 	"\breadings\x18\x01 \x03(\x03R\breadings\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
