@@ -9,8 +9,6 @@ import (
 const (
 	windowMin = 4
 	windowMax = 100_000
-	// Bounces within cutGap of a cut are taken to be from the same burst.
-	cutGap = 100 * time.Millisecond
 	// A window grows by an eighth each round trip, and doubles once there has been no bounce for calmAfter.
 	calmAfter = time.Second
 )
@@ -18,10 +16,12 @@ const (
 // lane limits one submitter's undecided attempts on one ledger, much as TCP limits packets. It is wide open until a
 // validator says busy or the ledger says overloaded.
 type lane struct {
-	open   int
-	window float64
-	cutAt  time.Time
-	held   []*flight
+	open      int
+	window    float64
+	bouncedAt time.Time
+	// owed is how many more answers must come before the next cut. Until then, bounces say nothing about the last one.
+	owed int
+	held []*flight
 }
 
 func newLane() *lane { return &lane{window: windowMax} }
@@ -29,14 +29,14 @@ func newLane() *lane { return &lane{window: windowMax} }
 func (l *lane) hasRoom() bool { return l.open < int(l.window) }
 
 func (l *lane) bounced(now time.Time) {
-	if now.Sub(l.cutAt) > cutGap {
-		l.cutAt, l.window = now, min(l.window, float64(l.open))*7/8
+	if l.bouncedAt = now; l.owed <= 0 {
+		l.window, l.owed = max(min(l.window, float64(l.open))*7/8, windowMin), (l.open+1)/2
 	}
-	l.window = max(l.window, windowMin)
 }
 
 func (l *lane) answered(now time.Time) {
-	if now.Sub(l.cutAt) > calmAfter {
+	l.owed--
+	if now.Sub(l.bouncedAt) > calmAfter {
 		l.window++
 	} else {
 		l.window += 1.0 / 8

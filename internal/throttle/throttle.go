@@ -22,11 +22,10 @@ const (
 	fullStrain       = 90 * time.Millisecond
 	NoticeableStrain = 5 * time.Millisecond
 
-	// Each period, a limit moves by the ratio of those to the strain, raised to gain. Calls take several periods to
-	// become strain, so a higher gain would swing.
-	gain       = 0.15
-	mostGrowth = 1.5
-	deepestCut = 0.8
+	// Below its target, a limit grows each period by the ratio of target to strain, raised to gain. Calls take several
+	// periods to become strain, so a higher gain would swing.
+	gain       = 0.2
+	mostGrowth = 1.25
 
 	// An unstrained limit is at least restingCalls, and no strain takes it below leastCalls.
 	restingCalls = 4096
@@ -108,7 +107,8 @@ func (t *Throttle) Judge(now time.Time, strain time.Duration) {
 type limit struct {
 	target         time.Duration
 	resting, calls float64
-	peak           float64
+	// usual is the calls in flight, averaged over the same time as strain is.
+	peak, usual float64
 }
 
 func newLimit(target time.Duration, resting float64) limit {
@@ -117,10 +117,14 @@ func newLimit(target time.Duration, resting float64) limit {
 
 func (l *limit) move(periods, used float64, strain time.Duration) {
 	l.peak = max(used, l.peak*math.Pow(peakFade, periods))
-	factor := math.Pow(float64(l.target)/float64(max(strain, 1)), gain)
-	if factor < 1 {
-		l.calls = max(min(l.calls, l.peak)*max(factor, deepestCut), leastCalls)
-	} else {
-		l.calls = min(l.calls*math.Pow(min(factor, mostGrowth), periods), max(l.resting, 2*l.peak))
+	l.usual = used + (l.usual-used)*math.Pow(memory, periods)
+	ratio := float64(l.target) / float64(max(strain, 1))
+	if ratio < 1 {
+		// The cut is from the calls that caused the strain. Cutting the limit itself each period would compound for as
+		// long as the strain takes to pass, and leave the ledger half idle after every stall.
+		l.calls = max(min(l.calls, l.usual*math.Sqrt(ratio)), leastCalls)
+		return
 	}
+	growth := math.Pow(min(math.Pow(ratio, gain), mostGrowth), periods)
+	l.calls = min(l.calls*growth, max(l.resting, 2*l.peak))
 }

@@ -122,6 +122,20 @@ func TestOverloadKeepsTheRateAndShortBlocksAndThenEnds(t *testing.T) {
 	}
 }
 
+func TestOneStallNearCapacityIsSoonMadeUp(t *testing.T) {
+	n, rates := newNetwork(), evenly(0.85*capacity)
+	n.run(5*time.Second, rates)
+	n.gauge.Begin(n.now)
+	for range 8 {
+		n.now = n.now.Add(throttle.Period)
+		n.decide()
+	}
+	n.gauge.End(n.now)
+	if after := n.run(5*time.Second, rates); sum(after.refused) > sum(after.taken)/10 {
+		t.Fatalf("%d refused and %d taken", sum(after.refused), sum(after.taken))
+	}
+}
+
 func TestSlowLinksAreNotOverload(t *testing.T) {
 	n := newNetwork()
 	n.run(5*time.Second, evenly(capacity/4))
