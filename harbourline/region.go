@@ -59,8 +59,9 @@ func (r Route) check(ctx contract.Context) {
 	if r.Via == nil {
 		return
 	}
-	if kind, _, ok := splitLedger(*r.Via); !ok || kind != Customs && kind != Insurance && kind != FX {
-		ctx.Reject(contract.Invalid, "via must name a customs, insurance or fx ledger, not %.64q", *r.Via)
+	_, home, _ := splitLedger(ctx.Ledger())
+	if kind, region, ok := splitLedger(*r.Via); !ok || region == home || kind != Customs && kind != Insurance && kind != FX {
+		ctx.Reject(contract.Invalid, "via must name another region's customs, insurance or fx ledger, not %.64q", *r.Via)
 	}
 }
 

@@ -163,7 +163,8 @@ var plantedFaults = []struct {
 	{"stale or future version", []string{`"cost":804,"tick":1`, `"cost":740,"tick":0`}},
 	{"stale or future version", []string{`"lien":true,"version":1,"loan":800`, `"lien":false,"version":2,"loan":0`}},
 	{"embargo broken", []string{
-		`"saved_ms":420.*`, `"decided_ms":410,"saved_ms":420,"applied_ms":430,"outcome":"committed","result":{"edition":1,"cost":5,"tick":0}}`,
+		`"saved_ms":420.*`,
+		`"decided_ms":410,"saved_ms":420,"applied_ms":430,"outcome":"committed","result":{"edition":1,"cost":5,"tick":0}}`,
 	}},
 	{"wrong result", []string{`"duty":25,`, `"duty":24,`}},
 	{"wrong result", []string{`"premium":3\}`, `"premium":3,"more":1}`}},
@@ -184,7 +185,7 @@ var plantedFaults = []struct {
 	{"wrong final state", []string{"9999999999772", "9999999999773"}},
 	{"wrong final state", []string{`\{"key":"insurance/cover/policy/sale".*\n`, ""}},
 	{"wrong final state", []string{`\{"key":"cash/bank/balance/inst01:0/JPY".*\n`, ""}},
-	{"wrong final state", []string{`\{"key":"pool/fund/funds/p1".*\n`, `$0{"key":"pool/fund/loan/c1","value":{"amount":800}}` + "\n"}},
+	{"wrong final state", []string{`\{"key":"pool/fund/funds/p1".*\n`, `$0{"key":"pool/fund/loan/c1","value":{}}` + "\n"}},
 }
 
 func TestEveryPlantedFaultIsCaught(t *testing.T) {

@@ -187,7 +187,7 @@ func (c *call) takeName(argument, name string, genesis workload.Genesis) codes {
 		c.pool, exists = name, slices.Contains(workload.Pools, name)
 	case "via":
 		abroad, kind := workload.SplitRegion(name)
-		if kind != workload.Customs && kind != workload.Insurance && kind != workload.FX {
+		if abroad == c.home || kind != workload.Customs && kind != workload.Insurance && kind != workload.FX {
 			return invalid
 		}
 		c.via, exists = name, genesis.Has(abroad)

@@ -34,7 +34,8 @@ func BenchmarkExecuteDeal(b *testing.B) {
 		if err != nil {
 			b.Fatal(err)
 		}
-		call := &wire.Call{Method: line.Call, Args: line.Args, Signers: line.Signers, Id: line.ID, ExpiresMs: testbed.StartMs + 3600_000}
+		call := &wire.Call{Method: line.Call, Args: line.Args, Signers: line.Signers, Id: line.ID}
+		call.ExpiresMs = testbed.StartMs + 3600_000
 		at := slot{int64(line.AtMs) / blockMs, workload.LedgerOf(line.Call)}
 		calls[at] = append(calls[at], testbed.SignCall(call, 1))
 		unanswered++

@@ -33,9 +33,20 @@ func generate(t *testing.T, name string, change func(*workload.Mix)) *workload.W
 	return w
 }
 
+func lines(t *testing.T, w *workload.Workload) (all []*workload.Line) {
+	t.Helper()
+	for line, err := range w.Lines {
+		if err != nil {
+			t.Fatal(err)
+		}
+		all = append(all, line)
+	}
+	return all
+}
+
 func eachDeal(t *testing.T, w *workload.Workload, visit func(line *workload.Line, method string, args arguments)) {
 	t.Helper()
-	for line := range w.Lines {
+	for _, line := range lines(t, w) {
 		if _, method := workload.SplitRegion(line.Call); workload.IsDeal(method) {
 			var args arguments
 			if err := json.Unmarshal(line.Args, &args); err != nil {
@@ -83,7 +94,7 @@ func TestTheStandardMixHasTheScenariosShape(t *testing.T) {
 			counts["small"]++
 		}
 	})
-	for line := range w.Lines {
+	for _, line := range lines(t, w) {
 		if !workload.IsDeal(line.Call) {
 			counts[cmp.Or(line.Call, "reads")]++
 		}

@@ -180,7 +180,8 @@ func (g *generator) transfer(home *region, payer, payee int, amount int64, curre
 }
 
 func payment(payer, payee int, amount int64, currency string) object {
-	return newObject().text("payer", Account(payer)).text("payee", Account(payee)).number("amount", amount).text("currency", currency)
+	return newObject().text("payer", Account(payer)).text("payee", Account(payee)).
+		number("amount", amount).text("currency", currency)
 }
 
 func (g *generator) inspect(home *region, cargo int) {
