@@ -28,7 +28,7 @@ type rejoin struct {
 
 // inStep reports whether the replica has a seat, and has executed all that its peers proved.
 func (r *Replica) inStep() bool {
-	return r.seat != guest && !r.superseded && r.rejoin.proved && r.delivered >= r.rejoin.height
+	return r.seat != guest && r.rejoin.proved && r.delivered >= r.rejoin.height
 }
 
 func (r *Replica) maySign(slot uint64) bool {

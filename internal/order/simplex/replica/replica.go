@@ -103,8 +103,6 @@ type epoch struct {
 	seat   int
 	// base is the height before the epoch's first block. After a restart it may be later, but by then that block is final.
 	base uint64
-	// superseded means that this validator has voted in a later epoch, and is only replaying this one.
-	superseded bool
 
 	// The latest certificates. A finalization proves a notarization too, so it may stand as both.
 	finalized, notarized, skipped certificate

@@ -44,12 +44,16 @@ func (s *schemer) scheme() {
 
 // tell sends a message in a liar's name, and signs its votes.
 func (w *world) tell(liar, to *node, m *simplexpb.Message) {
-	m.Version = limits.Version
 	for _, vote := range []*simplexpb.Vote{m.Notarize, m.Finalize, m.Skip} {
 		if vote != nil {
 			vote.Signature = signature(liar.key[:], Digest(consortium, "ledger", vote.Statement))
 		}
 	}
+	w.tellAsIs(liar, to, m)
+}
+
+func (w *world) tellAsIs(liar, to *node, m *simplexpb.Message) {
+	m.Version = limits.Version
 	encoded, err := proto.Marshal(m)
 	if err != nil {
 		panic(err)

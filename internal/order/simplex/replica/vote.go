@@ -31,9 +31,9 @@ type offer struct {
 	afterSkip bool
 }
 
-// recall takes up the pledge from before a restart.
+// recall takes up the pledge from before a restart. If that is of a later epoch, the log also has this epoch's last
+// finalization, and the replica is not in step until it has replayed past it.
 func (r *Replica) recall(pledge *simplexpb.Pledge) {
-	r.superseded = pledge.GetEpoch() > r.number
 	if pledge != nil && pledge.Epoch == r.number {
 		r.voted, r.skippedSlot, r.skipWanted = pledge.Voted, pledge.Skipped, pledge.Skipped
 		r.notarized, r.skipped = trusted(pledge.Notarization), trusted(pledge.Skip)
