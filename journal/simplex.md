@@ -1,0 +1,87 @@
+# The second engine: Simplex with a leader that stays
+
+## The problem
+
+A deal waits for about eight blocks in a row, so what a block costs in time and CPU is paid eight times. The design study
+measured a stock CometBFT at 7 to 13 ms of CPU and 9.5 syncs a block, and SmartBFT at 1.4 to 2.1 ms and 3, but scripted
+leader changes made SmartBFT certify two blocks at one height. We wanted the second cost with a proof short enough to
+check by reading. Simplex has one, but it changes leader in every slot, so every validator needs every input and a dead
+seat costs a timeout in every seven blocks.
+
+## Keeping the leader without touching the proof
+
+The first three were worked through on paper, and not built.
+
+| option | why not |
+| --- | --- |
+| Terms of endless slots, and one timeout vote that ends the term | A validator that times out alone can never finalize again in that term. Worse, one that has lost its disk cannot know that it did not, so no number of slots of abstaining makes it safe |
+| The leader follows from the chain: the parent's author, moved on by one for each skipped slot | A slot can be both notarized and skipped. A liar can arrange that every time, and then has a claim to every slot |
+| The paper's dummy blocks, one certificate for each | A proposal needs them all, back to its parent, so there is no bound on what must be stored, synced and resent |
+| **Chosen:** slots as in the paper, and a separate, unsigned election | Safety never depends on who proposes. A lone timeout costs its owner one slot, and a lost disk hides votes in at most two |
+
+There are two departures from the paper besides the leader. One skip vote covers all the slots since its signer's latest
+notarization, which the proof allows, since it asks only that nobody both skips and finalizes a slot. And proposals are
+not signed, since links are authenticated and nobody passes a proposal on.
+
+## Syncs
+
+A vote to notarize needs its block on disk, or a whole ledger's power cut could leave a notarized block that nobody has.
+A vote to finalize needs the notarization on disk. We looked for a way to drop that second sync, and there is none: after
+a power cut, three honest votes for one block and two for another can be neither completed nor safely skipped while two
+liars stay silent. The finalization itself is written and not synced, because it can be made again.
+
+Forty-two writers on one ext4 disk, each writing and syncing every 12 ms, in a throwaway program:
+
+| file | 600 bytes: median, p99 | 100 KB: median, p99 |
+| --- | --- | --- |
+| appended to | 0.8, 2.1 ms | 4.6, 7.3 ms |
+| preallocated | 0.9, 2.1 ms | 4.0, 5.5 ms |
+| overwritten | 0.9, 4.5 ms | 1.1, 2.2 ms |
+
+A sync took 0.3 to 0.5 ms of CPU in every case. Preallocation was expected to help, and hardly did. Reusing old files
+would save a few milliseconds a block at the highest rates and no CPU, and it makes a torn write look like damage, so the
+log only appends.
+
+The first log replayed every file at start-up and kept every certificate in memory. That is fine for 64 MiB, but a
+validator keeps as much log as it has state. It now reads back only to the checkpoint, or 256 MiB.
+
+## The timeout
+
+The first floor was 250 ms. With 150 ms, on a machine with five times more runnable threads than cores, six ledgers
+changed leader eight times in 30 s, six of them because we killed it. It is now 180 ms, so that the nudge at half time
+comes after the 50 ms that a busy leader leaves between blocks. Adding the usual execution time to it changed no test's
+result, and was taken out again.
+
+## Not built
+
+- **Proposing before the parent is notarized.** With 40 ms links a block could leave every 60 ms instead of every 80. By
+  calculation that is 10 ms of the 240 that one step of a deal takes there, and nothing on a fast network.
+- **Finalizing on unchecked votes**, since links are authenticated. In a profile at 3,000 deals a second, all of the
+  engine's signature checks were 2.6% of the validators' CPU, its syncs 1.9%, and its goroutine 7.2% in all.
+
+## Is the simulator any good?
+
+It passed 100,000 seeds, with 3.4 million blocks, in 13 minutes on four cores. To see what that is worth, 23 rules of the
+engine were broken one at a time, and each broken engine was given up to 2,000 seeds.
+
+| | |
+| --- | --- |
+| caught by the simulator | 16, half of them within 13 seeds. The hardest was a skip that starts after the block's parent, at seed 1,835 |
+| caught only by a scripted test | 6: abstaining one slot too few, three answers taken as proof, a pledge left out of a new file, no sync at a handover, unchecked votes, and a skip taken without its notarization. Four of these tests were written because of this |
+| caught by nothing | 1. The guard was unreachable, and is gone |
+
+So the simulator is weakest where a rule matters only with a second, rare event. [Its bugs](bugs/simplex.md) were all of
+progress and silence; none was a fork.
+
+## Against the first engine
+
+What we built on CometBFT is [much leaner](cometbft.md) than the stock node that the design study measured, so the gap is
+smaller than expected. All of these ran on a machine that was busy with other work.
+
+| | `simplex` | `comet` |
+| --- | --- | --- |
+| seven engines on two cores, 1 KB blocks one after another: time for a block | 6.7 ms | 12.0 ms |
+| the same: CPU for each block and validator, with the harness | 0.9 ms | 1.8 ms |
+| 2,000 deals a second on ten cores: CPU for a deal | 3.3 and 3.7 ms | 3.8 and 3.8 ms |
+| the same: median latency | 381 ms | 348 ms |
+| the same: pause when a leader is killed, six times | 344 to 493 ms | 825 to 1,013 ms |
