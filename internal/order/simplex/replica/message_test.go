@@ -97,6 +97,10 @@ func FuzzReceive(f *testing.F) {
 			if w.forges(m) {
 				return
 			}
+			if m.Proposal != nil { // The engine never reads a payload, and the toy application believes any.
+				m.Proposal.Payload = w.junk()
+				m.hash = HashBlock(m.Proposal)
+			}
 			w.overhear(w.seats[0], m)
 			for _, n := range w.seats[1:] {
 				w.carry(w.seats[0], n.key, m)
