@@ -131,7 +131,7 @@ func (n *node) importState(ctx context.Context, state *store.Store) error {
 		}
 		switch err := lines.Read(&line); {
 		case errors.Is(err, io.EOF) && bytes.Equal(hash.Sum(nil), n.Ledger.GetStateHash()):
-			return nil
+			return state.Settle(ctx)
 		case errors.Is(err, io.EOF):
 			return fmt.Errorf("%s is not the first state of ledger %s: its SHA-256 is %x, and the genesis names %x",
 				n.StateFile, n.ledgerName, hash.Sum(nil), n.Ledger.GetStateHash())

@@ -26,8 +26,8 @@ const (
 	askEvery     = 100 * time.Millisecond
 	renewEvery   = pinIdle / 10
 	listPatience = 3 * time.Second
-	// vouchPatience doubles each time that it runs out, since the state may be large.
-	vouchPatience = time.Minute
+	// vouchPatience lets the others read a very large state. It counts only while three of them hold the checkpoint.
+	vouchPatience = time.Hour
 	// partPatience doubles each time that every source has been tried, up to lastPatience.
 	partPatience  = 500 * time.Millisecond
 	lastPatience  = 8 * time.Second
@@ -45,12 +45,11 @@ type Fetcher struct {
 	// finished is closed while no fetch is under way.
 	finished   atomic.Pointer[chan struct{}]
 	validators func() *wire.ValidatorSet
-	patience   time.Duration
 }
 
 // NewFetcher returns a Fetcher that believes three of the newest validators that it knows.
 func NewFetcher(config Config, validators func() *wire.ValidatorSet) *Fetcher {
-	return &Fetcher{Config: config, inbox: make(chan message), validators: validators, patience: vouchPatience}
+	return &Fetcher{Config: config, inbox: make(chan message), validators: validators}
 }
 
 type message struct {
@@ -123,11 +122,7 @@ func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 			if common := commonHeights(held, seats, atLeast); !slices.Contains(common, height) {
 				height = slices.Max(append(common, 0))
 			}
-			if height == 0 && time.Since(began) > listPatience {
-				return nil, ErrUnavailable
-			}
-			if time.Since(began) > f.patience {
-				f.patience *= 2
+			if waited := time.Since(began); height == 0 && waited > listPatience || waited > vouchPatience {
 				return nil, ErrUnavailable
 			}
 			f.ask(seats, &nodepb.Transfer{Step: &nodepb.Transfer_List{List: true}})

@@ -28,6 +28,7 @@ func BenchmarkSale(b *testing.B) {
 		s.Set(cargo(n), owned(n))
 		must(b, s.Spill())
 	}
+	must(b, s.Settle(b.Context()))
 	must(b, s.Commit(s.Freeze(), []byte("record")))
 	must(b, s.Close())
 	loaded := time.Now()

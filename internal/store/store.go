@@ -7,6 +7,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -134,6 +135,14 @@ func (s *Store) Spill() error {
 		return nil
 	}
 	return s.commit(s.Freeze(), nil, pebble.NoSync)
+}
+
+// Settle ends a large load. It moves everything to Pebble's bottom level, or else that work would be done under load.
+func (s *Store) Settle(ctx context.Context) error {
+	if len(s.frozen) == 0 {
+		return nil // Nothing has been spilled.
+	}
+	return s.db.Compact(ctx, []byte{statePrefix}, []byte{statePrefix + 1}, true)
 }
 
 func (s *Store) commit(frozen *Frozen, record []byte, sync *pebble.WriteOptions) error {
