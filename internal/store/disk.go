@@ -52,7 +52,8 @@ type disk struct {
 
 func openDisk(options Options) (*disk, error) {
 	files := cmp.Or(options.FS, vfs.Default)
-	cacheBytes := cmp.Or(options.CacheBytes, min(max(FolderBytes(files, options.Dir)/statePerCache, leastCacheBytes), mostCacheBytes))
+	fitting := min(max(FolderBytes(files, options.Dir)/statePerCache, leastCacheBytes), mostCacheBytes)
+	cacheBytes := cmp.Or(options.CacheBytes, fitting)
 	d := &disk{dir: options.Dir, log: options.Log, failed: options.Failed}
 	settings := &pebble.Options{
 		FS:                         files,
