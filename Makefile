@@ -1,4 +1,4 @@
-.PHONY: build test soak lint generate release
+.PHONY: build test soak lint generate release sdk test-web
 
 VERSION = $(shell git describe --tags --always --dirty --match 'v[0-9]*')
 RELEASE = calltree-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
@@ -19,8 +19,23 @@ soak:
 lint:
 	go tool -modfile=tools/lint/go.mod golangci-lint run
 
-generate:
+SDK = sdk/typescript
+
+$(SDK)/node_modules: $(SDK)/package-lock.json
+	cd $(SDK) && npm ci
+	touch $@
+
+# Lints and tests the TypeScript SDK, and the explorer in the chromium that is on the PATH.
+test-web: build $(SDK)/node_modules
+	cd $(SDK) && npm run lint && npm test
+
+sdk: $(SDK)/node_modules
+	mkdir -p dist
+	cd $(SDK) && npm pack --pack-destination ../../dist
+
+generate: $(SDK)/node_modules
 	go tool -modfile=tools/buf/go.mod buf generate
+	go tool -modfile=tools/buf/go.mod buf generate --template $(SDK)/buf.gen.yaml
 
 release:
 	rm -rf dist/$(RELEASE)

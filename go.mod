@@ -102,3 +102,5 @@ require (
 	golang.org/x/sys v0.51.0
 	golang.org/x/term v0.49.0
 )
+
+ignore node_modules

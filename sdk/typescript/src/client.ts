@@ -1,0 +1,224 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import pLimit, { type LimitFunction } from "p-limit";
+import { Courier } from "./courier.js";
+import { Draft, type Terms } from "./draft.js";
+import { CalltreeError, describe, invalid, quote } from "./errors.js";
+import { fly } from "./flight.js";
+import { ledgerOf } from "./format.js";
+import { History } from "./history.js";
+import type { Json } from "./json.js";
+import * as limits from "./limits.js";
+import type { Outcome } from "./outcome.js";
+import { ask, type Asker, checkKey, readStatus, readValues } from "./query.js";
+import type { Signer } from "./signer.js";
+import type { Statement } from "./statement.js";
+import type { Trust } from "./trust.js";
+
+const defaultPatienceMs = 10_000;
+const defaultTimeoutMs = 30_000;
+const longestTimerMs = 2 ** 31 - 1;
+/** How long a call is valid beyond its patience. It lets a call outlast an outage of its ledger. */
+const lifetimeMs = 30 * 60_000;
+const pollMs = 200;
+
+export interface ClientOptions {
+  /** Names the consortium and its validators. The client adds the handovers that it sees. */
+  trust: Trust;
+  /** More addresses by ledger, which are not trusted. One is needed only if every known validator has gone. */
+  seeds?: Record<string, readonly string[]>;
+}
+
+export interface WaitOptions {
+  /** Ends the wait, but cannot take back what has been sent. */
+  signal?: AbortSignal;
+  /** The default is 30 s, and for a call its patience and deadline as well. `Infinity` is never. */
+  timeoutMs?: number;
+}
+
+export interface CallOptions extends WaitOptions {
+  /** Return once the decision is certified, or, by default, once every ledger has applied it. */
+  until?: "saved" | "applied";
+  /** How long refusals are retried. The default is 10 s, and 0 makes one attempt. */
+  patienceMs?: number;
+}
+
+/** A call whose signers are all here. */
+export interface Call extends Omit<Terms, "signers"> {
+  /** The first is the submitter. */
+  signers: readonly Signer[];
+}
+
+/** Names a call on its root ledger. The submitter is the asker by default. */
+export interface CallRef {
+  ledger: string;
+  id: string;
+  submitter?: string;
+}
+
+export interface HistoryOptions {
+  /** An entry's `next`, to resume after it. The default is the oldest that the validators keep. */
+  from?: string;
+  /** Wait for more, through outages, instead of stopping at the present. */
+  follow?: boolean;
+  /** For auditors: every call, and not only those that the signer signed. */
+  everyone?: boolean;
+  signal?: AbortSignal;
+}
+
+/**
+ * Talks to a consortium for any number of signers, and trusts no single validator. Make one for a process. Every
+ * failure is a CalltreeError.
+ */
+export class Client {
+  readonly trust: Trust;
+  readonly #seeds: Map<string, readonly string[]>;
+  readonly #routes = new Map<string, { courier: Courier; window: LimitFunction }>();
+  readonly #waits = new Set<AbortController>();
+  #closed = false;
+
+  constructor({ trust, seeds = {} }: ClientOptions) {
+    this.trust = trust;
+    this.#seeds = new Map(Object.entries(seeds));
+  }
+
+  /** Signs a call and follows it until it commits, or its dry run would have. Calls made together travel together. */
+  async call(call: Call, options: CallOptions = {}): Promise<Outcome> {
+    const patienceMs = Math.min(options.patienceMs ?? defaultPatienceMs, limits.lifetimeMs / 2);
+    const expires = call.expires ?? new Date(Date.now() + patienceMs + lifetimeMs);
+    const draft = Draft.prepare(this.trust, { ...call, expires, signers: call.signers.map((signer) => signer.name) });
+    return this.submit(draft, call.signers, options);
+  }
+
+  /** Is `call` for a draft, given those who have yet to sign. A refusal is retried only if the submitter is among them. */
+  async submit(draft: Draft, signers: readonly Signer[] = [], options: CallOptions = {}): Promise<Outcome> {
+    const { until = "applied", patienceMs = defaultPatienceMs } = options;
+    const { timeoutMs = patienceMs + draft.deadlineMs + defaultTimeoutMs } = options;
+    const retryUntil = performance.now() + patienceMs;
+    try {
+      if (!draft.isFor(this.trust)) throw invalid("the call was prepared for another consortium");
+      const { courier, window } = this.#route(ledgerOf(draft.method));
+      return await this.#within({ ...options, timeoutMs }, (signal) =>
+        admit(window, signal, () => fly({ courier, draft: draft.clone(), signers, until, retryUntil, signal })),
+      );
+    } catch (error) {
+      if (error instanceof CalltreeError) error.id = draft.id;
+      throw error;
+    }
+  }
+
+  /** Returns the committed values of keys, each ledger/contract/rest, fresh and certified. A missing one is undefined. */
+  async read(signer: Signer, keys: readonly string[], options: WaitOptions = {}): Promise<(Json | undefined)[]> {
+    keys.forEach(checkKey);
+    const values = new Map<string, Json | undefined>();
+    const readTogether = async (ledger: string, some: string[]) => {
+      const read = await this.#asking(signer, ledger, options, (asker) => readValues(asker, some));
+      some.forEach((key, n) => values.set(key, read[n]));
+    };
+    const reading = [...new Set(keys.map(ledgerOf))].flatMap((ledger) =>
+      chunks(keys.filter((key) => ledgerOf(key) === ledger)).map((some) => readTogether(ledger, some)),
+    );
+    await Promise.all(reading);
+    return keys.map((key) => values.get(key));
+  }
+
+  /** Returns what a root ledger knows now of a call, which may be running or unknown. It is for signers and auditors. */
+  async status(signer: Signer, call: CallRef, options: WaitOptions = {}): Promise<Outcome> {
+    return this.#asking(signer, call.ledger, options, (asker) => readStatus(asker, call.submitter ?? signer.name, call.id));
+  }
+
+  /** Waits for a call that someone else submits to be applied, and throws if it is rejected. A refusal may be retried. */
+  async wait(signer: Signer, call: CallRef, options: WaitOptions = {}): Promise<Outcome> {
+    return this.#asking(signer, call.ledger, options, async (asker) => {
+      for (let outcome: Outcome | undefined; ;) {
+        try {
+          outcome = await readStatus(asker, call.submitter ?? signer.name, call.id);
+        } catch (cause) {
+          if (outcome?.status === "committed") return outcome;
+          if (!asker.signal.aborted) throw cause;
+          const reason = `${describe(asker.signal.reason)}; the call's status was ${outcome?.status ?? "not given"}`;
+          throw new CalltreeError("unknown", "pending", reason, { ledger: call.ledger, outcome, cause });
+        }
+        const { applied, error } = outcome;
+        if (applied) return outcome;
+        if (error?.kind === "rejected") throw error;
+        await sleep(pollMs);
+      }
+    });
+  }
+
+  /** Yields, in order and each once, a ledger's outcomes and events of the calls that a member signed. */
+  async *history(signer: Signer, ledger: string, options: HistoryOptions = {}): AsyncGenerator<Statement, void> {
+    const { courier } = this.#route(ledger);
+    const { signal, end } = this.#begin({ signal: options.signal, timeoutMs: Infinity });
+    try {
+      const history = new History({ courier, signer, signal }, options.everyone ?? false, options.from);
+      // Any answer shows, with a certificate, how far the ledger has come and who its validators are.
+      const { statement } = await this.#asking(signer, ledger, { signal }, (asker) => ask(asker, {}));
+      yield* history.read(options.follow ? undefined : statement.height);
+    } finally {
+      end();
+    }
+  }
+
+  /** Hangs up, and fails whatever is still waiting. An idle client does not keep its process alive. */
+  close(): void {
+    this.#closed = true;
+    for (const wait of this.#waits) wait.abort(new Error("the client is closed"));
+    for (const { courier } of this.#routes.values()) courier.close();
+  }
+
+  #route(ledger: string) {
+    if (this.#closed) throw new CalltreeError("refused", "unavailable", "the client is closed");
+    let route = this.#routes.get(ledger);
+    if (!route) {
+      const { ledgers } = this.trust;
+      if (!ledgers.includes(ledger)) {
+        throw new CalltreeError("rejected", "not_found", `there is no ledger ${quote(ledger)}, only ${ledgers.join(", ")}`);
+      }
+      route = { courier: new Courier(this.trust, ledger, this.#seeds.get(ledger) ?? []), window: pLimit(limits.openCalls) };
+      this.#routes.set(ledger, route);
+    }
+    return route;
+  }
+
+  #asking<T>(signer: Signer, ledger: string, options: WaitOptions, work: (asker: Asker) => Promise<T>): Promise<T> {
+    const { courier } = this.#route(ledger);
+    return this.#within(options, (signal) => work({ courier, signer, signal }));
+  }
+
+  async #within<T>(options: WaitOptions, work: (signal: AbortSignal) => Promise<T>): Promise<T> {
+    const { signal, end } = this.#begin(options);
+    return work(signal).finally(end);
+  }
+
+  /** Returns a signal that ends with the user's, with the timeout, or when the client is closed. */
+  #begin({ signal, timeoutMs = defaultTimeoutMs }: WaitOptions) {
+    const wait = new AbortController();
+    const expire = () => wait.abort(new Error(`${timeoutMs} ms have passed`));
+    const timer = timeoutMs <= longestTimerMs ? setTimeout(expire, timeoutMs) : undefined;
+    this.#waits.add(wait);
+    const end = () => {
+      clearTimeout(timer);
+      this.#waits.delete(wait);
+    };
+    return { signal: signal ? AbortSignal.any([signal, wait.signal]) : wait.signal, end };
+  }
+}
+
+/** Runs a call when its ledger's window has room. Until then it is unsigned, so giving up on it is a plain refusal. */
+function admit(window: LimitFunction, signal: AbortSignal, run: () => Promise<Outcome>): Promise<Outcome> {
+  return new Promise((resolve, reject) => {
+    const giveUp = () => reject(new CalltreeError("refused", "overloaded", `${describe(signal.reason)}; the call was not sent`));
+    signal.addEventListener("abort", giveUp);
+    void window(async () => {
+      signal.removeEventListener("abort", giveUp);
+      if (signal.aborted) giveUp();
+      else await run().then(resolve, reject);
+    });
+  });
+}
+
+function chunks(keys: string[]): string[][] {
+  const size = limits.keysTogether;
+  return Array.from({ length: Math.ceil(keys.length / size) }, (_, n) => keys.slice(n * size, (n + 1) * size));
+}

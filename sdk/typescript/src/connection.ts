@@ -1,0 +1,59 @@
+import { once } from "node:events";
+import * as http2 from "node:http2";
+import { Socket } from "node:net";
+import * as tls from "node:tls";
+import { type Client, createClient } from "@connectrpc/connect";
+import { createConnectTransport } from "@connectrpc/connect-node";
+import { hex, same } from "./format.js";
+import { ValidatorService } from "./gen/calltree/v1/api_pb.js";
+import * as limits from "./limits.js";
+import { wireKey } from "./signer.js";
+
+/** One HTTP/2 connection to a validator. It never keeps the process alive. */
+export class Connection {
+  readonly service: Client<typeof ValidatorService>;
+  /** Whether anything may have been sent. */
+  established = false;
+  readonly #socket = new Socket().unref();
+
+  /** @param nodeKey The key that the server must hold, or null for answers that are public and prove themselves. */
+  constructor(address: string, nodeKey: Uint8Array | null) {
+    let session: Promise<http2.ClientHttp2Session> | undefined;
+    const authority = "https://calltree";
+    const transport = createConnectTransport({
+      baseUrl: authority,
+      httpVersion: "2",
+      acceptCompression: [],
+      readMaxBytes: limits.replyBytes,
+      sessionManager: {
+        authority,
+        request: async (method, path, headers) =>
+          (await (session ??= this.#open(authority, address, nodeKey))).request({ ...headers, ":method": method, ":path": path }),
+        notifyResponseByteRead: () => undefined,
+      },
+    });
+    this.service = createClient(ValidatorService, transport);
+  }
+
+  /** HTTP/2 is given the socket only once the key has been checked, so a stranger is sent nothing. */
+  async #open(authority: string, address: string, nodeKey: Uint8Array | null): Promise<http2.ClientHttp2Session> {
+    if (this.#socket.destroyed) throw new Error("the connection is closed");
+    const { hostname, port } = new URL(`tcp://${address}`);
+    const socket = this.#socket.connect({ host: hostname.replace(/^\[|\]$/g, ""), port: Number(port), noDelay: true });
+    // The pinned key takes the place of a chain and a host name.
+    const secure = tls.connect({ socket, minVersion: "TLSv1.3", ALPNProtocols: ["h2"], rejectUnauthorized: false });
+    secure.on("error", () => this.close());
+    await once(secure, "secureConnect");
+    const shown = secure.getPeerX509Certificate()?.publicKey;
+    if (nodeKey && !(shown?.asymmetricKeyType === "ed25519" && same(wireKey(shown), nodeKey))) {
+      this.close();
+      throw new Error(`the server does not hold node key ${hex(nodeKey)}`);
+    }
+    this.established = true;
+    return http2.connect(authority, { createConnection: () => secure }).on("error", () => this.close());
+  }
+
+  close(): void {
+    this.#socket.destroy();
+  }
+}

@@ -1,0 +1,186 @@
+import { Discovery } from "./discovery.js";
+import { CalltreeError, describe } from "./errors.js";
+import { hex } from "./format.js";
+import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
+import * as limits from "./limits.js";
+import { type Item, Line, type Setback } from "./line.js";
+import type { Statement } from "./statement.js";
+import type { Trust } from "./trust.js";
+
+/** Both waits double each time that they run out. */
+const firstSilenceMs = 1000;
+const firstOverdueMs = 2000;
+const longestWaitMs = 8000;
+const busyPauseMs = 50;
+/** The pause after a setback, once every validator has been tried. */
+const roundPauseMs = 100;
+
+export const aboutCall = (submitter: string, id: string) => `${submitter}/${id}`;
+export const aboutQuery = hex;
+
+function subjectOf({ leaf }: Statement): string | undefined {
+  if (leaf.case === "outcome") return aboutCall(leaf.value.signers[0] ?? "", leaf.value.id);
+  if (leaf.case === "applied") return aboutCall(leaf.value.submitter, leaf.value.id);
+  return leaf.case === "answer" ? aboutQuery(leaf.value.digest) : undefined;
+}
+
+/** A signed request, and how to know its answer. */
+export interface Errand<T> {
+  signed: Item["signed"];
+  subject: string;
+  /** Is shown each certified statement about the subject, until it returns something. */
+  settle: (statement: Statement) => T | undefined;
+}
+
+/** What the courier has learnt of one validator. */
+interface Seat {
+  validator: Validator;
+  line?: Line;
+  silenceMs: number;
+  /** Seats are tried from the lowest rank up. One that disappoints goes to the back. */
+  rank: number;
+}
+
+/**
+ * Carries signed requests to one ledger until certified statements answer them. It talks to one validator at a time, and
+ * believes nothing else that one says: sending the same bytes to another is always safe.
+ */
+export class Courier {
+  readonly discovery: Discovery;
+  readonly #seats = new Map<string, Seat>();
+  readonly #listeners = new Map<string, Set<(statement: Statement) => void>>();
+  #epoch?: bigint;
+  #lastRank = 0;
+  #lastTag = 0n;
+
+  constructor(
+    readonly trust: Trust,
+    readonly ledger: string,
+    seeds: readonly string[],
+  ) {
+    this.discovery = new Discovery(trust, ledger, seeds);
+  }
+
+  /** Fails only if three validators decline the request, or the signal ends the wait. */
+  deliver<T>({ signed, subject, settle }: Errand<T>, signal: AbortSignal): Promise<T> {
+    const item = { tag: ++this.#lastTag, signed };
+    const isCall = signed.case === "call";
+    const lines = new Set<Line>();
+    const deniers = new Set<Seat>();
+    let timer: NodeJS.Timeout | undefined;
+    let overdueMs = firstOverdueMs;
+    let sends = 0;
+    let maybeTaken = false;
+    let trouble = "the ledger has not answered";
+
+    return new Promise((resolve, reject) => {
+      const end = () => {
+        clearTimeout(timer);
+        stopListening();
+        signal.removeEventListener("abort", abandon);
+        for (const line of lines) line.forget(item);
+      };
+      const fail = (error: CalltreeError) => {
+        end();
+        reject(error);
+      };
+      const abandon = () => {
+        const [kind, code] = isCall && sends > 0 ? (["unknown", "pending"] as const) : (["refused", "unavailable"] as const);
+        fail(
+          new CalltreeError(kind, code, `${describe(signal.reason)}; ${trouble}`, { ledger: this.ledger, cause: signal.reason }),
+        );
+      };
+      const moveOn = (from: Seat, pauseMs: number) => {
+        this.#demote(from);
+        clearTimeout(timer);
+        timer = setTimeout(send, pauseMs);
+      };
+      const setBack = (seat: Seat, setback: Setback): void => {
+        const pauseMs = sends < limits.seats ? 0 : roundPauseMs;
+        if ("broken" in setback) {
+          trouble = setback.broken;
+          maybeTaken ||= setback.reached;
+          return moveOn(seat, pauseMs);
+        }
+        const { code, reason } = setback.decline;
+        trouble = `${seat.validator.name} said: ${reason.slice(0, 1024)}`;
+        if (code !== "invalid" && code !== "unauthorized") return moveOn(seat, Math.min(sends * busyPauseMs, firstOverdueMs));
+        if (deniers.add(seat).size < limits.witnesses) return moveOn(seat, pauseMs);
+        if (!isCall || !maybeTaken) return fail(new CalltreeError("rejected", code, trouble, { ledger: this.ledger }));
+        fail(new CalltreeError("unknown", code, `${trouble}, but another may have taken it before`, { ledger: this.ledger }));
+      };
+      const send = () => {
+        const seat = this.#choose(deniers);
+        const line = (seat.line ??= this.#connect(seat));
+        sends++;
+        lines.add(line);
+        line.send(item, (setback) => setBack(seat, setback));
+        timer = setTimeout(() => {
+          maybeTaken = true;
+          overdueMs = Math.min(2 * overdueMs, longestWaitMs);
+          moveOn(seat, 0);
+        }, overdueMs);
+      };
+      const stopListening = this.#listen(subject, (statement) => {
+        const answer = settle(statement);
+        if (answer === undefined) return;
+        end();
+        resolve(answer);
+      });
+      signal.addEventListener("abort", abandon);
+      if (signal.aborted) abandon();
+      else send();
+    });
+  }
+
+  close(): void {
+    for (const seat of this.#seats.values()) seat.line?.close();
+  }
+
+  #listen(subject: string, listener: (statement: Statement) => void): () => void {
+    const listeners = this.#listeners.get(subject) ?? new Set();
+    this.#listeners.set(subject, listeners.add(listener));
+    return () => {
+      if (listeners.delete(listener) && listeners.size === 0) this.#listeners.delete(subject);
+    };
+  }
+
+  #choose(except: Set<Seat>): Seat {
+    this.#reseat();
+    return [...this.#seats.values()].filter((seat) => !except.has(seat)).reduce((a, b) => (b.rank < a.rank ? b : a));
+  }
+
+  /** Follows a rotation. Newcomers are ranked at random, so that clients spread over the validators. */
+  #reseat(): void {
+    const { epoch, validators } = this.trust.validators(this.ledger);
+    if (epoch === this.#epoch) return;
+    this.#epoch = epoch;
+    const seated = new Map(validators.map((validator) => [hex(validator.nodeKey), validator]));
+    for (const [key, seat] of this.#seats) {
+      if (seated.delete(key)) continue;
+      seat.line?.break("it has retired");
+      this.#seats.delete(key);
+    }
+    for (const [key, validator] of seated) this.#seats.set(key, { validator, silenceMs: firstSilenceMs, rank: -Math.random() });
+  }
+
+  #demote(seat: Seat): void {
+    seat.rank = ++this.#lastRank;
+  }
+
+  #connect(seat: Seat): Line {
+    return new Line({
+      trust: this.trust,
+      ledger: this.ledger,
+      validator: seat.validator,
+      silenceMs: seat.silenceMs,
+      onStatement: (statement) => this.#listeners.get(subjectOf(statement) ?? "")?.forEach((listener) => listener(statement)),
+      onBreak: (silent) => {
+        seat.line = undefined;
+        if (silent) seat.silenceMs = Math.min(2 * seat.silenceMs, longestWaitMs);
+        this.#demote(seat);
+        this.discovery.prompt();
+      },
+    });
+  }
+}

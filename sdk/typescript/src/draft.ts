@@ -1,0 +1,185 @@
+import { randomUUID } from "node:crypto";
+import { create, toBinary } from "@bufbuild/protobuf";
+import { digest, intent, signerDigest } from "./digest.js";
+import { invalid, ProofError, quote } from "./errors.js";
+import { checkAddressed, checkName, decode, hex, same } from "./format.js";
+import { type Call, CallSchema, SignedCallSchema } from "./gen/calltree/v1/call_pb.js";
+import { type Signature, SignatureSchema } from "./gen/calltree/v1/consortium_pb.js";
+import { decodeJson, encodeJson, type Json } from "./json.js";
+import * as limits from "./limits.js";
+import { signatureOf, type Signer, verifies } from "./signer.js";
+import type { Trust } from "./trust.js";
+
+const draftLifetimeMs = 24 * 3600_000;
+export const defaultDeadlineMs = 10_000;
+
+/** What the parties to a call agree on. */
+export interface Terms {
+  /** ledger/contract.method */
+  method: string;
+  /** Anything that can be written as JSON, with bigints for large integers. The default is `{}`. */
+  args?: unknown;
+  /** The members' names. The first is the submitter. */
+  signers: readonly string[];
+  /** The submitter's name for the call, which commits at most once. The default is random. */
+  id?: string;
+  /** How long one attempt may take. The default is 10 s. */
+  deadlineMs?: number;
+  /** When the ledger stops taking attempts, at most seven days ahead. */
+  expires?: Date;
+  /** Runs the tree and reports on it, changing and holding nothing. */
+  dryRun?: boolean;
+}
+
+/** A call that passes from party to party for signing, with no network. Its bytes are those of `calltree prepare`. */
+export class Draft implements Required<Terms> {
+  readonly #call: Call;
+  readonly #encoded: Uint8Array;
+  readonly #digest: Uint8Array;
+  /** One for each signer, empty until that one signs. The submitter's is for the first attempt. */
+  readonly #signatures: Signature[];
+
+  private constructor(call: Call, encoded: Uint8Array, signatures: Signature[]) {
+    this.#call = call;
+    this.#encoded = encoded;
+    this.#digest = digest("call", encoded);
+    this.#signatures = signatures;
+  }
+
+  /** Returns a draft that nobody has signed. It lasts 24 hours, unless the terms say otherwise. */
+  static prepare(trust: Trust, terms: Terms): Draft {
+    const expiresMs = terms.expires?.getTime() ?? Date.now() + draftLifetimeMs;
+    if (!(expiresMs > 0 && expiresMs <= Date.now() + limits.lifetimeMs)) {
+      throw invalid("the expiry must be a date at most seven days ahead");
+    }
+    const call = create(CallSchema, {
+      version: limits.version,
+      consortium: trust.consortium,
+      method: terms.method,
+      args: encodeJson(terms.args ?? {}),
+      signers: [...terms.signers],
+      id: terms.id ?? randomUUID(),
+      expiresMs: BigInt(expiresMs),
+      deadlineMs: Math.ceil(terms.deadlineMs ?? 0),
+      dryRun: terms.dryRun,
+    });
+    check(call);
+    const unsigned = call.signers.map(() => create(SignatureSchema));
+    return new Draft(call, toBinary(CallSchema, call), unsigned);
+  }
+
+  /** Reads a draft, and checks that its signatures are of this very call. Whose keys they are is for the ledger to say. */
+  static parse(trust: Trust, file: Uint8Array): Draft {
+    if (file.length > limits.signedBytes) throw new ProofError("not a prepared call: it is too large");
+    const { call: encoded, signatures } = decode("prepared call", SignedCallSchema, Uint8Array.from(file));
+    const call = decode("prepared call", CallSchema, encoded);
+    checkAddressed("prepared call", call, trust.consortium);
+    check(call);
+    if (signatures.length !== call.signers.length) {
+      throw new ProofError(`the call has ${call.signers.length} signers and room for ${signatures.length} signatures`);
+    }
+    const draft = new Draft(call, encoded, signatures);
+    const forged = signatures.findIndex(
+      (s, place) => draft.#signed(place) && !verifies(s, signerDigest(draft.#digest, place, 1)),
+    );
+    if (forged >= 0) throw new ProofError(`signature ${forged + 1} does not match: the call has been changed since`);
+    return draft;
+  }
+
+  get method(): string {
+    return this.#call.method;
+  }
+
+  get args(): Json {
+    return decodeJson(this.#call.args);
+  }
+
+  get signers(): readonly string[] {
+    return this.#call.signers;
+  }
+
+  get id(): string {
+    return this.#call.id;
+  }
+
+  get deadlineMs(): number {
+    return this.#call.deadlineMs || defaultDeadlineMs;
+  }
+
+  get expires(): Date {
+    return new Date(Number(this.#call.expiresMs));
+  }
+
+  get dryRun(): boolean {
+    return this.#call.dryRun;
+  }
+
+  /** Identifies what is signed, so that the parties can compare drafts. */
+  get digest(): string {
+    return hex(this.#digest);
+  }
+
+  /** Equals the intent of this call's outcome, and so ties a receipt to these arguments. */
+  get intent(): string {
+    return hex(intent(this.#call));
+  }
+
+  /** The names of those who have yet to sign. */
+  get missing(): string[] {
+    return this.signers.filter((_, place) => !this.#signed(place));
+  }
+
+  isFor(trust: Trust): boolean {
+    return same(this.#call.consortium, trust.consortium);
+  }
+
+  /** Adds one party's signature. Once all have signed, whoever has the draft can submit its first attempt. */
+  async sign(signer: Signer): Promise<void> {
+    const place = this.signers.indexOf(signer.name);
+    if (place < 0) throw invalid(`${quote(signer.name)} is not one of the call's signers, ${this.signers.join(", ")}`);
+    this.#signatures[place] = await signatureOf(signer, signerDigest(this.#digest, place, 1));
+  }
+
+  clone(): Draft {
+    return new Draft(this.#call, this.#encoded, [...this.#signatures]);
+  }
+
+  toBytes(): Uint8Array {
+    return this.#envelope(1, this.#signatures);
+  }
+
+  /** Returns a later attempt of a draft that everyone has signed. */
+  async retry(attempt: number, submitter: Signer): Promise<Uint8Array> {
+    return this.#envelope(
+      attempt,
+      this.#signatures.with(0, await signatureOf(submitter, signerDigest(this.#digest, 0, attempt))),
+    );
+  }
+
+  #envelope(attempt: number, signatures: Signature[]): Uint8Array {
+    return toBinary(SignedCallSchema, create(SignedCallSchema, { call: this.#encoded, attempt, signatures }));
+  }
+
+  #signed(place: number): boolean {
+    return Boolean(this.#signatures[place]?.signature.length);
+  }
+}
+
+function check({ method, args, signers, id, deadlineMs }: Call): void {
+  if (!/^[\w-]{1,64}\/[\w-]{1,64}\.[\w-]{1,64}$/.test(method)) {
+    throw invalid(`a method is written ledger/contract.method, not ${quote(method)}`);
+  }
+  if (args.length > limits.argsBytes)
+    throw invalid(`the arguments have ${args.length} bytes, and the limit is ${limits.argsBytes}`);
+  if (!(deadlineMs >= 0 && deadlineMs <= limits.deadlineMs)) {
+    throw invalid(`the deadline is ${deadlineMs} ms, and must be from 0 to ${limits.deadlineMs}`);
+  }
+  if (signers.length === 0 || signers.length > limits.signers) {
+    throw invalid(`the call has ${signers.length} signers, and must have 1 to ${limits.signers}`);
+  }
+  signers.forEach((signer, place) => {
+    checkName("signer", signer);
+    if (signers.indexOf(signer) < place) throw invalid(`signer ${signer} is named twice`);
+  });
+  checkName("id", id);
+}

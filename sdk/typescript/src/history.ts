@@ -1,0 +1,186 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { create, toBinary } from "@bufbuild/protobuf";
+import { Code, ConnectError } from "@connectrpc/connect";
+import { Connection } from "./connection.js";
+import { digest } from "./digest.js";
+import { CalltreeError, describe, invalid, quote } from "./errors.js";
+import { decode, hex } from "./format.js";
+import { type Excerpt, type HistoryRequest, HistoryRequestSchema, PermitSchema } from "./gen/calltree/v1/api_pb.js";
+import { HeaderSchema } from "./gen/calltree/v1/block_pb.js";
+import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
+import * as limits from "./limits.js";
+import type { Asker } from "./query.js";
+import { signatureOf } from "./signer.js";
+import type { Statement } from "./statement.js";
+
+const permitLifeMs = 5 * 60_000;
+const pageWaitMs = 5000;
+/** How long more pages are awaited once there are enough, in case a liar's is short. */
+const graceMs = 30;
+const pauseMs = 200;
+const patienceMs = 10_000;
+
+/** A place in a ledger's history, as one number that sorts: the height, and then 32 bits of index. */
+type Place = bigint;
+
+const placeOf = ({ height, index }: { height: bigint; index: number }): Place => (height << 32n) + BigInt(index);
+const heightOf = (place: Place) => place >> 32n;
+const ascending = (a: bigint, b: bigint) => Number(a > b) - Number(a < b);
+
+function parseCursor(cursor: string): Place {
+  const [, height, index = "0"] = /^(\d{1,19})(?:\.(\d{1,9}))?$/.exec(cursor) ?? [];
+  if (height === undefined) throw invalid(`cursor ${quote(cursor)} is not HEIGHT.INDEX`);
+  return placeOf({ height: BigInt(height), index: Number(index) });
+}
+
+/** What the validators said of the stretch that begins at one place. */
+interface Round {
+  /** The union of their pages, and where each page ends. */
+  entries: Map<Place, Statement>;
+  ends: Place[];
+  /** The oldest heights of those that have not kept it. */
+  pruned: bigint[];
+  denials: string[];
+  trouble?: string;
+}
+
+/**
+ * Reads a member's history. A certificate cannot show that nothing was left out, so every stretch is the union of what at
+ * least three validators say that it holds.
+ */
+export class History {
+  readonly #connections = new Map<string, Connection>();
+  #place: Place;
+  /** Set while the place may still move up to what the validators keep. */
+  #anywhere: boolean;
+
+  constructor(
+    private readonly asker: Asker,
+    private readonly everyone: boolean,
+    cursor = "0",
+  ) {
+    this.#place = parseCursor(cursor);
+    this.#anywhere = this.#place === 0n;
+  }
+
+  /** Yields the entries below a height, or with no height for ever. */
+  async *read(height?: bigint): AsyncGenerator<Statement, void> {
+    const { courier, signal } = this.asker;
+    const unavailable = (reason: string) => new CalltreeError("refused", "unavailable", reason, { ledger: courier.ledger });
+    try {
+      for (let progressAt = performance.now(); height === undefined || heightOf(this.#place) < height;) {
+        if (signal.aborted) throw unavailable(describe(signal.reason));
+        const from = this.#place;
+        const round = await this.#poll();
+        yield* this.#advance(round);
+        if (this.#place !== from) {
+          progressAt = performance.now();
+          continue;
+        }
+        if (height !== undefined && performance.now() - progressAt > patienceMs) {
+          throw unavailable(round.trouble ?? "the ledger has not answered");
+        }
+        if (round.trouble) courier.discovery.prompt();
+        await sleep(pauseMs);
+      }
+    } finally {
+      for (const connection of this.#connections.values()) connection.close();
+    }
+  }
+
+  #advance({ entries, ends, pruned, denials }: Round): Statement[] {
+    const { ledger } = this.asker.courier;
+    const from = this.#place;
+    const next = ends.sort(ascending).at(-limits.witnesses);
+    if (next !== undefined) {
+      [this.#place, this.#anywhere] = [next, false];
+      return [...entries]
+        .filter(([place, entry]) => place >= from && place < next && this.#belongs(entry))
+        .sort(([a], [b]) => ascending(a, b))
+        .map(([, entry]) => entry);
+    }
+    const denial = denials.at(limits.witnesses - 1);
+    if (denial !== undefined) throw new CalltreeError("rejected", "unauthorized", denial, { ledger });
+    // Two more say as much or more, so this is no higher than an honest validator's.
+    const oldest = pruned.sort(ascending).slice(0, limits.quorum).at(-limits.witnesses);
+    if (oldest !== undefined && this.#anywhere) {
+      this.#place = placeOf({ height: oldest, index: 0 });
+    } else if (oldest !== undefined && pruned.length + ends.length >= limits.quorum) {
+      const reason = `history at height ${heightOf(from)} is gone; it now begins at height ${oldest}`;
+      throw new CalltreeError("rejected", "pruned", reason, { ledger });
+    }
+    return [];
+  }
+
+  async #poll(): Promise<Round> {
+    const { trust, ledger } = this.asker.courier;
+    const request = await this.#request();
+    const round: Round = { entries: new Map(), ends: [], pruned: [], denials: [] };
+    const over = new AbortController();
+    const end = () => over.abort();
+    const timers = [setTimeout(end, 2 * pageWaitMs)];
+    this.asker.signal.addEventListener("abort", end);
+    await Promise.all(
+      trust.validators(ledger).validators.map(async (validator) => {
+        await this.#fetch(validator, request, round, over.signal);
+        if (Math.max(round.ends.length, round.denials.length) >= limits.witnesses || round.pruned.length >= limits.quorum) {
+          timers.push(setTimeout(end, graceMs));
+        }
+      }),
+    );
+    this.asker.signal.removeEventListener("abort", end);
+    timers.forEach(clearTimeout);
+    return round;
+  }
+
+  async #request(): Promise<HistoryRequest> {
+    const { courier, signer } = this.asker;
+    const { trust, ledger } = courier;
+    const expiresMs = BigInt(Date.now() + permitLifeMs);
+    const terms = { version: limits.version, consortium: trust.consortium, ledger, signer: signer.name, expiresMs };
+    const permit = toBinary(PermitSchema, create(PermitSchema, { ...terms, method: "History" }));
+    return create(HistoryRequestSchema, {
+      permit: { permit, signature: await signatureOf(signer, digest("permit", permit)) },
+      from: { height: heightOf(this.#place), index: Number(BigInt.asUintN(32, this.#place)) },
+      epoch: trust.validators(ledger).epoch,
+      waitMs: pageWaitMs,
+      everyone: this.everyone,
+    });
+  }
+
+  async #fetch(validator: Validator, request: HistoryRequest, round: Round, signal: AbortSignal): Promise<void> {
+    const key = hex(validator.nodeKey);
+    const connection = this.#connections.get(key) ?? new Connection(validator.apiAddress, validator.nodeKey);
+    this.#connections.set(key, connection);
+    try {
+      const { excerpts, next, oldest } = await connection.service.history(request, { signal });
+      if (next && placeOf(next) > this.#place) {
+        for (const excerpt of excerpts) this.#add(excerpt, round.entries);
+        round.ends.push(placeOf(next));
+      } else if (oldest > heightOf(this.#place)) {
+        round.pruned.push(oldest);
+      }
+    } catch (error) {
+      const { code, rawMessage } = ConnectError.from(error);
+      if (signal.aborted && round.ends.length >= limits.witnesses) return; // It was only not needed.
+      round.trouble = `${validator.name} at ${validator.apiAddress}: ${rawMessage}`;
+      if (code === Code.Unauthenticated || code === Code.PermissionDenied) round.denials.push(round.trouble);
+      connection.close();
+      this.#connections.delete(key);
+    }
+  }
+
+  /** Checks only what no other validator has proved already. */
+  #add(excerpt: Excerpt, entries: Map<Place, Statement>): void {
+    const { trust, ledger } = this.asker.courier;
+    const { height } = decode("header", HeaderSchema, excerpt.certificate?.header ?? new Uint8Array());
+    const proofs = excerpt.proofs.filter(({ index }) => !entries.has(placeOf({ height, index })));
+    if (proofs.length === 0) return;
+    for (const entry of trust.open(ledger, { ...excerpt, proofs })) entries.set(placeOf(entry), entry);
+  }
+
+  #belongs({ leaf }: Statement): boolean {
+    if (leaf.case !== "event" && (leaf.case !== "outcome" || leaf.value.repeated)) return false;
+    return this.everyone || leaf.value.signers.includes(this.asker.signer.name);
+  }
+}

@@ -1,0 +1,23 @@
+/** The version of every signed message. */
+export const version = 1;
+
+export const seats = 7;
+export const quorum = 5;
+/** So many validators include an honest one. */
+export const witnesses = 3;
+
+export const signers = 16;
+export const argsBytes = 64 << 10;
+export const keyBytes = 512;
+export const signedBytes = 80 << 10;
+export const deadlineMs = 10 * 60_000;
+export const lifetimeMs = 7 * 24 * 3600_000;
+
+export const requestItems = 4096;
+/** Half of what a validator reads at once, which leaves room for the last item. */
+export const requestBytes = 512 << 10;
+export const replyBytes = 8 << 20;
+/** So many of the largest values fit in one answer. */
+export const keysTogether = 60;
+/** A client's unfinished calls to one ledger. More wait unsigned. */
+export const openCalls = 2000;

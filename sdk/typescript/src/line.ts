@@ -1,0 +1,111 @@
+import { setImmediate } from "node:timers/promises";
+import { Connection } from "./connection.js";
+import { describe } from "./errors.js";
+import type { Decline } from "./gen/calltree/v1/api_pb.js";
+import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
+import * as limits from "./limits.js";
+import type { Statement } from "./statement.js";
+import type { Trust } from "./trust.js";
+
+/** Silence is counted in ticks, so that a busy event loop is not held against the validator. */
+const tickMs = 100;
+
+export interface Item {
+  tag: bigint;
+  signed: { case: "call" | "query"; value: Uint8Array };
+}
+
+/** Why a line will not answer an item. `reached` is false if the validator cannot have seen it. */
+export type Setback = { decline: Decline } | { broken: string; reached: boolean };
+
+interface Options {
+  trust: Trust;
+  ledger: string;
+  validator: Validator;
+  /** How long the validator may say nothing while it owes an answer. */
+  silenceMs: number;
+  onStatement: (statement: Statement) => void;
+  onBreak: (silent: boolean) => void;
+}
+
+/** One session with one validator. It batches what is sent, and breaks when the validator hangs up, is silent or lies. */
+export class Line {
+  readonly #options: Options;
+  readonly #connection: Connection;
+  readonly #owed = new Map<bigint, (setback: Setback) => void>();
+  readonly #hangUp = new AbortController();
+  readonly #watchdog: NodeJS.Timeout;
+  readonly #queue = new Set<Item>();
+  #wake?: () => void;
+  #quietMs = 0;
+
+  constructor(options: Options) {
+    this.#options = options;
+    this.#connection = new Connection(options.validator.apiAddress, options.validator.nodeKey);
+    this.#watchdog = setInterval(() => this.#tick(), tickMs).unref();
+    this.#listen().catch((error: unknown) => this.break(describe(error)));
+  }
+
+  /** Sends an item. Its answer comes as a statement; until it is forgotten, a setback comes to the callback. */
+  send(item: Item, onSetback: (setback: Setback) => void): void {
+    this.#owed.set(item.tag, onSetback);
+    this.#queue.add(item);
+    this.#wake?.();
+  }
+
+  forget(item: Item): void {
+    this.#owed.delete(item.tag);
+    this.#queue.delete(item);
+  }
+
+  close(): void {
+    clearInterval(this.#watchdog);
+    this.#hangUp.abort();
+    this.#connection.close();
+    this.#wake?.();
+  }
+
+  async #listen(): Promise<never> {
+    const { trust, ledger, onStatement } = this.#options;
+    for await (const update of this.#connection.service.session(this.#batches(), { signal: this.#hangUp.signal })) {
+      this.#quietMs = 0;
+      for (const excerpt of update.excerpts) trust.open(ledger, excerpt).forEach(onStatement);
+      for (const decline of update.declines) {
+        this.#owed.get(decline.tag)?.({ decline });
+        this.#owed.delete(decline.tag);
+      }
+    }
+    throw new Error("it hung up");
+  }
+
+  async *#batches() {
+    const { trust, ledger } = this.#options;
+    while (!this.#hangUp.signal.aborted) {
+      if (this.#queue.size === 0) await new Promise<void>((wake) => (this.#wake = wake));
+      await setImmediate(); // Whatever else is sent in this turn of the event loop joins the batch.
+      const items: Item[] = [];
+      let bytes = 0;
+      for (const item of this.#queue) {
+        this.#queue.delete(item);
+        bytes += item.signed.value.length;
+        if (items.push(item) === limits.requestItems || bytes >= limits.requestBytes) break;
+      }
+      if (items.length > 0) yield { items, epoch: trust.validators(ledger).epoch };
+    }
+  }
+
+  #tick(): void {
+    this.#quietMs = this.#owed.size > 0 ? this.#quietMs + tickMs : 0;
+    if (this.#quietMs > this.#options.silenceMs) this.break(`it said nothing for ${this.#options.silenceMs} ms`, true);
+  }
+
+  /** Hangs up, and tells whoever waits. */
+  break(why: string, silent = false): void {
+    if (this.#hangUp.signal.aborted) return;
+    this.close();
+    const { validator, onBreak } = this.#options;
+    onBreak(silent);
+    const setback = { broken: `${validator.name} at ${validator.apiAddress}: ${why}`, reached: this.#connection.established };
+    for (const onSetback of this.#owed.values()) onSetback(setback);
+  }
+}

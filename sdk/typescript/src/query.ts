@@ -1,0 +1,75 @@
+import { randomBytes } from "node:crypto";
+import { create, toBinary } from "@bufbuild/protobuf";
+import { aboutQuery, type Courier } from "./courier.js";
+import { digest } from "./digest.js";
+import { faultError, invalid, ProofError, quote } from "./errors.js";
+import { checkName } from "./format.js";
+import { QuerySchema, SignedQuerySchema } from "./gen/calltree/v1/call_pb.js";
+import { decodeJson, type Json } from "./json.js";
+import * as limits from "./limits.js";
+import { Outcome } from "./outcome.js";
+import { signatureOf, type Signer } from "./signer.js";
+import type { Statement } from "./statement.js";
+
+/** It has to cover the difference between the client's clock and the ledger's. */
+const lifetimeMs = 10 * 60_000;
+const nonceBytes = 16;
+
+export interface Asker {
+  courier: Courier;
+  signer: Signer;
+  signal: AbortSignal;
+}
+
+interface Questions {
+  keys?: string[];
+  calls?: { submitter: string; id: string }[];
+}
+
+/** Has a ledger order a query and certify its answer. */
+export async function ask({ courier, signer, signal }: Asker, questions: Questions) {
+  checkName("signer", signer.name);
+  const query = toBinary(
+    QuerySchema,
+    create(QuerySchema, {
+      version: limits.version,
+      consortium: courier.trust.consortium,
+      ledger: courier.ledger,
+      signer: signer.name,
+      nonce: randomBytes(nonceBytes),
+      expiresMs: BigInt(Date.now() + lifetimeMs),
+      ...questions,
+    }),
+  );
+  const asked = digest("query", query);
+  const value = toBinary(SignedQuerySchema, create(SignedQuerySchema, { query, signature: await signatureOf(signer, asked) }));
+  const settle = (statement: Statement) =>
+    statement.leaf.case === "answer" ? { ...statement.leaf.value, statement } : undefined;
+  const answer = await courier.deliver({ signed: { case: "query", value }, subject: aboutQuery(asked), settle }, signal);
+  if (answer.fault) throw faultError(answer.fault);
+  return answer;
+}
+
+export function checkKey(key: string): void {
+  const rest = /^[\w-]{1,64}\/[\w-]{1,64}\/(.+)$/s.exec(key)?.[1];
+  if (rest === undefined) throw invalid(`a key is written ledger/contract/rest, not ${quote(key)}`);
+  const bytes = Buffer.byteLength(rest);
+  if (bytes > limits.keyBytes) throw invalid(`key ${quote(key)} has ${bytes} bytes, and the limit is ${limits.keyBytes}`);
+}
+
+/** Reads some of one ledger's keys, few enough for one answer. */
+export async function readValues(asker: Asker, keys: string[]): Promise<(Json | undefined)[]> {
+  const { values } = await ask(asker, { keys: keys.map((key) => key.slice(key.indexOf("/") + 1)) });
+  return values.map(({ json, fault }) => {
+    if (fault) throw faultError(fault);
+    return json.length > 0 ? decodeJson(json) : undefined;
+  });
+}
+
+export async function readStatus(asker: Asker, submitter: string, id: string): Promise<Outcome> {
+  checkName("submitter", submitter);
+  checkName("id", id);
+  const { outcomes, statement } = await ask(asker, { calls: [{ submitter, id }] });
+  if (!outcomes[0]) throw new ProofError("the ledger's answer holds no outcome");
+  return new Outcome(outcomes[0], statement);
+}
