@@ -140,6 +140,7 @@ func (app App) rootCommand() *cobra.Command {
 		{"For members:", []*cobra.Command{
 			app.callCommand(), app.statusCommand(), app.readCommand(),
 			app.prepareCommand(), app.showCommand(), app.signCommand(), app.submitCommand(),
+			app.traceCommand(), app.explorerCommand(),
 			app.eventsCommand(), app.verifyCommand(), app.checkpointCommand(), app.profileCommand(),
 		}},
 		{"For operators:", []*cobra.Command{

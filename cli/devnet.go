@@ -130,6 +130,11 @@ func (app App) runDevnet(ctx context.Context, cfg devnet.Config, out io.Writer) 
 	}
 	fmt.Fprintf(out, "Ledgers  %s\nMembers  %s\nFolder   %s\n",
 		strings.Join(network.Ledgers(), ", "), abridge(memberNames(network.Genesis)), network.Dir)
+	closeExplorer, err := exploreDevnet(network, out)
+	if err != nil {
+		return errors.Join(err, network.Close())
+	}
+	defer closeExplorer()
 	if err := app.announce(network.Dir); err != nil {
 		fmt.Fprintf(out, "Give other commands --network %s, since %v.\n", network.Dir, err)
 	}

@@ -38,6 +38,9 @@ func testCalls(u user, _ string) {
 	u.try(`call east/wallet.pay {"ledger":"west","amount":7,"memo":"\u001b[2J"} --as alice`).exits(3).
 		says("unwanted at west/wallet.receive", `\x1b[2J`).omits("\x1b")
 	u.try(`call east/wallet.receive {} --as alice --json`).exits(3).says(`"code":"unauthorized"`)
+	u.run("trace once").says("committed", "east/wallet.pay", "└─ west/wallet.receive", "east-v")
+	u.try(`call east/wallet.pay {"ledger":"west","amount":1,"memo":"\u001b[2J"} --as bob --id once`).exits(3)
+	u.run("trace once").says("signed by alice", "signed by bob", "unwanted at west/wallet.receive", `Why: no memos, such as \x1b[2J`)
 	u.try("status east never --as alice").exits(5).says("no_record")
 	if spent, got := alice-u.balance("east", "alice"), u.balance("west", "bob")-bob; spent != 101 || got != 100 {
 		u.Errorf("alice spent %d and bob got %d, want one payment of 100 and its fee", spent, got)
@@ -59,6 +62,7 @@ func testPrivacy(u user, _ string) {
 	u.run("events west --as alice").says("event wallet.received 100, in call private")
 
 	u.try("read east/wallet/of/alice --as bob").exits(3).says("unauthorized")
+	u.try("trace private --as bob").exits(5).omits("wallet")
 	u.try("status east private --submitter alice --as bob").exits(5).omits("fee")
 	for _, ledger := range []string{"east", "west"} {
 		u.run("events %s --as bob", ledger).omits("private")
@@ -94,6 +98,7 @@ func testCosigning(u user, dir string) {
 	bob.run("sign %s", file).says("nobody")
 	bob.run("submit %s", file).says("committed", "signed by alice, bob")
 	bob.run("status east joint --submitter alice")
+	bob.run("trace joint").says("signed by alice, bob")
 }
 
 func testReceipts(u user, dir string) {

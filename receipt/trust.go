@@ -136,6 +136,13 @@ func (t *Trust) Validators(ledger string) *wire.ValidatorSet {
 	return known.newest()
 }
 
+// Epochs returns a ledger's known validators, oldest first, and the last height of each epoch that has ended. They must
+// not be changed.
+func (t *Trust) Epochs(ledger string) (sets []*wire.ValidatorSet, ends []uint64) {
+	known, _ := t.lineage(ledger)
+	return slices.Clip(known.sets), slices.Clip(known.ends)
+}
+
 func (t *Trust) lineage(ledger string) (lineage, error) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()

@@ -86,6 +86,11 @@ func (n *Network) applyToNetwork(f fault.Fault) error {
 	return nil
 }
 
+// Severed reports whether a fault drops what one ledger sends to another, or given one ledger twice, splits it.
+func (n *Network) Severed(from, to string) bool {
+	return n.proxy != nil && n.proxy.Drops(faultproxy.Place{Ledger: from}, faultproxy.Place{Ledger: to, Seat: limits.Seats - 1})
+}
+
 // Undo ends every fault: partitions, delay, skew, and whatever has hit a validator. Ready waits for the result.
 func (n *Network) Undo() error {
 	if n.proxy != nil {

@@ -28,6 +28,10 @@ type Health struct {
 	Leader   string   `json:"leader,omitempty"`
 	Flight   *Flight  `json:"in_flight,omitempty"`
 	Problems []string `json:"problems"`
+
+	// Seats says which validators are ready. Inspection is there whenever Flight is.
+	Seats      [limits.Seats]bool `json:"-"`
+	Inspection *wire.Inspection   `json:"-"`
 }
 
 // Flight is what a ledger has in flight.
@@ -53,11 +57,7 @@ func Consortium(ctx context.Context, c *client.Client, asker Asker) []Health {
 	for i, ledger := range ledgers {
 		asking.Go(func() {
 			health := &report[i]
-			*health = Health{Ledger: ledger, Epoch: c.Trust().Validators(ledger).Epoch, Problems: []string{}}
-			health.addValidators(ctx, c)
-			if asker.Key != nil && cmp.Or(asker.Validates, ledger) == ledger && health.Ready > 0 {
-				health.addFlight(ctx, c, asker.Signer)
-			}
+			*health = Ledger(ctx, c, asker, ledger)
 			if asker.Key != nil && asker.Validates == "" && health.Ready >= limits.Quorum {
 				health.probe(ctx, c, asker.Signer)
 			}
@@ -65,6 +65,16 @@ func Consortium(ctx context.Context, c *client.Client, asker Asker) []Health {
 	}
 	asking.Wait()
 	return report
+}
+
+// Ledger reports on one ledger. Unlike Consortium it makes no block, so it may be asked often.
+func Ledger(ctx context.Context, c *client.Client, asker Asker, ledger string) Health {
+	health := Health{Ledger: ledger, Epoch: c.Trust().Validators(ledger).Epoch, Problems: []string{}}
+	health.addValidators(ctx, c)
+	if asker.Key != nil && cmp.Or(asker.Validates, ledger) == ledger && health.Ready > 0 {
+		health.addFlight(ctx, c, asker.Signer)
+	}
+	return health
 }
 
 func (h *Health) problem(format string, args ...any) {
@@ -84,7 +94,7 @@ func (h *Health) addValidators(ctx context.Context, c *client.Client) {
 		case !reply.value.Ready:
 			h.problem("%s (seat %d) is catching up, at block %d", reply.from.Name, seat, reply.value.Height)
 		default:
-			ready = append(ready, reply.value)
+			ready, h.Seats[seat] = append(ready, reply.value), true
 		}
 	}
 	if h.Ready = len(ready); h.Ready < limits.Quorum {
@@ -115,7 +125,7 @@ func (h *Health) addFlight(ctx context.Context, c *client.Client, signer client.
 		h.problem("%v", err)
 		return
 	}
-	h.Flight = &Flight{Trees: inspection.Undecided}
+	h.Flight, h.Inspection = &Flight{Trees: inspection.Undecided}, inspection.Inspection
 	for _, peer := range inspection.Peers {
 		h.Flight.BacklogBytes += peer.BacklogBytes
 		if peer.Suspected {

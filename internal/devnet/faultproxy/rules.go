@@ -61,6 +61,9 @@ func (p *Proxy) Cut(partitions ...Partition) {
 	p.change(func(r *rules) { r.partitions = slices.Concat(r.partitions, partitions) })
 }
 
+// Drops reports whether a partition in force lies between two validators.
+func (p *Proxy) Drops(from, to Place) bool { return p.rules.Load().drops(from, to) }
+
 // Heal ends every partition.
 func (p *Proxy) Heal() {
 	p.change(func(r *rules) { r.partitions = nil })

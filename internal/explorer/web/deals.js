@@ -1,0 +1,71 @@
+import { badge, count, duration, html, list, note, show, table } from "./dom.js";
+
+const tones = { committed: "good", rejected: "bad", refused: "warning", rehearsed: "accent" };
+const ledgerColours = 8;
+
+const status = (deal) => badge(tones[deal.status] ?? "quiet", deal.status.replace("_", " "));
+const clock = (ms) => new Date(ms).toLocaleTimeString("en-GB");
+
+const keyOf = (deal) => [deal.method, deal.signers[0], deal.id, deal.attempt, deal.status, deal.atMs].join(" ");
+
+export function showDeals(deals, chosen, choose) {
+  const columns = [
+    ["Time", (deal) => clock(deal.atMs)],
+    ["Id", (deal) => html("button", { title: deal.id }, deal.id), "code"],
+    ["Call", (deal) => deal.method, "code"],
+    ["By", (deal) => deal.signers[0]],
+    ["Outcome", status],
+    ["Took", (deal) => duration(deal.tookMs), "number"],
+  ];
+  const row = (deal) => ({ "aria-current": chosen.some((other) => keyOf(other) === keyOf(deal)), onclick: () => choose(deal) });
+  show("deals", deals.length > 0 ? table(columns, deals, row) : note("None yet. They appear here as they are decided."));
+}
+
+/** Draws each segment as a bar. One that the root never heard the end of is open, and runs until the decision. */
+function timeline({ tree, tookMs }, ledgers) {
+  const first = Math.min(0, ...tree.map((segment) => segment.startedMs));
+  const last = Math.max(1, tookMs, ...tree.map((segment) => segment.endedMs ?? segment.startedMs));
+  const percent = (ms) => `${(100 * ms) / (last - first)}%`;
+  const rows = tree.map(({ branches, method, timing, startedMs, endedMs, failed }) => {
+    const [ledger] = method.split("/");
+    const colour = failed ? "bad" : `ledger-${Math.max(0, ledgers.indexOf(ledger)) % ledgerColours}`;
+    const style = { left: percent(startedMs - first), width: percent(Math.max(0, (endedMs ?? last) - startedMs)) };
+    return html(
+      "li",
+      { class: failed ? "failed" : "" },
+      html("code", {}, html("span", {}, branches), method),
+      html("div", {}, html("i", { class: `${colour} ${endedMs === null && !failed ? "open" : ""}`, style })),
+      html("span", {}, timing),
+    );
+  });
+  const axis = html(
+    "li",
+    { "aria-hidden": true },
+    html("span", {}),
+    html("p", {}, html("span", {}, duration(first)), duration(last)),
+  );
+  return html("ol", { class: "timeline", "aria-label": "Call tree" }, rows, axis);
+}
+
+function failure({ code, ledger, method, reason }) {
+  const needs = code === "unavailable" && method ? `, which needs ${ledger}` : "";
+  return html("p", { class: "failure" }, html("strong", {}, `${code} at ${method || ledger}${needs}`), html("bdi", {}, reason));
+}
+
+function account(deal, ledgers) {
+  const fact = (term, ...details) => [html("dt", {}, term), html("dd", {}, details)];
+  const facts = [
+    fact("Signed by", list(deal.signers)),
+    deal.status === "running"
+      ? []
+      : fact("Decided", `at ${clock(deal.atMs)}, after ${duration(deal.tookMs)}, on attempt ${deal.attempt}`),
+    fact("Certified by", deal.certifiedBy.join(", "), html("small", {}, ` in block ${count(deal.height)}, epoch ${deal.epoch}`)),
+    deal.result ? fact("Result", html("code", {}, html("bdi", {}, deal.result))) : [],
+  ];
+  const heading = html("h2", {}, "Deal ", html("code", {}, deal.id), status(deal));
+  return html("article", {}, heading, deal.fault && failure(deal.fault), timeline(deal, ledgers), html("dl", {}, facts.flat()));
+}
+
+export function showChosen(deals, ledgers, otherwise) {
+  show("deal", deals.length > 0 ? deals.map((deal) => account(deal, ledgers)) : [html("h2", {}, "Deal"), note(otherwise)]);
+}

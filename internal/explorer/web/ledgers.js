@@ -1,0 +1,114 @@
+import { badge, count, duration, html, list, note, show, table } from "./dom.js";
+
+const tones = { asking: "quiet", healthy: "good", troubled: "warning", "cut off": "bad", stopped: "bad" };
+const oldMs = 2000;
+
+export function showSummary(tone, text) {
+  document.getElementById("summary").className = tone;
+  show("summary", text);
+}
+
+function summarize(ledgers) {
+  const named = (condition) => ledgers.filter((ledger) => ledger.condition === condition).map((ledger) => ledger.name);
+  const sentence = (names, state) => (names.length > 0 ? [`${list(names)} ${names.length > 1 ? "are" : "is"} ${state}.`] : []);
+  const grave = [...sentence(named("cut off"), "cut off from the other ledgers"), ...sentence(named("stopped"), "stopped")];
+  if (grave.length > 0) return ["bad", `${grave.join(" ")} Deals that need a missing ledger wait or are refused.`];
+  if (named("troubled").length > 0) return ["warning", `Every ledger is running, but ${sentence(named("troubled"), "troubled")}`];
+  return named("asking").length > 0 ? ["quiet", "Asking the validators…"] : ["good", "Every ledger is healthy."];
+}
+
+function card({ name, condition, height, trees, seats = [], epochs = [], problems = [] }) {
+  const dot = ({ name, ready, leader }) =>
+    html("i", { class: ready ? (leader ? "leader" : "") : "missing", title: name + (leader ? ", the leader" : "") });
+  const ready = `${seats.filter((seat) => seat.ready).length} of ${seats.length} ready`;
+  return html(
+    "li",
+    { class: tones[condition], "aria-label": name },
+    html("h2", {}, name, badge(tones[condition], condition)),
+    html("p", { class: "seats" }, seats.map(dot), html("span", {}, ready)),
+    html("p", {}, `block ${count(height)} · epoch ${epochs[0]?.number ?? 0} · ${count(trees)} open`),
+    problems.length > 0 && html("p", { class: "problems", title: problems.join("\n") }, problems.join("; ")),
+  );
+}
+
+function linkCell(from, to) {
+  const link = from.links?.[to.name];
+  if (!link) return html("td", {});
+  const [tone, text, meaning] = {
+    up: ["good", link.roundTripMs || "up", `up, with ${count(link.backlogBytes)} bytes unacknowledged`],
+    unused: ["quiet", "·", "not used yet"],
+    down: ["bad", "down", `no answer, with ${count(link.backlogBytes)} bytes waiting`],
+    cut: ["bad", "cut", "cut by the devnet, which no deal has found out yet"],
+  }[link.state];
+  return html("td", { class: tone, title: `${from.name} to ${to.name}: ${meaning}` }, text);
+}
+
+function linkTable(ledgers) {
+  const headings = ledgers.map(({ name }) => html("th", { scope: "col" }, name));
+  const row = (from) =>
+    html(
+      "tr",
+      {},
+      html("th", { scope: "row" }, from.name),
+      ledgers.map((to) => linkCell(from, to)),
+    );
+  return html("table", { class: "matrix" }, html("tr", {}, html("td", {}), headings), ledgers.map(row));
+}
+
+/** Gathers a list of every ledger's, noting whose each item is. */
+const gather = (ledgers, field) =>
+  ledgers.flatMap((ledger) => (ledger[field] ?? []).map((item) => ({ ...item, on: ledger.name })));
+const oldestFirst = (holds) => holds.toSorted((a, b) => b.oldestMs - a.oldestMs);
+const age = ["Oldest", ({ oldestMs }) => html("span", { class: oldestMs > oldMs ? "old" : "" }, duration(oldestMs)), "number"];
+
+function rootTable(ledgers) {
+  const roots = oldestFirst(gather(ledgers, "roots"));
+  if (roots.length === 0) return note("Nothing is held.");
+  const holds = (r) => count(r.locks + r.inserts + r.reservations);
+  const kinds = (r) => ({ title: `${r.locks} locks, ${r.inserts} inserts, ${r.reservations} reservations` });
+  return table([["Root", (r) => r.root], ["Held on", (r) => r.on], ["Holds", holds, "number"], age], roots, kinds);
+}
+
+function describeHold({ mode, debits, credits }) {
+  if (mode !== "reservation") return mode === "insert" ? mode : `${mode} lock`;
+  const amounts = [-BigInt(debits), BigInt(credits)].filter(Boolean);
+  return `reserved ${amounts.map((amount) => amount.toLocaleString("en", { signDisplay: "always" })).join(" and ") || 0}`;
+}
+
+function keyTable(ledgers, auditor) {
+  if (!auditor) return note("Keys name other members' accounts, so only auditors are shown them.");
+  const keys = oldestFirst(gather(ledgers, "keys"));
+  const unlisted = ledgers.filter((ledger) => ledger.unlisted).map((ledger) => ledger.name);
+  if (keys.length + unlisted.length === 0) return note("Nothing is held.");
+  const columns = [
+    ["Key", (k) => k.key, "code wraps"],
+    ["Hold", describeHold],
+    ["Root", (k) => k.root],
+    ["Deals", (k) => count(k.trees), "number"],
+    age,
+  ];
+  return [unlisted.length > 0 && note(`Not listed for ${list(unlisted)}: use the holds command.`), table(columns, keys)];
+}
+
+function epochTable(ledgers) {
+  const change = ({ joined, left, from }) =>
+    joined ? `${list(joined)} for ${list(left)}, at block ${count(from)}` : "the founders";
+  const epochs = gather(ledgers, "epochs").toSorted((a, b) => b.number - a.number);
+  return table(
+    [
+      ["Ledger", (e) => e.on],
+      ["Epoch", (e) => e.number, "number"],
+      ["Validators", change, "wraps"],
+    ],
+    epochs,
+  );
+}
+
+export function showLedgers({ ledgers, auditor }) {
+  showSummary(...summarize(ledgers));
+  show("ledgers", ledgers.map(card));
+  show("links", linkTable(ledgers));
+  show("roots", rootTable(ledgers));
+  show("keys", keyTable(ledgers, auditor));
+  show("epochs", epochTable(ledgers));
+}
