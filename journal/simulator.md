@@ -67,7 +67,8 @@ and lie outside the seeds of `make test`, because almost any other traffic to a 
 
 ## The long run
 
-At e3a882a, 100,000 seeds passed in 862 s on four cores of a busy machine.
+At c910744, seeds 100,001 to 200,000 passed in 669 s on four cores of a busy machine. The first 100,000 had passed at
+e3a882a, in 862 s, with these totals:
 
 | | |
 | --- | --- |
