@@ -1,4 +1,4 @@
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import { Connection } from "./connection.js";
@@ -95,7 +95,7 @@ export class History {
     if (next !== undefined) {
       [this.#place, this.#anywhere] = [next, false];
       return [...entries]
-        .filter(([place, entry]) => place >= from && place < next && this.#belongs(entry))
+        .filter(([place, entry]) => place < next && this.#belongs(entry))
         .sort(([a], [b]) => ascending(a, b))
         .map(([, entry]) => entry);
     }
@@ -155,7 +155,12 @@ export class History {
     try {
       const { excerpts, next, oldest } = await connection.service.history(request, { signal });
       if (next && placeOf(next) > this.#place) {
-        for (const excerpt of excerpts) this.#add(excerpt, round.entries);
+        for (const excerpt of excerpts) {
+          this.#add(excerpt, round.entries);
+          // A page may hold thousands of certificates. The other pages, and the program, go on meanwhile.
+          await setImmediate();
+          if (this.asker.signal.aborted) return;
+        }
         round.ends.push(placeOf(next));
       } else if (oldest > heightOf(this.#place)) {
         round.pruned.push(oldest);
@@ -170,11 +175,14 @@ export class History {
     }
   }
 
-  /** Checks only what no other validator has proved already. */
+  /** Checks only what was asked for, and no other validator has proved already. */
   #add(excerpt: Excerpt, entries: Map<Place, Statement>): void {
     const { trust, ledger } = this.asker.courier;
     const { height } = decode("header", HeaderSchema, excerpt.certificate?.header ?? new Uint8Array());
-    const proofs = excerpt.proofs.filter(({ index }) => !entries.has(placeOf({ height, index })));
+    const proofs = excerpt.proofs.filter(({ index }) => {
+      const place = placeOf({ height, index });
+      return place >= this.#place && !entries.has(place);
+    });
     if (proofs.length === 0) return;
     for (const entry of trust.open(ledger, { ...excerpt, proofs })) entries.set(placeOf(entry), entry);
   }
