@@ -65,7 +65,7 @@ func (v *validator) command(lie string) *exec.Cmd {
 	}
 	// Validators that each believe they have the whole machine waste much of it on spinning threads.
 	cores := runtime.GOMAXPROCS(0)
-	share := min(cores, max(2, 3*cores/(len(n.ledgers)*limits.Seats)))
+	share := min(cores, max(2, 6*cores/(len(n.ledgers)*limits.Seats)))
 	command.Env = slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", share)}, os.Environ(), n.config.Env)
 	if n.proxy != nil {
 		command.Env = append(command.Env, proxyVariable+"="+n.proxy.Address())

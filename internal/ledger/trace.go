@@ -10,8 +10,9 @@ import (
 
 // Traces travel encoded. Two encoded traces end to end are one trace, so no ledger decodes another's spans.
 
+// sinceStart is never negative, though this ledger's time may be a little behind the root's.
 func (l *Ledger) sinceStart(p *presence) int32 {
-	return int32(min(max(l.clock.TimeMs-p.Tree.StartedMs, math.MinInt32), math.MaxInt32))
+	return int32(min(max(l.clock.TimeMs-p.Tree.StartedMs, 0), math.MaxInt32))
 }
 
 func extendTrace(trace, more []byte) []byte {

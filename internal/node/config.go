@@ -17,7 +17,7 @@ import (
 // What a Config gets for a zero.
 const (
 	DefaultLogBytes      = 64 << 20
-	DefaultBlockInterval = 20 * time.Millisecond
+	DefaultBlockInterval = 14 * time.Millisecond
 )
 
 // gcPercent trades memory for CPU. A validator keeps little, and makes garbage fast.
