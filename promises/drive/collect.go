@@ -1,0 +1,139 @@
+package drive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/promises/record"
+)
+
+const (
+	// releaseWithin is what "soon" is taken to mean, once the longest deadline has passed.
+	releaseWithin = longDeadline + 2*time.Second
+	collectWithin = 30 * time.Second
+	statusSamples = 20
+)
+
+func (r *run) collect(ctx context.Context, _ Scenario) error {
+	ctx, cancel := context.WithTimeout(ctx, collectWithin)
+	defer cancel()
+	if err := r.finish(ctx); err != nil {
+		return err
+	}
+	held, err := r.awaitQuiet(ctx)
+	if err != nil {
+		return err
+	}
+	r.record.Held += held
+	for seat := range seats {
+		state, err := r.export(ctx, seat)
+		if err != nil {
+			return err
+		}
+		r.record.Last = append(r.record.Last, state)
+	}
+	if r.record.History, err = r.history(ctx, auditor); err != nil {
+		return err
+	}
+	if r.record.MemberHistory, err = r.history(ctx, r.record.Member); err != nil {
+		return err
+	}
+	seated := map[string]bool{}
+	for _, ledger := range r.main.Trust().Ledgers() {
+		for _, validator := range r.main.Trust().Validators(ledger).Validators {
+			seated[validator.Name] = true
+		}
+	}
+	return errors.Join(r.askStatuses(ctx), r.devnet.inspectFolder(seated, r.record))
+}
+
+// awaitQuiet waits until each ledger's validators are at one height and hold nothing. It returns what is still held.
+func (r *run) awaitQuiet(ctx context.Context) (held int, err error) {
+	r.main.Refresh(ctx)
+	for deadline := time.Now().Add(releaseWithin); ; time.Sleep(100 * time.Millisecond) {
+		if held, err = r.countHolds(ctx); held == 0 && err == nil || time.Now().After(deadline) {
+			return held, err
+		}
+	}
+}
+
+func (r *run) countHolds(ctx context.Context) (held int, err error) {
+	for _, ledger := range ledgers {
+		validators, err := r.main.Validators(ledger)
+		if err != nil {
+			return 0, err
+		}
+		heights := map[uint64]bool{}
+		for _, validator := range validators {
+			inspection, err := validator.Inspect(ctx, r.signers[auditor])
+			if err != nil {
+				return 0, fmt.Errorf("inspecting %s: %w", validator.Name, err)
+			}
+			heights[inspection.Height] = true
+			held += int(inspection.Undecided + inspection.Unacknowledged)
+			for _, root := range inspection.Roots {
+				held += int(root.All.GetLocks() + root.All.GetInserts() + root.All.GetReservations())
+			}
+		}
+		if len(heights) > 1 && held == 0 {
+			return 0, fmt.Errorf("the validators of %s stay at different heights: %v", ledger, heights)
+		}
+	}
+	return held, nil
+}
+
+func (r *run) export(ctx context.Context, seat int) (record.State, error) {
+	state := record.State{}
+	for _, ledger := range ledgers {
+		validators, err := r.main.Validators(ledger)
+		if err != nil {
+			return nil, err
+		}
+		err = validators[seat].Export(ctx, r.signers[auditor], func(key string, value []byte) error {
+			state[ledger+"/"+key] = string(value)
+			return nil
+		})
+		if err != nil {
+			return nil, fmt.Errorf("exporting from %s: %w", validators[seat].Name, err)
+		}
+	}
+	return state, nil
+}
+
+func (r *run) history(ctx context.Context, asker string) (entries []record.Entry, err error) {
+	for _, ledger := range ledgers {
+		for entry, err := range r.spare.History(ctx, r.signers[asker], ledger, client.Range{Everyone: asker == auditor}) {
+			if err != nil {
+				return nil, fmt.Errorf("the history of %s, for %s: %w", ledger, asker, err)
+			}
+			entries = append(entries, record.Entry{Outcome: entry.GetOutcome(), Event: entry.GetEvent(), Receipt: entry.Receipt()})
+		}
+	}
+	return entries, nil
+}
+
+// askStatuses asks after the oldest commits, as their submitter and as a stranger.
+func (r *run) askStatuses(ctx context.Context) error {
+	stranger := member(institutions - 1)
+	for _, call := range r.calls {
+		send := call.Sends[0]
+		if send.Verdict != record.Accepted || call.DryRun || call.Plan.Result != "" {
+			continue
+		}
+		for _, asker := range []string{call.Signers[0], stranger} {
+			outcome, err := r.spare.Status(ctx, r.signers[asker], send.Receipt.Ledger, call.Signers[0], call.ID)
+			if err != nil {
+				return err
+			}
+			status := record.Status{Call: call.Name(), Signed: asker != stranger, Status: outcome.Status}
+			r.record.Statuses = append(r.record.Statuses, status)
+		}
+		if len(r.record.Statuses) >= statusSamples {
+			break
+		}
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+# Runs the steps that it is given, and returns what each of them saw.
+
+def seen_in(value):
+    return value or {"n": 0, "by": ""}
+
+def start(ctx, segment):
+    return ctx.start(segment["ledger"] + "/probe.inner", {"steps": segment["steps"]})
+
+def inner(ctx, steps):
+    seen = {}
+    for step in steps:
+        op, key, label = step["op"], step.get("key"), step.get("label")
+        if op == "get":
+            seen[label] = seen_in(ctx.get(key))
+        elif op == "peek":
+            seen[label] = seen_in(ctx.peek(key))
+        elif op == "bump" or op == "upgrade":
+            seen[label] = seen_in(ctx.get_for_update(key) if op == "bump" else ctx.get(key))
+            ctx.put(key, {"n": seen[label]["n"] + 1, "by": label})
+        elif op == "scan":
+            found = dict(ctx.scan(key))
+            for n in range(step["amount"]):
+                seen[label + "." + str(n)] = seen_in(found.get(key + str(n)))
+        elif op == "mark":
+            ctx.insert(key, {"by": label})
+            ctx.emit("marked", label)
+        elif op == "fund":
+            ctx.open(key)
+            ctx.credit(key, step["amount"])
+        elif op == "credit":
+            ctx.credit(key, step["amount"])
+        elif op == "debit":
+            ctx.debit(key, step["amount"])
+        elif op == "count":
+            seen[label] = {"n": ctx.balance(key)}
+        elif op == "call":
+            for pending in [start(ctx, segment) for segment in step["calls"]]:
+                seen.update(pending.wait())
+        elif op == "spawn":
+            start(ctx, step["calls"][0])
+        elif op == "forward":
+            segment = step["calls"][0]
+            ctx.forward(segment["ledger"] + "/probe.inner", {"steps": segment["steps"]}, fields = seen)
+        else:
+            ctx.reject(op, "as planned")
+    return seen
+
+def run(ctx, steps):
+    return inner(ctx, steps)
+
+def may_read(member, key):
+    return not key.startswith("mark/")
+
+method(run, takes = {"steps": list}, any_member = True)
+method(inner, takes = {"steps": list}, called_by = ["cash/probe", "title/probe", "customs/probe", "fx/probe"])

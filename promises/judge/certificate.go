@@ -1,0 +1,169 @@
+package judge
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/cloudflare/circl/ecc/bls12381"
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/wire"
+)
+
+// This file follows "Checking an excerpt" in docs/api.md, with other libraries than the validators use.
+
+const (
+	seats    = 7
+	quorum   = 5
+	blsSuite = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+)
+
+type verifier struct {
+	consortium [sha256.Size]byte
+	founders   map[string]*wire.ValidatorSet
+	// checked holds a func() error for each certificate, and points a func() (*bls12381.G2, error) for each key.
+	checked, points sync.Map
+}
+
+func newVerifier(file []byte) (*verifier, error) {
+	var genesis wire.Genesis
+	if err := proto.Unmarshal(file, &genesis); err != nil {
+		return nil, err
+	}
+	v := &verifier{consortium: sha256.Sum256(file), founders: map[string]*wire.ValidatorSet{}}
+	for _, ledger := range genesis.Ledgers {
+		v.founders[ledger.Validators.Ledger] = ledger.Validators
+	}
+	return v, nil
+}
+
+func hash(domain string, parts ...[]byte) []byte {
+	var message []byte
+	for _, part := range slices.Concat([][]byte{[]byte(domain)}, parts) {
+		message = append(binary.BigEndian.AppendUint32(message, uint32(len(part))), part...)
+	}
+	sum := sha256.Sum256(message)
+	return sum[:]
+}
+
+// open returns the header and the leaf that a receipt proves.
+func (v *verifier) open(receipt *wire.Receipt) (*wire.Header, *wire.Leaf, error) {
+	set := v.founders[receipt.GetLedger()]
+	if set == nil {
+		return nil, nil, errors.New("no receipt of a known ledger")
+	}
+	for _, handover := range receipt.Handovers {
+		header, err := v.certified(set, handover)
+		if err != nil {
+			return nil, nil, fmt.Errorf("handover from epoch %d: %w", set.Epoch, err)
+		}
+		if header.Next.GetLedger() != set.Ledger || header.Next.GetEpoch() != set.Epoch+1 {
+			return nil, nil, errors.New("a handover does not name the next epoch")
+		}
+		set = header.Next
+	}
+	header, err := v.certified(set, receipt.Certificate)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !proves(receipt.Proof, header.LeafRoot) {
+		return nil, nil, errors.New("the proof does not lead to the header's root")
+	}
+	var leaf wire.Leaf
+	return header, &leaf, proto.Unmarshal(receipt.Proof.Leaf, &leaf)
+}
+
+func (v *verifier) certified(set *wire.ValidatorSet, certificate *wire.Certificate) (*wire.Header, error) {
+	var header wire.Header
+	if err := proto.Unmarshal(certificate.GetHeader(), &header); err != nil {
+		return nil, err
+	}
+	if header.Version != 1 || !bytes.Equal(header.Consortium, v.consortium[:]) ||
+		header.Ledger != set.Ledger || header.Epoch != set.Epoch {
+		return nil, fmt.Errorf("the header is not of %s in epoch %d", set.Ledger, set.Epoch)
+	}
+	if bits.OnesCount32(certificate.Signers) < quorum || certificate.Signers>>seats != 0 || len(set.Validators) != seats {
+		return nil, fmt.Errorf("seats %b are no quorum", certificate.Signers)
+	}
+	var signers []*wire.Validator
+	digest := hash("calltree/v1/header", certificate.Header)
+	claim := [][]byte{digest, certificate.Signature}
+	for seat, validator := range set.Validators {
+		if certificate.Signers>>seat&1 == 1 {
+			signers = append(signers, validator)
+			claim = append(claim, validator.NodeKey, validator.BlsKey)
+		}
+	}
+	check, _ := v.checked.LoadOrStore(string(hash(set.Scheme.String(), claim...)), sync.OnceValue(func() error {
+		if set.Scheme == wire.Scheme_SCHEME_BLS {
+			return v.verifyBLS(signers, digest, certificate.Signature)
+		}
+		return verifyEd25519(signers, digest, certificate.Signature)
+	}))
+	return &header, check.(func() error)()
+}
+
+func verifyEd25519(signers []*wire.Validator, digest, signatures []byte) error {
+	if len(signatures) != len(signers)*ed25519.SignatureSize {
+		return errors.New("not one signature for each signer")
+	}
+	for i, signer := range signers {
+		signature := signatures[i*ed25519.SignatureSize:][:ed25519.SignatureSize]
+		if len(signer.NodeKey) != ed25519.PublicKeySize || !ed25519.Verify(signer.NodeKey, digest, signature) {
+			return fmt.Errorf("%s did not sign", signer.Name)
+		}
+	}
+	return nil
+}
+
+func (v *verifier) verifyBLS(signers []*wire.Validator, digest, aggregate []byte) error {
+	var signature, message bls12381.G1
+	if len(aggregate) != bls12381.G1SizeCompressed || signature.SetBytes(aggregate) != nil || signature.IsIdentity() {
+		return errors.New("the signature is not a point of G1")
+	}
+	var sum bls12381.G2
+	sum.SetIdentity()
+	for _, signer := range signers {
+		key, err := v.point(signer.BlsKey)
+		if err != nil {
+			return fmt.Errorf("the key of %s: %w", signer.Name, err)
+		}
+		sum.Add(&sum, key)
+	}
+	message.Hash(digest, []byte(blsSuite))
+	ratio := bls12381.ProdPairFrac([]*bls12381.G1{&signature, &message}, []*bls12381.G2{bls12381.G2Generator(), &sum}, []int{1, -1})
+	if !ratio.IsIdentity() {
+		return errors.New("the aggregate is not that of its signers")
+	}
+	return nil
+}
+
+func (v *verifier) point(key []byte) (*bls12381.G2, error) {
+	decode, _ := v.points.LoadOrStore(string(key), sync.OnceValues(func() (*bls12381.G2, error) {
+		point := new(bls12381.G2)
+		return point, point.SetBytes(key)
+	}))
+	return decode.(func() (*bls12381.G2, error))()
+}
+
+func proves(proof *wire.Proof, root []byte) bool {
+	if proof == nil || len(proof.Path)%sha256.Size != 0 {
+		return false
+	}
+	node, index := sha256.Sum256(slices.Concat([]byte{0, byte(len(proof.Salt))}, proof.Salt, proof.Leaf)), proof.Index
+	for sibling := range slices.Chunk(proof.Path, sha256.Size) {
+		left, right := node[:], sibling
+		if index%2 == 1 {
+			left, right = right, left
+		}
+		node, index = sha256.Sum256(slices.Concat([]byte{1}, left, right)), index/2
+	}
+	return index == 0 && bytes.Equal(node[:], root)
+}

@@ -1,0 +1,145 @@
+// Package record is what clients sent and got back in one run. Keys are written ledger/contract/rest, and values are JSON.
+package record
+
+import (
+	"time"
+
+	"harbourline.example/calltree/wire"
+)
+
+// Record is one run. Its times are all from the driver's clock.
+type Record struct {
+	Genesis []byte
+	First   State
+	Calls   []*Call
+	Reads   []*Read
+	Faults  []Fault
+
+	// Held is how many holds and undecided trees were left, some time after the last fault and the last call had ended.
+	Held int
+	// Last is the final state, as the validators in each seat export it.
+	Last []State
+	// History is what an auditor is shown. MemberHistory is what Member is shown.
+	History, MemberHistory []Entry
+	Member                 string
+	Statuses               []Status
+	// Stops are the log lines of honest validators that stopped by themselves.
+	Stops []string
+	// KeptKeys are the key files that retired validators have not erased.
+	KeptKeys []string
+}
+
+// State is committed values by key.
+type State map[string]string
+
+// Call is one intent under one id, which may be sent several times.
+type Call struct {
+	ID, Method string
+	Signers    []string
+	Args       string
+	DryRun     bool
+	Deadline   time.Duration
+	Plan       Plan
+	Sends      []*Send
+}
+
+// Name tells the call from those of other submitters.
+func (c *Call) Name() string { return c.Signers[0] + "/" + c.ID }
+
+// Plan is what a call does if it commits, worked out before it is sent.
+type Plan struct {
+	// Accesses are in program order.
+	Accesses []Access
+	// Moves are changes to balances.
+	Moves map[string]int64
+	// Writes are to keys that only one call may ever write.
+	Writes State
+	// Events are the ledger of each event, by the event's data.
+	Events map[string]string
+	// Result is empty if it depends on other calls.
+	Result string
+	// Total, if not zero, is what the amounts in the result add up to.
+	Total int64
+	// Doom is the code with which the call must be rejected.
+	Doom string
+	// Calm says that nothing stands in the call's way.
+	Calm bool
+}
+
+// Mode is how a register is touched.
+type Mode string
+
+// A bump reads a register and writes its next version. A peek takes no lock.
+const (
+	Get  Mode = "get"
+	Peek Mode = "peek"
+	Bump Mode = "bump"
+)
+
+// Access is one touch of a register. The call's result has the Version that it saw, under Label.
+type Access struct {
+	Mode       Mode
+	Key, Label string
+}
+
+// Version is a register's value: how often it has been bumped, and the label of the last bump.
+type Version struct {
+	N  int64  `json:"n"`
+	By string `json:"by"`
+}
+
+// Verdict is how the SDK ended a submission.
+type Verdict string
+
+// A dry run that would have committed is Accepted too.
+const (
+	Accepted Verdict = "accepted"
+	Rejected Verdict = "rejected"
+	Refused  Verdict = "refused"
+	Unknown  Verdict = "unknown"
+)
+
+// Send is one submission. Times that never came are zero.
+type Send struct {
+	Sent, Saved, Applied time.Time
+	// Abandoned says that the client hung up without waiting.
+	Abandoned    bool
+	Verdict      Verdict
+	Code, Reason string
+	Outcome      *wire.Outcome
+	Receipt      *wire.Receipt
+}
+
+// Read is one committed read. Its Value is empty if there is no such key, or if it failed with a Code.
+type Read struct {
+	Key, Value, Code string
+	Sent, Done       time.Time
+	// Forbidden says that the contract does not let the asker read the key.
+	Forbidden bool
+}
+
+// Entry is an outcome or an event from a ledger's history.
+type Entry struct {
+	Outcome *wire.Outcome
+	Event   *wire.Event
+	Receipt *wire.Receipt
+}
+
+// Status is what a member was told about a committed call.
+type Status struct {
+	Call   string
+	Signed bool
+	Status wire.Status
+}
+
+// Fault is one devnet command.
+type Fault struct {
+	Command     string
+	Began, Done time.Time
+}
+
+// EventName is the name of the events in a Plan.
+const EventName = "marked"
+
+// RegisterPrefix begins the rest of every register's key.
+const RegisterPrefix = "register/"
