@@ -103,7 +103,7 @@ func Run(ctx context.Context, app App, args []string, stdout, stderr io.Writer) 
 	}
 	fmt.Fprintf(stderr, "%s: %s\n", app.Name, plainLines(strings.TrimSpace(err.Error())))
 	if !began {
-		fmt.Fprintf(stderr, "See '%s --help'.\n", command.CommandPath())
+		fmt.Fprintf(stderr, "Usage: %s\nSee '%s --help'.\n", command.UseLine(), command.CommandPath())
 		return exitUsage
 	}
 	return exitCode(err)

@@ -69,7 +69,10 @@ func (app App) layout(o devnetOptions) (layout Layout, err error) {
 	}
 	if o.ledgers != nil {
 		layout.Ledgers = nil
-		for _, name := range o.ledgers {
+		for i, name := range o.ledgers {
+			if slices.Contains(o.ledgers[:i], name) {
+				return layout, usageError("--ledgers names %.80q twice", name)
+			}
 			layout.Ledgers = append(layout.Ledgers, Ledger{Name: name})
 		}
 	}
@@ -89,6 +92,11 @@ func (app App) devnetConfig(o devnetOptions) (devnet.Config, error) {
 	}
 	if len(o.engines) == 0 {
 		return cfg, usageError("--engine names no engine")
+	}
+	for _, engine := range o.engines {
+		if !slices.Contains(genesis.Engines, engine) {
+			return cfg, usageError("--engine %.80q is not one of %s", engine, strings.Join(genesis.Engines, ", "))
+		}
 	}
 	for i, ledger := range layout.Ledgers {
 		contracts, err := app.firstVersions(ledger.Contracts)

@@ -39,7 +39,6 @@ func (app App) faultCommand(name string, kind fault.Kind) *cobra.Command {
 	}
 	command := &cobra.Command{
 		Use: use, Short: kind.Effect, Long: long, Example: app.examples(example),
-		Args: cobra.RangeArgs(len(kind.Needs), len(fields)),
 	}
 	target := app.targetFlags(command)
 	command.ValidArgsFunction = func(_ *cobra.Command, args []string, _ string) ([]string, cobra.ShellCompDirective) {

@@ -32,10 +32,9 @@ const loopback = "127.0.0.1"
 
 // Config describes a devnet.
 type Config struct {
-	// Dir keeps the keys, data and logs. If it holds a devnet already, that one is resumed, and Name, Host, Members,
+	// Dir keeps the keys, data and logs. If it holds a devnet already, that one is resumed, and Host, Members,
 	// Auditors and Ledgers are ignored. With no Dir, the devnet lives in a temporary folder that Close removes.
-	Dir  string
-	Name string
+	Dir string
 	// Host is the address at which clients reach the validators: loopback by default.
 	Host string
 	// Members get new keys. Auditors are those of them who see everything.
@@ -45,12 +44,8 @@ type Config struct {
 	NetworkFaults bool
 	// Rewinds copies a validator's data at the start and at each kill, which the rewind fault needs.
 	Rewinds bool
-	// Binary is the validators' program, built on package cli: this one by default. The liar is found beside it.
-	Binary string
 	// Env is added to the validators' environment.
 	Env []string
-	// Configure may change a new validator's settings before they are written.
-	Configure func(*config.Validator)
 	// Crashed is told when a validator stops without having been asked to.
 	Crashed func(error)
 }
@@ -62,7 +57,6 @@ type Ledger struct {
 	Engine    string
 	Scheme    wire.Scheme
 	Contracts []*wire.ContractVersion
-	Limits    *wire.Limits
 	// State writes the first state, in the format that a ledger exports. It may be nil.
 	State func(io.Writer) error
 }
@@ -76,6 +70,7 @@ type Network struct {
 	Keys map[string]crypto.Signer
 
 	config Config
+	binary string // this program, which must be built on package cli
 	folder *config.Network
 	lock   *flock.Flock
 	ports  ports.Pool
@@ -127,10 +122,8 @@ func (n *Network) claimFolder() (err error) {
 }
 
 func (n *Network) start(ctx context.Context) (err error) {
-	if n.config.Binary == "" {
-		if n.config.Binary, err = os.Executable(); err != nil {
-			return err
-		}
+	if n.binary, err = os.Executable(); err != nil {
+		return err
 	}
 	if n.config.NetworkFaults {
 		listener, err := net.Listen("tcp", loopback+":0")

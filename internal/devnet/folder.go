@@ -107,7 +107,7 @@ func (n *Network) found() (seating, error) {
 	if err := founding.Wait(); err != nil {
 		return nil, err
 	}
-	file, err := genesis.Assemble(cmp.Or(n.config.Name, "devnet"), members, ledgers)
+	file, err := genesis.Assemble("devnet", members, ledgers)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +129,7 @@ func (n *Network) foundLedger(ledger Ledger) (founding *wire.LedgerGenesis, err 
 	}
 	founding = &wire.LedgerGenesis{
 		Validators: &wire.ValidatorSet{Ledger: ledger.Name, Scheme: cmp.Or(ledger.Scheme, genesis.DefaultScheme)},
-		Engine:     cmp.Or(ledger.Engine, genesis.DefaultEngine), Contracts: ledger.Contracts, Limits: ledger.Limits,
+		Engine:     cmp.Or(ledger.Engine, genesis.DefaultEngine), Contracts: ledger.Contracts,
 	}
 	if ledger.State != nil {
 		if founding.StateHash, err = writeState(filepath.Join(n.Dir, stateFile(ledger.Name)), ledger.State); err != nil {
@@ -179,9 +179,6 @@ func (n *Network) create(name, ledger, host string, hasState bool) (*wire.Valida
 	settings.AdminListen, adminErr = n.ports.Take(loopback)
 	if err := cmp.Or(peerErr, apiErr, adminErr); err != nil {
 		return nil, err
-	}
-	if n.config.Configure != nil {
-		n.config.Configure(settings)
 	}
 	key := config.Key{Signer: identity.GenerateKey()}
 	return settings.Create(filepath.Join(n.Dir, validatorsFolder, name), key, settings.PeerListen, settings.APIListen)

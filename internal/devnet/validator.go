@@ -59,9 +59,9 @@ func (v *validator) describe() Validator {
 
 func (v *validator) command(lie string) *exec.Cmd {
 	n, settings := v.network, filepath.Join(v.dir, config.ValidatorFile)
-	command := exec.Command(n.config.Binary, ChildCommand, settings)
+	command := exec.Command(n.binary, ChildCommand, settings)
 	if lie != "" {
-		command = exec.Command(filepath.Join(filepath.Dir(n.config.Binary), liarBinary), "--how", lie, settings)
+		command = exec.Command(filepath.Join(filepath.Dir(n.binary), liarBinary), "--how", lie, settings)
 	}
 	// Validators that each believe they have the whole machine waste much of it on spinning threads.
 	cores := runtime.GOMAXPROCS(0)
