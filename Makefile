@@ -39,7 +39,7 @@ generate: $(SDK)/node_modules
 
 release:
 	rm -rf dist/$(RELEASE)
-	go build -buildvcs=true -trimpath -ldflags=-s -o dist/$(RELEASE)/ ./cmd/...
+	go build -trimpath -ldflags='-s -X harbourline.example/calltree/cli.release=$(VERSION)' -o dist/$(RELEASE)/ ./cmd/...
 	git archive HEAD | tar -x -C dist/$(RELEASE) LICENSE README.md docs deploy examples
 	go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/... | sort -u | \
 		while read -r module dir; do \

@@ -177,8 +177,11 @@ func (app App) examples(lines ...string) string {
 	return "  " + app.Name + " " + strings.Join(lines, "\n  "+app.Name+" ")
 }
 
-// version is the module's version as Go recorded it: a tag, or a commit.
+// release is set by `make release`.
+var release string
+
+// version is a tag, or a commit.
 func version() string {
 	info, _ := debug.ReadBuildInfo()
-	return cmp.Or(info.Main.Version, "(devel)")
+	return cmp.Or(release, info.Main.Version, "(devel)")
 }
