@@ -79,6 +79,7 @@ func TestBenchAppliesFaultsToItsOwnNetwork(t *testing.T) {
 	s.write("w", s.run("workload --rate 20 --duration 1s --accounts 50", 0)+
 		`{"at_ms":1000,"fault":"kill","ledger":"cash","validator":3}
 		{"at_ms":1000,"id":"nowhere","call":"moon/base.land","signers":["inst01","inst01"],"args":{}}
+		{"at_ms":1000,"id":"nothing","read":"cash/vault/gold"}
 		{"at_ms":1000,"id":"nonsense","call":"land","signers":["inst01"],"args":{}}`)
 	var report bench.Report
 	s.must(json.Unmarshal([]byte(s.run("bench --workload w --json", 0)), &report))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/history"
 	"harbourline.example/calltree/internal/workload"
 )
@@ -50,7 +51,9 @@ func (d *driver) call(line *workload.Line, answer *history.Line) {
 
 func (d *driver) read(line *workload.Line, answer *history.Line) {
 	d.network.Client.GoRead(d.network.Signer(workload.Auditor), line.Read, func(value json.RawMessage, err error) {
-		if answer.DoneMs = d.nowMs(); err != nil {
+		answer.DoneMs = d.nowMs()
+		// A key of a contract that does not exist is, to a workload, just no such key.
+		if failure, ok := errors.AsType[*client.Error](err); err != nil && (!ok || failure.Code != contract.NotFound) {
 			d.fail(answer, err)
 			return
 		}

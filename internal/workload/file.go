@@ -147,10 +147,11 @@ func (c *checker) checkTimed(line *Line) error {
 }
 
 func (c *checker) checkRead(key string) error {
-	if parts := strings.SplitN(key, "/", 3); len(parts) < 3 || !slices.Contains(c.ledgers, parts[0]) {
+	ledger, rest, _ := strings.Cut(key, "/")
+	if !slices.Contains(c.ledgers, ledger) {
 		return fmt.Errorf("%q is not a key, ledger/contract/rest, on one of the ledgers", key)
 	}
-	return within("the key's length", len(key), 1, limits.KeyBytes)
+	return request.CheckKey(rest)
 }
 
 // checkCall leaves the method and the arguments alone: a wrong one is a call that the network must reject.
