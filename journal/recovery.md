@@ -37,6 +37,14 @@ refused a non-empty one at every start, so one liar could have stopped a rebuilt
 
 Weak spot: a voucher that sends each part just inside the timeout slows a download to about 2 MiB/s.
 
+## History across rotations
+
+A snapshot holds no archive, so on a devnet whose seats had nearly all changed hands, older events could no longer be read.
+Putting the archive in the snapshot would make a rotation wait for up to 16 GiB, and validators' archives differ in length,
+so three could not vouch for one. But each archived block proves itself by its certificate. A validator now copies older
+blocks slowly, backwards, from one peer after another, once it is running. A gap in the middle of an archive, left when a
+validator that was far behind took a snapshot, is not filled.
+
 ## How many blocks to keep
 
 Replaying costs about as much as the blocks weigh, and a snapshot as much as the state does. So a validator keeps as many

@@ -85,7 +85,7 @@ type page struct {
 
 func (p *page) add(block *nodepb.Archived) (more bool) {
 	next, proofs := p.reply.Next, []*wire.Proof(nil)
-	tree := sync.OnceValue(func() *merkle.Tree { return treeOf(block) })
+	tree := sync.OnceValue(func() *merkle.Tree { return archive.Tree(block) })
 	for ; int(next.Index) < len(block.Leaves) && p.shown < pageBytes; next.Index++ {
 		i, leaf := int(next.Index), new(wire.Leaf)
 		if p.err = proto.Unmarshal(block.Leaves[i], leaf); p.err != nil {
@@ -120,12 +120,4 @@ func (p *page) show(certificate *wire.Certificate, proofs []*wire.Proof) error {
 	p.shown += proto.Size(certificate)
 	p.reply.Excerpts = append(p.reply.Excerpts, excerpt)
 	return nil
-}
-
-func treeOf(block *nodepb.Archived) *merkle.Tree {
-	hashes := make([][32]byte, len(block.Leaves))
-	for i, leaf := range block.Leaves {
-		hashes[i] = merkle.LeafHash(block.Salts[i], leaf)
-	}
-	return merkle.New(hashes)
 }

@@ -19,7 +19,7 @@ const (
 	limit     = 1 << 20
 )
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -62,6 +62,7 @@ const (
 	Shares
 	Clock
 	Snapshot
+	Archive
 	Relay
 	Strain
 )

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -112,6 +113,18 @@ func TestEverySeatChangesHands(t *testing.T) {
 		c.ready(wiped)
 		c.stop(c.seats[5:]...)
 		c.add(0)
+	})
+}
+
+func TestNewcomerInheritsTheArchive(t *testing.T) {
+	eachEngine(t, func(c *cluster) {
+		c.start(c.seats...)
+		c.add(0)
+		c.rotate(3)
+		c.until("it has the first block", func() bool {
+			_, err := os.Stat(filepath.Join(c.seats[3].Dir, "archive", fmt.Sprintf("%020d", 1)))
+			return err == nil
+		})
 	})
 }
 

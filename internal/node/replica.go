@@ -41,6 +41,7 @@ type replica struct {
 
 	store     *store.Store
 	archive   *archive.Archive
+	backfill  *archive.Backfill
 	engine    order.Engine
 	intake    *intake.Intake
 	notary    *notary.Notary
@@ -148,9 +149,12 @@ func (r *replica) assemble() (err error) {
 	}, view)
 	r.notary = notary.New(notary.Config{
 		Consortium: r.consortium, Self: r.self, Keys: r.Keys, Verifier: r.verifier, Network: r.channel(mesh.Shares),
-		Height: view.Height, Archived: r.archivedCertificates,
-		Audience: func() []mesh.Key { return r.audience(r.view.Load()) },
+		Height: view.Height, Archived: r.archivedCertificates, Audience: r.audience,
 	})
+	r.backfill = &archive.Backfill{
+		Archive: r.archive, Consortium: r.consortium, Verifier: r.verifier, Network: r.channel(mesh.Archive),
+		Peers: r.audience, Validators: r.validatorsOf,
+	}
 	r.snapshots = snapshot.NewServer(r.snapshotConfig())
 	if view.Height > 0 {
 		r.snapshots.Add(view.Height, r.store.Snapshot())
@@ -164,7 +168,7 @@ func (r *replica) run(stop context.CancelCauseFunc) {
 	r.Log.Info("starting", "height", view.Height, "epoch", view.Validators.GetEpoch(), "seat", view.Validators.Seat(r.self[:]))
 	var parts errgroup.Group
 	for _, part := range []func(context.Context) error{
-		r.engine.Run, r.intake.Run, r.relay.Run, r.publish, r.persist, r.watchEpoch,
+		r.engine.Run, r.intake.Run, r.relay.Run, r.publish, r.persist, r.watchEpoch, r.backfill.Run,
 	} {
 		parts.Go(func() error {
 			stop(part(r.ctx))
@@ -172,7 +176,7 @@ func (r *replica) run(stop context.CancelCauseFunc) {
 		})
 	}
 	r.current.Store(r)
-	for _, peer := range r.audience(view) {
+	for _, peer := range r.audience() {
 		r.engine.Connected(peer) // What it sent until now was dropped.
 	}
 	<-r.ctx.Done()
@@ -198,6 +202,8 @@ func (r *replica) receive(from mesh.Peer, channel mesh.Channel, message []byte) 
 		r.notary.Receive(from.Key, message)
 	case mesh.Snapshot:
 		r.snapshots.Receive(from.Key, message)
+	case mesh.Archive:
+		r.backfill.Receive(from.Key, message)
 	case mesh.Relay:
 		r.relay.Receive(from, message)
 	case mesh.Strain:

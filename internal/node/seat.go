@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/mesh"
 	"harbourline.example/calltree/wire"
@@ -49,17 +50,31 @@ func (n *node) newestValidators() *wire.ValidatorSet {
 }
 
 // audience returns everyone else who follows the ledger.
-func (n *node) audience(view *ledger.View) (keys []mesh.Key) {
-	validators := slices.Concat(view.Validators.GetValidators(), n.newestValidators().GetValidators())
+func (r *replica) audience() (keys []mesh.Key) {
+	view := r.view.Load()
+	validators := slices.Concat(view.Validators.GetValidators(), r.newestValidators().GetValidators())
 	if newcomer := view.Rotation.GetNewcomer(); newcomer != nil {
 		validators = append(validators, newcomer)
 	}
 	for _, validator := range validators {
-		if key := mesh.Key(validator.GetNodeKey()); key != n.self && !slices.Contains(keys, key) {
+		if key := mesh.Key(validator.GetNodeKey()); key != r.self && !slices.Contains(keys, key) {
 			keys = append(keys, key)
 		}
 	}
 	return keys
+}
+
+// validatorsOf returns the set of a past or present epoch, or nil.
+func (r *replica) validatorsOf(epoch uint64) *wire.ValidatorSet {
+	handovers := r.view.Load().Handovers
+	if epoch == 0 {
+		return r.Ledger.GetValidators()
+	}
+	if epoch > uint64(len(handovers)) {
+		return nil
+	}
+	header, _ := certify.ParseHeader(r.consortium, r.ledgerName, handovers[epoch-1].GetHeader()) // The ledger has checked it.
+	return header.GetNext()
 }
 
 // awaitRetirement returns errRetired once a certified handover has taken this validator's seat away.

@@ -807,6 +807,59 @@ func (x *Archived) GetSalts() [][]byte {
 	return nil
 }
 
+// Past asks for the archived blocks just below a height, or answers with some, encoded and oldest first.
+type Past struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Before        uint64                 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
+	Blocks        [][]byte               `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Past) Reset() {
+	*x = Past{}
+	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Past) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Past) ProtoMessage() {}
+
+func (x *Past) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Past.ProtoReflect.Descriptor instead.
+func (*Past) Descriptor() ([]byte, []int) {
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Past) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *Past) GetBlocks() [][]byte {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
 var File_calltree_node_v1_node_proto protoreflect.FileDescriptor
 
 const file_calltree_node_v1_node_proto_rawDesc = "" +
@@ -865,7 +918,10 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12:\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12\x16\n" +
 	"\x06leaves\x18\x03 \x03(\fR\x06leaves\x12\x14\n" +
-	"\x05salts\x18\x04 \x03(\fR\x05saltsB3Z1harbourline.example/calltree/internal/node/nodepbb\x06proto3"
+	"\x05salts\x18\x04 \x03(\fR\x05salts\"6\n" +
+	"\x04Past\x12\x16\n" +
+	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x16\n" +
+	"\x06blocks\x18\x02 \x03(\fR\x06blocksB3Z1harbourline.example/calltree/internal/node/nodepbb\x06proto3"
 
 var (
 	file_calltree_node_v1_node_proto_rawDescOnce sync.Once
@@ -879,7 +935,7 @@ func file_calltree_node_v1_node_proto_rawDescGZIP() []byte {
 	return file_calltree_node_v1_node_proto_rawDescData
 }
 
-var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_calltree_node_v1_node_proto_goTypes = []any{
 	(*Offer)(nil),            // 0: calltree.node.v1.Offer
 	(*Pulse)(nil),            // 1: calltree.node.v1.Pulse
@@ -892,18 +948,19 @@ var file_calltree_node_v1_node_proto_goTypes = []any{
 	(*Part)(nil),             // 8: calltree.node.v1.Part
 	(*Checkpoint)(nil),       // 9: calltree.node.v1.Checkpoint
 	(*Archived)(nil),         // 10: calltree.node.v1.Archived
-	(*wire.Reading)(nil),     // 11: calltree.v1.Reading
-	(*wire.Certificate)(nil), // 12: calltree.v1.Certificate
+	(*Past)(nil),             // 11: calltree.node.v1.Past
+	(*wire.Reading)(nil),     // 12: calltree.v1.Reading
+	(*wire.Certificate)(nil), // 13: calltree.v1.Certificate
 }
 var file_calltree_node_v1_node_proto_depIdxs = []int32{
-	11, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
+	12, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
 	3,  // 1: calltree.node.v1.Notice.shares:type_name -> calltree.node.v1.Share
-	12, // 2: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
+	13, // 2: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
 	5,  // 3: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
 	6,  // 4: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
 	8,  // 5: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
 	8,  // 6: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
-	12, // 7: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
+	13, // 7: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -930,7 +987,7 @@ func file_calltree_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_node_v1_node_proto_rawDesc), len(file_calltree_node_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
