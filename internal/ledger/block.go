@@ -22,6 +22,8 @@ type Block struct {
 	Calls      []*request.Call
 	Queries    []*request.Query
 	Decrees    []*request.Decree
+	// Forged says that the payload held something that no honest validator would have proposed.
+	Forged bool
 
 	// parcels are the deliveries, if Decode has unpacked them already.
 	parcels []*stream.Parcel
@@ -32,6 +34,7 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 	block := &Block{Hash: sha256.Sum256(payload)}
 	in := &wire.Payload{}
 	if untrusted.Unmarshal(payload, in) != nil || in.Version != limits.Version {
+		block.Forged = len(payload) > 0
 		return block
 	}
 	block.Handover = in.Handover
@@ -68,6 +71,14 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 	block.Calls = keep(calls, func(c *request.Call) bool { return !forged(len(c.Claims)) })
 	block.Queries = keep(queries, func(*request.Query) bool { return !forged(1) })
 	block.Decrees = keep(decrees, func(d *request.Decree) bool { return !forged(len(d.Claims)) })
+
+	offered := len(in.Readings) + len(in.Calls) + len(in.Queries) + len(in.Decrees)
+	for _, delivery := range in.Deliveries {
+		if len(delivery.Batches) > 0 {
+			offered++
+		}
+	}
+	block.Forged = len(block.Readings)+len(block.Calls)+len(block.Queries)+len(block.Decrees)+len(block.parcels) < offered
 	return block
 }
 

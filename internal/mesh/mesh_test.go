@@ -135,10 +135,11 @@ func TestHandoversIntroduceAWhollyNewSet(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		cash, fx := newHistory("cash", rotations), newHistory("fx", 0)
 		behind := n.start(fx.seat(0, 0, cash.set(0)))
-		retired, current := n.start(cash.seat(0, 0, fx.set(0))), n.start(cash.seat(rotations, 0, fx.set(0)))
+		retired := n.start(cash.seat(0, 0, fx.set(0)))
 		retired.Send(behind.self, Relay, []byte("still believed"))
 		expect(t, behind, "still believed")
 
+		current := n.start(cash.seat(rotations, 0, fx.set(0)))
 		current.Send(behind.self, Relay, []byte("news"))
 		expect(t, behind, "news")
 		if !proto.Equal(behind.Validators("cash"), cash.set(rotations)) {

@@ -39,6 +39,10 @@ func (r *replica) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	r.intake.Executing()
 	block := r.decoder.finish(ordered.Payload, r.decode)
 	r.metrics.observe(phaseDecode, began)
+	if r.engine.CaughtUp() && r.forgeries.blame(r.engine.Leader(), block.Forged) {
+		r.Log.Warn("the leader has proposed a forgery", "height", ordered.Height)
+		r.engine.Complain()
+	}
 
 	signers := r.view.Load().Validators
 	done, err := r.execute(block)
@@ -83,7 +87,7 @@ func (r *replica) execute(block *ledger.Block) (done *executed, err error) {
 }
 
 // decode makes the checks that need no state. It also checks the deliveries' certificates against the keys that are
-// known now, only so that the verifier remembers the verdicts when the ledger asks.
+// known now, so that the verifier remembers the verdicts when the ledger asks.
 func (r *replica) decode(payload []byte) *ledger.Block {
 	block := ledger.Decode(r.consortium, r.ledgerName, payload, r.verifier)
 	peers := r.view.Load().Peers
@@ -97,7 +101,7 @@ func (r *replica) decode(payload []byte) *ledger.Block {
 			claims = append(claims, certify.Claim{Set: peer.Validators, Certificate: delivery.GetCertificate()})
 		}
 	}
-	r.verifier.Certificates(claims)
+	block.Forged = slices.Contains(r.verifier.Certificates(claims), false) || block.Forged
 	return block
 }
 

@@ -48,6 +48,7 @@ type replica struct {
 	relay     *relay.Relay
 	snapshots *snapshot.Server
 	decoder   decoder
+	forgeries forgeries
 
 	executed    chan *executed
 	checkpoints chan *checkpoint
