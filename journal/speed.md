@@ -1,0 +1,106 @@
+# The bottlenecks, in the order that we met them
+
+Unless a line says otherwise, figures are the standard mix on all 42 validators and the driver, on a quiet 32-core AMD
+EPYC virtual machine. These were short runs of 5 to 9 s, made once each, to choose between options; two runs of one
+setting could differ by a third in p99. `docs/performance.md` has the long runs.
+
+## 0. The baseline
+
+The tag `baseline` is commit `08cb31d77a4258a3341be0cb3f9601fef5433556`: CometBFT's state machine, BLS certificates, and
+no forwarded calls. It is the first commit on which we saw both conditions met. `check.py` passed on the example, and on 3,000
+deals a second for 60 s with none refused and a p99 of 2.5 s, at 6.1 CPU-ms a deal. That machine was busy with other work,
+and a run of a neighbouring commit under more of it had a p99 of 3.6 s.
+
+The baseline is not naive. It already keeps nothing in flight on disk ([state](state-and-checkpoints.md)), and gives
+CometBFT a stable leader ([CometBFT](cometbft.md)). The ratio to it understates what a stock set-up would cost.
+
+## 1. The engine
+
+On the busy machine, Simplex took p99 from 2.5 s to 0.7 s. It saved no CPU at all: it made more blocks, and each paid for
+BLS. See [Simplex](simplex.md).
+
+## 2. Pairings
+
+BLS was then 46% of the validators' CPU. With everything else equal, on the quiet machine:
+
+| 3,000 deals a second | cores | p99 |
+| --- | --- | --- |
+| BLS, fixed 15 ms gap | 24.2 | 786 ms |
+| Ed25519 | 22.1 | 434 ms |
+| BLS, paced | 20.6 | 349 ms |
+| Ed25519, paced | 16.2 | 386 ms |
+
+See [certificates](certificates.md).
+
+## 3. Too many blocks
+
+The design study put a lean engine's block at 1.4 to 2.1 ms for each validator. The whole of ours cost 6 ms. A profile at
+low load, kernel included, showed no one cause: signatures 23%, sockets 16%, the Go runtime's monitor thread 10%, its
+scheduler 9%, execution 10%, syncs 5%. So we made fewer blocks, not cheaper ones: see [pacing](block-pacing.md).
+
+Sending votes through the leader would cut a block's 132 messages to 42, but would add three trips over the network to
+each. We did not build it.
+
+## 4. Garbage
+
+A validator keeps tens of megabytes and allocates 25 KB a deal, so the collector ran all the time. `GOGC=400` took 12,000
+deals a second from 3.2 to 2.4 CPU-ms a deal, for 80 MB more in each validator. 800 gained nothing more, and cost another
+150 MB at 16,000 a second.
+
+## 5. Forty-two processes on one machine
+
+Under load, 97 threads were runnable while a fifth of the cores stood idle.
+
+| at 3,000 deals a second | cores | p99 |
+| --- | --- | --- |
+| as it was | 16.2 | 386 ms |
+| timer slack of 300 µs, so that the runtime's monitor wakes less | 13.3 | 239 ms |
+| `SCHED_BATCH`, so that a message does not preempt | 14.4 | 217 ms |
+| each validator pinned to four cores | 14.2 | 248 ms |
+| all three | 12.0 | 219 ms |
+| `GOMAXPROCS=1` | 11.0 | 386 ms |
+
+A devnet now sets the first two on its children. Pinning helped on a quiet machine, but on a busy one it took p99 from
+0.6 s to 4.7 s, and it gained nothing at the highest rates. So it is a [patch](paths/pinned-validators.patch).
+
+With two threads each, signature checks and execution could occupy both while votes waited. Four took the rate that was
+carried, of 16,000 offered, from 11,700 to 14,600 a second.
+
+## 6. Blocks in a row
+
+A sale waited for nine blocks. [Forwarding](contract-api.md) removes one, and two from a financing or a remittance.
+
+Two other ideas were not built:
+
+- **Starting calls early**, as GPACT's parallel engine does. It needs a call's arguments before its parent has run. Here
+  they depend on the tariff and the rate, which only the ledgers on the way know. Calls that a contract does know in advance
+  it can already `Start` together, and `sell` and `finance` do.
+- **Telling the client "applied" from the holders' own certificates.** It would save the root's last block, one in
+  eight. But each client would have to follow every ledger's validator set, outcomes would show stream positions, and the
+  root's statement would still be needed whenever that path failed.
+
+## 7. Flat
+
+At the highest rate the cores are 83% busy, and no part stands out. Shares of the validators' CPU at 4,500 deals a second
+on 10 cores:
+
+| | share |
+| --- | --- |
+| executing, of which Pebble lookups 8% and contracts 10% | 36% |
+| Ed25519, of which clients' signatures about half | 22% |
+| system calls: sockets and syncs | 10% |
+| protobuf, in and out of execution | 9% |
+| allocation, spread over all of these | 10% |
+| Pebble's flushes and compactions | 4% |
+
+What did not help, or not enough:
+
+| tried | result |
+| --- | --- |
+| reusing span messages and the operation log | 299 to 274 allocations a deal; no change in time that we could measure |
+| huge pages for the Go heap | 71 to 89 µs a deal in memory, against 76 without, on a busy machine |
+| a batch verifier with one term for each distinct key | 8 to 17% of the signature time; [a patch](paths/ed25519-merged-keys.patch) |
+| a longest gap of 70 ms instead of 50 | the same CPU for each deal, and slower deals |
+
+To reach 20,000 deals a second, a deal must cost about a third less. By arithmetic, not measurement, the largest single
+step left is for an institution to sign a Merkle root of many calls, which would save about a tenth.
