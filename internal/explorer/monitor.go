@@ -11,7 +11,7 @@ import (
 const (
 	beat = time.Second
 	// pulses is how many beats the charts show.
-	pulses = 90
+	pulses = 60
 )
 
 // state is all that the page shows.

@@ -1,6 +1,6 @@
 import { count, duration, html, show, svg } from "./dom.js";
 
-const beats = 90;
+const beats = 60;
 const height = 100;
 
 /** Returns a round number that no value exceeds. */

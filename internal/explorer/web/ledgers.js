@@ -36,7 +36,7 @@ function linkCell(from, to) {
   if (!link) return html("td", {});
   const [tone, text, meaning] = {
     up: ["good", link.roundTripMs || "up", `up, with ${count(link.backlogBytes)} bytes unacknowledged`],
-    unused: ["quiet", "·", "not used yet"],
+    unused: ["quiet", "idle", "no deal has used it yet"],
     down: ["bad", "down", `no answer, with ${count(link.backlogBytes)} bytes waiting`],
     cut: ["bad", "cut", "cut by the devnet, which no deal has found out yet"],
   }[link.state];
@@ -92,7 +92,7 @@ function keyTable(ledgers, auditor) {
 
 function epochTable(ledgers) {
   const change = ({ joined, left, from }) =>
-    joined ? `${list(joined)} for ${list(left)}, at block ${count(from)}` : "the founders";
+    joined ? `${list(joined)} replaced ${list(left)} at block ${count(from)}` : "the founders";
   const epochs = gather(ledgers, "epochs").toSorted((a, b) => b.number - a.number);
   return table(
     [

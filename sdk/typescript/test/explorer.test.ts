@@ -138,7 +138,7 @@ describe("the explorer, in Chromium", () => {
 
   test("follows a rotation, and shows a validator that is down", async () => {
     await devnet.cli("devnet", "rotate", "away", "3");
-    await sees(page, "#epochs tr", /away1.* for away-v3, at block/);
+    await sees(page, "#epochs tr", /away1.* replaced away-v3 at block/);
     await devnet.cli("devnet", "kill", "home", "5");
     await sees(page, "#ledgers li.warning", /6 of 7 ready.*home-v5/);
   });

@@ -17,23 +17,21 @@ import type { Message } from "@bufbuild/protobuf";
 /**
  * Describes the file calltree/v1/api.proto.
  */
-export const file_calltree_v1_api: GenFile =
-  /*@__PURE__*/
-  fileDesc(
-    "ChVjYWxsdHJlZS92MS9hcGkucHJvdG8SC2NhbGx0cmVlLnYxIg8KDUhlYWx0aFJlcXVlc3QifwoOSGVhbHRoUmVzcG9uc2USDgoGbGVkZ2VyGAEgASgJEhEKCXZhbGlkYXRvchgCIAEoCRINCgVyZWFkeRgDIAEoCBIOCgZoZWlnaHQYBCABKAQSDQoFZXBvY2gYBSABKAQSDAoEc2VhdBgGIAEoBRIOCgZsZWFkZXIYByABKAUiIQoQSGFuZG92ZXJzUmVxdWVzdBINCgVlcG9jaBgBIAEoBCJAChFIYW5kb3ZlcnNSZXNwb25zZRIrCgloYW5kb3ZlcnMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZSJoCg1TdWJtaXRSZXF1ZXN0EiAKBWl0ZW1zGAEgAygLMhEuY2FsbHRyZWUudjEuSXRlbRINCgVlcG9jaBgCIAEoBBIVCg11bnRpbF9hcHBsaWVkGAMgASgIEg8KB3dhaXRfbXMYBCABKA0iUAoESXRlbRILCgN0YWcYASABKAQSDgoEY2FsbBgCIAEoDEgAEg8KBXF1ZXJ5GAMgASgMSAASEAoGZGVjcmVlGAQgASgMSABCCAoGc2lnbmVkImgKBlVwZGF0ZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSJgoIZGVjbGluZXMYAiADKAsyFC5jYWxsdHJlZS52MS5EZWNsaW5lEg4KBmxlYWRlchgDIAEoBSKJAQoHRXhjZXJwdBIrCgloYW5kb3ZlcnMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgCIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiIKBnByb29mcxgDIAMoCzISLmNhbGx0cmVlLnYxLlByb29mIkwKB0RlY2xpbmUSCwoDdGFnGAEgASgEEgwKBGNvZGUYAiABKAkSDgoGcmVhc29uGAMgASgJEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNInEKBlBlcm1pdBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBnNpZ25lchgEIAEoCRIOCgZtZXRob2QYBSABKAkSEgoKZXhwaXJlc19tcxgGIAEoAyJJCgxTaWduZWRQZXJtaXQSDgoGcGVybWl0GAEgASgMEikKCXNpZ25hdHVyZRgCIAEoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSKSAQoOSGlzdG9yeVJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EiMKBGZyb20YAiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhINCgVlcG9jaBgDIAEoBBIPCgd3YWl0X21zGAQgASgNEhAKCGV2ZXJ5b25lGAUgASgIIikKCFBvc2l0aW9uEg4KBmhlaWdodBgBIAEoBBINCgVpbmRleBgCIAEoDSJuCg9IaXN0b3J5UmVzcG9uc2USJgoIZXhjZXJwdHMYASADKAsyFC5jYWxsdHJlZS52MS5FeGNlcnB0EiMKBG5leHQYAiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhIOCgZvbGRlc3QYAyABKAQiOwoOSW5zcGVjdFJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0IlQKDEhvbGRzUmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQSCwoDa2V5GAIgASgJEgwKBHJvb3QYAyABKAkiSAoNSG9sZHNSZXNwb25zZRImCgVob2xkcxgBIAMoCzIXLmNhbGx0cmVlLnYxLkhvbGREZXRhaWwSDwoHb21pdHRlZBgCIAEoDSI6Cg1FeHBvcnRSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdCI6Cg5FeHBvcnRSZXNwb25zZRIoCgdlbnRyaWVzGAEgAygLMhcuY2FsbHRyZWUudjEuU3RhdGVFbnRyeSInCgpTdGF0ZUVudHJ5EgsKA2tleRgBIAEoCRIMCgRqc29uGAIgASgMMrIEChBWYWxpZGF0b3JTZXJ2aWNlEkYKBkhlYWx0aBIaLmNhbGx0cmVlLnYxLkhlYWx0aFJlcXVlc3QaGy5jYWxsdHJlZS52MS5IZWFsdGhSZXNwb25zZSIDkAIBEk8KCUhhbmRvdmVycxIdLmNhbGx0cmVlLnYxLkhhbmRvdmVyc1JlcXVlc3QaHi5jYWxsdHJlZS52MS5IYW5kb3ZlcnNSZXNwb25zZSIDkAIBEjkKBlN1Ym1pdBIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUSPgoHU2Vzc2lvbhIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUoATABEkQKB0hpc3RvcnkSGy5jYWxsdHJlZS52MS5IaXN0b3J5UmVxdWVzdBocLmNhbGx0cmVlLnYxLkhpc3RvcnlSZXNwb25zZRI/CgdJbnNwZWN0EhsuY2FsbHRyZWUudjEuSW5zcGVjdFJlcXVlc3QaFy5jYWxsdHJlZS52MS5JbnNwZWN0aW9uEj4KBUhvbGRzEhkuY2FsbHRyZWUudjEuSG9sZHNSZXF1ZXN0GhouY2FsbHRyZWUudjEuSG9sZHNSZXNwb25zZRJDCgZFeHBvcnQSGi5jYWxsdHJlZS52MS5FeHBvcnRSZXF1ZXN0GhsuY2FsbHRyZWUudjEuRXhwb3J0UmVzcG9uc2UwAUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw",
-    [file_calltree_v1_block, file_calltree_v1_consortium, file_calltree_v1_inspect],
-  );
+export const file_calltree_v1_api: GenFile = /*@__PURE__*/
+  fileDesc("ChVjYWxsdHJlZS92MS9hcGkucHJvdG8SC2NhbGx0cmVlLnYxIg8KDUhlYWx0aFJlcXVlc3QifwoOSGVhbHRoUmVzcG9uc2USDgoGbGVkZ2VyGAEgASgJEhEKCXZhbGlkYXRvchgCIAEoCRINCgVyZWFkeRgDIAEoCBIOCgZoZWlnaHQYBCABKAQSDQoFZXBvY2gYBSABKAQSDAoEc2VhdBgGIAEoBRIOCgZsZWFkZXIYByABKAUiIQoQSGFuZG92ZXJzUmVxdWVzdBINCgVlcG9jaBgBIAEoBCJAChFIYW5kb3ZlcnNSZXNwb25zZRIrCgloYW5kb3ZlcnMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZSJoCg1TdWJtaXRSZXF1ZXN0EiAKBWl0ZW1zGAEgAygLMhEuY2FsbHRyZWUudjEuSXRlbRINCgVlcG9jaBgCIAEoBBIVCg11bnRpbF9hcHBsaWVkGAMgASgIEg8KB3dhaXRfbXMYBCABKA0iUAoESXRlbRILCgN0YWcYASABKAQSDgoEY2FsbBgCIAEoDEgAEg8KBXF1ZXJ5GAMgASgMSAASEAoGZGVjcmVlGAQgASgMSABCCAoGc2lnbmVkImgKBlVwZGF0ZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSJgoIZGVjbGluZXMYAiADKAsyFC5jYWxsdHJlZS52MS5EZWNsaW5lEg4KBmxlYWRlchgDIAEoBSKJAQoHRXhjZXJwdBIrCgloYW5kb3ZlcnMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgCIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiIKBnByb29mcxgDIAMoCzISLmNhbGx0cmVlLnYxLlByb29mIkwKB0RlY2xpbmUSCwoDdGFnGAEgASgEEgwKBGNvZGUYAiABKAkSDgoGcmVhc29uGAMgASgJEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNInEKBlBlcm1pdBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBnNpZ25lchgEIAEoCRIOCgZtZXRob2QYBSABKAkSEgoKZXhwaXJlc19tcxgGIAEoAyJJCgxTaWduZWRQZXJtaXQSDgoGcGVybWl0GAEgASgMEikKCXNpZ25hdHVyZRgCIAEoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSKSAQoOSGlzdG9yeVJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EiMKBGZyb20YAiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhINCgVlcG9jaBgDIAEoBBIPCgd3YWl0X21zGAQgASgNEhAKCGV2ZXJ5b25lGAUgASgIIikKCFBvc2l0aW9uEg4KBmhlaWdodBgBIAEoBBINCgVpbmRleBgCIAEoDSJuCg9IaXN0b3J5UmVzcG9uc2USJgoIZXhjZXJwdHMYASADKAsyFC5jYWxsdHJlZS52MS5FeGNlcnB0EiMKBG5leHQYAiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhIOCgZvbGRlc3QYAyABKAQiOwoOSW5zcGVjdFJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0IlQKDEhvbGRzUmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQSCwoDa2V5GAIgASgJEgwKBHJvb3QYAyABKAkiNwoNSG9sZHNSZXNwb25zZRImCgVob2xkcxgBIAMoCzIXLmNhbGx0cmVlLnYxLkhvbGREZXRhaWwiOgoNRXhwb3J0UmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQiOgoORXhwb3J0UmVzcG9uc2USKAoHZW50cmllcxgBIAMoCzIXLmNhbGx0cmVlLnYxLlN0YXRlRW50cnkiJwoKU3RhdGVFbnRyeRILCgNrZXkYASABKAkSDAoEanNvbhgCIAEoDDK0BAoQVmFsaWRhdG9yU2VydmljZRJGCgZIZWFsdGgSGi5jYWxsdHJlZS52MS5IZWFsdGhSZXF1ZXN0GhsuY2FsbHRyZWUudjEuSGVhbHRoUmVzcG9uc2UiA5ACARJPCglIYW5kb3ZlcnMSHS5jYWxsdHJlZS52MS5IYW5kb3ZlcnNSZXF1ZXN0Gh4uY2FsbHRyZWUudjEuSGFuZG92ZXJzUmVzcG9uc2UiA5ACARI5CgZTdWJtaXQSGi5jYWxsdHJlZS52MS5TdWJtaXRSZXF1ZXN0GhMuY2FsbHRyZWUudjEuVXBkYXRlEj4KB1Nlc3Npb24SGi5jYWxsdHJlZS52MS5TdWJtaXRSZXF1ZXN0GhMuY2FsbHRyZWUudjEuVXBkYXRlKAEwARJECgdIaXN0b3J5EhsuY2FsbHRyZWUudjEuSGlzdG9yeVJlcXVlc3QaHC5jYWxsdHJlZS52MS5IaXN0b3J5UmVzcG9uc2USPwoHSW5zcGVjdBIbLmNhbGx0cmVlLnYxLkluc3BlY3RSZXF1ZXN0GhcuY2FsbHRyZWUudjEuSW5zcGVjdGlvbhJACgVIb2xkcxIZLmNhbGx0cmVlLnYxLkhvbGRzUmVxdWVzdBoaLmNhbGx0cmVlLnYxLkhvbGRzUmVzcG9uc2UwARJDCgZFeHBvcnQSGi5jYWxsdHJlZS52MS5FeHBvcnRSZXF1ZXN0GhsuY2FsbHRyZWUudjEuRXhwb3J0UmVzcG9uc2UwAUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_block, file_calltree_v1_consortium, file_calltree_v1_inspect]);
 
 /**
  * @generated from message calltree.v1.HealthRequest
  */
-export type HealthRequest = Message<"calltree.v1.HealthRequest"> & {};
+export type HealthRequest = Message<"calltree.v1.HealthRequest"> & {
+};
 
 /**
  * Describes the message calltree.v1.HealthRequest.
  * Use `create(HealthRequestSchema)` to create a new message.
  */
-export const HealthRequestSchema: GenMessage<HealthRequest> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 0);
+export const HealthRequestSchema: GenMessage<HealthRequest> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 0);
 
 /**
  * HealthResponse is one validator's own word.
@@ -85,7 +83,8 @@ export type HealthResponse = Message<"calltree.v1.HealthResponse"> & {
  * Describes the message calltree.v1.HealthResponse.
  * Use `create(HealthResponseSchema)` to create a new message.
  */
-export const HealthResponseSchema: GenMessage<HealthResponse> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 1);
+export const HealthResponseSchema: GenMessage<HealthResponse> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 1);
 
 /**
  * @generated from message calltree.v1.HandoversRequest
@@ -103,7 +102,8 @@ export type HandoversRequest = Message<"calltree.v1.HandoversRequest"> & {
  * Describes the message calltree.v1.HandoversRequest.
  * Use `create(HandoversRequestSchema)` to create a new message.
  */
-export const HandoversRequestSchema: GenMessage<HandoversRequest> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 2);
+export const HandoversRequestSchema: GenMessage<HandoversRequest> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 2);
 
 /**
  * @generated from message calltree.v1.HandoversResponse
@@ -121,7 +121,8 @@ export type HandoversResponse = Message<"calltree.v1.HandoversResponse"> & {
  * Describes the message calltree.v1.HandoversResponse.
  * Use `create(HandoversResponseSchema)` to create a new message.
  */
-export const HandoversResponseSchema: GenMessage<HandoversResponse> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 3);
+export const HandoversResponseSchema: GenMessage<HandoversResponse> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 3);
 
 /**
  * @generated from message calltree.v1.SubmitRequest
@@ -158,7 +159,8 @@ export type SubmitRequest = Message<"calltree.v1.SubmitRequest"> & {
  * Describes the message calltree.v1.SubmitRequest.
  * Use `create(SubmitRequestSchema)` to create a new message.
  */
-export const SubmitRequestSchema: GenMessage<SubmitRequest> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 4);
+export const SubmitRequestSchema: GenMessage<SubmitRequest> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 4);
 
 /**
  * Item is one signed request. Sending it again, to any validator, is always safe.
@@ -176,38 +178,35 @@ export type Item = Message<"calltree.v1.Item"> & {
   /**
    * @generated from oneof calltree.v1.Item.signed
    */
-  signed:
-    | {
-        /**
-         * An encoded SignedCall, SignedQuery or Decree.
-         *
-         * @generated from field: bytes call = 2;
-         */
-        value: Uint8Array;
-        case: "call";
-      }
-    | {
-        /**
-         * @generated from field: bytes query = 3;
-         */
-        value: Uint8Array;
-        case: "query";
-      }
-    | {
-        /**
-         * @generated from field: bytes decree = 4;
-         */
-        value: Uint8Array;
-        case: "decree";
-      }
-    | { case: undefined; value?: undefined };
+  signed: {
+    /**
+     * An encoded SignedCall, SignedQuery or Decree.
+     *
+     * @generated from field: bytes call = 2;
+     */
+    value: Uint8Array;
+    case: "call";
+  } | {
+    /**
+     * @generated from field: bytes query = 3;
+     */
+    value: Uint8Array;
+    case: "query";
+  } | {
+    /**
+     * @generated from field: bytes decree = 4;
+     */
+    value: Uint8Array;
+    case: "decree";
+  } | { case: undefined; value?: undefined };
 };
 
 /**
  * Describes the message calltree.v1.Item.
  * Use `create(ItemSchema)` to create a new message.
  */
-export const ItemSchema: GenMessage<Item> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 5);
+export const ItemSchema: GenMessage<Item> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 5);
 
 /**
  * @generated from message calltree.v1.Update
@@ -235,7 +234,8 @@ export type Update = Message<"calltree.v1.Update"> & {
  * Describes the message calltree.v1.Update.
  * Use `create(UpdateSchema)` to create a new message.
  */
-export const UpdateSchema: GenMessage<Update> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 6);
+export const UpdateSchema: GenMessage<Update> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 6);
 
 /**
  * Excerpt is some leaves of one block, with all that is needed to trust them.
@@ -265,7 +265,8 @@ export type Excerpt = Message<"calltree.v1.Excerpt"> & {
  * Describes the message calltree.v1.Excerpt.
  * Use `create(ExcerptSchema)` to create a new message.
  */
-export const ExcerptSchema: GenMessage<Excerpt> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 7);
+export const ExcerptSchema: GenMessage<Excerpt> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 7);
 
 /**
  * Decline says that this validator did not take an item. It is not certified, and so is not an outcome.
@@ -302,7 +303,8 @@ export type Decline = Message<"calltree.v1.Decline"> & {
  * Describes the message calltree.v1.Decline.
  * Use `create(DeclineSchema)` to create a new message.
  */
-export const DeclineSchema: GenMessage<Decline> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 8);
+export const DeclineSchema: GenMessage<Decline> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 8);
 
 /**
  * Permit shows who is asking, for the methods that are not ordered.
@@ -351,7 +353,8 @@ export type Permit = Message<"calltree.v1.Permit"> & {
  * Describes the message calltree.v1.Permit.
  * Use `create(PermitSchema)` to create a new message.
  */
-export const PermitSchema: GenMessage<Permit> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 9);
+export const PermitSchema: GenMessage<Permit> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 9);
 
 /**
  * @generated from message calltree.v1.SignedPermit
@@ -372,7 +375,8 @@ export type SignedPermit = Message<"calltree.v1.SignedPermit"> & {
  * Describes the message calltree.v1.SignedPermit.
  * Use `create(SignedPermitSchema)` to create a new message.
  */
-export const SignedPermitSchema: GenMessage<SignedPermit> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 10);
+export const SignedPermitSchema: GenMessage<SignedPermit> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 10);
 
 /**
  * @generated from message calltree.v1.HistoryRequest
@@ -414,7 +418,8 @@ export type HistoryRequest = Message<"calltree.v1.HistoryRequest"> & {
  * Describes the message calltree.v1.HistoryRequest.
  * Use `create(HistoryRequestSchema)` to create a new message.
  */
-export const HistoryRequestSchema: GenMessage<HistoryRequest> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 11);
+export const HistoryRequestSchema: GenMessage<HistoryRequest> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 11);
 
 /**
  * Position is a leaf's place in its ledger, which is the same on every validator.
@@ -437,7 +442,8 @@ export type Position = Message<"calltree.v1.Position"> & {
  * Describes the message calltree.v1.Position.
  * Use `create(PositionSchema)` to create a new message.
  */
-export const PositionSchema: GenMessage<Position> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 12);
+export const PositionSchema: GenMessage<Position> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 12);
 
 /**
  * @generated from message calltree.v1.HistoryResponse
@@ -467,7 +473,8 @@ export type HistoryResponse = Message<"calltree.v1.HistoryResponse"> & {
  * Describes the message calltree.v1.HistoryResponse.
  * Use `create(HistoryResponseSchema)` to create a new message.
  */
-export const HistoryResponseSchema: GenMessage<HistoryResponse> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 13);
+export const HistoryResponseSchema: GenMessage<HistoryResponse> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 13);
 
 /**
  * @generated from message calltree.v1.InspectRequest
@@ -483,7 +490,8 @@ export type InspectRequest = Message<"calltree.v1.InspectRequest"> & {
  * Describes the message calltree.v1.InspectRequest.
  * Use `create(InspectRequestSchema)` to create a new message.
  */
-export const InspectRequestSchema: GenMessage<InspectRequest> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 14);
+export const InspectRequestSchema: GenMessage<InspectRequest> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 14);
 
 /**
  * @generated from message calltree.v1.HoldsRequest
@@ -513,9 +521,12 @@ export type HoldsRequest = Message<"calltree.v1.HoldsRequest"> & {
  * Describes the message calltree.v1.HoldsRequest.
  * Use `create(HoldsRequestSchema)` to create a new message.
  */
-export const HoldsRequestSchema: GenMessage<HoldsRequest> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 15);
+export const HoldsRequestSchema: GenMessage<HoldsRequest> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 15);
 
 /**
+ * HoldsResponse is the next part of a list that is as of one height.
+ *
  * @generated from message calltree.v1.HoldsResponse
  */
 export type HoldsResponse = Message<"calltree.v1.HoldsResponse"> & {
@@ -523,20 +534,14 @@ export type HoldsResponse = Message<"calltree.v1.HoldsResponse"> & {
    * @generated from field: repeated calltree.v1.HoldDetail holds = 1;
    */
   holds: HoldDetail[];
-
-  /**
-   * How many more there are than one reply carries.
-   *
-   * @generated from field: uint32 omitted = 2;
-   */
-  omitted: number;
 };
 
 /**
  * Describes the message calltree.v1.HoldsResponse.
  * Use `create(HoldsResponseSchema)` to create a new message.
  */
-export const HoldsResponseSchema: GenMessage<HoldsResponse> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 16);
+export const HoldsResponseSchema: GenMessage<HoldsResponse> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 16);
 
 /**
  * @generated from message calltree.v1.ExportRequest
@@ -552,7 +557,8 @@ export type ExportRequest = Message<"calltree.v1.ExportRequest"> & {
  * Describes the message calltree.v1.ExportRequest.
  * Use `create(ExportRequestSchema)` to create a new message.
  */
-export const ExportRequestSchema: GenMessage<ExportRequest> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 17);
+export const ExportRequestSchema: GenMessage<ExportRequest> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 17);
 
 /**
  * ExportResponse is the next committed keys, in order, as of one height.
@@ -570,7 +576,8 @@ export type ExportResponse = Message<"calltree.v1.ExportResponse"> & {
  * Describes the message calltree.v1.ExportResponse.
  * Use `create(ExportResponseSchema)` to create a new message.
  */
-export const ExportResponseSchema: GenMessage<ExportResponse> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 18);
+export const ExportResponseSchema: GenMessage<ExportResponse> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 18);
 
 /**
  * @generated from message calltree.v1.StateEntry
@@ -593,7 +600,8 @@ export type StateEntry = Message<"calltree.v1.StateEntry"> & {
  * Describes the message calltree.v1.StateEntry.
  * Use `create(StateEntrySchema)` to create a new message.
  */
-export const StateEntrySchema: GenMessage<StateEntry> = /*@__PURE__*/ messageDesc(file_calltree_v1_api, 19);
+export const StateEntrySchema: GenMessage<StateEntry> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 19);
 
 /**
  * @generated from service calltree.v1.ValidatorService
@@ -608,7 +616,7 @@ export const ValidatorService: GenService<{
     methodKind: "unary";
     input: typeof HealthRequestSchema;
     output: typeof HealthResponseSchema;
-  };
+  },
   /**
    * @generated from rpc calltree.v1.ValidatorService.Handovers
    */
@@ -616,7 +624,7 @@ export const ValidatorService: GenService<{
     methodKind: "unary";
     input: typeof HandoversRequestSchema;
     output: typeof HandoversResponseSchema;
-  };
+  },
   /**
    * Submit sends a batch, and waits for the certified leaves that answer it.
    *
@@ -626,7 +634,7 @@ export const ValidatorService: GenService<{
     methodKind: "unary";
     input: typeof SubmitRequestSchema;
     output: typeof UpdateSchema;
-  };
+  },
   /**
    * Session is Submit without end. It replies to the first request at once, and at least every 100 ms while it owes
    * an answer. It follows every commit until it is applied.
@@ -637,7 +645,7 @@ export const ValidatorService: GenService<{
     methodKind: "bidi_streaming";
     input: typeof SubmitRequestSchema;
     output: typeof UpdateSchema;
-  };
+  },
   /**
    * History waits for, and returns, the outcomes and events of the calls that the signer signed.
    *
@@ -647,7 +655,7 @@ export const ValidatorService: GenService<{
     methodKind: "unary";
     input: typeof HistoryRequestSchema;
     output: typeof HistoryResponseSchema;
-  };
+  },
   /**
    * Inspect is for members and validators.
    *
@@ -657,17 +665,17 @@ export const ValidatorService: GenService<{
     methodKind: "unary";
     input: typeof InspectRequestSchema;
     output: typeof InspectionSchema;
-  };
+  },
   /**
    * Holds and Export are for auditors and validators.
    *
    * @generated from rpc calltree.v1.ValidatorService.Holds
    */
   holds: {
-    methodKind: "unary";
+    methodKind: "server_streaming";
     input: typeof HoldsRequestSchema;
     output: typeof HoldsResponseSchema;
-  };
+  },
   /**
    * @generated from rpc calltree.v1.ValidatorService.Export
    */
@@ -675,5 +683,7 @@ export const ValidatorService: GenService<{
     methodKind: "server_streaming";
     input: typeof ExportRequestSchema;
     output: typeof ExportResponseSchema;
-  };
-}> = /*@__PURE__*/ serviceDesc(file_calltree_v1_api, 0);
+  },
+}> = /*@__PURE__*/
+  serviceDesc(file_calltree_v1_api, 0);
+

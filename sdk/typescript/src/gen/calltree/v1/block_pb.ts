@@ -15,12 +15,8 @@ import type { Message } from "@bufbuild/protobuf";
 /**
  * Describes the file calltree/v1/block.proto.
  */
-export const file_calltree_v1_block: GenFile =
-  /*@__PURE__*/
-  fileDesc(
-    "ChdjYWxsdHJlZS92MS9ibG9jay5wcm90bxILY2FsbHRyZWUudjEiygEKB1BheWxvYWQSDwoHdmVyc2lvbhgBIAEoDRImCghyZWFkaW5ncxgCIAMoCzIULmNhbGx0cmVlLnYxLlJlYWRpbmcSKgoIaGFuZG92ZXIYAyABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIpCgpkZWxpdmVyaWVzGAQgAygLMhUuY2FsbHRyZWUudjEuRGVsaXZlcnkSDQoFY2FsbHMYBSADKAwSDwoHcXVlcmllcxgGIAMoDBIPCgdkZWNyZWVzGAcgAygMIkUKB1JlYWRpbmcSDwoHdGltZV9tcxgBIAEoAxIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUivwEKBkhlYWRlchIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg0KBWVwb2NoGAQgASgEEg4KBmhlaWdodBgFIAEoBBIPCgd0aW1lX21zGAYgASgDEhQKDHN0YXRlX2RpZ2VzdBgHIAEoDBIRCglsZWFmX3Jvb3QYCCABKAwSJwoEbmV4dBgJIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldCJBCgtDZXJ0aWZpY2F0ZRIOCgZoZWFkZXIYASABKAwSDwoHc2lnbmVycxgCIAEoDRIRCglzaWduYXR1cmUYAyABKAwi4QEKBExlYWYSJwoHb3V0Y29tZRgBIAEoCzIULmNhbGx0cmVlLnYxLk91dGNvbWVIABInCgdhcHBsaWVkGAIgASgLMhQuY2FsbHRyZWUudjEuQXBwbGllZEgAEiMKBWV2ZW50GAMgASgLMhIuY2FsbHRyZWUudjEuRXZlbnRIABIlCgZhbnN3ZXIYBCABKAsyEy5jYWxsdHJlZS52MS5BbnN3ZXJIABIuCgtzdHJlYW1faGVhZBgFIAEoCzIXLmNhbGx0cmVlLnYxLlN0cmVhbUhlYWRIAEILCglzdGF0ZW1lbnQiQAoFUHJvb2YSDAoEbGVhZhgBIAEoDBIMCgRzYWx0GAIgASgMEg0KBWluZGV4GAMgASgNEgwKBHBhdGgYBCABKAwiQgoKU3RyZWFtSGVhZBITCgtkZXN0aW5hdGlvbhgBIAEoCRIQCghzZXF1ZW5jZRgCIAEoBBINCgVjaGFpbhgDIAEoDCK3AQoIRGVsaXZlcnkSKwoJaGFuZG92ZXJzGAEgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSLQoLY2VydGlmaWNhdGUYAiABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIgCgRoZWFkGAMgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YSDQoFZmlyc3QYBCABKAQSDwoHYmF0Y2hlcxgFIAMoDBINCgVsYXRlchgGIAMoDEIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw",
-    [file_calltree_v1_call, file_calltree_v1_consortium],
-  );
+export const file_calltree_v1_block: GenFile = /*@__PURE__*/
+  fileDesc("ChdjYWxsdHJlZS92MS9ibG9jay5wcm90bxILY2FsbHRyZWUudjEiygEKB1BheWxvYWQSDwoHdmVyc2lvbhgBIAEoDRImCghyZWFkaW5ncxgCIAMoCzIULmNhbGx0cmVlLnYxLlJlYWRpbmcSKgoIaGFuZG92ZXIYAyABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIpCgpkZWxpdmVyaWVzGAQgAygLMhUuY2FsbHRyZWUudjEuRGVsaXZlcnkSDQoFY2FsbHMYBSADKAwSDwoHcXVlcmllcxgGIAMoDBIPCgdkZWNyZWVzGAcgAygMIkUKB1JlYWRpbmcSDwoHdGltZV9tcxgBIAEoAxIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUivwEKBkhlYWRlchIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg0KBWVwb2NoGAQgASgEEg4KBmhlaWdodBgFIAEoBBIPCgd0aW1lX21zGAYgASgDEhQKDHN0YXRlX2RpZ2VzdBgHIAEoDBIRCglsZWFmX3Jvb3QYCCABKAwSJwoEbmV4dBgJIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldCJBCgtDZXJ0aWZpY2F0ZRIOCgZoZWFkZXIYASABKAwSDwoHc2lnbmVycxgCIAEoDRIRCglzaWduYXR1cmUYAyABKAwi4QEKBExlYWYSJwoHb3V0Y29tZRgBIAEoCzIULmNhbGx0cmVlLnYxLk91dGNvbWVIABInCgdhcHBsaWVkGAIgASgLMhQuY2FsbHRyZWUudjEuQXBwbGllZEgAEiMKBWV2ZW50GAMgASgLMhIuY2FsbHRyZWUudjEuRXZlbnRIABIlCgZhbnN3ZXIYBCABKAsyEy5jYWxsdHJlZS52MS5BbnN3ZXJIABIuCgtzdHJlYW1faGVhZBgFIAEoCzIXLmNhbGx0cmVlLnYxLlN0cmVhbUhlYWRIAEILCglzdGF0ZW1lbnQiQAoFUHJvb2YSDAoEbGVhZhgBIAEoDBIMCgRzYWx0GAIgASgMEg0KBWluZGV4GAMgASgNEgwKBHBhdGgYBCABKAwiQgoKU3RyZWFtSGVhZBITCgtkZXN0aW5hdGlvbhgBIAEoCRIQCghzZXF1ZW5jZRgCIAEoBBINCgVjaGFpbhgDIAEoDCK3AQoIRGVsaXZlcnkSKwoJaGFuZG92ZXJzGAEgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSLQoLY2VydGlmaWNhdGUYAiABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIgCgRoZWFkGAMgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YSDQoFZmlyc3QYBCABKAQSDwoHYmF0Y2hlcxgFIAMoDBINCgVsYXRlchgGIAMoDEIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_call, file_calltree_v1_consortium]);
 
 /**
  * Payload is what an ordering engine orders. Anything in it that does not check out is passed over when it is executed.
@@ -72,7 +68,8 @@ export type Payload = Message<"calltree.v1.Payload"> & {
  * Describes the message calltree.v1.Payload.
  * Use `create(PayloadSchema)` to create a new message.
  */
-export const PayloadSchema: GenMessage<Payload> = /*@__PURE__*/ messageDesc(file_calltree_v1_block, 0);
+export const PayloadSchema: GenMessage<Payload> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_block, 0);
 
 /**
  * Reading is a validator's signed clock. One from an approved newcomer says that it has caught up.
@@ -95,7 +92,8 @@ export type Reading = Message<"calltree.v1.Reading"> & {
  * Describes the message calltree.v1.Reading.
  * Use `create(ReadingSchema)` to create a new message.
  */
-export const ReadingSchema: GenMessage<Reading> = /*@__PURE__*/ messageDesc(file_calltree_v1_block, 1);
+export const ReadingSchema: GenMessage<Reading> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_block, 1);
 
 /**
  * Header is what validators sign after executing a block.
@@ -159,7 +157,8 @@ export type Header = Message<"calltree.v1.Header"> & {
  * Describes the message calltree.v1.Header.
  * Use `create(HeaderSchema)` to create a new message.
  */
-export const HeaderSchema: GenMessage<Header> = /*@__PURE__*/ messageDesc(file_calltree_v1_block, 2);
+export const HeaderSchema: GenMessage<Header> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_block, 2);
 
 /**
  * Certificate is a header that a quorum of its epoch's validators signed.
@@ -191,7 +190,8 @@ export type Certificate = Message<"calltree.v1.Certificate"> & {
  * Describes the message calltree.v1.Certificate.
  * Use `create(CertificateSchema)` to create a new message.
  */
-export const CertificateSchema: GenMessage<Certificate> = /*@__PURE__*/ messageDesc(file_calltree_v1_block, 3);
+export const CertificateSchema: GenMessage<Certificate> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_block, 3);
 
 /**
  * Leaf is one certified statement of a block.
@@ -202,50 +202,45 @@ export type Leaf = Message<"calltree.v1.Leaf"> & {
   /**
    * @generated from oneof calltree.v1.Leaf.statement
    */
-  statement:
-    | {
-        /**
-         * @generated from field: calltree.v1.Outcome outcome = 1;
-         */
-        value: Outcome;
-        case: "outcome";
-      }
-    | {
-        /**
-         * @generated from field: calltree.v1.Applied applied = 2;
-         */
-        value: Applied;
-        case: "applied";
-      }
-    | {
-        /**
-         * @generated from field: calltree.v1.Event event = 3;
-         */
-        value: Event;
-        case: "event";
-      }
-    | {
-        /**
-         * @generated from field: calltree.v1.Answer answer = 4;
-         */
-        value: Answer;
-        case: "answer";
-      }
-    | {
-        /**
-         * @generated from field: calltree.v1.StreamHead stream_head = 5;
-         */
-        value: StreamHead;
-        case: "streamHead";
-      }
-    | { case: undefined; value?: undefined };
+  statement: {
+    /**
+     * @generated from field: calltree.v1.Outcome outcome = 1;
+     */
+    value: Outcome;
+    case: "outcome";
+  } | {
+    /**
+     * @generated from field: calltree.v1.Applied applied = 2;
+     */
+    value: Applied;
+    case: "applied";
+  } | {
+    /**
+     * @generated from field: calltree.v1.Event event = 3;
+     */
+    value: Event;
+    case: "event";
+  } | {
+    /**
+     * @generated from field: calltree.v1.Answer answer = 4;
+     */
+    value: Answer;
+    case: "answer";
+  } | {
+    /**
+     * @generated from field: calltree.v1.StreamHead stream_head = 5;
+     */
+    value: StreamHead;
+    case: "streamHead";
+  } | { case: undefined; value?: undefined };
 };
 
 /**
  * Describes the message calltree.v1.Leaf.
  * Use `create(LeafSchema)` to create a new message.
  */
-export const LeafSchema: GenMessage<Leaf> = /*@__PURE__*/ messageDesc(file_calltree_v1_block, 4);
+export const LeafSchema: GenMessage<Leaf> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_block, 4);
 
 /**
  * Proof places a leaf under a header's Merkle root.
@@ -280,7 +275,8 @@ export type Proof = Message<"calltree.v1.Proof"> & {
  * Describes the message calltree.v1.Proof.
  * Use `create(ProofSchema)` to create a new message.
  */
-export const ProofSchema: GenMessage<Proof> = /*@__PURE__*/ messageDesc(file_calltree_v1_block, 5);
+export const ProofSchema: GenMessage<Proof> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_block, 5);
 
 /**
  * StreamHead is the newest batch of one outgoing stream.
@@ -310,7 +306,8 @@ export type StreamHead = Message<"calltree.v1.StreamHead"> & {
  * Describes the message calltree.v1.StreamHead.
  * Use `create(StreamHeadSchema)` to create a new message.
  */
-export const StreamHeadSchema: GenMessage<StreamHead> = /*@__PURE__*/ messageDesc(file_calltree_v1_block, 6);
+export const StreamHeadSchema: GenMessage<StreamHead> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_block, 6);
 
 /**
  * Delivery is a run of one stream's batches, with the proof that the source ledger sent them.
@@ -361,4 +358,6 @@ export type Delivery = Message<"calltree.v1.Delivery"> & {
  * Describes the message calltree.v1.Delivery.
  * Use `create(DeliverySchema)` to create a new message.
  */
-export const DeliverySchema: GenMessage<Delivery> = /*@__PURE__*/ messageDesc(file_calltree_v1_block, 7);
+export const DeliverySchema: GenMessage<Delivery> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_block, 7);
+

@@ -13,12 +13,8 @@ import type { Message } from "@bufbuild/protobuf";
 /**
  * Describes the file calltree/v1/call.proto.
  */
-export const file_calltree_v1_call: GenFile =
-  /*@__PURE__*/
-  fileDesc(
-    "ChZjYWxsdHJlZS92MS9jYWxsLnByb3RvEgtjYWxsdHJlZS52MSKgAQoEQ2FsbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbWV0aG9kGAMgASgJEgwKBGFyZ3MYBCABKAwSDwoHc2lnbmVycxgFIAMoCRIKCgJpZBgGIAEoCRISCgpleHBpcmVzX21zGAcgASgDEhMKC2RlYWRsaW5lX21zGAggASgNEg8KB2RyeV9ydW4YCSABKAgiVwoKU2lnbmVkQ2FsbBIMCgRjYWxsGAEgASgMEg8KB2F0dGVtcHQYAiABKA0SKgoKc2lnbmF0dXJlcxgDIAMoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSKiAQoFUXVlcnkSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZzaWduZXIYBCABKAkSDQoFbm9uY2UYBSABKAwSEgoKZXhwaXJlc19tcxgGIAEoAxIMCgRrZXlzGAcgAygJEiMKBWNhbGxzGAggAygLMhQuY2FsbHRyZWUudjEuQ2FsbFJlZiJHCgtTaWduZWRRdWVyeRINCgVxdWVyeRgBIAEoDBIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUiKAoHQ2FsbFJlZhIRCglzdWJtaXR0ZXIYASABKAkSCgoCaWQYAiABKAkimQIKB091dGNvbWUSDwoHc2lnbmVycxgBIAMoCRIKCgJpZBgCIAEoCRIOCgZpbnRlbnQYAyABKAwSDgoGbWV0aG9kGAQgASgJEg8KB2F0dGVtcHQYBSABKA0SIwoGc3RhdHVzGAYgASgOMhMuY2FsbHRyZWUudjEuU3RhdHVzEg4KBnJlc3VsdBgHIAEoDBIhCgVmYXVsdBgIIAEoCzISLmNhbGx0cmVlLnYxLkZhdWx0EhIKCnN0YXJ0ZWRfbXMYCSABKAMSEgoKZGVjaWRlZF9tcxgKIAEoAxIOCgZoZWlnaHQYCyABKAQSDQoFdHJhY2UYDCABKAwSDwoHYXBwbGllZBgNIAEoCBIQCghyZXBlYXRlZBgOIAEoCCJrCgVGYXVsdBIMCgRjb2RlGAEgASgJEg4KBmxlZGdlchgCIAEoCRIOCgZtZXRob2QYAyABKAkSDgoGcmVhc29uGAQgASgJEhYKDnJldHJ5X2FmdGVyX21zGAUgASgDEgwKBHBhdGgYBiABKAwiKQoFVHJhY2USIAoFc3BhbnMYASADKAsyES5jYWxsdHJlZS52MS5TcGFuIpsBCgRTcGFuEgwKBHBhdGgYASABKAwSDgoGbWV0aG9kGAIgASgJEhIKCnN0YXJ0ZWRfbXMYAyABKBESFQoIZW5kZWRfbXMYBCABKBFIAIgBARInCgVob2xkcxgFIAMoCzIYLmNhbGx0cmVlLnYxLlBsYW5uZWRIb2xkEhQKDGhpZGRlbl9ob2xkcxgGIAEoDUILCglfZW5kZWRfbXMiOAoLUGxhbm5lZEhvbGQSCwoDa2V5GAEgASgJEgwKBG1vZGUYAiABKAkSDgoGYW1vdW50GAMgASgSIigKB0FwcGxpZWQSEQoJc3VibWl0dGVyGAEgASgJEgoKAmlkGAIgASgJImAKBUV2ZW50EgwKBHJvb3QYASABKAkSDwoHc2lnbmVycxgCIAMoCRIKCgJpZBgDIAEoCRIQCghjb250cmFjdBgEIAEoCRIMCgRuYW1lGAUgASgJEgwKBGRhdGEYBiABKAwihwEKBkFuc3dlchIOCgZkaWdlc3QYASABKAwSIQoFZmF1bHQYAiABKAsyEi5jYWxsdHJlZS52MS5GYXVsdBIiCgZ2YWx1ZXMYAyADKAsyEi5jYWxsdHJlZS52MS5WYWx1ZRImCghvdXRjb21lcxgEIAMoCzIULmNhbGx0cmVlLnYxLk91dGNvbWUiOAoFVmFsdWUSDAoEanNvbhgBIAEoDBIhCgVmYXVsdBgCIAEoCzISLmNhbGx0cmVlLnYxLkZhdWx0KrEBCgZTdGF0dXMSFgoSU1RBVFVTX1VOU1BFQ0lGSUVEEAASFAoQU1RBVFVTX0NPTU1JVFRFRBABEhMKD1NUQVRVU19SRUpFQ1RFRBACEhIKDlNUQVRVU19SRUZVU0VEEAMSFAoQU1RBVFVTX1JFSEVBUlNFRBAEEhIKDlNUQVRVU19UT09fT0xEEAUSEgoOU1RBVFVTX1JVTk5JTkcQBhISCg5TVEFUVVNfVU5LTk9XThAHQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z",
-    [file_calltree_v1_consortium],
-  );
+export const file_calltree_v1_call: GenFile = /*@__PURE__*/
+  fileDesc("ChZjYWxsdHJlZS92MS9jYWxsLnByb3RvEgtjYWxsdHJlZS52MSKgAQoEQ2FsbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbWV0aG9kGAMgASgJEgwKBGFyZ3MYBCABKAwSDwoHc2lnbmVycxgFIAMoCRIKCgJpZBgGIAEoCRISCgpleHBpcmVzX21zGAcgASgDEhMKC2RlYWRsaW5lX21zGAggASgNEg8KB2RyeV9ydW4YCSABKAgiVwoKU2lnbmVkQ2FsbBIMCgRjYWxsGAEgASgMEg8KB2F0dGVtcHQYAiABKA0SKgoKc2lnbmF0dXJlcxgDIAMoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSKiAQoFUXVlcnkSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZzaWduZXIYBCABKAkSDQoFbm9uY2UYBSABKAwSEgoKZXhwaXJlc19tcxgGIAEoAxIMCgRrZXlzGAcgAygJEiMKBWNhbGxzGAggAygLMhQuY2FsbHRyZWUudjEuQ2FsbFJlZiJHCgtTaWduZWRRdWVyeRINCgVxdWVyeRgBIAEoDBIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUiKAoHQ2FsbFJlZhIRCglzdWJtaXR0ZXIYASABKAkSCgoCaWQYAiABKAkimQIKB091dGNvbWUSDwoHc2lnbmVycxgBIAMoCRIKCgJpZBgCIAEoCRIOCgZpbnRlbnQYAyABKAwSDgoGbWV0aG9kGAQgASgJEg8KB2F0dGVtcHQYBSABKA0SIwoGc3RhdHVzGAYgASgOMhMuY2FsbHRyZWUudjEuU3RhdHVzEg4KBnJlc3VsdBgHIAEoDBIhCgVmYXVsdBgIIAEoCzISLmNhbGx0cmVlLnYxLkZhdWx0EhIKCnN0YXJ0ZWRfbXMYCSABKAMSEgoKZGVjaWRlZF9tcxgKIAEoAxIOCgZoZWlnaHQYCyABKAQSDQoFdHJhY2UYDCABKAwSDwoHYXBwbGllZBgNIAEoCBIQCghyZXBlYXRlZBgOIAEoCCJrCgVGYXVsdBIMCgRjb2RlGAEgASgJEg4KBmxlZGdlchgCIAEoCRIOCgZtZXRob2QYAyABKAkSDgoGcmVhc29uGAQgASgJEhYKDnJldHJ5X2FmdGVyX21zGAUgASgDEgwKBHBhdGgYBiABKAwiKQoFVHJhY2USIAoFc3BhbnMYASADKAsyES5jYWxsdHJlZS52MS5TcGFuIpsBCgRTcGFuEgwKBHBhdGgYASABKAwSDgoGbWV0aG9kGAIgASgJEhIKCnN0YXJ0ZWRfbXMYAyABKBESFQoIZW5kZWRfbXMYBCABKBFIAIgBARInCgVob2xkcxgFIAMoCzIYLmNhbGx0cmVlLnYxLlBsYW5uZWRIb2xkEhQKDGhpZGRlbl9ob2xkcxgGIAEoDUILCglfZW5kZWRfbXMiOAoLUGxhbm5lZEhvbGQSCwoDa2V5GAEgASgJEgwKBG1vZGUYAiABKAkSDgoGYW1vdW50GAMgASgSIigKB0FwcGxpZWQSEQoJc3VibWl0dGVyGAEgASgJEgoKAmlkGAIgASgJImAKBUV2ZW50EgwKBHJvb3QYASABKAkSDwoHc2lnbmVycxgCIAMoCRIKCgJpZBgDIAEoCRIQCghjb250cmFjdBgEIAEoCRIMCgRuYW1lGAUgASgJEgwKBGRhdGEYBiABKAwihwEKBkFuc3dlchIOCgZkaWdlc3QYASABKAwSIQoFZmF1bHQYAiABKAsyEi5jYWxsdHJlZS52MS5GYXVsdBIiCgZ2YWx1ZXMYAyADKAsyEi5jYWxsdHJlZS52MS5WYWx1ZRImCghvdXRjb21lcxgEIAMoCzIULmNhbGx0cmVlLnYxLk91dGNvbWUiOAoFVmFsdWUSDAoEanNvbhgBIAEoDBIhCgVmYXVsdBgCIAEoCzISLmNhbGx0cmVlLnYxLkZhdWx0KrEBCgZTdGF0dXMSFgoSU1RBVFVTX1VOU1BFQ0lGSUVEEAASFAoQU1RBVFVTX0NPTU1JVFRFRBABEhMKD1NUQVRVU19SRUpFQ1RFRBACEhIKDlNUQVRVU19SRUZVU0VEEAMSFAoQU1RBVFVTX1JFSEVBUlNFRBAEEhIKDlNUQVRVU19UT09fT0xEEAUSEgoOU1RBVFVTX1JVTk5JTkcQBhISCg5TVEFUVVNfVU5LTk9XThAHQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_consortium]);
 
 /**
  * Call is what the parties to a deal agree on. Times are Unix milliseconds.
@@ -88,7 +84,8 @@ export type Call = Message<"calltree.v1.Call"> & {
  * Describes the message calltree.v1.Call.
  * Use `create(CallSchema)` to create a new message.
  */
-export const CallSchema: GenMessage<Call> = /*@__PURE__*/ messageDesc(file_calltree_v1_call, 0);
+export const CallSchema: GenMessage<Call> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_call, 0);
 
 /**
  * SignedCall is one attempt of a call. There is one signature for each signer, in the same order. The submitter signs
@@ -119,7 +116,8 @@ export type SignedCall = Message<"calltree.v1.SignedCall"> & {
  * Describes the message calltree.v1.SignedCall.
  * Use `create(SignedCallSchema)` to create a new message.
  */
-export const SignedCallSchema: GenMessage<SignedCall> = /*@__PURE__*/ messageDesc(file_calltree_v1_call, 1);
+export const SignedCallSchema: GenMessage<SignedCall> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_call, 1);
 
 /**
  * Query asks a ledger for committed values, or for what became of calls.
@@ -176,7 +174,8 @@ export type Query = Message<"calltree.v1.Query"> & {
  * Describes the message calltree.v1.Query.
  * Use `create(QuerySchema)` to create a new message.
  */
-export const QuerySchema: GenMessage<Query> = /*@__PURE__*/ messageDesc(file_calltree_v1_call, 2);
+export const QuerySchema: GenMessage<Query> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_call, 2);
 
 /**
  * @generated from message calltree.v1.SignedQuery
@@ -197,7 +196,8 @@ export type SignedQuery = Message<"calltree.v1.SignedQuery"> & {
  * Describes the message calltree.v1.SignedQuery.
  * Use `create(SignedQuerySchema)` to create a new message.
  */
-export const SignedQuerySchema: GenMessage<SignedQuery> = /*@__PURE__*/ messageDesc(file_calltree_v1_call, 3);
+export const SignedQuerySchema: GenMessage<SignedQuery> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_call, 3);
 
 /**
  * CallRef names a call on its root ledger.
@@ -220,7 +220,8 @@ export type CallRef = Message<"calltree.v1.CallRef"> & {
  * Describes the message calltree.v1.CallRef.
  * Use `create(CallRefSchema)` to create a new message.
  */
-export const CallRefSchema: GenMessage<CallRef> = /*@__PURE__*/ messageDesc(file_calltree_v1_call, 4);
+export const CallRefSchema: GenMessage<CallRef> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_call, 4);
 
 /**
  * Outcome is what became of the latest attempt of an id. Sending any attempt again repeats it in a new block.
@@ -319,7 +320,8 @@ export type Outcome = Message<"calltree.v1.Outcome"> & {
  * Describes the message calltree.v1.Outcome.
  * Use `create(OutcomeSchema)` to create a new message.
  */
-export const OutcomeSchema: GenMessage<Outcome> = /*@__PURE__*/ messageDesc(file_calltree_v1_call, 5);
+export const OutcomeSchema: GenMessage<Outcome> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_call, 5);
 
 /**
  * Fault says why a tree did not commit.
@@ -368,7 +370,8 @@ export type Fault = Message<"calltree.v1.Fault"> & {
  * Describes the message calltree.v1.Fault.
  * Use `create(FaultSchema)` to create a new message.
  */
-export const FaultSchema: GenMessage<Fault> = /*@__PURE__*/ messageDesc(file_calltree_v1_call, 6);
+export const FaultSchema: GenMessage<Fault> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_call, 6);
 
 /**
  * Trace is the segments of a tree that its root heard of. A path may appear twice; the later span is the fuller one.
@@ -386,7 +389,8 @@ export type Trace = Message<"calltree.v1.Trace"> & {
  * Describes the message calltree.v1.Trace.
  * Use `create(TraceSchema)` to create a new message.
  */
-export const TraceSchema: GenMessage<Trace> = /*@__PURE__*/ messageDesc(file_calltree_v1_call, 7);
+export const TraceSchema: GenMessage<Trace> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_call, 7);
 
 /**
  * @generated from message calltree.v1.Span
@@ -435,7 +439,8 @@ export type Span = Message<"calltree.v1.Span"> & {
  * Describes the message calltree.v1.Span.
  * Use `create(SpanSchema)` to create a new message.
  */
-export const SpanSchema: GenMessage<Span> = /*@__PURE__*/ messageDesc(file_calltree_v1_call, 8);
+export const SpanSchema: GenMessage<Span> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_call, 8);
 
 /**
  * @generated from message calltree.v1.PlannedHold
@@ -463,7 +468,8 @@ export type PlannedHold = Message<"calltree.v1.PlannedHold"> & {
  * Describes the message calltree.v1.PlannedHold.
  * Use `create(PlannedHoldSchema)` to create a new message.
  */
-export const PlannedHoldSchema: GenMessage<PlannedHold> = /*@__PURE__*/ messageDesc(file_calltree_v1_call, 9);
+export const PlannedHoldSchema: GenMessage<PlannedHold> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_call, 9);
 
 /**
  * Applied says that every ledger in a committed tree has applied it.
@@ -486,7 +492,8 @@ export type Applied = Message<"calltree.v1.Applied"> & {
  * Describes the message calltree.v1.Applied.
  * Use `create(AppliedSchema)` to create a new message.
  */
-export const AppliedSchema: GenMessage<Applied> = /*@__PURE__*/ messageDesc(file_calltree_v1_call, 10);
+export const AppliedSchema: GenMessage<Applied> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_call, 10);
 
 /**
  * Event is something that a contract emitted in a tree that committed. It appears on that contract's ledger.
@@ -531,7 +538,8 @@ export type Event = Message<"calltree.v1.Event"> & {
  * Describes the message calltree.v1.Event.
  * Use `create(EventSchema)` to create a new message.
  */
-export const EventSchema: GenMessage<Event> = /*@__PURE__*/ messageDesc(file_calltree_v1_call, 11);
+export const EventSchema: GenMessage<Event> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_call, 11);
 
 /**
  * Answer answers a query or a decree.
@@ -570,7 +578,8 @@ export type Answer = Message<"calltree.v1.Answer"> & {
  * Describes the message calltree.v1.Answer.
  * Use `create(AnswerSchema)` to create a new message.
  */
-export const AnswerSchema: GenMessage<Answer> = /*@__PURE__*/ messageDesc(file_calltree_v1_call, 12);
+export const AnswerSchema: GenMessage<Answer> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_call, 12);
 
 /**
  * @generated from message calltree.v1.Value
@@ -595,7 +604,8 @@ export type Value = Message<"calltree.v1.Value"> & {
  * Describes the message calltree.v1.Value.
  * Use `create(ValueSchema)` to create a new message.
  */
-export const ValueSchema: GenMessage<Value> = /*@__PURE__*/ messageDesc(file_calltree_v1_call, 13);
+export const ValueSchema: GenMessage<Value> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_call, 13);
 
 /**
  * @generated from enum calltree.v1.Status
@@ -657,4 +667,6 @@ export enum Status {
 /**
  * Describes the enum calltree.v1.Status.
  */
-export const StatusSchema: GenEnum<Status> = /*@__PURE__*/ enumDesc(file_calltree_v1_call, 0);
+export const StatusSchema: GenEnum<Status> = /*@__PURE__*/
+  enumDesc(file_calltree_v1_call, 0);
+

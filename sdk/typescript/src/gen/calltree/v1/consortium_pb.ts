@@ -11,11 +11,8 @@ import type { Message } from "@bufbuild/protobuf";
 /**
  * Describes the file calltree/v1/consortium.proto.
  */
-export const file_calltree_v1_consortium: GenFile =
-  /*@__PURE__*/
-  fileDesc(
-    "ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIrgBCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cyI7CgZNZW1iZXISDAoEbmFtZRgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEg8KB2F1ZGl0b3IYAyABKAgifwoJVmFsaWRhdG9yEgwKBG5hbWUYASABKAkSEAoIbm9kZV9rZXkYAiABKAwSDwoHYmxzX2tleRgDIAEoDBIWCg5ibHNfcG9zc2Vzc2lvbhgEIAEoDBIUCgxwZWVyX2FkZHJlc3MYBSABKAkSEwoLYXBpX2FkZHJlc3MYBiABKAkifgoMVmFsaWRhdG9yU2V0Eg4KBmxlZGdlchgBIAEoCRINCgVlcG9jaBgCIAEoBBIjCgZzY2hlbWUYAyABKA4yEy5jYWxsdHJlZS52MS5TY2hlbWUSKgoKdmFsaWRhdG9ycxgEIAMoCzIWLmNhbGx0cmVlLnYxLlZhbGlkYXRvciIwCg9Db250cmFjdFZlcnNpb24SDAoEbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgNIn0KBkxpbWl0cxIXCg9pZF9yZXRlbnRpb25fbXMYASABKAMSDQoFdHJlZXMYAiABKA0SFgoObG9ja3NfcGVyX3Jvb3QYAyABKA0SFgoOaG9sZHNfcGVyX3Jvb3QYBCABKA0SGwoTc3RyZWFtX3dpbmRvd19ieXRlcxgFIAEoDSKsAgoIUHJvcG9zYWwSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZudW1iZXIYBCABKAQSKQoIcm90YXRpb24YBSABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbkgAEiUKBm1lbWJlchgGIAEoCzITLmNhbGx0cmVlLnYxLk1lbWJlckgAEikKBHBlZXIYByABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXRIABIlCgZsaW1pdHMYCCABKAsyEy5jYWxsdHJlZS52MS5MaW1pdHNIABItCgphY3RpdmF0aW9uGAkgASgLMhcuY2FsbHRyZWUudjEuQWN0aXZhdGlvbkgAQggKBmNoYW5nZSJCCghSb3RhdGlvbhIMCgRzZWF0GAEgASgNEigKCG5ld2NvbWVyGAIgASgLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yIlwKCkFjdGl2YXRpb24SLgoIY29udHJhY3QYASABKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SDgoGaGVpZ2h0GAIgASgEEg4KBnNvdXJjZRgDIAEoCSJFCgZEZWNyZWUSEAoIcHJvcG9zYWwYASABKAwSKQoJYXBwcm92YWxzGAIgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlIjIKCVNpZ25hdHVyZRISCgpwdWJsaWNfa2V5GAEgASgMEhEKCXNpZ25hdHVyZRgCIAEoDCpECgZTY2hlbWUSFgoSU0NIRU1FX1VOU1BFQ0lGSUVEEAASDgoKU0NIRU1FX0JMUxABEhIKDlNDSEVNRV9FRDI1NTE5EAJCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM",
-  );
+export const file_calltree_v1_consortium: GenFile = /*@__PURE__*/
+  fileDesc("ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIt4BCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIkCgdtZW1iZXJzGAYgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyIjsKBk1lbWJlchIMCgRuYW1lGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSDwoHYXVkaXRvchgDIAEoCCJ/CglWYWxpZGF0b3ISDAoEbmFtZRgBIAEoCRIQCghub2RlX2tleRgCIAEoDBIPCgdibHNfa2V5GAMgASgMEhYKDmJsc19wb3NzZXNzaW9uGAQgASgMEhQKDHBlZXJfYWRkcmVzcxgFIAEoCRITCgthcGlfYWRkcmVzcxgGIAEoCSJ+CgxWYWxpZGF0b3JTZXQSDgoGbGVkZ2VyGAEgASgJEg0KBWVwb2NoGAIgASgEEiMKBnNjaGVtZRgDIAEoDjITLmNhbGx0cmVlLnYxLlNjaGVtZRIqCgp2YWxpZGF0b3JzGAQgAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yIjAKD0NvbnRyYWN0VmVyc2lvbhIMCgRuYW1lGAEgASgJEg8KB3ZlcnNpb24YAiABKA0ifQoGTGltaXRzEhcKD2lkX3JldGVudGlvbl9tcxgBIAEoAxINCgV0cmVlcxgCIAEoDRIWCg5sb2Nrc19wZXJfcm9vdBgDIAEoDRIWCg5ob2xkc19wZXJfcm9vdBgEIAEoDRIbChNzdHJlYW1fd2luZG93X2J5dGVzGAUgASgNIqwCCghQcm9wb3NhbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBm51bWJlchgEIAEoBBIpCghyb3RhdGlvbhgFIAEoCzIVLmNhbGx0cmVlLnYxLlJvdGF0aW9uSAASJQoGbWVtYmVyGAYgASgLMhMuY2FsbHRyZWUudjEuTWVtYmVySAASKQoEcGVlchgHIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldEgAEiUKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0c0gAEi0KCmFjdGl2YXRpb24YCSABKAsyFy5jYWxsdHJlZS52MS5BY3RpdmF0aW9uSABCCAoGY2hhbmdlIkIKCFJvdGF0aW9uEgwKBHNlYXQYASABKA0SKAoIbmV3Y29tZXIYAiABKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3IiXAoKQWN0aXZhdGlvbhIuCghjb250cmFjdBgBIAEoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhIOCgZoZWlnaHQYAiABKAQSDgoGc291cmNlGAMgASgJIkUKBkRlY3JlZRIQCghwcm9wb3NhbBgBIAEoDBIpCglhcHByb3ZhbHMYAiADKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUiMgoJU2lnbmF0dXJlEhIKCnB1YmxpY19rZXkYASABKAwSEQoJc2lnbmF0dXJlGAIgASgMKkQKBlNjaGVtZRIWChJTQ0hFTUVfVU5TUEVDSUZJRUQQABIOCgpTQ0hFTUVfQkxTEAESEgoOU0NIRU1FX0VEMjU1MTkQAkIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
 
 /**
  * Genesis founds a consortium. The consortium's id is the SHA-256 of these bytes as distributed.
@@ -48,7 +45,8 @@ export type Genesis = Message<"calltree.v1.Genesis"> & {
  * Describes the message calltree.v1.Genesis.
  * Use `create(GenesisSchema)` to create a new message.
  */
-export const GenesisSchema: GenMessage<Genesis> = /*@__PURE__*/ messageDesc(file_calltree_v1_consortium, 0);
+export const GenesisSchema: GenMessage<Genesis> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 0);
 
 /**
  * LedgerGenesis is how one ledger begins. A ledger that joins later has one that is not in the Genesis.
@@ -88,13 +86,21 @@ export type LedgerGenesis = Message<"calltree.v1.LedgerGenesis"> & {
    * @generated from field: calltree.v1.Limits limits = 5;
    */
   limits?: Limits | undefined;
+
+  /**
+   * Only for a ledger that joins later, in place of the Genesis's, some of whom may have been removed or re-keyed.
+   *
+   * @generated from field: repeated calltree.v1.Member members = 6;
+   */
+  members: Member[];
 };
 
 /**
  * Describes the message calltree.v1.LedgerGenesis.
  * Use `create(LedgerGenesisSchema)` to create a new message.
  */
-export const LedgerGenesisSchema: GenMessage<LedgerGenesis> = /*@__PURE__*/ messageDesc(file_calltree_v1_consortium, 1);
+export const LedgerGenesisSchema: GenMessage<LedgerGenesis> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 1);
 
 /**
  * Member is an institution, or another party that signs calls.
@@ -126,7 +132,8 @@ export type Member = Message<"calltree.v1.Member"> & {
  * Describes the message calltree.v1.Member.
  * Use `create(MemberSchema)` to create a new message.
  */
-export const MemberSchema: GenMessage<Member> = /*@__PURE__*/ messageDesc(file_calltree_v1_consortium, 2);
+export const MemberSchema: GenMessage<Member> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 2);
 
 /**
  * Validator is the public half of one validator.
@@ -177,7 +184,8 @@ export type Validator = Message<"calltree.v1.Validator"> & {
  * Describes the message calltree.v1.Validator.
  * Use `create(ValidatorSchema)` to create a new message.
  */
-export const ValidatorSchema: GenMessage<Validator> = /*@__PURE__*/ messageDesc(file_calltree_v1_consortium, 3);
+export const ValidatorSchema: GenMessage<Validator> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 3);
 
 /**
  * ValidatorSet is a ledger's validators for one epoch, by seat.
@@ -210,7 +218,8 @@ export type ValidatorSet = Message<"calltree.v1.ValidatorSet"> & {
  * Describes the message calltree.v1.ValidatorSet.
  * Use `create(ValidatorSetSchema)` to create a new message.
  */
-export const ValidatorSetSchema: GenMessage<ValidatorSet> = /*@__PURE__*/ messageDesc(file_calltree_v1_consortium, 4);
+export const ValidatorSetSchema: GenMessage<ValidatorSet> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 4);
 
 /**
  * ContractVersion names one version of a contract.
@@ -233,7 +242,8 @@ export type ContractVersion = Message<"calltree.v1.ContractVersion"> & {
  * Describes the message calltree.v1.ContractVersion.
  * Use `create(ContractVersionSchema)` to create a new message.
  */
-export const ContractVersionSchema: GenMessage<ContractVersion> = /*@__PURE__*/ messageDesc(file_calltree_v1_consortium, 5);
+export const ContractVersionSchema: GenMessage<ContractVersion> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 5);
 
 /**
  * Limits are the limits that a ledger's governance may change. Zero means the default.
@@ -281,7 +291,8 @@ export type Limits = Message<"calltree.v1.Limits"> & {
  * Describes the message calltree.v1.Limits.
  * Use `create(LimitsSchema)` to create a new message.
  */
-export const LimitsSchema: GenMessage<Limits> = /*@__PURE__*/ messageDesc(file_calltree_v1_consortium, 6);
+export const LimitsSchema: GenMessage<Limits> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 6);
 
 /**
  * Proposal is one change to a ledger that five of its validators must approve.
@@ -314,54 +325,49 @@ export type Proposal = Message<"calltree.v1.Proposal"> & {
   /**
    * @generated from oneof calltree.v1.Proposal.change
    */
-  change:
-    | {
-        /**
-         * @generated from field: calltree.v1.Rotation rotation = 5;
-         */
-        value: Rotation;
-        case: "rotation";
-      }
-    | {
-        /**
-         * Admits or re-keys a member. With no key, removes it.
-         *
-         * @generated from field: calltree.v1.Member member = 6;
-         */
-        value: Member;
-        case: "member";
-      }
-    | {
-        /**
-         * Registers another ledger.
-         *
-         * @generated from field: calltree.v1.ValidatorSet peer = 7;
-         */
-        value: ValidatorSet;
-        case: "peer";
-      }
-    | {
-        /**
-         * @generated from field: calltree.v1.Limits limits = 8;
-         */
-        value: Limits;
-        case: "limits";
-      }
-    | {
-        /**
-         * @generated from field: calltree.v1.Activation activation = 9;
-         */
-        value: Activation;
-        case: "activation";
-      }
-    | { case: undefined; value?: undefined };
+  change: {
+    /**
+     * @generated from field: calltree.v1.Rotation rotation = 5;
+     */
+    value: Rotation;
+    case: "rotation";
+  } | {
+    /**
+     * Admits or re-keys a member. With no key, removes it.
+     *
+     * @generated from field: calltree.v1.Member member = 6;
+     */
+    value: Member;
+    case: "member";
+  } | {
+    /**
+     * Registers another ledger.
+     *
+     * @generated from field: calltree.v1.ValidatorSet peer = 7;
+     */
+    value: ValidatorSet;
+    case: "peer";
+  } | {
+    /**
+     * @generated from field: calltree.v1.Limits limits = 8;
+     */
+    value: Limits;
+    case: "limits";
+  } | {
+    /**
+     * @generated from field: calltree.v1.Activation activation = 9;
+     */
+    value: Activation;
+    case: "activation";
+  } | { case: undefined; value?: undefined };
 };
 
 /**
  * Describes the message calltree.v1.Proposal.
  * Use `create(ProposalSchema)` to create a new message.
  */
-export const ProposalSchema: GenMessage<Proposal> = /*@__PURE__*/ messageDesc(file_calltree_v1_consortium, 7);
+export const ProposalSchema: GenMessage<Proposal> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 7);
 
 /**
  * Rotation gives a seat to a newcomer, as soon as the newcomer reports that it has caught up.
@@ -384,7 +390,8 @@ export type Rotation = Message<"calltree.v1.Rotation"> & {
  * Describes the message calltree.v1.Rotation.
  * Use `create(RotationSchema)` to create a new message.
  */
-export const RotationSchema: GenMessage<Rotation> = /*@__PURE__*/ messageDesc(file_calltree_v1_consortium, 8);
+export const RotationSchema: GenMessage<Rotation> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 8);
 
 /**
  * Activation makes a contract version the one that new segments run.
@@ -416,7 +423,8 @@ export type Activation = Message<"calltree.v1.Activation"> & {
  * Describes the message calltree.v1.Activation.
  * Use `create(ActivationSchema)` to create a new message.
  */
-export const ActivationSchema: GenMessage<Activation> = /*@__PURE__*/ messageDesc(file_calltree_v1_consortium, 9);
+export const ActivationSchema: GenMessage<Activation> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 9);
 
 /**
  * Decree is a proposal with its approvals, which are signatures by node keys.
@@ -439,7 +447,8 @@ export type Decree = Message<"calltree.v1.Decree"> & {
  * Describes the message calltree.v1.Decree.
  * Use `create(DecreeSchema)` to create a new message.
  */
-export const DecreeSchema: GenMessage<Decree> = /*@__PURE__*/ messageDesc(file_calltree_v1_consortium, 10);
+export const DecreeSchema: GenMessage<Decree> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 10);
 
 /**
  * Signature is a signature with the key that made it.
@@ -462,7 +471,8 @@ export type Signature = Message<"calltree.v1.Signature"> & {
  * Describes the message calltree.v1.Signature.
  * Use `create(SignatureSchema)` to create a new message.
  */
-export const SignatureSchema: GenMessage<Signature> = /*@__PURE__*/ messageDesc(file_calltree_v1_consortium, 11);
+export const SignatureSchema: GenMessage<Signature> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 11);
 
 /**
  * Scheme is how a validator set signs headers.
@@ -489,4 +499,6 @@ export enum Scheme {
 /**
  * Describes the enum calltree.v1.Scheme.
  */
-export const SchemeSchema: GenEnum<Scheme> = /*@__PURE__*/ enumDesc(file_calltree_v1_consortium, 0);
+export const SchemeSchema: GenEnum<Scheme> = /*@__PURE__*/
+  enumDesc(file_calltree_v1_consortium, 0);
+

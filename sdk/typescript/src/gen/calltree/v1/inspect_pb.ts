@@ -13,12 +13,8 @@ import type { Message } from "@bufbuild/protobuf";
 /**
  * Describes the file calltree/v1/inspect.proto.
  */
-export const file_calltree_v1_inspect: GenFile =
-  /*@__PURE__*/
-  fileDesc(
-    "ChljYWxsdHJlZS92MS9pbnNwZWN0LnByb3RvEgtjYWxsdHJlZS52MSKRAwoKSW5zcGVjdGlvbhIOCgZsZWRnZXIYASABKAkSDgoGaGVpZ2h0GAIgASgEEg8KB3RpbWVfbXMYAyABKAMSFAoMc3RhdGVfZGlnZXN0GAQgASgMEi0KCnZhbGlkYXRvcnMYBSABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSJwoIcm90YXRpb24YBiABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbhIVCg1uZXh0X3Byb3Bvc2FsGAcgASgEEiMKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIvCgljb250cmFjdHMYCSADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SEQoJdW5kZWNpZGVkGAogASgNEhYKDnVuYWNrbm93bGVkZ2VkGAsgASgNEiUKBXBlZXJzGAwgAygLMhYuY2FsbHRyZWUudjEuUGVlclN0YXRlEiUKBXJvb3RzGA0gAygLMhYuY2FsbHRyZWUudjEuUm9vdEhvbGRzIqEBCglQZWVyU3RhdGUSDgoGbGVkZ2VyGAEgASgJEg0KBWVwb2NoGAIgASgEEhEKCXN1c3BlY3RlZBgDIAEoCBIVCg1yb3VuZF90cmlwX21zGAQgASgDEgwKBHNlbnQYBSABKAQSFAoMYWNrbm93bGVkZ2VkGAYgASgEEhAKCHJlY2VpdmVkGAcgASgEEhUKDWJhY2tsb2dfYnl0ZXMYCCABKAQieAoJUm9vdEhvbGRzEgwKBHJvb3QYASABKAkSJAoDYWxsGAIgASgLMhcuY2FsbHRyZWUudjEuSG9sZENvdW50cxIkCgNvbGQYAyABKAsyFy5jYWxsdHJlZS52MS5Ib2xkQ291bnRzEhEKCW9sZGVzdF9tcxgEIAEoAyJCCgpIb2xkQ291bnRzEg0KBWxvY2tzGAEgASgNEg8KB2luc2VydHMYAiABKA0SFAoMcmVzZXJ2YXRpb25zGAMgASgNIpcBCgpIb2xkRGV0YWlsEgsKA2tleRgBIAEoCRIMCgRyb290GAIgASgJEg8KB3NpZ25lcnMYAyADKAkSCgoCaWQYBCABKAkSDAoEbW9kZRgFIAEoCRIOCgZhbW91bnQYBiABKBISDgoGYWdlX21zGAcgASgDEg4KBnF1ZXVlZBgIIAEoCBITCgt3YWl0aW5nX2ZvchgJIAEoCUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw",
-    [file_calltree_v1_consortium],
-  );
+export const file_calltree_v1_inspect: GenFile = /*@__PURE__*/
+  fileDesc("ChljYWxsdHJlZS92MS9pbnNwZWN0LnByb3RvEgtjYWxsdHJlZS52MSKRAwoKSW5zcGVjdGlvbhIOCgZsZWRnZXIYASABKAkSDgoGaGVpZ2h0GAIgASgEEg8KB3RpbWVfbXMYAyABKAMSFAoMc3RhdGVfZGlnZXN0GAQgASgMEi0KCnZhbGlkYXRvcnMYBSABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSJwoIcm90YXRpb24YBiABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbhIVCg1uZXh0X3Byb3Bvc2FsGAcgASgEEiMKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIvCgljb250cmFjdHMYCSADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SEQoJdW5kZWNpZGVkGAogASgNEhYKDnVuYWNrbm93bGVkZ2VkGAsgASgNEiUKBXBlZXJzGAwgAygLMhYuY2FsbHRyZWUudjEuUGVlclN0YXRlEiUKBXJvb3RzGA0gAygLMhYuY2FsbHRyZWUudjEuUm9vdEhvbGRzIqEBCglQZWVyU3RhdGUSDgoGbGVkZ2VyGAEgASgJEg0KBWVwb2NoGAIgASgEEhEKCXN1c3BlY3RlZBgDIAEoCBIVCg1yb3VuZF90cmlwX21zGAQgASgDEgwKBHNlbnQYBSABKAQSFAoMYWNrbm93bGVkZ2VkGAYgASgEEhAKCHJlY2VpdmVkGAcgASgEEhUKDWJhY2tsb2dfYnl0ZXMYCCABKAQieAoJUm9vdEhvbGRzEgwKBHJvb3QYASABKAkSJAoDYWxsGAIgASgLMhcuY2FsbHRyZWUudjEuSG9sZENvdW50cxIkCgNvbGQYAyABKAsyFy5jYWxsdHJlZS52MS5Ib2xkQ291bnRzEhEKCW9sZGVzdF9tcxgEIAEoAyJCCgpIb2xkQ291bnRzEg0KBWxvY2tzGAEgASgNEg8KB2luc2VydHMYAiABKA0SFAoMcmVzZXJ2YXRpb25zGAMgASgNIpcBCgpIb2xkRGV0YWlsEgsKA2tleRgBIAEoCRIMCgRyb290GAIgASgJEg8KB3NpZ25lcnMYAyADKAkSCgoCaWQYBCABKAkSDAoEbW9kZRgFIAEoCRIOCgZhbW91bnQYBiABKBISDgoGYWdlX21zGAcgASgDEg4KBnF1ZXVlZBgIIAEoCBITCgt3YWl0aW5nX2ZvchgJIAEoCUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_consortium]);
 
 /**
  * @generated from message calltree.v1.Inspection
@@ -100,7 +96,8 @@ export type Inspection = Message<"calltree.v1.Inspection"> & {
  * Describes the message calltree.v1.Inspection.
  * Use `create(InspectionSchema)` to create a new message.
  */
-export const InspectionSchema: GenMessage<Inspection> = /*@__PURE__*/ messageDesc(file_calltree_v1_inspect, 0);
+export const InspectionSchema: GenMessage<Inspection> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_inspect, 0);
 
 /**
  * @generated from message calltree.v1.PeerState
@@ -151,7 +148,8 @@ export type PeerState = Message<"calltree.v1.PeerState"> & {
  * Describes the message calltree.v1.PeerState.
  * Use `create(PeerStateSchema)` to create a new message.
  */
-export const PeerStateSchema: GenMessage<PeerState> = /*@__PURE__*/ messageDesc(file_calltree_v1_inspect, 1);
+export const PeerStateSchema: GenMessage<PeerState> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_inspect, 1);
 
 /**
  * RootHolds counts what this ledger holds for the trees of one root, one for each tree and key.
@@ -186,7 +184,8 @@ export type RootHolds = Message<"calltree.v1.RootHolds"> & {
  * Describes the message calltree.v1.RootHolds.
  * Use `create(RootHoldsSchema)` to create a new message.
  */
-export const RootHoldsSchema: GenMessage<RootHolds> = /*@__PURE__*/ messageDesc(file_calltree_v1_inspect, 2);
+export const RootHoldsSchema: GenMessage<RootHolds> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_inspect, 2);
 
 /**
  * @generated from message calltree.v1.HoldCounts
@@ -212,7 +211,8 @@ export type HoldCounts = Message<"calltree.v1.HoldCounts"> & {
  * Describes the message calltree.v1.HoldCounts.
  * Use `create(HoldCountsSchema)` to create a new message.
  */
-export const HoldCountsSchema: GenMessage<HoldCounts> = /*@__PURE__*/ messageDesc(file_calltree_v1_inspect, 3);
+export const HoldCountsSchema: GenMessage<HoldCounts> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_inspect, 3);
 
 /**
  * HoldDetail is one tree's hold on one key, or its wait for one.
@@ -278,4 +278,6 @@ export type HoldDetail = Message<"calltree.v1.HoldDetail"> & {
  * Describes the message calltree.v1.HoldDetail.
  * Use `create(HoldDetailSchema)` to create a new message.
  */
-export const HoldDetailSchema: GenMessage<HoldDetail> = /*@__PURE__*/ messageDesc(file_calltree_v1_inspect, 4);
+export const HoldDetailSchema: GenMessage<HoldDetail> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_inspect, 4);
+

@@ -15,12 +15,8 @@ import type { Message } from "@bufbuild/protobuf";
 /**
  * Describes the file calltree/v1/receipt.proto.
  */
-export const file_calltree_v1_receipt: GenFile =
-  /*@__PURE__*/
-  fileDesc(
-    "ChljYWxsdHJlZS92MS9yZWNlaXB0LnByb3RvEgtjYWxsdHJlZS52MSKpAQoHUmVjZWlwdBIPCgd2ZXJzaW9uGAEgASgNEg4KBmxlZGdlchgCIAEoCRIrCgloYW5kb3ZlcnMYAyADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgEIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiEKBXByb29mGAUgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YiWAoKQ2hlY2twb2ludBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSJQoHbGVkZ2VycxgDIAMoCzIULmNhbGx0cmVlLnYxLkxpbmVhZ2UiYAoHTGluZWFnZRIoCgVmaXJzdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldBIrCgloYW5kb3ZlcnMYAiADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw",
-    [file_calltree_v1_block, file_calltree_v1_consortium],
-  );
+export const file_calltree_v1_receipt: GenFile = /*@__PURE__*/
+  fileDesc("ChljYWxsdHJlZS92MS9yZWNlaXB0LnByb3RvEgtjYWxsdHJlZS52MSKpAQoHUmVjZWlwdBIPCgd2ZXJzaW9uGAEgASgNEg4KBmxlZGdlchgCIAEoCRIrCgloYW5kb3ZlcnMYAyADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgEIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiEKBXByb29mGAUgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YiWAoKQ2hlY2twb2ludBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSJQoHbGVkZ2VycxgDIAMoCzIULmNhbGx0cmVlLnYxLkxpbmVhZ2UiYAoHTGluZWFnZRIoCgVmaXJzdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldBIrCgloYW5kb3ZlcnMYAiADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_block, file_calltree_v1_consortium]);
 
 /**
  * Receipt proves that a ledger certified one leaf.
@@ -60,7 +56,8 @@ export type Receipt = Message<"calltree.v1.Receipt"> & {
  * Describes the message calltree.v1.Receipt.
  * Use `create(ReceiptSchema)` to create a new message.
  */
-export const ReceiptSchema: GenMessage<Receipt> = /*@__PURE__*/ messageDesc(file_calltree_v1_receipt, 0);
+export const ReceiptSchema: GenMessage<Receipt> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_receipt, 0);
 
 /**
  * Checkpoint is a point of trust that is newer than the genesis.
@@ -88,7 +85,8 @@ export type Checkpoint = Message<"calltree.v1.Checkpoint"> & {
  * Describes the message calltree.v1.Checkpoint.
  * Use `create(CheckpointSchema)` to create a new message.
  */
-export const CheckpointSchema: GenMessage<Checkpoint> = /*@__PURE__*/ messageDesc(file_calltree_v1_receipt, 1);
+export const CheckpointSchema: GenMessage<Checkpoint> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_receipt, 1);
 
 /**
  * Lineage is a ledger's validators through time.
@@ -115,4 +113,6 @@ export type Lineage = Message<"calltree.v1.Lineage"> & {
  * Describes the message calltree.v1.Lineage.
  * Use `create(LineageSchema)` to create a new message.
  */
-export const LineageSchema: GenMessage<Lineage> = /*@__PURE__*/ messageDesc(file_calltree_v1_receipt, 2);
+export const LineageSchema: GenMessage<Lineage> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_receipt, 2);
+
