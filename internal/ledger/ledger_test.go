@@ -119,8 +119,10 @@ func TestBadDeliveriesAreRefused(t *testing.T) {
 		"a changed byte in the batch":  func(_ *world, d *wire.Delivery, _ *wire.ValidatorSet) { d.Batches[1][20] ^= 1 },
 		"a changed byte in the head":   func(_ *world, d *wire.Delivery, _ *wire.ValidatorSet) { d.Head.Leaf[12] ^= 1 },
 		"a changed byte in the header": func(_ *world, d *wire.Delivery, _ *wire.ValidatorSet) { d.Certificate.Header[60] ^= 1 },
-		"a gap":                        func(_ *world, d *wire.Delivery, _ *wire.ValidatorSet) { d.First, d.Batches = 2, d.Batches[1:] },
-		"swapped batches":              func(_ *world, d *wire.Delivery, _ *wire.ValidatorSet) { slices.Reverse(d.Batches) },
+		"a gap": func(_ *world, d *wire.Delivery, _ *wire.ValidatorSet) {
+			d.First, d.Batches = 2, d.Batches[1:]
+		},
+		"swapped batches": func(_ *world, d *wire.Delivery, _ *wire.ValidatorSet) { slices.Reverse(d.Batches) },
 		"another destination": func(w *world, d *wire.Delivery, _ *wire.ValidatorSet) {
 			proto.Reset(d)
 			proto.Merge(d, w.pending(w.ledger("a"), w.ledger("c")))
