@@ -33,6 +33,8 @@ type Range struct {
 	Follow bool
 	// Everyone is for auditors: every call, and not only those that the signer signed.
 	Everyone bool
+	// Pace is a pause after each stretch. It makes following a busy ledger cheaper, and later.
+	Pace time.Duration
 }
 
 // Entry is an outcome, on its root ledger, or an event, on the ledger whose contract emitted it.
@@ -83,6 +85,11 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 		}
 		switch {
 		case h.From != from:
+			if h.Pace > 0 {
+				if err := h.pause(ctx, h.Pace, nil); err != nil {
+					return err
+				}
+			}
 			progressAt = time.Now()
 		case errors.Is(err, ErrRejected):
 			return err
@@ -91,7 +98,7 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 		case !h.Follow && time.Since(progressAt) > DefaultPatience:
 			return cmp.Or(err, error(refused(contract.Unavailable, h.ledger, errNoAnswer)))
 		default:
-			if err := h.pause(ctx, err); err != nil {
+			if err := h.pause(ctx, pagePause, err); err != nil {
 				return err
 			}
 		}
@@ -99,12 +106,12 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 	return nil
 }
 
-func (h *history) pause(ctx context.Context, trouble error) error {
+func (h *history) pause(ctx context.Context, length time.Duration, trouble error) error {
 	if trouble != nil {
 		h.client.discover(ctx, h.ledger)
 	}
 	select {
-	case <-time.After(pagePause):
+	case <-time.After(length):
 		return nil
 	case <-ctx.Done():
 		return refused(contract.Unavailable, h.ledger, context.Cause(ctx))

@@ -20,8 +20,10 @@ const (
 	lookBack = 300
 	// A feed that has read allowance entries within rest rests for as long, and then skips to the present. History
 	// comes from seven validators with proofs, so following all of a busy ledger would slow it.
-	allowance = 1000
-	rest      = 2 * time.Second
+	allowance = 600
+	rest      = 3 * time.Second
+	// pace lets several blocks share one round of requests.
+	pace = 300 * time.Millisecond
 )
 
 // feed follows the outcomes that the viewer may see on one root ledger.
@@ -50,7 +52,7 @@ func (f *feed) follow(ctx context.Context) {
 		return
 	}
 	f.seesAll.Store(err == nil)
-	span := client.Range{From: client.Cursor{Height: witness.Height + 1}, Follow: true, Everyone: err == nil}
+	span := client.Range{From: client.Cursor{Height: witness.Height + 1}, Follow: true, Pace: pace, Everyone: err == nil}
 	if !f.rested {
 		span.From.Height -= min(span.From.Height, lookBack)
 	}

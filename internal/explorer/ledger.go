@@ -3,7 +3,9 @@ package explorer
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"time"
 
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/watch"
@@ -12,8 +14,8 @@ import (
 )
 
 const (
-	// listedHolds is how many holds a ledger may have for them to be fetched at every beat.
-	listedHolds  = 5000
+	// listedHolds is how many holds a ledger may have for all to be fetched at every beat.
+	listedHolds  = 1000
 	listedKeys   = 12
 	listedEpochs = 12
 )
@@ -48,8 +50,8 @@ type ledger struct {
 	Links  map[string]link `json:"links,omitempty"`
 	Roots  []rootHolds     `json:"roots,omitempty"`
 	Keys   []keyHolds      `json:"keys,omitempty"`
-	// Unlisted is set if an auditor is not shown the keys, because there are too many holds.
-	Unlisted bool `json:"unlisted"`
+	// Abridged is set if there are so many holds that Keys has only overdue ones.
+	Abridged bool `json:"abridged"`
 }
 
 type seat struct {
@@ -114,9 +116,8 @@ func survey(ctx context.Context, config Config, name string, auditor bool) ledge
 		l.Roots = append(l.Roots, rootHolds{r.Root, r.All.GetLocks(), r.All.GetInserts(), r.All.GetReservations(), r.OldestMs})
 	}
 	if auditor && len(l.Roots) > 0 {
-		if l.Unlisted = health.Flight.Holds > listedHolds; !l.Unlisted {
-			l.addKeys(ctx, config)
-		}
+		l.Abridged = health.Flight.Holds > listedHolds
+		l.addKeys(ctx, config)
 	}
 	return l
 }
@@ -136,10 +137,10 @@ func links(inspection *wire.Inspection) map[string]link {
 }
 
 func (l *ledger) addFaults(isSevered func(from, to string) bool) {
-	for peer, known := range l.Links {
-		if known.State != down && isSevered(l.Name, peer) {
+	for _, peer := range slices.Sorted(maps.Keys(l.Links)) {
+		if known := l.Links[peer]; known.State != down && isSevered(l.Name, peer) {
 			known.State = severed
-			l.Links[peer] = known
+			l.Links[peer], l.Problems = known, append(l.Problems, "its link to "+peer+" is cut")
 		}
 	}
 	if isSevered(l.Name, l.Name) {
@@ -149,8 +150,14 @@ func (l *ledger) addFaults(isSevered func(from, to string) bool) {
 
 // addKeys lists the keys that have been held longest.
 func (l *ledger) addKeys(ctx context.Context, config Config) {
-	doubts, err := watch.InDoubt(ctx, config.Client, config.Viewer, l.Name, "", 0)
-	l.Unlisted = err != nil
+	var age time.Duration
+	if l.Abridged {
+		age = limits.OldHoldMs * time.Millisecond
+	}
+	doubts, err := watch.InDoubt(ctx, config.Client, config.Viewer, l.Name, "", age)
+	if err != nil {
+		l.Problems = append(l.Problems, "its holds were not listed: "+err.Error())
+	}
 	slices.SortStableFunc(doubts, func(a, b *watch.Doubt) int { return cmp.Compare(b.OldestMs, a.OldestMs) })
 	for _, d := range doubts[:min(len(doubts), listedKeys)] {
 		l.Keys = append(l.Keys, keyHolds{d.Key, d.Root, d.Mode, d.Trees, d.Debits.String(), d.Credits.String(), d.OldestMs})

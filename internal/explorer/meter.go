@@ -60,7 +60,7 @@ func (m *meter) read(nowMs int64) reading {
 	startMs, readMs := nowMs-windowMs, int64(windowMs)
 	m.samples = slices.DeleteFunc(m.samples, func(s sample) bool { return s.atMs <= startMs })
 	m.gaps = slices.DeleteFunc(m.gaps, func(g gap) bool { return g.toMs <= startMs })
-	samples := slices.Clone(m.samples)
+	samples := slices.DeleteFunc(slices.Clone(m.samples), func(s sample) bool { return s.atMs > nowMs })
 	for _, g := range m.gaps {
 		readMs -= max(0, min(g.toMs, nowMs)-max(g.fromMs, startMs))
 		// The block that ends a gap holds what was decided during it.

@@ -60,10 +60,11 @@ func everyBeat(ctx context.Context, work func()) {
 	}
 }
 
+// takePulse looks a beat back, since the feeds have yet to hear of the latest blocks.
 func (m *monitor) takePulse() {
 	var readings []reading
 	for _, f := range m.feeds {
-		readings = append(readings, f.meter.read(time.Now().UnixMilli()))
+		readings = append(readings, f.meter.read(time.Now().Add(-beat).UnixMilli()))
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -48,7 +48,7 @@ function timeline({ tree, tookMs }, ledgers) {
 }
 
 function failure({ code, ledger, method, reason }) {
-  const needs = code === "unavailable" && method ? `, which needs ${ledger}` : "";
+  const needs = method && !method.startsWith(`${ledger}/`) && code === "unavailable" ? `, which needs ${ledger}` : "";
   return html("p", { class: "failure" }, html("strong", {}, `${code} at ${method || ledger}${needs}`), html("bdi", {}, reason));
 }
 

@@ -17,7 +17,7 @@ function summarize(ledgers) {
   return named("asking").length > 0 ? ["quiet", "Asking the validators…"] : ["good", "Every ledger is healthy."];
 }
 
-function card({ name, condition, height, trees, seats = [], epochs = [], problems = [] }) {
+function card({ name, condition, height, trees, seats = [], problems = [] }) {
   const dot = ({ name, ready, leader }) =>
     html("i", { class: ready ? (leader ? "leader" : "") : "missing", title: name + (leader ? ", the leader" : "") });
   const ready = `${seats.filter((seat) => seat.ready).length} of ${seats.length} ready`;
@@ -26,7 +26,7 @@ function card({ name, condition, height, trees, seats = [], epochs = [], problem
     { class: tones[condition], "aria-label": name },
     html("h2", {}, name, badge(tones[condition], condition)),
     html("p", { class: "seats" }, seats.map(dot), html("span", {}, ready)),
-    html("p", {}, `block ${count(height)} · epoch ${epochs[0]?.number ?? 0} · ${count(trees)} open`),
+    html("p", {}, `block ${count(height)} · ${count(trees)} open`),
     problems.length > 0 && html("p", { class: "problems", title: problems.join("\n") }, problems.join("; ")),
   );
 }
@@ -78,8 +78,8 @@ function describeHold({ mode, debits, credits }) {
 function keyTable(ledgers, auditor) {
   if (!auditor) return note("Keys name other members' accounts, so only auditors are shown them.");
   const keys = oldestFirst(gather(ledgers, "keys"));
-  const unlisted = ledgers.filter((ledger) => ledger.unlisted).map((ledger) => ledger.name);
-  if (keys.length + unlisted.length === 0) return note("Nothing is held.");
+  const abridged = ledgers.filter((ledger) => ledger.abridged).map((ledger) => ledger.name);
+  if (keys.length + abridged.length === 0) return note("Nothing is held.");
   const columns = [
     ["Key", (k) => k.key, "code wraps"],
     ["Hold", describeHold],
@@ -87,7 +87,10 @@ function keyTable(ledgers, auditor) {
     ["Deals", (k) => count(k.trees), "number"],
     age,
   ];
-  return [unlisted.length > 0 && note(`Not listed for ${list(unlisted)}: use the holds command.`), table(columns, keys)];
+  return [
+    abridged.length > 0 && note(`Only holds over 2 s old are listed for ${list(abridged)}.`),
+    keys.length > 0 && table(columns, keys),
+  ];
 }
 
 function epochTable(ledgers) {
