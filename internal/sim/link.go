@@ -22,12 +22,25 @@ type link struct {
 	changedMs int64
 }
 
-// worstDelayMs bounds how long a working link takes to get a batch executed.
+// worstDelayMs bounds how long a working link takes to get a batch executed. A real engine may take two
+// reminders longer before that counts as a stall.
 func (p plan) worstDelayMs() int64 {
-	return (lossRun+2)*(p.latencyMs+p.blockMs+resendMs) + p.blockMs + 2*remindMs
+	delayMs := (lossRun+2)*(p.latencyMs+p.blockMs+resendMs) + p.blockMs
+	if p.simplex {
+		delayMs += 2 * remindMs
+	}
+	return delayMs
 }
 
 func (l *link) sent() uint64 { return uint64(len(l.from.Sent(l.to.Name))) }
+
+// acknowledge takes the sender's word that it has heard of progress, if there has been that much.
+func (l *link) acknowledge(sequence uint64) {
+	w := l.from.world
+	if l.acknowledgedMs = w.nowMs; sequence > l.to.Received(l.from.Name) {
+		w.violate(Suspicion, "%s takes batch %d as acknowledged, which %s has not received", l.from.Name, sequence, l.to.Name)
+	}
+}
 
 func (l *link) push() {
 	if l.pushed < l.sent() {

@@ -165,7 +165,7 @@ func (n *node) execute(payload *wire.Payload) *ledger.Result {
 	}
 	for _, peer := range w.nodes {
 		if peer != n && result.View.Peers[peer.Name].Acknowledged > n.before.Peers[peer.Name].Acknowledged {
-			n.links[peer].acknowledgedMs = w.nowMs
+			n.links[peer].acknowledge(result.View.Peers[peer.Name].Acknowledged)
 		}
 		n.links[peer].push()
 	}

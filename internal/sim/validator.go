@@ -17,7 +17,8 @@ import (
 const (
 	// logFileBytes is small, so that logs are really pruned.
 	logFileBytes = 16 << 10
-	outdatedMs   = 2000
+	// outdatedMs is the longest that a real validator stays in an old epoch.
+	outdatedMs = 6000
 )
 
 // validator is one machine of a committee, and the host of its replica.
