@@ -62,7 +62,9 @@ func testPrivacy(u user, _ string) {
 	u.run("events west --as alice").says("event wallet.received 100, in call private")
 
 	u.try("read east/wallet/of/alice --as bob").exits(3).says("unauthorized")
-	u.try("trace private --as bob").exits(5).omits("wallet.pay")
+	traced := u.try("trace private --as bob").exits(5)
+	traced.omits("east/wallet")
+	traced.omits("west/wallet")
 	u.try("status east private --submitter alice --as bob").exits(5).omits("fee")
 	for _, ledger := range []string{"east", "west"} {
 		u.run("events %s --as bob", ledger).omits("private")
