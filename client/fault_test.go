@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -52,6 +53,7 @@ func (d *door) forgery(item *wire.Item, certify func(header []byte) *wire.Certif
 	call := must(request.ParseCall(d.genesis.ID, item.GetCall()))
 	leaf := must(proto.Marshal(outcomeLeaf(&wire.Outcome{
 		Signers: call.Signers, Id: call.Id, Intent: call.Intent[:], Attempt: call.Attempt, Status: wire.Status_STATUS_REJECTED,
+		ExpiresMs: call.ExpiresMs,
 	})))
 	root := merkle.LeafHash(nil, leaf)
 	header := must(proto.Marshal(&wire.Header{Version: 1, Consortium: d.genesis.ID, Ledger: "cash", LeafRoot: root[:]}))
@@ -123,15 +125,39 @@ func TestRetiredKeysCertifyNothing(t *testing.T) {
 	}
 }
 
+func replayOf(outcome *client.Outcome) *wire.Update {
+	old := outcome.Statement.Receipt()
+	return &wire.Update{Excerpts: []*wire.Excerpt{{Certificate: old.Certificate, Proofs: []*wire.Proof{old.Proof}}}}
+}
+
+// A liar would otherwise be left with a signed call that outlives the ledger's memory of its id.
+func TestAnOldOutcomeDoesNotAnswerACallThatExpiresLater(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	call := pay("d", alice)
+	call.Expires = time.Now().Add(time.Hour)
+	replay := replayOf(must(s.client().Do(patient(t), call)))
+	for _, d := range s.doors {
+		d.lie(func(item *wire.Item) *wire.Update {
+			update := must(d.server.Submit(t.Context(), connect.NewRequest(&wire.SubmitRequest{Items: []*wire.Item{item}}))).Msg
+			update.Excerpts = slices.Concat(replay.Excerpts, update.Excerpts)
+			return update
+		})
+	}
+	call.Expires = call.Expires.Add(time.Hour)
+	if outcome := must(s.client().Do(patient(t), call)); outcome.ExpiresMs != call.Expires.UnixMilli() {
+		t.Errorf("believed %v", outcome.Outcome)
+	}
+}
+
 func TestAnOldRefusalDoesNotEndALaterAttempt(t *testing.T) {
 	t.Parallel()
 	s := newScript(t)
 	s.decide = refuseBefore(2, "conflict")
 	first := pay("d", alice)
-	first.Patience = client.OneAttempt
+	first.Patience, first.Expires = client.OneAttempt, time.Now().Add(time.Hour)
 	outcome, _ := s.client().Do(patient(t), first)
-	old := outcome.Statement.Receipt()
-	replay := &wire.Update{Excerpts: []*wire.Excerpt{{Certificate: old.Certificate, Proofs: []*wire.Proof{old.Proof}}}}
+	replay := replayOf(outcome)
 
 	// Every validator shows the old refusal, and nothing else, until the second attempt has been shown it twice.
 	var replays atomic.Int32

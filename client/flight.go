@@ -37,7 +37,9 @@ const (
 // flight is one id on its way, through all its attempts, for everyone who submitted it.
 //
 // A signed attempt may run at any time, whatever a validator says, so only a certified outcome ends one. That is why
-// a refusal counts only if it is for the newest attempt, and why overload is met before signing.
+// a refusal counts only if it is for the newest attempt, and why overload is met before signing. It is also why an
+// outcome counts only if the ledger has seen this call's expiry: a liar could show an older one, keep the call until the
+// id has been forgotten, and have it run again.
 type flight struct {
 	calls   *calls
 	lane    *lane
@@ -70,7 +72,7 @@ func (f *flight) Denied(_ time.Time, decline *wire.Decline, taken bool) {
 }
 
 func (f *flight) decided(now time.Time, outcome *Outcome) {
-	if string(outcome.Intent) != string(f.intent[:]) {
+	if string(outcome.Intent) != string(f.intent[:]) || outcome.ExpiresMs < f.draft.call.ExpiresMs {
 		return
 	}
 	if f.stage == applying && outcome.Applied {

@@ -183,12 +183,12 @@ func (s *script) execute(r pool.Request) []*wire.Leaf {
 	call := must(request.ParseCall(s.genesis.ID, r.Raw))
 	key := call.Signers[0] + "/" + call.Id
 	if known := s.outcomes[key]; known != nil && (known.Status != wire.Status_STATUS_REFUSED || call.Attempt <= known.Attempt) {
-		known.Repeated = true
+		known.Repeated, known.ExpiresMs = true, max(known.ExpiresMs, call.ExpiresMs)
 		return []*wire.Leaf{outcomeLeaf(known)}
 	}
 	s.attempts++
 	outcome := &wire.Outcome{Signers: call.Signers, Id: call.Id, Intent: call.Intent[:], Attempt: call.Attempt}
-	outcome.Fault = s.decide(call)
+	outcome.Fault, outcome.ExpiresMs = s.decide(call), call.ExpiresMs
 	s.outcomes[key] = outcome
 	switch code := outcome.Fault.GetCode(); code {
 	case "":

@@ -503,7 +503,10 @@ type Outcome struct {
 	// For a commit: every ledger has applied it. Otherwise an Applied leaf follows in a later block.
 	Applied bool `protobuf:"varint,13,opt,name=applied,proto3" json:"applied,omitempty"`
 	// It was decided in an earlier block, and is only repeated in this one.
-	Repeated      bool `protobuf:"varint,14,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Repeated bool `protobuf:"varint,14,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// The latest expiry that the ledger has seen for this id, which it remembers for longer than that. The outcome does
+	// not answer a call that expires later: that one could still run once the id has been forgotten.
+	ExpiresMs     int64 `protobuf:"varint,15,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +637,13 @@ func (x *Outcome) GetRepeated() bool {
 		return x.Repeated
 	}
 	return false
+}
+
+func (x *Outcome) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
 }
 
 // Fault says why a tree did not commit.
@@ -777,7 +787,7 @@ type Span struct {
 	// Milliseconds since the tree started, by the segment's own ledger.
 	StartedMs int32  `protobuf:"zigzag32,3,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
 	EndedMs   *int32 `protobuf:"zigzag32,4,opt,name=ended_ms,json=endedMs,proto3,oneof" json:"ended_ms,omitempty"`
-	// Only in a dry run, and only on keys that the submitter may read.
+	// Only in a dry run, and only on keys that every signer may read.
 	Holds []*PlannedHold `protobuf:"bytes,5,rep,name=holds,proto3" json:"holds,omitempty"`
 	// Only in a dry run: how many holds are not shown.
 	HiddenHolds   uint32 `protobuf:"varint,6,opt,name=hidden_holds,json=hiddenHolds,proto3" json:"hidden_holds,omitempty"`
@@ -1226,7 +1236,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"7\n" +
 	"\aCallRef\x12\x1c\n" +
 	"\tsubmitter\x18\x01 \x01(\tR\tsubmitter\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\x8e\x03\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xad\x03\n" +
 	"\aOutcome\x12\x18\n" +
 	"\asigners\x18\x01 \x03(\tR\asigners\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1244,7 +1254,9 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\x06height\x18\v \x01(\x04R\x06height\x12\x14\n" +
 	"\x05trace\x18\f \x01(\fR\x05trace\x12\x18\n" +
 	"\aapplied\x18\r \x01(\bR\aapplied\x12\x1a\n" +
-	"\brepeated\x18\x0e \x01(\bR\brepeated\"\x9d\x01\n" +
+	"\brepeated\x18\x0e \x01(\bR\brepeated\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x0f \x01(\x03R\texpiresMs\"\x9d\x01\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\tR\x06ledger\x12\x16\n" +

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,7 +35,7 @@ type signerError struct{ error }
 func unauthorized(format string, args ...any) error { return signerError{fmt.Errorf(format, args...)} }
 
 // admit passes a batch's good items on to the ledger, and declines the others.
-func (s *Server) admit(sn *session, items []*wire.Item) error {
+func (s *Server) admit(ctx context.Context, sn *session, items []*wire.Item) error {
 	view, err := s.ready()
 	if err != nil {
 		return err
@@ -61,6 +62,7 @@ func (s *Server) admit(sn *session, items []*wire.Item) error {
 	}
 	if len(entrants) > 0 {
 		sn.trusted.Store(true)
+		vouch(ctx)
 	}
 	for _, e := range s.watchers.watch(sn, entrants, s.config.Backend.Submit) {
 		busy := &wire.Decline{Tag: e.tag, Code: request.Busy, Reason: "the submitter's queue is full", RetryAfterMs: busyForMs}
@@ -128,7 +130,9 @@ func (s *Server) screenCall(view *ledger.View, now time.Time, raw []byte) (*entr
 	return &entrant{
 		request: pool.Request{Kind: pool.Call, Submitter: call.Signers[0], Raw: raw},
 		claims:  call.Claims,
-		watch:   watch{subject: subject{call.Signers[0], call.Id}, intent: call.Intent, attempt: call.Attempt},
+		watch: watch{
+			subject: subject{call.Signers[0], call.Id}, intent: call.Intent, attempt: call.Attempt, expiresMs: call.ExpiresMs,
+		},
 	}, nil
 }
 

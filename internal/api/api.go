@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/net/netutil"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/archive"
@@ -97,9 +96,12 @@ func Serve(
 	mux.Handle(wireconnect.NewValidatorServiceHandler(service, connect.WithInterceptors(interceptors...),
 		connect.WithCodec(untrusted.Codec{}),
 		connect.WithReadMaxBytes(limits.APIRequestBytes), connect.WithCompression("gzip", nil, nil)))
+	gate := newGate(limits.APIConnections, limits.APIRequests)
 	server := &http.Server{
-		Handler:   admitting(limits.APIRequests, mux),
-		TLSConfig: &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}},
+		Handler:     gate.guard(mux),
+		ConnContext: gate.connect,
+		ConnState:   gate.observe,
+		TLSConfig:   &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}},
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: limits.APIStreams, SendPingTimeout: pingAfter, WriteByteTimeout: idleTimeout,
 		},
@@ -110,25 +112,10 @@ func Serve(
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	listener = netutil.LimitListener(listener, limits.APIConnections)
 	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
-}
-
-// admitting bounds the requests and sessions that are being served, before any of their bytes are read.
-func admitting(limit int, handler http.Handler) http.Handler {
-	places := make(chan struct{}, limit)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		select {
-		case places <- struct{}{}:
-			defer func() { <-places }()
-			handler.ServeHTTP(w, r)
-		default:
-			http.Error(w, "this validator has too many requests; ask another", http.StatusServiceUnavailable)
-		}
-	})
 }
 
 // Health implements the service.

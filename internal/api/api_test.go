@@ -26,6 +26,7 @@ import (
 	"harbourline.example/calltree/internal/pool"
 	"harbourline.example/calltree/internal/request"
 	"harbourline.example/calltree/wire"
+	"harbourline.example/calltree/wire/wireconnect"
 )
 
 var (
@@ -86,7 +87,7 @@ func submit(ctx context.Context, server *api.Server, req *wire.SubmitRequest) (*
 func outcome(c *wire.Call, attempt uint32, status wire.Status) *wire.Leaf {
 	intent := request.Intent(c)
 	return &wire.Leaf{Statement: &wire.Leaf_Outcome{Outcome: &wire.Outcome{
-		Signers: c.Signers, Id: c.Id, Intent: intent[:], Attempt: attempt, Status: status,
+		Signers: c.Signers, Id: c.Id, Intent: intent[:], Attempt: attempt, Status: status, ExpiresMs: c.ExpiresMs,
 	}}}
 }
 
@@ -101,7 +102,7 @@ func publish(server *api.Server, view *ledger.View, height uint64, leaves ...*wi
 func TestASenderIsShownOnlyWhatAnswersIt(t *testing.T) {
 	server, b := newServer()
 	mine, rehearsal := call("d", "alice"), call("d", "alice")
-	rehearsal.DryRun = true
+	rehearsal.DryRun, rehearsal.ExpiresMs, mine.ExpiresMs = true, 2, 2
 	applied := func(submitter string) *wire.Leaf {
 		return &wire.Leaf{Statement: &wire.Leaf_Applied{Applied: &wire.Applied{Submitter: submitter, Id: "d"}}}
 	}
@@ -112,6 +113,7 @@ func TestASenderIsShownOnlyWhatAnswersIt(t *testing.T) {
 			outcome(call("d", "bob", "alice"), 2, wire.Status_STATUS_COMMITTED),
 			outcome(call("e", "alice"), 2, wire.Status_STATUS_COMMITTED),
 			outcome(rehearsal, 2, wire.Status_STATUS_REHEARSED),
+			outcome(call("d", "alice"), 2, wire.Status_STATUS_REJECTED),
 			outcome(mine, 1, wire.Status_STATUS_REFUSED),
 			outcome(mine, 2, wire.Status_STATUS_COMMITTED),
 			applied("bob"),
@@ -124,7 +126,7 @@ func TestASenderIsShownOnlyWhatAnswersIt(t *testing.T) {
 			shown = append(shown, proof.Index)
 		}
 	}
-	if !slices.Equal(shown, []uint32{5, 7}) {
+	if !slices.Equal(shown, []uint32{6, 8}) {
 		t.Errorf("was shown leaves %v", shown)
 	}
 }
@@ -205,8 +207,8 @@ func TestAPermitIsGoodForOneMethodOnOneLedgerForAWhile(t *testing.T) {
 	}
 }
 
-func TestStrangersOverPlainJSON(t *testing.T) {
-	server, _ := newServer()
+func serve(t *testing.T, server *api.Server) net.Addr {
+	t.Helper()
 	listener, served := must(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
 	go func() { served <- api.Serve(t.Context(), listener, committee.Keys[0].Node, server) }()
 	t.Cleanup(func() {
@@ -214,11 +216,75 @@ func TestStrangersOverPlainJSON(t *testing.T) {
 			t.Error(err)
 		}
 	})
+	return listener.Addr()
+}
+
+// pinned has a connection of its own, to the holder of a seat's key.
+func pinned(t *testing.T, seat int) *http.Client {
+	t.Helper()
+	transport := &http.Transport{TLSClientConfig: pin.Client(committee.Set.Validators[seat].NodeKey), ForceAttemptHTTP2: true}
+	t.Cleanup(transport.CloseIdleConnections)
+	return &http.Client{Transport: transport}
+}
+
+func TestGRPCAndGRPCWeb(t *testing.T) {
+	for name, protocol := range map[string]connect.ClientOption{"gRPC": connect.WithGRPC(), "gRPC-Web": connect.WithGRPCWeb()} {
+		server, b := newServer()
+		c := wireconnect.NewValidatorServiceClient(pinned(t, 0), fmt.Sprint("https://", serve(t, server)), protocol)
+		mine := call("d", "alice")
+		session := c.Session(t.Context())
+		if err := session.Send(&wire.SubmitRequest{Items: []*wire.Item{item(request.SignCall(mine, 1, alice))}}); err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		<-b.offered
+		publish(server, b.view, 1, outcome(mine, 1, wire.Status_STATUS_REJECTED))
+		for update := new(wire.Update); len(update.Excerpts) == 0; {
+			update = must(session.Receive())
+		}
+		_, err := c.Inspect(t.Context(), connect.NewRequest(&wire.InspectRequest{}))
+		if connect.CodeOf(err) != connect.CodeUnauthenticated {
+			t.Errorf("%s, with no permit: %v", name, err)
+		}
+	}
+}
+
+func TestASignedRequestKeepsItsPlaceAmongStrangers(t *testing.T) {
+	server, b := newServer()
+	url := fmt.Sprint("https://", serve(t, server))
+	type stream = connect.BidiStreamForClient[wire.SubmitRequest, wire.Update]
+	open := func(c wireconnect.ValidatorServiceClient, items ...*wire.Item) *stream {
+		session := c.Session(t.Context())
+		_ = session.Send(&wire.SubmitRequest{Items: items}) // Receive reports any failure.
+		must(session.Receive())
+		return session
+	}
+	member, mine := wireconnect.NewValidatorServiceClient(pinned(t, 0), url), call("d", "alice")
+	session := open(member, item(request.SignCall(mine, 1, alice)))
+	<-b.offered
+	const share = limits.APIStreams / 2
+	for range share { // It would be the first to go, if it were a stranger's connection.
+		open(member)
+	}
+	for range limits.APIRequests / share {
+		stranger := wireconnect.NewValidatorServiceClient(pinned(t, 0), url)
+		for range share {
+			open(stranger)
+		}
+	}
+	open(wireconnect.NewValidatorServiceClient(pinned(t, 0), url), item(request.SignCall(call("e", "bob"), 1, bob)))
+	<-b.offered
+	publish(server, b.view, 1, outcome(mine, 1, wire.Status_STATUS_REJECTED))
+	for update := new(wire.Update); len(update.Excerpts) == 0; {
+		update = must(session.Receive())
+	}
+}
+
+func TestStrangersOverPlainJSON(t *testing.T) {
+	server, _ := newServer()
+	address := serve(t, server)
 	post := func(seat int, method, kind, body string) string {
-		transport := &http.Transport{TLSClientConfig: pin.Client(committee.Set.Validators[seat].NodeKey), ForceAttemptHTTP2: true}
-		defer transport.CloseIdleConnections()
-		url := fmt.Sprintf("https://%s/calltree.v1.ValidatorService/%s", listener.Addr(), method)
-		reply, err := (&http.Client{Transport: transport}).Post(url, "application/"+kind, strings.NewReader(body))
+		url := fmt.Sprintf("https://%s/calltree.v1.ValidatorService/%s", address, method)
+		reply, err := pinned(t, seat).Post(url, "application/"+kind, strings.NewReader(body))
 		if err != nil {
 			return err.Error()
 		}

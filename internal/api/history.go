@@ -26,7 +26,7 @@ const (
 func (s *Server) History(
 	ctx context.Context, req *connect.Request[wire.HistoryRequest],
 ) (*connect.Response[wire.HistoryResponse], error) {
-	member, err := s.authorize(req.Msg.Permit, "History", req.Msg.Everyone)
+	member, err := s.authorize(ctx, req.Msg.Permit, "History", req.Msg.Everyone)
 	if err != nil {
 		return nil, err
 	}

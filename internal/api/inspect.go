@@ -26,7 +26,7 @@ type viewer struct {
 
 // authorize checks a permit for one method, on a validator that has caught up.
 // If it is to see all, its signer must be one who does.
-func (s *Server) authorize(signed *wire.SignedPermit, method string, all bool) (signer string, err error) {
+func (s *Server) authorize(ctx context.Context, signed *wire.SignedPermit, method string, all bool) (signer string, err error) {
 	view, err := s.ready()
 	if err != nil {
 		return "", err
@@ -35,6 +35,7 @@ func (s *Server) authorize(signed *wire.SignedPermit, method string, all bool) (
 	if err != nil {
 		return "", connect.NewError(connect.CodeUnauthenticated, err)
 	}
+	vouch(ctx)
 	if all && !who.seesAll {
 		err := fmt.Errorf("only auditors and validators see other members' business, and %s is neither", who.name)
 		return "", connect.NewError(connect.CodePermissionDenied, err)
@@ -73,7 +74,7 @@ func (s *Server) identify(view *ledger.View, signed *wire.SignedPermit, method s
 func (s *Server) Inspect(
 	ctx context.Context, req *connect.Request[wire.InspectRequest],
 ) (*connect.Response[wire.Inspection], error) {
-	if _, err := s.authorize(req.Msg.Permit, "Inspect", false); err != nil {
+	if _, err := s.authorize(ctx, req.Msg.Permit, "Inspect", false); err != nil {
 		return nil, err
 	}
 	inspection, err := s.config.Backend.Inspect(ctx)
@@ -87,7 +88,7 @@ func (s *Server) Inspect(
 func (s *Server) Holds(
 	ctx context.Context, req *connect.Request[wire.HoldsRequest], stream *connect.ServerStream[wire.HoldsResponse],
 ) error {
-	if _, err := s.authorize(req.Msg.Permit, "Holds", true); err != nil {
+	if _, err := s.authorize(ctx, req.Msg.Permit, "Holds", true); err != nil {
 		return err
 	}
 	holds, err := s.config.Backend.Holds(ctx, req.Msg.Key, req.Msg.Root)
@@ -106,7 +107,7 @@ func (s *Server) Holds(
 func (s *Server) Export(
 	ctx context.Context, req *connect.Request[wire.ExportRequest], stream *connect.ServerStream[wire.ExportResponse],
 ) error {
-	if _, err := s.authorize(req.Msg.Permit, "Export", true); err != nil {
+	if _, err := s.authorize(ctx, req.Msg.Permit, "Export", true); err != nil {
 		return err
 	}
 	var (

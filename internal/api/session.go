@@ -74,7 +74,7 @@ func (sn *session) show(result *ledger.Result, certificate *wire.Certificate, le
 func (s *Server) Submit(ctx context.Context, req *connect.Request[wire.SubmitRequest]) (*connect.Response[wire.Update], error) {
 	sn := s.watchers.open(req.Msg.Epoch, req.Msg.UntilApplied)
 	defer s.watchers.close(sn, errEnded)
-	if err := s.admit(sn, req.Msg.Items); err != nil {
+	if err := s.admit(ctx, sn, req.Msg.Items); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(waitFor(req.Msg.WaitMs), limits.APIWait))
@@ -114,14 +114,14 @@ func (s *Server) Session(ctx context.Context, stream *stream) error {
 	})
 	defer stranger.Stop()
 	// Returning from the handler closes the request's body, which ends the reader.
-	go func() { s.watchers.close(sn, s.read(sn, stream)) }()
+	go func() { s.watchers.close(sn, s.read(ctx, sn, stream)) }()
 	if err := s.write(ctx, sn, stream); !errors.Is(err, io.EOF) {
 		return err
 	}
 	return nil
 }
 
-func (s *Server) read(sn *session, stream *stream) error {
+func (s *Server) read(ctx context.Context, sn *session, stream *stream) error {
 	for first := true; ; first = false {
 		batch, err := stream.Receive()
 		if err != nil {
@@ -133,7 +133,7 @@ func (s *Server) read(sn *session, stream *stream) error {
 			}
 			s.watchers.greet(sn, batch.Epoch)
 		}
-		if err := s.admit(sn, batch.Items); err != nil {
+		if err := s.admit(ctx, sn, batch.Items); err != nil {
 			return err
 		}
 	}

@@ -26,6 +26,8 @@ type watch struct {
 	member  string
 	intent  identity.Digest
 	attempt uint32
+	// expiresMs is the call's. An outcome from before the ledger saw that does not answer it.
+	expiresMs int64
 	// saved is set once the session has been shown the commit.
 	saved bool
 }
@@ -38,7 +40,7 @@ func (w *watch) take(leaf *wire.Leaf) (show, last bool) {
 		return w.saved, w.saved
 	case outcome == nil:
 		return true, true
-	case string(outcome.Intent) != string(w.intent[:]):
+	case string(outcome.Intent) != string(w.intent[:]), outcome.ExpiresMs < w.expiresMs:
 		return false, false
 	case outcome.Status == wire.Status_STATUS_REFUSED:
 		return outcome.Attempt >= w.attempt, outcome.Attempt >= w.attempt
@@ -120,7 +122,7 @@ func (ws *watchers) watch(sn *session, entrants []*entrant, submit func([]pool.R
 func (ws *watchers) add(w *watch) {
 	for _, same := range ws.bySubject[w.subject] {
 		if same.session == w.session && same.intent == w.intent {
-			same.attempt = w.attempt
+			same.attempt, same.expiresMs = w.attempt, w.expiresMs
 			return
 		}
 	}

@@ -77,7 +77,7 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 	case memo == nil:
 		return true
 	case call.ExpiresMs > memo.ExpiresMs:
-		memo.ExpiresMs = call.ExpiresMs
+		memo.ExpiresMs, outcome.ExpiresMs = call.ExpiresMs, call.ExpiresMs
 		l.remember(key, memo)
 	}
 	switch {
@@ -95,6 +95,7 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 func unstarted(call *request.Call, status wire.Status) *wire.Outcome {
 	return &wire.Outcome{
 		Signers: call.Signers, Id: call.Id, Intent: call.Intent[:], Method: call.Method, Attempt: call.Attempt, Status: status,
+		ExpiresMs: call.ExpiresMs,
 	}
 }
 

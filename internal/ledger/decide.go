@@ -83,7 +83,7 @@ func (l *Ledger) abort(p *presence, fault *wire.Fault, trace []byte) {
 func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 	t, attempt := p.Tree, p.Attempt
 	outcome.Signers, outcome.Id, outcome.Intent, outcome.Method = t.Signers, t.Id, attempt.Intent, attempt.Method
-	outcome.Attempt, outcome.StartedMs = attempt.Number, t.StartedMs
+	outcome.Attempt, outcome.StartedMs, outcome.ExpiresMs = attempt.Number, t.StartedMs, attempt.ExpiresMs
 	outcome.DecidedMs, outcome.Height = l.clock.TimeMs, l.chain.Height
 	leaf := l.emitOutcome(outcome)
 	if !t.DryRun {

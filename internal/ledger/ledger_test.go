@@ -57,6 +57,51 @@ func TestFailureAtEachNodeRestoresEverything(t *testing.T) {
 	}
 }
 
+func TestAnOutcomeStatesAnExpiryThatTheLedgerOutlasts(t *testing.T) {
+	w := newWorld(t, "a f 10", &wire.Limits{IdRetentionMs: 1000})
+	call := w.call("t", "a", "add f -1 call b [ ]")
+	want := func(status wire.Status) {
+		t.Helper()
+		if got := w.outcomes["t"]; got.GetStatus() != status || got.ExpiresMs != call.ExpiresMs || w.state()[0]["s/f"] != "9" {
+			t.Fatalf("for an expiry of %d, got %v and %v", call.ExpiresMs, got, w.state())
+		}
+	}
+	w.submit(call)
+	call.ExpiresMs += 60_000 // Signed afresh while it runs, and then again.
+	w.submit(call)
+	w.settle()
+	want(wire.Status_STATUS_COMMITTED)
+	call.ExpiresMs += 60_000
+	w.submit(call)
+	want(wire.Status_STATUS_COMMITTED)
+	w.pass(call.ExpiresMs - w.nowMs)
+	w.submit(call)
+	want(wire.Status_STATUS_COMMITTED)
+	w.pass(5000)
+	w.submit(call)
+	want(wire.Status_STATUS_TOO_OLD)
+}
+
+func TestADryRunShowsOnlyHoldsThatEverySignerMayRead(t *testing.T) {
+	for signers, want := range map[string]string{"alice": "[a/s/k a/s/own-alice] 2", "alice bob": "[a/s/k] 3"} {
+		w := newWorld(t, "a k 1", nil)
+		call := w.call("t", "a", "add k 1 get own-alice get own-bob get secret")
+		call.Signers, call.DryRun = strings.Fields(signers), true
+		w.submit(call)
+		var trace wire.Trace
+		if err := proto.Unmarshal(w.outcomes["t"].GetTrace(), &trace); err != nil {
+			t.Fatal(err)
+		}
+		var keys []string
+		for _, h := range trace.Spans[0].Holds {
+			keys = append(keys, h.Key)
+		}
+		if got := fmt.Sprint(keys, trace.Spans[0].HiddenHolds); got != want {
+			t.Errorf("%s saw %s, want %s", signers, got, want)
+		}
+	}
+}
+
 func TestThousandDebitsAgainstFundsForSixHundred(t *testing.T) {
 	w := newWorld(t, "c funds 6000", nil)
 	for _, root := range []string{"a", "b"} {

@@ -26,7 +26,7 @@ func (l *Ledger) remembered(key string) (*ledgerpb.Memo, *wire.Outcome) {
 	}
 	memo := decodeStored(stored, &ledgerpb.Memo{})
 	outcome := decodeStored(memo.Leaf, &wire.Leaf{}).GetOutcome()
-	outcome.Repeated = true
+	outcome.Repeated, outcome.ExpiresMs = true, memo.ExpiresMs
 	outcome.Applied = outcome.Status == wire.Status_STATUS_COMMITTED && l.unapplied[key] == nil
 	return memo, outcome
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // script is a contract whose one method runs its argument, such as "get k call b [ add x -5 ]", and returns what it
-// saw. Keys that begin with "secret" are for auditors only.
+// saw. Keys that begin with "secret" are for auditors only, and those with "own-" for the member that they name.
 type script struct{ version int }
 
 func (s script) Method(name string) contract.Handler {
@@ -19,7 +19,10 @@ func (s script) Method(name string) contract.Handler {
 	return nil
 }
 
-func (script) MayRead(_, key string) bool { return !strings.HasPrefix(key, "secret") }
+func (script) MayRead(member, key string) bool {
+	owner, owned := strings.CutPrefix(key, "own-")
+	return !strings.HasPrefix(key, "secret") && (!owned || owner == member)
+}
 
 func (script) Allows(host contract.Host) bool { return host.Signers()[0] != "mallory" }
 

@@ -59,12 +59,15 @@ export async function fly(flight: Flight): Promise<Outcome> {
 /** Waits for one attempt's decision. Nothing turns a commit into a failure: trouble after it only cuts the wait short. */
 async function decide({ courier, draft, until, signal }: Flight, attempt: number, signed: Uint8Array): Promise<Decision> {
   const { intent } = draft;
+  const expiresMs = BigInt(draft.expires.getTime());
   let saved: Decision | undefined;
   const settle = (statement: Statement): Decision | undefined => {
     const { leaf } = statement;
     if (leaf.case === "applied") return saved && { ...saved, applied: true };
     if (leaf.case !== "outcome" || hex(leaf.value.intent) !== intent) return undefined;
     const certified = leaf.value;
+    // A liar could show an older outcome, keep this call until the id has been forgotten, and have it run again.
+    if (certified.expiresMs < expiresMs) return undefined;
     if (certified.status === Status.REFUSED && certified.attempt < attempt) return undefined;
     const decision = { certified, statement, applied: certified.applied };
     if (certified.status !== Status.COMMITTED || certified.applied || until === "saved") return decision;
