@@ -38,6 +38,7 @@ func printFigures(r *record.Record) {
 	}
 	fmt.Printf("  %d faults: %v\n  %d calls, whose submissions were: %v\n  %d reads: %v\n",
 		len(r.Faults), faults, len(r.Calls), sends, len(r.Reads), reads)
+	fmt.Printf("  %d holds stranded by a long partition, and %d released late\n", r.Stranded, r.Held)
 }
 
 func printReport(report judge.Report, took time.Duration) {

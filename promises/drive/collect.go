@@ -8,11 +8,13 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/promises/record"
+	"harbourline.example/calltree/wire"
 )
 
 const (
-	// releaseWithin is what "soon" is taken to mean, once the longest deadline has passed.
-	releaseWithin = longDeadline + 2*time.Second
+	// soon is how long holds may outlast their deadline, or the return of their root.
+	soon          = 2 * time.Second
+	releaseWithin = longDeadline + soon
 	collectWithin = 30 * time.Second
 	statusSamples = 20
 )
@@ -75,7 +77,7 @@ func (r *run) countHolds(ctx context.Context) (held int, err error) {
 			heights[inspection.Height] = true
 			held += int(inspection.Undecided + inspection.Unacknowledged)
 			for _, root := range inspection.Roots {
-				held += int(root.All.GetLocks() + root.All.GetInserts() + root.All.GetReservations())
+				held += total(root.All)
 			}
 		}
 		if len(heights) > 1 && held == 0 {
@@ -83,6 +85,33 @@ func (r *run) countHolds(ctx context.Context) (held int, err error) {
 		}
 	}
 	return held, nil
+}
+
+func (r *run) countStranded(ctx context.Context) { r.record.Stranded += r.countOldHolds(ctx) }
+
+func (r *run) countOverdue(ctx context.Context) { r.record.Held += r.countOldHolds(ctx) }
+
+// countOldHolds counts the holds that are well past any deadline, by the word of each ledger's foremost validator.
+func (r *run) countOldHolds(ctx context.Context) (old int) {
+	for _, ledger := range ledgers {
+		var newest *wire.Inspection
+		validators, _ := r.main.Validators(ledger)
+		for _, validator := range validators {
+			if inspection, err := validator.Inspect(ctx, r.signers[auditor]); err == nil && inspection.Height > newest.GetHeight() {
+				newest = inspection
+			}
+		}
+		for _, root := range newest.GetRoots() {
+			if root.OldestMs > releaseWithin.Milliseconds() {
+				old += total(root.Old)
+			}
+		}
+	}
+	return old
+}
+
+func total(holds *wire.HoldCounts) int {
+	return int(holds.GetLocks() + holds.GetInserts() + holds.GetReservations())
 }
 
 func (r *run) export(ctx context.Context, seat int) (record.State, error) {

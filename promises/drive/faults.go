@@ -18,10 +18,12 @@ const seats = 7
 type beat struct {
 	commands []string
 	rest     time.Duration
+	// then, if not nil, follows the rest.
+	then func(*run, context.Context)
 }
 
 func (a *author) beat(least time.Duration, commands ...string) beat {
-	return beat{commands, least + time.Duration(a.Int64N(int64(least/2+1)))}
+	return beat{commands: commands, rest: least + time.Duration(a.Int64N(int64(least/2+1)))}
 }
 
 func each(format string, among ...string) (commands []string) {
@@ -62,6 +64,10 @@ func (a *author) crashes() []beat {
 		slices.Concat([]beat{a.beat(0, "wipe "+l[0]+" leader")}, outage(short, "wipe %s "+s[4], l[0])),
 		slices.Concat([]beat{a.beat(0, "rewind "+l[1]+" leader")}, outage(short, "rewind %s "+s[5], l[1])),
 		partition(long, "isolate "+anywhere()+pick(a, "", " in", " out")),
+		[]beat{
+			{commands: []string{"isolate " + anywhere()}, rest: releaseWithin + time.Second, then: (*run).countStranded},
+			{commands: []string{"heal"}, rest: soon, then: (*run).countOverdue},
+		},
 		partition(short, "split "+anywhere()),
 		partition(long, "cut "+l[2]+" "+l[3], "rotate "+l[2]+" leader"),
 		[]beat{a.beat(calm, "rotate "+l[3]+" "+s[6])},
@@ -113,7 +119,9 @@ func (r *run) inflict(ctx context.Context, beats []beat) error {
 		if r.record.Faults = append(r.record.Faults, faults...); err != nil {
 			return err
 		}
-		time.Sleep(beat.rest)
+		if time.Sleep(beat.rest); beat.then != nil {
+			beat.then(r, ctx)
+		}
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 // checkEnd checks that every validator holds exactly what the commits did, and nothing else.
 func (j *judge) checkEnd() {
 	if j.Held != 0 {
-		j.fail(Released, "%d holds and trees were never released", j.Held)
+		j.fail(Released, "%d holds and trees were not released in time", j.Held)
 	}
 	for _, line := range j.Stops {
 		j.fail(Durable, "an honest validator stopped: %s", line)

@@ -15,8 +15,9 @@ type Record struct {
 	Reads   []*Read
 	Faults  []Fault
 
-	// Held is how many holds and undecided trees were left, some time after the last fault and the last call had ended.
-	Held int
+	// Stranded is how many holds had outlived their deadline at the end of a long partition. Held is how many holds and
+	// trees were left when they should have been released: soon after that partition, and after the last call.
+	Stranded, Held int
 	// Last is the final state, as the validators in each seat export it.
 	Last []State
 	// History is what an auditor is shown. MemberHistory is what Member is shown.
