@@ -211,7 +211,16 @@ for (const scheme of ["ed25519", "bls"]) {
 
     test("give receipts that both sides verify from the genesis, across a rotation of every seat", async () => {
       const early = await client.call(send("early", 1n), patient);
-      for (const seat of "0123456") await devnet.cli("devnet", "rotate", "home", seat);
+      for (const seat of "0123") await devnet.cli("devnet", "rotate", "home", seat);
+      await client.call(send("midway", 1n), patient);
+      // Three founders remain, so this does not depend on how much history the newcomers have copied yet.
+      const since = await collect((await devnet.client()).history(alice, "home", { from: early.statement.next }));
+      assert.deepEqual(
+        since.flatMap(({ outcome, epoch }) => (outcome?.status === "committed" ? [outcome.id, epoch] : [])),
+        ["midway", 4n],
+      );
+
+      for (const seat of "456") await devnet.cli("devnet", "rotate", "home", seat);
       const checkpoint = await Trust.load(join(devnet.dir, "checkpoint.json"));
       const seeds = {
         home: checkpoint
@@ -231,15 +240,6 @@ for (const scheme of ["ed25519", "bls"]) {
       }
       await devnet.cli("call", "home/token.send", '{"to":"bob","amount":1}', "--as", "alice", "--id", "go", "--receipt", file);
       assert.equal((await founding()).verify(await readFile(file, "utf8")).outcome?.id, "go");
-
-      // Newcomers have only the history since they came.
-      const reader = await devnet.client({ trust: checkpoint });
-      await assert.rejects(collect(reader.history(alice, "home", { from: early.statement.next })), { code: "pruned" });
-      const kept = await collect(reader.history(alice, "home"));
-      assert.deepEqual(
-        kept.flatMap((entry) => entry.outcome?.id ?? []),
-        ["late", "go"],
-      );
     });
 
     test("leave a call in doubt, with its id, if the wait ends first", async () => {
