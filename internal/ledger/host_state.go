@@ -141,6 +141,8 @@ func (h *host) obey(verdict hold.Verdict, key string) {
 		h.reject(contract.Failed, "%s is used both as a record and as a balance", key)
 	case hold.Unordered:
 		h.reject(contract.Failed, "two branches of the tree touch %s, and no call or awaited result orders them", key)
+	case hold.Undecided:
+		h.reject(contract.Conflict, "what a dry run finds in %s depends on an undecided tree", key)
 	case hold.Capped:
 		h.fail(h.ledger.overloaded("trees rooted at %s hold too much here", h.owner().Root))
 	}

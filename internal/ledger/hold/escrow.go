@@ -83,6 +83,8 @@ func (e *entry) covers(own *Hold, amount int64) Verdict {
 		most += own.net - own.high
 	}
 	switch {
+	case most < least: // Only a dry run's credits, which others do not count, can overflow the sum.
+		return Uncertain
 	case amount < 0 && most+amount < 0:
 		return Insufficient
 	case amount > 0 && least > math.MaxInt64-amount:

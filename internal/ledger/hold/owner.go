@@ -11,7 +11,7 @@ type Owner struct {
 	tree.Age
 	// Quota is shared by the trees of one foreign root. It is nil for a tree rooted here.
 	Quota *Quota
-	// Private is for a dry run: it sees its own writes, but is in nobody's way, and nobody is in its way.
+	// Private is for a dry run: it sees its own writes, but is in nobody's way, and never waits.
 	Private bool
 
 	holds []*Hold

@@ -71,6 +71,7 @@ const (
 	Missing              // no such balance
 	WrongKind            // a record where a balance is wanted, or the reverse
 	Unordered            // another branch of the same tree has touched the key
+	Undecided            // the answer to a dry run depends on how other trees end
 	Capped               // the tree's root holds too much here
 )
 
@@ -180,7 +181,10 @@ func (t *Table) acquire(owner *Owner, at tree.Position, e *entry, own *Hold, mod
 
 // judge says what other trees leave room for.
 func (t *Table) judge(owner *Owner, e *entry, own *Hold, mode Mode, amount int64) Verdict {
-	if !owner.Private && (own == nil || own.modes&mode == 0) && t.blocked(owner, e, own, mode) {
+	if owner.Private {
+		return t.rehearse(e, own, mode, amount)
+	}
+	if (own == nil || own.modes&mode == 0) && t.blocked(owner, e, own, mode) {
 		return Queued
 	}
 	if mode == Reserved {
