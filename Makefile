@@ -37,6 +37,8 @@ generate: $(SDK)/node_modules
 	go tool -modfile=tools/buf/go.mod buf generate
 	go tool -modfile=tools/buf/go.mod buf generate --template $(SDK)/buf.gen.yaml
 
+# Without this, blst needs instructions that older x86 processors lack.
+release: export CGO_CFLAGS = -O2 -D__BLST_PORTABLE__
 release:
 	rm -rf dist/$(RELEASE)
 	go build -trimpath -ldflags='-s -X harbourline.example/calltree/cli.release=$(VERSION)' -o dist/$(RELEASE)/ ./cmd/...

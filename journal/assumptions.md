@@ -1,0 +1,64 @@
+# Assumptions and defaults, checked by a second reader
+
+This was a reading of the code against the docs and against the libraries' source, at the versions in `go.mod`. Tests
+were run only for what it changed. It did not cover the Simplex replica, the relay, the mesh or snapshots.
+
+## Faults found and fixed
+
+| fault | fix | test |
+| --- | --- | --- |
+| **One liar could make an id commit twice.** A client signs a call afresh, with a later expiry. The liar answers with the true, old outcome, and keeps the call. The ledger never sees the later expiry, forgets the id, and then runs the call. With the defaults, a repeat 60 to 90 minutes after the first would do. An old rejection could be shown in the same way, at any later time in the epoch | An outcome states the latest expiry that the ledger has seen for its id. Both SDKs and the API pass over one that is before the call's | `TestAnOldOutcomeDoesNotAnswerACallThatExpiresLater`, which fails without the fix; `TestAnOutcomeStatesAnExpiryThatTheLedgerOutlasts`; `flight.test.ts` |
+| A dry run listed the holds that its submitter may read, but every signer sees the outcome | It lists a hold only if every signer is a member of that ledger and may read the key | `TestADryRunShowsOnlyHoldsThatEverySignerMayRead` |
+| Anyone could keep all 1,024 requests by never sending a body, since Connect and `net/http` set no deadline on one; or keep all 4,096 connections | When either runs out, a connection that has never carried a member's signature is closed | `gate_test.go`, `TestASignedRequestKeepsItsPlaceAmongStrangers` |
+| gRPC and gRPC-Web were promised and untested | They work, with Connect's own client | `TestGRPCAndGRPCWeb` |
+| blst is built for processors with ADX unless told otherwise, so a release would crash on older ones | `make release` builds it portable | `internal/certify` passes when so built; no such processor was tried |
+
+Checking an outcome's age against the client's clock would have needed no new field. But the client does not know the
+ledger's retention, and safety would then rest on a clock.
+
+## Libraries
+
+| library | what the code assumes | found |
+| --- | --- | --- |
+| blst | Decompressing checks the length, but not the subgroup or infinity | Keys and signatures are validated for both before any pairing. Shares are added unchecked, but their sum is checked. blst itself refuses a sum of keys that is infinity. The pairing context copies its suite |
+| curve25519-voi | A signature has one verdict alone and in any batch | The batch and its fallback are both cofactored. A key that cannot be expanded fails only its own entry. An empty batch returns no verdicts. Blinding comes from `crypto/rand` |
+| Pebble | What is called synced is synced | Checkpoints are one synced batch. A table for ingestion is synced when it is finished. `ApplyNoSyncWait` is always followed by `SyncWait`. `WriteRecord` writes through to the archive's buffer, which is then flushed. Values are copied out of iterators |
+| CometBFT | It can run without its own log | The signer syncs each vote and its lock before sending. A panic in the state machine is only logged, under the text that the observer looks for. Signatures follow ZIP-215. Two private fields and that text must be rechecked at any upgrade |
+| Connect | Messages are bounded, and nothing is decompressed | Both sides set a limit and remove gzip. JSON does not go through the guard against swarms, so only the 1 MiB limit bounds it |
+| Starlark | It is deterministic and bounded | String hashes are seeded for each process, but dicts iterate in order of insertion and the meter does not count probes. Spelling hints sort their candidates. No message prints an address. The parser stops at 1,000 levels |
+
+## Defaults
+
+Data folders, keys, backups, drafts and receipts are readable only by their owner. No admin listener is opened unless it
+is named. A method allows nobody, and a key is readable only by auditors, unless the contract says otherwise. Replacing an
+auditor's key without `--auditor` takes the role away. `propose` and `approve` both refuse a Go contract version that their
+binary lacks, so five operators would have to sign a mistyped one with other tools; only the first has a test.
+
+## Still weak, most serious first
+
+1. A call whose signer is not yet a member is rejected on three validators' word. A liar among them can keep it, and
+   submit it if the signer is admitted before it expires. A client that took a new id meanwhile pays twice.
+2. A root ledger with five liars can commit a tree at one holder and abort it at another, or commit a dry run or a
+   method that failed halfway. Holders do not check. This is outside the fault model, and the guarantees now say it.
+3. A member can still take all of one validator's requests and connections, and a stranger can make it check signatures.
+4. Names are trusted across ledgers. If a ledger that joins later gives a name to another institution, that name's
+   member elsewhere sees its events.
+5. Starlark's error texts and Go's Unicode tables reach outcomes. A binary in which they differ stops when it disagrees.
+6. A dry run's listed holds travel in its trace, so validators on the way back to the root, and its auditors, see them.
+
+## Checks that their authors had changed
+
+| check | verdict |
+| --- | --- |
+| simulator: a lease may be 1,050 ms late, not 1,000 | Right. It is the lead's slack and one sweep, both limits of the protocol |
+| simulator: silence counts from the last acknowledgement | Right, but it took the ledger's own word for that. An acknowledgement must now be of a batch that the peer has received |
+| simulator: the stand-in gives up on an old epoch | Right, but after 2 s, where a real validator takes 3 to 6 s. It now waits 6 s |
+| simulator: 400 ms more to release a hold | Right only for a real engine, but it was given to every world, and widened the check of seniority too. Worlds without one have the old bound again |
+| mesh: the new validator starts after the old one is shown to be believed | Right. Links now stand ready, so the old order was a race. Every assertion is kept |
+| cli: stranded holds under open-loop load | Right. Every assertion is kept, and one added. Its first call is there for a metric, and the test fails without it only on that |
+| cli: a reused id | Strict as it stands: the rejection, its reason, and one payment in the balances. No earlier form is in the history |
+| cli: `trace` omits `wallet.pay`, not `wallet` | Weaker, since it allowed `wallet.receive`. It now looks for both ledgers' contracts |
+
+Seeds 1 to 15,000 pass with the stricter simulator. `TestAnOldRefusalDoesNotEndALaterAttempt` now gives both submissions one
+expiry, or the new rule would hide what it tests. The SDK's `Conn.Close` ties every socket, and every dial, to one context,
+so a cancelled request leaves none open.
