@@ -177,7 +177,11 @@ func TestBadCallsAreRejectedWithTheCause(t *testing.T) {
 		call := pay("d", alice)
 		test.spoil(&call)
 		_, err := c.Do(patient(t), call)
-		if wantError(t, err, client.ErrRejected, test.code); !strings.Contains(err.Error(), test.cause) {
+		kind := client.ErrRejected
+		if test.code == "unauthorized" { // The signer may yet be admitted, and a liar may have kept the call.
+			kind = client.ErrUnknown
+		}
+		if wantError(t, err, kind, test.code); !strings.Contains(err.Error(), test.cause) {
 			t.Errorf("got %v, want %q", err, test.cause)
 		}
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -66,8 +67,14 @@ func (f *flight) key() flightKey {
 // Bounced implements courier.Owner.
 func (f *flight) Bounced(now time.Time) { f.lane.bounced(now) }
 
-// Denied implements courier.Owner.
+// Denied implements courier.Owner. Membership can change, and a liar can keep the attempt until it has, so a denial on
+// that ground is not final.
 func (f *flight) Denied(_ time.Time, decline *wire.Decline, taken bool) {
+	if decline.Code == contract.Unauthorized {
+		cause := fmt.Errorf("%.1024s; keep the id, since the call can still run if that changes before it expires", decline.Reason)
+		f.end(nil, unknown(decline.Code, f.calls.route.ledger, cause))
+		return
+	}
 	f.end(nil, declineError(f.calls.route.ledger, decline, taken))
 }
 

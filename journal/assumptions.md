@@ -34,17 +34,21 @@ is named. A method allows nobody, and a key is readable only by auditors, unless
 auditor's key without `--auditor` takes the role away. `propose` and `approve` both refuse a Go contract version that their
 binary lacks, so five operators would have to sign a mistyped one with other tools; only the first has a test.
 
+## A rejection that was not final
+
+A call whose signer was not yet a member was rejected on three validators' word. A liar among them could keep it, and
+submit it once the signer had been admitted. A client that took a new id meanwhile would pay twice. Both SDKs now report
+such a call as not known, with the cause.
+
 ## Still weak, most serious first
 
-1. A call whose signer is not yet a member is rejected on three validators' word. A liar among them can keep it, and
-   submit it if the signer is admitted before it expires. A client that took a new id meanwhile pays twice.
-2. A root ledger with five liars can commit a tree at one holder and abort it at another, or commit a dry run or a
+1. A root ledger with five liars can commit a tree at one holder and abort it at another, or commit a dry run or a
    method that failed halfway. Holders do not check. This is outside the fault model, and the guarantees now say it.
-3. A member can still take all of one validator's requests and connections, and a stranger can make it check signatures.
-4. Names are trusted across ledgers. If a ledger that joins later gives a name to another institution, that name's
+2. A member can still take all of one validator's requests and connections, and a stranger can make it check signatures.
+3. Names are trusted across ledgers. If a ledger that joins later gives a name to another institution, that name's
    member elsewhere sees its events.
-5. Starlark's error texts and Go's Unicode tables reach outcomes. A binary in which they differ stops when it disagrees.
-6. A dry run's listed holds travel in its trace, so validators on the way back to the root, and its auditors, see them.
+4. Starlark's error texts and Go's Unicode tables reach outcomes. A binary in which they differ stops when it disagrees.
+5. A dry run's listed holds travel in its trace, so validators on the way back to the root, and its auditors, see them.
 
 ## Checks that their authors had changed
 

@@ -106,6 +106,11 @@ export class Courier {
         trouble = `${seat.validator.name} said: ${reason.slice(0, 1024)}`;
         if (code !== "invalid" && code !== "unauthorized") return moveOn(seat, Math.min(sends * busyPauseMs, firstOverdueMs));
         if (deniers.add(seat).size < limits.witnesses) return moveOn(seat, pauseMs);
+        if (isCall && code === "unauthorized") {
+          // Membership can change, and a liar can keep the attempt until it has.
+          const advice = "keep the id, since the call can still run if that changes before it expires";
+          return fail(new CalltreeError("unknown", code, `${trouble}; ${advice}`, { ledger: this.ledger }));
+        }
         if (!isCall || !maybeTaken) return fail(new CalltreeError("rejected", code, trouble, { ledger: this.ledger }));
         fail(new CalltreeError("unknown", code, `${trouble}, but another may have taken it before`, { ledger: this.ledger }));
       };

@@ -163,6 +163,7 @@ for (const scheme of ["ed25519", "bls"]) {
       const impostor = { ...carol, name: "alice" };
       await assert.rejects(client.read(impostor, ["home/token/balance/alice"], patient), denied);
       await assert.rejects(client.call({ ...send("first", 2n ** 62n + 1n), signers: [impostor] }, patient), {
+        kind: "unknown",
         code: "unauthorized",
       });
     });
