@@ -75,6 +75,7 @@ func Check(r *record.Record) Report {
 	j.checkOutcomes()
 	j.checkHistory()
 	j.checkRegisters()
+	j.checkRehearsals()
 	j.checkOverdrafts()
 	j.checkReads()
 	j.checkEnd()

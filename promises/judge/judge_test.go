@@ -49,6 +49,10 @@ var misdeeds = []plant{
 	{"a read of a provisional debit", Isolated, func(w *world) { w.read(east, "40", 0.1) }},
 	{"a stale balance", Isolated, func(w *world) { w.read(east, "100", 90) }},
 	{"a tree that sees an aborted write", Isolated, func(w *world) { w.saw(w.third, "y3", 1, "refused") }},
+	{"a dry run that sees an aborted write", Isolated, func(w *world) {
+		w.third.DryRun, w.third.Sends[0].Outcome.Status = true, wire.Status_STATUS_REHEARSED
+		w.saw(w.third, "y3", 1, "refused")
+	}},
 	{"a stale register", Fresh, func(w *world) { w.read(x, "", 90) }},
 	{"a stale insert", Fresh, func(w *world) { w.read(mark, "", 90) }},
 	{"a stale peek", Fresh, func(w *world) { w.saw(w.third, "peek", 0, "") }},

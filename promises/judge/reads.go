@@ -35,6 +35,24 @@ func (j *judge) checkReads() {
 	}
 }
 
+// checkRehearsals checks what dry runs saw of other calls' writes. They lock nothing, so each sight is judged as a read.
+func (j *judge) checkRehearsals() {
+	for _, call := range j.Calls {
+		for _, send := range call.Sends {
+			if !call.DryRun || send.Verdict != record.Accepted || call.Plan.Result != "" {
+				continue
+			}
+			seen, bumped := j.seenBy(call, send.Outcome), map[string]bool{}
+			for _, access := range call.Plan.Accesses {
+				if access.Mode == record.Peek || !bumped[access.Key] {
+					j.checkUnlocked(access.Key, seen[access.Label], send.Sent, send.Saved)
+				}
+				bumped[access.Key] = bumped[access.Key] || access.Mode == record.Bump
+			}
+		}
+	}
+}
+
 // checkUnlocked checks a register's version that was seen between two times.
 func (j *judge) checkUnlocked(key string, version record.Version, sent, done time.Time) {
 	r := j.register(key)

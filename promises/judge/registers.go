@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 
 	"harbourline.example/calltree/promises/record"
+	"harbourline.example/calltree/wire"
 )
 
 // register is the committed versions of one key. Every write names the version that it replaced, so their order is known.
@@ -57,10 +58,7 @@ func (j *judge) replay(c *commit) (sightings []sighting) {
 	if c.Plan.Result != "" {
 		return nil
 	}
-	var seen map[string]record.Version
-	if err := json.Unmarshal(c.outcome.Result, &seen); err != nil {
-		j.fail(Grounded, "%s returned %s", c.Name(), c.outcome.Result)
-	}
+	seen := j.seenBy(c.Call, c.outcome)
 	j.checkTotal(c, seen)
 	before, after := map[string]record.Version{}, map[string]record.Version{}
 	for _, access := range c.Plan.Accesses {
@@ -91,6 +89,13 @@ func (j *judge) replay(c *commit) (sightings []sighting) {
 		}
 	}
 	return sightings
+}
+
+func (j *judge) seenBy(call *record.Call, outcome *wire.Outcome) (seen map[string]record.Version) {
+	if err := json.Unmarshal(outcome.GetResult(), &seen); err != nil {
+		j.fail(Grounded, "%s returned %s", call.Name(), outcome.GetResult())
+	}
+	return seen
 }
 
 func (j *judge) install(c *commit, key string, replaced, version record.Version) {
