@@ -7,3 +7,23 @@
 | The dialler shook hands while its socket was corked, so no link came up | the first mesh test | shake hands first |
 | The relay panicked when a stream's held handovers were executed in parts | a test of 21 missed rotations | the inbox drops only those that were executed |
 | The `lie` runs hardly tested a lying leader, because restarting a leader as a liar moves the lead to someone else | reading the workload | the `lying-leaders` workload |
+| A leader that put bad signatures and certificates in every block gained nothing by them, but kept the lead for as long as it lied, while everyone else paid to find them out | `lying-leaders:forge` | validators complain of such a block, and the leader goes within about a second. That run's p99 was 11.1 s before and 7.9 s after, on an overloaded machine, so the liars' bad shares and their own CPU use probably cost more than the leader did |
+| Links to other ledgers were dialled on demand, which on slow links took longer than suspicion | the `slow` run | links stand ready; see [mesh.md](../mesh.md) |
+
+## What the runs did not find
+
+No run on real processes broke a promise. To see that the power-loss run could, it was repeated with the block log's sync
+removed. Each ledger then lost 24 to 110 MB, no deal committed after the first cut, and the run never finished. To see that a
+rollback is noticed, all seven validators of `cash` were rewound by 7 s under load. All seven stopped, naming the peer that had
+seen the lost blocks.
+
+## Runs that missed the 99.9% mark
+
+`two-down` refused 1.8% as `overloaded` at a load average of 250 on 32 cores, and nothing in two later runs at 76 and 151. On CometBFT,
+`lying-leaders:censor` refused 0.3% at 175, and nothing in a later run at 133. The CometBFT run's p50 was already 2.5 s before its first
+liar began. No quiet machine was to be had for these runs.
+
+## Known and not fixed
+
+When a ledger regains its quorum, the calls that queued at it reach peers that still suspect it. They are refused as `unavailable`
+naming the healthy peer, not the ledger that was missing: 920 of 644,007 deals in the five-minute split.
