@@ -10,6 +10,7 @@ None of these could fork a ledger. Each has a test now.
 | An idle ledger on slow links made empty blocks for ever. A nudge about a block in flight made the leader add another, which was then in flight in its turn | the simulator's check for silence, at seed 956 | a nudge demands only the slot that it names. Only the leader's own timer, counted from the notarization, adds a child |
 | The same, by another road: a validator that skips a slot did not time it, so it never learned that the links were slow, and its skip made another block due | the test written for the bug above | every notarization is timed, and a skip makes nothing due |
 | With links of 1 s, the leader changed 10 times in 100 s. One vote was timed at once, it was usually one in a slot that was skipped, and the back-off ended at the first finalization | a test of slow links | the last four slots are timed, and the back-off halves instead of ending |
+| A ledger stopped for good at a handover. One honest validator and the liars had seen the old epoch's last finalization, and moved on. The other four had every block, but were too few to finalize again, and the one ahead had pruned the first block that they asked for, so it sent nothing | the simulator, at seed 167,710, after the first 100,000 had passed | a validator that says an old epoch's block is gone also sends that epoch's last finalization |
 | Forged certificates cost five checks each and nothing to send, so a liar could occupy the engine | reading the code as a liar would | a peer that sends one is ignored for a second |
 | A leader could lengthen the timeout to over 4 s, by sending its block to three validators early and to the rest late | the same | latency is measured from the notarization, which every vote to finalize carries |
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -51,6 +52,26 @@ func TestSkipIsTakenOnlyWithItsNotarization(t *testing.T) {
 		if w.run(w.delay); mark.replica.slot() != slot+2 {
 			t.Errorf("both took it from slot %d to %d", slot, mark.replica.slot())
 		}
+	})
+}
+
+func TestEpochEndsThoughThoseWhoSawItEndHavePrunedItsBlocks(t *testing.T) {
+	play(t, settledWorld(1, 5, 6), func(w *world) {
+		ahead, behind := w.seats[0], w.seats[1:5]
+		w.filter = func(_, to *node, m *Message) *Message {
+			return without(m, withheld{finalizations: slices.Contains(behind, to)})
+		}
+		w.submit(ahead)
+		w.run(10 * time.Millisecond)
+		w.nameEpoch()
+		w.submit(ahead)
+		w.await("the handover", func() bool { return ahead.replica.number == 1 })
+		ahead.log.Prune(ahead.state.height)
+		w.seats[5].retire()
+		w.seats[6].retire()
+		w.run(10 * time.Millisecond)
+		w.heal()
+		w.order()
 	})
 }
 

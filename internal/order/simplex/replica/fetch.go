@@ -103,6 +103,10 @@ func (r *Replica) answerFetch(to order.NodeKey, seat int, m *Message) {
 	end := &simplexpb.FetchEnd{Epoch: m.Epoch, From: m.Fetch.From}
 	if r.peers[seat].restUntil <= r.now {
 		finalization, blocks, bytes := r.gather(m.Epoch, m.Fetch)
+		if end.Gone = len(blocks) == 0 && m.Fetch.From <= r.delivered; end.Gone && m.Epoch < r.number {
+			// The asker may hold every block, and lack only a finalization that its epoch can no longer make.
+			finalization, bytes = r.log.Latest(m.Epoch), answerBytes
+		}
 		if finalization != nil {
 			r.send(to, &simplexpb.Message{Finalized: finalization})
 		}
@@ -110,7 +114,6 @@ func (r *Replica) answerFetch(to order.NodeKey, seat int, m *Message) {
 			r.send(to, &simplexpb.Message{Fetched: block})
 		}
 		r.rest(seat, bytes)
-		end.Gone = len(blocks) == 0 && m.Fetch.From <= r.delivered
 	}
 	r.send(to, &simplexpb.Message{FetchEnd: end})
 }
