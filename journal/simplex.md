@@ -61,8 +61,9 @@ result, and was taken out again.
 
 ## Is the simulator any good?
 
-It passed 100,000 seeds, with 3.4 million blocks, in 13 minutes on four cores. To see what that is worth, 23 rules of the
-engine were broken one at a time, and each broken engine was given up to 2,000 seeds.
+It passed seeds 1 to 100,000, with 3.4 million blocks, in 13 minutes on four cores. That was not the end of its bugs: seed
+167,710 found a ledger stuck at a handover. To see what a pass is worth, 23 rules of the engine were broken one at a time,
+and each broken engine was given up to 2,000 seeds.
 
 | | |
 | --- | --- |
@@ -85,3 +86,7 @@ smaller than expected. All of these ran on a machine that was busy with other wo
 | 2,000 deals a second on ten cores: CPU for a deal | 3.3 and 3.7 ms | 3.8 and 3.8 ms |
 | the same: median latency | 381 ms | 348 ms |
 | the same: pause when a leader is killed, six times | 344 to 493 ms | 825 to 1,013 ms |
+
+On a machine of its own at 3,000 deals a second, p99 was 228 ms against 368, for the same CPU. At 10,400 a second the median
+pause after a leader was killed was 583 ms against 936. So `simplex` is the default for its latency and its shorter pauses.
+It was not shown to carry more: at that rate both were overloaded, on runs that the host disturbed unequally.
