@@ -53,6 +53,11 @@ var misdeeds = []plant{
 		w.third.DryRun, w.third.Sends[0].Outcome.Status = true, wire.Status_STATUS_REHEARSED
 		w.saw(w.third, "y3", 1, "refused")
 	}},
+	{"a dry run that misses a saved write", Fresh, func(w *world) {
+		w.third.DryRun, w.third.Sends[0].Outcome.Status = true, wire.Status_STATUS_REHEARSED
+		w.second.Sends[0].Applied = at(50)
+		w.saw(w.third, "x3", 1, "x1")
+	}},
 	{"a stale register", Fresh, func(w *world) { w.read(x, "", 90) }},
 	{"a stale insert", Fresh, func(w *world) { w.read(mark, "", 90) }},
 	{"a stale peek", Fresh, func(w *world) { w.saw(w.third, "peek", 0, "") }},

@@ -35,7 +35,7 @@ func (j *judge) checkReads() {
 	}
 }
 
-// checkRehearsals checks what dry runs saw of other calls' writes. They lock nothing, so each sight is judged as a read.
+// checkRehearsals checks what dry runs saw of other calls' writes. They lock nothing, so each sight is judged alone.
 func (j *judge) checkRehearsals() {
 	for _, call := range j.Calls {
 		for _, send := range call.Sends {
@@ -46,6 +46,10 @@ func (j *judge) checkRehearsals() {
 			for _, access := range call.Plan.Accesses {
 				if access.Mode == record.Peek || !bumped[access.Key] {
 					j.checkUnlocked(access.Key, seen[access.Label], send.Sent, send.Saved)
+				}
+				if next := j.register(access.Key).next[seen[access.Label]]; access.Mode != record.Peek && next != nil &&
+					next.saved.Before(send.Sent) {
+					j.fail(Fresh, "the dry run %s missed %s, which had been saved", call.Name(), next.Name())
 				}
 				bumped[access.Key] = bumped[access.Key] || access.Mode == record.Bump
 			}
