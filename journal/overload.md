@@ -29,16 +29,20 @@ never looks like censorship.
 | --- | --- |
 | cut by 15% in each 200 ms in which blocks took over 40 ms | No collapse, but one slow block was enough for a cut, and the limit kept falling to its floor. |
 | smoothed strain; each period, the limit times (90 ms ÷ strain)^0.15 | At three times capacity on a quiet machine, 10,550 a second, swinging from 1,800 to 23,000. At a steady 12,000 a second, one stall halved the rate for five seconds, and some deals took 12 s. |
-| cut to the calls that caused the strain, times √(90 ms ÷ strain) | Kept. |
+| cut to the calls that caused the strain, times √(90 ms ÷ strain) | Kept; but see below. |
 
 The second had two faults that multiplied. The validator cut again in every period until the strain had passed, about a
 second after its cause. And the SDK cut its own window every 100 ms while it heard "busy", so after two seconds it was at
 its floor, and needed five round trips to come back. It now cuts once for each half window of answers.
 
+Strain at first counted in full once a validator executed for 35% of the time. But anything that spaces blocks out, such as
+a slow disk, makes them large, so the limit could hold a ledger whose executor was half idle. Runs at 11,700 a second
+settled at 9,300 with a third of the cores unused, which fits that. The share is now 80%, and the target 120 ms.
+
 ## A flood and a large customer look the same
 
 The other members may see at most twice their usual latency, so a flood must be stopped long before the ledger is full.
-A second limit, with a target of 5 ms, applies to a submitter that has more than twice the calls of all the others. It
+A second limit, with a far lower target, applies to a submitter that has more than twice the calls of all the others. It
 also holds back an honest member that sends nine tenths of a busy ledger's calls. We found no way to tell the two apart.
 
 ## Still weak

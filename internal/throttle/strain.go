@@ -6,8 +6,8 @@ import (
 )
 
 // fullShare is the share of its time above which a validator's long blocks are all its own doing. Below that they are
-// discounted: slow links between validators also make few and large blocks, with time to spare between them.
-const fullShare = 0.35
+// discounted: slow links, slow disks and dead validators also make few and large blocks, with time to spare between them.
+const fullShare = 0.8
 
 // memory is the weight of the past in each reading, so that one slow block, such as a checkpoint, is no strain.
 const memory = 0.75
