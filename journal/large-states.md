@@ -26,6 +26,9 @@ A snapshot first went through the overlay like any other write: 9.4 s for 5 mill
 now goes straight into tables, which Pebble ingests. A first state need not be sorted, and still takes the slow way, so a
 founder with an empty disk and a large file asks for a snapshot first.
 
+On real validators, the import of 100 million records left compactions that took 0.7 of a core on each from the 35th second
+of the load on. An import now ends by compacting everything. The run that would have shown the gain was not finished.
+
 ## A flattering workload
 
 The load generator sold cargoes in order of their numbers, so a run with 100 million of them would have touched a few
