@@ -1,0 +1,48 @@
+# Hot balances and fought-over records
+
+All runs are at 3,000 deals a second, on 16 cores of a 32-core AMD EPYC with another run on the other 16, and passed
+`check.py`. Each was run once.
+
+## Reservations against an exclusive lock
+
+With 400 ms between ledgers, a loan holds its share of the pool `main` for over 2 s, and 600 deals a second want the pool.
+`paths/exclusive-pool.patch` has the pool's contract lock one record for each pool first, as the earlier systems would.
+
+| the pool | loans that commit | their p50 |
+| --- | --- | --- |
+| under an exclusive lock (8b34712, 30 s) | 10 of 14,125 were not refused | no end |
+| with reservations (3234b5b, 60 s) | 27,778 of 27,778 | 4.9 s |
+| the same, spread over ten pools | 27,778 of 27,778 | 4.7 s |
+
+## Wound-wait against wait-die
+
+`paths/wait-die.patch` keeps the same wait, 250 ms and two round trips, and then has the younger waiter give up, where
+the product has the older waiter ask for the younger holder's abort.
+
+| traffic | | wound-wait | wait-die |
+| --- | --- | --- | --- |
+| `brawls`: a dozen calls at once on a cargo, in opposite lock orders | refused; slowest deal | 0; 2.0 s | 0; 2.7 s |
+| | inspections' p50 and slowest | 360 ms; 1.4 s | 955 ms; 2.7 s |
+| `hot-row`: a writer of the row that every deal reads | refused; p99 | 0; 861 ms | 0; 844 ms |
+| `contention`: about three times what the locks can serve | refused, of 91,974; p99 | 336; 9.7 s | 57; 3.7 s |
+
+Wound-wait stays. When a fight can end, it ends sooner, and nobody who is merely queued behind a slow holder is aborted.
+Wait-die did better where a record was asked for more than it could ever serve, probably because waiters that die go and
+back off, which thins the queue; under wound-wait the queue only grows, until its calls meet their deadlines.
+
+`contention` was written first and was meant as the test that all fights end. That was a wrong guess about its load: ten
+calls a second on a lock that is held for a third of a second cannot all end in time. It stays as the overloaded case.
+
+## The slow run's tail, which is not solved
+
+| commit | machine | p50 | p99 | refused |
+| --- | --- | --- | --- | --- |
+| 4f16630, 20 s: cold links | shared, overloaded | 9.7 s | no end | 36% |
+| a62256a, 20 s: standing links | shared | 3.1 s | 5.0 s | 1 deal |
+| 8b34712, 60 s | 16 cores | 5.7 s | no end | 2.7% |
+| 48b8c23, 40 s | 10 shared cores | 3.3 s | 10.1 s | 0 |
+| 3234b5b, 60 s: ages in starting order, and later throttle changes | 16 cores | 5.1 s | 10.2 s | 5 deals |
+
+The target is a p99 of 8 s. A tariff change makes its country's deals wait about as long as a deal takes, so the tail is
+near twice the median, and a median of 3.3 s should meet it. Why the median was 5 s on the 16 cores, which had CPU to
+spare, is not known. One suspect, untested: with acknowledgements always later than 200 ms, the relay's slow path never rests.
