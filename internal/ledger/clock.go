@@ -12,6 +12,7 @@ import (
 // A ledger keeps three times, none of which goes back.
 //
 // Its own time is the third-highest of the seats' latest readings, so two liars can neither push it nor hold it.
+// A seat's reading may go back: if its highest were kept, three clocks that were each wrong once would add up.
 // Deadlines and expiry use it.
 //
 // Active time follows it, but skips this ledger's stalls and idle spells. Waits and suspicion use it.
@@ -28,7 +29,7 @@ func (l *Ledger) readClocks(readings []*wire.Reading) {
 	c := l.clock
 	for _, reading := range readings {
 		if seat := l.seatOf(reading.Signature.GetPublicKey()); seat >= 0 {
-			c.Readings[seat] = max(c.Readings[seat], min(reading.TimeMs, latestTime))
+			c.Readings[seat] = min(reading.TimeMs, latestTime)
 		}
 	}
 	sorted := slices.Sorted(slices.Values(c.Readings))

@@ -312,6 +312,20 @@ func TestTwoLiarsCannotMoveTime(t *testing.T) {
 	}
 }
 
+func TestAClockThatWasPutRightIsNoLongerAFault(t *testing.T) {
+	const hour = 3600_000
+	w := newWorld(t, "", nil)
+	a := w.ledger("a")
+	for _, seat := range a.View().Validators.Validators[3:] {
+		w.nowMs += 1000
+		w.block(a, &wire.Payload{Readings: []*wire.Reading{a.Reading(seat, w.nowMs+hour)}})
+		w.block(a, &wire.Payload{Readings: []*wire.Reading{a.Reading(seat, w.nowMs)}})
+		if a.View().TimeMs != w.nowMs {
+			t.Fatalf("after %s was an hour ahead, the time is %d and not %d", seat.Name, a.View().TimeMs, w.nowMs)
+		}
+	}
+}
+
 func TestLogicalTimeAdvancesAfterALeapWithoutRatcheting(t *testing.T) {
 	const hour = 3600_000
 	w := newWorld(t, "", nil)

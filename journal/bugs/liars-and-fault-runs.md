@@ -10,10 +10,20 @@
 | A leader that put bad signatures and certificates in every block gained nothing by them, but kept the lead for as long as it lied, while everyone else paid to find them out | `lying-leaders:forge` | validators complain of such a block, and the leader goes within about a second. That run's p99 was 11.1 s before and 7.9 s after, on an overloaded machine, so the liars' bad shares and their own CPU use probably cost more than the leader did |
 | Links to other ledgers were dialled on demand, which on slow links took longer than suspicion | the `slow` run | links stand ready; see [mesh.md](../mesh.md) |
 
-## What the runs did not find
+## Three wrong clocks, never at the same time
 
-No run on real processes broke a promise. To see that the power-loss run could, it was repeated with the block log's sync
-removed. Each ledger then lost 24 to 110 MB, no deal committed after the first cut, and the run never finished. To see that a
+The 10-minute `random` run with seed 9 failed: `pool` rejected 45,797 good calls as `expired`. The ledger kept each seat's highest
+reading, not its latest. Seat 3 had been an hour ahead for under 5 s and was put right. Ninety seconds later one skewed clock and one
+liar made three, and the ledger's time leapt an hour, for good. No test had caught it because each kept the same two seats faulty.
+A seat's reading now replaces its last, and `TestAClockThatWasPutRightIsNoLongerAFault` fails without that.
+
+One way remains. A signed reading never lapses, so a lying leader that kept seat 3's could put it in a block, beside its own
+and an accomplice's. Closing that needs readings that name a recent height.
+
+## Checking the checks
+
+To see that the power-loss run can fail, it was repeated with the block log's sync
+removed. Each ledger then lost 24 to 110 MB, deals stopped at the first cut, and the run never finished. To see that a
 rollback is noticed, all seven validators of `cash` were rewound by 7 s under load. All seven stopped, naming the peer that had
 seen the lost blocks.
 
