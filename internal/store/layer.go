@@ -37,12 +37,6 @@ func (l *layer) set(key string, value []byte) {
 	}
 }
 
-func (l *layer) clear() {
-	clear(l.values)
-	l.keys, l.bytes = l.keys[:0], 0
-	l.index.Clear(false)
-}
-
 func (l *layer) clone() *layer {
 	clone := newLayer()
 	clone.values, clone.keys = maps.Clone(l.values), slices.Clone(l.keys)

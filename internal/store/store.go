@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/VictoriaMetrics/fastcache"
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -19,8 +20,10 @@ const (
 	statePrefix = 's'
 	recordKey   = "record"
 
-	// recentBytes bounds the cache of values lately read from disk.
-	recentBytes = 1 << 20
+	// recentBytes bounds the cache of values lately read or committed, and recentValueBytes each value in it. Larger
+	// ones, such as remembered outcomes, are seldom read again.
+	recentBytes      = 32 << 20
+	recentValueBytes = 128
 	// spillBytes is how much of a bulk load is held in memory.
 	spillBytes = 8 << 20
 	// entryOverhead is roughly what a map spends on one entry.
@@ -35,8 +38,8 @@ type Store struct {
 	// frozen holds the layers that finder does not see yet, oldest first.
 	frozen []*Frozen
 	finder *pebble.Iterator
-	// recent holds no key that is in a layer.
-	recent  *layer
+	// recent is right for every key that is in no layer, since a layer is dropped only once it has been committed here too.
+	recent  *fastcache.Cache
 	scratch []byte
 }
 
@@ -52,12 +55,13 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the state in %s: %w", options.Dir, err)
 	}
-	return &Store{disk: disk, active: newLayer(), recent: newLayer()}, nil
+	return &Store{disk: disk, active: newLayer(), recent: fastcache.New(recentBytes)}, nil
 }
 
 // Close drops whatever has not been committed. Snapshots must have been closed.
 func (s *Store) Close() error {
 	s.closeFinder()
+	s.recent.Reset()
 	return s.close()
 }
 
@@ -77,17 +81,23 @@ func (s *Store) Get(key string) []byte {
 			return value
 		}
 	}
-	if value, ok := s.recent.values[key]; ok {
+	s.scratch = diskKey(s.scratch, key)
+	if value, ok := s.recent.HasGet([]byte{}, s.scratch); ok {
 		return value
 	}
-	value := s.find(key)
+	value := s.find(s.scratch)
 	if value != nil {
-		if s.recent.bytes > recentBytes {
-			s.recent.clear()
-		}
-		s.recent.set(key, value)
+		s.remember(s.scratch, value)
 	}
 	return value
+}
+
+func (s *Store) remember(key, value []byte) {
+	if value != nil && len(value) <= recentValueBytes {
+		s.recent.Set(key, value)
+	} else {
+		s.recent.Del(key)
+	}
 }
 
 // Set keeps the value, which must not change afterwards.
@@ -95,17 +105,12 @@ func (s *Store) Set(key string, value []byte) {
 	if value == nil {
 		value = []byte{}
 	}
-	s.write(key, value)
+	s.active.set(key, value)
 }
 
 // Delete removes a key.
 func (s *Store) Delete(key string) {
-	s.write(key, nil)
-}
-
-func (s *Store) write(key string, value []byte) {
-	delete(s.recent.values, key)
-	s.active.set(key, value)
+	s.active.set(key, nil)
 }
 
 // Scan yields, in order, the keys that begin with prefix and sort after the key after. Yield may write to the store.
@@ -151,7 +156,8 @@ func (s *Store) commit(frozen *Frozen, record []byte, sync *pebble.WriteOptions)
 	var err error
 	for _, name := range frozen.sortedKeys() {
 		key = diskKey(key, name)
-		if value := frozen.values[name]; value != nil {
+		value := frozen.values[name]
+		if s.remember(key, value); value != nil {
 			err = errors.Join(err, batch.Set(key, value, nil))
 		} else {
 			err = errors.Join(err, batch.Delete(key, nil))
@@ -171,14 +177,13 @@ func (s *Store) commit(frozen *Frozen, record []byte, sync *pebble.WriteOptions)
 }
 
 // find reads a key through one long-lived iterator, which unlike Pebble's Get can use the bottom level's Bloom filters.
-func (s *Store) find(key string) []byte {
+func (s *Store) find(key []byte) []byte {
 	if s.finder == nil {
 		finder, err := s.db.NewIter(&pebble.IterOptions{UseL6Filters: s.filtersFit()})
 		s.must(err)
 		s.finder = finder
 	}
-	s.scratch = diskKey(s.scratch, key)
-	if !s.finder.SeekPrefixGE(s.scratch) {
+	if !s.finder.SeekPrefixGE(key) {
 		s.must(s.finder.Error())
 		return nil
 	}
