@@ -1,7 +1,9 @@
 # Hot balances and fought-over records
 
 All runs are at 3,000 deals a second, on 16 cores of a 32-core AMD EPYC with another run on the other 16, and passed
-`check.py`. Each was run once.
+`check.py`. Each was run once. The 16-core rows of `docs/performance.md` are from 3234b5b, but for `slowest`, `hot-account`,
+`hot-dry`, `contention`, `rotate-all` and the signature checks, which are from 8b34712. Its † rows are from 687bcf4,
+and the ten-minute partition from b985b37.
 
 ## Reservations against an exclusive lock
 
