@@ -62,8 +62,9 @@ result, and was taken out again.
 ## Is the simulator any good?
 
 It passed seeds 1 to 100,000, with 3.4 million blocks, in 13 minutes on four cores. That was not the end of its bugs: seed
-167,710 found a ledger stuck at a handover. To see what a pass is worth, 23 rules of the engine were broken one at a time,
-and each broken engine was given up to 2,000 seeds.
+167,710 found a ledger stuck at a handover. With that fixed, seeds 150,001 to 250,000 passed, one of them only after a
+check was corrected. To see what a pass is worth, 23 rules of the engine were broken one at a time, and each broken engine
+was given up to 2,000 seeds.
 
 | | |
 | --- | --- |

@@ -24,6 +24,8 @@ type judge struct {
 	votes map[*node][]said
 	// forgot is the latest vote of each validator that has lost its disk. It counts as faulty until it has passed that.
 	forgot map[*node]said
+	// lost is all that each validator had signed on its lost disks.
+	lost map[*node][]said
 }
 
 type said struct {
@@ -38,7 +40,7 @@ func (s said) isAfter(other said) bool {
 func newJudge() judge {
 	return judge{
 		blocks: map[blocklog.Hash]*simplexpb.Block{}, signers: map[said]uint32{}, certified: map[uint64]*[kinds][]statement{},
-		votes: map[*node][]said{}, forgot: map[*node]said{},
+		votes: map[*node][]said{}, forgot: map[*node]said{}, lost: map[*node][]said{},
 	}
 }
 
@@ -96,9 +98,12 @@ func contradicts(a, b statement) bool {
 }
 
 func (w *world) checkVote(n *node, s said) {
-	if last, lost := w.forgot[n]; lost && !s.isAfter(last) && !n.replica.rejoin.resumed {
-		violate("abstention: a validator signed %+v, having forgotten %+v", s, last)
-	} else if lost && s.isAfter(last) && s.kind == finalize {
+	for _, forgotten := range w.lost[n] {
+		if forgotten.epoch == s.epoch && forgotten.slot >= s.slot && !n.replica.rejoin.resumed {
+			violate("abstention: a validator signed %+v, having forgotten %+v", s, forgotten)
+		}
+	}
+	if last, faulty := w.forgot[n]; faulty && s.isAfter(last) && s.kind == finalize {
 		delete(w.forgot, n)
 	}
 	for _, earlier := range w.votes[n] {
@@ -120,7 +125,7 @@ func (w *world) forget(n *node) {
 			last = s
 		}
 	}
-	w.forgot[n] = last
+	w.forgot[n], w.lost[n] = last, append(w.lost[n], w.votes[n]...)
 	delete(w.votes, n)
 }
 
