@@ -62,7 +62,7 @@ func vectors() object {
 		},
 		"decree":        must(request.SignDecree(proposal, alice)),
 		"signedPermit":  must(proto.Marshal(must(request.SignPermit(permit, alice)))),
-		"readingDigest": bytesOf(request.ReadingDigest(id, "cash", 1.8e12)),
+		"readingDigest": bytesOf(request.ReadingDigest(id, "cash", 7, 1.8e12)),
 		"header": object{
 			"encoded": example.Certificate.Header, "digest": bytesOf(certify.HeaderDigest(example.Certificate.Header)),
 		},

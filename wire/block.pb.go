@@ -120,9 +120,11 @@ func (x *Payload) GetDecrees() [][]byte {
 
 // Reading is a validator's signed clock. One from an approved newcomer says that it has caught up.
 type Reading struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Signature     *Signature             `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs    int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Signature *Signature             `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The last block that the validator had executed, so that an old reading cannot replace a newer one.
+	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +171,13 @@ func (x *Reading) GetSignature() *Signature {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Reading) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
 }
 
 // Header is what validators sign after executing a block.
@@ -712,10 +721,11 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"deliveries\x12\x14\n" +
 	"\x05calls\x18\x05 \x03(\fR\x05calls\x12\x18\n" +
 	"\aqueries\x18\x06 \x03(\fR\aqueries\x12\x18\n" +
-	"\adecrees\x18\a \x03(\fR\adecrees\"X\n" +
+	"\adecrees\x18\a \x03(\fR\adecrees\"p\n" +
 	"\aReading\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
-	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\x90\x02\n" +
+	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\"\x90\x02\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +

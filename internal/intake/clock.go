@@ -57,12 +57,15 @@ func (c *clock) executed(self mesh.Key, readings []*wire.Reading) {
 
 // read signs the time.
 func (in *Intake) read() (*wire.Reading, error) {
+	in.mu.Lock()
+	height := in.view.Height
+	in.mu.Unlock()
 	timeMs := in.Clock().UnixMilli()
-	signature, err := identity.Sign(in.Key, request.ReadingDigest(in.Consortium, in.Ledger, timeMs))
+	signature, err := identity.Sign(in.Key, request.ReadingDigest(in.Consortium, in.Ledger, height, timeMs))
 	if err != nil {
 		return nil, fmt.Errorf("signing a clock reading: %w", err)
 	}
-	return &wire.Reading{TimeMs: timeMs, Signature: signature}, nil
+	return &wire.Reading{TimeMs: timeMs, Height: height, Signature: signature}, nil
 }
 
 // report sends a reading of this validator's to whoever may need it.
@@ -103,7 +106,7 @@ func (in *Intake) ReceivePulse(from mesh.Key, message []byte) {
 	}
 	reading := pulse.GetReading()
 	claim := identity.Claim{
-		Digest:    request.ReadingDigest(in.Consortium, in.Ledger, reading.GetTimeMs()),
+		Digest:    request.ReadingDigest(in.Consortium, in.Ledger, reading.GetHeight(), reading.GetTimeMs()),
 		Signature: reading.GetSignature(),
 	}
 	if !bytes.Equal(reading.GetSignature().GetPublicKey(), from[:]) || !verified(in.Verifier, claim) {

@@ -49,7 +49,7 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 
 	var claims []identity.Claim
 	for _, reading := range readings {
-		digest := request.ReadingDigest(consortium, ledger, reading.TimeMs)
+		digest := request.ReadingDigest(consortium, ledger, reading.Height, reading.TimeMs)
 		claims = append(claims, identity.Claim{Digest: digest, Signature: reading.Signature})
 	}
 	for _, call := range calls {

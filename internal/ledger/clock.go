@@ -28,8 +28,9 @@ const latestTime = math.MaxInt64 / 4
 func (l *Ledger) readClocks(readings []*wire.Reading) {
 	c := l.clock
 	for _, reading := range readings {
-		if seat := l.seatOf(reading.Signature.GetPublicKey()); seat >= 0 {
-			c.Readings[seat] = min(reading.TimeMs, latestTime)
+		seat := l.seatOf(reading.Signature.GetPublicKey())
+		if seat >= 0 && c.Heights[seat] <= reading.Height && reading.Height < l.chain.Height {
+			c.Readings[seat], c.Heights[seat] = min(reading.TimeMs, latestTime), reading.Height
 		}
 	}
 	sorted := slices.Sorted(slices.Values(c.Readings))

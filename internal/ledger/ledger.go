@@ -112,7 +112,7 @@ func New(config Config) (*Ledger, error) {
 	founded := identity.Hash("calltree ledger", config.Consortium, []byte(config.Ledger.GetValidators().GetLedger()))
 	saved := &ledgerpb.Saved{
 		Chain: &ledgerpb.Chain{StateDigest: config.Ledger.StateHash, Seed: founded[:]},
-		Clock: &ledgerpb.Clock{Readings: make([]int64, limits.Seats)},
+		Clock: &ledgerpb.Clock{Readings: make([]int64, limits.Seats), Heights: make([]uint64, limits.Seats)},
 		Charter: &ledgerpb.Charter{
 			Validators: config.Ledger.Validators,
 			Members:    slices.Clone(config.firstMembers()),

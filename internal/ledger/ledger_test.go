@@ -312,6 +312,21 @@ func TestTwoLiarsCannotMoveTime(t *testing.T) {
 	}
 }
 
+func TestLiarsCannotReplayAReadingFromAWrongClock(t *testing.T) {
+	const hour = 3600_000
+	w := newWorld(t, "", nil)
+	a := w.ledger("a")
+	seats := a.View().Validators.Validators
+	wrong := a.Reading(seats[4], w.nowMs+hour)
+	w.block(a, &wire.Payload{Readings: []*wire.Reading{wrong}})
+	w.block(a, &wire.Payload{Readings: []*wire.Reading{a.Reading(seats[4], w.nowMs)}})
+	lies := []*wire.Reading{a.Reading(seats[5], w.nowMs+hour), a.Reading(seats[6], w.nowMs+hour)}
+	w.block(a, &wire.Payload{Readings: append(lies, wrong)})
+	if a.View().TimeMs != w.nowMs {
+		t.Errorf("the time is %d and not %d", a.View().TimeMs, w.nowMs)
+	}
+}
+
 func TestAClockThatWasPutRightIsNoLongerAFault(t *testing.T) {
 	const hour = 3600_000
 	w := newWorld(t, "", nil)

@@ -49,8 +49,9 @@ func SplitMethod(full string) (ledger, contract, method string, ok bool) {
 }
 
 // ReadingDigest is what a validator signs to report its clock.
-func ReadingDigest(consortium []byte, ledger string, timeMs int64) identity.Digest {
-	return identity.Hash("calltree/v1/reading", consortium, []byte(ledger), binary.BigEndian.AppendUint64(nil, uint64(timeMs)))
+func ReadingDigest(consortium []byte, ledger string, height uint64, timeMs int64) identity.Digest {
+	numbers := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, height), uint64(timeMs))
+	return identity.Hash("calltree/v1/reading", consortium, []byte(ledger), numbers)
 }
 
 // Addressed is the signed part of a request, which says what it is meant for.

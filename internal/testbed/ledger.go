@@ -124,9 +124,10 @@ func (l *Ledger) Delivery(destination *Ledger, first, last uint64) *wire.Deliver
 
 // Reading returns a validator's signed clock.
 func (l *Ledger) Reading(validator *wire.Validator, timeMs int64) *wire.Reading {
-	digest := request.ReadingDigest(Consortium, l.Name, timeMs)
+	height := l.View().Height
+	digest := request.ReadingDigest(Consortium, l.Name, height, timeMs)
 	signature := &wire.Signature{PublicKey: validator.NodeKey, Signature: Key(validator.NodeKey).sign(digest[:])}
-	return &wire.Reading{TimeMs: timeMs, Signature: signature}
+	return &wire.Reading{TimeMs: timeMs, Height: height, Signature: signature}
 }
 
 // Readings returns just enough clocks to bring the ledger to a time.

@@ -28,7 +28,7 @@ const (
 	mostGrowth = 1.25
 
 	// An unstrained limit is at least restingCalls, and no strain takes it below leastCalls.
-	restingCalls = 4096
+	restingCalls = 8192
 	leastCalls   = 128
 
 	// A submitter dominates if it has this many times the calls of all the others together, and they have some.
@@ -55,7 +55,7 @@ type Throttle struct {
 // New returns a Throttle that has seen no strain.
 func New() *Throttle {
 	return &Throttle{
-		all: newLimit(fullStrain, restingCalls), dominant: newLimit(NoticeableStrain, restingCalls/8), calls: map[string]int{},
+		all: newLimit(fullStrain, restingCalls), dominant: newLimit(NoticeableStrain, restingCalls/16), calls: map[string]int{},
 	}
 }
 

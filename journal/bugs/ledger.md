@@ -5,3 +5,4 @@
 | A dry run ignored other trees' holds. It was certified `insufficient` although a credit had been saved at its root 2.6 s before, behind a cut link, and the same real call then committed | the independent check, seed 3 | a dry run judges by the real holds, and is refused as `conflict` where they leave the answer open (the `dry` transcript) |
 | Trees that started within one tick of the ledger's time had the same age, and their random serials broke the tie. On slow links a second offer for a cargo then wounded the first | the `slow` workload | ages from one root strictly increase |
 | A span could begin "−8 ms" after its tree, because a segment's ledger may be a little behind the root | reading a trace | it is never less than zero |
+| Two liars could move time by replaying a reading that a third seat had signed while its clock was wrong | reasoning from the bug that `random --seed 9` found | a reading names the height at which it was made, and cannot replace a later one |

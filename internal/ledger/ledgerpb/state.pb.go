@@ -237,7 +237,9 @@ type Clock struct {
 	ActiveMs int64 `protobuf:"varint,3,opt,name=active_ms,json=activeMs,proto3" json:"active_ms,omitempty"`
 	Logical  int64 `protobuf:"varint,4,opt,name=logical,proto3" json:"logical,omitempty"`
 	// How far logical time runs ahead of this ledger's own.
-	Lead          int64 `protobuf:"varint,5,opt,name=lead,proto3" json:"lead,omitempty"`
+	Lead int64 `protobuf:"varint,5,opt,name=lead,proto3" json:"lead,omitempty"`
+	// The height at which each seat made its latest reading.
+	Heights       []uint64 `protobuf:"varint,6,rep,packed,name=heights,proto3" json:"heights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +307,13 @@ func (x *Clock) GetLead() int64 {
 		return x.Lead
 	}
 	return 0
+}
+
+func (x *Clock) GetHeights() []uint64 {
+	if x != nil {
+		return x.Heights
+	}
+	return nil
 }
 
 // Charter is what governance decides.
@@ -1654,13 +1663,14 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\bsweep_ms\x18\x05 \x01(\x03R\asweepMs\x126\n" +
 	"\x17blocks_since_checkpoint\x18\x06 \x01(\x04R\x15blocksSinceCheckpoint\x12\x18\n" +
 	"\acommits\x18\a \x01(\x04R\acommits\x12\x1a\n" +
-	"\bpriority\x18\b \x01(\x03R\bpriority\"\x87\x01\n" +
+	"\bpriority\x18\b \x01(\x03R\bpriority\"\xa1\x01\n" +
 	"\x05Clock\x12\x1a\n" +
 	"\breadings\x18\x01 \x03(\x03R\breadings\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\tactive_ms\x18\x03 \x01(\x03R\bactiveMs\x12\x18\n" +
 	"\alogical\x18\x04 \x01(\x03R\alogical\x12\x12\n" +
-	"\x04lead\x18\x05 \x01(\x03R\x04lead\"\xa3\x04\n" +
+	"\x04lead\x18\x05 \x01(\x03R\x04lead\x12\x18\n" +
+	"\aheights\x18\x06 \x03(\x04R\aheights\"\xa3\x04\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
