@@ -21,7 +21,7 @@ Each engine meets each certificate scheme, once with crashes and once with liars
 | its own contract | `probe.star` runs whatever steps it is given. Trees are up to four deep, with nested, parallel, unawaited, forwarded and re-entrant calls. They get, peek, scan and bump registers, move money between scarce and ample balances, and insert a mark and emit an event in every segment. One in twenty meets at four hot keys a ledger, and one in twelve is made to fail somewhere |
 | Harbourline | remittances and sales, some of one cargo to two buyers, so that Go contracts run too |
 | clients | resend from a second client, during and after the first try; reuse ids; set deadlines of 1 to 300 ms; rehearse; vanish in mid-call; read keys while they are held and just after they are applied |
-| crashes | every leader killed, then paused; one ledger killed, and one paused, whole; all four killed at once; two disks wiped and two rewound, the leader's among them; `isolate`, `cut` and `split`, and one `isolate` that outlasts every deadline and lease; two rotations, one of a leader during a cut; two clocks an hour ahead, two an hour behind |
+| crashes | every leader killed, then paused; one ledger killed, and one paused, whole; all four killed at once; two disks wiped and two rewound, the leader's among them; `isolate`, `cut` and `split`, and one `isolate` that outlasts every deadline and lease; two rotations, one of a leader during a cut; two clocks an hour ahead, two an hour behind, and three ahead in turn |
 | liars | two on each of the four ledgers, of each of the four kinds in turn, placed so as to take the lead, with a partition or a rotation in each round |
 
 A register holds the number and the label of its last write, and every write returns the version that it replaced. The
@@ -77,9 +77,14 @@ submissions. Most rejections are planned, and most refusals fall in outages or h
 | 5 | bb8ed55 | 2 | 106 | 16,098 | 14,219 | 1,848 | 2,597 | 15,832 | 61,699 | 5,073 | 101 | 0 |
 | 3 | 6f4081d | 4 | 212 | 34,053 | 27,577 | 3,791 | 8,082 | 33,538 | 129,328 | 10,282 | 232 | 0 |
 | 6 | 6f4081d | 4 | 212 | 33,784 | 28,013 | 3,760 | 7,414 | 33,149 | 128,389 | 9,921 | 238 | 0 |
+| 14380 | ca87f92 | 4 | 224 | 32,474 | 29,075 | 3,940 | 4,841 | 31,812 | 126,021 | 14,059 | 207 | 0 |
+| 14381 | ca87f92 | 4 | 224 | 33,554 | 29,367 | 4,089 | 5,402 | 32,808 | 129,437 | 13,235 | 214 | 0 |
+
+The last two rows are the repeat after the last fix, with fresh seeds. Together they cover every pairing.
 
 Seed 4 ran the two `simplex` scenarios at `--rate 800`, and seed 5 the two `comet` ones. The long partition was added after
-seed 2, and the checks of what dry runs see after seed 5. That partition stranded 31 to 229 holds a run, and none was late.
+seed 2, the checks of what dry runs see after seed 5, and the clocks that are wrong in turn after seed 6. That partition
+stranded dozens of holds in each run, and none was released late.
 
 ## Faults found
 
@@ -99,6 +104,9 @@ and are refused as `conflict` if those leave the answer open. The small case pas
 **What it missed.** A reading of the code meanwhile found that one liar could bring about a double commit, which
 `Outcome.expires_ms` now prevents. Four runs with liars had passed before that fix. The liars are the project's own, so
 this check shows only that the lies which its authors thought of do no harm.
+
+A ten-minute `bench --name random` found that three clocks, each wrong at a different time, could move a ledger's time for
+good. This check had kept its bad clocks on the same seats. It now moves them, but has done so only since that fix.
 
 ## Review of a replaced test
 

@@ -39,7 +39,8 @@ func shuffled[T any](a *author, items ...T) []T {
 	return items
 }
 
-// crashes has every fault but lying, in a drawn order. Each ledger loses at most two disks, and has at most two bad clocks.
+// crashes has every fault but lying, in a drawn order. Each ledger loses at most two disks, and has at most two bad clocks
+// at a time.
 func (a *author) crashes() []beat {
 	const short, long, calm = 800 * time.Millisecond, 2 * time.Second, 900 * time.Millisecond
 	l, s := shuffled(a, ledgers...), shuffled(a, "0", "1", "2", "3", "4", "5", "6")
@@ -55,7 +56,13 @@ func (a *author) crashes() []beat {
 		"skew " + l[2] + " " + s[0] + " -- -3600000", "skew " + l[2] + " " + s[1] + " -- -3600000",
 		"skew " + l[3] + " " + s[2] + " 5000", "skew " + l[3] + " " + s[3] + " -- -5000",
 	}
+	var takingTurns []beat
+	for _, seat := range s[:3] {
+		skew := "skew " + l[1] + " " + seat
+		takingTurns = append(takingTurns, a.beat(short/4, skew+" 3600000"), a.beat(short/4, skew+" 0"))
+	}
 	episodes := shuffled(a,
+		takingTurns,
 		outage(short, "kill %s leader", ledgers...),
 		outage(short, "pause %s leader", ledgers...),
 		outage(short, "kill %s all", anywhere()),
