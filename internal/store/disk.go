@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
 	"sync/atomic"
 	"syscall"
@@ -59,8 +60,8 @@ func openDisk(options Options) (*disk, error) {
 		FS:                         files,
 		FormatMajorVersion:         pebble.FormatWALSyncChunks,
 		CacheSize:                  cacheBytes,
-		MemTableSize:               uint64(min(cacheBytes/4, 128<<20)),
-		L0CompactionThreshold:      12,
+		MemTableSize:               uint64(staggered(min(cacheBytes/4, 128<<20))),
+		L0CompactionThreshold:      int(staggered(16)),
 		L0StopWritesThreshold:      32,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		Logger:                     d,
@@ -69,6 +70,7 @@ func openDisk(options Options) (*disk, error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.fail(info.Details) },
 		},
 	}
+	settings.Experimental.L0CompactionConcurrency = 20
 	settings.Experimental.ReadSamplingMultiplier = -1 // Point reads gain nothing from compactions of their own.
 	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	settings.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
@@ -80,6 +82,10 @@ func openDisk(options Options) (*disk, error) {
 	d.db, d.settings = db, settings
 	return d, nil
 }
+
+// staggered returns from half of a size to all of it. A ledger's validators all write the same, so with the same
+// settings they would all compact at once, and no quorum would be left at full speed.
+func staggered(size int64) int64 { return size - rand.N(size/2) }
 
 // OpenPebble is pebble.Open, with ErrDamaged for files that make no sense. Pebble marks only some of those. What is
 // left when the operating system has no complaint, or misses a file that Pebble wrote, is damage as well.
