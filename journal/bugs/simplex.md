@@ -21,5 +21,5 @@ None of these could fork a ledger. Each has a test now.
 | the simulator's message filter | it stripped certificates from an answer and left its nonce, which no network can do, and so showed a starter a false tip (seed 271) | an answer that loses a part loses its nonce |
 | the simulator's calm | it went on pruning 60 ms behind the tip, so that no snapshot was of use by the time that it was installed (seed 2807) | pruning lags by 5 s once the faults stop |
 | the simulator's check of abstaining | it compared slots across epochs, so it objected to a first vote in a late slot of an old epoch by a validator that had forgotten a vote in the next one (seed 184,359) | it objects to any vote at or before a forgotten slot of the same epoch |
-| `TestSlowExecutionDeposesNobody` | it gave single blocks up to 400 ms where the mean was 78, and passed a 250 ms timeout by luck. A leader that alone stalls for a whole timeout is meant to be replaced | every block takes 400 to 800 ms on every validator |
+| `TestSlowExecutionDeposesNobody` | it gave single blocks up to 400 ms where the mean was 78, and passed a 250 ms timeout by luck. A leader that alone stalls for a whole timeout is meant to be replaced | every block takes 400 to 800 ms on every validator. A review found that weaker, and noted that the least timeout fell to 180 ms in the same commit. So it also has uneven validators, and a leader that alone stalls, for up to nine tenths of the timeout |
 | `TestSlowLinksSettleOnOneLeader` | its application complained of censorship after 3 s, which is less than a block takes on its slowest links | it complains after 3 s plus ten delays |

@@ -100,19 +100,29 @@ func TestSlowLinksFallSilent(t *testing.T) {
 }
 
 func TestSlowExecutionDeposesNobody(t *testing.T) {
-	play(t, settledWorld(1), func(w *world) {
-		w.load()
-		w.blockCost = 400 * time.Millisecond
-		for _, n := range w.nodes {
-			n.slowness = 400 * time.Millisecond
-		}
-		for range 300 {
-			w.run(100 * time.Millisecond)
-			if r := w.seats[0].replica; r.notarized.height > r.delivered+leadWindow || r.term != 0 {
-				t.Fatalf("term %d, with block %d notarized and %d executed", r.term, r.notarized.height, r.delivered)
-			}
-		}
-	})
+	const slow, underTimeout = 400 * time.Millisecond, leastTimeout * 9 / 10
+	for name, times := range map[string]struct{ least, leader, others time.Duration }{
+		"everyone is slow":        {slow, slow, slow},
+		"everyone is uneven":      {0, underTimeout, underTimeout},
+		"the leader alone stalls": {0, underTimeout, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, settledWorld(1), func(w *world) {
+				w.load()
+				w.blockCost = times.least
+				for _, n := range w.nodes {
+					n.slowness = times.others
+				}
+				w.seats[0].slowness = times.leader
+				for range 300 {
+					w.run(100 * time.Millisecond)
+					if r := w.seats[0].replica; r.notarized.height > r.delivered+leadWindow || r.term != 0 {
+						t.Fatalf("term %d, with block %d notarized and %d executed", r.term, r.notarized.height, r.delivered)
+					}
+				}
+			})
+		})
+	}
 }
 
 func TestTwoCannotDeposeALeaderAndThreeCan(t *testing.T) {
