@@ -94,7 +94,7 @@ func testPrivacyInTheSDK(u user, dir string) {
 	}
 
 	deal.Signers[0].Key = bob.signer.Key
-	if outcome, err := c.Do(ctx, deal); outcome != nil || !errors.Is(err, client.ErrRejected) {
+	if outcome, err := c.Do(ctx, deal); outcome != nil || !errors.Is(err, client.ErrUnknown) {
 		u.Errorf("repeating alice's call under bob's key gave %v, %v", outcome, err)
 	}
 	deal.Signers, deal.DryRun = []client.Signer{bob.signer}, true
