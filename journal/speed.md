@@ -70,14 +70,18 @@ carried, of 16,000 offered, from 11,700 to 14,600 a second.
 
 A sale waited for nine blocks. [Forwarding](contract-api.md) removes one, and two from a financing or a remittance.
 
-Two other ideas were not built:
+| p50, p99 | fast network, 3,000 a second | 40 ms between validators, 300 a second, busy machine |
+| --- | --- | --- |
+| every segment waits ([patch](paths/harbourline-without-forward.patch)) | 174, 225 ms | 2,532, 3,174 ms |
+| forwarding | 151, 198 ms | 2,007, 2,206 ms |
+| and "applied" from the holders' own certificates ([patch](paths/applied-from-holders.patch)) | 148, 216 ms | 1,856, 2,266 ms |
 
-- **Starting calls early**, as GPACT's parallel engine does. It needs a call's arguments before its parent has run. Here
-  they depend on the tariff and the rate, which only the ledgers on the way know. Calls that a contract does know in advance
-  it can already `Start` together, and `sell` and `finance` do.
-- **Telling the client "applied" from the holders' own certificates.** It would save the root's last block, one in
-  eight. But each client would have to follow every ledger's validator set, outcomes would show stream positions, and the
-  root's statement would still be needed whenever that path failed.
+We expected the last to save one block in eight. It saved 2% and 8% of p50, and nothing of p99. It also gives clients a
+second way to learn one fact, shows them stream positions, and makes them follow every ledger's validators. It stays a patch.
+
+**Starting calls early**, as GPACT's parallel engine does, was not built. It needs a call's arguments before its parent
+has run, and here they depend on the tariff and the rate, which only the ledgers on the way know. Calls that a contract
+does know in advance it can already `Start` together, and `sell` and `finance` do.
 
 ## 7. Flat
 
@@ -102,5 +106,24 @@ What did not help, or not enough:
 | a batch verifier with one term for each distinct key | 8 to 17% of the signature time; [a patch](paths/ed25519-merged-keys.patch) |
 | a longest gap of 70 ms instead of 50 | the same CPU for each deal, and slower deals |
 
-To reach 20,000 deals a second, a deal must cost about a third less. By arithmetic, not measurement, the largest single
-step left is for an institution to sign a Merkle root of many calls, which would save about a tenth.
+A member can also sign one Merkle root for all the calls that it sends in 20 ms
+([patch](paths/batched-client-signatures.patch)). At 15,000 a second that cost 1.52 and 1.53 CPU-ms a deal, against 1.68 and
+1.62, and p99 was 970 and 1,041 ms, against 1,244 and 957. That is 8% of the CPU, for 20 ms of waiting at every rate and a
+second kind of signature. It is the best step left, but alone it does not reach 20,000.
+
+## 8. What short runs hid
+
+All the runs above lasted under ten seconds. The first runs of a minute, near 12,000 a second, collapsed with CPU to spare.
+There were three causes.
+
+- **The limit on calls.** It cut too early, and rested too low ([overload](overload.md)). A limit that bites holds back the
+  largest submitter first, so a one-second stall became a tail of several seconds for one institution. Its resting value
+  is now 8,192. We had first suspected the cap on locks and the relay's slow path, and saw no sign of either.
+- **Lookups on the busiest thread.** Pebble was 36% of `cash`'s executor, which is serial. A 32 MB cache of small values,
+  outside the Go heap and refreshed at each checkpoint, took it to 22%.
+- **Seven compactions at once.** At 12,000 a second p99 stayed near 0.6 s for 38 s. Then sales slowed, and the run ended
+  with a p99 of 5.5 s. At 14,000 the same came after 27 s. That is about when `title` first compacts, and its validators
+  write the same bytes, so they all do it together. Each validator now draws its memtable size and its compaction
+  threshold at random. The same seed at 12,000 then had a p99 of 532 ms, and 14,000 had 608 ms. That is one run each, half an hour
+  after the bad ones. An alternating comparison on another machine told us nothing, because its host was overloaded: the old
+  commit's one run and all three of the new one's missed the target, with 734, 309, 44 and 74 s of waiting for the host.
