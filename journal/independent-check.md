@@ -114,3 +114,8 @@ good. This check had kept its bad clocks on the same seats. It now moves them, b
 20 ms regardless. It is as strict. Its assertions, its delay and its audit are unchanged, and any failed payment still fails
 it. Across a 200 ms link the old payers could send at most about 30 a second, and could fall into step and leave no tree in
 flight at the switch; the new load cannot. `await` is stricter: it needs a payment sent after it began, and has a time limit.
+
+## After the last change
+
+Compactions were staggered after those runs. `go run ./promises --seed 16240` then ran all four scenarios again, with no
+violation.
