@@ -5,7 +5,7 @@ $runs << END
 9000 332 469
 12000 362 532
 14000 415 608
-16000 491 673
+16000 453 902
 18000 638 5189
 END
 set terminal svg size 640,360 background "white" font "sans,12"

@@ -124,6 +124,6 @@ There were three causes.
 - **Seven compactions at once.** At 12,000 a second p99 stayed near 0.6 s for 38 s. Then sales slowed, and the run ended
   with a p99 of 5.5 s. At 14,000 the same came after 27 s. That is about when `title` first compacts, and its validators
   write the same bytes, so they all do it together. Each validator now draws its memtable size and its compaction
-  threshold at random. The same seed at 12,000 then had a p99 of 532 ms, and 14,000 had 608 ms. That is one run each, half an hour
+  threshold at random. The same seed at 12,000 then had a p99 of 532 ms, 14,000 had 608 ms and 16,000 had 902. That is one run each, half an hour
   after the bad ones. An alternating comparison on another machine told us nothing, because its host was overloaded: the old
   commit's one run and all three of the new one's missed the target, with 734, 309, 44 and 74 s of waiting for the host.
