@@ -1,78 +1,63 @@
 #!/usr/bin/env bash
-# Cuts the power to all seven validators of each ledger in turn, under load. It needs root, Linux, mkfs.ext4 and xfs_io.
+# Drives Harbourline on the machines of machines.sh, cuts the power to some of them under load, and audits the run.
 #
-#   unshare --mount tools/power-loss.sh FOLDER [BENCH FLAGS...]
+#   tools/machines.sh with /tmp/machines 6 2 4G tools/power-loss.sh RESULTS VICTIMS OFF ON [WORKLOAD FLAGS...]
 #
-# Each ledger's validators are moved onto a file system of their own, in an image in the new FOLDER. When the workload
-# kills a ledger, its file system is shut down without flushing and mounted again, which drops all that was not synced.
-# The workload, history and state are left in FOLDER, and the exit code is that of `calltree bench`.
+# VICTIMS, such as 0 or 0,1,2, lose power OFF seconds into the load and are started again at ON seconds. The new folder
+# RESULTS gets the history, the final state, the validators' logs, and `samples` of their memory and disk every 10 s.
 set -euo pipefail
 
-calltree=$(realpath "$(dirname "$0")/../bin/calltree")
-ledgers=(cash title customs insurance fx pool) # in the order in which kill-ledgers takes them
-mkdir "${1:?usage: unshare --mount tools/power-loss.sh FOLDER [BENCH FLAGS...]}"
-cd "$1"
+: "${MACHINES:?power-loss.sh runs within 'machines.sh with'}"
+tools=$(realpath "$(dirname "$0")")
+PATH=$tools:$tools/../bin:$PATH
+results=${1:?usage: power-loss.sh RESULTS VICTIMS OFF ON [WORKLOAD FLAGS...]} off=$3 on=$4 workload=("${@:5}")
+IFS=, read -ra victims <<<"$2"
+mapfile -t addresses < <(machines.sh addresses)
+machines=("${!addresses[@]}")
+lead_seconds=15 # for the driver to get ready
 
-fail() { echo "power-loss: $*" >&2 && exit 1; }
-
-# await LEDGER COUNT
-await() {
-  until [ "$(pgrep -cf "$PWD/net/validators/$1-")" = "$2" ]; do
-    kill -0 "$bench" || fail "bench ended before every ledger had lost power"
-    sleep 0.05
+start() {
+  local machine starting=()
+  for machine; do
+    machines.sh on "$machine" consortium.sh start host &
+    starting+=($!)
   done
+  for machine in "${starting[@]}"; do wait "$machine"; done
 }
 
-bytes() { du --summarize --bytes "$1" | cut -f1; }
-
-cut_power() {
-  echo "this must be lost" >"$1/unsynced"
-  local before
-  before=$(bytes "$1")
-  mountpoint -q "$1" || fail "$1 is not a file system of its own"
-  xfs_io -x -c shutdown "$1"
-  # A killed process leaves the process list a moment before its files are closed.
-  for _ in $(seq 100); do umount -q "$1" 2>/dev/null && break || sleep 0.02; done
-  mountpoint -q "$1" && fail "$1 is still in use"
-  mount -o loop "$1.img" "$1"
-  [ ! -s "$1/unsynced" ] || fail "an unsynced write survived, so this was no power loss"
-  echo "$1 lost power, and $((before - $(bytes "$1"))) bytes from the ends of its files"
+# at SECONDS FAULT waits until that far into the load, and notes the fault for the report.
+at() {
+  sleep "$(jq --null-input "[$began + $1 - now, 0] | max")"
+  echo "{\"at_ms\":$(($1 * 1000)),\"fault\":\"$2\",\"external\":true}" >>faults.jsonl
 }
 
-for ledger in "${ledgers[@]}"; do
-  mkdir "$ledger"
-  mkfs.ext4 -q "$ledger.img" 8G >/dev/null
-  mount -o loop "$ledger.img" "$ledger"
+keep_logs() {
+  local log
+  for log in "$MACHINES"/*/host/*/log; do cp "$log" "logs/$(basename "$(dirname "$log")")"; done
+}
+
+mkdir "$results" "$results/logs"
+cd "$results"
+consortium.sh found net <(calltree workload "${workload[@]}") "${addresses[@]}"
+for machine in "${machines[@]}"; do
+  mv "net/$machine" "$MACHINES/$machine/host"
+  chown -R --reference "$MACHINES/$machine" "$MACHINES/$machine/host"
 done
+start "${machines[@]}"
+trap keep_logs EXIT
+calltree health --network net/driver --as auditor --wait 10m
 
-# The validators are moved during an outage at the start.
-"$calltree" workload --name kill-ledgers --rate 2000 --duration 56s >load.jsonl
-{
-  head -1 load.jsonl
-  {
-    tail -n +2 load.jsonl
-    printf '{"at_ms":500,"fault":"kill","ledger":"%s","validator":"all"}\n' "${ledgers[@]}"
-    printf '{"at_ms":2500,"fault":"recover","ledger":"%s"}\n' "${ledgers[@]}"
-  } | LC_ALL=C sort --stable --field-separator=: --key=2,2n
-} >workload.jsonl
-
-"$calltree" bench --dir "$PWD/net" --workload workload.jsonl --history history.jsonl --state state.jsonl "${@:2}" &
+began=$((EPOCHSECONDS + lead_seconds))
+calltree bench "${workload[@]}" --network net/driver --share 1/1 --start "$(date -Is -d @$began)" --history history.jsonl &
 bench=$!
-trap 'kill "$bench"' EXIT
+while sleep 10; do
+  for machine in "${machines[@]}"; do consortium.sh sample "$MACHINES/$machine/host" || true; done
+done >samples &
 
-for ledger in "${ledgers[@]}"; do await "$ledger" 7; done
-for ledger in "${ledgers[@]}"; do
-  await "$ledger" 0
-  for validator in net/validators/"$ledger"-*; do
-    mv "$validator" "$ledger"
-    ln -s "$PWD/$ledger/${validator##*/}" "$validator"
-  done
-  sync --file-system "$ledger"
-done
-for ledger in "${ledgers[@]}"; do
-  await "$ledger" 7
-  await "$ledger" 0
-  cut_power "$ledger"
-done
-trap - EXIT
-wait "$bench"
+at "$off" kill
+machines.sh power-off "${victims[@]}"
+at "$on" recover
+machines.sh power-on "${victims[@]}"
+start "${victims[@]}"
+wait $bench
+calltree audit "${workload[@]}" --network net/driver --state state.jsonl --timeline history.jsonl faults.jsonl

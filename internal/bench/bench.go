@@ -21,7 +21,7 @@ type Options struct {
 	History, State string
 	// Profiles names a folder for CPU and heap profiles of the driver and of a devnet's validators.
 	Profiles string
-	// Share is this driver's part of the workload. A part cannot be audited by itself.
+	// Share, if set, is this driver's part of the workload, and leaves the audit to Review.
 	Share Share
 	// Start is the moment from which the workload's times count: as soon as possible, by default.
 	Start time.Time
@@ -59,7 +59,7 @@ func Run(ctx context.Context, network *Network, w *workload.Workload, options Op
 	if err := writeFile(record.Histories[0], func(history io.Writer) error { return d.run(ctx, history) }); err != nil {
 		return nil, err
 	}
-	if options.Share.Of > 1 {
+	if options.Share.Of > 0 {
 		return &Report{Usage: d.usage, Troubles: d.troubles}, nil
 	}
 	if d.unrest != nil {

@@ -70,6 +70,10 @@ func (j *joiner) askThrough(ms float64) error {
 }
 
 func (j *joiner) take(line *Line) error {
+	if line.ID == "" { // A fault may come long before its time, in a history of its own.
+		j.visit(Pair{Answer: line})
+		return nil
+	}
 	if err := j.askThrough(line.AtMs + RoundingMs); err != nil {
 		return err
 	}

@@ -1,0 +1,121 @@
+#!/usr/bin/env bash
+# Sets up Harbourline over several hosts for a benchmark, with the commands of docs/operating.md. One person makes
+# every key here, so it is not for a real consortium. It uses the calltree on the PATH.
+set -euo pipefail
+
+usage() {
+  cat >&2 <<'END'
+usage: consortium.sh found FOLDER WORKLOAD ADDRESS...
+         Makes FOLDER/driver for bench --network, and FOLDER/0, FOLDER/1... for the four or more hosts at these
+         addresses. The first state and the regions are those of the WORKLOAD file, of which only the head is read.
+         Ports are 7000 and up, three for each validator. It heeds ENGINE, SCHEME and ARCHIVE_MIB (256).
+       consortium.sh start HOST-FOLDER
+         Starts those of the host's validators that are not running. Each has a `log` and a `pid` in its folder.
+       consortium.sh sample HOST-FOLDER
+         Prints a line for each running validator: Unix time, name, resident MiB, then MiB of order, state and archive.
+END
+  exit 2
+}
+
+kinds=(cash title customs insurance fx pool)
+contracts=(bank registry office cover desk fund)
+members=(inst{01..40} ratefeed customs treasury)
+seats=7
+
+first_state() { calltree workload --workload "$1/first.jsonl" --first-state "$2"; }
+
+toml_list() { printf '[%s]' "$(printf '"%s", ' "$@")"; }
+
+# found_ledger NAME CONTRACT FIRST takes the seven places from FIRST on, which go round the hosts. Seat 0 leads at
+# first, so it gets the place whose host has the fewest leaders.
+found_ledger() {
+  local ledger=$1 contract=$2 first=$3 hosts=${#addresses[@]} lead=0 publics=() seat hash
+  for ((seat = 1; seat < seats; seat++)); do
+    if ((leaders[(first + seat) % hosts] < leaders[(first + lead) % hosts])); then lead=$seat; fi
+  done
+  ((++leaders[(first + lead) % hosts]))
+  for ((seat = 0; seat < seats; seat++)); do
+    local place=$((first + (lead + seat) % seats))
+    local host=$((place % hosts)) port=$((7000 + 3 * place)) name=$ledger-v$seat
+    calltree validator init "$host/$name" --name "$name" --ledger "$ledger" --state "../$ledger.jsonl" \
+      --peer-address "${addresses[host]}:$port" --api-address "${addresses[host]}:$((port + 1))" \
+      --admin-listen "127.0.0.1:$((port + 2))" >/dev/null
+    sed -i "s/^archive_mib = .*/archive_mib = ${ARCHIVE_MIB:-256}/" "$host/$name/validator.toml"
+    cp first.jsonl "$host"
+    publics+=("$host/$name/public.json")
+  done
+  hash=$(first_state . "$ledger" | sha256sum)
+  cat <<END
+
+[[ledger]]
+name = "$ledger"
+engine = "${ENGINE:-}"
+scheme = "${SCHEME:-}"
+contracts = {$contract = 1}
+state_sha256 = "${hash%% *}"
+validators = $(toml_list "${publics[@]}")
+END
+}
+
+found() {
+  local folder=$1 workload=$2 addresses=("${@:3}") leaders=() regions region position member validator
+  mkdir "$folder"
+  sed '/"at_ms"/Q' "$workload" >"$folder/first.jsonl"
+  cd "$folder"
+  regions=$(jq --null-input '[input.genesis.regions, 1] | max' first.jsonl)
+  for member in "${members[@]}" auditor; do calltree member init "$member" driver >/dev/null; done
+  members=("${members[@]/%/.json}")
+  {
+    echo 'name = "harbourline"'
+    echo "members = $(toml_list "${members[@]/#/driver/members/}")"
+    echo 'auditors = ["driver/members/auditor.json"]'
+    for ((region = 0; region < regions; region++)); do
+      for position in "${!kinds[@]}"; do
+        # Each region begins with another kind, so that no host gets only the busiest.
+        local kind=$(((position + region) % ${#kinds[@]})) suffix=-$((region + 1))
+        found_ledger "${kinds[kind]}${suffix%-1}" "${contracts[kind]}" $(((region * ${#kinds[@]} + position) * seats))
+      done
+    done
+  } >plan.toml
+  calltree genesis assemble plan.toml driver/genesis.pb
+  for validator in */*/validator.toml; do cp driver/genesis.pb "${validator%/*}"; done
+}
+
+# The first states are large, so each host writes its own.
+start() {
+  cd "$1"
+  local validator
+  for validator in */; do
+    local state=${validator%-v*}.jsonl
+    if [[ ! -e $state ]]; then
+      first_state . "${validator%-v*}" >partial
+      mv partial "$state"
+    fi
+  done
+  sync --file-system .
+  for validator in */; do
+    if running "$validator"; then continue; fi
+    calltree validator "$validator" </dev/null >>"$validator/log" 2>&1 &
+    echo $! >"$validator/pid"
+  done
+}
+
+running() { [[ -s $1/pid && /proc/$(<"$1/pid")/cwd -ef . ]]; }
+
+sample() {
+  cd "$1"
+  local validator
+  for validator in */; do
+    running "$validator" || continue
+    # Files vanish while du counts them.
+    echo "$EPOCHSECONDS ${validator%/} $(($(ps -o rss= -p "$(<"$validator/pid")") / 1024))" \
+      "$(du -sm "$validator"/data/{order,state,archive} 2>/dev/null | cut -f1 | xargs)"
+  done
+}
+
+case ${1:-} in
+found) (($# >= 7)) || usage ;;
+start | sample) (($# == 2)) || usage ;;
+*) usage ;;
+esac
+"$@"
