@@ -40,10 +40,24 @@ Weak spot: a voucher that sends each part just inside the timeout slows a downlo
 ## History across rotations
 
 A snapshot holds no archive, so on a devnet whose seats had nearly all changed hands, older events could no longer be read.
-Putting the archive in the snapshot would make a rotation wait for up to 16 GiB, and validators' archives differ in length,
-so three could not vouch for one. But each archived block proves itself by its certificate. A validator now copies older
-blocks slowly, backwards, from one peer after another, once it is running. A gap in the middle of an archive, left when a
-validator that was far behind took a snapshot, is not filled.
+
+| option | outcome |
+| --- | --- |
+| put the archive in the snapshot | not built: validators' archives differ in length, so three could not vouch for one |
+| copy it in the background, each block proved by its certificate | built first. Seven rotations in a few seconds outran it, and history was lost for good |
+| keep the leaver until the newcomer has the archive | not built: a leaver may be dead, and clients ask only the seats |
+| the same copying, but the newcomer sends its first reading only when it is done | chosen |
+
+The hard part is knowing when it is done, since nobody can prove that a block has been dropped. Waiting for all seven lets
+one liar or one dead validator stop a rotation; believing three lets two liars and one rebuilt validator erase history. Five
+is the only number that needs no liar's help, works with two down, and cannot be reached while three honest seats have the block.
+
+The first version had three more ways to lose history, which showed when we wrote that argument down. It stopped at three
+quarters of the limit. It never filled a gap, so validators that had each once been far behind held less and less. And a
+block of over 4 MiB, which one large read makes, could not be sent, and hid all that lay before it.
+
+The price is that a rotation waits for the copy. Turns go to the peer that has taken the least time, so two that dawdle get two
+sevenths of it.
 
 ## How many blocks to keep
 

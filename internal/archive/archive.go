@@ -2,7 +2,7 @@
 //
 // It is a folder of append-only segments, each named for its first height. It is synced only before a checkpoint,
 // since whatever comes after the last checkpoint is computed again at a restart. For the same reason a restart begins
-// a new segment, and never looks at the torn end of an old one.
+// a new segment, and never serves the torn end of an old one. An empty segment marks a gap, which a snapshot has left.
 package archive
 
 import (
@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/store"
 )
 
 const (
@@ -54,7 +55,7 @@ type Archive struct {
 	next     uint64
 }
 
-// Open opens the archive in a folder. It goes on after a height, and keeps about limit bytes.
+// Open opens the archive in a folder. It goes on after a height, and keeps the newest limit bytes or a little more.
 func Open(dir string, height uint64, limit int64) (*Archive, error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
@@ -76,14 +77,37 @@ func Open(dir string, height uint64, limit int64) (*Archive, error) {
 			return nil, err
 		}
 	}
+	if err := a.markGap(); err != nil {
+		return nil, err
+	}
 	return a, a.begin()
+}
+
+// markGap adds an empty segment if the last one stops short of the next height.
+func (a *Archive) markGap() error {
+	if len(a.segments) == 0 {
+		return nil
+	}
+	last := a.segments[len(a.segments)-1].first
+	end := last
+	whole, _ := a.readSegment(last, last, a.next, func(*nodepb.Archived) bool {
+		end++
+		return true
+	})
+	if whole {
+		return nil
+	}
+	if end == last {
+		a.segments = a.segments[:len(a.segments)-1]
+	}
+	a.segments = append(a.segments, segment{first: end})
+	return os.WriteFile(a.path(end), nil, 0o600)
 }
 
 func (a *Archive) path(first uint64) string {
 	return filepath.Join(a.dir, fmt.Sprintf("%020d", first))
 }
 
-// begin starts a segment, and drops the oldest ones that no longer fit.
 func (a *Archive) begin() error {
 	file, err := os.OpenFile(a.path(a.next), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
@@ -94,14 +118,20 @@ func (a *Archive) begin() error {
 
 	a.mu.Lock()
 	a.segments = append(a.segments, segment{first: a.next})
+	a.mu.Unlock()
+	return a.trim()
+}
+
+// trim drops the oldest segments that are no longer needed.
+func (a *Archive) trim() (err error) {
+	a.mu.Lock()
 	var dropped []segment
-	for total := a.bytes(); total > a.limit && len(a.segments) > 2; a.segments = a.segments[1:] {
-		total -= a.segments[0].bytes
-		dropped = append(dropped, a.segments[0])
+	for len(a.segments) > 1 && (a.segments[0].bytes == 0 || totalBytes(a.segments[1:]) >= a.limit) {
+		dropped, a.segments = append(dropped, a.segments[0]), a.segments[1:]
 	}
 	a.mu.Unlock()
 	for _, old := range dropped {
-		err = errors.Join(err, os.Remove(a.path(old.first)))
+		err = errors.Join(err, os.RemoveAll(a.path(old.first)))
 	}
 	return err
 }
@@ -131,11 +161,8 @@ func (a *Archive) Seal() (sync func() error) {
 	closed, open := a.unsynced, a.file
 	a.unsynced = nil
 	return func() error {
-		folder, err := os.Open(a.dir)
-		if err != nil {
-			return err
-		}
-		for _, file := range append(closed, folder) {
+		err := store.SyncDir(a.dir)
+		for _, file := range closed {
 			err = errors.Join(err, file.Sync(), file.Close())
 		}
 		return errors.Join(err, open.Sync())
@@ -158,8 +185,8 @@ func (a *Archive) Span() (first, next uint64) {
 	return a.segments[0].first, a.next
 }
 
-func (a *Archive) bytes() (total int64) {
-	for _, s := range a.segments {
+func totalBytes(segments []segment) (total int64) {
+	for _, s := range segments {
 		total += s.bytes
 	}
 	return total

@@ -2,10 +2,14 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
+	"log/slog"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,100 +18,155 @@ import (
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/node/nodepb"
 	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
 const (
-	// A validator asks for chunkBytes of blocks every chunkEvery, which leaves both ends free for their real work.
-	chunkBytes = 4 << 20
-	chunkEvery = time.Second
-	// Once every peer has been asked in vain, they are asked only this often.
-	retryEvery = 10 * time.Minute
-	// envelopeBytes is room for what a message adds to its blocks.
-	envelopeBytes = chunkBytes / 8
+	// A run of blocks fits in one piece, unless it is a single block. That may take up to limits.ArchivedBlockBytes.
+	pieceBytes = 4 << 20
+	runBytes   = pieceBytes * 7 / 8
+	// rest follows each piece, which leaves both ends free for their real work.
+	rest = 200 * time.Millisecond
+	// A peer is given as long for a piece as it has taken so far, within these bounds.
+	firstPatience = time.Second
+	lastPatience  = 30 * time.Second
 )
 
-// Backfill copies older blocks from the other validators into an archive that began at a snapshot. Without it, a
-// ledger would forget its history as its seats changed hands. Each block is checked against its certificate.
-type Backfill struct {
+// BackfillConfig sets up a Backfill.
+type BackfillConfig struct {
 	Archive    *Archive
 	Consortium []byte
 	Verifier   certify.Checker
 	Network    order.Network
-	// Peers returns the other validators, and Validators the set of an epoch, or nil.
+	// Peers returns the other seats, and Validators the set of an epoch, or nil.
 	Peers      func() []order.NodeKey
 	Validators func(epoch uint64) *wire.ValidatorSet
+	Log        *slog.Logger
+}
+
+// Backfill copies from the other validators the blocks that a snapshot passed over, newest first.
+//
+// A newcomer takes its seat only when this is done: when its archive is whole or full, or five seats say that they lack
+// the next block. They cannot say that while three honest ones have it, so history outlasts any number of rotations.
+// Liars cannot falsify it, since each block is checked against its certificate. Nor can they stall it: five answers do
+// not need theirs, and the next turn is always of the peer that has taken the least time.
+type Backfill struct {
+	BackfillConfig
+	done  atomic.Bool
+	spent map[order.NodeKey]time.Duration
 
 	mu       sync.Mutex
-	asked    order.NodeKey
-	answer   [][]byte
+	awaited  question
+	answer   chan []byte
 	servedAt map[order.NodeKey]time.Time
 }
 
-// Run fetches blocks until the context ends, or a write fails.
+type question struct {
+	peer   order.NodeKey
+	before uint64
+	offset uint32
+}
+
+// NewBackfill returns a Backfill that answers peers, and that asks them once it is run.
+func NewBackfill(config BackfillConfig) *Backfill {
+	return &Backfill{BackfillConfig: config, spent: map[order.NodeKey]time.Duration{}, servedAt: map[order.NodeKey]time.Time{}}
+}
+
+// Done reports whether the archive has all that the ledger can give it.
+func (b *Backfill) Done() bool { return b.done.Load() }
+
+// Run returns when the context ends, or a write fails.
 func (b *Backfill) Run(ctx context.Context) error {
-	for turn, failures := 0, 0; ; {
-		oldest, more := b.Archive.wanted()
-		pause, peers := retryEvery, b.Peers()
-		if more && failures < 2*limits.Seats {
-			pause = chunkEvery
-			b.ask(peers[turn%len(peers)], oldest)
+	missing, more := b.Archive.wanted()
+	if more {
+		b.Log.Info("copying older history from the other validators", "below_height", missing.end)
+	}
+	for ; more; missing, more = b.Archive.wanted() {
+		blocks := b.find(ctx, missing)
+		if ctx.Err() != nil {
+			return nil
 		}
+		if len(blocks) == 0 {
+			break
+		}
+		if err := errors.Join(b.Archive.prepend(blocks), b.Archive.trim()); err != nil {
+			return err
+		}
+	}
+	b.done.Store(true)
+	<-ctx.Done()
+	return nil
+}
+
+// find returns the last blocks of a gap, or none once every peer has had a turn and a quorum has not kept them.
+func (b *Backfill) find(ctx context.Context, missing gap) []*nodepb.Archived {
+	tried, lacking := map[order.NodeKey]bool{}, map[order.NodeKey]bool{}
+	for ctx.Err() == nil {
+		peers := b.Peers()
+		hopes := slices.DeleteFunc(slices.Clone(peers), func(peer order.NodeKey) bool { return lacking[peer] })
+		if len(peers)-len(hopes) >= limits.Quorum {
+			hopes = slices.DeleteFunc(hopes, func(peer order.NodeKey) bool { return tried[peer] })
+		}
+		if len(hopes) == 0 {
+			break
+		}
+		peer := slices.MinFunc(hopes, func(x, y order.NodeKey) int { return cmp.Compare(b.spent[x], b.spent[y]) })
+		began := time.Now()
+		encoded, answered := b.fetch(ctx, peer, missing.end)
+		blocks := b.open(encoded, missing)
+		b.spent[peer] += time.Since(began)
+		if len(blocks) > 0 {
+			return blocks
+		}
+		tried[peer], lacking[peer] = true, answered && len(encoded) == 0
+	}
+	return nil
+}
+
+// fetch gathers one peer's pieces of the run that ends below a height.
+func (b *Backfill) fetch(ctx context.Context, peer order.NodeKey, before uint64) (run []byte, answered bool) {
+	patience := min(firstPatience+b.spent[peer], lastPatience)
+	for len(run) <= limits.ArchivedBlockBytes {
+		answer := make(chan []byte, 1)
+		b.mu.Lock()
+		b.awaited, b.answer = question{peer, before, uint32(len(run))}, answer
+		b.mu.Unlock()
+		b.Network.Send(peer, encode(&nodepb.Past{Before: before, Offset: uint32(len(run))}))
 		select {
 		case <-ctx.Done():
-			return nil
-		case <-time.After(pause):
-		}
-		switch blocks := b.take(); {
-		case pause == retryEvery:
-			failures = 0
-		case b.precede(blocks, oldest):
-			if err := b.Archive.prepend(oldest-uint64(len(blocks)), blocks); err != nil {
-				return err
+			return nil, false
+		case <-time.After(patience):
+			return nil, false
+		case piece := <-answer:
+			time.Sleep(rest)
+			if run = append(run, piece...); len(piece) < pieceBytes {
+				return run, true
 			}
-			failures = 0
-		default:
-			failures++
 		}
-		// Each chunk comes from another peer, so that one that sends a block at a time slows only its own turns.
-		turn++
 	}
+	return nil, false
 }
 
-func (b *Backfill) ask(peer order.NodeKey, before uint64) {
-	b.mu.Lock()
-	b.asked = peer
-	b.mu.Unlock()
-	b.Network.Send(peer, encode(&nodepb.Past{Before: before}))
-}
-
-func (b *Backfill) take() (blocks [][]byte) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	blocks, b.asked, b.answer = b.answer, order.NodeKey{}, nil
+// open returns the blocks of a run that lie in a gap, if they are certified and end where it does.
+func (b *Backfill) open(encoded []byte, missing gap) []*nodepb.Archived {
+	var run nodepb.Run
+	if untrusted.Unmarshal(encoded, &run) != nil {
+		return nil
+	}
+	blocks := run.GetBlocks()
+	blocks = blocks[len(blocks)-int(min(uint64(len(blocks)), missing.end-missing.first)):]
+	for i, block := range blocks {
+		if block.GetHeight() != missing.end-uint64(len(blocks)-i) || !b.certified(block) {
+			return nil
+		}
+	}
 	return blocks
-}
-
-// precede reports whether encoded blocks are certified, and are the ones just below a height. It encodes them
-// afresh, which drops any padding.
-func (b *Backfill) precede(blocks [][]byte, height uint64) bool {
-	if len(blocks) == 0 || uint64(len(blocks)) >= height {
-		return false
-	}
-	for i, encoded := range blocks {
-		var block nodepb.Archived
-		err := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, &block)
-		if err != nil || block.GetHeight() != height-uint64(len(blocks)-i) || !b.certified(&block) {
-			return false
-		}
-		blocks[i] = encode(&block)
-	}
-	return true
 }
 
 func (b *Backfill) certified(block *nodepb.Archived) bool {
 	var claimed wire.Header
-	if proto.Unmarshal(block.GetCertificate().GetHeader(), &claimed) != nil || len(block.GetSalts()) != len(block.GetLeaves()) {
+	if untrusted.Unmarshal(block.GetCertificate().GetHeader(), &claimed) != nil || len(block.GetSalts()) != len(block.GetLeaves()) {
 		return false
 	}
 	set := b.Validators(claimed.GetEpoch())
@@ -122,24 +181,38 @@ func (b *Backfill) certified(block *nodepb.Archived) bool {
 // Receive takes a message from a validator of this ledger, which may be lying. It may take as long as reading a segment.
 func (b *Backfill) Receive(from order.NodeKey, message []byte) {
 	var past nodepb.Past
-	if len(message) > chunkBytes+envelopeBytes || proto.Unmarshal(message, &past) != nil {
+	if proto.Unmarshal(message, &past) != nil || len(past.GetPiece()) > pieceBytes {
+		return
+	}
+	if past.Piece == nil {
+		b.serve(from, past.GetBefore(), past.GetOffset())
 		return
 	}
 	b.mu.Lock()
-	if from == b.asked && len(past.GetBlocks()) > 0 {
-		b.answer = past.GetBlocks()
+	defer b.mu.Unlock()
+	if b.answer != nil && b.awaited == (question{from, past.GetBefore(), past.GetOffset()}) {
+		b.answer <- past.GetPiece()
+		b.answer = nil
 	}
-	serve := past.GetBefore() > 0 && time.Since(b.servedAt[from]) >= chunkEvery/2
-	if serve {
-		if b.servedAt == nil {
-			b.servedAt = map[order.NodeKey]time.Time{}
-		}
-		b.servedAt[from] = time.Now()
+}
+
+// serve says nothing of heights that this validator has yet to reach, since an empty run means that it never will have them.
+func (b *Backfill) serve(to order.NodeKey, before uint64, offset uint32) {
+	b.mu.Lock()
+	rested := time.Since(b.servedAt[to]) >= rest
+	if rested {
+		b.servedAt[to] = time.Now()
 	}
 	b.mu.Unlock()
-	if serve {
-		b.Network.Send(from, encode(&nodepb.Past{Blocks: b.Archive.before(past.GetBefore(), chunkBytes)}))
+	if _, next := b.Archive.Span(); !rested || before == 0 || before > next {
+		return
 	}
+	run := encode(&nodepb.Run{Blocks: b.Archive.before(before, runBytes)})
+	piece := []byte{}
+	if int(offset) < len(run) && len(run) <= limits.ArchivedBlockBytes {
+		piece = run[offset:min(int(offset)+pieceBytes, len(run))]
+	}
+	b.Network.Send(to, encode(&nodepb.Past{Before: before, Offset: offset, Piece: piece}))
 }
 
 func encode(message proto.Message) []byte {

@@ -8,9 +8,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/google/renameio/v2"
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/merkle"
 	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/store"
 )
 
 // Tree rebuilds a block's Merkle tree. The block has a salt for each leaf.
@@ -22,51 +24,70 @@ func Tree(block *nodepb.Archived) *merkle.Tree {
 	return merkle.New(hashes)
 }
 
-// before returns some encoded blocks that end just below a height, or none.
-func (a *Archive) before(height uint64, limit int) (blocks [][]byte) {
-	first, end, ok := a.locate(height - 1)
-	if !ok || height > end {
-		return nil
-	}
-	size := 0
-	whole, _ := a.readSegment(first, first, height, func(block *nodepb.Archived) bool {
-		encoded := encode(block)
-		blocks = append(blocks, encoded)
-		for size += len(encoded); size > limit; blocks = blocks[1:] {
-			size -= len(blocks[0])
+// before returns the blocks that end just below a height: as many as fit in limit bytes, and at least one if it has that.
+func (a *Archive) before(height uint64, limit int) (blocks []*nodepb.Archived) {
+	for size := 0; ; {
+		first, _, ok := a.locate(height - 1)
+		var older []*nodepb.Archived
+		if ok {
+			ok, _ = a.readSegment(first, first, height, func(block *nodepb.Archived) bool {
+				older = append(older, block)
+				return true
+			})
 		}
-		return true
-	})
-	if !whole {
-		return nil
+		if !ok {
+			return blocks
+		}
+		for i, block := range slices.Backward(older) {
+			if size += proto.Size(block); size > limit {
+				if i == len(older)-1 && len(blocks) == 0 {
+					return older[i:]
+				}
+				return append(older[i+1:], blocks...)
+			}
+		}
+		blocks, height = append(older, blocks...), first
 	}
-	return blocks
 }
 
-// wanted returns the oldest height that the archive has, and whether older ones exist and would be kept.
-func (a *Archive) wanted() (oldest uint64, more bool) {
+// gap is the heights from first up to end, which an archive lacks.
+type gap struct{ first, end uint64 }
+
+// wanted returns the newest gap, if there is one and its blocks would be kept.
+func (a *Archive) wanted() (missing gap, ok bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.segments[0].first, a.segments[0].first > 1 && a.bytes() < a.limit/4*3
+	after := len(a.segments) - 1
+	for after > 0 && a.segments[after-1].bytes > 0 {
+		after--
+	}
+	missing = gap{first: 1, end: a.segments[after].first}
+	if after > 0 {
+		missing.first = a.segments[after-1].first
+	}
+	return missing, missing.first < missing.end && totalBytes(a.segments[after:]) < a.limit
 }
 
-// prepend adds a segment of encoded blocks that begin at a height, if they still end where the archive begins.
-func (a *Archive) prepend(first uint64, blocks [][]byte) error {
+// prepend adds a segment of blocks from the end of a gap, unless what follows them has been dropped meanwhile.
+func (a *Archive) prepend(blocks []*nodepb.Archived) error {
 	var file bytes.Buffer
 	records := record.NewWriter(&file)
 	for _, block := range blocks {
-		if _, err := records.WriteRecord(block); err != nil {
+		if _, err := records.WriteRecord(encode(block)); err != nil {
 			return err
 		}
 	}
-	if err := errors.Join(records.Close(), renameio.WriteFile(a.path(first), file.Bytes(), 0o600)); err != nil {
+	first := blocks[0].GetHeight()
+	if err := errors.Join(records.Close(), renameio.WriteFile(a.path(first), file.Bytes(), 0o600), store.SyncDir(a.dir)); err != nil {
 		return err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.segments[0].first != first+uint64(len(blocks)) {
-		return os.Remove(a.path(first))
+	if a.segments[0].first > first+uint64(len(blocks)) {
+		return os.RemoveAll(a.path(first))
 	}
-	a.segments = slices.Insert(a.segments, 0, segment{first, int64(file.Len())})
+	a.segments = slices.DeleteFunc(a.segments, func(s segment) bool { return s.first == first })
+	after := slices.IndexFunc(a.segments, func(s segment) bool { return s.first > first })
+	a.segments = slices.Insert(a.segments, after, segment{first, int64(file.Len())})
 	return nil
 }

@@ -73,7 +73,7 @@ func (in *Intake) report(now time.Time, reading *wire.Reading, caughtUp bool) {
 	pulse := &nodepb.Pulse{Reading: reading, WantsBlock: caughtUp && !in.introduced}
 	seat := in.seat(in.Self)
 	if seat < 0 {
-		if caughtUp && in.isNewcomer() {
+		if caughtUp && in.isNewcomer() && in.Inherited() {
 			in.send(in.others(), mesh.Clock, pulse)
 		}
 		return
@@ -129,12 +129,20 @@ func (in *Intake) ReceivePulse(from mesh.Key, message []byte) {
 }
 
 // answer sends a reading to a validator that is about to propose, whether or not this one takes it for the leader.
+// A newcomer sends none, since its first reading takes the seat.
 func (in *Intake) answer(to mesh.Key) {
+	var seated bool
+	in.step(func(now time.Time) {
+		seated = in.seat(in.Self) >= 0
+		in.rouse(now)
+	})
+	if !seated {
+		return
+	}
 	// A key that cannot sign stops the validator at its next tick.
 	if reading, err := in.read(); err == nil {
 		in.send([]mesh.Key{to}, mesh.Clock, &nodepb.Pulse{Reading: reading})
 	}
-	in.step(in.rouse)
 }
 
 func verified(verifier ledger.Verifier, claim identity.Claim) bool {

@@ -64,6 +64,8 @@ const (
 	Forgotten        = 20_000  // ids forgotten in one block
 	CheckpointBlocks = 2000    // at most this many blocks lie between two checkpoints
 	BatchBytes       = 1 << 20 // a batch is closed once it passes this
+	// ArchivedBlockBytes is the most statements of one block that a validator copies from another's archive.
+	ArchivedBlockBytes = 64 << 20
 )
 
 // Times, in a ledger's own milliseconds.

@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+
+	"harbourline.example/calltree/internal/store"
 )
 
 // A backup is a gzipped tar file of a stopped validator's folder, after a global header that says whose it is.
@@ -136,7 +138,7 @@ func unpack(archive *tar.Reader, dir string) error {
 		if err != nil {
 			return err
 		}
-		if err := syncDir(filepath.Dir(path)); err != nil {
+		if err := store.SyncDir(filepath.Dir(path)); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harbourline.example/calltree/internal/store"
 )
 
 // format is the version of everything in a validator's folder. It is kept in a file's name, where no damage to the
@@ -56,7 +58,7 @@ func openFolder(dir string) (*folder, error) {
 	err = errors.Join(
 		os.WriteFile(f.path(formatPrefix+strconv.Itoa(format)), nil, 0o600),
 		os.MkdirAll(f.path(orderDir), 0o700), os.MkdirAll(f.path(archiveDir), 0o700),
-		f.sync(), syncDir(filepath.Dir(dir)),
+		f.sync(), store.SyncDir(filepath.Dir(dir)),
 	)
 	if err != nil {
 		f.close()
@@ -102,12 +104,4 @@ func (f *folder) adoptIncoming() error {
 	return f.sync()
 }
 
-func (f *folder) sync() error { return syncDir(f.dir) }
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+func (f *folder) sync() error { return store.SyncDir(f.dir) }

@@ -144,18 +144,18 @@ func (r *replica) assemble() (err error) {
 		Consortium: r.consortium, Key: r.self, Network: r.network, Validators: r.mesh.Validators, Verifier: r.verifier,
 		Leader: r.engine.Leader, Wake: r.engine.Wake, Complain: r.engine.Complain, Log: r.Log,
 	}, view, r.ledger.Outbox())
+	r.backfill = archive.NewBackfill(archive.BackfillConfig{
+		Archive: r.archive, Consortium: r.consortium, Verifier: r.verifier, Network: r.channel(mesh.Archive),
+		Peers: r.otherSeats, Validators: r.validatorsOf, Log: r.Log,
+	})
 	r.intake = intake.New(intake.Config{
 		Consortium: r.consortium, Ledger: r.ledgerName, Self: r.self, Key: r.Keys.Node, Verifier: r.verifier, Network: r.network,
-		Engine: r.engine, Deliveries: r.relay, Clock: r.Clock, BlockInterval: r.BlockInterval,
+		Engine: r.engine, Deliveries: r.relay, Clock: r.Clock, BlockInterval: r.BlockInterval, Inherited: r.backfill.Done,
 	}, view)
 	r.notary = notary.New(notary.Config{
 		Consortium: r.consortium, Self: r.self, Keys: r.Keys, Verifier: r.verifier, Network: r.channel(mesh.Shares),
 		Height: view.Height, Archived: r.archivedCertificates, Audience: r.audience,
 	})
-	r.backfill = &archive.Backfill{
-		Archive: r.archive, Consortium: r.consortium, Verifier: r.verifier, Network: r.channel(mesh.Archive),
-		Peers: r.audience, Validators: r.validatorsOf,
-	}
 	r.snapshots = snapshot.NewServer(r.snapshotConfig())
 	if view.Height > 0 {
 		r.snapshots.Add(view.Height, r.store.Snapshot())

@@ -50,14 +50,22 @@ func (n *node) newestValidators() *wire.ValidatorSet {
 }
 
 // audience returns everyone else who follows the ledger.
-func (r *replica) audience() (keys []mesh.Key) {
+func (r *replica) audience() []mesh.Key {
 	view := r.view.Load()
 	validators := slices.Concat(view.Validators.GetValidators(), r.newestValidators().GetValidators())
 	if newcomer := view.Rotation.GetNewcomer(); newcomer != nil {
 		validators = append(validators, newcomer)
 	}
+	return r.othersAmong(validators)
+}
+
+func (r *replica) otherSeats() []mesh.Key {
+	return r.othersAmong(r.view.Load().Validators.GetValidators())
+}
+
+func (n *node) othersAmong(validators []*wire.Validator) (keys []mesh.Key) {
 	for _, validator := range validators {
-		if key := mesh.Key(validator.GetNodeKey()); key != r.self && !slices.Contains(keys, key) {
+		if key := mesh.Key(validator.GetNodeKey()); key != n.self && !slices.Contains(keys, key) {
 			keys = append(keys, key)
 		}
 	}

@@ -117,18 +117,6 @@ func (d *disk) filtersFit() bool {
 	return levels[len(levels)-1].TablesSize < 4*d.settings.CacheSize
 }
 
-// FolderBytes adds up the files under a path, passing over any that it cannot see.
-func FolderBytes(files vfs.FS, path string) (total int64) {
-	if info, err := files.Stat(path); err == nil && !info.IsDir() {
-		return info.Size()
-	}
-	names, _ := files.List(path)
-	for _, name := range names {
-		total += FolderBytes(files, files.PathJoin(path, name))
-	}
-	return total
-}
-
 func (d *disk) close() error {
 	if d.wedged.Load() {
 		return d.Err()

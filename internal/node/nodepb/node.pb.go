@@ -807,11 +807,12 @@ func (x *Archived) GetSalts() [][]byte {
 	return nil
 }
 
-// Past asks for the archived blocks just below a height, or answers with some, encoded and oldest first.
+// Past asks for a piece of the encoded Run that ends just below a height, or answers with it.
 type Past struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Before        uint64                 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
-	Blocks        [][]byte               `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Offset        uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Piece         []byte                 `protobuf:"bytes,3,opt,name=piece,proto3,oneof" json:"piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,7 +854,59 @@ func (x *Past) GetBefore() uint64 {
 	return 0
 }
 
-func (x *Past) GetBlocks() [][]byte {
+func (x *Past) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Past) GetPiece() []byte {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
+// Run is consecutive archived blocks, oldest first. It is empty if the validator has not kept them.
+type Run struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Blocks        []*Archived            `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Run) GetBlocks() []*Archived {
 	if x != nil {
 		return x.Blocks
 	}
@@ -918,10 +971,14 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12:\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12\x16\n" +
 	"\x06leaves\x18\x03 \x03(\fR\x06leaves\x12\x14\n" +
-	"\x05salts\x18\x04 \x03(\fR\x05salts\"6\n" +
+	"\x05salts\x18\x04 \x03(\fR\x05salts\"[\n" +
 	"\x04Past\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x16\n" +
-	"\x06blocks\x18\x02 \x03(\fR\x06blocksB3Z1harbourline.example/calltree/internal/node/nodepbb\x06proto3"
+	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x19\n" +
+	"\x05piece\x18\x03 \x01(\fH\x00R\x05piece\x88\x01\x01B\b\n" +
+	"\x06_piece\"9\n" +
+	"\x03Run\x122\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x1a.calltree.node.v1.ArchivedR\x06blocksB3Z1harbourline.example/calltree/internal/node/nodepbb\x06proto3"
 
 var (
 	file_calltree_node_v1_node_proto_rawDescOnce sync.Once
@@ -935,7 +992,7 @@ func file_calltree_node_v1_node_proto_rawDescGZIP() []byte {
 	return file_calltree_node_v1_node_proto_rawDescData
 }
 
-var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_calltree_node_v1_node_proto_goTypes = []any{
 	(*Offer)(nil),            // 0: calltree.node.v1.Offer
 	(*Pulse)(nil),            // 1: calltree.node.v1.Pulse
@@ -949,23 +1006,25 @@ var file_calltree_node_v1_node_proto_goTypes = []any{
 	(*Checkpoint)(nil),       // 9: calltree.node.v1.Checkpoint
 	(*Archived)(nil),         // 10: calltree.node.v1.Archived
 	(*Past)(nil),             // 11: calltree.node.v1.Past
-	(*wire.Reading)(nil),     // 12: calltree.v1.Reading
-	(*wire.Certificate)(nil), // 13: calltree.v1.Certificate
+	(*Run)(nil),              // 12: calltree.node.v1.Run
+	(*wire.Reading)(nil),     // 13: calltree.v1.Reading
+	(*wire.Certificate)(nil), // 14: calltree.v1.Certificate
 }
 var file_calltree_node_v1_node_proto_depIdxs = []int32{
-	12, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
+	13, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
 	3,  // 1: calltree.node.v1.Notice.shares:type_name -> calltree.node.v1.Share
-	13, // 2: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
+	14, // 2: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
 	5,  // 3: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
 	6,  // 4: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
 	8,  // 5: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
 	8,  // 6: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
-	13, // 7: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	14, // 7: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
+	10, // 8: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_calltree_node_v1_node_proto_init() }
@@ -981,13 +1040,14 @@ func file_calltree_node_v1_node_proto_init() {
 		(*Transfer_Fetch)(nil),
 		(*Transfer_Part)(nil),
 	}
+	file_calltree_node_v1_node_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_node_v1_node_proto_rawDesc), len(file_calltree_node_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -212,16 +212,7 @@ for (const scheme of ["ed25519", "bls"]) {
 
     test("give receipts that both sides verify from the genesis, across a rotation of every seat", async () => {
       const early = await client.call(send("early", 1n), patient);
-      for (const seat of "0123") await devnet.cli("devnet", "rotate", "home", seat);
-      await client.call(send("midway", 1n), patient);
-      // Three founders remain, so this does not depend on how much history the newcomers have copied yet.
-      const since = await collect((await devnet.client()).history(alice, "home", { from: early.statement.next }));
-      assert.deepEqual(
-        since.flatMap(({ outcome, epoch }) => (outcome?.status === "committed" ? [outcome.id, epoch] : [])),
-        ["midway", 4n],
-      );
-
-      for (const seat of "456") await devnet.cli("devnet", "rotate", "home", seat);
+      for (const seat of "0123456") await devnet.cli("devnet", "rotate", "home", seat);
       const checkpoint = await Trust.load(join(devnet.dir, "checkpoint.json"));
       const seeds = {
         home: checkpoint
@@ -241,6 +232,40 @@ for (const scheme of ["ed25519", "bls"]) {
       }
       await devnet.cli("call", "home/token.send", '{"to":"bob","amount":1}', "--as", "alice", "--id", "go", "--receipt", file);
       assert.equal((await founding()).verify(await readFile(file, "utf8")).outcome?.id, "go");
+
+      // No founder is left, so only the newcomers can give the history from before they came.
+      const reader = await devnet.client({ trust: checkpoint });
+      const committed = async (from?: string) =>
+        (await collect(reader.history(alice, "home", { from }))).flatMap(({ outcome, epoch }) =>
+          outcome?.status === "committed" ? [[outcome.id, epoch]] : [],
+        );
+      const since = [
+        ["late", 7n],
+        ["go", 7n],
+      ];
+      assert.deepEqual(await committed(early.statement.next), since);
+      const whole = await committed();
+      assert.deepEqual([whole[0], ...whole.slice(-3)], [["first", 0n], ["early", 0n], ...since]);
+    });
+
+    test("reject a cursor that is older than what they keep, and give the rest without one", async () => {
+      for (const seat of "0123456") {
+        const settings = join(devnet.dir, "validators", `away-v${seat}`, "validator.toml");
+        await writeFile(settings, (await readFile(settings, "utf8")).replace(/archive_mib = \d+/, "archive_mib = 1"));
+      }
+      await devnet.cli("devnet", "kill", "away", "all");
+      await devnet.cli("devnet", "recover", "away");
+      const args = { key: "filler", text: "x".repeat(60_000) };
+      const write = (id: string) => client.call({ id, method: "away/notes.write", args, signers: [carol] }, patient);
+      const dropped = await write("dropped");
+      const ids = Array.from({ length: 40 }, (_, n) => `filler-${n}`);
+      for (const id of ids) await write(id);
+
+      const pruned = { kind: "rejected", code: "pruned" };
+      await assert.rejects(collect(client.history(carol, "away", { from: dropped.statement.next })), pruned);
+      const kept = (await collect(client.history(carol, "away"))).flatMap(({ outcome }) => outcome?.id ?? []);
+      assert.ok(kept.length >= 15 && kept.length < ids.length, `${kept.length} outcomes are kept`);
+      assert.deepEqual(kept, ids.slice(-kept.length));
     });
 
     test("leave a call in doubt, with its id, if the wait ends first", async () => {

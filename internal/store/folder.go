@@ -1,0 +1,29 @@
+package store
+
+import (
+	"errors"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// FolderBytes adds up the files under a path, passing over any that it cannot see.
+func FolderBytes(files vfs.FS, path string) (total int64) {
+	if info, err := files.Stat(path); err == nil && !info.IsDir() {
+		return info.Size()
+	}
+	names, _ := files.List(path)
+	for _, name := range names {
+		total += FolderBytes(files, files.PathJoin(path, name))
+	}
+	return total
+}
+
+// SyncDir makes the names in a folder durable.
+func SyncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
