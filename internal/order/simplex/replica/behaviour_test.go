@@ -247,3 +247,29 @@ func (w *world) rot(n *node, payload []byte) {
 	}
 	violate("script: the payload is not on the disk")
 }
+
+// TestLiarsCannotSkipSlotsForEver has the leader propose nothing, and both liars second the least patient validator's
+// skips, which the others then join before their own timeouts.
+func TestLiarsCannotSkipSlotsForEver(t *testing.T) {
+	play(t, settledWorld(1, 0, 6), func(w *world) {
+		liars, hasty, distant := []*node{w.seats[0], w.seats[6]}, w.seats[1], w.seats[2:6]
+		for _, liar := range liars {
+			liar.retire()
+		}
+		for _, n := range distant {
+			n.replica.latency = 10 * time.Millisecond
+		}
+		w.every(w.delay, func() {
+			if vote := hasty.replica.signed[skip]; vote != nil {
+				for _, n := range w.seats[1:6] {
+					w.tell(liars[0], n, &simplexpb.Message{Skip: &simplexpb.Vote{Statement: vote.Statement}})
+					w.tell(liars[1], n, &simplexpb.Message{Skip: &simplexpb.Vote{Statement: vote.Statement}})
+				}
+			}
+		})
+		w.load()
+		if pause := w.timeToBlock(hasty); pause > 2*leastTimeout {
+			t.Errorf("the ledger paused for %v", pause)
+		}
+	})
+}

@@ -156,7 +156,6 @@ func (r *Replica) adopt(c certificate) {
 	if c.kind == skip {
 		r.skipped = c
 		r.demand(r.slot())
-		r.restartTimer()
 		return
 	}
 	if c.slot > r.notarized.slot {

@@ -61,8 +61,11 @@ type process struct {
 	// busyUntil is when the last block that it was given will have been executed.
 	busyUntil time.Duration
 
-	offered                   uint64
-	offeredAt, lastProgressAt time.Duration
+	offered   uint64
+	offeredAt time.Duration
+	// It has been waiting for an input to be executed since this time and height.
+	waitingSince time.Duration
+	waitingFrom  uint64
 	// lastSent saves decoding a broadcast six times.
 	lastSent    []byte
 	lastDecoded *Message
@@ -85,7 +88,8 @@ func (n *node) start() {
 		n.stopWith(err)
 		return
 	}
-	n.process = process{log: log, state: n.checkpoint, lastProgressAt: n.now}
+	n.process = process{log: log, state: n.checkpoint}
+	n.beginWaiting()
 	n.replica, err = New(Config{
 		Consortium: consortium, Height: n.state.height, Validators: n.sets[n.state.epoch],
 		Self: n.key, Nonce: n.random.Uint64() | 1, Log: log, Host: n,
@@ -177,14 +181,16 @@ func (n *node) remind() {
 	case n.state.epoch+1 < n.snapshot.epoch: // Too many of the peers that it knows may have left.
 		n.takeSnapshot()
 	case n.state.input >= n.input:
-		n.lastProgressAt = n.now
-	case n.now-n.lastProgressAt > 3*time.Second+10*n.delay:
-		n.lastProgressAt = n.now
+		n.beginWaiting()
+	case n.now-n.waitingSince > 3*time.Second+10*n.delay && n.state.height >= n.waitingFrom+censoredBlocks:
+		n.beginWaiting()
 		n.take((*Replica).Complain)
 	default:
 		n.take((*Replica).Wake)
 	}
 }
+
+func (n *node) beginWaiting() { n.waitingSince, n.waitingFrom = n.now, n.state.height }
 
 func (n *node) Now() time.Duration { return n.now + n.clock }
 
@@ -247,7 +253,7 @@ func (n *node) execute(block order.Block) {
 	n.state = before.after(block.Payload)
 	n.witness(n, block)
 	if n.state.input > before.input {
-		n.lastProgressAt = n.now
+		n.beginWaiting()
 	}
 	var next *wire.ValidatorSet
 	if n.state.epoch > before.epoch {

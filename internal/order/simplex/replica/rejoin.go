@@ -14,8 +14,10 @@ import (
 // with their disks, and one of them is among any four others. So once four have answered a fresh nudge, the starter can
 // have signed nothing past the slot after the one that they put it in. It abstains through there, and asks for blocks
 // meanwhile. If the others cannot get there without it, it resumes from its own pledge.
+//
+// A guest may have voted in a later epoch. It is not one of this epoch's faults, so it needs five answers.
 type rejoin struct {
-	// answered has a bit for each seat that has echoed this start's nonce.
+	// answered has a bit for each seat that has echoed this start's nonce, and for the starter's own.
 	answered uint
 	proved   bool
 	// height is the finalized height that they proved, and horizon the last slot to abstain in.
@@ -35,13 +37,22 @@ func (r *Replica) maySign(slot uint64) bool {
 	return r.inStep() && (slot > r.rejoin.horizon || r.rejoin.resumed)
 }
 
+// showsItsVotes reports whether the replica's status is as recent as its votes, which it is not while it replays an
+// epoch that it had left.
+func (r *Replica) showsItsVotes() bool {
+	return r.log.Pledge().GetEpoch() <= r.number
+}
+
 // receiveEcho counts an answer. One from a later epoch proves nothing that this replica can check, so it must follow first.
 func (r *Replica) receiveEcho(seat int, m *Message) {
 	j := &r.rejoin
 	if j.proved || m.Echo != r.config.Nonce || m.Epoch > r.number {
 		return
 	}
-	if j.answered |= 1 << seat; bits.OnesCount(j.answered) >= limits.Quorum-1 {
+	if j.answered |= 1 << seat; r.seat != guest {
+		j.answered |= 1 << r.seat
+	}
+	if bits.OnesCount(j.answered) >= limits.Quorum {
 		j.proved, j.height, j.horizon = true, r.finalized.height, r.slot()+1
 		r.restartTimer()
 	}

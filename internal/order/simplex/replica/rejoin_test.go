@@ -117,3 +117,40 @@ func TestStaleAnswersProveNothing(t *testing.T) {
 		}
 	})
 }
+
+// TestValidatorReplayingAnOldEpochIsNoWitness has a validator restart from before a handover. Until it is past that, it
+// can show nothing of the votes that it has since cast beside the starter's.
+func TestValidatorReplayingAnOldEpochIsNoWitness(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		starter, witness := w.seats[1], w.seats[2]
+		w.nameEpoch()
+		w.order()
+		w.order()
+		starter.checkpoint = starter.state
+		starter.kill()
+		starter.disk = newDisk()
+		witness.kill()
+		w.blockCost = time.Second
+		witness.start()
+		w.filter = apart(w.seats[5:]...)
+		starter.start()
+		if w.run(w.blockCost); witness.replica.number != 0 || starter.replica.rejoin.proved {
+			t.Fatalf("with its fourth answer from epoch %d, the starter has %+v", witness.replica.number, starter.replica.rejoin)
+		}
+		w.await("the witness to answer from the present epoch", starter.replica.CaughtUp)
+	})
+}
+
+// A guest may have had a seat in a later epoch. Four of seven could be two liars and two who were left behind.
+func TestGuestNeedsFiveAnswers(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		guest := w.newNode(w.newKey())
+		w.filter = apart(w.seats[4:]...)
+		guest.start()
+		if w.run(time.Second); guest.replica.rejoin.proved {
+			t.Fatal("four answers were enough")
+		}
+		w.filter = apart(w.seats[5:]...)
+		w.await("five answers to be enough", guest.replica.CaughtUp)
+	})
+}

@@ -26,6 +26,9 @@ type pace struct {
 // timer is how a replica notices that its ledger is stuck. It runs only while a block is due, so an idle ledger is
 // silent. After half the timeout the replica nudges everyone, which repairs lost messages, starts their timers, and
 // obliges the leader to propose. After the other half, it skips the slot and wishes for another leader.
+//
+// A skipped slot is not progress. Two liars and the least patient validator can have every slot skipped, and the
+// leader goes only when the others time out too.
 type timer struct {
 	// due is the slot that the replica waits to see finalized.
 	due    uint64
@@ -105,7 +108,9 @@ func (r *Replica) nudge() *simplexpb.Message {
 
 func (r *Replica) answerNudge(from order.NodeKey, seat int, m *Message) {
 	answer := r.status()
-	answer.Echo = m.Nudge.Nonce
+	if r.showsItsVotes() {
+		answer.Echo = m.Nudge.Nonce
+	}
 	r.send(from, answer)
 	if seat == guest || m.Epoch != r.number {
 		return

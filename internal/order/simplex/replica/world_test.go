@@ -17,6 +17,8 @@ const (
 	patience = time.Minute
 	// offerAgain is how long the application waits for a block to have an input before it offers it again.
 	offerAgain = 300 * time.Millisecond
+	// censoredBlocks must pass before it complains, as with the real one. So only the engine can end a standstill.
+	censoredBlocks = 8
 )
 
 // world is one ledger's validators, disks and network, run from a seed on one goroutine.
