@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto"
@@ -58,6 +59,13 @@ type Callbacks struct {
 	Applied func(*Outcome, error)
 }
 
+// waiter is one submission of a call.
+type waiter struct {
+	Callbacks
+	id, ledger string
+	retryUntil time.Time
+}
+
 func (c Callbacks) saved(outcome *Outcome, err error) {
 	if c.Saved != nil {
 		c.Saved(outcome, err)
@@ -75,7 +83,7 @@ func (c *Client) Go(call Call, callbacks Callbacks) {
 	c.launch(call, callbacks)
 }
 
-func (c *Client) launch(call Call, callbacks Callbacks) *flight {
+func (c *Client) launch(call Call, callbacks Callbacks) *waiter {
 	f, err := c.newFlight(call)
 	if err != nil {
 		code := contract.Invalid
@@ -85,17 +93,17 @@ func (c *Client) launch(call Call, callbacks Callbacks) *flight {
 		callbacks.saved(nil, rejected(code, "", err))
 		return nil
 	}
-	f.waiters = []Callbacks{callbacks}
-	if err := c.post(f.draft.ledger(), func(r *route, now time.Time) { r.calls.add(now, f) }); err != nil {
+	w := &waiter{callbacks, f.key().id, f.draft.ledger(), time.Now().Add(cmp.Or(call.Patience, DefaultPatience))}
+	f.waiters = []*waiter{w}
+	if err := c.post(w.ledger, func(r *route, now time.Time) { r.calls.add(now, f) }); err != nil {
 		callbacks.saved(nil, err)
 		return nil
 	}
-	return f
+	return w
 }
 
 func (c *Client) newFlight(call Call) (*flight, error) {
-	now := time.Now()
-	f := &flight{retryUntil: now.Add(cmp.Or(call.Patience, DefaultPatience))}
+	f := new(flight)
 	if call.Draft != nil {
 		f.draft = call.Draft.clone()
 		if err := f.draft.checkConsortium(c.Trust().Consortium()); err != nil {
@@ -104,7 +112,7 @@ func (c *Client) newFlight(call Call) (*flight, error) {
 	} else {
 		if call.Expires.IsZero() {
 			const longest = limits.LifetimeMs * time.Millisecond / 2
-			call.Expires = now.Add(min(call.Patience, longest) + DefaultLifetime)
+			call.Expires = time.Now().Add(min(call.Patience, longest) + DefaultLifetime)
 		}
 		var err error
 		if f.draft, err = Prepare(c.Trust().Consortium(), call); err != nil {
@@ -132,11 +140,14 @@ func (call Call) body(consortium []byte) (*wire.Call, error) {
 	if limit := limits.DeadlineMs * time.Millisecond; call.Deadline < 0 || call.Deadline > limit {
 		return nil, fmt.Errorf("the deadline is %v, and must be from 0 to %v", call.Deadline, limit)
 	}
+	if err := request.CheckExpiry(time.Now(), call.Expires.UnixMilli()); err != nil {
+		return nil, err
+	}
 	body := &wire.Call{
 		Version:    limits.Version,
 		Consortium: consortium,
 		Method:     call.Method,
-		Args:       call.Args,
+		Args:       bytes.Clone(call.Args),
 		Signers:    make([]string, len(call.Signers)),
 		Id:         call.ID,
 		ExpiresMs:  call.Expires.UnixMilli(),
@@ -157,7 +168,7 @@ func (call Call) body(consortium []byte) (*wire.Call, error) {
 
 // Pending is a call that has been submitted.
 type Pending struct {
-	flight         *flight
+	waiter         *waiter
 	saved, applied *future[*Outcome]
 }
 
@@ -168,17 +179,14 @@ func (c *Client) Submit(call Call) *Pending {
 	}
 	ledger, _, _, _ := request.SplitMethod(call.Method)
 	p := &Pending{saved: newFuture[*Outcome](c, ledger), applied: newFuture[*Outcome](c, ledger)}
-	p.flight = c.launch(call, Callbacks{Saved: p.saved.resolve, Applied: p.applied.resolve})
+	if p.waiter = c.launch(call, Callbacks{Saved: p.saved.resolve, Applied: p.applied.resolve}); p.waiter != nil {
+		p.saved.id, p.applied.id = p.waiter.id, p.waiter.id
+	}
 	return p
 }
 
 // ID returns the call's id, or nothing if the call was never sent.
-func (p *Pending) ID() string {
-	if p.flight == nil {
-		return ""
-	}
-	return p.flight.key().id
-}
+func (p *Pending) ID() string { return p.saved.id }
 
 // Saved waits for the call's final, certified outcome. If the context ends first, the call goes on.
 func (p *Pending) Saved(ctx context.Context) (*Outcome, error) {
@@ -197,10 +205,13 @@ func (p *Pending) Applied(ctx context.Context) (*Outcome, error) {
 
 // Do submits a call and waits until it is applied. If the context ends first, no further attempt is begun.
 func (c *Client) Do(ctx context.Context, call Call) (*Outcome, error) {
+	if ctx.Err() != nil {
+		return nil, refused(contract.Unavailable, "", fmt.Errorf("%w, so the call was not sent", context.Cause(ctx)))
+	}
 	p := c.Submit(call)
 	outcome, err := p.Applied(ctx)
-	if f := p.flight; f != nil && ctx.Err() != nil {
-		_ = c.post(f.draft.ledger(), func(_ *route, now time.Time) { f.retryUntil = now }) // A closed client retries nothing.
+	if w := p.waiter; w != nil && ctx.Err() != nil {
+		_ = c.post(w.ledger, func(_ *route, now time.Time) { w.retryUntil = now }) // A closed client retries nothing.
 	}
 	return outcome, err
 }

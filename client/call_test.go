@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/pool"
 	"harbourline.example/calltree/internal/request"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
@@ -257,6 +259,68 @@ func TestStatus(t *testing.T) {
 	must(c.Do(patient(t), pay("d", alice)))
 	if outcome := must(c.Status(patient(t), alice, "cash", "alice", "d")); outcome.Err() != nil || outcome.Id != "d" {
 		t.Errorf("got %v", outcome)
+	}
+}
+
+func TestTheReceiptOfAStatusShowsNothingElse(t *testing.T) {
+	t.Parallel()
+	c := newScript(t).client()
+	for range 20 {
+		read := make(chan error)
+		c.GoRead(alice, "cash/bank/balance", func(_ json.RawMessage, err error) { go func() { read <- err }() })
+		answer := must(c.Status(patient(t), alice, "cash", "alice", "d")).Statement.GetAnswer()
+		if err := <-read; err != nil || len(answer.Values) > 0 {
+			t.Fatalf("got %v, %v", answer, err)
+		}
+	}
+}
+
+func TestACallThatIsNotKnownGivesItsID(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	ctx, cancel := context.WithCancel(patient(t))
+	defer cancel()
+	sent := make(chan string, 1)
+	for _, d := range s.doors {
+		d.take = func(requests []pool.Request) bool {
+			select {
+			case sent <- must(request.ParseCall(s.genesis.ID, requests[0].Raw)).Id:
+			default:
+			}
+			cancel()
+			return true
+		}
+	}
+	c := s.client()
+	_, err := c.Do(ctx, pay("", alice))
+	if failure, id := wantError(t, err, client.ErrUnknown, client.CodePending), <-sent; failure.ID != id {
+		t.Errorf("call %s is reported as %q", id, failure.ID)
+	}
+	_, err = c.Do(ctx, pay("late", alice))
+	wantError(t, err, client.ErrRefused, "unavailable")
+}
+
+func TestOneCallerThatGivesUpLeavesAnothersRetries(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	c, call := s.client(), pay("d", alice)
+	call.Patience = time.Minute
+	ctx, cancel := context.WithCancel(patient(t))
+	defer cancel()
+	second, gaveUp := make(chan *client.Pending, 1), make(chan struct{})
+	s.decide = func(attempt *request.Call) *wire.Fault {
+		if attempt.Attempt == 1 {
+			second <- c.Submit(call)
+			cancel()
+			<-gaveUp
+		}
+		return refuseBefore(3, "conflict")(attempt)
+	}
+	_, err := c.Do(ctx, call)
+	close(gaveUp)
+	wantError(t, err, client.ErrUnknown, client.CodePending)
+	if _, err := (<-second).Applied(patient(t)); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -67,9 +67,6 @@ func (f *flight) join(second *flight) {
 		return
 	}
 	f.waiters = append(f.waiters, waiter)
-	if second.retryUntil.After(f.retryUntil) {
-		f.retryUntil = second.retryUntil
-	}
 	if f.stage == applying {
 		waiter.saved(f.outcome, nil)
 	}
@@ -80,7 +77,7 @@ func (c *calls) admit(now time.Time, f *flight) {
 	switch {
 	case f.lane.hasRoom() && len(f.lane.held) == 0:
 		c.begin(f)
-	case now.After(f.retryUntil):
+	case !f.patientAt(now):
 		f.giveUp(c.overloaded())
 	default:
 		f.enter(held)
@@ -150,7 +147,7 @@ func (c *calls) applied(applied *wire.Applied) {
 func (c *calls) release(now time.Time, l *lane) {
 	for ; len(l.held) > 0; l.held = l.held[1:] {
 		switch f := l.held[0]; {
-		case now.After(f.retryUntil):
+		case !f.patientAt(now):
 			f.giveUp(c.overloaded())
 		case l.hasRoom():
 			c.begin(f)
@@ -165,7 +162,7 @@ func (c *calls) sweep(now time.Time) {
 	c.outages.sweep()
 	for f := range c.resting {
 		switch {
-		case now.After(f.retryUntil):
+		case !f.patientAt(now):
 			f.giveUp(nil)
 		case !now.Before(f.retryAt) && c.outages.allow(now, f):
 			c.admit(now, f)

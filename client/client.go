@@ -59,9 +59,6 @@ func (c *Client) Trust() *receipt.Trust { return c.config.Trust }
 func (c *Client) Close() {
 	c.mu.Lock()
 	c.cancel()
-	for _, conn := range c.conns {
-		conn.Close()
-	}
 	c.mu.Unlock()
 	c.loops.Wait()
 }

@@ -48,6 +48,8 @@ type Error struct {
 	RetryAfter time.Duration
 	// Attempts is how many attempts were made. A call refused by the client itself, before it was signed, has none.
 	Attempts int
+	// ID is the call's, to submit it again under.
+	ID string
 
 	cause error
 }

@@ -108,6 +108,19 @@ func TestTwoFaultyValidatorsChangeNoOutcome(t *testing.T) {
 	}
 }
 
+// Validators whose clocks are behind the client's decline a call that expires too far ahead, but only for the present.
+func TestThreeDenialsDoNotRejectACallThatALiarCanKeep(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	for _, d := range s.doors {
+		d.lie(func(item *wire.Item) *wire.Update {
+			return &wire.Update{Declines: []*wire.Decline{{Tag: item.Tag, Code: request.Invalid, Reason: "it expires too late"}}}
+		})
+	}
+	_, err := s.client().Do(patient(t), pay("d", alice))
+	wantError(t, err, client.ErrUnknown, "invalid")
+}
+
 func TestRetiredKeysCertifyNothing(t *testing.T) {
 	t.Parallel()
 	s := newScript(t)

@@ -4,6 +4,7 @@ import (
 	"crypto"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"harbourline.example/calltree/client/internal/courier"
@@ -47,14 +48,13 @@ type flight struct {
 	draft   *Draft
 	keys    []crypto.Signer // by signer; nil for one that signed the draft elsewhere
 	intent  identity.Digest
-	waiters []Callbacks
+	waiters []*waiter
 
-	stage      stage
-	attempt    uint32 // the newest that was signed, or that the ledger has refused
-	errand     *courier.Errand
-	outcome    *Outcome // the last refusal, or the commit
-	retryAt    time.Time
-	retryUntil time.Time
+	stage   stage
+	attempt uint32 // the newest that was signed, or that the ledger has refused
+	errand  *courier.Errand
+	outcome *Outcome // the last refusal, or the commit
+	retryAt time.Time
 	// missing is the ledger that the last attempt found unavailable.
 	missing  string
 	missedAt time.Time
@@ -64,18 +64,19 @@ func (f *flight) key() flightKey {
 	return flightKey{f.draft.call.Signers[0], f.draft.call.Id, f.draft.call.DryRun}
 }
 
+// patientAt reports whether any submission would still have an attempt begun at a time.
+func (f *flight) patientAt(at time.Time) bool {
+	return slices.ContainsFunc(f.waiters, func(w *waiter) bool { return !at.After(w.retryUntil) })
+}
+
 // Bounced implements courier.Owner.
 func (f *flight) Bounced(now time.Time) { f.lane.bounced(now) }
 
-// Denied implements courier.Owner. Membership can change, and a liar can keep the attempt until it has, so a denial on
-// that ground is not final.
-func (f *flight) Denied(_ time.Time, decline *wire.Decline, taken bool) {
-	if decline.Code == contract.Unauthorized {
-		cause := fmt.Errorf("%.1024s; keep the id, since the call can still run if that changes before it expires", decline.Reason)
-		f.end(nil, unknown(decline.Code, f.calls.route.ledger, cause))
-		return
-	}
-	f.end(nil, declineError(f.calls.route.ledger, decline, taken))
+// Denied implements courier.Owner. A call is well formed before it is signed, so a denial rests on the members or on the
+// time. Both change, and a liar can keep the attempt until they have.
+func (f *flight) Denied(decline *wire.Decline, _ bool) {
+	cause := fmt.Errorf("%.1024s; keep the id, since the call can still run if that changes before it expires", decline.Reason)
+	f.end(nil, unknown(decline.Code, f.calls.route.ledger, cause))
 }
 
 func (f *flight) decided(now time.Time, outcome *Outcome) {
@@ -126,7 +127,7 @@ func (f *flight) retry(now time.Time, refusal *Error) {
 	pause := min(backoffFirst<<min(f.attempt-1, 8), backoffCap)
 	f.retryAt = now.Add(max(refusal.RetryAfter, pause/2) + rand.N(pause/2))
 	switch {
-	case f.keys[0] == nil, !inherited && f.retryAt.After(f.retryUntil):
+	case f.keys[0] == nil, !inherited && !f.patientAt(f.retryAt):
 		f.end(f.outcome, refusal)
 	case inherited:
 		f.enter(resting)
@@ -168,7 +169,7 @@ func (f *flight) enter(next stage) {
 func (f *flight) end(outcome *Outcome, failure *Error) {
 	var err error
 	if failure != nil {
-		failure.Attempts, err = max(failure.Attempts, int(f.attempt)), failure
+		failure.ID, failure.Attempts, err = f.key().id, max(failure.Attempts, int(f.attempt)), failure
 	}
 	saved := f.stage == applying
 	f.enter(ended)

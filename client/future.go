@@ -10,6 +10,7 @@ import (
 type future[T any] struct {
 	client *Client
 	ledger string
+	id     string // of a call
 	done   chan struct{}
 	value  T
 	err    error
@@ -34,7 +35,9 @@ func (f *future[T]) wait(ctx context.Context) (T, error) {
 		return f.value, f.err
 	default:
 		var none T
-		return none, unknown(CodePending, f.ledger, f.client.explain(f.ledger, context.Cause(ctx)))
+		failure := unknown(CodePending, f.ledger, f.client.explain(f.ledger, context.Cause(ctx)))
+		failure.ID = f.id
+		return none, failure
 	}
 }
 

@@ -12,8 +12,7 @@ import (
 // Outcome is what a root ledger has certified about the latest attempt of a call. It must not be changed.
 type Outcome struct {
 	*wire.Outcome
-	// Statement holds the outcome, and gives its block, its signers and its Receipt. An outcome from Status is in an
-	// answer, which also holds whatever was asked with it.
+	// Statement holds the outcome, and gives its block, its signers and its Receipt.
 	Statement receipt.Statement
 }
 

@@ -17,7 +17,7 @@ import (
 
 const (
 	// questionsTogether keeps a query within its limits, and its answer too, however large the values are.
-	questionsTogether = limits.AnswerBytes/(limits.ValueBytes+limits.TraceBytes+limits.ReasonBytes) - 1
+	questionsTogether = limits.AnswerBytes/(limits.ValueBytes+limits.ReasonBytes) - 1
 	// queryLifetime is generous, since it has to cover the difference between the client's clock and the ledger's.
 	queryLifetime = 10 * time.Minute
 	nonceBytes    = 16
@@ -64,7 +64,8 @@ func newQueries(r *route) queries {
 
 func (qs *queries) unsigned() bool { return len(qs.toSign) > 0 }
 
-// add never lets a question travel under another's key, even one that goes by the same name.
+// add never lets a question travel under another's key, even one that goes by the same name. A call's status travels
+// alone, since its receipt shows the whole answer to whoever is given it.
 func (qs *queries) add(signer Signer, q *question) {
 	public, err := identity.PublicKey(signer.Key)
 	if err != nil {
@@ -73,7 +74,8 @@ func (qs *queries) add(signer Signer, q *question) {
 	}
 	for i := range slices.Backward(qs.toSign) {
 		b := &qs.toSign[i]
-		if b.signer.Name == signer.Name && b.public == string(public) && len(b.questions) < questionsTogether {
+		joins := q.call == nil && b.questions[0].call == nil && len(b.questions) < questionsTogether
+		if joins && b.signer.Name == signer.Name && b.public == string(public) {
 			b.questions = append(b.questions, q)
 			return
 		}
@@ -156,15 +158,8 @@ func (qs *queries) answered(now time.Time, statement receipt.Statement) {
 		return
 	}
 	in.end()
-	values, outcomes := 0, 0
-	for _, q := range in.questions {
-		if q.call != nil {
-			q.done(statement, outcomes, nil)
-			outcomes++
-		} else {
-			q.done(statement, values, nil)
-			values++
-		}
+	for n, q := range in.questions {
+		q.done(statement, n, nil)
 	}
 }
 
@@ -205,7 +200,7 @@ func (qs *queries) close() {
 func (*inquiry) Bounced(time.Time) {}
 
 // Denied implements courier.Owner.
-func (in *inquiry) Denied(_ time.Time, decline *wire.Decline, taken bool) {
+func (in *inquiry) Denied(decline *wire.Decline, taken bool) {
 	in.fail(declineError(in.queries.route.ledger, decline, taken && in.isDecree()))
 }
 

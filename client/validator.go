@@ -60,6 +60,7 @@ func (c *Client) conn(validator *wire.Validator) *dial.Conn {
 	key := validator.ApiAddress + string(validator.NodeKey)
 	if c.conns[key] == nil {
 		c.conns[key] = dial.Validator(validator)
+		context.AfterFunc(c.ctx, c.conns[key].Close)
 	}
 	return c.conns[key]
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -76,6 +77,25 @@ func Verify(claims []Claim) []bool {
 		valid[i] = verdicts[n]
 	}
 	return valid
+}
+
+// Sift verifies the claims of many items in one batch, and parts those whose claims are all true from the rest.
+func Sift[T any](verify func([]Claim) []bool, items []T, claimsOf func(T) []Claim) (genuine, forged []T) {
+	claims := make([]Claim, 0, 2*len(items))
+	for _, item := range items {
+		claims = append(claims, claimsOf(item)...)
+	}
+	verdicts, genuine := verify(claims), make([]T, 0, len(items))
+	for _, item := range items {
+		count := len(claimsOf(item))
+		if slices.Contains(verdicts[:count], false) {
+			forged = append(forged, item)
+		} else {
+			genuine = append(genuine, item)
+		}
+		verdicts = verdicts[count:]
+	}
+	return genuine, forged
 }
 
 // Valid reports whether one claim is true.

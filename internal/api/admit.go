@@ -2,10 +2,8 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -35,7 +33,7 @@ type signerError struct{ error }
 func unauthorized(format string, args ...any) error { return signerError{fmt.Errorf(format, args...)} }
 
 // admit passes a batch's good items on to the ledger, and declines the others.
-func (s *Server) admit(ctx context.Context, sn *session, items []*wire.Item) error {
+func (s *Server) admit(sn *session, items []*wire.Item) error {
 	view, err := s.ready()
 	if err != nil {
 		return err
@@ -56,13 +54,13 @@ func (s *Server) admit(ctx context.Context, sn *session, items []*wire.Item) err
 		e.tag = item.Tag
 		entrants = append(entrants, e)
 	}
-	entrants, forged := s.verify(entrants)
+	entrants, forged := identity.Sift(s.config.Verifier.Signatures, entrants, func(e *entrant) []identity.Claim { return e.claims })
 	for _, e := range forged {
 		declines = append(declines, decline(e.tag, unauthorized("a signature does not match what was signed")))
 	}
 	if len(entrants) > 0 {
 		sn.trusted.Store(true)
-		vouch(ctx)
+		sn.visitor.vouch(entrants[0].claims[0].Signature.PublicKey)
 	}
 	for _, e := range s.watchers.watch(sn, entrants, s.config.Backend.Submit) {
 		busy := &wire.Decline{Tag: e.tag, Code: request.Busy, Reason: "the submitter's queue is full", RetryAfterMs: busyForMs}
@@ -77,24 +75,6 @@ func decline(tag uint64, err error) *wire.Decline {
 		return &wire.Decline{Tag: tag, Code: request.Unauthorized, Reason: err.Error()}
 	}
 	return &wire.Decline{Tag: tag, Code: request.Invalid, Reason: err.Error()}
-}
-
-func (s *Server) verify(entrants []*entrant) (genuine, forged []*entrant) {
-	claims := make([]identity.Claim, 0, 2*len(entrants))
-	for _, e := range entrants {
-		claims = append(claims, e.claims...)
-	}
-	verdicts := s.config.Verifier.Signatures(claims)
-	genuine = entrants[:0]
-	for _, e := range entrants {
-		if slices.Contains(verdicts[:len(e.claims)], false) {
-			forged = append(forged, e)
-		} else {
-			genuine = append(genuine, e)
-		}
-		verdicts = verdicts[len(e.claims):]
-	}
-	return genuine, forged
 }
 
 // screen turns away what the ledger would pass over in silence.
@@ -116,7 +96,7 @@ func (s *Server) screenCall(view *ledger.View, now time.Time, raw []byte) (*entr
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(s.checkLedger(call.Ledger), checkExpiry(now, call.ExpiresMs)); err != nil {
+	if err := errors.Join(s.checkLedger(call.Ledger), request.CheckExpiry(now, call.ExpiresMs)); err != nil {
 		return nil, err
 	}
 	for i, name := range call.Signers {
@@ -131,7 +111,7 @@ func (s *Server) screenCall(view *ledger.View, now time.Time, raw []byte) (*entr
 		request: pool.Request{Kind: pool.Call, Submitter: call.Signers[0], Raw: raw},
 		claims:  call.Claims,
 		watch: watch{
-			subject: subject{call.Signers[0], call.Id}, intent: call.Intent, attempt: call.Attempt, expiresMs: call.ExpiresMs,
+			subject: subject{call.Signers[0], call.Id, call.Intent}, attempt: call.Attempt, expiresMs: call.ExpiresMs,
 		},
 	}, nil
 }
@@ -141,7 +121,7 @@ func (s *Server) screenQuery(view *ledger.View, now time.Time, raw []byte) (*ent
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(s.checkLedger(query.Ledger), checkExpiry(now, query.ExpiresMs)); err != nil {
+	if err := errors.Join(s.checkLedger(query.Ledger), request.CheckExpiry(now, query.ExpiresMs)); err != nil {
 		return nil, err
 	}
 	if err := checkMember(view, query.Signer, query.Claim); err != nil {
@@ -150,7 +130,7 @@ func (s *Server) screenQuery(view *ledger.View, now time.Time, raw []byte) (*ent
 	return &entrant{
 		request: pool.Request{Kind: pool.Query, Submitter: query.Signer, Raw: raw},
 		claims:  []identity.Claim{query.Claim},
-		watch:   watch{subject: answerTo(query.Claim.Digest[:])},
+		watch:   watch{subject: subject{digest: query.Claim.Digest}},
 	}, nil
 }
 
@@ -164,7 +144,7 @@ func (s *Server) screenDecree(view *ledger.View, raw []byte) (*entrant, error) {
 	}
 	approvals := 0
 	for _, claim := range decree.Claims {
-		if seated(view, claim) != nil {
+		if view.Validators.Seat(claim.Signature.PublicKey) >= 0 {
 			approvals++
 		}
 	}
@@ -174,7 +154,7 @@ func (s *Server) screenDecree(view *ledger.View, raw []byte) (*entrant, error) {
 	return &entrant{
 		request: pool.Request{Kind: pool.Decree, Raw: raw},
 		claims:  decree.Claims,
-		watch:   watch{subject: answerTo(decree.Digest[:])},
+		watch:   watch{subject: subject{digest: decree.Digest}},
 	}, nil
 }
 
@@ -185,29 +165,12 @@ func (s *Server) checkLedger(name string) error {
 	return nil
 }
 
-func checkExpiry(now time.Time, expiresMs int64) error {
-	if expiresMs > now.UnixMilli()+limits.LifetimeMs {
-		return fmt.Errorf("the request expires more than %d hours ahead", limits.LifetimeMs/time.Hour.Milliseconds())
-	}
-	return nil
-}
-
 func checkMember(view *ledger.View, name string, claim identity.Claim) error {
 	switch member := view.Members[name]; {
 	case member == nil:
 		return unauthorized("%s is not a member", name)
 	case !bytes.Equal(member.PublicKey, claim.Signature.PublicKey):
 		return unauthorized("key %.8x is not the key of %s", claim.Signature.PublicKey, name)
-	}
-	return nil
-}
-
-// seated returns the present validator whose node key made a claim, or nil.
-func seated(view *ledger.View, claim identity.Claim) *wire.Validator {
-	for _, validator := range view.Validators.Validators {
-		if bytes.Equal(validator.NodeKey, claim.Signature.PublicKey) {
-			return validator
-		}
 	}
 	return nil
 }

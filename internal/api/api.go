@@ -6,12 +6,7 @@ package api
 
 import (
 	"context"
-	"crypto"
-	"crypto/tls"
 	"errors"
-	"log/slog"
-	"net"
-	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,17 +15,8 @@ import (
 	"harbourline.example/calltree/internal/archive"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/pin"
 	"harbourline.example/calltree/internal/pool"
-	"harbourline.example/calltree/internal/untrusted"
 	"harbourline.example/calltree/wire"
-	"harbourline.example/calltree/wire/wireconnect"
-)
-
-const (
-	handshakeTimeout = 10 * time.Second
-	idleTimeout      = time.Minute
-	pingAfter        = 15 * time.Second
 )
 
 // Backend is the validator behind the door. Its methods are safe for concurrent use.
@@ -65,57 +51,20 @@ type Config struct {
 type Server struct {
 	config   Config
 	watchers *watchers
-	// reading has a place for the one request that is reading the archive.
-	reading chan struct{}
+	// History takes at most one core from the ledger, and a block waits for at most one inspection.
+	reading, inspecting *turns
+	// A key has one list of holds, or one export, at a time, since each pins a copy of the past.
+	listing places
 }
 
 // New returns a server that has published nothing.
 func New(config Config) *Server {
-	return &Server{
-		config:   config,
-		watchers: newWatchers(),
-		reading:  make(chan struct{}, 1),
-	}
+	return &Server{config: config, watchers: newWatchers(), reading: newTurns(), inspecting: newTurns()}
 }
 
 // Publish shows a certified block's leaves to those who wait for them. Blocks come in order of height.
 func (s *Server) Publish(result *ledger.Result, certificate *wire.Certificate) {
 	s.watchers.publish(result, certificate)
-}
-
-// Serve answers clients over TLS, under the node key, until the context ends.
-func Serve(
-	ctx context.Context, listener net.Listener, nodeKey crypto.Signer,
-	service wireconnect.ValidatorServiceHandler, interceptors ...connect.Interceptor,
-) error {
-	certificate, err := pin.Certificate(nodeKey)
-	if err != nil {
-		return err
-	}
-	mux := http.NewServeMux()
-	mux.Handle(wireconnect.NewValidatorServiceHandler(service, connect.WithInterceptors(interceptors...),
-		connect.WithCodec(untrusted.Codec{}),
-		connect.WithReadMaxBytes(limits.APIRequestBytes), connect.WithCompression("gzip", nil, nil)))
-	gate := newGate(limits.APIConnections, limits.APIRequests)
-	server := &http.Server{
-		Handler:     gate.guard(mux),
-		ConnContext: gate.connect,
-		ConnState:   gate.observe,
-		TLSConfig:   &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}},
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: limits.APIStreams, SendPingTimeout: pingAfter, WriteByteTimeout: idleTimeout,
-		},
-		ReadHeaderTimeout: handshakeTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    16 << 10,
-		// Anyone can fail a handshake, so that is not worth a line in the log.
-		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
-	}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
 }
 
 // Health implements the service.
@@ -151,9 +100,11 @@ func (s *Server) ready() (*ledger.View, error) {
 }
 
 func errNotReady() error {
-	return connect.NewError(connect.CodeUnavailable, errors.New("this validator is catching up; ask another"))
+	return unavailable(errors.New("this validator is catching up; ask another"))
 }
 
 func waitFor(milliseconds uint32) time.Duration {
 	return min(time.Duration(milliseconds)*time.Millisecond, limits.APIWait)
 }
+
+func unavailable(err error) error { return connect.NewError(connect.CodeUnavailable, err) }

@@ -48,6 +48,8 @@ type backend struct {
 	view         *ledger.View
 	behind, full bool
 	offered      chan []pool.Request
+	// An inspection waits to be taken from inspected, if that is set. Exported is closed when an export ends.
+	inspected, exported chan struct{}
 }
 
 func (b *backend) Health() *wire.HealthResponse { return &wire.HealthResponse{Ready: !b.behind} }
@@ -58,13 +60,29 @@ func (b *backend) Submit(requests []pool.Request) []bool {
 	return slices.Repeat([]bool{!b.full}, len(requests))
 }
 
-func (*backend) Inspect(context.Context) (*wire.Inspection, error) { return &wire.Inspection{}, nil }
+func (b *backend) Inspect(context.Context) (*wire.Inspection, error) {
+	if b.inspected != nil {
+		b.inspected <- struct{}{}
+	}
+	return &wire.Inspection{}, nil
+}
+
+func (b *backend) Export(_ context.Context, yield func(string, []byte) bool) error {
+	defer close(b.exported)
+	for more := true; more; {
+		more = yield("bank/large", make([]byte, limits.ValueBytes))
+	}
+	return nil
+}
 
 func newServer() (*api.Server, *backend) {
 	members := map[string]*wire.Member{
 		"alice": {PublicKey: must(identity.PublicKey(alice))}, "bob": {PublicKey: must(identity.PublicKey(bob))},
 	}
-	b := &backend{offered: make(chan []pool.Request, 16), view: &ledger.View{Validators: committee.Set, Members: members}}
+	b := &backend{
+		offered: make(chan []pool.Request, 16), exported: make(chan struct{}),
+		view: &ledger.View{Validators: committee.Set, Members: members},
+	}
 	return api.New(api.Config{Consortium: consortium, Ledger: "cash", Verifier: certify.NewVerifier(), Backend: b}), b
 }
 
@@ -300,6 +318,8 @@ func TestStrangersOverPlainJSON(t *testing.T) {
 		"invalid_argument":           post(0, "Submit", "json", "{"),
 		"the limit is 4096":          post(0, "Submit", "json", `{"items":[{}`+strings.Repeat(",{}", limits.APIItems)+"]}"),
 		"larger than configured max": post(0, "Submit", "json", strings.Repeat(" ", limits.APIRequestBytes+1)),
+		"many parts for its size":    post(0, "Submit", "json", `{"items":[{}`+strings.Repeat(",{}", 100_000)+"]}"),
+		"has too many parts":         post(0, "Submit", "json; charset=utf-8", `{"items":[{}`+strings.Repeat(",{}", 100_000)+"]}"),
 		"too many parts":             post(0, "Submit", "proto", strings.Repeat("\x0a\x00", 100_000)),
 	} {
 		if !strings.Contains(got, want) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -9,114 +10,169 @@ import (
 	"sync/atomic"
 )
 
-// gate bounds connections, and the requests being served, before any of their bytes are read. When either runs out it
-// closes a stranger's connection, so that nobody without a member's signature can keep a member out.
+// resource is something that a validator has only so much of for its clients.
+type resource int
+
+const (
+	connections resource = iota
+	requests
+	unreadBytes
+	resources
+)
+
+type amounts [resources]int
+
+// gate shares a validator between its clients. Anyone may use what is free. When a resource runs out, whoever holds the
+// most of it loses a connection, so nobody can keep out a member that holds less.
+//
+// A connection counts for the first key that is verified on it, and all strangers count as one. A signed request can be
+// replayed by whoever has seen it, so within one key's holdings it is the host with the most that loses.
 type gate struct {
-	mostConnections, mostRequests int
+	most amounts
 
 	mu       sync.Mutex
 	visitors map[net.Conn]*visitor
-	arrivals uint64
-	requests int
+	arrivals int
+	held     amounts
 }
 
-// visitor is one connection. It is a stranger until it has carried a member's signature.
+// visitor is one connection. The nil visitor, of a request that came through no gate, is never limited.
 type visitor struct {
-	conn     net.Conn
-	known    atomic.Bool
-	arrival  uint64
-	requests int
+	gate    *gate
+	conn    net.Conn
+	arrival int
+	known   atomic.Bool
+
+	// The gate's lock guards these.
+	source
+	held amounts
 }
+
+type source struct{ key, host string }
 
 type visitorKey struct{}
 
-func newGate(connections, requests int) *gate {
-	return &gate{mostConnections: connections, mostRequests: requests, visitors: map[net.Conn]*visitor{}}
+func visitorOf(ctx context.Context) *visitor {
+	v, _ := ctx.Value(visitorKey{}).(*visitor)
+	return v
 }
 
-// vouch notes that a request's connection has carried a member's signature.
-func vouch(ctx context.Context) {
-	if v, ok := ctx.Value(visitorKey{}).(*visitor); ok {
-		v.known.Store(true)
-	}
+func newGate(most amounts) *gate {
+	return &gate{most: most, visitors: map[net.Conn]*visitor{}}
 }
 
-// connect is the server's ConnContext. Past the limit the oldest stranger goes, which may be the newcomer.
-func (g *gate) connect(ctx context.Context, conn net.Conn) context.Context {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.arrivals++
-	v := &visitor{conn: conn, arrival: g.arrivals}
-	if g.visitors[conn] = v; len(g.visitors) > g.mostConnections {
-		g.evict(func(*visitor) int { return 1 })
-	}
-	return context.WithValue(ctx, visitorKey{}, v)
-}
-
-// observe is the server's ConnState.
-func (g *gate) observe(conn net.Conn, state http.ConnState) {
-	if state == http.StateClosed {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.forget(conn)
-	}
-}
-
-func (g *gate) guard(handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		v := r.Context().Value(visitorKey{}).(*visitor)
-		if !g.begin(v) {
-			http.Error(w, "this validator has too many requests; ask another", http.StatusServiceUnavailable)
-			return
+// install puts the gate in front of a server, where it counts requests before any of their bytes are read.
+func (g *gate) install(server *http.Server) {
+	handler := server.Handler
+	server.ConnContext = g.connect
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateClosed {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.forget(conn)
 		}
-		defer g.end(v)
-		handler.ServeHTTP(w, r)
+	}
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		v := visitorOf(r.Context())
+		defer v.hold(requests, -1)
+		if v.hold(requests, 1) {
+			handler.ServeHTTP(meteredWriter{w, v}, r)
+		} else {
+			http.Error(w, "this validator has too many requests; ask another", http.StatusServiceUnavailable)
+		}
 	})
 }
 
-// begin takes a place for a request, if need be from the stranger who has the most.
-func (g *gate) begin(v *visitor) bool {
+func (g *gate) connect(ctx context.Context, conn net.Conn) context.Context {
+	v := &visitor{gate: g, conn: conn}
+	v.host, _, _ = net.SplitHostPort(conn.RemoteAddr().String())
+	g.mu.Lock()
+	g.arrivals++
+	g.visitors[conn], v.arrival = v, g.arrivals
+	g.mu.Unlock()
+	v.hold(connections, 1)
+	return context.WithValue(ctx, visitorKey{}, v)
+}
+
+// vouch notes that the connection has carried a member's, or a validator's, signature.
+func (v *visitor) vouch(key []byte) {
+	if v != nil && !v.known.Swap(true) {
+		v.gate.mu.Lock()
+		defer v.gate.mu.Unlock()
+		v.key = string(key)
+	}
+}
+
+// hold changes what the visitor holds, and reports whether it may go on. A member's request for which its own
+// connections would be closed is refused instead.
+func (v *visitor) hold(r resource, change int) bool {
+	if v == nil {
+		return true
+	}
+	g := v.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.requests == g.mostRequests && g.visitors[v.conn] != nil {
-		g.evict(func(other *visitor) int { return other.requests })
-	}
-	if g.requests == g.mostRequests || g.visitors[v.conn] == nil {
+	if g.visitors[v.conn] == nil {
 		return false
 	}
-	v.requests++
-	g.requests++
-	return true
-}
-
-func (g *gate) end(v *visitor) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.visitors[v.conn] != nil {
-		v.requests--
-		g.requests--
+	v.held[r] += change
+	g.held[r] += change
+	for change > 0 && g.held[r] > g.most[r] {
+		greediest := g.greediest(r)
+		if r == requests && v.key != "" && greediest.source == v.source {
+			return false
+		}
+		g.forget(greediest.conn)
+		greediest.hangUp()
 	}
+	return g.visitors[v.conn] != nil
 }
 
-// evict closes the oldest of the strangers who weigh the most, if any weighs anything.
-func (g *gate) evict(weigh func(*visitor) int) {
-	var chosen *visitor
-	most := 0
+// greediest returns the oldest of the connections that hold the most, by key, then by host, then by themselves.
+func (g *gate) greediest(r resource) (chosen *visitor) {
+	byKey, bySource := map[string]int{}, map[source]int{}
 	for _, v := range g.visitors {
-		if weight := weigh(v); !v.known.Load() && weight > 0 && (weight > most || weight == most && v.arrival < chosen.arrival) {
-			chosen, most = v, weight
+		byKey[v.key] += v.held[r]
+		bySource[v.source] += v.held[r]
+	}
+	for _, v := range g.visitors {
+		if chosen == nil || cmp.Or(
+			byKey[v.key]-byKey[chosen.key], bySource[v.source]-bySource[chosen.source],
+			v.held[r]-chosen.held[r], chosen.arrival-v.arrival,
+		) > 0 {
+			chosen = v
 		}
 	}
-	if chosen != nil {
-		g.forget(chosen.conn)
-		_ = chosen.conn.(*tls.Conn).NetConn().Close() // TLS would wait to say goodbye.
-	}
+	return chosen
 }
 
-// forget frees a connection's places. Its handlers end as soon as they read or write.
+// forget frees all that a connection holds. Its handlers end as soon as they read or write.
 func (g *gate) forget(conn net.Conn) {
 	if v := g.visitors[conn]; v != nil {
-		g.requests -= v.requests
+		for r, amount := range v.held {
+			g.held[r] -= amount
+		}
 		delete(g.visitors, conn)
 	}
 }
+
+func (v *visitor) hangUp() {
+	if v != nil {
+		_ = v.conn.(*tls.Conn).NetConn().Close() // TLS would wait to say goodbye.
+	}
+}
+
+// meteredWriter counts a reply as unread while it is being written. HTTP/2 lets a client keep a write waiting for ever,
+// and net/http's WriteByteTimeout does not cover that.
+type meteredWriter struct {
+	http.ResponseWriter
+	visitor *visitor
+}
+
+func (w meteredWriter) Write(reply []byte) (int, error) {
+	w.visitor.hold(unreadBytes, len(reply))
+	defer w.visitor.hold(unreadBytes, -len(reply))
+	return w.ResponseWriter.Write(reply)
+}
+
+func (w meteredWriter) Flush() { w.ResponseWriter.(http.Flusher).Flush() }

@@ -1,10 +1,15 @@
 package api
 
 import (
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 )
+
+// deafBytes is more than a client takes in without reading.
+const deafBytes = 8 << 20
 
 // gated is a server whose handlers stay until their connections close, or the test ends.
 type gated struct {
@@ -12,17 +17,20 @@ type gated struct {
 	t *testing.T
 }
 
-func newGated(t *testing.T, connections, requests int) gated {
+func newGated(t *testing.T, most amounts) gated {
 	t.Helper()
-	g := newGate(connections, requests)
-	server := httptest.NewUnstartedServer(g.guard(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/member" {
-			vouch(r.Context())
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/stranger" {
+			visitorOf(r.Context()).vouch([]byte(r.URL.Path))
+		}
+		if r.URL.Path == "/deaf" {
+			_, _ = w.Write(make([]byte, deafBytes))
 		}
 		_ = http.NewResponseController(w).Flush()
 		<-r.Context().Done()
-	})))
-	server.EnableHTTP2, server.Config.ConnContext, server.Config.ConnState = true, g.connect, g.observe
+	}))
+	server.EnableHTTP2 = true
+	newGate(most).install(server.Config)
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	return gated{server, t}
@@ -49,30 +57,64 @@ func (s gated) served(path string, requests int) (awaitHangUp func()) {
 	if reply == nil || reply.StatusCode != http.StatusOK {
 		s.t.Fatalf("%s was not served: %v", path, reply)
 	}
-	return func() { _, _ = reply.Body.Read(make([]byte, 1)) }
+	return func() { _, _ = io.Copy(io.Discard, reply.Body) }
 }
 
 func TestTheGreediestStrangerMakesRoomForRequests(t *testing.T) {
-	s := newGated(t, 10, 4)
-	modest, greedy := s.served("/stranger", 1), s.served("/stranger", 3)
-	s.served("/member", 1)
+	s := newGated(t, amounts{connections: 10, requests: 4})
+	s.served("/stranger", 1)
+	greedy := s.served("/stranger", 3)
+	s.served("/alice", 1)
 	greedy()
-	s.served("/member", 3)
-	modest()
-	if reply := s.visit("/member", 1); reply.StatusCode != http.StatusServiceUnavailable { //nolint:bodyclose // visit closes it.
-		t.Errorf("with every place a member's, got %s", reply.Status)
-	}
 }
 
 func TestTheOldestStrangerMakesRoomForConnections(t *testing.T) {
-	s := newGated(t, 3, 10)
-	s.served("/member", 1)
+	s := newGated(t, amounts{connections: 3, requests: 10})
+	s.served("/alice", 1)
 	older, newer := s.served("/stranger", 1), s.served("/stranger", 2)
-	s.served("/member", 1)
+	s.served("/bob", 1)
 	older()
-	s.served("/member", 1)
+	s.served("/carol", 1)
 	newer()
-	if reply := s.visit("/member", 1); reply != nil { //nolint:bodyclose // visit closes it.
-		t.Errorf("with every connection a member's, got %s", reply.Status)
+}
+
+func TestAMemberWithEveryRequestMakesRoomForAnother(t *testing.T) {
+	s := newGated(t, amounts{connections: 10, requests: 4})
+	if reply := s.visit("/alice", 5); reply.StatusCode != http.StatusServiceUnavailable { //nolint:bodyclose // visit closes it.
+		t.Errorf("past the limit, the greediest got %s", reply.Status)
+	}
+	s.served("/bob", 3)
+}
+
+func TestAMemberWithEveryConnectionMakesRoomForAnother(t *testing.T) {
+	s := newGated(t, amounts{connections: 3, requests: 10})
+	oldest := s.served("/alice", 1)
+	s.served("/alice", 1)
+	s.served("/alice", 1)
+	s.served("/bob", 1)
+	oldest()
+}
+
+func TestRepliesThatNobodyReadsAreBounded(t *testing.T) {
+	s := newGated(t, amounts{connections: 10, requests: 10, unreadBytes: 2 * deafBytes})
+	oldest := s.served("/deaf", 1)
+	s.served("/deaf", 1)
+	s.served("/deaf", 1)
+	oldest()
+}
+
+func TestTheGreediestKeyLosesOnItsGreediestHost(t *testing.T) {
+	g := newGate(amounts{})
+	for arrival, v := range []*visitor{
+		{source: source{"bob", "b"}, held: amounts{requests: 6}},
+		{source: source{"", "s"}, held: amounts{requests: 1}},
+		{source: source{"alice", "a"}, held: amounts{requests: 3}},
+		{source: source{"alice", "replayer"}, held: amounts{requests: 2}},
+		{source: source{"alice", "replayer"}, held: amounts{requests: 2}},
+	} {
+		v.arrival, g.visitors[new(net.TCPConn)] = arrival, v
+	}
+	if chosen := g.greediest(requests); chosen.arrival != 3 {
+		t.Errorf("chose connection %d", chosen.arrival)
 	}
 }

@@ -26,7 +26,7 @@ const (
 func (s *Server) History(
 	ctx context.Context, req *connect.Request[wire.HistoryRequest],
 ) (*connect.Response[wire.HistoryResponse], error) {
-	member, err := s.authorize(ctx, req.Msg.Permit, "History", req.Msg.Everyone)
+	who, err := s.authorize(ctx, req.Msg.Permit, "History", req.Msg.Everyone)
 	if err != nil {
 		return nil, err
 	}
@@ -35,26 +35,15 @@ func (s *Server) History(
 		return nil, errNotReady()
 	}
 	s.awaitBlock(ctx, past, from, waitFor(req.Msg.WaitMs))
-	p := &page{backend: s.config.Backend, member: member, everyone: req.Msg.Everyone, epoch: req.Msg.Epoch}
+	p := &page{backend: s.config.Backend, member: who.name, everyone: req.Msg.Everyone, epoch: req.Msg.Epoch}
 	if p.reply.Oldest, _ = past.Span(); from >= p.reply.Oldest {
 		p.reply.Next = &wire.Position{Height: from, Index: req.Msg.From.GetIndex()}
-		if err := s.fill(ctx, p, past); err != nil {
-			return nil, connect.NewError(connect.CodeUnavailable, err)
+		err := s.reading.take(ctx, who.key, func() error { return past.Read(from, p.add) })
+		if err = errors.Join(err, p.err); err != nil {
+			return nil, unavailable(err)
 		}
 	}
 	return connect.NewResponse(&p.reply), nil
-}
-
-// fill reads one page at a time, so that history takes at most one core from the ledger.
-func (s *Server) fill(ctx context.Context, p *page, past *archive.Archive) error {
-	select {
-	case s.reading <- struct{}{}:
-		defer func() { <-s.reading }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	err := past.Read(p.reply.Next.Height, p.add)
-	return errors.Join(err, p.err)
 }
 
 func (s *Server) awaitBlock(ctx context.Context, past *archive.Archive, height uint64, wait time.Duration) {

@@ -4,82 +4,33 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
-	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/request"
 	"harbourline.example/calltree/wire"
 )
 
-// viewer is the signer of a good permit.
-type viewer struct {
-	name string
-	// seesAll is set for an auditor, and for one of this ledger's validators, which has the data anyway.
-	seesAll bool
-}
-
-// authorize checks a permit for one method, on a validator that has caught up.
-// If it is to see all, its signer must be one who does.
-func (s *Server) authorize(ctx context.Context, signed *wire.SignedPermit, method string, all bool) (signer string, err error) {
-	view, err := s.ready()
-	if err != nil {
-		return "", err
-	}
-	who, err := s.identify(view, signed, method)
-	if err != nil {
-		return "", connect.NewError(connect.CodeUnauthenticated, err)
-	}
-	vouch(ctx)
-	if all && !who.seesAll {
-		err := fmt.Errorf("only auditors and validators see other members' business, and %s is neither", who.name)
-		return "", connect.NewError(connect.CodePermissionDenied, err)
-	}
-	return who.name, nil
-}
-
-func (s *Server) identify(view *ledger.View, signed *wire.SignedPermit, method string) (viewer, error) {
-	permit, err := request.ParsePermit(s.config.Consortium, signed)
-	if err != nil {
-		return viewer{}, err
-	}
-	if err := s.checkLedger(permit.Ledger); err != nil {
-		return viewer{}, err
-	}
-	if permit.Method != method {
-		return viewer{}, fmt.Errorf("the permit is for %.80q, not %s", permit.Method, method)
-	}
-	if left := time.Until(time.UnixMilli(permit.ExpiresMs)); left < 0 || left > limits.PermitLife {
-		return viewer{}, fmt.Errorf("the permit must expire within the next %v; check the clock", limits.PermitLife)
-	}
-	who := viewer{name: permit.Signer, seesAll: true}
-	if seated(view, permit.Claim) == nil {
-		if err := checkMember(view, permit.Signer, permit.Claim); err != nil {
-			return viewer{}, err
-		}
-		who.seesAll = view.Members[permit.Signer].Auditor
-	}
-	if !s.config.Verifier.Signatures([]identity.Claim{permit.Claim})[0] {
-		return viewer{}, errors.New("the permit's signature does not match")
-	}
-	return who, nil
-}
+// exportBytes is the size past which one part of an export is sent.
+const exportBytes = 256 << 10
 
 // Inspect implements the service.
 func (s *Server) Inspect(
 	ctx context.Context, req *connect.Request[wire.InspectRequest],
 ) (*connect.Response[wire.Inspection], error) {
-	if _, err := s.authorize(ctx, req.Msg.Permit, "Inspect", false); err != nil {
+	who, err := s.authorize(ctx, req.Msg.Permit, "Inspect", false)
+	if err != nil {
 		return nil, err
 	}
-	inspection, err := s.config.Backend.Inspect(ctx)
+	var inspection *wire.Inspection
+	err = s.inspecting.take(ctx, who.key, func() (err error) {
+		inspection, err = s.config.Backend.Inspect(ctx)
+		return err
+	})
 	if err != nil {
-		return nil, connect.NewError(connect.CodeUnavailable, err)
+		return nil, unavailable(err)
 	}
 	return connect.NewResponse(inspection), nil
 }
@@ -88,43 +39,63 @@ func (s *Server) Inspect(
 func (s *Server) Holds(
 	ctx context.Context, req *connect.Request[wire.HoldsRequest], stream *connect.ServerStream[wire.HoldsResponse],
 ) error {
-	if _, err := s.authorize(ctx, req.Msg.Permit, "Holds", true); err != nil {
-		return err
-	}
-	holds, err := s.config.Backend.Holds(ctx, req.Msg.Key, req.Msg.Root)
-	if err != nil {
-		return connect.NewError(connect.CodeUnavailable, err)
-	}
-	for part := range slices.Chunk(holds, limits.APIHolds) {
-		if err := stream.Send(&wire.HoldsResponse{Holds: part}); err != nil {
+	return s.list(ctx, req.Msg.Permit, "Holds", func(who viewer) error {
+		var holds []*wire.HoldDetail
+		err := s.inspecting.take(ctx, who.key, func() (err error) {
+			holds, err = s.config.Backend.Holds(ctx, req.Msg.Key, req.Msg.Root)
+			return err
+		})
+		if err != nil {
 			return err
 		}
-	}
-	return nil
+		for part := range slices.Chunk(holds, limits.APIHolds) {
+			if err := sendPart(ctx, stream, &wire.HoldsResponse{Holds: part}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // Export implements the service.
 func (s *Server) Export(
 	ctx context.Context, req *connect.Request[wire.ExportRequest], stream *connect.ServerStream[wire.ExportResponse],
 ) error {
-	if _, err := s.authorize(ctx, req.Msg.Permit, "Export", true); err != nil {
+	return s.list(ctx, req.Msg.Permit, "Export", func(viewer) error {
+		var (
+			part    wire.ExportResponse
+			size    int
+			sendErr error
+		)
+		err := s.config.Backend.Export(ctx, func(key string, json []byte) bool {
+			part.Entries = append(part.Entries, &wire.StateEntry{Key: key, Json: bytes.Clone(json)})
+			if size += len(key) + len(json); size >= exportBytes {
+				sendErr = sendPart(ctx, stream, &part)
+				part.Entries, size = part.Entries[:0], 0
+			}
+			return sendErr == nil
+		})
+		if err = errors.Join(err, sendErr); err != nil {
+			return err
+		}
+		return sendPart(ctx, stream, &part)
+	})
+}
+
+// list serves a stream that shows everyone's business.
+func (s *Server) list(ctx context.Context, permit *wire.SignedPermit, method string, send func(viewer) error) error {
+	who, err := s.authorize(ctx, permit, method, true)
+	if err != nil {
 		return err
 	}
-	var (
-		part    wire.ExportResponse
-		size    int
-		sendErr error
-	)
-	err := s.config.Backend.Export(ctx, func(key string, json []byte) bool {
-		part.Entries = append(part.Entries, &wire.StateEntry{Key: key, Json: bytes.Clone(json)})
-		if size += len(key) + len(json); size >= updateBytes/4 {
-			sendErr = stream.Send(&part)
-			part.Entries, size = part.Entries[:0], 0
-		}
-		return sendErr == nil
-	})
-	if err = errors.Join(err, sendErr); err != nil {
-		return connect.NewError(connect.CodeUnavailable, err)
+	if err := s.listing.of(method+string(who.key)).occupy(ctx, func() error { return send(who) }); err != nil {
+		return unavailable(err)
 	}
-	return stream.Send(&part)
+	return nil
+}
+
+// sendPart hangs up on a client that has stopped reading. A validator cannot close its store under an export.
+func sendPart[Part any](ctx context.Context, stream *connect.ServerStream[Part], part *Part) error {
+	defer time.AfterFunc(limits.APIWait, visitorOf(ctx).hangUp).Stop()
+	return stream.Send(part)
 }

@@ -26,22 +26,37 @@ const (
 
 var errEnded = errors.New("the session has ended")
 
-// session is one client's items and their answers. The watchers' lock guards all but wake and trusted.
+// session is one client's items and their answers.
 type session struct {
+	visitor      *visitor
 	wake         chan struct{}
 	trusted      atomic.Bool
 	untilApplied bool
 
-	// epoch is the newest that the client knows, or will once it has read everything.
+	// The watchers' lock guards the rest. The epoch is the newest that the client knows, or will once it has read everything.
 	epoch   uint64
 	watches map[*watch]struct{}
-	unread  []*wire.Update
-	// filled is the size of the last unread update.
-	filled int
-	err    error
+	unread  []unread
+	// charged is how many unread bytes the gate knows of, and queued how many there are.
+	charged, queued int
+	err             error
+}
+
+type unread struct {
+	*wire.Update
+	size int
+}
+
+// charge tells the gate what the session has unread.
+func (sn *session) charge() {
+	if sn.queued != sn.charged {
+		sn.visitor.hold(unreadBytes, sn.queued-sn.charged)
+		sn.charged = sn.queued
+	}
 }
 
 func (sn *session) signal() {
+	sn.charge()
 	select {
 	case sn.wake <- struct{}{}:
 	default:
@@ -50,11 +65,16 @@ func (sn *session) signal() {
 
 // room returns the update to which something of a size is to be added.
 func (sn *session) room(size int) *wire.Update {
-	if len(sn.unread) == 0 || sn.filled >= updateBytes {
-		sn.unread, sn.filled = append(sn.unread, new(wire.Update)), 0
+	if n := len(sn.unread); n == 0 || sn.unread[n-1].size >= updateBytes {
+		sn.unread = append(sn.unread, unread{Update: new(wire.Update)})
 	}
-	sn.filled += size
-	return sn.unread[len(sn.unread)-1]
+	sn.grow(size)
+	return sn.unread[len(sn.unread)-1].Update
+}
+
+func (sn *session) grow(size int) {
+	sn.unread[len(sn.unread)-1].size += size
+	sn.queued += size
 }
 
 func (sn *session) show(result *ledger.Result, certificate *wire.Certificate, leaf int) {
@@ -64,7 +84,7 @@ func (sn *session) show(result *ledger.Result, certificate *wire.Certificate, le
 		excerpt := &wire.Excerpt{Handovers: handovers(result.View, sn.epoch, result.Header.Epoch), Certificate: certificate}
 		update.Excerpts = append(update.Excerpts, excerpt)
 		sn.epoch += uint64(len(excerpt.Handovers))
-		sn.filled += len(certificate.Header) + len(certificate.Signature)
+		sn.grow(proto.Size(excerpt))
 	}
 	excerpt := update.Excerpts[len(update.Excerpts)-1]
 	excerpt.Proofs = append(excerpt.Proofs, proof)
@@ -72,22 +92,26 @@ func (sn *session) show(result *ledger.Result, certificate *wire.Certificate, le
 
 // Submit implements the service.
 func (s *Server) Submit(ctx context.Context, req *connect.Request[wire.SubmitRequest]) (*connect.Response[wire.Update], error) {
-	sn := s.watchers.open(req.Msg.Epoch, req.Msg.UntilApplied)
+	sn := s.watchers.open(visitorOf(ctx), req.Msg.Epoch, req.Msg.UntilApplied)
 	defer s.watchers.close(sn, errEnded)
-	if err := s.admit(ctx, sn, req.Msg.Items); err != nil {
+	if err := s.admit(sn, req.Msg.Items); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(waitFor(req.Msg.WaitMs), limits.APIWait))
 	defer cancel()
 	reply := new(wire.Update)
-	for size := 0; size < limits.APIReplyBytes/2 && ctx.Err() == nil; {
+	size := 0
+	defer func() { sn.visitor.hold(unreadBytes, -size) }()
+	for size < limits.APIReplyBytes/2 && ctx.Err() == nil {
 		update, owed, err := s.watchers.next(sn)
 		if err != nil {
 			return nil, err
 		}
 		reply.Excerpts = append(reply.Excerpts, update.GetExcerpts()...)
 		reply.Declines = append(reply.Declines, update.GetDeclines()...)
-		if size += proto.Size(update); !owed {
+		added := proto.Size(update)
+		sn.visitor.hold(unreadBytes, added)
+		if size += added; !owed {
 			break
 		}
 		if update == nil {
@@ -105,7 +129,7 @@ type stream = connect.BidiStream[wire.SubmitRequest, wire.Update]
 
 // Session implements the service. It ends when the client closes its side.
 func (s *Server) Session(ctx context.Context, stream *stream) error {
-	sn := s.watchers.open(0, true)
+	sn := s.watchers.open(visitorOf(ctx), 0, true)
 	defer s.watchers.close(sn, errEnded)
 	stranger := time.AfterFunc(strangerLife, func() {
 		if !sn.trusted.Load() {
@@ -114,14 +138,14 @@ func (s *Server) Session(ctx context.Context, stream *stream) error {
 	})
 	defer stranger.Stop()
 	// Returning from the handler closes the request's body, which ends the reader.
-	go func() { s.watchers.close(sn, s.read(ctx, sn, stream)) }()
+	go func() { s.watchers.close(sn, s.read(sn, stream)) }()
 	if err := s.write(ctx, sn, stream); !errors.Is(err, io.EOF) {
 		return err
 	}
 	return nil
 }
 
-func (s *Server) read(ctx context.Context, sn *session, stream *stream) error {
+func (s *Server) read(sn *session, stream *stream) error {
 	for first := true; ; first = false {
 		batch, err := stream.Receive()
 		if err != nil {
@@ -133,7 +157,7 @@ func (s *Server) read(ctx context.Context, sn *session, stream *stream) error {
 			}
 			s.watchers.greet(sn, batch.Epoch)
 		}
-		if err := s.admit(ctx, sn, batch.Items); err != nil {
+		if err := s.admit(sn, batch.Items); err != nil {
 			return err
 		}
 	}

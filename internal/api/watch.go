@@ -1,11 +1,8 @@
 package api
 
 import (
-	"errors"
 	"slices"
 	"sync"
-
-	"connectrpc.com/connect"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
@@ -14,55 +11,42 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// subject is what a leaf is about: a call, or with no submitter the digest of a query or a decree.
-type subject struct{ submitter, id string }
+// subject is what a leaf is about: a call and its intent, a commit that has yet to be applied, or the digest alone of a
+// query or a decree.
+type subject struct {
+	submitter, id string
+	digest        identity.Digest
+}
 
-func answerTo(digest []byte) subject { return subject{id: string(digest)} }
+func subjectOf(leaf *wire.Leaf) (about subject, ok bool) {
+	switch statement := leaf.GetStatement().(type) {
+	case *wire.Leaf_Outcome:
+		about = subject{submitter: statement.Outcome.Signers[0], id: statement.Outcome.Id}
+		copy(about.digest[:], statement.Outcome.Intent)
+	case *wire.Leaf_Applied:
+		about = subject{submitter: statement.Applied.Submitter, id: statement.Applied.Id}
+	case *wire.Leaf_Answer:
+		copy(about.digest[:], statement.Answer.Digest)
+	default:
+		return about, false
+	}
+	return about, true
+}
 
-// watch is one session's wait for the leaves that answer one item.
+// watch is one session's wait for the leaf that answers one item.
 type watch struct {
 	subject
 	session *session
 	member  string
-	intent  identity.Digest
 	attempt uint32
 	// expiresMs is the call's. An outcome from before the ledger saw that does not answer it.
 	expiresMs int64
-	// saved is set once the session has been shown the commit.
-	saved bool
 }
 
-// take reports whether a leaf about the watch's subject is shown, and whether it is the last.
-func (w *watch) take(leaf *wire.Leaf) (show, last bool) {
-	outcome := leaf.GetOutcome()
-	switch {
-	case leaf.GetApplied() != nil:
-		return w.saved, w.saved
-	case outcome == nil:
-		return true, true
-	case string(outcome.Intent) != string(w.intent[:]), outcome.ExpiresMs < w.expiresMs:
-		return false, false
-	case outcome.Status == wire.Status_STATUS_REFUSED:
-		return outcome.Attempt >= w.attempt, outcome.Attempt >= w.attempt
-	case outcome.Status == wire.Status_STATUS_COMMITTED && !outcome.Applied && w.session.untilApplied:
-		w.saved = true
-		return true, false
-	default:
-		return true, true
-	}
-}
-
-func subjectOf(leaf *wire.Leaf) (subject, bool) {
-	switch statement := leaf.GetStatement().(type) {
-	case *wire.Leaf_Outcome:
-		return subject{statement.Outcome.Signers[0], statement.Outcome.Id}, true
-	case *wire.Leaf_Applied:
-		return subject{statement.Applied.Submitter, statement.Applied.Id}, true
-	case *wire.Leaf_Answer:
-		return answerTo(statement.Answer.Digest), true
-	default:
-		return subject{}, false
-	}
+// answeredBy takes the outcome in a leaf about the watch's subject, or nil for any other leaf.
+func (w *watch) answeredBy(outcome *wire.Outcome) bool {
+	return outcome == nil ||
+		outcome.ExpiresMs >= w.expiresMs && (outcome.Status != wire.Status_STATUS_REFUSED || outcome.Attempt >= w.attempt)
 }
 
 // watchers matches leaves to sessions. Its lock, taken once for each batch and each block, also guards the sessions.
@@ -121,7 +105,7 @@ func (ws *watchers) watch(sn *session, entrants []*entrant, submit func([]pool.R
 
 func (ws *watchers) add(w *watch) {
 	for _, same := range ws.bySubject[w.subject] {
-		if same.session == w.session && same.intent == w.intent {
+		if same.session == w.session {
 			same.attempt, same.expiresMs = w.attempt, w.expiresMs
 			return
 		}
@@ -167,19 +151,25 @@ func (ws *watchers) publish(result *ledger.Result, certificate *wire.Certificate
 	}
 	shown := map[*session]struct{}{}
 	for i, leaf := range result.Leaves {
-		if about, ok := subjectOf(leaf.Leaf); ok {
-			ws.sift(about, func(w *watch) bool {
-				show, last := w.take(leaf.Leaf)
-				if show {
-					w.session.show(result, certificate, i)
-					shown[w.session] = struct{}{}
-				}
-				return last
-			})
+		about, ok := subjectOf(leaf.Leaf)
+		if !ok {
+			continue
 		}
+		outcome := leaf.GetOutcome()
+		ws.sift(about, func(w *watch) bool {
+			if !w.answeredBy(outcome) {
+				return false
+			}
+			w.session.show(result, certificate, i)
+			shown[w.session] = struct{}{}
+			if outcome.GetStatus() == wire.Status_STATUS_COMMITTED && !outcome.Applied && w.session.untilApplied {
+				ws.add(&watch{subject: subject{submitter: w.submitter, id: w.id}, session: w.session, member: w.member})
+			}
+			return true
+		})
 	}
 	for sn := range shown {
-		ws.wake(sn)
+		sn.signal()
 	}
 }
 
@@ -189,23 +179,20 @@ func (ws *watchers) decline(sn *session, declines []*wire.Decline) {
 	}
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
+	if sn.err != nil {
+		return
+	}
 	for _, decline := range declines {
 		update := sn.room(len(decline.Reason) + declineOverhead)
 		update.Declines = append(update.Declines, decline)
 	}
-	ws.wake(sn)
-}
-
-// wake tells a session that it has something to send, or cuts it off if it has too much.
-func (ws *watchers) wake(sn *session) {
-	if len(sn.unread)*updateBytes > limits.APIUnreadBytes || !sn.trusted.Load() && len(sn.unread) > 1 {
-		ws.end(sn, connect.NewError(connect.CodeResourceExhausted, errors.New("the client has left too much unread")))
-	}
 	sn.signal()
 }
 
-func (ws *watchers) open(epoch uint64, untilApplied bool) *session {
-	sn := &session{epoch: epoch, untilApplied: untilApplied, watches: map[*watch]struct{}{}, wake: make(chan struct{}, 1)}
+func (ws *watchers) open(v *visitor, epoch uint64, untilApplied bool) *session {
+	sn := &session{
+		visitor: v, wake: make(chan struct{}, 1), untilApplied: untilApplied, epoch: epoch, watches: map[*watch]struct{}{},
+	}
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	ws.sessions[sn] = struct{}{}
@@ -225,7 +212,7 @@ func (ws *watchers) end(sn *session, reason error) {
 	}
 	delete(ws.sessions, sn)
 	if sn.err == nil {
-		sn.err, sn.unread = reason, nil
+		sn.err, sn.unread, sn.queued = reason, nil, 0
 	}
 	sn.signal()
 }
@@ -235,8 +222,9 @@ func (ws *watchers) next(sn *session) (update *wire.Update, owed bool, err error
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	if len(sn.unread) > 0 {
-		update, sn.unread[0] = sn.unread[0], nil
-		sn.unread = sn.unread[1:]
+		update, sn.queued = sn.unread[0].Update, sn.queued-sn.unread[0].size
+		sn.unread = slices.Delete(sn.unread, 0, 1)
+		sn.charge()
 	}
 	return update, len(sn.watches) > 0 || len(sn.unread) > 0, sn.err
 }

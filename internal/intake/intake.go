@@ -133,9 +133,7 @@ func (in *Intake) tick() (active bool, err error) {
 	in.step(func(now time.Time) {
 		in.report(now, reading, caughtUp)
 		in.judge(now, caughtUp)
-		var spread []pool.Request
-		spread, censored = in.pool.Review(now)
-		in.forward(spread, in.others())
+		censored = in.review(now)
 		height := in.view.Height
 		censored = caughtUp && (censored || in.clock.unseen.Censored(now, height) || in.rotating.Censored(now, height))
 		active = !in.introduced || in.isNewcomer() || now.Sub(in.activeAt) < activeFor

@@ -279,6 +279,20 @@ func TestForwardedForgeriesAreNeitherOrderedNorMissed(t *testing.T) {
 	})
 }
 
+func TestACallWhoseKeyIsReplacedOnItsWayIsNotMissed(t *testing.T) {
+	run(t, func(s *seats) {
+		s.all[3].mute.Store(true)
+		s.all[3].Submit([]pool.Request{call("a", "alice"), call("b", "alice")})
+		s.view.Members = map[string]*wire.Member{"alice": {Name: "alice", PublicKey: []byte("new")}}
+		s.deliver(nil)
+		s.all[3].mute.Store(false)
+		s.order(3*time.Second, func(*wire.Payload) {})
+		if waiting := s.all[3].Load().Waiting; waiting > 0 {
+			t.Fatalf("%d calls wait for ever", waiting)
+		}
+	})
+}
+
 func TestItTakesThreeOfAnotherLedgerToHoldClientsBack(t *testing.T) {
 	for warners, want := range map[int]time.Duration{2: 0, 3: time.Second} {
 		run(t, func(s *seats) {

@@ -4,10 +4,10 @@ import "time"
 
 // Between clients and one validator.
 const (
-	APIRequestBytes = 1 << 20  // one request, or one message of a session
-	APIItems        = 4096     // items in one request
-	APIReplyBytes   = 8 << 20  // one message of a stream, or one reply that the SDK reads
-	APIUnreadBytes  = 32 << 20 // a client that leaves more unread is cut off
+	APIRequestBytes = 1 << 20   // one request, or one message of a session
+	APIItems        = 4096      // items in one request
+	APIReplyBytes   = 8 << 20   // one message of a stream, or one reply that the SDK reads
+	APIUnreadBytes  = 128 << 20 // replies that all clients together have not read
 	APIConnections  = 4096
 	APIStreams      = 256     // on one connection
 	APIRequests     = 1024    // requests and sessions being served

@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	// queueBytes bounds what one submitter has queued through one validator, and originBytes what all of them have.
-	queueBytes  = 2 << 20
+	// originBytes bounds what all submitters have queued through one validator.
 	originBytes = 8 << 20
 	// A query costs little to send and much to answer, so one submitter has less room for them, in a queue and in a block.
 	queryQueueBytes = 256 << 10
@@ -53,11 +52,11 @@ const Client Origin = limits.Seats
 
 type item struct {
 	Request
-	origin    Origin
-	queue     *queue
-	delivered bool
-	wait      Wait // for the present leader
-	spreadAt  time.Time
+	origin   Origin
+	queue    *queue
+	removed  bool
+	wait     Wait // for the present leader
+	spreadAt time.Time
 }
 
 func (i *item) cost() int { return len(i.Raw) + itemOverhead }
@@ -132,11 +131,13 @@ func (p *Pool) Add(now time.Time, origin Origin, request Request) bool {
 	added := &item{Request: request, origin: origin, wait: Wait{now, p.height}}
 	lane := lane{request.Kind, request.Submitter}
 	q := p.lanes[lane]
-	if p.bytes[origin]+added.cost() > originBytes || q != nil && q.bytes[origin]+added.cost() > p.share(request.Kind) {
-		return false
-	}
 	if q == nil {
 		q = &queue{lane: lane}
+	}
+	if q.bytes[origin]+added.cost() > p.share(origin, request.Kind) {
+		return false
+	}
+	if len(q.items) == 0 {
 		p.lanes[lane] = q
 		p.queues = append(p.queues, q)
 	}
@@ -148,9 +149,10 @@ func (p *Pool) Add(now time.Time, origin Origin, request Request) bool {
 	return true
 }
 
-// share leaves room for as many queues again as there are now.
-func (p *Pool) share(kind Kind) int {
-	share := min(queueBytes, originBytes/(2*len(p.queues)))
+// share lets a queue grow as large as the room that is left (Choudhury and Hahne's dynamic threshold). Room that others
+// do not use thus goes to whoever needs it, and those who fill their shares always leave as much again for the rest.
+func (p *Pool) share(origin Origin, kind Kind) int {
+	share := originBytes - p.bytes[origin]
 	if kind == Query {
 		return min(share, queryQueueBytes)
 	}
@@ -190,7 +192,7 @@ func (p *Pool) Propose(count, bytes int) []Request {
 // peek returns the first request that has been neither proposed nor delivered.
 func (q *queue) peek() *item {
 	for ; q.next < len(q.items); q.next++ {
-		if !q.items[q.next].delivered {
+		if !q.items[q.next].removed {
 			return q.items[q.next]
 		}
 	}
@@ -214,12 +216,30 @@ func (p *Pool) Delivered(height uint64, raws [][]byte) {
 		key := p.key(raw)
 		p.recent[key] = height
 		if done := p.items[key]; done != nil {
-			delete(p.items, key)
-			done.delivered = true
-			done.queue.bytes[done.origin] -= done.cost()
-			p.bytes[done.origin] -= done.cost()
+			p.remove(key, done)
 		}
 	}
+	p.compact()
+}
+
+// Drop removes the requests that no block will have.
+func (p *Pool) Drop(hopeless func(Request) bool) {
+	for key, waiting := range p.items {
+		if hopeless(waiting.Request) {
+			p.remove(key, waiting)
+		}
+	}
+	p.compact()
+}
+
+func (p *Pool) remove(key uint64, i *item) {
+	delete(p.items, key)
+	i.removed = true
+	i.queue.bytes[i.origin] -= i.cost()
+	p.bytes[i.origin] -= i.cost()
+}
+
+func (p *Pool) compact() {
 	p.queues = slices.DeleteFunc(p.queues, func(q *queue) bool {
 		q.compact()
 		if len(q.items) == 0 {
@@ -231,11 +251,11 @@ func (p *Pool) Delivered(height uint64, raws [][]byte) {
 
 func (q *queue) compact() {
 	for _, proposed := range q.items[:q.next] {
-		if proposed.delivered {
+		if proposed.removed {
 			q.next--
 		}
 	}
-	q.items = slices.DeleteFunc(q.items, func(i *item) bool { return i.delivered })
+	q.items = slices.DeleteFunc(q.items, func(i *item) bool { return i.removed })
 }
 
 // Waiting returns every request, to be forwarded to a leader that may not have them.

@@ -32,8 +32,8 @@ func want(t *testing.T, got []pool.Request, names string) {
 	}
 }
 
-func flood(p *pool.Pool, origin pool.Origin, submitter string, from int) (taken int) {
-	for p.Add(start, origin, call(submitter, from+taken)) {
+func flood(p *pool.Pool, origin pool.Origin, submitter string) (taken int) {
+	for p.Add(start, origin, call(submitter, taken)) {
 		taken++
 	}
 	return taken
@@ -80,8 +80,8 @@ func TestLateForwardIsToldFromAResend(t *testing.T) {
 
 func TestFloodsLeaveRoomForOthers(t *testing.T) {
 	p := pool.New(0)
-	taken := flood(p, pool.Client, "flooder", 0)
-	flood(p, 3, "victim", 0)
+	taken := flood(p, pool.Client, "flooder")
+	flood(p, 3, "victim")
 	if !p.Add(start, pool.Client, call("victim", -1)) || !p.Add(start, 4, call("victim", -2)) {
 		t.Fatal("a flood by another member, or a replay through another validator, made the pool busy")
 	}
@@ -89,8 +89,18 @@ func TestFloodsLeaveRoomForOthers(t *testing.T) {
 		t.Fatal("calls crowded out a query")
 	}
 	p.Delivered(1, raws(p.Waiting()...))
-	if again := flood(p, pool.Client, "flooder", 0); again != taken {
+	if again := flood(p, pool.Client, "flooder"); again != taken {
 		t.Fatalf("room for %d after delivery, and %d at first", again, taken)
+	}
+}
+
+func TestRoomThatOthersDoNotUseGoesToTheLargestSubmitter(t *testing.T) {
+	alone, p := flood(pool.New(0), pool.Client, "large"), pool.New(0)
+	for n := range 40 {
+		p.Add(start, pool.Client, call(fmt.Sprint("small", n, "-"), 0))
+	}
+	if taken := flood(p, pool.Client, "large"); taken < alone-40 {
+		t.Fatalf("room for %d beside 40 single calls, and for %d alone", taken, alone)
 	}
 }
 

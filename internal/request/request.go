@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -37,6 +38,14 @@ func ValidName(name string) bool {
 func CheckName(what, name string) error {
 	if !ValidName(name) {
 		return fmt.Errorf("%s %.80q must be 1 to %d letters, digits, - or _", what, name, limits.NameBytes)
+	}
+	return nil
+}
+
+// CheckExpiry refuses a request that a ledger would have to remember for too long.
+func CheckExpiry(now time.Time, expiresMs int64) error {
+	if expiresMs > now.UnixMilli()+limits.LifetimeMs {
+		return fmt.Errorf("the request expires more than %d hours ahead", limits.LifetimeMs/time.Hour.Milliseconds())
 	}
 	return nil
 }

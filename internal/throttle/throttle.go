@@ -5,6 +5,11 @@
 // to fill a slow link. Latency cannot tell those two apart either. The time that blocks take to execute can, so the
 // limit shrinks while this ledger or one that it hears from is strained, and otherwise stays well ahead of demand.
 //
+// A flood must be stopped long before that, but a large customer must not. What tells them apart is that a load which
+// fits levels off, while a flood runs into any limit. So a dominant submitter is left alone until it is refused or trees
+// become slow. Even then it keeps twice what it was accustomed to, which drains its backlog after a stall, and at
+// worst doubles the others' latency.
+//
 // Nothing here is agreed between validators, and nothing reads a clock.
 package throttle
 
@@ -35,6 +40,10 @@ const (
 	dominance  = 2
 	otherCalls = 8
 
+	// A load fits once, for settledAfter, no dominant submitter has been refused and trees have taken under briskTree.
+	settledAfter = 3 * time.Second
+	briskTree    = 500 * time.Millisecond
+
 	// Calls come and go a block at a time, so they are counted by a peak that fades by this much each period.
 	peakFade = 0.9
 )
@@ -45,8 +54,13 @@ type Throttle struct {
 	// would notice it.
 	all, dominant limit
 	// others is how many calls all but the largest submitter have lately had.
-	others   float64
-	judgedAt time.Time
+	others float64
+	// accustomed is how many the largest submitter usually had when the load last fitted.
+	accustomed        float64
+	judgedAt, unfitAt time.Time
+	// Since the last judgement: the calls taken, and whether a dominant submitter was refused.
+	taken   int
+	pressed bool
 
 	calls map[string]int
 	total int
@@ -55,7 +69,7 @@ type Throttle struct {
 // New returns a Throttle that has seen no strain.
 func New() *Throttle {
 	return &Throttle{
-		all: newLimit(fullStrain, restingCalls), dominant: newLimit(NoticeableStrain, restingCalls/16), calls: map[string]int{},
+		all: newLimit(fullStrain, restingCalls), dominant: newLimit(NoticeableStrain, restingCalls/4), calls: map[string]int{},
 	}
 }
 
@@ -80,12 +94,14 @@ func (t *Throttle) Count(counts ...map[string]int) {
 func (t *Throttle) Take(submitter string) {
 	t.calls[submitter]++
 	t.total++
+	t.taken++
 }
 
 // HasRoom reports whether a submitter may have one more call. One that has less than an equal share always may.
 func (t *Throttle) HasRoom(submitter string) bool {
 	own := float64(t.calls[submitter])
-	if t.others >= otherCalls && own >= max(dominance*t.others, t.dominant.calls) {
+	if t.others >= otherCalls && own >= max(dominance*t.others, dominance*t.accustomed, t.dominant.calls) {
+		t.pressed = true
 		return false
 	}
 	return float64(t.total) < t.all.calls || own*float64(len(t.calls)) < t.all.calls
@@ -101,7 +117,21 @@ func (t *Throttle) Judge(now time.Time, strain time.Duration) {
 	}
 	t.others = max(float64(t.total-largest), t.others*math.Pow(peakFade, periods))
 	t.all.move(periods, float64(t.total), strain)
+	if t.fits(now, periods) {
+		t.accustomed, strain = t.dominant.usual, 0
+	}
 	t.dominant.move(periods, float64(largest), strain)
+}
+
+// fits judges how long trees take by Little's law. Calls that came through other validators make them seem slow, so a
+// flood gains nothing by moving to one that has not refused it yet.
+func (t *Throttle) fits(now time.Time, periods float64) bool {
+	brisk := float64(t.taken) / periods * float64(briskTree) / float64(Period)
+	if t.pressed || float64(t.total) > max(brisk, leastCalls) {
+		t.unfitAt = now
+	}
+	t.taken, t.pressed = 0, false
+	return now.Sub(t.unfitAt) > settledAfter
 }
 
 type limit struct {

@@ -159,10 +159,38 @@ func TestOnlyTheFlooderIsHeldBack(t *testing.T) {
 }
 
 func TestLoneSubmitterMayUseTheWholeLedger(t *testing.T) {
-	n, rates := newNetwork(), map[string]float64{"only": 0.8 * capacity, "feed": 10}
+	n, rates := newNetwork(), map[string]float64{"only": 0.8 * capacity, "feed": 30}
 	n.run(3*time.Second, rates)
 	if alone := n.run(10*time.Second, rates); sum(alone.refused) > 0 {
 		t.Fatalf("%d refused", sum(alone.refused))
+	}
+}
+
+func TestALargeCustomerKeepsItsRateAfterItIsRefused(t *testing.T) {
+	n, rates := newNetwork(), evenly(capacity/20)
+	rates["large"] = 0.7 * capacity
+	if steady := n.run(5*time.Second, rates); sum(steady.refused) > 0 {
+		t.Fatalf("%d refused while the ledger had room", sum(steady.refused))
+	}
+	rates["large"] = 10 * capacity
+	burst := n.run(2*time.Second, rates)
+	if burst.refused["large"] == 0 || float64(burst.taken["large"]) < 2*0.7*capacity {
+		t.Fatalf("of its backlog, %d refused and %d taken", burst.refused["large"], burst.taken["large"])
+	}
+	rates["large"] = 0.7 * capacity
+	n.run(time.Second, rates)
+	if after := n.run(5*time.Second, rates); sum(after.refused) > 0 {
+		t.Fatalf("%d refused afterwards", sum(after.refused))
+	}
+}
+
+func TestAFloodThatCreepsUpIsStoppedShortOfOverload(t *testing.T) {
+	n, rates := newNetwork(), evenly(capacity/20)
+	for rates["flooder"] = capacity / 10; rates["flooder"] < 3*capacity; rates["flooder"] *= 1.02 {
+		f := n.run(time.Second/2, rates)
+		if others := sum(f.refused) - f.refused["flooder"]; others > 0 || f.longestBlock*treeBlocks > time.Second {
+			t.Fatalf("at %.0f a second, %d of the others' calls refused, and blocks of up to %v", rates["flooder"], others, f.longestBlock)
+		}
 	}
 }
 

@@ -1,10 +1,6 @@
 package untrusted
 
-import (
-	"fmt"
-
-	"google.golang.org/protobuf/proto"
-)
+import "google.golang.org/protobuf/proto"
 
 // Codec replaces Connect's protobuf codec with one that decodes by Unmarshal.
 type Codec struct{}
@@ -17,18 +13,18 @@ func (c Codec) Marshal(value any) ([]byte, error) { return c.MarshalAppend(nil, 
 
 // MarshalAppend lets Connect reuse its buffers.
 func (Codec) MarshalAppend(buffer []byte, value any) ([]byte, error) {
-	message, ok := value.(proto.Message)
-	if !ok {
-		return nil, fmt.Errorf("%T is not a protobuf message", value)
+	message, err := asMessage(value)
+	if err != nil {
+		return nil, err
 	}
 	return proto.MarshalOptions{}.MarshalAppend(buffer, message)
 }
 
 // Unmarshal implements connect.Codec.
 func (Codec) Unmarshal(encoded []byte, value any) error {
-	message, ok := value.(proto.Message)
-	if !ok {
-		return fmt.Errorf("%T is not a protobuf message", value)
+	message, err := asMessage(value)
+	if err != nil {
+		return err
 	}
 	return Unmarshal(encoded, message)
 }

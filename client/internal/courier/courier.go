@@ -38,7 +38,7 @@ type Owner interface {
 	Bounced(now time.Time)
 	// Denied says that so many validators have declined the errand that an honest one has. It has ended. If taken is
 	// set, another validator had it before, so it may have run.
-	Denied(now time.Time, decline *wire.Decline, taken bool)
+	Denied(decline *wire.Decline, taken bool)
 }
 
 // Errand is one signed request on its way.
@@ -236,7 +236,7 @@ func (c *Courier) decline(now time.Time, s *session, decline *wire.Decline) {
 		return
 	}
 	c.End(e)
-	e.owner.Denied(now, decline, e.sent != e.denied)
+	e.owner.Denied(decline, e.sent != e.denied)
 }
 
 // reassign sends everything that a session owes to another validator.

@@ -12,8 +12,6 @@ import { wireKey } from "./signer.js";
 /** One HTTP/2 connection to a validator. It never keeps the process alive. */
 export class Connection {
   readonly service: Client<typeof ValidatorService>;
-  /** Whether anything may have been sent. */
-  established = false;
   readonly #socket = new Socket().unref();
 
   /** @param nodeKey The key that the server must hold, or null for answers that are public and prove themselves. */
@@ -49,7 +47,6 @@ export class Connection {
       this.close();
       throw new Error(`the server does not hold node key ${hex(nodeKey)}`);
     }
-    this.established = true;
     return http2.connect(authority, { createConnection: () => secure }).on("error", () => this.close());
   }
 

@@ -70,7 +70,6 @@ export class Courier {
     let timer: NodeJS.Timeout | undefined;
     let overdueMs = firstOverdueMs;
     let sends = 0;
-    let maybeTaken = false;
     let trouble = "the ledger has not answered";
 
     return new Promise((resolve, reject) => {
@@ -99,20 +98,16 @@ export class Courier {
         const pauseMs = sends < limits.seats ? 0 : roundPauseMs;
         if ("broken" in setback) {
           trouble = setback.broken;
-          maybeTaken ||= setback.reached;
           return moveOn(seat, pauseMs);
         }
         const { code, reason } = setback.decline;
         trouble = `${seat.validator.name} said: ${reason.slice(0, 1024)}`;
         if (code !== "invalid" && code !== "unauthorized") return moveOn(seat, Math.min(sends * busyPauseMs, firstOverdueMs));
         if (deniers.add(seat).size < limits.witnesses) return moveOn(seat, pauseMs);
-        if (isCall && code === "unauthorized") {
-          // Membership can change, and a liar can keep the attempt until it has.
-          const advice = "keep the id, since the call can still run if that changes before it expires";
-          return fail(new CalltreeError("unknown", code, `${trouble}; ${advice}`, { ledger: this.ledger }));
-        }
-        if (!isCall || !maybeTaken) return fail(new CalltreeError("rejected", code, trouble, { ledger: this.ledger }));
-        fail(new CalltreeError("unknown", code, `${trouble}, but another may have taken it before`, { ledger: this.ledger }));
+        if (!isCall) return fail(new CalltreeError("rejected", code, trouble, { ledger: this.ledger }));
+        // A denial rests on the members or on the time. Both change, and a liar can keep the attempt until they have.
+        const advice = "keep the id, since the call can still run if that changes before it expires";
+        fail(new CalltreeError("unknown", code, `${trouble}; ${advice}`, { ledger: this.ledger }));
       };
       const send = () => {
         const seat = this.#choose(deniers);
@@ -121,7 +116,6 @@ export class Courier {
         lines.add(line);
         line.send(item, (setback) => setBack(seat, setback));
         timer = setTimeout(() => {
-          maybeTaken = true;
           overdueMs = Math.min(2 * overdueMs, longestWaitMs);
           moveOn(seat, 0);
         }, overdueMs);

@@ -15,8 +15,8 @@ export interface Item {
   signed: { case: "call" | "query"; value: Uint8Array };
 }
 
-/** Why a line will not answer an item. `reached` is false if the validator cannot have seen it. */
-export type Setback = { decline: Decline } | { broken: string; reached: boolean };
+/** Why a line will not answer an item. */
+export type Setback = { decline: Decline } | { broken: string };
 
 interface Options {
   trust: Trust;
@@ -69,7 +69,7 @@ export class Line {
     const { trust, ledger, onStatement } = this.#options;
     for await (const update of this.#connection.service.session(this.#batches(), { signal: this.#hangUp.signal })) {
       this.#quietMs = 0;
-      for (const excerpt of update.excerpts) trust.open(ledger, excerpt).forEach(onStatement);
+      for (const excerpt of update.excerpts) trust.openFresh(ledger, excerpt).forEach(onStatement);
       for (const decline of update.declines) {
         this.#owed.get(decline.tag)?.({ decline });
         this.#owed.delete(decline.tag);
@@ -105,7 +105,7 @@ export class Line {
     this.close();
     const { validator, onBreak } = this.#options;
     onBreak(silent);
-    const setback = { broken: `${validator.name} at ${validator.apiAddress}: ${why}`, reached: this.#connection.established };
+    const setback = { broken: `${validator.name} at ${validator.apiAddress}: ${why}` };
     for (const onSetback of this.#owed.values()) onSetback(setback);
   }
 }

@@ -97,6 +97,15 @@ export class Trust {
     return excerpt.proofs.map((proof) => prove(block, proof));
   }
 
+  /** Is `open` for the answer to a request, which retired validators could forge if they had kept their keys. */
+  openFresh(ledger: string, excerpt: Excerpt): Statement[] {
+    const statements = this.open(ledger, excerpt);
+    if (statements.some(({ epoch }) => epoch < this.validators(ledger).epoch)) {
+      throw new ProofError("it answers with the keys of an epoch that has ended");
+    }
+    return statements;
+  }
+
   /** Checks a ledger's handovers in order, passing over those of epochs that are known to have ended. */
   follow(ledger: string, handovers: Certificate[]): void {
     const lineage = this.#lineage(ledger);

@@ -74,6 +74,13 @@ for (const scheme of ["ed25519", "bls"]) {
       });
     });
 
+    test("do not reject for good a call that expires too far ahead for now", async (t) => {
+      t.mock.timers.enable({ apis: ["Date"], now: Date.now() + 7 * 24 * 3600_000 });
+      const draft = Draft.prepare(client.trust, { ...send("early", 1n), signers: ["alice"] });
+      t.mock.timers.reset();
+      await assert.rejects(client.submit(draft, [alice], patient), { kind: "unknown", code: "invalid", message: /hours ahead/ });
+    });
+
     test("rehearse a call, changing nothing", async () => {
       const before = await minted();
       const outcome = await client.call({ ...send("dry", 5n), dryRun: true }, patient);

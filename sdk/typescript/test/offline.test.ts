@@ -4,10 +4,12 @@ import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { describe, test } from "node:test";
+import { fromJsonString } from "@bufbuild/protobuf";
 import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE, numberToBytesLE } from "@noble/curves/utils.js";
 import { digest } from "../src/digest.js";
 import { hex } from "../src/format.js";
+import { ExcerptSchema } from "../src/gen/calltree/v1/api_pb.js";
 import { createSigner, Draft, loadSigner, ProofError, type Terms, Trust } from "../src/index.js";
 import { decodeJson, encodeJson } from "../src/json.js";
 import { verifies } from "../src/signer.js";
@@ -91,6 +93,16 @@ for (const [name, receipt] of Object.entries(vectors.receipts)) {
     });
   });
 }
+
+test("a block of an ended epoch is a receipt, but answers no request", () => {
+  const { ed25519: old, ed25519AfterTwoHandovers: newer } = vectors.receipts;
+  const excerpt = fromJsonString(ExcerptSchema, JSON.stringify({ certificate: old.certificate, proofs: [old.proof] }));
+  const trust = foundingTrust();
+  assert.equal(trust.openFresh(old.ledger, excerpt).length, 1);
+  trust.verify(JSON.stringify(newer));
+  assert.equal(trust.open(old.ledger, excerpt).length, 1);
+  assert.throws(() => trust.openFresh(old.ledger, excerpt), /an epoch that has ended/);
+});
 
 test("what is not a receipt, a genesis or a checkpoint is refused with its cause", () => {
   const trust = foundingTrust();

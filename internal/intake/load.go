@@ -8,7 +8,6 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/mesh"
-	"harbourline.example/calltree/internal/pool"
 	"harbourline.example/calltree/internal/throttle"
 )
 
@@ -58,26 +57,6 @@ func (in *Intake) Load() Load {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	return Load{in.pool.Len(), in.admission.throttle.Limit(), in.admission.strain}
-}
-
-// Submit takes requests from this validator's clients, and reports for each whether there was room for it.
-func (in *Intake) Submit(requests []pool.Request) []bool {
-	taken := make([]bool, len(requests))
-	in.step(func(now time.Time) {
-		var added []pool.Request
-		for i, request := range requests {
-			isCall := request.Kind == pool.Call
-			if isCall && !in.admission.throttle.HasRoom(request.Submitter) || !in.pool.Add(now, pool.Client, request) {
-				continue
-			}
-			if isCall {
-				in.admission.throttle.Take(request.Submitter)
-			}
-			taken[i], added = true, append(added, request)
-		}
-		in.forward(added, in.toLeader())
-	})
-	return taken
 }
 
 // Executing marks the start of the work on a block, which Executed ends.
