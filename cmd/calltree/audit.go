@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -19,11 +20,13 @@ func auditCommand() *cobra.Command {
 	}
 	var record bench.Record
 	from, show := sourceFlags(command), reportFlags(command)
-	command.Flags().StringVar(&record.State, "state", "", "the `file` that has the final state")
+	command.Flags().StringVar(&record.State, "state", "", "the `file` that has the final state, which is otherwise not checked")
 	command.Flags().Float64Var(&record.SlackMs, "clock-slack-ms", 0, "how far any machine's clock may be off")
 	network := command.Flags().StringP("network", "n", "", "first write the state file, from the network in this `folder`")
-	cobra.CheckErr(command.MarkFlagRequired("state"))
 	command.RunE = func(_ *cobra.Command, histories []string) error {
+		if *network != "" && record.State == "" {
+			return errors.New("--network needs --state, the file to write")
+		}
 		w, err := from.open()
 		if err == nil && *network != "" {
 			err = exportState(command.Context(), *network, w.Genesis, record.State)

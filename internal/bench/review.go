@@ -27,6 +27,8 @@ type Report struct {
 	*figures.Figures
 	Usage      *Usage            `json:"usage,omitzero"`
 	Violations []audit.Violation `json:"violations"`
+	// StateChecked is false if there was no final state to compare with.
+	StateChecked bool `json:"state_checked"`
 	// Troubles are what went wrong outside the history, such as a validator that crashed.
 	Troubles []string `json:"troubles"`
 }
@@ -66,7 +68,7 @@ func Review(ctx context.Context, w *workload.Workload, record Record) (*Report, 
 			return nil, err
 		}
 	}
-	return &Report{Figures: tally.Figures(), Violations: auditor.Violations()}, nil
+	return &Report{Figures: tally.Figures(), Violations: auditor.Violations(), StateChecked: record.State != ""}, nil
 }
 
 // Err is not nil if anything was wrong with the run.
@@ -102,6 +104,8 @@ func (r *Report) Print(out io.Writer) {
 	switch {
 	case r.Figures == nil:
 		fmt.Fprintln(out, "Audit       not yet: give every driver's history to 'calltree audit'")
+	case r.Err() == nil && !r.StateChecked:
+		fmt.Fprintln(out, "Audit       passed in part: every result, read and rejection is right. The final state was not checked")
 	case r.Err() == nil:
 		fmt.Fprintln(out, "Audit       passed: every result, read and rejection is right, and so is the final state")
 	}

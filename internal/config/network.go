@@ -111,7 +111,7 @@ func NewMember(dir, name string, key Key) (member *wire.Member, publicFile strin
 	if err := key.write(stem + ".key"); err != nil {
 		return nil, "", err
 	}
-	return member, stem + ".json", WriteMessage(stem+".json", member)
+	return member, stem + ".json", writeMessage(stem+".json", member)
 }
 
 // Foundings returns how each ledger began.

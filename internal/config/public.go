@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"os"
 
+	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -13,8 +13,8 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// WriteMessage writes a message as JSON, for a person to read and to pass on.
-func WriteMessage(path string, message proto.Message) error {
+// writeMessage writes a message as JSON, for a person to read and to pass on.
+func writeMessage(path string, message proto.Message) error {
 	compact, err := protojson.Marshal(message)
 	if err != nil {
 		return err
@@ -23,11 +23,11 @@ func WriteMessage(path string, message proto.Message) error {
 	if err := json.Indent(&indented, compact, "", "  "); err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(indented.Bytes(), '\n'), 0o644)
+	return renameio.WriteFile(path, append(indented.Bytes(), '\n'), 0o644)
 }
 
-// ReadMessage reads a file that WriteMessage wrote. What names the kind of file that is expected.
-func ReadMessage(path, what string, message proto.Message) error {
+// readMessage reads a file that writeMessage wrote. What names the kind of file that is expected.
+func readMessage(path, what string, message proto.Message) error {
 	data, err := ReadText(path)
 	if err != nil {
 		return err
@@ -41,7 +41,7 @@ func ReadMessage(path, what string, message proto.Message) error {
 // ReadPublicValidator reads the public file of a validator.
 func ReadPublicValidator(path string) (*wire.Validator, error) {
 	validator := new(wire.Validator)
-	if err := ReadMessage(path, "a validator's public file", validator); err != nil {
+	if err := readMessage(path, "a validator's public file", validator); err != nil {
 		return nil, err
 	}
 	return validator, blame(path, genesis.CheckValidator(validator))
@@ -50,7 +50,7 @@ func ReadPublicValidator(path string) (*wire.Validator, error) {
 // ReadPublicMember reads the public file of a member. Whether it audits is for the consortium to say, not the file.
 func ReadPublicMember(path string, auditor bool) (*wire.Member, error) {
 	member := new(wire.Member)
-	if err := ReadMessage(path, "a member's public file", member); err != nil {
+	if err := readMessage(path, "a member's public file", member); err != nil {
 		return nil, err
 	}
 	member.Auditor = auditor

@@ -124,7 +124,7 @@ func (v *Validator) Create(dir string, node Key, peerAddress, apiAddress string)
 	if err := errors.Join(node.write(filepath.Join(dir, v.NodeKey)), bls.Write(filepath.Join(dir, v.BLSKey))); err != nil {
 		return nil, err
 	}
-	return public, errors.Join(WriteTOML(filepath.Join(dir, ValidatorFile), v), WriteMessage(filepath.Join(dir, PublicFile), public))
+	return public, errors.Join(WriteTOML(filepath.Join(dir, ValidatorFile), v), writeMessage(filepath.Join(dir, PublicFile), public))
 }
 
 // listenFor takes every interface, since a public address is often not one of the machine's own. Loopback stays private.
