@@ -11,7 +11,7 @@ import (
 	"harbourline.example/calltree/promises/record"
 )
 
-const examplesShown = 3
+const examplesShown = 5
 
 type tally map[string]int
 
@@ -26,7 +26,8 @@ func (t tally) String() string {
 func printFigures(r *record.Record) {
 	faults, sends, reads := tally{}, tally{}, tally{}
 	for _, fault := range r.Faults {
-		faults[strings.Fields(fault.Command)[0]]++
+		kind, _, _ := strings.Cut(fault.Command, " ")
+		faults[kind]++
 	}
 	for _, call := range r.Calls {
 		for _, send := range call.Sends {
@@ -38,6 +39,7 @@ func printFigures(r *record.Record) {
 	}
 	fmt.Printf("  %d faults: %v\n  %d calls, whose submissions were: %v\n  %d reads: %v\n",
 		len(r.Faults), faults, len(r.Calls), sends, len(r.Reads), reads)
+	fmt.Printf("  %d trials; %d entries followed; %d sightings of overdue holds\n", len(r.Trials), len(r.Followed), len(r.Overdue))
 	fmt.Printf("  %d holds stranded by a long partition, and %d released late\n", r.Stranded, r.Held)
 }
 

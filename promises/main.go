@@ -17,68 +17,84 @@ import (
 
 	"harbourline.example/calltree/promises/drive"
 	"harbourline.example/calltree/promises/judge"
+	"harbourline.example/calltree/promises/record"
 )
 
 func main() {
-	binary := flag.String("calltree", "bin/calltree", "the binary to check, with calltree-liar beside it")
-	seed := flag.Uint64("seed", rand.Uint64N(1_000_000), "chooses the calls and the faults")
-	rate := flag.Int("rate", 200, "calls a second")
-	only := flag.Int("only", 0, "run only this scenario, from 1 to 4")
+	var s drive.Setting
+	flag.StringVar(&s.Binary, "calltree", "bin/calltree", "the binary to check, with calltree-liar beside it")
+	flag.Uint64Var(&s.Seed, "seed", rand.Uint64N(1_000_000), "chooses the calls and the faults")
+	flag.IntVar(&s.Rate, "rate", 200, "calls a second")
+	only := flag.Int("only", 0, "run only this scenario, from 1 to 6")
+	flag.StringVar(&s.Network, "network", "", "start no devnet: only load, record and judge the consortium of this network `folder`")
+	during := flag.String("during", "sleep 60", "with --network: load while this `command` runs, and note its lines as faults")
+	flag.StringVar(&s.Validators, "validators", "", "with --network: a `pattern` for any validators' folders in sight")
+	flag.DurationVar(&s.Slack, "clock-slack", 0, "with --network: how far the validators' clocks may be ahead of this machine's")
 	flag.Parse()
-	all := scenarios(*seed, *rate)
-	if *rate < 1 || *only < 0 || *only > len(all) || flag.NArg() > 0 {
+	if s.Rate < 1 || *only < 0 || *only > len(devnets(s.Seed)) || flag.NArg() > 0 {
 		flag.Usage()
 		os.Exit(2)
 	}
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	var failures error
-	for i, s := range all {
-		if (*only == 0 || *only == i+1) && ctx.Err() == nil {
-			fmt.Printf("Scenario %d of seed %d: %s, %s, liars %t\n", i+1, *seed, s.Engine, s.Scheme, s.Liars)
-			failures = errors.Join(failures, check(ctx, *binary, s))
-		}
+	var err error
+	if s.Network == "" {
+		err = checkDevnets(ctx, s, *only)
+	} else {
+		fmt.Printf("Seed %d on %s\n", s.Seed, s.Network)
+		err = check(func(string) (*record.Record, error) { return s.During(ctx, *during) })
 	}
-	failures = errors.Join(failures, ctx.Err())
 	stop()
-	if failures != nil {
-		fmt.Fprintln(os.Stderr, failures)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 }
 
-// scenarios pairs each engine with each scheme. Odd seeds swap which pairs get the liars.
-func scenarios(seed uint64, rate int) []drive.Scenario {
+// devnets gives each engine each trouble. Odd seeds swap the schemes.
+func devnets(seed uint64) (all []drive.Devnet) {
 	schemes := []string{"ed25519", "bls"}
-	var all []drive.Scenario
-	for round, liars := range []bool{false, true} {
+	for round, trouble := range []drive.Trouble{drive.Crashes, drive.Liars, drive.Changes} {
 		for i, engine := range []string{"simplex", "comet"} {
-			all = append(all, drive.Scenario{
-				Engine: engine, Scheme: schemes[(round+i+int(seed%2))%2], Liars: liars, Seed: seed*4 + uint64(len(all)), Rate: rate,
-			})
+			all = append(all, drive.Devnet{Engine: engine, Scheme: schemes[(round+i+int(seed%2))%2], Trouble: trouble})
 		}
 	}
 	return all
 }
 
-// check keeps the record and the validators' folders if anything is wrong.
-func check(ctx context.Context, binary string, s drive.Scenario) error {
+func checkDevnets(ctx context.Context, s drive.Setting, only int) (failures error) {
+	seed, all := s.Seed, devnets(s.Seed)
+	for i, devnet := range all {
+		if (only == 0 || only == i+1) && ctx.Err() == nil {
+			fmt.Printf("Scenario %d of seed %d: %s, %s, %s\n", i+1, seed, devnet.Engine, devnet.Scheme, devnet.Trouble)
+			failures = errors.Join(failures, check(func(folder string) (*record.Record, error) {
+				s.Network, s.Seed = filepath.Join(folder, "net"), seed*uint64(len(all))+uint64(i)
+				return devnet.Run(ctx, s)
+			}))
+		}
+	}
+	return errors.Join(failures, ctx.Err())
+}
+
+// check gives a run a folder. If anything is wrong, it keeps the folder and leaves the record there.
+func check(run func(folder string) (*record.Record, error)) error {
 	folder, err := os.MkdirTemp("", "promises-")
 	if err != nil {
 		return err
 	}
 	began := time.Now()
-	record, err := drive.Run(ctx, binary, filepath.Join(folder, "net"), s)
-	printFigures(record)
+	recorded, err := run(folder)
+	printFigures(recorded)
 	if err == nil {
-		report := judge.Check(record)
+		report := judge.Check(recorded)
 		printReport(report, time.Since(began))
 		if len(report.Violations) == 0 {
 			return os.RemoveAll(folder)
 		}
 		err = fmt.Errorf("%d violations", len(report.Violations))
 	}
-	text, encodeErr := json.Marshal(record)
+	fmt.Printf("  FAILED: %v\n", err)
+	text, encodeErr := json.Marshal(recorded)
 	saveErr := os.WriteFile(filepath.Join(folder, "record.json"), text, 0o600)
-	return errors.Join(fmt.Errorf("%w; the evidence is in %s", err, folder), encodeErr, saveErr)
+	return errors.Join(fmt.Errorf("the evidence is in %s", folder), encodeErr, saveErr)
 }

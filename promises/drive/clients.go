@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/promises/record"
@@ -23,9 +25,10 @@ type clients struct {
 	// main and spare share nothing, as if they ran on two machines.
 	main, spare *client.Client
 
-	mu    sync.Mutex
-	calls []*record.Call
-	reads []*record.Read
+	mu     sync.Mutex
+	calls  []*record.Call
+	reads  []*record.Read
+	trials []record.Trial
 }
 
 func newClients(network string, genesis []byte) (c *clients, err error) {
@@ -48,13 +51,19 @@ func newClients(network string, genesis []byte) (c *clients, err error) {
 	return c, err
 }
 
-// connect returns a client that knows only the genesis.
+// connect returns a client that knows only the genesis, and one address of each ledger that has no founder left.
 func (c *clients) connect() (*client.Client, error) {
 	trust, err := receipt.FromGenesis(c.genesis)
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{Trust: trust}), nil
+	seeds := map[string][]string{}
+	for _, ledger := range trust.Ledgers() {
+		if c.main != nil && c.main.Trust().Validators(ledger).Epoch >= seats-1 {
+			seeds[ledger] = []string{c.main.Trust().Validators(ledger).Validators[0].ApiAddress}
+		}
+	}
+	return client.New(client.Config{Trust: trust, Seeds: seeds}), nil
 }
 
 func (c *clients) close() {
@@ -66,9 +75,13 @@ func (c *clients) close() {
 func (c *clients) send(ctx context.Context, via *client.Client, call *record.Call, patience time.Duration) *record.Send {
 	request := client.Call{
 		ID: call.ID, Method: call.Method, Args: []byte(call.Args), Deadline: call.Deadline, Patience: patience, DryRun: call.DryRun,
+		Expires: call.Expires,
 	}
 	for _, name := range call.Signers {
 		request.Signers = append(request.Signers, c.signers[name])
+	}
+	if call.Drafted {
+		request = drafted(via.Trust().Consortium(), request)
 	}
 	c.mu.Lock()
 	send := &record.Send{Sent: time.Now()}
@@ -88,6 +101,24 @@ func (c *clients) send(ctx context.Context, via *client.Client, call *record.Cal
 		send.Applied = time.Now()
 	}
 	return send
+}
+
+// drafted has each co-signer sign a file, and leaves only the submitter to sign.
+func drafted(consortium []byte, call client.Call) client.Call {
+	draft := must(client.Prepare(consortium, call))
+	for _, signer := range call.Signers[1:] {
+		must(draft, draft.Sign(signer))
+		draft = must(client.ParseDraft(consortium, must(draft.Marshal())))
+	}
+	return client.Call{Draft: draft, Signers: call.Signers[:1], Patience: call.Patience}
+}
+
+// must is for steps that need no network, and whose input is the driver's own.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
 }
 
 // abandon submits a call from a client that then vanishes.
@@ -112,6 +143,29 @@ func (c *clients) read(via *client.Client, asker, key string, forbidden bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.reads = append(c.reads, read)
+}
+
+// expect records a trial.
+func (c *clients) expect(promise record.Promise, what, got string, want ...string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.trials = append(c.trials, record.Trial{Promise: promise, What: what, Got: got, Want: want})
+}
+
+const succeeded = "success"
+
+// answer is an error's code, or its text if it has none.
+func answer(err error) string {
+	if failure, ok := errors.AsType[*client.Error](err); ok {
+		return failure.Code
+	}
+	if failure, ok := errors.AsType[*connect.Error](err); ok {
+		return failure.Code().String()
+	}
+	if err != nil {
+		return err.Error()
+	}
+	return succeeded
 }
 
 func classify(err error) (verdict record.Verdict, code, reason string) {

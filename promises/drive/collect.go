@@ -8,23 +8,26 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/promises/record"
+	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
 
 const (
 	// soon is how long holds may outlast their deadline, or the return of their root.
-	soon          = 2 * time.Second
-	releaseWithin = longDeadline + soon
-	collectWithin = 30 * time.Second
-	statusSamples = 20
+	soon           = 2 * time.Second
+	releaseWithin  = longDeadline + soon
+	collectWithin  = 90 * time.Second
+	statusSamples  = 20
+	receiptSamples = 20
 )
 
-func (r *run) collect(ctx context.Context, _ Scenario) error {
+func (r *run) collect(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, collectWithin)
 	defer cancel()
 	if err := r.finish(ctx); err != nil {
 		return err
 	}
+	r.tryDoors(ctx)
 	held, err := r.awaitQuiet(ctx)
 	if err != nil {
 		return err
@@ -43,13 +46,20 @@ func (r *run) collect(ctx context.Context, _ Scenario) error {
 	if r.record.MemberHistory, err = r.history(ctx, r.record.Member); err != nil {
 		return err
 	}
-	seated := map[string]bool{}
-	for _, ledger := range r.main.Trust().Ledgers() {
-		for _, validator := range r.main.Trust().Validators(ledger).Validators {
-			seated[validator.Name] = true
+	r.verifyOffline()
+	return errors.Join(r.catchUp(ctx), r.askStatuses(ctx), r.inspectFolders())
+}
+
+// verifyOffline gives some receipts of every age to the public verifier, starting from the genesis and from a checkpoint.
+func (r *run) verifyOffline() {
+	checkpoint := must(r.main.Trust().Checkpoint())
+	for i := 0; i < len(r.record.History); i += len(r.record.History)/receiptSamples + 1 {
+		given := must(receipt.Unmarshal(must(receipt.Marshal(r.record.History[i].Receipt))))
+		for _, trust := range []*receipt.Trust{must(receipt.FromGenesis(r.genesis)), must(receipt.FromCheckpoint(checkpoint))} {
+			_, err := trust.Verify(given)
+			r.expect(record.Certified, "verifying a receipt offline", answer(err), succeeded)
 		}
 	}
-	return errors.Join(r.askStatuses(ctx), r.devnet.inspectFolder(seated, r.record))
 }
 
 // awaitQuiet waits until each ledger's validators are at one height and hold nothing. It returns what is still held.
@@ -63,7 +73,7 @@ func (r *run) awaitQuiet(ctx context.Context) (held int, err error) {
 }
 
 func (r *run) countHolds(ctx context.Context) (held int, err error) {
-	for _, ledger := range ledgers {
+	for _, ledger := range r.main.Trust().Ledgers() {
 		validators, err := r.main.Validators(ledger)
 		if err != nil {
 			return 0, err
@@ -87,9 +97,15 @@ func (r *run) countHolds(ctx context.Context) (held int, err error) {
 	return held, nil
 }
 
-func (r *run) countStranded(ctx context.Context) { r.record.Stranded += r.countOldHolds(ctx) }
+func (r *run) countStranded(ctx context.Context) error {
+	r.record.Stranded += r.countOldHolds(ctx)
+	return nil
+}
 
-func (r *run) countOverdue(ctx context.Context) { r.record.Held += r.countOldHolds(ctx) }
+func (r *run) countOverdue(ctx context.Context) error {
+	r.record.Held += r.countOldHolds(ctx)
+	return nil
+}
 
 // countOldHolds counts the holds that are well past any deadline, by the word of each ledger's foremost validator.
 func (r *run) countOldHolds(ctx context.Context) (old int) {
@@ -116,7 +132,7 @@ func total(holds *wire.HoldCounts) int {
 
 func (r *run) export(ctx context.Context, seat int) (record.State, error) {
 	state := record.State{}
-	for _, ledger := range ledgers {
+	for _, ledger := range r.main.Trust().Ledgers() {
 		validators, err := r.main.Validators(ledger)
 		if err != nil {
 			return nil, err
@@ -138,7 +154,7 @@ func (r *run) history(ctx context.Context, asker string) (entries []record.Entry
 			if err != nil {
 				return nil, fmt.Errorf("the history of %s, for %s: %w", ledger, asker, err)
 			}
-			entries = append(entries, record.Entry{Outcome: entry.GetOutcome(), Event: entry.GetEvent(), Receipt: entry.Receipt()})
+			entries = append(entries, entryOf(entry))
 		}
 	}
 	return entries, nil

@@ -13,6 +13,7 @@ const (
 	institutions = 40
 	accounts     = 200
 	dutyBps      = 250
+	premiumBps   = 30
 )
 
 var rates = map[string]int64{"EUR": 920_000, "SGD": 1_340_000, "JPY": 1_500_000}
@@ -73,16 +74,30 @@ func (a *author) remittance() *record.Call {
 
 // offers sells a fresh cargo, sometimes to two buyers at once.
 func (a *author) offers() (calls []*record.Call) {
-	cargo, seller := fmt.Sprintf("c%d", a.cargoes), a.cargoes%accounts
 	a.cargoes++
 	for range pick(a, 1, 1, 1, 2) {
-		p := a.payment(seller)
-		p.duty = up(p.amount, dutyBps, 10_000)
-		call := p.call(a.label(), "title/registry.sell",
-			fields{"cargo": cargo, "seller": account(seller), "buyer": account(p.payer), "price": p.amount},
-			fields{"version": 1, "duty": p.duty, "premium": 0})
-		call.Plan.Writes["title/registry/cargo/"+cargo] = encode(fields{"owner": account(p.payer), "lien": false, "version": 1})
-		calls = append(calls, call)
+		calls = append(calls, a.sale(a.cargoes, ""))
 	}
 	return calls
+}
+
+// sale may have no insurer.
+func (a *author) sale(number int, insurer string) *record.Call {
+	id, cargo, p := a.label(), fmt.Sprintf("c%d", number), a.payment(number%accounts)
+	p.duty = up(p.amount, dutyBps, 10_000)
+	args := fields{"cargo": cargo, "seller": account(p.payee), "buyer": account(p.payer), "price": p.amount}
+	var premium int64
+	if insurer != "" {
+		args["insurer"], premium = insurer, up(p.amount, premiumBps, 10_000)
+	}
+	call := p.call(id, "title/registry.sell", args, fields{"version": 1, "duty": p.duty, "premium": premium})
+	call.Drafted = a.chance(20)
+	call.Plan.Writes["title/registry/cargo/"+cargo] = encode(fields{"owner": account(p.payer), "lien": false, "version": 1})
+	if insurer != "" {
+		call.Plan.Writes["insurance/cover/policy/"+id] = encode(fields{"cargo": cargo, "insurer": insurer, "value": p.amount})
+		call.Plan.Moves["insurance/cover/capacity/"+insurer] = -p.amount
+		call.Plan.Moves["insurance/cover/premiums/"+insurer] = premium
+		call.Plan.Moves["cash/bank/balance/"+account(p.payer)+"/USD"] = -premium
+	}
+	return call
 }

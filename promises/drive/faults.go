@@ -3,7 +3,9 @@ package drive
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,7 +21,7 @@ type beat struct {
 	commands []string
 	rest     time.Duration
 	// then, if not nil, follows the rest.
-	then func(*run, context.Context)
+	then func(*run, context.Context) error
 }
 
 func (a *author) beat(least time.Duration, commands ...string) beat {
@@ -70,6 +72,11 @@ func (a *author) crashes() []beat {
 		outage(short, "kill %s all", ledgers...),
 		slices.Concat([]beat{a.beat(0, "wipe "+l[0]+" leader")}, outage(short, "wipe %s "+s[4], l[0])),
 		slices.Concat([]beat{a.beat(0, "rewind "+l[1]+" leader")}, outage(short, "rewind %s "+s[5], l[1])),
+		[]beat{
+			a.beat(0, "kill "+l[3]+" "+s[4], "kill "+l[3]+" "+s[5]),
+			a.beat(0, "damage "+l[3]+" "+s[4]+" state", "damage "+l[3]+" "+s[4]+" archive", "damage "+l[3]+" "+s[5]+" order"),
+			a.beat(calm, "recover "+l[3]),
+		},
 		partition(long, "isolate "+anywhere()+pick(a, "", " in", " out")),
 		[]beat{
 			{commands: []string{"isolate " + anywhere()}, rest: releaseWithin + time.Second, then: (*run).countStranded},
@@ -101,6 +108,24 @@ func (a *author) lies() (beats []beat) {
 	return beats
 }
 
+// changes governs one ledger, and replaces all seven validators of another and of the idle insurance ledger.
+func (a *author) changes() []beat {
+	l := shuffled(a, "cash", "title")
+	beats := []beat{{rest: time.Second, then: func(r *run, ctx context.Context) error { return r.govern(ctx, l[0]) }}}
+	for _, seat := range a.Perm(seats) {
+		rotation := a.beat(300*time.Millisecond, each("rotate %s "+strconv.Itoa(seat), l[1], "insurance")...)
+		rotation.then = (*run).refresh
+		beats = append(beats, rotation)
+	}
+	return append(beats, a.beat(time.Second, "kill "+l[1]+" all"), a.beat(time.Second, "recover "+l[1]))
+}
+
+// refresh keeps the clients in touch with a ledger that they do not call.
+func (r *run) refresh(ctx context.Context) error {
+	r.main.Refresh(ctx)
+	return nil
+}
+
 // These stand for seats that are known only when the command is given: one and three after the leader's.
 const (
 	heir       = "+1"
@@ -117,7 +142,7 @@ func (r *run) inflict(ctx context.Context, beats []beat) error {
 				if len(words) > 2 && words[2][0] == '+' {
 					words[2] = fmt.Sprint((r.leader(ctx, words[1]) + int(words[2][1]-'0')) % seats)
 				}
-				err := r.devnet.run(ctx, append([]string{"devnet"}, words...)...)
+				err := r.apply(ctx, words)
 				faults[i] = record.Fault{Command: strings.Join(words, " "), Began: began, Done: time.Now()}
 				return err
 			})
@@ -127,10 +152,20 @@ func (r *run) inflict(ctx context.Context, beats []beat) error {
 			return err
 		}
 		if time.Sleep(beat.rest); beat.then != nil {
-			beat.then(r, ctx)
+			if err := beat.then(r, ctx); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+func (r *run) apply(ctx context.Context, words []string) error {
+	if words[0] != "damage" {
+		return r.command(ctx, append([]string{"devnet"}, words...)...)
+	}
+	validator := r.main.Trust().Validators(words[1]).Validators[must(strconv.Atoi(words[2]))]
+	return damage(filepath.Join(r.Network, "validators", validator.Name, "data", words[3]))
 }
 
 // leader is the seat that most of a ledger's validators name.

@@ -50,6 +50,10 @@ func (l *load) draw() []*record.Call {
 		return []*record.Call{l.census()}
 	case n < 32:
 		return []*record.Call{l.trespass()}
+	case n < 33:
+		return []*record.Call{l.theft()}
+	case n < 35:
+		return []*record.Call{l.misfit()}
 	default:
 		return []*record.Call{l.tree()}
 	}
@@ -110,7 +114,7 @@ func (l *load) submit(ctx context.Context, call *record.Call) {
 // watch may read one of a call's keys while the call is likely to be undecided.
 func (l *load) watch(call *record.Call) {
 	key, pause, asker := l.keyOf(call), l.upTo(100*time.Millisecond), auditor
-	if strings.Contains(key, "/mark/") && l.chance(10) {
+	if strings.Contains(key, record.MarkPrefix) && l.chance(10) {
 		asker = member(0)
 	}
 	if l.chance(60) {
@@ -129,13 +133,14 @@ func (l *load) keyOf(call *record.Call) string {
 	return pick(l.author, keys...)
 }
 
-// finish finds out what became of the abandoned calls. It then sends calls that nothing can hold up, one at a time.
+// finish finds out what became of the abandoned calls. It then sends calls that nothing can hold up, one at a time. The
+// sale is the first that the insurance ledger hears of the others, whoever validates them by now.
 func (l *load) finish(ctx context.Context) error {
 	for _, call := range l.abandoned {
 		l.spawn(func() { l.send(ctx, l.main, call, usualPatience) })
 	}
 	err := l.users.Wait()
-	for _, call := range []*record.Call{l.census(), l.remittance(), l.census()} {
+	for _, call := range []*record.Call{l.census(), l.remittance(), l.sale(0, "ins1"), l.census()} {
 		call.Plan.Calm = true
 		l.send(ctx, l.main, call, client.DefaultPatience)
 	}

@@ -1,5 +1,7 @@
 # Runs the steps that it is given, and returns what each of them saw.
 
+VERSION = 1
+
 def seen_in(value):
     return value or {"n": 0, "by": ""}
 
@@ -7,6 +9,8 @@ def start(ctx, segment):
     return ctx.start(segment["ledger"] + "/probe.inner", {"steps": segment["steps"]})
 
 def inner(ctx, steps):
+    # A segment that began on one version, and was rerun on another, would ask for something else and fail.
+    ctx.peek("version/%d" % VERSION)
     seen = {}
     for step in steps:
         op, key, label = step["op"], step.get("key"), step.get("label")
@@ -41,6 +45,15 @@ def inner(ctx, steps):
         elif op == "forward":
             segment = step["calls"][0]
             ctx.forward(segment["ledger"] + "/probe.inner", {"steps": segment["steps"]}, fields = seen)
+        elif op == "dive":
+            if step["amount"] > 0:
+                deeper = {"op": op, "amount": step["amount"] - 1}
+                start(ctx, {"ledger": "fx" if ctx.ledger == "cash" else "cash", "steps": [deeper]}).wait()
+        elif op == "spin":
+            for _ in range(step["amount"]):
+                pass
+        elif op == "version":
+            ctx.reject("version%d" % VERSION, "as planned")
         else:
             ctx.reject(op, "as planned")
     return seen

@@ -1,76 +1,86 @@
-// Package drive runs calltree's own binary under load and faults, through the SDK and the command line, and records it.
+// Package drive loads calltree's own binary through the SDK, the API and the command line while it is troubled, and
+// records what happens.
 package drive
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/promises/record"
 )
 
-// Scenario is one network, and what happens to it.
-type Scenario struct {
-	Engine, Scheme string
-	// Liars chooses lying validators in place of crashing ones.
-	Liars bool
+// Setting is a consortium, and the load that it gets.
+type Setting struct {
+	Binary string
+	// Network is a network folder with the keys of the auditor and of every institution.
+	Network string
+	// Validators matches those of the validators' folders that the driver can see. Each has one file named like *log.
+	Validators string
+	// Slack is how far the validators' clocks may be ahead of the driver's.
+	Slack time.Duration
 	Seed  uint64
 	// Rate is calls a second. About as many reads go with them.
 	Rate int
 }
 
-const (
-	// longestLoad is only for sizing the stock of cargoes, and for stopping a run that is stuck.
-	longestLoad = 70 * time.Second
-	// answerWithin is how long after the last fault every call must have ended.
-	answerWithin = 20 * time.Second
-)
+// answerWithin is how long after the last fault every call must have ended.
+const answerWithin = 20 * time.Second
 
 type run struct {
+	Setting
 	*load
-	devnet *devnet
-	record *record.Record
+	followers []*follower
+	record    *record.Record
 }
 
-// Run plays a scenario in an empty folder. On an error it still returns what it has recorded.
-func Run(ctx context.Context, binary, folder string, s Scenario) (*record.Record, error) {
-	r := &run{record: &record.Record{Member: member(0)}}
+// During records a consortium that others run, for as long as a shell command lasts. Each line that the command prints is
+// noted as a fault, and all must have been undone when it ends.
+func (s Setting) During(ctx context.Context, command string) (*record.Record, error) {
+	return s.record(ctx, func(ctx context.Context, r *run) error {
+		process := program(ctx, "sh", "-c", command)
+		process.Stderr = os.Stderr
+		output := must(process.StdoutPipe())
+		if err := process.Start(); err != nil {
+			return err
+		}
+		for lines := bufio.NewScanner(output); lines.Scan(); {
+			r.record.Faults = append(r.record.Faults, record.Fault{Command: lines.Text(), Began: time.Now(), Done: time.Now()})
+		}
+		return process.Wait()
+	})
+}
+
+// record returns what it has recorded even on an error.
+func (s Setting) record(ctx context.Context, trouble func(context.Context, *run) error) (*record.Record, error) {
+	r := &run{Setting: s, record: &record.Record{Member: member(0), Slack: s.Slack}}
 	var err error
-	r.devnet, err = startDevnet(ctx, binary, folder, "--engine", s.Engine, "--scheme", s.Scheme,
-		"--accounts", strconv.Itoa(accounts), "--cargoes", strconv.Itoa(s.Rate*int(longestLoad.Seconds())/5))
-	if err != nil {
+	if r.record.Genesis, err = os.ReadFile(filepath.Join(s.Network, "genesis.pb")); err != nil {
 		return r.record, err
 	}
-	defer r.devnet.stop()
-	if r.record.Genesis, err = os.ReadFile(filepath.Join(folder, "genesis.pb")); err != nil {
-		return r.record, err
-	}
-	clients, err := newClients(folder, r.record.Genesis)
+	clients, err := newClients(s.Network, r.record.Genesis)
 	if err != nil {
 		return r.record, err
 	}
 	defer clients.close()
-	r.load = &load{clients: clients, author: &author{Rand: rand.New(rand.NewPCG(s.Seed, 0)), ids: map[string]int{}}}
+	r.load = &load{clients: clients, author: newAuthor(s.Seed, "")}
 
-	for _, phase := range []func(context.Context, Scenario) error{r.prepare, r.play, r.collect} {
-		if err = phase(ctx, s); err != nil {
+	play := func(ctx context.Context) error { return r.play(ctx, trouble) }
+	for _, phase := range []func(context.Context) error{r.prepare, play, r.collect} {
+		if err = phase(ctx); err != nil {
 			break
 		}
 	}
-	r.record.Calls, r.record.Reads = r.calls, r.reads
+	r.record.Calls, r.record.Reads, r.record.Trials = r.calls, r.reads, r.trials
 	return r.record, err
 }
 
-func (r *run) prepare(ctx context.Context, _ Scenario) (err error) {
-	if err := r.devnet.deploy(ctx); err != nil {
-		return err
-	}
+func (r *run) prepare(ctx context.Context) (err error) {
 	if send := r.send(ctx, r.main, r.funding(), client.DefaultPatience); send.Applied.IsZero() {
 		return fmt.Errorf("funding: %s", send.Reason)
 	}
@@ -83,28 +93,23 @@ func (r *run) prepare(ctx context.Context, _ Scenario) (err error) {
 	return err
 }
 
-func (r *run) play(ctx context.Context, s Scenario) error {
-	beats := r.crashes()
-	if s.Liars {
-		beats = r.lies()
-	}
+func (r *run) play(ctx context.Context, trouble func(context.Context, *run) error) error {
+	defer r.watch(ctx)()
 	waiting, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	var faultErr error
 	faultsOver := make(chan struct{})
 	go func() {
 		defer close(faultsOver)
-		faulting, cancel := context.WithTimeout(ctx, longestLoad)
-		defer cancel()
-		faultErr = r.inflict(faulting, beats)
+		faultErr = trouble(ctx, r)
 	}()
-	r.offer(waiting, s.Rate, faultsOver)
+	r.offer(waiting, r.Rate, faultsOver)
 	<-faultsOver
 	defer time.AfterFunc(answerWithin, giveUp).Stop()
 	if err := errors.Join(faultErr, r.users.Wait()); err != nil {
 		return err
 	}
-	if err := r.devnet.run(ctx, "health", "--wait", answerWithin.String()); err != nil {
+	if err := r.command(ctx, "health", "--wait", answerWithin.String()); err != nil {
 		return err
 	}
 	var err error

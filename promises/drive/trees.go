@@ -13,7 +13,7 @@ import (
 )
 
 //go:embed probe.star
-var probeSource []byte
+var probeSource string
 
 // ledgers run the probe contract, and take the faults.
 var ledgers = []string{"cash", "title", "customs", "fx"}
@@ -46,10 +46,16 @@ type step struct {
 // author draws calls from a seed.
 type author struct {
 	*rand.Rand
+	// prefix keeps the ids and labels of one author from those of another.
+	prefix string
 	// ids counts for each submitter, so that all of them use the same ids.
 	ids     map[string]int
 	labels  int
 	cargoes int
+}
+
+func newAuthor(seed uint64, prefix string) *author {
+	return &author{Rand: rand.New(rand.NewPCG(seed, uint64(len(prefix)))), prefix: prefix, ids: map[string]int{}}
 }
 
 func (a *author) chance(percent int) bool { return a.IntN(100) < percent }
@@ -60,7 +66,7 @@ func member(n int) string { return fmt.Sprintf("inst%02d", n+1) }
 
 func (a *author) label() string {
 	a.labels++
-	return "s" + strconv.Itoa(a.labels)
+	return a.prefix + "s" + strconv.Itoa(a.labels)
 }
 
 // share is the groups of registers that a branch may touch. Parallel branches get disjoint shares.
@@ -98,7 +104,7 @@ func (a *author) insert(s *segment, extra step) {
 
 func (a *author) marked(ledger string) *segment {
 	label := a.label()
-	return &segment{ledger, []step{{Op: "mark", Key: "mark/" + label, Label: label}}}
+	return &segment{ledger, []step{{Op: "mark", Key: record.MarkPrefix + label, Label: label}}}
 }
 
 func (a *author) segment(depth int, own share, all *[]*segment) *segment {
@@ -160,27 +166,11 @@ func (a *author) census() *record.Call {
 	return call
 }
 
-// trespass calls a method that is only for contracts.
-func (a *author) trespass() *record.Call {
-	root := a.marked(pick(a, ledgers...))
-	call := a.call(root)
-	call.Method, call.Plan.Doom = root.Ledger+"/probe.inner", "unauthorized"
-	return call
-}
-
-// impostor is another call under the id of one that has committed.
-func impostor(of *record.Call) *record.Call {
-	return &record.Call{
-		ID: of.ID, Method: of.Method, Signers: of.Signers, Args: `{"steps":[]}`, Deadline: longDeadline,
-		Plan: record.Plan{Doom: "invalid"},
-	}
-}
-
 func (a *author) call(root *segment) *record.Call {
 	submitter := member(a.IntN(members))
 	a.ids[submitter]++
 	call := &record.Call{
-		ID: strconv.Itoa(a.ids[submitter]), Method: root.Ledger + "/probe.run", Signers: []string{submitter},
+		ID: a.prefix + strconv.Itoa(a.ids[submitter]), Method: root.Ledger + "/probe.run", Signers: []string{submitter},
 		Args: encode(map[string]any{"steps": root.Steps}), Deadline: longDeadline,
 		Plan: record.Plan{Moves: map[string]int64{}, Writes: record.State{}, Events: map[string]string{}},
 	}
@@ -217,10 +207,4 @@ func foresee(s *segment, plan *record.Plan) {
 	}
 }
 
-func encode(value any) string {
-	text, err := json.Marshal(value)
-	if err != nil {
-		panic(err)
-	}
-	return string(text)
-}
+func encode(value any) string { return string(must(json.Marshal(value))) }

@@ -38,7 +38,7 @@ func (j *judge) checkOverdrafts() {
 				continue
 			}
 			if _, most := j.bounds(key, func(c *commit) bool { return !c.saved.After(debit.saved) }, debit.saved); most < 0 {
-				j.fail(Solvent, "%s was at most %d once %s was saved", key, most, debit.Name())
+				j.fail(record.Solvent, "%s was at most %d once %s was saved", key, most, debit.Name())
 			}
 		}
 	}

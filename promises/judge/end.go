@@ -11,32 +11,32 @@ import (
 // checkEnd checks that every validator holds exactly what the commits did, and nothing else.
 func (j *judge) checkEnd() {
 	if j.Held != 0 {
-		j.fail(Released, "%d holds and trees were not released in time", j.Held)
+		j.fail(record.Released, "%d holds and trees were not released in time", j.Held)
 	}
 	for _, line := range j.Stops {
-		j.fail(Durable, "an honest validator stopped: %s", line)
+		j.fail(record.Durable, "an honest validator stopped: %s", line)
 	}
 	for _, file := range j.KeptKeys {
-		j.fail(Certified, "a retired validator kept %s", file)
+		j.fail(record.Certified, "a retired validator kept %s", file)
 	}
 	if len(j.Last) != seats {
-		j.fail(Durable, "%d seats exported their state", len(j.Last))
+		j.fail(record.Durable, "%d seats exported their state", len(j.Last))
 		return
 	}
 	for seat, state := range j.Last {
 		if !maps.Equal(state, j.Last[0]) {
-			j.fail(Durable, "seats 0 and %d end in different states", seat)
+			j.fail(record.Durable, "seats 0 and %d end in different states", seat)
 		}
 	}
 	want := j.replayed()
 	for key, value := range want {
 		if !sameJSON(j.Last[0][key], value) {
-			j.fail(Atomic, "%s ends as %q, not %s", key, j.Last[0][key], value)
+			j.fail(record.Atomic, "%s ends as %q, not %s", key, j.Last[0][key], value)
 		}
 	}
 	for key, value := range j.Last[0] {
 		if want[key] == "" {
-			j.fail(Atomic, "%s ends as %s, which no commit wrote", key, value)
+			j.fail(record.Atomic, "%s ends as %s, which no commit wrote", key, value)
 		}
 	}
 }

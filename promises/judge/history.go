@@ -2,6 +2,9 @@ package judge
 
 import (
 	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/promises/record"
 	"harbourline.example/calltree/wire"
@@ -24,7 +27,7 @@ func first(signers []string) string {
 func (j *judge) checkHistory() {
 	listed := map[callKey][]*wire.Outcome{}
 	for _, entry := range j.History {
-		if entry.Outcome != nil && !entry.Outcome.Repeated {
+		if isDecision(entry.Outcome) && !entry.Outcome.Repeated {
 			listed[keyOf(entry.Outcome)] = append(listed[keyOf(entry.Outcome)], entry.Outcome)
 		}
 	}
@@ -33,35 +36,50 @@ func (j *judge) checkHistory() {
 		j.checkAttempts(call, listed[key])
 		delete(listed, key)
 	}
-	for _, outcomes := range listed {
-		j.fail(Certified, "nobody sent %v", outcomes[0])
+	for key, outcomes := range listed {
+		if !strings.HasPrefix(key.id, record.TrialPrefix) || outcomes[0].Status != wire.Status_STATUS_REJECTED {
+			j.fail(record.Certified, "nobody sent %v", outcomes[0])
+		}
 	}
 	j.checkEvents()
-	j.checkPrivacy()
+	j.checkFollowed()
+}
+
+// checkFollowed checks that following a history gave what reading it afterwards did, in that order and each once.
+func (j *judge) checkFollowed() {
+	for i, entry := range j.History[:min(len(j.History), len(j.Followed))] {
+		if followed := j.Followed[i]; !proto.Equal(entry.Receipt.GetProof(), followed.Receipt.GetProof()) {
+			j.fail(record.Durable, "entry %d was %v%v, and is now %v%v", i, followed.Outcome, followed.Event, entry.Outcome, entry.Event)
+			return
+		}
+	}
+	if len(j.History) != len(j.Followed) {
+		j.fail(record.Durable, "%d entries were followed, and the history has %d", len(j.Followed), len(j.History))
+	}
 }
 
 func (j *judge) checkAttempts(call *record.Call, listed []*wire.Outcome) {
 	var told []*wire.Outcome
 	for _, send := range call.Sends {
-		if send.Outcome != nil {
+		if isDecision(send.Outcome) {
 			told = append(told, send.Outcome)
 		}
 	}
 	for _, outcome := range told {
 		// A call that takes a used id has no attempt that ran.
-		if !slices.ContainsFunc(listed, decidedAs(outcome)) && call.Plan.Doom != "invalid" {
-			j.fail(Durable, "the history lacks %v", outcome)
+		if !slices.ContainsFunc(listed, decidedAs(outcome)) && !call.Plan.Impostor {
+			j.fail(record.Durable, "the history lacks %v", outcome)
 		}
 	}
-	if call.DryRun || call.Plan.Doom == "invalid" {
+	if call.DryRun || call.Plan.Impostor {
 		return
 	}
 	for i, outcome := range listed {
 		if outcome.Status == wire.Status_STATUS_COMMITTED && !slices.ContainsFunc(told, decidedAs(outcome)) {
-			j.fail(Once, "no client was told of %v", outcome)
+			j.fail(record.Once, "no client was told of %v", outcome)
 		}
 		if i > 0 && (isFinal(listed[i-1]) || outcome.Attempt <= listed[i-1].Attempt) {
-			j.fail(Once, "%v was followed by %v", listed[i-1], outcome)
+			j.fail(record.Once, "%v was followed by %v", listed[i-1], outcome)
 		}
 	}
 }
@@ -87,37 +105,7 @@ func (j *judge) checkEvents() {
 	}
 	for e, count := range surplus {
 		if count != 0 {
-			j.fail(Atomic, "%s lists event %s of %s %+d times too often", e.ledger, e.data, e.call, count)
-		}
-	}
-}
-
-func (j *judge) checkPrivacy() {
-	signed := func(entry record.Entry) bool {
-		return slices.Contains(entry.Outcome.GetSigners(), j.Member) || slices.Contains(entry.Event.GetSigners(), j.Member)
-	}
-	missing := 0
-	for _, entry := range j.History {
-		if signed(entry) {
-			missing++
-		}
-	}
-	for _, entry := range j.MemberHistory {
-		if signed(entry) {
-			missing--
-		} else {
-			j.fail(Private, "%s was shown %v%v", j.Member, entry.Outcome, entry.Event)
-		}
-	}
-	if missing != 0 {
-		j.fail(Durable, "%s was shown %d fewer of its entries than the auditor", j.Member, missing)
-	}
-	for _, status := range j.Statuses {
-		if status.Signed && status.Status != wire.Status_STATUS_COMMITTED {
-			j.fail(Durable, "%s had committed, and is now %v", status.Call, status.Status)
-		}
-		if !status.Signed && status.Status != wire.Status_STATUS_UNKNOWN {
-			j.fail(Private, "a stranger learnt that %s is %v", status.Call, status.Status)
+			j.fail(record.Atomic, "%s lists event %s of %s %+d times too often", e.ledger, e.data, e.call, count)
 		}
 	}
 }

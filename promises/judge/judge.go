@@ -4,6 +4,7 @@ package judge
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,29 +12,9 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// Promise names something that the manual says always holds.
-type Promise string
-
-// The promises. journal/independent-check.md says where each is made.
-const (
-	Atomic       Promise = "atomic"
-	Certified    Promise = "certified"
-	Isolated     Promise = "isolated"
-	Fresh        Promise = "fresh"
-	Serializable Promise = "serializable"
-	Solvent      Promise = "solvent"
-	Grounded     Promise = "grounded"
-	Timely       Promise = "timely"
-	Released     Promise = "released"
-	Answered     Promise = "answered"
-	Once         Promise = "once"
-	Durable      Promise = "durable"
-	Private      Promise = "private"
-)
-
 // Violation is a broken promise.
 type Violation struct {
-	Promise  Promise
+	Promise  record.Promise
 	Evidence string
 }
 
@@ -49,13 +30,15 @@ type commit struct {
 	*record.Call
 	outcome              *wire.Outcome
 	sent, saved, applied time.Time
+	// decided is the earliest that the decision can have been made.
+	decided time.Time
 }
 
 func (c *commit) appliedBefore(t time.Time) bool { return !c.applied.IsZero() && c.applied.Before(t) }
 
 // undecidedAt reports whether the call was certainly not decided yet.
 func (c *commit) undecidedAt(t time.Time) bool {
-	return t.Before(c.sent) || t.Add(maxAhead).Before(time.UnixMilli(c.outcome.DecidedMs))
+	return t.Before(c.sent) || t.Before(c.decided)
 }
 
 type judge struct {
@@ -78,12 +61,24 @@ func Check(r *record.Record) Report {
 	j.checkRehearsals()
 	j.checkOverdrafts()
 	j.checkReads()
+	j.checkPrivacy()
+	j.checkOverdue()
+	j.checkPartitions()
+	j.checkTrials()
 	j.checkEnd()
 	return j.Report
 }
 
-func (j *judge) fail(promise Promise, format string, args ...any) {
+func (j *judge) fail(promise record.Promise, format string, args ...any) {
 	j.Violations = append(j.Violations, Violation{promise, fmt.Sprintf(format, args...)})
+}
+
+func (j *judge) checkTrials() {
+	for _, trial := range j.Trials {
+		if !slices.Contains(trial.Want, trial.Got) {
+			j.fail(trial.Promise, "%s: got %q, not one of %q", trial.What, trial.Got, trial.Want)
+		}
+	}
 }
 
 func (j *judge) findCommits() {
@@ -98,13 +93,14 @@ func (j *judge) findCommits() {
 		if c.outcome == nil {
 			continue
 		}
+		c.decided = time.UnixMilli(c.outcome.DecidedMs).Add(-maxAhead - j.Slack)
 		j.commits = append(j.commits, c)
 		for key := range call.Plan.Moves {
 			j.movers[key] = append(j.movers[key], c)
 		}
 		for key := range call.Plan.Writes {
 			if rival := j.writers[key]; rival != nil {
-				j.fail(Serializable, "%s and %s both took %s", rival.Name(), c.Name(), key)
+				j.fail(record.Serializable, "%s and %s both took %s", rival.Name(), c.Name(), key)
 			}
 			j.writers[key] = c
 		}

@@ -9,7 +9,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// Honest validators share the driver's clock, so a ledger's time may lag it, but has no cause to lead it.
+// Beyond the record's slack, a ledger's time may lag the driver's clock, but has no cause to lead it.
 const (
 	maxAhead  = 20 * time.Millisecond
 	maxBehind = 2 * time.Second
@@ -35,10 +35,10 @@ func (j *judge) checkOutcomes() {
 	for _, c := range j.commits {
 		started, decided := time.UnixMilli(c.outcome.StartedMs), time.UnixMilli(c.outcome.DecidedMs)
 		if decided.Sub(started) > c.Deadline {
-			j.fail(Timely, "%s committed after %v, with a deadline of %v", c.Name(), decided.Sub(started), c.Deadline)
+			j.fail(record.Timely, "%s committed after %v, with a deadline of %v", c.Name(), decided.Sub(started), c.Deadline)
 		}
-		if c.sent.Sub(started) > maxBehind || decided.Sub(c.saved) > maxAhead {
-			j.fail(Timely, "%s started %v after it was sent, and was decided %v before it was saved",
+		if c.sent.Sub(started) > maxBehind || c.decided.After(c.saved) {
+			j.fail(record.Timely, "%s started %v after it was sent, and was decided %v before it was saved",
 				c.Name(), started.Sub(c.sent), c.saved.Sub(decided))
 		}
 	}
@@ -47,42 +47,42 @@ func (j *judge) checkOutcomes() {
 func (j *judge) checkSend(call *record.Call, send *record.Send) {
 	switch {
 	case send.Outcome != nil && !answers(send.Outcome, call):
-		j.fail(Certified, "%s was given another call's outcome: %v", call.Name(), send.Outcome)
+		j.fail(record.Certified, "%s was given another call's outcome: %v", call.Name(), send.Outcome)
 	case send.Outcome == nil && (send.Verdict == record.Accepted || send.Verdict == record.Rejected):
-		j.fail(Certified, "%s was %s without a certificate: %s", call.Name(), send.Verdict, send.Reason)
+		j.fail(record.Certified, "%s was %s without a certificate: %s", call.Name(), send.Verdict, send.Reason)
 	case send.Outcome != nil && send.Verdict != record.Unknown && verdicts[send.Outcome.Status] != send.Verdict:
-		j.fail(Certified, "%s was %s on the strength of %v", call.Name(), send.Verdict, send.Outcome)
+		j.fail(record.Certified, "%s was %s on the strength of %v", call.Name(), send.Verdict, send.Outcome)
 	}
 	switch send.Verdict {
 	case record.Accepted:
 		j.checkAccepted(call, send)
 	case record.Rejected:
 		if !j.justified(call, send) {
-			j.fail(Grounded, "%s had no cause to be rejected: %s", call.Name(), send.Reason)
+			j.fail(record.Grounded, "%s had no cause to be rejected: %s", call.Name(), send.Reason)
 		}
 	case record.Refused:
 		if !slices.Contains(retryable, send.Code) || call.Plan.Calm {
-			j.fail(Answered, "%s should not have been refused: %s", call.Name(), send.Reason)
+			j.fail(record.Answered, "%s should not have been refused: %s", call.Name(), send.Reason)
 		}
 	default:
-		if !send.Abandoned {
-			j.fail(Answered, "%s got no outcome: %s", call.Name(), send.Reason)
+		if forgotten := send.Outcome.GetStatus() == wire.Status_STATUS_TOO_OLD && j.expired(call, send); !forgotten && !send.Abandoned {
+			j.fail(record.Answered, "%s got no outcome: %s", call.Name(), send.Reason)
 		}
 	}
 }
 
 func (j *judge) checkAccepted(call *record.Call, send *record.Send) {
 	if call.Plan.Doom != "" {
-		j.fail(Atomic, "%s was accepted, though a part of it fails as %s", call.Name(), call.Plan.Doom)
+		j.fail(record.Atomic, "%s was accepted, though a part of it fails as %s", call.Name(), call.Plan.Doom)
 	}
 	if call.DryRun != (send.Outcome.GetStatus() == wire.Status_STATUS_REHEARSED) {
-		j.fail(Atomic, "%s, with dry run %t, ended as %v", call.Name(), call.DryRun, send.Outcome.GetStatus())
+		j.fail(record.Atomic, "%s, with dry run %t, ended as %v", call.Name(), call.DryRun, send.Outcome.GetStatus())
 	}
 	if result := string(send.Outcome.GetResult()); call.Plan.Result != "" && !sameJSON(result, call.Plan.Result) {
-		j.fail(Grounded, "%s returned %s, not %s", call.Name(), result, call.Plan.Result)
+		j.fail(record.Grounded, "%s returned %s, not %s", call.Name(), result, call.Plan.Result)
 	}
 	if send.Applied.IsZero() && !send.Abandoned && !call.DryRun {
-		j.fail(Atomic, "%s was saved, but never applied", call.Name())
+		j.fail(record.Atomic, "%s was saved, but never applied", call.Name())
 	}
 }
 
@@ -90,6 +90,8 @@ func (j *judge) justified(call *record.Call, send *record.Send) bool {
 	switch send.Code {
 	case call.Plan.Doom:
 		return true
+	case "expired":
+		return j.expired(call, send)
 	case "insufficient":
 		return j.mayHaveBeenShort(call, send)
 	case "not_owner":
@@ -102,17 +104,26 @@ func (j *judge) justified(call *record.Call, send *record.Send) bool {
 	return false
 }
 
+func (j *judge) expired(call *record.Call, send *record.Send) bool {
+	return !call.Expires.IsZero() && send.Saved.Add(maxAhead+j.Slack).After(call.Expires)
+}
+
 // checkFinality checks that a commit or a rejection is what every later submission hears, and that no other is final.
 func (j *judge) checkFinality(call *record.Call, final *record.Send) {
 	if !isFinal(final.Outcome) || call.DryRun {
 		return
 	}
 	for _, other := range call.Sends {
-		bound := isFinal(other.Outcome) || other.Outcome != nil && other.Sent.After(final.Saved)
+		bound := isFinal(other.Outcome) || isDecision(other.Outcome) && other.Sent.After(final.Saved)
 		if bound && !sameDecision(final.Outcome, other.Outcome) {
-			j.fail(Once, "%s ended as both %v and %v", call.Name(), final.Outcome, other.Outcome)
+			j.fail(record.Once, "%s ended as both %v and %v", call.Name(), final.Outcome, other.Outcome)
 		}
 	}
+}
+
+// isDecision is false of "too old to tell", which decides nothing.
+func isDecision(outcome *wire.Outcome) bool {
+	return outcome != nil && outcome.Status != wire.Status_STATUS_TOO_OLD
 }
 
 func isFinal(outcome *wire.Outcome) bool {

@@ -17,14 +17,14 @@ func (j *judge) checkReads() {
 		case slices.Contains(retryable, read.Code):
 		case read.Forbidden:
 			if read.Code != "unauthorized" {
-				j.fail(Private, "a forbidden read of %s gave %q %s", read.Key, read.Value, read.Code)
+				j.fail(record.Private, "a forbidden read of %s gave %q %s", read.Key, read.Value, read.Code)
 			}
 		case read.Code != "":
-			j.fail(Answered, "a read of %s failed as %s", read.Key, read.Code)
+			j.fail(record.Answered, "a read of %s failed as %s", read.Key, read.Code)
 		case strings.Contains(read.Key, record.RegisterPrefix):
 			var version record.Version
 			if err := json.Unmarshal([]byte(read.Value), &version); err != nil && read.Value != "" {
-				j.fail(Isolated, "%s was read as %s", read.Key, read.Value)
+				j.fail(record.Isolated, "%s was read as %s", read.Key, read.Value)
 			}
 			j.checkUnlocked(read.Key, version, read.Sent, read.Done)
 		case notBalance == nil:
@@ -49,7 +49,7 @@ func (j *judge) checkRehearsals() {
 				}
 				if next := j.register(access.Key).next[seen[access.Label]]; access.Mode != record.Peek && next != nil &&
 					next.saved.Before(send.Sent) {
-					j.fail(Fresh, "the dry run %s missed %s, which had been saved", call.Name(), next.Name())
+					j.fail(record.Fresh, "the dry run %s missed %s, which had been saved", call.Name(), next.Name())
 				}
 				bumped[access.Key] = bumped[access.Key] || access.Mode == record.Bump
 			}
@@ -61,11 +61,11 @@ func (j *judge) checkRehearsals() {
 func (j *judge) checkUnlocked(key string, version record.Version, sent, done time.Time) {
 	r := j.register(key)
 	if writer, committed := r.versions[version]; !committed || writer != nil && writer.undecidedAt(done) {
-		j.fail(Isolated, "%s was seen at %v, which was not committed", key, version)
+		j.fail(record.Isolated, "%s was seen at %v, which was not committed", key, version)
 	}
 	for newer, writer := range r.versions {
 		if newer.N > version.N && writer.appliedBefore(sent) {
-			j.fail(Fresh, "%s was seen at %v, %v after %v was applied", key, version, sent.Sub(writer.applied), newer)
+			j.fail(record.Fresh, "%s was seen at %v, %v after %v was applied", key, version, sent.Sub(writer.applied), newer)
 			return
 		}
 	}
@@ -74,7 +74,7 @@ func (j *judge) checkUnlocked(key string, version record.Version, sent, done tim
 func (j *judge) checkBalanceRead(read *record.Read) {
 	least, most := j.bounds(read.Key, func(c *commit) bool { return c.appliedBefore(read.Sent) }, read.Done)
 	if got := amount(read.Value); got < max(least, 0) || got > most {
-		j.fail(Isolated, "%s was read as %s, when commits left it between %d and %d", read.Key, read.Value, least, most)
+		j.fail(record.Isolated, "%s was read as %s, when commits left it between %d and %d", read.Key, read.Value, least, most)
 	}
 }
 
@@ -83,9 +83,9 @@ func (j *judge) checkWrittenOnceRead(read *record.Read) {
 	switch {
 	case sameJSON(read.Value, j.First[read.Key]):
 		if writer != nil && writer.appliedBefore(read.Sent) {
-			j.fail(Fresh, "%s was unchanged %v after %s was applied", read.Key, read.Sent.Sub(writer.applied), writer.Name())
+			j.fail(record.Fresh, "%s was unchanged %v after %s was applied", read.Key, read.Sent.Sub(writer.applied), writer.Name())
 		}
 	case writer == nil || writer.undecidedAt(read.Done) || !sameJSON(read.Value, writer.Plan.Writes[read.Key]):
-		j.fail(Isolated, "%s was read as %s, which was not committed", read.Key, read.Value)
+		j.fail(record.Isolated, "%s was read as %s, which was not committed", read.Key, read.Value)
 	}
 }

@@ -19,10 +19,13 @@ import (
 func (j *judge) checkReceipts() {
 	v, err := newVerifier(j.Genesis)
 	if err != nil {
-		j.fail(Certified, "the genesis: %v", err)
+		j.fail(record.Certified, "the genesis: %v", err)
 		return
 	}
-	entries := slices.Concat(j.History, j.MemberHistory)
+	entries := slices.Concat(j.History, j.MemberHistory, j.Followed)
+	for _, answer := range j.Answers {
+		entries = append(entries, record.Entry{Receipt: answer})
+	}
 	for _, call := range j.Calls {
 		for _, send := range call.Sends {
 			if send.Outcome != nil {
@@ -47,12 +50,12 @@ func (j *judge) checkReceipts() {
 	}
 	for i, header := range headers {
 		if errs[i] != nil {
-			j.fail(Certified, "%v: %v%v", errs[i], entries[i].Outcome, entries[i].Event)
+			j.fail(record.Certified, "%v: %v%v", errs[i], entries[i].Outcome, entries[i].Event)
 			continue
 		}
 		j.Receipts++
 		if other := chains[header.Ledger][header.Height]; other != nil && !proto.Equal(other, header) {
-			j.fail(Durable, "%s certified two blocks at height %d", header.Ledger, header.Height)
+			j.fail(record.Durable, "%s certified two blocks at height %d", header.Ledger, header.Height)
 		}
 		chains[header.Ledger][header.Height] = header
 	}
@@ -79,10 +82,10 @@ func (j *judge) checkChain(chain map[uint64]*wire.Header) {
 	for _, height := range slices.Sorted(maps.Keys(chain)) {
 		header := chain[height]
 		if header.TimeMs < last.TimeMs {
-			j.fail(Timely, "the time of %s went back at height %d", header.Ledger, height)
+			j.fail(record.Timely, "the time of %s went back at height %d", header.Ledger, height)
 		}
 		if header.Epoch < last.Epoch || last.Next != nil && header.Epoch == last.Epoch {
-			j.fail(Certified, "retired validators of %s certified height %d", header.Ledger, height)
+			j.fail(record.Certified, "retired validators of %s certified height %d", header.Ledger, height)
 		}
 		last = header
 	}

@@ -43,13 +43,13 @@ func (j *judge) checkRegisters() {
 		r := j.register(s.Key)
 		writer, committed := r.versions[s.version]
 		if !committed {
-			j.fail(Isolated, "%s saw %s at %v, which no call committed", s.by.Name(), s.Key, s.version)
+			j.fail(record.Isolated, "%s saw %s at %v, which no call committed", s.by.Name(), s.Key, s.version)
 		}
 		order.require(writer, s.by)
 		order.require(s.by, r.next[s.version])
 	}
 	if cycle := order.cycle(); cycle != nil {
-		j.fail(Serializable, "each of these must come before the next: %v", cycle)
+		j.fail(record.Serializable, "each of these must come before the next: %v", cycle)
 	}
 }
 
@@ -64,7 +64,7 @@ func (j *judge) replay(c *commit) (sightings []sighting) {
 	for _, access := range c.Plan.Accesses {
 		version, found := seen[access.Label]
 		if !found {
-			j.fail(Grounded, "the result of %s lacks %s", c.Name(), access.Label)
+			j.fail(record.Grounded, "the result of %s lacks %s", c.Name(), access.Label)
 		}
 		own, touched := after[access.Key]
 		if access.Mode == record.Peek || !touched {
@@ -76,7 +76,7 @@ func (j *judge) replay(c *commit) (sightings []sighting) {
 		if !touched {
 			before[access.Key] = version
 		} else if version != own {
-			j.fail(Serializable, "%s left %s at %v, and then saw %v", c.Name(), access.Key, own, version)
+			j.fail(record.Serializable, "%s left %s at %v, and then saw %v", c.Name(), access.Key, own, version)
 		}
 		if access.Mode == record.Bump {
 			version = record.Version{N: version.N + 1, By: access.Label}
@@ -93,7 +93,7 @@ func (j *judge) replay(c *commit) (sightings []sighting) {
 
 func (j *judge) seenBy(call *record.Call, outcome *wire.Outcome) (seen map[string]record.Version) {
 	if err := json.Unmarshal(outcome.GetResult(), &seen); err != nil {
-		j.fail(Grounded, "%s returned %s", call.Name(), outcome.GetResult())
+		j.fail(record.Grounded, "%s returned %s", call.Name(), outcome.GetResult())
 	}
 	return seen
 }
@@ -101,7 +101,7 @@ func (j *judge) seenBy(call *record.Call, outcome *wire.Outcome) (seen map[strin
 func (j *judge) install(c *commit, key string, replaced, version record.Version) {
 	r := j.register(key)
 	if rival := r.next[replaced]; rival != nil {
-		j.fail(Serializable, "%s and %s both replaced %s at %v", rival.Name(), c.Name(), key, replaced)
+		j.fail(record.Serializable, "%s and %s both replaced %s at %v", rival.Name(), c.Name(), key, replaced)
 	}
 	r.next[replaced], r.versions[version] = c, c
 	if version.N > r.last.N {
@@ -115,6 +115,6 @@ func (j *judge) checkTotal(c *commit, seen map[string]record.Version) {
 		total += amount.N
 	}
 	if c.Plan.Total != 0 && total != c.Plan.Total {
-		j.fail(Serializable, "%s counted %d in balances that always hold %d: %s", c.Name(), total, c.Plan.Total, c.outcome.Result)
+		j.fail(record.Serializable, "%s counted %d where there is always %d: %s", c.Name(), total, c.Plan.Total, c.outcome.Result)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -26,6 +27,7 @@ type world struct {
 	seen                                    map[*record.Call]map[string]record.Version
 	events                                  []*wire.Event
 	last                                    record.State
+	salt                                    func(n int) []byte
 	edit                                    func(*wire.Header)
 }
 
@@ -33,6 +35,7 @@ func at(seconds float64) time.Time { return time.UnixMilli(1_800_000_000_000 + i
 
 func newWorld(t *testing.T, scheme wire.Scheme) *world {
 	w := &world{t: t, scheme: scheme, seen: map[*record.Call]map[string]record.Version{}, edit: func(*wire.Header) {}}
+	w.salt = func(n int) []byte { return hash("salt", []byte{byte(n)}) }
 	w.Member, w.First = "alice", record.State{east: "100", west: "100"}
 	access := func(mode record.Mode, key, label string) record.Access {
 		return record.Access{Mode: mode, Key: key, Label: label}
@@ -58,7 +61,11 @@ func newWorld(t *testing.T, scheme wire.Scheme) *world {
 	w.read(east, "40", 5)
 	w.read(mark, "", 0.1)
 	w.Statuses = []record.Status{{Signed: true, Status: wire.Status_STATUS_COMMITTED}}
-	w.last = record.State{east: "40", west: "160", mark: "{}", x: `{"by":"x2","n":2}`}
+	w.Trials = []record.Trial{{Promise: record.Governed, Got: "stranger", Want: []string{"stranger"}}}
+	w.overdue(witnesses, 9)
+	w.isolate()
+	w.forget()
+	w.last = record.State{east: "40", west: "160", mark: "{}", "a/c/mark/2": "{}", x: `{"by":"x2","n":2}`}
 	return w
 }
 
@@ -98,6 +105,28 @@ func (w *world) read(key, value string, sent float64) {
 	w.Reads = append(w.Reads, &record.Read{Key: key, Value: value, Sent: at(sent), Done: at(sent + 0.1)})
 }
 
+// overdue has some validators report a hold from before the run. Only the first two commits can be round trips.
+func (w *world) overdue(validators int, seen float64) {
+	for n := range validators {
+		hold := record.Overdue{Ledger: "a", Root: "a", Validator: strconv.Itoa(n), At: at(seen), Age: time.Minute}
+		w.Overdue = append(w.Overdue, hold)
+	}
+	w.second.Plan.Writes = record.State{"a/c/mark/2": "{}"}
+}
+
+// isolate records that another ledger was missing from before the first commit until the refusal had named it.
+func (w *world) isolate() {
+	w.Faults = []record.Fault{{Command: "isolate b", Done: at(-5)}, {Command: "heal", Began: at(4)}}
+	send := w.refused.Sends[0]
+	send.Sent, send.Saved, send.Code, send.Outcome.Fault = at(-4), at(-3), "unavailable", &wire.Fault{Ledger: "b"}
+}
+
+// forget has the first call sent again, and answered with "too old to tell".
+func (w *world) forget() {
+	w.first.Expires = at(5)
+	w.resend(w.first, record.Unknown, wire.Status_STATUS_TOO_OLD, 1)
+}
+
 func (w *world) receipt() *wire.Receipt { return w.first.Sends[0].Receipt }
 
 // sealed certifies each outcome and event in a block of its own, and completes the record.
@@ -106,8 +135,9 @@ func (w *world) sealed() *record.Record {
 	consortium := sha256.Sum256(w.Genesis)
 	handover := w.sign(w.encode(&wire.Header{Version: 1, Consortium: consortium[:], Ledger: "a", Next: w.set(1)}), 0, quorum)
 	list := func(leaf *wire.Leaf) *wire.Receipt {
-		proof := &wire.Proof{Leaf: w.encode(leaf), Salt: []byte{7}, Index: 1, Path: make([]byte, sha256.Size)}
-		node := sha256.Sum256(slices.Concat([]byte{0, 1, 7}, proof.Leaf))
+		salt := w.salt(len(w.History))
+		proof := &wire.Proof{Leaf: w.encode(leaf), Salt: salt, Index: 1, Path: make([]byte, sha256.Size)}
+		node := sha256.Sum256(slices.Concat([]byte{0, byte(len(salt))}, salt, proof.Leaf))
 		root := sha256.Sum256(slices.Concat([]byte{1}, proof.Path, node[:]))
 		header := &wire.Header{
 			Version: 1, Consortium: consortium[:], Ledger: "a", Epoch: 1, Height: uint64(len(w.History) + 1), LeafRoot: root[:],
@@ -131,7 +161,8 @@ func (w *world) sealed() *record.Record {
 	for _, event := range w.events {
 		list(&wire.Leaf{Statement: &wire.Leaf_Event{Event: event}})
 	}
-	w.MemberHistory, w.Last = w.History, slices.Repeat([]record.State{w.last}, seats)
+	w.MemberHistory, w.Followed, w.Served = w.History, slices.Clone(w.History), w.History
+	w.Last = slices.Repeat([]record.State{w.last}, seats)
 	return &w.Record
 }
 

@@ -10,10 +10,15 @@ import (
 // Record is one run. Its times are all from the driver's clock.
 type Record struct {
 	Genesis []byte
-	First   State
-	Calls   []*Call
-	Reads   []*Read
-	Faults  []Fault
+	// Slack is how far the validators' clocks may be ahead of the driver's.
+	Slack  time.Duration
+	First  State
+	Calls  []*Call
+	Reads  []*Read
+	Faults []Fault
+	Trials []Trial
+	// Overdue are the sightings of holds that were older than any call's deadline.
+	Overdue []Overdue
 
 	// Stranded is how many holds had outlived their deadline at the end of a long partition. Held is how many holds and
 	// trees were left when they should have been released: soon after that partition, and after the last call.
@@ -24,6 +29,12 @@ type Record struct {
 	History, MemberHistory []Entry
 	Member                 string
 	Statuses               []Status
+	// Followed is History as it was followed during the run, in many sittings, each from the cursor of the last.
+	Followed []Entry
+	// Served is Member's history as validators send it, before any SDK has sifted it.
+	Served []Entry
+	// Answers are the receipts of some reads.
+	Answers []*wire.Receipt
 	// Stops are the log lines of honest validators that stopped by themselves.
 	Stops []string
 	// KeptKeys are the key files that retired validators have not erased.
@@ -40,8 +51,12 @@ type Call struct {
 	Args       string
 	DryRun     bool
 	Deadline   time.Duration
-	Plan       Plan
-	Sends      []*Send
+	// Expires is zero if each submission is signed afresh.
+	Expires time.Time
+	// Drafted says that the co-signers sign a file.
+	Drafted bool
+	Plan    Plan
+	Sends   []*Send
 }
 
 // Name tells the call from those of other submitters.
@@ -63,6 +78,8 @@ type Plan struct {
 	Total int64
 	// Doom is the code with which the call must be rejected.
 	Doom string
+	// Impostor says that the id is another call's.
+	Impostor bool
 	// Calm says that nothing stands in the call's way.
 	Calm bool
 }
@@ -133,11 +150,32 @@ type Status struct {
 	Status wire.Status
 }
 
-// Fault is one devnet command.
+// Trial is a request for which the manual names the answer.
+type Trial struct {
+	Promise   Promise
+	What, Got string
+	// Want are the answers that are right.
+	Want []string
+}
+
+// Overdue is one validator's word on the oldest hold of one root. At is by its ledger's time.
+type Overdue struct {
+	Ledger, Validator, Root string
+	At                      time.Time
+	Age                     time.Duration
+}
+
+// Fault is one thing that was done to the network.
 type Fault struct {
 	Command     string
 	Began, Done time.Time
 }
+
+// TrialPrefix begins the id of a call that is sent in a Trial, and must never commit.
+const TrialPrefix = "trial-"
+
+// MarkPrefix begins the rest of the keys that only auditors may read.
+const MarkPrefix = "mark/"
 
 // EventName is the name of the events in a Plan.
 const EventName = "marked"

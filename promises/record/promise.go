@@ -1,0 +1,24 @@
+package record
+
+// Promise names something that the manual says always holds.
+type Promise string
+
+// The promises. journal/independent-check.md says where each is made.
+const (
+	Atomic       Promise = "atomic"
+	Certified    Promise = "certified"
+	Isolated     Promise = "isolated"
+	Fresh        Promise = "fresh"
+	Serializable Promise = "serializable"
+	Solvent      Promise = "solvent"
+	Grounded     Promise = "grounded"
+	Timely       Promise = "timely"
+	Released     Promise = "released"
+	Answered     Promise = "answered"
+	Once         Promise = "once"
+	Durable      Promise = "durable"
+	Private      Promise = "private"
+	Contained    Promise = "contained"
+	Governed     Promise = "governed"
+	Guarded      Promise = "guarded"
+)
