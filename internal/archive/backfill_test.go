@@ -31,7 +31,8 @@ var (
 )
 
 func certifiedBlock(height uint64, leaves ...[]byte) *nodepb.Archived {
-	block := &nodepb.Archived{Height: height, Leaves: leaves, Salts: slices.Repeat([][]byte{bytes.Repeat([]byte{1}, 16)}, len(leaves))}
+	salts := slices.Repeat([][]byte{bytes.Repeat([]byte{1}, 16)}, len(leaves))
+	block := &nodepb.Archived{Height: height, Leaves: leaves, Salts: salts}
 	root := archive.Tree(block).Root()
 	block.Certificate = committees[min(2*height/blocks, 1)].Seal(consortium, &wire.Header{Height: height, LeafRoot: root[:]})
 	return block

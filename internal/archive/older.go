@@ -78,7 +78,8 @@ func (a *Archive) prepend(blocks []*nodepb.Archived) error {
 		}
 	}
 	first := blocks[0].GetHeight()
-	if err := errors.Join(records.Close(), renameio.WriteFile(a.path(first), file.Bytes(), 0o600), store.SyncDir(a.dir)); err != nil {
+	err := errors.Join(records.Close(), renameio.WriteFile(a.path(first), file.Bytes(), 0o600), store.SyncDir(a.dir))
+	if err != nil {
 		return err
 	}
 	a.mu.Lock()

@@ -133,7 +133,7 @@ func TestNewcomerInheritsTheArchive(t *testing.T) {
 		count := int64(firstCount)
 		for entry, err := range c.client.History(c.ctx, alice, "main", client.Range{From: client.Cursor{Height: 1}}) {
 			c.must(err)
-			if outcome := entry.Leaf.GetOutcome(); outcome.GetStatus() == wire.Status_STATUS_COMMITTED && !outcome.GetRepeated() {
+			if outcome := entry.GetOutcome(); outcome.GetStatus() == wire.Status_STATUS_COMMITTED && !outcome.GetRepeated() {
 				if count++; string(outcome.GetResult()) != fmt.Sprint(count) {
 					c.t.Fatalf("the history has %s in the place of %d", outcome.GetResult(), count)
 				}

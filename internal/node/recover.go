@@ -82,7 +82,7 @@ func (n *node) fetch(ctx context.Context, atLeast uint64) error {
 // install fills a new store beside the old one, and swaps them once it is whole.
 func (n *node) install(fill func(*store.Store) (*nodepb.Checkpoint, error)) error {
 	dir := n.folder.path(incomingDir)
-	if err := os.RemoveAll(dir); err != nil {
+	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)); err != nil { // Pebble would let anyone read it.
 		return err
 	}
 	state, err := store.Open(store.Options{Dir: dir, CacheBytes: n.CacheBytes, Log: n.Log, Failed: n.stop})

@@ -19,19 +19,16 @@ import (
 	"harbourline.example/calltree/internal/node/nodepb"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/store"
+	"harbourline.example/calltree/internal/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
 const (
 	askEvery     = 100 * time.Millisecond
-	renewEvery   = pinIdle / 10
 	listPatience = 3 * time.Second
 	// vouchPatience lets the others read a very large state. It counts only while three of them hold the checkpoint.
 	vouchPatience = time.Hour
-	// partPatience doubles each time that every source has been tried, up to lastPatience.
-	partPatience  = 500 * time.Millisecond
-	lastPatience  = 8 * time.Second
-	listedHeights = 64
+	listedHeights = heldCheckpoints + 1
 )
 
 // ErrUnavailable means that no checkpoint could be had this time.
@@ -60,7 +57,7 @@ type message struct {
 // Receive takes a message from a validator of this ledger, which may be lying. During a fetch it waits to be heard.
 func (f *Fetcher) Receive(from order.NodeKey, encoded []byte) {
 	finished, transfer := f.finished.Load(), &nodepb.Transfer{}
-	if finished == nil || proto.Unmarshal(encoded, transfer) != nil {
+	if finished == nil || untrusted.Unmarshal(encoded, transfer) != nil {
 		return
 	}
 	select {
@@ -176,53 +173,4 @@ func (f *Fetcher) match(vouches map[order.NodeKey]*nodepb.Vouch, latest *nodepb.
 	// The order is random, so that two who fetch at once seldom burden the same source.
 	rand.Shuffle(len(o.sources), func(i, j int) { o.sources[i], o.sources[j] = o.sources[j], o.sources[i] })
 	return o, nil
-}
-
-// download hands over the parts in order. It uses one source until the right part is slow to come from it.
-func (f *Fetcher) download(ctx context.Context, o *offer, use func(index uint32, part []byte) error) error {
-	hashes := slices.Collect(slices.Chunk(o.GetParts(), sha256.Size))
-	arrived := map[uint32][]byte{}
-	var next, asked uint32
-	source, patience := 0, partPatience
-	slow, renew := time.NewTimer(patience), time.NewTicker(renewEvery)
-	defer slow.Stop()
-	defer renew.Stop()
-	for int(next) < len(hashes) {
-		for ; int(asked) < len(hashes) && asked < next+partsInFlight; asked++ {
-			wanted := &nodepb.Part{Height: o.GetHeight(), Index: asked}
-			f.send(o.sources[source], &nodepb.Transfer{Step: &nodepb.Transfer_Fetch{Fetch: wanted}})
-		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-renew.C:
-			f.ask(f.seats(), &nodepb.Transfer{Step: &nodepb.Transfer_Pin{Pin: o.GetHeight()}})
-		case <-slow.C:
-			if source = (source + 1) % len(o.sources); source == 0 {
-				patience *= 2
-			}
-			if patience > lastPatience {
-				return ErrUnavailable
-			}
-			asked = next
-			slow.Reset(patience)
-		case m := <-f.inbox:
-			part, index := m.GetPart(), m.GetPart().GetIndex()
-			if part.GetHeight() != o.GetHeight() || index < next || index >= asked {
-				continue
-			}
-			if !bytes.Equal(hashPart(part.GetData()), hashes[index]) {
-				continue
-			}
-			arrived[index] = part.GetData()
-			for ; arrived[next] != nil; next++ {
-				if err := use(next, arrived[next]); err != nil {
-					return err
-				}
-				delete(arrived, next)
-				slow.Reset(patience)
-			}
-		}
-	}
-	return nil
 }

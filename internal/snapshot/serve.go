@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/golang/snappy"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
@@ -34,9 +35,10 @@ type Server struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
-	mu   sync.Mutex
-	held []*checkpoint // oldest first
-	pins map[order.NodeKey]*pin
+	mu     sync.Mutex
+	held   []*checkpoint // oldest first
+	pins   map[order.NodeKey]*pin
+	buffer []byte
 }
 
 type checkpoint struct {
@@ -50,7 +52,7 @@ type description struct {
 	vouch *nodepb.Vouch
 	saved [][]byte
 	// after holds the key before each run of keys.
-	after []string
+	after [][]byte
 	took  time.Duration
 }
 
@@ -70,7 +72,7 @@ func (s *Server) Add(height uint64, state *store.Snapshot) (oldest uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.held = append(s.held, &checkpoint{height: height, state: state})
-	wanted := slices.Clone(s.held[max(0, len(s.held)-heldCheckpoints):])
+	wanted := slices.Clone(s.pinnable())
 	for peer, p := range s.pins {
 		if p.description != nil && time.Since(p.began) > pinLife+lifePerRead*p.took || time.Since(p.used) > pinIdle {
 			delete(s.pins, peer)
@@ -120,10 +122,16 @@ func (s *Server) Close() {
 	}
 }
 
+func (s *Server) pinnable() []*checkpoint { return s.held[max(0, len(s.held)-heldCheckpoints):] }
+
+// list leaves out what others have pinned. Or else two liars could lure the asker to a height that it can never have.
 func (s *Server) list(to order.NodeKey) {
 	held := &nodepb.Held{}
-	for _, c := range s.held {
+	for _, c := range s.pinnable() {
 		held.Heights = append(held.Heights, c.height)
+	}
+	if p := s.pins[to]; p != nil {
+		held.Heights = append(held.Heights, p.height)
 	}
 	s.send(to, &nodepb.Transfer{Step: &nodepb.Transfer_Held{Held: held}})
 }
@@ -131,7 +139,7 @@ func (s *Server) list(to order.NodeKey) {
 func (s *Server) pin(peer order.NodeKey, height uint64) {
 	p := s.pins[peer]
 	if p == nil || p.height != height {
-		newest := s.held[max(0, len(s.held)-heldCheckpoints):]
+		newest := s.pinnable()
 		i := slices.IndexFunc(newest, func(c *checkpoint) bool { return c.height == height })
 		resting := p != nil && (p.describing || p.description != nil && time.Since(p.began) < restPerRead*p.took)
 		if i < 0 || resting {
@@ -172,9 +180,9 @@ func (s *Server) describe(c *checkpoint) (*description, error) {
 	for _, part := range d.saved {
 		manifest.Parts = append(manifest.Parts, hashPart(part)...)
 	}
-	for after := ""; s.ctx.Err() == nil; {
-		part, last, err := readPart(c.state, after)
-		if err != nil {
+	for after, part := []byte(nil), []byte(nil); s.ctx.Err() == nil; {
+		var last []byte
+		if part, last, err = readPart(c.state, after, part); err != nil {
 			return nil, err
 		}
 		if len(part) == 0 {
@@ -202,13 +210,15 @@ func (s *Server) fetch(peer order.NodeKey, wanted *nodepb.Part) {
 	if p == nil || p.height != wanted.GetHeight() || p.description == nil {
 		return
 	}
-	part := &nodepb.Part{Height: p.height, Index: wanted.GetIndex()}
+	var data []byte
 	switch index := int(wanted.GetIndex()); {
 	case index < len(p.saved):
-		part.Data = p.saved[index]
+		data = p.saved[index]
 	case index < len(p.saved)+len(p.after):
 		// The store reports its own failure, and the peer finds that the part does not match.
-		part.Data, _, _ = readPart(p.state, p.after[index-len(p.saved)])
+		s.buffer, _, _ = readPart(p.state, p.after[index-len(p.saved)], s.buffer)
+		data = s.buffer
 	}
+	part := &nodepb.Part{Height: p.height, Index: wanted.GetIndex(), Data: snappy.Encode(nil, data)}
 	s.send(peer, &nodepb.Transfer{Step: &nodepb.Transfer_Part{Part: part}})
 }

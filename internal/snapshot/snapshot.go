@@ -11,11 +11,13 @@ import (
 	"errors"
 	"log/slog"
 
+	"github.com/golang/snappy"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/mesh"
 	"harbourline.example/calltree/internal/node/nodepb"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/store"
@@ -50,14 +52,24 @@ func (c *Config) send(to order.NodeKey, transfer *nodepb.Transfer) {
 	c.Network.Send(to, message)
 }
 
-// readPart encodes the run of keys that follows a key, and returns the last one. At the end the part is empty.
-func readPart(state *store.Snapshot, after string) (part []byte, last string, err error) {
-	part = make([]byte, 0, partBytes+partBytes/8)
-	err = state.Scan("", after, func(key string, value []byte) bool {
-		part, last = protowire.AppendBytes(protowire.AppendString(part, key), value), key
+// readPart encodes into a buffer the run of keys that follows a key, and returns the last one.
+// At the end the part is empty.
+func readPart(state *store.Snapshot, after, buffer []byte) (part, last []byte, err error) {
+	part = buffer[:0]
+	err = state.Walk(after, func(key, value []byte) bool {
+		part, last = protowire.AppendBytes(protowire.AppendBytes(part, key), value), append(last[:0], key...)
 		return len(part) < partBytes
 	})
 	return part, last, err
+}
+
+// expand returns a part as it was hashed, or nil. Parts travel compressed, but compressors may differ between binaries.
+func expand(compressed []byte) []byte {
+	if size, err := snappy.DecodedLen(compressed); err != nil || size > mesh.MessageBytes {
+		return nil
+	}
+	part, _ := snappy.Decode(nil, compressed) // It is nil on an error.
+	return part
 }
 
 func writePart(state *store.Loader, part []byte) error {

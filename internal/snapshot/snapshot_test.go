@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,6 +56,9 @@ type receiver interface{ Receive(order.NodeKey, []byte) }
 type ledger struct {
 	t     testing.TB
 	nodes sync.Map
+	// parts is the size of the checkpoint's record, if it is to be large, and delay holds a message back.
+	parts int
+	delay func(from order.NodeKey, transfer *nodepb.Transfer)
 }
 
 type link struct {
@@ -66,10 +71,18 @@ func (l link) Send(to order.NodeKey, message []byte) {
 	if l.tamper != nil {
 		message = l.tamper(message)
 	}
-	if node, ok := l.nodes.Load(to); ok {
-		go node.(receiver).Receive(l.from, message)
-	}
+	go func() {
+		var transfer nodepb.Transfer
+		if l.delay != nil && proto.Unmarshal(message, &transfer) == nil {
+			l.delay(l.from, &transfer)
+		}
+		if node, ok := l.nodes.Load(to); ok {
+			node.(receiver).Receive(l.from, message)
+		}
+	}()
 }
+
+func (l *ledger) saved(state string) []byte { return bytes.Repeat(value(state, 0), 15+10*l.parts) }
 
 func (l *ledger) config(seat int, tamper func([]byte) []byte) snapshot.Config {
 	return snapshot.Config{
@@ -91,7 +104,7 @@ func (l *ledger) serve(seat int, at uint64, state string, tamper func([]byte) []
 	for n := range keys {
 		s.Set(fmt.Sprint(n), value(state, n))
 	}
-	must(l.t, s.Commit(s.Freeze(), encode(&nodepb.Checkpoint{Height: at, Saved: bytes.Repeat(value(state, 0), 15)})))
+	must(l.t, s.Commit(s.Freeze(), encode(&nodepb.Checkpoint{Height: at, Saved: l.saved(state)})))
 	server := snapshot.NewServer(l.config(seat, tamper))
 	server.Add(at, s.Snapshot())
 	l.nodes.Store(key(seat), server)
@@ -109,7 +122,7 @@ func (l *ledger) wantGoodState() {
 	s := l.store()
 	record, err := l.fetcher().Fetch(l.t.Context(), 0, s)
 	must(l.t, err)
-	if record.GetHeight() != height || !bytes.Equal(record.GetSaved(), bytes.Repeat(value("good", 0), 15)) {
+	if record.GetHeight() != height || !bytes.Equal(record.GetSaved(), l.saved("good")) {
 		l.t.Fatalf("got a wrong record, of height %d", record.GetHeight())
 	}
 	for n := range keys {
@@ -140,6 +153,33 @@ func TestVouchersThatSendWrongPartsArePassedOver(t *testing.T) {
 	l.serve(2, height, "good", spoil)
 	l.serve(3, height, "good", nil)
 	l.wantGoodState()
+}
+
+func TestVouchersThatDawdleGetOnlyTheirShareOfTheTime(t *testing.T) {
+	const parts, dawdle = 30, 400 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		l := &ledger{t: t, parts: parts}
+		l.serve(1, height, "good", nil)
+		l.serve(2, height, "good", nil)
+		l.serve(3, height, "good", nil)
+		// Whichever is asked first is a liar.
+		var liar atomic.Pointer[order.NodeKey]
+		var sent atomic.Int64
+		began := time.Now()
+		l.delay = func(from order.NodeKey, transfer *nodepb.Transfer) {
+			if transfer.GetPart() != nil {
+				if liar.CompareAndSwap(nil, &from); *liar.Load() == from {
+					sent.Add(1)
+					time.Sleep(time.Until(began.Add(time.Duration(transfer.GetPart().GetIndex()+1) * dawdle)))
+				}
+			}
+		}
+		l.wantGoodState()
+		if sent.Load() > parts*3/4 {
+			t.Fatalf("the liar was asked for %d parts of %d", sent.Load(), parts)
+		}
+		time.Sleep(time.Minute)
+	})
 }
 
 func TestTwoValidatorsAreNotBelieved(t *testing.T) {

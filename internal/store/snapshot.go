@@ -34,6 +34,24 @@ func (s *Snapshot) Scan(prefix, after string, yield func(key string, value []byt
 	return nil
 }
 
+// Walk yields the keys of a checkpoint that sort after one, in order. It is several times faster than Scan, since what
+// it yields lasts only until yield returns.
+func (s *Snapshot) Walk(after []byte, yield func(key, value []byte) bool) error {
+	stored, err := s.stored.NewIter(nil)
+	if err != nil {
+		return s.disk.fail(err)
+	}
+	for stored.SeekGE(append(diskKey(nil, after), 0)); stored.Valid(); stored.Next() {
+		if value, err := stored.ValueAndErr(); err != nil || !yield(stored.Key()[1:], value) {
+			break
+		}
+	}
+	if err := stored.Close(); err != nil {
+		return s.disk.fail(err)
+	}
+	return nil
+}
+
 // Close lets Pebble drop the old values.
 func (s *Snapshot) Close() {
 	_ = s.stored.Close() // It never fails.
