@@ -1,15 +1,16 @@
 #!/usr/bin/env bash
 # Measures Harbourline with a large registry, importing it once for any number of runs.
 #
-#   tools/large-state.sh prepare FOLDER CARGOES       100 million take 6 minutes, and 13 GB meanwhile
-#   tools/large-state.sh probe FOLDER RATE DURATION   audits the history, but not the final state
-#   tools/large-state.sh whole FOLDER RATE DURATION   also restarts and rebuilds a validator, and audits all seven states
+#   tools/large-state.sh prepare FOLDER CARGOES         100 million take 6 minutes, and 13 GB meanwhile
+#   tools/large-state.sh probe FOLDER RATE DURATION     audits the history, but not the final state
+#   tools/large-state.sh whole FOLDER RATE DURATION     also audits the final state of every validator
+#   tools/large-state.sh rebuild FOLDER RATE DURATION   and restarts one under load, then rebuilds it from an empty disk
 #
 # Each run begins in the first state. The validators of `title` share its tables by hard links, as Pebble never changes one.
 set -euo pipefail
 
 PATH=$(realpath "$(dirname "$0")")/../bin:$PATH
-mode=${1:?usage: large-state.sh prepare FOLDER CARGOES, or probe|whole FOLDER RATE DURATION}
+mode=${1:?usage: large-state.sh prepare FOLDER CARGOES, or probe|whole|rebuild FOLDER RATE DURATION}
 mkdir -p "$2"
 cd "$2"
 lead_seconds=4 # for the drivers to get ready
@@ -67,6 +68,11 @@ drive() {
     calltree bench "${workload[@]}" --network net --share $share/2 --start "$began" --history history.$share >/dev/null &
     driving+=($!)
   done
+  if [[ $mode == rebuild ]]; then
+    sleep $((lead_seconds + 20))
+    time_return kill
+    time_return wipe
+  fi
   for share in "${driving[@]}"; do wait "$share"; done
   for share in {0..6}; do admin "$share" metrics; done | awk '
     /^process_resident_memory_bytes/ { if ($2 > most) most = $2 }
@@ -94,10 +100,8 @@ fi
 workload=(--cargoes "$(cat cargoes)" --rate "$3" --duration "$4")
 start
 drive
-if [[ $mode == whole ]]; then
-  time_return kill
-  time_return wipe
-  calltree audit "${workload[@]}" --network net --state state.jsonl history.?
+if [[ $mode == probe ]]; then
+  calltree audit "${workload[@]}" history.?
 else
-  calltree audit "${workload[@]}" --state '' history.?
+  calltree audit "${workload[@]}" --network net --state state.jsonl history.?
 fi

@@ -39,6 +39,14 @@ func (b *books) expectedKeys(ledger string) keySet {
 	return keys
 }
 
+// untouchedCargo is a quick way to pass the cargoes that no commit has written, which may be a hundred million.
+func (b *books) untouchedCargo(key string, value jsontext.Value) bool {
+	first, isCargo := b.genesis.Value(key).(workload.Cargo)
+	_, folded := b.titles.folded[fingerprintOf(key)]
+	return isCargo && !folded && b.titles.live[key] == nil &&
+		string(value) == `{"owner":"`+first.Owner+`","lien":false,"version":0}`
+}
+
 // CheckState compares the state after the run with what the history comes to. It must follow Finish.
 func (a *Auditor) CheckState(state *jsonl.Reader) error {
 	found := map[string]keySet{}
@@ -52,7 +60,7 @@ func (a *Auditor) CheckState(state *jsonl.Reader) error {
 		} else if err != nil {
 			return err
 		}
-		if !a.books.couldRead(line.Key, line.Value, span{}) {
+		if !a.books.untouchedCargo(line.Key, line.Value) && !a.books.couldRead(line.Key, line.Value, span{}) {
 			a.wrong("wrong final state", "%s is %s", line.Key, line.Value)
 		}
 		if ledger := workload.LedgerOf(line.Key); string(line.Value) != "0" {
