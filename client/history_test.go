@@ -138,7 +138,7 @@ func TestOnlyAuditorsAndValidatorsSeeEverything(t *testing.T) {
 		}
 		wantError(t, err, client.ErrRejected, "unauthorized")
 	}
-	if must(v.Inspect(ctx, alice)).Ledger != "cash" || !must(client.Health(ctx, v.Validator)).Ready {
+	if must(v.Inspect(ctx, alice)).Ledger != "cash" || !must(v.Health(ctx)).Ready {
 		t.Error("a member cannot inspect")
 	}
 	_, err := v.Inspect(ctx, member("mallory"))

@@ -25,13 +25,6 @@ type Validator struct {
 	conn       *dial.Conn
 }
 
-// Health asks one validator how it is, over a connection of its own. It needs no signature.
-func Health(ctx context.Context, validator *wire.Validator) (*wire.HealthResponse, error) {
-	v := &Validator{Validator: validator, conn: dial.Validator(validator)}
-	defer v.conn.Close()
-	return v.Health(ctx)
-}
-
 func (c *Client) validators(ledger string) (*wire.ValidatorSet, *Error) {
 	set := c.Trust().Validators(ledger)
 	if set == nil {

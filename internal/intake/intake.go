@@ -189,6 +189,7 @@ func (in *Intake) follow(now time.Time, leader int) {
 	in.leader, in.proposals = leader, nil
 	in.pool.Reoffer()
 	in.pool.NewLeader(now)
+	in.admission.throttle.NewLeader()
 	in.clock.unseen, in.rotating = pool.Wait{}, pool.Wait{}
 	in.forward(in.pool.Waiting(), in.toLeader())
 }
@@ -201,7 +202,7 @@ func (in *Intake) Executed(payload []byte, block *ledger.Block, result *ledger.R
 		view := result.View
 		replaced := in.view.Validators.GetEpoch() != view.Validators.GetEpoch()
 		in.pool.Delivered(view.Height, executedRequests(block, result))
-		in.admission.executed(now, in.view, view, in.pool.Calls())
+		in.admission.executed(now, len(block.Calls), in.view, view, in.pool.Calls())
 		in.view, in.introduced = view, in.introduced || caughtUp
 		in.rouse(now)
 		in.clock.executed(in.Self, block.Readings)

@@ -66,9 +66,9 @@ func (in *Intake) Executing() {
 	in.admission.gauge.Begin(time.Now())
 }
 
-func (a *admission) executed(now time.Time, before, after *ledger.View, waiting map[string]int) {
+func (a *admission) executed(now time.Time, calls int, before, after *ledger.View, waiting map[string]int) {
 	a.gauge.End(now)
-	a.throttle.Count(after.Undecided, waiting)
+	a.throttle.Count(calls, after.Undecided, waiting)
 	for name, peer := range before.Peers {
 		if after.Peers[name].Received > peer.Received {
 			a.fedAt[name] = now

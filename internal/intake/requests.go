@@ -5,14 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/mesh"
 	"harbourline.example/calltree/internal/node/nodepb"
 	"harbourline.example/calltree/internal/pool"
 	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
@@ -67,7 +66,7 @@ func (in *Intake) forward(requests []pool.Request, to []mesh.Key) {
 // ReceiveOffer takes a message from the mesh's Pool channel.
 func (in *Intake) ReceiveOffer(from mesh.Key, message []byte) {
 	var offer nodepb.Offer
-	if len(message) > 2*offerBytes+limits.DecreeBytes || proto.Unmarshal(message, &offer) != nil {
+	if len(message) > 2*offerBytes+limits.DecreeBytes || untrusted.Unmarshal(message, &offer) != nil {
 		return
 	}
 	if len(offer.GetCalls())+len(offer.GetQueries())+len(offer.GetDecrees()) > offerRequests {

@@ -22,9 +22,9 @@ var ErrMethodName = errors.New("a method is written ledger/contract.method")
 type Call struct {
 	*wire.Call
 	Attempt uint32
-	// The parts of Method.
-	Ledger, Contract, Name string
-	Intent                 identity.Digest
+	// Ledger is the root, which Method names.
+	Ledger string
+	Intent identity.Digest
 	// Claims[i] is the signature of Signers[i], not yet verified.
 	Claims []identity.Claim
 	// Raw is the encoded SignedCall.
@@ -56,7 +56,7 @@ func ParseCall(consortium, raw []byte) (*Call, error) {
 		claims[i] = identity.Claim{Digest: SignerDigest(digest, i, signed.Attempt), Signature: signature}
 	}
 	call := &Call{Call: body, Attempt: signed.Attempt, Intent: Intent(body), Claims: claims, Raw: raw}
-	call.Ledger, call.Contract, call.Name, _ = SplitMethod(body.Method)
+	call.Ledger, _, _, _ = SplitMethod(body.Method)
 	return call, nil
 }
 

@@ -53,7 +53,7 @@ func wantCause(t *testing.T, err error, cause string) {
 
 func TestOnlyTheSubmitterCanMakeAnotherAttempt(t *testing.T) {
 	parsed := must(request.ParseCall(consortium, must(request.SignCall(call(), 1, alice, bob))))
-	if parsed.Ledger != "cash" || parsed.Contract != "bank" || parsed.Name != "pay" {
+	if parsed.Ledger != "cash" {
 		t.Errorf("got %+v", parsed)
 	}
 	if got := identity.Verify(parsed.Claims); !slices.Equal(got, []bool{true, true}) {

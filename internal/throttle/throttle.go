@@ -55,12 +55,13 @@ type Throttle struct {
 	all, dominant limit
 	// others is how many calls all but the largest submitter have lately had.
 	others float64
-	// accustomed is how many the largest submitter usually had when the load last fitted.
-	accustomed        float64
-	judgedAt, unfitAt time.Time
-	// Since the last judgement: the calls taken, and whether a dominant submitter was refused.
-	taken   int
-	pressed bool
+	// accustomed is how many the largest submitter usually had when the load through this validator last fitted, and
+	// observed how many when trees were last brisk, whichever validator took them.
+	accustomed, observed float64
+	judgedAt, unfitAt    time.Time
+	// Since the last judgement: the calls taken here and in blocks, and whether a dominant submitter was refused.
+	taken, ordered int
+	pressed        bool
 
 	calls map[string]int
 	total int
@@ -76,8 +77,9 @@ func New() *Throttle {
 // Limit returns how many calls may be in flight before submitters are held to equal shares.
 func (t *Throttle) Limit() int { return int(t.all.calls) }
 
-// Count replaces what is in flight by the sum of some counts by submitter.
-func (t *Throttle) Count(counts ...map[string]int) {
+// Count follows a block of some calls, and replaces what is in flight by the sum of some counts by submitter.
+func (t *Throttle) Count(ordered int, counts ...map[string]int) {
+	t.ordered += ordered
 	clear(t.calls)
 	t.total = 0
 	for _, bySubmitter := range counts {
@@ -117,22 +119,27 @@ func (t *Throttle) Judge(now time.Time, strain time.Duration) {
 	}
 	t.others = max(float64(t.total-largest), t.others*math.Pow(peakFade, periods))
 	t.all.move(periods, float64(t.total), strain)
-	if t.fits(now, periods) {
-		t.accustomed, strain = t.dominant.usual, 0
-	}
-	t.dominant.move(periods, float64(largest), strain)
-}
-
-// fits judges how long trees take by Little's law. Calls that came through other validators make them seem slow, so a
-// flood gains nothing by moving to one that has not refused it yet.
-func (t *Throttle) fits(now time.Time, periods float64) bool {
-	brisk := float64(t.taken) / periods * float64(briskTree) / float64(Period)
-	if t.pressed || float64(t.total) > max(brisk, leastCalls) {
+	// Calls that came through other validators make trees seem slow, so a flood gains nothing by moving to this one.
+	if t.pressed || !t.brisk(t.taken, periods) {
 		t.unfitAt = now
 	}
-	t.taken, t.pressed = 0, false
-	return now.Sub(t.unfitAt) > settledAfter
+	if now.Sub(t.unfitAt) > settledAfter {
+		t.accustomed, strain = t.dominant.usual, 0
+	}
+	if t.brisk(t.ordered, periods) {
+		t.observed = t.dominant.usual
+	}
+	t.dominant.move(periods, float64(largest), strain)
+	t.taken, t.ordered, t.pressed = 0, 0, false
 }
+
+// brisk judges how long trees take from how many have begun, by Little's law.
+func (t *Throttle) brisk(begun int, periods float64) bool {
+	return float64(t.total) <= max(float64(begun)/periods*float64(briskTree)/float64(Period), leastCalls)
+}
+
+// NewLeader lets a large submitter bring what it was accustomed to from the validator that it has to leave.
+func (t *Throttle) NewLeader() { t.accustomed = max(t.accustomed, t.observed) }
 
 type limit struct {
 	target         time.Duration

@@ -12,6 +12,8 @@ import (
 // its share of the trees in flight takes to execute.
 type network struct {
 	throttle *throttle.Throttle
+	// follower sees the same blocks, and takes no calls.
+	follower *throttle.Throttle
 	gauge    throttle.Gauge
 	now      time.Time
 	wire     time.Duration
@@ -36,7 +38,8 @@ type figures struct {
 
 func newNetwork() *network {
 	return &network{
-		throttle: throttle.New(), now: time.Unix(1000, 0), flying: map[string]int{}, owed: map[string]float64{},
+		throttle: throttle.New(), follower: throttle.New(),
+		now: time.Unix(1000, 0), flying: map[string]int{}, owed: map[string]float64{},
 	}
 }
 
@@ -75,22 +78,25 @@ func (n *network) run(length time.Duration, rates map[string]float64) figures {
 		n.gauge.End(n.now.Add(work))
 		cycle = max(blockGap, work+blockGap/3)
 		n.now, f.longestBlock = n.now.Add(cycle), max(f.longestBlock, work)
-		n.decide()
+		n.decide(len(block))
 	}
 	return f
 }
 
-func (n *network) decide() {
+func (n *network) decide(ordered int) {
 	for len(n.started) > treeBlocks && n.now.Sub(n.times[treeBlocks]) >= n.wire {
 		for _, submitter := range n.started[0] {
 			n.flying[submitter]--
 		}
 		n.started, n.times = n.started[1:], n.times[1:]
 	}
-	n.throttle.Count(n.flying)
+	n.throttle.Count(ordered, n.flying)
+	n.follower.Count(ordered, n.flying)
 	if n.now.Sub(n.judgedAt) >= throttle.Period {
 		n.judgedAt = n.now
-		n.throttle.Judge(n.now, n.gauge.Read(n.now))
+		strain := n.gauge.Read(n.now)
+		n.throttle.Judge(n.now, strain)
+		n.follower.Judge(n.now, strain)
 	}
 }
 
@@ -128,7 +134,7 @@ func TestOneStallNearCapacityIsSoonMadeUp(t *testing.T) {
 	n.gauge.Begin(n.now)
 	for range 8 {
 		n.now = n.now.Add(throttle.Period)
-		n.decide()
+		n.decide(0)
 	}
 	n.gauge.End(n.now)
 	if after := n.run(5*time.Second, rates); sum(after.refused) > sum(after.taken)/10 {
@@ -181,6 +187,28 @@ func TestALargeCustomerKeepsItsRateAfterItIsRefused(t *testing.T) {
 	n.run(time.Second, rates)
 	if after := n.run(5*time.Second, rates); sum(after.refused) > 0 {
 		t.Fatalf("%d refused afterwards", sum(after.refused))
+	}
+}
+
+func TestALargeCustomerKeepsItsRateUnderANewLeader(t *testing.T) {
+	n, rates := newNetwork(), evenly(capacity/20)
+	rates["large"] = 0.7 * capacity
+	n.run(5*time.Second, rates)
+	n.throttle, n.follower = n.follower, n.throttle
+	n.throttle.NewLeader()
+	if after := n.run(5*time.Second, rates); sum(after.refused) > 0 {
+		t.Fatalf("%d refused", sum(after.refused))
+	}
+}
+
+func TestAFloodGainsNothingByMovingToAnotherValidator(t *testing.T) {
+	n, rates := newNetwork(), evenly(capacity/5)
+	rates["flooder"] = 3 * capacity
+	n.run(5*time.Second, rates)
+	before := n.run(5*time.Second, rates)
+	n.throttle, n.follower = n.follower, n.throttle
+	if after := n.run(5*time.Second, rates); after.taken["flooder"] > before.taken["flooder"]*11/10 {
+		t.Fatalf("it got %d, and then %d", before.taken["flooder"], after.taken["flooder"])
 	}
 }
 
