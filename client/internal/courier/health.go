@@ -23,6 +23,10 @@ var errSilent = errors.New("it has stopped answering")
 
 // listen counts a sweep in which a session should have spoken.
 func (c *Courier) listen(now time.Time, s *session) {
+	if s.clogged() {
+		c.fail(now, s, errSilent)
+		return
+	}
 	if s.owed == 0 && s.greeted && !s.silent {
 		s.quiet = 0
 		return

@@ -35,6 +35,17 @@ type session struct {
 	wake   chan struct{}
 	mu     sync.Mutex
 	unsent []*wire.Item
+	stuck  int // sweeps since the writer last took any
+}
+
+// clogged counts a sweep, and reports whether the validator has long read nothing. It may still be sending heartbeats.
+func (s *session) clogged() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.unsent) > 0 {
+		s.stuck++
+	}
+	return s.stuck > deadSweeps
 }
 
 func (c *Courier) open(seat int) *session {
@@ -98,6 +109,7 @@ func (s *session) take() []*wire.Item {
 		size += proto.Size(s.unsent[n])
 	}
 	items := s.unsent[:n:n]
+	s.stuck = 0
 	if s.unsent = s.unsent[n:]; len(s.unsent) == 0 {
 		s.unsent = nil
 	}
