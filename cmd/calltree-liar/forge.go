@@ -29,6 +29,7 @@ import (
 type forger struct {
 	*liar
 	chains   sync.Map // the newest true StreamHead for each source and destination
+	offered  sync.Map // when each validator was last made a false offer
 	payloads memory[[]byte]
 	relayed  memory[[]byte]
 }
@@ -41,10 +42,10 @@ func forge(l *liar) {
 		now := time.Now().UnixMilli()
 		return time.UnixMilli([]int64{0, now - hourMs, now + hourMs, math.MaxInt64}[now/3000%4])
 	}
-	l.say = func(_ mesh.Key, channel mesh.Channel, message []byte) [][]byte {
+	l.say = func(to mesh.Key, channel mesh.Channel, message []byte) [][]byte {
 		switch channel {
 		case mesh.Relay:
-			return [][]byte{rewrite(message, f.relay), f.relayed.swap(message)}
+			return [][]byte{rewrite(message, func(m *relaypb.Message) { f.relay(to, m) }), f.relayed.swap(message)}
 		case mesh.Shares:
 			return [][]byte{rewrite(message, f.shares)}
 		case mesh.Strain:
@@ -152,10 +153,12 @@ func otherNumbers(json []byte) []byte {
 	}, json)
 }
 
-func (f *forger) relay(message *relaypb.Message) {
+func (f *forger) relay(to mesh.Key, message *relaypb.Message) {
 	if position := message.GetPosition(); position != nil {
 		position.Received = &relaypb.Progress{Sequence: math.MaxUint64, Epoch: math.MaxUint64}
-		position.Offer = &relaypb.Progress{Sequence: math.MaxUint64}
+		if position.Offer != nil || f.mayOffer(to) {
+			position.Offer = &relaypb.Progress{Sequence: math.MaxUint64}
+		}
 		position.Leader = rand.Uint32N(limits.Seats)
 		if position.Latest != nil {
 			// This would show that the receiver's ledger has been rolled back.
@@ -166,6 +169,17 @@ func (f *forger) relay(message *relaypb.Message) {
 	} else {
 		f.delivery(message.GetDelivery())
 	}
+}
+
+// mayOffer keeps two forgers from answering each other's offers with offers for ever, which would fill the machine
+// that they share with the honest validators and test nothing.
+func (f *forger) mayOffer(to mesh.Key) bool {
+	const every = 20 * time.Millisecond
+	if last, ok := f.offered.Load(to); ok && time.Since(last.(time.Time)) < every {
+		return false
+	}
+	f.offered.Store(to, time.Now())
+	return true
 }
 
 // shares sends a signature that is well formed, for the true digest, and of something else.

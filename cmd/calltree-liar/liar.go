@@ -26,6 +26,8 @@ type liar struct {
 
 	// say returns what to send in place of a message to another validator.
 	say func(to mesh.Key, channel mesh.Channel, message []byte) [][]byte
+	// mayPropose reports whether to make a block now.
+	mayPropose func() bool
 	// propose returns what to order in place of a payload.
 	propose func(payload []byte) []byte
 	// hear may change, and answer, what a client sends on a stream. reply may change any answer to a client.
@@ -40,13 +42,14 @@ func newLiar(config node.Config) (*liar, error) {
 		return nil, err
 	}
 	l := &liar{
-		Config:  config,
-		self:    mesh.Key(public),
-		say:     func(_ mesh.Key, _ mesh.Channel, message []byte) [][]byte { return [][]byte{message} },
-		propose: func(payload []byte) []byte { return payload },
-		hear:    func(proto.Message, func(proto.Message)) {},
-		reply:   func(proto.Message) {},
-		open:    config.Engines[config.Ledger.GetEngine()],
+		Config:     config,
+		self:       mesh.Key(public),
+		say:        func(_ mesh.Key, _ mesh.Channel, message []byte) [][]byte { return [][]byte{message} },
+		mayPropose: func() bool { return true },
+		propose:    func(payload []byte) []byte { return payload },
+		hear:       func(proto.Message, func(proto.Message)) {},
+		reply:      func(proto.Message) {},
+		open:       config.Engines[config.Ledger.GetEngine()],
 	}
 	l.validators.Store(config.Ledger.GetValidators())
 	return l, nil
@@ -99,6 +102,9 @@ type proposer struct {
 }
 
 func (p proposer) Propose() []byte {
+	if !p.liar.mayPropose() {
+		return nil
+	}
 	if payload := p.Application.Propose(); payload != nil {
 		return p.liar.propose(payload)
 	}

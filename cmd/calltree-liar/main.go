@@ -23,6 +23,8 @@ var lies = map[string]func(*liar){
 	"forge":      forge,
 	"censor":     censor,
 	"garbage":    garble,
+	"dawdle":     dawdle,
+	"replay":     replay,
 }
 
 func main() {

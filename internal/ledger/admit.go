@@ -14,22 +14,23 @@ import (
 
 // admit takes one signed attempt. It starts a tree only if the id is new, or if its latest attempt was an earlier one
 // and was refused. Anything else repeats what is known.
-func (l *Ledger) admit(call *request.Call) {
+func (l *Ledger) admit(call *request.Call) (started bool) {
 	stranger, genuine := l.checkSigners(call)
 	if !genuine {
-		return
+		return false
 	}
 	memo := &ledgerpb.Memo{Priority: l.nextPriority(), ExpiresMs: call.ExpiresMs}
 	if !call.DryRun && !l.recall(call, memo) {
-		return
+		return false
 	}
 	p := l.startTree(call, memo.Priority, memo.ExpiresMs)
 	if fault := l.turnAway(call, stranger); fault != nil {
 		fault.Method = call.Method
 		l.abort(p, fault, nil)
-		return
+		return true
 	}
 	l.startSegment(p, &ledgerpb.Call{Tree: p.Tree, Method: call.Method, Args: call.Args, ReplyTo: l.name, Token: p.Attempt.Token})
+	return true
 }
 
 // nextPriority makes each call younger than the last, though many start within one tick of the clock. Otherwise a call

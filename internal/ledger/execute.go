@@ -27,6 +27,8 @@ type Result struct {
 	// Skipped is set if the block's deliveries and requests were ignored, because the ledger has no time yet or
 	// awaits the certificate of a handover.
 	Skipped bool
+	// Started counts the block's calls that began a tree. The rest were repeats, or not their signers'.
+	Started int
 }
 
 // Leaf is one statement of a block, with its encoding.
@@ -57,8 +59,7 @@ func (l *Ledger) Execute(block *Block) (*Result, error) {
 	if l.charter.Unsealed == nil {
 		l.readClocks(block.Readings)
 		if l.clock.TimeMs > 0 {
-			result.Skipped = false
-			l.executeInputs(block)
+			result.Skipped, result.Started = false, l.executeInputs(block)
 			next = l.nextValidators(block.Readings)
 		}
 	}
@@ -74,14 +75,16 @@ func (l *Ledger) Execute(block *Block) (*Result, error) {
 	return result, nil
 }
 
-func (l *Ledger) executeInputs(block *Block) {
+func (l *Ledger) executeInputs(block *Block) (started int) {
 	l.holds.TimeMs, l.holds.ActiveMs = l.clock.TimeMs, l.clock.ActiveMs
 	l.holds.Caps = hold.Quota{Locks: int(l.charter.Limits.LocksPerRoot), Others: int(l.charter.Limits.HoldsPerRoot)}
 	l.activateContracts()
 	l.deliver(block)
 	l.sweep()
 	for _, call := range block.Calls {
-		l.admit(call)
+		if l.admit(call) {
+			started++
+		}
 		l.settle()
 	}
 	for _, query := range block.Queries {
@@ -91,6 +94,7 @@ func (l *Ledger) executeInputs(block *Block) {
 		l.govern(decree)
 	}
 	l.listExpiring()
+	return started
 }
 
 func (l *Ledger) closeBlock(result *Result, next *wire.ValidatorSet) {

@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/node/nodepb"
 	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/conduct"
 	"harbourline.example/calltree/internal/untrusted"
 	"harbourline.example/calltree/wire"
 )
@@ -39,16 +40,16 @@ func (r *replica) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	r.intake.Executing()
 	block := r.decoder.finish(ordered.Payload, r.decode)
 	r.metrics.observe(phaseDecode, began)
-	if r.engine.CaughtUp() && r.forgeries.blame(r.engine.Leader(), block.Forged) {
-		r.Log.Warn("the leader has proposed a forgery", "height", ordered.Height)
-		r.engine.Complain()
-	}
 
-	signers := r.view.Load().Validators
+	before := r.view.Load()
+	signers := before.Validators
 	done, err := r.execute(block)
 	if err != nil {
 		return nil, err
 	}
+	r.judgeLeader(conduct.Block{
+		Leader: r.engine.Leader(), Began: began, Ended: done.at, Inputs: conduct.Count(block, before, done.Result),
+	})
 	done.payloadBytes, done.signed = len(ordered.Payload), signers.Seat(r.self[:]) >= 0
 	r.view.Store(done.View)
 	r.follow(done.View)
@@ -62,6 +63,16 @@ func (r *replica) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 		return done.Header.GetNext(), nil
 	case <-r.ctx.Done():
 		return nil, context.Cause(r.ctx)
+	}
+}
+
+func (r *replica) judgeLeader(block conduct.Block) {
+	if !r.engine.CaughtUp() {
+		return
+	}
+	if fault := r.conduct.Executed(block); fault != conduct.None {
+		r.Log.Warn("asking for another leader", "leader", block.Leader, "because", fault)
+		r.engine.Complain()
 	}
 }
 

@@ -38,6 +38,7 @@ func (r *replica) publish(ctx context.Context) error {
 			return err
 		}
 		r.metrics.observe(phaseCertify, block.at)
+		r.conduct.Certified(time.Since(block.at))
 		if err := r.announce(block, certificate); err != nil {
 			return err
 		}

@@ -19,6 +19,7 @@ import (
 	"harbourline.example/calltree/internal/node/nodepb"
 	"harbourline.example/calltree/internal/notary"
 	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/conduct"
 	"harbourline.example/calltree/internal/relay"
 	"harbourline.example/calltree/internal/snapshot"
 	"harbourline.example/calltree/internal/store"
@@ -48,7 +49,7 @@ type replica struct {
 	relay     *relay.Relay
 	snapshots *snapshot.Server
 	decoder   decoder
-	forgeries forgeries
+	conduct   conduct.Judge
 
 	executed    chan *executed
 	checkpoints chan *checkpoint

@@ -20,6 +20,7 @@ import (
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/node/nodepb"
 	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
@@ -36,8 +37,8 @@ const (
 	// With this many headers waiting, the validator is replaying blocks whose shares were sent long ago.
 	replayBacklog = 12
 	giveUpAfter   = 3 * time.Second
-	// archiveEvery is how often one peer may have certificates read from disk.
-	archiveEvery = 20 * time.Millisecond
+	// answerEvery is how often one peer is answered, since an answer is thousands of times the size of its question.
+	answerEvery = 20 * time.Millisecond
 )
 
 var (
@@ -73,7 +74,7 @@ type Notary struct {
 	certified, signed uint64
 	rounds            map[uint64]*round
 	recent            [recentCertificates]*wire.Certificate
-	lastArchived      map[order.NodeKey]time.Time
+	answeredAt        map[order.NodeKey]time.Time
 }
 
 // round is one height. Shares may arrive before the header is known.
@@ -87,12 +88,12 @@ type round struct {
 // New returns a Notary that has signed nothing.
 func New(config Config) *Notary {
 	return &Notary{
-		Config:       config,
-		ready:        make(chan struct{}, 1),
-		certified:    config.Height,
-		signed:       config.Height,
-		rounds:       map[uint64]*round{},
-		lastArchived: map[order.NodeKey]time.Time{},
+		Config:     config,
+		ready:      make(chan struct{}, 1),
+		certified:  config.Height,
+		signed:     config.Height,
+		rounds:     map[uint64]*round{},
+		answeredAt: map[order.NodeKey]time.Time{},
 	}
 }
 
@@ -176,7 +177,7 @@ func (n *Notary) finish(height uint64, certificate *wire.Certificate) {
 // Receive takes a message from a validator of this ledger, which may be lying.
 func (n *Notary) Receive(from order.NodeKey, message []byte) {
 	var notice nodepb.Notice
-	if len(message) > noticeBytes || proto.Unmarshal(message, &notice) != nil {
+	if len(message) > noticeBytes || untrusted.Unmarshal(message, &notice) != nil {
 		return
 	}
 	for _, share := range notice.GetShares() {
@@ -184,8 +185,8 @@ func (n *Notary) Receive(from order.NodeKey, message []byte) {
 			n.keep(from, share)
 		}
 	}
-	if wanted := notice.GetWanted(); wanted > 0 {
-		for shares := range slices.Chunk(n.answer(from, wanted), noticeBytes/shareBytes-1) {
+	if wanted := notice.GetWanted(); wanted > 0 && n.mayAnswer(from) {
+		for shares := range slices.Chunk(n.answer(wanted), noticeBytes/shareBytes-1) {
 			n.Network.Send(from, encode(&nodepb.Notice{Shares: shares}))
 		}
 	}
@@ -215,7 +216,17 @@ func (n *Notary) round(height uint64) *round {
 	return n.rounds[height]
 }
 
-func (n *Notary) answer(to order.NodeKey, from uint64) (shares []*nodepb.Share) {
+func (n *Notary) mayAnswer(peer order.NodeKey) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if time.Since(n.answeredAt[peer]) < answerEvery {
+		return false
+	}
+	n.answeredAt[peer] = time.Now()
+	return true
+}
+
+func (n *Notary) answer(from uint64) (shares []*nodepb.Share) {
 	n.mu.Lock()
 	inMemory := n.Height + 1
 	if n.certified >= recentCertificates {
@@ -228,13 +239,9 @@ func (n *Notary) answer(to order.NodeKey, from uint64) (shares []*nodepb.Share) 
 			shares = append(shares, own)
 		}
 	}
-	fromDisk := from < inMemory && time.Since(n.lastArchived[to]) >= archiveEvery
-	if fromDisk {
-		n.lastArchived[to] = time.Now()
-	}
 	n.mu.Unlock()
 
-	if fromDisk {
+	if from < inMemory {
 		certificates := n.Archived(from, int(min(inMemory-from, Window)))
 		for i, certificate := range certificates {
 			shares = append(shares, &nodepb.Share{Height: from + uint64(i), Certificate: certificate})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,6 +47,7 @@ func header(height uint64, state string) []byte {
 type ledger struct {
 	t        testing.TB
 	notaries sync.Map
+	sent     atomic.Int64
 }
 
 type link struct {
@@ -54,6 +56,7 @@ type link struct {
 }
 
 func (l link) Send(to order.NodeKey, message []byte) {
+	l.sent.Add(1)
 	if n, ok := l.notaries.Load(to); ok {
 		n.(*notary.Notary).Receive(l.from, message)
 	}
@@ -176,9 +179,25 @@ func TestThreeMustSayThatACertificateIsGone(t *testing.T) {
 		n := l.sign(l.start(0, 0), 1, "good")
 		l.start(1, 500)
 		l.start(2, 500)
+		guest := order.NodeKey{1}
+		n.Receive(guest, encode(&nodepb.Notice{Shares: []*nodepb.Share{{Height: 1, Gone: true}}}))
 		l.want(n, 1, context.DeadlineExceeded)
 		l.start(3, 500)
 		l.want(n, 1, notary.ErrGone)
+	})
+}
+
+func TestLiarGetsFewAnswers(t *testing.T) {
+	run(t, func(l *ledger) {
+		n := l.sign(l.start(0, 0), 1, "good")
+		before := l.sent.Load()
+		for range 1000 {
+			n.Receive(key(1), encode(&nodepb.Notice{Wanted: 1}))
+			time.Sleep(time.Millisecond)
+		}
+		if answers := l.sent.Load() - before; answers != 50 {
+			l.t.Errorf("a thousand questions in a second had %d answers", answers)
+		}
 	})
 }
 

@@ -20,7 +20,7 @@ type tally struct {
 	digest    [32]byte
 	gathering *certify.Gathering
 	tried     map[order.NodeKey]bool
-	// gone is how many peers no longer keep the certificate.
+	// gone is how many seats no longer keep the certificate.
 	gone int
 }
 
@@ -47,9 +47,9 @@ func (t *tally) count(shares map[order.NodeKey]*nodepb.Share) (*wire.Certificate
 			if certificate, err := t.check(from, share.GetCertificate()); certificate != nil || err != nil {
 				return certificate, err
 			}
+		case seat < 0:
 		case share.GetGone():
 			t.gone++
-		case seat < 0:
 		case bytes.Equal(share.GetDigest(), t.digest[:]):
 			if certificate := t.gathering.Add(seat, share.GetSignature()); certificate != nil {
 				return certificate, nil

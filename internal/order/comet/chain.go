@@ -1,11 +1,9 @@
 package comet
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"slices"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
@@ -34,10 +32,7 @@ func newChain(consortium []byte, set *wire.ValidatorSet, height uint64, leader i
 	return chain{id: hex.EncodeToString(id[:types.MaxChainIDLen/2]), height: height, set: set, leader: leader}
 }
 
-// seat returns the seat of a node key, or -1.
-func (c chain) seat(key []byte) int {
-	return slices.IndexFunc(c.set.Validators, func(v *wire.Validator) bool { return bytes.Equal(v.NodeKey, key) })
-}
+func (c chain) seat(key []byte) int { return c.set.Seat(key) }
 
 func (c chain) key(seat int) ed25519.PubKey { return c.set.Validators[seat].NodeKey }
 

@@ -40,8 +40,11 @@ const (
 	earlyHeights   = 8   // how far ahead proposals and votes are kept
 	votesPerStall  = 128 // taken from each peer
 	heldPayloads   = 8   // by one instance
-	fetchBlocks    = 128
-	fetchBytes     = 2 << 20
+
+	// An answer to a fetch ends with the block that takes it past fetchBytes, each counting for at least leastBlockBytes.
+	fetchBytes           = 2 << 20
+	leastBlockBytes      = 16 << 10
+	servedBytesPerSecond = 100 << 20
 )
 
 // engine is the concurrent face of a replica.

@@ -23,7 +23,8 @@ func (r *replica) hasPruned(p *peer) bool { return p.status.GetBase() > r.chain.
 // isPrunedAway reports that an honest peer has dropped the next block, and that no other serves it.
 func (r *replica) isPrunedAway() bool {
 	const patience = 4 // stalls, for peers that claim to have the block
-	return r.countPeers(r.hasPruned) > limits.Faulty && (r.fetch.source == nil || r.stalls >= patience)
+	pruned := r.countPeers(func(p *peer) bool { return r.seated(p) && r.hasPruned(p) })
+	return pruned > limits.Faulty && (r.fetch.source == nil || r.stalls >= patience)
 }
 
 func (r *replica) startFetch() {
@@ -69,7 +70,8 @@ func (r *replica) receiveDecision(from *peer, decision *cometpb.Decision) error 
 	return nil
 }
 
-// serveFetches has its own goroutine, so that serving and delivering do not wait for each other.
+// serveFetches has its own goroutine, so that serving and delivering do not wait for each other. Peers take turns, and
+// it rests after each, since a liar may ask all day.
 func (e *engine) serveFetches(ctx context.Context, log *blockLog) {
 	for {
 		select {
@@ -77,21 +79,21 @@ func (e *engine) serveFetches(ctx context.Context, log *blockLog) {
 			return
 		case <-e.fetches.filled:
 			for peer, height := range e.fetches.take() {
-				e.serveFetch(log, peer, height)
+				time.Sleep(time.Duration(e.serveFetch(log, peer, height)) * time.Second / servedBytesPerSecond)
 			}
 		}
 	}
 }
 
-func (e *engine) serveFetch(log *blockLog, to order.NodeKey, height uint64) {
-	decision := log.decision(height)
-	for blocks, bytes := 1, 0; decision != nil; blocks++ {
+func (e *engine) serveFetch(log *blockLog, to order.NodeKey, height uint64) (bytes int) {
+	for decision := log.decision(height); decision != nil; {
 		var following *cometpb.Decision
-		if bytes += len(decision.Payload); blocks < fetchBlocks && bytes < fetchBytes {
+		if bytes += max(len(decision.Payload), leastBlockBytes); bytes < fetchBytes {
 			following = log.decision(decision.Height + 1)
 		}
 		decision.Last = following == nil
 		e.Network.Send(to, seal(e.next.Load(), &cometpb.Message{Body: &cometpb.Message_Decision{Decision: decision}}))
 		decision = following
 	}
+	return bytes
 }

@@ -152,11 +152,13 @@ func (r *replica) deliver(decision *cometpb.Decision) error {
 	}
 	if set == nil {
 		set = r.chain.set
+	} else if decision.Height < r.startup.through {
+		r.startup.proved, r.startup.timeout = false, nil
 	}
 	r.chain, r.leaderKnown = newChain(r.Consortium, set, decision.Height+1, leader), true
 	r.next.Store(r.chain.height)
 	clear(r.proposals[:])
-	if r.CaughtUp() { // Until then it must go on asking, however well the others do without it.
+	if r.startup.proved { // Until then it must go on asking, however well the others do without it.
 		r.stalls, r.stall = 0, nil
 	}
 	r.refillAllowances()
@@ -165,7 +167,9 @@ func (r *replica) deliver(decision *cometpb.Decision) error {
 
 func (r *replica) leads() bool { return r.chain.seat(r.self) == r.chain.leader }
 
-func (r *replica) takesPart() bool { return r.CaughtUp() && r.chain.seat(r.self) >= 0 }
+func (r *replica) hasSeat() bool { return r.chain.seat(r.self) >= 0 }
+
+func (r *replica) takesPart() bool { return r.startup.proved && r.hasSeat() }
 
 func (r *replica) wake() error {
 	switch {
@@ -271,7 +275,7 @@ func (r *replica) isEarly(e envelope) bool {
 		return false
 	}
 	ahead := e.Height - r.chain.height
-	return ahead <= earlyHeights && (ahead > 0 || !r.CaughtUp())
+	return ahead <= earlyHeights && (ahead > 0 || !r.startup.proved)
 }
 
 func (r *replica) receiveEarly() error {

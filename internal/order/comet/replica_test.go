@@ -1,13 +1,18 @@
 package comet
 
 import (
+	"context"
 	"errors"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
@@ -19,8 +24,10 @@ type driven struct {
 	*replica
 	t         testing.TB
 	delivered []string
+	// handOver is the set that the next block begins.
+	handOver *wire.ValidatorSet
 
-	votes atomic.Int32
+	votes, decisions atomic.Int32
 }
 
 func drive(t testing.TB, height uint64) *driven {
@@ -40,11 +47,16 @@ func (d *driven) Preview([]byte)  {}
 
 func (d *driven) Deliver(block order.Block) (*wire.ValidatorSet, error) {
 	d.delivered = append(d.delivered, string(block.Payload))
-	return nil, nil
+	next := d.handOver
+	d.handOver = nil
+	return next, nil
 }
 
 func (d *driven) Send(_ order.NodeKey, data []byte) {
 	message, _ := decode(data)
+	if message.GetDecision() != nil {
+		d.decisions.Add(1)
+	}
 	if slices.ContainsFunc(chainAt(message.GetHeight()).decodeVotes(message.GetVotes()), isOurs) {
 		d.votes.Add(1)
 	}
@@ -98,6 +110,62 @@ func TestStarterAbstainsForTwoHeights(t *testing.T) {
 	}
 }
 
+// replacing returns the next epoch's set, in which a stranger has a seat.
+func replacing(seat int) *wire.ValidatorSet {
+	set := proto.CloneOf(validators)
+	set.Epoch, set.Validators[seat].NodeKey = 1, stranger[:]
+	return set
+}
+
+var stranger = order.NodeKey{1}
+
+// The leaver and two others never heard of the handover, and the fourth answer is a liar's. The rest went on without them.
+func TestStarterProvesTheTipAgainAfterAHandover(t *testing.T) {
+	d := drive(t, 0)
+	d.answer(1, &cometpb.Status{}, 0, 1, 2, 3)
+	d.handOver = replacing(0)
+	for height := uint64(1); height <= 3; height++ {
+		must(t, d.decide(&cometpb.Decision{Height: height}))
+	}
+	if !d.abstains() {
+		t.Fatal("it would vote, on the word of three of the new set")
+	}
+	d.answer(4, &cometpb.Status{}, 4)
+	if d.startup.through != 5 {
+		t.Errorf("with the tip at 3, it abstains through %d", d.startup.through)
+	}
+}
+
+func TestStarterWithNoSeatNeedsFiveAnswers(t *testing.T) {
+	d := drive(t, 0)
+	d.chain.set = replacing(ourSeat)
+	if d.answer(1, &cometpb.Status{}, 0, 1, 2, 3); d.CaughtUp() {
+		t.Fatal("four answers were enough")
+	}
+	if d.answer(1, &cometpb.Status{}, 4); !d.CaughtUp() {
+		t.Fatal("five answers were not enough")
+	}
+}
+
+func TestLiarIsServedFewBlocks(t *testing.T) {
+	d := drive(t, 0)
+	must(t, d.log.saveDecision(&cometpb.Decision{Height: 1, Payload: make([]byte, 1<<20)}))
+	synctest.Test(t, func(t *testing.T) {
+		d.fetches = newMailbox[uint64]()
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		var server sync.WaitGroup
+		server.Go(func() { d.serveFetches(ctx, d.log) })
+		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			d.fetches.put(stranger, 1)
+		}
+		served := d.decisions.Load()
+		if server.Wait(); served == 0 || served > 11 {
+			t.Errorf("it was served %d MiB in a tenth of a second", served)
+		}
+	})
+}
+
 func TestStarterVotesIfNoQuorumIsLeftWithoutIt(t *testing.T) {
 	d := drive(t, 0)
 	d.answer(1, &cometpb.Status{}, 0, 1, 2)
@@ -118,6 +186,8 @@ func TestTwoLiarsNameNoLeaderAndForceNoSnapshot(t *testing.T) {
 		t.Error("three peers did not name the leader")
 	}
 	d.answer(99, &cometpb.Status{Base: 50}, 0, 1)
+	d.Receive(stranger, seal(99, &cometpb.Message{Body: &cometpb.Message_Status{Status: &cometpb.Status{Base: 50}}}))
+	must(t, d.receive(<-d.inbox.queue))
 	must(t, d.stalled())
 	if d.answer(99, &cometpb.Status{Base: 50}, 2); !errors.Is(d.stalled(), order.ErrBehind) {
 		t.Error("three peers have pruned the next block, yet the replica goes on waiting")

@@ -14,9 +14,13 @@ import (
 // delivered as much as four peers report, it cannot have voted more than two heights past that tip, and it abstains
 // through those. If the ledger cannot make them without it, it trusts its record after all: should the record be stale,
 // it is one of the two faults that the ledger tolerates.
+//
+// Those four must be of the set that decides both heights, so a handover among them calls for the proof again. And a
+// validator with no seat is not one of that set's faults, so it needs five.
 type startup struct {
 	question uint64 // tells answers since the start from older messages
-	through  uint64 // the last height at which it may have voted, once it has caught up
+	proved   bool
+	through  uint64 // the last height at which it may have voted, once that is proved
 	resumed  bool
 	timeout  <-chan time.Time
 	timedAt  uint64 // the height that the timeout is for
@@ -24,18 +28,21 @@ type startup struct {
 
 func newStartup() startup { return startup{question: rand.Uint64() | 1} }
 
-func (r *replica) starting() bool { return !r.CaughtUp() || r.chain.height <= r.startup.through }
+func (r *replica) starting() bool { return !r.startup.proved || r.chain.height <= r.startup.through }
 
 func (r *replica) abstains() bool { return r.starting() && !r.startup.resumed }
 
 // progressStartup is called whenever the replica or a peer has moved.
 func (r *replica) progressStartup() error {
-	if !r.CaughtUp() {
+	if !r.startup.proved {
 		reached := r.countPeers(func(p *peer) bool { return r.seated(p) && p.answered != 0 && p.answered <= r.chain.height })
-		if reached < limits.Quorum-1 {
+		if r.hasSeat() {
+			reached++
+		}
+		if reached < limits.Quorum {
 			return nil
 		}
-		r.startup.through = r.chain.height + 1
+		r.startup.proved, r.startup.through = true, r.chain.height+1
 		r.caughtUp.Store(true)
 		if err := r.receiveEarly(); err != nil {
 			return err
