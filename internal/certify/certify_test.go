@@ -164,8 +164,9 @@ func TestFollowingHandovers(t *testing.T) {
 	})
 }
 
-func TestCheckSet(t *testing.T) {
-	good := certifytest.New("cash", wire.Scheme_SCHEME_BLS).Set
+func TestUnsoundSetIsRefusedEvenFromAQuorum(t *testing.T) {
+	cash := certifytest.New("cash", wire.Scheme_SCHEME_BLS)
+	good := cash.Set
 	if err := certify.CheckSet(certify.NewVerifier(), good); err != nil {
 		t.Fatal(err)
 	}
@@ -173,6 +174,7 @@ func TestCheckSet(t *testing.T) {
 		"has 6 validators":      func(s *wire.ValidatorSet) { s.Validators = s.Validators[1:] },
 		"certificate scheme":    func(s *wire.ValidatorSet) { s.Scheme = 9 },
 		"share a name or a key": func(s *wire.ValidatorSet) { s.Validators[1] = s.Validators[0] },
+		"not Ed25519":           func(s *wire.ValidatorSet) { s.Validators[0].NodeKey = nil },
 		"small order":           func(s *wire.ValidatorSet) { s.Validators[0].NodeKey = make([]byte, 32) },
 		"not a valid point":     func(s *wire.ValidatorSet) { s.Validators[0].BlsKey = append([]byte{0xc0}, make([]byte, 95)...) },
 		"proof of possession": func(s *wire.ValidatorSet) {
@@ -183,6 +185,11 @@ func TestCheckSet(t *testing.T) {
 		spoil(set)
 		if err := certify.CheckSet(certify.NewVerifier(), set); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
+		}
+		set.Epoch++
+		handover := cash.Seal(consortium, &wire.Header{Next: set})
+		if reached, _ := certify.Follow(certify.NewVerifier(), consortium, good, []*wire.Certificate{handover}); reached != good {
+			t.Errorf("a handover was followed to a set that fails with %q", want)
 		}
 	}
 }

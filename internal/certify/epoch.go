@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/request"
 	"harbourline.example/calltree/wire"
@@ -43,7 +45,7 @@ func Open(c Checker, consortium []byte, set *wire.ValidatorSet, certificate *wir
 }
 
 // Follow returns the set that the handovers lead to from a trusted one, passing over those of earlier epochs. With an
-// error, it returns the last set that it reached.
+// error, it returns the last set that it reached. Each set is checked, so that no ledger can break those who follow it.
 func Follow(c Checker, consortium []byte, set *wire.ValidatorSet, handovers []*wire.Certificate) (*wire.ValidatorSet, error) {
 	for _, handover := range handovers {
 		header, err := ParseHeader(consortium, set.Ledger, handover.GetHeader())
@@ -60,6 +62,9 @@ func Follow(c Checker, consortium []byte, set *wire.ValidatorSet, handovers []*w
 		if _, err := Open(c, consortium, set, handover); err != nil {
 			return set, fmt.Errorf("handover: %w", err)
 		}
+		if err := checkSet(c, next, set.Validators); err != nil {
+			return set, fmt.Errorf("handover: %w", err)
+		}
 		set = next
 	}
 	return set, nil
@@ -67,6 +72,11 @@ func Follow(c Checker, consortium []byte, set *wire.ValidatorSet, handovers []*w
 
 // CheckSet refuses a set unless it names a ledger and a scheme, and seats seven sound and distinct validators.
 func CheckSet(c Checker, set *wire.ValidatorSet) error {
+	return checkSet(c, set, nil)
+}
+
+// checkSet spares the validators that are known to be sound their proofs of possession, which take a pairing each.
+func checkSet(c Checker, set *wire.ValidatorSet, sound []*wire.Validator) error {
 	if err := request.CheckName("ledger", set.GetLedger()); err != nil {
 		return err
 	}
@@ -77,8 +87,10 @@ func CheckSet(c Checker, set *wire.ValidatorSet) error {
 		return fmt.Errorf("ledger %s has %d validators, and needs %d", set.Ledger, len(set.Validators), limits.Seats)
 	}
 	for seat, validator := range set.Validators {
-		if err := c.Validator(validator); err != nil {
-			return fmt.Errorf("ledger %s, seat %d: %w", set.Ledger, seat, err)
+		if seat >= len(sound) || !proto.Equal(validator, sound[seat]) {
+			if err := c.Validator(validator); err != nil {
+				return fmt.Errorf("ledger %s, seat %d: %w", set.Ledger, seat, err)
+			}
 		}
 		for earlier, other := range set.Validators[:seat] {
 			if validator.Name == other.Name || string(validator.NodeKey) == string(other.NodeKey) ||

@@ -52,9 +52,9 @@ func Decode(encoded []byte) (*Message, error) {
 	}
 	switch {
 	case m.Proposal != nil:
-		m.hash = HashBlock(m.Proposal)
+		m.hash = hashBlock(m.Proposal)
 	case m.Fetched != nil:
-		m.hash = HashBlock(m.Fetched)
+		m.hash = hashBlock(m.Fetched)
 	}
 	return m, nil
 }
@@ -86,8 +86,8 @@ func isOptionalHash(hash []byte) bool {
 	return len(hash) == 0 || len(hash) == len(blocklog.Hash{})
 }
 
-// HashBlock returns the hash by which votes and children name a block.
-func HashBlock(b *simplexpb.Block) blocklog.Hash {
+// hashBlock returns the hash by which votes and children name a block.
+func hashBlock(b *simplexpb.Block) blocklog.Hash {
 	return identity.Hash("simplex block", numbers(limits.Version, b.Epoch, b.Slot, b.Height), b.Parent, b.Payload)
 }
 

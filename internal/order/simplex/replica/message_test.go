@@ -14,7 +14,7 @@ import (
 )
 
 func TestSignedBytesArePinned(t *testing.T) {
-	hash := HashBlock(&simplexpb.Block{Epoch: 1, Slot: 2, Height: 3, Parent: make([]byte, 32), Payload: []byte("payload")})
+	hash := hashBlock(&simplexpb.Block{Epoch: 1, Slot: 2, Height: 3, Parent: make([]byte, 32), Payload: []byte("payload")})
 	vote := Digest([]byte("consortium"), "cash", &simplexpb.Statement{Kind: finalize, Epoch: 1, Slot: 2, Height: 3, Hash: hash[:]})
 	skipped := Digest([]byte("consortium"), "cash", &simplexpb.Statement{Kind: skip, Epoch: 1, Slot: 5, Since: 2})
 	for want, got := range map[string][32]byte{
@@ -99,7 +99,7 @@ func FuzzReceive(f *testing.F) {
 			}
 			if m.Proposal != nil { // The engine never reads a payload, and the toy application believes any.
 				m.Proposal.Payload = w.junk()
-				m.hash = HashBlock(m.Proposal)
+				m.hash = hashBlock(m.Proposal)
 			}
 			w.overhear(w.seats[0], m)
 			for _, n := range w.seats[1:] {

@@ -62,7 +62,7 @@ func (r *Replica) propose() {
 	}
 	r.proposal, r.proposedAt = &simplexpb.Message{Proposal: block, Notarized: r.notarized.proof, Skipped: skipped}, r.now
 	r.broadcast(r.proposal)
-	r.offers[r.seat] = offer{block, HashBlock(block), skipped != nil}
+	r.offers[r.seat] = offer{block, hashBlock(block), skipped != nil}
 	r.expect(slot)
 }
 

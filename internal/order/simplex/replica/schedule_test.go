@@ -153,7 +153,7 @@ func offerToAll(w *world, m *simplexpb.Message) {
 }
 
 func votesFor(w *world, block *simplexpb.Block) uint32 {
-	return w.signers[said{0, statement{kind: notarize, slot: block.Slot, height: block.Height, hash: HashBlock(block)}}]
+	return w.signers[said{0, statement{kind: notarize, slot: block.Slot, height: block.Height, hash: hashBlock(block)}}]
 }
 
 // TestSixRestartDuringLeaderChange cuts the power of all but seat 6 at each event of the leader change in turn.

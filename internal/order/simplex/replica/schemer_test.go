@@ -75,7 +75,7 @@ func (s *schemer) propose(r *Replica) *simplexpb.Message {
 		since := m.Notarized.GetStatement().GetSlot()
 		m.Skipped = s.certify(said{r.number, statement{kind: skip, slot: block.Slot - 1, since: since}})
 	}
-	hash := HashBlock(block)
+	hash := hashBlock(block)
 	m.Notarize = &simplexpb.Vote{Statement: wireOf(said{r.number, statement{notarize, block.Slot, block.Height, 0, hash}})}
 	return m
 }
