@@ -35,6 +35,8 @@ type Peer struct {
 	Validators                   *wire.ValidatorSet
 	Sent, Acknowledged, Received uint64
 	Suspected                    bool
+	// RoundTripMs is how long the peer has lately taken to acknowledge a batch.
+	RoundTripMs int64
 	// Chain is the chain hash of the last batch received.
 	Chain []byte
 	// Latest is the peer's certificate for the last batch received.
@@ -53,7 +55,7 @@ func (l *Ledger) View() *View {
 	for _, p := range l.peers {
 		view.Peers[p.Peer()] = &Peer{
 			Validators: p.Validators, Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received,
-			Suspected: p.Suspected, Chain: p.ReceivedChain, Latest: p.Latest,
+			Suspected: p.Suspected, RoundTripMs: p.RoundTripMs, Chain: p.ReceivedChain, Latest: p.Latest,
 		}
 	}
 	return view

@@ -21,8 +21,10 @@ func (p progress) covers(other progress) bool {
 type outbox struct {
 	acknowledged uint64
 	batches      []ledger.Batch // all those after it
-	// heads is how far the stream was certified at each of the last few ticks, oldest first.
-	heads [offerAfter + 1]progress
+	// heads is how far the stream was certified at each of the last few ticks, newest first.
+	heads [offerWithin + 1]progress
+	// patience is how many ticks a batch is left to the fast path.
+	patience int
 
 	seats      [limits.Seats]seat
 	leader     int // -1 until enough seats have named one
@@ -44,10 +46,12 @@ type seat struct {
 	backing bool
 }
 
-func (o *outbox) acknowledge(sequence uint64) {
-	o.acknowledged = sequence
+// advance drops what the destination has acknowledged.
+func (o *outbox) advance(executed *ledger.Peer) {
+	o.acknowledged = executed.Acknowledged
+	o.patience = int(min(offerAfter+executed.RoundTripMs/tickEvery.Milliseconds(), offerWithin))
 	done := 0
-	for done < len(o.batches) && o.batches[done].Sequence <= sequence {
+	for done < len(o.batches) && o.batches[done].Sequence <= o.acknowledged {
 		done++
 	}
 	clear(o.batches[:done])

@@ -7,8 +7,8 @@
 // copy and drops the others.
 //
 // The slow path needs neither those carriers nor that leader. Every source validator offers what is still
-// unacknowledged after a while to one destination seat after another. A seat that lacks it asks for it, checks it,
-// passes it to its leader, and complains if the blocks go on leaving it out.
+// unacknowledged after longer than usual to one destination seat after another. A seat that lacks it asks for it,
+// checks it, passes it to its leader, and complains if the blocks go on leaving it out.
 package relay
 
 import (
@@ -38,7 +38,8 @@ const (
 	inboxBytes        = limits.PayloadBytes // held for one source
 
 	tickEvery      = 100 * time.Millisecond // and only while something is outstanding
-	offerAfter     = 2                      // whole ticks
+	offerAfter     = 2                      // whole ticks past the stream's usual round trip
+	offerWithin    = 12                     // ticks, however long that is
 	silentEvery    = 5                      // ticks between offers to a ledger none of whose seats answers
 	resendEvery    = 100 * time.Millisecond // to one seat
 	pollEvery      = time.Second            // of every seat, when one names another leader
@@ -120,7 +121,7 @@ func (r *Relay) advance(view *ledger.View, batches []ledger.Batch) {
 		p.out.batches = append(p.out.batches, batch)
 	}
 	for _, p := range r.order {
-		p.out.acknowledge(view.Peers[p.name].Acknowledged)
+		p.out.advance(view.Peers[p.name])
 		p.in.advance(view.Peers[p.name])
 	}
 }

@@ -41,6 +41,25 @@ func TestTheFastPathSendsThreeCopiesAndNothingElse(t *testing.T) {
 	})
 }
 
+func TestASlowLinkIsNoReasonForTheSlowPath(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		w.delay = 300 * time.Millisecond
+		const blocks = 300
+		for range 2 {
+			w.messages = 0
+			for range blocks {
+				w.cash.send(1000)
+				w.fx.send(1000)
+				w.run(blockEvery)
+			}
+		}
+		if w.messages > 2*carriers*blocks {
+			t.Errorf("%d batches each way took %d messages", blocks, w.messages)
+		}
+		w.settle()
+	})
+}
+
 func TestTwoDeadCarriersCostNoTime(t *testing.T) {
 	simulate(t, func(_ *testing.T, w *world) {
 		w.cash.elect(slices.Index(w.cash.seats[:], w.cash.carriers()[2]))

@@ -27,7 +27,7 @@ func (r *Relay) Certified(result *ledger.Result, certificate *wire.Certificate) 
 				p.out.seats[n].pushed = 0
 			}
 		}
-		if p.out.heads[offerAfter] != r.certified.head(p.name) {
+		if p.out.heads[0] != r.certified.head(p.name) {
 			r.rouse()
 		}
 		r.carry(p)
@@ -59,21 +59,21 @@ func (r *Relay) offer(p *peer) bool {
 		return false
 	}
 	o := &p.out
-	copy(o.heads[:], o.heads[1:])
-	o.heads[offerAfter] = r.certified.head(p.name)
-	if !o.arrived(o.heads[0]) {
+	copy(o.heads[1:], o.heads[:])
+	o.heads[0] = r.certified.head(p.name)
+	if !o.arrived(o.heads[o.patience]) {
 		o.unanswered++
 		if o.unanswered <= limits.Seats || o.unanswered%silentEvery == 0 {
 			o.turn++
 			r.ask(p, (r.seat+o.turn)%limits.Seats)
 		}
 	}
-	return !o.arrived(o.heads[offerAfter])
+	return !o.arrived(o.heads[0])
 }
 
 func (r *Relay) ask(p *peer, seat int) {
-	position := r.position(p, false)
-	position.Offer = &relaypb.Progress{Sequence: p.out.heads[0].sequence, Epoch: p.out.heads[0].epoch}
+	position, overdue := r.position(p, false), p.out.heads[p.out.patience]
+	position.Offer = &relaypb.Progress{Sequence: overdue.sequence, Epoch: overdue.epoch}
 	r.tell(keyOf(r.config.Validators(p.name), seat), position)
 }
 

@@ -167,7 +167,7 @@ func (l *toy) view() *ledger.View {
 	s := l.stream
 	peer := &ledger.Peer{
 		Validators: s.Validators, Sent: s.Sent, Acknowledged: s.Acknowledged(),
-		Received: s.Received, Chain: s.ReceivedChain, Latest: s.Latest,
+		Received: s.Received, Chain: s.ReceivedChain, Latest: s.Latest, RoundTripMs: s.RoundTripMs,
 	}
 	return &ledger.View{
 		Height: l.height, TimeMs: time.Now().UnixMilli(), Validators: l.committee.Set, Handovers: l.handovers,
@@ -204,7 +204,7 @@ func (l *toy) execute(d *wire.Delivery) {
 		w.t.Fatalf("batch %d was proposed after %d", d.First, s.Received)
 	}
 	for _, batch := range batches {
-		s.Acknowledge(batch.Acknowledged, 0)
+		s.Acknowledge(batch.Acknowledged, time.Now().UnixMilli())
 		if batch.WantsAcknowledgement {
 			l.got++
 		}
@@ -228,7 +228,7 @@ func (l *toy) block() {
 	}
 	l.height++
 	l.opened = false
-	result := &ledger.Result{Batches: l.stream.Seal(nil, 0, 0), View: l.view()}
+	result := &ledger.Result{Batches: l.stream.Seal(nil, 0, time.Now().UnixMilli()), View: l.view()}
 	leaf := &wire.Leaf{Statement: &wire.Leaf_StreamHead{StreamHead: l.stream.Head()}}
 	result.Leaves = []ledger.Leaf{{Leaf: leaf, Bytes: encode(leaf)}}
 	result.Tree = merkle.New([][32]byte{merkle.LeafHash(nil, result.Leaves[0].Bytes)})
