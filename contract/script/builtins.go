@@ -2,6 +2,7 @@ package script
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"go.starlark.net/starlark"
@@ -24,10 +25,11 @@ type price func(*invocation) (int, error)
 // methods by name, or are of no use in a contract.
 var (
 	functionPrices = map[string]price{
-		"abs": constant, "bool": constant, "chr": constant, "len": constant, "range": constant, "type": constant,
-		"all": linear, "any": linear, "enumerate": linear, "fail": linear, "list": linear, "ord": linear,
+		"abs": constant, "bool": constant, "chr": constant, "len": constant, "type": constant,
+		"all": linear, "any": linear, "enumerate": linear, "list": linear, "ord": linear,
 		"repr": linear, "reversed": linear, "str": linear, "tuple": linear, "zip": linear,
 		"int": parsing, "max": ordering, "min": ordering, "sorted": ordering, "dict": filling,
+		"fail": separating, "range": ranging,
 	}
 	methodPrices = map[string]map[string]price{
 		"list": {
@@ -43,7 +45,7 @@ var (
 			"isalpha": searching, "isdigit": searching, "join": searching, "lower": searching, "lstrip": searching,
 			"partition": searching, "removeprefix": searching, "removesuffix": searching, "rfind": searching,
 			"rpartition": searching, "rstrip": searching, "startswith": searching, "strip": searching, "upper": searching,
-			"format": expanding, "replace": expanding, "rsplit": expanding, "split": expanding, "splitlines": expanding,
+			"format": expanding, "replace": expanding, "rsplit": splitting, "split": expanding, "splitlines": expanding,
 		},
 	}
 )
@@ -121,6 +123,34 @@ func searching(call *invocation) (int, error) {
 // expanding allows for every byte of a string to become a copy of all the arguments.
 func expanding(call *invocation) (int, error) {
 	return (1 + starlark.Len(call.receiver)) * call.weighArguments(call.args, call.kwargs), nil
+}
+
+// splitting is rsplit, which makes room for as many parts as it is allowed to find.
+func splitting(call *invocation) (int, error) {
+	if len(call.args) == 2 {
+		var most int
+		if length := starlark.Len(call.receiver); starlark.AsInt(call.args[1], &most) == nil && most > length {
+			call.args = starlark.Tuple{call.args[0], starlark.MakeInt(length)}
+		}
+	}
+	return expanding(call)
+}
+
+// separating allows for a keyword's value to be copied between every two arguments.
+func separating(call *invocation) (int, error) {
+	return 2*call.weigh(call.args) + len(call.args)*call.weighArguments(nil, call.kwargs), nil
+}
+
+// rangeBits keeps the library's arithmetic on a range from overflowing, which would make it silently empty.
+const rangeBits = 62
+
+func ranging(call *invocation) (int, error) {
+	for _, arg := range call.args {
+		if n, ok := arg.(starlark.Int); ok && n.BigInt().BitLen() > rangeBits {
+			return 0, fmt.Errorf("range takes ints of up to %d bits", rangeBits)
+		}
+	}
+	return 1, nil
 }
 
 func parsing(call *invocation) (int, error) {

@@ -20,7 +20,7 @@ var bombs = map[string]string{
 	"augmented element":    "d = {'k': 'x'}\nd['k'] *= 1000000000",
 	"squaring":             "x = 3\nfor i in range(99):\n  x *= x",
 	"shifting":             "x = 1\nfor i in range(99):\n  x = x << 500",
-	"parsing":              "int('9' * 1000000)",
+	"parsing":              "int('9' * 1000 * 1000)",
 	"doubling":             "s = 'x'\nfor i in range(99):\n  s += s",
 	"extending":            "x = [0]\nfor i in range(99):\n  x += x",
 	"empty loop":           "for i in range(1 << 60):\n  pass",
@@ -45,8 +45,9 @@ var bombs = map[string]string{
 	"join":                 "('x' * 100000).join([''] * 100000)",
 	"format":               "('{0}' * 100000).format('x' * 100000)",
 	"percent":              "('%(k)s' * 100000) % {'k': 'x' * 100000}",
-	"split":                "s = ',' * 1000000\n[s.split(',') for i in range(99)]",
-	"strip":                "s = 'é' * 500000\ns.strip('è' * 500000 + 'é')",
+	"split":                "s = ',' * 1000 * 1000\n[s.split(',') for i in range(99)]",
+	"failing in parts":     "fail(" + strings.Repeat("0, ", 200) + "sep = 'x' * 1000 * 1000)",
+	"strip":                "s = 'é' * 1000 * 500\ns.strip('è' * 1000 * 500 + 'é')",
 	"slices":               "x = [0] * 100000\n[x[:] for i in range(10000)]",
 	"inserts":              "x = [0] * 100000\nfor i in range(10000):\n  x.insert(0, 0)",
 	"dicts":                "[{} for i in range(1 << 60)]",
@@ -98,6 +99,23 @@ func TestBombsAreDefused(t *testing.T) {
 			}
 			t.Errorf("got %s, want an error that names a limit", err)
 		})
+	}
+}
+
+// The library makes room for as many parts as it is allowed to find.
+func TestSplittingAllocatesOnlyForThePartsThereAre(t *testing.T) {
+	body := "if 'a b'.rsplit(None, 1 << 26) != ['a', 'b']:\n  fail()"
+	if err := compileWithinMemory(t, atTopLevel(body)); err != nil {
+		t.Error(err)
+	}
+}
+
+// The library would give False for the first, and an empty range for the second.
+func TestRangesThatTheLibraryGetsWrongAreRefused(t *testing.T) {
+	for _, body := range []string{"1 << 40 in range(1 << 40, (1 << 40) + 1)", "range(-1 << 63, 1 << 62)"} {
+		if _, err := Compile("c", atTopLevel(body)); !strings.Contains(fmt.Sprint(err), "bits") {
+			t.Errorf("%s: got %v", body, err)
+		}
 	}
 }
 

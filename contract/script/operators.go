@@ -1,6 +1,7 @@
 package script
 
 import (
+	"errors"
 	"fmt"
 
 	"go.starlark.net/starlark"
@@ -72,6 +73,11 @@ func binary(op syntax.Token) hook {
 	return func(_ *starlark.Thread, m *meter, args starlark.Tuple) (starlark.Value, error) {
 		if err := m.charge(binarySteps(m, op, args[0], args[1])); err != nil {
 			return nil, err
+		}
+		if n, ok := args[0].(starlark.Int); ok && (op == syntax.IN || op == syntax.NOT_IN) && args[1].Type() == "range" {
+			if _, err := starlark.AsInt32(n); err != nil { // The library would not find it.
+				return nil, errors.New("only an int of 32 bits can be looked for in a range; compare it with < instead")
+			}
 		}
 		result, err := starlark.Binary(op, args[0], args[1])
 		if err != nil {
