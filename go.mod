@@ -105,6 +105,4 @@ require (
 
 require github.com/VictoriaMetrics/fastcache v1.13.2
 
-require github.com/google/uuid v1.6.0
-
 ignore node_modules

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"math"
 	"slices"
 
@@ -28,7 +27,7 @@ const latestTime = math.MaxInt64 / 4
 func (l *Ledger) readClocks(readings []*wire.Reading) {
 	c := l.clock
 	for _, reading := range readings {
-		seat := l.seatOf(reading.Signature.GetPublicKey())
+		seat := l.charter.Validators.Seat(reading.Signature.GetPublicKey())
 		if seat >= 0 && c.Heights[seat] <= reading.Height && reading.Height < l.chain.Height {
 			c.Readings[seat], c.Heights[seat] = min(reading.TimeMs, latestTime), reading.Height
 		}
@@ -45,9 +44,4 @@ func (l *Ledger) mergeStamp(stamp int64) {
 	stamp = min(max(stamp, 0), latestTime)
 	c.Logical = max(c.Logical, stamp)
 	c.Lead = max(c.Lead, stamp-c.TimeMs-limits.LeadSlackMs)
-}
-
-// seatOf returns the seat that has a node key, or -1.
-func (l *Ledger) seatOf(key []byte) int {
-	return slices.IndexFunc(l.charter.Validators.Validators, func(v *wire.Validator) bool { return bytes.Equal(v.NodeKey, key) })
 }

@@ -9,19 +9,13 @@ import (
 
 // deliver consumes the batches that other ledgers' current validators have certified.
 func (l *Ledger) deliver(block *Block) {
-	l.followHandovers(block.Deliveries)
-	parcels := block.parcels
-	if parcels == nil {
-		parcels = unpack(block.Deliveries, l.config.Consortium, l.name)
-	}
-	var current []*stream.Parcel
-	var claims []certify.Claim
-	for _, parcel := range parcels {
-		if from := l.streams[parcel.Header.Ledger]; from != nil && parcel.Header.Epoch == from.Validators.Epoch {
-			current = append(current, parcel)
-			claims = append(claims, certify.Claim{Set: from.Validators, Certificate: parcel.Certificate})
+	l.followHandovers(block.deliveries)
+	current, claims := block.claims(func(ledger string) *wire.ValidatorSet {
+		if from := l.streams[ledger]; from != nil {
+			return from.Validators
 		}
-	}
+		return nil
+	})
 	for i, certified := range l.config.Verifier.Certificates(claims) {
 		if certified {
 			from := l.streams[current[i].Header.Ledger]
@@ -30,6 +24,27 @@ func (l *Ledger) deliver(block *Block) {
 			}
 		}
 	}
+}
+
+// Claims returns the certificates that executing the block will check, if no peer changes its validators first.
+func (b *Block) Claims(view *View) []certify.Claim {
+	_, claims := b.claims(func(ledger string) *wire.ValidatorSet {
+		if from := view.Peers[ledger]; from != nil {
+			return from.Validators
+		}
+		return nil
+	})
+	return claims
+}
+
+// claims returns the parcels of registered ledgers' current epochs, and the claim that each makes.
+func (b *Block) claims(validators func(ledger string) *wire.ValidatorSet) (current []*stream.Parcel, claims []certify.Claim) {
+	for _, parcel := range b.parcels {
+		if set := validators(parcel.Header.Ledger); set != nil && set.Epoch == parcel.Header.Epoch {
+			current, claims = append(current, parcel), append(claims, certify.Claim{Set: set, Certificate: parcel.Certificate})
+		}
+	}
+	return current, claims
 }
 
 func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {

@@ -50,7 +50,7 @@ func (l *Ledger) govern(decree *request.Decree) {
 func (l *Ledger) approved(decree *request.Decree) bool {
 	var seats uint
 	for _, claim := range decree.Claims {
-		if seat := l.seatOf(claim.Signature.GetPublicKey()); seat >= 0 {
+		if seat := l.charter.Validators.Seat(claim.Signature.GetPublicKey()); seat >= 0 {
 			seats |= 1 << seat
 		}
 	}
@@ -108,7 +108,9 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) error {
 	case validators.Ledger == l.name:
 		return errors.New("a ledger cannot register itself")
 	case known == nil:
-		l.addPeer(stream.New(validators))
+		fresh := stream.New(validators)
+		fresh.Open(0) // The greeting that outOfReach waits for.
+		l.addPeer(fresh)
 	case validators.Epoch > known.Validators.Epoch:
 		known.Validators = validators
 	default:

@@ -4,10 +4,13 @@
 //
 // A deal passes through the files in this order:
 //
+//	block.go     a payload is parsed, and its signatures are checked
+//	execute.go   the steps of one block, and its header
 //	admit.go     the root checks a signed call against what it remembers of the id, and starts a tree
 //	segment.go   a method runs, through host.go, until it returns or must wait
 //	send.go      its calls and its result go into streams
-//	receive.go   another ledger consumes them, and runs segments of its own
+//	deliver.go   another ledger checks their certificate
+//	receive.go   and runs segments of its own
 //	decide.go    the root commits or aborts; holders apply that, and the root hears that they have
 //	sweep.go     deadlines, leases, wounds and suspicion end the trees that do not end by themselves
 //
@@ -58,6 +61,8 @@ type Ledger struct {
 	config Config
 	name   string
 	store  *digestingStore
+	// latecomer is set if the ledger is not in the genesis.
+	latecomer bool
 
 	chain     *ledgerpb.Chain
 	clock     *ledgerpb.Clock

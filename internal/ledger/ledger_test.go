@@ -264,12 +264,6 @@ func TestNewEpochWaitsForItsHandover(t *testing.T) {
 func TestForgedRequestsGetNoAnswer(t *testing.T) {
 	w := newWorld(t, "", nil)
 	a := w.ledger("a")
-	must := func(raw []byte, err error) []byte {
-		if err != nil {
-			t.Fatal(err)
-		}
-		return raw
-	}
 	call := w.call("t", "a", "put k x")
 	call.Signers = []string{"alice", "bob"}
 	genuine := testbed.SignCall(call, 1)
@@ -396,6 +390,19 @@ func TestExportedStateImportsUnchanged(t *testing.T) {
 	for _, bad := range []string{"-1", "9223372036854775808", "{", ""} {
 		if ledger.Import(second, "s/k", []byte(bad)) == nil {
 			t.Errorf("%q was imported", bad)
+		}
+	}
+}
+
+func TestAForwardedResultMayNotRepeatAField(t *testing.T) {
+	for fields, want := range map[string]string{
+		`"fee":{"tax":1}`: `t#1 committed {"fee":{"tax":1},"tax":2}`,
+		`"t\u0061x":1`:    `t#1 rejected failed at c: a forwarded call's result and the fields added to it both have "tax"`,
+	} {
+		w := newWorld(t, "", nil)
+		w.submit(w.call("t", "a", `say `+fields+` forward b [ forward c [ say "tax":2 ] ]`))
+		if w.settle(); describe(w.outcomes["t"]) != want {
+			t.Errorf("got %s, want %s", describe(w.outcomes["t"]), want)
 		}
 	}
 }

@@ -60,7 +60,7 @@ func (l *Ledger) onCall(from *peer, call *ledgerpb.Call) {
 	}
 	t := call.Tree
 	p, root := l.presences[tree.ID{Root: t.Root, Serial: t.Serial}], l.streams[t.Root]
-	if t.Root != l.name && (root == nil || root.Suspected) {
+	if t.Root != l.name && (root == nil || l.outOfReach(root)) {
 		l.refuseCall(from, call)
 		return
 	}
@@ -85,8 +85,8 @@ func (l *Ledger) onCall(from *peer, call *ledgerpb.Call) {
 func (l *Ledger) refuseCall(from *peer, call *ledgerpb.Call) {
 	t := call.Tree
 	fault := l.fault(contract.Unauthorized, "ledger %s has not registered the tree's root, %s", l.name, t.Root)
-	if l.streams[t.Root] != nil {
-		fault = l.rootUnavailable(t.Root)
+	if root := l.streams[t.Root]; root != nil {
+		fault = l.rootUnavailable(root)
 	}
 	fault.Method, fault.Path = call.Method, call.Path
 	trace := extendTrace(extendTrace(nil, call.Trail), call.Trace)
@@ -116,6 +116,7 @@ func (l *Ledger) onFailure(failure *ledgerpb.Failure) {
 	switch p := l.presences[tree.ID{Root: failure.Root, Serial: failure.Serial}]; {
 	case !request.ValidName(failure.Fault.GetCode()):
 	case failure.Root != l.name:
+		l.blameIfSilent(l.streams[failure.Root], failure.Fault)
 		l.sendFailure(failure, "")
 	case p != nil:
 		l.abort(p, failure.Fault, failure.Trace)

@@ -13,6 +13,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/wire"
 )
 
 // Save returns all that the ledger keeps outside its store. The bytes are the same on every validator.
@@ -59,6 +60,9 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 		running: map[string]*presence{}, bySubmitter: map[string]int{},
 		committed: map[uint64]*committed{}, unapplied: map[string]*committed{}, expiring: map[int64][]string{},
 	}
+	l.latecomer = !slices.ContainsFunc(config.Genesis.Ledgers, func(g *wire.LedgerGenesis) bool {
+		return g.Validators.Ledger == l.name
+	})
 	l.holds = hold.NewTable(l.store)
 	l.setMembers(l.charter.Members)
 	for _, active := range l.charter.Contracts {

@@ -109,6 +109,8 @@ func (r *scriptRun) step(verb string) {
 		r.Forward(method, args, r.result())
 	case "emit":
 		r.Emit(r.word(), []byte("{}"))
+	case "say":
+		r.see("%s", r.word())
 	case "version":
 		r.see("v%d", r.version)
 	case "reject":

@@ -1,14 +1,12 @@
 package ledger
 
 import (
-	"bytes"
 	"slices"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/request"
-	"harbourline.example/calltree/wire"
 )
 
 // segment is one method of a tree, from its call until its result is sent. While it waits it is plain data: the
@@ -128,7 +126,7 @@ func (l *Ledger) finish(s *segment) (holders []string, trace []byte) {
 }
 
 func (l *Ledger) reply(s *segment) {
-	value, fault := l.joinFields(s.Call.Fields, s.Value)
+	value, fault := l.resultOf(s)
 	if fault != nil {
 		l.failSegment(s, fault)
 		return
@@ -152,33 +150,6 @@ func (l *Ledger) forward(s *segment, call *ledgerpb.Call) {
 	call.ReplyTo, call.ReplyDepth, call.Token = s.Call.ReplyTo, s.Call.ReplyDepth, s.Call.Token
 	call.Holders, call.Trace = l.finish(s)
 	l.sendCall(s, call)
-}
-
-// joinFields joins two JSON objects, either of which may be missing.
-func (l *Ledger) joinFields(first, second []byte) ([]byte, *wire.Fault) {
-	if len(first) == 0 || len(second) == 0 {
-		return append(second, first...), nil
-	}
-	head, isHead := members(first)
-	tail, isTail := members(second)
-	switch {
-	case !isHead || !isTail:
-		return nil, l.fault(contract.Failed, "a forwarded call's result and the fields added to it must be JSON objects")
-	case len(first)+len(second) > limits.ArgsBytes:
-		return nil, l.fault(contract.Failed, "the result is larger than %d bytes", limits.ArgsBytes)
-	case len(head) == 0:
-		return second, nil
-	case len(tail) == 0:
-		return first, nil
-	}
-	return slices.Concat([]byte("{"), head, []byte(","), tail, []byte("}")), nil
-}
-
-// members returns what is between a JSON object's braces.
-func members(object []byte) ([]byte, bool) {
-	inside, opens := bytes.CutPrefix(bytes.TrimSpace(object), []byte("{"))
-	inside, closes := bytes.CutSuffix(inside, []byte("}"))
-	return bytes.TrimSpace(inside), opens && closes
 }
 
 func union(set []string, more ...string) []string {

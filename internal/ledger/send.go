@@ -5,7 +5,6 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/wire"
 )
 
@@ -81,41 +80,13 @@ func (l *Ledger) failTree(p *presence, fault *wire.Fault, trace []byte) {
 // sendFailure sends a failure to a foreign root, or through another ledger of the tree if the root is out of reach.
 func (l *Ledger) sendFailure(failure *ledgerpb.Failure, via string) {
 	to := l.streams[failure.Root]
-	if other := l.streams[via]; other != nil && (to == nil || to.Suspected && !other.Suspected) {
+	if other := l.streams[via]; other != nil && (to == nil || l.outOfReach(to) && !other.Suspected) {
 		to = other
+	} else if failure.Fault.Ledger == l.name {
+		l.blameIfSilent(to, failure.Fault)
 	}
 	if to != nil {
 		batch := to.Open(messageBytes + len(failure.Fault.Reason) + len(failure.Trace))
 		batch.Failures = append(batch.Failures, failure)
 	}
-}
-
-// unavailable blames a suspected ledger. A ledger that hears from nobody blames itself.
-func (l *Ledger) unavailable(missing string) *wire.Fault {
-	fault := l.fault(contract.Unavailable, "ledger %s gets no answer from ledger %s", l.name, missing)
-	fault.RetryAfterMs = limits.RetryAfterMs
-	if !l.cutOff() {
-		fault.Ledger = missing
-	}
-	return fault
-}
-
-// rootUnavailable is for a tree whose root is suspected. If the root hears of it, this ledger is the one that it lacks.
-func (l *Ledger) rootUnavailable(root string) *wire.Fault {
-	fault := l.unavailable(root)
-	fault.Ledger = l.name
-	return fault
-}
-
-func (l *Ledger) cutOff() bool {
-	silent := 0
-	for _, p := range l.peers {
-		switch {
-		case p.Suspected || p.Late(l.clock.ActiveMs):
-			silent++
-		case p.Used():
-			return false
-		}
-	}
-	return silent > 1
 }

@@ -52,7 +52,7 @@ func (l *Ledger) watchPeers() {
 		missing := other.Peer()
 		l.eachPresence(func(p *presence) bool { return !p.Failed && slices.Contains(p.Peers, missing) }, func(p *presence) {
 			if p.Tree.Root == missing {
-				l.failTree(p, l.rootUnavailable(missing), nil)
+				l.failTree(p, l.rootUnavailable(other), nil)
 			} else {
 				l.failTree(p, l.unavailable(missing), nil)
 			}
@@ -103,7 +103,7 @@ func (l *Ledger) reviewWait(waiter *hold.Waiter) *wire.Fault {
 			return fault
 		}
 		if holder := l.presences[blocker.ID]; blocker.Compare(waiter.Owner.Age) > 0 && waited > l.patience(holder) {
-			l.wound(holder, waiter.Key())
+			l.wound(holder, waiter)
 		}
 	}
 	return nil
@@ -119,8 +119,9 @@ func (l *Ledger) patience(holder *presence) int64 {
 }
 
 // wound asks a tree's root to abort it. The root may have committed it already, so it goes on running here.
-func (l *Ledger) wound(p *presence, key string) {
-	fault := l.fault(contract.Conflict, "an older tree needs %s", key)
+// The reason names the tree's own hold. Where either is a prefix, the waiter's key is the other tree's business.
+func (l *Ledger) wound(p *presence, waiter *hold.Waiter) {
+	fault := l.fault(contract.Conflict, "an older tree needs %s", p.owner.InTheWayOf(waiter).Key())
 	switch {
 	case p.isRoot():
 		l.abort(p, fault, nil)

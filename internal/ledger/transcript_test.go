@@ -67,6 +67,10 @@ func (w *world) play(t *testing.T, d *datadriven.TestData) {
 		w.settle()
 	case "pass":
 		w.pass(ms)
+	case "stall": // LEDGER, which makes no block while time passes
+		w.stalled = w.ledger(word(0))
+		w.pass(ms)
+		w.stalled = nil
 	case "skew": // LEDGER
 		w.skew[word(0)] = ms
 	case "cut": // FROM TO
@@ -89,6 +93,9 @@ func (w *world) play(t *testing.T, d *datadriven.TestData) {
 		w.block(w.ledger(word(0)), &wire.Payload{Queries: [][]byte{testbed.SignQuery(query)}})
 	case "rotate": // LEDGER
 		w.rotate(w.ledger(word(0)), 0)
+	case "register": // LEDGER PEER
+		peer := &wire.Proposal_Peer{Peer: w.ledger(word(1)).View().Validators}
+		w.decree(w.ledger(word(0)), &wire.Proposal{Change: peer})
 	case "upgrade": // LEDGER
 		activation := &wire.Activation{Contract: &wire.ContractVersion{Name: "s", Version: 2}}
 		w.decree(w.ledger(word(0)), &wire.Proposal{Change: &wire.Proposal_Activation{Activation: activation}})

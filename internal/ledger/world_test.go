@@ -14,7 +14,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// world is four ledgers, a to d, whose every block the test chooses.
+// world is five ledgers, whose every block the test chooses. Ledgers a to d are founders, and e joined later.
 type world struct {
 	t       testing.TB
 	ledgers []*testbed.Ledger
@@ -22,21 +22,30 @@ type world struct {
 	skew    map[string]int64
 	// cut has "a>b" while nothing gets from a to b.
 	cut map[string]bool
+	// stalled makes no blocks.
+	stalled *testbed.Ledger
 	// restarts makes every ledger start again from its saved state after every block.
 	restarts bool
 
 	log      []string
 	outcomes map[string]*wire.Outcome
+	executed []executed
+}
+
+type executed struct {
+	payload []byte
+	result  *ledger.Result
 }
 
 // newWorld takes lines such as "b funds 100".
 func newWorld(t testing.TB, state string, limits *wire.Limits) *world {
 	t.Helper()
 	config := testbed.Config{Members: []string{"alice", "bob", "mallory"}}
-	for _, name := range []string{"a", "b", "c", "d"} {
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
 		each := testbed.LedgerConfig{Name: name, State: map[string][]byte{}, Limits: limits, Contracts: []contract.Definition{
 			{Name: "s", Version: 1, Program: script{1}}, {Name: "s", Version: 2, Program: script{2}},
 		}}
+		each.Latecomer = name == "e"
 		for line := range strings.Lines(state) {
 			if words := strings.Fields(line); words[0] == name {
 				each.State["s/"+words[1]] = []byte(words[2])
@@ -68,6 +77,7 @@ func (w *world) block(l *testbed.Ledger, payload *wire.Payload) *ledger.Result {
 	if err != nil {
 		w.t.Fatal(err)
 	}
+	w.executed = append(w.executed, executed{testbed.Encode(payload), result})
 	for _, leaf := range result.Leaves {
 		w.noteLeaf(l.Name, leaf.Leaf)
 	}
@@ -157,10 +167,11 @@ func (w *world) pending(from, to *testbed.Ledger) *wire.Delivery {
 
 func (w *world) deliver(from, to *testbed.Ledger) bool {
 	delivery := w.pending(from, to)
-	if delivery != nil {
-		w.block(to, &wire.Payload{Deliveries: []*wire.Delivery{delivery}})
+	if delivery == nil || to == w.stalled || to.View().Peers[from.Name] == nil {
+		return false
 	}
-	return delivery != nil
+	w.block(to, &wire.Payload{Deliveries: []*wire.Delivery{delivery}})
+	return true
 }
 
 // settle delivers everything that can get through, with no time passing.
@@ -180,7 +191,7 @@ func (w *world) pass(ms int64) {
 	for end := w.nowMs + ms; w.nowMs < end; {
 		w.nowMs += 50
 		for _, l := range w.ledgers {
-			if at := l.View().WakeAtMs; at != 0 && at <= w.nowMs+w.skew[l.Name] {
+			if at := l.View().WakeAtMs; l != w.stalled && at != 0 && at <= w.nowMs+w.skew[l.Name] {
 				w.block(l, &wire.Payload{})
 			}
 		}

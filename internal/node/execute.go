@@ -7,12 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/node/nodepb"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/conduct"
-	"harbourline.example/calltree/internal/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
@@ -101,18 +99,7 @@ func (r *replica) execute(block *ledger.Block) (done *executed, err error) {
 // known now, so that the verifier remembers the verdicts when the ledger asks.
 func (r *replica) decode(payload []byte) *ledger.Block {
 	block := ledger.Decode(r.consortium, r.ledgerName, payload, r.verifier)
-	peers := r.view.Load().Peers
-	var claims []certify.Claim
-	for _, delivery := range block.Deliveries {
-		var header wire.Header
-		if untrusted.Unmarshal(delivery.GetCertificate().GetHeader(), &header) != nil {
-			continue
-		}
-		if peer := peers[header.GetLedger()]; peer != nil && peer.Validators.GetEpoch() == header.GetEpoch() {
-			claims = append(claims, certify.Claim{Set: peer.Validators, Certificate: delivery.GetCertificate()})
-		}
-	}
-	block.Forged = slices.Contains(r.verifier.Certificates(claims), false) || block.Forged
+	block.Forged = slices.Contains(r.verifier.Certificates(block.Claims(r.view.Load())), false) || block.Forged
 	return block
 }
 

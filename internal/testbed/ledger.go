@@ -19,10 +19,10 @@ const Quorum = 1<<limits.Quorum - 1
 // Ledger is a ledger with what its validators would keep beside it.
 type Ledger struct {
 	*ledger.Ledger
-	Name  string
-	Store Store
+	Name   string
+	Store  Store
+	Config ledger.Config
 
-	config ledger.Config
 	// The latest block, and the validators that certify it.
 	latest  *ledger.Result
 	signers *wire.ValidatorSet
@@ -60,7 +60,7 @@ func (l *Ledger) Execute(payload *wire.Payload) (*ledger.Result, error) {
 
 // Replay executes a block that was ordered before a restart.
 func (l *Ledger) Replay(payload *wire.Payload) (*ledger.Result, error) {
-	return l.Ledger.Execute(ledger.Decode(Consortium, l.Name, Encode(payload), l.config.Verifier))
+	return l.Ledger.Execute(ledger.Decode(Consortium, l.Name, Encode(payload), l.Config.Verifier))
 }
 
 func (l *Ledger) stream(destination string) *sent {
@@ -162,8 +162,8 @@ func (l *Ledger) Checkpoint() Checkpoint { return Checkpoint{maps.Clone(l.Store)
 // Restart puts the ledger back to a checkpoint. The blocks since then must be replayed.
 func (l *Ledger) Restart(from Checkpoint) (err error) {
 	l.Store = maps.Clone(from.Store)
-	l.config.Store = l.Store
-	l.Ledger, err = ledger.Restore(l.config, from.Saved)
+	l.Config.Store = l.Store
+	l.Ledger, err = ledger.Restore(l.Config, from.Saved)
 	return err
 }
 

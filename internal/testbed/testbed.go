@@ -44,6 +44,8 @@ type LedgerConfig struct {
 	// State maps contract/rest to JSON.
 	State  map[string][]byte
 	Limits *wire.Limits
+	// A Latecomer is not in the genesis, so no ledger has registered it.
+	Latecomer bool
 }
 
 // New returns a consortium's ledgers, in the order of the config, before their first block.
@@ -53,7 +55,9 @@ func New(config Config) ([]*Ledger, error) {
 		genesis.Members = append(genesis.Members, &wire.Member{Name: name, PublicKey: KeyOf(name), Auditor: name == Auditor})
 	}
 	for _, each := range config.Ledgers {
-		genesis.Ledgers = append(genesis.Ledgers, each.genesis())
+		if !each.Latecomer {
+			genesis.Ledgers = append(genesis.Ledgers, each.genesis())
+		}
 	}
 	if config.Verifier == nil {
 		config.Verifier = Verifier{}
@@ -66,12 +70,12 @@ func New(config Config) ([]*Ledger, error) {
 				return nil, fmt.Errorf("ledger %s: %w", each.Name, err)
 			}
 		}
-		l.config = ledger.Config{
-			Consortium: Consortium, Genesis: genesis, Ledger: genesis.Ledgers[i], Store: l.Store,
+		l.Config = ledger.Config{
+			Consortium: Consortium, Genesis: genesis, Ledger: each.genesis(), Store: l.Store,
 			Verifier: config.Verifier, Contracts: each.Contracts, Compile: config.Compile,
 		}
 		var err error
-		if l.Ledger, err = ledger.New(l.config); err != nil {
+		if l.Ledger, err = ledger.New(l.Config); err != nil {
 			return nil, fmt.Errorf("ledger %s: %w", each.Name, err)
 		}
 		ledgers[i] = l

@@ -109,6 +109,13 @@ func (t *Table) Next() *Waiter {
 	return nil
 }
 
+// InTheWayOf returns the first hold by which a blocker keeps a waiter back.
+func (o *Owner) InTheWayOf(w *Waiter) *Hold {
+	return o.holds[slices.IndexFunc(o.holds, func(h *Hold) bool {
+		return h.entry.overlaps(w.entry.Target) && h.modes&w.Mode.conflicts() != 0
+	})]
+}
+
 // Blockers returns the trees whose holds keep a waiter back, oldest first.
 func (t *Table) Blockers(w *Waiter) []*Owner {
 	var blockers []*Owner

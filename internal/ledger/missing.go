@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// Silence does not say which end is at fault, and clients hold their retries until the ledger that a refusal names is
+// back. So a ledger that hears from nobody names itself. A holder that misses only the root names itself too, if the
+// failure has a way round: the root is then in touch with others, and lacks this ledger. If the failure must wait for the
+// root, then by the time that the root reads it, it is the root that has been away.
+
+// outOfReach reports whether a root's decision could not be counted on to come. Every ledger registers the founders. It
+// hears a latecomer only once it has registered that one by decree, and then it sends a greeting.
+func (l *Ledger) outOfReach(root *peer) bool {
+	return root.Suspected || l.latecomer && root.Received == 0
+}
+
+func (l *Ledger) unavailable(missing string) *wire.Fault {
+	fault := l.fault(contract.Unavailable, "ledger %s gets no answer from ledger %s", l.name, missing)
+	fault.RetryAfterMs = limits.RetryAfterMs
+	if !l.cutOff() {
+		fault.Ledger = missing
+	}
+	return fault
+}
+
+func (l *Ledger) rootUnavailable(root *peer) *wire.Fault {
+	fault := l.unavailable(root.Peer())
+	fault.Ledger = l.name
+	if l.latecomer && root.Received == 0 {
+		fault.Reason += ", which may not have registered it"
+	}
+	return fault
+}
+
+// blameIfSilent is for a fault that a holder has given in its own name, and that now goes to the root.
+func (l *Ledger) blameIfSilent(root *peer, fault *wire.Fault) {
+	if fault.Code == contract.Unavailable && root != nil && l.silent(root) && !l.cutOff() {
+		fault.Ledger = root.Peer()
+	}
+}
+
+func (l *Ledger) silent(p *peer) bool { return p.Suspected || p.Late(l.clock.ActiveMs) }
+
+func (l *Ledger) cutOff() bool {
+	silent := 0
+	for _, p := range l.peers {
+		switch {
+		case l.silent(p):
+			silent++
+		case p.Used():
+			return false
+		}
+	}
+	return silent > 1
+}
