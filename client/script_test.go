@@ -23,7 +23,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/merkle"
-	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/pool"
 	"harbourline.example/calltree/internal/request"
 	"harbourline.example/calltree/receipt"

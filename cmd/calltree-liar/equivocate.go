@@ -8,7 +8,7 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/mesh"
-	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/replica"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"

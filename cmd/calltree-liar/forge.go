@@ -18,7 +18,7 @@ import (
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/merkle"
 	"harbourline.example/calltree/internal/mesh"
-	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/relay/relaypb"
 	"harbourline.example/calltree/internal/request"
 	"harbourline.example/calltree/internal/snapshot"

@@ -11,7 +11,7 @@ import (
 
 	"harbourline.example/calltree/internal/archive"
 	"harbourline.example/calltree/internal/merkle"
-	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/request"
 	"harbourline.example/calltree/wire"
 )

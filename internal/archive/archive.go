@@ -19,7 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/record"
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/store"
 )
 

@@ -14,7 +14,7 @@ import (
 	"harbourline.example/calltree/internal/archive"
 	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/certify/certifytest"
-	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/wire"
 )

@@ -11,7 +11,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/mesh"
-	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/pool"
 	"harbourline.example/calltree/internal/request"
 	"harbourline.example/calltree/wire"

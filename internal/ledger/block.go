@@ -15,16 +15,16 @@ import (
 // Block is the part of an ordered payload that is well formed and well signed. Whose keys signed it, and whether its
 // certificates hold, depends on state, and is judged when it is executed.
 type Block struct {
-	Hash     [32]byte
-	Readings []*wire.Reading
-	Handover *wire.Certificate
-	Calls    []*request.Call
-	Queries  []*request.Query
-	Decrees  []*request.Decree
+	Hash       [32]byte
+	Readings   []*wire.Reading
+	Handover   *wire.Certificate
+	Deliveries []*wire.Delivery
+	Calls      []*request.Call
+	Queries    []*request.Query
+	Decrees    []*request.Decree
 	// Forged says that the payload held something that no honest validator would have proposed.
 	Forged bool
 
-	deliveries []*wire.Delivery
 	// parcels are the deliveries whose batches lead up to their heads.
 	parcels []*stream.Parcel
 }
@@ -38,8 +38,8 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 		return block
 	}
 	block.Handover = in.Handover
-	block.deliveries = in.Deliveries[:min(len(in.Deliveries), limits.Deliveries)]
-	block.parcels = unpack(block.deliveries, consortium, ledger)
+	block.Deliveries = in.Deliveries[:min(len(in.Deliveries), limits.Deliveries)]
+	block.parcels = unpack(block.Deliveries, consortium, ledger)
 
 	readings := in.Readings[:min(len(in.Readings), 2*limits.Seats)]
 	readings = slices.DeleteFunc(readings, func(r *wire.Reading) bool { return r.Signature == nil })

@@ -9,7 +9,7 @@ import (
 
 // deliver consumes the batches that other ledgers' current validators have certified.
 func (l *Ledger) deliver(block *Block) {
-	l.followHandovers(block.deliveries)
+	l.followHandovers(block.Deliveries)
 	current, claims := block.claims(func(ledger string) *wire.ValidatorSet {
 		if from := l.streams[ledger]; from != nil {
 			return from.Validators

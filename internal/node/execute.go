@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
-	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/conduct"
 	"harbourline.example/calltree/wire"

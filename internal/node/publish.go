@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/store"
 	"harbourline.example/calltree/wire"
 )

@@ -16,7 +16,7 @@ import (
 
 	"harbourline.example/calltree/internal/jsonl"
 	"harbourline.example/calltree/internal/ledger"
-	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/notary"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/snapshot"

@@ -18,7 +18,7 @@ import (
 
 	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/untrusted"
 	"harbourline.example/calltree/wire"

@@ -16,7 +16,7 @@ import (
 	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/certify/certifytest"
 	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/notary"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/wire"

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/order"
 )
 

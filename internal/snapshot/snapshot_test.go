@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/certify/certifytest"
-	"harbourline.example/calltree/internal/node/nodepb"
+	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/snapshot"
 	"harbourline.example/calltree/internal/store"

@@ -978,7 +978,7 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x05piece\x18\x03 \x01(\fH\x00R\x05piece\x88\x01\x01B\b\n" +
 	"\x06_piece\"9\n" +
 	"\x03Run\x122\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x1a.calltree.node.v1.ArchivedR\x06blocksB3Z1harbourline.example/calltree/internal/node/nodepbb\x06proto3"
+	"\x06blocks\x18\x01 \x03(\v2\x1a.calltree.node.v1.ArchivedR\x06blocksB.Z,harbourline.example/calltree/internal/nodepbb\x06proto3"
 
 var (
 	file_calltree_node_v1_node_proto_rawDescOnce sync.Once
