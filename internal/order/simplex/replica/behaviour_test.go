@@ -273,3 +273,27 @@ func TestLiarsCannotSkipSlotsForEver(t *testing.T) {
 		}
 	})
 }
+
+// TestNewLeaderIsNotBlamedForTheSlotThatItInherits has the old leader show its last block to too few, and fall silent.
+func TestNewLeaderIsNotBlamedForTheSlotThatItInherits(t *testing.T) {
+	for shown := range 5 {
+		play(t, settledWorld(1, 0, 6), func(w *world) {
+			liar, honest := w.seats[0], w.seats[1:6]
+			w.filter = func(from, to *node, m *Message) *Message {
+				if from.liar && (m.Proposal == nil || slices.Index(honest, to) < len(honest)-shown) {
+					return nil
+				}
+				return m
+			}
+			w.submit(liar)
+			w.run(5 * w.delay)
+			for _, n := range honest {
+				n.take((*Replica).Complain)
+			}
+			w.load()
+			if pause := w.timeToBlock(honest[1]); pause > leastTimeout/2 {
+				t.Errorf("with the block shown to %d, the ledger paused for %v", shown, pause)
+			}
+		})
+	}
+}

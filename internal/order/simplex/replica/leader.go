@@ -73,6 +73,7 @@ func (r *Replica) elect() {
 	r.term = term
 	r.mayHaveInput = true
 	r.demand(r.slot())
+	r.inheritSlot()
 	r.noteNewTerm()
 }
 

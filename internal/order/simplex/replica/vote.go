@@ -18,6 +18,8 @@ type voter struct {
 	voted, finalizedSlot, skippedSlot uint64
 	// skipWanted is the latest slot that it has lost patience with.
 	skipWanted uint64
+	// inherited is the slot in which the present term began.
+	inherited uint64
 	// offers holds each seat's latest justified proposal, since a seat may lead before this replica knows it.
 	offers [limits.Seats]offer
 	// intended are the statements that it will sign once its pledge is durable, and signed the latest that it has.
@@ -117,12 +119,25 @@ func (r *Replica) vote() {
 		r.finalizedSlot = n.slot
 		r.intend(&simplexpb.Statement{Kind: finalize, Slot: n.slot, Height: n.height, Hash: n.hash[:]})
 	}
-	// Once three have skipped the slot it cannot be finalized, so there is nothing to wait for.
-	if (r.skipWanted == slot || r.ballots.skipping(slot) > limits.Faulty) && r.maySign(slot) {
+	if r.givesUp(slot) && r.maySign(slot) {
 		if last := r.signed[skip].GetStatement(); last.GetSlot() != slot || last.GetSince() != r.notarized.slot {
 			r.skipWanted, r.skippedSlot = slot, slot
 			r.intend(&simplexpb.Statement{Kind: skip, Slot: slot, Since: r.notarized.slot})
 		}
+	}
+}
+
+// givesUp reports whether to skip a slot. Once three have, it cannot be finalized, so there is nothing to wait for.
+func (r *Replica) givesUp(slot uint64) bool {
+	skipping := r.ballots.skipping(slot)
+	return r.skipWanted == slot || skipping > limits.Faulty || slot == r.inherited && skipping > 0
+}
+
+// inheritSlot keeps a new leader from being timed out in a slot whose votes the old one has split. Whoever has voted in
+// it skips it at once, and the others follow the first that does.
+func (r *Replica) inheritSlot() {
+	if r.inherited = r.slot(); r.voted == r.inherited {
+		r.skipWanted = r.inherited
 	}
 }
 
