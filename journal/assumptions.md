@@ -24,7 +24,8 @@ ledger's retention, and safety would then rest on a clock.
 | curve25519-voi | A signature has one verdict alone and in any batch | The batch and its fallback are both cofactored. A key that cannot be expanded fails only its own entry. An empty batch returns no verdicts. Blinding comes from `crypto/rand` |
 | Pebble | What is called synced is synced | Checkpoints are one synced batch. A table for ingestion is synced when it is finished. `ApplyNoSyncWait` is always followed by `SyncWait`. `WriteRecord` writes through to the archive's buffer, which is then flushed. Values are copied out of iterators |
 | CometBFT | It can run without its own log | The signer syncs each vote and its lock before sending. A panic in the state machine is only logged, under the text that the observer looks for. Signatures follow ZIP-215. Two private fields and that text must be rechecked at any upgrade |
-| Connect | Messages are bounded, and nothing is decompressed | Both sides set a limit and remove gzip. JSON does not go through the guard against swarms, so only the 1 MiB limit bounds it |
+| Connect | Messages are bounded, and nothing is decompressed | Both sides set a limit and remove gzip, and the limit covers error bodies too. Two mismatches, fixed: it read an oversized unary request to its end before refusing it, and its JSON codecs built every element of a swarm. An oversized message in a session is still skipped, not kept |
+| `net/http` | A write to a client that has stopped reading ends | It does not: `WriteByteTimeout` covers the socket, and not HTTP/2's flow control. Writes now count against a limit on unread bytes, and an export's have a timer |
 | Starlark | It is deterministic and bounded | String hashes are seeded for each process, but dicts iterate in order of insertion and the meter does not count probes. Spelling hints sort their candidates. No message prints an address. The parser stops at 1,000 levels |
 
 ## Defaults
@@ -44,7 +45,7 @@ such a call as not known, with the cause.
 
 1. A root ledger with five liars can commit a tree at one holder and abort it at another, or commit a dry run or a
    method that failed halfway. Holders do not check. This is outside the fault model, and the guarantees now say it.
-2. A member can still take all of one validator's requests and connections, and a stranger can make it check signatures.
+2. A stranger can make a validator check signatures, and whoever has seen a member's calls can replay them into its share.
 3. Names are trusted across ledgers. If a ledger that joins later gives a name to another institution, that name's
    member elsewhere sees its events.
 4. Starlark's error texts and Go's Unicode tables reach outcomes. A binary in which they differ stops when it disagrees.

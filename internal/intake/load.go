@@ -104,7 +104,7 @@ func (in *Intake) judge(now time.Time, caughtUp bool) {
 func (in *Intake) reportStrain(now time.Time, strain time.Duration) {
 	a := &in.admission
 	changed := 5*(strain-a.told.strain).Abs() > a.told.strain
-	if max(strain, a.told.strain) < throttle.NoticeableStrain/2 || !changed && now.Sub(a.told.at) < reportEvery {
+	if max(strain, a.told.strain) < throttle.NoticeableStrain*3/4 || !changed && now.Sub(a.told.at) < reportEvery {
 		return
 	}
 	a.told = report{strain, now}

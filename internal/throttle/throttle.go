@@ -25,7 +25,7 @@ const (
 	// The limit on everyone settles where blocks take fullStrain. They are then large enough for their fixed cost not to
 	// matter, and a deal takes two or three seconds. The limit on a dominant submitter settles at NoticeableStrain.
 	fullStrain       = 120 * time.Millisecond
-	NoticeableStrain = 2200 * time.Microsecond
+	NoticeableStrain = 1500 * time.Microsecond
 
 	// Below its target, a limit grows each period by the ratio of target to strain, raised to gain. Calls take several
 	// periods to become strain, so a higher gain would swing.
