@@ -73,7 +73,7 @@ type Engine interface {
 	Connected(peer NodeKey)
 	// Wake says that this validator has something for a block. A leader calls Propose; the others expect progress.
 	Wake()
-	// Complain says that blocks keep leaving out something valid, so the leader should be replaced.
+	// Complain says that the leader's blocks are wanting, so it should be replaced.
 	Complain()
 	// Leader returns the seat that proposes blocks. It stays the same until that seat fails or is complained of.
 	Leader() int

@@ -126,7 +126,9 @@ func TestLeadersSeldomChangeIfAllSeemSlowAndPatienceReturns(t *testing.T) {
 }
 
 func TestCountTellsFreshInputsFromStale(t *testing.T) {
-	call := func(submitter string) *request.Call { return &request.Call{Call: &wire.Call{Signers: []string{submitter}}} }
+	call := func(submitter string) *request.Call {
+		return &request.Call{Call: &wire.Call{Signers: []string{submitter}}}
+	}
 	view := func(cash, fx uint64) *ledger.View {
 		return &ledger.View{Peers: map[string]*ledger.Peer{"cash": {Received: cash}, "fx": {Received: fx}}}
 	}

@@ -6,7 +6,7 @@ import (
 	"harbourline.example/calltree/internal/limits"
 )
 
-// election decides who leads. A leader keeps its term, across slots and epochs, until it fails or censors.
+// election decides who leads. A leader keeps its term, across slots and epochs, until it fails or is complained of.
 //
 // Every message carries the term that its sender wishes for. A replica shares the third-highest wish, which some honest
 // validator holds, and enters the fifth-highest, which three do. Those three bring everyone else along. This is the view
@@ -23,7 +23,7 @@ func (r *Replica) Leader() int {
 	return int(r.term % limits.Seats)
 }
 
-// Complain says that the leader's blocks leave something out. A leader that is too new to have a record is left to the
+// Complain says that the leader's blocks are wanting. A leader that is too new to have a record is left to the
 // timer, which a stream of complaints would otherwise keep restarting.
 func (r *Replica) Complain() {
 	if r.backoff == 0 {
