@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"crypto/sha256"
-	"slices"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger/stream"
@@ -38,77 +37,74 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 		return block
 	}
 	block.Handover = in.Handover
-	block.Deliveries = in.Deliveries[:min(len(in.Deliveries), limits.Deliveries)]
-	block.parcels = unpack(block.Deliveries, consortium, ledger)
+	block.unpack(in.Deliveries, consortium, ledger)
 
-	readings := in.Readings[:min(len(in.Readings), 2*limits.Seats)]
-	readings = slices.DeleteFunc(readings, func(r *wire.Reading) bool { return r.Signature == nil })
-	calls := parseAll(consortium, in.Calls, request.ParseCall, func(c *request.Call) bool { return c.Ledger == ledger })
-	queries := parseAll(consortium, in.Queries, request.ParseQuery, func(q *request.Query) bool { return q.Ledger == ledger })
-	decrees := parseAll(consortium, in.Decrees, request.ParseDecree, func(d *request.Decree) bool { return d.Ledger == ledger })
-
-	var claims []identity.Claim
-	for _, reading := range readings {
-		digest := request.ReadingDigest(consortium, ledger, reading.Height, reading.TimeMs)
-		claims = append(claims, identity.Claim{Digest: digest, Signature: reading.Signature})
-	}
-	for _, call := range calls {
-		claims = append(claims, call.Claims...)
-	}
-	for _, query := range queries {
-		claims = append(claims, query.Claim)
-	}
-	for _, decree := range decrees {
-		claims = append(claims, decree.Claims...)
-	}
-	verdicts := verifier.Signatures(claims)
-	forged := func(count int) bool {
-		own := verdicts[:count]
-		verdicts = verdicts[count:]
-		return slices.Contains(own, false)
-	}
-	block.Readings = keep(readings, func(*wire.Reading) bool { return !forged(1) })
-	block.Calls = keep(calls, func(c *request.Call) bool { return !forged(len(c.Claims)) })
-	block.Queries = keep(queries, func(*request.Query) bool { return !forged(1) })
-	block.Decrees = keep(decrees, func(d *request.Decree) bool { return !forged(len(d.Claims)) })
-
-	offered := len(in.Readings) + len(in.Calls) + len(in.Queries) + len(in.Decrees)
-	for _, delivery := range in.Deliveries {
-		if len(delivery.Batches) > 0 {
-			offered++
+	// Signatures of all kinds are verified as one batch.
+	items := make([]any, 0, 2*limits.Seats+len(in.Calls))
+	for _, reading := range in.Readings[:min(len(in.Readings), 2*limits.Seats)] {
+		if reading.Signature != nil {
+			digest := request.ReadingDigest(consortium, ledger, reading.Height, reading.TimeMs)
+			items = append(items, claimedReading{reading, identity.Claim{Digest: digest, Signature: reading.Signature}})
 		}
 	}
-	block.Forged = len(block.Readings)+len(block.Calls)+len(block.Queries)+len(block.Decrees)+len(block.parcels) < offered
+	items = parseAll(items, consortium, in.Calls, request.ParseCall, func(c *request.Call) bool { return c.Ledger == ledger })
+	items = parseAll(items, consortium, in.Queries, request.ParseQuery, func(q *request.Query) bool { return q.Ledger == ledger })
+	items = parseAll(items, consortium, in.Decrees, request.ParseDecree, func(d *request.Decree) bool { return d.Ledger == ledger })
+	genuine, _ := identity.Sift(verifier.Signatures, items, claimsOf)
+	for _, item := range genuine {
+		block.add(item)
+	}
+	block.Forged = block.Forged || len(genuine) < len(in.Readings)+len(in.Calls)+len(in.Queries)+len(in.Decrees)
 	return block
 }
 
-func parseAll[T any](consortium []byte, raws [][]byte, parse func(consortium, raw []byte) (T, error), ours func(T) bool) []T {
-	var all []T
+// unpack takes the deliveries. One with no batches need prove nothing, since it may bring only handovers.
+func (b *Block) unpack(deliveries []*wire.Delivery, consortium []byte, ledger string) {
+	b.Deliveries, b.Forged = deliveries[:min(len(deliveries), limits.Deliveries)], len(deliveries) > limits.Deliveries
+	for _, delivery := range b.Deliveries {
+		if parcel, err := stream.Unpack(delivery, consortium, ledger); err == nil {
+			b.parcels = append(b.parcels, parcel)
+		} else if len(delivery.Batches) > 0 {
+			b.Forged = true
+		}
+	}
+}
+
+func parseAll[T any](to []any, consortium []byte, raws [][]byte, parse func(_, _ []byte) (T, error), ours func(T) bool) []any {
 	for _, raw := range raws {
 		if parsed, err := parse(consortium, raw); err == nil && ours(parsed) {
-			all = append(all, parsed)
+			to = append(to, parsed)
 		}
 	}
-	return all
+	return to
 }
 
-// keep filters in place, asking about each element once and in order.
-func keep[T any](all []T, wanted func(T) bool) []T {
-	kept := all[:0]
-	for _, each := range all {
-		if wanted(each) {
-			kept = append(kept, each)
-		}
-	}
-	return kept
+type claimedReading struct {
+	*wire.Reading
+	claim identity.Claim
 }
 
-func unpack(deliveries []*wire.Delivery, consortium []byte, ledger string) []*stream.Parcel {
-	parcels := make([]*stream.Parcel, 0, len(deliveries))
-	for _, delivery := range deliveries {
-		if parcel, err := stream.Unpack(delivery, consortium, ledger); err == nil {
-			parcels = append(parcels, parcel)
-		}
+func claimsOf(item any) []identity.Claim {
+	switch item := item.(type) {
+	case *request.Call:
+		return item.Claims
+	case *request.Query:
+		return []identity.Claim{item.Claim}
+	case *request.Decree:
+		return item.Claims
 	}
-	return parcels
+	return []identity.Claim{item.(claimedReading).claim}
+}
+
+func (b *Block) add(item any) {
+	switch item := item.(type) {
+	case *request.Call:
+		b.Calls = append(b.Calls, item)
+	case *request.Query:
+		b.Queries = append(b.Queries, item)
+	case *request.Decree:
+		b.Decrees = append(b.Decrees, item)
+	case claimedReading:
+		b.Readings = append(b.Readings, item.Reading)
+	}
 }

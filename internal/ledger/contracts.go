@@ -76,7 +76,9 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) error {
 	// A later activation of a contract replaces one that is still to come.
 	c := l.charter
 	c.Known = append(c.Known, activation.Contract)
-	c.Activations = keep(c.Activations, func(a *wire.Activation) bool { return a.Contract.Name != activation.Contract.Name })
+	c.Activations = slices.DeleteFunc(c.Activations, func(a *wire.Activation) bool {
+		return a.Contract.Name == activation.Contract.Name
+	})
 	c.Activations = append(c.Activations, &wire.Activation{Contract: activation.Contract, Height: activation.Height})
 	l.activateContracts()
 	return nil
@@ -98,14 +100,13 @@ func (l *Ledger) deploy(key programKey, source string) error {
 
 func (l *Ledger) activateContracts() {
 	c := l.charter
-	c.Activations = keep(c.Activations, func(activation *wire.Activation) bool {
-		if activation.Height > l.chain.Height {
-			return true
+	due := func(a *wire.Activation) bool { return a.Height <= l.chain.Height }
+	for _, activation := range c.Activations {
+		if next := activation.Contract; due(activation) {
+			replaced := func(old *wire.ContractVersion) bool { return old.Name == next.Name }
+			c.Contracts = append(slices.DeleteFunc(slices.Clone(c.Contracts), replaced), next)
+			l.program(next.Name, next.Version)
 		}
-		next := activation.Contract
-		c.Contracts = keep(slices.Clone(c.Contracts), func(old *wire.ContractVersion) bool { return old.Name != next.Name })
-		c.Contracts = append(c.Contracts, next)
-		l.program(next.Name, next.Version)
-		return false
-	})
+	}
+	c.Activations = slices.DeleteFunc(c.Activations, due)
 }
