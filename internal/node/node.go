@@ -59,11 +59,14 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.folder.close()
+	if err := n.folder.refuseRollback(); err != nil {
+		return err
+	}
 
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	n.stop = stop
-	err = n.run(running)
+	err = n.folder.noteRollback(n.run(running))
 	switch cause := context.Cause(running); {
 	case errors.Is(err, errRetired):
 		return n.retire()
