@@ -103,6 +103,9 @@ require (
 	golang.org/x/term v0.49.0
 )
 
-require github.com/VictoriaMetrics/fastcache v1.13.2
+require (
+	github.com/VictoriaMetrics/fastcache v1.13.2
+	github.com/google/uuid v1.6.0
+)
 
 ignore node_modules

@@ -5,10 +5,11 @@ import (
 	"cmp"
 	"context"
 	"crypto"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/google/uuid"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/limits"
@@ -27,7 +28,7 @@ const (
 
 // Call is a deal to submit.
 type Call struct {
-	// ID is the submitter's name for the call: 1 to 64 letters, digits, - or _. The default is random. Submitting the
+	// ID is the submitter's name for the call: 1 to 64 letters, digits, - or _. The default is a UUIDv7. Submitting the
 	// same call under the same ID again never commits it twice: it gives the first outcome, or retries a refusal.
 	ID string
 	// Method is ledger/contract.method.
@@ -155,7 +156,7 @@ func (call Call) body(consortium []byte) (*wire.Call, error) {
 		DryRun:     call.DryRun,
 	}
 	if body.Id == "" {
-		body.Id = rand.Text()
+		body.Id = uuid.Must(uuid.NewV7()).String() // Only the system's source of randomness can fail.
 	}
 	if len(body.Args) == 0 {
 		body.Args = []byte("{}")

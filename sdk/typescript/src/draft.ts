@@ -1,4 +1,4 @@
-import { randomUUID } from "node:crypto";
+import { v7 as timeOrderedId } from "uuid";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { digest, intent, signerDigest } from "./digest.js";
 import { invalid, ProofError, quote } from "./errors.js";
@@ -21,7 +21,7 @@ export interface Terms {
   args?: unknown;
   /** The members' names. The first is the submitter. */
   signers: readonly string[];
-  /** The submitter's name for the call, which commits at most once. The default is random. */
+  /** The submitter's name for the call, which commits at most once. The default is a UUIDv7. */
   id?: string;
   /** How long one attempt may take. The default is 10 s. */
   deadlineMs?: number;
@@ -58,7 +58,7 @@ export class Draft implements Required<Terms> {
       method: terms.method,
       args: encodeJson(terms.args ?? {}),
       signers: [...terms.signers],
-      id: terms.id ?? randomUUID(),
+      id: terms.id ?? timeOrderedId(),
       expiresMs: BigInt(expiresMs),
       deadlineMs: Math.ceil(terms.deadlineMs ?? 0),
       dryRun: terms.dryRun,
