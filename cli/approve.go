@@ -198,6 +198,7 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 		}
 	case *wire.Proposal_Peer:
 		t.row("Change", fmt.Sprintf("trust these validators as ledger %s, from epoch %d", change.Peer.Ledger, change.Peer.Epoch))
+		t.row("  and its word", "for which members have signed its calls")
 	case *wire.Proposal_Limits:
 		t.row("Change", "set the limits: "+describeLimits(change.Limits))
 	case *wire.Proposal_Activation:

@@ -20,12 +20,8 @@ func (app App) backupCommand() *cobra.Command {
 The file holds all of the ledger's business, and none of the validator's keys.`,
 		Example: app.examples("validator backup /srv/calltree/cash /backups/cash.tar.gz"),
 		Args:    cobra.ExactArgs(2),
-		RunE: func(command *cobra.Command, args []string) error {
-			cfg, err := app.loadNode(args[0], io.Discard)
-			if err != nil {
-				return err
-			}
-			file, err := renameio.NewPendingFile(args[1], renameio.WithStaticPermissions(0o600))
+		RunE: app.onFolder(func(out io.Writer, cfg node.Config, args []string) error {
+			file, err := renameio.NewPendingFile(args[0], renameio.WithStaticPermissions(0o600))
 			if err != nil {
 				return err
 			}
@@ -36,9 +32,9 @@ The file holds all of the ledger's business, and none of the validator's keys.`,
 			if err := file.CloseAtomicallyReplace(); err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Backed up %s to %s.\n", cfg.Name, args[1])
+			fmt.Fprintf(out, "Backed up %s to %s.\n", cfg.Name, args[0])
 			return nil
-		},
+		}),
 	}
 }
 
@@ -52,22 +48,18 @@ One or two validators need no backup: they catch up by themselves. If a ledger h
 runbook in docs/operating.md before you start anything.`,
 		Example: app.examples("validator restore /srv/calltree/cash /backups/cash.tar.gz"),
 		Args:    cobra.ExactArgs(2),
-		RunE: func(command *cobra.Command, args []string) error {
-			cfg, err := app.loadNode(args[0], io.Discard)
-			if err != nil {
-				return err
-			}
-			file, err := os.Open(args[1])
+		RunE: app.onFolder(func(out io.Writer, cfg node.Config, args []string) error {
+			file, err := os.Open(args[0])
 			if err != nil {
 				return err
 			}
 			defer file.Close()
 			source, err := node.Restore(cfg, file)
 			if err != nil {
-				return fmt.Errorf("restoring %s: %w", args[1], err)
+				return fmt.Errorf("restoring %s: %w", args[0], err)
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Restored %s from the backup of %s.\n", cfg.Name, plain(source))
+			fmt.Fprintf(out, "Restored %s from the backup of %s.\n", cfg.Name, plain(source))
 			return nil
-		},
+		}),
 	}
 }

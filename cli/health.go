@@ -18,25 +18,33 @@ const healthEvery = 200 * time.Millisecond
 func (app App) healthCommand() *cobra.Command {
 	var wait time.Duration
 	command := &cobra.Command{
-		Use:   "health",
-		Short: "Show the health of every ledger",
-		Long: `Show the health of every ledger, and exit with 1 if there is any problem.
+		Use:   "health [LEDGER...]",
+		Short: "Show the health of every ledger, or of some",
+		Long: `Show the health of every ledger, or of those named, and exit with 1 if there is any problem.
 
 With no key it shows the validators. A member's or an operator's key adds what is in flight, and the links between ledgers.
 A member's also has each ledger make a block, to prove that it can.`,
-		Example: app.examples("health", "health --validator /srv/calltree/cash --wait 5m --json"),
-		Args:    cobra.NoArgs,
+		Example: app.examples("health", "health cash --validator /srv/calltree/cash --wait 5m --json"),
 	}
 	command.Flags().DurationVar(&wait, "wait", 0, "wait this long for the problems to end")
 	asJSON := jsonFlag(command)
-	command.RunE = app.operatorFlags(command).run(func(ctx context.Context, s *session, _ []string) error {
+	command.RunE = app.operatorFlags(command).run(func(ctx context.Context, s *session, ledgers []string) error {
+		for i, name := range ledgers {
+			var err error
+			if ledgers[i], err = s.ledgerOf(name); err != nil {
+				return err
+			}
+		}
+		if len(ledgers) == 0 {
+			ledgers = s.Trust().Ledgers()
+		}
 		asker, err := s.optionalAsker()
 		if err != nil {
 			return err
 		}
 		for until := time.Now().Add(wait); ; time.Sleep(healthEvery) {
 			s.Refresh(ctx)
-			report := watch.Consortium(ctx, s.Client, asker)
+			report := watch.Ledgers(ctx, s.Client, asker, ledgers)
 			if err := problems(report); err == nil || ctx.Err() != nil || time.Now().After(until) {
 				headings := []any{"LEDGER", "READY", "LEADER", "EPOCH", "HEIGHT", "TREES", "HOLDS", "OLDEST", "BACKLOG"}
 				return errors.Join(printRows(s.out, *asJSON, report, headings, healthCells), err)

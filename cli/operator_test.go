@@ -142,6 +142,8 @@ func TestEachOperatorCanCheckTheGenesis(t *testing.T) {
 	c.try("validator %s", c.path("east2")).exits(1).says("is not the first state")
 	must(t, os.Chmod(c.path("east4/node.key"), 0o640))
 	c.try("validator %s", c.path("east4")).exits(1).says("node_key: ")
+	must(t, os.Chmod(c.path("east6/node.key"), 0o640))
+	c.try("validator check %s", c.path("east6")).exits(1).says("open to other users") // It holds a reference.
 	c.pass("auditor/members/auditor.key", "alice/members/alice.key")
 	c.alice.try("genesis check").exits(1).says("gives alice another key")
 }
@@ -161,6 +163,14 @@ func TestALedgerJoinsAndValidatorsChangeUnderLoad(t *testing.T) {
 	}
 	c.pass("shared/west.pb", "auditor/ledgers/west.pb")
 	c.pass("shared/west.pb", "alice/ledgers/west.pb")
+	c.auditor.run("health east")
+	c.auditor.try("health west").exits(1).says("west: no quorum")
+
+	c.run("member init alice %s", c.path("stranger"))
+	plan = write(t, c.path("shared/impostor.toml"), "members = ['../stranger/members/alice.json']\n"+west)
+	c.run("genesis assemble --joining %s %s", plan, c.path("shared/impostor.pb"))
+	c.auditor.try("propose ledger east %s --out %s", c.path("shared/impostor.pb"), c.path("p")).exits(1).says("gives alice another key")
+
 	c.start(seats("west")...)
 	c.alice.try("read west/wallet/of/alice").exits(3).says("member") // It has only the members of its own plan.
 	c.govern("ledger east %s", c.path("shared/west.pb"))

@@ -18,8 +18,14 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// change fills in what a proposal changes, given the arguments after the ledger, and the ledger as it is now.
-type change func(proposal *wire.Proposal, args []string, now *wire.Inspection) error
+// change fills in what a proposal changes, given the arguments after the ledger.
+type change func(proposal *wire.Proposal, args []string, now standing) error
+
+// standing is a ledger as it is now, in its consortium.
+type standing struct {
+	*wire.Inspection
+	consortium *genesis.File
+}
 
 func (app App) proposeCommand() *cobra.Command {
 	command := group("propose", "Write a change to a ledger as a file, for five of its validators to approve",
@@ -45,7 +51,7 @@ func (app App) proposal(use, short, example string, arguments int, fill change) 
 			return err
 		}
 		proposal := &wire.Proposal{Ledger: args[0], Number: now.NextProposal}
-		if err := fill(proposal, args[1:], now.Inspection); err != nil {
+		if err := fill(proposal, args[1:], standing{now.Inspection, s.network.Genesis}); err != nil {
 			return err
 		}
 		motion, err := govern.Propose(s.network.Genesis.ID, proposal)
@@ -63,7 +69,7 @@ func (app App) proposal(use, short, example string, arguments int, fill change) 
 func (app App) proposeRotation() *cobra.Command {
 	return app.proposal("rotation LEDGER SEAT PUBLIC-FILE", "Give a seat to a new validator, once it has caught up",
 		"rotation cash 3 newcomer.json --out rotate.proposal", 2,
-		func(proposal *wire.Proposal, args []string, _ *wire.Inspection) error {
+		func(proposal *wire.Proposal, args []string, _ standing) error {
 			seat, err := strconv.ParseUint(args[0], 10, 32)
 			if err != nil || seat >= limits.Seats {
 				return usageError("the seat is %.80q, not a number from 0 to %d", args[0], limits.Seats-1)
@@ -81,7 +87,7 @@ func (app App) proposeMember() *cobra.Command {
 	var auditor bool
 	command := app.proposal("member LEDGER PUBLIC-FILE", "Admit a member, or give one a new key",
 		"member cash inst41.json --out admit.proposal", 1,
-		func(proposal *wire.Proposal, args []string, _ *wire.Inspection) error {
+		func(proposal *wire.Proposal, args []string, _ standing) error {
 			member, err := config.ReadPublicMember(args[0], auditor)
 			proposal.Change = &wire.Proposal_Member{Member: member}
 			return err
@@ -92,7 +98,7 @@ func (app App) proposeMember() *cobra.Command {
 
 func (app App) proposeRemoval() *cobra.Command {
 	return app.proposal("removal LEDGER MEMBER", "Remove a member", "removal cash inst41 --out remove.proposal", 1,
-		func(proposal *wire.Proposal, args []string, _ *wire.Inspection) error {
+		func(proposal *wire.Proposal, args []string, _ standing) error {
 			proposal.Change = &wire.Proposal_Member{Member: &wire.Member{Name: args[0]}}
 			return request.CheckName("member name", args[0])
 		})
@@ -101,13 +107,13 @@ func (app App) proposeRemoval() *cobra.Command {
 func (app App) proposeLedger() *cobra.Command {
 	return app.proposal("ledger LEDGER LEDGER-GENESIS", "Register another ledger, so that the two can call each other",
 		"ledger cash freight.pb --out freight.proposal", 1,
-		func(proposal *wire.Proposal, args []string, _ *wire.Inspection) error {
+		func(proposal *wire.Proposal, args []string, now standing) error {
 			joining, err := genesis.LoadLedger(args[0])
 			if err != nil {
 				return err
 			}
 			proposal.Change = &wire.Proposal_Peer{Peer: joining.Validators}
-			return genesis.Verify(joining)
+			return cmp.Or(genesis.Verify(joining), now.consortium.CheckNames(joining))
 		})
 }
 
@@ -115,7 +121,7 @@ func (app App) proposeLimits() *cobra.Command {
 	var changed config.Limits
 	command := app.proposal("limits LEDGER", "Change some of a ledger's limits, and keep the others",
 		"limits cash --id-retention 24h --out limits.proposal", 0,
-		func(proposal *wire.Proposal, _ []string, now *wire.Inspection) error {
+		func(proposal *wire.Proposal, _ []string, now standing) error {
 			if changed == (config.Limits{}) {
 				return usageError("name a limit to change")
 			}
@@ -138,9 +144,9 @@ func (app App) proposeContract() *cobra.Command {
 	command := app.proposal("contract LEDGER NAME", "Deploy a Starlark contract, or activate a version of a Go one",
 		"contract hotel rooms --source rooms.star --out rooms.proposal\n  "+
 			app.Name+" propose contract cash bank --version 2 --height 910000 --out bank.proposal", 1,
-		func(proposal *wire.Proposal, args []string, now *wire.Inspection) error {
+		func(proposal *wire.Proposal, args []string, now standing) error {
 			a.name = args[0]
-			return a.fill(app, proposal, now)
+			return a.fill(app, proposal, now.Inspection)
 		})
 	flags := command.Flags()
 	flags.StringVar(&a.sourceFile, "source", "", "the Starlark `file`; without one, the version must be built into the validators")

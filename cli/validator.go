@@ -59,6 +59,17 @@ func (app App) loadNode(path string, log io.Writer) (node.Config, error) {
 	return cfg, genesis.Verify(append(slices.Clone(cfg.Genesis.Ledgers), cfg.Ledger)...)
 }
 
+// onFolder makes the body of a command whose first argument is a validator's folder. It is given the other arguments.
+func (app App) onFolder(body func(out io.Writer, cfg node.Config, args []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, args []string) error {
+		cfg, err := app.loadNode(args[0], io.Discard)
+		if err != nil {
+			return err
+		}
+		return body(command.OutOrStdout(), cfg, args[1:])
+	}
+}
+
 func (app App) childCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: devnet.ChildCommand + " SETTINGS", Hidden: true, Args: cobra.ExactArgs(1),
@@ -114,16 +125,11 @@ func (app App) validatorCheckCommand() *cobra.Command {
 		Short:   "Check a validator's settings, keys, contracts and first state against the genesis",
 		Example: app.examples("validator check /srv/calltree/cash"),
 		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error {
-			cfg, err := app.loadNode(args[0], io.Discard)
-			if err != nil {
-				return err
-			}
+		RunE: app.onFolder(func(out io.Writer, cfg node.Config, _ []string) error {
 			seat, seatErr := foundingSeat(cfg)
 			if err := errors.Join(seatErr, checkState(cfg), app.checkContracts(cfg.Ledger.Contracts)); err != nil {
 				return err
 			}
-			out := command.OutOrStdout()
 			fmt.Fprintf(out, "Consortium %s, id %x\n", cfg.Genesis.Name, cfg.Genesis.ID)
 			if err := showLedger(out, cfg.Ledger); err != nil {
 				return err
@@ -134,7 +140,7 @@ func (app App) validatorCheckCommand() *cobra.Command {
 				fmt.Fprintf(out, "\n%s has seat %d, with the keys in this folder.\n", cfg.Name, seat)
 			}
 			return nil
-		},
+		}),
 	}
 }
 

@@ -1,5 +1,5 @@
 # Each rule needs only one validator's metrics, since an operator may see no others.
-# docs/operating.md says what to do about each.
+# docs/monitoring.md says what to do about each.
 groups:
   - name: calltree
     rules:

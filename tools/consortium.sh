@@ -62,14 +62,14 @@ found() {
   mkdir "$folder"
   sed '/"at_ms"/Q' "$workload" >"$folder/first.jsonl"
   cd "$folder"
-  regions=$(jq --null-input '[input.genesis.regions, 1] | max' first.jsonl)
+  regions=$(sed -En '1s/.*"regions": *([1-9][0-9]*).*/\1/p' first.jsonl)
   for member in "${members[@]}" auditor; do calltree member init "$member" driver >/dev/null; done
   members=("${members[@]/%/.json}")
   {
     echo 'name = "harbourline"'
     echo "members = $(toml_list "${members[@]/#/driver/members/}")"
     echo 'auditors = ["driver/members/auditor.json"]'
-    for ((region = 0; region < regions; region++)); do
+    for ((region = 0; region < ${regions:-1}; region++)); do
       for position in "${!kinds[@]}"; do
         # Each region begins with another kind, so that no host gets only the busiest.
         local kind=$(((position + region) % ${#kinds[@]})) suffix=-$((region + 1))

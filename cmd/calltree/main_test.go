@@ -110,6 +110,7 @@ func TestTwoDriversShareANetwork(t *testing.T) {
 	s.run(drive+" --share 1/2 --history h1", 0, "not yet")
 	s.must(other.Wait())
 	s.run("audit --workload w --network net --state s h1 h2", 0, "Audit       passed")
+	s.run("audit --workload w h1 h2", 0, "The final state was not checked")
 	s.run("audit --workload w --state s h1", 1, "VIOLATION   dropped", "VIOLATION   wrong final state")
 	s.run("bench --workload w --network net", 1, "not in the workload's first state")
 }

@@ -20,7 +20,6 @@ import (
 	"harbourline.example/calltree/internal/devnet"
 	"harbourline.example/calltree/internal/fault"
 	"harbourline.example/calltree/internal/workload"
-	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
 
@@ -102,7 +101,7 @@ func Open(dir string, first workload.Genesis) (*Network, error) {
 		return nil, err
 	}
 	keys, keysErr := folder.Keys()
-	trust, trustErr := receipt.FromGenesis(folder.Genesis.Bytes)
+	trust, trustErr := folder.Trust()
 	if err := errors.Join(keysErr, trustErr); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"crypto"
 	"errors"
 	"fmt"
@@ -42,10 +43,18 @@ func (k Key) write(path string) error {
 	return identity.WriteKey(path, k.Signer)
 }
 
+func holdsReference(path string) bool {
+	text, _ := os.ReadFile(path) // Whoever goes on to read it says why that fails.
+	return bytes.Contains(text, []byte(referenceLabel))
+}
+
 func (open Vault) read(path string) (crypto.Signer, error) {
+	if !holdsReference(path) {
+		return identity.ReadKey(path)
+	}
 	reference, err := identity.ReadSecret(path, referenceLabel)
 	if err != nil {
-		return identity.ReadKey(path)
+		return nil, err
 	}
 	key, err := open.Open(string(reference))
 	return key.Signer, err
@@ -53,14 +62,14 @@ func (open Vault) read(path string) (crypto.Signer, error) {
 
 // erase destroys the key of a file, if it is still there. The file of a key that cannot be destroyed is kept.
 func (open Vault) erase(path string) error {
-	if reference, err := identity.ReadSecret(path, referenceLabel); err == nil {
-		key, err := open.Open(string(reference))
+	if holdsReference(path) {
+		key, err := open.read(path)
 		if err != nil {
 			return err
 		}
-		destroyer, ok := key.Signer.(interface{ Destroy() error })
+		destroyer, ok := key.(interface{ Destroy() error })
 		if !ok {
-			return fmt.Errorf("the key %.200q is retired, and this program cannot destroy it: do so by hand", reference)
+			return fmt.Errorf("the key that %s names is retired, and this program cannot destroy it: do so by hand", path)
 		}
 		if err := destroyer.Destroy(); err != nil {
 			return err

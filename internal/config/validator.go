@@ -164,5 +164,5 @@ func (v *Validator) Founding() (*genesis.File, *wire.LedgerGenesis, error) {
 	if ledger.Validators.Ledger != v.Ledger {
 		return nil, nil, fmt.Errorf("ledger_genesis: founds %q, not %q", ledger.Validators.Ledger, v.Ledger)
 	}
-	return file, ledger, nil
+	return file, ledger, blame("ledger_genesis", file.CheckNames(ledger))
 }

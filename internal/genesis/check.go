@@ -1,6 +1,7 @@
 package genesis
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -46,6 +47,20 @@ func check(founding *wire.Genesis) error {
 func CheckJoining(ledger *wire.LedgerGenesis) error {
 	taken := owners{}
 	return errors.Join(taken.checkMembers(ledger.Members), taken.checkLedger(ledger))
+}
+
+// CheckNames refuses a joining ledger that gives a founding member's name to another key. Ledgers take each other's
+// word for who signed, so that key could act as the member everywhere.
+func (f *File) CheckNames(joining *wire.LedgerGenesis) error {
+	for _, member := range joining.Members {
+		if slices.ContainsFunc(f.Members, func(founder *wire.Member) bool {
+			return founder.Name == member.Name && !bytes.Equal(founder.PublicKey, member.PublicKey)
+		}) {
+			return fmt.Errorf("%s gives %s another key than the consortium's genesis does; if that member has changed its key, "+
+				"leave it out of the plan and admit it by a proposal", joining.Validators.Ledger, member.Name)
+		}
+	}
+	return nil
 }
 
 func (o owners) checkMembers(members []*wire.Member) error {

@@ -18,6 +18,9 @@ const stuckAfter = (limits.DefaultDeadlineMs + limits.LeaseGraceMs) * time.Milli
 
 const blockPatience = 4 * time.Second
 
+// lagBlocks is more than a ledger makes while its validators are being asked.
+const lagBlocks = 200
+
 // Health is the state of one ledger.
 type Health struct {
 	Ledger string `json:"ledger"`
@@ -49,9 +52,8 @@ type Asker struct {
 	Validates string
 }
 
-// Consortium reports on every ledger, in as much depth as the asker is allowed.
-func Consortium(ctx context.Context, c *client.Client, asker Asker) []Health {
-	ledgers := c.Trust().Ledgers()
+// Ledgers reports on several ledgers, in as much depth as the asker is allowed.
+func Ledgers(ctx context.Context, c *client.Client, asker Asker, ledgers []string) []Health {
 	report := make([]Health, len(ledgers))
 	var asking sync.WaitGroup
 	for i, ledger := range ledgers {
@@ -67,7 +69,7 @@ func Consortium(ctx context.Context, c *client.Client, asker Asker) []Health {
 	return report
 }
 
-// Ledger reports on one ledger. Unlike Consortium it makes no block, so it may be asked often.
+// Ledger reports on one ledger. Unlike Ledgers it makes no block, so it may be asked often.
 func Ledger(ctx context.Context, c *client.Client, asker Asker, ledger string) Health {
 	health := Health{Ledger: ledger, Epoch: c.Trust().Validators(ledger).Epoch, Problems: []string{}}
 	health.addValidators(ctx, c)
@@ -86,6 +88,10 @@ func (h *Health) addValidators(ctx context.Context, c *client.Client) {
 	if err != nil {
 		h.problem("%v", err)
 	}
+	h.judge(replies)
+}
+
+func (h *Health) judge(replies []reply[*wire.HealthResponse]) {
 	var ready []*wire.HealthResponse
 	for seat, reply := range replies {
 		switch {
@@ -107,6 +113,14 @@ func (h *Health) addValidators(ctx context.Context, c *client.Client) {
 	h.Height = typical.Height
 	if seat := int(typical.Leader); seat >= 0 && seat < len(replies) {
 		h.Leader = replies[seat].from.Name
+	}
+	// One that is cut off from the others does not know that it lags.
+	for seat, reply := range replies {
+		if h.Seats[seat] && reply.value.Height+lagBlocks < h.Height {
+			h.problem("%s (seat %d) is %d blocks behind", reply.from.Name, seat, h.Height-reply.value.Height)
+			h.Seats[seat] = false
+			h.Ready--
+		}
 	}
 }
 

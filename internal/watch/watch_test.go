@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/wire"
 )
 
@@ -31,5 +32,18 @@ func TestTwoLiarsCannotChooseTheWitness(t *testing.T) {
 		if got := thirdHighest(heights, cmp.Compare); got < 10 || got > 12 {
 			t.Errorf("took %d from %v", got, heights)
 		}
+	}
+}
+
+func TestAValidatorThatLagsUnawaresIsNotReady(t *testing.T) {
+	var replies []reply[*wire.HealthResponse]
+	for seat, height := range []uint64{1000, 1001, 40, 990, 1000, math.MaxUint32, 1000} {
+		from := &client.Validator{Validator: &wire.Validator{Name: fmt.Sprint("v", seat)}}
+		replies = append(replies, reply[*wire.HealthResponse]{from: from, value: &wire.HealthResponse{Ready: true, Height: height}})
+	}
+	var health Health
+	health.judge(replies)
+	if want := "[v2 (seat 2) is 960 blocks behind]"; health.Ready != 6 || fmt.Sprint(health.Problems) != want {
+		t.Errorf("%d are ready, with the problems %q; want 6 and %s", health.Ready, health.Problems, want)
 	}
 }
