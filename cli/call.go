@@ -117,8 +117,10 @@ func (d *delivery) submit(ctx context.Context, s *session, call client.Call) err
 			view.Applied = true
 		}
 	}
-	if errors.Is(err, client.ErrUnknown) {
-		err = fmt.Errorf("%w\nTo find out, send the same call again under its id, %s. It cannot commit twice", err, pending.ID())
+	if failure, ok := errors.AsType[*client.Error](err); ok && errors.Is(err, client.ErrUnknown) {
+		const advice = "To find out, send the same call again under its id, %s. It cannot commit twice if you do so by %s; " +
+			"after that, look for it with 'calltree events' instead"
+		err = fmt.Errorf("%w\n"+advice, err, failure.ID, timestamp(failure.Expires.UnixMilli()))
 	}
 	d.report.write(s, view, outcome)
 	return err

@@ -28,8 +28,8 @@ const (
 
 // Call is a deal to submit.
 type Call struct {
-	// ID is the submitter's name for the call: 1 to 64 letters, digits, - or _. The default is a UUIDv7. Submitting the
-	// same call under the same ID again never commits it twice: it gives the first outcome, or retries a refusal.
+	// ID is the submitter's name for the call: 1 to 64 letters, digits, - or _. The default is a UUIDv7. While the ledger
+	// remembers it, submitting the same call again gives the first outcome, or retries a refusal. See Error.Expires.
 	ID string
 	// Method is ledger/contract.method.
 	Method string
@@ -63,7 +63,7 @@ type Callbacks struct {
 // waiter is one submission of a call.
 type waiter struct {
 	Callbacks
-	id, ledger string
+	call       *wire.Call
 	retryUntil time.Time
 }
 
@@ -94,9 +94,9 @@ func (c *Client) launch(call Call, callbacks Callbacks) *waiter {
 		callbacks.saved(nil, rejected(code, "", err))
 		return nil
 	}
-	w := &waiter{callbacks, f.key().id, f.draft.ledger(), time.Now().Add(cmp.Or(call.Patience, DefaultPatience))}
+	w := &waiter{callbacks, f.draft.call, time.Now().Add(cmp.Or(call.Patience, DefaultPatience))}
 	f.waiters = []*waiter{w}
-	if err := c.post(w.ledger, func(r *route, now time.Time) { r.calls.add(now, f) }); err != nil {
+	if err := c.post(f.draft.ledger(), func(r *route, now time.Time) { r.calls.add(now, f) }); err != nil {
 		callbacks.saved(nil, err)
 		return nil
 	}
@@ -181,13 +181,13 @@ func (c *Client) Submit(call Call) *Pending {
 	ledger, _, _, _ := request.SplitMethod(call.Method)
 	p := &Pending{saved: newFuture[*Outcome](c, ledger), applied: newFuture[*Outcome](c, ledger)}
 	if p.waiter = c.launch(call, Callbacks{Saved: p.saved.resolve, Applied: p.applied.resolve}); p.waiter != nil {
-		p.saved.id, p.applied.id = p.waiter.id, p.waiter.id
+		p.saved.call, p.applied.call = p.waiter.call, p.waiter.call
 	}
 	return p
 }
 
 // ID returns the call's id, or nothing if the call was never sent.
-func (p *Pending) ID() string { return p.saved.id }
+func (p *Pending) ID() string { return p.saved.call.GetId() }
 
 // Saved waits for the call's final, certified outcome. If the context ends first, the call goes on.
 func (p *Pending) Saved(ctx context.Context) (*Outcome, error) {
@@ -212,7 +212,7 @@ func (c *Client) Do(ctx context.Context, call Call) (*Outcome, error) {
 	p := c.Submit(call)
 	outcome, err := p.Applied(ctx)
 	if w := p.waiter; w != nil && ctx.Err() != nil {
-		_ = c.post(w.ledger, func(_ *route, now time.Time) { w.retryUntil = now }) // A closed client retries nothing.
+		_ = c.post(p.saved.ledger, func(_ *route, now time.Time) { w.retryUntil = now }) // A closed client retries nothing.
 	}
 	return outcome, err
 }

@@ -280,11 +280,11 @@ func TestACallThatIsNotKnownGivesItsID(t *testing.T) {
 	s := newScript(t)
 	ctx, cancel := context.WithCancel(patient(t))
 	defer cancel()
-	sent := make(chan string, 1)
+	sent := make(chan *request.Call, 1)
 	for _, d := range s.doors {
 		d.take = func(requests []pool.Request) bool {
 			select {
-			case sent <- must(request.ParseCall(s.genesis.ID, requests[0].Raw)).Id:
+			case sent <- must(request.ParseCall(s.genesis.ID, requests[0].Raw)):
 			default:
 			}
 			cancel()
@@ -293,8 +293,9 @@ func TestACallThatIsNotKnownGivesItsID(t *testing.T) {
 	}
 	c := s.client()
 	_, err := c.Do(ctx, pay("", alice))
-	if failure, id := wantError(t, err, client.ErrUnknown, client.CodePending), <-sent; failure.ID != id {
-		t.Errorf("call %s is reported as %q", id, failure.ID)
+	failure, call := wantError(t, err, client.ErrUnknown, client.CodePending), <-sent
+	if failure.ID != call.Id || failure.Expires.UnixMilli() != call.ExpiresMs {
+		t.Errorf("call %v is reported as %q, expiring %v", call.Call, failure.ID, failure.Expires)
 	}
 	_, err = c.Do(ctx, pay("late", alice))
 	wantError(t, err, client.ErrRefused, "unavailable")

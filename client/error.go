@@ -48,8 +48,10 @@ type Error struct {
 	RetryAfter time.Duration
 	// Attempts is how many attempts were made. A call refused by the client itself, before it was signed, has none.
 	Attempts int
-	// ID is the call's, to submit it again under.
-	ID string
+	// ID and Expires are the call's. Submitted again with both, it never commits twice. With the ID alone, that holds
+	// only while its ledger remembers the ID, which is until some time after Expires.
+	ID      string
+	Expires time.Time
 
 	cause error
 }
@@ -66,6 +68,13 @@ func (e *Error) Error() string {
 		text += ": " + e.Reason
 	}
 	return text
+}
+
+func (e *Error) about(call *wire.Call) *Error {
+	if call != nil {
+		e.ID, e.Expires = call.Id, time.UnixMilli(call.ExpiresMs)
+	}
+	return e
 }
 
 // Unwrap returns the kind, and the cause if there is one, such as a context's error.

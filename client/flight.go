@@ -169,7 +169,7 @@ func (f *flight) enter(next stage) {
 func (f *flight) end(outcome *Outcome, failure *Error) {
 	var err error
 	if failure != nil {
-		failure.ID, failure.Attempts, err = f.key().id, max(failure.Attempts, int(f.attempt)), failure
+		failure.Attempts, err = max(failure.Attempts, int(f.attempt)), failure.about(f.draft.call)
 	}
 	saved := f.stage == applying
 	f.enter(ended)

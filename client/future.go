@@ -4,13 +4,15 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"harbourline.example/calltree/wire"
 )
 
 // future turns a callback from one ledger's loop into something to wait for.
 type future[T any] struct {
 	client *Client
 	ledger string
-	id     string // of a call
+	call   *wire.Call // if it is for one
 	done   chan struct{}
 	value  T
 	err    error
@@ -35,9 +37,7 @@ func (f *future[T]) wait(ctx context.Context) (T, error) {
 		return f.value, f.err
 	default:
 		var none T
-		failure := unknown(CodePending, f.ledger, f.client.explain(f.ledger, context.Cause(ctx)))
-		failure.ID = f.id
-		return none, failure
+		return none, unknown(CodePending, f.ledger, f.client.explain(f.ledger, context.Cause(ctx))).about(f.call)
 	}
 }
 

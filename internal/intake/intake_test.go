@@ -71,6 +71,7 @@ type seat struct {
 	mute       atomic.Bool
 	woken      atomic.Bool
 	complained atomic.Bool
+	strainSent atomic.Int32
 }
 
 func (s *seat) Wake()                   { s.woken.Store(true) }
@@ -83,6 +84,10 @@ func (*seat) Reoffer()                  {}
 
 func (s *seat) Send(to mesh.Key, channel mesh.Channel, message []byte) {
 	s.seats.messages.Add(1)
+	if channel == mesh.Strain {
+		s.strainSent.Add(1)
+		return
+	}
 	if s.mute.Load() {
 		return
 	}
@@ -313,6 +318,26 @@ func TestItTakesThreeOfAnotherLedgerToHoldClientsBack(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStrainIsAskedForByThoseWithClientsAndToldToThoseWhoAsk(t *testing.T) {
+	run(t, func(s *seats) {
+		const door, asked, bystander = 0, 1, 2
+		s.all[door].Submit([]pool.Request{call("a", "alice")})
+		s.all[asked].ReceiveStrain(mesh.Peer{Key: keyOf(neighbour, 4), Ledger: "title"}, []byte{0})
+		s.view.Peers = map[string]*ledger.Peer{"title": {Validators: neighbour.Set, Sent: 1}}
+		s.deliver(nil)
+		for _, one := range s.all {
+			one.Executing()
+		}
+		time.Sleep(throttle.Period + throttle.Period/4)
+		if got := s.all[door].strainSent.Load(); got != limits.Seats {
+			t.Errorf("the validator with a client asked %d others", got)
+		}
+		if told, other := s.all[asked].strainSent.Load(), s.all[bystander].strainSent.Load(); told == 0 || told > 2 || other > 0 {
+			t.Errorf("the one that was asked sent %d reports, and another %d", told, other)
+		}
+	})
 }
 
 func FuzzReceive(f *testing.F) {

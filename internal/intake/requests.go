@@ -28,6 +28,9 @@ func (in *Intake) Submit(requests []pool.Request) []bool {
 		var added []pool.Request
 		for i, request := range requests {
 			isCall := request.Kind == pool.Call
+			if isCall {
+				in.admission.calledAt = now
+			}
 			if isCall && !in.admission.throttle.HasRoom(request.Submitter) || !in.pool.Add(now, pool.Client, request) {
 				continue
 			}

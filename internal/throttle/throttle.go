@@ -130,6 +130,10 @@ func (t *Throttle) Judge(now time.Time, strain time.Duration) {
 		t.observed = t.dominant.usual
 	}
 	t.dominant.move(periods, float64(largest), strain)
+	if t.taken == 0 && t.unfitAt.Equal(now) {
+		// A validator without clients hears of no other ledger's strain, so it keeps to what the others allow.
+		t.dominant.calls = min(t.dominant.calls, max(t.dominant.usual, leastCalls))
+	}
 	t.taken, t.ordered, t.pressed = 0, 0, false
 }
 

@@ -12,7 +12,7 @@ import (
 // its share of the trees in flight takes to execute.
 type network struct {
 	throttle *throttle.Throttle
-	// follower sees the same blocks, and takes no calls.
+	// follower sees the same blocks, takes no calls, and so hears of no strain.
 	follower *throttle.Throttle
 	gauge    throttle.Gauge
 	now      time.Time
@@ -94,9 +94,8 @@ func (n *network) decide(ordered int) {
 	n.follower.Count(ordered, n.flying)
 	if n.now.Sub(n.judgedAt) >= throttle.Period {
 		n.judgedAt = n.now
-		strain := n.gauge.Read(n.now)
-		n.throttle.Judge(n.now, strain)
-		n.follower.Judge(n.now, strain)
+		n.throttle.Judge(n.now, n.gauge.Read(n.now))
+		n.follower.Judge(n.now, 0)
 	}
 }
 

@@ -101,7 +101,7 @@ export class Client {
         admit(window, signal, () => fly({ courier, draft: draft.clone(), signers, until, retryUntil, signal })),
       );
     } catch (error) {
-      if (error instanceof CalltreeError) error.id = draft.id;
+      if (error instanceof CalltreeError) [error.id, error.expires] = [draft.id, draft.expires];
       throw error;
     }
   }

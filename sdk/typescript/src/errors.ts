@@ -26,8 +26,9 @@ export class CalltreeError extends Error {
   readonly retryAfterMs: number;
   /** The certified outcome, if there is one. */
   readonly outcome?: Outcome;
-  /** The call's id, to submit it again under. */
+  /** The call's id and expiry. Submitted again with both, it never commits twice, however much later. */
   id?: string;
+  expires?: Date;
 
   constructor(
     readonly kind: Kind,

@@ -78,7 +78,8 @@ for (const scheme of ["ed25519", "bls"]) {
       t.mock.timers.enable({ apis: ["Date"], now: Date.now() + 7 * 24 * 3600_000 });
       const draft = Draft.prepare(client.trust, { ...send("early", 1n), signers: ["alice"] });
       t.mock.timers.reset();
-      await assert.rejects(client.submit(draft, [alice], patient), { kind: "unknown", code: "invalid", message: /hours ahead/ });
+      const expected = { kind: "unknown", code: "invalid", message: /hours ahead/, expires: draft.expires };
+      await assert.rejects(client.submit(draft, [alice], patient), expected);
     });
 
     test("rehearse a call, changing nothing", async () => {
