@@ -238,6 +238,15 @@ func startProcess(t *testing.T, stdout io.Writer, args ...string) *process {
 	return p
 }
 
+func (p *process) hasEnded() bool {
+	select {
+	case <-p.ended:
+		return true
+	default:
+		return false
+	}
+}
+
 func (p *process) stop(signal os.Signal) (exitCode int) {
 	_ = p.Process.Signal(signal) // It may have ended.
 	<-p.ended

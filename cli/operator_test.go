@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/devnet/ports"
@@ -90,6 +91,20 @@ func found(t *testing.T, engine string) *consortium {
 	return c
 }
 
+// foundWest makes a ledger that is to join, and returns its part of the plan.
+func (c *consortium) foundWest() (west string) {
+	west = c.planLedger("west", genesis.DefaultEngine, "--ledger-genesis west.pb")
+	plan := write(c.T, c.path("shared/west.toml"), "auditors = ['auditor.json']\n"+west)
+	c.run("genesis assemble --joining %s %s", plan, c.path("shared/west.pb"))
+	for _, name := range seats("west") {
+		c.pass("shared/genesis.pb", name+"/genesis.pb")
+		c.pass("shared/west.pb", name+"/west.pb")
+	}
+	c.pass("shared/west.pb", "auditor/ledgers/west.pb")
+	c.pass("shared/west.pb", "alice/ledgers/west.pb")
+	return west
+}
+
 func (c *consortium) start(names ...string) {
 	for _, name := range names {
 		c.running[name] = startProcess(c.T, nil, "validator", c.path(name))
@@ -154,22 +169,14 @@ func TestALedgerJoinsAndValidatorsChangeUnderLoad(t *testing.T) {
 	c.auditor.awaitHealth()
 	c.alice.try("call %s", payWest).exits(3).says("west")
 
-	west := c.planLedger("west", genesis.DefaultEngine, "--ledger-genesis west.pb")
-	plan := write(t, c.path("shared/west.toml"), "auditors = ['auditor.json']\n"+west)
-	c.run("genesis assemble --joining %s %s", plan, c.path("shared/west.pb"))
-	for _, name := range seats("west") {
-		c.pass("shared/genesis.pb", name+"/genesis.pb")
-		c.pass("shared/west.pb", name+"/west.pb")
-	}
-	c.pass("shared/west.pb", "auditor/ledgers/west.pb")
-	c.pass("shared/west.pb", "alice/ledgers/west.pb")
+	west := c.foundWest()
 	c.auditor.run("health east")
 	c.auditor.try("health west").exits(1).says("west: no quorum")
 
 	c.run("member init alice %s", c.path("stranger"))
-	plan = write(t, c.path("shared/impostor.toml"), "members = ['../stranger/members/alice.json']\n"+west)
-	c.run("genesis assemble --joining %s %s", plan, c.path("shared/impostor.pb"))
-	c.auditor.try("propose ledger east %s --out %s", c.path("shared/impostor.pb"), c.path("p")).exits(1).says("gives alice another key")
+	plan := write(t, c.path("shared/impostor.toml"), "members = ['../stranger/members/alice.json']\n"+west)
+	c.run("genesis assemble --joining %s %s.pb", plan, plan)
+	c.auditor.try("propose ledger east %s.pb --out %s", plan, c.path("p")).exits(1).says("gives alice another key")
 
 	c.start(seats("west")...)
 	c.alice.try("read west/wallet/of/alice").exits(3).says("member") // It has only the members of its own plan.
@@ -238,4 +245,36 @@ func TestLostDisksRunbook(t *testing.T) {
 			load.audit(c.auditor, "east")
 		})
 	}
+}
+
+func TestALedgerRestoredFromAnOldBackupStaysStopped(t *testing.T) {
+	c, east := found(t, genesis.DefaultEngine), seats("east")
+	c.foundWest()
+	c.start(slices.Concat(east, seats("west"))...)
+	c.auditor.awaitHealth()
+	c.govern("ledger east %s", c.path("shared/west.pb"))
+	backup := c.path("backup.tar.gz")
+	c.running["east0"].stop(syscall.SIGTERM)
+	c.run("validator backup %s %s", c.path("east0"), backup)
+	c.alice.run("call %s", payWest)
+
+	c.kill(east[1:]...)
+	c.loseDisks(east...)
+	for _, name := range east {
+		c.run("validator restore %s %s", c.path(name), backup)
+	}
+	c.start(east...)
+	stopped := -1
+	for deadline := time.Now().Add(patience); stopped < 0; {
+		if time.Now().After(deadline) {
+			t.Fatal("east carries on")
+		}
+		c.alice.try("call %s --timeout 1s", payWest)
+		stopped = slices.IndexFunc(east, func(name string) bool { return c.running[name].hasEnded() })
+	}
+
+	for _, running := range c.running { // No peer is left to show the proof again.
+		running.stop(syscall.SIGKILL)
+	}
+	c.try("validator %s", c.path(east[stopped])).exits(1).says("has been rolled back")
 }

@@ -23,7 +23,7 @@ func TestConsortiumScriptSpreadsValidatorsAndLeaders(t *testing.T) {
 	for host := range hosts {
 		found.Args = append(found.Args, fmt.Sprint("127.0.1.", host+1))
 	}
-	found.Dir, found.Env = s.dir, append(calltree.Env, "PATH="+s.dir+":"+os.Getenv("PATH"))
+	found.Dir, found.Env = s.dir, slices.Concat(calltree.Env, []string{"PATH=" + s.dir + ":" + os.Getenv("PATH")})
 	if output, err := found.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
