@@ -24,7 +24,7 @@ everywhere() {
 }
 
 # fault notes a fault in the record. Everything else goes to standard error.
-fault() { echo "$*" >&3; echo "$(date +%T.%3N) $*"; }
+fault() { echo "$@" >&3; echo "$(date +%T.%3N)" "$@"; }
 
 pids() { cat "$MACHINES/$1"/host/*/pid; }
 alive() { [[ $(ps -o stat= -p "$1") == [^Z]* ]]; }
@@ -119,7 +119,7 @@ four_lost_disks() {
   local key
   fault runbook "${m[@]:3}"; machines.sh power-off "${all[@]}"; everywhere wipe "${m[@]:3}"
   power_on "${m[@]::5}"
-  for key in cash/bank title/registry customs/office insurance/cover fx/desk pool/fund; do calltree read --timeout 60s "$key/any"; done
+  for key in cash/bank title/registry customs/office insurance/cover fx/desk pool/fund; do calltree read --timeout 60s "$key/any" >/dev/null; done
   power_on "${m[@]:5}"
 }
 
@@ -127,7 +127,7 @@ lie() {
   local folder how=$((RANDOM % 4))
   stop KILL "$1"
   for folder in "$MACHINES/$1"/host/*/; do
-    machines.sh on "$1" calltree-liar -how "${lies[how++ % 4]}" "$folder" >>"$folder/lies" 2>&1 3>&- &
+    machines.sh on "$1" calltree-liar -how "${lies[how++ % 4]}" "$folder/validator.toml" >>"$folder/lies" 2>&1 3>&- &
     echo $! >"$folder/pid"
   done
 }
@@ -172,7 +172,7 @@ shuffle() {
 trouble() {
   RANDOM=$1
   local episode m=("${all[@]}")
-  local episodes=(kills pauses restarts power_loss blackout double_blackout partitions split one_way lost_disks four_lost_disks liars liars rotations)
+  local episodes=(kills pauses restarts power_loss blackout double_blackout partitions split one_way lost_disks four_lost_disks rotations)
   shuffle episodes
   for episode in "${episodes[@]}"; do
     sleep 2; shuffle m

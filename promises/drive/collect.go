@@ -62,24 +62,25 @@ func (r *run) verifyOffline() {
 	}
 }
 
+// inspector is a client with no connection from before a power loss, whose first use would fail.
+func (r *run) inspector() *client.Client { return client.New(client.Config{Trust: r.main.Trust()}) }
+
 // awaitQuiet waits until each ledger's validators are at one height and hold nothing. It returns what is still held.
 func (r *run) awaitQuiet(ctx context.Context) (held int, err error) {
 	r.main.Refresh(ctx)
+	inspector := r.inspector()
+	defer inspector.Close()
 	for deadline := time.Now().Add(releaseWithin); ; time.Sleep(100 * time.Millisecond) {
-		if held, err = r.countHolds(ctx); held == 0 && err == nil || time.Now().After(deadline) {
+		if held, err = r.countHolds(ctx, inspector); held == 0 && err == nil || time.Now().After(deadline) {
 			return held, err
 		}
 	}
 }
 
-func (r *run) countHolds(ctx context.Context) (held int, err error) {
+func (r *run) countHolds(ctx context.Context, inspector *client.Client) (held int, err error) {
 	for _, ledger := range r.main.Trust().Ledgers() {
-		validators, err := r.main.Validators(ledger)
-		if err != nil {
-			return 0, err
-		}
 		heights := map[uint64]bool{}
-		for _, validator := range validators {
+		for _, validator := range must(inspector.Validators(ledger)) {
 			inspection, err := validator.Inspect(ctx, r.signers[auditor])
 			if err != nil {
 				return 0, fmt.Errorf("inspecting %s: %w", validator.Name, err)
@@ -131,13 +132,11 @@ func total(holds *wire.HoldCounts) int {
 }
 
 func (r *run) export(ctx context.Context, seat int) (record.State, error) {
-	state := record.State{}
+	state, inspector := record.State{}, r.inspector()
+	defer inspector.Close()
 	for _, ledger := range r.main.Trust().Ledgers() {
-		validators, err := r.main.Validators(ledger)
-		if err != nil {
-			return nil, err
-		}
-		err = validators[seat].Export(ctx, r.signers[auditor], func(key string, value []byte) error {
+		validators := must(inspector.Validators(ledger))
+		err := validators[seat].Export(ctx, r.signers[auditor], func(key string, value []byte) error {
 			state[ledger+"/"+key] = string(value)
 			return nil
 		})
