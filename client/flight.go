@@ -94,7 +94,7 @@ func (f *flight) decided(now time.Time, outcome *Outcome) {
 	f.calls.route.courier.Progress(now, f.errand, ran)
 	f.lane.answered(now)
 	failure := outcome.failure()
-	f.calls.outages.report(now, f, failure)
+	f.calls.outages.report(now, ran, f, failure)
 	f.outcome = outcome
 	switch {
 	case failure == nil:

@@ -10,15 +10,15 @@ const (
 	probeGap = 100 * time.Millisecond
 	// releasedPerSweep paces the retries that waited for a ledger, so that they do not crowd out new calls.
 	releasedPerSweep = 25
-	// Those refused this shortly before an outage was seen to end are new calls too, and do not queue behind the rest.
-	freshFor = 1500 * time.Millisecond
+	// Those refused this shortly before an outage ended are new calls too, and do not queue behind the rest.
+	freshFor = 500 * time.Millisecond
 )
 
 // outages hold back the retries that need a missing ledger, but for one now and then that finds out whether it is back.
 type outages map[string]*outage
 
 type outage struct {
-	overAt    time.Time // zero while it lasts
+	overAt    time.Time // when the first tree that got through began; zero until then
 	probeAt   time.Time
 	allowance int
 }
@@ -26,7 +26,7 @@ type outage struct {
 func (o *outage) over() bool { return !o.overAt.IsZero() }
 
 // report takes in how a flight's attempt ended.
-func (o outages) report(now time.Time, f *flight, failure *Error) {
+func (o outages) report(now time.Time, ran time.Duration, f *flight, failure *Error) {
 	missed := f.missing
 	f.missing = ""
 	switch {
@@ -36,7 +36,7 @@ func (o outages) report(now time.Time, f *flight, failure *Error) {
 			o[f.missing] = &outage{probeAt: now.Add(probeGap)}
 		}
 	case failure == nil && missed != "" && !o[missed].over():
-		o[missed].overAt = now
+		o[missed].overAt = now.Add(-ran)
 	}
 }
 

@@ -39,14 +39,57 @@ Strain at first counted in full once a validator executed for 35% of the time. B
 a slow disk, makes them large, so the limit could hold a ledger whose executor was half idle. Runs at 11,700 a second
 settled at 9,300 with a third of the cores unused, which fits that. The share is now 80%, and the target 120 ms.
 
-## A flood and a large customer look the same
+## A flood and a large customer
 
 The other members may see at most twice their usual latency, so a flood must be stopped long before the ledger is full.
-A second limit, with a far lower target, applies to a submitter that has more than twice the calls of all the others. It
-also holds back an honest member that sends nine tenths of a busy ledger's calls. We found no way to tell the two apart.
+A second limit, with a far lower target, applies to a submitter that has more than twice the calls of all the others. At
+first it also held back an honest one, and we blamed it for `steep` too. That guess was wrong: `steep`'s largest submitter
+has only 61% of the deals. It was refused by the pool, which gave each of forty queues a fixed eightieth of its room,
+about 150 calls. A queue may now be as large as the room that is left.
+
+| to tell the two apart | result |
+| --- | --- |
+| do not: one higher target for both (8 ms) | The others' p99 in a flood rose from 444 to 797 ms |
+| a higher ratio than two | Not built. On a busy ledger, nine times the others' calls is an overload by itself |
+| be lenient until the submitter overloads the ledger | Not built. Every flood would cost the others a second or two |
+| have the SDK declare its backlog | Not built. A flooder need not tell the truth |
+| **a load that fits levels off** | Chosen. A submitter is left alone until it is refused or trees take 500 ms, and then keeps twice what it usually had |
+
+With that the flood's target could fall from 2.2 to 1.5 ms. The others' p99 was 410, 376 and 345 ms at 2.2, 1.5 and 1.2 ms.
+
+These are single runs of `calltree bench` on 16 cores, while other work ran beside them, so differences of a fifth are noise.
+"Before" is 590d5a7.
+
+| flags | p99 of | before | after |
+| --- | --- | --- | --- |
+| `--skew 3 --rate 9000 --duration 10s`: one submitter has 83% | all | 10,338 ms, at 4,886 a second | 1,258 ms, at 8,304 a second |
+| `--name steep --rate 10000 --duration 10s` | the largest; the others | 1,957; 863 ms | 1,635; 1,633 ms, with one stall, and under 740 ms in each second before it |
+| `--name pause-leaders --rate 9000 --duration 24s` | all | 1,920 ms | 1,235 ms |
+| `--name flood --rate 1500 --duration 12s` | the other 39 | 354 and 379 ms | 376 ms; 400 ms over 16 s |
+| `--name overload --rate 7000 --duration 20s` | | 7,060 committed a second | 7,776 |
+
+The other 39 have a p99 of about 130 ms without the flood, so at this rate and on these cores both designs cost them
+nearer three times that than two.
+
+Strain went from each validator to all seven of every ledger that fed it. Now only a validator with clients asks for it,
+which is most often the leader alone.
+
+## After a heal
+
+With `--name isolate:cash --rate 3000 --duration 32s`, the deals that were due after the heal had a p99 of 5.4 s, and the
+slow ones all ended at one moment. We suspected the SDK's window, wrongly. A tariff's writer had waited 6.4 s: retries kept
+their age, so the backlog's readers overtook it for as long as the backlog drained, and new readers queued behind it.
+
+A retry after `unavailable` now begins a new age. An outage is not contention, so nobody starves by that. The SDK also
+releases less of the backlog at once. The p99 became 1.03 s. What is left is the deals of the first quarter of a second,
+which are refused once while suspicion clears. The simulator's `Seniority` check follows the new rule, and still catches a
+retry that loses its age otherwise, at seed 79.
 
 ## Still weak
 
+- An honest submitter that dominates, and begins with over 2,048 calls in flight or with slow trees, is taken for a flood
+  until it eases off. So is one that spreads its calls over several validators.
+- A flood that creeps up, or a change of leader during one, can bring the others' latency to about a second.
 - Strain is seen a second or two after the calls that cause it, so a sudden surge overshoots, in latency and in memory.
 - A bottleneck that is not execution, such as a disk's bandwidth, shows only as far as it makes blocks large.
 - A strained ledger holds back all the calls of those that feed it, also calls that do not need it.

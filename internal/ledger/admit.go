@@ -60,7 +60,7 @@ func (l *Ledger) signedBy(member string, signature *wire.Signature) bool {
 }
 
 // recall answers an attempt from what is remembered of its id, or reports that it is fresh. A retry then gets the age
-// of the first attempt, and the latest expiry of any.
+// of the attempt before, unless that met an outage, and the latest expiry of any.
 func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 	key := idKey(call.Signers[0], call.Id)
 	if p := l.running[key]; p != nil {
@@ -85,7 +85,11 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 	case !bytes.Equal(outcome.Intent, call.Intent[:]):
 		l.emitClash(call)
 	case outcome.Status == wire.Status_STATUS_REFUSED && call.Attempt > outcome.Attempt:
-		next.Priority, next.ExpiresMs = memo.Priority, memo.ExpiresMs
+		next.ExpiresMs = memo.ExpiresMs
+		// An outage's backlog would otherwise overtake a waiting writer for as long as it drains, and new readers wait for both.
+		if outcome.Fault.GetCode() != contract.Unavailable {
+			next.Priority = memo.Priority
+		}
 		return true
 	default:
 		l.emitOutcome(outcome)

@@ -27,8 +27,10 @@ type call struct {
 	attempts []*attempt
 
 	// priority is the root's logical time at the first attempt.
-	priority       int64
-	final, applied bool
+	// An outage's refusal takes that away, and renewed is the time at the next attempt, whose number is renewAt.
+	priority, renewed int64
+	renewAt           int
+	final, applied    bool
 	// decidedMs is the real time of the latest decision.
 	decidedMs int64
 }
