@@ -1,14 +1,17 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/internal/node"
+	"harbourline.example/calltree/internal/store"
 )
 
 func (app App) backupCommand() *cobra.Command {
@@ -21,7 +24,8 @@ The file holds all of the ledger's business, and none of the validator's keys.`,
 		Example: app.examples("validator backup /srv/calltree/cash /backups/cash.tar.gz"),
 		Args:    cobra.ExactArgs(2),
 		RunE: app.onFolder(func(out io.Writer, cfg node.Config, args []string) error {
-			file, err := renameio.NewPendingFile(args[0], renameio.WithStaticPermissions(0o600))
+			dir := filepath.Dir(args[0])
+			file, err := renameio.NewPendingFile(args[0], renameio.WithStaticPermissions(0o600), renameio.WithTempDir(dir))
 			if err != nil {
 				return err
 			}
@@ -29,7 +33,7 @@ The file holds all of the ledger's business, and none of the validator's keys.`,
 			if err := node.Backup(cfg, file); err != nil {
 				return err
 			}
-			if err := file.CloseAtomicallyReplace(); err != nil {
+			if err := errors.Join(file.CloseAtomicallyReplace(), store.SyncDir(dir)); err != nil {
 				return err
 			}
 			fmt.Fprintf(out, "Backed up %s to %s.\n", cfg.Name, args[0])

@@ -14,7 +14,6 @@ results=${1:?usage: power-loss.sh RESULTS VICTIMS OFF ON [WORKLOAD FLAGS...]} of
 IFS=, read -ra victims <<<"$2"
 mapfile -t addresses < <(machines.sh addresses)
 machines=("${!addresses[@]}")
-lead_seconds=15 # for the driver to get ready
 
 start() {
   local machine starting=()
@@ -39,6 +38,7 @@ keep_logs() {
 mkdir "$results" "$results/logs"
 cd "$results"
 consortium.sh found net <(calltree workload "${workload[@]}") "${addresses[@]}"
+lead_seconds=$((SECONDS + 5)) # The driver goes through the workload once before it begins, as that step did.
 for machine in "${machines[@]}"; do
   mv "net/$machine" "$MACHINES/$machine/host"
   chown -R --reference "$MACHINES/$machine" "$MACHINES/$machine/host"
