@@ -232,7 +232,10 @@ func TestLostDisksRunbook(t *testing.T) {
 			c.loseDisks(all[4:]...)
 			restart()
 
-			c.kill(all...)
+			// A lone survivor has the last saved blocks only if they needed its vote.
+			c.kill(all[limits.Quorum:]...)
+			load.await(1)
+			c.kill(all[:limits.Quorum]...)
 			c.loseDisks(all[1:]...)
 			c.run("validator backup %s %s", c.path("east0"), backup)
 			c.try("validator restore %s %s", c.path("east0"), backup).exits(1).says("holds a state")
