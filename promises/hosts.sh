@@ -11,7 +11,7 @@ here=$(realpath "$(dirname "$0")")
 PATH=$here/../tools:$here/../bin:$PATH
 all=(0 1 2 3 4 5 6)
 ledgers=(cash title customs fx)
-lies=(equivocate forge censor garbage)
+lies=(equivocate forge censor garbage dawdle replay)
 
 # everywhere COMMAND ITEM... runs the command for each item at once.
 everywhere() {
@@ -119,25 +119,43 @@ four_lost_disks() {
   local key
   fault runbook "${m[@]:3}"; machines.sh power-off "${all[@]}"; everywhere wipe "${m[@]:3}"
   power_on "${m[@]::5}"
-  for key in cash/bank title/registry customs/office insurance/cover fx/desk pool/fund; do calltree read --timeout 60s "$key/any" >/dev/null; done
+  for key in cash/bank title/registry customs/office insurance/cover fx/desk pool/fund; do calltree read --timeout 60s "$key/any" >/dev/null; echo "$(date +%T.%3N) $key answers"; done
   power_on "${m[@]:5}"
 }
 
-lie() {
-  local folder how=$((RANDOM % 4))
-  stop KILL "$1"
-  for folder in "$MACHINES/$1"/host/*/; do
-    machines.sh on "$1" calltree-liar -how "${lies[how++ % 4]}" "$folder/validator.toml" >>"$folder/lies" 2>&1 3>&- &
-    echo $! >"$folder/pid"
-  done
+# replace FOLDER LOG CLOCK PROGRAM... runs one of the devnet's programs in a validator's place. They read the error of
+# their clock from standard input, and stop when that ends.
+replace() {
+  local machine=${1#"$MACHINES"/}
+  machines.sh on "${machine::1}" "${@:4}" "$1/validator.toml" < <(echo "$3"; exec sleep 120 3>&-) >>"$1/$2" 2>&1 3>&- &
+  echo $! >"$1/pid"
+  disown
 }
 
-# A paused leader is replaced, so the lead comes round to the liars.
-liars() {
+# A paused leader is replaced, so the lead comes round to the two rogues. They then become honest.
+pass_the_lead() {
   local machine
-  for machine in "${m[@]::2}"; do fault lie "$machine"; lie "$machine"; done
-  for machine in "${m[@]:2}"; do signal STOP "$machine"; sleep 1; signal CONT "$machine"; sleep 0.5; done
-  sleep 2; everywhere "stop KILL" "${m[@]::2}"; everywhere start "${m[@]::2}"
+  for machine in "${rogues[@]:2}"; do signal STOP "$machine"; sleep 1; signal CONT "$machine"; sleep 0.5; done
+  sleep 2; everywhere "stop KILL" "${rogues[@]::2}"; everywhere start "${rogues[@]::2}"
+}
+
+liars() {
+  local machine folder how=$RANDOM
+  for machine in "${rogues[@]::2}"; do
+    fault lie "$machine"; stop KILL "$machine"
+    for folder in "$MACHINES/$machine"/host/*/; do replace "$folder" lies 0s calltree-liar --how "${lies[how++ % ${#lies[@]}]}"; done
+  done
+  pass_the_lead
+}
+
+# Some ledgers have two clocks ahead, and the others two behind.
+skew() {
+  local machine folder errors=(1h -1h 5s) error=$RANDOM n
+  for machine in "${rogues[@]::2}"; do
+    fault skew "$machine"; stop KILL "$machine"; n=$error
+    for folder in "$MACHINES/$machine"/host/*/; do replace "$folder" log "${errors[n++ % 3]}" calltree devnet-child; done
+  done
+  pass_the_lead
 }
 
 # rotate MACHINE LEDGER puts a newcomer beside the validator that it replaces. Its ports count the validators so far.
@@ -171,9 +189,10 @@ shuffle() {
 
 trouble() {
   RANDOM=$1
-  local episode m=("${all[@]}")
-  local episodes=(kills pauses restarts power_loss blackout double_blackout partitions split one_way lost_disks four_lost_disks rotations)
-  shuffle episodes
+  local episode m=("${all[@]}") rogues=("${all[@]}")
+  local episodes=(kills pauses restarts power_loss blackout double_blackout partitions split one_way lost_disks four_lost_disks
+    liars liars skew rotations)
+  shuffle episodes; shuffle rogues
   for episode in "${episodes[@]}"; do
     sleep 2; shuffle m
     $episode

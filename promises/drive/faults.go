@@ -92,7 +92,7 @@ func (a *author) crashes() []beat {
 // lies gives every ledger two liars of each kind in turn. The second takes the leader's seat, and so hands the lead to the
 // first. In each round something else goes wrong too.
 func (a *author) lies() (beats []beat) {
-	kinds, l := shuffled(a, "equivocate", "forge", "censor", "garbage"), shuffled(a, ledgers...)
+	kinds, l := shuffled(a, "equivocate", "forge", "censor", "garbage", "dawdle", "replay"), shuffled(a, ledgers...)
 	besides := shuffled(a, "isolate "+l[0], "cut "+l[1]+" "+l[2], "rotate "+l[3]+" "+afterLiars, "split "+l[0])
 	for round := range kinds {
 		var heirs, leaders []string
@@ -102,7 +102,7 @@ func (a *author) lies() (beats []beat) {
 		}
 		beats = append(beats,
 			a.beat(500*time.Millisecond, heirs...), a.beat(3*time.Second, leaders...),
-			a.beat(time.Second, besides[round]), a.beat(time.Second, "heal"),
+			a.beat(time.Second, besides[round%len(besides)]), a.beat(time.Second, "heal"),
 			a.beat(time.Second, each("recover %s", ledgers...)...))
 	}
 	return beats
