@@ -55,3 +55,24 @@ heights cannot tell that from one validator being behind. Comparing times can: a
 block of ours that is no higher than a certified header, and later than it, proves that the header is not in our history.
 Every answer to an offer carries the newest such header. Only the current epoch's keys are believed, or retired keys could
 stop a ledger. So a rollback across a rotation is not noticed here. Peers refuse its certificates as retired.
+
+The verdict was at first kept only in memory. Under a supervisor, the validators then made a few blocks at each start, passed
+the lost heights, and served the old state for good. It is now a file in the data folder, which stops every later start.
+
+## The slow path was the usual path
+
+With four regions on 16 cores, 1,000 deals a second in each, deals took 1.6 s, where one region on four cores took 0.4 s.
+We expected the certificates of the extra peers to be the cause, and they are 15% of the CPU. But a busy ledger also
+takes over 200 ms to acknowledge anything, so all seven validators offered every stream at every tick, and the seats that
+they asked fetched and checked batches that their leader already had. The busier the machine, the more of this there was.
+Any link with a round trip over 200 ms had it too.
+
+| offers begin after | p50 in the second half of a 20 s run | CPU for a deal |
+| --- | --- | --- |
+| 200 to 300 ms | 1.5 to 1.7 s | 3.6 ms |
+| that and the stream's usual round trip, up to 1.2 s | 0.9 to 1.1 s | 3.3 ms |
+
+That is one run each, beside other work. A censoring leader is now noticed one round trip later, and suspicion allows two.
+
+Not built: offering only when acknowledgements stop coming at all. A leader could then keep a stream ever further behind by
+taking one old batch at a time.

@@ -1,0 +1,28 @@
+# What remembering ids costs
+
+## The problem
+
+A root ledger keeps each id until an hour after its call expires, which by default is 90 minutes after it was sent. So no
+benchmark had ever reached the state in which a ledger spends the rest of its life: millions of ids on disk, and one old id
+read and dropped for each new one. We found that by reading the code, and wrote a benchmark of the store in that state.
+
+## Options
+
+`go test ./internal/store -run '^$' -bench IDs -benchtime 1500000x -remembered 4000000 -cpu 3`, once, on a busy 32-core AMD
+EPYC. Four million ids take 875 MiB.
+
+| ids | time on the executor, a call | CPU with compactions, a call |
+| --- | --- | --- |
+| random, as both SDKs made them | 39 µs | 62 µs |
+| UUIDv7, which sort by time | 16 µs | 35 µs |
+
+The SDKs now make UUIDv7. A contract that keys its records by the id gets the same locality. Such an id shows when it was
+made, but only to those who see the call's times anyway.
+
+Not built: dropping ids unread. The read is there because a later attempt may have extended the id's life. A marker for each
+extension would avoid it, but a mistake in that lets one id commit twice, and with ordered ids the reads are nearly sequential.
+
+## What is left
+
+Seven replicas at 35 µs are a quarter of a CPU-millisecond for each deal, part of which a short run pays too. A member that
+chooses random ids costs its root ledger more. No whole network has been run for the 90 minutes that this takes to begin.
