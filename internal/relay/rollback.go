@@ -16,11 +16,11 @@ var ErrRolledBack = errors.New("this ledger has been rolled back")
 
 const timelineMoments = 1024
 
-// timeline is the newest block, and the latest few that followed a pause.
+// timeline is the newest block, and those on either side of the latest few pauses.
 //
-// A ledger's time never goes back. So if a block of ours is no higher than a certified header but later, that header is
-// not in our history. A restored ledger's first new block is such a block for every header that was lost, and it follows
-// a pause. A validator that is merely behind has no such block.
+// A ledger's time never goes back. So a certified header is not in our history if a block of ours is no higher but
+// later, or no lower but earlier. A restored ledger pauses, and a header that was lost has a time within that pause, so
+// one of the two blocks around it is such a block. A validator that is merely behind has none.
 type timeline []moment
 
 type moment struct {
@@ -34,7 +34,7 @@ func (t *timeline) record(height uint64, timeMs int64) {
 	next := moment{height: height, timeMs: timeMs}
 	if last := len(*t) - 1; last >= 0 {
 		next.afterPause = timeMs-(*t)[last].timeMs >= pauseMs
-		if !(*t)[last].afterPause {
+		if !(*t)[last].afterPause && !next.afterPause {
 			*t = (*t)[:last]
 		}
 	}
@@ -42,7 +42,10 @@ func (t *timeline) record(height uint64, timeMs int64) {
 }
 
 func (t timeline) excludes(header *wire.Header) bool {
-	return slices.ContainsFunc(t, func(m moment) bool { return m.height <= header.GetHeight() && m.timeMs > header.GetTimeMs() })
+	height, timeMs := header.GetHeight(), header.GetTimeMs()
+	return slices.ContainsFunc(t, func(m moment) bool {
+		return m.height <= height && m.timeMs > timeMs || m.height >= height && m.timeMs < timeMs
+	})
 }
 
 // checkRollback stops the relay if a peer shows a certificate of this ledger that is not in its history. Only the
