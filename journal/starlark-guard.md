@@ -16,7 +16,7 @@ limit does not do that: `[0]*1000000000` ends the process and `x*=x` hangs it.
 | rewrite the syntax tree so that everything pays first | chosen |
 
 Capping the size of operands was the first idea. Reading the library turned up inputs that it misses, and each is now
-among the 41 in `TestBombsAreDefused`:
+among those in `TestBombsAreDefused`:
 
 - Thirty steps of `x = (x, x, x, x)` make a small value that takes for ever to print, compare, hash or freeze. So a value
   is weighed with its shared parts counted each time, and the weighing stops when the budget does.
@@ -27,6 +27,16 @@ among the 41 in `TestBombsAreDefused`:
 
 The meter counts nothing of the library's, because its step counter counts calls and backward jumps, which is an
 internal choice. A test pins the charge of one program.
+
+A second reading, of the library's builtins and operators against their prices, found three more:
+
+- `"a b".rsplit(None, n)` makes room for n parts: 1 GB for n = 2^26, in a dozen steps. The count is now cut to the length.
+- `fail(0, 0, …, sep = s)` copies the separator between its arguments: 1.4 GB within the budget. It now pays for that.
+- `x in range(…)` is false for any x beyond 32 bits, such as a time in milliseconds, and a range whose length overflows is
+  empty. Both are now errors.
+
+Three of the bombs never reached what they were named for, since `',' * 1000000` is over the budget by itself. They now
+build their strings in two steps.
 
 ## Numbers
 
@@ -43,6 +53,9 @@ price is that JSON passes through Go maps, which are a third of what a Starlark 
 has the cost beside Go.
 
 ## Still open
+
+The budget is for one run. A method runs again after each wait, and a tree may have 256 segments on a ledger, so a contract
+that five operators have approved can make one call cost thousands of budgets. Nothing bounds the steps of a block.
 
 Error texts and Unicode tables come from the library and from Go, and reach certified outcomes. Validators that differ in
 either could disagree on a reason or on a rare character, and those in the minority would stop. Upgrading the library is

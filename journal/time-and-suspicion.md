@@ -21,7 +21,8 @@ comes from the target: nothing older than 2 s may be held for a reachable root, 
 journey take the rest.
 
 A link that jumps at once to a 4 s round trip cannot be told from a dead one within 3 s. It is suspected once, until its
-first acknowledgement teaches the round trip.
+first acknowledgement teaches the round trip. For the first 2 s nothing at all arrives over such a link, so no rule could
+spare it and still free holds within 2 s.
 
 ## Forwarding hid trees from suspicion
 
@@ -34,6 +35,21 @@ This can abort a tree that had finished with the link. That is only a retry.
 
 A ledger that is cut off suspects all its peers, and would name a healthy one in `unavailable`. So when one peer is late
 it probes them all, and if none answers it names itself.
+
+A holder that missed only the root used to name itself: the root would hear of it through the parent, and it was the
+holder that the root lacked. That is right for one cut link, and wrong when the root has had no quorum. The first guess
+was that the root's own stall leaked into its suspicion. It did not: every such reason was of the form "title gets no answer from
+cash", and cash was the one that had been away.
+
+| rule | verdict |
+| --- | --- |
+| the root corrects the name if it has stalled lately | not built. It needs more state, and an idle spell looks like a stall |
+| whoever must put the failure on a stream to a silent root names the root, unless it hears from nobody | chosen |
+
+`calltree bench --name split:cash --rate 1500 --duration 26s --patience 0`, once each on 16 cores of a busy machine:
+1,398 of 19,994 `unavailable` refusals named a healthy ledger before, and 0 of 18,233 after. In the second run 981 calls
+were refused as `overloaded` by title instead. A holder can still be named in the moment when the parent has heard from
+the root again and the holder has not.
 
 ## A queue that would have grown for the whole partition
 

@@ -32,8 +32,3 @@ seen the lost blocks.
 `two-down` refused 1.8% as `overloaded` at a load average of 250 on 32 cores, and nothing in two later runs at 76 and 151. On CometBFT,
 `lying-leaders:censor` refused 0.3% at 175, and nothing in a later run at 133. The CometBFT run's p50 was already 2.5 s before its first
 liar began. No quiet machine was to be had for these runs.
-
-## Known and not fixed
-
-When a ledger regains its quorum, the calls that queued at it reach peers that still suspect it. They are refused as `unavailable`
-naming the healthy peer, not the ledger that was missing: 920 of 644,007 deals in the five-minute split.

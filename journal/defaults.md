@@ -1,0 +1,47 @@
+# Defaults
+
+Every warning, caveat and safety option in the docs was reread with one question: can the default give a wrong result, lose
+data, or show one ledger's or institution's business to another? The fixes are in [bugs/ledger.md](bugs/ledger.md) and
+[starlark-guard.md](starlark-guard.md).
+
+## Fixed
+
+| caveat | what the default did | now |
+| --- | --- | --- |
+| a ledger hears only from ledgers that it has registered | one that joined later kept holds for a root that had not registered it | it holds nothing for such a root |
+| a `conflict` names a key | it could be another tree's key | it is the tree's own |
+| `ForwardWith` joins two objects | the last ledger could overwrite a field in the client's eyes | the tree fails |
+| `unavailable` names the missing ledger | after a stall it named healthy ones, and clients waited for those | it names the one that stalled |
+| Starlark contracts are bounded, and exact | two builtins could take gigabytes, and `range` could be wrong | paid for, or refused |
+
+## Safe as they are
+
+| default | why |
+| --- | --- |
+| a method allows nobody; only auditors read a key | closed until the contract opens it. A read rule that fails allows nothing |
+| reads in a contract take locks | `Peek` must be asked for by name |
+| arguments are strict | a missing, repeated or mistyped one is rejected, not taken for zero |
+| `Do`, `call` and the command line wait for *applied* | a read that follows shows the deal |
+| a call's id is random | it cannot collide. The SDK keeps it through its own retries |
+| no profile is the default, and a folder with several keys needs `--as` | nothing is signed for the wrong network or member by accident |
+| `prepare --out`, `member init` and `validator restore` overwrite nothing | a signed draft, a key or a state is not lost to a slip |
+| `propose limits` keeps the limits that it does not name | raising one does not shorten the retention of ids |
+| `propose member` without `--auditor` takes the role away | it errs towards seeing less |
+| no admin listener; the explorer is on loopback, behind a secret | neither is open unless asked for |
+| validators listen on every interface | peers need a pinned key, and clients a member's signature for all but health and handovers |
+| a cursor older than the archive is `pruned` | history is dropped at `archive_mib`, but never skipped in silence |
+| a rolled-back ledger stops | nothing overrides that |
+| a devnet's keys are throwaway, and it is on loopback | `--host` must be given |
+
+## Bounded, but not removed
+
+| caveat | why it stays |
+| --- | --- |
+| an id is forgotten an hour after its call expires, and the same call signed afresh is then a new one | ids cannot be kept for ever at thousands a second. The same signed call never runs twice |
+| a dry run's listed holds travel in its trace, so other ledgers of the tree, and the root's auditors, see those keys and amounts | they are only what every signer may read, and only when the signers ask for a dry run. Hiding them needs encryption to the signers, whose keys may only sign |
+| a called ledger sees the tree's id and signers, the names of the methods above it, and any fields that are forwarded | the contract's author chooses to forward. Arguments and state of other segments do not travel |
+| a failure's reason is seen by the signers and the root, and may name a key | it is a key that their own call touched |
+| `CalledBy` believes another ledger about signers and arguments | it is what the rule means, and nobody is allowed without it |
+| `Put` by an old version drops fields that a newer one added to the record | only while versions overlap. Refusing unknown fields would forbid ever removing one |
+| a kept key of a retired validator is still a vote | a leaver that is down cannot erase it. Checkpoints end the risk for a client |
+| Go contracts are trusted | they are compiled in by the operators themselves |
