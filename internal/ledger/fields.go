@@ -46,8 +46,8 @@ func (l *Ledger) joinFields(first, second []byte) ([]byte, *wire.Fault) {
 	if len(first) == 0 || len(second) == 0 {
 		return append(second, first...), nil
 	}
-	head, isHead := members(first)
-	tail, isTail := members(second)
+	head, isHead := withinBraces(first)
+	tail, isTail := withinBraces(second)
 	switch {
 	case !isHead || !isTail:
 		return nil, l.fault(contract.Failed, "a forwarded call's result and the fields added to it must be JSON objects")
@@ -61,8 +61,7 @@ func (l *Ledger) joinFields(first, second []byte) ([]byte, *wire.Fault) {
 	return slices.Concat([]byte("{"), head, []byte(","), tail, []byte("}")), nil
 }
 
-// members returns what is between a JSON object's braces.
-func members(object []byte) ([]byte, bool) {
+func withinBraces(object []byte) ([]byte, bool) {
 	inside, opens := bytes.CutPrefix(bytes.TrimSpace(object), []byte("{"))
 	inside, closes := bytes.CutSuffix(inside, []byte("}"))
 	return bytes.TrimSpace(inside), opens && closes

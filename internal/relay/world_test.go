@@ -199,7 +199,8 @@ func (l *toy) execute(d *wire.Delivery) {
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	batches := s.Consume(parcel)
+	certified := stream.Certify(w.verifier, []*stream.Parcel{parcel}, func(string) *wire.ValidatorSet { return s.Validators })
+	batches := s.Consume(certified[0])
 	if len(batches) == 0 {
 		w.t.Fatalf("batch %d was proposed after %d", d.First, s.Received)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/merkle"
@@ -92,9 +93,40 @@ func (p *Parcel) Links(received uint64, chain []byte) []Hashes {
 	return links
 }
 
-// Consume takes a parcel whose certificate has been checked, and returns the batches in it that come next. It returns
-// none if there is a gap, or if the batches are not the ones that the head certifies, or of an unknown version.
-func (s *Stream) Consume(p *Parcel) []*ledgerpb.Batch {
+// Certified is a parcel that its source's current validators have certified. Only Certify makes one.
+type Certified struct{ parcel *Parcel }
+
+// Source is the ledger that sent the parcel.
+func (c Certified) Source() string { return c.parcel.Header.Ledger }
+
+// Directory returns a ledger's current validators, or nil if it is not registered.
+type Directory func(ledger string) *wire.ValidatorSet
+
+// Claims returns the parcels of registered ledgers' current epochs, and the claim that each makes.
+func Claims(parcels []*Parcel, validators Directory) (current []*Parcel, claims []certify.Claim) {
+	for _, p := range parcels {
+		if set := validators(p.Header.Ledger); set != nil && set.Epoch == p.Header.Epoch {
+			current, claims = append(current, p), append(claims, certify.Claim{Set: set, Certificate: p.Certificate})
+		}
+	}
+	return current, claims
+}
+
+// Certify returns the parcels whose claims hold.
+func Certify(checker certify.Checker, parcels []*Parcel, validators Directory) (certified []Certified) {
+	current, claims := Claims(parcels, validators)
+	for i, holds := range checker.Certificates(claims) {
+		if holds {
+			certified = append(certified, Certified{current[i]})
+		}
+	}
+	return certified
+}
+
+// Consume returns the batches of a parcel that come next. It returns none if there is a gap, or if the batches are not
+// the ones that the head certifies, or of an unknown version.
+func (s *Stream) Consume(certified Certified) []*ledgerpb.Batch {
+	p := certified.parcel
 	links := p.Links(s.Received, s.ReceivedChain)
 	if links == nil {
 		return nil
