@@ -60,9 +60,6 @@ func (n *node) dateAttempts(committed []*attempt, logical int64) {
 		if c.root == n && c.priority == 0 && len(c.attempts)+len(c.outcomes) > 0 {
 			c.priority = logical
 		}
-		if c.root == n && c.renewAt > 0 && len(c.attempts) >= c.renewAt {
-			c.renewed, c.renewAt = logical, 0
-		}
 	}
 	for _, a := range n.begun {
 		if a.leaseEnd == 0 {

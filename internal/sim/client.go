@@ -27,10 +27,8 @@ type call struct {
 	attempts []*attempt
 
 	// priority is the root's logical time at the first attempt.
-	// An outage's refusal takes that away, and renewed is the time at the next attempt, whose number is renewAt.
-	priority, renewed int64
-	renewAt           int
-	final, applied    bool
+	priority       int64
+	final, applied bool
 	// decidedMs is the real time of the latest decision.
 	decidedMs int64
 }

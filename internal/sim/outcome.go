@@ -34,9 +34,6 @@ func (w *world) onOutcome(n *node, outcome *wire.Outcome) {
 func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	code := outcome.Fault.GetCode()
 	w.tally[outcome.Status.String()+" "+code]++
-	if code == contract.Unavailable {
-		c.renewAt = len(c.attempts) + 1
-	}
 	a := c.attemptAt(outcome.StartedMs)
 	if a != nil {
 		w.end(a)
@@ -97,9 +94,8 @@ func (w *world) checkInTime(a *attempt, outcome *wire.Outcome) {
 // checkWound demands an older call that could have wounded a tree. One that has ended still waits, on the ledgers that
 // have not heard.
 func (w *world) checkWound(a *attempt) {
-	age := max(a.priority, a.renewed)
 	couldWound := func(c *call) bool {
-		return c != a.call && c.priority != 0 && c.priority <= age && (!c.final || w.nowMs-c.decidedMs < 2*w.worstDelayMs())
+		return c != a.call && c.priority != 0 && c.priority <= a.priority && (!c.final || w.nowMs-c.decidedMs < 2*w.worstDelayMs())
 	}
 	if a.priority != 0 && !slices.ContainsFunc(w.calls, couldWound) {
 		w.violate(Seniority, "%v was wounded, though its call is the oldest", a)
