@@ -25,6 +25,7 @@ var lies = map[string]func(*liar){
 	"garbage":    garble,
 	"dawdle":     dawdle,
 	"replay":     replay,
+	"starve":     starve,
 }
 
 func main() {

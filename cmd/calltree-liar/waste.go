@@ -4,6 +4,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/mesh"
+	"harbourline.example/calltree/internal/order/comet/cometpb"
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 	"harbourline.example/calltree/wire"
 )
 
@@ -28,4 +34,33 @@ func replay(l *liar) {
 			old.Calls, old.Deliveries = p.Calls[:min(len(p.Calls), calls)], p.Deliveries[:min(len(p.Deliveries), deliveries)]
 		})
 	}
+}
+
+// starve shows the last two seats no block, and signs no header. Two such liars then order blocks with the other three,
+// and every certificate waits until both victims have fetched the block elsewhere. As leader it makes its first
+// blocks honestly, since an accomplice that has just started does not vote yet.
+func starve(l *liar) {
+	const honestBlocks = 60
+	var proposed atomic.Int64
+	l.propose = func(payload []byte) []byte {
+		proposed.Add(1)
+		return payload
+	}
+	l.say = func(to mesh.Key, channel mesh.Channel, message []byte) [][]byte {
+		victim := l.validators.Load().Seat(to[:]) >= limits.Quorum
+		settling := 0 < proposed.Load() && proposed.Load() <= honestBlocks
+		if channel == mesh.Shares || channel == mesh.Order && victim && !settling && l.showsBlocks(message) {
+			return nil
+		}
+		return [][]byte{message}
+	}
+}
+
+func (l *liar) showsBlocks(message []byte) bool {
+	if l.Ledger.GetEngine() == "comet" {
+		var m cometpb.Message
+		return proto.Unmarshal(message, &m) == nil && (m.GetProposal() != nil || m.GetDecision() != nil)
+	}
+	var m simplexpb.Message
+	return proto.Unmarshal(message, &m) == nil && (m.Proposal != nil || m.Fetched != nil || m.FetchEnd != nil)
 }

@@ -98,7 +98,7 @@ var Kinds = map[string]Kind{
 }
 
 // Lies are the ways in which a validator can be made to lie.
-var Lies = []string{"equivocate", "forge", "censor", "garbage", "dawdle", "replay"}
+var Lies = []string{"equivocate", "forge", "censor", "garbage", "dawdle", "replay", "starve"}
 
 const longestMs = 100 * 365 * 24 * 3600_000
 

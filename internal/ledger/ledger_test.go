@@ -139,6 +139,16 @@ func TestCallsOfOneBlockAreAsOldAsTheirOrder(t *testing.T) {
 	}
 }
 
+func TestOnlyACallsFirstCopyCountsAsStarted(t *testing.T) {
+	w := newWorld(t, "", nil)
+	call := testbed.SignCall(w.call("once", "a", `[]`), 1)
+	for _, want := range []int{1, 0} {
+		if got := w.block(w.ledger("a"), &wire.Payload{Calls: [][]byte{call, call}}).Started; got != want {
+			t.Errorf("%d calls started, want %d", got, want)
+		}
+	}
+}
+
 func TestBadDeliveriesAreRefused(t *testing.T) {
 	recertify := func(d *wire.Delivery, set *wire.ValidatorSet, change func(*wire.Header)) {
 		header := &wire.Header{}

@@ -22,6 +22,8 @@ import (
 const (
 	// leadSettled is more blocks than a leader has under way, so after that many the blocks are the present leader's own.
 	leadSettled = 6
+	// resendBlocks is how long a new leader is sent again what its predecessor may have ordered.
+	resendBlocks = 16
 
 	// A leader may leave honestGap between blocks, besides three message delays and its own execution. A lull past
 	// longestLull is an idle ledger, or else a leader that the checks for censorship catch.
@@ -96,7 +98,7 @@ func (j *Judge) Executed(b Block) Fault {
 		}
 		j.term, j.fed = term{leader: b.Leader}, time.Time{}
 	}
-	dawdled, replayed := j.dawdled(b), b.replayed()
+	dawdled, replayed := j.dawdled(b), j.replayed(b)
 	overdrawn := j.charge(b.Ended, dawdled+replayed)
 	j.blocks++
 	if b.Fresh > 0 {
@@ -121,8 +123,8 @@ func (j *Judge) dawdled(b Block) time.Duration {
 	return max(lull-honestGap-3*time.Duration(j.delay.Load())-j.work, 0)
 }
 
-func (b Block) replayed() time.Duration {
-	if b.Stale <= b.Fresh {
+func (j *Judge) replayed(b Block) time.Duration {
+	if b.Stale <= b.Fresh || j.blocks < resendBlocks {
 		return 0
 	}
 	return b.work() * time.Duration(b.Stale-b.Fresh) / time.Duration(b.Stale+b.Fresh)

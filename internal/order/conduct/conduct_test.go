@@ -61,7 +61,7 @@ func TestWastefulLeadersGoWithinSeconds(t *testing.T) {
 	}{
 		"dawdles":                 {dawdler, Dawdling, 1500 * ms},
 		"dawdles over slow links": {style{400 * ms, 10 * ms, 42 * ms, busy}, Dawdling, 1500 * ms},
-		"replays":                 {style{5 * ms, 45 * ms, 3 * ms, Inputs{Fresh: 100, Stale: 4000}}, Replaying, time.Second},
+		"replays":                 {style{5 * ms, 45 * ms, 3 * ms, Inputs{Fresh: 100, Stale: 4000}}, Replaying, 1500 * ms},
 		"forges":                  {style{12 * ms, 2 * ms, 2 * ms, Inputs{Forged: true}}, Forgery, 100 * ms},
 	} {
 		var f follower
@@ -107,6 +107,13 @@ func TestPredecessorsForgeryIsNotHeldAgainstALeader(t *testing.T) {
 		if fault := j.Executed(Block{Leader: 1, Inputs: Inputs{Forged: true}}); fault != None {
 			t.Fatal(fault)
 		}
+	}
+}
+
+func TestOverloadedNewLeaderMayOrderWhatIsSentAgain(t *testing.T) {
+	var f follower
+	if fault, _ := f.follow(3*time.Second, always(style{0, 250 * ms, 100 * ms, Inputs{Fresh: 100, Stale: 4000}})); fault != None {
+		t.Fatal(fault)
 	}
 }
 

@@ -185,14 +185,23 @@ func (l *Log) Latest(epoch uint64) *simplexpb.Certificate {
 	return l.Finalization(l.finals[latest])
 }
 
-// Gap returns the lowest height, from a position upwards, whose final block is known only by its hash, or else 0.
+// Gap returns the top of the lowest run of heights, from a position upwards, whose final blocks are known only by their
+// hashes, or else 0.
 func (l *Log) Gap(from Position) (height uint64, hash Hash) {
 	for at := range l.gaps {
 		if at.Epoch == from.Epoch && at.Height >= from.Height {
 			height = min(cmp.Or(height, at.Height), at.Height)
 		}
 	}
+	for height != 0 && l.isGap(Position{from.Epoch, height + 1}) {
+		height++
+	}
 	return height, l.finals[Position{from.Epoch, height}].Hash
+}
+
+func (l *Log) isGap(at Position) bool {
+	_, found := l.gaps[at]
+	return found
 }
 
 // Prune forgets everything below a height.

@@ -297,3 +297,26 @@ func TestNewLeaderIsNotBlamedForTheSlotThatItInherits(t *testing.T) {
 		})
 	}
 }
+
+// TestLiarsCannotKeepAValidatorWaitingForBlocks has the leader show one validator none of its blocks, and both liars
+// ignore its fetches. If they also withhold their shares, every certificate waits for that validator.
+func TestLiarsCannotKeepAValidatorWaitingForBlocks(t *testing.T) {
+	play(t, settledWorld(1, 0, 1), func(w *world) {
+		starved := w.seats[4]
+		w.jitter = w.delay
+		w.filter = func(from, to *node, m *Message) *Message {
+			return without(m, withheld{proposals: from.liar && to == starved})
+		}
+		w.load()
+		const samples = 500
+		late := 0
+		for range samples {
+			if w.timeToBlock(starved) > leastTimeout/2 {
+				late++
+			}
+		}
+		if late > samples/50 {
+			t.Errorf("it waited long for %d blocks of %d", late, samples)
+		}
+	})
+}

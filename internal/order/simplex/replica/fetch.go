@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -19,14 +20,16 @@ const (
 	leastBlockBytes = 8 << 10
 	// servedBytesPerSecond is the most that one peer can make a validator read and send.
 	servedBytesPerSecond = 50 << 20
+	// A source's next turn comes after this many times as long as it took for each block, so that a liar wastes little.
+	slownessPenalty = 200
 )
 
 // fetcher gets the final blocks that a replica lacks, from one seat after another. It trusts none of them: a block is
 // taken only if a finalization, or a child that was taken, names its hash.
 type fetcher struct {
-	// at is when to ask next, and asked the seat that was asked last.
-	at    time.Duration
-	asked int
+	// at is when to ask next, and asked the seat that was asked last, at askedAt. It has since sent gained blocks.
+	at, askedAt   time.Duration
+	asked, gained int
 	// fruitless counts the requests since a block last came, and gone has a bit for each seat that has pruned it.
 	fruitless int
 	gone      uint
@@ -37,6 +40,7 @@ func (r *Replica) fetch() {
 	lacking := r.tip < r.finalized.height
 	switch {
 	case !lacking && !slices.ContainsFunc(r.peers[:], r.isAhead):
+		r.rankSource()
 		*f = fetcher{asked: f.asked}
 		return
 	case f.at == 0:
@@ -49,6 +53,7 @@ func (r *Replica) fetch() {
 		r.fail(order.ErrBehind)
 		return
 	}
+	r.rankSource()
 	f.asked = r.nextSource(lacking)
 	request := &simplexpb.Fetch{From: r.tip + 1}
 	if height, hash := r.log.Gap(r.at(request.From)); height != 0 {
@@ -57,20 +62,30 @@ func (r *Replica) fetch() {
 	r.send(r.keys[f.asked], &simplexpb.Message{Fetch: request})
 	r.peers[f.asked].epoch = 0 // Its claim is spent until it speaks again.
 	f.fruitless++
-	f.at = r.now + r.usualTimeout()
+	f.at, f.askedAt, f.gained = r.now+r.usualTimeout(), r.now, 0
+}
+
+// rankSource ends a request.
+func (r *Replica) rankSource() {
+	if f := &r.fetcher; f.askedAt != 0 {
+		r.peers[f.asked].turnAt = r.now + slownessPenalty*(r.now-f.askedAt)/time.Duration(max(f.gained, 1))
+	}
 }
 
 // nextSource returns the seat to ask. With no proof that it lacks anything, a replica asks only those who claim to be in
-// a later epoch. It passes over silent seats unless it is having no luck.
+// a later epoch. It passes over silent and slow seats unless it is having no luck.
 func (r *Replica) nextSource(lacking bool) int {
-	seat := r.fetcher.asked + 1
-	if r.fetcher.fruitless == 0 {
-		seat = r.fetcher.asked + r.stepsToLiveSeat(r.fetcher.asked)
+	var seats []int
+	for steps := 1; steps <= limits.Seats; steps++ {
+		if seat := (r.fetcher.asked + steps) % limits.Seats; seat != r.seat && (lacking || r.isAhead(r.peers[seat])) {
+			seats = append(seats, seat)
+		}
 	}
-	for seat %= limits.Seats; seat == r.seat || !lacking && !r.isAhead(r.peers[seat]); {
-		seat = (seat + 1) % limits.Seats
+	next := seats[0]
+	if live := slices.DeleteFunc(seats, r.isSilent); r.fetcher.fruitless == 0 && len(live) > 0 {
+		return slices.MinFunc(live, func(a, b int) int { return cmp.Compare(r.peers[a].turnAt, r.peers[b].turnAt) })
 	}
-	return seat
+	return next
 }
 
 func (r *Replica) isAhead(p peer) bool {
@@ -83,6 +98,9 @@ func (r *Replica) receiveFetched(seat int, m *Message) {
 		if final, _ := r.log.Final(r.at(block.Height)); final.Hash == m.hash {
 			r.log.Add(m.hash, block)
 			f.fruitless, f.gone = 0, 0
+			if seat == f.asked {
+				f.gained++
+			}
 		}
 	}
 	end := m.FetchEnd

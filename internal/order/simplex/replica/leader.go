@@ -36,20 +36,24 @@ func (r *Replica) wishForNextLeader() {
 	if r.seat == guest || r.wish > r.term {
 		return
 	}
-	r.wish = r.term + uint64(r.stepsToLiveSeat(r.Leader()))
+	r.wish = r.term + uint64(r.stepsToLiveSeat())
 	r.elect()
 }
 
-// stepsToLiveSeat returns how far after a seat the next one is that has been heard from lately. It passes over at most
-// two, so that two liars cannot hand the lead back and forth.
-func (r *Replica) stepsToLiveSeat(after int) int {
+// stepsToLiveSeat returns how far after the leader the next seat is that has been heard from lately. It passes over at
+// most two, so that two liars cannot hand the lead back and forth.
+func (r *Replica) stepsToLiveSeat() int {
 	for steps := 1; steps <= limits.Faulty; steps++ {
-		seat := (after + steps) % limits.Seats
-		if heard := r.peers[seat].heard; seat == r.seat || heard != 0 && r.now-heard <= r.halfTimeout() {
+		if !r.isSilent((r.Leader() + steps) % limits.Seats) {
 			return steps
 		}
 	}
 	return limits.Faulty + 1
+}
+
+func (r *Replica) isSilent(seat int) bool {
+	heard := r.peers[seat].heard
+	return seat != r.seat && (heard == 0 || r.now-heard > r.halfTimeout())
 }
 
 func (r *Replica) hear(seat int, m *Message) {

@@ -92,6 +92,8 @@ type peer struct {
 	heard time.Duration
 	// restUntil is when it may next be sent blocks that it asks for.
 	restUntil time.Duration
+	// turnAt ranks it as a source of blocks: the earliest is asked first.
+	turnAt time.Duration
 	// shunUntil is when it will be listened to again, having sent something that no honest validator would.
 	shunUntil time.Duration
 }

@@ -597,7 +597,7 @@ func (x *Nudge) GetWantsProposal() bool {
 type Fetch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	// The lowest block that the sender knows to be final and does not have, if any.
+	// The top of the lowest run of blocks that the sender knows to be final and does not have, if any.
 	GapHeight     uint64 `protobuf:"varint,2,opt,name=gap_height,json=gapHeight,proto3" json:"gap_height,omitempty"`
 	GapHash       []byte `protobuf:"bytes,3,opt,name=gap_hash,json=gapHash,proto3" json:"gap_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
