@@ -82,8 +82,7 @@ their age, so the backlog's readers overtook it for as long as the backlog drain
 
 A retry after `unavailable` now begins a new age. An outage is not contention, so nobody starves by that. The SDK also
 releases less of the backlog at once. The p99 became 1.03 s. What is left is the deals of the first quarter of a second,
-which are refused once while suspicion clears. The simulator's `Seniority` check follows the new rule, and still catches a
-retry that loses its age otherwise, at seed 79.
+which are refused once while suspicion clears.
 
 ## Still weak
 

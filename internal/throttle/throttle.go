@@ -58,7 +58,9 @@ type Throttle struct {
 	// accustomed is how many the largest submitter usually had when the load through this validator last fitted, and
 	// observed how many when trees were last brisk, whichever validator took them.
 	accustomed, observed float64
-	judgedAt, unfitAt    time.Time
+	// granted is how many it had through other validators, when this one last had no clients.
+	granted           float64
+	judgedAt, unfitAt time.Time
 	// Since the last judgement: the calls taken here and in blocks, and whether a dominant submitter was refused.
 	taken, ordered int
 	pressed        bool
@@ -102,7 +104,7 @@ func (t *Throttle) Take(submitter string) {
 // HasRoom reports whether a submitter may have one more call. One that has less than an equal share always may.
 func (t *Throttle) HasRoom(submitter string) bool {
 	own := float64(t.calls[submitter])
-	if t.others >= otherCalls && own >= max(dominance*t.others, dominance*t.accustomed, t.dominant.calls) {
+	if t.others >= otherCalls && own >= max(dominance*t.others, dominance*t.accustomed, t.granted, t.dominant.calls) {
 		t.pressed = true
 		return false
 	}
@@ -124,15 +126,16 @@ func (t *Throttle) Judge(now time.Time, strain time.Duration) {
 		t.unfitAt = now
 	}
 	if now.Sub(t.unfitAt) > settledAfter {
-		t.accustomed, strain = t.dominant.usual, 0
+		t.accustomed, t.granted, strain = t.dominant.usual, 0, 0
 	}
 	if t.brisk(t.ordered, periods) {
 		t.observed = t.dominant.usual
 	}
 	t.dominant.move(periods, float64(largest), strain)
-	if t.taken == 0 && t.unfitAt.Equal(now) {
+	if t.taken == 0 && !t.pressed && t.unfitAt.Equal(now) {
 		// A validator without clients hears of no other ledger's strain, so it keeps to what the others allow.
-		t.dominant.calls = min(t.dominant.calls, max(t.dominant.usual, leastCalls))
+		t.granted = t.dominant.usual
+		t.dominant.calls = min(t.dominant.calls, max(t.granted, leastCalls))
 	}
 	t.taken, t.ordered, t.pressed = 0, 0, false
 }

@@ -200,6 +200,18 @@ func TestALargeCustomerKeepsItsRateUnderANewLeader(t *testing.T) {
 	}
 }
 
+func TestALargeCustomerWithABacklogKeepsItsRateOnAnotherValidator(t *testing.T) {
+	n, rates := newNetwork(), evenly(capacity/20)
+	rates["large"] = 0.7 * capacity
+	n.run(5*time.Second, rates)
+	rates["large"] = 10 * capacity
+	n.run(5*time.Second, rates)
+	n.throttle, n.follower = n.follower, n.throttle
+	if after := n.run(5*time.Second, rates); float64(after.taken["large"]) < 5*0.7*capacity {
+		t.Fatalf("%d taken", after.taken["large"])
+	}
+}
+
 func TestAFloodGainsNothingByMovingToAnotherValidator(t *testing.T) {
 	n, rates := newNetwork(), evenly(capacity/5)
 	rates["flooder"] = 3 * capacity

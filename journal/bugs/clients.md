@@ -1,6 +1,6 @@
 # Bugs at the API and in the SDKs
 
-All were found by reading, and each has a test that fails without its fix.
+All but the last were found by reading.
 
 | bug | fix |
 | --- | --- |
@@ -14,3 +14,4 @@ All were found by reading, and each has a test that fails without its fix.
 | A request whose key was replaced between a follower and the leader stayed in the follower's pool for ever, as a sign of censorship. | A late request is checked against the present members. |
 | A pool's shares depended on how many queues it had, so a leader could silently drop what a follower had taken. | A share depends only on the same origin's bytes. |
 | One member could fill the API. | See [the shares](../api-shares.md). |
+| After a host lost power, the Go SDK's requests hung on its old connection, even once the host was back. | A quiet connection is pinged, and closed after 5 s. |

@@ -22,6 +22,9 @@ import (
 const (
 	handshakeTimeout = 10 * time.Second
 	discoveryTimeout = 3 * time.Second
+	// A host that has lost power closes nothing, and TCP would go on trying its old connections for minutes.
+	pingAfter   = 2 * time.Second
+	pingTimeout = 3 * time.Second
 )
 
 // Conn is an HTTP/2 connection of its own to one validator, made when it is first used.
@@ -48,6 +51,7 @@ func open(address string, config *tls.Config) *Conn {
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: handshakeTimeout,
 		DisableCompression:  true,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
 		Protocols:           new(http.Protocols),
 	}
 	transport.Protocols.SetHTTP2(true)

@@ -2,13 +2,19 @@ package dial_test
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"io"
 	"net"
 	"os"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"harbourline.example/calltree/client/internal/dial"
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/pin"
 	"harbourline.example/calltree/wire"
 )
 
@@ -30,6 +36,32 @@ func TestCloseHangsUpInTheMiddleOfAHandshake(t *testing.T) {
 	defer socket.Close()
 	conn.Close()
 	if err := <-failed; err == nil || os.IsTimeout(err) {
+		t.Errorf("the request ended with %v", err)
+	}
+}
+
+func TestAConnectionToAHostThatHasFallenSilentEnds(t *testing.T) {
+	key := identity.GenerateKey()
+	certificate, err := pin.Certificate(key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	config := &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2"}}
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	go func() {
+		if socket, err := listener.Accept(); err == nil {
+			_, _ = io.Copy(io.Discard, socket)
+		}
+	}()
+	conn := dial.Validator(&wire.Validator{ApiAddress: listener.Addr().String(), NodeKey: key.Public().(ed25519.PublicKey)})
+	defer conn.Close()
+	hung, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := conn.Health(hung, connect.NewRequest(&wire.HealthRequest{})); err == nil || hung.Err() != nil {
 		t.Errorf("the request ended with %v", err)
 	}
 }
