@@ -13,6 +13,7 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/config"
 	"harbourline.example/calltree/internal/devnet"
+	"harbourline.example/calltree/internal/firststate"
 	"harbourline.example/calltree/internal/genesis"
 	"harbourline.example/calltree/internal/node"
 	"harbourline.example/calltree/wire"
@@ -167,7 +168,7 @@ func checkState(cfg node.Config) error {
 	if cfg.StateFile == "" {
 		return nil
 	}
-	hash, err := genesis.HashState(cfg.StateFile)
+	hash, err := firststate.Check(cfg.StateFile, cfg.Ledger.Validators.Ledger)
 	if err == nil && !bytes.Equal(hash, cfg.Ledger.StateHash) {
 		err = fmt.Errorf("state: %s is not the first state that the genesis names", cfg.StateFile)
 	}

@@ -27,6 +27,9 @@ ledger's retention, and safety would then rest on a clock.
 | Connect | Messages are bounded, and nothing is decompressed | Both sides set a limit and remove gzip, and the limit covers error bodies too. Two mismatches, fixed: it read an oversized unary request to its end before refusing it, and its JSON codecs built every element of a swarm. An oversized message in a session is still skipped, not kept |
 | `net/http` | A write to a client that has stopped reading ends | It does not: `WriteByteTimeout` covers the socket, and not HTTP/2's flow control. Writes now count against a limit on unread bytes, and an export's have a timer |
 | Starlark | It is deterministic and bounded | String hashes are seeded for each process, but dicts iterate in order of insertion and the meter does not count probes. Spelling hints sort their candidates. No message prints an address. The parser stops at 1,000 levels |
+| renameio | A file that it has written is on the disk | It syncs the file but not the folder, and stages it in the system's temporary folder if it can. A backup is now staged beside its target, and the folder is synced |
+| systemd | `Restart=on-failure` brings a validator back | After ten failed starts it refused even `systemctl start`. The unit now sets no limit |
+| Prometheus | `rate` suits a height | A restart lowers a height to its checkpoint, which `rate` takes for a reset. The dashboard uses `deriv` |
 
 ## Defaults
 
@@ -46,8 +49,8 @@ such a call as not known, with the cause.
 1. A root ledger with five liars can commit a tree at one holder and abort it at another, or commit a dry run or a
    method that failed halfway. Holders do not check. This is outside the fault model, and the guarantees now say it.
 2. A stranger can make a validator check signatures, and whoever has seen a member's calls can replay them into its share.
-3. Names are trusted across ledgers. If a ledger that joins later gives a name to another institution, that name's
-   member elsewhere sees its events.
+3. Names are trusted across ledgers. A joining ledger's plan cannot give a founding member's name to another key, but its
+   governance can later, and members admitted after the founding are not compared.
 4. Starlark's error texts and Go's Unicode tables reach outcomes. A binary in which they differ stops when it disagrees.
 5. A dry run's listed holds travel in its trace, so validators on the way back to the root, and its auditors, see them.
 

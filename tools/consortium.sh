@@ -12,7 +12,7 @@ usage: consortium.sh found FOLDER WORKLOAD ADDRESS...
        consortium.sh start HOST-FOLDER
          Starts those of the host's validators that are not running. Each has a `log` and a `pid` in its folder.
        consortium.sh sample HOST-FOLDER
-         Prints a line for each running validator: Unix time, name, resident MiB, then MiB of order, state and archive.
+         Prints a line for each running validator: Unix time, name, CPU seconds, resident MiB, then MiB of order, state and archive.
 END
   exit 2
 }
@@ -108,7 +108,7 @@ sample() {
   for validator in */; do
     running "$validator" || continue
     # Files vanish while du counts them.
-    echo "$EPOCHSECONDS ${validator%/} $(($(ps -o rss= -p "$(<"$validator/pid")") / 1024))" \
+    echo "$EPOCHSECONDS ${validator%/} $(ps -o cputimes=,rss= -p "$(<"$validator/pid")" | awk '{print $1, int($2 / 1024)}')" \
       "$(du -sm "$validator"/data/{order,state,archive} 2>/dev/null | cut -f1 | xargs)"
   done
 }

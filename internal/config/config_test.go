@@ -140,4 +140,7 @@ validators = [` + validators + "]"
 	wantError(t, err, `seat 1 of ledger "cash" has the same key as seat 0`)
 	_, err = AssembleGenesis(write(t, filepath.Join(dir, "plan.toml"), strings.Replace(plan, "v1/public.json", "v1/node.key", 1)))
 	wantError(t, err, "node.key is not a validator's public file")
+	write(t, filepath.Join(dir, "cash.jsonl"), `{"key": "cash/bank/a", "value": 5}`+"\n"+`{"key": "cash/bank/b", "value": -5}`)
+	_, err = AssembleGenesis(write(t, filepath.Join(dir, "plan.toml"), plan))
+	wantError(t, err, "cash.jsonl, line 2: balance bank/b is -5")
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"harbourline.example/calltree/internal/firststate"
 	"harbourline.example/calltree/internal/genesis"
 	"harbourline.example/calltree/wire"
 )
@@ -152,5 +153,5 @@ func (p ledgerPlan) stateHash(planFile string) ([]byte, error) {
 		return nil, errors.New("give either state or state_sha256")
 	}
 	Resolve(planFile, &p.State)
-	return genesis.HashState(p.State)
+	return firststate.Check(p.State, p.Name)
 }

@@ -3,6 +3,7 @@ package devnet
 import (
 	"bufio"
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -148,7 +149,7 @@ func (n *Network) foundLedger(ledger Ledger) (founding *wire.LedgerGenesis, err 
 
 func stateFile(ledger string) string { return filepath.Join(stateFolder, ledger+".jsonl") }
 
-func writeState(path string, write func(io.Writer) error) (hash []byte, err error) {
+func writeState(path string, write func(io.Writer) error) ([]byte, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
@@ -156,11 +157,10 @@ func writeState(path string, write func(io.Writer) error) (hash []byte, err erro
 	if err != nil {
 		return nil, err
 	}
-	buffered := bufio.NewWriter(file)
-	if err := errors.Join(write(buffered), buffered.Flush(), file.Close()); err != nil {
-		return nil, err
-	}
-	return genesis.HashState(path)
+	hash := sha256.New()
+	buffered := bufio.NewWriter(io.MultiWriter(file, hash))
+	err = errors.Join(write(buffered), buffered.Flush(), file.Close())
+	return hash.Sum(nil), err
 }
 
 func validatorName(ledger string, seat int) string { return fmt.Sprintf("%s-v%d", ledger, seat) }

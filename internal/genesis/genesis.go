@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 
 	"google.golang.org/protobuf/proto"
@@ -93,18 +92,4 @@ func LoadLedger(path string) (*wire.LedgerGenesis, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return ledger, nil
-}
-
-// HashState returns the hash by which a genesis names the file that holds a ledger's first state.
-func HashState(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	hash := sha256.New()
-	if _, err := io.Copy(hash, file); err != nil {
-		return nil, err
-	}
-	return hash.Sum(nil), nil
 }

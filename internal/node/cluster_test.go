@@ -22,6 +22,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/certify/certifytest"
+	"harbourline.example/calltree/internal/firststate"
 	"harbourline.example/calltree/internal/genesis"
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/node"
@@ -104,7 +105,7 @@ func newCluster(t *testing.T, engine string) *cluster {
 	c.reservePorts()
 	stateFile := filepath.Join(t.TempDir(), "state.jsonl")
 	c.must(os.WriteFile(stateFile, fmt.Appendf(nil, `{"key": "main/counter/count/main", "value": %d.0}`, firstCount), 0o600))
-	stateHash, err := genesis.HashState(stateFile)
+	stateHash, err := firststate.Check(stateFile, "main")
 	c.must(err)
 	ledger := &wire.LedgerGenesis{
 		Validators: &wire.ValidatorSet{Ledger: "main", Scheme: wire.Scheme_SCHEME_ED25519},
