@@ -176,9 +176,10 @@ rotate() {
   mv "$leaver" "$host/../retired"; power_on "$1"
 }
 
+# All seven validators of one ledger are replaced.
 rotations() {
-  local n
-  for n in 0 1 2; do rotate "${m[n]}" "${ledgers[RANDOM % 4]}"; healthy; done
+  local machine ledger=${ledgers[RANDOM % 4]}
+  for machine in "${m[@]}"; do rotate "$machine" "$ledger"; healthy; done
 }
 
 shuffle() {
