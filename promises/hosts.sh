@@ -74,11 +74,22 @@ power_loss() {
 
 blackout() { fault blackout; machines.sh power-off "${all[@]}"; power_on "${all[@]}"; }
 
+# Every ledger must answer a read with only five machines on.
+five_first() {
+  local contract
+  power_on "${m[@]::5}"
+  for contract in cash/bank title/registry customs/office insurance/cover fx/desk pool/fund; do
+    calltree read --timeout 60s "$contract/any" >/dev/null
+    echo "$(date +%T.%3N) $contract answers"
+  done
+  power_on "${m[@]:5}"
+}
+
 # The power fails again in the middle of recovery. Five then carry on, so that whatever they had not synced is missed.
 double_blackout() {
   blackout; sleep "0.$((RANDOM % 10))"
   fault blackout; machines.sh power-off "${all[@]}"
-  power_on "${m[@]::5}"; sleep 4; power_on "${m[@]:5}"
+  five_first
 }
 
 partitions() {
@@ -100,6 +111,17 @@ one_way() {
   sleep 3; machines.sh heal
 }
 
+# The validators that find their disk full stop, and are started again once there is room.
+full_disks() {
+  local machine
+  for machine in "${m[@]::3}"; do
+    fault full-disk "$machine"
+    fallocate --length 1T "$MACHINES/$machine/filler" 2>/dev/null || true
+    cat /dev/zero >>"$MACHINES/$machine/filler" 2>/dev/null || true
+  done
+  sleep 3; rm "$MACHINES"/*/filler; sleep 2; everywhere start "${m[@]::3}"
+}
+
 # One machine loses its disk, and another gets back a backup that is some seconds old.
 lost_disks() {
   local folder
@@ -116,11 +138,8 @@ lost_disks() {
 
 # This follows "A ledger has lost three disks or more" in docs/operating.md, which promises that nothing is lost.
 four_lost_disks() {
-  local key
   fault runbook "${m[@]:3}"; machines.sh power-off "${all[@]}"; everywhere wipe "${m[@]:3}"
-  power_on "${m[@]::5}"
-  for key in cash/bank title/registry customs/office insurance/cover fx/desk pool/fund; do calltree read --timeout 60s "$key/any" >/dev/null; echo "$(date +%T.%3N) $key answers"; done
-  power_on "${m[@]:5}"
+  five_first
 }
 
 # replace FOLDER LOG CLOCK PROGRAM... runs one of the devnet's programs in a validator's place. They read the error of
@@ -192,7 +211,7 @@ trouble() {
   RANDOM=$1
   local episode m=("${all[@]}") rogues=("${all[@]}")
   local episodes=(kills pauses restarts power_loss blackout double_blackout partitions split one_way lost_disks four_lost_disks
-    liars liars skew rotations)
+    full_disks liars liars skew rotations)
   shuffle episodes; shuffle rogues
   for episode in "${episodes[@]}"; do
     sleep 2; shuffle m

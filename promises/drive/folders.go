@@ -20,6 +20,8 @@ const bystander = "pool"
 var (
 	// stopLine matches a crash, and the reasons for which docs/validator.md says that a validator stops.
 	stopLine = regexp.MustCompile(`(?m)^(panic:|fatal error:|calltree: |.*state differs|.*rolled back).*`)
+	// fullDisk matches the one orderly stop that a fault calls for.
+	fullDisk = regexp.MustCompile(`^calltree: .*no space left`)
 	identify = regexp.MustCompile(`(?m)^name = .(.*).\nledger = .(.*).$`)
 )
 
@@ -46,7 +48,9 @@ func (r *run) inspectFolders() error {
 		found := identify.FindSubmatch(settings)
 		name, ledger := string(found[1]), string(found[2])
 		for _, line := range stopLine.FindAll(log, -1) {
-			r.record.Stops = append(r.record.Stops, fmt.Sprintf("%s: %s", name, line))
+			if !fullDisk.Match(line) {
+				r.record.Stops = append(r.record.Stops, fmt.Sprintf("%s: %s", name, line))
+			}
 		}
 		if !slices.ContainsFunc(r.main.Trust().Validators(ledger).Validators, func(v *wire.Validator) bool { return v.Name == name }) {
 			r.record.KeptKeys = append(r.record.KeptKeys, must(filepath.Glob(filepath.Join(folder, "*.key")))...)
