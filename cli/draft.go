@@ -113,7 +113,7 @@ func (app App) submitCommand() *cobra.Command {
 		Long: `Submit a prepared call. Anyone may submit one that all have signed, but only its submitter can retry a refusal.
 
 ` + exitHelp,
-		Example: app.examples("submit sale.call --as inst02 --receipt sale.json"),
+		Example: app.examples("submit sale.call --as inst02 --receipt sale.receipt"),
 		Args:    cobra.ExactArgs(1),
 	}
 	delivery := deliveryFlags(command)

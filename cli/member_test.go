@@ -107,8 +107,8 @@ func testReceipts(u user, dir string) {
 	file, genesis := filepath.Join(u.TempDir(), "receipt"), filepath.Join(dir, "genesis.pb")
 	u.run("call %s --as bob --id early --receipt %s", payWest, file)
 	u.run("devnet rotate east 2")
-	u.run("call %s --as bob --id late", payWest)
-	u.run("verify %s", file).says("call early of bob", "committed")
+	u.run("call %s --as bob --id late --receipt %s", payWest, file)
+	u.run("verify %s", file).says("call early of bob", "call late of bob", "committed")
 
 	var first struct{ Cursor string }
 	u.run("events east --as bob --json").lineWith(`"id":"early"`).decode(&first)

@@ -169,7 +169,7 @@ type outcomeReport struct {
 func reportFlags(command *cobra.Command) *outcomeReport {
 	r := new(outcomeReport)
 	command.Flags().BoolVar(&r.asJSON, "json", false, "print the outcome as one line of JSON")
-	command.Flags().StringVar(&r.receiptFile, "receipt", "", "write the outcome's receipt to this `file`")
+	command.Flags().StringVar(&r.receiptFile, "receipt", "", "add the outcome's receipt to this `file`")
 	return r
 }
 
@@ -182,17 +182,23 @@ func (r *outcomeReport) write(s *session, view outcomeView, outcome *client.Outc
 		err = view.show(s.out)
 	}
 	if r.receiptFile != "" && outcome != nil {
-		err = errors.Join(err, writeReceipt(r.receiptFile, outcome.Statement))
+		err = errors.Join(err, appendReceipt(r.receiptFile, outcome.Statement))
 	}
 	if err != nil {
 		fmt.Fprintf(s.notes, "Call %s is %s, but reporting it failed: %v\n", view.ID, view.Outcome, err)
 	}
 }
 
-func writeReceipt(path string, statement receipt.Statement) error {
+// appendReceipt keeps what the file has, since an earlier receipt may be the last proof of its deal.
+func appendReceipt(path string, statement receipt.Statement) error {
 	line, err := receipt.Marshal(statement.Receipt())
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(line, '\n'), 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(line, '\n'))
+	return errors.Join(err, file.Close())
 }

@@ -26,12 +26,14 @@ ledger's retention, and safety would then rest on a clock.
 | CometBFT | It can run without its own log | The signer syncs each vote and its lock before sending. A panic in the state machine is only logged, under the text that the observer looks for. Signatures follow ZIP-215. Two private fields and that text must be rechecked at any upgrade |
 | Connect | Messages are bounded, and nothing is decompressed | Both sides set a limit and remove gzip, and the limit covers error bodies too. Two mismatches, fixed: it read an oversized unary request to its end before refusing it, and its JSON codecs built every element of a swarm. An oversized message in a session is still skipped, not kept |
 | `net/http` | A write to a client that has stopped reading ends | It does not: `WriteByteTimeout` covers the socket, and not HTTP/2's flow control. Writes now count against a limit on unread bytes, and an export's have a timer |
-| Starlark | It is deterministic and bounded | String hashes are seeded for each process, but dicts iterate in order of insertion and the meter does not count probes. Spelling hints sort their candidates. No message prints an address. The parser stops at 1,000 levels |
+| Starlark | It is deterministic and bounded | String hashes are seeded for each process, but dicts iterate in order of insertion and the meter does not count probes. Spelling hints sort their candidates. No message prints an address. The parser stops at 1,000 levels. Reading the builtins against their prices found [three gaps](starlark-guard.md) |
 | renameio | A file that it has written is on the disk | It syncs the file but not the folder, and stages it in the system's temporary folder if it can. A backup is now staged beside its target, and the folder is synced |
 | systemd | `Restart=on-failure` brings a validator back | After ten failed starts it refused even `systemctl start`. The unit now sets no limit |
 | Prometheus | `rate` suits a height | A restart lowers a height to its checkpoint, which `rate` takes for a reset. The dashboard uses `deriv` |
 
 ## Defaults
+
+[defaults.md](defaults.md) has the verdict on each caveat in the docs.
 
 Data folders, keys, backups, drafts and receipts are readable only by their owner. No admin listener is opened unless it
 is named. A method allows nobody, and a key is readable only by auditors, unless the contract says otherwise. Replacing an

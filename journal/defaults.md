@@ -12,6 +12,9 @@ data, or show one ledger's or institution's business to another? The fixes are i
 | a `conflict` names a key | it could be another tree's key | it is the tree's own |
 | `ForwardWith` joins two objects | the last ledger could overwrite a field in the client's eyes | the tree fails |
 | `unavailable` names the missing ledger | after a stall it named healthy ones, and clients waited for those | it names the one that stalled |
+| `--receipt FILE` keeps the proof | it overwrote the file, which may have held the last proof of another deal | it adds a line |
+| an id cannot commit twice | a call that ended as not known was to be sent again, with no word of when that stops being safe | the error gives the time |
+| members are known by name on every ledger | a joining ledger could give an existing name to another key | the commands that register one refuse that. The ledger itself does not check |
 | Starlark contracts are bounded, and exact | two builtins could take gigabytes, and `range` could be wrong | paid for, or refused |
 
 ## Safe as they are

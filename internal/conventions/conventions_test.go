@@ -32,7 +32,7 @@ var (
 	scenario = []string{
 		"harbourline", "internal/audit", "internal/bench", "internal/figures", "internal/history", "internal/workload",
 	}
-	drivers = []string{"cmd", "examples"}
+	drivers = []string{"cmd"}
 )
 
 // The ledger knows none of what surrounds it.
