@@ -8,6 +8,7 @@ import (
 
 	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/mesh"
+	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 	"harbourline.example/calltree/wire"
@@ -37,19 +38,16 @@ func replay(l *liar) {
 }
 
 // starve shows the last two seats no block, and signs no header. Two such liars then order blocks with the other three,
-// and every certificate waits until both victims have fetched the block elsewhere. As leader it makes its first
-// blocks honestly, since an accomplice that has just started does not vote yet.
+// and every certificate waits until both victims have fetched the block elsewhere. It begins honestly, since an
+// accomplice that has just started does not vote yet.
 func starve(l *liar) {
-	const honestBlocks = 60
-	var proposed atomic.Int64
-	l.propose = func(payload []byte) []byte {
-		proposed.Add(1)
-		return payload
-	}
+	const honestMessages = 200
+	var shown atomic.Int64
 	l.say = func(to mesh.Key, channel mesh.Channel, message []byte) [][]byte {
-		victim := l.validators.Load().Seat(to[:]) >= limits.Quorum
-		settling := 0 < proposed.Load() && proposed.Load() <= honestBlocks
-		if channel == mesh.Shares || channel == mesh.Order && victim && !settling && l.showsBlocks(message) {
+		switch victim := l.validators.Load().Seat(to[:]) >= limits.Quorum; {
+		case channel == mesh.Shares:
+			return [][]byte{rewrite(message, func(notice *nodepb.Notice) { notice.Shares = nil })}
+		case channel == mesh.Order && victim && l.showsBlocks(message) && shown.Add(1) > honestMessages:
 			return nil
 		}
 		return [][]byte{message}

@@ -45,6 +45,8 @@ const (
 	fetchBytes           = 2 << 20
 	leastBlockBytes      = 16 << 10
 	servedBytesPerSecond = 100 << 20
+	// A source rests for this many times as long as it took for each block.
+	slownessPenalty = 100
 )
 
 // engine is the concurrent face of a replica.

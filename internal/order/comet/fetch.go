@@ -12,6 +12,7 @@ import (
 // fetch is the one request for decisions that a replica has open. The zero value is none.
 type fetch struct {
 	source  *peer
+	gained  int // decisions that it has sent
 	began   time.Time
 	timeout <-chan time.Time
 }
@@ -27,13 +28,18 @@ func (r *replica) isPrunedAway() bool {
 	return pruned > limits.Faulty && (r.fetch.source == nil || r.stalls >= patience)
 }
 
+// isWorthAsking passes over a peer that has been slow, until the replica has stalled for want of a better one.
+func (r *replica) isWorthAsking(p *peer) bool {
+	return r.isAhead(p) && !r.hasPruned(p) && (r.stalls > 0 || time.Until(p.restUntil) < slownessPenalty*firstStall)
+}
+
 func (r *replica) startFetch() {
 	if r.fetch.source != nil {
 		return
 	}
 	var source *peer
 	for _, p := range r.peers {
-		if r.isAhead(p) && !r.hasPruned(p) && (source == nil || p.restUntil.Before(source.restUntil)) {
+		if r.isWorthAsking(p) && (source == nil || p.restUntil.Before(source.restUntil)) {
 			source = p
 		}
 	}
@@ -43,11 +49,12 @@ func (r *replica) startFetch() {
 	}
 }
 
-// endFetch rests the source in proportion to the time it took, so that slow and lying peers waste little. Its height is
-// forgotten, unless it has just sent its last decision.
+// endFetch rests the source in proportion to the time it took for each block, so that slow and lying peers waste little.
+// Its height is forgotten, unless it has just sent its last decision.
 func (r *replica) endFetch(height uint64) {
 	source := r.fetch.source
-	source.height, source.restUntil = height, time.Now().Add(limits.Seats*time.Since(r.fetch.began))
+	perBlock := time.Since(r.fetch.began) / time.Duration(max(r.fetch.gained, 1))
+	source.height, source.restUntil = height, time.Now().Add(slownessPenalty*perBlock)
 	r.fetch = fetch{}
 	r.startFetch()
 }
@@ -57,6 +64,7 @@ func (r *replica) receiveDecision(from *peer, decision *cometpb.Decision) error 
 		return nil
 	}
 	if decision.Height == r.chain.height && r.chain.proves(decision) {
+		r.fetch.gained++
 		if err := r.decide(decision); err != nil {
 			return err
 		}

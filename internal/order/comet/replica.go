@@ -252,6 +252,9 @@ func (r *replica) receive(e envelope) error {
 	from := r.heardFrom(e)
 	if r.isEarly(e) {
 		r.early = append(r.early, e)
+		if r.instance != nil && r.instance.offers == 0 && !r.leads() {
+			r.startFetch() // A peer has decided a block that the leader has not shown to this validator.
+		}
 		return nil
 	}
 	r.inbox.release(e)

@@ -147,6 +147,25 @@ func TestStarterWithNoSeatNeedsFiveAnswers(t *testing.T) {
 	}
 }
 
+func TestBlockThatTheLeaderWithholdsIsFetchedAtOnceButNotTwiceFromALiar(t *testing.T) {
+	const liar, honest = 1, 2
+	d := drive(t, 0)
+	d.answer(1, &cometpb.Status{}, 0, 1, 2, 3)
+	voteAhead := func(seat int) {
+		d.hearBytes(seat, seal(2, &cometpb.Message{Body: &cometpb.Message_Votes{Votes: chainAt(2).prevotes(0, none, seat)}}))
+	}
+	asked := func(seat int) bool { return d.fetch.source != nil && d.chain.seat(d.fetch.source.key[:]) == seat }
+	if voteAhead(liar); !asked(liar) {
+		t.Fatal("it waits for a stall")
+	}
+	d.fetch.began = d.fetch.began.Add(-fetchTimeout)
+	d.endFetch(0)
+	voteAhead(liar)
+	if voteAhead(honest); !asked(honest) {
+		t.Error("it waits for the peer that has just ignored it")
+	}
+}
+
 func TestLiarIsServedFewBlocks(t *testing.T) {
 	d := drive(t, 0)
 	must(t, d.log.saveDecision(&cometpb.Decision{Height: 1, Payload: make([]byte, 1<<20)}))
