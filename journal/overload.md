@@ -57,19 +57,25 @@ about 150 calls. A queue may now be as large as the room that is left.
 
 With that the flood's target could fall from 2.2 to 1.5 ms. The others' p99 was 410, 376 and 345 ms at 2.2, 1.5 and 1.2 ms.
 
+Two things then went wrong. The SDK leaves a validator that has been busy for 5 s, and the next one took a large customer's
+backlog for a flood; a validator now grants what it saw the others grant. And floods became worse for the others, with a
+p99 of 405 and 462 ms against 336 and 343: the pool's small share had been spreading them over the blocks. Spread over 8
+blocks on purpose, it was 354 ms, and over 16, 332 ms with less than half of the flood's rate. We took 8.
+
 These are single runs of `calltree bench` on 16 cores, while other work ran beside them, so differences of a fifth are noise.
-"Before" is 590d5a7.
+"Before" is 590d5a7. The rows marked † were measured before those last two changes.
 
 | flags | p99 of | before | after |
 | --- | --- | --- | --- |
-| `--skew 3 --rate 9000 --duration 10s`: one submitter has 83% | all | 10,338 ms, at 4,886 a second | 1,258 ms, at 8,304 a second |
-| `--name steep --rate 10000 --duration 10s` | the largest; the others | 1,957; 863 ms | 1,635; 1,633 ms, with one stall, and under 740 ms in each second before it |
-| `--name pause-leaders --rate 9000 --duration 24s` | all | 1,920 ms | 1,235 ms |
-| `--name flood --rate 1500 --duration 12s` | the other 39 | 354 and 379 ms | 376 ms; 400 ms over 16 s |
-| `--name overload --rate 7000 --duration 20s` | | 7,060 committed a second | 7,776 |
+| † `--skew 3 --rate 9000 --duration 10s`: one submitter has 83% | all | 10,338 ms, at 4,886 a second | 1,034 ms, at 8,712 |
+| † `--name steep --rate 10000 --duration 10s` | the largest; the others | 1,957; 863 ms | 1,165; 816 ms |
+| † `--name pause-leaders --rate 9000 --duration 24s` | all | 1,920 ms | 1,235 ms |
+| `--name pause-leaders --skew 3 --rate 7000 --duration 28s` | the largest; the others | 7,374; 693 ms | 1,830; 869 ms |
+| `--name flood --rate 1500 --duration 16s` | the other 39 | 395 ms, p50 222 | 365 ms, p50 162 |
+| † `--name overload --rate 7000 --duration 20s` | | 7,060 committed a second | 9,119 |
 
-The other 39 have a p99 of about 130 ms without the flood, so at this rate and on these cores both designs cost them
-nearer three times that than two.
+The other 39 have a p99 of about 130 ms without the flood. With it they now have under 260 ms in most seconds, but 500 ms in
+its first, against 350 before. The flooder commits about half of what it did.
 
 Strain went from each validator to all seven of every ledger that fed it. Now only a validator with clients asks for it,
 which is most often the leader alone.

@@ -39,6 +39,9 @@ const (
 	// A submitter dominates if it has this many times the calls of all the others together, and they have some.
 	dominance  = 2
 	otherCalls = 8
+	// A flood takes at least floodBlocks to send what it may have in flight. What another validator granted may be no
+	// flood, so that takes no more blocks than a tree does.
+	floodBlocks, grantedBlocks = 8, 4
 
 	// A load fits once, for settledAfter, no dominant submitter has been refused and trees have taken under briskTree.
 	settledAfter = 3 * time.Second
@@ -60,19 +63,22 @@ type Throttle struct {
 	accustomed, observed float64
 	// granted is how many it had through other validators, when this one last had no clients.
 	granted           float64
+	fits              bool
 	judgedAt, unfitAt time.Time
 	// Since the last judgement: the calls taken here and in blocks, and whether a dominant submitter was refused.
 	taken, ordered int
 	pressed        bool
 
-	calls map[string]int
-	total int
+	// calls are in flight, and fresh are those of them that were taken since the last block.
+	calls, fresh map[string]int
+	total        int
 }
 
 // New returns a Throttle that has seen no strain.
 func New() *Throttle {
 	return &Throttle{
-		all: newLimit(fullStrain, restingCalls), dominant: newLimit(NoticeableStrain, restingCalls/4), calls: map[string]int{},
+		all: newLimit(fullStrain, restingCalls), dominant: newLimit(NoticeableStrain, restingCalls/4),
+		calls: map[string]int{}, fresh: map[string]int{}, fits: true,
 	}
 }
 
@@ -83,6 +89,7 @@ func (t *Throttle) Limit() int { return int(t.all.calls) }
 func (t *Throttle) Count(ordered int, counts ...map[string]int) {
 	t.ordered += ordered
 	clear(t.calls)
+	clear(t.fresh)
 	t.total = 0
 	for _, bySubmitter := range counts {
 		for submitter, count := range bySubmitter {
@@ -97,6 +104,7 @@ func (t *Throttle) Count(ordered int, counts ...map[string]int) {
 // Take counts one more call until the next Count.
 func (t *Throttle) Take(submitter string) {
 	t.calls[submitter]++
+	t.fresh[submitter]++
 	t.total++
 	t.taken++
 }
@@ -104,11 +112,18 @@ func (t *Throttle) Take(submitter string) {
 // HasRoom reports whether a submitter may have one more call. One that has less than an equal share always may.
 func (t *Throttle) HasRoom(submitter string) bool {
 	own := float64(t.calls[submitter])
-	if t.others >= otherCalls && own >= max(dominance*t.others, dominance*t.accustomed, t.granted, t.dominant.calls) {
+	if t.others >= otherCalls && own >= dominance*max(t.others, t.accustomed) && t.floods(submitter) {
 		t.pressed = true
 		return false
 	}
 	return float64(t.total) < t.all.calls || own*float64(len(t.calls)) < t.all.calls
+}
+
+// floods reports whether a dominant submitter has had what it may. A flood's calls are also spread over the blocks, or
+// they would travel in one crowd and make a few blocks large.
+func (t *Throttle) floods(submitter string) bool {
+	perBlock := max(t.granted/grantedBlocks, t.dominant.calls/floodBlocks)
+	return float64(t.calls[submitter]) >= max(t.granted, t.dominant.calls) || !t.fits && float64(t.fresh[submitter]) >= perBlock
 }
 
 // Judge moves the limits, given the highest strain of this ledger and those that it sends work to.
@@ -125,7 +140,7 @@ func (t *Throttle) Judge(now time.Time, strain time.Duration) {
 	if t.pressed || !t.brisk(t.taken, periods) {
 		t.unfitAt = now
 	}
-	if now.Sub(t.unfitAt) > settledAfter {
+	if t.fits = now.Sub(t.unfitAt) > settledAfter; t.fits {
 		t.accustomed, t.granted, strain = t.dominant.usual, 0, 0
 	}
 	if t.brisk(t.ordered, periods) {

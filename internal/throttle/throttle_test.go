@@ -163,6 +163,17 @@ func TestOnlyTheFlooderIsHeldBack(t *testing.T) {
 	}
 }
 
+func TestAFloodIsSpreadOverTheBlocks(t *testing.T) {
+	n, rates := newNetwork(), evenly(capacity/100)
+	rates["flooder"] = 3 * capacity
+	n.run(10*time.Second, rates)
+	for _, block := range n.started {
+		if len(block) > sum(n.flying)/4 {
+			t.Fatalf("%d of %d calls began in one block", len(block), sum(n.flying))
+		}
+	}
+}
+
 func TestLoneSubmitterMayUseTheWholeLedger(t *testing.T) {
 	n, rates := newNetwork(), map[string]float64{"only": 0.8 * capacity, "feed": 30}
 	n.run(3*time.Second, rates)
