@@ -143,4 +143,7 @@ validators = [` + validators + "]"
 	write(t, filepath.Join(dir, "cash.jsonl"), `{"key": "cash/bank/a", "value": 5}`+"\n"+`{"key": "cash/bank/b", "value": -5}`)
 	_, err = AssembleGenesis(write(t, filepath.Join(dir, "plan.toml"), plan))
 	wantError(t, err, "cash.jsonl, line 2: balance bank/b is -5")
+	write(t, filepath.Join(dir, "cash.jsonl"), strings.Repeat(`{"key": "cash/bank/a", "value": 5}`+"\n", 2))
+	_, err = AssembleGenesis(write(t, filepath.Join(dir, "plan.toml"), plan))
+	wantError(t, err, "has bank/a twice")
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"os"
 	"strings"
@@ -54,12 +55,25 @@ func Import(ctx context.Context, path, ledgerName string, store Store) ([]byte, 
 	return nil, context.Cause(ctx)
 }
 
-// Check returns a file's hash, if validators could import it. A genesis that names a bad file can never start.
+// Check returns a file's hash, if validators could import it and it has no key twice. A genesis that names a bad file
+// can never start.
 func Check(path, ledgerName string) ([]byte, error) {
-	return Import(context.Background(), path, ledgerName, nowhere{})
+	return Import(context.Background(), path, ledgerName, &keySet{seed: maphash.MakeSeed(), seen: map[uint64]struct{}{}})
 }
 
-type nowhere struct{}
+// keySet is a Store that fails at a repeated key. It keeps only hashes, since there may be a hundred million.
+type keySet struct {
+	seed   maphash.Seed
+	seen   map[uint64]struct{}
+	repeat error
+}
 
-func (nowhere) Set(string, []byte) {}
-func (nowhere) Spill() error       { return nil }
+func (s *keySet) Set(key string, _ []byte) {
+	hash := maphash.String(s.seed, key)
+	if _, seen := s.seen[hash]; seen {
+		s.repeat = fmt.Errorf("the first state has %s twice", key)
+	}
+	s.seen[hash] = struct{}{}
+}
+
+func (s *keySet) Spill() error { return s.repeat }
