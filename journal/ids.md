@@ -26,3 +26,10 @@ extension would avoid it, but a mistake in that lets one id commit twice, and wi
 
 Seven replicas at 35 µs are a quarter of a CPU-millisecond for each deal, part of which a short run pays too. A member that
 chooses random ids costs its root ledger more. No whole network has been run for the 90 minutes that this takes to begin.
+
+## Not looking at all
+
+At 19,000 deals a second, looking for ids that were not there took 11% of `title`'s executor, and 2.5% of all CPU. A miss
+asks every level of the store, so it also gets slower as the store fills. A ledger now keeps each submitter's highest id, by
+length and then by bytes, and does not look for a higher one. That covers counters and UUIDv7, and costs other ids one
+comparison. A Bloom filter in memory would cover any id, but it would have to be rebuilt from millions of keys at each start.

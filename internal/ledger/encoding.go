@@ -16,7 +16,7 @@ func encode(message proto.Message) []byte {
 }
 
 func appendEncoded(to []byte, message proto.Message) []byte {
-	encoded, err := proto.MarshalOptions{}.MarshalAppend(to, message)
+	encoded, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(to, message)
 	if err != nil {
 		panic(fmt.Errorf("encode %T: %w", message, err))
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/limits"
@@ -13,13 +14,26 @@ import (
 
 // An id's memo outlasts every signed attempt that has been seen for it. Each block lists the memos that it wrote by
 // the second in which they expire, so that forgetting them takes no search.
+//
+// Most ids are counters or times, each higher than all that its submitter has used before. Such an id is known to be
+// new without a search of the store, which is slowest for a key that is not there.
 
 const secondDigits = 16
 
 func idKey(submitter, id string) string { return memoPrefix + submitter + "/" + id }
 
+// unprecedented splits an id's key, and reports whether the id is higher than all that its submitter has had a memo for.
+func (l *Ledger) unprecedented(key string) (submitter, id string, higher bool) {
+	submitter, id, _ = strings.Cut(key[len(memoPrefix):], "/")
+	highest := l.retention.HighestIds[submitter]
+	return submitter, id, len(id) > len(highest) || len(id) == len(highest) && id > highest
+}
+
 // remembered returns an id's memo and its outcome as that is repeated, or nil.
 func (l *Ledger) remembered(key string) (*ledgerpb.Memo, *wire.Outcome) {
+	if _, _, higher := l.unprecedented(key); higher {
+		return nil, nil
+	}
 	stored := l.store.Get(key)
 	if stored == nil {
 		return nil, nil
@@ -34,6 +48,9 @@ func (l *Ledger) remembered(key string) (*ledgerpb.Memo, *wire.Outcome) {
 func (l *Ledger) remember(key string, memo *ledgerpb.Memo) {
 	memo.ExpiresMs = min(max(memo.ExpiresMs, l.clock.TimeMs), latestTime)
 	l.store.Set(key, encode(memo))
+	if submitter, id, higher := l.unprecedented(key); higher {
+		l.retention.HighestIds[submitter] = id
+	}
 	second := memo.ExpiresMs/1000 + 1
 	l.expiring[second] = append(l.expiring[second], key)
 }

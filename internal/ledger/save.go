@@ -63,6 +63,9 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 	l.latecomer = !slices.ContainsFunc(config.Genesis.Ledgers, func(g *wire.LedgerGenesis) bool {
 		return g.Validators.Ledger == l.name
 	})
+	if l.retention.HighestIds == nil {
+		l.retention.HighestIds = map[string]string{}
+	}
 	l.holds = hold.NewTable(l.store)
 	l.setMembers(l.charter.Members)
 	for _, active := range l.charter.Contracts {

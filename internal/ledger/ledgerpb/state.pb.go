@@ -449,7 +449,9 @@ type Retention struct {
 	// The last expiry list that has been dealt with.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// No expiry list is due before this, or zero if there is none.
-	NextMs        int64 `protobuf:"varint,3,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`
+	NextMs int64 `protobuf:"varint,3,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`
+	// The highest id that has ever been remembered for each submitter: the longest, and then the last in order.
+	HighestIds    map[string]string `protobuf:"bytes,4,rep,name=highest_ids,json=highestIds,proto3" json:"highest_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +505,13 @@ func (x *Retention) GetNextMs() int64 {
 		return x.NextMs
 	}
 	return 0
+}
+
+func (x *Retention) GetHighestIds() map[string]string {
+	if x != nil {
+		return x.HighestIds
+	}
+	return nil
 }
 
 // Stream is both directions between this ledger and one peer.
@@ -1685,12 +1694,17 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\vactivations\x18\t \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12\x18\n" +
 	"\aenacted\x18\n" +
 	" \x01(\x04R\aenacted\x122\n" +
-	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\"[\n" +
+	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\"\xea\x01\n" +
 	"\tRetention\x12\x1d\n" +
 	"\n" +
 	"horizon_ms\x18\x01 \x01(\x03R\thorizonMs\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x17\n" +
-	"\anext_ms\x18\x03 \x01(\x03R\x06nextMs\"\x8f\x03\n" +
+	"\anext_ms\x18\x03 \x01(\x03R\x06nextMs\x12N\n" +
+	"\vhighest_ids\x18\x04 \x03(\v2-.calltree.ledger.v1.Retention.HighestIdsEntryR\n" +
+	"highestIds\x1a=\n" +
+	"\x0fHighestIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8f\x03\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -1813,7 +1827,7 @@ func file_calltree_ledger_v1_state_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_state_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*Saved)(nil),                // 0: calltree.ledger.v1.Saved
 	(*Chain)(nil),                // 1: calltree.ledger.v1.Chain
@@ -1833,15 +1847,16 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*Committed)(nil),            // 15: calltree.ledger.v1.Committed
 	(*Memo)(nil),                 // 16: calltree.ledger.v1.Memo
 	(*ExpiryList)(nil),           // 17: calltree.ledger.v1.ExpiryList
-	(*wire.ValidatorSet)(nil),    // 18: calltree.v1.ValidatorSet
-	(*wire.Rotation)(nil),        // 19: calltree.v1.Rotation
-	(*wire.Certificate)(nil),     // 20: calltree.v1.Certificate
-	(*wire.Member)(nil),          // 21: calltree.v1.Member
-	(*wire.Limits)(nil),          // 22: calltree.v1.Limits
-	(*wire.ContractVersion)(nil), // 23: calltree.v1.ContractVersion
-	(*wire.Activation)(nil),      // 24: calltree.v1.Activation
-	(*Tree)(nil),                 // 25: calltree.ledger.v1.Tree
-	(*Call)(nil),                 // 26: calltree.ledger.v1.Call
+	nil,                          // 18: calltree.ledger.v1.Retention.HighestIdsEntry
+	(*wire.ValidatorSet)(nil),    // 19: calltree.v1.ValidatorSet
+	(*wire.Rotation)(nil),        // 20: calltree.v1.Rotation
+	(*wire.Certificate)(nil),     // 21: calltree.v1.Certificate
+	(*wire.Member)(nil),          // 22: calltree.v1.Member
+	(*wire.Limits)(nil),          // 23: calltree.v1.Limits
+	(*wire.ContractVersion)(nil), // 24: calltree.v1.ContractVersion
+	(*wire.Activation)(nil),      // 25: calltree.v1.Activation
+	(*Tree)(nil),                 // 26: calltree.ledger.v1.Tree
+	(*Call)(nil),                 // 27: calltree.ledger.v1.Call
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	1,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
@@ -1851,32 +1866,33 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	5,  // 4: calltree.ledger.v1.Saved.streams:type_name -> calltree.ledger.v1.Stream
 	7,  // 5: calltree.ledger.v1.Saved.presences:type_name -> calltree.ledger.v1.Presence
 	15, // 6: calltree.ledger.v1.Saved.committed:type_name -> calltree.ledger.v1.Committed
-	18, // 7: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
-	19, // 8: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
-	18, // 9: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
-	20, // 10: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
-	21, // 11: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
-	22, // 12: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
-	23, // 13: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
-	24, // 14: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
-	23, // 15: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
-	18, // 16: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	20, // 17: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
-	6,  // 18: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	25, // 19: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	9,  // 20: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	12, // 21: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	14, // 22: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	11, // 23: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	8,  // 24: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	26, // 25: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	10, // 26: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	13, // 27: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	19, // 7: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
+	20, // 8: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
+	19, // 9: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
+	21, // 10: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
+	22, // 11: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
+	23, // 12: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
+	24, // 13: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
+	25, // 14: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
+	24, // 15: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
+	18, // 16: calltree.ledger.v1.Retention.highest_ids:type_name -> calltree.ledger.v1.Retention.HighestIdsEntry
+	19, // 17: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	21, // 18: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	6,  // 19: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
+	26, // 20: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	9,  // 21: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	12, // 22: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	14, // 23: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	11, // 24: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	8,  // 25: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	27, // 26: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	10, // 27: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	13, // 28: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }
@@ -1891,7 +1907,7 @@ func file_calltree_ledger_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_state_proto_rawDesc), len(file_calltree_ledger_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
