@@ -238,8 +238,9 @@ for (const scheme of ["ed25519", "bls"]) {
         await writeFile(file, statement.receipt());
         assert.match(await devnet.cli("verify", file), new RegExp(id));
       }
-      await devnet.cli("call", "home/token.send", '{"to":"bob","amount":1}', "--as", "alice", "--id", "go", "--receipt", file);
-      assert.equal((await founding()).verify(await readFile(file, "utf8")).outcome?.id, "go");
+      const own = join(devnet.scratch, "go.receipt");
+      await devnet.cli("call", "home/token.send", '{"to":"bob","amount":1}', "--as", "alice", "--id", "go", "--receipt", own);
+      assert.equal((await founding()).verify(await readFile(own, "utf8")).outcome?.id, "go");
 
       // No founder is left, so only the newcomers can give the history from before they came.
       const reader = await devnet.client({ trust: checkpoint });
