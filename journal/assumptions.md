@@ -72,3 +72,22 @@ such a call as not known, with the cause.
 Seeds 1 to 15,000 pass with the stricter simulator. `TestAnOldRefusalDoesNotEndALaterAttempt` now gives both submissions one
 expiry, or the new rule would hide what it tests. The SDK's `Conn.Close` ties every socket, and every dial, to one context,
 so a cancelled request leaves none open.
+
+## Ordering, certificates and links
+
+A later reading covered both engines, the notary, `certify`, `merkle` and the mesh. The engines' faults are in
+[bugs/simplex.md](bugs/simplex.md) and [bugs/cometbft.md](bugs/cometbft.md).
+
+| fault | fix | test |
+| --- | --- | --- |
+| **One ledger could crash all the others.** Nobody checked the set that a handover names, and the relay indexes its seats and keys. Five of its validators could certify a set with none | `certify.Follow` checks the set | `TestUnsoundSetIsRefusedEvenFromAQuorum` |
+| The notary answered a question of a few bytes with 128 certificates, as often as it was asked | One answer for each peer in 20 ms | `TestLiarGetsFewAnswers` |
+| A guest counted towards the three who say that a certificate is gone | Only seats count | `TestThreeMustSayThatACertificateIsGone` |
+
+In CometBFT's `consensus/state.go`, the step guards let it sign one prevote and one precommit a round without its own
+signer's check, a resumed step makes it ignore the timeout of round 0, it sets a lock before it signs the precommit, and a
+peer can open only two future rounds. For blst and curve25519-voi, our calls were read again against the table above, and
+their source was not.
+
+Not fixed: a ledger whose quorum lies can hand over to a set that lists another ledger's node keys. The mesh knows a key under
+one ledger only, so that can cut a third ledger off from the rightful one. It reveals and forges nothing.

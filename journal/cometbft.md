@@ -51,11 +51,12 @@ was refused in one run each of: `kill-leaders`, `two-down`, `wipe`, `rewind`, `b
 ## The price
 
 - Two private fields are reached by reflection (`observer.go`): the log, and a statistics queue that only the reactor
-  drains and that blocks the state machine after 1,000 votes. Tests fail if an upgrade moves either.
+  drains and that blocks the state machine after 1,000 votes. Tests fail if an upgrade moves either. The public API of
+  v0.38.27 has no way round: `OnStart` opens a log file unless the field is set, and nothing else starts the state machine.
 - Gossip is ours, so the argument for liveness is too. Tendermint assumes that what one honest validator hears, all do.
   Here that holds by asking: after 200 ms without a block, peers answer with the votes of their last two rounds and of
   their locks.
-- A leader that delays each block by just under the 600 ms timeout is replaced only if validators complain.
+- A leader that delays each block by just under the 600 ms timeout is replaced only if validators [complain](bad-leaders.md).
 - Ordering, syncing and execution take turns. Overlapping them is left to the second engine.
 
 This makes the `baseline` commit faster than a stock node would be, so ratios to it understate the gain over one.

@@ -32,7 +32,8 @@ type Application interface {
 	Preview(payload []byte)
 	// Deliver executes the next block, which the engine has already synced to this validator's disk. Calls do not
 	// overlap. A non-nil set ends the epoch: that set orders the blocks from here on, and whatever the old one has
-	// ordered ahead may be dropped. An error stops the engine.
+	// ordered ahead may be dropped. An error stops the engine. It may wait for peers to execute earlier blocks, so
+	// the engine must go on serving those meanwhile.
 	Deliver(Block) (next *wire.ValidatorSet, err error)
 }
 

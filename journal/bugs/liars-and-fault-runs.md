@@ -7,7 +7,7 @@
 | The dialler shook hands while its socket was corked, so no link came up | the first mesh test | shake hands first |
 | The relay panicked when a stream's held handovers were executed in parts | a test of 21 missed rotations | the inbox drops only those that were executed |
 | The `lie` runs hardly tested a lying leader, because restarting a leader as a liar moves the lead to someone else | reading the workload | the `lying-leaders` workload |
-| A leader that put bad signatures and certificates in every block gained nothing by them, but kept the lead for as long as it lied, while everyone else paid to find them out | `lying-leaders:forge` | validators complain of such a block, and the leader goes within about a second. That run's p99 was 11.1 s before and 7.9 s after, on an overloaded machine, so the liars' bad shares and their own CPU use probably cost more than the leader did |
+| A leader that put bad signatures and certificates in every block gained nothing by them, but kept the lead for as long as it lied, while everyone else paid to find them out | `lying-leaders:forge` | validators complain of such a block, and the leader goes within about a second. That run's p99 was 11.1 s before and 7.9 s after, on an overloaded machine, and the rest was [the liars' own CPU use](../bad-leaders.md) |
 | Links to other ledgers were dialled on demand, which on slow links took longer than suspicion | the `slow` run | links stand ready; see [mesh.md](../mesh.md) |
 
 ## Three wrong clocks, never at the same time

@@ -14,6 +14,19 @@ None of these could fork a ledger. Each has a test now.
 | Forged certificates cost five checks each and nothing to send, so a liar could occupy the engine | reading the code as a liar would | a peer that sends one is ignored for a second |
 | A leader could lengthen the timeout to over 4 s, by sending its block to three validators early and to the rest late | the same | latency is measured from the notarization, which every vote to finalize carries |
 
+## Found by a second reader
+
+None forks a ledger while at most two validators are faulty. Each has a test that fails without its fix.
+
+| what went wrong | how it was found | the fix |
+| --- | --- | --- |
+| **Two liars could stop a ledger for good.** The leader proposes nothing, and both second the skip of the validator with the shortest timeout. The others join, the skip restarts their timers, and only one ever wishes for another leader | reading. The simulator's application complained after 3 s, where the real one also needs eight blocks, and that hid it | a skip does not restart the timer. The simulator's application needs eight blocks too |
+| **A leader could leave two validators ever further behind**, and with its accomplice's shares withheld, the certificates with them. One that had the finalizations got one block for each request, and asked the liars in their turn | a test written for a smaller suspicion: it was at block 872 of 4,136. On real validators p99 was 9.6 s | a request covers the whole run of missing blocks, and goes to the peer that has been fastest for each block |
+| A deposed leader left its last slot with split votes. Ending that took a doubled timeout, which also deposed the honest successor | two pauses of 766 ms in `lying-leaders:garbage` | the slot is skipped at once |
+| A starter that had lost its disk could abstain too little. It counted the answer of a validator that was replaying an earlier epoch, and as a guest took four answers of seven | reading the argument against restarts and handovers | such a validator does not echo, and a guest needs five |
+
+Seeds 1 to 100,000 pass after these, with 3.6 million blocks.
+
 ## Tests that were wrong
 
 | test | what was wrong | what replaced it |

@@ -54,6 +54,7 @@ type engine struct {
 	order.Config
 	inbox      *inbox
 	fetches    *mailbox[uint64]   // the height that each peer last asked for
+	laggards   *mailbox[struct{}] // peers that have asked where this validator is, from behind it
 	strangers  *mailbox[struct{}] // peers whose messages may have been lost
 	wakes      signal
 	complaints signal
@@ -73,6 +74,7 @@ func New(config order.Config) (order.Engine, error) {
 		Config:     config,
 		inbox:      newInbox(),
 		fetches:    newMailbox[uint64](),
+		laggards:   newMailbox[struct{}](),
 		strangers:  newMailbox[struct{}](),
 		wakes:      newSignal(),
 		complaints: newSignal(),
@@ -98,6 +100,9 @@ func (e *engine) Run(ctx context.Context) (err error) {
 
 func (e *engine) Receive(from order.NodeKey, data []byte) {
 	message, err := decode(data)
+	if message.GetStatus().GetQuestion() != 0 && message.Height < e.next.Load() {
+		e.laggards.put(from, struct{}{})
+	}
 	switch {
 	case err != nil:
 		e.Log.Debug("bad ordering message", "error", err)

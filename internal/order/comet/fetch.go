@@ -80,11 +80,19 @@ func (r *replica) receiveDecision(from *peer, decision *cometpb.Decision) error 
 
 // serveFetches has its own goroutine, so that serving and delivering do not wait for each other. Peers take turns, and
 // it rests after each, since a liar may ask all day.
+//
+// It also tells laggards what there is to fetch. A delivery may be waiting for their signatures on earlier blocks, and
+// until it ends the replica answers nobody.
 func (e *engine) serveFetches(ctx context.Context, log *blockLog) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-e.laggards.filled:
+			status := &cometpb.Status{Base: log.base.Load()}
+			for peer := range e.laggards.take() {
+				e.Network.Send(peer, seal(e.next.Load(), &cometpb.Message{Body: &cometpb.Message_Status{Status: status}}))
+			}
 		case <-e.fetches.filled:
 			for peer, height := range e.fetches.take() {
 				time.Sleep(time.Duration(e.serveFetch(log, peer, height)) * time.Second / servedBytesPerSecond)

@@ -170,7 +170,7 @@ func TestLiarIsServedFewBlocks(t *testing.T) {
 	d := drive(t, 0)
 	must(t, d.log.saveDecision(&cometpb.Decision{Height: 1, Payload: make([]byte, 1<<20)}))
 	synctest.Test(t, func(t *testing.T) {
-		d.fetches = newMailbox[uint64]()
+		d.fetches, d.laggards = newMailbox[uint64](), newMailbox[struct{}]()
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
 		var server sync.WaitGroup

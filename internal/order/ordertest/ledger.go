@@ -28,6 +28,8 @@ type ledger struct {
 
 	wanted, wantedEpoch  atomic.Uint64 // what the next proposal raises the state to
 	payloadBytes, nonces atomic.Int64
+	// certifies makes each delivery wait, as a real one may, until a quorum has executed the block before.
+	certifies atomic.Bool
 
 	history sync.Mutex
 	blocks  [][sha256.Size]byte
@@ -89,6 +91,11 @@ func (l *ledger) witness(block order.Block, after state) {
 	} else if l.blocks[block.Height-1] != digest {
 		l.t.Errorf("two different blocks were delivered at height %d", block.Height)
 	}
+}
+
+func (l *ledger) isCertified(height uint64) bool {
+	behind := func(v *validator) bool { return !v.running() || v.current().Height < height }
+	return len(slices.DeleteFunc(slices.Clone(l.all()), behind)) >= limits.Quorum
 }
 
 func (l *ledger) stateAt(height uint64) state {

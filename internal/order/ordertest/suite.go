@@ -28,6 +28,7 @@ func Run(t *testing.T, factory order.Factory) {
 		"replays its own log":             replaysOwnLog,
 		"survives restarts of all":        survivesRestartsOfAll,
 		"rebuilds wiped and rewound logs": rebuildsLostDisks,
+		"serves while delivery waits":     servesWhileDeliveryWaits,
 		"rejoins from a snapshot":         rejoinsFromSnapshot,
 		"replaces every validator":        replacesEveryValidator,
 		"withstands garbage":              withstandsGarbage,
@@ -183,6 +184,23 @@ func rebuildsLostDisks(l *ledger) {
 	byTurn[2].stop()
 	byTurn[3].stop()
 	l.order(3)
+}
+
+// servesWhileDeliveryWaits restarts three survivors, whose replay cannot end until two with empty disks keep up with it.
+func servesWhileDeliveryWaits(l *ledger) {
+	l.order(5)
+	l.partition(func(_, _ *validator) bool { return true })
+	for _, v := range l.seats {
+		v.stop()
+	}
+	l.partition(nil)
+	l.seats[3].wipe()
+	l.seats[4].wipe()
+	l.certifies.Store(true)
+	for _, v := range l.seats[:limits.Quorum] {
+		v.start(0)
+	}
+	l.order(1)
 }
 
 func rejoinsFromSnapshot(l *ledger) {

@@ -84,6 +84,9 @@ func (v *validator) Deliver(block order.Block) (*wire.ValidatorSet, error) {
 	if v.failing.Load() {
 		return nil, errDelivery
 	}
+	for v.certifies.Load() && v.running() && !v.isCertified(block.Height-1) {
+		time.Sleep(time.Millisecond)
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	before := v.state
