@@ -27,7 +27,28 @@ now goes straight into tables, which Pebble ingests. A first state need not be s
 founder with an empty disk and a large file asks for a snapshot first.
 
 On real validators, the import of 100 million records left compactions that took 0.7 of a core on each from the 35th second
-of the load on. An import now ends by compacting everything. The run that would have shown the gain was not finished.
+of the load on. An import now ends by compacting everything.
+
+## Whole networks
+
+`tools/large-state.sh probe FOLDER RATE 40s`, with 1 million cargoes and with 100 million in turn, on 32 virtual cores of a
+shared AMD EPYC. It was slower than our usual machine. Each history passed the audit, and the final states were not read.
+
+| deals a second | p99 with 1 million | with 100 million | largest `title` validator | time spent executing, of 40 s |
+| --- | --- | --- | --- | --- |
+| 8,000 | not run | 626 ms | -; 623 MB | -; 18 s |
+| 10,000 | 699 and 677 ms | 979 ms, and 6.2 s while the host was short of cores | 625; 750 and 1,148 MB | 19; 25 and 29 s |
+| 11,000 | 1,092 ms | not run | 668 MB; - | 25 s; - |
+| 12,000 | 4,134 and 1,494 ms | 1,102 and 1,355 ms | 781 to 847; 792 to 875 MB | 27 to 28; 28 to 32 s |
+
+We expected the store to halve the rate, from its 60 µs against 22. But those were taken on an overloaded machine, and a
+deal costs over 1,000 µs in all. Side by side, on the real tables, 600,000 sales took 38 µs each against 28. The difference is
+one block read from the operating system's cache, which holds all 1.7 GB; the seven validators also shared their first
+tables. Reads are made one at a time as a block executes, so a state larger than memory would be limited by the disk's latency.
+That has not been measured.
+
+At 10,000 deals a second, a killed validator was ready again in 1.8 s. An emptied one took 221 s, of which the load lasted for
+the first 125 or so. That run's audit was cut short.
 
 ## A flattering workload
 

@@ -35,7 +35,9 @@ The ordering interface first had an "anchor": engine data that travels with a sn
 between validators. Both engines turned out to need none. Worse, the proof came from one voucher, unsigned, and Simplex
 refused a non-empty one at every start, so one liar could have stopped a rebuilt validator for good. We removed it.
 
-Weak spot: a voucher that sends each part just inside the timeout slows a download to about 2 MiB/s.
+A voucher that sent each part just inside the timeout could slow a download to about 2 MiB/s. Sources now take turns of 5 s.
+A weak spot remains: two liars and one honest validator that is stuck at an old height can keep an asker waiting for an hour,
+if they are the first three to answer it.
 
 ## History across rotations
 

@@ -3,19 +3,13 @@ package node
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"strings"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/jsonl"
-	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/firststate"
 	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/notary"
 	"harbourline.example/calltree/internal/order"
@@ -109,7 +103,6 @@ func commit(state *store.Store, writes *store.Frozen, checkpoint *nodepb.Checkpo
 	return state.Commit(writes, record)
 }
 
-// importState reads lines of {"key": "ledger/contract/rest", "value": ...}, as they are exported.
 func (n *node) importState(ctx context.Context, state *store.Store) error {
 	if len(n.Ledger.GetStateHash()) == 0 {
 		if n.StateFile != "" {
@@ -117,34 +110,13 @@ func (n *node) importState(ctx context.Context, state *store.Store) error {
 		}
 		return nil
 	}
-	file, err := os.Open(n.StateFile)
+	hash, err := firststate.Import(ctx, n.StateFile, n.ledgerName, state)
 	if err != nil {
-		return fmt.Errorf("the first state of ledger %s: %w", n.ledgerName, err)
+		return err
 	}
-	defer file.Close()
-	hash := sha256.New()
-	lines := jsonl.NewReader(n.StateFile, io.TeeReader(file, hash), json.RejectUnknownMembers(true))
-	for ctx.Err() == nil {
-		var line struct {
-			Key   string         `json:"key"`
-			Value jsontext.Value `json:"value"`
-		}
-		switch err := lines.Read(&line); {
-		case errors.Is(err, io.EOF) && bytes.Equal(hash.Sum(nil), n.Ledger.GetStateHash()):
-			return state.Settle(ctx)
-		case errors.Is(err, io.EOF):
-			return fmt.Errorf("%s is not the first state of ledger %s: its SHA-256 is %x, and the genesis names %x",
-				n.StateFile, n.ledgerName, hash.Sum(nil), n.Ledger.GetStateHash())
-		case err != nil:
-			return err
-		}
-		name, key, _ := strings.Cut(line.Key, "/")
-		if name != n.ledgerName {
-			return lines.Blame(fmt.Errorf("the key %q does not begin with %s/", line.Key, n.ledgerName))
-		}
-		if err := errors.Join(lines.Blame(ledger.Import(state, key, line.Value)), state.Spill()); err != nil {
-			return err
-		}
+	if !bytes.Equal(hash, n.Ledger.GetStateHash()) {
+		return fmt.Errorf("%s is not the first state of ledger %s: its SHA-256 is %x, and the genesis names %x",
+			n.StateFile, n.ledgerName, hash, n.Ledger.GetStateHash())
 	}
-	return context.Cause(ctx)
+	return state.Settle(ctx)
 }

@@ -49,6 +49,8 @@ type disk struct {
 	failure  atomic.Pointer[error]
 	// wedged is set when Pebble gave up while it may have held its own locks.
 	wedged atomic.Bool
+	// links counts the commits since the store was made.
+	links uint64
 }
 
 func openDisk(options Options) (*disk, error) {
@@ -80,6 +82,9 @@ func openDisk(options Options) (*disk, error) {
 		return nil, err
 	}
 	d.db, d.settings = db, settings
+	if err := d.followChain(); err != nil {
+		return nil, errors.Join(err, d.close())
+	}
 	return d, nil
 }
 

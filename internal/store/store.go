@@ -153,7 +153,7 @@ func (s *Store) Settle(ctx context.Context) error {
 func (s *Store) commit(frozen *Frozen, record []byte, sync *pebble.WriteOptions) error {
 	batch := s.db.NewBatchWithSize(frozen.bytes + len(record))
 	var key []byte
-	var err error
+	err := s.addLink(batch)
 	for _, name := range frozen.sortedKeys() {
 		key = diskKey(key, name)
 		value := frozen.values[name]
