@@ -31,7 +31,7 @@ alive() { [[ $(ps -o stat= -p "$1") == [^Z]* ]]; }
 await_exit() { while alive "$1"; do sleep 0.05; done; }
 start() { machines.sh on "$1" consortium.sh start host 3>&-; }
 signal() { pids "$2" | xargs kill "-$1"; }
-stop() { signal "$1" "$2"; everywhere await_exit $(pids "$2"); }
+stop() { local pid; signal "$1" "$2"; for pid in $(pids "$2"); do await_exit "$pid"; done; }
 wipe() { rm -r "$MACHINES/$1"/host/*/data; }
 healthy() { calltree health --wait 60s >health.txt || { cat health.txt && false; }; }
 power_on() { machines.sh power-on "$@"; everywhere start "$@"; }

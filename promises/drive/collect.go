@@ -47,7 +47,7 @@ func (r *run) collect(ctx context.Context) error {
 		return err
 	}
 	r.verifyOffline()
-	return errors.Join(r.catchUp(ctx), r.askStatuses(ctx), r.inspectFolders())
+	return errors.Join(r.catchUp(ctx), r.askStatuses(ctx), r.inspectFolders(ctx))
 }
 
 // verifyOffline gives some receipts of every age to the public verifier, starting from the genesis and from a checkpoint.

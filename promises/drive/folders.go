@@ -2,8 +2,12 @@ package drive
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -22,47 +26,71 @@ var (
 	stopLine = regexp.MustCompile(`(?m)^(panic:|fatal error:|calltree: |.*state differs|.*rolled back).*`)
 	// fullDisk matches the one orderly stop that a fault calls for.
 	fullDisk = regexp.MustCompile(`^calltree: .*no space left`)
-	identify = regexp.MustCompile(`(?m)^name = .(.*).\nledger = .(.*).$`)
+	business = regexp.MustCompile(`inst\d\d|mark/|register/|balance/`)
 )
 
-// inspectFolders notes the validators that stopped by themselves, the keys left by those that have no seat, and who has
-// stored the contract's business.
-func (r *run) inspectFolders() error {
+func (r *run) inspectFolders(ctx context.Context) error {
 	folders, err := filepath.Glob(r.Validators)
+	for _, folder := range folders {
+		err = errors.Join(err, r.inspectFolder(ctx, folder))
+	}
+	return err
+}
+
+// inspectFolder notes whether a validator stopped by itself, kept its keys after it left, or has or shows others' business.
+func (r *run) inspectFolder(ctx context.Context, folder string) error {
+	settings, err := os.ReadFile(filepath.Join(folder, "validator.toml"))
 	if err != nil {
 		return err
 	}
-	for _, folder := range folders {
-		settings, err := os.ReadFile(filepath.Join(folder, "validator.toml"))
+	field := func(name string) string {
+		return string(regexp.MustCompile(`(?m)^` + name + ` = .(.*).$`).FindSubmatch(settings)[1])
+	}
+	name, ledger := field("name"), field("ledger")
+	if err := r.noteStops(name, folder); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(r.main.Trust().Validators(ledger).Validators, func(v *wire.Validator) bool { return v.Name == name }) {
+		r.record.KeptKeys = append(r.record.KeptKeys, must(filepath.Glob(filepath.Join(folder, "*.key")))...)
+		return nil
+	}
+	if admin := field("admin_listen"); admin != "" {
+		metrics, err := fetch(ctx, "http://"+admin+"/metrics")
 		if err != nil {
 			return err
 		}
-		logs := must(filepath.Glob(filepath.Join(folder, "*log")))
-		if len(logs) != 1 {
-			return fmt.Errorf("%s has %d logs", folder, len(logs))
-		}
-		log, err := os.ReadFile(logs[0])
-		if err != nil {
-			return err
-		}
-		found := identify.FindSubmatch(settings)
-		name, ledger := string(found[1]), string(found[2])
-		for _, line := range stopLine.FindAll(log, -1) {
-			if !fullDisk.Match(line) {
-				r.record.Stops = append(r.record.Stops, fmt.Sprintf("%s: %s", name, line))
-			}
-		}
-		if !slices.ContainsFunc(r.main.Trust().Validators(ledger).Validators, func(v *wire.Validator) bool { return v.Name == name }) {
-			r.record.KeptKeys = append(r.record.KeptKeys, must(filepath.Glob(filepath.Join(folder, "*.key")))...)
-		} else if ledger == bystander || ledger == ledgers[0] {
-			stored, err := stores(filepath.Join(folder, "data", "order"), "bank.settle")
-			if err != nil {
-				return err
-			}
-			r.expect(record.Private, name+" has stored a payment", strconv.FormatBool(stored), strconv.FormatBool(ledger != bystander))
-		}
+		r.expect(record.Private, "business in the metrics of "+name, string(business.Find(metrics)), "")
+	}
+	// Every payment is settled on the cash ledger, which shows that the search works.
+	if want, known := map[string]bool{bystander: false, "cash": true}[ledger]; known {
+		stored, err := stores(filepath.Join(folder, "data", "order"), "bank.settle")
+		r.expect(record.Private, name+" has stored a payment", strconv.FormatBool(stored), strconv.FormatBool(want))
+		return err
 	}
 	return nil
+}
+
+func (r *run) noteStops(name, folder string) error {
+	logs := must(filepath.Glob(filepath.Join(folder, "*log")))
+	if len(logs) != 1 {
+		return fmt.Errorf("%s has %d logs", folder, len(logs))
+	}
+	log, err := os.ReadFile(logs[0])
+	for _, line := range stopLine.FindAll(log, -1) {
+		if !fullDisk.Match(line) {
+			r.record.Stops = append(r.record.Stops, fmt.Sprintf("%s: %s", name, line))
+		}
+	}
+	return err
+}
+
+func fetch(ctx context.Context, url string) ([]byte, error) {
+	response, err := http.DefaultClient.Do(must(http.NewRequestWithContext(ctx, http.MethodGet, url, nil)))
+	if err != nil {
+		return nil, err
+	}
+	body, err := io.ReadAll(response.Body)
+	return body, errors.Join(err, response.Body.Close())
 }
 
 func stores(folder, text string) (found bool, err error) {
