@@ -51,7 +51,7 @@ start() {
   done
   calltree devnet --dir net --direct >log &
   devnet=$!
-  trap 'stop $devnet; rm -rf net history.? state.jsonl' EXIT
+  trap 'stop $devnet; rm -rf net driver.? history.? state.jsonl' EXIT
   await log 'validators are ready'
 }
 
@@ -65,7 +65,7 @@ drive() {
   local began share driving=()
   began=$(date --utc --date "$lead_seconds seconds" +%FT%TZ)
   for share in 1 2; do
-    calltree bench "${workload[@]}" --network net --share $share/2 --start "$began" --history history.$share >/dev/null &
+    calltree bench "${workload[@]}" --network net --share $share/2 --start "$began" --history history.$share &>driver.$share &
     driving+=($!)
   done
   if [[ $mode == rebuild ]]; then
@@ -73,7 +73,7 @@ drive() {
     time_return kill
     time_return wipe
   fi
-  for share in "${driving[@]}"; do wait "$share"; done
+  for share in "${driving[@]}"; do wait "$share" || { cat driver.? && false; }; done
   for share in {0..6}; do admin "$share" metrics; done | awk '
     /^process_resident_memory_bytes/ { if ($2 > most) most = $2 }
     /^process_cpu_seconds_total/ { cpu += $2 }

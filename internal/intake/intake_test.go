@@ -210,6 +210,21 @@ func TestCallAfterIdlingWaitsForFiveFreshReadings(t *testing.T) {
 	})
 }
 
+func TestNewcomerGivesNoReadingToOneWhoAsks(t *testing.T) {
+	s := newSeats(t)
+	view, next := s.view, committee.Rotate(0)
+	view.Rotation = &wire.Rotation{Newcomer: next.Set.GetValidators()[0]}
+	config := s.all[0].Config
+	config.Self, config.Key = keyOf(next, 0), next.Keys[0].Node
+	ask := encode(&nodepb.Pulse{WantsReadings: true})
+	if intake.New(config, &view).ReceivePulse(keyOf(committee, 1), ask); s.messages.Load() != 0 {
+		t.Fatal("the newcomer sent the reading that takes the seat")
+	}
+	if s.all[0].ReceivePulse(keyOf(committee, 1), ask); s.messages.Load() != 1 {
+		t.Fatal("a seat did not answer")
+	}
+}
+
 func TestLedgersTimerBringsABlock(t *testing.T) {
 	run(t, func(s *seats) {
 		s.view.WakeAtMs = s.view.TimeMs + 5000
