@@ -12,3 +12,4 @@
 | the same | Two liars and a lying guest could send a stalled validator to fetch a snapshot. Fetches were served without limit. | Only seats count, and serving is held to 100 MiB a second. |
 | `lying-leaders:starve` | A validator that the leader showed no block waited 200 ms at every height, and asked the liars again after 7 s. | It fetches as soon as a peer votes at the next height, and a source rests for 100 times what it took for each block. |
 | the independent check, with four disks lost and two hosts silent | **The ledger never started again.** The three survivors replayed until 64 blocks lacked certificates, and then waited inside a delivery for the signatures of the two empty validators. Those waited to be told that there were blocks to fetch, by the goroutine that was waiting. | The goroutine that serves fetches also tells a peer that is behind. The conformance suite has a delivery that waits. |
+| reasoning from a fault in the state store | Pebble takes a damaged manifest for a torn one, and can drop a table. A decision could then be replayed with the payload of an earlier lock. | A replayed decision is checked like a fetched one. |

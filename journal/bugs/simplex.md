@@ -24,8 +24,9 @@ None forks a ledger while at most two validators are faulty. Each has a test tha
 | **A leader could leave two validators ever further behind**, and with its accomplice's shares withheld, the certificates with them. One that had the finalizations got one block for each request, and asked the liars in their turn | a test written for a smaller suspicion: it was at block 872 of 4,136. On real validators p99 was 9.6 s | a request covers the whole run of missing blocks, and goes to the peer that has been fastest for each block |
 | A deposed leader left its last slot with split votes. Ending that took a doubled timeout, which also deposed the honest successor | two pauses of 766 ms in `lying-leaders:garbage` | the slot is skipped at once |
 | A starter that had lost its disk could abstain too little. It counted the answer of a validator that was replaying an earlier epoch, and as a guest took four answers of seven | reading the argument against restarts and handovers | such a validator does not echo, and a guest needs five |
+| With only five up, leaders kept timing out while one of them replayed, and the timeout doubled to 5 s. The first block then took up to 10 s more | the independent check's runs with four disks lost, then a scripted test | a validator that is catching up shares no wish. Not backing off for a seat that had never spoken was tried first, and did not help |
 
-Seeds 1 to 100,000 pass after these, with 3.6 million blocks.
+Seeds 1 to 100,000 passed before the last of these, with 3.6 million blocks.
 
 ## Tests that were wrong
 

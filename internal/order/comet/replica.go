@@ -108,7 +108,7 @@ func (r *replica) replay(ctx context.Context) error {
 	}
 	for ctx.Err() == nil {
 		decision := r.log.decision(r.chain.height)
-		if decision == nil {
+		if decision == nil || !r.chain.proves(decision) { // Damage can pair a decision with an earlier lock's payload.
 			break
 		}
 		if err := r.deliver(decision); err != nil {

@@ -166,6 +166,17 @@ func TestBlockThatTheLeaderWithholdsIsFetchedAtOnceButNotTwiceFromALiar(t *testi
 	}
 }
 
+func TestReplayPassesOverADecisionWithAnotherPayload(t *testing.T) {
+	d := drive(t, 0)
+	damaged := chainAt(2).decision("second")
+	damaged.Payload = []byte("an earlier lock")
+	must(t, d.log.saveDecision(chainAt(1).decision("first")))
+	must(t, d.log.saveDecision(damaged))
+	if must(t, d.replay(t.Context())); !slices.Equal(d.delivered, []string{"first"}) {
+		t.Errorf("delivered %q", d.delivered)
+	}
+}
+
 func TestLiarIsServedFewBlocks(t *testing.T) {
 	d := drive(t, 0)
 	must(t, d.log.saveDecision(&cometpb.Decision{Height: 1, Payload: make([]byte, 1<<20)}))

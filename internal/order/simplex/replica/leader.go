@@ -58,18 +58,19 @@ func (r *Replica) isSilent(seat int) bool {
 
 func (r *Replica) hear(seat int, m *Message) {
 	p := &r.peers[seat]
-	p.epoch, p.abstaining = m.Epoch, m.Abstaining
+	p.epoch, p.wish, p.abstaining = m.Epoch, m.Wish, m.Abstaining
 	if !m.Abstaining {
 		p.heard = r.now
 	}
-	if p.wish != m.Wish {
-		p.wish = m.Wish
-		r.elect()
-	}
+	r.elect()
 }
 
+// elect shares no wish while the replica is catching up. If the others need it to change the leader they need its votes
+// too, and each change meanwhile would only double the timeout.
 func (r *Replica) elect() {
-	r.wish = max(r.wish, r.wishOf(limits.Faulty+1))
+	if r.inStep() {
+		r.wish = max(r.wish, r.wishOf(limits.Faulty+1))
+	}
 	term := min(max(r.term, r.wishOf(limits.Quorum)), r.wishOf(limits.Faulty+1))
 	if term == r.term {
 		return

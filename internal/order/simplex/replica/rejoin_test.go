@@ -154,3 +154,24 @@ func TestGuestNeedsFiveAnswers(t *testing.T) {
 		w.await("five answers to be enough", guest.replica.CaughtUp)
 	})
 }
+
+// TestLongReplayDoesNotLengthenTheTimeout restarts five validators, who can make no block until the slowest has replayed.
+func TestLongReplayDoesNotLengthenTheTimeout(t *testing.T) {
+	for replay := time.Second; replay < 20*time.Second; replay *= 2 {
+		play(t, settledWorld(1), func(w *world) {
+			for _, n := range w.seats {
+				n.kill()
+			}
+			slow := w.seats[2]
+			for _, seat := range []int{0, 2, 4, 5, 6} {
+				w.seats[seat].start()
+			}
+			w.load()
+			slow.busyUntil = w.now + replay
+			w.await("the replay", slow.replica.CaughtUp)
+			if pause := w.timeToBlock(slow); pause > time.Second {
+				t.Errorf("after a replay of %v, the first block took %v", replay, pause)
+			}
+		})
+	}
+}
