@@ -54,3 +54,13 @@ the first 125 or so. That run's audit was cut short.
 
 The load generator sold cargoes in order of their numbers, so a run with 100 million of them would have touched a few
 neighbouring blocks. It now scatters its picks over the whole registry.
+
+Two more runs had 16 cores of a busy machine, and 100 million cargoes.
+
+| run | result |
+| --- | --- |
+| `whole FOLDER 4000 30s` | p99 943 ms, none refused. The audit passed, with every key of all seven validators: 2 minutes to read them, and 2.5 to check |
+| `rebuild FOLDER 3000 125s` | p99 372 ms, none refused, and the history passed. Ready 1.1 s after a kill, and 78 s after a wipe. At most 545 MB at the end |
+
+In a like run, a rebuild of 84 s was 34 s of hashing, 38 s of fetching 7,239 parts, and 11 s of replay. Hashing took over a minute
+before it stopped copying each key and value.
