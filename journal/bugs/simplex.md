@@ -26,7 +26,7 @@ None forks a ledger while at most two validators are faulty. Each has a test tha
 | A starter that had lost its disk could abstain too little. It counted the answer of a validator that was replaying an earlier epoch, and as a guest took four answers of seven | reading the argument against restarts and handovers | such a validator does not echo, and a guest needs five |
 | With only five up, leaders kept timing out while one of them replayed, and the timeout doubled to 5 s. The first block then took up to 10 s more | the independent check's runs with four disks lost, then a scripted test | a validator that is catching up shares no wish. Not backing off for a seat that had never spoken was tried first, and did not help |
 
-Seeds 1 to 100,000 passed before the last of these, with 3.6 million blocks.
+Seeds 1 to 100,000 passed before the last of these, and 1 to 75,000 after it.
 
 ## Tests that were wrong
 
