@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// The cache covers the memtables too, which Pebble takes out of it. Unless it is set, it grows with the state.
-	leastCacheBytes = 64 << 20
+	// Pebble takes the memtables out of the cache, and also each checkpoint that is too large for one until it is flushed.
+	// What is left must hold the filters even then. Only reads fill it. Unless it is set, it grows with the state.
+	leastCacheBytes = 256 << 20
+	cachePerTable   = 16
 	mostCacheBytes  = 1 << 30
 	statePerCache   = 16
 	bloomBitsPerKey = 10
@@ -62,7 +64,7 @@ func openDisk(options Options) (*disk, error) {
 		FS:                         files,
 		FormatMajorVersion:         pebble.FormatWALSyncChunks,
 		CacheSize:                  cacheBytes,
-		MemTableSize:               uint64(staggered(min(cacheBytes/4, 128<<20))),
+		MemTableSize:               uint64(staggered(max(min(cacheBytes/cachePerTable, 128<<20), 256<<10))),
 		L0CompactionThreshold:      int(staggered(16)),
 		L0StopWritesThreshold:      32,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
