@@ -57,6 +57,18 @@ In the same containers a newcomer took a seat with its node key in SoftHSM (`exa
 others were down, and destroyed the key when it was replaced in turn. All seven disks of a lone ledger were then restored
 from one backup. The runbook worked, and a transfer made after the backup was gone without any sign, as the page now says.
 
+## Following the page on eight machines
+
+The mended page was then followed on eight separate virtual machines of one core each, from the release archive of 4d567af.
+Each institution made its keys on its own machine, and only the files that the page puts in `$SHARED` were carried between them.
+The auditor and the new member shared the eighth machine. The machines do not boot systemd, so each party ran in a Debian 12
+container that does, on its machine's own network, with the shipped unit and sudoers file.
+
+The preparation and all 18 blocks ran unchanged and without an error: founding, a transfer, admitting a member, replacing a
+validator, two restarts, a backup, and exporting and verifying receipts. Two blocks that only make a newcomer's keys ran a little
+ahead of their place. Every party saw the same id, the leaver erased its keys and stopped, and no validator logged a warning.
+There was no load. Adding a ledger and the lost-disks runbook, which are lists and not blocks, were not part of it.
+
 ## A rolled-back ledger did not stay stopped
 
 With a second ledger, and a loop that restarts a validator as systemd does, the restored ledger stopped with
@@ -69,7 +81,7 @@ ones were looked for. With both looked for, `TestALedgerRestoredFromAnOldBackupS
 
 ## Six stand-in machines
 
-**None of this ran on separate machines**, since none could be had. `tools/machines.sh` gives each stand-in a loopback
+**Nothing in this section ran on separate machines.** `tools/machines.sh` gives each stand-in a loopback
 address, a user, two cores and an ext4 image. They share a kernel, a clock and one disk, and other work ran on the same
 cores and disk. Network namespaces with a virtual switch would be closer to a network, but this kernel has no netem to give
 them delay. A route for each user gives each its own source address, which is all that a partition needs.
@@ -86,19 +98,23 @@ Of 50,151 deals none was refused, p99 was 777 ms, and the audit passed. A sale t
 data, though the one for blocks was changed afterwards. **Grafana has never shown the dashboard:** neither Debian nor conda-forge had it.
 
 **Power cuts,** with `tools/machines.sh with m 6 2 4G tools/power-loss.sh r ...` on 16 cores. Every run passed the audit, and
-all but the second passed `check.py`, which was not run on that one.
+the first, third and last passed `check.py`, which was not run on the others.
 
 | arguments | deals | refused | p99 ms | longest pause at the cut |
 | --- | --- | --- | --- | --- |
 | `0 30 45 --rate 3000 --duration 60s` | 180,868 | 0 | 8,156 | 417 ms |
 | `0 240 270 --rate 3000 --duration 300s` | 904,740 | 0 | 1,276 | 157 ms |
 | `0 45 75 --rate 3000 --duration 90s` | 271,204 | 0 | 1,058 | 540 ms |
+| `1 20 30 --rate 3000 --duration 45s`, on a later commit | 135,356 | 0 | 634 | 517 ms |
 | `0,1,2,3,4,5 15 20 --rate 2000 --duration 40s --cargoes 3508340` | 80,237 | 3,924 | refused | 3.7 s from the restart |
 
 In the first three, p99 was at most 799 ms from the cut on, and the slow deals came in stalls before it. Builds, tests and
 package installs were running meanwhile. In the first run every ledger stopped at once for 3 s and then changed leader, which
 points at the shared disk, but that was not measured. In the last, all six machines lost 2.6 to 3.8 MB of unsynced writes, and
 the refusals are deals whose 10 s of patience ran out.
+
+No run here was longer than five minutes, and memory had not levelled by then: an insurance validator went from 93 to 259 MB, and
+a title validator from 278 to 416 MB. A title validator's state grew by about 24 MB a minute, and its block log is allowed as much again.
 
 ## A validator that lags unawares
 
