@@ -11,7 +11,7 @@ here=$(realpath "$(dirname "$0")")
 PATH=$here/../tools:$here/../bin:$PATH
 all=(0 1 2 3 4 5 6)
 ledgers=(cash title customs fx)
-lies=(equivocate forge censor garbage dawdle replay)
+lies=(equivocate forge censor garbage dawdle replay starve)
 
 # everywhere COMMAND ITEM... runs the command for each item at once.
 everywhere() {

@@ -92,7 +92,7 @@ func (a *author) crashes() []beat {
 // lies gives every ledger two liars of each kind in turn. The second takes the leader's seat, and so hands the lead to the
 // first. In each round something else goes wrong too.
 func (a *author) lies() (beats []beat) {
-	kinds, l := shuffled(a, "equivocate", "forge", "censor", "garbage", "dawdle", "replay"), shuffled(a, ledgers...)
+	kinds, l := shuffled(a, "equivocate", "forge", "censor", "garbage", "dawdle", "replay", "starve"), shuffled(a, ledgers...)
 	besides := shuffled(a, "isolate "+l[0], "cut "+l[1]+" "+l[2], "rotate "+l[3]+" "+afterLiars, "split "+l[0])
 	for round := range kinds {
 		var heirs, leaders []string

@@ -109,10 +109,19 @@ func (r *run) play(ctx context.Context, trouble func(context.Context, *run) erro
 	if err := errors.Join(faultErr, r.users.Wait()); err != nil {
 		return err
 	}
-	if err := r.command(ctx, "health", "--wait", answerWithin.String()); err != nil {
+	if err := r.awaitHealth(ctx); err != nil {
 		return err
 	}
 	var err error
 	r.record.Held, err = r.awaitQuiet(ctx)
 	return err
+}
+
+// awaitHealth first tells the command line where each ledger is, since it may know none of its validators by now.
+func (r *run) awaitHealth(ctx context.Context) error {
+	args := []string{"checkpoint"}
+	for _, ledger := range r.main.Trust().Ledgers() {
+		args = append(args, "--seed", ledger+"="+r.main.Trust().Validators(ledger).Validators[0].ApiAddress)
+	}
+	return errors.Join(r.command(ctx, args...), r.command(ctx, "health", "--wait", answerWithin.String()))
 }
