@@ -93,9 +93,10 @@ start() {
     fi
   done
   sync --file-system .
+  echo 300000 >/proc/self/timerslack_ns # This and chrt are what deploy/calltree@.service sets.
   for validator in */; do
     if running "$validator"; then continue; fi
-    calltree validator "$validator" </dev/null >>"$validator/log" 2>&1 &
+    chrt --batch 0 calltree validator "$validator" </dev/null >>"$validator/log" 2>&1 &
     echo $! >"$validator/pid"
   done
 }
