@@ -194,8 +194,8 @@ func (in *Intake) follow(now time.Time, leader int) {
 	in.forward(in.pool.Waiting(), in.toLeader())
 }
 
-// Executed follows the ledger through one block.
-func (in *Intake) Executed(payload []byte, block *ledger.Block, result *ledger.Result) {
+// Executed follows the ledger through one block, which took this much CPU time.
+func (in *Intake) Executed(payload []byte, block *ledger.Block, result *ledger.Result, work time.Duration) {
 	caughtUp := in.Engine.CaughtUp()
 	var lost bool
 	in.step(func(now time.Time) {
@@ -206,7 +206,7 @@ func (in *Intake) Executed(payload []byte, block *ledger.Block, result *ledger.R
 		in.view, in.introduced = view, in.introduced || caughtUp
 		in.rouse(now)
 		in.clock.executed(in.Self, block.Readings)
-		if lost = in.settle(now, payload) || result.Skipped || replaced; lost {
+		if lost = in.settle(now, payload, work) || result.Skipped || replaced; lost {
 			in.proposals = nil
 			in.pool.Reoffer()
 		}

@@ -166,7 +166,7 @@ func (s *seats) deliver(payload []byte) {
 	view := s.view
 	for _, one := range s.all {
 		one.Executing()
-		one.Executed(payload, block, &ledger.Result{View: &view})
+		one.Executed(payload, block, &ledger.Result{View: &view}, 0)
 	}
 }
 

@@ -87,13 +87,13 @@ func (in *Intake) gather(now time.Time, deliverable bool) *wire.Payload {
 }
 
 // settle takes note of a delivered payload, and reports whether it shows that a proposal was lost.
-func (in *Intake) settle(now time.Time, payload []byte) (lost bool) {
+func (in *Intake) settle(now time.Time, payload []byte, work time.Duration) (lost bool) {
 	if len(in.proposals) == 0 || len(payload) == 0 {
 		return false
 	}
 	oldest := in.proposals[0]
 	in.proposals = in.proposals[1:]
-	in.pace.observe(now.Sub(oldest.at))
+	in.pace.observe(now.Sub(oldest.at), work)
 	return !bytes.Equal(oldest.payload, payload)
 }
 

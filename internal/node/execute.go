@@ -21,6 +21,7 @@ const previews = 8
 type executed struct {
 	*ledger.Result
 	at           time.Time
+	work         time.Duration
 	payloadBytes int
 	signed       bool
 	checkpoint   *checkpoint
@@ -55,7 +56,7 @@ func (r *replica) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 		return nil, err
 	}
 	r.relay.Executed(done.Result)
-	r.intake.Executed(ordered.Payload, block, done.Result)
+	r.intake.Executed(ordered.Payload, block, done.Result, done.work)
 	select {
 	case r.executed <- done:
 		return done.Header.GetNext(), nil
@@ -79,11 +80,12 @@ func (r *replica) execute(block *ledger.Block) (done *executed, err error) {
 	defer r.executing.Unlock()
 	defer r.survive(&err)
 	defer r.metrics.observe(phaseExecute, time.Now())
-	result, err := r.ledger.Execute(block)
+	var result *ledger.Result
+	work := cpuTime(func() { result, err = r.ledger.Execute(block) })
 	if err != nil {
 		return nil, err
 	}
-	done = &executed{Result: result, at: time.Now()}
+	done = &executed{Result: result, at: time.Now(), work: work}
 	if result.Checkpoint {
 		done.checkpoint = &checkpoint{
 			record: &nodepb.Checkpoint{
