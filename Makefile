@@ -1,4 +1,4 @@
-.PHONY: build test soak lint generate release sdk test-web
+.PHONY: build test soak profile lint generate release sdk test-web
 
 VERSION = $(shell git describe --tags --always --dirty --match 'v[0-9]*')
 RELEASE = calltree-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
@@ -15,6 +15,12 @@ SEEDS = 100000
 soak:
 	GOGC=400 go test ./internal/sim -count 1 -timeout 0 -v -run TestSeeds -first $(FIRST) -seeds $(SEEDS)
 	go test ./internal/order/simplex/replica -count 1 -timeout 0 -v -run TestSimulation -seed $(FIRST) -seeds $(SEEDS)
+
+# Renews the profile by which the compiler optimises cmd/calltree. A stale one only gains less.
+profile:
+	dir=$$(mktemp -d) && go build -trimpath -o $$dir ./cmd/calltree && \
+		$$dir/calltree bench --rate 10000 --duration 30s --profiles $$dir && \
+		go tool pprof -proto $$dir/cash-*.cpu $$dir/title-*.cpu >cmd/calltree/default.pgo && rm -r $$dir
 
 lint:
 	go tool -modfile=tools/lint/go.mod golangci-lint run
