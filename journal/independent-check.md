@@ -103,14 +103,22 @@ Certificates are checked with the standard library's Ed25519 and CIRCL's pairing
 
 ## The record
 
+The last three rows are the final repeat, on 63b9f79. Calls may be submitted more than once, so accepted, rejected and
+refused count submissions. Faults count commands, or the steps of a timed plan. A trial is one request or look for which the
+manual names the answer.
+
 | where | seeds | commit | runs | faults | calls | accepted | rejected | refused | reads | trials | receipts | blocks | violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | devnets, one machine | 18010 | 4d567af | 6 | 352 | 63,229 | 55,258 | 9,337 | 8,825 | 62,074 | 1,426 | 415,959 | 22,410 | 0 |
 | stand-in, one machine, Simplex | 18012 | 4d567af | 1 | 44 | 42,595 | 39,422 | 6,608 | 3,297 | 41,593 | 213 | 272,823 | 15,367 | 0 |
 | eight machines, CometBFT, only rotation | 18102 | 4d567af | 1 | 7 | 9,659 | 8,922 | 1,492 | 786 | 9,386 | 164 | 65,256 | 7,209 | 0 |
+| devnets, one machine | 5109 | afee60b | 3 | 226 | 40,387 | 34,910 | 5,937 | 5,945 | 39,804 | 713 | 267,283 | 11,313 | 0 |
+| devnets, one machine | 18410, 18411 | 63b9f79 | 12 | 760 | 136,981 | 113,325 | 19,163 | 26,194 | 134,575 | 2,852 | 883,138 | 36,663 | 0 |
+| eight machines, Simplex, BLS | 18421 | 63b9f79 | 1 | 30 | 35,352 | 31,603 | 5,410 | 3,994 | 34,716 | 164 | 228,535 | 17,574 | 0 |
+| eight machines, CometBFT, Ed25519 | 18422 | 63b9f79 | 1 | 30 | 25,910 | 24,240 | 4,063 | 1,658 | 25,488 | 164 | 171,342 | 20,995 | 0 |
 
-Before those, from 590d5a7 on, 15 devnets (two at 900 calls a second) and 6 stand-in runs of some or all of the faults were
-judged clean, and 4 runs failed on the first two faults below. Others were never judged: three that the check's own scripts
+The stand-in was not run again on the last commit. Before those, from 590d5a7 on, 15 devnets (two at 900 calls a second) and 6 stand-in runs of some or all of the faults were
+judged clean, and 4 runs failed on the first two faults below. Others were never judged: four that the check's own scripts
 could not start properly, one that outlasted its time limit, one that was stopped to free the machine, and three in which the
 check lost touch with validators. The first run on eight machines (Simplex, seed 18101) was one of those three: its command
 line knew only retired validators.
