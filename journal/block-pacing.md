@@ -39,3 +39,26 @@ where three blocks under way only queue behind each other.
 The gap never falls below the validator's `BlockInterval`. With 20 ms, p99 at 3,000 deals a second was 217 to 239 ms in
 three runs, and 587 ms in a fourth that met a burst of disk writes. With 14 ms it was 215 and 234 ms, for about one more
 core. We took 14 ms. The price is that a lightly loaded ledger makes up to 70 blocks a second.
+
+## Large blocks are not a busy machine
+
+On 42 machines of 4 cores, at 21,000 deals a second, every ledger sat at the 50 ms gap with half its cores idle. A block of
+`cash` took 33 ms to execute because it held 50 ms of deals, and the rule read that as a shortage of CPU.
+
+| rule | deals a second | p50 | p99 |
+| --- | --- | --- | --- |
+| as above | 21,000 for 55 s | 841 ms | 1,176 ms |
+| a gap of at most 25 ms, and a [profile-guided build](speed.md#9-a-profile-for-the-compiler) | 21,000 for 35 s | 427 ms | 628 ms |
+| leave out twice the block's CPU time, but keep the gap above half the whole latency | 22,000 for 60 s | not kept | `title` fell to 8 blocks a second, and 38,000 calls were in flight at the end |
+| leave it out of both terms | 22,000 for 60 s | 635 ms | 2,002 ms |
+
+A fixed 25 ms would swamp small machines. The third rule could run away: a leader near its limit took two gaps over each
+block, so half of that was the gap again. The last is in use. It measures the thread's own CPU time, because on a crowded
+machine the time on the clock includes the very waiting that should widen the gap. At 3,000 deals a second on 8 cores, the third
+rule gave a p99 of 526 ms, where the old one had 556.
+
+Not built: reading the kernel's figures of pressure or idle time. They are for the whole machine, and wrong for a validator that
+is confined to a few cores.
+
+On six machines that were far too small, we also tried widening the gap by the leader's wait for its peers' shares
+([patch](paths/gap-from-certificates.patch)). See [separate machines](separate-machines.md): it made no difference that we could tell from noise.

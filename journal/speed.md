@@ -127,3 +127,23 @@ There were three causes.
   threshold at random. The same seed at 12,000 then had a p99 of 532 ms, 14,000 had 608 ms and 16,000 had 902. That is one run each, half an hour
   after the bad ones. An alternating comparison on another machine told us nothing, because its host was overloaded: the old
   commit's one run and all three of the new one's missed the target, with 734, 309, 44 and 74 s of waiting for the host.
+
+## 9. A profile for the compiler
+
+Go can inline and devirtualise by a CPU profile. Three alternating runs each way on a shared host told us nothing: medians of 2.03
+and 2.07 CPU-ms a deal, with a host that kept the cores waiting for 5 to 257 s a run. We dropped it, and were wrong to. On the quiet
+machine, at 20,000 deals a second for a minute, one run each:
+
+| | CPU for a deal | p50 | p99 |
+| --- | --- | --- | --- |
+| without | 1.29 ms | 712 ms | 1,578 ms |
+| with `cmd/calltree/default.pgo` | 1.22 ms | 454 ms | 786 ms |
+
+The profile is of `cash` and `title` under the standard mix, and `make profile` renews it. The price is a first build that
+compiles the standard library again. A program with its own `main` gains only if it keeps a profile of its own.
+
+Raising the priority of the two busiest ledgers' processes did nothing: p99 728 and 769 ms on 16 cores at 10,000 a second,
+against 1,380 and 737.
+
+The other steps from 16,000 were a [cache that holds the filters](separate-machines.md#forty-two-machines),
+[not looking for new ids](ids.md), and [a quieter relay](relay.md#the-slow-path-was-the-usual-path).

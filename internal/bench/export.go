@@ -9,11 +9,16 @@ import (
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/errgroup"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/jsonl"
 	"harbourline.example/calltree/internal/workload"
 )
+
+// exportsAtOnce is how many ledgers are read together. Hundreds of validators would fill the driver's link until some
+// connection missed its ping.
+const exportsAtOnce = 6
 
 // Export writes the state of a network that is at rest to a file. It reads every key from every validator, and fails
 // unless all those of a ledger hold the same.
@@ -21,19 +26,23 @@ func (n *Network) Export(ctx context.Context, path string) error {
 	return writeFile(path, func(file io.Writer) error {
 		var mu sync.Mutex
 		out := jsonl.NewWriter(file)
-		_, err := each(n.ledgers, func(_ int, ledger string) (struct{}, error) {
+		var group errgroup.Group
+		group.SetLimit(exportsAtOnce)
+		for _, ledger := range n.ledgers {
 			var line struct {
 				Key   string         `json:"key"`
 				Value jsontext.Value `json:"value"`
 			}
-			return struct{}{}, n.exportLedger(ctx, ledger, func(key string, value []byte) {
-				mu.Lock()
-				defer mu.Unlock()
-				line.Key, line.Value = ledger+"/"+key, value
-				out.Write(&line)
+			group.Go(func() error {
+				return n.exportLedger(ctx, ledger, func(key string, value []byte) {
+					mu.Lock()
+					defer mu.Unlock()
+					line.Key, line.Value = ledger+"/"+key, value
+					out.Write(&line)
+				})
 			})
-		})
-		return errors.Join(err, out.Flush())
+		}
+		return errors.Join(group.Wait(), out.Flush())
 	})
 }
 
