@@ -95,6 +95,21 @@ func TestAMemberWithEveryConnectionMakesRoomForAnother(t *testing.T) {
 	oldest()
 }
 
+// A newcomer cannot be told from a member until it has spoken, so the first takes a place.
+func TestStrangersTakeOnePlaceFromMembersThatHoldThemAll(t *testing.T) {
+	s := newGated(t, amounts{connections: 3, requests: 10})
+	oldest := s.served("/alice", 1)
+	s.served("/bob", 1)
+	s.served("/carol", 1)
+	stranger := s.served("/stranger", 1)
+	oldest()
+	for range 5 {
+		next := s.served("/stranger", 1)
+		stranger()
+		stranger = next
+	}
+}
+
 func TestRepliesThatNobodyReadsAreBounded(t *testing.T) {
 	s := newGated(t, amounts{connections: 10, requests: 10, unreadBytes: 2 * deafBytes})
 	oldest := s.served("/deaf", 1)

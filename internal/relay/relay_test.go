@@ -173,6 +173,24 @@ func TestTwoLiarsCannotDivertOrStopAStream(t *testing.T) {
 	})
 }
 
+func TestAFloodOfFalseOffersGetsOneAnswerEachAndDelaysNothing(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		warm(w)
+		const offers = 1000
+		position := &relaypb.Position{Leader: uint32(w.fx.leading()), Offer: &relaypb.Progress{Sequence: 1 << 60}}
+		for _, v := range w.cash.seats {
+			for range offers {
+				v.Receive(w.fx.seats[0].peer, encode(&relaypb.Message{Body: &relaypb.Message_Position{Position: position}}))
+			}
+		}
+		if len(w.flying) != offers*limits.Seats {
+			t.Errorf("%d offers were answered with %d messages", offers*limits.Seats, len(w.flying))
+		}
+		w.deliver(hop)
+		w.settle()
+	})
+}
+
 func TestABacklogArrivesInPartsAfterAPartition(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		warm(w)
