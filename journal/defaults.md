@@ -25,7 +25,7 @@ data, or show one ledger's or institution's business to another? The fixes are i
 | reads in a contract take locks | `Peek` must be asked for by name |
 | arguments are strict | a missing, repeated or mistyped one is rejected, not taken for zero |
 | `Do`, `call` and the command line wait for *applied* | a read that follows shows the deal |
-| a call's id is random | it cannot collide. The SDK keeps it through its own retries |
+| a call's id is a new UUID | it cannot collide. The SDK keeps it through its own retries |
 | no profile is the default, and a folder with several keys needs `--as` | nothing is signed for the wrong network or member by accident |
 | `prepare --out`, `member init` and `validator restore` overwrite nothing | a signed draft, a key or a state is not lost to a slip |
 | `propose limits` keeps the limits that it does not name | raising one does not shorten the retention of ids |

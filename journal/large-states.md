@@ -50,6 +50,10 @@ That has not been measured.
 At 10,000 deals a second, a killed validator was ready again in 1.8 s. An emptied one took 221 s, of which the load lasted for
 the first 125 or so. That run's audit was cut short.
 
+On our usual machine, with the [larger cache](separate-machines.md#forty-two-machines), 100 million cargoes held 16,000 a second for a minute
+with a p99 of 695 ms, and passed the whole audit. That is 80% of the 20,000 that the small case holds; more was not tried. Under the same
+script, the small case had a p99 of 1.4 s at 17,000, while a build ran beside it.
+
 ## A flattering workload
 
 The load generator sold cargoes in order of their numbers, so a run with 100 million of them would have touched a few

@@ -64,9 +64,9 @@ usually one to reach the next ledger. That is 1.6 s of the 1.7.
 
 | cores for each validator | one region, with p99 under 1 s | eight regions |
 | --- | --- | --- |
-| 0.1, on one machine | 1,200 (2,400 did not hold) | not repeated. Four regions held 1,000 each, with a p99 of 1.1 to 1.6 s once warm |
+| 0.1, on one machine | 1,200 (2,400 did not hold) | not run. Four regions held 1,000 each, with a p99 of 1.1 to 1.6 s once warm |
 | 0.67 | 6,000 | 26,000 did not hold; they carried about 21,000. Under 4 times |
-| 1.33 | 12,000 (15,000 did not hold) | 72,000 held, and more was not tried. 6 times |
+| 1.33 | 12,000 (15,000 did not hold) | 72,000 held, with a p99 of 1.7 s that was under 1 s in the last six seconds. More was not tried. 6 times |
 
 With eight regions `cash` talks to 39 ledgers, not 4. Each stream costs three messages and a certificate check a block, however
 little is in it. On the 4-core machines that doubled the packets, to 10,000 a second each way, and the kernel took 40% of the
