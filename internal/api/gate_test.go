@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 )
 
@@ -14,7 +15,8 @@ const deafBytes = 8 << 20
 // gated is a server whose handlers stay until their connections close, or the test ends.
 type gated struct {
 	*httptest.Server
-	t *testing.T
+	t    *testing.T
+	gate *gate
 }
 
 func newGated(t *testing.T, most amounts) gated {
@@ -30,10 +32,25 @@ func newGated(t *testing.T, most amounts) gated {
 		<-r.Context().Done()
 	}))
 	server.EnableHTTP2 = true
-	newGate(most).install(server.Config)
+	g := newGate(most)
+	g.install(server.Config)
 	server.StartTLS()
 	t.Cleanup(server.Close)
-	return gated{server, t}
+	return gated{server, t, g}
+}
+
+// wantVisitors checks who is connected, by path. A stranger has none.
+func (s gated) wantVisitors(want ...string) {
+	s.t.Helper()
+	s.gate.mu.Lock()
+	defer s.gate.mu.Unlock()
+	var got []string
+	for _, v := range s.gate.visitors {
+		got = append(got, v.key)
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		s.t.Fatalf("the visitors are %q, not %q", got, want)
+	}
 }
 
 // visit makes requests over one new connection. It returns the last reply, or nil if it was hung up on.
@@ -96,17 +113,16 @@ func TestAMemberWithEveryConnectionMakesRoomForAnother(t *testing.T) {
 }
 
 // A newcomer cannot be told from a member until it has spoken, so the first takes a place.
-func TestStrangersTakeOnePlaceFromMembersThatHoldThemAll(t *testing.T) {
-	s := newGated(t, amounts{connections: 3, requests: 10})
-	oldest := s.served("/alice", 1)
-	s.served("/bob", 1)
-	s.served("/carol", 1)
-	stranger := s.served("/stranger", 1)
-	oldest()
-	for range 5 {
-		next := s.served("/stranger", 1)
-		stranger()
-		stranger = next
+func TestStrangersTakeOneShareFromMembersThatHoldEverything(t *testing.T) {
+	for _, most := range []amounts{{connections: 3, requests: 10}, {connections: 10, requests: 3}} {
+		s := newGated(t, most)
+		s.served("/alice", 1)
+		s.served("/bob", 1)
+		s.served("/carol", 1)
+		for range 5 {
+			s.served("/stranger", 1)
+			s.wantVisitors("", "/bob", "/carol")
+		}
 	}
 }
 

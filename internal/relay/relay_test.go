@@ -173,20 +173,26 @@ func TestTwoLiarsCannotDivertOrStopAStream(t *testing.T) {
 	})
 }
 
-func TestAFloodOfFalseOffersGetsOneAnswerEachAndDelaysNothing(t *testing.T) {
+func TestFalseOffersGetOneAnswerEachAndHoldNoBatchBack(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		warm(w)
-		const offers = 1000
-		position := &relaypb.Position{Leader: uint32(w.fx.leading()), Offer: &relaypb.Progress{Sequence: 1 << 60}}
-		for _, v := range w.cash.seats {
-			for range offers {
-				v.Receive(w.fx.seats[0].peer, encode(&relaypb.Message{Body: &relaypb.Message_Position{Position: position}}))
+		const blocks, offers = 50, 20
+		for range blocks {
+			for _, l := range []*toy{w.cash, w.fx} {
+				position := &relaypb.Position{Leader: uint32(l.other.leading()), Offer: &relaypb.Progress{Sequence: 1 << 60}}
+				lie := encode(&relaypb.Message{Body: &relaypb.Message_Position{Position: position}})
+				for _, v := range l.seats {
+					before := len(w.flying)
+					for range offers {
+						v.Receive(l.other.seats[0].peer, lie)
+					}
+					if answers := len(w.flying) - before; answers != offers {
+						t.Fatalf("%s answered %d offers with %d messages", v.peer.Name, offers, answers)
+					}
+				}
 			}
+			w.deliver(hop)
 		}
-		if len(w.flying) != offers*limits.Seats {
-			t.Errorf("%d offers were answered with %d messages", offers*limits.Seats, len(w.flying))
-		}
-		w.deliver(hop)
 		w.settle()
 	})
 }
