@@ -204,6 +204,10 @@ Each was compared with its strictest earlier version.
 | the forging liar | The same forgeries, but at most 50 unasked offers a second to each peer. A flood of offers is no longer tried, and latencies under it do not compare with earlier ones |
 | the `random` workload | It draws from three more lies, so an old seed gives other faults |
 
+Two tests were then added for those gaps: `TestStrangersTakeOneShareFromMembersThatHoldEverything` and
+`TestFalseOffersGetOneAnswerEachAndHoldNoBatchBack`. A review found their first versions weak, and they were tightened as it advised. The
+second runs in simulated time, so what a flood of offers costs in CPU is still untested.
+
 `TestTreesInFlightFinishOnTheirOwnVersion` had 25 payers that each waited for their last payment, and now sends one every
 20 ms regardless. It is as strict. Its assertions, its delay and its audit are unchanged, and any failed payment still fails
 it. Across a 200 ms link the old payers could send at most about 30 a second, and could fall into step and leave no tree in
