@@ -199,7 +199,7 @@ Each was compared with its strictest earlier version.
 | rotation, in TypeScript | Stricter. All seven seats again, then the whole history from newcomers alone; `pruned` has a test of its own |
 | the simulator's `Seniority` | Loosened, and restored to the byte |
 | when a simulated Simplex validator complains | As strict. It now also waits for some blocks, as the manual says, so no complaint rescues a stall |
-| `TestLostDisksRunbook` | Easier, and rightly: the lone survivor is first made to vote. The old one asked more than the runbook promises |
+| `TestLostDisksRunbook` | Easier, and rightly: the lone survivor is first made to vote. The old one failed once on 2 cores, when the only disk kept of seven lacked the last two payments. That is more than the runbook promises |
 | two tests of the API's gate | Not as strict. The policy changed, so a member's connection may now be closed, and four new tests cover that. Nothing asserts what happens when different members hold every place |
 | the forging liar | The same forgeries, but at most 50 unasked offers a second to each peer. A flood of offers is no longer tried, and latencies under it do not compare with earlier ones |
 | the `random` workload | It draws from three more lies, so an old seed gives other faults |
