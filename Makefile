@@ -13,7 +13,7 @@ FIRST = 1
 SEEDS = 100000
 
 soak:
-	GOGC=400 go test ./internal/sim -count 1 -timeout 0 -v -run TestSeeds -first $(FIRST) -seeds $(SEEDS)
+	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run TestSeeds -first $(FIRST) -seeds $(SEEDS)
 	go test ./internal/order/simplex/replica -count 1 -timeout 0 -v -run TestSimulation -seed $(FIRST) -seeds $(SEEDS)
 
 # Renews the profile by which the compiler optimises cmd/calltree. A stale one only gains less.

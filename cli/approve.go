@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/devnet"
-	"harbourline.example/calltree/internal/govern"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/watch"
+	"harbourline.example/calltree/internal/ops/govern"
+	"harbourline.example/calltree/internal/ops/watch"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/devnet"
 	"harbourline.example/calltree/wire"
 )
 

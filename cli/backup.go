@@ -10,8 +10,8 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"harbourline.example/calltree/internal/node"
-	"harbourline.example/calltree/internal/store"
+	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/internal/validator/store"
 )
 
 func (app App) backupCommand() *cobra.Command {
@@ -23,14 +23,14 @@ func (app App) backupCommand() *cobra.Command {
 The file holds all of the ledger's business, and none of the validator's keys.`,
 		Example: app.examples("validator backup /srv/calltree/cash /backups/cash.tar.gz"),
 		Args:    cobra.ExactArgs(2),
-		RunE: app.onFolder(func(out io.Writer, cfg node.Config, args []string) error {
+		RunE: app.onFolder(func(out io.Writer, cfg validator.Config, args []string) error {
 			dir := filepath.Dir(args[0])
 			file, err := renameio.NewPendingFile(args[0], renameio.WithStaticPermissions(0o600), renameio.WithTempDir(dir))
 			if err != nil {
 				return err
 			}
 			defer func() { _ = file.Cleanup() }()
-			if err := node.Backup(cfg, file); err != nil {
+			if err := validator.Backup(cfg, file); err != nil {
 				return err
 			}
 			if err := errors.Join(file.CloseAtomicallyReplace(), store.SyncDir(dir)); err != nil {
@@ -52,13 +52,13 @@ One or two validators need no backup: they catch up by themselves. If a ledger h
 runbook in docs/operating.md before you start anything.`,
 		Example: app.examples("validator restore /srv/calltree/cash /backups/cash.tar.gz"),
 		Args:    cobra.ExactArgs(2),
-		RunE: app.onFolder(func(out io.Writer, cfg node.Config, args []string) error {
+		RunE: app.onFolder(func(out io.Writer, cfg validator.Config, args []string) error {
 			file, err := os.Open(args[0])
 			if err != nil {
 				return err
 			}
 			defer file.Close()
-			source, err := node.Restore(cfg, file)
+			source, err := validator.Restore(cfg, file)
 			if err != nil {
 				return fmt.Errorf("restoring %s: %w", args[0], err)
 			}

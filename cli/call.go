@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 )
 
 const callHelp = `METHOD is ledger/contract.method. ARGS is JSON, or @FILE, or - for standard input; the default is {}.`

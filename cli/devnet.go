@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harbourline.example/calltree/internal/devnet"
-	"harbourline.example/calltree/internal/fault"
-	"harbourline.example/calltree/internal/genesis"
+	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/testing/devnet"
+	"harbourline.example/calltree/internal/testing/fault"
 	"harbourline.example/calltree/wire"
 )
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"harbourline.example/calltree/internal/config"
+	"harbourline.example/calltree/internal/ops/config"
 )
 
 func TestTreesInFlightFinishOnTheirOwnVersion(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/config"
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 func (app App) prepareCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/devnet"
-	"harbourline.example/calltree/internal/explorer"
+	"harbourline.example/calltree/internal/ops/explorer"
+	"harbourline.example/calltree/internal/testing/devnet"
 	"harbourline.example/calltree/wire"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harbourline.example/calltree/internal/devnet"
-	"harbourline.example/calltree/internal/fault"
+	"harbourline.example/calltree/internal/testing/devnet"
+	"harbourline.example/calltree/internal/testing/fault"
 )
 
 func (app App) faultCommands() (commands []*cobra.Command) {

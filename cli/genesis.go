@@ -13,9 +13,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/config"
-	"harbourline.example/calltree/internal/genesis"
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/watch"
+	"harbourline.example/calltree/internal/ops/watch"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 const healthEvery = 200 * time.Millisecond

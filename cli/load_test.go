@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/config"
+	"harbourline.example/calltree/internal/ops/config"
 )
 
 // load is a steady flow of payments of 1 from alice on east, all of which must commit. None waits for another.

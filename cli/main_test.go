@@ -19,7 +19,7 @@ import (
 	"harbourline.example/calltree/cli"
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/devnet"
+	"harbourline.example/calltree/internal/testing/devnet"
 )
 
 // patience bounds every wait. It is far longer than anything should take.

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/config"
+	"harbourline.example/calltree/internal/ops/config"
 )
 
 func (app App) memberCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"harbourline.example/calltree/internal/config"
+	"harbourline.example/calltree/internal/ops/config"
 )
 
 // checkMonitoring fails if the dashboard, the alerts or the manual name a metric that a validator does not have.

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/devnet/ports"
-	"harbourline.example/calltree/internal/genesis"
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/devnet/ports"
 )
 
 // consortium is set up and run as docs/operating.md says: with a folder for each party, and only public files shared.

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/trace"
+	"harbourline.example/calltree/internal/ops/trace"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harbourline.example/calltree/internal/config"
+	"harbourline.example/calltree/internal/ops/config"
 )
 
 // profile is a name for a network folder and the member who uses it.

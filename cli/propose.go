@@ -9,12 +9,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/contract/script"
-	"harbourline.example/calltree/internal/certify"
-	"harbourline.example/calltree/internal/config"
-	"harbourline.example/calltree/internal/genesis"
-	"harbourline.example/calltree/internal/govern"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/ops/govern"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 

@@ -15,9 +15,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/config"
-	"harbourline.example/calltree/internal/genesis"
-	"harbourline.example/calltree/internal/jsonl"
+	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/ops/jsonl"
+	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )

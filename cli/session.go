@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/config"
-	"harbourline.example/calltree/internal/watch"
+	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/receipt"
 )
 

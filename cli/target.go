@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harbourline.example/calltree/internal/config"
-	"harbourline.example/calltree/internal/devnet"
+	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/testing/devnet"
 )
 
 const (

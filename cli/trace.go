@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/watch"
+	"harbourline.example/calltree/internal/ops/watch"
 )
 
 func (app App) traceCommand() *cobra.Command {

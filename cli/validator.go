@@ -11,11 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/config"
-	"harbourline.example/calltree/internal/devnet"
-	"harbourline.example/calltree/internal/firststate"
-	"harbourline.example/calltree/internal/genesis"
-	"harbourline.example/calltree/internal/node"
+	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/protocol/firststate"
+	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/testing/devnet"
+	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/wire"
 )
 
@@ -33,7 +33,7 @@ It exits with 0 when it is stopped or has handed its seat over, and with 1 when 
 			if err != nil {
 				return err
 			}
-			return node.Run(command.Context(), cfg)
+			return validator.Run(command.Context(), cfg)
 		},
 	}
 	command.AddCommand(app.validatorInitCommand(), app.validatorCheckCommand(), app.backupCommand(), app.restoreCommand())
@@ -48,10 +48,10 @@ func (app App) loadSettings(path string) (*config.Validator, error) {
 	return settings, err
 }
 
-func (app App) loadNode(path string, log io.Writer) (node.Config, error) {
+func (app App) loadNode(path string, log io.Writer) (validator.Config, error) {
 	settings, err := app.loadSettings(path)
 	if err != nil {
-		return node.Config{}, err
+		return validator.Config{}, err
 	}
 	cfg, err := settings.Node(app.Contracts, log)
 	if err != nil {
@@ -61,7 +61,7 @@ func (app App) loadNode(path string, log io.Writer) (node.Config, error) {
 }
 
 // onFolder makes the body of a command whose first argument is a validator's folder. It is given the other arguments.
-func (app App) onFolder(body func(out io.Writer, cfg node.Config, args []string) error) func(*cobra.Command, []string) error {
+func (app App) onFolder(body func(w io.Writer, cfg validator.Config, args []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, args []string) error {
 		cfg, err := app.loadNode(args[0], io.Discard)
 		if err != nil {
@@ -79,7 +79,7 @@ func (app App) childCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return node.Run(ctx, cfg)
+			return validator.Run(ctx, cfg)
 		},
 	}
 }
@@ -126,7 +126,7 @@ func (app App) validatorCheckCommand() *cobra.Command {
 		Short:   "Check a validator's settings, keys, contracts and first state against the genesis",
 		Example: app.examples("validator check /srv/calltree/cash"),
 		Args:    cobra.ExactArgs(1),
-		RunE: app.onFolder(func(out io.Writer, cfg node.Config, _ []string) error {
+		RunE: app.onFolder(func(out io.Writer, cfg validator.Config, _ []string) error {
 			seat, seatErr := foundingSeat(cfg)
 			if err := errors.Join(seatErr, checkState(cfg), app.checkContracts(cfg.Ledger.Contracts)); err != nil {
 				return err
@@ -146,7 +146,7 @@ func (app App) validatorCheckCommand() *cobra.Command {
 }
 
 // foundingSeat returns the seat that the genesis gives a validator, or -1.
-func foundingSeat(cfg node.Config) (int, error) {
+func foundingSeat(cfg validator.Config) (int, error) {
 	nodeKey, err := identity.PublicKey(cfg.Keys.Node)
 	if err != nil {
 		return -1, err
@@ -164,7 +164,7 @@ func foundingSeat(cfg node.Config) (int, error) {
 	return -1, nil
 }
 
-func checkState(cfg node.Config) error {
+func checkState(cfg validator.Config) error {
 	if cfg.StateFile == "" {
 		return nil
 	}

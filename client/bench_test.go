@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/receipt"
 )
 

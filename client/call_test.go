@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/pool"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 

@@ -14,9 +14,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/merkle"
-	"harbourline.example/calltree/internal/pool"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
 	"harbourline.example/calltree/wire/wireconnect"
 )

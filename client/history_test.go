@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/archive"
+	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/wire"
 	"harbourline.example/calltree/wire/wireconnect"
 )

@@ -9,8 +9,8 @@ import (
 	"harbourline.example/calltree/client/internal/courier"
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )

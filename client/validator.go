@@ -12,8 +12,8 @@ import (
 
 	"harbourline.example/calltree/client/internal/dial"
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 

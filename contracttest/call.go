@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/request"
-	"harbourline.example/calltree/internal/testbed"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 

@@ -6,7 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
-	"harbourline.example/calltree/internal/testbed"
+	"harbourline.example/calltree/internal/testing/testbed"
 )
 
 // Kind is a kind of message between two ledgers.

@@ -11,9 +11,9 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/request"
-	"harbourline.example/calltree/internal/testbed"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 

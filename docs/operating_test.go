@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"harbourline.example/calltree/internal/devnet/ports"
+	"harbourline.example/calltree/internal/testing/devnet/ports"
 )
 
 // machines makes a folder stand for each party's machine, with just enough of systemctl.

@@ -11,7 +11,7 @@ were run only for what it changed. It did not cover the Simplex replica, the rel
 | A dry run listed the holds that its submitter may read, but every signer sees the outcome | It lists a hold only if every signer is a member of that ledger and may read the key | `TestADryRunShowsOnlyHoldsThatEverySignerMayRead` |
 | Anyone could keep all 1,024 requests by never sending a body, since Connect and `net/http` set no deadline on one; or keep all 4,096 connections | When either runs out, a connection that has never carried a member's signature is closed | `gate_test.go`, `TestASignedRequestKeepsItsPlaceAmongStrangers` |
 | gRPC and gRPC-Web were promised and untested | They work, with Connect's own client | `TestGRPCAndGRPCWeb` |
-| blst is built for processors with ADX unless told otherwise, so a release would crash on older ones | `make release` builds it portable | `internal/certify` passes when so built; no such processor was tried |
+| blst is built for processors with ADX unless told otherwise, so a release would crash on older ones | `make release` builds it portable | `internal/protocol/certify` passes when so built; no such processor was tried |
 
 Checking an outcome's age against the client's clock would have needed no new field. But the client does not know the
 ledger's retention, and safety would then rest on a clock.
@@ -23,7 +23,7 @@ ledger's retention, and safety would then rest on a clock.
 | blst | Decompressing checks the length, but not the subgroup or infinity | Keys and signatures are validated for both before any pairing. Shares are added unchecked, but their sum is checked. blst itself refuses a sum of keys that is infinity. The pairing context copies its suite |
 | curve25519-voi | A signature has one verdict alone and in any batch | The batch and its fallback are both cofactored. A key that cannot be expanded fails only its own entry. An empty batch returns no verdicts. Blinding comes from `crypto/rand` |
 | Pebble | What is called synced is synced | Checkpoints are one synced batch. A table for ingestion is synced when it is finished. `ApplyNoSyncWait` is always followed by `SyncWait`. `WriteRecord` writes through to the archive's buffer, which is then flushed. Values are copied out of iterators |
-| Pebble | Damage is reported | **Not in the manifest**, which it reads as far as the first bad record (`version_set.go`); `internal/store/chain.go` now detects that. Its files and folder are readable by anyone, so the folder is now made first, for its owner alone. An iterator's `Close` returns a failure to read a value. `renameio` syncs a file and not its folder, which the archive now does |
+| Pebble | Damage is reported | **Not in the manifest**, which it reads as far as the first bad record (`version_set.go`); `internal/validator/store/chain.go` now detects that. Its files and folder are readable by anyone, so the folder is now made first, for its owner alone. An iterator's `Close` returns a failure to read a value. `renameio` syncs a file and not its folder, which the archive now does |
 | CometBFT | It can run without its own log | The signer syncs each vote and its lock before sending. A panic in the state machine is only logged, under the text that the observer looks for. Signatures follow ZIP-215. Two private fields and that text must be rechecked at any upgrade |
 | Connect | Messages are bounded, and nothing is decompressed | Both sides set a limit and remove gzip, and the limit covers error bodies too. Two mismatches, fixed: it read an oversized unary request to its end before refusing it, and its JSON codecs built every element of a swarm. An oversized message in a session is still skipped, not kept |
 | `net/http` | A write to a client that has stopped reading ends | It does not: `WriteByteTimeout` covers the socket, and not HTTP/2's flow control. Writes now count against a limit on unread bytes, and an export's have a timer |

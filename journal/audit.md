@@ -17,7 +17,7 @@ to find the same things in far less.
 
 No commit takes effect before it is sent, so what was saved before the oldest unanswered line can be judged for good.
 One horizon is not enough: a commit's times are narrowed by its neighbours in the serial order, whose own reads must have
-been replayed first. Hence three, each derived from the last. `internal/audit/audit.go` has the argument.
+been replayed first. Hence three, each derived from the last. `internal/scenario/audit/audit.go` has the argument.
 
 What has been judged is folded into one value for each key, under a 64-bit fingerprint of the key. Missing keys in the
 final state are found by a count and a sum of fingerprints, so the audit says which ledger lacks a key but not which key.

@@ -15,7 +15,7 @@ ledger's certificate, and checks one for each peer that delivers to it.
 | BLS12-381, shares added up, with a bitmap of signers | built; the design's choice |
 | five Ed25519 signatures end to end, with the same bitmap | built, to measure beside it |
 
-`go test ./internal/certify -run - -bench . -cpu 1`, on one core of a busy 32-core AMD EPYC:
+`go test ./internal/protocol/certify -run - -bench . -cpu 1`, on one core of a busy 32-core AMD EPYC:
 
 | | BLS | Ed25519 |
 | --- | --- | --- |

@@ -8,7 +8,7 @@ read and dropped for each new one. We found that by reading the code, and wrote 
 
 ## Options
 
-`go test ./internal/store -run '^$' -bench IDs -benchtime 1500000x -remembered 4000000 -cpu 3`, once, on a busy 32-core AMD
+`go test ./internal/validator/store -run '^$' -bench IDs -benchtime 1500000x -remembered 4000000 -cpu 3`, once, on a busy 32-core AMD
 EPYC. Four million ids take 875 MiB.
 
 | ids | time on the executor, a call | CPU with compactions, a call |

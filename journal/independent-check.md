@@ -5,10 +5,10 @@ files and the public packages' documentation, and none of the system's code. It 
 validators only through the SDK, the API and the command line.
 
 ```sh
-make build && go build -o bin/ ./promises
+make build && go build -o bin/ ./tools/promises
 bin/promises --seed 2                  # six devnets; --only N runs one
 sudo ENGINE=comet SCHEME=bls tools/machines.sh with /tmp/machines 7 2 2G promises/hosts.sh /tmp/results 2
-go test ./promises/...                 # plants violations in a record, and expects each to be caught
+go test ./tools/promises/...                 # plants violations in a record, and expects each to be caught
 ```
 
 A seed repeats the calls and the faults, but not the scheduling. A run that fails keeps its record and the validators' logs.

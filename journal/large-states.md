@@ -1,6 +1,6 @@
 # A store for 100 million records
 
-`BenchmarkSale` in `internal/store` does a root ledger's work for one sale: it reads and rewrites a record drawn evenly
+`BenchmarkSale` in `internal/validator/store` does a root ledger's work for one sale: it reads and rewrites a record drawn evenly
 from all of them, and looks for a random id that is not there, and adds it. The machine was shared and busy, so compare
 the figures only with one another.
 

@@ -3,7 +3,7 @@
 ## Framing
 
 Frames go over mutual TLS, as the design study advised. Go's TLS makes one system call for each 16 KiB record, so a buffer was
-put beneath it. `go test ./internal/mesh -bench Loopback`, 2 cores of a busy 32-core machine, 800 MiB in 256 KiB messages,
+put beneath it. `go test ./internal/validator/mesh -bench Loopback`, 2 cores of a busy 32-core machine, 800 MiB in 256 KiB messages,
 three runs each:
 
 | | MB/s | CPU for both ends |

@@ -1,6 +1,6 @@
 # The consortium simulator
 
-`internal/sim` runs two to five real ledgers from one seed. `make soak` runs 100,000 seeds, and `make test` the first 500.
+`internal/testing/sim` runs two to five real ledgers from one seed. `make soak` runs 100,000 seeds, and `make test` the first 500.
 
 ## How it judges a run
 

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/certify/certifytest"
-	"harbourline.example/calltree/internal/genesis"
-	"harbourline.example/calltree/internal/merkle"
+	"harbourline.example/calltree/internal/protocol/certify/certifytest"
+	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )

@@ -6,9 +6,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/certify"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/merkle"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/wire"
 )
 

@@ -12,9 +12,9 @@ import (
 	"slices"
 	"sync"
 
-	"harbourline.example/calltree/internal/certify"
-	"harbourline.example/calltree/internal/genesis"
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 

@@ -10,10 +10,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/certify"
-	"harbourline.example/calltree/internal/certify/certifytest"
-	"harbourline.example/calltree/internal/merkle"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/certify/certifytest"
+	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )

@@ -6,9 +6,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/mesh"
-	"harbourline.example/calltree/internal/relay/relaypb"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/relay/relaypb"
 	"harbourline.example/calltree/wire"
 )
 

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/certify"
-	"harbourline.example/calltree/internal/mesh"
-	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/replica"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
 

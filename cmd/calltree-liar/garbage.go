@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/mesh"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/mesh"
 )
 
 // garble spoils what it says to validators and clients, and the blocks that it proposes. It says enough that is true to

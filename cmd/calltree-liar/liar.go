@@ -11,15 +11,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/mesh"
-	"harbourline.example/calltree/internal/node"
 	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
 )
 
 // liar is a validator's configuration, and the places where a lie can be told. Each is honest until a lie replaces it.
 type liar struct {
-	node.Config
+	validator.Config
 	self       mesh.Key
 	network    mesh.Sender
 	validators atomic.Pointer[wire.ValidatorSet]
@@ -36,7 +36,7 @@ type liar struct {
 	open  order.Factory
 }
 
-func newLiar(config node.Config) (*liar, error) {
+func newLiar(config validator.Config) (*liar, error) {
 	public, err := identity.PublicKey(config.Keys.Node)
 	if err != nil {
 		return nil, err
@@ -56,7 +56,7 @@ func newLiar(config node.Config) (*liar, error) {
 }
 
 // install returns a configuration under which a validator tells the lies.
-func (l *liar) install() node.Config {
+func (l *liar) install() validator.Config {
 	config := l.Config
 	config.WrapNetwork = func(network mesh.Sender) mesh.Sender {
 		l.network = network

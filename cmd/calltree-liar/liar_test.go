@@ -10,17 +10,17 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/certify"
-	"harbourline.example/calltree/internal/certify/certifytest"
-	"harbourline.example/calltree/internal/fault"
-	"harbourline.example/calltree/internal/genesis"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/stream"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/merkle"
-	"harbourline.example/calltree/internal/node"
 	"harbourline.example/calltree/internal/order/simplex/replica"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/certify/certifytest"
+	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/testing/fault"
+	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/wire"
 )
 
@@ -32,7 +32,7 @@ var (
 )
 
 func seated(t *testing.T) *liar {
-	l, err := newLiar(node.Config{
+	l, err := newLiar(validator.Config{
 		Genesis: &genesis.File{ID: consortium}, Ledger: &wire.LedgerGenesis{Validators: cash.Set}, Keys: cash.Keys[0],
 	})
 	if err != nil {

@@ -13,9 +13,9 @@ import (
 	"syscall"
 
 	"harbourline.example/calltree/harbourline"
-	"harbourline.example/calltree/internal/devnet"
-	"harbourline.example/calltree/internal/fault"
-	"harbourline.example/calltree/internal/node"
+	"harbourline.example/calltree/internal/testing/devnet"
+	"harbourline.example/calltree/internal/testing/fault"
+	"harbourline.example/calltree/internal/validator"
 )
 
 var lies = map[string]func(*liar){
@@ -53,5 +53,5 @@ func run(lie func(*liar), settings string) error {
 		return err
 	}
 	lie(l)
-	return node.Run(ctx, l.install())
+	return validator.Run(ctx, l.install())
 }

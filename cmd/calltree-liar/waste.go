@@ -6,11 +6,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/mesh"
-	"harbourline.example/calltree/internal/nodepb"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
 

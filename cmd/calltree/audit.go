@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harbourline.example/calltree/internal/bench"
-	"harbourline.example/calltree/internal/workload"
+	"harbourline.example/calltree/internal/scenario/bench"
+	"harbourline.example/calltree/internal/scenario/workload"
 )
 
 func auditCommand() *cobra.Command {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harbourline.example/calltree/internal/bench"
-	"harbourline.example/calltree/internal/genesis"
-	"harbourline.example/calltree/internal/workload"
+	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/scenario/bench"
+	"harbourline.example/calltree/internal/scenario/workload"
 )
 
 type benchFlags struct {

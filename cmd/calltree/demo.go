@@ -14,10 +14,10 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/harbourline"
-	"harbourline.example/calltree/internal/bench"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/trace"
-	"harbourline.example/calltree/internal/workload"
+	"harbourline.example/calltree/internal/ops/trace"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/scenario/bench"
+	"harbourline.example/calltree/internal/scenario/workload"
 )
 
 const demoDealTime = time.Minute

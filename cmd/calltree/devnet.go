@@ -7,7 +7,7 @@ import (
 
 	"harbourline.example/calltree/cli"
 	"harbourline.example/calltree/harbourline"
-	"harbourline.example/calltree/internal/workload"
+	"harbourline.example/calltree/internal/scenario/workload"
 )
 
 // scenarioDevnet returns the flags that size a Harbourline devnet, and the layout that they give.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"harbourline.example/calltree/internal/bench"
+	"harbourline.example/calltree/internal/scenario/bench"
 )
 
 const asProgram = "CALLTREE_TEST_AS_PROGRAM"

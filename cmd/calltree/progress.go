@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/term"
 
-	"harbourline.example/calltree/internal/bench"
+	"harbourline.example/calltree/internal/scenario/bench"
 )
 
 // progressLine rewrites one line each second on a terminal, and elsewhere adds one every five.

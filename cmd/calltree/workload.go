@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"harbourline.example/calltree/internal/workload"
+	"harbourline.example/calltree/internal/scenario/workload"
 )
 
 // source is the flags that say where a command's workload comes from.

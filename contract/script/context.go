@@ -6,7 +6,7 @@ import (
 	"go.starlark.net/starlark"
 
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 
 	"go.starlark.net/starlark"
 
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // A step stands for a small, fixed amount of time and memory, so one budget bounds both.

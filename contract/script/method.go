@@ -9,8 +9,8 @@ import (
 	"go.starlark.net/starlark"
 
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 )
 
 // method is a function that calls may name. Its first parameter is the context, and the rest are the call's arguments.

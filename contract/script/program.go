@@ -14,7 +14,7 @@ import (
 	"go.starlark.net/syntax"
 
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // readRule is the function with which a contract says who may read its keys.

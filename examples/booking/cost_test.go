@@ -7,7 +7,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/contract/script"
-	"harbourline.example/calltree/internal/testbed"
+	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 

@@ -5,9 +5,9 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger/stream"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/request"
-	"harbourline.example/calltree/internal/untrusted"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 

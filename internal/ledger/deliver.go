@@ -1,9 +1,9 @@
 package ledger
 
 import (
-	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/ledger/stream"
-	"harbourline.example/calltree/internal/untrusted"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
 

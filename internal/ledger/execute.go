@@ -6,8 +6,8 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/stream"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/merkle"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/wire"
 )
 

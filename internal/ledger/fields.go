@@ -7,7 +7,7 @@ import (
 	"github.com/segmentio/encoding/json"
 
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 

@@ -6,9 +6,9 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/stream"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/merkle"
-	"harbourline.example/calltree/internal/testbed"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 

@@ -10,10 +10,10 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/ledger/stream"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 

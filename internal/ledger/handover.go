@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"harbourline.example/calltree/internal/certify"
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 

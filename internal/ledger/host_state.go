@@ -6,7 +6,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/hold"
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 func (h *host) Get(key string, lock contract.Lock) []byte {

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"harbourline.example/calltree/internal/ledger/hold"
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 

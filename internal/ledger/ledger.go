@@ -26,12 +26,12 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/ledger/tree"
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 

@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 

@@ -6,8 +6,8 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/tree"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 )
 
 // receive acts on one certified batch. Acknowledged commits are forgotten last, so that a holder's notice is always

@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"harbourline.example/calltree/internal/ledger"
-	"harbourline.example/calltree/internal/store"
-	"harbourline.example/calltree/internal/testbed"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/internal/validator/store"
 	"harbourline.example/calltree/wire"
 )
 

@@ -5,8 +5,8 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 )
 
 // segment is one method of a tree, from its call until its result is sent. While it waits it is plain data: the

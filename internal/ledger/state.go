@@ -7,8 +7,8 @@ import (
 	"strconv"
 
 	"harbourline.example/calltree/internal/ledger/hold"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 )
 
 // The store holds contracts' keys as contract/rest. The ledger's own keys begin with #, which sorts before any name.

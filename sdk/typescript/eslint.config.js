@@ -3,7 +3,7 @@ import { defineConfig, globalIgnores } from "eslint/config";
 import ts from "typescript-eslint";
 
 const explorerPage = {
-  files: ["internal/explorer/web/*.js"],
+  files: ["internal/ops/explorer/web/*.js"],
   languageOptions: { globals: { document: false, fetch: false, FormData: false, setTimeout: false, URLSearchParams: false } },
 };
 

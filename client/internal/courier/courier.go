@@ -15,8 +15,8 @@ import (
 
 	"harbourline.example/calltree/client/internal/dial"
 	"harbourline.example/calltree/client/internal/loop"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )

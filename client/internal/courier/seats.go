@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 

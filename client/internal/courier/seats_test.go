@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"harbourline.example/calltree/internal/certify/certifytest"
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/certify/certifytest"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/client/internal/dial"
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )

@@ -11,9 +11,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/pin"
-	"harbourline.example/calltree/internal/untrusted"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/pin"
+	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 	"harbourline.example/calltree/wire/wireconnect"

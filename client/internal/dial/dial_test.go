@@ -14,7 +14,7 @@ import (
 
 	"harbourline.example/calltree/client/internal/dial"
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/pin"
+	"harbourline.example/calltree/internal/protocol/pin"
 	"harbourline.example/calltree/wire"
 )
 

@@ -8,11 +8,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/certify"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
-	"harbourline.example/calltree/internal/limits"
-	"harbourline.example/calltree/internal/merkle"
-	"harbourline.example/calltree/internal/untrusted"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
 

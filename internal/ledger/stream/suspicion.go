@@ -2,7 +2,7 @@ package stream
 
 import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // A peer is suspected when it has owed an acknowledgement, and given none, for much longer than its usual round trip.

@@ -18,8 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // fetch is the one request for decisions that a replica has open. The zero value is none.

@@ -7,9 +7,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // envelope is a peer's message. It counts against the peer's share of the inbox until it is released.

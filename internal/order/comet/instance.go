@@ -17,8 +17,8 @@ import (
 	"github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 var tuning = &config.ConsensusConfig{

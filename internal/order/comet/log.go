@@ -12,9 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
-	"harbourline.example/calltree/internal/store"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/store"
 )
 
 // A key is a height and one of these. Keys are thus written in order, and Pebble has little to compact.

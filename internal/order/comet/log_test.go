@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 func payloadAt(height uint64) string { return strings.Repeat(string(rune('a'+height%26)), 20_000) }

@@ -4,9 +4,9 @@ import (
 	"maps"
 	"time"
 
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // peer is what another validator, or a follower, says about itself. None of it is proved.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cometbft/cometbft/types"
 
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"github.com/cometbft/cometbft/p2p"
 
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // replica is the engine's goroutine. It runs an instance for each height that somebody wants, and delivers decisions.

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // startup guards against votes that the disk has forgotten, since an old disk looks like any other.

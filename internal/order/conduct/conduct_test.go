@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
-	"harbourline.example/calltree/internal/request"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // Run tests an engine. Every case also checks that no height is skipped or delivered with two different payloads.

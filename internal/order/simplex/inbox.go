@@ -4,9 +4,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/replica"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 

@@ -3,8 +3,8 @@ package simplex
 import (
 	"testing"
 
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 func TestFloodingPeerFillsOnlyItsOwnShare(t *testing.T) {

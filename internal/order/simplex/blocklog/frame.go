@@ -9,8 +9,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // A frame is a record's length, its checksum, a checksum of those two, and then the record. The head has a checksum of

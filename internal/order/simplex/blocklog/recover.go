@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // filesReplayed is how many files' worth of the log a restart reads and keeps at least, for peers that are behind.

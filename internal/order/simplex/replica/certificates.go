@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // storm is a world's random faults.

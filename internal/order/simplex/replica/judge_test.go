@@ -5,10 +5,10 @@ import (
 	"math/bits"
 	"slices"
 
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // judge checks a world. It does not wait for a fork to be delivered: it takes a statement as certified as soon as the

@@ -3,7 +3,7 @@ package replica
 import (
 	"slices"
 
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // election decides who leads. A leader keeps its term, across slots and epochs, until it fails or is complained of.

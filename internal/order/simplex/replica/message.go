@@ -9,9 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 func TestSignedBytesArePinned(t *testing.T) {

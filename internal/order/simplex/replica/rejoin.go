@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"time"
 
-	"harbourline.example/calltree/internal/limits"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // rejoin keeps a validator from contradicting votes that it has forgotten. A rewound disk looks like any restart, so

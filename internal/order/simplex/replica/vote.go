@@ -3,9 +3,9 @@ package replica
 import (
 	"bytes"
 
-	"harbourline.example/calltree/internal/limits"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // voteWindow is how far a validator votes past the last block that it has executed, so that ordering cannot outrun

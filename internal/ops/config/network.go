@@ -1,0 +1,171 @@
+package config
+
+import (
+	"bytes"
+	"crypto"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+// What a network folder holds.
+const (
+	GenesisFile    = "genesis.pb"
+	CheckpointFile = "checkpoint.json" // the handovers seen so far, if there have been any
+	MembersFolder  = "members"         // NAME.key and NAME.json for each member whose key is here
+	LedgersFolder  = "ledgers"         // NAME.pb for each ledger that joined after the genesis
+)
+
+// Network is a folder with all that a client knows about a consortium.
+type Network struct {
+	Dir     string
+	Genesis *genesis.File
+	// Joined holds the ledgers that are not in the genesis.
+	Joined []*wire.LedgerGenesis
+	Vault  Vault
+}
+
+// OpenNetwork reads a network folder.
+func OpenNetwork(dir string) (*Network, error) {
+	file, err := genesis.Load(filepath.Join(dir, GenesisFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is not a network folder: it has no %s", dir, GenesisFile)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return surround(file, dir)
+}
+
+// surround reads what lies beside a genesis.
+func surround(file *genesis.File, dir string) (*Network, error) {
+	network := &Network{Dir: dir, Genesis: file}
+	names, _ := fs.Glob(os.DirFS(dir), LedgersFolder+"/*.pb")
+	for _, name := range names {
+		ledger, err := genesis.LoadLedger(filepath.Join(dir, name))
+		if err != nil {
+			return nil, err
+		}
+		network.Joined = append(network.Joined, ledger)
+	}
+	return network, nil
+}
+
+// Key reads a member's key.
+func (n *Network) Key(member string) (crypto.Signer, error) {
+	if err := request.CheckName("member name", member); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(n.Dir, MembersFolder, member+".key")
+	key, err := n.Vault.read(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("no key for member %q: there is no %s", member, path)
+	}
+	return key, err
+}
+
+// Signers names the members whose keys are in the folder.
+func (n *Network) Signers() []string {
+	names, _ := fs.Glob(os.DirFS(filepath.Join(n.Dir, MembersFolder)), "*.key")
+	for i, name := range names {
+		names[i] = name[:len(name)-len(".key")]
+	}
+	return names
+}
+
+// Keys reads every member's key that is in the folder.
+func (n *Network) Keys() (keys map[string]crypto.Signer, err error) {
+	keys = map[string]crypto.Signer{}
+	for _, name := range n.Signers() {
+		if keys[name], err = n.Key(name); err != nil {
+			return nil, err
+		}
+	}
+	return keys, nil
+}
+
+// NewMember keeps a member's key in a network folder, and writes the member's public file beside it.
+func NewMember(dir, name string, key Key) (member *wire.Member, publicFile string, err error) {
+	member = &wire.Member{Name: name}
+	if member.PublicKey, err = identity.PublicKey(key.Signer); err != nil {
+		return nil, "", err
+	}
+	if err := genesis.CheckMember(member); err != nil {
+		return nil, "", err
+	}
+	stem := filepath.Join(dir, MembersFolder, name)
+	if err := os.MkdirAll(filepath.Dir(stem), 0o700); err != nil {
+		return nil, "", err
+	}
+	if err := key.write(stem + ".key"); err != nil {
+		return nil, "", err
+	}
+	return member, stem + ".json", writeMessage(stem+".json", member)
+}
+
+// Foundings returns how each ledger began.
+func (n *Network) Foundings() []*wire.LedgerGenesis {
+	return slices.Concat(n.Genesis.Ledgers, n.Joined)
+}
+
+// Ledgers names the ledgers.
+func (n *Network) Ledgers() (names []string) {
+	for _, ledger := range n.Foundings() {
+		names = append(names, ledger.Validators.Ledger)
+	}
+	return names
+}
+
+// Trust returns what the folder knows about the validators: the genesis, later ledgers, and the checkpoint.
+func (n *Network) Trust() (*receipt.Trust, error) {
+	path := filepath.Join(n.Dir, CheckpointFile)
+	trust, err := receipt.Load(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		trust, err = receipt.FromGenesis(n.Genesis.Bytes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(trust.Consortium(), n.Genesis.ID) {
+		return nil, fmt.Errorf("%s is a checkpoint of another consortium", path)
+	}
+	for _, ledger := range n.Joined {
+		if trust.Validators(ledger.Validators.Ledger) == nil {
+			err = errors.Join(err, trust.AddLedger(ledger.Validators))
+		}
+	}
+	return trust, err
+}
+
+// Remember makes the handovers that have been seen the folder's checkpoint, so that retired keys stay retired.
+func (n *Network) Remember(trust *receipt.Trust) error {
+	checkpoint, err := trust.Checkpoint()
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(n.Dir, CheckpointFile), checkpoint, 0o644)
+}
+
+// Network returns the validator's own view of the consortium, in which its operator can act as a client.
+func (v *Validator) Network() (*Network, error) {
+	file, ledger, err := v.Founding()
+	if err != nil {
+		return nil, err
+	}
+	network, err := surround(file, filepath.Dir(v.Genesis))
+	if err == nil && !slices.Contains(network.Ledgers(), v.Ledger) {
+		network.Joined = append(network.Joined, ledger)
+	}
+	return network, err
+}

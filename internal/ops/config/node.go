@@ -1,0 +1,35 @@
+package config
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/contract/script"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/comet"
+	"harbourline.example/calltree/internal/order/simplex"
+	"harbourline.example/calltree/internal/validator"
+)
+
+var engines = map[string]order.Factory{"comet": comet.New, "simplex": simplex.New}
+
+// Node reads the files that the settings name, and returns all that a validator needs to run. It logs JSON lines.
+func (v *Validator) Node(contracts []contract.Definition, log io.Writer) (validator.Config, error) {
+	file, ledger, foundingErr := v.Founding()
+	keys, keysErr := v.Keys()
+	return validator.Config{
+		Name: v.Name, Dir: v.Data, Genesis: file, Ledger: ledger, StateFile: v.State,
+		Keys: keys, EraseKeys: v.EraseKeys,
+		PeerListen: v.PeerListen, APIListen: v.APIListen, AdminListen: v.AdminListen, Proxy: v.Proxy,
+		Contracts: contracts, Compile: script.Compile, Engines: engines,
+		CacheBytes: int64(v.CacheMiB) << 20, LogBytes: int64(v.BlockLogMiB) << 20, ArchiveBytes: int64(v.ArchiveMiB) << 20,
+		Log: slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: v.LogLevel})),
+	}, errors.Join(foundingErr, keysErr)
+}
+
+// EraseKeys overwrites and removes the validator's private keys, if it still has them.
+func (v *Validator) EraseKeys() error {
+	return errors.Join(v.Vault.erase(v.NodeKey), v.Vault.erase(v.BLSKey))
+}

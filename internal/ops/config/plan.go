@@ -1,0 +1,157 @@
+package config
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/protocol/firststate"
+	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/wire"
+)
+
+// plan says what a genesis is assembled from. It holds nothing secret.
+type plan struct {
+	Name     string       `toml:"name"`
+	Members  []string     `toml:"members"`
+	Auditors []string     `toml:"auditors"`
+	Ledgers  []ledgerPlan `toml:"ledger"`
+}
+
+type ledgerPlan struct {
+	Name       string            `toml:"name"`
+	Engine     string            `toml:"engine"`
+	Scheme     string            `toml:"scheme"`
+	Contracts  map[string]uint32 `toml:"contracts"`
+	State      string            `toml:"state"`
+	StateHash  string            `toml:"state_sha256"`
+	Validators []string          `toml:"validators"`
+	Limits     Limits            `toml:"limits"`
+}
+
+// Limits is how a person writes a ledger's limits. Zero means the default.
+type Limits struct {
+	IDRetention       Duration `toml:"id_retention"`
+	Trees             uint32   `toml:"trees"`
+	LocksPerRoot      uint32   `toml:"locks_per_root"`
+	HoldsPerRoot      uint32   `toml:"holds_per_root"`
+	StreamWindowBytes uint32   `toml:"stream_window_bytes"`
+}
+
+// Wire returns the limits as a ledger keeps them.
+func (l Limits) Wire() *wire.Limits {
+	return &wire.Limits{
+		IdRetentionMs: l.IDRetention.Milliseconds(), Trees: l.Trees, LocksPerRoot: l.LocksPerRoot,
+		HoldsPerRoot: l.HoldsPerRoot, StreamWindowBytes: l.StreamWindowBytes,
+	}
+}
+
+// Duration is a length of time that is written like "90s" or "12h".
+type Duration struct{ time.Duration }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	if d.Duration, err = time.ParseDuration(string(text)); d.Duration < 0 {
+		return errors.New("a duration cannot be negative")
+	}
+	return err
+}
+
+// AssembleGenesis makes and verifies the genesis that a plan describes.
+func AssembleGenesis(planFile string) (*genesis.File, error) {
+	planned, err := readPlan(planFile)
+	if err != nil {
+		return nil, err
+	}
+	file, err := genesis.Assemble(planned.Name, planned.Members, planned.Ledgers)
+	if err == nil {
+		err = genesis.Verify(file.Ledgers...)
+	}
+	return file, blame(planFile, err)
+}
+
+// AssembleLedger makes and verifies the genesis of a ledger that joins later, from a plan of it and its members.
+func AssembleLedger(planFile string) (*wire.LedgerGenesis, error) {
+	planned, err := readPlan(planFile)
+	if err != nil {
+		return nil, err
+	}
+	if len(planned.Ledgers) != 1 || planned.Name != "" {
+		return nil, fmt.Errorf("%s: the plan for a joining ledger has members and one [[ledger]], and no name", planFile)
+	}
+	ledger := planned.Ledgers[0]
+	ledger.Members = planned.Members
+	if err = genesis.CheckJoining(ledger); err == nil {
+		err = genesis.Verify(ledger)
+	}
+	return ledger, blame(planFile, err)
+}
+
+// readPlan gathers what a plan names, and does not check it as a whole.
+func readPlan(planFile string) (*wire.Genesis, error) {
+	var p plan
+	if err := ReadTOML(planFile, &p); err != nil {
+		return nil, err
+	}
+	planned := &wire.Genesis{Name: p.Name}
+	for i, path := range slices.Concat(p.Members, p.Auditors) {
+		Resolve(planFile, &path)
+		member, err := ReadPublicMember(path, i >= len(p.Members))
+		if err != nil {
+			return nil, err
+		}
+		planned.Members = append(planned.Members, member)
+	}
+	for _, ledgerPlan := range p.Ledgers {
+		ledger, err := ledgerPlan.read(planFile)
+		if err != nil {
+			return nil, fmt.Errorf("%s: ledger %q: %w", planFile, ledgerPlan.Name, err)
+		}
+		planned.Ledgers = append(planned.Ledgers, ledger)
+	}
+	return planned, nil
+}
+
+func (p ledgerPlan) read(planFile string) (*wire.LedgerGenesis, error) {
+	scheme, err := genesis.ParseScheme(p.Scheme)
+	if err != nil {
+		return nil, err
+	}
+	ledger := &wire.LedgerGenesis{
+		Validators: &wire.ValidatorSet{Ledger: p.Name, Scheme: scheme},
+		Engine:     cmp.Or(p.Engine, genesis.DefaultEngine),
+		Limits:     p.Limits.Wire(),
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.Contracts)) {
+		ledger.Contracts = append(ledger.Contracts, &wire.ContractVersion{Name: name, Version: p.Contracts[name]})
+	}
+	for _, path := range p.Validators {
+		Resolve(planFile, &path)
+		validator, err := ReadPublicValidator(path)
+		if err != nil {
+			return nil, err
+		}
+		ledger.Validators.Validators = append(ledger.Validators.Validators, validator)
+	}
+	ledger.StateHash, err = p.stateHash(planFile)
+	return ledger, err
+}
+
+func (p ledgerPlan) stateHash(planFile string) ([]byte, error) {
+	switch {
+	case p.State == "":
+		hash, err := hex.DecodeString(p.StateHash)
+		return hash, blame("state_sha256", err)
+	case p.StateHash != "":
+		return nil, errors.New("give either state or state_sha256")
+	}
+	Resolve(planFile, &p.State)
+	return firststate.Check(p.State, p.Name)
+}

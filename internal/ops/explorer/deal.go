@@ -1,0 +1,84 @@
+package explorer
+
+import (
+	"fmt"
+	"strings"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/trace"
+	"harbourline.example/calltree/wire"
+)
+
+// deal is one attempt of a call. The result is text, since a page's numbers do not hold 64 bits.
+type deal struct {
+	ID      string   `json:"id"`
+	Method  string   `json:"method"`
+	Signers []string `json:"signers"`
+	Status  string   `json:"status"`
+	Attempt uint32   `json:"attempt"`
+	AtMs    int64    `json:"atMs"`
+	TookMs  int64    `json:"tookMs"`
+	Result  string   `json:"result,omitempty"`
+	Fault   *fault   `json:"fault,omitempty"`
+	// Height is of the block that CertifiedBy signed.
+	Height      uint64    `json:"height"`
+	Epoch       uint64    `json:"epoch"`
+	CertifiedBy []string  `json:"certifiedBy"`
+	Tree        []segment `json:"tree"`
+}
+
+type fault struct {
+	Code   string `json:"code"`
+	Ledger string `json:"ledger"`
+	Method string `json:"method"`
+	Reason string `json:"reason"`
+}
+
+type segment struct {
+	// Branches is what a terminal draws before the method.
+	Branches  string `json:"branches"`
+	Method    string `json:"method"`
+	Timing    string `json:"timing"`
+	StartedMs int32  `json:"startedMs"`
+	EndedMs   *int32 `json:"endedMs"`
+	Failed    bool   `json:"failed"`
+}
+
+func took(outcome *client.Outcome) int64 { return max(0, outcome.DecidedMs-outcome.StartedMs) }
+
+func describeAll(outcomes []*client.Outcome) []deal {
+	deals := make([]deal, len(outcomes))
+	for i, outcome := range outcomes {
+		deals[i] = describe(outcome)
+	}
+	return deals
+}
+
+func describe(outcome *client.Outcome) deal {
+	const resultRunes = 2000
+	header := outcome.Statement.Header()
+	d := deal{
+		ID: outcome.Id, Method: outcome.Method, Signers: outcome.Signers, Status: statusName(outcome.Status),
+		Attempt: outcome.Attempt, AtMs: outcome.DecidedMs, TookMs: took(outcome),
+		Result: fmt.Sprintf("%.*s", resultRunes, outcome.Result),
+		Height: header.Height, Epoch: header.Epoch, CertifiedBy: outcome.Statement.SignedBy(),
+	}
+	if d.AtMs == 0 {
+		d.AtMs = header.TimeMs
+	}
+	if len(d.Result) < len(outcome.Result) {
+		d.Result += "…"
+	}
+	if f := outcome.Fault; f != nil {
+		d.Fault = &fault{f.Code, f.Ledger, f.Method, f.Reason}
+	}
+	spans, _ := outcome.Spans() // Of a damaged trace, what could be read is drawn.
+	trace.Tree(outcome.Outcome, spans).Draw(func(label string, s *trace.Segment) {
+		d.Tree = append(d.Tree, segment{strings.TrimSuffix(label, s.Method), s.Method, s.Timing(), s.StartedMs, s.EndedMs, s.Failed})
+	})
+	return d
+}
+
+func statusName(status wire.Status) string {
+	return strings.ToLower(strings.TrimPrefix(status.String(), "STATUS_"))
+}

@@ -1,0 +1,208 @@
+package explorer
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/ops/watch"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	// listedHolds is how many holds a ledger may have for all to be fetched at every beat.
+	listedHolds  = 1000
+	listedKeys   = 12
+	listedEpochs = 12
+)
+
+// A ledger's conditions.
+const (
+	unasked  = "asking"
+	healthy  = "healthy"
+	troubled = "troubled"
+	cutOff   = "cut off"
+	stopped  = "stopped"
+)
+
+// A link's states.
+const (
+	unused  = "unused"
+	up      = "up"
+	down    = "down"
+	severed = "cut"
+)
+
+// ledger is what a ledger's validators say of it.
+type ledger struct {
+	Name      string   `json:"name"`
+	Condition string   `json:"condition"`
+	Problems  []string `json:"problems,omitempty"`
+	Height    uint64   `json:"height"`
+	Trees     uint32   `json:"trees"`
+	Seats     []seat   `json:"seats,omitempty"`
+	// Epochs are newest first.
+	Epochs []epoch         `json:"epochs,omitempty"`
+	Links  map[string]link `json:"links,omitempty"`
+	Roots  []rootHolds     `json:"roots,omitempty"`
+	Keys   []keyHolds      `json:"keys,omitempty"`
+	// Abridged is set if there are so many holds that Keys has only overdue ones.
+	Abridged bool `json:"abridged"`
+}
+
+type seat struct {
+	Name   string `json:"name"`
+	Ready  bool   `json:"ready"`
+	Leader bool   `json:"leader"`
+}
+
+type epoch struct {
+	Number uint64   `json:"number"`
+	From   uint64   `json:"from"`
+	Joined []string `json:"joined,omitempty"`
+	Left   []string `json:"left,omitempty"`
+}
+
+type link struct {
+	State        string `json:"state"`
+	RoundTripMs  int64  `json:"roundTripMs"`
+	BacklogBytes uint64 `json:"backlogBytes"`
+}
+
+func (l link) broken() bool { return l.State == down || l.State == severed }
+
+type rootHolds struct {
+	Root         string `json:"root"`
+	Locks        uint32 `json:"locks"`
+	Inserts      uint32 `json:"inserts"`
+	Reservations uint32 `json:"reservations"`
+	OldestMs     int64  `json:"oldestMs"`
+}
+
+type keyHolds struct {
+	Key      string `json:"key"`
+	Root     string `json:"root"`
+	Mode     string `json:"mode"`
+	Trees    int    `json:"trees"`
+	Debits   string `json:"debits"`
+	Credits  string `json:"credits"`
+	OldestMs int64  `json:"oldestMs"`
+}
+
+func survey(ctx context.Context, config Config, name string, auditor bool) ledger {
+	health := watch.Ledger(ctx, config.Client, watch.Asker{Signer: config.Viewer}, name)
+	if health.Ready == 0 || health.Inspection.GetValidators().GetEpoch() > health.Epoch {
+		config.Client.Refresh(ctx)
+	}
+	trust, inspection := config.Client.Trust(), health.Inspection
+	l := ledger{
+		Name: name, Condition: healthy, Problems: health.Problems, Height: health.Height, Trees: inspection.GetUndecided(),
+		Epochs: epochs(trust, name), Links: links(inspection),
+	}
+	for n, validator := range trust.Validators(name).Validators {
+		l.Seats = append(l.Seats, seat{validator.Name, health.Seats[n], validator.Name == health.Leader})
+	}
+	if health.Ready < limits.Quorum {
+		l.Condition = stopped
+	}
+	if config.Severed != nil {
+		l.addFaults(config.Severed)
+	}
+	for _, r := range inspection.GetRoots() {
+		l.Roots = append(l.Roots, rootHolds{r.Root, r.All.GetLocks(), r.All.GetInserts(), r.All.GetReservations(), r.OldestMs})
+	}
+	if auditor && len(l.Roots) > 0 {
+		l.Abridged = health.Flight.Holds > listedHolds
+		l.addKeys(ctx, config)
+	}
+	return l
+}
+
+func links(inspection *wire.Inspection) map[string]link {
+	all := map[string]link{}
+	for _, peer := range inspection.GetPeers() {
+		state := up
+		if peer.Suspected {
+			state = down
+		} else if peer.Acknowledged == 0 {
+			state = unused
+		}
+		all[peer.Ledger] = link{state, peer.RoundTripMs, peer.BacklogBytes}
+	}
+	return all
+}
+
+func (l *ledger) addFaults(isSevered func(from, to string) bool) {
+	for _, peer := range slices.Sorted(maps.Keys(l.Links)) {
+		if known := l.Links[peer]; known.State != down && isSevered(l.Name, peer) {
+			known.State = severed
+			l.Links[peer], l.Problems = known, append(l.Problems, "its link to "+peer+" is cut")
+		}
+	}
+	if isSevered(l.Name, l.Name) {
+		l.Condition, l.Problems = stopped, append(l.Problems, "the devnet has split its validators")
+	}
+}
+
+// addKeys lists the keys that have been held longest.
+func (l *ledger) addKeys(ctx context.Context, config Config) {
+	var age time.Duration
+	if l.Abridged {
+		age = limits.OldHoldMs * time.Millisecond
+	}
+	doubts, err := watch.InDoubt(ctx, config.Client, config.Viewer, l.Name, "", age)
+	if err != nil {
+		l.Problems = append(l.Problems, "its holds were not listed: "+err.Error())
+	}
+	slices.SortStableFunc(doubts, func(a, b *watch.Doubt) int { return cmp.Compare(b.OldestMs, a.OldestMs) })
+	for _, d := range doubts[:min(len(doubts), listedKeys)] {
+		l.Keys = append(l.Keys, keyHolds{d.Key, d.Root, d.Mode, d.Trees, d.Debits.String(), d.Credits.String(), d.OldestMs})
+	}
+}
+
+func epochs(trust *receipt.Trust, name string) (listed []epoch) {
+	sets, ends := trust.Epochs(name)
+	for n := len(sets) - 1; n >= 0 && len(listed) < listedEpochs; n-- {
+		e := epoch{Number: sets[n].Epoch}
+		if n > 0 {
+			e.From, e.Joined, e.Left = ends[n-1]+1, strangers(sets[n], sets[n-1]), strangers(sets[n-1], sets[n])
+		}
+		listed = append(listed, e)
+	}
+	return listed
+}
+
+// strangers names those of one set who are not in another.
+func strangers(set, other *wire.ValidatorSet) (names []string) {
+	for _, validator := range set.Validators {
+		if !slices.ContainsFunc(other.Validators, func(v *wire.Validator) bool { return v.Name == validator.Name }) {
+			names = append(names, validator.Name)
+		}
+	}
+	return names
+}
+
+// judge weighs each ledger's word against the others'. One is cut off if it has lost touch with most of them.
+func judge(surveyed []ledger) []ledger {
+	judged := slices.Clone(surveyed)
+	for i := range judged {
+		l, lost := &judged[i], 0
+		for _, other := range surveyed {
+			if l.Links[other.Name].broken() || other.Links[l.Name].broken() {
+				lost++
+			}
+		}
+		switch {
+		case l.Condition != healthy:
+		case 2*lost > len(surveyed)-1:
+			l.Condition = cutOff
+		case lost > 0 || len(l.Problems) > 0:
+			l.Condition = troubled
+		}
+	}
+	return judged
+}

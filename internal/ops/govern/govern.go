@@ -1,0 +1,145 @@
+// Package govern takes a change to a ledger from a proposal, through its validators' approvals, to a decree.
+package govern
+
+import (
+	"bytes"
+	"context"
+	"crypto"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ops/watch"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
+)
+
+// Motion is a well-formed proposal with the valid approvals that it has gathered so far.
+type Motion struct {
+	*wire.Proposal
+	decree *wire.Decree
+}
+
+// Propose makes a motion of a proposal, in which it fills in the version and the consortium.
+func Propose(consortium []byte, proposal *wire.Proposal) (*Motion, error) {
+	proposal.Version, proposal.Consortium = limits.Version, consortium
+	encoded, err := proto.Marshal(proposal)
+	if err != nil {
+		return nil, err
+	}
+	return open(consortium, &wire.Decree{Proposal: encoded})
+}
+
+// Parse reads what Marshal wrote.
+func Parse(consortium, file []byte) (*Motion, error) {
+	decree := new(wire.Decree)
+	if len(file) > limits.DecreeBytes || proto.Unmarshal(file, decree) != nil || len(decree.Proposal) == 0 {
+		return nil, errors.New("not a proposal")
+	}
+	return open(consortium, decree)
+}
+
+func open(consortium []byte, decree *wire.Decree) (*Motion, error) {
+	proposal, err := request.OpenProposal(consortium, decree.Proposal)
+	if err != nil {
+		return nil, err
+	}
+	m := &Motion{Proposal: proposal, decree: &wire.Decree{Proposal: decree.Proposal}}
+	digest := m.Digest()
+	for _, approval := range decree.Approvals {
+		if !(identity.Claim{Digest: digest, Signature: approval}).Valid() {
+			return nil, errors.New("an approval does not match: the proposal has been changed since")
+		}
+		m.add(approval)
+	}
+	return m, nil
+}
+
+// Marshal returns the motion as an encoded Decree.
+func (m *Motion) Marshal() ([]byte, error) { return proto.Marshal(m.decree) }
+
+// Digest identifies what is approved, so that operators can compare their copies.
+func (m *Motion) Digest() identity.Digest { return request.ProposalDigest(m.decree.Proposal) }
+
+// Approve adds the approval of a node key.
+func (m *Motion) Approve(key crypto.Signer) error {
+	approval, err := identity.Sign(key, m.Digest())
+	if err == nil {
+		m.add(approval)
+	}
+	return err
+}
+
+// Merge adds the approvals of another copy.
+func (m *Motion) Merge(other *Motion) error {
+	if m.Digest() != other.Digest() {
+		return errors.New("they are different proposals")
+	}
+	for _, approval := range other.decree.Approvals {
+		m.add(approval)
+	}
+	return nil
+}
+
+func (m *Motion) add(approval *wire.Signature) {
+	if m.approvalBy(approval.PublicKey) == nil {
+		m.decree.Approvals = append(m.decree.Approvals, approval)
+	}
+}
+
+func (m *Motion) approvalBy(key []byte) *wire.Signature {
+	i := slices.IndexFunc(m.decree.Approvals, func(approval *wire.Signature) bool { return bytes.Equal(approval.PublicKey, key) })
+	if i < 0 {
+		return nil
+	}
+	return m.decree.Approvals[i]
+}
+
+// Approvers returns the validators of a set that have approved.
+func (m *Motion) Approvers(set *wire.ValidatorSet) []*wire.Validator {
+	silent := func(v *wire.Validator) bool { return m.approvalBy(v.NodeKey) == nil }
+	return slices.DeleteFunc(slices.Clone(set.GetValidators()), silent)
+}
+
+// Enact submits the approvals of the ledger's current validators, and waits for its certified answer.
+func (m *Motion) Enact(ctx context.Context, c *client.Client) error {
+	if len(m.Approvers(c.Trust().Validators(m.Ledger))) < limits.Quorum {
+		c.Refresh(ctx)
+	}
+	decree := &wire.Decree{Proposal: m.decree.Proposal}
+	for _, approver := range m.Approvers(c.Trust().Validators(m.Ledger)) {
+		decree.Approvals = append(decree.Approvals, m.approvalBy(approver.NodeKey))
+	}
+	if len(decree.Approvals) < limits.Quorum {
+		return fmt.Errorf("%d of the validators of %s have approved, and it takes %d", len(decree.Approvals), m.Ledger, limits.Quorum)
+	}
+	encoded, err := proto.Marshal(decree)
+	if err != nil {
+		return err
+	}
+	return c.Enact(ctx, encoded)
+}
+
+// EnactAlone numbers, approves and enacts a proposal, for someone who holds a quorum of the node keys.
+func EnactAlone(ctx context.Context, c *client.Client, proposal *wire.Proposal, approvers []client.Signer) error {
+	inspection, err := watch.Inspect(ctx, c, approvers[0], proposal.Ledger)
+	if err != nil {
+		return err
+	}
+	proposal.Number = inspection.NextProposal
+	m, err := Propose(c.Trust().Consortium(), proposal)
+	if err != nil {
+		return err
+	}
+	for _, approver := range approvers {
+		if err := m.Approve(approver.Key); err != nil {
+			return err
+		}
+	}
+	return m.Enact(ctx, c)
+}

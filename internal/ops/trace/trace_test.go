@@ -1,0 +1,30 @@
+package trace_test
+
+import (
+	"strings"
+	"testing"
+
+	"harbourline.example/calltree/internal/ops/trace"
+	"harbourline.example/calltree/wire"
+)
+
+func TestDraw(t *testing.T) {
+	outcome := &wire.Outcome{Method: "a/x.root", Fault: &wire.Fault{Method: "d/x.deep", Path: []byte{0, 3, 1}}}
+	spans := []*wire.Span{
+		{Path: []byte{1}, Method: "c/x.second", StartedMs: 5},
+		{Path: []byte{0}, Method: "b/x.first", StartedMs: 4},
+		{Path: []byte{1}, Method: "c/x.second", StartedMs: 5, EndedMs: new(int32(9))},
+	}
+	var drawn strings.Builder
+	trace.Tree(outcome, spans).Draw(func(label string, segment *trace.Segment) {
+		drawn.WriteString("\n" + label + ": " + segment.Timing())
+	})
+	const want = `
+a/x.root: from 0 ms
+├─ b/x.first: from 4 ms
+│  └─ d/x.deep: failed
+└─ c/x.second: 5 to 9 ms`
+	if drawn.String() != want {
+		t.Errorf("drew%s\nwant%s", &drawn, want)
+	}
+}

@@ -1,0 +1,159 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// stuckAfter is longer than any tree with the default deadline holds anything.
+const stuckAfter = (limits.DefaultDeadlineMs + limits.LeaseGraceMs) * time.Millisecond
+
+const blockPatience = 4 * time.Second
+
+// lagBlocks is more than a ledger makes while its validators are being asked.
+const lagBlocks = 200
+
+// Health is the state of one ledger.
+type Health struct {
+	Ledger string `json:"ledger"`
+	Epoch  uint64 `json:"epoch"`
+	Height uint64 `json:"height"`
+	// Ready counts the validators that have caught up and answer.
+	Ready    int      `json:"ready"`
+	Leader   string   `json:"leader,omitempty"`
+	Flight   *Flight  `json:"in_flight,omitempty"`
+	Problems []string `json:"problems"`
+
+	// Seats says which validators are ready. Inspection is there whenever Flight is.
+	Seats      [limits.Seats]bool `json:"-"`
+	Inspection *wire.Inspection   `json:"-"`
+}
+
+// Flight is what a ledger has in flight.
+type Flight struct {
+	Trees        uint32 `json:"trees"`
+	Holds        uint32 `json:"holds"`
+	OldestMs     int64  `json:"oldest_hold_ms"`
+	BacklogBytes uint64 `json:"backlog_bytes"`
+}
+
+// Asker is who signs the questions: a member, a validator, or with no key nobody.
+type Asker struct {
+	client.Signer
+	// Validates is set for a validator, which only its own ledger knows.
+	Validates string
+}
+
+// Ledgers reports on several ledgers, in as much depth as the asker is allowed.
+func Ledgers(ctx context.Context, c *client.Client, asker Asker, ledgers []string) []Health {
+	report := make([]Health, len(ledgers))
+	var asking sync.WaitGroup
+	for i, ledger := range ledgers {
+		asking.Go(func() {
+			health := &report[i]
+			*health = Ledger(ctx, c, asker, ledger)
+			if asker.Key != nil && asker.Validates == "" && health.Ready >= limits.Quorum {
+				health.probe(ctx, c, asker.Signer)
+			}
+		})
+	}
+	asking.Wait()
+	return report
+}
+
+// Ledger reports on one ledger. Unlike Ledgers it makes no block, so it may be asked often.
+func Ledger(ctx context.Context, c *client.Client, asker Asker, ledger string) Health {
+	health := Health{Ledger: ledger, Epoch: c.Trust().Validators(ledger).Epoch, Problems: []string{}}
+	health.addValidators(ctx, c)
+	if asker.Key != nil && cmp.Or(asker.Validates, ledger) == ledger && health.Ready > 0 {
+		health.addFlight(ctx, c, asker.Signer)
+	}
+	return health
+}
+
+func (h *Health) problem(format string, args ...any) {
+	h.Problems = append(h.Problems, fmt.Sprintf(format, args...))
+}
+
+func (h *Health) addValidators(ctx context.Context, c *client.Client) {
+	replies, err := askAll(ctx, c, h.Ledger, limits.Seats, (*client.Validator).Health)
+	if err != nil {
+		h.problem("%v", err)
+	}
+	h.judge(replies)
+}
+
+func (h *Health) judge(replies []reply[*wire.HealthResponse]) {
+	var ready []*wire.HealthResponse
+	for seat, reply := range replies {
+		switch {
+		case reply.err != nil:
+			h.problem("%s (seat %d, %s) does not answer", reply.from.Name, seat, reply.from.ApiAddress)
+		case !reply.value.Ready:
+			h.problem("%s (seat %d) is catching up, at block %d", reply.from.Name, seat, reply.value.Height)
+		default:
+			ready, h.Seats[seat] = append(ready, reply.value), true
+		}
+	}
+	if h.Ready = len(ready); h.Ready < limits.Quorum {
+		h.problem("no quorum: %d validators are ready, and it takes %d", h.Ready, limits.Quorum)
+	}
+	if h.Ready == 0 {
+		return
+	}
+	typical := thirdHighest(ready, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.Height, b.Height) })
+	h.Height = typical.Height
+	if seat := int(typical.Leader); seat >= 0 && seat < len(replies) {
+		h.Leader = replies[seat].from.Name
+	}
+	// One that is cut off from the others does not know that it lags.
+	for seat, reply := range replies {
+		if h.Seats[seat] && reply.value.Height+lagBlocks < h.Height {
+			h.problem("%s (seat %d) is %d blocks behind", reply.from.Name, seat, h.Height-reply.value.Height)
+			h.Seats[seat] = false
+			h.Ready--
+		}
+	}
+}
+
+// probe asks for something that must be ordered, since validators that each answer may still be cut off from each other.
+func (h *Health) probe(ctx context.Context, c *client.Client, member client.Signer) {
+	ctx, cancel := context.WithTimeout(ctx, blockPatience)
+	defer cancel()
+	if _, err := c.Status(ctx, member, h.Ledger, member.Name, "health"); err != nil && !errors.Is(err, client.ErrRejected) {
+		h.problem("has certified no block within %v", blockPatience)
+	}
+}
+
+func (h *Health) addFlight(ctx context.Context, c *client.Client, signer client.Signer) {
+	inspection, err := Inspect(ctx, c, signer, h.Ledger)
+	if err != nil {
+		h.problem("%v", err)
+		return
+	}
+	h.Flight, h.Inspection = &Flight{Trees: inspection.Undecided}, inspection.Inspection
+	for _, peer := range inspection.Peers {
+		h.Flight.BacklogBytes += peer.BacklogBytes
+		if peer.Suspected {
+			h.problem("cannot reach %s", peer.Ledger)
+		}
+	}
+	for _, root := range inspection.Roots {
+		h.Flight.Holds += root.All.GetLocks() + root.All.GetInserts() + root.All.GetReservations()
+		h.Flight.OldestMs = max(h.Flight.OldestMs, root.OldestMs)
+		if age := time.Duration(root.OldestMs) * time.Millisecond; age > stuckAfter {
+			h.problem("has waited %v for a decision from %s", age.Round(time.Second), root.Root)
+		}
+	}
+	if rotation := inspection.Rotation; rotation != nil {
+		h.problem("seat %d waits for %s to catch up and take it", rotation.Seat, rotation.Newcomer.GetName())
+	}
+}

@@ -1,0 +1,81 @@
+// Package certifytest makes validator sets with real, repeatable keys, and certificates from them, for tests.
+package certifytest
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// Committee is a validator set with its private keys, by seat.
+type Committee struct {
+	Set  *wire.ValidatorSet
+	Keys []certify.Keys
+}
+
+// Key returns the Ed25519 key that a name always gives.
+func Key(name string) ed25519.PrivateKey {
+	seed := identity.Hash("certifytest/ed25519", []byte(name))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// Validator returns the validator that a name always gives, without addresses.
+func Validator(name string) (*wire.Validator, certify.Keys) {
+	node, bls := Key(name), certify.NewBLSKey(identity.Hash("certifytest/bls", []byte(name)))
+	return must(bls.Validator(name, node)), certify.Keys{Node: node, BLS: bls}
+}
+
+// New returns a ledger's committee for epoch 0.
+func New(ledger string, scheme wire.Scheme) *Committee {
+	c := &Committee{Set: &wire.ValidatorSet{Ledger: ledger, Scheme: scheme}}
+	for seat := range limits.Seats {
+		validator, keys := Validator(fmt.Sprintf("%s-%d", ledger, seat))
+		c.Set.Validators, c.Keys = append(c.Set.Validators, validator), append(c.Keys, keys)
+	}
+	return c
+}
+
+// Rotate returns the next epoch's committee, with newcomers in the given seats.
+func (c *Committee) Rotate(seats ...int) *Committee {
+	next := &Committee{Set: proto.CloneOf(c.Set), Keys: slices.Clone(c.Keys)}
+	next.Set.Epoch++
+	for _, seat := range seats {
+		next.Set.Validators[seat], next.Keys[seat] = Validator(fmt.Sprintf("%s-%d-%d", c.Set.Ledger, seat, next.Set.Epoch))
+	}
+	return next
+}
+
+// Certify returns the certificate that the given seats, in order, make for an encoded header. The default is 0 to 4.
+func (c *Committee) Certify(header []byte, seats ...int) *wire.Certificate {
+	if len(seats) == 0 {
+		seats = []int{0, 1, 2, 3, 4}
+	}
+	certificate := &wire.Certificate{Header: header}
+	var shares [][]byte
+	for _, seat := range seats {
+		certificate.Signers |= 1 << seat
+		shares = append(shares, must(c.Keys[seat].Sign(c.Set.Scheme, header)))
+	}
+	certificate.Signature = certify.Join(c.Set.Scheme, shares)
+	return certificate
+}
+
+// Seal fills in a header's version, consortium, ledger and epoch, and certifies it.
+func (c *Committee) Seal(consortium []byte, header *wire.Header) *wire.Certificate {
+	header.Version, header.Consortium, header.Ledger, header.Epoch = limits.Version, consortium, c.Set.Ledger, c.Set.Epoch
+	return c.Certify(must(proto.Marshal(header)))
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

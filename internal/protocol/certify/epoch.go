@@ -1,0 +1,103 @@
+package certify
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
+)
+
+// Checker is the part of a Verifier that following a ledger needs. A simulator supplies a cheaper one.
+type Checker interface {
+	Certificates([]Claim) []bool
+	Validator(*wire.Validator) error
+}
+
+// ParseHeader decodes a header that is not yet trusted, and refuses one of another version, consortium or ledger.
+func ParseHeader(consortium []byte, ledger string, encoded []byte) (*wire.Header, error) {
+	header := new(wire.Header)
+	if err := request.Open("header", consortium, encoded, header); err != nil {
+		return nil, err
+	}
+	if header.Ledger != ledger {
+		return nil, fmt.Errorf("the header is from ledger %.80q, not %s", header.Ledger, ledger)
+	}
+	return header, nil
+}
+
+// Open returns a certificate's header if a quorum of the set signed it, for the set's own ledger and epoch.
+func Open(c Checker, consortium []byte, set *wire.ValidatorSet, certificate *wire.Certificate) (*wire.Header, error) {
+	header, err := ParseHeader(consortium, set.Ledger, certificate.GetHeader())
+	if err != nil {
+		return nil, err
+	}
+	if header.Epoch != set.Epoch {
+		return nil, fmt.Errorf("the header is from epoch %d of %s, not epoch %d", header.Epoch, set.Ledger, set.Epoch)
+	}
+	if !c.Certificates([]Claim{{Set: set, Certificate: certificate}})[0] {
+		return nil, fmt.Errorf("the header is not signed by %d validators of %s in epoch %d", limits.Quorum, set.Ledger, set.Epoch)
+	}
+	return header, nil
+}
+
+// Follow returns the set that the handovers lead to from a trusted one, passing over those of earlier epochs. With an
+// error, it returns the last set that it reached. Each set is checked, so that no ledger can break those who follow it.
+func Follow(c Checker, consortium []byte, set *wire.ValidatorSet, handovers []*wire.Certificate) (*wire.ValidatorSet, error) {
+	for _, handover := range handovers {
+		header, err := ParseHeader(consortium, set.Ledger, handover.GetHeader())
+		if err != nil {
+			return set, err
+		}
+		if header.Epoch < set.Epoch {
+			continue
+		}
+		next := header.Next
+		if next.GetLedger() != set.Ledger || next.GetEpoch() != header.Epoch+1 {
+			return set, errors.New("the handover does not name the next epoch's validators")
+		}
+		if _, err := Open(c, consortium, set, handover); err != nil {
+			return set, fmt.Errorf("handover: %w", err)
+		}
+		if err := checkSet(c, next, set.Validators); err != nil {
+			return set, fmt.Errorf("handover: %w", err)
+		}
+		set = next
+	}
+	return set, nil
+}
+
+// CheckSet refuses a set unless it names a ledger and a scheme, and seats seven sound and distinct validators.
+func CheckSet(c Checker, set *wire.ValidatorSet) error {
+	return checkSet(c, set, nil)
+}
+
+// checkSet spares the validators that are known to be sound their proofs of possession, which take a pairing each.
+func checkSet(c Checker, set *wire.ValidatorSet, sound []*wire.Validator) error {
+	if err := request.CheckName("ledger", set.GetLedger()); err != nil {
+		return err
+	}
+	if set.Scheme != wire.Scheme_SCHEME_BLS && set.Scheme != wire.Scheme_SCHEME_ED25519 {
+		return fmt.Errorf("ledger %s names no known certificate scheme", set.Ledger)
+	}
+	if len(set.Validators) != limits.Seats {
+		return fmt.Errorf("ledger %s has %d validators, and needs %d", set.Ledger, len(set.Validators), limits.Seats)
+	}
+	for seat, validator := range set.Validators {
+		if seat >= len(sound) || !proto.Equal(validator, sound[seat]) {
+			if err := c.Validator(validator); err != nil {
+				return fmt.Errorf("ledger %s, seat %d: %w", set.Ledger, seat, err)
+			}
+		}
+		for earlier, other := range set.Validators[:seat] {
+			if validator.Name == other.Name || string(validator.NodeKey) == string(other.NodeKey) ||
+				len(other.BlsKey) > 0 && string(validator.BlsKey) == string(other.BlsKey) {
+				return fmt.Errorf("ledger %s: seats %d and %d share a name or a key", set.Ledger, earlier, seat)
+			}
+		}
+	}
+	return nil
+}

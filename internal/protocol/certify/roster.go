@@ -1,0 +1,127 @@
+package certify
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+
+	blst "github.com/supranational/blst/bindings/go"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// roster is a validator set's signing keys, parsed once.
+type roster struct {
+	digest identity.Digest
+	scheme wire.Scheme
+	node   [limits.Seats][]byte
+	bls    [limits.Seats]*blst.P2Affine // nil if invalid
+	// cheats has a bit for each seat that has sent a bad share. It decides the order of checks, never a verdict.
+	cheats atomic.Uint32
+}
+
+func rosterDigest(set *wire.ValidatorSet) identity.Digest {
+	parts := append(make([][]byte, 0, 1+2*limits.Seats), binary.BigEndian.AppendUint32(nil, uint32(set.GetScheme())))
+	for _, validator := range set.GetValidators() {
+		parts = append(parts, validator.GetNodeKey(), validator.GetBlsKey())
+	}
+	return identity.Hash("calltree/v1/roster", parts...)
+}
+
+// newRoster gives a set of the wrong size no scheme, so that it certifies nothing.
+func newRoster(digest identity.Digest, set *wire.ValidatorSet) *roster {
+	r := &roster{digest: digest}
+	if len(set.GetValidators()) != limits.Seats {
+		return r
+	}
+	r.scheme = set.Scheme
+	for seat, validator := range set.Validators {
+		r.node[seat] = validator.GetNodeKey()
+		if r.scheme == wire.Scheme_SCHEME_BLS {
+			r.bls[seat] = parseBLSKey(validator.GetBlsKey())
+		}
+	}
+	return r
+}
+
+// Seats lists the seats in a certificate's bitmap of signers.
+func Seats(signers uint32) []int {
+	seats := make([]int, 0, limits.Seats)
+	for seat := range limits.Seats {
+		if signers&(1<<seat) != 0 {
+			seats = append(seats, seat)
+		}
+	}
+	return seats
+}
+
+// attestation says that some seats of a roster, however few, signed a digest.
+type attestation struct {
+	roster    *roster
+	digest    identity.Digest
+	signers   uint32
+	signature []byte
+}
+
+func (a attestation) key() identity.Digest {
+	signers := binary.BigEndian.AppendUint32(nil, a.signers)
+	return identity.Hash("calltree/v1/attestation", a.roster.digest[:], a.digest[:], signers, a.signature)
+}
+
+func (a attestation) equation() (equation, bool) {
+	var key blst.P2Aggregate
+	for _, seat := range Seats(a.signers) {
+		if a.roster.bls[seat] == nil {
+			return equation{}, false
+		}
+		key.Add(a.roster.bls[seat], false)
+	}
+	signature := parseBLSSignature(a.signature)
+	return equation{key: key.ToAffine(), signature: signature, digest: a.digest}, signature != nil
+}
+
+func (a attestation) claims() []identity.Claim {
+	seats := Seats(a.signers)
+	if len(a.signature) != len(seats)*identity.SignatureBytes {
+		return nil
+	}
+	claims := make([]identity.Claim, len(seats))
+	for i, seat := range seats {
+		signature := a.signature[i*identity.SignatureBytes:][:identity.SignatureBytes]
+		claims[i] = identity.Claim{Digest: a.digest, Signature: &wire.Signature{PublicKey: a.roster.node[seat], Signature: signature}}
+	}
+	return claims
+}
+
+// verifyAttestations reports which attestations are true, with one batch for each scheme.
+func verifyAttestations(attestations []attestation) []bool {
+	verdicts := make([]bool, len(attestations))
+	var (
+		equations      []equation
+		claims         []identity.Claim
+		equationOwners []int
+		claimOwners    []int
+	)
+	for i, a := range attestations {
+		switch a.roster.scheme {
+		case wire.Scheme_SCHEME_BLS:
+			if e, ok := a.equation(); ok {
+				equations, equationOwners = append(equations, e), append(equationOwners, i)
+			}
+		case wire.Scheme_SCHEME_ED25519:
+			for _, claim := range a.claims() {
+				claims, claimOwners = append(claims, claim), append(claimOwners, i)
+				verdicts[i] = true
+			}
+		default:
+		}
+	}
+	for n, holds := range solve(equations) {
+		verdicts[equationOwners[n]] = holds
+	}
+	for n, valid := range identity.Verify(claims) {
+		verdicts[claimOwners[n]] = verdicts[claimOwners[n]] && valid
+	}
+	return verdicts
+}

@@ -1,0 +1,171 @@
+package genesis
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
+)
+
+// owners records who has each name, key and address, none of which may be shared.
+type owners map[[2]string]string
+
+func (o owners) claim(owner, what, value string) error {
+	if first, taken := o[[2]string{what, value}]; taken {
+		return fmt.Errorf("%s has the same %s as %s", owner, what, first)
+	}
+	o[[2]string{what, value}] = owner
+	return nil
+}
+
+func check(founding *wire.Genesis) error {
+	if len(founding.Ledgers) == 0 {
+		return errors.New("a consortium needs at least one ledger")
+	}
+	taken := owners{}
+	errs := []error{request.CheckName("consortium name", founding.Name), taken.checkMembers(founding.Members)}
+	for _, ledger := range founding.Ledgers {
+		if len(ledger.Members) > 0 {
+			return errors.New("a founding ledger has members other than the consortium's")
+		}
+		errs = append(errs, taken.checkLedger(ledger))
+	}
+	return errors.Join(errs...)
+}
+
+// CheckJoining checks the genesis of a ledger that joins later, but for its proofs of possession.
+func CheckJoining(ledger *wire.LedgerGenesis) error {
+	taken := owners{}
+	return errors.Join(taken.checkMembers(ledger.Members), taken.checkLedger(ledger))
+}
+
+// CheckNames refuses a joining ledger that gives a founding member's name to another key. Ledgers take each other's
+// word for who signed, so that key could act as the member everywhere.
+func (f *File) CheckNames(joining *wire.LedgerGenesis) error {
+	for _, member := range joining.Members {
+		if slices.ContainsFunc(f.Members, func(founder *wire.Member) bool {
+			return founder.Name == member.Name && !bytes.Equal(founder.PublicKey, member.PublicKey)
+		}) {
+			return fmt.Errorf("%s gives %s another key than the consortium's genesis does; if that member has changed its key, "+
+				"leave it out of the plan and admit it by a proposal", joining.Validators.Ledger, member.Name)
+		}
+	}
+	return nil
+}
+
+func (o owners) checkMembers(members []*wire.Member) error {
+	if len(members) == 0 {
+		return errors.New("there must be at least one member")
+	}
+	var errs []error
+	for _, member := range members {
+		who := fmt.Sprintf("member %q", member.Name)
+		errs = append(errs, CheckMember(member), o.claim(who, "name", who), o.claim(who, "key", string(member.PublicKey)))
+	}
+	return errors.Join(errs...)
+}
+
+func (o owners) checkLedger(ledger *wire.LedgerGenesis) error {
+	set := ledger.GetValidators()
+	if err := request.CheckName("ledger name", set.GetLedger()); err != nil {
+		return err
+	}
+	who := fmt.Sprintf("ledger %q", set.Ledger)
+	switch {
+	case len(set.Validators) != limits.Seats:
+		return fmt.Errorf("%s has %d validators, and needs %d", who, len(set.Validators), limits.Seats)
+	case set.Epoch != 0:
+		return fmt.Errorf("%s begins with epoch %d, not 0", who, set.Epoch)
+	case !slices.Contains(Engines, ledger.Engine):
+		return fmt.Errorf("%s: engine %q is not one of %s", who, ledger.Engine, strings.Join(Engines, ", "))
+	case len(ledger.StateHash) != 0 && len(ledger.StateHash) != sha256.Size:
+		return fmt.Errorf("%s has a malformed state hash", who)
+	case ledger.Limits.GetIdRetentionMs() < 0:
+		return fmt.Errorf("%s has a negative id retention", who)
+	}
+	errs := []error{o.claim(who, "name", who)}
+	for _, contract := range ledger.Contracts {
+		who := fmt.Sprintf("contract %q of %s", contract.Name, who)
+		errs = append(errs, request.CheckName("contract name", contract.Name), o.claim(who, "name", who))
+	}
+	for seat, validator := range set.Validators {
+		who := fmt.Sprintf("seat %d of %s", seat, who)
+		errs = append(errs, CheckValidator(validator),
+			o.claim(who, "validator name", validator.Name),
+			o.claim(who, "key", string(validator.NodeKey)), o.claim(who, "BLS key", string(validator.BlsKey)),
+			o.claim(who, "address", validator.PeerAddress), o.claim(who, "address", validator.ApiAddress))
+	}
+	return errors.Join(errs...)
+}
+
+// CheckMember checks a member's name and key.
+func CheckMember(member *wire.Member) error {
+	if err := identity.CheckKey(member.PublicKey); err != nil {
+		return fmt.Errorf("member %.80q: %w", member.Name, err)
+	}
+	return request.CheckName("member name", member.Name)
+}
+
+// CheckValidator checks a validator's name and addresses.
+func CheckValidator(validator *wire.Validator) error {
+	if err := request.CheckName("validator name", validator.Name); err != nil {
+		return err
+	}
+	for _, address := range []string{validator.PeerAddress, validator.ApiAddress} {
+		host, err := SplitAddress(address)
+		if err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+			err = fmt.Errorf("%q names no host that others can reach", address)
+		}
+		if err != nil {
+			return fmt.Errorf("validator %q: %w", validator.Name, err)
+		}
+	}
+	return nil
+}
+
+// SplitAddress checks that an address is host:port, and returns the host, which may be empty.
+func SplitAddress(address string) (string, error) {
+	host, port, _ := net.SplitHostPort(address)
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+		return "", fmt.Errorf("%.80q is not host:port", address)
+	}
+	return host, nil
+}
+
+// Verify checks that the ledgers' validators have well-formed keys, and hold them.
+func Verify(ledgers ...*wire.LedgerGenesis) error {
+	verifier := certify.NewVerifier()
+	for _, ledger := range ledgers {
+		if err := certify.CheckSet(verifier, ledger.Validators); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ParseScheme reads the name of a signature scheme. The empty name is the default.
+func ParseScheme(name string) (wire.Scheme, error) {
+	if name == "" {
+		return DefaultScheme, nil
+	}
+	scheme := wire.Scheme(wire.Scheme_value["SCHEME_"+strings.ToUpper(name)])
+	if scheme == wire.Scheme_SCHEME_UNSPECIFIED {
+		return 0, fmt.Errorf("scheme %q is not one of bls, ed25519", name)
+	}
+	return scheme, nil
+}
+
+// SchemeName is the name that ParseScheme reads.
+func SchemeName(scheme wire.Scheme) string {
+	return strings.ToLower(strings.TrimPrefix(scheme.String(), "SCHEME_"))
+}

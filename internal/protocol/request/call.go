@@ -1,0 +1,137 @@
+package request
+
+import (
+	"crypto"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// ErrMethodName refuses a string that could name no method.
+var ErrMethodName = errors.New("a method is written ledger/contract.method")
+
+// Call is one well-formed attempt of a call.
+type Call struct {
+	*wire.Call
+	Attempt uint32
+	// Ledger is the root, which Method names.
+	Ledger string
+	Intent identity.Digest
+	// Claims[i] is the signature of Signers[i], not yet verified.
+	Claims []identity.Claim
+	// Raw is the encoded SignedCall.
+	Raw []byte
+}
+
+// ParseCall reads an encoded SignedCall, and keeps the slice. Arguments are left to the contract to judge.
+func ParseCall(consortium, raw []byte) (*Call, error) {
+	var signed wire.SignedCall
+	if err := openEnvelope("call", raw, limits.RequestBytes, &signed); err != nil {
+		return nil, err
+	}
+	body, err := OpenCall(consortium, signed.Call)
+	if err != nil {
+		return nil, err
+	}
+	if signed.Attempt == 0 {
+		return nil, errors.New("attempts count from 1")
+	}
+	if len(signed.Signatures) != len(body.Signers) {
+		return nil, fmt.Errorf("the call has %d signers and %d signatures", len(body.Signers), len(signed.Signatures))
+	}
+	digest := CallDigest(signed.Call)
+	claims := make([]identity.Claim, len(body.Signers))
+	for i, signature := range signed.Signatures {
+		if !wellFormed(signature) {
+			return nil, fmt.Errorf("the signature of %s is missing or malformed", body.Signers[i])
+		}
+		claims[i] = identity.Claim{Digest: SignerDigest(digest, i, signed.Attempt), Signature: signature}
+	}
+	call := &Call{Call: body, Attempt: signed.Attempt, Intent: Intent(body), Claims: claims, Raw: raw}
+	call.Ledger, _, _, _ = SplitMethod(body.Method)
+	return call, nil
+}
+
+// OpenCall reads and checks an encoded Call that may not be signed yet.
+func OpenCall(consortium, encoded []byte) (*wire.Call, error) {
+	call := new(wire.Call)
+	if err := Open("call", consortium, encoded, call); err != nil {
+		return nil, err
+	}
+	if err := CheckCall(call); err != nil {
+		return nil, err
+	}
+	return call, nil
+}
+
+// CheckCall refuses a call with a bad name, or one that is past a limit.
+func CheckCall(call *wire.Call) error {
+	if _, _, _, ok := SplitMethod(call.Method); !ok {
+		return fmt.Errorf("%w, not %.200q", ErrMethodName, call.Method)
+	}
+	switch {
+	case len(call.Args) > limits.ArgsBytes:
+		return fmt.Errorf("the arguments have %d bytes, and the limit is %d", len(call.Args), limits.ArgsBytes)
+	case len(call.Signers) == 0 || len(call.Signers) > limits.Signers:
+		return fmt.Errorf("the call has %d signers, and must have 1 to %d", len(call.Signers), limits.Signers)
+	case call.ExpiresMs <= 0:
+		return errors.New("the call has no expiry")
+	case call.DeadlineMs > limits.DeadlineMs:
+		return fmt.Errorf("the deadline is %d ms, and the limit is %d", call.DeadlineMs, limits.DeadlineMs)
+	}
+	for i, signer := range call.Signers {
+		if err := CheckName("signer", signer); err != nil {
+			return err
+		}
+		if slices.Contains(call.Signers[:i], signer) {
+			return fmt.Errorf("signer %s is named twice", signer)
+		}
+	}
+	return CheckName("id", call.Id)
+}
+
+// CallDigest identifies an encoded Call.
+func CallDigest(encoded []byte) identity.Digest {
+	return identity.Hash("calltree/v1/call", encoded)
+}
+
+// SignerDigest is what the signer in a given place signs. Only the first, the submitter, signs each attempt.
+func SignerDigest(call identity.Digest, place int, attempt uint32) identity.Digest {
+	if place > 0 {
+		return call
+	}
+	return identity.Hash("calltree/v1/attempt", call[:], binary.BigEndian.AppendUint32(nil, attempt))
+}
+
+// Intent tells two calls with one id apart. It leaves out expiry and deadline, so a call may be signed afresh.
+func Intent(call *wire.Call) identity.Digest {
+	dryRun := []byte{0}
+	if call.DryRun {
+		dryRun[0] = 1
+	}
+	return identity.Hash("calltree/v1/intent", []byte(call.Method), call.Args, []byte(strings.Join(call.Signers, ",")), dryRun)
+}
+
+// SignCall returns an encoded SignedCall, given one key for each signer in order.
+func SignCall(call *wire.Call, attempt uint32, keys ...crypto.Signer) ([]byte, error) {
+	encoded, err := proto.Marshal(call)
+	if err != nil {
+		return nil, err
+	}
+	agreed := CallDigest(encoded)
+	signatures := make([]*wire.Signature, len(keys))
+	for i, key := range keys {
+		if signatures[i], err = identity.Sign(key, SignerDigest(agreed, i, attempt)); err != nil {
+			return nil, err
+		}
+	}
+	return proto.Marshal(&wire.SignedCall{Call: encoded, Attempt: attempt, Signatures: signatures})
+}

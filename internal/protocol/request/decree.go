@@ -1,0 +1,90 @@
+package request
+
+import (
+	"crypto"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// Decree is a well-formed proposal with approvals from distinct keys. The ledger judges whether they are enough.
+type Decree struct {
+	*wire.Proposal
+	// Digest is what the approvers signed. It names the decree in the Answer.
+	Digest identity.Digest
+	// Claims are the approvals, not yet verified.
+	Claims []identity.Claim
+	// Raw is the encoded Decree.
+	Raw []byte
+}
+
+// ParseDecree reads an encoded Decree, and keeps the slice.
+func ParseDecree(consortium, raw []byte) (*Decree, error) {
+	var signed wire.Decree
+	if err := openEnvelope("decree", raw, limits.DecreeBytes, &signed); err != nil {
+		return nil, err
+	}
+	proposal, err := OpenProposal(consortium, signed.Proposal)
+	if err != nil {
+		return nil, err
+	}
+	if len(signed.Approvals) == 0 || len(signed.Approvals) > limits.Seats {
+		return nil, fmt.Errorf("the decree has %d approvals, and needs %d to %d", len(signed.Approvals), limits.Quorum, limits.Seats)
+	}
+	decree := &Decree{Proposal: proposal, Digest: ProposalDigest(signed.Proposal), Raw: raw}
+	approved := map[string]bool{}
+	for i, approval := range signed.Approvals {
+		if !wellFormed(approval) {
+			return nil, fmt.Errorf("approval %d is malformed", i+1)
+		}
+		if approved[string(approval.PublicKey)] {
+			return nil, fmt.Errorf("key %.8x approves twice", approval.PublicKey)
+		}
+		approved[string(approval.PublicKey)] = true
+		decree.Claims = append(decree.Claims, identity.Claim{Digest: decree.Digest, Signature: approval})
+	}
+	return decree, nil
+}
+
+// OpenProposal reads and checks an encoded Proposal that may not be approved yet.
+func OpenProposal(consortium, encoded []byte) (*wire.Proposal, error) {
+	proposal := new(wire.Proposal)
+	if err := Open("proposal", consortium, encoded, proposal); err != nil {
+		return nil, err
+	}
+	if err := CheckName("ledger", proposal.Ledger); err != nil {
+		return nil, err
+	}
+	if proposal.Change == nil {
+		return nil, errors.New("the proposal changes nothing")
+	}
+	if size := len(proposal.GetActivation().GetSource()); size > limits.SourceBytes {
+		return nil, fmt.Errorf("the contract's source has %d bytes, and the limit is %d", size, limits.SourceBytes)
+	}
+	return proposal, nil
+}
+
+// ProposalDigest is what a validator signs to approve an encoded Proposal.
+func ProposalDigest(encoded []byte) identity.Digest {
+	return identity.Hash("calltree/v1/proposal", encoded)
+}
+
+// SignDecree returns an encoded Decree, approved by the given node keys.
+func SignDecree(proposal *wire.Proposal, keys ...crypto.Signer) ([]byte, error) {
+	encoded, err := proto.Marshal(proposal)
+	if err != nil {
+		return nil, err
+	}
+	approvals := make([]*wire.Signature, len(keys))
+	for i, key := range keys {
+		if approvals[i], err = identity.Sign(key, ProposalDigest(encoded)); err != nil {
+			return nil, err
+		}
+	}
+	return proto.Marshal(&wire.Decree{Proposal: encoded, Approvals: approvals})
+}

@@ -1,0 +1,102 @@
+// Package request makes and reads what clients sign: calls, queries and decrees.
+//
+// Parsing makes every check that needs no state, so the SDK, a validator's door and the ledger all refuse the same
+// things in the same words. It leaves signatures as claims, to be verified in batches.
+package request
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/untrusted"
+	"harbourline.example/calltree/wire"
+)
+
+// ValidName reports whether a name or an id is 1 to 64 ASCII letters, digits, - or _.
+func ValidName(name string) bool {
+	if len(name) == 0 || len(name) > limits.NameBytes {
+		return false
+	}
+	for i := range len(name) {
+		switch c := name[i]; {
+		case 'a' <= c && c <= 'z', 'A' <= c && c <= 'Z', '0' <= c && c <= '9', c == '-', c == '_':
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+// CheckName is ValidName with an error that says what the name was for.
+func CheckName(what, name string) error {
+	if !ValidName(name) {
+		return fmt.Errorf("%s %.80q must be 1 to %d letters, digits, - or _", what, name, limits.NameBytes)
+	}
+	return nil
+}
+
+// CheckExpiry refuses a request that a ledger would have to remember for too long.
+func CheckExpiry(now time.Time, expiresMs int64) error {
+	if expiresMs > now.UnixMilli()+limits.LifetimeMs {
+		return fmt.Errorf("the request expires more than %d hours ahead", limits.LifetimeMs/time.Hour.Milliseconds())
+	}
+	return nil
+}
+
+// SplitMethod takes ledger/contract.method apart.
+func SplitMethod(full string) (ledger, contract, method string, ok bool) {
+	ledger, rest, _ := strings.Cut(full, "/")
+	contract, method, _ = strings.Cut(rest, ".")
+	return ledger, contract, method, ValidName(ledger) && ValidName(contract) && ValidName(method)
+}
+
+// ReadingDigest is what a validator signs to report its clock.
+func ReadingDigest(consortium []byte, ledger string, height uint64, timeMs int64) identity.Digest {
+	numbers := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, height), uint64(timeMs))
+	return identity.Hash("calltree/v1/reading", consortium, []byte(ledger), numbers)
+}
+
+// Addressed is the signed part of a request, which says what it is meant for.
+type Addressed interface {
+	proto.Message
+	GetVersion() uint32
+	GetConsortium() []byte
+}
+
+// Open decodes the signed part of a request, and refuses one of another version or consortium. A field that this
+// version does not know is refused too, since its signer meant something by it.
+func Open(what string, consortium, encoded []byte, body Addressed) error {
+	if err := (untrusted.Options{SmallParts: limits.QueryItems}).Unmarshal(encoded, body); err != nil {
+		return fmt.Errorf("the %s is malformed: %w", what, err)
+	}
+	switch {
+	case body.GetVersion() != limits.Version:
+		return fmt.Errorf("the %s has format version %d, and only version %d is understood", what, body.GetVersion(), limits.Version)
+	case !bytes.Equal(body.GetConsortium(), consortium):
+		return fmt.Errorf("the %s is meant for another consortium: %.8x, not %.8x", what, body.GetConsortium(), consortium)
+	case len(body.ProtoReflect().GetUnknown()) > 0:
+		return fmt.Errorf("the %s has a field that version %d does not know", what, limits.Version)
+	}
+	return nil
+}
+
+func openEnvelope(what string, raw []byte, limit int, envelope proto.Message) error {
+	if len(raw) > limit {
+		return fmt.Errorf("the signed %s has %d bytes, and the limit is %d", what, len(raw), limit)
+	}
+	if err := proto.Unmarshal(raw, envelope); err != nil {
+		return fmt.Errorf("the signed %s is malformed: %w", what, err)
+	}
+	return nil
+}
+
+func wellFormed(signature *wire.Signature) bool {
+	return len(signature.GetPublicKey()) > 0 && len(signature.GetSignature()) == identity.SignatureBytes
+}

@@ -1,0 +1,141 @@
+package bench
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/scenario/history"
+	"harbourline.example/calltree/internal/scenario/workload"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	sampleEvery = 250 * time.Millisecond
+	sampleTime  = 450 * time.Millisecond
+	inspectTime = 5 * time.Second
+)
+
+// sampleHolds asks one validator of each ledger, and keeps to that seat for as long as it answers.
+func (d *driver) sampleHolds(ctx context.Context) {
+	seats := make([]int, len(d.network.ledgers))
+	for atMs := d.nowMs(); ctx.Err() == nil; atMs = d.nowMs() {
+		lying := d.network.lyingSeats()
+		holds, _ := d.network.gather(ctx, sampleTime, func(ctx context.Context, i int, ledger string) (*wire.Inspection, error) {
+			for lying[place{ledger, seats[i]}] {
+				seats[i] = (seats[i] + 1) % limits.Seats
+			}
+			inspection, err := d.network.inspectSeat(ctx, ledger, seats[i])
+			if err != nil {
+				seats[i] = (seats[i] + 1) % limits.Seats
+			}
+			return inspection, err
+		})
+		d.recorder.record(&history.Line{AtMs: atMs, Holds: holds})
+		sleep(ctx, sampleEvery-workload.Milliseconds(d.nowMs()-atMs))
+	}
+}
+
+type place struct {
+	ledger string
+	seat   int
+}
+
+// lyingSeats leaves out the last seat, so that there is always one to ask.
+func (n *Network) lyingSeats() map[place]bool {
+	lying := map[place]bool{}
+	for _, v := range n.validators() {
+		lying[place{v.Ledger, v.Seat}] = v.Lie != "" && v.Seat < limits.Seats-1
+	}
+	return lying
+}
+
+func (n *Network) inspectSeat(ctx context.Context, ledger string, seat int) (*wire.Inspection, error) {
+	validators, err := n.Client.Validators(ledger)
+	if err != nil {
+		return nil, err
+	}
+	return validators[seat].Inspect(ctx, n.Signer(workload.Auditor))
+}
+
+// gather inspects every ledger at once. The sample has those that gave an inspection, with or without an error.
+func (n *Network) gather(
+	ctx context.Context, limit time.Duration, inspect func(ctx context.Context, i int, ledger string) (*wire.Inspection, error),
+) (map[string]history.Held, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	inspections, err := each(n.ledgers, func(i int, ledger string) (*wire.Inspection, error) { return inspect(ctx, i, ledger) })
+	sample := map[string]history.Held{}
+	for i, inspection := range inspections {
+		if inspection != nil {
+			sample[n.ledgers[i]] = heldBy(inspection)
+		}
+	}
+	return sample, err
+}
+
+// each works on all the items at once, and returns the first one's error that has any.
+func each[Item, Result any](items []Item, work func(int, Item) (Result, error)) ([]Result, error) {
+	results, errs := make([]Result, len(items)), make([]error, len(items))
+	var working sync.WaitGroup
+	for i, item := range items {
+		working.Go(func() { results[i], errs[i] = work(i, item) })
+	}
+	working.Wait()
+	return results, cmp.Or(errs...)
+}
+
+func heldBy(inspection *wire.Inspection) history.Held {
+	count := func(c *wire.HoldCounts) history.Counts {
+		return history.Counts{Locks: int(c.GetLocks()), Inserts: int(c.GetInserts()), Reservations: int(c.GetReservations())}
+	}
+	held := history.Held{Old: map[string]history.Counts{}}
+	for _, root := range inspection.Roots {
+		held.Counts = held.Plus(count(root.All))
+		if old := count(root.Old); old != (history.Counts{}) {
+			held.Old[root.Root] = old
+		}
+	}
+	return held
+}
+
+// atRest samples the holds, and says why the network is not at rest, if it is not. At rest, all the validators of each
+// ledger are at one block, and have nothing in flight.
+func (n *Network) atRest(ctx context.Context) (map[string]history.Held, error) {
+	refreshing, cancel := context.WithTimeout(ctx, inspectTime)
+	defer cancel()
+	n.Client.Refresh(refreshing)
+	return n.gather(ctx, inspectTime, func(ctx context.Context, _ int, ledger string) (*wire.Inspection, error) {
+		validators, err := n.Client.Validators(ledger)
+		if err != nil {
+			return nil, err
+		}
+		seen, err := each(validators, func(_ int, v *client.Validator) (*wire.Inspection, error) {
+			return v.Inspect(ctx, n.Signer(workload.Auditor))
+		})
+		if err != nil {
+			return seen[0], err
+		}
+		return seen[0], unrest(seen)
+	})
+}
+
+func unrest(seats []*wire.Inspection) error {
+	first := seats[0]
+	for seat, other := range seats {
+		if other.Height != first.Height || !bytes.Equal(other.StateDigest, first.StateDigest) {
+			return fmt.Errorf("%s: seat 0 is at block %d with digest %.4x, and seat %d at block %d with %.4x",
+				first.Ledger, first.Height, first.StateDigest, seat, other.Height, other.StateDigest)
+		}
+	}
+	if held := heldBy(first).Counts; held != (history.Counts{}) || first.Undecided+first.Unacknowledged > 0 {
+		return fmt.Errorf("%s still holds %+v, and has %d undecided and %d unacknowledged trees",
+			first.Ledger, held, first.Undecided, first.Unacknowledged)
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"harbourline.example/calltree/internal/ops/jsonl"
+	"harbourline.example/calltree/internal/scenario/audit"
+	"harbourline.example/calltree/internal/scenario/figures"
+	"harbourline.example/calltree/internal/scenario/history"
+	"harbourline.example/calltree/internal/scenario/workload"
+)
+
+// Record names the files that a run left.
+type Record struct {
+	Histories []string // one for each driver
+	State     string   // empty if the state could not be read
+	SlackMs   float64
+}
+
+// Report is all that is known about a run.
+type Report struct {
+	// Figures is nil for one driver's part of a run.
+	*figures.Figures
+	Usage      *Usage            `json:"usage,omitzero"`
+	Violations []audit.Violation `json:"violations"`
+	// StateChecked is false if there was no final state to compare with.
+	StateChecked bool `json:"state_checked"`
+	// Troubles are what went wrong outside the history, such as a validator that crashed.
+	Troubles []string `json:"troubles"`
+}
+
+// Review audits a recorded run, and works out its figures.
+func Review(ctx context.Context, w *workload.Workload, record Record) (*Report, error) {
+	// Closing the files is also what stops a long audit when the context ends.
+	ctx, closeFiles := context.WithCancel(ctx)
+	defer closeFiles()
+	open := func(path string) (*jsonl.Reader, error) {
+		file, err := os.Open(path)
+		context.AfterFunc(ctx, func() { file.Close() })
+		return jsonl.NewReader(path, file), err
+	}
+	histories := make([]*jsonl.Reader, len(record.Histories))
+	for i, path := range record.Histories {
+		var err error
+		if histories[i], err = open(path); err != nil {
+			return nil, err
+		}
+	}
+	auditor, tally := audit.New(w, record.SlackMs), figures.NewTally(w)
+	err := history.Join(w, histories, func(pair history.Pair) {
+		auditor.Add(pair)
+		tally.Add(pair)
+	})
+	if err != nil {
+		return nil, err
+	}
+	auditor.Finish()
+	if record.State != "" {
+		state, err := open(record.State)
+		if err == nil {
+			err = auditor.CheckState(state)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return &Report{Figures: tally.Figures(), Violations: auditor.Violations(), StateChecked: record.State != ""}, nil
+}
+
+// Err is not nil if anything was wrong with the run.
+func (r *Report) Err() error {
+	wrong := len(r.Troubles)
+	for _, violation := range r.Violations {
+		wrong += violation.Count
+	}
+	if wrong == 0 {
+		return nil
+	}
+	return fmt.Errorf("the run failed its audit, with %d things wrong", wrong)
+}
+
+// Print writes the report for a person, with the verdict last.
+func (r *Report) Print(out io.Writer) {
+	deals := 0
+	if r.Figures != nil {
+		deals = r.Committed
+		r.Figures.Print(out)
+		fmt.Fprintf(out, "Deals       %.0f committed a second, p50 %s ms, p99 %s ms, %d of %d refused\n",
+			r.CommittedPerS, figures.Latency(r.P50Ms), figures.Latency(r.P99Ms), r.Refused, r.Count)
+	}
+	if r.Usage != nil {
+		r.Usage.print(out, deals)
+	}
+	for _, violation := range r.Violations {
+		fmt.Fprintf(out, "VIOLATION   %s: %d\n  %s\n", violation.Kind, violation.Count, strings.Join(violation.Examples, "\n  "))
+	}
+	for _, trouble := range r.Troubles {
+		fmt.Fprintf(out, "TROUBLE     %s\n", trouble)
+	}
+	switch {
+	case r.Figures == nil:
+		fmt.Fprintln(out, "Audit       not yet: give every driver's history to 'calltree audit'")
+	case r.Err() == nil && !r.StateChecked:
+		fmt.Fprintln(out, "Audit       passed in part: every result, read and rejection is right. The final state was not checked")
+	case r.Err() == nil:
+		fmt.Fprintln(out, "Audit       passed: every result, read and rejection is right, and so is the final state")
+	}
+}

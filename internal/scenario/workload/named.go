@@ -1,0 +1,102 @@
+package workload
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"harbourline.example/calltree/internal/testing/fault"
+)
+
+// Named is a mix that can be run by name.
+type Named struct {
+	// Usage is the name, then its parameters, with colons between.
+	Usage   string
+	Summary string
+	shape   func(m *Mix, args []string)
+}
+
+// Catalogue lists the named mixes. Each is the standard mix with something added or changed.
+var Catalogue = []Named{
+	{"standard", "the scenario's standard mix", func(*Mix, []string) {}},
+
+	{"even", "accounts, countries and insurers drawn evenly", func(m *Mix, _ []string) { m.Skew = 0 }},
+	{"steep", "a Zipf exponent of 2: one account is in most deals", func(m *Mix, _ []string) { m.Skew = 2 }},
+	{"bursts", "four times the rate for half a second in every two", func(m *Mix, _ []string) { m.Burst = 4 }},
+	{"resale", "half of the cargoes are resold after two seconds", func(m *Mix, _ []string) { m.Resale = 0.5 }},
+	{"millions", "two million accounts", func(m *Mix, _ []string) { m.Accounts = 2_000_000 }},
+	{"reads", "five committed reads for each deal", func(m *Mix, _ []string) { m.Reads = 5 }},
+	{"wide-area", "40 ms between any two validators", scripted(delay(40, "validators"))},
+
+	{"slow", "400 ms between ledgers; add --pools 10 to cool the hot pool", scripted(slowLinks)},
+	{"slowest", "a 4 s round trip between ledgers", func(m *Mix, _ []string) {
+		m.Rate, m.Deadline, m.Patience, m.script = 500, time.Minute, time.Minute, delay(2000, "ledgers")
+	}},
+	{"hot-account", "one account pays for half of all deals, and another takes over every 5 s", scripted(movingHeat)},
+	{"hot-dry", "a balance that keeps running dry and being refilled", scripted(dryAccount)},
+	{"hot-row", "every deal reads one tariff, which is rewritten while the hot pool is read exactly", scripted(hotRow)},
+	{"contention", "sales, loans and inspections fight over a few cargoes, in opposite lock orders", scripted(contention)},
+	{"brawls", "the same fights, as a dozen calls at once on each cargo every 10 s", scripted(brawls)},
+	{"overload", "half of --rate, then three times it, then half again, with no retries", func(m *Mix, _ []string) {
+		m.Patience, m.script = 0, overload
+	}},
+	{"flood", "one institution sends ten times --rate on top, with no retries", scripted(flood)},
+
+	{"isolate:LEDGER", "a ledger is cut off for 30 s", partitioned("isolate", "both")},
+	{"isolate-in:LEDGER", "it hears no other ledger", partitioned("isolate", "in")},
+	{"isolate-out:LEDGER", "no other ledger hears it", partitioned("isolate", "out")},
+	{"isolate-slow:LEDGER", "it is cut off with 400 ms between ledgers", partitioned("isolate", "both", slowLinks)},
+	{"cut:LEDGER:PEER", "one link is cut for 30 s", partitioned("cut", "")},
+	{"split:LEDGER", "a ledger has no quorum for 30 s", partitioned("split", "")},
+	{"rotate-all", "every validator is replaced, one after another", func(m *Mix, _ []string) {
+		m.Rate, m.Duration, m.script = 3400, 3*time.Minute, rotateAll
+	}},
+	{"rotate-dead", "two validators of each ledger die, and are replaced", scripted(rotateDead)},
+	{"rotate-unseen:LEDGER:PEER", "the peer replaces all seven while the ledger is cut off", withArgs(rotateUnseen)},
+
+	{"two-down", "two validators of each ledger are dead throughout", scripted(twoDown)},
+	{"kill", "two validators of each ledger are killed, and recover", scripted(twoHit("kill", ""))},
+	{"pause", "two of each are frozen, and wake", scripted(twoHit("pause", ""))},
+	{"wipe", "two of each lose their disks", scripted(twoHit("wipe", ""))},
+	{"rewind", "two of each come back with old disks", scripted(twoHit("rewind", ""))},
+	{"lie:HOW", "two of each lie: " + strings.Join(fault.Lies, ", "), func(m *Mix, args []string) {
+		m.script = twoHit("lie", args[0])
+	}},
+	{"lying-leaders:HOW", "the same, with each ledger's leader and the next in line as the liars", withArgs(lyingLeaders)},
+	{"skew", "two clocks of each ledger are an hour out", scripted(skewClocks)},
+	{"kill-leaders", "each ledger's leader is killed in turn", scripted(inTurn("kill", fault.Leader))},
+	{"pause-leaders", "each ledger's leader is frozen in turn", scripted(inTurn("pause", fault.Leader))},
+	{"kill-ledgers", "each ledger is killed whole in turn", scripted(inTurn("kill", fault.All))},
+	{"blackout", "every validator is killed at once", scripted(blackout)},
+	{"rebuild:LEDGER", "two validators are wiped and rejoin, then two others are killed", withArgs(rebuild)},
+	{"random", "faults of every kind, drawn from the seed", scripted(randomFaults)},
+}
+
+// Lookup returns a named mix. The name is followed by its parameters, as in isolate:cash.
+func Lookup(name string) (Mix, error) {
+	given := strings.Split(name, ":")
+	for _, named := range Catalogue {
+		wanted := strings.Split(named.Usage, ":")
+		if wanted[0] != given[0] {
+			continue
+		}
+		if len(wanted) != len(given) {
+			return Mix{}, fmt.Errorf("the workload %q is written %s", name, named.Usage)
+		}
+		mix := Standard()
+		named.shape(&mix, given[1:])
+		return mix, nil
+	}
+	return Mix{}, fmt.Errorf("no workload is named %q: 'calltree workload --list' lists them", name)
+}
+
+// script adds to the standard traffic.
+type script = func(*generator)
+
+func scripted(s script) func(*Mix, []string) {
+	return func(m *Mix, _ []string) { m.script = s }
+}
+
+func withArgs(s func(g *generator, args []string)) func(*Mix, []string) {
+	return func(m *Mix, args []string) { m.script = func(g *generator) { s(g, args) } }
+}

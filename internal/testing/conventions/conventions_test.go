@@ -1,0 +1,124 @@
+// Package conventions runs the rules of docs/architecture.md as tests.
+package conventions
+
+import (
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "harbourline.example/calltree/"
+
+// The packages whose results must depend on their arguments alone, with those beneath them.
+var pure = []string{
+	"contract", "harbourline", "internal/ledger", "internal/protocol/merkle", "internal/order/simplex/replica",
+	"internal/validator/pool", "internal/validator/throttle",
+}
+
+var (
+	impureImports = []string{"crypto/rand", "math/rand", "net", "net/http", "os", "os/exec", "runtime", "syscall"}
+	clockCalls    = []string{"After", "AfterFunc", "NewTicker", "NewTimer", "Now", "Since", "Sleep", "Tick", "Until"}
+)
+
+// The scenario, and the packages that may import it.
+var (
+	scenario = []string{"harbourline", "internal/scenario"}
+	drivers  = []string{"cmd"}
+)
+
+// The ledger knows none of what surrounds it.
+var shell = []string{"cli", "client", "internal/order", "internal/validator"}
+
+func within(name string, folders ...string) bool {
+	return slices.ContainsFunc(folders, func(folder string) bool { return name == folder || strings.HasPrefix(name, folder+"/") })
+}
+
+// breaches returns the rules that a file of a package breaks.
+func breaches(pkg string, file *ast.File) (found []string) {
+	for _, spec := range file.Imports {
+		imported, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module)
+		switch {
+		case !ours && within(pkg, pure...) && slices.Contains(impureImports, imported):
+			found = append(found, "a pure package imports "+imported)
+		case !ours:
+		case within(pkg, "harbourline", "examples") && within(imported, "internal"):
+			found = append(found, "an application imports "+imported)
+		case within(imported, scenario...) && !within(pkg, slices.Concat(scenario, drivers)...):
+			found = append(found, "the product imports the scenario's "+imported)
+		case within(pkg, "contract", "internal/ledger") && within(imported, shell...):
+			found = append(found, "the core imports "+imported)
+		}
+	}
+	if within(pkg, pure...) {
+		found = append(found, impurities(file)...)
+	}
+	return found
+}
+
+func impurities(file *ast.File) (found []string) {
+	for node := range ast.Preorder(file) {
+		switch node := node.(type) {
+		case *ast.GoStmt, *ast.SelectStmt:
+			found = append(found, "a pure package uses goroutines")
+		case *ast.SelectorExpr:
+			from, name := fmt.Sprint(node.X), node.Sel.Name
+			if from == "time" && slices.Contains(clockCalls, name) || from == "rand" && !strings.Contains(name, "ChaCha8") {
+				found = append(found, "a pure package uses "+from+"."+name)
+			}
+		}
+	}
+	return found
+}
+
+func TestConventions(t *testing.T) {
+	repository := os.DirFS("../../..")
+	err := fs.WalkDir(repository, ".", func(name string, _ fs.DirEntry, err error) error {
+		if path.Base(name) == "node_modules" {
+			return fs.SkipDir
+		}
+		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
+			return err
+		}
+		source, err := fs.ReadFile(repository, name)
+		if err == nil {
+			for _, breach := range breaches(path.Dir(name), parse(t, string(source))) {
+				t.Errorf("%s: %s", name, breach)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestEachBreachIsFound(t *testing.T) {
+	for source, pkg := range map[string]string{
+		`import "os"`:          "internal/ledger/hold",
+		`var now = time.Now()`: "contract",
+		`var n = rand.IntN(2)`: "internal/ledger",
+		`func f() { go f() }`:  "harbourline",
+		`import "` + module + `internal/protocol/limits"`:     "harbourline",
+		`import "` + module + `internal/scenario/workload"`:   "internal/validator",
+		`import "` + module + `internal/validator/mesh/peer"`: "internal/ledger",
+	} {
+		if found := breaches(pkg, parse(t, "package p\n"+source)); len(found) != 1 {
+			t.Errorf("%s in %s: found %q", source, pkg, found)
+		}
+	}
+}
+
+func parse(t *testing.T, source string) *ast.File {
+	file, err := parser.ParseFile(token.NewFileSet(), "", source, parser.SkipObjectResolution)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return file
+}

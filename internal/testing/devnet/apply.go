@@ -1,0 +1,106 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/devnet/faultproxy"
+	"harbourline.example/calltree/internal/testing/fault"
+)
+
+var errNoProxy = errors.New("this devnet was started without network faults")
+
+// Apply returns when a fault has taken effect. A rotation takes effect when the newcomer signs blocks; a restarted
+// validator may still be catching up.
+func (n *Network) Apply(ctx context.Context, f fault.Fault) error {
+	if err := f.Check(n.Ledgers()); err != nil {
+		return err
+	}
+	if err := n.apply(ctx, f); err != nil {
+		return fmt.Errorf("%s: %w", f, err)
+	}
+	return nil
+}
+
+func (n *Network) apply(ctx context.Context, f fault.Fault) error {
+	if f.Ledger == "" || fault.Kinds[f.Kind].Network {
+		return n.applyToNetwork(f)
+	}
+	return each(n.targets(ctx, f), func(v *seated) error {
+		switch f.Kind {
+		case "kill":
+			return v.kill()
+		case "pause":
+			return v.pause()
+		case "wipe":
+			return v.wipe()
+		case "rewind":
+			return v.rewind()
+		case "lie":
+			return v.restart(f.How)
+		case "skew":
+			return v.skew(f.Duration())
+		case "rotate":
+			return n.rotate(ctx, v.place)
+		default:
+			return v.revive()
+		}
+	})
+}
+
+func (n *Network) targets(ctx context.Context, f fault.Fault) []*seated {
+	seat, ok := f.Validator.Seat()
+	if f.Validator == fault.Leader {
+		seat, ok = n.leader(ctx, f.Ledger), true
+	}
+	if ok {
+		return n.seats(f.Ledger)[seat : seat+1]
+	}
+	return n.seats(f.Ledger)
+}
+
+func (n *Network) applyToNetwork(f fault.Fault) error {
+	switch {
+	case n.proxy == nil && f.Kind == "heal":
+	case n.proxy == nil:
+		return errNoProxy
+	case f.Kind == "heal":
+		n.proxy.Heal()
+	case f.Kind == "delay" && f.Between == "ledgers":
+		n.proxy.Delay(0, f.Duration())
+	case f.Kind == "delay":
+		n.proxy.Delay(f.Duration(), f.Duration())
+	case f.Kind == "cut":
+		n.proxy.Cut(faultproxy.Between(f.Ledger, f.Peer))
+	case f.Kind == "split":
+		n.proxy.Cut(faultproxy.Within(f.Ledger, limits.Seats/2))
+	case f.Direction == "in":
+		n.proxy.Cut(faultproxy.Inbound(f.Ledger))
+	case f.Direction == "out":
+		n.proxy.Cut(faultproxy.Outbound(f.Ledger))
+	default:
+		n.proxy.Cut(faultproxy.Inbound(f.Ledger), faultproxy.Outbound(f.Ledger))
+	}
+	return nil
+}
+
+// Severed reports whether a fault drops what one ledger sends to another, or given one ledger twice, splits it.
+func (n *Network) Severed(from, to string) bool {
+	return n.proxy != nil && n.proxy.Drops(faultproxy.Place{Ledger: from}, faultproxy.Place{Ledger: to, Seat: limits.Seats - 1})
+}
+
+// Undo ends every fault: partitions, delay, skew, and whatever has hit a validator. Ready waits for the result.
+func (n *Network) Undo() error {
+	if n.proxy != nil {
+		n.proxy.Heal()
+		n.proxy.Delay(0, 0)
+	}
+	return each(n.seated(), func(v *seated) error {
+		if err := v.skew(0); err != nil {
+			return err
+		}
+		return v.revive()
+	})
+}

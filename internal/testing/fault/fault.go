@@ -1,0 +1,206 @@
+// Package fault describes what can be done to a devnet, as a workload line or a command gives it.
+package fault
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+)
+
+// Fault is something done to a running network. Its JSON form is that of a workload's fault line.
+type Fault struct {
+	Kind      string   `json:"fault,omitzero"`
+	Ledger    string   `json:"ledger,omitzero"`
+	Validator Target   `json:"validator,omitzero"`
+	How       string   `json:"how,omitzero"`
+	Ms        *float64 `json:"ms,omitzero"`
+	Direction string   `json:"direction,omitzero"`
+	Peer      string   `json:"peer,omitzero"`
+	Between   string   `json:"between,omitzero"`
+}
+
+// Target is the validator that a fault hits: a seat's number, Leader or All.
+type Target string
+
+// The targets that are not seats.
+const (
+	Leader Target = "leader"
+	All    Target = "all"
+)
+
+// Seat is the target for one seat.
+func Seat(seat int) Target { return Target(strconv.Itoa(seat)) }
+
+// Seat returns the seat that the target names, if it names a fixed one.
+func (t Target) Seat() (int, bool) {
+	seat, err := strconv.Atoi(string(t))
+	return seat, err == nil && seat >= 0 && seat < limits.Seats
+}
+
+// MarshalJSON writes a seat as a number.
+func (t Target) MarshalJSON() ([]byte, error) {
+	if seat, ok := t.Seat(); ok {
+		return json.Marshal(seat)
+	}
+	return json.Marshal(string(t))
+}
+
+// UnmarshalJSON takes a string, or any other value as its text, which Check then judges.
+func (t *Target) UnmarshalJSON(data []byte) error {
+	if data[0] == '"' {
+		return json.Unmarshal(data, (*string)(t))
+	}
+	*t = Target(data)
+	return nil
+}
+
+// Kind describes one kind of fault.
+type Kind struct {
+	Effect string
+	// Needs and Allows name the fields that a fault of this kind must and may have.
+	Needs, Allows []string
+	// Network is set if the fault needs Config.NetworkFaults.
+	Network bool
+	// WholeLedger is set if its target may be All.
+	WholeLedger bool
+}
+
+var oneValidator = []string{"ledger", "validator"}
+
+// Kinds holds every kind of fault, by name.
+var Kinds = map[string]Kind{
+	"kill":    {Effect: "Kill a validator with SIGKILL", Needs: oneValidator, WholeLedger: true},
+	"pause":   {Effect: "Freeze a validator with SIGSTOP", Needs: oneValidator, WholeLedger: true},
+	"wipe":    {Effect: "Kill a validator and delete its data, but not its keys", Needs: oneValidator},
+	"rewind":  {Effect: "Kill a validator and put back the data of its last kill, or of the start", Needs: oneValidator},
+	"lie":     {Effect: "Restart a validator as a liar", Needs: []string{"ledger", "validator", "how"}},
+	"recover": {Effect: "Restart or wake a ledger's killed, paused and lying validators", Needs: []string{"ledger"}},
+	"skew":    {Effect: "Set a validator's clock ahead, or behind", Needs: []string{"ledger", "validator", "ms"}},
+	"rotate":  {Effect: "Give a seat to a new validator, with new keys and an empty disk", Needs: oneValidator},
+	"isolate": {
+		Effect: "Silently drop a ledger's traffic with the other ledgers",
+		Needs:  []string{"ledger"}, Allows: []string{"direction"}, Network: true,
+	},
+	"cut":   {Effect: "Silently drop the traffic between two ledgers", Needs: []string{"ledger", "peer"}, Network: true},
+	"split": {Effect: "Cut a ledger's seats 0 to 2 off from its seats 3 to 6", Needs: []string{"ledger"}, Network: true},
+	"heal":  {Effect: "End every isolate, cut and split"},
+	"delay": {
+		Effect: "Delay the traffic between validators, each way",
+		Needs:  []string{"ms"}, Allows: []string{"between"}, Network: true,
+	},
+}
+
+// Lies are the ways in which a validator can be made to lie.
+var Lies = []string{"equivocate", "forge", "censor", "garbage", "dawdle", "replay", "starve"}
+
+const longestMs = 100 * 365 * 24 * 3600_000
+
+// Choices returns the values that a field may have in a network of these ledgers, or nil if it is a number.
+func (k Kind) Choices(field string, ledgers []string) []string {
+	switch field {
+	case "ledger", "peer":
+		return ledgers
+	case "how":
+		return Lies
+	case "direction":
+		return []string{"in", "out", "both"}
+	case "between":
+		return []string{"validators", "ledgers"}
+	case "validator":
+		var targets []string
+		for seat := range limits.Seats {
+			targets = append(targets, string(Seat(seat)))
+		}
+		if k.WholeLedger {
+			return append(targets, string(Leader), string(All))
+		}
+		return append(targets, string(Leader))
+	}
+	return nil
+}
+
+// Check reports what is wrong with a fault that is meant for a network of these ledgers.
+func (f Fault) Check(ledgers []string) error {
+	kind, ok := Kinds[f.Kind]
+	if !ok {
+		return fmt.Errorf("unknown fault %q: use one of %s", f.Kind, strings.Join(slices.Sorted(maps.Keys(Kinds)), ", "))
+	}
+	for _, field := range f.fields() {
+		needed, choices := slices.Contains(kind.Needs, field.name), kind.Choices(field.name, ledgers)
+		switch {
+		case field.value == "" && needed:
+			return fmt.Errorf("%s needs %q", f.Kind, field.name)
+		case field.value == "":
+		case !needed && !slices.Contains(kind.Allows, field.name):
+			return fmt.Errorf("%s takes no %q", f.Kind, field.name)
+		case choices != nil && !slices.Contains(choices, field.value):
+			return fmt.Errorf("%s: %s is %q, not one of %s", f.Kind, field.name, field.value, strings.Join(choices, ", "))
+		}
+	}
+	switch {
+	case f.Kind == "cut" && f.Peer == f.Ledger:
+		return fmt.Errorf("cut needs two ledgers, and has %q twice", f.Ledger)
+	case f.Ms != nil && (!(math.Abs(*f.Ms) <= longestMs) || f.Kind == "delay" && *f.Ms < 0):
+		return fmt.Errorf("%s: ms is out of range: %v", f.Kind, *f.Ms)
+	}
+	return nil
+}
+
+type field struct{ name, value string }
+
+func (f Fault) fields() []field {
+	ms := ""
+	if f.Ms != nil {
+		ms = strconv.FormatFloat(*f.Ms, 'f', -1, 64)
+	}
+	return []field{
+		{"ledger", f.Ledger}, {"validator", string(f.Validator)}, {"how", f.How}, {"ms", ms},
+		{"direction", f.Direction}, {"peer", f.Peer}, {"between", f.Between},
+	}
+}
+
+// String gives the fault as the arguments of the command that applies it.
+func (f Fault) String() string {
+	words := []string{f.Kind}
+	for _, field := range f.fields() {
+		if field.value != "" {
+			words = append(words, field.value)
+		}
+	}
+	return strings.Join(words, " ")
+}
+
+// Duration is Ms as a duration.
+func (f Fault) Duration() time.Duration { return time.Duration(*f.Ms * float64(time.Millisecond)) }
+
+// Parse reads the fields of a fault from a command's arguments, those that its kind needs first, and checks it.
+func Parse(kind string, args, ledgers []string) (Fault, error) {
+	f := Fault{Kind: kind}
+	texts := map[string]*string{
+		"ledger": &f.Ledger, "validator": (*string)(&f.Validator), "how": &f.How,
+		"direction": &f.Direction, "peer": &f.Peer, "between": &f.Between,
+	}
+	fields := slices.Concat(Kinds[kind].Needs, Kinds[kind].Allows)
+	if len(args) > len(fields) {
+		return f, fmt.Errorf("%s takes at most %d arguments", kind, len(fields))
+	}
+	for i, arg := range args {
+		if text := texts[fields[i]]; text != nil {
+			*text = arg
+			continue
+		}
+		ms, err := strconv.ParseFloat(arg, 64)
+		if err != nil {
+			return f, fmt.Errorf("%s: %q is not a number of milliseconds", kind, arg)
+		}
+		f.Ms = &ms
+	}
+	return f, f.Check(ledgers)
+}

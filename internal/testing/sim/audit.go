@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"slices"
+
+	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// slackMs covers a ledger's tick and the block that follows it.
+const slackMs = 1000
+
+// audit checks what must happen in time, and comes round again for as long as anything is in flight.
+func (w *world) audit() {
+	for _, a := range w.running {
+		w.checkDeadline(a)
+		w.checkSuspicion(a)
+	}
+	busy := slices.ContainsFunc(w.calls, func(c *call) bool { return !c.final })
+	for _, n := range w.nodes {
+		holds := n.Holds("", "")
+		n.checkQueues(holds)
+		holds = slices.DeleteFunc(holds, func(h *wire.HoldDetail) bool { return h.Queued })
+		n.checkCaps(holds)
+		for _, h := range holds {
+			n.checkLease(h)
+			n.checkReleased(h)
+			n.checkRootWatched(h)
+		}
+		busy = busy || len(holds) > 0
+	}
+	if busy && w.nowMs > w.calmMs+recoveryMs {
+		w.checkEnd()
+	}
+	if busy {
+		w.after(auditMs, w.audit)
+	}
+}
+
+func (w *world) checkDeadline(a *attempt) {
+	if lateMs := min(a.root.clockMs()-a.deadlineMs, w.nowMs-a.root.stalledUntilMs); lateMs > slackMs {
+		w.violate(Deadline, "%v is undecided %d ms after its deadline", a, lateMs)
+	}
+}
+
+// checkSuspicion demands that a root gives up on a ledger that it has called and cannot reach, whatever the deadline.
+func (w *world) checkSuspicion(a *attempt) {
+	root := a.segments[""]
+	for _, done := range root.steps[:len(root.answers)] {
+		if done.operation != start {
+			continue
+		}
+		callee := root.children[done.child]
+		if a.segments[callee.path] != nil && !callee.does(emit) {
+			continue // It may have answered, and hold nothing.
+		}
+		if a.root.mustSuspect(callee.node, w.nowMs-root.progressMs) {
+			w.violate(Suspicion, "%v still waits for %s, which has long been cut off", a, callee.node.Name)
+		}
+	}
+}
+
+func (n *node) checkRootWatched(h *wire.HoldDetail) {
+	if n.mustSuspect(n.world.byID[h.Id].root, h.AgeMs) && !n.View().Peers[h.Root].Suspected {
+		n.world.violate(Suspicion, "%s holds %s for %s, which has long been cut off, and does not suspect it", n.Name, h.Key, h.Root)
+	}
+}
+
+// mustSuspect reports whether a peer has been cut off, in either direction, for longer than any ledger may wait. If
+// only the way there is cut, what it acknowledges from before may still arrive, and the wait begins again.
+func (n *node) mustSuspect(peer *node, awaitedMs int64) bool {
+	sinceMs := max(n.stalledUntilMs, n.links[peer].acknowledgedMs)
+	return slices.ContainsFunc([]*link{n.links[peer], peer.links[n]}, func(l *link) bool {
+		return l.cuts > 0 && min(awaitedMs, n.world.nowMs-max(l.changedMs, sinceMs)) > limits.SuspectCapMs+slackMs
+	})
+}
+
+// checkQueues demands that nothing waits behind the exclusive lock of a tree whose root is suspected.
+func (n *node) checkQueues(holds []*wire.HoldDetail) {
+	peers := n.View().Peers
+	for _, h := range holds {
+		if h.Queued || h.Mode != hold.ExclusiveLock.String() || h.Root == n.Name || !peers[h.Root].Suspected {
+			continue
+		}
+		for _, waiter := range holds {
+			if waiter.Queued && waiter.Key == h.Key && waiter.AgeMs > limits.TickMs {
+				n.world.violate(Suspicion, "on %s, %s waits behind %s, whose root is suspected", n.Name, waiter.Id, h.Id)
+			}
+		}
+	}
+}
+
+func (n *node) checkCaps(holds []*wire.HoldDetail) {
+	caps := n.View().Limits
+	for _, root := range n.world.nodes {
+		var locks, others uint32
+		for _, h := range holds {
+			switch {
+			case h.Root != root.Name || root == n || h.Mode == hold.SharedLock.String() || n.world.byID[h.Id].signed.DryRun:
+			case h.Mode == hold.ExclusiveLock.String():
+				locks++
+			default:
+				others++
+			}
+		}
+		if locks > caps.LocksPerRoot || others > caps.HoldsPerRoot {
+			n.world.violate(Cap, "%s has %d locks and %d other holds on %s", root.Name, locks, others, n.Name)
+		}
+	}
+}
+
+// checkLease allows for logical time standing still, for up to the lead's slack, after a stamp from a faster clock.
+func (n *node) checkLease(h *wire.HoldDetail) {
+	var longestMs int64
+	for _, a := range n.world.byID[h.Id].attempts {
+		longestMs = max(longestMs, a.deadlineMs-a.startedMs)
+	}
+	if h.Mode == hold.SharedLock.String() && h.AgeMs > longestMs+limits.LeaseGraceMs+limits.LeadSlackMs+limits.SweepMs {
+		n.world.violate(Lease, "%s has held %s for %s for %d ms", n.Name, h.Key, h.Id, h.AgeMs)
+	}
+}
+
+// checkReleased allows a decided tree's hold the time for a notice to reach the root, and for the answer to come back.
+func (n *node) checkReleased(h *wire.HoldDetail) {
+	w, c := n.world, n.world.byID[h.Id]
+	there, back := n.links[c.root], c.root.links[n]
+	if !c.attempts[len(c.attempts)-1].decided || there.cuts+back.cuts > 0 {
+		return
+	}
+	reachableMs := w.nowMs - max(c.decidedMs, there.changedMs, back.changedMs, n.stalledUntilMs, c.root.stalledUntilMs)
+	if min(reachableMs, h.AgeMs) > 2*w.worstDelayMs() {
+		w.violate(Deadline, "%s still holds %s for %s, whose root has been reachable for %d ms", n.Name, h.Key, h.Id, reachableMs)
+	}
+}
+
+// checkEnd demands that everything has ended, and ended right.
+func (w *world) checkEnd() {
+	if w.violation != nil {
+		return
+	}
+	for _, c := range w.calls {
+		if !c.final {
+			w.violate(Answered, "%s has no final outcome after %d attempts; the last were %v",
+				c.id, len(c.sent), c.outcomes[max(len(c.outcomes)-2, 0):])
+		}
+	}
+	for _, a := range w.committed {
+		if !a.applied {
+			w.violate(Atomic, "%v committed, but is never said to be applied", a)
+		}
+	}
+	rotations := 0
+	for _, n := range w.nodes {
+		if holds := n.Holds("", ""); len(holds) > 0 {
+			w.violate(Deadline, "%s still holds %v", n.Name, holds)
+		}
+		rotations += len(n.epochs) - 1
+	}
+	if rotations != w.tally["newcomers"] {
+		w.violate(Handover, "%d of %d newcomers have a seat", rotations, w.tally["newcomers"])
+	}
+	w.checkConserved()
+	w.checkSerializable()
+}

@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+// staleMs is how old a block's clock readings may be.
+const staleMs = 200
+
+// node is one ledger, with stand-ins for its seven validators. It makes a block only when it has input or has asked
+// to be woken. The first two seats lie.
+type node struct {
+	*testbed.Ledger
+	world  *world
+	skewMs int64
+	// readingMs is what the honest validators last reported, and timeMs the latest of that to have been executed.
+	readingMs, timeMs int64
+	// committee is nil unless a real engine orders this ledger's blocks.
+	committee *committee
+	links     map[*node]*link // outgoing
+
+	inbox *wire.Payload
+	// dueMs is when the next block is scheduled, or zero. No block is made before stalledUntilMs.
+	dueMs, stalledUntilMs int64
+
+	// Every block, and the points between blocks from which a restart may begin.
+	log         []logged
+	checkpoints map[int]testbed.Checkpoint
+	replaying   bool
+	// epochs has every validator set so far.
+	epochs []*wire.ValidatorSet
+	// decrees wait their turn, since each must carry the next number.
+	decrees  []*wire.Proposal
+	enacted  uint64
+	upgraded bool
+
+	// first is the state at genesis, and applied adds the trees that this ledger says it has applied.
+	first, applied state
+	// The ledger before the current block, that block's committed reads, and the trees that it began segments for.
+	before *ledger.View
+	reads  []read
+	begun  []*attempt
+}
+
+type logged struct {
+	payload *wire.Payload
+	header  []byte
+}
+
+type read struct{ key, value string }
+
+func (w *world) startNodes() {
+	config := testbed.Config{Members: members, Verifier: w.flaws.verifier}
+	for i := range w.ledgers {
+		n := &node{world: w, first: w.firstState(), inbox: &wire.Payload{}, links: map[*node]*link{}, skewMs: w.between(-300, 300)}
+		if n.applied = maps.Clone(n.first); w.wildClocks {
+			n.skewMs = w.between(-15_000, 15_000)
+		}
+		w.aheadMs = max(w.aheadMs, n.skewMs)
+		described := testbed.LedgerConfig{Name: fmt.Sprintf("l%d", i), State: map[string][]byte{}, Limits: w.limits}
+		for key, value := range n.first {
+			described.State[contractName+"/"+key] = []byte(value)
+		}
+		for _, version := range []uint32{1, 2} {
+			described.Contracts = append(described.Contracts,
+				contract.Definition{Name: contractName, Version: version, Program: program{n, version}})
+		}
+		w.nodes, config.Ledgers = append(w.nodes, n), append(config.Ledgers, described)
+	}
+	ledgers, err := testbed.New(config)
+	must(err)
+	for i, n := range w.nodes {
+		n.Ledger = ledgers[i]
+		n.epochs, n.checkpoints = []*wire.ValidatorSet{n.View().Validators}, map[int]testbed.Checkpoint{0: n.Checkpoint()}
+		for _, other := range w.nodes {
+			n.links[other] = &link{from: n, to: other}
+		}
+	}
+	if w.simplex {
+		w.nodes[0].committee = newCommittee(w.nodes[0])
+	}
+}
+
+func (n *node) clockMs() int64 { return n.world.nowMs + n.skewMs }
+
+func (n *node) state() state {
+	s := state{}
+	for key, value := range n.State() {
+		s[strings.TrimPrefix(key, contractName+"/")] = value
+	}
+	return s
+}
+
+// offer adds inputs to the next block.
+func (n *node) offer(inputs *wire.Payload) {
+	n.inbox.Deliveries = append(n.inbox.Deliveries, inputs.Deliveries...)
+	n.inbox.Calls = append(n.inbox.Calls, inputs.Calls...)
+	n.inbox.Queries = append(n.inbox.Queries, inputs.Queries...)
+	n.wakeAfter(0)
+}
+
+func (n *node) wakeAfter(delayMs int64) {
+	w := n.world
+	dueMs := max(w.nowMs+delayMs, n.stalledUntilMs) + w.between(1, w.blockMs)
+	if n.dueMs != 0 && n.dueMs <= dueMs {
+		return
+	}
+	n.dueMs = dueMs
+	w.after(dueMs-w.nowMs, func() {
+		if n.dueMs != dueMs {
+			return
+		}
+		if n.dueMs = 0; w.nowMs < n.stalledUntilMs {
+			n.wakeAfter(0)
+			return
+		}
+		if n.committee != nil {
+			n.committee.want()
+		} else {
+			n.execute(n.propose())
+		}
+	})
+}
+
+func (n *node) execute(payload *wire.Payload) *ledger.Result {
+	n.before, n.begun = n.View(), nil
+	w := n.world
+	result, err := n.Execute(payload)
+	must(err)
+	w.tally["blocks"]++
+	n.log = append(n.log, logged{payload, result.HeaderBytes})
+	if w.flaws.block != nil {
+		w.flaws.block(n, result)
+	}
+	if result.Skipped {
+		w.tally["blocks without their handover"]++
+		n.offer(payload)
+		return result
+	}
+	if len(payload.Readings) > 0 {
+		n.timeMs = payload.Readings[0].TimeMs
+	}
+	n.checkBlock(payload, result)
+	if set := result.View.Validators; set.Epoch == uint64(len(n.epochs)) {
+		n.epochs = append(n.epochs, set)
+		w.tally["handovers"]++
+	}
+	if len(payload.Decrees) > 0 && n.Inspect().NextProposal > n.enacted {
+		n.decrees, n.enacted = n.decrees[1:], n.enacted+1
+	}
+	if w.nowMs < w.calmMs && (result.Checkpoint || w.chance(3)) {
+		n.checkpoints[len(n.log)] = n.Checkpoint()
+	}
+	for _, peer := range w.nodes {
+		if peer != n && result.View.Peers[peer.Name].Acknowledged > n.before.Peers[peer.Name].Acknowledged {
+			n.links[peer].acknowledge(result.View.Peers[peer.Name].Acknowledged)
+		}
+		n.links[peer].push()
+	}
+	n.scheduleNextBlock(result.View)
+	return result
+}
+
+func (n *node) scheduleNextBlock(view *ledger.View) {
+	switch {
+	case len(n.decrees) > 0 || view.Rotation != nil || view.Unsealed != nil:
+		n.wakeAfter(0)
+	case view.WakeAtMs != 0:
+		n.wakeAfter(max(view.WakeAtMs-n.clockMs(), 0))
+	}
+}
+
+// propose takes the inbox, and adds what the validators themselves put in a block.
+func (n *node) propose() *wire.Payload {
+	w, view, payload := n.world, n.View(), n.inbox
+	n.inbox = &wire.Payload{}
+	n.readingMs = max(n.readingMs+1, n.clockMs()-pick(w, 0, 0, w.between(0, staleMs)))
+	for seat, validator := range slices.Backward(view.Validators.Validators[:limits.Quorum]) {
+		switch {
+		case seat >= limits.Faulty:
+			payload.Readings = append(payload.Readings, n.Reading(validator, n.readingMs))
+		case w.chance(2):
+			payload.Readings = append(payload.Readings, n.Reading(validator, n.clockMs()+w.between(-dayMs, dayMs)))
+		}
+	}
+	switch {
+	case view.Unsealed != nil && w.chance(20):
+		payload.Handover = testbed.Certify(view.Previous, testbed.Quorum>>1, view.Unsealed)
+	case view.Rotation != nil && w.chance(40) && (n.committee == nil || n.committee.ready(view.Rotation.Newcomer)):
+		payload.Readings = append(payload.Readings, n.Reading(view.Rotation.Newcomer, n.clockMs()))
+	case view.Rotation == nil && len(n.decrees) > 0:
+		payload.Decrees = [][]byte{n.Decree(proto.CloneOf(n.decrees[0]))}
+	}
+	return payload
+}
+
+// restart goes back to a checkpoint and replays the log. Every header must come out as it did the first time.
+func (n *node) restart(from int) {
+	must(n.Restart(n.checkpoints[from]))
+	n.replaying = true
+	defer func() { n.replaying = false }()
+	for i, block := range n.log[from:] {
+		result, err := n.Replay(block.payload)
+		must(err)
+		if !bytes.Equal(result.HeaderBytes, block.header) {
+			n.world.violate(Durable, "%s restarted after block %d, and block %d has another header", n.Name, from, from+i+1)
+			return
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+// plan is the kind of world that a seed chose. Each seed leaves out some faults and some operations, since bugs hide
+// in runs that have a lot of one thing.
+type plan struct {
+	ledgers, records, balances int
+	callCount                  int
+	// The most levels and transfers that a tree has, and the most other steps in one of its scripts.
+	depth, transfers, stepCount int
+	// Calls arrive and faults begin during loadMs. Every fault has ended at calmMs.
+	loadMs, calmMs int64
+	// The longest that a block, and a message, usually takes.
+	blockMs, latencyMs int64
+	// Of deliveries.
+	lossPercent int
+	// Wild clocks disagree by more than a lease's grace, and may leap.
+	wildClocks bool
+	// simplex gives the first ledger a real engine.
+	simplex    bool
+	faults     []func()
+	operations []operation
+	limits     *wire.Limits
+}
+
+const (
+	longestFaultMs = 14_000
+	// largestAmount is the most that one step of a script moves.
+	largestAmount  = 40
+	simplexPercent = 15
+)
+
+var members = []string{"alice", "bob", "carol"}
+
+func (w *world) drawPlan() plan {
+	p := plan{
+		ledgers: pick(w, 2, 2, 3, 3, 4, 5), records: pick(w, 1, 2, 4, 12), balances: 1 + w.IntN(3), callCount: 5 + w.IntN(30),
+		depth: pick(w, 1, 2, 3, 3), transfers: pick(w, 0, 2, 4), stepCount: pick(w, 0, 1, 2, 3),
+		loadMs:  pick[int64](w, 100, 1000, 4000, 10_000),
+		blockMs: pick[int64](w, 3, 20, 80), latencyMs: pick[int64](w, 1, 10, 60, 400),
+	}
+	p.calmMs = testbed.StartMs + p.loadMs + longestFaultMs
+	for kind := range plainOperations {
+		if w.chance(70) {
+			p.operations = append(p.operations, kind)
+		}
+	}
+	p.operations = append(p.operations, getShared, put)
+	if w.chance(30) {
+		p.limits = &wire.Limits{
+			IdRetentionMs: pick[int64](w, 0, 1000), Trees: pick[uint32](w, 0, 3), LocksPerRoot: pick[uint32](w, 0, 1, 2),
+			HoldsPerRoot: pick[uint32](w, 0, 2, 5), StreamWindowBytes: pick[uint32](w, 0, 400),
+		}
+	}
+	if w.chance(25) {
+		return p
+	}
+	p.lossPercent, p.wildClocks = pick(w, 0, 5, 30), w.chance(30)
+	for _, fault := range []func(){w.cut, w.isolate, w.stall, w.restart, w.forge, w.rotate, w.upgrade} {
+		if w.chance(60) {
+			p.faults = append(p.faults, fault)
+		}
+	}
+	if p.simplex = w.chance(simplexPercent); p.simplex {
+		p.faults = append(p.faults, w.crash)
+	}
+	if p.wildClocks {
+		p.faults = append(p.faults, w.leap)
+	}
+	return p
+}
+
+// quiet reports whether nothing goes wrong in this world, though its links may be slow.
+func (p plan) quiet() bool { return len(p.faults) == 0 && p.lossPercent == 0 }
+
+func recordKey(n int) string  { return fmt.Sprintf("record/%02d", n) }
+func balanceKey(n int) string { return fmt.Sprintf("balance/%02d", n) }
+
+// firstState leaves out some records, and the last balance, so that trees create them. Some balances are nearly empty
+// and some nearly full.
+func (w *world) firstState() state {
+	first := state{}
+	for n := range w.records {
+		if w.chance(70) {
+			first[recordKey(n)] = `"first"`
+		}
+	}
+	for n := range w.balances {
+		first.setAmount(balanceKey(n), pick[int64](w, largestAmount, 2*largestAmount, 1e6, math.MaxInt64-largestAmount))
+	}
+	return first
+}

@@ -1,0 +1,178 @@
+package testbed
+
+import (
+	"crypto"
+	"crypto/sha256"
+	"maps"
+	"slices"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
+)
+
+// Quorum is the seats that certify every block.
+const Quorum = 1<<limits.Quorum - 1
+
+// Ledger is a ledger with what its validators would keep beside it.
+type Ledger struct {
+	*ledger.Ledger
+	Name   string
+	Store  Store
+	Config ledger.Config
+
+	// The latest block, and the validators that certify it.
+	latest  *ledger.Result
+	signers *wire.ValidatorSet
+	sent    map[string]*sent
+}
+
+// sent is the whole of one outgoing stream.
+type sent struct {
+	batches []ledger.Batch
+	// chains[n] is the chain hash after n batches.
+	chains [][]byte
+}
+
+// Execute orders, executes and certifies one block. It adds the handover's certificate if that is due.
+func (l *Ledger) Execute(payload *wire.Payload) (*ledger.Result, error) {
+	view := l.View()
+	payload.Version = limits.Version
+	if view.Unsealed != nil && payload.Handover == nil {
+		payload.Handover = Certify(view.Previous, Quorum, view.Unsealed)
+	}
+	result, err := l.Replay(payload)
+	if err != nil {
+		return nil, err
+	}
+	if !result.Skipped {
+		l.latest, l.signers = result, view.Validators
+	}
+	for _, batch := range result.Batches {
+		s := l.stream(batch.Destination)
+		s.chains = append(s.chains, stream.Link(s.chains[len(s.batches)], batch.Digest[:]))
+		s.batches = append(s.batches, batch)
+	}
+	return result, nil
+}
+
+// Replay executes a block that was ordered before a restart.
+func (l *Ledger) Replay(payload *wire.Payload) (*ledger.Result, error) {
+	return l.Ledger.Execute(ledger.Decode(Consortium, l.Name, Encode(payload), l.Config.Verifier))
+}
+
+func (l *Ledger) stream(destination string) *sent {
+	if l.sent[destination] == nil {
+		l.sent[destination] = &sent{chains: [][]byte{make([]byte, sha256.Size)}}
+	}
+	return l.sent[destination]
+}
+
+// Sent returns every batch that the ledger has ever sent to a destination.
+func (l *Ledger) Sent(destination string) []ledger.Batch { return l.stream(destination).batches }
+
+// Chain returns a stream's chain hash up to a sequence number.
+func (l *Ledger) Chain(destination string, sequence uint64) []byte {
+	return l.stream(destination).chains[sequence]
+}
+
+// Received is how many batches the ledger has consumed from a source.
+func (l *Ledger) Received(source string) uint64 {
+	if peer := l.View().Peers[source]; peer != nil {
+		return peer.Received
+	}
+	return 0
+}
+
+// Undelivered returns all that other ledgers have sent to this one and it has not received.
+func (l *Ledger) Undelivered(sources []*Ledger) (deliveries []*wire.Delivery) {
+	for _, source := range sources {
+		if first, last := l.Received(source.Name)+1, uint64(len(source.Sent(l.Name))); first <= last {
+			deliveries = append(deliveries, source.Delivery(l, first, last))
+		}
+	}
+	return deliveries
+}
+
+// Delivery returns the batches from first to last under the latest certificate, with the handovers that the
+// destination has not seen.
+func (l *Ledger) Delivery(destination *Ledger, first, last uint64) *wire.Delivery {
+	var known uint64
+	if peer := destination.View().Peers[l.Name]; peer != nil {
+		known = min(peer.Validators.Epoch, l.signers.Epoch)
+	}
+	head := slices.IndexFunc(l.latest.Leaves, func(leaf ledger.Leaf) bool {
+		return leaf.GetStreamHead().GetDestination() == destination.Name
+	})
+	delivery := &wire.Delivery{
+		Handovers:   l.View().Handovers[known:l.signers.Epoch],
+		Certificate: Certify(l.signers, Quorum, l.latest.HeaderBytes),
+		Head:        l.latest.Proof(head),
+		First:       first,
+	}
+	for _, batch := range l.Sent(destination.Name)[first-1:] {
+		if batch.Sequence <= last {
+			delivery.Batches = append(delivery.Batches, batch.Bytes)
+		} else {
+			delivery.Later = append(delivery.Later, batch.Digest[:])
+		}
+	}
+	return delivery
+}
+
+// Reading returns a validator's signed clock.
+func (l *Ledger) Reading(validator *wire.Validator, timeMs int64) *wire.Reading {
+	height := l.View().Height
+	digest := request.ReadingDigest(Consortium, l.Name, height, timeMs)
+	signature := &wire.Signature{PublicKey: validator.NodeKey, Signature: Key(validator.NodeKey).sign(digest[:])}
+	return &wire.Reading{TimeMs: timeMs, Height: height, Signature: signature}
+}
+
+// Readings returns just enough clocks to bring the ledger to a time.
+func (l *Ledger) Readings(timeMs int64) []*wire.Reading {
+	var readings []*wire.Reading
+	for _, validator := range l.View().Validators.Validators[:limits.Faulty+1] {
+		readings = append(readings, l.Reading(validator, timeMs))
+	}
+	return readings
+}
+
+// Decree fills in all of a proposal but its change, and has a quorum approve it.
+func (l *Ledger) Decree(proposal *wire.Proposal) []byte {
+	proposal.Version, proposal.Consortium, proposal.Ledger = limits.Version, Consortium, l.Name
+	proposal.Number = l.Inspect().NextProposal
+	var keys []crypto.Signer
+	for _, validator := range l.View().Validators.Validators[:limits.Quorum] {
+		keys = append(keys, Key(validator.NodeKey))
+	}
+	return must(request.SignDecree(proposal, keys...))
+}
+
+// Checkpoint is what a validator would have on disk between two blocks.
+type Checkpoint struct {
+	Store Store
+	Saved []byte
+}
+
+// Checkpoint copies the ledger's state.
+func (l *Ledger) Checkpoint() Checkpoint { return Checkpoint{maps.Clone(l.Store), l.Save()} }
+
+// Restart puts the ledger back to a checkpoint. The blocks since then must be replayed.
+func (l *Ledger) Restart(from Checkpoint) (err error) {
+	l.Store = maps.Clone(from.Store)
+	l.Config.Store = l.Store
+	l.Ledger, err = ledger.Restore(l.Config, from.Saved)
+	return err
+}
+
+// State returns every committed key, as contract/rest, with its JSON.
+func (l *Ledger) State() map[string]string {
+	state := map[string]string{}
+	ledger.Export(l.Store, func(key string, json []byte) bool {
+		state[key] = string(json)
+		return true
+	})
+	return state
+}

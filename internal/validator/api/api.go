@@ -1,0 +1,110 @@
+// Package api is a validator's door for clients.
+//
+// A request is parsed, matched to a member's key and verified before it costs the ledger anything. Whoever sent it is
+// then shown the certified leaves that answer it, and no others: holding the signed request is the right to its answer.
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/wire"
+)
+
+// Backend is the validator behind the door. Its methods are safe for concurrent use.
+type Backend interface {
+	// Health is asked for every batch, and must be cheap.
+	Health() *wire.HealthResponse
+	// View returns the ledger as of its last block, and Archive its past blocks. Both are nil until there is a state.
+	View() *ledger.View
+	Archive() *archive.Archive
+	// Submit offers verified requests for a block, and reports which there was room for. It does not block.
+	Submit([]pool.Request) (taken []bool)
+	Inspect(ctx context.Context) (*wire.Inspection, error)
+	Holds(ctx context.Context, key, root string) ([]*wire.HoldDetail, error)
+	// Export yields the committed state as of one height, as ledger.Export does.
+	Export(ctx context.Context, yield func(key string, json []byte) bool) error
+}
+
+// Verifier checks signatures, and should remember them for when the block comes.
+type Verifier interface {
+	Signatures([]identity.Claim) []bool
+}
+
+// Config describes a server.
+type Config struct {
+	Consortium []byte
+	Ledger     string
+	Verifier   Verifier
+	Backend    Backend
+}
+
+// Server implements wireconnect.ValidatorServiceHandler.
+type Server struct {
+	config   Config
+	watchers *watchers
+	// History takes at most one core from the ledger, and a block waits for at most one inspection.
+	reading, inspecting *turns
+	// A key has one list of holds, or one export, at a time, since each pins a copy of the past.
+	listing places
+}
+
+// New returns a server that has published nothing.
+func New(config Config) *Server {
+	return &Server{config: config, watchers: newWatchers(), reading: newTurns(), inspecting: newTurns()}
+}
+
+// Publish shows a certified block's leaves to those who wait for them. Blocks come in order of height.
+func (s *Server) Publish(result *ledger.Result, certificate *wire.Certificate) {
+	s.watchers.publish(result, certificate)
+}
+
+// Health implements the service.
+func (s *Server) Health(context.Context, *connect.Request[wire.HealthRequest]) (*connect.Response[wire.HealthResponse], error) {
+	return connect.NewResponse(s.config.Backend.Health()), nil
+}
+
+// Handovers implements the service.
+func (s *Server) Handovers(
+	_ context.Context, req *connect.Request[wire.HandoversRequest],
+) (*connect.Response[wire.HandoversResponse], error) {
+	view := s.config.Backend.View()
+	if view == nil {
+		return nil, errNotReady()
+	}
+	from := req.Msg.Epoch
+	return connect.NewResponse(&wire.HandoversResponse{Handovers: handovers(view, from, from+limits.APIHandovers)}), nil
+}
+
+// handovers returns those that lead from one epoch towards another, as far as the view has them.
+func handovers(view *ledger.View, from, to uint64) []*wire.Certificate {
+	to = min(to, uint64(len(view.Handovers)))
+	return view.Handovers[min(from, to):to:to]
+}
+
+// ready returns the view if the validator has caught up.
+func (s *Server) ready() (*ledger.View, error) {
+	view := s.config.Backend.View()
+	if view == nil || !s.config.Backend.Health().GetReady() {
+		return nil, errNotReady()
+	}
+	return view, nil
+}
+
+func errNotReady() error {
+	return unavailable(errors.New("this validator is catching up; ask another"))
+}
+
+func waitFor(milliseconds uint32) time.Duration {
+	return min(time.Duration(milliseconds)*time.Millisecond, limits.APIWait)
+}
+
+func unavailable(err error) error { return connect.NewError(connect.CodeUnavailable, err) }

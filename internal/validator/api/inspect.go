@@ -1,0 +1,101 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// exportBytes is the size past which one part of an export is sent.
+const exportBytes = 256 << 10
+
+// Inspect implements the service.
+func (s *Server) Inspect(
+	ctx context.Context, req *connect.Request[wire.InspectRequest],
+) (*connect.Response[wire.Inspection], error) {
+	who, err := s.authorize(ctx, req.Msg.Permit, "Inspect", false)
+	if err != nil {
+		return nil, err
+	}
+	var inspection *wire.Inspection
+	err = s.inspecting.take(ctx, who.key, func() (err error) {
+		inspection, err = s.config.Backend.Inspect(ctx)
+		return err
+	})
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	return connect.NewResponse(inspection), nil
+}
+
+// Holds implements the service.
+func (s *Server) Holds(
+	ctx context.Context, req *connect.Request[wire.HoldsRequest], stream *connect.ServerStream[wire.HoldsResponse],
+) error {
+	return s.list(ctx, req.Msg.Permit, "Holds", func(who viewer) error {
+		var holds []*wire.HoldDetail
+		err := s.inspecting.take(ctx, who.key, func() (err error) {
+			holds, err = s.config.Backend.Holds(ctx, req.Msg.Key, req.Msg.Root)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for part := range slices.Chunk(holds, limits.APIHolds) {
+			if err := sendPart(ctx, stream, &wire.HoldsResponse{Holds: part}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Export implements the service.
+func (s *Server) Export(
+	ctx context.Context, req *connect.Request[wire.ExportRequest], stream *connect.ServerStream[wire.ExportResponse],
+) error {
+	return s.list(ctx, req.Msg.Permit, "Export", func(viewer) error {
+		var (
+			part    wire.ExportResponse
+			size    int
+			sendErr error
+		)
+		err := s.config.Backend.Export(ctx, func(key string, json []byte) bool {
+			part.Entries = append(part.Entries, &wire.StateEntry{Key: key, Json: bytes.Clone(json)})
+			if size += len(key) + len(json); size >= exportBytes {
+				sendErr = sendPart(ctx, stream, &part)
+				part.Entries, size = part.Entries[:0], 0
+			}
+			return sendErr == nil
+		})
+		if err = errors.Join(err, sendErr); err != nil {
+			return err
+		}
+		return sendPart(ctx, stream, &part)
+	})
+}
+
+// list serves a stream that shows everyone's business.
+func (s *Server) list(ctx context.Context, permit *wire.SignedPermit, method string, send func(viewer) error) error {
+	who, err := s.authorize(ctx, permit, method, true)
+	if err != nil {
+		return err
+	}
+	if err := s.listing.of(method+string(who.key)).occupy(ctx, func() error { return send(who) }); err != nil {
+		return unavailable(err)
+	}
+	return nil
+}
+
+// sendPart hangs up on a client that has stopped reading. A validator cannot close its store under an export.
+func sendPart[Part any](ctx context.Context, stream *connect.ServerStream[Part], part *Part) error {
+	defer time.AfterFunc(limits.APIWait, visitorOf(ctx).hangUp).Stop()
+	return stream.Send(part)
+}

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
+)
+
+// viewer is the signer of a good permit.
+type viewer struct {
+	name string
+	key  []byte
+	// seesAll is set for an auditor, and for one of this ledger's validators, which has the data anyway.
+	seesAll bool
+}
+
+// authorize checks a permit for one method, on a validator that has caught up.
+// If it is to see all, its signer must be one who does.
+func (s *Server) authorize(ctx context.Context, signed *wire.SignedPermit, method string, all bool) (viewer, error) {
+	view, err := s.ready()
+	if err != nil {
+		return viewer{}, err
+	}
+	who, err := s.identify(view, signed, method)
+	if err != nil {
+		return viewer{}, connect.NewError(connect.CodeUnauthenticated, err)
+	}
+	visitorOf(ctx).vouch(who.key)
+	if all && !who.seesAll {
+		err := fmt.Errorf("only auditors and validators see other members' business, and %s is neither", who.name)
+		return viewer{}, connect.NewError(connect.CodePermissionDenied, err)
+	}
+	return who, nil
+}
+
+func (s *Server) identify(view *ledger.View, signed *wire.SignedPermit, method string) (viewer, error) {
+	permit, err := request.ParsePermit(s.config.Consortium, signed)
+	if err != nil {
+		return viewer{}, err
+	}
+	if err := s.checkLedger(permit.Ledger); err != nil {
+		return viewer{}, err
+	}
+	if permit.Method != method {
+		return viewer{}, fmt.Errorf("the permit is for %.80q, not %s", permit.Method, method)
+	}
+	if left := time.Until(time.UnixMilli(permit.ExpiresMs)); left < 0 || left > limits.PermitLife {
+		return viewer{}, fmt.Errorf("the permit must expire within the next %v; check the clock", limits.PermitLife)
+	}
+	who := viewer{name: permit.Signer, key: permit.Claim.Signature.PublicKey, seesAll: true}
+	if view.Validators.Seat(who.key) < 0 {
+		if err := checkMember(view, permit.Signer, permit.Claim); err != nil {
+			return viewer{}, err
+		}
+		who.seesAll = view.Members[permit.Signer].Auditor
+	}
+	if !s.config.Verifier.Signatures([]identity.Claim{permit.Claim})[0] {
+		return viewer{}, errors.New("the permit's signature does not match")
+	}
+	return who, nil
+}

@@ -1,0 +1,176 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/wire"
+)
+
+// busyForMs is when a client should try a full queue again.
+const busyForMs = 50
+
+// entrant is a well-formed item under the right keys, whose signatures have yet to be verified.
+type entrant struct {
+	tag     uint64
+	request pool.Request
+	claims  []identity.Claim
+	watch   watch
+}
+
+// signerError is a reason to decline that is about who signed, not about what.
+type signerError struct{ error }
+
+func unauthorized(format string, args ...any) error { return signerError{fmt.Errorf(format, args...)} }
+
+// admit passes a batch's good items on to the ledger, and declines the others.
+func (s *Server) admit(sn *session, items []*wire.Item) error {
+	view, err := s.ready()
+	if err != nil {
+		return err
+	}
+	if len(items) > limits.APIItems {
+		err := fmt.Errorf("the request has %d items, and the limit is %d", len(items), limits.APIItems)
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	var declines []*wire.Decline
+	entrants := make([]*entrant, 0, len(items))
+	now := time.Now()
+	for _, item := range items {
+		e, err := s.screen(view, now, item)
+		if err != nil {
+			declines = append(declines, decline(item.GetTag(), err))
+			continue
+		}
+		e.tag = item.Tag
+		entrants = append(entrants, e)
+	}
+	entrants, forged := identity.Sift(s.config.Verifier.Signatures, entrants, func(e *entrant) []identity.Claim { return e.claims })
+	for _, e := range forged {
+		declines = append(declines, decline(e.tag, unauthorized("a signature does not match what was signed")))
+	}
+	if len(entrants) > 0 {
+		sn.trusted.Store(true)
+		sn.visitor.vouch(entrants[0].claims[0].Signature.PublicKey)
+	}
+	for _, e := range s.watchers.watch(sn, entrants, s.config.Backend.Submit) {
+		busy := &wire.Decline{Tag: e.tag, Code: request.Busy, Reason: "the submitter's queue is full", RetryAfterMs: busyForMs}
+		declines = append(declines, busy)
+	}
+	s.watchers.decline(sn, declines)
+	return nil
+}
+
+func decline(tag uint64, err error) *wire.Decline {
+	if _, ok := errors.AsType[signerError](err); ok {
+		return &wire.Decline{Tag: tag, Code: request.Unauthorized, Reason: err.Error()}
+	}
+	return &wire.Decline{Tag: tag, Code: request.Invalid, Reason: err.Error()}
+}
+
+// screen turns away what the ledger would pass over in silence.
+func (s *Server) screen(view *ledger.View, now time.Time, item *wire.Item) (*entrant, error) {
+	switch signed := item.GetSigned().(type) {
+	case *wire.Item_Call:
+		return s.screenCall(view, now, signed.Call)
+	case *wire.Item_Query:
+		return s.screenQuery(view, now, signed.Query)
+	case *wire.Item_Decree:
+		return s.screenDecree(view, signed.Decree)
+	default:
+		return nil, errors.New("the item holds no call, query or decree")
+	}
+}
+
+func (s *Server) screenCall(view *ledger.View, now time.Time, raw []byte) (*entrant, error) {
+	call, err := request.ParseCall(s.config.Consortium, raw)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(s.checkLedger(call.Ledger), request.CheckExpiry(now, call.ExpiresMs)); err != nil {
+		return nil, err
+	}
+	for i, name := range call.Signers {
+		// The ledger itself rejects a call with a co-signer who is no member.
+		if i == 0 || view.Members[name] != nil {
+			if err := checkMember(view, name, call.Claims[i]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return &entrant{
+		request: pool.Request{Kind: pool.Call, Submitter: call.Signers[0], Raw: raw},
+		claims:  call.Claims,
+		watch: watch{
+			subject: subject{call.Signers[0], call.Id, call.Intent}, attempt: call.Attempt, expiresMs: call.ExpiresMs,
+		},
+	}, nil
+}
+
+func (s *Server) screenQuery(view *ledger.View, now time.Time, raw []byte) (*entrant, error) {
+	query, err := request.ParseQuery(s.config.Consortium, raw)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(s.checkLedger(query.Ledger), request.CheckExpiry(now, query.ExpiresMs)); err != nil {
+		return nil, err
+	}
+	if err := checkMember(view, query.Signer, query.Claim); err != nil {
+		return nil, err
+	}
+	return &entrant{
+		request: pool.Request{Kind: pool.Query, Submitter: query.Signer, Raw: raw},
+		claims:  []identity.Claim{query.Claim},
+		watch:   watch{subject: subject{digest: query.Claim.Digest}},
+	}, nil
+}
+
+func (s *Server) screenDecree(view *ledger.View, raw []byte) (*entrant, error) {
+	decree, err := request.ParseDecree(s.config.Consortium, raw)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.checkLedger(decree.Ledger); err != nil {
+		return nil, err
+	}
+	approvals := 0
+	for _, claim := range decree.Claims {
+		if view.Validators.Seat(claim.Signature.PublicKey) >= 0 {
+			approvals++
+		}
+	}
+	if approvals < limits.Quorum {
+		return nil, unauthorized("%d of the present validators have approved, and %d must", approvals, limits.Quorum)
+	}
+	return &entrant{
+		request: pool.Request{Kind: pool.Decree, Raw: raw},
+		claims:  decree.Claims,
+		watch:   watch{subject: subject{digest: decree.Digest}},
+	}, nil
+}
+
+func (s *Server) checkLedger(name string) error {
+	if name != s.config.Ledger {
+		return fmt.Errorf("the request is for ledger %.80q, and this is %s", name, s.config.Ledger)
+	}
+	return nil
+}
+
+func checkMember(view *ledger.View, name string, claim identity.Claim) error {
+	switch member := view.Members[name]; {
+	case member == nil:
+		return unauthorized("%s is not a member", name)
+	case !bytes.Equal(member.PublicKey, claim.Signature.PublicKey):
+		return unauthorized("key %.8x is not the key of %s", claim.Signature.PublicKey, name)
+	}
+	return nil
+}

@@ -1,0 +1,72 @@
+package api
+
+import (
+	"context"
+	"crypto"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/pin"
+	"harbourline.example/calltree/internal/protocol/untrusted"
+	"harbourline.example/calltree/wire/wireconnect"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	idleTimeout      = time.Minute
+	pingAfter        = 15 * time.Second
+	headerBytes      = 16 << 10
+)
+
+// Serve answers clients over TLS, under the node key, until the context ends.
+func Serve(
+	ctx context.Context, listener net.Listener, nodeKey crypto.Signer,
+	service wireconnect.ValidatorServiceHandler, interceptors ...connect.Interceptor,
+) error {
+	certificate, err := pin.Certificate(nodeKey)
+	if err != nil {
+		return err
+	}
+	server := &http.Server{
+		Handler:   routes(service, interceptors),
+		TLSConfig: &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}},
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: limits.APIStreams, SendPingTimeout: pingAfter, WriteByteTimeout: idleTimeout,
+		},
+		ReadHeaderTimeout: handshakeTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    headerBytes,
+		// Anyone can fail a handshake, so that is not worth a line in the log.
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	newGate(amounts{
+		connections: limits.APIConnections, requests: limits.APIRequests, unreadBytes: limits.APIUnreadBytes,
+	}).install(server)
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func routes(service wireconnect.ValidatorServiceHandler, interceptors []connect.Interceptor) http.Handler {
+	path, handler := wireconnect.NewValidatorServiceHandler(service,
+		connect.WithInterceptors(interceptors...),
+		connect.WithCodec(untrusted.Codec{}),
+		connect.WithCodec(untrusted.JSONCodec{ContentType: "json", Parts: 2 * limits.APIItems}),
+		connect.WithCodec(untrusted.JSONCodec{ContentType: "json; charset=utf-8", Parts: 2 * limits.APIItems}),
+		connect.WithReadMaxBytes(limits.APIRequestBytes),
+		connect.WithCompression("gzip", nil, nil))
+	mux := http.NewServeMux()
+	// Connect reads an oversized request to its end before it refuses it.
+	mux.Handle(path, http.MaxBytesHandler(handler, 2*limits.APIRequestBytes))
+	mux.Handle(wireconnect.ValidatorServiceSessionProcedure, handler)
+	return mux
+}

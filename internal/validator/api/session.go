@@ -1,0 +1,205 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	// updateBytes is the size past which an update is closed and another begun.
+	updateBytes     = 1 << 20
+	declineOverhead = 64
+	// strangerLife is how long a session lasts without a request that a member has signed.
+	strangerLife = 10 * time.Second
+)
+
+var errEnded = errors.New("the session has ended")
+
+// session is one client's items and their answers.
+type session struct {
+	visitor      *visitor
+	wake         chan struct{}
+	trusted      atomic.Bool
+	untilApplied bool
+
+	// The watchers' lock guards the rest. The epoch is the newest that the client knows, or will once it has read everything.
+	epoch   uint64
+	watches map[*watch]struct{}
+	unread  []unread
+	// charged is how many unread bytes the gate knows of, and queued how many there are.
+	charged, queued int
+	err             error
+}
+
+type unread struct {
+	*wire.Update
+	size int
+}
+
+// charge tells the gate what the session has unread.
+func (sn *session) charge() {
+	if sn.queued != sn.charged {
+		sn.visitor.hold(unreadBytes, sn.queued-sn.charged)
+		sn.charged = sn.queued
+	}
+}
+
+func (sn *session) signal() {
+	sn.charge()
+	select {
+	case sn.wake <- struct{}{}:
+	default:
+	}
+}
+
+// room returns the update to which something of a size is to be added.
+func (sn *session) room(size int) *wire.Update {
+	if n := len(sn.unread); n == 0 || sn.unread[n-1].size >= updateBytes {
+		sn.unread = append(sn.unread, unread{Update: new(wire.Update)})
+	}
+	sn.grow(size)
+	return sn.unread[len(sn.unread)-1].Update
+}
+
+func (sn *session) grow(size int) {
+	sn.unread[len(sn.unread)-1].size += size
+	sn.queued += size
+}
+
+func (sn *session) show(result *ledger.Result, certificate *wire.Certificate, leaf int) {
+	proof := result.Proof(leaf)
+	update := sn.room(len(proof.Leaf) + len(proof.Salt) + len(proof.Path))
+	if n := len(update.Excerpts); n == 0 || update.Excerpts[n-1].Certificate != certificate {
+		excerpt := &wire.Excerpt{Handovers: handovers(result.View, sn.epoch, result.Header.Epoch), Certificate: certificate}
+		update.Excerpts = append(update.Excerpts, excerpt)
+		sn.epoch += uint64(len(excerpt.Handovers))
+		sn.grow(proto.Size(excerpt))
+	}
+	excerpt := update.Excerpts[len(update.Excerpts)-1]
+	excerpt.Proofs = append(excerpt.Proofs, proof)
+}
+
+// Submit implements the service.
+func (s *Server) Submit(ctx context.Context, req *connect.Request[wire.SubmitRequest]) (*connect.Response[wire.Update], error) {
+	sn := s.watchers.open(visitorOf(ctx), req.Msg.Epoch, req.Msg.UntilApplied)
+	defer s.watchers.close(sn, errEnded)
+	if err := s.admit(sn, req.Msg.Items); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(waitFor(req.Msg.WaitMs), limits.APIWait))
+	defer cancel()
+	reply := new(wire.Update)
+	size := 0
+	defer func() { sn.visitor.hold(unreadBytes, -size) }()
+	for size < limits.APIReplyBytes/2 && ctx.Err() == nil {
+		update, owed, err := s.watchers.next(sn)
+		if err != nil {
+			return nil, err
+		}
+		reply.Excerpts = append(reply.Excerpts, update.GetExcerpts()...)
+		reply.Declines = append(reply.Declines, update.GetDeclines()...)
+		added := proto.Size(update)
+		sn.visitor.hold(unreadBytes, added)
+		if size += added; !owed {
+			break
+		}
+		if update == nil {
+			select {
+			case <-sn.wake:
+			case <-ctx.Done():
+			}
+		}
+	}
+	reply.Leader = s.config.Backend.Health().GetLeader()
+	return connect.NewResponse(reply), nil
+}
+
+type stream = connect.BidiStream[wire.SubmitRequest, wire.Update]
+
+// Session implements the service. It ends when the client closes its side.
+func (s *Server) Session(ctx context.Context, stream *stream) error {
+	sn := s.watchers.open(visitorOf(ctx), 0, true)
+	defer s.watchers.close(sn, errEnded)
+	stranger := time.AfterFunc(strangerLife, func() {
+		if !sn.trusted.Load() {
+			s.watchers.close(sn, connect.NewError(connect.CodeUnauthenticated, errors.New("no member has used this session")))
+		}
+	})
+	defer stranger.Stop()
+	// Returning from the handler closes the request's body, which ends the reader.
+	go func() { s.watchers.close(sn, s.read(sn, stream)) }()
+	if err := s.write(ctx, sn, stream); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+func (s *Server) read(sn *session, stream *stream) error {
+	for first := true; ; first = false {
+		batch, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		if first {
+			if _, err := s.ready(); err != nil {
+				return err
+			}
+			s.watchers.greet(sn, batch.Epoch)
+		}
+		if err := s.admit(sn, batch.Items); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) write(ctx context.Context, sn *session, stream *stream) error {
+	heartbeat := time.NewTimer(limits.Heartbeat)
+	defer heartbeat.Stop()
+	for beat, beating := false, false; ; {
+		update, owed, err := s.watchers.next(sn)
+		if err != nil {
+			return err
+		}
+		if update != nil || beat && owed {
+			if err := s.send(stream, cmp.Or(update, new(wire.Update))); err != nil {
+				return err
+			}
+			beat, beating = false, false
+			continue
+		}
+		if beat = false; !owed {
+			heartbeat.Stop()
+		} else if !beating {
+			heartbeat.Reset(limits.Heartbeat)
+		}
+		beating = owed
+		select {
+		case <-sn.wake:
+		case <-heartbeat.C:
+			beat = true
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// send stops a validator that has fallen behind from keeping a client with heartbeats alone.
+func (s *Server) send(stream *stream, update *wire.Update) error {
+	health := s.config.Backend.Health()
+	if !health.GetReady() && len(update.Excerpts) == 0 {
+		return errNotReady()
+	}
+	update.Leader = health.GetLeader()
+	return stream.Send(update)
+}

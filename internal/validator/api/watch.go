@@ -1,0 +1,245 @@
+package api
+
+import (
+	"slices"
+	"sync"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/wire"
+)
+
+// subject is what a leaf is about: a call and its intent, a commit that has yet to be applied, or the digest alone of a
+// query or a decree.
+type subject struct {
+	submitter, id string
+	digest        identity.Digest
+}
+
+func subjectOf(leaf *wire.Leaf) (about subject, ok bool) {
+	switch statement := leaf.GetStatement().(type) {
+	case *wire.Leaf_Outcome:
+		about = subject{submitter: statement.Outcome.Signers[0], id: statement.Outcome.Id}
+		copy(about.digest[:], statement.Outcome.Intent)
+	case *wire.Leaf_Applied:
+		about = subject{submitter: statement.Applied.Submitter, id: statement.Applied.Id}
+	case *wire.Leaf_Answer:
+		copy(about.digest[:], statement.Answer.Digest)
+	default:
+		return about, false
+	}
+	return about, true
+}
+
+// watch is one session's wait for the leaf that answers one item.
+type watch struct {
+	subject
+	session *session
+	member  string
+	attempt uint32
+	// expiresMs is the call's. An outcome from before the ledger saw that does not answer it.
+	expiresMs int64
+}
+
+// answeredBy takes the outcome in a leaf about the watch's subject, or nil for any other leaf.
+func (w *watch) answeredBy(outcome *wire.Outcome) bool {
+	return outcome == nil ||
+		outcome.ExpiresMs >= w.expiresMs && (outcome.Status != wire.Status_STATUS_REFUSED || outcome.Attempt >= w.attempt)
+}
+
+// watchers matches leaves to sessions. Its lock, taken once for each batch and each block, also guards the sessions.
+type watchers struct {
+	mu        sync.Mutex
+	bySubject map[subject][]*watch
+	byMember  map[string]int
+	sessions  map[*session]struct{}
+	height    uint64
+	// published is closed at the next block.
+	published chan struct{}
+}
+
+func newWatchers() *watchers {
+	return &watchers{
+		bySubject: map[subject][]*watch{},
+		byMember:  map[string]int{},
+		sessions:  map[*session]struct{}{},
+		published: make(chan struct{}),
+	}
+}
+
+// watch submits the entrants, and returns those that there was no room for. It holds the lock meanwhile, so that no
+// answer can be published before its watch is in place.
+func (ws *watchers) watch(sn *session, entrants []*entrant, submit func([]pool.Request) []bool) (busy []*entrant) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if sn.err != nil {
+		return nil
+	}
+	offered, requests := entrants[:0], make([]pool.Request, 0, len(entrants))
+	for _, e := range entrants {
+		if ws.byMember[e.request.Submitter] >= limits.APIWatches {
+			busy = append(busy, e)
+		} else {
+			offered, requests = append(offered, e), append(requests, e.request)
+		}
+	}
+	if len(offered) == 0 {
+		return busy
+	}
+	idle := len(sn.watches) == 0
+	for i, taken := range submit(requests) {
+		if w := offered[i].watch; taken {
+			w.session, w.member = sn, requests[i].Submitter
+			ws.add(&w)
+		} else {
+			busy = append(busy, offered[i])
+		}
+	}
+	if idle {
+		sn.signal()
+	}
+	return busy
+}
+
+func (ws *watchers) add(w *watch) {
+	for _, same := range ws.bySubject[w.subject] {
+		if same.session == w.session {
+			same.attempt, same.expiresMs = w.attempt, w.expiresMs
+			return
+		}
+	}
+	ws.bySubject[w.subject] = append(ws.bySubject[w.subject], w)
+	ws.byMember[w.member]++
+	w.session.watches[w] = struct{}{}
+}
+
+// sift drops the watches on a subject for which done reports true.
+func (ws *watchers) sift(about subject, done func(*watch) bool) {
+	watches := ws.bySubject[about]
+	left := slices.DeleteFunc(watches, func(w *watch) bool {
+		if !done(w) {
+			return false
+		}
+		ws.byMember[w.member]--
+		delete(w.session.watches, w)
+		return true
+	})
+	switch len(left) {
+	case len(watches):
+	case 0:
+		delete(ws.bySubject, about)
+	default:
+		ws.bySubject[about] = left
+	}
+}
+
+func (ws *watchers) publish(result *ledger.Result, certificate *wire.Certificate) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if ws.height != 0 && result.Header.Height > ws.height+1 {
+		for sn := range ws.sessions {
+			ws.end(sn, errNotReady())
+		}
+	}
+	ws.height = result.Header.Height
+	close(ws.published)
+	ws.published = make(chan struct{})
+	if len(ws.bySubject) == 0 {
+		return
+	}
+	shown := map[*session]struct{}{}
+	for i, leaf := range result.Leaves {
+		about, ok := subjectOf(leaf.Leaf)
+		if !ok {
+			continue
+		}
+		outcome := leaf.GetOutcome()
+		ws.sift(about, func(w *watch) bool {
+			if !w.answeredBy(outcome) {
+				return false
+			}
+			w.session.show(result, certificate, i)
+			shown[w.session] = struct{}{}
+			if outcome.GetStatus() == wire.Status_STATUS_COMMITTED && !outcome.Applied && w.session.untilApplied {
+				ws.add(&watch{subject: subject{submitter: w.submitter, id: w.id}, session: w.session, member: w.member})
+			}
+			return true
+		})
+	}
+	for sn := range shown {
+		sn.signal()
+	}
+}
+
+func (ws *watchers) decline(sn *session, declines []*wire.Decline) {
+	if len(declines) == 0 {
+		return
+	}
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if sn.err != nil {
+		return
+	}
+	for _, decline := range declines {
+		update := sn.room(len(decline.Reason) + declineOverhead)
+		update.Declines = append(update.Declines, decline)
+	}
+	sn.signal()
+}
+
+func (ws *watchers) open(v *visitor, epoch uint64, untilApplied bool) *session {
+	sn := &session{
+		visitor: v, wake: make(chan struct{}, 1), untilApplied: untilApplied, epoch: epoch, watches: map[*watch]struct{}{},
+	}
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.sessions[sn] = struct{}{}
+	return sn
+}
+
+// close ends a session for a reason, unless it has ended already.
+func (ws *watchers) close(sn *session, reason error) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.end(sn, reason)
+}
+
+func (ws *watchers) end(sn *session, reason error) {
+	for w := range sn.watches {
+		ws.sift(w.subject, func(w *watch) bool { return w.session == sn })
+	}
+	delete(ws.sessions, sn)
+	if sn.err == nil {
+		sn.err, sn.unread, sn.queued = reason, nil, 0
+	}
+	sn.signal()
+}
+
+// next returns a session's oldest unsent update, if any, and whether more is to come.
+func (ws *watchers) next(sn *session) (update *wire.Update, owed bool, err error) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if len(sn.unread) > 0 {
+		update, sn.queued = sn.unread[0].Update, sn.queued-sn.unread[0].size
+		sn.unread = slices.Delete(sn.unread, 0, 1)
+		sn.charge()
+	}
+	return update, len(sn.watches) > 0 || len(sn.unread) > 0, sn.err
+}
+
+func (ws *watchers) nextBlock() <-chan struct{} {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	return ws.published
+}
+
+// greet makes a session reply at once, so that its client knows that the validator is there.
+func (ws *watchers) greet(sn *session, epoch uint64) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	sn.epoch = epoch
+	sn.room(0)
+	sn.signal()
+}

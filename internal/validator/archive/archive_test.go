@@ -1,0 +1,106 @@
+package archive_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/store"
+)
+
+const (
+	leafBytes = 20 << 10
+	limit     = 1 << 20
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func leaf(height uint64) []byte { return bytes.Repeat([]byte{byte(height)}, leafBytes) }
+
+// grow opens an archive after one height, and appends up to another.
+func grow(t *testing.T, dir string, after, last uint64) *archive.Archive {
+	t.Helper()
+	a, err := archive.Open(dir, after, limit)
+	must(t, err)
+	t.Cleanup(func() { must(t, a.Close()) })
+	for height := after + 1; height <= last; height++ {
+		must(t, a.Append(&nodepb.Archived{Height: height, Leaves: [][]byte{leaf(height)}}))
+	}
+	must(t, a.Seal()())
+	return a
+}
+
+// read returns the height after the last block that it could read.
+func read(t *testing.T, a *archive.Archive, from uint64) (uint64, error) {
+	t.Helper()
+	err := a.Read(from, func(block *nodepb.Archived) bool {
+		if block.GetHeight() != from || !bytes.Equal(block.GetLeaves()[0], leaf(from)) {
+			t.Fatalf("wanted block %d, and got %d or a wrong leaf", from, block.GetHeight())
+		}
+		from++
+		return true
+	})
+	return from, err
+}
+
+func TestRestartRepeatsAndSkipsNothing(t *testing.T) {
+	dir := t.TempDir()
+	grow(t, dir, 0, 35)
+	a := grow(t, dir, 17, 40)
+	for from := uint64(1); from <= 41; from++ {
+		if next, err := read(t, a, from); next != 41 || err != nil {
+			t.Fatalf("from %d: stopped at %d: %v", from, next, err)
+		}
+	}
+}
+
+func TestOldBlocksAreDroppedAndSaidToBe(t *testing.T) {
+	dir := t.TempDir()
+	a := grow(t, dir, 0, 300)
+	first, _ := a.Span()
+	if kept := store.FolderBytes(vfs.Default, dir); first == 1 || kept > limit+limit/2 || kept < limit/2 {
+		t.Fatalf("kept %d bytes, from height %d", kept, first)
+	}
+	if next, err := read(t, a, first); next != 301 || err != nil {
+		t.Fatalf("stopped at %d: %v", next, err)
+	}
+	if _, err := read(t, a, first-1); !errors.Is(err, archive.ErrMissing) {
+		t.Fatalf("a pruned block gave %v", err)
+	}
+}
+
+func TestGapLeftByASnapshotIsAnError(t *testing.T) {
+	dir := t.TempDir()
+	grow(t, dir, 0, 5)
+	a := grow(t, dir, 100, 103)
+	if next, err := read(t, a, 1); next != 6 || !errors.Is(err, archive.ErrMissing) {
+		t.Fatalf("stopped at %d: %v", next, err)
+	}
+	if next, err := read(t, a, 101); next != 104 || err != nil {
+		t.Fatalf("stopped at %d: %v", next, err)
+	}
+}
+
+func TestFlippedBitIsAnError(t *testing.T) {
+	dir := t.TempDir()
+	a := grow(t, dir, 0, 10)
+	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+	data, err := os.ReadFile(paths[0])
+	must(t, err)
+	data[4*leafBytes+leafBytes/2] ^= 1
+	must(t, os.WriteFile(paths[0], data, 0o600))
+	if next, err := read(t, a, 1); next != 5 || !errors.Is(err, archive.ErrMissing) {
+		t.Fatalf("stopped at %d: %v", next, err)
+	}
+}

@@ -1,0 +1,108 @@
+package validator
+
+import (
+	"context"
+	"errors"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/internal/validator/store"
+	"harbourline.example/calltree/wire"
+)
+
+var errNoReplica = errors.New("this validator is rebuilding its state; ask another")
+
+// backend implements api.Backend.
+type backend struct{ *node }
+
+func (b backend) Health() *wire.HealthResponse {
+	h := b.health()
+	return &wire.HealthResponse{
+		Ledger: h.Ledger, Validator: h.Name, Ready: h.Ready,
+		Height: h.Height, Epoch: h.Epoch, Seat: int32(h.Seat), Leader: int32(h.Leader),
+	}
+}
+
+func (b backend) View() *ledger.View {
+	if r := b.current.Load(); r != nil {
+		return r.view.Load()
+	}
+	return nil
+}
+
+func (b backend) Archive() *archive.Archive {
+	if r := b.current.Load(); r != nil {
+		return r.archive
+	}
+	return nil
+}
+
+func (b backend) Submit(requests []pool.Request) []bool {
+	r := b.current.Load()
+	if r == nil {
+		return make([]bool, len(requests))
+	}
+	taken := r.intake.Submit(requests)
+	for _, took := range taken {
+		if !took {
+			b.metrics.declined.Inc()
+		}
+	}
+	return taken
+}
+
+func (b backend) Inspect(context.Context) (inspection *wire.Inspection, err error) {
+	err = b.inspect(func(r *replica) { inspection = r.ledger.Inspect() })
+	return inspection, err
+}
+
+func (b backend) Holds(_ context.Context, key, root string) (holds []*wire.HoldDetail, err error) {
+	err = b.inspect(func(r *replica) { holds = r.ledger.Holds(key, root) })
+	return holds, err
+}
+
+func (b backend) Export(_ context.Context, yield func(key string, json []byte) bool) error {
+	var source *replica
+	var state exported
+	err := b.inspect(func(r *replica) {
+		source, state.snapshot = r, r.store.Present()
+		r.readers.Add(1)
+	})
+	if err != nil {
+		return err
+	}
+	defer source.readers.Done()
+	defer state.snapshot.Close()
+	ledger.Export(&state, func(key string, json []byte) bool { return source.ctx.Err() == nil && yield(key, json) })
+	if source.ctx.Err() != nil {
+		return errNoReplica
+	}
+	return state.err
+}
+
+// exported is a snapshot as a ledger.Scanner.
+type exported struct {
+	snapshot *store.Snapshot
+	err      error
+}
+
+func (e *exported) Scan(prefix, after string, yield func(key string, value []byte) bool) {
+	e.err = errors.Join(e.err, e.snapshot.Scan(prefix, after, yield))
+}
+
+// inspect calls a function between two blocks.
+func (n *node) inspect(look func(*replica)) (err error) {
+	r := n.current.Load()
+	if r == nil {
+		return errNoReplica
+	}
+	r.executing.Lock()
+	defer r.executing.Unlock()
+	if r.ledger == nil || r.ctx.Err() != nil {
+		return errNoReplica
+	}
+	defer r.survive(&err)
+	look(r)
+	return nil
+}

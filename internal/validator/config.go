@@ -1,0 +1,61 @@
+package validator
+
+import (
+	"log/slog"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/wire"
+)
+
+// What a Config gets for a zero.
+const (
+	DefaultLogBytes      = 64 << 20
+	DefaultBlockInterval = 14 * time.Millisecond
+)
+
+// gcPercent trades memory for CPU. A validator keeps little, and makes garbage fast.
+const gcPercent = 400
+
+// Config is all that one validator needs.
+type Config struct {
+	Name string
+	// Dir is the validator's own folder. It holds no keys.
+	Dir     string
+	Genesis *genesis.File
+	Ledger  *wire.LedgerGenesis
+	// StateFile holds the ledger's first state. Without it, a validator with an empty disk waits for a snapshot.
+	StateFile string
+	Keys      certify.Keys
+	// EraseKeys is called when the validator has been replaced.
+	EraseKeys func() error
+
+	PeerListen, APIListen string
+	// AdminListen serves health, metrics and profiles. It may be empty.
+	AdminListen string
+	// Proxy is a SOCKS5 proxy through which to dial other validators, or empty.
+	Proxy string
+
+	Contracts []contract.Definition
+	Compile   func(name, source string) (contract.Program, error)
+	Engines   map[string]order.Factory
+
+	// CacheBytes is the memory for stored state, and ArchiveBytes the disk for past outcomes and events. LogBytes is how
+	// much of the blocks is kept for others to catch up from, or as much as the state takes if that is more.
+	CacheBytes, ArchiveBytes, LogBytes int64
+	// BlockInterval is the least time between two blocks that this validator proposes.
+	BlockInterval time.Duration
+
+	// Clock is the time that the validator reports. It is time.Now if nil.
+	Clock func() time.Time
+	Log   *slog.Logger
+	// WrapNetwork and Interceptors, if set, stand between the validator and everything that it says.
+	WrapNetwork  func(mesh.Sender) mesh.Sender
+	Interceptors []connect.Interceptor
+}

@@ -1,0 +1,122 @@
+package mesh
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/untrusted"
+	"harbourline.example/calltree/internal/validator/mesh/meshpb"
+	"harbourline.example/calltree/wire"
+)
+
+// greeting is one end of an exchange of hellos, in which each side shows the handovers that the other has missed.
+// Handovers are public, so they are shown even to a key that is then turned away: that is how a validator that was
+// replaced while it was down finds out.
+type greeting struct {
+	mesh *Mesh
+	conn *conn
+	// theirs is the other side's ledger as far as this side has followed it. The other side's next handovers start there.
+	theirs *wire.ValidatorSet
+	said   *meshpb.Hello
+	heard  *meshpb.Hello
+}
+
+// introduce is the dialler's half.
+func (m *Mesh) introduce(c *conn, ledger string) error {
+	g := greeting{mesh: m, conn: c, theirs: m.directory.newest(ledger)}
+	for !g.finished() {
+		if err := g.say(false); err != nil {
+			return err
+		}
+		if err := g.hear(); err != nil {
+			return err
+		}
+	}
+	if !g.heard.GetAdmitted() {
+		return errors.New("it does not know this validator's node key")
+	}
+	return nil
+}
+
+// admit is the listener's half.
+func (m *Mesh) admit(c *conn, key Key) (Peer, error) {
+	g := greeting{mesh: m, conn: c}
+	var dialler entry
+	for !g.finished() {
+		if err := g.hear(); err != nil {
+			return Peer{}, err
+		}
+		dialler, _ = m.directory.find(key)
+		if err := g.say(dialler.Ledger == g.theirs.GetLedger()); err != nil {
+			return Peer{}, err
+		}
+	}
+	if !g.said.GetAdmitted() {
+		return Peer{}, fmt.Errorf("node key %x is not a validator of %s", key, g.theirs.GetLedger())
+	}
+	return dialler.Peer, nil
+}
+
+// finished reports whether each side has said that it knows all that the other can show. It depends only on the last two
+// hellos, so both ends agree.
+func (g *greeting) finished() bool {
+	return g.heard != nil && g.heard.GetYourEpoch() >= g.said.GetEpoch() && g.said.GetYourEpoch() >= g.heard.GetEpoch()
+}
+
+func (g *greeting) say(admitted bool) error {
+	handovers := g.mesh.directory.handovers()
+	g.said = &meshpb.Hello{
+		Version:    limits.Version,
+		Consortium: g.mesh.config.Consortium,
+		Ledger:     g.mesh.ledger,
+		Epoch:      uint64(len(handovers)),
+		YourEpoch:  g.theirs.GetEpoch(),
+		Admitted:   admitted,
+	}
+	if g.heard != nil {
+		missed := handovers[min(g.heard.GetYourEpoch(), g.said.GetEpoch()):]
+		g.said.Handovers = missed[:min(len(missed), helloHandovers)]
+	}
+	message, err := proto.Marshal(g.said)
+	if err != nil {
+		return err
+	}
+	return g.conn.send(frame{ping, message})
+}
+
+func (g *greeting) hear() error {
+	f, err := readFrame(g.conn, helloBytes)
+	if err != nil {
+		return err
+	}
+	return g.take(f.message)
+}
+
+func (g *greeting) take(message []byte) error {
+	g.heard = &meshpb.Hello{}
+	if err := untrusted.Unmarshal(message, g.heard); err != nil {
+		return fmt.Errorf("a malformed hello: %w", err)
+	}
+	if g.theirs == nil {
+		g.theirs = g.mesh.directory.newest(g.heard.GetLedger())
+	}
+	switch {
+	case g.heard.GetVersion() != limits.Version:
+		return fmt.Errorf("it speaks version %d of the protocol, not %d", g.heard.GetVersion(), limits.Version)
+	case !bytes.Equal(g.heard.GetConsortium(), g.mesh.config.Consortium):
+		return errors.New("it belongs to another consortium")
+	case g.theirs == nil || g.theirs.GetLedger() != g.heard.GetLedger():
+		return fmt.Errorf("its ledger %.64q is not registered here", g.heard.GetLedger())
+	}
+	var err error
+	g.theirs, err = certify.Follow(g.mesh.config.Verifier, g.mesh.config.Consortium, g.theirs, g.heard.GetHandovers())
+	if g.mesh.directory.learn(g.theirs) {
+		g.mesh.reconcile()
+	}
+	return err
+}

@@ -1,0 +1,175 @@
+package validator
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"harbourline.example/calltree/internal/validator/store"
+	"harbourline.example/calltree/wire"
+)
+
+// The phases of a block's work.
+const (
+	phaseDecode     = "decode" // only what was left when the block was delivered
+	phaseExecute    = "execute"
+	phaseCertify    = "certify" // from executed to certified
+	phasePublish    = "publish"
+	phaseCheckpoint = "checkpoint"
+)
+
+// countedCodes bounds the labels of the outcome counter, since contracts make up codes of their own.
+const countedCodes = 64
+
+type metrics struct {
+	registry *prometheus.Registry
+	phases   *prometheus.HistogramVec
+	decided  prometheus.Histogram
+	payloads prometheus.Counter
+	declined prometheus.Counter
+	installs prometheus.Counter
+	outcomes *prometheus.CounterVec
+	// counters saves looking up an outcome's labels. Only the publishing goroutine uses it.
+	counters map[outcomeKind]prometheus.Counter
+}
+
+type outcomeKind struct {
+	status wire.Status
+	code   string
+}
+
+func newMetrics(n *node) *metrics {
+	m := &metrics{registry: prometheus.NewRegistry(), counters: map[outcomeKind]prometheus.Counter{}}
+	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	labelled := prometheus.WrapRegistererWith(prometheus.Labels{"ledger": n.ledgerName, "validator": n.Name}, m.registry)
+	registerer := prometheus.WrapRegistererWithPrefix("calltree_", labelled)
+	registerer.MustRegister(gauges{n})
+	create := promauto.With(registerer)
+	counter := func(name, help string) prometheus.Counter {
+		return create.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	m.phases = create.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "block_phase_seconds", Help: "Time that a block spent in each phase.",
+		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
+	}, []string{"phase"})
+	m.decided = create.NewHistogram(prometheus.HistogramOpts{
+		Name: "decision_seconds", Help: "Time from a tree's start to its decision, by this ledger's clock.",
+		Buckets: prometheus.ExponentialBuckets(0.025, 2, 11),
+	})
+	m.outcomes = create.NewCounterVec(prometheus.CounterOpts{
+		Name: "outcomes_total", Help: "Attempts decided by this ledger.",
+	}, []string{"status", "code"})
+	m.payloads = counter("block_bytes_total", "Bytes ordered.")
+	m.declined = counter("busy_total", "Requests that this validator was too busy to take.")
+	m.installs = counter("state_installs_total", "States imported from the genesis or fetched from other validators.")
+	return m
+}
+
+func (m *metrics) observe(phase string, since time.Time) {
+	m.phases.WithLabelValues(phase).Observe(time.Since(since).Seconds())
+}
+
+func (m *metrics) count(block *executed) {
+	m.payloads.Add(float64(block.payloadBytes))
+	for _, leaf := range block.Leaves {
+		if outcome := leaf.GetOutcome(); outcome != nil && !outcome.GetRepeated() {
+			m.counter(outcomeKind{outcome.GetStatus(), outcome.GetFault().GetCode()}).Inc()
+			m.decided.Observe(float64(outcome.GetDecidedMs()-outcome.GetStartedMs()) / 1000)
+		}
+	}
+}
+
+func (m *metrics) counter(kind outcomeKind) prometheus.Counter {
+	if m.counters[kind] == nil && kind.status == wire.Status_STATUS_REJECTED && len(m.counters) >= countedCodes {
+		kind.code = "other"
+	}
+	if m.counters[kind] == nil {
+		status := strings.ToLower(strings.TrimPrefix(kind.status.String(), "STATUS_"))
+		m.counters[kind] = m.outcomes.WithLabelValues(status, kind.code)
+	}
+	return m.counters[kind]
+}
+
+// gauges reads the validator's present condition at each scrape.
+type gauges struct{ *node }
+
+// Describe describes nothing, which lets Collect choose its labels.
+func (gauges) Describe(chan<- *prometheus.Desc) {}
+
+func (g gauges) Collect(out chan<- prometheus.Metric) {
+	s := scrape(out)
+	health := g.health()
+	s.put("ready", "1 if the validator has a seat and has caught up.", flag(health.Ready))
+	s.put("leading", "1 if the validator proposes its ledger's blocks.", flag(health.Ready && health.Leader == health.Seat))
+	s.put("height", "The last block executed.", float64(health.Height))
+	s.put("epoch", "How many rotations the ledger has had.", float64(health.Epoch))
+	certificates, signatures := g.verifier.Work()
+	s.put("checks_total", "Signature checks made.", float64(certificates.Checks), "of", "certificates")
+	s.put("checks_total", "Signature checks made.", float64(signatures.Checks), "of", "signatures")
+	s.put("check_seconds_total", "Time spent checking signatures.", certificates.Time.Seconds(), "of", "certificates")
+	s.put("check_seconds_total", "Time spent checking signatures.", signatures.Time.Seconds(), "of", "signatures")
+
+	_ = g.inspect(func(r *replica) { // Without a replica there is nothing more to report.
+		load := r.intake.Load()
+		s.put("waiting_requests", "Requests that are not in a block yet.", float64(load.Waiting))
+		s.put("call_limit", "Undecided calls past which submitters are held to equal shares.", float64(load.Limit))
+		s.put("strain_seconds", "How long a block takes to execute, here or on a ledger that this one sends to.", load.Strain.Seconds())
+		s.put("uncertified_blocks", "Blocks executed and not yet certified.", float64(len(r.executed)))
+		s.ledger(r.ledger.Inspect())
+	})
+	for _, part := range []string{orderDir, stateDir, archiveDir} {
+		s.put("disk_bytes", "Space taken on disk.", float64(store.FolderBytes(vfs.Default, g.folder.path(part))), "part", part)
+	}
+	if usage, err := vfs.Default.GetDiskUsage(g.Dir); err == nil {
+		s.put("disk_free_bytes", "Space left on the validator's disk.", float64(usage.AvailBytes))
+	}
+}
+
+type scrape chan<- prometheus.Metric
+
+func (s scrape) ledger(inspection *wire.Inspection) {
+	s.put("time_seconds", "The ledger's time.", float64(inspection.GetTimeMs())/1000)
+	s.put("undecided_trees", "Trees rooted here that have no decision.", float64(inspection.GetUndecided()))
+	s.put("unacknowledged_trees", "Decided trees that some holder has yet to acknowledge.", float64(inspection.GetUnacknowledged()))
+	for _, peer := range inspection.GetPeers() {
+		name := peer.GetLedger()
+		s.put("peer_suspected", "1 if this ledger suspects the peer.", flag(peer.GetSuspected()), "peer", name)
+		s.put("peer_backlog_bytes", "Sent to the peer and not acknowledged.", float64(peer.GetBacklogBytes()), "peer", name)
+		s.put("peer_round_trip_seconds", "How long acknowledgements take.", float64(peer.GetRoundTripMs())/1000, "peer", name)
+		s.put("peer_epoch", "The peer's epoch, as far as this ledger knows.", float64(peer.GetEpoch()), "peer", name)
+	}
+	for _, root := range inspection.GetRoots() {
+		name, all := root.GetRoot(), root.GetAll()
+		for kind, count := range map[string]uint32{
+			"locks": all.GetLocks(), "inserts": all.GetInserts(), "reservations": all.GetReservations(),
+		} {
+			s.put("holds", "What this ledger holds for undecided trees.", float64(count), "root", name, "kind", kind)
+		}
+		s.put("oldest_hold_seconds", "The age of the oldest hold.", float64(root.GetOldestMs())/1000, "root", name)
+	}
+}
+
+// put reports one value. Labels are names and values in turn.
+func (s scrape) put(name, help string, value float64, labels ...string) {
+	constant := prometheus.Labels{}
+	for pair := range slices.Chunk(labels, 2) {
+		constant[pair[0]] = pair[1]
+	}
+	kind := prometheus.GaugeValue
+	if strings.HasSuffix(name, "_total") {
+		kind = prometheus.CounterValue
+	}
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, constant), kind, value)
+}
+
+func flag(set bool) float64 {
+	if set {
+		return 1
+	}
+	return 0
+}

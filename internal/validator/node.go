@@ -1,0 +1,200 @@
+// Package validator is one validator: the shell of goroutines, sockets and files around a pure ledger.
+//
+// A block takes one path. The engine orders it and syncs it, the ledger executes it, the notary signs and certifies its
+// header, and then the relay, the clients and the archive hear of it. A certified checkpoint goes to disk behind that.
+//
+// The links and the listeners last as long as the process. Everything that depends on the ledger's state is a replica,
+// which is built again when that state is found damaged, or is too old to be brought up to date.
+package validator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/validator/api"
+	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/snapshot"
+)
+
+type node struct {
+	Config
+	consortium []byte
+	ledgerName string
+	self       mesh.Key
+	folder     *folder
+	newEngine  order.Factory
+	verifier   *certify.Verifier
+	metrics    *metrics
+	mesh       *mesh.Mesh
+	network    mesh.Sender
+	api        *api.Server
+	fetcher    *snapshot.Fetcher
+	stop       context.CancelCauseFunc
+
+	current atomic.Pointer[replica]
+	// seatedUntil is one more than the last epoch in which this validator is known to have had a seat, or zero.
+	seatedUntil atomic.Uint64
+}
+
+// Run runs a validator until the context ends or it has been replaced, which are not errors, or until it cannot go on.
+func Run(ctx context.Context, config Config) error {
+	n, err := newNode(config)
+	if err != nil {
+		return err
+	}
+	if n.folder, err = openFolder(config.Dir); err != nil {
+		return err
+	}
+	defer n.folder.close()
+	if err := n.folder.refuseRollback(); err != nil {
+		return err
+	}
+
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	n.stop = stop
+	err = n.folder.noteRollback(n.run(running))
+	switch cause := context.Cause(running); {
+	case errors.Is(err, errRetired):
+		return n.retire()
+	case ctx.Err() != nil:
+		return nil
+	case cause != nil:
+		return cause
+	}
+	return err
+}
+
+func newNode(config Config) (*node, error) {
+	config.LogBytes = cmp.Or(config.LogBytes, DefaultLogBytes)
+	config.ArchiveBytes = cmp.Or(config.ArchiveBytes, archive.DefaultBytes)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+	config.BlockInterval = cmp.Or(config.BlockInterval, DefaultBlockInterval)
+	if config.Clock == nil {
+		config.Clock = time.Now
+	}
+	public, err := identity.PublicKey(config.Keys.Node)
+	if err != nil || len(public) != len(mesh.Key{}) {
+		return nil, errors.New("a node key must be an Ed25519 key")
+	}
+	n := &node{
+		Config:     config,
+		consortium: config.Genesis.ID,
+		ledgerName: config.Ledger.GetValidators().GetLedger(),
+		self:       mesh.Key(public),
+		newEngine:  config.Engines[config.Ledger.GetEngine()],
+		verifier:   certify.NewVerifier(),
+	}
+	if n.newEngine == nil {
+		return nil, fmt.Errorf("ledger %s is ordered by %q, which this binary does not have", n.ledgerName, config.Ledger.GetEngine())
+	}
+	n.metrics = newMetrics(n)
+	return n, nil
+}
+
+func (n *node) run(ctx context.Context) error {
+	peers, err := listen(ctx, "other validators", n.PeerListen)
+	if err != nil {
+		return err
+	}
+	defer peers.Close()
+	clients, err := listen(ctx, "clients", n.APIListen)
+	if err != nil {
+		return err
+	}
+	defer clients.Close()
+	if err := n.link(peers); err != nil {
+		return err
+	}
+	n.api = api.New(api.Config{Consortium: n.consortium, Ledger: n.ledgerName, Verifier: n.verifier, Backend: backend{n}})
+
+	parts, ctx := errgroup.WithContext(ctx)
+	if n.AdminListen != "" {
+		parts.Go(func() error { return n.serveAdmin(ctx) })
+	}
+	parts.Go(func() error { return n.mesh.Run(ctx, n) })
+	parts.Go(func() error { return api.Serve(ctx, clients, n.Keys.Node, n.api, n.Interceptors...) })
+	parts.Go(func() error { return n.awaitRetirement(ctx) })
+	parts.Go(func() error { return n.replicate(ctx) })
+	return parts.Wait()
+}
+
+func listen(ctx context.Context, whom, address string) (net.Listener, error) {
+	listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("listening for %s: %w", whom, err)
+	}
+	return listener, nil
+}
+
+func (n *node) link(listener net.Listener) (err error) {
+	founders := n.Ledger.GetValidators()
+	n.noteSeat(founders)
+	n.mesh, err = mesh.New(mesh.Config{
+		Consortium: n.consortium,
+		Name:       n.Name,
+		Key:        n.Keys.Node,
+		Listener:   listener,
+		Proxy:      n.Proxy,
+		Verifier:   n.verifier,
+		Roster:     mesh.Roster{Validators: founders},
+		Log:        n.Log,
+	})
+	if err != nil {
+		return err
+	}
+	n.network = n.mesh
+	if n.WrapNetwork != nil {
+		n.network = n.WrapNetwork(n.network)
+	}
+	n.fetcher = snapshot.NewFetcher(n.snapshotConfig(), n.newestValidators)
+	return nil
+}
+
+func (n *node) snapshotConfig() snapshot.Config {
+	return snapshot.Config{
+		Consortium: n.consortium, Ledger: n.ledgerName, Key: n.Keys.Node, Network: n.channel(mesh.Snapshot), Log: n.Log,
+	}
+}
+
+// Receive implements mesh.Handler. Without a replica, only a snapshot is of interest.
+func (n *node) Receive(from mesh.Peer, channel mesh.Channel, message []byte) {
+	if r := n.current.Load(); r != nil {
+		r.receive(from, channel, message)
+	} else if channel == mesh.Snapshot {
+		n.fetcher.Receive(from.Key, message)
+	}
+}
+
+// Connected implements mesh.Handler.
+func (n *node) Connected(peer mesh.Key) {
+	if r := n.current.Load(); r != nil {
+		r.engine.Connected(peer)
+		r.intake.Connected(peer)
+	}
+}
+
+// channel is the mesh as one of its users sees it.
+type channel struct {
+	network mesh.Sender
+	channel mesh.Channel
+}
+
+func (n *node) channel(c mesh.Channel) order.Network { return channel{n.network, c} }
+
+func (c channel) Send(to order.NodeKey, message []byte) { c.network.Send(to, c.channel, message) }

@@ -1,0 +1,157 @@
+package pool_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harbourline.example/calltree/internal/validator/pool"
+)
+
+const plenty = 1 << 30
+
+var start = time.Unix(1000, 0)
+
+func call(submitter string, n int) pool.Request {
+	return pool.Request{Kind: pool.Call, Submitter: submitter, Raw: fmt.Append(nil, submitter, n)}
+}
+
+func raws(requests ...pool.Request) (all [][]byte) {
+	for _, request := range requests {
+		all = append(all, request.Raw)
+	}
+	return all
+}
+
+func want(t *testing.T, got []pool.Request, names string) {
+	t.Helper()
+	if text := fmt.Sprintf("%s", raws(got...)); text != "["+names+"]" {
+		t.Fatalf("got %s, want [%s]", text, names)
+	}
+}
+
+func flood(p *pool.Pool, origin pool.Origin, submitter string) (taken int) {
+	for p.Add(start, origin, call(submitter, taken)) {
+		taken++
+	}
+	return taken
+}
+
+func TestSubmittersTakeTurnsAcrossProposals(t *testing.T) {
+	p := pool.New(0)
+	for n := range 5 {
+		p.Add(start, pool.Client, call("a", n))
+	}
+	p.Add(start, pool.Client, call("b", 0))
+	p.Add(start, pool.Client, call("c", 0))
+	p.Add(start, pool.Client, call("a", 0))
+	want(t, p.Propose(2, plenty), "a0 b0")
+	want(t, p.Propose(3, plenty), "c0 a1 a2")
+	want(t, p.Propose(plenty, 1), "")
+	want(t, p.Propose(plenty, plenty), "a3 a4")
+	if p.Unproposed() || p.Len() != 7 {
+		t.Fatalf("unproposed %v, waiting %d", p.Unproposed(), p.Len())
+	}
+}
+
+func TestOnlyDeliveryRemovesARequest(t *testing.T) {
+	p := pool.New(0)
+	for n := range 6 {
+		p.Add(start, pool.Client, call("a", n))
+	}
+	want(t, p.Propose(3, plenty), "a0 a1 a2")
+	p.Delivered(1, raws(call("a", 1), call("a", 3), call("stranger", 0)))
+	want(t, p.Propose(1, plenty), "a4")
+	p.Reoffer()
+	want(t, p.Propose(plenty, plenty), "a0 a2 a4 a5")
+	want(t, p.Waiting(), "a0 a2 a4 a5")
+}
+
+func TestLateForwardIsToldFromAResend(t *testing.T) {
+	p := pool.New(0)
+	raw := call("a", 0).Raw
+	p.Delivered(5, [][]byte{raw})
+	if !p.DeliveredAfter(raw, 4) || p.DeliveredAfter(raw, 5) || p.DeliveredAfter(call("a", 1).Raw, 0) {
+		t.Fatal("only a peer below height 5 can have missed the block")
+	}
+}
+
+func TestFloodsLeaveRoomForOthers(t *testing.T) {
+	p := pool.New(0)
+	taken := flood(p, pool.Client, "flooder")
+	flood(p, 3, "victim")
+	if !p.Add(start, pool.Client, call("victim", -1)) || !p.Add(start, 4, call("victim", -2)) {
+		t.Fatal("a flood by another member, or a replay through another validator, made the pool busy")
+	}
+	if !p.Add(start, pool.Client, pool.Request{Kind: pool.Query, Submitter: "flooder", Raw: []byte("q")}) {
+		t.Fatal("calls crowded out a query")
+	}
+	p.Delivered(1, raws(p.Waiting()...))
+	if again := flood(p, pool.Client, "flooder"); again != taken {
+		t.Fatalf("room for %d after delivery, and %d at first", again, taken)
+	}
+}
+
+func TestRoomThatOthersDoNotUseGoesToTheLargestSubmitter(t *testing.T) {
+	alone, p := flood(pool.New(0), pool.Client, "large"), pool.New(0)
+	for n := range 40 {
+		p.Add(start, pool.Client, call(fmt.Sprint("small", n, "-"), 0))
+	}
+	if taken := flood(p, pool.Client, "large"); taken < alone-40 {
+		t.Fatalf("room for %d beside 40 single calls, and for %d alone", taken, alone)
+	}
+}
+
+func TestOneSubmittersQueriesFillOnlyPartOfABlock(t *testing.T) {
+	p := pool.New(0)
+	for n := 0; p.Add(start, pool.Client, pool.Request{Kind: pool.Query, Submitter: "a", Raw: fmt.Appendf(nil, "%10000d", n)}); {
+		n++
+	}
+	if proposed := len(p.Propose(plenty, plenty)); proposed == 0 || proposed > p.Len()/3 || !p.Unproposed() {
+		t.Fatalf("%d of %d proposed at once", proposed, p.Len())
+	}
+}
+
+func TestMemoryIsBoundedHoweverManySubmit(t *testing.T) {
+	p, total := pool.New(0), 0
+	for n := range 2000 {
+		request := pool.Request{Submitter: fmt.Sprint(n), Raw: fmt.Append(nil, n, strings.Repeat("x", 64<<10))}
+		if p.Add(start, pool.Client, request) {
+			total += len(request.Raw)
+		}
+	}
+	if total == 0 || total > 8<<20 {
+		t.Fatalf("took %d bytes", total)
+	}
+}
+
+func TestCensorshipNeedsTimeAndBlocks(t *testing.T) {
+	for name, c := range map[string]struct {
+		waited           time.Duration
+		blocks           uint64
+		spread, censored bool
+	}{
+		"just arrived":      {10 * time.Millisecond, 0, false, false},
+		"fast blocks":       {200 * time.Millisecond, 50, false, false},
+		"no blocks":         {200 * time.Millisecond, 0, true, false},
+		"slow blocks":       {5 * time.Second, 3, true, false},
+		"left out of many":  {2 * time.Second, 20, true, true},
+		"spread beforehand": {600 * time.Millisecond, 20, true, false},
+	} {
+		p := pool.New(0)
+		p.Add(start, pool.Client, call("a", 0))
+		p.Add(start, pool.Client, call("a", 1))
+		p.Delivered(c.blocks, nil)
+		now := start.Add(c.waited)
+		spread, censored := p.Review(now)
+		if slices.EqualFunc(raws(spread...), raws(call("a", 0)), slices.Equal) != c.spread || censored != c.censored {
+			t.Errorf("%s: spread %s, censored %v", name, raws(spread...), censored)
+		}
+		p.NewLeader(now)
+		if spread, censored := p.Review(now.Add(time.Millisecond)); len(spread) > 0 || censored {
+			t.Errorf("%s: a new leader is blamed at once", name)
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package validator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/store"
+	"harbourline.example/calltree/wire"
+)
+
+// blockOverhead is what a block counts for besides its payload. An engine indexes its blocks in memory, so this is high
+// enough that a log of tiny blocks does not have millions.
+const blockOverhead = 16 << 10
+
+// checkpoint goes to disk only once its block is certified, so a state that has diverged is never saved.
+type checkpoint struct {
+	record      *nodepb.Checkpoint
+	writes      *store.Frozen
+	syncArchive func() error
+	// logged is how much the engine's log has grown since the replica started.
+	logged int64
+}
+
+// publish waits for each block's certificate, and hands the block to those who may now be told of it.
+func (r *replica) publish(ctx context.Context) error {
+	var logged int64
+	for {
+		var block *executed
+		select {
+		case <-ctx.Done():
+			return nil
+		case block = <-r.executed:
+		}
+		certificate, err := r.notary.Await(ctx)
+		if err != nil {
+			return err
+		}
+		r.metrics.observe(phaseCertify, block.at)
+		r.conduct.Certified(time.Since(block.at))
+		if err := r.announce(block, certificate); err != nil {
+			return err
+		}
+		logged += int64(block.payloadBytes) + blockOverhead
+		if block.checkpoint != nil {
+			block.checkpoint.logged, block.checkpoint.syncArchive = logged, r.archive.Seal()
+			select {
+			case <-ctx.Done():
+			case r.checkpoints <- block.checkpoint:
+			}
+		}
+	}
+}
+
+func (r *replica) announce(block *executed, certificate *wire.Certificate) error {
+	defer r.metrics.observe(phasePublish, time.Now())
+	if r.engine.CaughtUp() {
+		r.relay.Certified(block.Result, certificate)
+	}
+	r.intake.Certified(block.Header, certificate)
+	if block.signed {
+		r.signing.Store(true)
+	}
+	archived := &nodepb.Archived{Height: block.View.Height, Certificate: certificate}
+	archived.Leaves, archived.Salts = make([][]byte, len(block.Leaves)), make([][]byte, len(block.Leaves))
+	for i, leaf := range block.Leaves {
+		archived.Leaves[i], archived.Salts[i] = leaf.Bytes, leaf.Salt
+	}
+	if err := r.archive.Append(archived); err != nil {
+		return fmt.Errorf("writing the archive: %w", err)
+	}
+	r.api.Publish(block.Result, certificate)
+	r.metrics.count(block)
+	return nil
+}
+
+func (r *replica) archivedCertificates(from uint64, count int) (certificates []*wire.Certificate) {
+	// Whatever is missing, another validator may have.
+	_ = r.archive.Read(from, func(block *nodepb.Archived) bool {
+		certificates = append(certificates, block.GetCertificate())
+		return len(certificates) < count
+	})
+	return certificates
+}
+
+// persist writes checkpoints, and lets the engine drop the blocks that neither a restart nor a peer is likely to need.
+// Replaying blocks is the cheaper way to catch up until they outweigh the state, so that many are kept.
+func (r *replica) persist(ctx context.Context) error {
+	type mark struct {
+		height uint64
+		logged int64
+	}
+	var marks []mark
+	for {
+		var next *checkpoint
+		select {
+		case <-ctx.Done():
+			return nil
+		case next = <-r.checkpoints:
+		}
+		began := time.Now()
+		if err := next.syncArchive(); err != nil {
+			return fmt.Errorf("syncing the archive: %w", err)
+		}
+		if err := commit(r.store, next.writes, next.record); err != nil {
+			return err
+		}
+		r.metrics.observe(phaseCheckpoint, began)
+
+		offered := r.snapshots.Add(next.record.GetHeight(), r.store.Snapshot())
+		keep := max(r.LogBytes, int64(r.store.DiskBytes()))
+		marks = append(marks, mark{next.record.GetHeight(), next.logged})
+		for ; marks[0].height < offered && next.logged-marks[0].logged >= keep; marks = marks[1:] {
+			r.engine.Prune(marks[0].height)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package validator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/protocol/firststate"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/notary"
+	"harbourline.example/calltree/internal/validator/snapshot"
+	"harbourline.example/calltree/internal/validator/store"
+)
+
+// quickImportBytes is a first state that takes about as long to import as it takes to learn that there is no snapshot.
+const quickImportBytes = 128 << 20
+
+// replicate keeps a replica running, and finds it a new state whenever the one on disk will not do.
+func (n *node) replicate(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if err := n.advance(ctx); err != nil && !errors.Is(err, snapshot.ErrUnavailable) {
+			return err
+		}
+	}
+	return nil
+}
+
+// advance runs a replica until it needs a new state, and tries once to get that.
+func (n *node) advance(ctx context.Context) error {
+	present, err := n.folder.hasState()
+	if err != nil {
+		return err
+	}
+	if !present {
+		return n.begin(ctx)
+	}
+	height, err := n.runReplica(ctx)
+	switch {
+	case errors.Is(err, store.ErrDamaged):
+		n.Log.Error("discarding the state, to rebuild it", "error", err)
+		return n.folder.discardState()
+	case errors.Is(err, order.ErrBehind), errors.Is(err, notary.ErrGone), errors.Is(err, errOutdated):
+		n.Log.Info("too far behind to replay blocks", "height", height, "reason", err)
+		return n.fetch(ctx, height)
+	}
+	return err
+}
+
+// begin gets a first state. A founder can import the genesis and replay from there, but asks for a snapshot first if the
+// file is large or gone.
+func (n *node) begin(ctx context.Context) error {
+	needsFile := len(n.Ledger.GetStateHash()) > 0
+	if founder := n.Ledger.GetValidators().Seat(n.self[:]) >= 0; !founder || needsFile && n.StateFile == "" {
+		n.Log.Info("waiting for a snapshot from the ledger's validators", "founder", founder, "state_file", n.StateFile)
+		return n.fetch(ctx, 0)
+	}
+	if file, err := os.Stat(n.StateFile); needsFile && (err != nil || file.Size() > quickImportBytes) {
+		if err := n.fetch(ctx, 0); !errors.Is(err, snapshot.ErrUnavailable) {
+			return err
+		}
+	}
+	return n.install(func(state *store.Store) (*nodepb.Checkpoint, error) {
+		return &nodepb.Checkpoint{Consortium: n.consortium, Ledger: n.ledgerName}, n.importState(ctx, state)
+	})
+}
+
+func (n *node) fetch(ctx context.Context, atLeast uint64) error {
+	return n.install(func(state *store.Store) (*nodepb.Checkpoint, error) { return n.fetcher.Fetch(ctx, atLeast, state) })
+}
+
+// install fills a new store beside the old one, and swaps them once it is whole.
+func (n *node) install(fill func(*store.Store) (*nodepb.Checkpoint, error)) error {
+	dir := n.folder.path(incomingDir)
+	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)); err != nil { // Pebble would let anyone read it.
+		return err
+	}
+	state, err := store.Open(store.Options{Dir: dir, CacheBytes: n.CacheBytes, Log: n.Log, Failed: n.stop})
+	if err != nil {
+		return err
+	}
+	checkpoint, err := fill(state)
+	if err == nil {
+		err = commit(state, state.Freeze(), checkpoint)
+	}
+	if err = errors.Join(err, state.Close()); err != nil {
+		return err
+	}
+	n.metrics.installs.Inc()
+	n.Log.Info("installed a state", "height", checkpoint.GetHeight())
+	return n.folder.adoptIncoming()
+}
+
+func commit(state *store.Store, writes *store.Frozen, checkpoint *nodepb.Checkpoint) error {
+	record, err := proto.Marshal(checkpoint)
+	if err != nil {
+		return err
+	}
+	return state.Commit(writes, record)
+}
+
+func (n *node) importState(ctx context.Context, state *store.Store) error {
+	if len(n.Ledger.GetStateHash()) == 0 {
+		if n.StateFile != "" {
+			return fmt.Errorf("the genesis gives ledger %s no first state, so %s cannot be used", n.ledgerName, n.StateFile)
+		}
+		return nil
+	}
+	hash, err := firststate.Import(ctx, n.StateFile, n.ledgerName, state)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(hash, n.Ledger.GetStateHash()) {
+		return fmt.Errorf("%s is not the first state of ledger %s: its SHA-256 is %x, and the genesis names %x",
+			n.StateFile, n.ledgerName, hash, n.Ledger.GetStateHash())
+	}
+	return state.Settle(ctx)
+}

@@ -1,0 +1,159 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/wire"
+)
+
+// progress is a point in a stream, and in its source's epochs.
+type progress struct{ sequence, epoch uint64 }
+
+func (p progress) covers(other progress) bool {
+	return p.sequence >= other.sequence && p.epoch >= other.epoch
+}
+
+// outbox is one outgoing stream, and what the destination's validators have said about it.
+type outbox struct {
+	acknowledged uint64
+	batches      []ledger.Batch // all those after it
+	// heads is how far the stream was certified at each of the last few ticks, newest first.
+	heads [offerWithin + 1]progress
+	// patience is how many ticks a batch is left to the fast path.
+	patience int
+
+	seats      [limits.Seats]seat
+	leader     int // -1 until enough seats have named one
+	polled     time.Time
+	turn       int
+	unanswered int
+}
+
+// seat is one validator of the destination.
+type seat struct {
+	key    mesh.Key
+	pushed uint64
+	resent time.Time
+
+	heard    bool
+	received progress
+	// backs is the leader that it names, if that is news.
+	backs   int
+	backing bool
+}
+
+// advance drops what the destination has acknowledged.
+func (o *outbox) advance(executed *ledger.Peer) {
+	o.acknowledged = executed.Acknowledged
+	o.patience = int(min(offerAfter+executed.RoundTripMs/tickEvery.Milliseconds(), offerWithin))
+	done := 0
+	for done < len(o.batches) && o.batches[done].Sequence <= o.acknowledged {
+		done++
+	}
+	clear(o.batches[:done])
+	o.batches = o.batches[done:]
+}
+
+// seat forgets what was known of a seat when it has changed hands.
+func (o *outbox) seat(destination *wire.ValidatorSet, n int) *seat {
+	if key := keyOf(destination, n); o.seats[n].key != key {
+		o.seats[n] = seat{key: key}
+	}
+	return &o.seats[n]
+}
+
+// arrived reports whether an honest seat has executed the stream up to a point. Seats are asked even when there is an
+// acknowledgement, until some have answered: a rolled-back ledger learns of it from their answers.
+func (o *outbox) arrived(point progress) bool {
+	count := 0
+	for _, s := range o.seats {
+		if s.heard && (progress{max(s.received.sequence, o.acknowledged), s.received.epoch}).covers(point) {
+			count++
+		}
+	}
+	return point == progress{} || count >= witnesses
+}
+
+// back counts a seat's word on who leads, and reports whether that has changed the leader.
+func (o *outbox) back(from *seat, leader int) bool {
+	from.backs, from.backing = leader, leader != o.leader
+	count := 0
+	for _, s := range o.seats {
+		if s.backing && s.backs == leader {
+			count++
+		}
+	}
+	if count < witnesses {
+		return false
+	}
+	o.leader = leader
+	for n := range o.seats {
+		o.seats[n].backing = false
+	}
+	return true
+}
+
+// between returns the batches after one sequence number, up to and including another.
+func (o *outbox) between(after, through uint64) []ledger.Batch {
+	if after >= through {
+		return nil
+	}
+	return o.batches[after-o.acknowledged : through-o.acknowledged]
+}
+
+// certified is this ledger's newest certified block. Its leaves cover the whole backlog of every stream.
+type certified struct {
+	*ledger.Result
+	certificate *wire.Certificate
+}
+
+func (c *certified) head(destination string) progress {
+	if peer := c.View.Peers[destination]; peer != nil {
+		return progress{peer.Sent, c.Header.GetEpoch()}
+	}
+	return progress{}
+}
+
+// delivery returns what a seat should be sent next, or nil, and marks it as pushed.
+func (c *certified) delivery(destination string, o *outbox, to *seat) *wire.Delivery {
+	head := c.head(destination)
+	d := &wire.Delivery{}
+	if to.heard && to.received.epoch < head.epoch {
+		d.Handovers = c.View.Handovers[to.received.epoch:head.epoch]
+	}
+	if len(d.Handovers) > deliveryHandovers {
+		d.Handovers = d.Handovers[:deliveryHandovers]
+		return d
+	}
+	batches := o.between(max(to.pushed, o.acknowledged), head.sequence)
+	if len(batches) == 0 {
+		if len(d.Handovers) == 0 {
+			return nil
+		}
+		return d
+	}
+	d.Certificate, d.Head, d.First = c.certificate, c.proof(destination), batches[0].Sequence
+	size := 0
+	for _, batch := range batches {
+		if size >= deliveryBytes {
+			d.Later = append(d.Later, batch.Digest[:])
+			continue
+		}
+		size += len(batch.Bytes)
+		d.Batches, to.pushed = append(d.Batches, batch.Bytes), batch.Sequence
+	}
+	return d
+}
+
+func (c *certified) proof(destination string) *wire.Proof {
+	for n, leaf := range slices.Backward(c.Leaves) {
+		if leaf.GetStreamHead().GetDestination() == destination {
+			return c.Proof(n)
+		}
+	}
+	panic("a block has no head for the stream to " + destination)
+}

@@ -1,0 +1,236 @@
+package validator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/conduct"
+	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/internal/validator/intake"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/notary"
+	"harbourline.example/calltree/internal/validator/relay"
+	"harbourline.example/calltree/internal/validator/snapshot"
+	"harbourline.example/calltree/internal/validator/store"
+)
+
+const (
+	// uncertifiedBlocks is how far execution may run ahead of certification.
+	uncertifiedBlocks = notary.Window / 2
+	// outdatedAfter is how long a replica may make no progress while its ledger is known to be in a later epoch.
+	outdatedAfter = 3 * time.Second
+)
+
+var errOutdated = errors.New("the validators that it knows have been replaced")
+
+// replica is the ledger from one checkpoint on, with everything that feeds it and is fed by it.
+type replica struct {
+	*node
+	// ctx ends when any part fails. Deliver needs it, and is given none.
+	ctx context.Context
+
+	store     *store.Store
+	archive   *archive.Archive
+	backfill  *archive.Backfill
+	engine    order.Engine
+	intake    *intake.Intake
+	notary    *notary.Notary
+	relay     *relay.Relay
+	snapshots *snapshot.Server
+	decoder   decoder
+	conduct   conduct.Judge
+
+	executed    chan *executed
+	checkpoints chan *checkpoint
+	view        atomic.Pointer[ledger.View]
+	// signing is set once a header that this validator signed has been certified.
+	signing atomic.Bool
+
+	// executing guards the ledger and the store. The ledger is nil once the replica has stopped.
+	executing sync.Mutex
+	ledger    *ledger.Ledger
+	// readers are the exports that still read the store.
+	readers sync.WaitGroup
+}
+
+// runReplica returns the last height that was executed, and why it stopped.
+func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	r := &replica{node: n, ctx: ctx, executed: make(chan *executed, uncertifiedBlocks), checkpoints: make(chan *checkpoint, 1)}
+	r.store, err = store.Open(store.Options{Dir: n.folder.path(stateDir), CacheBytes: n.CacheBytes, Log: n.Log,
+		Failed: func(err error) {
+			if stop(err); !errors.Is(err, store.ErrDamaged) {
+				n.stop(err)
+			}
+		},
+	})
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, r.store.Close()) }()
+	last, err := r.restore()
+	if err != nil {
+		return 0, err
+	}
+	if r.archive, err = archive.Open(n.folder.path(archiveDir), last.GetHeight(), n.ArchiveBytes); err != nil {
+		return 0, fmt.Errorf("opening the archive: %w", err)
+	}
+	defer func() { err = errors.Join(err, r.archive.Close()) }()
+	if err := r.assemble(); err != nil {
+		return 0, err
+	}
+	r.run(stop)
+	return r.view.Load().Height, context.Cause(ctx)
+}
+
+// restore rebuilds the ledger from the last checkpoint.
+func (r *replica) restore() (last *nodepb.Checkpoint, err error) {
+	defer r.survive(&err)
+	record, err := r.store.Record()
+	if err != nil {
+		return nil, err
+	}
+	last = &nodepb.Checkpoint{}
+	if record == nil || proto.Unmarshal(record, last) != nil {
+		return nil, fmt.Errorf("%w: it has no checkpoint", store.ErrDamaged)
+	}
+	if !bytes.Equal(last.GetConsortium(), r.consortium) || last.GetLedger() != r.ledgerName {
+		return nil, fmt.Errorf("%s holds ledger %s of consortium %x, not ledger %s of consortium %x",
+			r.Dir, last.GetLedger(), last.GetConsortium(), r.ledgerName, r.consortium)
+	}
+	config := ledger.Config{
+		Consortium: r.consortium, Genesis: r.Genesis.Genesis, Ledger: r.Ledger,
+		Store: r.store, Verifier: r.verifier, Contracts: r.Contracts, Compile: r.Compile,
+	}
+	if last.GetHeight() == 0 {
+		r.ledger, err = ledger.New(config)
+	} else {
+		r.ledger, err = ledger.Restore(config, last.GetSaved())
+	}
+	return last, err
+}
+
+// survive turns the store's failure into an error, whether its panic got here or a contract's guard caught it.
+func (r *replica) survive(err *error) {
+	if failure := r.store.Err(); failure != nil {
+		_ = recover()
+		*err = failure
+	}
+}
+
+func (r *replica) assemble() (err error) {
+	view := r.ledger.View()
+	r.view.Store(view)
+	r.follow(view)
+	r.engine, err = r.newEngine(order.Config{
+		Dir: r.folder.path(orderDir), Consortium: r.consortium, Height: view.Height, Validators: view.Validators,
+		Key: r.Keys.Node, Network: r.channel(mesh.Order), Application: r, Log: r.Log,
+	})
+	if err != nil {
+		return fmt.Errorf("opening the %s engine: %w", r.Ledger.GetEngine(), err)
+	}
+	r.relay = relay.New(relay.Config{
+		Consortium: r.consortium, Key: r.self, Network: r.network, Validators: r.mesh.Validators, Verifier: r.verifier,
+		Leader: r.engine.Leader, Wake: r.engine.Wake, Complain: r.engine.Complain, Log: r.Log,
+	}, view, r.ledger.Outbox())
+	r.backfill = archive.NewBackfill(archive.BackfillConfig{
+		Archive: r.archive, Consortium: r.consortium, Verifier: r.verifier, Network: r.channel(mesh.Archive),
+		Peers: r.otherSeats, Validators: r.validatorsOf, Log: r.Log,
+	})
+	r.intake = intake.New(intake.Config{
+		Consortium: r.consortium, Ledger: r.ledgerName, Self: r.self, Key: r.Keys.Node, Verifier: r.verifier, Network: r.network,
+		Engine: r.engine, Deliveries: r.relay, Clock: r.Clock, BlockInterval: r.BlockInterval, Inherited: r.backfill.Done,
+	}, view)
+	r.notary = notary.New(notary.Config{
+		Consortium: r.consortium, Self: r.self, Keys: r.Keys, Verifier: r.verifier, Network: r.channel(mesh.Shares),
+		Height: view.Height, Archived: r.archivedCertificates, Audience: r.audience,
+	})
+	r.snapshots = snapshot.NewServer(r.snapshotConfig())
+	if view.Height > 0 {
+		r.snapshots.Add(view.Height, r.store.Snapshot())
+	}
+	return nil
+}
+
+// run returns when every part has stopped, which all do when one does.
+func (r *replica) run(stop context.CancelCauseFunc) {
+	view := r.view.Load()
+	r.Log.Info("starting", "height", view.Height, "epoch", view.Validators.GetEpoch(), "seat", view.Validators.Seat(r.self[:]))
+	var parts errgroup.Group
+	for _, part := range []func(context.Context) error{
+		r.engine.Run, r.intake.Run, r.relay.Run, r.publish, r.persist, r.watchEpoch, r.backfill.Run,
+	} {
+		parts.Go(func() error {
+			stop(part(r.ctx))
+			return nil
+		})
+	}
+	r.current.Store(r)
+	for _, peer := range r.audience() {
+		r.engine.Connected(peer) // What it sent until now was dropped.
+	}
+	<-r.ctx.Done()
+	r.current.Store(nil)
+	_ = parts.Wait()
+
+	r.executing.Lock()
+	r.ledger = nil
+	r.executing.Unlock()
+	r.readers.Wait()
+	r.snapshots.Close()
+}
+
+func (r *replica) receive(from mesh.Peer, channel mesh.Channel, message []byte) {
+	switch channel {
+	case mesh.Order:
+		r.engine.Receive(from.Key, message)
+	case mesh.Pool:
+		r.intake.ReceiveOffer(from.Key, message)
+	case mesh.Clock:
+		r.intake.ReceivePulse(from.Key, message)
+	case mesh.Shares:
+		r.notary.Receive(from.Key, message)
+	case mesh.Snapshot:
+		r.snapshots.Receive(from.Key, message)
+	case mesh.Archive:
+		r.backfill.Receive(from.Key, message)
+	case mesh.Relay:
+		r.relay.Receive(from, message)
+	case mesh.Strain:
+		r.intake.ReceiveStrain(from, message)
+	}
+}
+
+// watchEpoch gives up on replaying blocks if the validators who could serve them are gone.
+func (r *replica) watchEpoch(ctx context.Context) error {
+	ticker := time.NewTicker(outdatedAfter)
+	defer ticker.Stop()
+	var stuckAt *ledger.View
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		switch view := r.view.Load(); {
+		case r.newestValidators().GetEpoch() <= view.Validators.GetEpoch():
+			stuckAt = nil
+		case view == stuckAt:
+			return errOutdated
+		default:
+			stuckAt = view
+		}
+	}
+}

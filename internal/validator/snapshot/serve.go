@@ -1,0 +1,224 @@
+package snapshot
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/golang/snappy"
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/store"
+)
+
+// A pin keeps old state and old blocks on disk, and makes this validator read its whole state. So a peer has one pin at
+// a time, and both its rest between pins and the life of a pin grow with the time that the reading took.
+const (
+	pinIdle     = 30 * time.Second
+	pinLife     = time.Minute
+	lifePerRead = 100
+	restPerRead = 2
+)
+
+const requestBytes = 64
+
+// Server offers a validator's checkpoints to the others.
+type Server struct {
+	Config
+	// ctx ends with Close.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	mu     sync.Mutex
+	held   []*checkpoint // oldest first
+	pins   map[order.NodeKey]*pin
+	buffer []byte
+}
+
+type checkpoint struct {
+	height     uint64
+	state      *store.Snapshot
+	describing bool
+	*description
+}
+
+type description struct {
+	vouch *nodepb.Vouch
+	saved [][]byte
+	// after holds the key before each run of keys.
+	after [][]byte
+	took  time.Duration
+}
+
+type pin struct {
+	*checkpoint
+	began, used time.Time
+}
+
+// NewServer returns a server with no checkpoint.
+func NewServer(config Config) *Server {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Server{Config: config, ctx: ctx, cancel: cancel, pins: map[order.NodeKey]*pin{}}
+}
+
+// Add takes over the newest checkpoint. It returns the height of the oldest one that is still offered.
+func (s *Server) Add(height uint64, state *store.Snapshot) (oldest uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.held = append(s.held, &checkpoint{height: height, state: state})
+	wanted := slices.Clone(s.pinnable())
+	for peer, p := range s.pins {
+		if p.description != nil && time.Since(p.began) > pinLife+lifePerRead*p.took || time.Since(p.used) > pinIdle {
+			delete(s.pins, peer)
+		} else {
+			wanted = append(wanted, p.checkpoint)
+		}
+	}
+	s.held = slices.DeleteFunc(s.held, func(c *checkpoint) bool {
+		unwanted := !c.describing && !slices.Contains(wanted, c)
+		if unwanted {
+			c.state.Close()
+		}
+		return unwanted
+	})
+	return s.held[0].height
+}
+
+// Receive answers a validator of this ledger, which may be lying. It may take as long as reading one part does.
+func (s *Server) Receive(from order.NodeKey, message []byte) {
+	var request nodepb.Transfer
+	if len(message) > requestBytes || proto.Unmarshal(message, &request) != nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return
+	}
+	switch step := request.GetStep().(type) {
+	case *nodepb.Transfer_List:
+		s.list(from)
+	case *nodepb.Transfer_Pin:
+		s.pin(from, step.Pin)
+	case *nodepb.Transfer_Fetch:
+		s.fetch(from, step.Fetch)
+	}
+}
+
+// Close releases the checkpoints.
+func (s *Server) Close() {
+	s.mu.Lock()
+	s.cancel()
+	s.mu.Unlock()
+	s.workers.Wait()
+	for _, c := range s.held {
+		c.state.Close()
+	}
+}
+
+func (s *Server) pinnable() []*checkpoint { return s.held[max(0, len(s.held)-heldCheckpoints):] }
+
+// list leaves out what others have pinned. Or else two liars could lure the asker to a height that it can never have.
+func (s *Server) list(to order.NodeKey) {
+	held := &nodepb.Held{}
+	for _, c := range s.pinnable() {
+		held.Heights = append(held.Heights, c.height)
+	}
+	if p := s.pins[to]; p != nil {
+		held.Heights = append(held.Heights, p.height)
+	}
+	s.send(to, &nodepb.Transfer{Step: &nodepb.Transfer_Held{Held: held}})
+}
+
+func (s *Server) pin(peer order.NodeKey, height uint64) {
+	p := s.pins[peer]
+	if p == nil || p.height != height {
+		newest := s.pinnable()
+		i := slices.IndexFunc(newest, func(c *checkpoint) bool { return c.height == height })
+		resting := p != nil && (p.describing || p.description != nil && time.Since(p.began) < restPerRead*p.took)
+		if i < 0 || resting {
+			return
+		}
+		p = &pin{checkpoint: newest[i], began: time.Now()}
+		s.pins[peer] = p
+	}
+	p.used = time.Now()
+	if p.description != nil {
+		s.send(peer, &nodepb.Transfer{Step: &nodepb.Transfer_Vouch{Vouch: p.vouch}})
+	} else if !p.describing {
+		p.describing = true
+		s.workers.Go(func() {
+			described, err := s.describe(p.checkpoint)
+			if err != nil && s.ctx.Err() == nil {
+				s.Log.Warn("cannot offer a snapshot", "height", height, "error", err)
+			}
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			p.description, p.describing = described, false
+		})
+	}
+}
+
+func (s *Server) describe(c *checkpoint) (*description, error) {
+	began := time.Now()
+	encoded, err := c.state.Record()
+	if err != nil {
+		return nil, err
+	}
+	var record nodepb.Checkpoint
+	if err := proto.Unmarshal(encoded, &record); err != nil {
+		return nil, err
+	}
+	d := &description{saved: slices.Collect(slices.Chunk(record.GetSaved(), partBytes))}
+	manifest := &nodepb.Manifest{Version: limits.Version, Height: c.height, RecordParts: uint32(len(d.saved))}
+	for _, part := range d.saved {
+		manifest.Parts = append(manifest.Parts, hashPart(part)...)
+	}
+	for after, part := []byte(nil), []byte(nil); s.ctx.Err() == nil; {
+		var last []byte
+		if part, last, err = readPart(c.state, after, part); err != nil {
+			return nil, err
+		}
+		if len(part) == 0 {
+			d.vouch, err = s.vouch(manifest)
+			d.took = time.Since(began)
+			return d, err
+		}
+		manifest.Parts = append(manifest.Parts, hashPart(part)...)
+		d.after, after = append(d.after, after), last
+	}
+	return nil, s.ctx.Err()
+}
+
+func (s *Server) vouch(manifest *nodepb.Manifest) (*nodepb.Vouch, error) {
+	encoded, err := proto.Marshal(manifest)
+	if err != nil {
+		return nil, err
+	}
+	signature, err := identity.Sign(s.Key, Digest(s.Consortium, s.Ledger, encoded))
+	return &nodepb.Vouch{Manifest: encoded, Signature: signature.GetSignature()}, err
+}
+
+func (s *Server) fetch(peer order.NodeKey, wanted *nodepb.Part) {
+	p := s.pins[peer]
+	if p == nil || p.height != wanted.GetHeight() || p.description == nil {
+		return
+	}
+	var data []byte
+	switch index := int(wanted.GetIndex()); {
+	case index < len(p.saved):
+		data = p.saved[index]
+	case index < len(p.saved)+len(p.after):
+		// The store reports its own failure, and the peer finds that the part does not match.
+		s.buffer, _, _ = readPart(p.state, p.after[index-len(p.saved)], s.buffer)
+		data = s.buffer
+	}
+	part := &nodepb.Part{Height: p.height, Index: wanted.GetIndex(), Data: snappy.Encode(nil, data)}
+	s.send(peer, &nodepb.Transfer{Step: &nodepb.Transfer_Part{Part: part}})
+}

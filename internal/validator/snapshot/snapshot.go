@@ -1,0 +1,93 @@
+// Package snapshot copies a checkpoint to a validator that cannot get there by replaying blocks.
+//
+// Every validator keeps its last few checkpoints readable, at no cost until one is asked for. The asker picks a height
+// that several hold, and pins it. Each of them then cuts that checkpoint into parts and signs the list of their hashes.
+// Three equal lists include an honest one, so each part can be checked as it arrives, whoever sends it.
+package snapshot
+
+import (
+	"crypto"
+	"crypto/sha256"
+	"errors"
+	"log/slog"
+
+	"github.com/golang/snappy"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/store"
+)
+
+const (
+	vouchers = limits.Faulty + 1
+	// partBytes is the size past which a part is closed.
+	partBytes = 1 << 20
+	// partsInFlight is how many parts are asked for at once.
+	partsInFlight = 8
+	// heldCheckpoints is how many of the newest checkpoints can be pinned.
+	heldCheckpoints = 3
+)
+
+// Config is what both ends of a transfer need.
+type Config struct {
+	Consortium []byte
+	Ledger     string
+	Key        crypto.Signer
+	Network    order.Network
+	Log        *slog.Logger
+}
+
+// Digest is what a validator signs to vouch for an encoded manifest.
+func Digest(consortium []byte, ledger string, manifest []byte) identity.Digest {
+	return identity.Hash("calltree/snapshot", consortium, []byte(ledger), manifest)
+}
+
+func (c *Config) send(to order.NodeKey, transfer *nodepb.Transfer) {
+	message, _ := proto.Marshal(transfer) // It has no strings, which alone can make this fail.
+	c.Network.Send(to, message)
+}
+
+// readPart encodes into a buffer the run of keys that follows a key, and returns the last one.
+// At the end the part is empty.
+func readPart(state *store.Snapshot, after, buffer []byte) (part, last []byte, err error) {
+	part = buffer[:0]
+	err = state.Walk(after, func(key, value []byte) bool {
+		part, last = protowire.AppendBytes(protowire.AppendBytes(part, key), value), append(last[:0], key...)
+		return len(part) < partBytes
+	})
+	return part, last, err
+}
+
+// expand returns a part as it was hashed, or nil. Parts travel compressed, but compressors may differ between binaries.
+func expand(compressed []byte) []byte {
+	if size, err := snappy.DecodedLen(compressed); err != nil || size > mesh.MessageBytes {
+		return nil
+	}
+	part, _ := snappy.Decode(nil, compressed) // It is nil on an error.
+	return part
+}
+
+func writePart(state *store.Loader, part []byte) error {
+	for len(part) > 0 {
+		key, keyBytes := protowire.ConsumeBytes(part)
+		value, valueBytes := protowire.ConsumeBytes(part[max(keyBytes, 0):])
+		if keyBytes < 0 || valueBytes < 0 {
+			return errors.New("a part that three validators vouched for is malformed")
+		}
+		if err := state.Add(key, value); err != nil {
+			return err
+		}
+		part = part[keyBytes+valueBytes:]
+	}
+	return nil
+}
+
+func hashPart(part []byte) []byte {
+	hash := sha256.Sum256(part)
+	return hash[:]
+}

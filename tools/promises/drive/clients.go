@@ -1,0 +1,185 @@
+package drive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/tools/promises/record"
+)
+
+const auditor = "auditor"
+
+// clients sends through the SDK, and writes down what happens.
+type clients struct {
+	genesis []byte
+	signers map[string]client.Signer
+	// main and spare share nothing, as if they ran on two machines.
+	main, spare *client.Client
+
+	mu     sync.Mutex
+	calls  []*record.Call
+	reads  []*record.Read
+	trials []record.Trial
+}
+
+func newClients(network string, genesis []byte) (c *clients, err error) {
+	c = &clients{genesis: genesis, signers: map[string]client.Signer{}}
+	names := []string{auditor}
+	for n := range institutions {
+		names = append(names, member(n))
+	}
+	for _, name := range names {
+		key, err := identity.ReadKey(filepath.Join(network, "members", name+".key"))
+		if err != nil {
+			return nil, err
+		}
+		c.signers[name] = client.Signer{Name: name, Key: key}
+	}
+	if c.main, err = c.connect(); err != nil {
+		return nil, err
+	}
+	c.spare, err = c.connect()
+	return c, err
+}
+
+// connect returns a client that knows only the genesis, and one address of each ledger that has no founder left.
+func (c *clients) connect() (*client.Client, error) {
+	trust, err := receipt.FromGenesis(c.genesis)
+	if err != nil {
+		return nil, err
+	}
+	seeds := map[string][]string{}
+	for _, ledger := range trust.Ledgers() {
+		if c.main != nil && c.main.Trust().Validators(ledger).Epoch >= seats-1 {
+			seeds[ledger] = []string{c.main.Trust().Validators(ledger).Validators[0].ApiAddress}
+		}
+	}
+	return client.New(client.Config{Trust: trust, Seeds: seeds}), nil
+}
+
+func (c *clients) close() {
+	c.main.Close()
+	c.spare.Close()
+}
+
+// send submits a call, and waits until it is applied or has failed.
+func (c *clients) send(ctx context.Context, via *client.Client, call *record.Call, patience time.Duration) *record.Send {
+	request := client.Call{
+		ID: call.ID, Method: call.Method, Args: []byte(call.Args), Deadline: call.Deadline, Patience: patience, DryRun: call.DryRun,
+		Expires: call.Expires,
+	}
+	for _, name := range call.Signers {
+		request.Signers = append(request.Signers, c.signers[name])
+	}
+	if call.Drafted {
+		request = drafted(via.Trust().Consortium(), request)
+	}
+	c.mu.Lock()
+	send := &record.Send{Sent: time.Now()}
+	if call.Sends = append(call.Sends, send); len(call.Sends) == 1 {
+		c.calls = append(c.calls, call)
+	}
+	c.mu.Unlock()
+
+	pending := via.Submit(request)
+	outcome, err := pending.Saved(ctx)
+	send.Saved = time.Now()
+	send.Verdict, send.Code, send.Reason = classify(err)
+	if outcome != nil {
+		send.Outcome, send.Receipt = outcome.Outcome, outcome.Statement.Receipt()
+	}
+	if _, err := pending.Applied(ctx); err == nil {
+		send.Applied = time.Now()
+	}
+	return send
+}
+
+// drafted has each co-signer sign a file, and leaves only the submitter to sign.
+func drafted(consortium []byte, call client.Call) client.Call {
+	draft := must(client.Prepare(consortium, call))
+	for _, signer := range call.Signers[1:] {
+		must(draft, draft.Sign(signer))
+		draft = must(client.ParseDraft(consortium, must(draft.Marshal())))
+	}
+	return client.Call{Draft: draft, Signers: call.Signers[:1], Patience: call.Patience}
+}
+
+// must is for steps that need no network, and whose input is the driver's own.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// abandon submits a call from a client that then vanishes.
+func (c *clients) abandon(ctx context.Context, call *record.Call, after time.Duration) error {
+	via, err := c.connect()
+	if err != nil {
+		return err
+	}
+	time.AfterFunc(after, via.Close)
+	c.send(ctx, via, call, client.OneAttempt).Abandoned = true
+	return nil
+}
+
+func (c *clients) read(via *client.Client, asker, key string, forbidden bool) {
+	read, done := &record.Read{Key: key, Forbidden: forbidden, Sent: time.Now()}, make(chan struct{})
+	via.GoRead(c.signers[asker], key, func(value json.RawMessage, err error) {
+		read.Value, read.Done = string(value), time.Now()
+		_, read.Code, _ = classify(err)
+		close(done)
+	})
+	<-done
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reads = append(c.reads, read)
+}
+
+// expect records a trial.
+func (c *clients) expect(promise record.Promise, what, got string, want ...string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.trials = append(c.trials, record.Trial{Promise: promise, What: what, Got: got, Want: want})
+}
+
+const succeeded = "success"
+
+// answer is an error's code, or its text if it has none.
+func answer(err error) string {
+	if failure, ok := errors.AsType[*client.Error](err); ok {
+		return failure.Code
+	}
+	if failure, ok := errors.AsType[*connect.Error](err); ok {
+		return failure.Code().String()
+	}
+	if err != nil {
+		return err.Error()
+	}
+	return succeeded
+}
+
+func classify(err error) (verdict record.Verdict, code, reason string) {
+	if err == nil {
+		return record.Accepted, "", ""
+	}
+	verdict, code = record.Unknown, "untyped"
+	if failure, ok := errors.AsType[*client.Error](err); ok {
+		code = failure.Code
+	}
+	if errors.Is(err, client.ErrRejected) {
+		verdict = record.Rejected
+	} else if errors.Is(err, client.ErrRefused) {
+		verdict = record.Refused
+	}
+	return verdict, code, err.Error()
+}

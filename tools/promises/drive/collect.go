@@ -1,0 +1,183 @@
+package drive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/tools/promises/record"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	// soon is how long holds may outlast their deadline, or the return of their root.
+	soon           = 2 * time.Second
+	releaseWithin  = longDeadline + soon
+	collectWithin  = 90 * time.Second
+	statusSamples  = 20
+	receiptSamples = 20
+)
+
+func (r *run) collect(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, collectWithin)
+	defer cancel()
+	if err := r.finish(ctx); err != nil {
+		return err
+	}
+	r.tryDoors(ctx)
+	held, err := r.awaitQuiet(ctx)
+	if err != nil {
+		return err
+	}
+	r.record.Held += held
+	for seat := range seats {
+		state, err := r.export(ctx, seat)
+		if err != nil {
+			return err
+		}
+		r.record.Last = append(r.record.Last, state)
+	}
+	if r.record.History, err = r.history(ctx, auditor); err != nil {
+		return err
+	}
+	if r.record.MemberHistory, err = r.history(ctx, r.record.Member); err != nil {
+		return err
+	}
+	r.verifyOffline()
+	return errors.Join(r.catchUp(ctx), r.askStatuses(ctx), r.inspectFolders(ctx))
+}
+
+// verifyOffline gives some receipts of every age to the public verifier, starting from the genesis and from a checkpoint.
+func (r *run) verifyOffline() {
+	checkpoint := must(r.main.Trust().Checkpoint())
+	for i := 0; i < len(r.record.History); i += len(r.record.History)/receiptSamples + 1 {
+		given := must(receipt.Unmarshal(must(receipt.Marshal(r.record.History[i].Receipt))))
+		for _, trust := range []*receipt.Trust{must(receipt.FromGenesis(r.genesis)), must(receipt.FromCheckpoint(checkpoint))} {
+			_, err := trust.Verify(given)
+			r.expect(record.Certified, "verifying a receipt offline", answer(err), succeeded)
+		}
+	}
+}
+
+// inspector is a client with no connection from before a power loss, whose first use would fail.
+func (r *run) inspector() *client.Client { return client.New(client.Config{Trust: r.main.Trust()}) }
+
+// awaitQuiet waits until each ledger's validators are at one height and hold nothing. It returns what is still held.
+func (r *run) awaitQuiet(ctx context.Context) (held int, err error) {
+	r.main.Refresh(ctx)
+	inspector := r.inspector()
+	defer inspector.Close()
+	for deadline := time.Now().Add(releaseWithin); ; time.Sleep(100 * time.Millisecond) {
+		if held, err = r.countHolds(ctx, inspector); held == 0 && err == nil || time.Now().After(deadline) {
+			return held, err
+		}
+	}
+}
+
+func (r *run) countHolds(ctx context.Context, inspector *client.Client) (held int, err error) {
+	for _, ledger := range r.main.Trust().Ledgers() {
+		heights := map[uint64]bool{}
+		for _, validator := range must(inspector.Validators(ledger)) {
+			inspection, err := validator.Inspect(ctx, r.signers[auditor])
+			if err != nil {
+				return 0, fmt.Errorf("inspecting %s: %w", validator.Name, err)
+			}
+			heights[inspection.Height] = true
+			held += int(inspection.Undecided + inspection.Unacknowledged)
+			for _, root := range inspection.Roots {
+				held += total(root.All)
+			}
+		}
+		if len(heights) > 1 && held == 0 {
+			return 0, fmt.Errorf("the validators of %s stay at different heights: %v", ledger, heights)
+		}
+	}
+	return held, nil
+}
+
+func (r *run) countStranded(ctx context.Context) error {
+	r.record.Stranded += r.countOldHolds(ctx)
+	return nil
+}
+
+func (r *run) countOverdue(ctx context.Context) error {
+	r.record.Held += r.countOldHolds(ctx)
+	return nil
+}
+
+// countOldHolds counts the holds that are well past any deadline, by the word of each ledger's foremost validator.
+func (r *run) countOldHolds(ctx context.Context) (old int) {
+	for _, ledger := range ledgers {
+		var newest *wire.Inspection
+		validators, _ := r.main.Validators(ledger)
+		for _, validator := range validators {
+			if inspection, err := validator.Inspect(ctx, r.signers[auditor]); err == nil && inspection.Height > newest.GetHeight() {
+				newest = inspection
+			}
+		}
+		for _, root := range newest.GetRoots() {
+			if root.OldestMs > releaseWithin.Milliseconds() {
+				old += total(root.Old)
+			}
+		}
+	}
+	return old
+}
+
+func total(holds *wire.HoldCounts) int {
+	return int(holds.GetLocks() + holds.GetInserts() + holds.GetReservations())
+}
+
+func (r *run) export(ctx context.Context, seat int) (record.State, error) {
+	state, inspector := record.State{}, r.inspector()
+	defer inspector.Close()
+	for _, ledger := range r.main.Trust().Ledgers() {
+		validators := must(inspector.Validators(ledger))
+		err := validators[seat].Export(ctx, r.signers[auditor], func(key string, value []byte) error {
+			state[ledger+"/"+key] = string(value)
+			return nil
+		})
+		if err != nil {
+			return nil, fmt.Errorf("exporting from %s: %w", validators[seat].Name, err)
+		}
+	}
+	return state, nil
+}
+
+func (r *run) history(ctx context.Context, asker string) (entries []record.Entry, err error) {
+	for _, ledger := range ledgers {
+		for entry, err := range r.spare.History(ctx, r.signers[asker], ledger, client.Range{Everyone: asker == auditor}) {
+			if err != nil {
+				return nil, fmt.Errorf("the history of %s, for %s: %w", ledger, asker, err)
+			}
+			entries = append(entries, entryOf(entry))
+		}
+	}
+	return entries, nil
+}
+
+// askStatuses asks after the oldest commits, as their submitter and as a stranger.
+func (r *run) askStatuses(ctx context.Context) error {
+	stranger := member(institutions - 1)
+	for _, call := range r.calls {
+		send := call.Sends[0]
+		if send.Verdict != record.Accepted || call.DryRun || call.Plan.Result != "" {
+			continue
+		}
+		for _, asker := range []string{call.Signers[0], stranger} {
+			outcome, err := r.spare.Status(ctx, r.signers[asker], send.Receipt.Ledger, call.Signers[0], call.ID)
+			if err != nil {
+				return err
+			}
+			status := record.Status{Call: call.Name(), Signed: asker != stranger, Status: outcome.Status}
+			r.record.Statuses = append(r.record.Statuses, status)
+		}
+		if len(r.record.Statuses) >= statusSamples {
+			break
+		}
+	}
+	return nil
+}

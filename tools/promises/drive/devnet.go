@@ -1,0 +1,107 @@
+package drive
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"harbourline.example/calltree/tools/promises/record"
+)
+
+// Trouble is what a devnet goes through.
+type Trouble string
+
+// Changes are rotations and other governance.
+const (
+	Crashes Trouble = "crashes"
+	Liars   Trouble = "liars"
+	Changes Trouble = "changes"
+)
+
+// Devnet is a consortium that the driver starts and troubles itself, through the command line.
+type Devnet struct {
+	Engine, Scheme string
+	Trouble        Trouble
+}
+
+// longestTrouble is only for sizing the stock of cargoes, and for stopping a run that is stuck.
+const longestTrouble = 2 * time.Minute
+
+// Run starts the devnet in the setting's Network, which must be empty, and records it.
+func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
+	s.Validators = filepath.Join(s.Network, "validators", "*")
+	stop, err := d.start(ctx, s)
+	if err != nil {
+		return &record.Record{}, err
+	}
+	defer stop()
+	if err := s.deploy(ctx, 1); err != nil {
+		return &record.Record{}, err
+	}
+	return s.record(ctx, func(ctx context.Context, r *run) error {
+		ctx, cancel := context.WithTimeout(ctx, longestTrouble)
+		defer cancel()
+		a := newAuthor(s.Seed, "faults")
+		return r.inflict(ctx, map[Trouble]func() []beat{Crashes: a.crashes, Liars: a.lies, Changes: a.changes}[d.Trouble]())
+	})
+}
+
+func (d Devnet) start(ctx context.Context, s Setting) (stop func(), err error) {
+	process := program(ctx, s.Binary, "devnet", "--dir", s.Network, "--engine", d.Engine, "--scheme", d.Scheme,
+		"--accounts", strconv.Itoa(accounts), "--cargoes", strconv.Itoa(s.Rate*int(longestTrouble.Seconds())/5))
+	output, err := process.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	process.Stderr = process.Stdout
+	if err := process.Start(); err != nil {
+		return nil, err
+	}
+	var said []string
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		if said = append(said, lines.Text()); strings.Contains(lines.Text(), "ready") {
+			go func() { _, _ = io.Copy(io.Discard, output) }()
+			return func() { _, _ = process.Cancel(), process.Wait() }, nil
+		}
+	}
+	return nil, fmt.Errorf("the devnet did not start: %s: %w", strings.Join(said, "\n"), process.Wait())
+}
+
+// program is asked to stop when the context ends.
+func program(ctx context.Context, name string, args ...string) *exec.Cmd {
+	process := exec.CommandContext(ctx, name, args...)
+	process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
+	process.WaitDelay = 10 * time.Second
+	return process
+}
+
+func (s Setting) command(ctx context.Context, args ...string) error {
+	command := program(ctx, s.Binary, args...)
+	command.Env = append(os.Environ(), "CALLTREE_NETWORK="+s.Network)
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("calltree %s: %w: %s", strings.Join(args, " "), err, output)
+	}
+	return nil
+}
+
+func (s Setting) deploy(ctx context.Context, version int) error {
+	file := filepath.Join(s.Network, "probe.star")
+	source := strings.Replace(probeSource, "VERSION = 1", "VERSION = "+strconv.Itoa(version), 1)
+	if err := os.WriteFile(file, []byte(source), 0o600); err != nil {
+		return err
+	}
+	for _, ledger := range ledgers {
+		if err := s.command(ctx, "devnet", "deploy", ledger, file); err != nil {
+			return err
+		}
+	}
+	return nil
+}

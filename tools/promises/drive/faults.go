@@ -1,0 +1,183 @@
+package drive
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harbourline.example/calltree/tools/promises/record"
+)
+
+const seats = 7
+
+// beat is some devnet commands that are given at once, and the time until the next.
+type beat struct {
+	commands []string
+	rest     time.Duration
+	// then, if not nil, follows the rest.
+	then func(*run, context.Context) error
+}
+
+func (a *author) beat(least time.Duration, commands ...string) beat {
+	return beat{commands: commands, rest: least + time.Duration(a.Int64N(int64(least/2+1)))}
+}
+
+func each(format string, among ...string) (commands []string) {
+	for _, ledger := range among {
+		commands = append(commands, fmt.Sprintf(format, ledger))
+	}
+	return commands
+}
+
+func shuffled[T any](a *author, items ...T) []T {
+	items = slices.Clone(items)
+	a.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+	return items
+}
+
+// crashes has every fault but lying, in a drawn order. Each ledger loses at most two disks, and has at most two bad clocks
+// at a time.
+func (a *author) crashes() []beat {
+	const short, long, calm = 800 * time.Millisecond, 2 * time.Second, 900 * time.Millisecond
+	l, s := shuffled(a, ledgers...), shuffled(a, "0", "1", "2", "3", "4", "5", "6")
+	anywhere := func() string { return pick(a, ledgers...) }
+	outage := func(lasts time.Duration, format string, among ...string) []beat {
+		return []beat{a.beat(lasts, each(format, among...)...), a.beat(calm, each("recover %s", among...)...)}
+	}
+	partition := func(lasts time.Duration, commands ...string) []beat {
+		return []beat{a.beat(lasts, commands...), a.beat(calm, "heal")}
+	}
+	skews := []string{
+		"skew " + l[0] + " " + s[0] + " 3600000", "skew " + l[0] + " " + s[1] + " 3600000",
+		"skew " + l[2] + " " + s[0] + " -- -3600000", "skew " + l[2] + " " + s[1] + " -- -3600000",
+		"skew " + l[3] + " " + s[2] + " 5000", "skew " + l[3] + " " + s[3] + " -- -5000",
+	}
+	var takingTurns []beat
+	for _, seat := range s[:3] {
+		skew := "skew " + l[1] + " " + seat
+		takingTurns = append(takingTurns, a.beat(short/4, skew+" 3600000"), a.beat(short/4, skew+" 0"))
+	}
+	episodes := shuffled(a,
+		takingTurns,
+		outage(short, "kill %s leader", ledgers...),
+		outage(short, "pause %s leader", ledgers...),
+		outage(short, "kill %s all", anywhere()),
+		outage(long, "pause %s all", anywhere()),
+		outage(short, "kill %s all", ledgers...),
+		slices.Concat([]beat{a.beat(0, "wipe "+l[0]+" leader")}, outage(short, "wipe %s "+s[4], l[0])),
+		slices.Concat([]beat{a.beat(0, "rewind "+l[1]+" leader")}, outage(short, "rewind %s "+s[5], l[1])),
+		[]beat{
+			a.beat(0, "kill "+l[3]+" "+s[4], "kill "+l[3]+" "+s[5]),
+			a.beat(0, "damage "+l[3]+" "+s[4]+" state", "damage "+l[3]+" "+s[4]+" archive", "damage "+l[3]+" "+s[5]+" order"),
+			a.beat(calm, "recover "+l[3]),
+		},
+		partition(long, "isolate "+anywhere()+pick(a, "", " in", " out")),
+		[]beat{
+			{commands: []string{"isolate " + anywhere()}, rest: releaseWithin + time.Second, then: (*run).countStranded},
+			{commands: []string{"heal"}, rest: soon, then: (*run).countOverdue},
+		},
+		partition(short, "split "+anywhere()),
+		partition(long, "cut "+l[2]+" "+l[3], "rotate "+l[2]+" leader"),
+		[]beat{a.beat(calm, "rotate "+l[3]+" "+s[6])},
+	)
+	return slices.Concat([]beat{a.beat(calm, skews...)}, slices.Concat(episodes...))
+}
+
+// lies gives every ledger two liars of each kind in turn. The second takes the leader's seat, and so hands the lead to the
+// first. In each round something else goes wrong too.
+func (a *author) lies() (beats []beat) {
+	kinds, l := shuffled(a, "equivocate", "forge", "censor", "garbage", "dawdle", "replay", "starve"), shuffled(a, ledgers...)
+	besides := shuffled(a, "isolate "+l[0], "cut "+l[1]+" "+l[2], "rotate "+l[3]+" "+afterLiars, "split "+l[0])
+	for round := range kinds {
+		var heirs, leaders []string
+		for i, ledger := range l {
+			kind := kinds[(round+i)%len(kinds)]
+			heirs, leaders = append(heirs, "lie "+ledger+" "+heir+" "+kind), append(leaders, "lie "+ledger+" leader "+kind)
+		}
+		beats = append(beats,
+			a.beat(500*time.Millisecond, heirs...), a.beat(3*time.Second, leaders...),
+			a.beat(time.Second, besides[round%len(besides)]), a.beat(time.Second, "heal"),
+			a.beat(time.Second, each("recover %s", ledgers...)...))
+	}
+	return beats
+}
+
+// changes governs one ledger, and replaces all seven validators of another and of the idle insurance ledger.
+func (a *author) changes() []beat {
+	l := shuffled(a, "cash", "title")
+	beats := []beat{{rest: time.Second, then: func(r *run, ctx context.Context) error { return r.govern(ctx, l[0]) }}}
+	for _, seat := range a.Perm(seats) {
+		rotation := a.beat(300*time.Millisecond, each("rotate %s "+strconv.Itoa(seat), l[1], "insurance")...)
+		rotation.then = (*run).refresh
+		beats = append(beats, rotation)
+	}
+	return append(beats, a.beat(time.Second, "kill "+l[1]+" all"), a.beat(time.Second, "recover "+l[1]))
+}
+
+// refresh keeps the clients in touch with a ledger that they do not call.
+func (r *run) refresh(ctx context.Context) error {
+	r.main.Refresh(ctx)
+	return nil
+}
+
+// These stand for seats that are known only when the command is given: one and three after the leader's.
+const (
+	heir       = "+1"
+	afterLiars = "+3"
+)
+
+func (r *run) inflict(ctx context.Context, beats []beat) error {
+	for _, beat := range beats {
+		var group errgroup.Group
+		faults := make([]record.Fault, len(beat.commands))
+		for i, command := range beat.commands {
+			group.Go(func() error {
+				words, began := strings.Fields(command), time.Now()
+				if len(words) > 2 && words[2][0] == '+' {
+					words[2] = fmt.Sprint((r.leader(ctx, words[1]) + int(words[2][1]-'0')) % seats)
+				}
+				err := r.apply(ctx, words)
+				faults[i] = record.Fault{Command: strings.Join(words, " "), Began: began, Done: time.Now()}
+				return err
+			})
+		}
+		err := group.Wait()
+		if r.record.Faults = append(r.record.Faults, faults...); err != nil {
+			return err
+		}
+		if time.Sleep(beat.rest); beat.then != nil {
+			if err := beat.then(r, ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *run) apply(ctx context.Context, words []string) error {
+	if words[0] != "damage" {
+		return r.command(ctx, append([]string{"devnet"}, words...)...)
+	}
+	validator := r.main.Trust().Validators(words[1]).Validators[must(strconv.Atoi(words[2]))]
+	return damage(filepath.Join(r.Network, "validators", validator.Name, "data", words[3]))
+}
+
+// leader is the seat that most of a ledger's validators name.
+func (r *run) leader(ctx context.Context, ledger string) int {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	var votes [seats]int
+	validators, _ := r.main.Validators(ledger)
+	for _, validator := range validators {
+		if health, err := validator.Health(ctx); err == nil && health.Leader >= 0 && health.Leader < seats {
+			votes[health.Leader]++
+		}
+	}
+	return slices.Index(votes[:], slices.Max(votes[:]))
+}

@@ -1,0 +1,124 @@
+package drive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"harbourline.example/calltree/tools/promises/record"
+	"harbourline.example/calltree/wire"
+)
+
+// bystander is a ledger that runs no part of any call that commits.
+const bystander = "pool"
+
+var (
+	// stopLine matches a crash, and the reasons for which docs/validator.md says that a validator stops.
+	stopLine = regexp.MustCompile(`(?m)^(panic:|fatal error:|calltree: |.*state differs|.*rolled back).*`)
+	// fullDisk matches the one orderly stop that a fault calls for.
+	fullDisk = regexp.MustCompile(`^calltree: .*no space left`)
+	business = regexp.MustCompile(`inst\d\d|mark/|register/|balance/`)
+)
+
+func (r *run) inspectFolders(ctx context.Context) error {
+	folders, err := filepath.Glob(r.Validators)
+	for _, folder := range folders {
+		err = errors.Join(err, r.inspectFolder(ctx, folder))
+	}
+	return err
+}
+
+// inspectFolder notes whether a validator stopped by itself, kept its keys after it left, or has or shows others' business.
+func (r *run) inspectFolder(ctx context.Context, folder string) error {
+	settings, err := os.ReadFile(filepath.Join(folder, "validator.toml"))
+	if err != nil {
+		return err
+	}
+	field := func(name string) string {
+		return string(regexp.MustCompile(`(?m)^` + name + ` = .(.*).$`).FindSubmatch(settings)[1])
+	}
+	name, ledger := field("name"), field("ledger")
+	if err := r.noteStops(name, folder); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(r.main.Trust().Validators(ledger).Validators, func(v *wire.Validator) bool { return v.Name == name }) {
+		r.record.KeptKeys = append(r.record.KeptKeys, must(filepath.Glob(filepath.Join(folder, "*.key")))...)
+		return nil
+	}
+	if admin := field("admin_listen"); admin != "" {
+		metrics, err := fetch(ctx, "http://"+admin+"/metrics")
+		if err != nil {
+			return err
+		}
+		r.expect(record.Private, "business in the metrics of "+name, string(business.Find(metrics)), "")
+	}
+	// Every payment is settled on the cash ledger, which shows that the search works.
+	if want, known := map[string]bool{bystander: false, "cash": true}[ledger]; known {
+		stored, err := stores(filepath.Join(folder, "data", "order"), "bank.settle")
+		r.expect(record.Private, name+" has stored a payment", strconv.FormatBool(stored), strconv.FormatBool(want))
+		return err
+	}
+	return nil
+}
+
+func (r *run) noteStops(name, folder string) error {
+	logs := must(filepath.Glob(filepath.Join(folder, "*log")))
+	if len(logs) != 1 {
+		return fmt.Errorf("%s has %d logs", folder, len(logs))
+	}
+	log, err := os.ReadFile(logs[0])
+	for _, line := range stopLine.FindAll(log, -1) {
+		if !fullDisk.Match(line) {
+			r.record.Stops = append(r.record.Stops, fmt.Sprintf("%s: %s", name, line))
+		}
+	}
+	return err
+}
+
+func fetch(ctx context.Context, url string) ([]byte, error) {
+	response, err := http.DefaultClient.Do(must(http.NewRequestWithContext(ctx, http.MethodGet, url, nil)))
+	if err != nil {
+		return nil, err
+	}
+	body, err := io.ReadAll(response.Body)
+	return body, errors.Join(err, response.Body.Close())
+}
+
+func stores(folder, text string) (found bool, err error) {
+	err = eachFile(folder, func(_ string, content []byte) error {
+		found = found || bytes.Contains(content, []byte(text))
+		return nil
+	})
+	return found, err
+}
+
+// damage flips a bit in the middle of every file.
+func damage(folder string) error {
+	return eachFile(folder, func(path string, content []byte) error {
+		content[len(content)/2] ^= 1
+		return os.WriteFile(path, content, 0o600)
+	})
+}
+
+// eachFile passes over empty files.
+func eachFile(folder string, visit func(path string, content []byte) error) error {
+	return filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if err != nil || len(content) == 0 {
+			return err
+		}
+		return visit(path, content)
+	})
+}

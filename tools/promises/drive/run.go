@@ -1,0 +1,127 @@
+// Package drive loads calltree's own binary through the SDK, the API and the command line while it is troubled, and
+// records what happens.
+package drive
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/tools/promises/record"
+)
+
+// Setting is a consortium, and the load that it gets.
+type Setting struct {
+	Binary string
+	// Network is a network folder with the keys of the auditor and of every institution.
+	Network string
+	// Validators matches those of the validators' folders that the driver can see. Each has one file named like *log.
+	Validators string
+	// Slack is how far the validators' clocks may be ahead of the driver's.
+	Slack time.Duration
+	Seed  uint64
+	// Rate is calls a second. About as many reads go with them.
+	Rate int
+}
+
+// answerWithin is how long after the last fault every call must have ended.
+const answerWithin = 20 * time.Second
+
+type run struct {
+	Setting
+	*load
+	followers []*follower
+	record    *record.Record
+}
+
+// During records a consortium that others run, for as long as a shell command lasts. Each line that the command prints is
+// noted as a fault, and all must have been undone when it ends.
+func (s Setting) During(ctx context.Context, command string) (*record.Record, error) {
+	return s.record(ctx, func(ctx context.Context, r *run) error {
+		process := program(ctx, "sh", "-c", command)
+		process.Stderr = os.Stderr
+		output := must(process.StdoutPipe())
+		if err := process.Start(); err != nil {
+			return err
+		}
+		for lines := bufio.NewScanner(output); lines.Scan(); {
+			r.record.Faults = append(r.record.Faults, record.Fault{Command: lines.Text(), Began: time.Now(), Done: time.Now()})
+		}
+		return process.Wait()
+	})
+}
+
+// record returns what it has recorded even on an error.
+func (s Setting) record(ctx context.Context, trouble func(context.Context, *run) error) (*record.Record, error) {
+	r := &run{Setting: s, record: &record.Record{Member: member(0), Slack: s.Slack}}
+	var err error
+	if r.record.Genesis, err = os.ReadFile(filepath.Join(s.Network, "genesis.pb")); err != nil {
+		return r.record, err
+	}
+	clients, err := newClients(s.Network, r.record.Genesis)
+	if err != nil {
+		return r.record, err
+	}
+	defer clients.close()
+	r.load = &load{clients: clients, author: newAuthor(s.Seed, "")}
+
+	play := func(ctx context.Context) error { return r.play(ctx, trouble) }
+	for _, phase := range []func(context.Context) error{r.prepare, play, r.collect} {
+		if err = phase(ctx); err != nil {
+			break
+		}
+	}
+	r.record.Calls, r.record.Reads, r.record.Trials = r.calls, r.reads, r.trials
+	return r.record, err
+}
+
+func (r *run) prepare(ctx context.Context) (err error) {
+	if send := r.send(ctx, r.main, r.funding(), client.DefaultPatience); send.Applied.IsZero() {
+		return fmt.Errorf("funding: %s", send.Reason)
+	}
+	if _, err := r.awaitQuiet(ctx); err != nil {
+		return err
+	}
+	r.record.First, err = r.export(ctx, 0)
+	// The first state holds the funds already.
+	r.calls[0].Plan.Moves = nil
+	return err
+}
+
+func (r *run) play(ctx context.Context, trouble func(context.Context, *run) error) error {
+	defer r.watch(ctx)()
+	waiting, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var faultErr error
+	faultsOver := make(chan struct{})
+	go func() {
+		defer close(faultsOver)
+		faultErr = trouble(ctx, r)
+	}()
+	r.offer(waiting, r.Rate, faultsOver)
+	<-faultsOver
+	defer time.AfterFunc(answerWithin, giveUp).Stop()
+	if err := errors.Join(faultErr, r.users.Wait()); err != nil {
+		return err
+	}
+	if err := r.awaitHealth(ctx); err != nil {
+		return err
+	}
+	var err error
+	r.record.Held, err = r.awaitQuiet(ctx)
+	return err
+}
+
+// awaitHealth first tells the command line where each ledger is, since it may know none of its validators by now.
+func (r *run) awaitHealth(ctx context.Context) error {
+	args := []string{"checkpoint"}
+	for _, ledger := range r.main.Trust().Ledgers() {
+		args = append(args, "--seed", ledger+"="+r.main.Trust().Validators(ledger).Validators[0].ApiAddress)
+	}
+	return errors.Join(r.command(ctx, args...), r.command(ctx, "health", "--wait", answerWithin.String()))
+}

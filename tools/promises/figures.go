@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"harbourline.example/calltree/tools/promises/judge"
+	"harbourline.example/calltree/tools/promises/record"
+)
+
+const examplesShown = 5
+
+type tally map[string]int
+
+func (t tally) String() string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(t)) {
+		parts = append(parts, fmt.Sprintf("%s %d", strings.TrimSpace(name), t[name]))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func printFigures(r *record.Record) {
+	faults, sends, reads := tally{}, tally{}, tally{}
+	for _, fault := range r.Faults {
+		kind, _, _ := strings.Cut(fault.Command, " ")
+		faults[kind]++
+	}
+	for _, call := range r.Calls {
+		for _, send := range call.Sends {
+			sends[string(send.Verdict)+" "+send.Code]++
+		}
+	}
+	for _, read := range r.Reads {
+		reads["answered "+read.Code]++
+	}
+	fmt.Printf("  %d faults: %v\n  %d calls, whose submissions were: %v\n  %d reads: %v\n",
+		len(r.Faults), faults, len(r.Calls), sends, len(r.Reads), reads)
+	fmt.Printf("  %d trials; %d entries followed; %d sightings of overdue holds\n", len(r.Trials), len(r.Followed), len(r.Overdue))
+	fmt.Printf("  %d holds stranded by a long partition, and %d released late\n", r.Stranded, r.Held)
+}
+
+func printReport(report judge.Report, took time.Duration) {
+	fmt.Printf("  %d receipts verified, from %d blocks, through %d handovers\n", report.Receipts, report.Blocks, report.Handovers)
+	broken := tally{}
+	for _, violation := range report.Violations {
+		if broken[string(violation.Promise)]++; broken[string(violation.Promise)] <= examplesShown {
+			fmt.Printf("  NOT %s: %.600s\n", violation.Promise, violation.Evidence)
+		}
+	}
+	fmt.Printf("  %d violations in %v. %v\n", len(report.Violations), took.Round(time.Second), broken)
+}

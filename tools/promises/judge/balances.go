@@ -1,0 +1,55 @@
+package judge
+
+import (
+	"strconv"
+	"time"
+
+	"harbourline.example/calltree/tools/promises/record"
+)
+
+// amount reads a balance. One that is left out is zero.
+func amount(value string) int64 {
+	n, _ := strconv.ParseInt(value, 10, 64)
+	return n
+}
+
+// bounds returns the least and the most that a balance can have been, given the commits that it must have included.
+// It cannot have included those that were undecided at the end.
+func (j *judge) bounds(key string, included func(*commit) bool, end time.Time) (least, most int64) {
+	least = amount(j.First[key])
+	most = least
+	for _, c := range j.movers[key] {
+		change := c.Plan.Moves[key]
+		switch {
+		case included(c):
+			least, most = least+change, most+change
+		case !c.undecidedAt(end):
+			least, most = least+min(change, 0), most+max(change, 0)
+		}
+	}
+	return least, most
+}
+
+// checkOverdrafts checks that every debit was covered by the time that it was saved.
+func (j *judge) checkOverdrafts() {
+	for key, movers := range j.movers {
+		for _, debit := range movers {
+			if debit.Plan.Moves[key] >= 0 {
+				continue
+			}
+			if _, most := j.bounds(key, func(c *commit) bool { return !c.saved.After(debit.saved) }, debit.saved); most < 0 {
+				j.fail(record.Solvent, "%s was at most %d once %s was saved", key, most, debit.Name())
+			}
+		}
+	}
+}
+
+func (j *judge) mayHaveBeenShort(call *record.Call, rejected *record.Send) bool {
+	for key, change := range call.Plan.Moves {
+		least, _ := j.bounds(key, func(c *commit) bool { return c.saved.Before(call.Sends[0].Sent) }, rejected.Saved)
+		if change < 0 && least+change < 0 {
+			return true
+		}
+	}
+	return false
+}

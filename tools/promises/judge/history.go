@@ -1,0 +1,111 @@
+package judge
+
+import (
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/tools/promises/record"
+	"harbourline.example/calltree/wire"
+)
+
+type callKey struct{ submitter, id, intent string }
+
+func keyOf(outcome *wire.Outcome) callKey {
+	return callKey{submitter: first(outcome.Signers), id: outcome.Id, intent: string(outcome.Intent)}
+}
+
+func first(signers []string) string {
+	if len(signers) == 0 {
+		return ""
+	}
+	return signers[0]
+}
+
+// checkHistory compares what the ledgers list, attempt by attempt, with what the clients were told.
+func (j *judge) checkHistory() {
+	listed := map[callKey][]*wire.Outcome{}
+	for _, entry := range j.History {
+		if isDecision(entry.Outcome) && !entry.Outcome.Repeated {
+			listed[keyOf(entry.Outcome)] = append(listed[keyOf(entry.Outcome)], entry.Outcome)
+		}
+	}
+	for _, call := range j.Calls {
+		key := callKey{call.Signers[0], call.ID, string(intent(call))}
+		j.checkAttempts(call, listed[key])
+		delete(listed, key)
+	}
+	for key, outcomes := range listed {
+		if !strings.HasPrefix(key.id, record.TrialPrefix) || outcomes[0].Status != wire.Status_STATUS_REJECTED {
+			j.fail(record.Certified, "nobody sent %v", outcomes[0])
+		}
+	}
+	j.checkEvents()
+	j.checkFollowed()
+}
+
+// checkFollowed checks that following a history gave what reading it afterwards did, in that order and each once.
+func (j *judge) checkFollowed() {
+	for i, entry := range j.History[:min(len(j.History), len(j.Followed))] {
+		if followed := j.Followed[i]; !proto.Equal(entry.Receipt.GetProof(), followed.Receipt.GetProof()) {
+			j.fail(record.Durable, "entry %d was %v%v, and is now %v%v", i, followed.Outcome, followed.Event, entry.Outcome, entry.Event)
+			return
+		}
+	}
+	if len(j.History) != len(j.Followed) {
+		j.fail(record.Durable, "%d entries were followed, and the history has %d", len(j.Followed), len(j.History))
+	}
+}
+
+func (j *judge) checkAttempts(call *record.Call, listed []*wire.Outcome) {
+	var told []*wire.Outcome
+	for _, send := range call.Sends {
+		if isDecision(send.Outcome) {
+			told = append(told, send.Outcome)
+		}
+	}
+	for _, outcome := range told {
+		// A call that takes a used id has no attempt that ran.
+		if !slices.ContainsFunc(listed, decidedAs(outcome)) && !call.Plan.Impostor {
+			j.fail(record.Durable, "the history lacks %v", outcome)
+		}
+	}
+	if call.DryRun || call.Plan.Impostor {
+		return
+	}
+	for i, outcome := range listed {
+		if outcome.Status == wire.Status_STATUS_COMMITTED && !slices.ContainsFunc(told, decidedAs(outcome)) {
+			j.fail(record.Once, "no client was told of %v", outcome)
+		}
+		if i > 0 && (isFinal(listed[i-1]) || outcome.Attempt <= listed[i-1].Attempt) {
+			j.fail(record.Once, "%v was followed by %v", listed[i-1], outcome)
+		}
+	}
+}
+
+func decidedAs(outcome *wire.Outcome) func(*wire.Outcome) bool {
+	return func(other *wire.Outcome) bool {
+		return other.Attempt == outcome.Attempt && sameDecision(outcome, other)
+	}
+}
+
+func (j *judge) checkEvents() {
+	type event struct{ ledger, call, data string }
+	surplus := map[event]int{}
+	for _, entry := range j.History {
+		if e := entry.Event; e.GetName() == record.EventName {
+			surplus[event{entry.Receipt.GetLedger(), first(e.Signers) + "/" + e.Id, string(e.Data)}]++
+		}
+	}
+	for _, c := range j.commits {
+		for data, ledger := range c.Plan.Events {
+			surplus[event{ledger, c.Name(), data}]--
+		}
+	}
+	for e, count := range surplus {
+		if count != 0 {
+			j.fail(record.Atomic, "%s lists event %s of %s %+d times too often", e.ledger, e.data, e.call, count)
+		}
+	}
+}

@@ -1,0 +1,100 @@
+// Promises checks a calltree binary against what its manual promises, from the outside. It was written without sight of
+// the system's code. See journal/independent-check.md.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"harbourline.example/calltree/tools/promises/drive"
+	"harbourline.example/calltree/tools/promises/judge"
+	"harbourline.example/calltree/tools/promises/record"
+)
+
+func main() {
+	var s drive.Setting
+	flag.StringVar(&s.Binary, "calltree", "bin/calltree", "the binary to check, with calltree-liar beside it")
+	flag.Uint64Var(&s.Seed, "seed", rand.Uint64N(1_000_000), "chooses the calls and the faults")
+	flag.IntVar(&s.Rate, "rate", 200, "calls a second")
+	only := flag.Int("only", 0, "run only this scenario, from 1 to 6")
+	flag.StringVar(&s.Network, "network", "", "start no devnet: only load, record and judge the consortium of this network `folder`")
+	during := flag.String("during", "sleep 60", "with --network: load while this `command` runs, and note its lines as faults")
+	flag.StringVar(&s.Validators, "validators", "", "with --network: a `pattern` for any validators' folders in sight")
+	flag.DurationVar(&s.Slack, "clock-slack", 0, "with --network: how far the validators' clocks may be ahead of this machine's")
+	flag.Parse()
+	if s.Rate < 1 || *only < 0 || *only > len(devnets(s.Seed)) || flag.NArg() > 0 {
+		flag.Usage()
+		os.Exit(2)
+	}
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	var err error
+	if s.Network == "" {
+		err = checkDevnets(ctx, s, *only)
+	} else {
+		fmt.Printf("Seed %d on %s\n", s.Seed, s.Network)
+		err = check(func(string) (*record.Record, error) { return s.During(ctx, *during) })
+	}
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+// devnets gives each engine each trouble. Odd seeds swap the schemes.
+func devnets(seed uint64) (all []drive.Devnet) {
+	schemes := []string{"ed25519", "bls"}
+	for round, trouble := range []drive.Trouble{drive.Crashes, drive.Liars, drive.Changes} {
+		for i, engine := range []string{"simplex", "comet"} {
+			all = append(all, drive.Devnet{Engine: engine, Scheme: schemes[(round+i+int(seed%2))%2], Trouble: trouble})
+		}
+	}
+	return all
+}
+
+func checkDevnets(ctx context.Context, s drive.Setting, only int) (failures error) {
+	seed, all := s.Seed, devnets(s.Seed)
+	for i, devnet := range all {
+		if (only == 0 || only == i+1) && ctx.Err() == nil {
+			fmt.Printf("Scenario %d of seed %d: %s, %s, %s\n", i+1, seed, devnet.Engine, devnet.Scheme, devnet.Trouble)
+			failures = errors.Join(failures, check(func(folder string) (*record.Record, error) {
+				s.Network, s.Seed = filepath.Join(folder, "net"), seed*uint64(len(all))+uint64(i)
+				return devnet.Run(ctx, s)
+			}))
+		}
+	}
+	return errors.Join(failures, ctx.Err())
+}
+
+// check gives a run a folder. If anything is wrong, it keeps the folder and leaves the record there.
+func check(run func(folder string) (*record.Record, error)) error {
+	folder, err := os.MkdirTemp("", "promises-")
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	recorded, err := run(folder)
+	printFigures(recorded)
+	if err == nil {
+		report := judge.Check(recorded)
+		printReport(report, time.Since(began))
+		if len(report.Violations) == 0 {
+			return os.RemoveAll(folder)
+		}
+		err = fmt.Errorf("%d violations", len(report.Violations))
+	}
+	fmt.Printf("  FAILED: %v\n", err)
+	text, encodeErr := json.Marshal(recorded)
+	saveErr := os.WriteFile(filepath.Join(folder, "record.json"), text, 0o600)
+	return errors.Join(fmt.Errorf("the evidence is in %s", folder), encodeErr, saveErr)
+}
