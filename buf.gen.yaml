@@ -6,3 +6,8 @@ plugins:
   - local: [go, tool, -modfile=tools/protoc/go.mod, protoc-gen-connect-go]
     out: .
     opt: module=harbourline.example/calltree
+  # Whatever is hashed or signed is encoded by this code, which a new release of a library cannot change.
+  - local: [go, tool, -modfile=tools/protoc/go.mod, protoc-gen-go-vtproto]
+    out: .
+    opt: [module=harbourline.example/calltree, features=marshal+size]
+    types: [calltree.v1, calltree.ledger.v1]

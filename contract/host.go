@@ -87,3 +87,15 @@ type Handler interface {
 	// Run runs the method from the top, and returns its JSON result.
 	Run(host Host, args []byte) []byte
 }
+
+// Meter is a Host that charges an interpreter's steps to the block that runs them. Every ledger's Host is one.
+type Meter interface {
+	// Spend reports the steps of one run, however that ended. It always returns.
+	Spend(steps int)
+}
+
+// MeteredReader is a Program whose read rule is interpreted, so that a ledger can charge for its steps.
+type MeteredReader interface {
+	// MayReadMetered is MayRead, with the steps that it took.
+	MayReadMetered(member, key string) (allowed bool, steps int)
+}

@@ -52,7 +52,7 @@ func decode(what string, text []byte, message versioned) error {
 
 func checkVersion(what string, message versioned) error {
 	switch version := message.GetVersion(); version {
-	case limits.Version:
+	case limits.FirstVersion, limits.Version:
 		return nil
 	case 0:
 		return fmt.Errorf("not a %s: it has no version", what)

@@ -76,7 +76,7 @@ func (w *world) receipt(ledger string, epoch int, height uint64) *wire.Receipt {
 	proof.Path = tree.Path(2)
 	certificate := w.epochs[ledger][epoch].Seal(w.genesis.ID, &wire.Header{Height: height, TimeMs: 1.8e12, LeafRoot: root[:]})
 	handovers := w.handovers[ledger][:epoch]
-	return proto.CloneOf(&wire.Receipt{Version: 1, Ledger: ledger, Handovers: handovers, Certificate: certificate, Proof: proof})
+	return proto.CloneOf(&wire.Receipt{Version: 2, Ledger: ledger, Handovers: handovers, Certificate: certificate, Proof: proof})
 }
 
 func TestReceiptsOfEveryEpochVerifyFromGenesisAndFromACheckpoint(t *testing.T) {
@@ -112,7 +112,7 @@ func TestFalseReceipts(t *testing.T) {
 	w := newWorld()
 	last := w.epochs["cash"][2]
 	for cause, spoil := range map[string]func(*wire.Receipt){
-		"upgrade it":                 func(r *wire.Receipt) { r.Version = 2 },
+		"upgrade it":                 func(r *wire.Receipt) { r.Version = 3 },
 		`no ledger named "title"`:    func(r *wire.Receipt) { r.Ledger = "title" },
 		`from ledger "cash", not fx`: func(r *wire.Receipt) { r.Ledger = "fx" },
 		"not in the certified block": func(r *wire.Receipt) { r.Proof.Leaf[len(r.Proof.Leaf)-1]++ },

@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
 )
 
@@ -84,6 +85,7 @@ func (t *Trust) Open(ledger string, excerpt *wire.Excerpt) ([]Statement, error) 
 		if err := proto.Unmarshal(proof.Leaf, statements[i].Leaf); err != nil {
 			return nil, fmt.Errorf("the statement is malformed: %w", err)
 		}
+		reason.Explain(statements[i].Leaf)
 	}
 	return statements, nil
 }

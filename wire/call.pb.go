@@ -110,7 +110,11 @@ type Call struct {
 	// How long one attempt may take. Zero means the default.
 	DeadlineMs uint32 `protobuf:"varint,8,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// Run the tree and report on it, changing and holding nothing.
-	DryRun        bool `protobuf:"varint,9,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,9,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// The version of the root's contract that the signers agreed to. Zero means whichever is active.
+	ContractVersion uint32 `protobuf:"varint,10,opt,name=contract_version,json=contractVersion,proto3" json:"contract_version,omitempty"`
+	// Only in a dry run: the X25519 key to which other ledgers seal the holds that they would take.
+	SealingKey    []byte `protobuf:"bytes,11,opt,name=sealing_key,json=sealingKey,proto3" json:"sealing_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +210,20 @@ func (x *Call) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *Call) GetContractVersion() uint32 {
+	if x != nil {
+		return x.ContractVersion
+	}
+	return 0
+}
+
+func (x *Call) GetSealingKey() []byte {
+	if x != nil {
+		return x.SealingKey
+	}
+	return nil
 }
 
 // SignedCall is one attempt of a call. There is one signature for each signer, in the same order. The submitter signs
@@ -506,9 +524,11 @@ type Outcome struct {
 	Repeated bool `protobuf:"varint,14,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	// The latest expiry that the ledger has seen for this id, which it remembers for longer than that. The outcome does
 	// not answer a call that expires later: that one could still run once the id has been forgotten.
-	ExpiresMs     int64 `protobuf:"varint,15,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiresMs int64 `protobuf:"varint,15,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	// The version of the root's contract that ran, or zero if none did.
+	ContractVersion uint32 `protobuf:"varint,16,opt,name=contract_version,json=contractVersion,proto3" json:"contract_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -646,6 +666,13 @@ func (x *Outcome) GetExpiresMs() int64 {
 	return 0
 }
 
+func (x *Outcome) GetContractVersion() uint32 {
+	if x != nil {
+		return x.ContractVersion
+	}
+	return 0
+}
+
 // Fault says why a tree did not commit.
 type Fault struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -653,11 +680,16 @@ type Fault struct {
 	// The ledger that caused it: for `unavailable`, the missing one.
 	Ledger string `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// The method that failed, as ledger/contract.method.
-	Method       string `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
+	Method string `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
+	// A contract's own words. It is empty if there is a cause, until an SDK fills it in from that.
 	Reason       string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	RetryAfterMs int64  `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// The segment that failed, as in Span.
-	Path          []byte `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
+	Path []byte `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
+	// What the ledger itself found wrong, as a stable name and the values that fill in its sentence. The sentence is not
+	// certified, so a release may reword it.
+	Cause         string   `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`
+	Details       []string `protobuf:"bytes,8,rep,name=details,proto3" json:"details,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +766,20 @@ func (x *Fault) GetPath() []byte {
 	return nil
 }
 
+func (x *Fault) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Fault) GetDetails() []string {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
 // Trace is the segments of a tree that its root heard of. A path may appear twice; the later span is the fuller one.
 type Trace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -790,7 +836,9 @@ type Span struct {
 	// Only in a dry run, and only on keys that every signer may read.
 	Holds []*PlannedHold `protobuf:"bytes,5,rep,name=holds,proto3" json:"holds,omitempty"`
 	// Only in a dry run: how many holds are not shown.
-	HiddenHolds   uint32 `protobuf:"varint,6,opt,name=hidden_holds,json=hiddenHolds,proto3" json:"hidden_holds,omitempty"`
+	HiddenHolds uint32 `protobuf:"varint,6,opt,name=hidden_holds,json=hiddenHolds,proto3" json:"hidden_holds,omitempty"`
+	// Instead of holds, for a segment that is not on the root ledger: a box that only the call's sealing key opens.
+	SealedHolds   []byte `protobuf:"bytes,7,opt,name=sealed_holds,json=sealedHolds,proto3" json:"sealed_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +913,13 @@ func (x *Span) GetHiddenHolds() uint32 {
 		return x.HiddenHolds
 	}
 	return 0
+}
+
+func (x *Span) GetSealedHolds() []byte {
+	if x != nil {
+		return x.SealedHolds
+	}
+	return nil
 }
 
 type PlannedHold struct {
@@ -1197,7 +1252,7 @@ var File_calltree_v1_call_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x16calltree/v1/call.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xef\x01\n" +
+	"\x16calltree/v1/call.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xbb\x02\n" +
 	"\x04Call\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1211,7 +1266,11 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"expires_ms\x18\a \x01(\x03R\texpiresMs\x12\x1f\n" +
 	"\vdeadline_ms\x18\b \x01(\rR\n" +
 	"deadlineMs\x12\x17\n" +
-	"\adry_run\x18\t \x01(\bR\x06dryRun\"r\n" +
+	"\adry_run\x18\t \x01(\bR\x06dryRun\x12)\n" +
+	"\x10contract_version\x18\n" +
+	" \x01(\rR\x0fcontractVersion\x12\x1f\n" +
+	"\vsealing_key\x18\v \x01(\fR\n" +
+	"sealingKey\"r\n" +
 	"\n" +
 	"SignedCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\fR\x04call\x12\x18\n" +
@@ -1236,7 +1295,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"7\n" +
 	"\aCallRef\x12\x1c\n" +
 	"\tsubmitter\x18\x01 \x01(\tR\tsubmitter\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xad\x03\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xd8\x03\n" +
 	"\aOutcome\x12\x18\n" +
 	"\asigners\x18\x01 \x03(\tR\asigners\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1256,16 +1315,19 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\aapplied\x18\r \x01(\bR\aapplied\x12\x1a\n" +
 	"\brepeated\x18\x0e \x01(\bR\brepeated\x12\x1d\n" +
 	"\n" +
-	"expires_ms\x18\x0f \x01(\x03R\texpiresMs\"\x9d\x01\n" +
+	"expires_ms\x18\x0f \x01(\x03R\texpiresMs\x12)\n" +
+	"\x10contract_version\x18\x10 \x01(\rR\x0fcontractVersion\"\xcd\x01\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06method\x18\x03 \x01(\tR\x06method\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12$\n" +
 	"\x0eretry_after_ms\x18\x05 \x01(\x03R\fretryAfterMs\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\fR\x04path\"0\n" +
+	"\x04path\x18\x06 \x01(\fR\x04path\x12\x14\n" +
+	"\x05cause\x18\a \x01(\tR\x05cause\x12\x18\n" +
+	"\adetails\x18\b \x03(\tR\adetails\"0\n" +
 	"\x05Trace\x12'\n" +
-	"\x05spans\x18\x01 \x03(\v2\x11.calltree.v1.SpanR\x05spans\"\xd1\x01\n" +
+	"\x05spans\x18\x01 \x03(\v2\x11.calltree.v1.SpanR\x05spans\"\xf4\x01\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x1d\n" +
@@ -1273,7 +1335,8 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"started_ms\x18\x03 \x01(\x11R\tstartedMs\x12\x1e\n" +
 	"\bended_ms\x18\x04 \x01(\x11H\x00R\aendedMs\x88\x01\x01\x12.\n" +
 	"\x05holds\x18\x05 \x03(\v2\x18.calltree.v1.PlannedHoldR\x05holds\x12!\n" +
-	"\fhidden_holds\x18\x06 \x01(\rR\vhiddenHoldsB\v\n" +
+	"\fhidden_holds\x18\x06 \x01(\rR\vhiddenHolds\x12!\n" +
+	"\fsealed_holds\x18\a \x01(\fR\vsealedHoldsB\v\n" +
 	"\t_ended_ms\"K\n" +
 	"\vPlannedHold\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +

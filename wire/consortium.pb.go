@@ -519,8 +519,12 @@ type Limits struct {
 	HoldsPerRoot uint32 `protobuf:"varint,4,opt,name=holds_per_root,json=holdsPerRoot,proto3" json:"holds_per_root,omitempty"`
 	// Unacknowledged bytes on one stream, past which new calls are refused.
 	StreamWindowBytes uint32 `protobuf:"varint,5,opt,name=stream_window_bytes,json=streamWindowBytes,proto3" json:"stream_window_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The work after which a block starts nothing more, in steps.
+	BlockSteps uint32 `protobuf:"varint,6,opt,name=block_steps,json=blockSteps,proto3" json:"block_steps,omitempty"`
+	// What the undecided trees of one root, this ledger included, may keep in memory.
+	BytesPerRoot  uint32 `protobuf:"varint,7,opt,name=bytes_per_root,json=bytesPerRoot,proto3" json:"bytes_per_root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Limits) Reset() {
@@ -588,6 +592,20 @@ func (x *Limits) GetStreamWindowBytes() uint32 {
 	return 0
 }
 
+func (x *Limits) GetBlockSteps() uint32 {
+	if x != nil {
+		return x.BlockSteps
+	}
+	return 0
+}
+
+func (x *Limits) GetBytesPerRoot() uint32 {
+	if x != nil {
+		return x.BytesPerRoot
+	}
+	return 0
+}
+
 // Proposal is one change to a ledger that five of its validators must approve.
 type Proposal struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -603,6 +621,8 @@ type Proposal struct {
 	//	*Proposal_Peer
 	//	*Proposal_Limits
 	//	*Proposal_Activation
+	//	*Proposal_Expulsion
+	//	*Proposal_Settlement
 	Change        isProposal_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -718,6 +738,24 @@ func (x *Proposal) GetActivation() *Activation {
 	return nil
 }
 
+func (x *Proposal) GetExpulsion() string {
+	if x != nil {
+		if x, ok := x.Change.(*Proposal_Expulsion); ok {
+			return x.Expulsion
+		}
+	}
+	return ""
+}
+
+func (x *Proposal) GetSettlement() *Settlement {
+	if x != nil {
+		if x, ok := x.Change.(*Proposal_Settlement); ok {
+			return x.Settlement
+		}
+	}
+	return nil
+}
+
 type isProposal_Change interface {
 	isProposal_Change()
 }
@@ -732,7 +770,7 @@ type Proposal_Member struct {
 }
 
 type Proposal_Peer struct {
-	// Registers another ledger.
+	// Registers another ledger, or lets an expelled one back.
 	Peer *ValidatorSet `protobuf:"bytes,7,opt,name=peer,proto3,oneof"`
 }
 
@@ -742,6 +780,15 @@ type Proposal_Limits struct {
 
 type Proposal_Activation struct {
 	Activation *Activation `protobuf:"bytes,9,opt,name=activation,proto3,oneof"`
+}
+
+type Proposal_Expulsion struct {
+	// The name of a ledger from which nothing but its own trees' decisions is taken any more. This decides no tree.
+	Expulsion string `protobuf:"bytes,10,opt,name=expulsion,proto3,oneof"`
+}
+
+type Proposal_Settlement struct {
+	Settlement *Settlement `protobuf:"bytes,11,opt,name=settlement,proto3,oneof"`
 }
 
 func (*Proposal_Rotation) isProposal_Change() {}
@@ -754,6 +801,72 @@ func (*Proposal_Limits) isProposal_Change() {}
 
 func (*Proposal_Activation) isProposal_Change() {}
 
+func (*Proposal_Expulsion) isProposal_Change() {}
+
+func (*Proposal_Settlement) isProposal_Change() {}
+
+// Settlement decides, on this ledger alone, one tree whose root has been expelled.
+type Settlement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	// As in HoldDetail.
+	Serial        uint64 `protobuf:"fixed64,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Commit        bool   `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settlement) Reset() {
+	*x = Settlement{}
+	mi := &file_calltree_v1_consortium_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settlement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settlement) ProtoMessage() {}
+
+func (x *Settlement) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_consortium_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
+func (*Settlement) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Settlement) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
+func (x *Settlement) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Settlement) GetCommit() bool {
+	if x != nil {
+		return x.Commit
+	}
+	return false
+}
+
 // Rotation gives a seat to a newcomer, as soon as the newcomer reports that it has caught up.
 type Rotation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -765,7 +878,7 @@ type Rotation struct {
 
 func (x *Rotation) Reset() {
 	*x = Rotation{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[8]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +890,7 @@ func (x *Rotation) String() string {
 func (*Rotation) ProtoMessage() {}
 
 func (x *Rotation) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[8]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +903,7 @@ func (x *Rotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rotation.ProtoReflect.Descriptor instead.
 func (*Rotation) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{8}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Rotation) GetSeat() uint32 {
@@ -821,7 +934,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +946,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +959,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{9}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Activation) GetContract() *ContractVersion {
@@ -881,7 +994,7 @@ type Decree struct {
 
 func (x *Decree) Reset() {
 	*x = Decree{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1006,7 @@ func (x *Decree) String() string {
 func (*Decree) ProtoMessage() {}
 
 func (x *Decree) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1019,7 @@ func (x *Decree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decree.ProtoReflect.Descriptor instead.
 func (*Decree) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{10}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Decree) GetProposal() []byte {
@@ -934,7 +1047,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1059,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1072,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{11}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Signature) GetPublicKey() []byte {
@@ -1018,13 +1131,16 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"validators\"?\n" +
 	"\x0fContractVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\rR\aversion\"\xc2\x01\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\"\x89\x02\n" +
 	"\x06Limits\x12&\n" +
 	"\x0fid_retention_ms\x18\x01 \x01(\x03R\ridRetentionMs\x12\x14\n" +
 	"\x05trees\x18\x02 \x01(\rR\x05trees\x12$\n" +
 	"\x0elocks_per_root\x18\x03 \x01(\rR\flocksPerRoot\x12$\n" +
 	"\x0eholds_per_root\x18\x04 \x01(\rR\fholdsPerRoot\x12.\n" +
-	"\x13stream_window_bytes\x18\x05 \x01(\rR\x11streamWindowBytes\"\xfd\x02\n" +
+	"\x13stream_window_bytes\x18\x05 \x01(\rR\x11streamWindowBytes\x12\x1f\n" +
+	"\vblock_steps\x18\x06 \x01(\rR\n" +
+	"blockSteps\x12$\n" +
+	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xd8\x03\n" +
 	"\bProposal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1038,8 +1154,18 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x06limits\x18\b \x01(\v2\x13.calltree.v1.LimitsH\x00R\x06limits\x129\n" +
 	"\n" +
 	"activation\x18\t \x01(\v2\x17.calltree.v1.ActivationH\x00R\n" +
-	"activationB\b\n" +
-	"\x06change\"R\n" +
+	"activation\x12\x1e\n" +
+	"\texpulsion\x18\n" +
+	" \x01(\tH\x00R\texpulsion\x129\n" +
+	"\n" +
+	"settlement\x18\v \x01(\v2\x17.calltree.v1.SettlementH\x00R\n" +
+	"settlementB\b\n" +
+	"\x06change\"P\n" +
+	"\n" +
+	"Settlement\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x16\n" +
+	"\x06commit\x18\x03 \x01(\bR\x06commit\"R\n" +
 	"\bRotation\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x122\n" +
 	"\bnewcomer\x18\x02 \x01(\v2\x16.calltree.v1.ValidatorR\bnewcomer\"v\n" +
@@ -1074,7 +1200,7 @@ func file_calltree_v1_consortium_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_v1_consortium_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_calltree_v1_consortium_proto_goTypes = []any{
 	(Scheme)(0),             // 0: calltree.v1.Scheme
 	(*Genesis)(nil),         // 1: calltree.v1.Genesis
@@ -1085,10 +1211,11 @@ var file_calltree_v1_consortium_proto_goTypes = []any{
 	(*ContractVersion)(nil), // 6: calltree.v1.ContractVersion
 	(*Limits)(nil),          // 7: calltree.v1.Limits
 	(*Proposal)(nil),        // 8: calltree.v1.Proposal
-	(*Rotation)(nil),        // 9: calltree.v1.Rotation
-	(*Activation)(nil),      // 10: calltree.v1.Activation
-	(*Decree)(nil),          // 11: calltree.v1.Decree
-	(*Signature)(nil),       // 12: calltree.v1.Signature
+	(*Settlement)(nil),      // 9: calltree.v1.Settlement
+	(*Rotation)(nil),        // 10: calltree.v1.Rotation
+	(*Activation)(nil),      // 11: calltree.v1.Activation
+	(*Decree)(nil),          // 12: calltree.v1.Decree
+	(*Signature)(nil),       // 13: calltree.v1.Signature
 }
 var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	3,  // 0: calltree.v1.Genesis.members:type_name -> calltree.v1.Member
@@ -1099,19 +1226,20 @@ var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	3,  // 5: calltree.v1.LedgerGenesis.members:type_name -> calltree.v1.Member
 	0,  // 6: calltree.v1.ValidatorSet.scheme:type_name -> calltree.v1.Scheme
 	4,  // 7: calltree.v1.ValidatorSet.validators:type_name -> calltree.v1.Validator
-	9,  // 8: calltree.v1.Proposal.rotation:type_name -> calltree.v1.Rotation
+	10, // 8: calltree.v1.Proposal.rotation:type_name -> calltree.v1.Rotation
 	3,  // 9: calltree.v1.Proposal.member:type_name -> calltree.v1.Member
 	5,  // 10: calltree.v1.Proposal.peer:type_name -> calltree.v1.ValidatorSet
 	7,  // 11: calltree.v1.Proposal.limits:type_name -> calltree.v1.Limits
-	10, // 12: calltree.v1.Proposal.activation:type_name -> calltree.v1.Activation
-	4,  // 13: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
-	6,  // 14: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
-	12, // 15: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 12: calltree.v1.Proposal.activation:type_name -> calltree.v1.Activation
+	9,  // 13: calltree.v1.Proposal.settlement:type_name -> calltree.v1.Settlement
+	4,  // 14: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
+	6,  // 15: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
+	13, // 16: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_consortium_proto_init() }
@@ -1125,6 +1253,8 @@ func file_calltree_v1_consortium_proto_init() {
 		(*Proposal_Peer)(nil),
 		(*Proposal_Limits)(nil),
 		(*Proposal_Activation)(nil),
+		(*Proposal_Expulsion)(nil),
+		(*Proposal_Settlement)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1132,7 +1262,7 @@ func file_calltree_v1_consortium_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_consortium_proto_rawDesc), len(file_calltree_v1_consortium_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

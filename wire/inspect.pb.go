@@ -41,8 +41,10 @@ type Inspection struct {
 	Unacknowledged uint32       `protobuf:"varint,11,opt,name=unacknowledged,proto3" json:"unacknowledged,omitempty"`
 	Peers          []*PeerState `protobuf:"bytes,12,rep,name=peers,proto3" json:"peers,omitempty"`
 	Roots          []*RootHolds `protobuf:"bytes,13,rep,name=roots,proto3" json:"roots,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Segments and requests that wait for a block with room for their work.
+	Queued        uint32 `protobuf:"varint,14,opt,name=queued,proto3" json:"queued,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inspection) Reset() {
@@ -166,16 +168,26 @@ func (x *Inspection) GetRoots() []*RootHolds {
 	return nil
 }
 
+func (x *Inspection) GetQueued() uint32 {
+	if x != nil {
+		return x.Queued
+	}
+	return 0
+}
+
 type PeerState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ledger        string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Suspected     bool                   `protobuf:"varint,3,opt,name=suspected,proto3" json:"suspected,omitempty"`
-	RoundTripMs   int64                  `protobuf:"varint,4,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
-	Sent          uint64                 `protobuf:"varint,5,opt,name=sent,proto3" json:"sent,omitempty"`
-	Acknowledged  uint64                 `protobuf:"varint,6,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	Received      uint64                 `protobuf:"varint,7,opt,name=received,proto3" json:"received,omitempty"`
-	BacklogBytes  uint64                 `protobuf:"varint,8,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Ledger       string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Epoch        uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Suspected    bool                   `protobuf:"varint,3,opt,name=suspected,proto3" json:"suspected,omitempty"`
+	RoundTripMs  int64                  `protobuf:"varint,4,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	Sent         uint64                 `protobuf:"varint,5,opt,name=sent,proto3" json:"sent,omitempty"`
+	Acknowledged uint64                 `protobuf:"varint,6,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	Received     uint64                 `protobuf:"varint,7,opt,name=received,proto3" json:"received,omitempty"`
+	BacklogBytes uint64                 `protobuf:"varint,8,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	Expelled     bool                   `protobuf:"varint,9,opt,name=expelled,proto3" json:"expelled,omitempty"`
+	// If not zero, the peer's next batch is stamped with this time, and waits until this ledger's time has reached it.
+	WaitsUntilMs  int64 `protobuf:"varint,10,opt,name=waits_until_ms,json=waitsUntilMs,proto3" json:"waits_until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +274,20 @@ func (x *PeerState) GetReceived() uint64 {
 func (x *PeerState) GetBacklogBytes() uint64 {
 	if x != nil {
 		return x.BacklogBytes
+	}
+	return 0
+}
+
+func (x *PeerState) GetExpelled() bool {
+	if x != nil {
+		return x.Expelled
+	}
+	return false
+}
+
+func (x *PeerState) GetWaitsUntilMs() int64 {
+	if x != nil {
+		return x.WaitsUntilMs
 	}
 	return 0
 }
@@ -411,7 +437,9 @@ type HoldDetail struct {
 	// The tree does not have this hold yet.
 	Queued bool `protobuf:"varint,8,opt,name=queued,proto3" json:"queued,omitempty"`
 	// What the tree is waiting for on this ledger, in words.
-	WaitingFor    string `protobuf:"bytes,9,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	WaitingFor string `protobuf:"bytes,9,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// With the root, this names the tree on every ledger.
+	Serial        uint64 `protobuf:"fixed64,10,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,11 +537,18 @@ func (x *HoldDetail) GetWaitingFor() string {
 	return ""
 }
 
+func (x *HoldDetail) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
 var File_calltree_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\x96\x04\n" +
+	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xae\x04\n" +
 	"\n" +
 	"Inspection\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
@@ -531,7 +566,8 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	" \x01(\rR\tundecided\x12&\n" +
 	"\x0eunacknowledged\x18\v \x01(\rR\x0eunacknowledged\x12,\n" +
 	"\x05peers\x18\f \x03(\v2\x16.calltree.v1.PeerStateR\x05peers\x12,\n" +
-	"\x05roots\x18\r \x03(\v2\x16.calltree.v1.RootHoldsR\x05roots\"\xf4\x01\n" +
+	"\x05roots\x18\r \x03(\v2\x16.calltree.v1.RootHoldsR\x05roots\x12\x16\n" +
+	"\x06queued\x18\x0e \x01(\rR\x06queued\"\xb6\x02\n" +
 	"\tPeerState\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
@@ -540,7 +576,10 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\x04sent\x18\x05 \x01(\x04R\x04sent\x12\"\n" +
 	"\facknowledged\x18\x06 \x01(\x04R\facknowledged\x12\x1a\n" +
 	"\breceived\x18\a \x01(\x04R\breceived\x12#\n" +
-	"\rbacklog_bytes\x18\b \x01(\x04R\fbacklogBytes\"\x92\x01\n" +
+	"\rbacklog_bytes\x18\b \x01(\x04R\fbacklogBytes\x12\x1a\n" +
+	"\bexpelled\x18\t \x01(\bR\bexpelled\x12$\n" +
+	"\x0ewaits_until_ms\x18\n" +
+	" \x01(\x03R\fwaitsUntilMs\"\x92\x01\n" +
 	"\tRootHolds\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12)\n" +
 	"\x03all\x18\x02 \x01(\v2\x17.calltree.v1.HoldCountsR\x03all\x12)\n" +
@@ -550,7 +589,7 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"HoldCounts\x12\x14\n" +
 	"\x05locks\x18\x01 \x01(\rR\x05locks\x12\x18\n" +
 	"\ainserts\x18\x02 \x01(\rR\ainserts\x12\"\n" +
-	"\freservations\x18\x03 \x01(\rR\freservations\"\xd8\x01\n" +
+	"\freservations\x18\x03 \x01(\rR\freservations\"\xf0\x01\n" +
 	"\n" +
 	"HoldDetail\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
@@ -562,7 +601,9 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\x06age_ms\x18\a \x01(\x03R\x05ageMs\x12\x16\n" +
 	"\x06queued\x18\b \x01(\bR\x06queued\x12\x1f\n" +
 	"\vwaiting_for\x18\t \x01(\tR\n" +
-	"waitingForB#Z!harbourline.example/calltree/wireb\x06proto3"
+	"waitingFor\x12\x16\n" +
+	"\x06serial\x18\n" +
+	" \x01(\x06R\x06serialB#Z!harbourline.example/calltree/wireb\x06proto3"
 
 var (
 	file_calltree_v1_inspect_proto_rawDescOnce sync.Once

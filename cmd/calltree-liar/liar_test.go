@@ -79,7 +79,7 @@ func TestOnlyItsCertificateGivesAForgedDecisionAway(t *testing.T) {
 func TestSecondVotesAreWellSigned(t *testing.T) {
 	hash := sha256.Sum256([]byte("a block"))
 	statement := &simplexpb.Statement{Kind: simplexpb.Kind_KIND_FINALIZE, Slot: 5, Height: 3, Hash: hash[:]}
-	message := &simplexpb.Message{Version: limits.Version, Finalize: &simplexpb.Vote{Statement: statement}}
+	message := &simplexpb.Message{Version: limits.OrderVersion, Finalize: &simplexpb.Vote{Statement: statement}}
 	seated(t).voteOtherwise(message)
 	if _, err := replica.Decode(encode(message)); err != nil || bytes.Equal(statement.Hash, hash[:]) {
 		t.Fatalf("%v: %v", message, err)

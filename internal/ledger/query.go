@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -72,22 +71,4 @@ func (l *Ledger) mayRead(member, key string) (allowed bool) {
 	program := l.program(name, l.activeVersion(name).GetVersion())
 	defer func() { _ = recover() }()
 	return program.MayRead(member, rest)
-}
-
-// status does not tell a call that the member may not see from one that does not exist.
-func (l *Ledger) status(member string, call *wire.CallRef) *wire.Outcome {
-	key := idKey(call.Submitter, call.Id)
-	var outcome *wire.Outcome
-	if p := l.running[key]; p != nil {
-		outcome = &wire.Outcome{
-			Status: wire.Status_STATUS_RUNNING, Signers: p.Tree.Signers, Id: call.Id, Intent: p.Attempt.Intent,
-			Method: p.Attempt.Method, Attempt: p.Attempt.Number, StartedMs: p.Tree.StartedMs, Trace: l.traceSoFar(p),
-		}
-	} else {
-		_, outcome = l.remembered(key)
-	}
-	if outcome == nil || !l.members[member].Auditor && !slices.Contains(outcome.Signers, member) {
-		return &wire.Outcome{Status: wire.Status_STATUS_UNKNOWN, Signers: []string{call.Submitter}, Id: call.Id}
-	}
-	return outcome
 }

@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
@@ -18,7 +16,6 @@ import (
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/intake"
 	"harbourline.example/calltree/internal/validator/mesh"
-	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/notary"
 	"harbourline.example/calltree/internal/validator/relay"
 	"harbourline.example/calltree/internal/validator/snapshot"
@@ -93,41 +90,6 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 	}
 	r.run(stop)
 	return r.view.Load().Height, context.Cause(ctx)
-}
-
-// restore rebuilds the ledger from the last checkpoint.
-func (r *replica) restore() (last *nodepb.Checkpoint, err error) {
-	defer r.survive(&err)
-	record, err := r.store.Record()
-	if err != nil {
-		return nil, err
-	}
-	last = &nodepb.Checkpoint{}
-	if record == nil || proto.Unmarshal(record, last) != nil {
-		return nil, fmt.Errorf("%w: it has no checkpoint", store.ErrDamaged)
-	}
-	if !bytes.Equal(last.GetConsortium(), r.consortium) || last.GetLedger() != r.ledgerName {
-		return nil, fmt.Errorf("%s holds ledger %s of consortium %x, not ledger %s of consortium %x",
-			r.Dir, last.GetLedger(), last.GetConsortium(), r.ledgerName, r.consortium)
-	}
-	config := ledger.Config{
-		Consortium: r.consortium, Genesis: r.Genesis.Genesis, Ledger: r.Ledger,
-		Store: r.store, Verifier: r.verifier, Contracts: r.Contracts, Compile: r.Compile,
-	}
-	if last.GetHeight() == 0 {
-		r.ledger, err = ledger.New(config)
-	} else {
-		r.ledger, err = ledger.Restore(config, last.GetSaved())
-	}
-	return last, err
-}
-
-// survive turns the store's failure into an error, whether its panic got here or a contract's guard caught it.
-func (r *replica) survive(err *error) {
-	if failure := r.store.Err(); failure != nil {
-		_ = recover()
-		*err = failure
-	}
 }
 
 func (r *replica) assemble() (err error) {

@@ -137,7 +137,9 @@ type Chain struct {
 	// How many commits have been sent to holders.
 	Commits uint64 `protobuf:"varint,7,opt,name=commits,proto3" json:"commits,omitempty"`
 	// The last priority given to a call.
-	Priority      int64 `protobuf:"varint,8,opt,name=priority,proto3" json:"priority,omitempty"`
+	Priority int64 `protobuf:"varint,8,opt,name=priority,proto3" json:"priority,omitempty"`
+	// The peaks of the Merkle tree of this epoch's headers so far.
+	EpochPeaks    [][]byte `protobuf:"bytes,9,rep,name=epoch_peaks,json=epochPeaks,proto3" json:"epoch_peaks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +228,13 @@ func (x *Chain) GetPriority() int64 {
 		return x.Priority
 	}
 	return 0
+}
+
+func (x *Chain) GetEpochPeaks() [][]byte {
+	if x != nil {
+		return x.EpochPeaks
+	}
+	return nil
 }
 
 type Clock struct {
@@ -442,78 +451,6 @@ func (x *Charter) GetKnown() []*wire.ContractVersion {
 	return nil
 }
 
-type Retention struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Ids whose calls expired by this time may have been forgotten.
-	HorizonMs int64 `protobuf:"varint,1,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
-	// The last expiry list that has been dealt with.
-	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// No expiry list is due before this, or zero if there is none.
-	NextMs int64 `protobuf:"varint,3,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`
-	// The highest id that has ever been remembered for each submitter: the longest, and then the last in order.
-	HighestIds    map[string]string `protobuf:"bytes,4,rep,name=highest_ids,json=highestIds,proto3" json:"highest_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Retention) Reset() {
-	*x = Retention{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Retention) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Retention) ProtoMessage() {}
-
-func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Retention.ProtoReflect.Descriptor instead.
-func (*Retention) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Retention) GetHorizonMs() int64 {
-	if x != nil {
-		return x.HorizonMs
-	}
-	return 0
-}
-
-func (x *Retention) GetCursor() string {
-	if x != nil {
-		return x.Cursor
-	}
-	return ""
-}
-
-func (x *Retention) GetNextMs() int64 {
-	if x != nil {
-		return x.NextMs
-	}
-	return 0
-}
-
-func (x *Retention) GetHighestIds() map[string]string {
-	if x != nil {
-		return x.HighestIds
-	}
-	return nil
-}
-
 // Stream is both directions between this ledger and one peer.
 type Stream struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -534,7 +471,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[5]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +483,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[5]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +496,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Stream) GetValidators() *wire.ValidatorSet {
@@ -644,7 +581,7 @@ type SentBatch struct {
 
 func (x *SentBatch) Reset() {
 	*x = SentBatch{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[6]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +593,7 @@ func (x *SentBatch) String() string {
 func (*SentBatch) ProtoMessage() {}
 
 func (x *SentBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[6]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +606,7 @@ func (x *SentBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SentBatch.ProtoReflect.Descriptor instead.
 func (*SentBatch) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SentBatch) GetBatch() []byte {
@@ -719,7 +656,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +668,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +681,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Presence) GetTree() *Tree {
@@ -853,7 +790,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[8]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +802,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[8]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +815,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Attempt) GetNumber() uint32 {
@@ -946,7 +883,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[9]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +895,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[9]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +908,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Segment) GetCall() *Call {
@@ -1063,7 +1000,7 @@ type Child struct {
 
 func (x *Child) Reset() {
 	*x = Child{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[10]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1012,7 @@ func (x *Child) String() string {
 func (*Child) ProtoMessage() {}
 
 func (x *Child) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[10]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1025,7 @@ func (x *Child) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Child.ProtoReflect.Descriptor instead.
 func (*Child) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Child) GetMethod() string {
@@ -1130,7 +1067,7 @@ type Emitted struct {
 
 func (x *Emitted) Reset() {
 	*x = Emitted{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[11]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1079,7 @@ func (x *Emitted) String() string {
 func (*Emitted) ProtoMessage() {}
 
 func (x *Emitted) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[11]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1092,7 @@ func (x *Emitted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Emitted.ProtoReflect.Descriptor instead.
 func (*Emitted) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Emitted) GetContract() string {
@@ -1199,7 +1136,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1148,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1161,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Hold) GetKey() string {
@@ -1315,7 +1252,7 @@ type Touch struct {
 
 func (x *Touch) Reset() {
 	*x = Touch{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1264,7 @@ func (x *Touch) String() string {
 func (*Touch) ProtoMessage() {}
 
 func (x *Touch) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1277,7 @@ func (x *Touch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Touch.ProtoReflect.Descriptor instead.
 func (*Touch) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Touch) GetPath() []byte {
@@ -1379,7 +1316,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1328,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1341,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Wait) GetKey() string {
@@ -1473,7 +1410,7 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[15]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1422,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[15]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1435,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Committed) GetSerial() uint64 {
@@ -1543,118 +1480,11 @@ func (x *Committed) GetNumber() uint64 {
 	return 0
 }
 
-// Memo is what a ledger remembers of an id.
-type Memo struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The encoded Leaf of its latest outcome.
-	Leaf          []byte `protobuf:"bytes,1,opt,name=leaf,proto3" json:"leaf,omitempty"`
-	Priority      int64  `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
-	ExpiresMs     int64  `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Memo) Reset() {
-	*x = Memo{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Memo) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Memo) ProtoMessage() {}
-
-func (x *Memo) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Memo.ProtoReflect.Descriptor instead.
-func (*Memo) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *Memo) GetLeaf() []byte {
-	if x != nil {
-		return x.Leaf
-	}
-	return nil
-}
-
-func (x *Memo) GetPriority() int64 {
-	if x != nil {
-		return x.Priority
-	}
-	return 0
-}
-
-func (x *Memo) GetExpiresMs() int64 {
-	if x != nil {
-		return x.ExpiresMs
-	}
-	return 0
-}
-
-// ExpiryList names the memos that one block wrote and that expire in one second.
-type ExpiryList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExpiryList) Reset() {
-	*x = ExpiryList{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExpiryList) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExpiryList) ProtoMessage() {}
-
-func (x *ExpiryList) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExpiryList.ProtoReflect.Descriptor instead.
-func (*ExpiryList) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *ExpiryList) GetKeys() []string {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
 var File_calltree_ledger_v1_state_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ecalltree/ledger/v1/state.proto\x12\x12calltree.ledger.v1\x1a\x1ecalltree/ledger/v1/batch.proto\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\"\xa6\x03\n" +
+	"\x1ecalltree/ledger/v1/state.proto\x12\x12calltree.ledger.v1\x1a\x1ecalltree/ledger/v1/batch.proto\x1a\x1ccalltree/ledger/v1/ids.proto\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\"\xa6\x03\n" +
 	"\x05Saved\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12/\n" +
 	"\x05chain\x18\x02 \x01(\v2\x19.calltree.ledger.v1.ChainR\x05chain\x12/\n" +
@@ -1663,7 +1493,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\tretention\x18\x05 \x01(\v2\x1d.calltree.ledger.v1.RetentionR\tretention\x124\n" +
 	"\astreams\x18\x06 \x03(\v2\x1a.calltree.ledger.v1.StreamR\astreams\x12:\n" +
 	"\tpresences\x18\a \x03(\v2\x1c.calltree.ledger.v1.PresenceR\tpresences\x12;\n" +
-	"\tcommitted\x18\b \x03(\v2\x1d.calltree.ledger.v1.CommittedR\tcommitted\"\x84\x02\n" +
+	"\tcommitted\x18\b \x03(\v2\x1d.calltree.ledger.v1.CommittedR\tcommitted\"\xa5\x02\n" +
 	"\x05Chain\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12!\n" +
 	"\fstate_digest\x18\x02 \x01(\fR\vstateDigest\x12\x12\n" +
@@ -1672,7 +1502,9 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\bsweep_ms\x18\x05 \x01(\x03R\asweepMs\x126\n" +
 	"\x17blocks_since_checkpoint\x18\x06 \x01(\x04R\x15blocksSinceCheckpoint\x12\x18\n" +
 	"\acommits\x18\a \x01(\x04R\acommits\x12\x1a\n" +
-	"\bpriority\x18\b \x01(\x03R\bpriority\"\xa1\x01\n" +
+	"\bpriority\x18\b \x01(\x03R\bpriority\x12\x1f\n" +
+	"\vepoch_peaks\x18\t \x03(\fR\n" +
+	"epochPeaks\"\xa1\x01\n" +
 	"\x05Clock\x12\x1a\n" +
 	"\breadings\x18\x01 \x03(\x03R\breadings\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
@@ -1694,17 +1526,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\vactivations\x18\t \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12\x18\n" +
 	"\aenacted\x18\n" +
 	" \x01(\x04R\aenacted\x122\n" +
-	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\"\xea\x01\n" +
-	"\tRetention\x12\x1d\n" +
-	"\n" +
-	"horizon_ms\x18\x01 \x01(\x03R\thorizonMs\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x17\n" +
-	"\anext_ms\x18\x03 \x01(\x03R\x06nextMs\x12N\n" +
-	"\vhighest_ids\x18\x04 \x03(\v2-.calltree.ledger.v1.Retention.HighestIdsEntryR\n" +
-	"highestIds\x1a=\n" +
-	"\x0fHighestIdsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8f\x03\n" +
+	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\"\x8f\x03\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -1805,15 +1627,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x18\n" +
 	"\aholders\x18\x04 \x03(\tR\aholders\x12\x1c\n" +
 	"\tsequences\x18\x05 \x03(\x04R\tsequences\x12\x16\n" +
-	"\x06number\x18\x06 \x01(\x04R\x06number\"U\n" +
-	"\x04Memo\x12\x12\n" +
-	"\x04leaf\x18\x01 \x01(\fR\x04leaf\x12\x1a\n" +
-	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1d\n" +
-	"\n" +
-	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\" \n" +
-	"\n" +
-	"ExpiryList\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\tR\x04keysB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\x06number\x18\x06 \x01(\x04R\x06numberB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_state_proto_rawDescOnce sync.Once
@@ -1827,72 +1641,68 @@ func file_calltree_ledger_v1_state_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_state_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*Saved)(nil),                // 0: calltree.ledger.v1.Saved
 	(*Chain)(nil),                // 1: calltree.ledger.v1.Chain
 	(*Clock)(nil),                // 2: calltree.ledger.v1.Clock
 	(*Charter)(nil),              // 3: calltree.ledger.v1.Charter
-	(*Retention)(nil),            // 4: calltree.ledger.v1.Retention
-	(*Stream)(nil),               // 5: calltree.ledger.v1.Stream
-	(*SentBatch)(nil),            // 6: calltree.ledger.v1.SentBatch
-	(*Presence)(nil),             // 7: calltree.ledger.v1.Presence
-	(*Attempt)(nil),              // 8: calltree.ledger.v1.Attempt
-	(*Segment)(nil),              // 9: calltree.ledger.v1.Segment
-	(*Child)(nil),                // 10: calltree.ledger.v1.Child
-	(*Emitted)(nil),              // 11: calltree.ledger.v1.Emitted
-	(*Hold)(nil),                 // 12: calltree.ledger.v1.Hold
-	(*Touch)(nil),                // 13: calltree.ledger.v1.Touch
-	(*Wait)(nil),                 // 14: calltree.ledger.v1.Wait
-	(*Committed)(nil),            // 15: calltree.ledger.v1.Committed
-	(*Memo)(nil),                 // 16: calltree.ledger.v1.Memo
-	(*ExpiryList)(nil),           // 17: calltree.ledger.v1.ExpiryList
-	nil,                          // 18: calltree.ledger.v1.Retention.HighestIdsEntry
-	(*wire.ValidatorSet)(nil),    // 19: calltree.v1.ValidatorSet
-	(*wire.Rotation)(nil),        // 20: calltree.v1.Rotation
-	(*wire.Certificate)(nil),     // 21: calltree.v1.Certificate
-	(*wire.Member)(nil),          // 22: calltree.v1.Member
-	(*wire.Limits)(nil),          // 23: calltree.v1.Limits
-	(*wire.ContractVersion)(nil), // 24: calltree.v1.ContractVersion
-	(*wire.Activation)(nil),      // 25: calltree.v1.Activation
-	(*Tree)(nil),                 // 26: calltree.ledger.v1.Tree
-	(*Call)(nil),                 // 27: calltree.ledger.v1.Call
+	(*Stream)(nil),               // 4: calltree.ledger.v1.Stream
+	(*SentBatch)(nil),            // 5: calltree.ledger.v1.SentBatch
+	(*Presence)(nil),             // 6: calltree.ledger.v1.Presence
+	(*Attempt)(nil),              // 7: calltree.ledger.v1.Attempt
+	(*Segment)(nil),              // 8: calltree.ledger.v1.Segment
+	(*Child)(nil),                // 9: calltree.ledger.v1.Child
+	(*Emitted)(nil),              // 10: calltree.ledger.v1.Emitted
+	(*Hold)(nil),                 // 11: calltree.ledger.v1.Hold
+	(*Touch)(nil),                // 12: calltree.ledger.v1.Touch
+	(*Wait)(nil),                 // 13: calltree.ledger.v1.Wait
+	(*Committed)(nil),            // 14: calltree.ledger.v1.Committed
+	(*Retention)(nil),            // 15: calltree.ledger.v1.Retention
+	(*wire.ValidatorSet)(nil),    // 16: calltree.v1.ValidatorSet
+	(*wire.Rotation)(nil),        // 17: calltree.v1.Rotation
+	(*wire.Certificate)(nil),     // 18: calltree.v1.Certificate
+	(*wire.Member)(nil),          // 19: calltree.v1.Member
+	(*wire.Limits)(nil),          // 20: calltree.v1.Limits
+	(*wire.ContractVersion)(nil), // 21: calltree.v1.ContractVersion
+	(*wire.Activation)(nil),      // 22: calltree.v1.Activation
+	(*Tree)(nil),                 // 23: calltree.ledger.v1.Tree
+	(*Call)(nil),                 // 24: calltree.ledger.v1.Call
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	1,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
 	2,  // 1: calltree.ledger.v1.Saved.clock:type_name -> calltree.ledger.v1.Clock
 	3,  // 2: calltree.ledger.v1.Saved.charter:type_name -> calltree.ledger.v1.Charter
-	4,  // 3: calltree.ledger.v1.Saved.retention:type_name -> calltree.ledger.v1.Retention
-	5,  // 4: calltree.ledger.v1.Saved.streams:type_name -> calltree.ledger.v1.Stream
-	7,  // 5: calltree.ledger.v1.Saved.presences:type_name -> calltree.ledger.v1.Presence
-	15, // 6: calltree.ledger.v1.Saved.committed:type_name -> calltree.ledger.v1.Committed
-	19, // 7: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
-	20, // 8: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
-	19, // 9: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
-	21, // 10: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
-	22, // 11: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
-	23, // 12: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
-	24, // 13: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
-	25, // 14: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
-	24, // 15: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
-	18, // 16: calltree.ledger.v1.Retention.highest_ids:type_name -> calltree.ledger.v1.Retention.HighestIdsEntry
-	19, // 17: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	21, // 18: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
-	6,  // 19: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	26, // 20: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	9,  // 21: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	12, // 22: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	14, // 23: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	11, // 24: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	8,  // 25: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	27, // 26: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	10, // 27: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	13, // 28: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	15, // 3: calltree.ledger.v1.Saved.retention:type_name -> calltree.ledger.v1.Retention
+	4,  // 4: calltree.ledger.v1.Saved.streams:type_name -> calltree.ledger.v1.Stream
+	6,  // 5: calltree.ledger.v1.Saved.presences:type_name -> calltree.ledger.v1.Presence
+	14, // 6: calltree.ledger.v1.Saved.committed:type_name -> calltree.ledger.v1.Committed
+	16, // 7: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
+	17, // 8: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
+	16, // 9: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
+	18, // 10: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
+	19, // 11: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
+	20, // 12: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
+	21, // 13: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
+	22, // 14: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
+	21, // 15: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
+	16, // 16: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	18, // 17: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	5,  // 18: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
+	23, // 19: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	8,  // 20: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	11, // 21: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	13, // 22: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	10, // 23: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	7,  // 24: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	24, // 25: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	9,  // 26: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	12, // 27: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }
@@ -1901,13 +1711,14 @@ func file_calltree_ledger_v1_state_proto_init() {
 		return
 	}
 	file_calltree_ledger_v1_batch_proto_init()
+	file_calltree_ledger_v1_ids_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_state_proto_rawDesc), len(file_calltree_ledger_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

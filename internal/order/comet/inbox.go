@@ -24,8 +24,8 @@ func decode(data []byte) (*cometpb.Message, error) {
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, message); err != nil {
 		return nil, err
 	}
-	if message.Version != limits.Version {
-		return nil, fmt.Errorf("message of version %d, but this program knows version %d", message.Version, limits.Version)
+	if message.Version != limits.OrderVersion {
+		return nil, fmt.Errorf("message of version %d, but this program knows version %d", message.Version, limits.OrderVersion)
 	}
 	proposal, decision := message.GetProposal(), message.GetDecision()
 	if max(len(proposal.GetPayload()), len(decision.GetPayload())) > limits.PayloadBytes {
@@ -48,7 +48,7 @@ func encode(message proto.Message) []byte {
 
 // seal encodes a message from a validator at the given height.
 func seal(height uint64, message *cometpb.Message) []byte {
-	message.Version, message.Height = limits.Version, height
+	message.Version, message.Height = limits.OrderVersion, height
 	return encode(message)
 }
 

@@ -91,8 +91,8 @@ func (l *blockLog) readHeader() error {
 	if _, err := binary.Decode(data, binary.BigEndian, &header); err != nil {
 		return err
 	}
-	if header.Version > limits.Version {
-		return fmt.Errorf("it has format %d, but this program knows only format %d", header.Version, limits.Version)
+	if header.Version > limits.OrderVersion {
+		return fmt.Errorf("it has format %d, but this program knows only format %d", header.Version, limits.OrderVersion)
 	}
 	l.base.Store(header.Base)
 	return nil
@@ -189,7 +189,7 @@ func (l *blockLog) prune(below uint64) error {
 // drop deletes a range of heights, and makes its end the base.
 func (l *blockLog) drop(from, below uint64) error {
 	l.base.Store(below)
-	header, err := binary.Append(nil, binary.BigEndian, logHeader{Version: limits.Version, Base: below})
+	header, err := binary.Append(nil, binary.BigEndian, logHeader{Version: limits.OrderVersion, Base: below})
 	batch := l.db.NewBatch()
 	return l.sync(batch, err, batch.DeleteRange(entryKey(from, 0), entryKey(below, 0), nil), batch.Set(headerKey, header, nil))
 }

@@ -88,7 +88,7 @@ func TestPruningLastsAndKeepsTheRest(t *testing.T) {
 func TestNewerFormatIsRefused(t *testing.T) {
 	dir := t.TempDir()
 	log := openTestLog(t, dir)
-	header, err := binary.Append(nil, binary.BigEndian, logHeader{Version: limits.Version + 1})
+	header, err := binary.Append(nil, binary.BigEndian, logHeader{Version: limits.OrderVersion + 1})
 	must(t, err)
 	must(t, log.db.Set(headerKey, header, pebble.Sync))
 	must(t, log.close())

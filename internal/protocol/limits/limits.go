@@ -7,8 +7,18 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// Version is the version of every signed and stored protocol message.
-const Version = 1
+// Version is the version of every signed and stored protocol message. What was signed or stored under an earlier one, back
+// to FirstVersion, is still read.
+const (
+	Version      = 2
+	FirstVersion = 1
+)
+
+// OrderVersion is the version of the ordering engines' votes and logs, which are as they were in format 1.
+const OrderVersion = 1
+
+// Readable reports whether this program reads a format.
+func Readable(version uint32) bool { return FirstVersion <= version && version <= Version }
 
 // A ledger's validators.
 const (
@@ -93,5 +103,7 @@ func WithDefaults(set *wire.Limits) *wire.Limits {
 		LocksPerRoot:      cmp.Or(set.GetLocksPerRoot(), 1900),
 		HoldsPerRoot:      cmp.Or(set.GetHoldsPerRoot(), 200_000),
 		StreamWindowBytes: cmp.Or(set.GetStreamWindowBytes(), 16<<20),
+		BlockSteps:        cmp.Or(set.GetBlockSteps(), 400_000),
+		BytesPerRoot:      cmp.Or(set.GetBytesPerRoot(), 128<<20),
 	}
 }

@@ -77,8 +77,8 @@ func Open(what string, consortium, encoded []byte, body Addressed) error {
 		return fmt.Errorf("the %s is malformed: %w", what, err)
 	}
 	switch {
-	case body.GetVersion() != limits.Version:
-		return fmt.Errorf("the %s has format version %d, and only version %d is understood", what, body.GetVersion(), limits.Version)
+	case !limits.Readable(body.GetVersion()):
+		return fmt.Errorf("the %s has format version %d, and only 1 to %d are understood", what, body.GetVersion(), limits.Version)
 	case !bytes.Equal(body.GetConsortium(), consortium):
 		return fmt.Errorf("the %s is meant for another consortium: %.8x, not %.8x", what, body.GetConsortium(), consortium)
 	case len(body.ProtoReflect().GetUnknown()) > 0:

@@ -90,7 +90,7 @@ func TestIntentIsWhatThePartiesAgreed(t *testing.T) {
 
 func TestBadCalls(t *testing.T) {
 	for cause, spoil := range map[string]func(*wire.Call){
-		"format version 2":       func(c *wire.Call) { c.Version = 2 },
+		"format version 3":       func(c *wire.Call) { c.Version = 3 },
 		"another consortium":     func(c *wire.Call) { c.Consortium = []byte("other") },
 		"does not know":          func(c *wire.Call) { c.ProtoReflect().SetUnknown([]byte{0x78, 1}) },
 		"ledger/contract.method": func(c *wire.Call) { c.Method = "cash/bank/pay" },

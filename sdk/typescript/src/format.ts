@@ -40,7 +40,7 @@ function reading<T>(what: string, read: () => T): T {
 
 export function checkVersion(what: string, { version }: { version: number }): void {
   if (version === 0) throw new ProofError(`not a ${what}: it has no version`);
-  if (version !== limits.version) {
+  if (version > limits.version) {
     throw new ProofError(`the ${what} has format ${version}, and this SDK knows only ${limits.version}: upgrade it`);
   }
 }

@@ -1,5 +1,5 @@
 /** The version of every signed message. */
-export const version = 1;
+export const version = 2;
 
 export const seats = 7;
 export const quorum = 5;

@@ -29,7 +29,7 @@ func (l *Log) path(number uint64) string {
 
 // startFile begins a new file. It repeats the pledge, so that any older file can be deleted.
 func (l *Log) startFile() {
-	number, preface := uint64(1), &simplexpb.Preface{Version: limits.Version}
+	number, preface := uint64(1), &simplexpb.Preface{Version: limits.OrderVersion}
 	for _, f := range l.files {
 		number, preface.EarlierTop = f.number+1, max(preface.EarlierTop, f.top)
 	}

@@ -120,7 +120,7 @@ func TestDamagedBlockCostsOnlyThatBlock(t *testing.T) {
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
-	preface := &simplexpb.Preface{Version: limits.Version + 1}
+	preface := &simplexpb.Preface{Version: limits.OrderVersion + 1}
 	file := must(appendFrame(nil, &simplexpb.Record{Entry: &simplexpb.Record_Preface{Preface: preface}}))
 	if _, err := openWith(file); err == nil || !strings.Contains(err.Error(), "its format is version 2") {
 		t.Errorf("got %v", err)

@@ -76,7 +76,7 @@ func (l *Log) spentFiles() int {
 			continue
 		}
 		record, _, _ := l.reader.read(f, 0) // A file with no preface is kept, and replay reports it.
-		if preface := record.GetPreface(); preface.GetVersion() == limits.Version && preface.EarlierTop < l.Checkpoint {
+		if preface := record.GetPreface(); preface.GetVersion() == limits.OrderVersion && preface.EarlierTop < l.Checkpoint {
 			return i
 		}
 	}
@@ -98,8 +98,8 @@ func (l *Log) replay(f *file) error {
 			bad++
 		case err != nil:
 			return err
-		case version > limits.Version:
-			return fmt.Errorf("its format is version %d, and this program reads up to %d", version, limits.Version)
+		case version > limits.OrderVersion:
+			return fmt.Errorf("its format is version %d, and this program reads up to %d", version, limits.OrderVersion)
 		default:
 			l.damaged, bad = l.damaged+bad, 0
 			l.index(record, f, offset)

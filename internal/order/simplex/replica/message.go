@@ -34,8 +34,8 @@ func Decode(encoded []byte) (*Message, error) {
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, m.Message); err != nil {
 		return nil, err
 	}
-	if m.Version != limits.Version {
-		return nil, fmt.Errorf("the message is version %d, and this program speaks %d", m.Version, limits.Version)
+	if m.Version != limits.OrderVersion {
+		return nil, fmt.Errorf("the message is version %d, and this program speaks %d", m.Version, limits.OrderVersion)
 	}
 	if !isCertificate(m.Finalized, finalize) || !isCertificate(m.Skipped, skip) ||
 		!isCertificate(m.Notarized, notarize) && !isCertificate(m.Notarized, finalize) {
@@ -88,12 +88,12 @@ func isOptionalHash(hash []byte) bool {
 
 // hashBlock returns the hash by which votes and children name a block.
 func hashBlock(b *simplexpb.Block) blocklog.Hash {
-	return identity.Hash("simplex block", numbers(limits.Version, b.Epoch, b.Slot, b.Height), b.Parent, b.Payload)
+	return identity.Hash("simplex block", numbers(limits.OrderVersion, b.Epoch, b.Slot, b.Height), b.Parent, b.Payload)
 }
 
 // Digest returns what a validator of a ledger signs to make a statement.
 func Digest(consortium []byte, ledger string, s *simplexpb.Statement) identity.Digest {
-	fields := numbers(limits.Version, uint64(s.Kind), s.Epoch, s.Slot, s.Height, s.Since)
+	fields := numbers(limits.OrderVersion, uint64(s.Kind), s.Epoch, s.Slot, s.Height, s.Since)
 	return identity.Hash("simplex vote", consortium, []byte(ledger), fields, s.Hash)
 }
 

@@ -53,7 +53,7 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 		"fetch": {{Fetch: &simplexpb.Fetch{GapHash: hash[1:]}}},
 	} {
 		for i, m := range messages {
-			m.Version = max(m.Version, limits.Version)
+			m.Version = max(m.Version, limits.OrderVersion)
 			encoded, err := proto.Marshal(m)
 			if err != nil {
 				t.Fatal(err)

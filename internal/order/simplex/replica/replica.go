@@ -269,7 +269,7 @@ func (r *Replica) broadcast(m *simplexpb.Message) {
 }
 
 func (r *Replica) encode(m *simplexpb.Message) []byte {
-	m.Version, m.Epoch, m.Wish, m.Abstaining = limits.Version, r.number, r.wish, !r.maySign(r.slot())
+	m.Version, m.Epoch, m.Wish, m.Abstaining = limits.OrderVersion, r.number, r.wish, !r.maySign(r.slot())
 	encoded, err := proto.Marshal(m)
 	if err != nil {
 		panic(fmt.Sprintf("simplex: encoding a message: %v", err))

@@ -53,7 +53,7 @@ func (w *world) tell(liar, to *node, m *simplexpb.Message) {
 }
 
 func (w *world) tellAsIs(liar, to *node, m *simplexpb.Message) {
-	m.Version = limits.Version
+	m.Version = limits.OrderVersion
 	encoded, err := proto.Marshal(m)
 	if err != nil {
 		panic(err)

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/call.proto.
  */
 export const file_calltree_v1_call: GenFile = /*@__PURE__*/
-  fileDesc("ChZjYWxsdHJlZS92MS9jYWxsLnByb3RvEgtjYWxsdHJlZS52MSKgAQoEQ2FsbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbWV0aG9kGAMgASgJEgwKBGFyZ3MYBCABKAwSDwoHc2lnbmVycxgFIAMoCRIKCgJpZBgGIAEoCRISCgpleHBpcmVzX21zGAcgASgDEhMKC2RlYWRsaW5lX21zGAggASgNEg8KB2RyeV9ydW4YCSABKAgiVwoKU2lnbmVkQ2FsbBIMCgRjYWxsGAEgASgMEg8KB2F0dGVtcHQYAiABKA0SKgoKc2lnbmF0dXJlcxgDIAMoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSKiAQoFUXVlcnkSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZzaWduZXIYBCABKAkSDQoFbm9uY2UYBSABKAwSEgoKZXhwaXJlc19tcxgGIAEoAxIMCgRrZXlzGAcgAygJEiMKBWNhbGxzGAggAygLMhQuY2FsbHRyZWUudjEuQ2FsbFJlZiJHCgtTaWduZWRRdWVyeRINCgVxdWVyeRgBIAEoDBIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUiKAoHQ2FsbFJlZhIRCglzdWJtaXR0ZXIYASABKAkSCgoCaWQYAiABKAkirQIKB091dGNvbWUSDwoHc2lnbmVycxgBIAMoCRIKCgJpZBgCIAEoCRIOCgZpbnRlbnQYAyABKAwSDgoGbWV0aG9kGAQgASgJEg8KB2F0dGVtcHQYBSABKA0SIwoGc3RhdHVzGAYgASgOMhMuY2FsbHRyZWUudjEuU3RhdHVzEg4KBnJlc3VsdBgHIAEoDBIhCgVmYXVsdBgIIAEoCzISLmNhbGx0cmVlLnYxLkZhdWx0EhIKCnN0YXJ0ZWRfbXMYCSABKAMSEgoKZGVjaWRlZF9tcxgKIAEoAxIOCgZoZWlnaHQYCyABKAQSDQoFdHJhY2UYDCABKAwSDwoHYXBwbGllZBgNIAEoCBIQCghyZXBlYXRlZBgOIAEoCBISCgpleHBpcmVzX21zGA8gASgDImsKBUZhdWx0EgwKBGNvZGUYASABKAkSDgoGbGVkZ2VyGAIgASgJEg4KBm1ldGhvZBgDIAEoCRIOCgZyZWFzb24YBCABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKAMSDAoEcGF0aBgGIAEoDCIpCgVUcmFjZRIgCgVzcGFucxgBIAMoCzIRLmNhbGx0cmVlLnYxLlNwYW4imwEKBFNwYW4SDAoEcGF0aBgBIAEoDBIOCgZtZXRob2QYAiABKAkSEgoKc3RhcnRlZF9tcxgDIAEoERIVCghlbmRlZF9tcxgEIAEoEUgAiAEBEicKBWhvbGRzGAUgAygLMhguY2FsbHRyZWUudjEuUGxhbm5lZEhvbGQSFAoMaGlkZGVuX2hvbGRzGAYgASgNQgsKCV9lbmRlZF9tcyI4CgtQbGFubmVkSG9sZBILCgNrZXkYASABKAkSDAoEbW9kZRgCIAEoCRIOCgZhbW91bnQYAyABKBIiKAoHQXBwbGllZBIRCglzdWJtaXR0ZXIYASABKAkSCgoCaWQYAiABKAkiYAoFRXZlbnQSDAoEcm9vdBgBIAEoCRIPCgdzaWduZXJzGAIgAygJEgoKAmlkGAMgASgJEhAKCGNvbnRyYWN0GAQgASgJEgwKBG5hbWUYBSABKAkSDAoEZGF0YRgGIAEoDCKHAQoGQW5zd2VyEg4KBmRpZ2VzdBgBIAEoDBIhCgVmYXVsdBgCIAEoCzISLmNhbGx0cmVlLnYxLkZhdWx0EiIKBnZhbHVlcxgDIAMoCzISLmNhbGx0cmVlLnYxLlZhbHVlEiYKCG91dGNvbWVzGAQgAygLMhQuY2FsbHRyZWUudjEuT3V0Y29tZSI4CgVWYWx1ZRIMCgRqc29uGAEgASgMEiEKBWZhdWx0GAIgASgLMhIuY2FsbHRyZWUudjEuRmF1bHQqsQEKBlN0YXR1cxIWChJTVEFUVVNfVU5TUEVDSUZJRUQQABIUChBTVEFUVVNfQ09NTUlUVEVEEAESEwoPU1RBVFVTX1JFSkVDVEVEEAISEgoOU1RBVFVTX1JFRlVTRUQQAxIUChBTVEFUVVNfUkVIRUFSU0VEEAQSEgoOU1RBVFVTX1RPT19PTEQQBRISCg5TVEFUVVNfUlVOTklORxAGEhIKDlNUQVRVU19VTktOT1dOEAdCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_consortium]);
+  fileDesc("ChZjYWxsdHJlZS92MS9jYWxsLnByb3RvEgtjYWxsdHJlZS52MSLPAQoEQ2FsbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbWV0aG9kGAMgASgJEgwKBGFyZ3MYBCABKAwSDwoHc2lnbmVycxgFIAMoCRIKCgJpZBgGIAEoCRISCgpleHBpcmVzX21zGAcgASgDEhMKC2RlYWRsaW5lX21zGAggASgNEg8KB2RyeV9ydW4YCSABKAgSGAoQY29udHJhY3RfdmVyc2lvbhgKIAEoDRITCgtzZWFsaW5nX2tleRgLIAEoDCJXCgpTaWduZWRDYWxsEgwKBGNhbGwYASABKAwSDwoHYXR0ZW1wdBgCIAEoDRIqCgpzaWduYXR1cmVzGAMgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlIqIBCgVRdWVyeRIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBnNpZ25lchgEIAEoCRINCgVub25jZRgFIAEoDBISCgpleHBpcmVzX21zGAYgASgDEgwKBGtleXMYByADKAkSIwoFY2FsbHMYCCADKAsyFC5jYWxsdHJlZS52MS5DYWxsUmVmIkcKC1NpZ25lZFF1ZXJ5Eg0KBXF1ZXJ5GAEgASgMEikKCXNpZ25hdHVyZRgCIAEoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSIoCgdDYWxsUmVmEhEKCXN1Ym1pdHRlchgBIAEoCRIKCgJpZBgCIAEoCSLHAgoHT3V0Y29tZRIPCgdzaWduZXJzGAEgAygJEgoKAmlkGAIgASgJEg4KBmludGVudBgDIAEoDBIOCgZtZXRob2QYBCABKAkSDwoHYXR0ZW1wdBgFIAEoDRIjCgZzdGF0dXMYBiABKA4yEy5jYWxsdHJlZS52MS5TdGF0dXMSDgoGcmVzdWx0GAcgASgMEiEKBWZhdWx0GAggASgLMhIuY2FsbHRyZWUudjEuRmF1bHQSEgoKc3RhcnRlZF9tcxgJIAEoAxISCgpkZWNpZGVkX21zGAogASgDEg4KBmhlaWdodBgLIAEoBBINCgV0cmFjZRgMIAEoDBIPCgdhcHBsaWVkGA0gASgIEhAKCHJlcGVhdGVkGA4gASgIEhIKCmV4cGlyZXNfbXMYDyABKAMSGAoQY29udHJhY3RfdmVyc2lvbhgQIAEoDSKLAQoFRmF1bHQSDAoEY29kZRgBIAEoCRIOCgZsZWRnZXIYAiABKAkSDgoGbWV0aG9kGAMgASgJEg4KBnJlYXNvbhgEIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgFIAEoAxIMCgRwYXRoGAYgASgMEg0KBWNhdXNlGAcgASgJEg8KB2RldGFpbHMYCCADKAkiKQoFVHJhY2USIAoFc3BhbnMYASADKAsyES5jYWxsdHJlZS52MS5TcGFuIrEBCgRTcGFuEgwKBHBhdGgYASABKAwSDgoGbWV0aG9kGAIgASgJEhIKCnN0YXJ0ZWRfbXMYAyABKBESFQoIZW5kZWRfbXMYBCABKBFIAIgBARInCgVob2xkcxgFIAMoCzIYLmNhbGx0cmVlLnYxLlBsYW5uZWRIb2xkEhQKDGhpZGRlbl9ob2xkcxgGIAEoDRIUCgxzZWFsZWRfaG9sZHMYByABKAxCCwoJX2VuZGVkX21zIjgKC1BsYW5uZWRIb2xkEgsKA2tleRgBIAEoCRIMCgRtb2RlGAIgASgJEg4KBmFtb3VudBgDIAEoEiIoCgdBcHBsaWVkEhEKCXN1Ym1pdHRlchgBIAEoCRIKCgJpZBgCIAEoCSJgCgVFdmVudBIMCgRyb290GAEgASgJEg8KB3NpZ25lcnMYAiADKAkSCgoCaWQYAyABKAkSEAoIY29udHJhY3QYBCABKAkSDAoEbmFtZRgFIAEoCRIMCgRkYXRhGAYgASgMIocBCgZBbnN3ZXISDgoGZGlnZXN0GAEgASgMEiEKBWZhdWx0GAIgASgLMhIuY2FsbHRyZWUudjEuRmF1bHQSIgoGdmFsdWVzGAMgAygLMhIuY2FsbHRyZWUudjEuVmFsdWUSJgoIb3V0Y29tZXMYBCADKAsyFC5jYWxsdHJlZS52MS5PdXRjb21lIjgKBVZhbHVlEgwKBGpzb24YASABKAwSIQoFZmF1bHQYAiABKAsyEi5jYWxsdHJlZS52MS5GYXVsdCqxAQoGU3RhdHVzEhYKElNUQVRVU19VTlNQRUNJRklFRBAAEhQKEFNUQVRVU19DT01NSVRURUQQARITCg9TVEFUVVNfUkVKRUNURUQQAhISCg5TVEFUVVNfUkVGVVNFRBADEhQKEFNUQVRVU19SRUhFQVJTRUQQBBISCg5TVEFUVVNfVE9PX09MRBAFEhIKDlNUQVRVU19SVU5OSU5HEAYSEgoOU1RBVFVTX1VOS05PV04QB0IjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_consortium]);
 
 /**
  * Call is what the parties to a deal agree on. Times are Unix milliseconds.
@@ -78,6 +78,20 @@ export type Call = Message<"calltree.v1.Call"> & {
    * @generated from field: bool dry_run = 9;
    */
   dryRun: boolean;
+
+  /**
+   * The version of the root's contract that the signers agreed to. Zero means whichever is active.
+   *
+   * @generated from field: uint32 contract_version = 10;
+   */
+  contractVersion: number;
+
+  /**
+   * Only in a dry run: the X25519 key to which other ledgers seal the holds that they would take.
+   *
+   * @generated from field: bytes sealing_key = 11;
+   */
+  sealingKey: Uint8Array;
 };
 
 /**
@@ -322,6 +336,13 @@ export type Outcome = Message<"calltree.v1.Outcome"> & {
    * @generated from field: int64 expires_ms = 15;
    */
   expiresMs: bigint;
+
+  /**
+   * The version of the root's contract that ran, or zero if none did.
+   *
+   * @generated from field: uint32 contract_version = 16;
+   */
+  contractVersion: number;
 };
 
 /**
@@ -357,6 +378,8 @@ export type Fault = Message<"calltree.v1.Fault"> & {
   method: string;
 
   /**
+   * A contract's own words. It is empty if there is a cause, until an SDK fills it in from that.
+   *
    * @generated from field: string reason = 4;
    */
   reason: string;
@@ -372,6 +395,19 @@ export type Fault = Message<"calltree.v1.Fault"> & {
    * @generated from field: bytes path = 6;
    */
   path: Uint8Array;
+
+  /**
+   * What the ledger itself found wrong, as a stable name and the values that fill in its sentence. The sentence is not
+   * certified, so a release may reword it.
+   *
+   * @generated from field: string cause = 7;
+   */
+  cause: string;
+
+  /**
+   * @generated from field: repeated string details = 8;
+   */
+  details: string[];
 };
 
 /**
@@ -441,6 +477,13 @@ export type Span = Message<"calltree.v1.Span"> & {
    * @generated from field: uint32 hidden_holds = 6;
    */
   hiddenHolds: number;
+
+  /**
+   * Instead of holds, for a segment that is not on the root ledger: a box that only the call's sealing key opens.
+   *
+   * @generated from field: bytes sealed_holds = 7;
+   */
+  sealedHolds: Uint8Array;
 };
 
 /**

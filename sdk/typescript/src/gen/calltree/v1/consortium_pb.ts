@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/consortium.proto.
  */
 export const file_calltree_v1_consortium: GenFile = /*@__PURE__*/
-  fileDesc("ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIt4BCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIkCgdtZW1iZXJzGAYgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyIjsKBk1lbWJlchIMCgRuYW1lGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSDwoHYXVkaXRvchgDIAEoCCJ/CglWYWxpZGF0b3ISDAoEbmFtZRgBIAEoCRIQCghub2RlX2tleRgCIAEoDBIPCgdibHNfa2V5GAMgASgMEhYKDmJsc19wb3NzZXNzaW9uGAQgASgMEhQKDHBlZXJfYWRkcmVzcxgFIAEoCRITCgthcGlfYWRkcmVzcxgGIAEoCSJ+CgxWYWxpZGF0b3JTZXQSDgoGbGVkZ2VyGAEgASgJEg0KBWVwb2NoGAIgASgEEiMKBnNjaGVtZRgDIAEoDjITLmNhbGx0cmVlLnYxLlNjaGVtZRIqCgp2YWxpZGF0b3JzGAQgAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yIjAKD0NvbnRyYWN0VmVyc2lvbhIMCgRuYW1lGAEgASgJEg8KB3ZlcnNpb24YAiABKA0ifQoGTGltaXRzEhcKD2lkX3JldGVudGlvbl9tcxgBIAEoAxINCgV0cmVlcxgCIAEoDRIWCg5sb2Nrc19wZXJfcm9vdBgDIAEoDRIWCg5ob2xkc19wZXJfcm9vdBgEIAEoDRIbChNzdHJlYW1fd2luZG93X2J5dGVzGAUgASgNIqwCCghQcm9wb3NhbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBm51bWJlchgEIAEoBBIpCghyb3RhdGlvbhgFIAEoCzIVLmNhbGx0cmVlLnYxLlJvdGF0aW9uSAASJQoGbWVtYmVyGAYgASgLMhMuY2FsbHRyZWUudjEuTWVtYmVySAASKQoEcGVlchgHIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldEgAEiUKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0c0gAEi0KCmFjdGl2YXRpb24YCSABKAsyFy5jYWxsdHJlZS52MS5BY3RpdmF0aW9uSABCCAoGY2hhbmdlIkIKCFJvdGF0aW9uEgwKBHNlYXQYASABKA0SKAoIbmV3Y29tZXIYAiABKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3IiXAoKQWN0aXZhdGlvbhIuCghjb250cmFjdBgBIAEoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhIOCgZoZWlnaHQYAiABKAQSDgoGc291cmNlGAMgASgJIkUKBkRlY3JlZRIQCghwcm9wb3NhbBgBIAEoDBIpCglhcHByb3ZhbHMYAiADKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUiMgoJU2lnbmF0dXJlEhIKCnB1YmxpY19rZXkYASABKAwSEQoJc2lnbmF0dXJlGAIgASgMKkQKBlNjaGVtZRIWChJTQ0hFTUVfVU5TUEVDSUZJRUQQABIOCgpTQ0hFTUVfQkxTEAESEgoOU0NIRU1FX0VEMjU1MTkQAkIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
+  fileDesc("ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIt4BCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIkCgdtZW1iZXJzGAYgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyIjsKBk1lbWJlchIMCgRuYW1lGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSDwoHYXVkaXRvchgDIAEoCCJ/CglWYWxpZGF0b3ISDAoEbmFtZRgBIAEoCRIQCghub2RlX2tleRgCIAEoDBIPCgdibHNfa2V5GAMgASgMEhYKDmJsc19wb3NzZXNzaW9uGAQgASgMEhQKDHBlZXJfYWRkcmVzcxgFIAEoCRITCgthcGlfYWRkcmVzcxgGIAEoCSJ+CgxWYWxpZGF0b3JTZXQSDgoGbGVkZ2VyGAEgASgJEg0KBWVwb2NoGAIgASgEEiMKBnNjaGVtZRgDIAEoDjITLmNhbGx0cmVlLnYxLlNjaGVtZRIqCgp2YWxpZGF0b3JzGAQgAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yIjAKD0NvbnRyYWN0VmVyc2lvbhIMCgRuYW1lGAEgASgJEg8KB3ZlcnNpb24YAiABKA0iqgEKBkxpbWl0cxIXCg9pZF9yZXRlbnRpb25fbXMYASABKAMSDQoFdHJlZXMYAiABKA0SFgoObG9ja3NfcGVyX3Jvb3QYAyABKA0SFgoOaG9sZHNfcGVyX3Jvb3QYBCABKA0SGwoTc3RyZWFtX3dpbmRvd19ieXRlcxgFIAEoDRITCgtibG9ja19zdGVwcxgGIAEoDRIWCg5ieXRlc19wZXJfcm9vdBgHIAEoDSLwAgoIUHJvcG9zYWwSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZudW1iZXIYBCABKAQSKQoIcm90YXRpb24YBSABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbkgAEiUKBm1lbWJlchgGIAEoCzITLmNhbGx0cmVlLnYxLk1lbWJlckgAEikKBHBlZXIYByABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXRIABIlCgZsaW1pdHMYCCABKAsyEy5jYWxsdHJlZS52MS5MaW1pdHNIABItCgphY3RpdmF0aW9uGAkgASgLMhcuY2FsbHRyZWUudjEuQWN0aXZhdGlvbkgAEhMKCWV4cHVsc2lvbhgKIAEoCUgAEi0KCnNldHRsZW1lbnQYCyABKAsyFy5jYWxsdHJlZS52MS5TZXR0bGVtZW50SABCCAoGY2hhbmdlIjoKClNldHRsZW1lbnQSDAoEcm9vdBgBIAEoCRIOCgZzZXJpYWwYAiABKAYSDgoGY29tbWl0GAMgASgIIkIKCFJvdGF0aW9uEgwKBHNlYXQYASABKA0SKAoIbmV3Y29tZXIYAiABKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3IiXAoKQWN0aXZhdGlvbhIuCghjb250cmFjdBgBIAEoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhIOCgZoZWlnaHQYAiABKAQSDgoGc291cmNlGAMgASgJIkUKBkRlY3JlZRIQCghwcm9wb3NhbBgBIAEoDBIpCglhcHByb3ZhbHMYAiADKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUiMgoJU2lnbmF0dXJlEhIKCnB1YmxpY19rZXkYASABKAwSEQoJc2lnbmF0dXJlGAIgASgMKkQKBlNjaGVtZRIWChJTQ0hFTUVfVU5TUEVDSUZJRUQQABIOCgpTQ0hFTUVfQkxTEAESEgoOU0NIRU1FX0VEMjU1MTkQAkIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
 
 /**
  * Genesis founds a consortium. The consortium's id is the SHA-256 of these bytes as distributed.
@@ -285,6 +285,20 @@ export type Limits = Message<"calltree.v1.Limits"> & {
    * @generated from field: uint32 stream_window_bytes = 5;
    */
   streamWindowBytes: number;
+
+  /**
+   * The work after which a block starts nothing more, in steps.
+   *
+   * @generated from field: uint32 block_steps = 6;
+   */
+  blockSteps: number;
+
+  /**
+   * What the undecided trees of one root, this ledger included, may keep in memory.
+   *
+   * @generated from field: uint32 bytes_per_root = 7;
+   */
+  bytesPerRoot: number;
 };
 
 /**
@@ -341,7 +355,7 @@ export type Proposal = Message<"calltree.v1.Proposal"> & {
     case: "member";
   } | {
     /**
-     * Registers another ledger.
+     * Registers another ledger, or lets an expelled one back.
      *
      * @generated from field: calltree.v1.ValidatorSet peer = 7;
      */
@@ -359,6 +373,20 @@ export type Proposal = Message<"calltree.v1.Proposal"> & {
      */
     value: Activation;
     case: "activation";
+  } | {
+    /**
+     * The name of a ledger from which nothing but its own trees' decisions is taken any more. This decides no tree.
+     *
+     * @generated from field: string expulsion = 10;
+     */
+    value: string;
+    case: "expulsion";
+  } | {
+    /**
+     * @generated from field: calltree.v1.Settlement settlement = 11;
+     */
+    value: Settlement;
+    case: "settlement";
   } | { case: undefined; value?: undefined };
 };
 
@@ -368,6 +396,37 @@ export type Proposal = Message<"calltree.v1.Proposal"> & {
  */
 export const ProposalSchema: GenMessage<Proposal> = /*@__PURE__*/
   messageDesc(file_calltree_v1_consortium, 7);
+
+/**
+ * Settlement decides, on this ledger alone, one tree whose root has been expelled.
+ *
+ * @generated from message calltree.v1.Settlement
+ */
+export type Settlement = Message<"calltree.v1.Settlement"> & {
+  /**
+   * @generated from field: string root = 1;
+   */
+  root: string;
+
+  /**
+   * As in HoldDetail.
+   *
+   * @generated from field: fixed64 serial = 2;
+   */
+  serial: bigint;
+
+  /**
+   * @generated from field: bool commit = 3;
+   */
+  commit: boolean;
+};
+
+/**
+ * Describes the message calltree.v1.Settlement.
+ * Use `create(SettlementSchema)` to create a new message.
+ */
+export const SettlementSchema: GenMessage<Settlement> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 8);
 
 /**
  * Rotation gives a seat to a newcomer, as soon as the newcomer reports that it has caught up.
@@ -391,7 +450,7 @@ export type Rotation = Message<"calltree.v1.Rotation"> & {
  * Use `create(RotationSchema)` to create a new message.
  */
 export const RotationSchema: GenMessage<Rotation> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 8);
+  messageDesc(file_calltree_v1_consortium, 9);
 
 /**
  * Activation makes a contract version the one that new segments run.
@@ -424,7 +483,7 @@ export type Activation = Message<"calltree.v1.Activation"> & {
  * Use `create(ActivationSchema)` to create a new message.
  */
 export const ActivationSchema: GenMessage<Activation> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 9);
+  messageDesc(file_calltree_v1_consortium, 10);
 
 /**
  * Decree is a proposal with its approvals, which are signatures by node keys.
@@ -448,7 +507,7 @@ export type Decree = Message<"calltree.v1.Decree"> & {
  * Use `create(DecreeSchema)` to create a new message.
  */
 export const DecreeSchema: GenMessage<Decree> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 10);
+  messageDesc(file_calltree_v1_consortium, 11);
 
 /**
  * Signature is a signature with the key that made it.
@@ -472,7 +531,7 @@ export type Signature = Message<"calltree.v1.Signature"> & {
  * Use `create(SignatureSchema)` to create a new message.
  */
 export const SignatureSchema: GenMessage<Signature> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 11);
+  messageDesc(file_calltree_v1_consortium, 12);
 
 /**
  * Scheme is how a validator set signs headers.

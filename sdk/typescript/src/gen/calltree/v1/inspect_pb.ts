@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/inspect.proto.
  */
 export const file_calltree_v1_inspect: GenFile = /*@__PURE__*/
-  fileDesc("ChljYWxsdHJlZS92MS9pbnNwZWN0LnByb3RvEgtjYWxsdHJlZS52MSKRAwoKSW5zcGVjdGlvbhIOCgZsZWRnZXIYASABKAkSDgoGaGVpZ2h0GAIgASgEEg8KB3RpbWVfbXMYAyABKAMSFAoMc3RhdGVfZGlnZXN0GAQgASgMEi0KCnZhbGlkYXRvcnMYBSABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSJwoIcm90YXRpb24YBiABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbhIVCg1uZXh0X3Byb3Bvc2FsGAcgASgEEiMKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIvCgljb250cmFjdHMYCSADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SEQoJdW5kZWNpZGVkGAogASgNEhYKDnVuYWNrbm93bGVkZ2VkGAsgASgNEiUKBXBlZXJzGAwgAygLMhYuY2FsbHRyZWUudjEuUGVlclN0YXRlEiUKBXJvb3RzGA0gAygLMhYuY2FsbHRyZWUudjEuUm9vdEhvbGRzIqEBCglQZWVyU3RhdGUSDgoGbGVkZ2VyGAEgASgJEg0KBWVwb2NoGAIgASgEEhEKCXN1c3BlY3RlZBgDIAEoCBIVCg1yb3VuZF90cmlwX21zGAQgASgDEgwKBHNlbnQYBSABKAQSFAoMYWNrbm93bGVkZ2VkGAYgASgEEhAKCHJlY2VpdmVkGAcgASgEEhUKDWJhY2tsb2dfYnl0ZXMYCCABKAQieAoJUm9vdEhvbGRzEgwKBHJvb3QYASABKAkSJAoDYWxsGAIgASgLMhcuY2FsbHRyZWUudjEuSG9sZENvdW50cxIkCgNvbGQYAyABKAsyFy5jYWxsdHJlZS52MS5Ib2xkQ291bnRzEhEKCW9sZGVzdF9tcxgEIAEoAyJCCgpIb2xkQ291bnRzEg0KBWxvY2tzGAEgASgNEg8KB2luc2VydHMYAiABKA0SFAoMcmVzZXJ2YXRpb25zGAMgASgNIpcBCgpIb2xkRGV0YWlsEgsKA2tleRgBIAEoCRIMCgRyb290GAIgASgJEg8KB3NpZ25lcnMYAyADKAkSCgoCaWQYBCABKAkSDAoEbW9kZRgFIAEoCRIOCgZhbW91bnQYBiABKBISDgoGYWdlX21zGAcgASgDEg4KBnF1ZXVlZBgIIAEoCBITCgt3YWl0aW5nX2ZvchgJIAEoCUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_consortium]);
+  fileDesc("ChljYWxsdHJlZS92MS9pbnNwZWN0LnByb3RvEgtjYWxsdHJlZS52MSKhAwoKSW5zcGVjdGlvbhIOCgZsZWRnZXIYASABKAkSDgoGaGVpZ2h0GAIgASgEEg8KB3RpbWVfbXMYAyABKAMSFAoMc3RhdGVfZGlnZXN0GAQgASgMEi0KCnZhbGlkYXRvcnMYBSABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSJwoIcm90YXRpb24YBiABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbhIVCg1uZXh0X3Byb3Bvc2FsGAcgASgEEiMKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIvCgljb250cmFjdHMYCSADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SEQoJdW5kZWNpZGVkGAogASgNEhYKDnVuYWNrbm93bGVkZ2VkGAsgASgNEiUKBXBlZXJzGAwgAygLMhYuY2FsbHRyZWUudjEuUGVlclN0YXRlEiUKBXJvb3RzGA0gAygLMhYuY2FsbHRyZWUudjEuUm9vdEhvbGRzEg4KBnF1ZXVlZBgOIAEoDSLLAQoJUGVlclN0YXRlEg4KBmxlZGdlchgBIAEoCRINCgVlcG9jaBgCIAEoBBIRCglzdXNwZWN0ZWQYAyABKAgSFQoNcm91bmRfdHJpcF9tcxgEIAEoAxIMCgRzZW50GAUgASgEEhQKDGFja25vd2xlZGdlZBgGIAEoBBIQCghyZWNlaXZlZBgHIAEoBBIVCg1iYWNrbG9nX2J5dGVzGAggASgEEhAKCGV4cGVsbGVkGAkgASgIEhYKDndhaXRzX3VudGlsX21zGAogASgDIngKCVJvb3RIb2xkcxIMCgRyb290GAEgASgJEiQKA2FsbBgCIAEoCzIXLmNhbGx0cmVlLnYxLkhvbGRDb3VudHMSJAoDb2xkGAMgASgLMhcuY2FsbHRyZWUudjEuSG9sZENvdW50cxIRCglvbGRlc3RfbXMYBCABKAMiQgoKSG9sZENvdW50cxINCgVsb2NrcxgBIAEoDRIPCgdpbnNlcnRzGAIgASgNEhQKDHJlc2VydmF0aW9ucxgDIAEoDSKnAQoKSG9sZERldGFpbBILCgNrZXkYASABKAkSDAoEcm9vdBgCIAEoCRIPCgdzaWduZXJzGAMgAygJEgoKAmlkGAQgASgJEgwKBG1vZGUYBSABKAkSDgoGYW1vdW50GAYgASgSEg4KBmFnZV9tcxgHIAEoAxIOCgZxdWV1ZWQYCCABKAgSEwoLd2FpdGluZ19mb3IYCSABKAkSDgoGc2VyaWFsGAogASgGQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_consortium]);
 
 /**
  * @generated from message calltree.v1.Inspection
@@ -90,6 +90,13 @@ export type Inspection = Message<"calltree.v1.Inspection"> & {
    * @generated from field: repeated calltree.v1.RootHolds roots = 13;
    */
   roots: RootHolds[];
+
+  /**
+   * Segments and requests that wait for a block with room for their work.
+   *
+   * @generated from field: uint32 queued = 14;
+   */
+  queued: number;
 };
 
 /**
@@ -142,6 +149,18 @@ export type PeerState = Message<"calltree.v1.PeerState"> & {
    * @generated from field: uint64 backlog_bytes = 8;
    */
   backlogBytes: bigint;
+
+  /**
+   * @generated from field: bool expelled = 9;
+   */
+  expelled: boolean;
+
+  /**
+   * If not zero, the peer's next batch is stamped with this time, and waits until this ledger's time has reached it.
+   *
+   * @generated from field: int64 waits_until_ms = 10;
+   */
+  waitsUntilMs: bigint;
 };
 
 /**
@@ -272,6 +291,13 @@ export type HoldDetail = Message<"calltree.v1.HoldDetail"> & {
    * @generated from field: string waiting_for = 9;
    */
   waitingFor: string;
+
+  /**
+   * With the root, this names the tree on every ledger.
+   *
+   * @generated from field: fixed64 serial = 10;
+   */
+  serial: bigint;
 };
 
 /**
