@@ -109,7 +109,7 @@ func (n *Network) enact(ledgerName string, activation *wire.Activation) {
 	}
 }
 
-// settle carries messages until none can move.
+// settle makes blocks until no message can move, and no ledger has work that is due.
 func (n *Network) settle() {
 	n.t.Helper()
 	for moved := true; moved; {
@@ -121,12 +121,18 @@ func (n *Network) settle() {
 					payload.Deliveries = append(payload.Deliveries, from.Delivery(to, first, last))
 				}
 			}
-			if len(payload.Deliveries) > 0 {
+			if len(payload.Deliveries) > 0 || n.due(to) {
 				n.execute(to, &payload)
 				moved = true
 			}
 		}
 	}
+}
+
+// due reports whether a ledger wants a block now, as it does when the last one had no room for all its work.
+func (n *Network) due(l *testbed.Ledger) bool {
+	wake := l.View().WakeAtMs
+	return wake != 0 && wake <= n.nowMs
 }
 
 func (n *Network) execute(l *testbed.Ledger, payload *wire.Payload) *ledger.Result {

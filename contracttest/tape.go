@@ -59,6 +59,13 @@ func (t *tape) failIfAsked() {
 	}
 }
 
+// Spend charges the ledger for the first run alone, since a validator makes no others.
+func (t *tape) Spend(steps int) {
+	if meter, ok := t.Host.(contract.Meter); ok && t.original == nil {
+		meter.Spend(steps)
+	}
+}
+
 // Replaying makes the method encode every operand, so that they can be compared.
 func (t *tape) Replaying() bool { return false }
 

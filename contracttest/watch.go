@@ -35,6 +35,13 @@ func (w watched) Method(name string) contract.Handler {
 	return watchedHandler{handler, w.network, w.name + "." + name}
 }
 
+func (w watched) MayReadMetered(member, key string) (allowed bool, steps int) {
+	if reader, ok := w.Program.(contract.MeteredReader); ok {
+		return reader.MayReadMetered(member, key)
+	}
+	return w.MayRead(member, key), 0
+}
+
 type watchedHandler struct {
 	contract.Handler
 	network *Network

@@ -22,6 +22,8 @@ var errNesting = fmt.Errorf("a value is nested more than %d deep, or contains it
 type meter struct {
 	budget, left int
 	tooDeep      bool
+	// weighed counts the values that weigh has visited. A run can fail after weighing and before the charge.
+	weighed int
 }
 
 const meterKey = "meter"
@@ -44,6 +46,9 @@ func (m *meter) charge(steps int) error {
 	return nil
 }
 
+// spent is the work that the run has done. A charge that was refused counts only up to the budget.
+func (m *meter) spent() int { return min(max(m.budget-m.left, m.weighed), m.budget) }
+
 // weigh returns the steps that it takes to compare, print or copy a value, counting shared parts each time they appear.
 // It stops once that is more than is left, so the caller must charge at least the result.
 func (m *meter) weigh(value starlark.Value) int { return m.add(0, value, 0) }
@@ -61,6 +66,7 @@ func (m *meter) add(total int, value starlark.Value, depth int) int {
 		return m.left + 1
 	}
 	total++
+	m.weighed++
 	switch value := value.(type) {
 	case starlark.String:
 		total += len(value) / bytesPerStep

@@ -18,6 +18,8 @@ type method struct {
 	function   *starlark.Function
 	parameters []parameter
 	rules      []contract.Rule
+	// ruleSteps is the cost of searching the rules' lists.
+	ruleSteps int
 }
 
 type parameter struct {
@@ -66,7 +68,8 @@ func (d declarations) declare(
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	d[name] = &method{function, parameters, []contract.Rule{contract.SignedBy(signedBy...), contract.CalledBy(calledBy...)}}
+	rules := []contract.Rule{contract.SignedBy(signedBy...), contract.CalledBy(calledBy...)}
+	d[name] = &method{function, parameters, rules, len(signedBy) + len(calledBy)}
 	if anyMember {
 		d[name].rules = append(d[name].rules, contract.AnyMember)
 	}
@@ -111,8 +114,35 @@ func (s *stringList) Unpack(value starlark.Value) error {
 	return nil
 }
 
-func (m *method) run(ctx contract.Context, args map[string]any) (any, error) {
+// Allows implements contract.Handler.
+func (m *method) Allows(host contract.Host) bool {
+	spend(host, m.ruleSteps)
+	return m.on(nil).Allows(host)
+}
+
+// Run implements contract.Handler.
+func (m *method) Run(host contract.Host, args []byte) []byte {
 	thread, meter := newThread(limits.ScriptSteps)
+	defer func() { spend(host, len(args)/decodedBytesPerStep+meter.spent()) }()
+	return m.on(thread).Run(host, args)
+}
+
+// decodedBytesPerStep prices the decoding of arguments, which comes before the method's own budget applies.
+const decodedBytesPerStep = 2
+
+func spend(host contract.Host, steps int) {
+	if meter, ok := host.(contract.Meter); ok {
+		meter.Spend(steps)
+	}
+}
+
+// on returns the method as a Go function that runs on a thread.
+func (m *method) on(thread *starlark.Thread) contract.Handler {
+	return contract.Func(func(ctx contract.Context, args map[string]any) (any, error) { return m.run(thread, ctx, args) }, m.rules...)
+}
+
+func (m *method) run(thread *starlark.Thread, ctx contract.Context, args map[string]any) (any, error) {
+	meter := meterOf(thread)
 	kwargs, err := m.bind(meter, args)
 	if err != nil {
 		ctx.Reject(contract.Invalid, "arguments: %v", err)

@@ -52,10 +52,9 @@ func Compile(name, source string) (_ contract.Program, err error) {
 	for _, name := range globals.Keys() {
 		reachable = append(reachable, globals[name])
 	}
-	program := contract.Native{Methods: map[string]contract.Handler{}}
+	program := &program{methods: declared}
 	for _, name := range slices.Sorted(maps.Keys(declared)) {
 		reachable = append(reachable, declared[name].function)
-		program.Methods[name] = contract.Func(declared[name].run, declared[name].rules...)
 	}
 	if err := m.charge(m.weigh(reachable)); err != nil {
 		return nil, fmt.Errorf("%s: the global values: %w", path, err)
@@ -66,13 +65,38 @@ func Compile(name, source string) (_ contract.Program, err error) {
 		if function, ok := rule.(*starlark.Function); !ok || function.NumParams() != 2 {
 			return nil, fmt.Errorf("%s: %s must be a function of a member and a key", path, readRule)
 		}
-		program.Readable = func(member, key string) bool {
-			thread, _ := newThread(limits.ScriptReadSteps)
-			allowed, err := starlark.Call(thread, rule, starlark.Tuple{starlark.String(member), starlark.String(key)}, nil)
-			return err == nil && allowed == starlark.True
-		}
+		program.readRule = rule
 	}
 	return program, nil
+}
+
+type program struct {
+	methods  declarations
+	readRule starlark.Value
+}
+
+// Method implements contract.Program.
+func (p *program) Method(name string) contract.Handler {
+	if m := p.methods[name]; m != nil {
+		return m
+	}
+	return nil
+}
+
+// MayRead implements contract.Program.
+func (p *program) MayRead(member, key string) bool {
+	allowed, _ := p.MayReadMetered(member, key)
+	return allowed
+}
+
+// MayReadMetered implements contract.MeteredReader.
+func (p *program) MayReadMetered(member, key string) (allowed bool, steps int) {
+	if p.readRule == nil {
+		return false, 0
+	}
+	thread, m := newThread(limits.ScriptReadSteps)
+	verdict, err := starlark.Call(thread, p.readRule, starlark.Tuple{starlark.String(member), starlark.String(key)}, nil)
+	return err == nil && verdict == starlark.True, m.spent()
 }
 
 func compile(path, source string, predeclared starlark.StringDict) (*starlark.Program, error) {
