@@ -194,7 +194,13 @@ type Header struct {
 	// The Merkle root of the block's leaves.
 	LeafRoot []byte `protobuf:"bytes,8,opt,name=leaf_root,json=leafRoot,proto3" json:"leaf_root,omitempty"`
 	// Only in the last block of an epoch.
-	Next          *ValidatorSet `protobuf:"bytes,9,opt,name=next,proto3" json:"next,omitempty"`
+	Next *ValidatorSet `protobuf:"bytes,9,opt,name=next,proto3" json:"next,omitempty"`
+	// An epoch's headers are the leaves of perfect Merkle trees, one for each bit that is set in their number. These are
+	// the roots of the trees that this header joins into one, end to end, smallest first. Only those who make anchors
+	// need them.
+	Joins []byte `protobuf:"bytes,10,opt,name=joins,proto3" json:"joins,omitempty"`
+	// Only in the last block of an epoch.
+	Earlier       *EpochHeaders `protobuf:"bytes,11,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +298,84 @@ func (x *Header) GetNext() *ValidatorSet {
 	return nil
 }
 
+func (x *Header) GetJoins() []byte {
+	if x != nil {
+		return x.Joins
+	}
+	return nil
+}
+
+func (x *Header) GetEarlier() *EpochHeaders {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+// EpochHeaders commits a handover to the headers before it, so that its signers cannot add one later.
+type EpochHeaders struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many headers it covers. The last of them is just below the handover.
+	Count uint64 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// The root of one perfect Merkle tree for each bit that is set in the count, end to end, smallest and newest first.
+	Peaks []byte `protobuf:"bytes,2,opt,name=peaks,proto3" json:"peaks,omitempty"`
+	// The epoch began under format 1, whose headers are not covered.
+	Partial       bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochHeaders) Reset() {
+	*x = EpochHeaders{}
+	mi := &file_calltree_v1_block_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochHeaders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochHeaders) ProtoMessage() {}
+
+func (x *EpochHeaders) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_block_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochHeaders.ProtoReflect.Descriptor instead.
+func (*EpochHeaders) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_block_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EpochHeaders) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *EpochHeaders) GetPeaks() []byte {
+	if x != nil {
+		return x.Peaks
+	}
+	return nil
+}
+
+func (x *EpochHeaders) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 // Certificate is a header that a quorum of its epoch's validators signed.
 type Certificate struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -306,7 +390,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_calltree_v1_block_proto_msgTypes[3]
+	mi := &file_calltree_v1_block_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +402,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_block_proto_msgTypes[3]
+	mi := &file_calltree_v1_block_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +415,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_block_proto_rawDescGZIP(), []int{3}
+	return file_calltree_v1_block_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Certificate) GetHeader() []byte {
@@ -372,7 +456,7 @@ type Leaf struct {
 
 func (x *Leaf) Reset() {
 	*x = Leaf{}
-	mi := &file_calltree_v1_block_proto_msgTypes[4]
+	mi := &file_calltree_v1_block_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +468,7 @@ func (x *Leaf) String() string {
 func (*Leaf) ProtoMessage() {}
 
 func (x *Leaf) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_block_proto_msgTypes[4]
+	mi := &file_calltree_v1_block_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +481,7 @@ func (x *Leaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaf.ProtoReflect.Descriptor instead.
 func (*Leaf) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_block_proto_rawDescGZIP(), []int{4}
+	return file_calltree_v1_block_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Leaf) GetStatement() isLeaf_Statement {
@@ -500,7 +584,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_calltree_v1_block_proto_msgTypes[5]
+	mi := &file_calltree_v1_block_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +596,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_block_proto_msgTypes[5]
+	mi := &file_calltree_v1_block_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +609,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_block_proto_rawDescGZIP(), []int{5}
+	return file_calltree_v1_block_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Proof) GetLeaf() []byte {
@@ -569,7 +653,7 @@ type StreamHead struct {
 
 func (x *StreamHead) Reset() {
 	*x = StreamHead{}
-	mi := &file_calltree_v1_block_proto_msgTypes[6]
+	mi := &file_calltree_v1_block_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +665,7 @@ func (x *StreamHead) String() string {
 func (*StreamHead) ProtoMessage() {}
 
 func (x *StreamHead) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_block_proto_msgTypes[6]
+	mi := &file_calltree_v1_block_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +678,7 @@ func (x *StreamHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHead.ProtoReflect.Descriptor instead.
 func (*StreamHead) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_block_proto_rawDescGZIP(), []int{6}
+	return file_calltree_v1_block_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamHead) GetDestination() string {
@@ -637,7 +721,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_calltree_v1_block_proto_msgTypes[7]
+	mi := &file_calltree_v1_block_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +733,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_block_proto_msgTypes[7]
+	mi := &file_calltree_v1_block_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +746,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_block_proto_rawDescGZIP(), []int{7}
+	return file_calltree_v1_block_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Delivery) GetHandovers() []*Certificate {
@@ -725,7 +809,7 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\aReading\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\x12\x16\n" +
-	"\x06height\x18\x03 \x01(\x04R\x06height\"\x90\x02\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\"\xdb\x02\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -737,7 +821,14 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs\x12!\n" +
 	"\fstate_digest\x18\a \x01(\fR\vstateDigest\x12\x1b\n" +
 	"\tleaf_root\x18\b \x01(\fR\bleafRoot\x12-\n" +
-	"\x04next\x18\t \x01(\v2\x19.calltree.v1.ValidatorSetR\x04next\"]\n" +
+	"\x04next\x18\t \x01(\v2\x19.calltree.v1.ValidatorSetR\x04next\x12\x14\n" +
+	"\x05joins\x18\n" +
+	" \x01(\fR\x05joins\x123\n" +
+	"\aearlier\x18\v \x01(\v2\x19.calltree.v1.EpochHeadersR\aearlier\"T\n" +
+	"\fEpochHeaders\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x14\n" +
+	"\x05peaks\x18\x02 \x01(\fR\x05peaks\x12\x18\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"]\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x18\n" +
 	"\asigners\x18\x02 \x01(\rR\asigners\x12\x1c\n" +
@@ -780,42 +871,44 @@ func file_calltree_v1_block_proto_rawDescGZIP() []byte {
 	return file_calltree_v1_block_proto_rawDescData
 }
 
-var file_calltree_v1_block_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_calltree_v1_block_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_calltree_v1_block_proto_goTypes = []any{
 	(*Payload)(nil),      // 0: calltree.v1.Payload
 	(*Reading)(nil),      // 1: calltree.v1.Reading
 	(*Header)(nil),       // 2: calltree.v1.Header
-	(*Certificate)(nil),  // 3: calltree.v1.Certificate
-	(*Leaf)(nil),         // 4: calltree.v1.Leaf
-	(*Proof)(nil),        // 5: calltree.v1.Proof
-	(*StreamHead)(nil),   // 6: calltree.v1.StreamHead
-	(*Delivery)(nil),     // 7: calltree.v1.Delivery
-	(*Signature)(nil),    // 8: calltree.v1.Signature
-	(*ValidatorSet)(nil), // 9: calltree.v1.ValidatorSet
-	(*Outcome)(nil),      // 10: calltree.v1.Outcome
-	(*Applied)(nil),      // 11: calltree.v1.Applied
-	(*Event)(nil),        // 12: calltree.v1.Event
-	(*Answer)(nil),       // 13: calltree.v1.Answer
+	(*EpochHeaders)(nil), // 3: calltree.v1.EpochHeaders
+	(*Certificate)(nil),  // 4: calltree.v1.Certificate
+	(*Leaf)(nil),         // 5: calltree.v1.Leaf
+	(*Proof)(nil),        // 6: calltree.v1.Proof
+	(*StreamHead)(nil),   // 7: calltree.v1.StreamHead
+	(*Delivery)(nil),     // 8: calltree.v1.Delivery
+	(*Signature)(nil),    // 9: calltree.v1.Signature
+	(*ValidatorSet)(nil), // 10: calltree.v1.ValidatorSet
+	(*Outcome)(nil),      // 11: calltree.v1.Outcome
+	(*Applied)(nil),      // 12: calltree.v1.Applied
+	(*Event)(nil),        // 13: calltree.v1.Event
+	(*Answer)(nil),       // 14: calltree.v1.Answer
 }
 var file_calltree_v1_block_proto_depIdxs = []int32{
 	1,  // 0: calltree.v1.Payload.readings:type_name -> calltree.v1.Reading
-	3,  // 1: calltree.v1.Payload.handover:type_name -> calltree.v1.Certificate
-	7,  // 2: calltree.v1.Payload.deliveries:type_name -> calltree.v1.Delivery
-	8,  // 3: calltree.v1.Reading.signature:type_name -> calltree.v1.Signature
-	9,  // 4: calltree.v1.Header.next:type_name -> calltree.v1.ValidatorSet
-	10, // 5: calltree.v1.Leaf.outcome:type_name -> calltree.v1.Outcome
-	11, // 6: calltree.v1.Leaf.applied:type_name -> calltree.v1.Applied
-	12, // 7: calltree.v1.Leaf.event:type_name -> calltree.v1.Event
-	13, // 8: calltree.v1.Leaf.answer:type_name -> calltree.v1.Answer
-	6,  // 9: calltree.v1.Leaf.stream_head:type_name -> calltree.v1.StreamHead
-	3,  // 10: calltree.v1.Delivery.handovers:type_name -> calltree.v1.Certificate
-	3,  // 11: calltree.v1.Delivery.certificate:type_name -> calltree.v1.Certificate
-	5,  // 12: calltree.v1.Delivery.head:type_name -> calltree.v1.Proof
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 1: calltree.v1.Payload.handover:type_name -> calltree.v1.Certificate
+	8,  // 2: calltree.v1.Payload.deliveries:type_name -> calltree.v1.Delivery
+	9,  // 3: calltree.v1.Reading.signature:type_name -> calltree.v1.Signature
+	10, // 4: calltree.v1.Header.next:type_name -> calltree.v1.ValidatorSet
+	3,  // 5: calltree.v1.Header.earlier:type_name -> calltree.v1.EpochHeaders
+	11, // 6: calltree.v1.Leaf.outcome:type_name -> calltree.v1.Outcome
+	12, // 7: calltree.v1.Leaf.applied:type_name -> calltree.v1.Applied
+	13, // 8: calltree.v1.Leaf.event:type_name -> calltree.v1.Event
+	14, // 9: calltree.v1.Leaf.answer:type_name -> calltree.v1.Answer
+	7,  // 10: calltree.v1.Leaf.stream_head:type_name -> calltree.v1.StreamHead
+	4,  // 11: calltree.v1.Delivery.handovers:type_name -> calltree.v1.Certificate
+	4,  // 12: calltree.v1.Delivery.certificate:type_name -> calltree.v1.Certificate
+	6,  // 13: calltree.v1.Delivery.head:type_name -> calltree.v1.Proof
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_block_proto_init() }
@@ -825,7 +918,7 @@ func file_calltree_v1_block_proto_init() {
 	}
 	file_calltree_v1_call_proto_init()
 	file_calltree_v1_consortium_proto_init()
-	file_calltree_v1_block_proto_msgTypes[4].OneofWrappers = []any{
+	file_calltree_v1_block_proto_msgTypes[5].OneofWrappers = []any{
 		(*Leaf_Outcome)(nil),
 		(*Leaf_Applied)(nil),
 		(*Leaf_Event)(nil),
@@ -838,7 +931,7 @@ func file_calltree_v1_block_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_block_proto_rawDesc), len(file_calltree_v1_block_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,10 +28,13 @@ type Receipt struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Ledger  string                 `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	// Those that lead to the certificate's epoch, oldest first.
-	Handovers     []*Certificate `protobuf:"bytes,3,rep,name=handovers,proto3" json:"handovers,omitempty"`
-	Certificate   *Certificate   `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Proof         *Proof         `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Those that lead to the certificate's epoch, oldest first. A renewed receipt also has the one that ended it.
+	Handovers   []*Certificate `protobuf:"bytes,3,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	Certificate *Certificate   `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Proof       *Proof         `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Places the header under a peak of the handover that ended its epoch: the sibling hashes end to end, lowest first.
+	// Whoever knows of that handover demands it.
+	Anchor        []byte `protobuf:"bytes,6,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +104,102 @@ func (x *Receipt) GetProof() *Proof {
 	return nil
 }
 
+func (x *Receipt) GetAnchor() []byte {
+	if x != nil {
+		return x.Anchor
+	}
+	return nil
+}
+
+type AnchorRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded header of an epoch that has ended.
+	Header        []byte `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnchorRequest) Reset() {
+	*x = AnchorRequest{}
+	mi := &file_calltree_v1_receipt_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnchorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnchorRequest) ProtoMessage() {}
+
+func (x *AnchorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_receipt_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnchorRequest.ProtoReflect.Descriptor instead.
+func (*AnchorRequest) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_receipt_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AnchorRequest) GetHeader() []byte {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+type AnchorResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Anchor        []byte                 `protobuf:"bytes,1,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnchorResponse) Reset() {
+	*x = AnchorResponse{}
+	mi := &file_calltree_v1_receipt_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnchorResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnchorResponse) ProtoMessage() {}
+
+func (x *AnchorResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_receipt_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnchorResponse.ProtoReflect.Descriptor instead.
+func (*AnchorResponse) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_receipt_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AnchorResponse) GetAnchor() []byte {
+	if x != nil {
+		return x.Anchor
+	}
+	return nil
+}
+
 // Checkpoint is a point of trust that is newer than the genesis.
 type Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -113,7 +212,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_calltree_v1_receipt_proto_msgTypes[1]
+	mi := &file_calltree_v1_receipt_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -125,7 +224,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_receipt_proto_msgTypes[1]
+	mi := &file_calltree_v1_receipt_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -138,7 +237,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_receipt_proto_rawDescGZIP(), []int{1}
+	return file_calltree_v1_receipt_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Checkpoint) GetVersion() uint32 {
@@ -175,7 +274,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_calltree_v1_receipt_proto_msgTypes[2]
+	mi := &file_calltree_v1_receipt_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +286,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_receipt_proto_msgTypes[2]
+	mi := &file_calltree_v1_receipt_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +299,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_receipt_proto_rawDescGZIP(), []int{2}
+	return file_calltree_v1_receipt_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lineage) GetFirst() *ValidatorSet {
@@ -221,13 +320,18 @@ var File_calltree_v1_receipt_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_receipt_proto_rawDesc = "" +
 	"\n" +
-	"\x19calltree/v1/receipt.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\"\xd9\x01\n" +
+	"\x19calltree/v1/receipt.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\"\xf1\x01\n" +
 	"\aReceipt\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\tR\x06ledger\x126\n" +
 	"\thandovers\x18\x03 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x12:\n" +
 	"\vcertificate\x18\x04 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12(\n" +
-	"\x05proof\x18\x05 \x01(\v2\x12.calltree.v1.ProofR\x05proof\"v\n" +
+	"\x05proof\x18\x05 \x01(\v2\x12.calltree.v1.ProofR\x05proof\x12\x16\n" +
+	"\x06anchor\x18\x06 \x01(\fR\x06anchor\"'\n" +
+	"\rAnchorRequest\x12\x16\n" +
+	"\x06header\x18\x01 \x01(\fR\x06header\"(\n" +
+	"\x0eAnchorResponse\x12\x16\n" +
+	"\x06anchor\x18\x01 \x01(\fR\x06anchor\"v\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
@@ -251,22 +355,24 @@ func file_calltree_v1_receipt_proto_rawDescGZIP() []byte {
 	return file_calltree_v1_receipt_proto_rawDescData
 }
 
-var file_calltree_v1_receipt_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_calltree_v1_receipt_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_calltree_v1_receipt_proto_goTypes = []any{
-	(*Receipt)(nil),      // 0: calltree.v1.Receipt
-	(*Checkpoint)(nil),   // 1: calltree.v1.Checkpoint
-	(*Lineage)(nil),      // 2: calltree.v1.Lineage
-	(*Certificate)(nil),  // 3: calltree.v1.Certificate
-	(*Proof)(nil),        // 4: calltree.v1.Proof
-	(*ValidatorSet)(nil), // 5: calltree.v1.ValidatorSet
+	(*Receipt)(nil),        // 0: calltree.v1.Receipt
+	(*AnchorRequest)(nil),  // 1: calltree.v1.AnchorRequest
+	(*AnchorResponse)(nil), // 2: calltree.v1.AnchorResponse
+	(*Checkpoint)(nil),     // 3: calltree.v1.Checkpoint
+	(*Lineage)(nil),        // 4: calltree.v1.Lineage
+	(*Certificate)(nil),    // 5: calltree.v1.Certificate
+	(*Proof)(nil),          // 6: calltree.v1.Proof
+	(*ValidatorSet)(nil),   // 7: calltree.v1.ValidatorSet
 }
 var file_calltree_v1_receipt_proto_depIdxs = []int32{
-	3, // 0: calltree.v1.Receipt.handovers:type_name -> calltree.v1.Certificate
-	3, // 1: calltree.v1.Receipt.certificate:type_name -> calltree.v1.Certificate
-	4, // 2: calltree.v1.Receipt.proof:type_name -> calltree.v1.Proof
-	2, // 3: calltree.v1.Checkpoint.ledgers:type_name -> calltree.v1.Lineage
-	5, // 4: calltree.v1.Lineage.first:type_name -> calltree.v1.ValidatorSet
-	3, // 5: calltree.v1.Lineage.handovers:type_name -> calltree.v1.Certificate
+	5, // 0: calltree.v1.Receipt.handovers:type_name -> calltree.v1.Certificate
+	5, // 1: calltree.v1.Receipt.certificate:type_name -> calltree.v1.Certificate
+	6, // 2: calltree.v1.Receipt.proof:type_name -> calltree.v1.Proof
+	4, // 3: calltree.v1.Checkpoint.ledgers:type_name -> calltree.v1.Lineage
+	7, // 4: calltree.v1.Lineage.first:type_name -> calltree.v1.ValidatorSet
+	5, // 5: calltree.v1.Lineage.handovers:type_name -> calltree.v1.Certificate
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -287,7 +393,7 @@ func file_calltree_v1_receipt_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_receipt_proto_rawDesc), len(file_calltree_v1_receipt_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
@@ -47,8 +48,29 @@ func (l *Ledger) nextValidators(readings []*wire.Reading) *wire.ValidatorSet {
 	return l.rotated(rotation)
 }
 
+// anchor ties a header that is about to be encoded to the earlier ones of its epoch.
+func (l *Ledger) anchor(header *wire.Header) {
+	peaks := anchor.Peaks(l.chain.EpochPeaks)
+	if header.Next == nil {
+		header.Joins = peaks.Joins()
+		return
+	}
+	var previousEnd uint64
+	if handovers := l.charter.Handovers; len(handovers) > 0 {
+		previous, _ := certify.ParseHeader(l.config.Consortium, l.name, handovers[len(handovers)-1].Header) // This ledger made it.
+		previousEnd = previous.Height
+	}
+	header.Earlier = peaks.Commitment(header.Height - previousEnd - 1)
+}
+
+// accumulate adds an encoded header to those of its epoch. It comes before beginEpoch, which starts afresh.
+func (l *Ledger) accumulate(header []byte) {
+	l.chain.EpochPeaks = anchor.Peaks(l.chain.EpochPeaks).Add(header)
+}
+
 func (l *Ledger) beginEpoch(next *wire.ValidatorSet, lastHeader []byte) {
 	c := l.charter
+	l.chain.EpochPeaks = nil
 	l.clock.Readings[c.Rotation.Seat] = 0
 	c.Previous, c.Validators, c.Rotation, c.Unsealed = c.Validators, next, nil, lastHeader
 }

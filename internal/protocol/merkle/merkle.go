@@ -89,7 +89,12 @@ func Verify(root []byte, proof *wire.Proof) bool {
 	if proof == nil || len(proof.Salt) > math.MaxUint8 || len(path)%sha256.Size != 0 || len(path) > maxDepth*sha256.Size {
 		return false
 	}
-	node := LeafHash(proof.Salt, proof.Leaf)
+	node := Climb(LeafHash(proof.Salt, proof.Leaf), uint64(index), path)
+	return uint64(index)>>(len(path)/sha256.Size) == 0 && bytes.Equal(node[:], root)
+}
+
+// Climb returns the node that a path of whole hashes leads to, from the node at an index of its level.
+func Climb(node [32]byte, index uint64, path []byte) [32]byte {
 	for ; len(path) > 0; path, index = path[sha256.Size:], index/2 {
 		if index%2 == 0 {
 			node = innerHash(node[:], path[:sha256.Size])
@@ -97,5 +102,5 @@ func Verify(root []byte, proof *wire.Proof) bool {
 			node = innerHash(path[:sha256.Size], node[:])
 		}
 	}
-	return index == 0 && bytes.Equal(node[:], root)
+	return node
 }

@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/block.proto.
  */
 export const file_calltree_v1_block: GenFile = /*@__PURE__*/
-  fileDesc("ChdjYWxsdHJlZS92MS9ibG9jay5wcm90bxILY2FsbHRyZWUudjEiygEKB1BheWxvYWQSDwoHdmVyc2lvbhgBIAEoDRImCghyZWFkaW5ncxgCIAMoCzIULmNhbGx0cmVlLnYxLlJlYWRpbmcSKgoIaGFuZG92ZXIYAyABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIpCgpkZWxpdmVyaWVzGAQgAygLMhUuY2FsbHRyZWUudjEuRGVsaXZlcnkSDQoFY2FsbHMYBSADKAwSDwoHcXVlcmllcxgGIAMoDBIPCgdkZWNyZWVzGAcgAygMIlUKB1JlYWRpbmcSDwoHdGltZV9tcxgBIAEoAxIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUSDgoGaGVpZ2h0GAMgASgEIr8BCgZIZWFkZXISDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRINCgVlcG9jaBgEIAEoBBIOCgZoZWlnaHQYBSABKAQSDwoHdGltZV9tcxgGIAEoAxIUCgxzdGF0ZV9kaWdlc3QYByABKAwSEQoJbGVhZl9yb290GAggASgMEicKBG5leHQYCSABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQiQQoLQ2VydGlmaWNhdGUSDgoGaGVhZGVyGAEgASgMEg8KB3NpZ25lcnMYAiABKA0SEQoJc2lnbmF0dXJlGAMgASgMIuEBCgRMZWFmEicKB291dGNvbWUYASABKAsyFC5jYWxsdHJlZS52MS5PdXRjb21lSAASJwoHYXBwbGllZBgCIAEoCzIULmNhbGx0cmVlLnYxLkFwcGxpZWRIABIjCgVldmVudBgDIAEoCzISLmNhbGx0cmVlLnYxLkV2ZW50SAASJQoGYW5zd2VyGAQgASgLMhMuY2FsbHRyZWUudjEuQW5zd2VySAASLgoLc3RyZWFtX2hlYWQYBSABKAsyFy5jYWxsdHJlZS52MS5TdHJlYW1IZWFkSABCCwoJc3RhdGVtZW50IkAKBVByb29mEgwKBGxlYWYYASABKAwSDAoEc2FsdBgCIAEoDBINCgVpbmRleBgDIAEoDRIMCgRwYXRoGAQgASgMIkIKClN0cmVhbUhlYWQSEwoLZGVzdGluYXRpb24YASABKAkSEAoIc2VxdWVuY2UYAiABKAQSDQoFY2hhaW4YAyABKAwitwEKCERlbGl2ZXJ5EisKCWhhbmRvdmVycxgBIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEi0KC2NlcnRpZmljYXRlGAIgASgLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSIAoEaGVhZBgDIAEoCzISLmNhbGx0cmVlLnYxLlByb29mEg0KBWZpcnN0GAQgASgEEg8KB2JhdGNoZXMYBSADKAwSDQoFbGF0ZXIYBiADKAxCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_call, file_calltree_v1_consortium]);
+  fileDesc("ChdjYWxsdHJlZS92MS9ibG9jay5wcm90bxILY2FsbHRyZWUudjEiygEKB1BheWxvYWQSDwoHdmVyc2lvbhgBIAEoDRImCghyZWFkaW5ncxgCIAMoCzIULmNhbGx0cmVlLnYxLlJlYWRpbmcSKgoIaGFuZG92ZXIYAyABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIpCgpkZWxpdmVyaWVzGAQgAygLMhUuY2FsbHRyZWUudjEuRGVsaXZlcnkSDQoFY2FsbHMYBSADKAwSDwoHcXVlcmllcxgGIAMoDBIPCgdkZWNyZWVzGAcgAygMIlUKB1JlYWRpbmcSDwoHdGltZV9tcxgBIAEoAxIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUSDgoGaGVpZ2h0GAMgASgEIvoBCgZIZWFkZXISDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRINCgVlcG9jaBgEIAEoBBIOCgZoZWlnaHQYBSABKAQSDwoHdGltZV9tcxgGIAEoAxIUCgxzdGF0ZV9kaWdlc3QYByABKAwSEQoJbGVhZl9yb290GAggASgMEicKBG5leHQYCSABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDQoFam9pbnMYCiABKAwSKgoHZWFybGllchgLIAEoCzIZLmNhbGx0cmVlLnYxLkVwb2NoSGVhZGVycyI9CgxFcG9jaEhlYWRlcnMSDQoFY291bnQYASABKAQSDQoFcGVha3MYAiABKAwSDwoHcGFydGlhbBgDIAEoCCJBCgtDZXJ0aWZpY2F0ZRIOCgZoZWFkZXIYASABKAwSDwoHc2lnbmVycxgCIAEoDRIRCglzaWduYXR1cmUYAyABKAwi4QEKBExlYWYSJwoHb3V0Y29tZRgBIAEoCzIULmNhbGx0cmVlLnYxLk91dGNvbWVIABInCgdhcHBsaWVkGAIgASgLMhQuY2FsbHRyZWUudjEuQXBwbGllZEgAEiMKBWV2ZW50GAMgASgLMhIuY2FsbHRyZWUudjEuRXZlbnRIABIlCgZhbnN3ZXIYBCABKAsyEy5jYWxsdHJlZS52MS5BbnN3ZXJIABIuCgtzdHJlYW1faGVhZBgFIAEoCzIXLmNhbGx0cmVlLnYxLlN0cmVhbUhlYWRIAEILCglzdGF0ZW1lbnQiQAoFUHJvb2YSDAoEbGVhZhgBIAEoDBIMCgRzYWx0GAIgASgMEg0KBWluZGV4GAMgASgNEgwKBHBhdGgYBCABKAwiQgoKU3RyZWFtSGVhZBITCgtkZXN0aW5hdGlvbhgBIAEoCRIQCghzZXF1ZW5jZRgCIAEoBBINCgVjaGFpbhgDIAEoDCK3AQoIRGVsaXZlcnkSKwoJaGFuZG92ZXJzGAEgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSLQoLY2VydGlmaWNhdGUYAiABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIgCgRoZWFkGAMgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YSDQoFZmlyc3QYBCABKAQSDwoHYmF0Y2hlcxgFIAMoDBINCgVsYXRlchgGIAMoDEIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_call, file_calltree_v1_consortium]);
 
 /**
  * Payload is what an ordering engine orders. Anything in it that does not check out is passed over when it is executed.
@@ -158,6 +158,22 @@ export type Header = Message<"calltree.v1.Header"> & {
    * @generated from field: calltree.v1.ValidatorSet next = 9;
    */
   next?: ValidatorSet | undefined;
+
+  /**
+   * An epoch's headers are the leaves of perfect Merkle trees, one for each bit that is set in their number. These are
+   * the roots of the trees that this header joins into one, end to end, smallest first. Only those who make anchors
+   * need them.
+   *
+   * @generated from field: bytes joins = 10;
+   */
+  joins: Uint8Array;
+
+  /**
+   * Only in the last block of an epoch.
+   *
+   * @generated from field: calltree.v1.EpochHeaders earlier = 11;
+   */
+  earlier?: EpochHeaders | undefined;
 };
 
 /**
@@ -166,6 +182,41 @@ export type Header = Message<"calltree.v1.Header"> & {
  */
 export const HeaderSchema: GenMessage<Header> = /*@__PURE__*/
   messageDesc(file_calltree_v1_block, 2);
+
+/**
+ * EpochHeaders commits a handover to the headers before it, so that its signers cannot add one later.
+ *
+ * @generated from message calltree.v1.EpochHeaders
+ */
+export type EpochHeaders = Message<"calltree.v1.EpochHeaders"> & {
+  /**
+   * How many headers it covers. The last of them is just below the handover.
+   *
+   * @generated from field: uint64 count = 1;
+   */
+  count: bigint;
+
+  /**
+   * The root of one perfect Merkle tree for each bit that is set in the count, end to end, smallest and newest first.
+   *
+   * @generated from field: bytes peaks = 2;
+   */
+  peaks: Uint8Array;
+
+  /**
+   * The epoch began under format 1, whose headers are not covered.
+   *
+   * @generated from field: bool partial = 3;
+   */
+  partial: boolean;
+};
+
+/**
+ * Describes the message calltree.v1.EpochHeaders.
+ * Use `create(EpochHeadersSchema)` to create a new message.
+ */
+export const EpochHeadersSchema: GenMessage<EpochHeaders> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_block, 3);
 
 /**
  * Certificate is a header that a quorum of its epoch's validators signed.
@@ -198,7 +249,7 @@ export type Certificate = Message<"calltree.v1.Certificate"> & {
  * Use `create(CertificateSchema)` to create a new message.
  */
 export const CertificateSchema: GenMessage<Certificate> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_block, 3);
+  messageDesc(file_calltree_v1_block, 4);
 
 /**
  * Leaf is one certified statement of a block.
@@ -247,7 +298,7 @@ export type Leaf = Message<"calltree.v1.Leaf"> & {
  * Use `create(LeafSchema)` to create a new message.
  */
 export const LeafSchema: GenMessage<Leaf> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_block, 4);
+  messageDesc(file_calltree_v1_block, 5);
 
 /**
  * Proof places a leaf under a header's Merkle root.
@@ -283,7 +334,7 @@ export type Proof = Message<"calltree.v1.Proof"> & {
  * Use `create(ProofSchema)` to create a new message.
  */
 export const ProofSchema: GenMessage<Proof> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_block, 5);
+  messageDesc(file_calltree_v1_block, 6);
 
 /**
  * StreamHead is the newest batch of one outgoing stream.
@@ -314,7 +365,7 @@ export type StreamHead = Message<"calltree.v1.StreamHead"> & {
  * Use `create(StreamHeadSchema)` to create a new message.
  */
 export const StreamHeadSchema: GenMessage<StreamHead> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_block, 6);
+  messageDesc(file_calltree_v1_block, 7);
 
 /**
  * Delivery is a run of one stream's batches, with the proof that the source ledger sent them.
@@ -366,5 +417,5 @@ export type Delivery = Message<"calltree.v1.Delivery"> & {
  * Use `create(DeliverySchema)` to create a new message.
  */
 export const DeliverySchema: GenMessage<Delivery> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_block, 7);
+  messageDesc(file_calltree_v1_block, 8);
 

@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/receipt.proto.
  */
 export const file_calltree_v1_receipt: GenFile = /*@__PURE__*/
-  fileDesc("ChljYWxsdHJlZS92MS9yZWNlaXB0LnByb3RvEgtjYWxsdHJlZS52MSKpAQoHUmVjZWlwdBIPCgd2ZXJzaW9uGAEgASgNEg4KBmxlZGdlchgCIAEoCRIrCgloYW5kb3ZlcnMYAyADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgEIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiEKBXByb29mGAUgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YiWAoKQ2hlY2twb2ludBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSJQoHbGVkZ2VycxgDIAMoCzIULmNhbGx0cmVlLnYxLkxpbmVhZ2UiYAoHTGluZWFnZRIoCgVmaXJzdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldBIrCgloYW5kb3ZlcnMYAiADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_block, file_calltree_v1_consortium]);
+  fileDesc("ChljYWxsdHJlZS92MS9yZWNlaXB0LnByb3RvEgtjYWxsdHJlZS52MSK5AQoHUmVjZWlwdBIPCgd2ZXJzaW9uGAEgASgNEg4KBmxlZGdlchgCIAEoCRIrCgloYW5kb3ZlcnMYAyADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgEIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiEKBXByb29mGAUgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YSDgoGYW5jaG9yGAYgASgMIh8KDUFuY2hvclJlcXVlc3QSDgoGaGVhZGVyGAEgASgMIiAKDkFuY2hvclJlc3BvbnNlEg4KBmFuY2hvchgBIAEoDCJYCgpDaGVja3BvaW50Eg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIlCgdsZWRnZXJzGAMgAygLMhQuY2FsbHRyZWUudjEuTGluZWFnZSJgCgdMaW5lYWdlEigKBWZpcnN0GAEgASgLMhkuY2FsbHRyZWUudjEuVmFsaWRhdG9yU2V0EisKCWhhbmRvdmVycxgCIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_block, file_calltree_v1_consortium]);
 
 /**
  * Receipt proves that a ledger certified one leaf.
@@ -35,7 +35,7 @@ export type Receipt = Message<"calltree.v1.Receipt"> & {
   ledger: string;
 
   /**
-   * Those that lead to the certificate's epoch, oldest first.
+   * Those that lead to the certificate's epoch, oldest first. A renewed receipt also has the one that ended it.
    *
    * @generated from field: repeated calltree.v1.Certificate handovers = 3;
    */
@@ -50,6 +50,14 @@ export type Receipt = Message<"calltree.v1.Receipt"> & {
    * @generated from field: calltree.v1.Proof proof = 5;
    */
   proof?: Proof | undefined;
+
+  /**
+   * Places the header under a peak of the handover that ended its epoch: the sibling hashes end to end, lowest first.
+   * Whoever knows of that handover demands it.
+   *
+   * @generated from field: bytes anchor = 6;
+   */
+  anchor: Uint8Array;
 };
 
 /**
@@ -58,6 +66,42 @@ export type Receipt = Message<"calltree.v1.Receipt"> & {
  */
 export const ReceiptSchema: GenMessage<Receipt> = /*@__PURE__*/
   messageDesc(file_calltree_v1_receipt, 0);
+
+/**
+ * @generated from message calltree.v1.AnchorRequest
+ */
+export type AnchorRequest = Message<"calltree.v1.AnchorRequest"> & {
+  /**
+   * An encoded header of an epoch that has ended.
+   *
+   * @generated from field: bytes header = 1;
+   */
+  header: Uint8Array;
+};
+
+/**
+ * Describes the message calltree.v1.AnchorRequest.
+ * Use `create(AnchorRequestSchema)` to create a new message.
+ */
+export const AnchorRequestSchema: GenMessage<AnchorRequest> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_receipt, 1);
+
+/**
+ * @generated from message calltree.v1.AnchorResponse
+ */
+export type AnchorResponse = Message<"calltree.v1.AnchorResponse"> & {
+  /**
+   * @generated from field: bytes anchor = 1;
+   */
+  anchor: Uint8Array;
+};
+
+/**
+ * Describes the message calltree.v1.AnchorResponse.
+ * Use `create(AnchorResponseSchema)` to create a new message.
+ */
+export const AnchorResponseSchema: GenMessage<AnchorResponse> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_receipt, 2);
 
 /**
  * Checkpoint is a point of trust that is newer than the genesis.
@@ -86,7 +130,7 @@ export type Checkpoint = Message<"calltree.v1.Checkpoint"> & {
  * Use `create(CheckpointSchema)` to create a new message.
  */
 export const CheckpointSchema: GenMessage<Checkpoint> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_receipt, 1);
+  messageDesc(file_calltree_v1_receipt, 3);
 
 /**
  * Lineage is a ledger's validators through time.
@@ -114,5 +158,5 @@ export type Lineage = Message<"calltree.v1.Lineage"> & {
  * Use `create(LineageSchema)` to create a new message.
  */
 export const LineageSchema: GenMessage<Lineage> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_receipt, 2);
+  messageDesc(file_calltree_v1_receipt, 4);
 
