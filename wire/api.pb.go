@@ -69,8 +69,18 @@ type HealthResponse struct {
 	Height uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	Epoch  uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// -1 if it has no seat in this epoch.
-	Seat          int32 `protobuf:"varint,6,opt,name=seat,proto3" json:"seat,omitempty"`
-	Leader        int32 `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	Seat   int32 `protobuf:"varint,6,opt,name=seat,proto3" json:"seat,omitempty"`
+	Leader int32 `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	// What this validator finds wrong, in sentences for an operator.
+	Warnings []string `protobuf:"bytes,8,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The ledger's time at that height.
+	TimeMs int64 `protobuf:"varint,9,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// It has every block's outcomes and events from this height on.
+	HistoryFrom uint64 `protobuf:"varint,10,opt,name=history_from,json=historyFrom,proto3" json:"history_from,omitempty"`
+	// It wants no older ones: it has them all, or as many as its operator has chosen to keep.
+	HistoryWhole bool `protobuf:"varint,11,opt,name=history_whole,json=historyWhole,proto3" json:"history_whole,omitempty"`
+	// It answers new calls with busy, since its own disk is nearly full, or those of three seats are.
+	DiskFull      bool `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +162,41 @@ func (x *HealthResponse) GetLeader() int32 {
 		return x.Leader
 	}
 	return 0
+}
+
+func (x *HealthResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *HealthResponse) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *HealthResponse) GetHistoryFrom() uint64 {
+	if x != nil {
+		return x.HistoryFrom
+	}
+	return 0
+}
+
+func (x *HealthResponse) GetHistoryWhole() bool {
+	if x != nil {
+		return x.HistoryWhole
+	}
+	return false
+}
+
+func (x *HealthResponse) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
 }
 
 type HandoversRequest struct {
@@ -489,9 +534,11 @@ func (x *Update) GetLeader() int32 {
 type Excerpt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those that lead from the client's epoch to the certificate's, unless an earlier excerpt had them.
-	Handovers     []*Certificate `protobuf:"bytes,1,rep,name=handovers,proto3" json:"handovers,omitempty"`
-	Certificate   *Certificate   `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Proofs        []*Proof       `protobuf:"bytes,3,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	Handovers   []*Certificate `protobuf:"bytes,1,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	Certificate *Certificate   `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Proofs      []*Proof       `protobuf:"bytes,3,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	// For a block of an epoch that has ended, as in a Receipt. The handovers then reach the end of that epoch.
+	Anchor        []byte `protobuf:"bytes,4,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +590,13 @@ func (x *Excerpt) GetCertificate() *Certificate {
 func (x *Excerpt) GetProofs() []*Proof {
 	if x != nil {
 		return x.Proofs
+	}
+	return nil
+}
+
+func (x *Excerpt) GetAnchor() []byte {
+	if x != nil {
+		return x.Anchor
 	}
 	return nil
 }
@@ -767,7 +821,10 @@ type HistoryRequest struct {
 	// How long to wait if there is no block at that height yet. The limit is 30 s.
 	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Not only the calls that the signer signed. This is for auditors and validators.
-	Everyone      bool `protobuf:"varint,5,opt,name=everyone,proto3" json:"everyone,omitempty"`
+	Everyone bool `protobuf:"varint,5,opt,name=everyone,proto3" json:"everyone,omitempty"`
+	// The first 8 bytes of the leaf root of the block at from.height, or empty. If that block has another root, the position
+	// is from another ledger or from before a restore, and the error is failed_precondition.
+	Mark          []byte `protobuf:"bytes,6,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +892,13 @@ func (x *HistoryRequest) GetEveryone() bool {
 		return x.Everyone
 	}
 	return false
+}
+
+func (x *HistoryRequest) GetMark() []byte {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
 }
 
 // Position is a leaf's place in its ledger, which is the same on every validator.
@@ -1249,8 +1313,8 @@ var File_calltree_v1_api_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x19calltree/v1/inspect.proto\"\x0f\n" +
-	"\rHealthRequest\"\xb6\x01\n" +
+	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"\x0f\n" +
+	"\rHealthRequest\"\xd0\x02\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -1258,7 +1322,13 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04seat\x18\x06 \x01(\x05R\x04seat\x12\x16\n" +
-	"\x06leader\x18\a \x01(\x05R\x06leader\"(\n" +
+	"\x06leader\x18\a \x01(\x05R\x06leader\x12\x1a\n" +
+	"\bwarnings\x18\b \x03(\tR\bwarnings\x12\x17\n" +
+	"\atime_ms\x18\t \x01(\x03R\x06timeMs\x12!\n" +
+	"\fhistory_from\x18\n" +
+	" \x01(\x04R\vhistoryFrom\x12#\n" +
+	"\rhistory_whole\x18\v \x01(\bR\fhistoryWhole\x12\x1b\n" +
+	"\tdisk_full\x18\f \x01(\bR\bdiskFull\"(\n" +
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"K\n" +
 	"\x11HandoversResponse\x126\n" +
@@ -1277,11 +1347,12 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x06Update\x120\n" +
 	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x120\n" +
 	"\bdeclines\x18\x02 \x03(\v2\x14.calltree.v1.DeclineR\bdeclines\x12\x16\n" +
-	"\x06leader\x18\x03 \x01(\x05R\x06leader\"\xa9\x01\n" +
+	"\x06leader\x18\x03 \x01(\x05R\x06leader\"\xc1\x01\n" +
 	"\aExcerpt\x126\n" +
 	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x12:\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12*\n" +
-	"\x06proofs\x18\x03 \x03(\v2\x12.calltree.v1.ProofR\x06proofs\"m\n" +
+	"\x06proofs\x18\x03 \x03(\v2\x12.calltree.v1.ProofR\x06proofs\x12\x16\n" +
+	"\x06anchor\x18\x04 \x01(\fR\x06anchor\"m\n" +
 	"\aDecline\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
@@ -1299,13 +1370,14 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\"\\\n" +
 	"\fSignedPermit\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\fR\x06permit\x124\n" +
-	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xb9\x01\n" +
+	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xcd\x01\n" +
 	"\x0eHistoryRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12)\n" +
 	"\x04from\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04from\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x1a\n" +
-	"\beveryone\x18\x05 \x01(\bR\beveryone\"8\n" +
+	"\beveryone\x18\x05 \x01(\bR\beveryone\x12\x12\n" +
+	"\x04mark\x18\x06 \x01(\fR\x04mark\"8\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"\x86\x01\n" +
@@ -1328,10 +1400,11 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"StateEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
-	"\x04json\x18\x02 \x01(\fR\x04json2\xb4\x04\n" +
+	"\x04json\x18\x02 \x01(\fR\x04json2\xfc\x04\n" +
 	"\x10ValidatorService\x12F\n" +
 	"\x06Health\x12\x1a.calltree.v1.HealthRequest\x1a\x1b.calltree.v1.HealthResponse\"\x03\x90\x02\x01\x12O\n" +
-	"\tHandovers\x12\x1d.calltree.v1.HandoversRequest\x1a\x1e.calltree.v1.HandoversResponse\"\x03\x90\x02\x01\x129\n" +
+	"\tHandovers\x12\x1d.calltree.v1.HandoversRequest\x1a\x1e.calltree.v1.HandoversResponse\"\x03\x90\x02\x01\x12F\n" +
+	"\x06Anchor\x12\x1a.calltree.v1.AnchorRequest\x1a\x1b.calltree.v1.AnchorResponse\"\x03\x90\x02\x01\x129\n" +
 	"\x06Submit\x12\x1a.calltree.v1.SubmitRequest\x1a\x13.calltree.v1.Update\x12>\n" +
 	"\aSession\x12\x1a.calltree.v1.SubmitRequest\x1a\x13.calltree.v1.Update(\x010\x01\x12D\n" +
 	"\aHistory\x12\x1b.calltree.v1.HistoryRequest\x1a\x1c.calltree.v1.HistoryResponse\x12?\n" +
@@ -1377,7 +1450,9 @@ var file_calltree_v1_api_proto_goTypes = []any{
 	(*Proof)(nil),             // 21: calltree.v1.Proof
 	(*Signature)(nil),         // 22: calltree.v1.Signature
 	(*HoldDetail)(nil),        // 23: calltree.v1.HoldDetail
-	(*Inspection)(nil),        // 24: calltree.v1.Inspection
+	(*AnchorRequest)(nil),     // 24: calltree.v1.AnchorRequest
+	(*AnchorResponse)(nil),    // 25: calltree.v1.AnchorResponse
+	(*Inspection)(nil),        // 26: calltree.v1.Inspection
 }
 var file_calltree_v1_api_proto_depIdxs = []int32{
 	20, // 0: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
@@ -1399,22 +1474,24 @@ var file_calltree_v1_api_proto_depIdxs = []int32{
 	19, // 16: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
 	0,  // 17: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
 	2,  // 18: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
-	4,  // 19: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
-	4,  // 20: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
-	11, // 21: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
-	14, // 22: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
-	15, // 23: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
-	17, // 24: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
-	1,  // 25: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
-	3,  // 26: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
-	6,  // 27: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
-	6,  // 28: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
-	13, // 29: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
-	24, // 30: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
-	16, // 31: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
-	18, // 32: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
-	25, // [25:33] is the sub-list for method output_type
-	17, // [17:25] is the sub-list for method input_type
+	24, // 19: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
+	4,  // 20: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
+	4,  // 21: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
+	11, // 22: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
+	14, // 23: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
+	15, // 24: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
+	17, // 25: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
+	1,  // 26: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
+	3,  // 27: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
+	25, // 28: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
+	6,  // 29: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
+	6,  // 30: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
+	13, // 31: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
+	26, // 32: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
+	16, // 33: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
+	18, // 34: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
+	26, // [26:35] is the sub-list for method output_type
+	17, // [17:26] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -1428,6 +1505,7 @@ func file_calltree_v1_api_proto_init() {
 	file_calltree_v1_block_proto_init()
 	file_calltree_v1_consortium_proto_init()
 	file_calltree_v1_inspect_proto_init()
+	file_calltree_v1_receipt_proto_init()
 	file_calltree_v1_api_proto_msgTypes[5].OneofWrappers = []any{
 		(*Item_Call)(nil),
 		(*Item_Query)(nil),

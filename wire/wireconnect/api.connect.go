@@ -40,6 +40,8 @@ const (
 	// ValidatorServiceHandoversProcedure is the fully-qualified name of the ValidatorService's
 	// Handovers RPC.
 	ValidatorServiceHandoversProcedure = "/calltree.v1.ValidatorService/Handovers"
+	// ValidatorServiceAnchorProcedure is the fully-qualified name of the ValidatorService's Anchor RPC.
+	ValidatorServiceAnchorProcedure = "/calltree.v1.ValidatorService/Anchor"
 	// ValidatorServiceSubmitProcedure is the fully-qualified name of the ValidatorService's Submit RPC.
 	ValidatorServiceSubmitProcedure = "/calltree.v1.ValidatorService/Submit"
 	// ValidatorServiceSessionProcedure is the fully-qualified name of the ValidatorService's Session
@@ -62,12 +64,15 @@ type ValidatorServiceClient interface {
 	// Health and Handovers need no signature.
 	Health(context.Context, *connect.Request[wire.HealthRequest]) (*connect.Response[wire.HealthResponse], error)
 	Handovers(context.Context, *connect.Request[wire.HandoversRequest]) (*connect.Response[wire.HandoversResponse], error)
+	// Anchor renews a receipt whose epoch has ended. It needs no signature, since it answers only for a genuine header.
+	Anchor(context.Context, *connect.Request[wire.AnchorRequest]) (*connect.Response[wire.AnchorResponse], error)
 	// Submit sends a batch, and waits for the certified leaves that answer it.
 	Submit(context.Context, *connect.Request[wire.SubmitRequest]) (*connect.Response[wire.Update], error)
 	// Session is Submit without end. It replies to the first request at once, and at least every 100 ms while it owes
 	// an answer. It follows every commit until it is applied.
 	Session(context.Context) *connect.BidiStreamForClient[wire.SubmitRequest, wire.Update]
-	// History waits for, and returns, the outcomes and events of the calls that the signer signed.
+	// History waits for, and returns, the outcomes and events of the calls that the signer signed. If the position is
+	// still ahead of the validator after the wait, the error is out_of_range.
 	History(context.Context, *connect.Request[wire.HistoryRequest]) (*connect.Response[wire.HistoryResponse], error)
 	// Inspect is for members and validators.
 	Inspect(context.Context, *connect.Request[wire.InspectRequest]) (*connect.Response[wire.Inspection], error)
@@ -98,6 +103,13 @@ func NewValidatorServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			httpClient,
 			baseURL+ValidatorServiceHandoversProcedure,
 			connect.WithSchema(validatorServiceMethods.ByName("Handovers")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		anchor: connect.NewClient[wire.AnchorRequest, wire.AnchorResponse](
+			httpClient,
+			baseURL+ValidatorServiceAnchorProcedure,
+			connect.WithSchema(validatorServiceMethods.ByName("Anchor")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -144,6 +156,7 @@ func NewValidatorServiceClient(httpClient connect.HTTPClient, baseURL string, op
 type validatorServiceClient struct {
 	health    *connect.Client[wire.HealthRequest, wire.HealthResponse]
 	handovers *connect.Client[wire.HandoversRequest, wire.HandoversResponse]
+	anchor    *connect.Client[wire.AnchorRequest, wire.AnchorResponse]
 	submit    *connect.Client[wire.SubmitRequest, wire.Update]
 	session   *connect.Client[wire.SubmitRequest, wire.Update]
 	history   *connect.Client[wire.HistoryRequest, wire.HistoryResponse]
@@ -160,6 +173,11 @@ func (c *validatorServiceClient) Health(ctx context.Context, req *connect.Reques
 // Handovers calls calltree.v1.ValidatorService.Handovers.
 func (c *validatorServiceClient) Handovers(ctx context.Context, req *connect.Request[wire.HandoversRequest]) (*connect.Response[wire.HandoversResponse], error) {
 	return c.handovers.CallUnary(ctx, req)
+}
+
+// Anchor calls calltree.v1.ValidatorService.Anchor.
+func (c *validatorServiceClient) Anchor(ctx context.Context, req *connect.Request[wire.AnchorRequest]) (*connect.Response[wire.AnchorResponse], error) {
+	return c.anchor.CallUnary(ctx, req)
 }
 
 // Submit calls calltree.v1.ValidatorService.Submit.
@@ -197,12 +215,15 @@ type ValidatorServiceHandler interface {
 	// Health and Handovers need no signature.
 	Health(context.Context, *connect.Request[wire.HealthRequest]) (*connect.Response[wire.HealthResponse], error)
 	Handovers(context.Context, *connect.Request[wire.HandoversRequest]) (*connect.Response[wire.HandoversResponse], error)
+	// Anchor renews a receipt whose epoch has ended. It needs no signature, since it answers only for a genuine header.
+	Anchor(context.Context, *connect.Request[wire.AnchorRequest]) (*connect.Response[wire.AnchorResponse], error)
 	// Submit sends a batch, and waits for the certified leaves that answer it.
 	Submit(context.Context, *connect.Request[wire.SubmitRequest]) (*connect.Response[wire.Update], error)
 	// Session is Submit without end. It replies to the first request at once, and at least every 100 ms while it owes
 	// an answer. It follows every commit until it is applied.
 	Session(context.Context, *connect.BidiStream[wire.SubmitRequest, wire.Update]) error
-	// History waits for, and returns, the outcomes and events of the calls that the signer signed.
+	// History waits for, and returns, the outcomes and events of the calls that the signer signed. If the position is
+	// still ahead of the validator after the wait, the error is out_of_range.
 	History(context.Context, *connect.Request[wire.HistoryRequest]) (*connect.Response[wire.HistoryResponse], error)
 	// Inspect is for members and validators.
 	Inspect(context.Context, *connect.Request[wire.InspectRequest]) (*connect.Response[wire.Inspection], error)
@@ -229,6 +250,13 @@ func NewValidatorServiceHandler(svc ValidatorServiceHandler, opts ...connect.Han
 		ValidatorServiceHandoversProcedure,
 		svc.Handovers,
 		connect.WithSchema(validatorServiceMethods.ByName("Handovers")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	validatorServiceAnchorHandler := connect.NewUnaryHandler(
+		ValidatorServiceAnchorProcedure,
+		svc.Anchor,
+		connect.WithSchema(validatorServiceMethods.ByName("Anchor")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -274,6 +302,8 @@ func NewValidatorServiceHandler(svc ValidatorServiceHandler, opts ...connect.Han
 			validatorServiceHealthHandler.ServeHTTP(w, r)
 		case ValidatorServiceHandoversProcedure:
 			validatorServiceHandoversHandler.ServeHTTP(w, r)
+		case ValidatorServiceAnchorProcedure:
+			validatorServiceAnchorHandler.ServeHTTP(w, r)
 		case ValidatorServiceSubmitProcedure:
 			validatorServiceSubmitHandler.ServeHTTP(w, r)
 		case ValidatorServiceSessionProcedure:
@@ -301,6 +331,10 @@ func (UnimplementedValidatorServiceHandler) Health(context.Context, *connect.Req
 
 func (UnimplementedValidatorServiceHandler) Handovers(context.Context, *connect.Request[wire.HandoversRequest]) (*connect.Response[wire.HandoversResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Handovers is not implemented"))
+}
+
+func (UnimplementedValidatorServiceHandler) Anchor(context.Context, *connect.Request[wire.AnchorRequest]) (*connect.Response[wire.AnchorResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Anchor is not implemented"))
 }
 
 func (UnimplementedValidatorServiceHandler) Submit(context.Context, *connect.Request[wire.SubmitRequest]) (*connect.Response[wire.Update], error) {

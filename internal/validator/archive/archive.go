@@ -262,3 +262,15 @@ func decode(reader io.Reader, height uint64, block *nodepb.Archived) error {
 	}
 	return nil
 }
+
+// Header returns the encoded header of a block.
+func (a *Archive) Header(height uint64) (header []byte, err error) {
+	err = a.Read(height, func(block *nodepb.Archived) bool {
+		header = block.GetCertificate().GetHeader()
+		return false
+	})
+	if err == nil && header == nil {
+		err = fmt.Errorf("%w: height %d is yet to come", ErrMissing, height)
+	}
+	return header, err
+}

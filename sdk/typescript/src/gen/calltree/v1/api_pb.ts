@@ -12,13 +12,15 @@ import type { Signature } from "./consortium_pb.js";
 import { file_calltree_v1_consortium } from "./consortium_pb.js";
 import type { HoldDetail, InspectionSchema } from "./inspect_pb.js";
 import { file_calltree_v1_inspect } from "./inspect_pb.js";
+import type { AnchorRequestSchema, AnchorResponseSchema } from "./receipt_pb.js";
+import { file_calltree_v1_receipt } from "./receipt_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file calltree/v1/api.proto.
  */
 export const file_calltree_v1_api: GenFile = /*@__PURE__*/
-  fileDesc("ChVjYWxsdHJlZS92MS9hcGkucHJvdG8SC2NhbGx0cmVlLnYxIg8KDUhlYWx0aFJlcXVlc3QifwoOSGVhbHRoUmVzcG9uc2USDgoGbGVkZ2VyGAEgASgJEhEKCXZhbGlkYXRvchgCIAEoCRINCgVyZWFkeRgDIAEoCBIOCgZoZWlnaHQYBCABKAQSDQoFZXBvY2gYBSABKAQSDAoEc2VhdBgGIAEoBRIOCgZsZWFkZXIYByABKAUiIQoQSGFuZG92ZXJzUmVxdWVzdBINCgVlcG9jaBgBIAEoBCJAChFIYW5kb3ZlcnNSZXNwb25zZRIrCgloYW5kb3ZlcnMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZSJoCg1TdWJtaXRSZXF1ZXN0EiAKBWl0ZW1zGAEgAygLMhEuY2FsbHRyZWUudjEuSXRlbRINCgVlcG9jaBgCIAEoBBIVCg11bnRpbF9hcHBsaWVkGAMgASgIEg8KB3dhaXRfbXMYBCABKA0iUAoESXRlbRILCgN0YWcYASABKAQSDgoEY2FsbBgCIAEoDEgAEg8KBXF1ZXJ5GAMgASgMSAASEAoGZGVjcmVlGAQgASgMSABCCAoGc2lnbmVkImgKBlVwZGF0ZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSJgoIZGVjbGluZXMYAiADKAsyFC5jYWxsdHJlZS52MS5EZWNsaW5lEg4KBmxlYWRlchgDIAEoBSKJAQoHRXhjZXJwdBIrCgloYW5kb3ZlcnMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgCIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiIKBnByb29mcxgDIAMoCzISLmNhbGx0cmVlLnYxLlByb29mIkwKB0RlY2xpbmUSCwoDdGFnGAEgASgEEgwKBGNvZGUYAiABKAkSDgoGcmVhc29uGAMgASgJEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNInEKBlBlcm1pdBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBnNpZ25lchgEIAEoCRIOCgZtZXRob2QYBSABKAkSEgoKZXhwaXJlc19tcxgGIAEoAyJJCgxTaWduZWRQZXJtaXQSDgoGcGVybWl0GAEgASgMEikKCXNpZ25hdHVyZRgCIAEoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSKSAQoOSGlzdG9yeVJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EiMKBGZyb20YAiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhINCgVlcG9jaBgDIAEoBBIPCgd3YWl0X21zGAQgASgNEhAKCGV2ZXJ5b25lGAUgASgIIikKCFBvc2l0aW9uEg4KBmhlaWdodBgBIAEoBBINCgVpbmRleBgCIAEoDSJuCg9IaXN0b3J5UmVzcG9uc2USJgoIZXhjZXJwdHMYASADKAsyFC5jYWxsdHJlZS52MS5FeGNlcnB0EiMKBG5leHQYAiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhIOCgZvbGRlc3QYAyABKAQiOwoOSW5zcGVjdFJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0IlQKDEhvbGRzUmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQSCwoDa2V5GAIgASgJEgwKBHJvb3QYAyABKAkiNwoNSG9sZHNSZXNwb25zZRImCgVob2xkcxgBIAMoCzIXLmNhbGx0cmVlLnYxLkhvbGREZXRhaWwiOgoNRXhwb3J0UmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQiOgoORXhwb3J0UmVzcG9uc2USKAoHZW50cmllcxgBIAMoCzIXLmNhbGx0cmVlLnYxLlN0YXRlRW50cnkiJwoKU3RhdGVFbnRyeRILCgNrZXkYASABKAkSDAoEanNvbhgCIAEoDDK0BAoQVmFsaWRhdG9yU2VydmljZRJGCgZIZWFsdGgSGi5jYWxsdHJlZS52MS5IZWFsdGhSZXF1ZXN0GhsuY2FsbHRyZWUudjEuSGVhbHRoUmVzcG9uc2UiA5ACARJPCglIYW5kb3ZlcnMSHS5jYWxsdHJlZS52MS5IYW5kb3ZlcnNSZXF1ZXN0Gh4uY2FsbHRyZWUudjEuSGFuZG92ZXJzUmVzcG9uc2UiA5ACARI5CgZTdWJtaXQSGi5jYWxsdHJlZS52MS5TdWJtaXRSZXF1ZXN0GhMuY2FsbHRyZWUudjEuVXBkYXRlEj4KB1Nlc3Npb24SGi5jYWxsdHJlZS52MS5TdWJtaXRSZXF1ZXN0GhMuY2FsbHRyZWUudjEuVXBkYXRlKAEwARJECgdIaXN0b3J5EhsuY2FsbHRyZWUudjEuSGlzdG9yeVJlcXVlc3QaHC5jYWxsdHJlZS52MS5IaXN0b3J5UmVzcG9uc2USPwoHSW5zcGVjdBIbLmNhbGx0cmVlLnYxLkluc3BlY3RSZXF1ZXN0GhcuY2FsbHRyZWUudjEuSW5zcGVjdGlvbhJACgVIb2xkcxIZLmNhbGx0cmVlLnYxLkhvbGRzUmVxdWVzdBoaLmNhbGx0cmVlLnYxLkhvbGRzUmVzcG9uc2UwARJDCgZFeHBvcnQSGi5jYWxsdHJlZS52MS5FeHBvcnRSZXF1ZXN0GhsuY2FsbHRyZWUudjEuRXhwb3J0UmVzcG9uc2UwAUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_block, file_calltree_v1_consortium, file_calltree_v1_inspect]);
+  fileDesc("ChVjYWxsdHJlZS92MS9hcGkucHJvdG8SC2NhbGx0cmVlLnYxIg8KDUhlYWx0aFJlcXVlc3Qi4gEKDkhlYWx0aFJlc3BvbnNlEg4KBmxlZGdlchgBIAEoCRIRCgl2YWxpZGF0b3IYAiABKAkSDQoFcmVhZHkYAyABKAgSDgoGaGVpZ2h0GAQgASgEEg0KBWVwb2NoGAUgASgEEgwKBHNlYXQYBiABKAUSDgoGbGVhZGVyGAcgASgFEhAKCHdhcm5pbmdzGAggAygJEg8KB3RpbWVfbXMYCSABKAMSFAoMaGlzdG9yeV9mcm9tGAogASgEEhUKDWhpc3Rvcnlfd2hvbGUYCyABKAgSEQoJZGlza19mdWxsGAwgASgIIiEKEEhhbmRvdmVyc1JlcXVlc3QSDQoFZXBvY2gYASABKAQiQAoRSGFuZG92ZXJzUmVzcG9uc2USKwoJaGFuZG92ZXJzGAEgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUiaAoNU3VibWl0UmVxdWVzdBIgCgVpdGVtcxgBIAMoCzIRLmNhbGx0cmVlLnYxLkl0ZW0SDQoFZXBvY2gYAiABKAQSFQoNdW50aWxfYXBwbGllZBgDIAEoCBIPCgd3YWl0X21zGAQgASgNIlAKBEl0ZW0SCwoDdGFnGAEgASgEEg4KBGNhbGwYAiABKAxIABIPCgVxdWVyeRgDIAEoDEgAEhAKBmRlY3JlZRgEIAEoDEgAQggKBnNpZ25lZCJoCgZVcGRhdGUSJgoIZXhjZXJwdHMYASADKAsyFC5jYWxsdHJlZS52MS5FeGNlcnB0EiYKCGRlY2xpbmVzGAIgAygLMhQuY2FsbHRyZWUudjEuRGVjbGluZRIOCgZsZWFkZXIYAyABKAUimQEKB0V4Y2VycHQSKwoJaGFuZG92ZXJzGAEgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSLQoLY2VydGlmaWNhdGUYAiABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIiCgZwcm9vZnMYAyADKAsyEi5jYWxsdHJlZS52MS5Qcm9vZhIOCgZhbmNob3IYBCABKAwiTAoHRGVjbGluZRILCgN0YWcYASABKAQSDAoEY29kZRgCIAEoCRIOCgZyZWFzb24YAyABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBCABKA0icQoGUGVybWl0Eg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIOCgZsZWRnZXIYAyABKAkSDgoGc2lnbmVyGAQgASgJEg4KBm1ldGhvZBgFIAEoCRISCgpleHBpcmVzX21zGAYgASgDIkkKDFNpZ25lZFBlcm1pdBIOCgZwZXJtaXQYASABKAwSKQoJc2lnbmF0dXJlGAIgASgLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlIqABCg5IaXN0b3J5UmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQSIwoEZnJvbRgCIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEg0KBWVwb2NoGAMgASgEEg8KB3dhaXRfbXMYBCABKA0SEAoIZXZlcnlvbmUYBSABKAgSDAoEbWFyaxgGIAEoDCIpCghQb3NpdGlvbhIOCgZoZWlnaHQYASABKAQSDQoFaW5kZXgYAiABKA0ibgoPSGlzdG9yeVJlc3BvbnNlEiYKCGV4Y2VycHRzGAEgAygLMhQuY2FsbHRyZWUudjEuRXhjZXJwdBIjCgRuZXh0GAIgASgLMhUuY2FsbHRyZWUudjEuUG9zaXRpb24SDgoGb2xkZXN0GAMgASgEIjsKDkluc3BlY3RSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdCJUCgxIb2xkc1JlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EgsKA2tleRgCIAEoCRIMCgRyb290GAMgASgJIjcKDUhvbGRzUmVzcG9uc2USJgoFaG9sZHMYASADKAsyFy5jYWxsdHJlZS52MS5Ib2xkRGV0YWlsIjoKDUV4cG9ydFJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0IjoKDkV4cG9ydFJlc3BvbnNlEigKB2VudHJpZXMYASADKAsyFy5jYWxsdHJlZS52MS5TdGF0ZUVudHJ5IicKClN0YXRlRW50cnkSCwoDa2V5GAEgASgJEgwKBGpzb24YAiABKAwy/AQKEFZhbGlkYXRvclNlcnZpY2USRgoGSGVhbHRoEhouY2FsbHRyZWUudjEuSGVhbHRoUmVxdWVzdBobLmNhbGx0cmVlLnYxLkhlYWx0aFJlc3BvbnNlIgOQAgESTwoJSGFuZG92ZXJzEh0uY2FsbHRyZWUudjEuSGFuZG92ZXJzUmVxdWVzdBoeLmNhbGx0cmVlLnYxLkhhbmRvdmVyc1Jlc3BvbnNlIgOQAgESRgoGQW5jaG9yEhouY2FsbHRyZWUudjEuQW5jaG9yUmVxdWVzdBobLmNhbGx0cmVlLnYxLkFuY2hvclJlc3BvbnNlIgOQAgESOQoGU3VibWl0EhouY2FsbHRyZWUudjEuU3VibWl0UmVxdWVzdBoTLmNhbGx0cmVlLnYxLlVwZGF0ZRI+CgdTZXNzaW9uEhouY2FsbHRyZWUudjEuU3VibWl0UmVxdWVzdBoTLmNhbGx0cmVlLnYxLlVwZGF0ZSgBMAESRAoHSGlzdG9yeRIbLmNhbGx0cmVlLnYxLkhpc3RvcnlSZXF1ZXN0GhwuY2FsbHRyZWUudjEuSGlzdG9yeVJlc3BvbnNlEj8KB0luc3BlY3QSGy5jYWxsdHJlZS52MS5JbnNwZWN0UmVxdWVzdBoXLmNhbGx0cmVlLnYxLkluc3BlY3Rpb24SQAoFSG9sZHMSGS5jYWxsdHJlZS52MS5Ib2xkc1JlcXVlc3QaGi5jYWxsdHJlZS52MS5Ib2xkc1Jlc3BvbnNlMAESQwoGRXhwb3J0EhouY2FsbHRyZWUudjEuRXhwb3J0UmVxdWVzdBobLmNhbGx0cmVlLnYxLkV4cG9ydFJlc3BvbnNlMAFCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_block, file_calltree_v1_consortium, file_calltree_v1_inspect, file_calltree_v1_receipt]);
 
 /**
  * @generated from message calltree.v1.HealthRequest
@@ -77,6 +79,41 @@ export type HealthResponse = Message<"calltree.v1.HealthResponse"> & {
    * @generated from field: int32 leader = 7;
    */
   leader: number;
+
+  /**
+   * What this validator finds wrong, in sentences for an operator.
+   *
+   * @generated from field: repeated string warnings = 8;
+   */
+  warnings: string[];
+
+  /**
+   * The ledger's time at that height.
+   *
+   * @generated from field: int64 time_ms = 9;
+   */
+  timeMs: bigint;
+
+  /**
+   * It has every block's outcomes and events from this height on.
+   *
+   * @generated from field: uint64 history_from = 10;
+   */
+  historyFrom: bigint;
+
+  /**
+   * It wants no older ones: it has them all, or as many as its operator has chosen to keep.
+   *
+   * @generated from field: bool history_whole = 11;
+   */
+  historyWhole: boolean;
+
+  /**
+   * It answers new calls with busy, since its own disk is nearly full, or those of three seats are.
+   *
+   * @generated from field: bool disk_full = 12;
+   */
+  diskFull: boolean;
 };
 
 /**
@@ -259,6 +296,13 @@ export type Excerpt = Message<"calltree.v1.Excerpt"> & {
    * @generated from field: repeated calltree.v1.Proof proofs = 3;
    */
   proofs: Proof[];
+
+  /**
+   * For a block of an epoch that has ended, as in a Receipt. The handovers then reach the end of that epoch.
+   *
+   * @generated from field: bytes anchor = 4;
+   */
+  anchor: Uint8Array;
 };
 
 /**
@@ -412,6 +456,14 @@ export type HistoryRequest = Message<"calltree.v1.HistoryRequest"> & {
    * @generated from field: bool everyone = 5;
    */
   everyone: boolean;
+
+  /**
+   * The first 8 bytes of the leaf root of the block at from.height, or empty. If that block has another root, the position
+   * is from another ledger or from before a restore, and the error is failed_precondition.
+   *
+   * @generated from field: bytes mark = 6;
+   */
+  mark: Uint8Array;
 };
 
 /**
@@ -626,6 +678,16 @@ export const ValidatorService: GenService<{
     output: typeof HandoversResponseSchema;
   },
   /**
+   * Anchor renews a receipt whose epoch has ended. It needs no signature, since it answers only for a genuine header.
+   *
+   * @generated from rpc calltree.v1.ValidatorService.Anchor
+   */
+  anchor: {
+    methodKind: "unary";
+    input: typeof AnchorRequestSchema;
+    output: typeof AnchorResponseSchema;
+  },
+  /**
    * Submit sends a batch, and waits for the certified leaves that answer it.
    *
    * @generated from rpc calltree.v1.ValidatorService.Submit
@@ -647,7 +709,8 @@ export const ValidatorService: GenService<{
     output: typeof UpdateSchema;
   },
   /**
-   * History waits for, and returns, the outcomes and events of the calls that the signer signed.
+   * History waits for, and returns, the outcomes and events of the calls that the signer signed. If the position is
+   * still ahead of the validator after the wait, the error is out_of_range.
    *
    * @generated from rpc calltree.v1.ValidatorService.History
    */
