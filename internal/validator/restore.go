@@ -11,6 +11,9 @@ import (
 	"harbourline.example/calltree/internal/validator/store"
 )
 
+// replicated is the state machine that a replica runs.
+type replicated = ledger.Ledger
+
 // restore rebuilds the ledger from the last checkpoint.
 func (r *replica) restore() (last *nodepb.Checkpoint, err error) {
 	defer r.survive(&err)

@@ -1,0 +1,96 @@
+#!/bin/bash
+# Makes the .tar.zst files beside this script, with the calltree binary of commit 84d74fa. It needs curl, jq and zstd.
+#
+#   make.sh OLD_BINARY [simplex|comet|handover]...
+#
+# Each file is a devnet's folder, killed at a bad moment, with what its members and operators had made in papers/.
+# The keys are throwaway ones.
+set -euo pipefail
+old=$(realpath "$1") here=$(dirname "$(realpath "$0")")
+shift
+
+start() {
+  work=$(mktemp -d)
+  export CALLTREE_NETWORK=$work/net
+  timeout 120 "$old" devnet --dir "$work/net" --members alice,bob --host 127.84.74.1 "$@" >"$work/log" 2>&1 &
+  devnet=$!
+  trap 'kill $devnet' EXIT
+  until grep -q ready "$work/log"; do kill -0 $devnet && sleep 0.1; done
+  mkdir "$work/net/papers"
+  cd "$work/net/papers"
+}
+
+found() {
+  "$old" devnet deploy "$1" "$here/bank.star"
+  "$old" call "$1/bank.deposit" '{"amount": 1000000}' --as alice --id "deposit-$1" --receipt receipts.jsonl
+}
+
+# pay FROM TO ID AMOUNT
+pay() { "$old" call "$1/bank.pay" "{\"to\": \"$2\", \"amount\": $4}" --as alice --id "$3" --receipt "$3.receipt" "${@:5}"; }
+
+pack() {
+  trap - EXIT
+  kill $devnet
+  wait
+  cd "$work/net"
+  find papers -name '*.receipt' -exec cat {} + >>papers/receipts.jsonl
+  rm -rf papers/*.receipt validators/*/*.log validators/*/data.* devnet.*
+  tar --sort=name --owner=0 --group=0 --sparse -c . | zstd -19 --long=27 -q -f -o "$here/$1.tar.zst"
+  rm -rf "$work"
+}
+
+# Two ledgers pay each other over a slow link, so that at the kill there is a tree at every stage.
+in_flight() {
+  start --ledgers a,b --engine "$1" --scheme "$2"
+  found a
+  found b
+  pay a b early 1
+  pay a b overdraft 2000000 || [ $? = 3 ]
+  "$old" devnet rotate a 0
+  pay b a rotated 2
+  pay a b rehearsed 3 --dry-run
+  "$old" read a/bank/cash --as alice
+
+  "$old" prepare a/bank.pay '{"to": "b", "amount": 4}' --signers alice,bob --id drafted --valid-for 160h --out unsigned.call
+  cp unsigned.call signed.call
+  "$old" sign signed.call --as bob
+  "$old" propose removal b bob --as auditor --out unapproved.proposal
+  cp unapproved.proposal approved.proposal
+  "$old" devnet approve approved.proposal
+
+  "$old" devnet kill b 6
+  "$old" validator backup ../validators/b-v6 b-v6.tar.gz
+  "$old" devnet kill a 6
+  "$old" devnet delay 400 ledgers
+  pay a b slow 5
+  for n in $(seq 10 45); do
+    pay a b "out-$n" "$n" --saved --patience 0 --timeout 4s >/dev/null 2>&1 &
+    pay b a "back-$n" "${n}0" --saved --patience 0 --timeout 4s >/dev/null 2>&1 &
+    [ "$n" != 40 ] || { "$old" devnet kill a 5 && "$old" devnet kill b 5; }
+    sleep 0.1
+  done
+  "$old" devnet kill a all &
+  "$old" devnet kill b all
+  sleep 5
+  pack "$1"
+}
+
+# One ledger is killed after the last block of an epoch, before that block's certificate is in its log.
+handover() {
+  start --ledgers a
+  found a
+  admin=$(sed -n "s/^admin_listen = ['\"]\(.*\)['\"]/\1/p" ../validators/a-v3/validator.toml)
+  "$old" devnet delay 100
+  timeout 20 "$old" devnet rotate a 0 &
+  until [ "$(curl -s "$admin/health" | jq .epoch)" = 1 ]; do sleep 0.01; done
+  "$old" devnet kill a all
+  pack handover
+}
+
+for name in "$@"; do
+  case $name in
+  simplex) in_flight simplex bls ;;
+  comet) in_flight comet ed25519 ;;
+  handover) handover ;;
+  esac
+done
