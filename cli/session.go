@@ -83,12 +83,22 @@ func (s *session) ledgerOf(name string) (string, error) {
 	return ledger, nil
 }
 
-// signers returns the members that the user has named, or the folder's only one.
+// defaultSigner names who signs when --as is not given: the profile's member, or the folder's only one, or else nobody.
+func (s *session) defaultSigner() string {
+	for _, names := range [][]string{s.target.as, s.network.Signers()} {
+		if len(names) == 1 {
+			return names[0]
+		}
+	}
+	return ""
+}
+
+// signers returns the members that the user has named, or the default one.
 func (s *session) signers() (signers []client.Signer, err error) {
-	names, here := s.target.as, s.network.Signers()
+	names := s.target.as
 	if len(names) == 0 {
-		if names = here; len(here) != 1 {
-			return nil, usageError("say who signs with --as; the keys in %s are those of: %s", s.network.Dir, abridge(here))
+		if names = []string{s.defaultSigner()}; names[0] == "" {
+			return nil, usageError("say who signs with --as; the keys in %s are those of: %s", s.network.Dir, abridge(s.network.Signers()))
 		}
 	}
 	for _, name := range names {

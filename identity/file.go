@@ -7,10 +7,11 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"io"
 	"os"
+
+	"harbourline.example/calltree/internal/durable"
 )
 
 const (
@@ -57,11 +58,7 @@ func ReadKey(path string) (crypto.Signer, error) {
 
 // WriteSecret saves one PEM block in a new file that only its owner can read. It never overwrites a file.
 func WriteSecret(path, label string, secret []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, ownerOnly)
-	if err != nil {
-		return err
-	}
-	return errors.Join(pem.Encode(file, &pem.Block{Type: label, Bytes: secret}), file.Sync(), file.Close())
+	return durable.WriteNew(path, pem.EncodeToMemory(&pem.Block{Type: label, Bytes: secret}), ownerOnly)
 }
 
 // ReadSecret loads the PEM block that WriteSecret saved. It refuses a file that other users can read.

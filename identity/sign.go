@@ -20,6 +20,8 @@ import (
 const (
 	// SignatureBytes is the size of a signature of either kind. For P-256 it is r and s, 32 big-endian bytes each.
 	SignatureBytes = 64
+	// LongestKeyBytes is the size of the longer kind of public key.
+	LongestKeyBytes = p256KeyBytes
 
 	p256KeyBytes = 33
 	scalarBytes  = SignatureBytes / 2

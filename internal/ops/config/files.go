@@ -9,15 +9,32 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode/utf8"
 
-	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
+
+	"harbourline.example/calltree/internal/durable"
 )
 
-// ReadText reads a text file, less any byte order mark.
+// ReadText reads a file as Text does.
 func ReadText(path string) ([]byte, error) {
 	data, err := os.ReadFile(path)
-	return bytes.TrimPrefix(data, []byte("\ufeff")), err
+	if err != nil {
+		return nil, err
+	}
+	text, err := Text(data)
+	return text, blame(path, err)
+}
+
+// Text returns UTF-8 text less any byte order mark, and refuses any other encoding.
+func Text(data []byte) ([]byte, error) {
+	switch {
+	case bytes.IndexByte(data, 0) >= 0:
+		return nil, errors.New("it is in UTF-16, or is not text: save it as UTF-8")
+	case !utf8.Valid(data):
+		return nil, errors.New("it is not in UTF-8: save it as UTF-8")
+	}
+	return bytes.TrimPrefix(data, []byte("\ufeff")), nil
 }
 
 // ReadTOML fills in settings from a file. Its errors name the line and the field, and an unknown field is one.
@@ -47,7 +64,7 @@ func WriteTOML(path string, settings any) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, data, 0o644)
+	return durable.Replace(path, data, 0o644)
 }
 
 // Resolve makes the paths that a file gives relative to that file's folder. Empty ones stay empty.
@@ -59,12 +76,5 @@ func Resolve(file string, paths ...*string) {
 	}
 }
 
-// WriteNew writes a file that does not exist yet.
-func WriteNew(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close())
-}
+// WriteNew writes a public file that does not exist yet.
+func WriteNew(path string, data []byte) error { return durable.WriteNew(path, data, 0o644) }

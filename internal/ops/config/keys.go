@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/durable"
 )
 
 const referenceLabel = "CALLTREE KEY REFERENCE"
@@ -84,5 +86,5 @@ func (open Vault) erase(path string) error {
 	}
 	const moreThanAnyKey = 4096
 	_, err = file.Write(make([]byte, moreThanAnyKey))
-	return errors.Join(err, file.Sync(), file.Close(), os.Remove(path))
+	return errors.Join(err, file.Sync(), file.Close(), os.Remove(path), durable.SyncDir(filepath.Dir(path)))
 }

@@ -10,9 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
-
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
@@ -105,7 +104,7 @@ func NewMember(dir, name string, key Key) (member *wire.Member, publicFile strin
 		return nil, "", err
 	}
 	stem := filepath.Join(dir, MembersFolder, name)
-	if err := os.MkdirAll(filepath.Dir(stem), 0o700); err != nil {
+	if err := durable.MkdirAll(filepath.Dir(stem)); err != nil {
 		return nil, "", err
 	}
 	if err := key.write(stem + ".key"); err != nil {
@@ -154,7 +153,7 @@ func (n *Network) Remember(trust *receipt.Trust) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(n.Dir, CheckpointFile), checkpoint, 0o644)
+	return durable.Replace(filepath.Join(n.Dir, CheckpointFile), checkpoint, 0o644)
 }
 
 // Network returns the validator's own view of the consortium, in which its operator can act as a client.

@@ -5,10 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/wire"
 )
@@ -23,7 +23,7 @@ func writeMessage(path string, message proto.Message) error {
 	if err := json.Indent(&indented, compact, "", "  "); err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, append(indented.Bytes(), '\n'), 0o644)
+	return durable.Replace(path, append(indented.Bytes(), '\n'), 0o644)
 }
 
 // readMessage reads a file that writeMessage wrote. What names the kind of file that is expected.

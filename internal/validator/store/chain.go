@@ -17,8 +17,14 @@ const linkPrefix = "link"
 
 func linkKey(number uint64) []byte { return binary.BigEndian.AppendUint64([]byte(linkPrefix), number) }
 
-// addLink makes a batch the next of the chain.
-func (d *disk) addLink(batch *pebble.Batch) error {
+// linkWriter is a batch, or a table that is to be ingested.
+type linkWriter interface {
+	Set(key, value []byte, _ *pebble.WriteOptions) error
+	Delete(key []byte, _ *pebble.WriteOptions) error
+}
+
+// addLink makes a batch or a table the next of the chain. It writes its keys in order.
+func (d *disk) addLink(batch linkWriter) error {
 	d.links++
 	if d.links == 1 {
 		return errors.Join(batch.Set([]byte(linkPrefix), nil, nil), batch.Set(linkKey(1), nil, nil))

@@ -26,6 +26,17 @@ func TestFlippedBitNeverLosesAnEarlierCheckpointAlone(t *testing.T) {
 	}
 }
 
+func TestFlippedBitNeverLosesALoadedTableAlone(t *testing.T) {
+	whole := t.TempDir()
+	s := open(t, options(whole, nil))
+	loader := s.Load()
+	must(t, loader.Add([]byte("1"), []byte("value")))
+	must(t, loader.Flush())
+	must(t, s.Commit(s.Freeze(), []byte("1")))
+	must(t, s.Close())
+	flipBits(t, whole)
+}
+
 func flipBits(t *testing.T, whole string) {
 	const places = 12
 	manifests, _ := filepath.Glob(filepath.Join(whole, "MANIFEST-*"))

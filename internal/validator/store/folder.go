@@ -1,10 +1,9 @@
 package store
 
 import (
-	"errors"
-	"os"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harbourline.example/calltree/internal/durable"
 )
 
 // FolderBytes adds up the files under a path, passing over any that it cannot see.
@@ -20,10 +19,4 @@ func FolderBytes(files vfs.FS, path string) (total int64) {
 }
 
 // SyncDir makes the names in a folder durable.
-func SyncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+func SyncDir(path string) error { return durable.SyncDir(path) }
