@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ops/config"
@@ -55,7 +54,7 @@ func assemble(plan string, joining bool) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		return proto.MarshalOptions{Deterministic: true}.Marshal(ledger)
+		return ledger.MarshalVT()
 	}
 	file, err := config.AssembleGenesis(plan)
 	if err != nil {

@@ -38,7 +38,10 @@ func Propose(consortium []byte, proposal *wire.Proposal) (*Motion, error) {
 // Parse reads what Marshal wrote.
 func Parse(consortium, file []byte) (*Motion, error) {
 	decree := new(wire.Decree)
-	if len(file) > limits.DecreeBytes || proto.Unmarshal(file, decree) != nil || len(decree.Proposal) == 0 {
+	if err := request.OpenEnvelope("proposal", file, limits.DecreeBytes, decree); err != nil {
+		return nil, fmt.Errorf("not a proposal: %w", err)
+	}
+	if len(decree.Proposal) == 0 {
 		return nil, errors.New("not a proposal")
 	}
 	return open(consortium, decree)

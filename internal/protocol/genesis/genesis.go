@@ -2,6 +2,7 @@
 package genesis
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
@@ -32,7 +34,7 @@ type File struct {
 // Assemble makes a genesis file. The same input gives the same bytes.
 func Assemble(name string, members []*wire.Member, ledgers []*wire.LedgerGenesis) (*File, error) {
 	founding := &wire.Genesis{Version: limits.Version, Name: name, Members: members, Ledgers: ledgers}
-	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(founding)
+	data, err := founding.MarshalVT()
 	if err != nil {
 		return nil, err
 	}
@@ -48,6 +50,9 @@ func Parse(data []byte) (*File, error) {
 	}
 	if file.Version > limits.Version {
 		return nil, fmt.Errorf("the genesis has format %d, and this program knows only %d: upgrade it", file.Version, limits.Version)
+	}
+	if err := untrusted.Exact(data, file.Genesis); err != nil {
+		return nil, fmt.Errorf("not a genesis file: %w", err)
 	}
 	if err := check(file.Genesis); err != nil {
 		return nil, err
@@ -85,8 +90,8 @@ func LoadLedger(path string) (*wire.LedgerGenesis, error) {
 		return nil, err
 	}
 	ledger := new(wire.LedgerGenesis)
-	if err := proto.Unmarshal(data, ledger); err != nil {
-		return nil, fmt.Errorf("%s is not a ledger's genesis", path)
+	if err := cmp.Or(untrusted.Exact(data, ledger), proto.Unmarshal(data, ledger)); err != nil {
+		return nil, fmt.Errorf("%s is not a ledger's genesis: %w", path, err)
 	}
 	if err := CheckJoining(ledger); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
@@ -26,7 +24,7 @@ type Decree struct {
 // ParseDecree reads an encoded Decree, and keeps the slice.
 func ParseDecree(consortium, raw []byte) (*Decree, error) {
 	var signed wire.Decree
-	if err := openEnvelope("decree", raw, limits.DecreeBytes, &signed); err != nil {
+	if err := OpenEnvelope("decree", raw, limits.DecreeBytes, &signed); err != nil {
 		return nil, err
 	}
 	proposal, err := OpenProposal(consortium, signed.Proposal)
@@ -76,7 +74,7 @@ func ProposalDigest(encoded []byte) identity.Digest {
 
 // SignDecree returns an encoded Decree, approved by the given node keys.
 func SignDecree(proposal *wire.Proposal, keys ...crypto.Signer) ([]byte, error) {
-	encoded, err := proto.Marshal(proposal)
+	encoded, err := proposal.MarshalVT()
 	if err != nil {
 		return nil, err
 	}
@@ -86,5 +84,5 @@ func SignDecree(proposal *wire.Proposal, keys ...crypto.Signer) ([]byte, error) 
 			return nil, err
 		}
 	}
-	return proto.Marshal(&wire.Decree{Proposal: encoded, Approvals: approvals})
+	return (&wire.Decree{Proposal: encoded, Approvals: approvals}).MarshalVT()
 }

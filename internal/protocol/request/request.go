@@ -58,9 +58,10 @@ func SplitMethod(full string) (ledger, contract, method string, ok bool) {
 }
 
 // ReadingDigest is what a validator signs to report its clock.
+// Its domain is new in format 2, so readings also show that a payload was made after the upgrade.
 func ReadingDigest(consortium []byte, ledger string, height uint64, timeMs int64) identity.Digest {
 	numbers := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, height), uint64(timeMs))
-	return identity.Hash("calltree/v1/reading", consortium, []byte(ledger), numbers)
+	return identity.Hash("calltree/v2/reading", consortium, []byte(ledger), numbers)
 }
 
 // Addressed is the signed part of a request, which says what it is meant for.
@@ -70,8 +71,8 @@ type Addressed interface {
 	GetConsortium() []byte
 }
 
-// Open decodes the signed part of a request, and refuses one of another version or consortium. A field that this
-// version does not know is refused too, since its signer meant something by it.
+// Open decodes the signed part of a request. It refuses one of another version or consortium, and one that holds anything
+// which its signer may not have been shown.
 func Open(what string, consortium, encoded []byte, body Addressed) error {
 	if err := (untrusted.Options{SmallParts: limits.QueryItems}).Unmarshal(encoded, body); err != nil {
 		return fmt.Errorf("the %s is malformed: %w", what, err)
@@ -81,22 +82,31 @@ func Open(what string, consortium, encoded []byte, body Addressed) error {
 		return fmt.Errorf("the %s has format version %d, and only 1 to %d are understood", what, body.GetVersion(), limits.Version)
 	case !bytes.Equal(body.GetConsortium(), consortium):
 		return fmt.Errorf("the %s is meant for another consortium: %.8x, not %.8x", what, body.GetConsortium(), consortium)
-	case len(body.ProtoReflect().GetUnknown()) > 0:
-		return fmt.Errorf("the %s has a field that version %d does not know", what, limits.Version)
+	}
+	if err := untrusted.Exact(encoded, body); err != nil {
+		return fmt.Errorf("the %s is malformed: %w", what, err)
 	}
 	return nil
 }
 
-func openEnvelope(what string, raw []byte, limit int, envelope proto.Message) error {
+// OpenEnvelope decodes a request with its signatures, and refuses one that has been padded on its way.
+func OpenEnvelope(what string, raw []byte, limit int, envelope proto.Message) error {
 	if len(raw) > limit {
 		return fmt.Errorf("the signed %s has %d bytes, and the limit is %d", what, len(raw), limit)
 	}
-	if err := proto.Unmarshal(raw, envelope); err != nil {
+	err := untrusted.ExactInOrder(raw, envelope)
+	if err == nil {
+		err = untrusted.Options{SmallParts: limits.Signers}.Unmarshal(raw, envelope)
+	}
+	if err != nil {
 		return fmt.Errorf("the signed %s is malformed: %w", what, err)
 	}
 	return nil
 }
 
+var openEnvelope = OpenEnvelope
+
 func wellFormed(signature *wire.Signature) bool {
-	return len(signature.GetPublicKey()) > 0 && len(signature.GetSignature()) == identity.SignatureBytes
+	key := len(signature.GetPublicKey())
+	return 0 < key && key <= identity.LongestKeyBytes && len(signature.GetSignature()) == identity.SignatureBytes
 }
