@@ -28,13 +28,13 @@ type Status int32
 const (
 	Status_STATUS_UNSPECIFIED Status = 0
 	Status_STATUS_COMMITTED   Status = 1
-	// For good: no attempt of this id will commit.
+	// For good: no attempt of this call will commit. With the code id_reused, another call with its id may have.
 	Status_STATUS_REJECTED Status = 2
 	// Nothing changed, and a later attempt may work.
 	Status_STATUS_REFUSED Status = 3
 	// A dry run reached the point where it would have committed.
 	Status_STATUS_REHEARSED Status = 4
-	// The call expired so long ago that the ledger cannot tell whether it ran.
+	// The id is a UUIDv7 so old that the ledger cannot tell whether it ran. It will not run now.
 	Status_STATUS_TOO_OLD Status = 5
 	// Only in an answer: the attempt has begun and is not decided.
 	Status_STATUS_RUNNING Status = 6
@@ -520,15 +520,19 @@ type Outcome struct {
 	Trace []byte `protobuf:"bytes,12,opt,name=trace,proto3" json:"trace,omitempty"`
 	// For a commit: every ledger has applied it. Otherwise an Applied leaf follows in a later block.
 	Applied bool `protobuf:"varint,13,opt,name=applied,proto3" json:"applied,omitempty"`
-	// It was decided in an earlier block, and is only repeated in this one.
+	// Nothing was decided in this block: it only repeats an earlier decision, or turns down a reused or an old id.
 	Repeated bool `protobuf:"varint,14,opt,name=repeated,proto3" json:"repeated,omitempty"`
-	// The latest expiry that the ledger has seen for this id, which it remembers for longer than that. The outcome does
-	// not answer a call that expires later: that one could still run once the id has been forgotten.
+	// No earlier than any expiry that the ledger had seen for this id. The outcome does not answer a call that expires later.
 	ExpiresMs int64 `protobuf:"varint,15,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	// The version of the root's contract that ran, or zero if none did.
 	ContractVersion uint32 `protobuf:"varint,16,opt,name=contract_version,json=contractVersion,proto3" json:"contract_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The result, the fault, the trace and the times are left out, because the id is old or the ledger is busy. The status
+	// and the height stand, and the block at that height has the whole outcome.
+	Brief bool `protobuf:"varint,17,opt,name=brief,proto3" json:"brief,omitempty"`
+	// With the code id_reused: what became of the call that has the id, in brief, if all these signers may see that.
+	Standing      *Outcome `protobuf:"bytes,18,opt,name=standing,proto3" json:"standing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -671,6 +675,20 @@ func (x *Outcome) GetContractVersion() uint32 {
 		return x.ContractVersion
 	}
 	return 0
+}
+
+func (x *Outcome) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
+}
+
+func (x *Outcome) GetStanding() *Outcome {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
 }
 
 // Fault says why a tree did not commit.
@@ -1295,7 +1313,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"7\n" +
 	"\aCallRef\x12\x1c\n" +
 	"\tsubmitter\x18\x01 \x01(\tR\tsubmitter\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xd8\x03\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xa0\x04\n" +
 	"\aOutcome\x12\x18\n" +
 	"\asigners\x18\x01 \x03(\tR\asigners\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1316,7 +1334,9 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\brepeated\x18\x0e \x01(\bR\brepeated\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x0f \x01(\x03R\texpiresMs\x12)\n" +
-	"\x10contract_version\x18\x10 \x01(\rR\x0fcontractVersion\"\xcd\x01\n" +
+	"\x10contract_version\x18\x10 \x01(\rR\x0fcontractVersion\x12\x14\n" +
+	"\x05brief\x18\x11 \x01(\bR\x05brief\x120\n" +
+	"\bstanding\x18\x12 \x01(\v2\x14.calltree.v1.OutcomeR\bstanding\"\xcd\x01\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\tR\x06ledger\x12\x16\n" +
@@ -1408,17 +1428,18 @@ var file_calltree_v1_call_proto_depIdxs = []int32{
 	15, // 2: calltree.v1.SignedQuery.signature:type_name -> calltree.v1.Signature
 	0,  // 3: calltree.v1.Outcome.status:type_name -> calltree.v1.Status
 	7,  // 4: calltree.v1.Outcome.fault:type_name -> calltree.v1.Fault
-	9,  // 5: calltree.v1.Trace.spans:type_name -> calltree.v1.Span
-	10, // 6: calltree.v1.Span.holds:type_name -> calltree.v1.PlannedHold
-	7,  // 7: calltree.v1.Answer.fault:type_name -> calltree.v1.Fault
-	14, // 8: calltree.v1.Answer.values:type_name -> calltree.v1.Value
-	6,  // 9: calltree.v1.Answer.outcomes:type_name -> calltree.v1.Outcome
-	7,  // 10: calltree.v1.Value.fault:type_name -> calltree.v1.Fault
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 5: calltree.v1.Outcome.standing:type_name -> calltree.v1.Outcome
+	9,  // 6: calltree.v1.Trace.spans:type_name -> calltree.v1.Span
+	10, // 7: calltree.v1.Span.holds:type_name -> calltree.v1.PlannedHold
+	7,  // 8: calltree.v1.Answer.fault:type_name -> calltree.v1.Fault
+	14, // 9: calltree.v1.Answer.values:type_name -> calltree.v1.Value
+	6,  // 10: calltree.v1.Answer.outcomes:type_name -> calltree.v1.Outcome
+	7,  // 11: calltree.v1.Value.fault:type_name -> calltree.v1.Fault
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_call_proto_init() }

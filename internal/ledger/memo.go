@@ -9,48 +9,69 @@ import (
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
-// An id's memo outlasts every signed attempt that has been seen for it. Each block lists the memos that it wrote by
-// the second in which they expire, so that forgetting them takes no search.
+// An id runs at most once, for ever. Its memo holds its whole outcome until every attempt that has been seen for it has
+// expired and the horizon has passed that time. The id is then old. A UUIDv7 is forgotten, and its date is noted for its
+// submitter: no id of that date or an earlier one can start again. Any other id leaves a stub.
 //
-// Most ids are counters or times, each higher than all that its submitter has used before. Such an id is known to be
-// new without a search of the store, which is slowest for a key that is not there.
+// So safety rests on no clock. The horizon only chooses when detail is dropped, and it may go back.
+//
+// Each block lists the memos that it wrote by the second in which they expire, so that finding old ones takes no search.
 
 const secondDigits = 16
 
 func idKey(submitter, id string) string { return memoPrefix + submitter + "/" + id }
 
-// unprecedented splits an id's key, and reports whether the id is higher than all that its submitter has had a memo for.
-func (l *Ledger) unprecedented(key string) (submitter, id string, higher bool) {
+func splitIDKey(key string) (submitter, id string) {
 	submitter, id, _ = strings.Cut(key[len(memoPrefix):], "/")
-	highest := l.retention.HighestIds[submitter]
-	return submitter, id, len(id) > len(highest) || len(id) == len(highest) && id > highest
+	return submitter, id
 }
 
-// remembered returns an id's memo and its outcome as that is repeated, or nil.
-func (l *Ledger) remembered(key string) (*ledgerpb.Memo, *wire.Outcome) {
-	if _, _, higher := l.unprecedented(key); higher {
-		return nil, nil
+// forgettable returns the date of an id that may be forgotten. One from the time of format 1 is kept, because a draft of
+// that time may still be waiting for signatures under a UUIDv7 that is days old.
+func (l *Ledger) forgettable(id string) (dateMs int64, ok bool) {
+	dateMs, ok = request.IDDate(id)
+	return dateMs, ok && dateMs > max(l.retention.LostMs, l.retention.UpgradedMs)
+}
+
+// tooOld reports whether an id of which nothing is remembered may have run all the same.
+func (l *Ledger) tooOld(call *request.Call) bool {
+	r := l.retention
+	if call.ExpiresMs <= r.LostMs {
+		return true
 	}
+	if dateMs, ok := l.forgettable(call.Id); ok {
+		return dateMs <= l.party(call.Signers[0]).GetForgottenMs() || dateMs+limits.IDGraceMs <= r.HorizonMs
+	}
+	dateMs, dated := request.IDDate(call.Id)
+	oldDraft := call.Version == limits.FirstVersion && call.ExpiresMs <= dateMs+limits.LifetimeMs
+	return dated && dateMs <= r.LostMs && !oldDraft
+}
+
+func (l *Ledger) readMemo(key string) *ledgerpb.Memo {
 	stored := l.store.Get(key)
 	if stored == nil {
-		return nil, nil
+		return nil
 	}
-	memo := decodeStored(stored, &ledgerpb.Memo{})
-	outcome := decodeStored(memo.Leaf, &wire.Leaf{}).GetOutcome()
-	outcome.Repeated, outcome.ExpiresMs = true, memo.ExpiresMs
-	outcome.Applied = outcome.Status == wire.Status_STATUS_COMMITTED && l.unapplied[key] == nil
-	return memo, outcome
+	return decodeStored(stored, &ledgerpb.Memo{})
 }
 
+func memoOutcome(memo *ledgerpb.Memo) *wire.Outcome {
+	return decodeStored(memo.Leaf, &wire.Leaf{}).GetOutcome()
+}
+
+// remember keeps the memo of a UUIDv7 until that can be forgotten. One dated far ahead leaves a stub instead.
 func (l *Ledger) remember(key string, memo *ledgerpb.Memo) {
+	submitter, id := splitIDKey(key)
 	memo.ExpiresMs = min(max(memo.ExpiresMs, l.clock.TimeMs), latestTime)
-	l.store.Set(key, encode(memo))
-	if submitter, id, higher := l.unprecedented(key); higher {
-		l.retention.HighestIds[submitter] = id
+	if dateMs, ok := l.forgettable(id); ok && dateMs <= l.clock.TimeMs+limits.IDGraceMs {
+		memo.ExpiresMs = max(memo.ExpiresMs, dateMs+limits.IDGraceMs)
 	}
+	l.store.Set(key, encode(memo))
+	l.noteHighest(submitter, id)
 	second := memo.ExpiresMs/1000 + 1
 	l.expiring[second] = append(l.expiring[second], key)
 }
@@ -66,11 +87,26 @@ func (l *Ledger) listExpiring() {
 	clear(l.expiring)
 }
 
-// forget moves the horizon on, and drops the memos behind it. The horizon never goes back, even if the retention is
-// raised, since an id behind it can no longer be told from a new one.
-func (l *Ledger) forget() {
+// moveHorizon keeps the horizon one retention behind the ledger's time. It advances at a pace set by active time, so
+// that clocks which jump a year ahead do not make every id old.
+func (l *Ledger) moveHorizon() {
 	r := l.retention
-	r.HorizonMs = max(r.HorizonMs, l.clock.TimeMs-l.charter.Limits.IdRetentionMs)
+	horizon := l.clock.TimeMs - l.charter.Limits.IdRetentionMs
+	if r.MovedMs > 0 {
+		horizon = min(horizon, r.HorizonMs+limits.HorizonPace*(l.clock.ActiveMs-r.MovedMs))
+	} else if r.LostMs > 0 {
+		r.UpgradedMs = l.clock.TimeMs
+	}
+	if horizon < r.HorizonMs || r.MovedMs == 0 {
+		r.Cursor = "" // New lists may now sort before it.
+	}
+	r.HorizonMs, r.MovedMs = max(horizon, 0), l.clock.ActiveMs
+}
+
+// forget moves the horizon, and retires the memos behind it.
+func (l *Ledger) forget() {
+	l.moveHorizon()
+	r := l.retention
 	if r.NextMs == 0 || r.NextMs > r.HorizonMs {
 		return
 	}
@@ -90,16 +126,23 @@ func (l *Ledger) forget() {
 		r.Cursor = list
 	}
 	for _, key := range keys {
-		stored := l.store.Get(key)
-		if stored == nil {
-			continue
-		}
-		switch memo := decodeStored(stored, &ledgerpb.Memo{}); {
-		case memo.ExpiresMs > r.HorizonMs:
+		switch memo := l.readMemo(key); {
+		case memo == nil, memo.ExpiresMs > r.HorizonMs:
 		case l.unapplied[key] != nil:
 			l.remember(key, memo)
 		default:
-			l.store.Delete(key)
+			l.retire(key, memo)
 		}
+	}
+}
+
+func (l *Ledger) retire(key string, memo *ledgerpb.Memo) {
+	l.store.Delete(key)
+	submitter, id := splitIDKey(key)
+	if dateMs, ok := l.forgettable(id); ok && dateMs+limits.IDGraceMs <= l.retention.HorizonMs {
+		party := l.enrolParty(submitter)
+		party.ForgottenMs = max(party.ForgottenMs, dateMs)
+	} else {
+		l.writeStub(memoOutcome(memo))
 	}
 }

@@ -6,75 +6,138 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
+// usedID is what the ledger knows of an id. It comes from a running tree, a memo or a stub.
+type usedID struct {
+	outcome *wire.Outcome
+	running *presence
+	memo    *ledgerpb.Memo
+	stub    *stub
+}
+
+// lookUp returns nil for an id that is new or forgotten.
+func (l *Ledger) lookUp(submitter, id string) *usedID {
+	key := idKey(submitter, id)
+	if p := l.running[key]; p != nil {
+		return &usedID{running: p, outcome: &wire.Outcome{
+			Status: wire.Status_STATUS_RUNNING, Signers: p.Tree.Signers, Id: id, Intent: p.Attempt.Intent,
+			Method: p.Attempt.Method, Attempt: p.Attempt.Number, StartedMs: p.Tree.StartedMs,
+		}}
+	}
+	if unprecedented(l.party(submitter), id) {
+		return nil
+	}
+	used := new(usedID)
+	if used.memo = l.readMemo(key); used.memo != nil {
+		used.outcome = memoOutcome(used.memo)
+		used.outcome.ExpiresMs = used.memo.ExpiresMs
+	} else if used.stub = l.readStub(submitter, id); used.stub != nil {
+		used.outcome = &wire.Outcome{
+			Signers: []string{submitter}, Id: id, Status: used.stub.status, Height: used.stub.height, Attempt: used.stub.attempt, Brief: true,
+		}
+	} else {
+		return nil
+	}
+	used.outcome.Repeated = true
+	used.outcome.Applied = used.outcome.Status == wire.Status_STATUS_COMMITTED && l.unapplied[key] == nil
+	return used
+}
+
+func (u *usedID) isOf(call *request.Call) bool {
+	if u.stub != nil {
+		return u.stub.isOf(call.Intent[:])
+	}
+	return bytes.Equal(u.outcome.Intent, call.Intent[:])
+}
+
+func (l *Ledger) maySee(member string, used *usedID) bool {
+	return l.members[member].GetAuditor() || slices.Contains(used.outcome.Signers, member) ||
+		used.stub != nil && slices.Contains(used.stub.cosigners, l.party(member).GetNumber())
+}
+
 // recall answers an attempt from what is remembered of its id, or reports that it is fresh. A retry then gets the age
 // of the attempt before, unless that met an outage, and the latest expiry of any.
 func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
-	key := idKey(call.Signers[0], call.Id)
-	if p := l.running[key]; p != nil {
-		p.Attempt.ExpiresMs = max(p.Attempt.ExpiresMs, call.ExpiresMs)
-		if !bytes.Equal(p.Attempt.Intent, call.Intent[:]) {
-			l.emitClash(call)
-		}
-		return false
-	}
-	memo, outcome := l.remembered(key)
+	used := l.lookUp(call.Signers[0], call.Id)
 	switch {
-	case memo == nil && call.ExpiresMs <= l.retention.HorizonMs:
+	case used == nil && l.tooOld(call):
 		l.emitOutcome(unstarted(call, wire.Status_STATUS_TOO_OLD))
 		return false
-	case memo == nil:
+	case used == nil:
 		return true
-	case call.ExpiresMs > memo.ExpiresMs:
-		memo.ExpiresMs, outcome.ExpiresMs = call.ExpiresMs, call.ExpiresMs
+	case !used.isOf(call):
+		l.emitClash(call, used)
+		return false
+	case used.running != nil:
+		used.running.Attempt.ExpiresMs = max(used.running.Attempt.ExpiresMs, call.ExpiresMs)
+		return false
+	}
+	key, outcome, memo := idKey(call.Signers[0], call.Id), used.outcome, used.memo
+	retry := outcome.Status == wire.Status_STATUS_REFUSED && call.Attempt > outcome.Attempt
+	outcome.ExpiresMs = max(outcome.ExpiresMs, call.ExpiresMs)
+	if used.stub != nil {
+		outcome.Signers, outcome.Intent, outcome.Method = call.Signers, call.Intent[:], call.Method
+		if retry {
+			// The stub becomes a memo again, so that it cannot outlive the outcome of the retry.
+			memo = &ledgerpb.Memo{Leaf: encode(&wire.Leaf{Statement: &wire.Leaf_Outcome{Outcome: outcome}}), Priority: next.Priority}
+			l.store.Delete(stubKey(call.Signers[0], call.Id))
+		}
+	}
+	if memo != nil && call.ExpiresMs > memo.ExpiresMs {
+		memo.ExpiresMs = call.ExpiresMs
 		l.remember(key, memo)
 	}
-	switch {
-	case !bytes.Equal(outcome.Intent, call.Intent[:]):
-		l.emitClash(call)
-	case outcome.Status == wire.Status_STATUS_REFUSED && call.Attempt > outcome.Attempt:
-		next.ExpiresMs = memo.ExpiresMs
-		// An outage's backlog would otherwise overtake a waiting writer for as long as it drains, and new readers wait for both.
-		if outcome.Fault.GetCode() != contract.Unavailable {
-			next.Priority = memo.Priority
-		}
-		return true
-	default:
-		l.emitOutcome(outcome)
+	if !retry {
+		l.repeat(call, outcome)
+		return false
 	}
-	return false
+	next.ExpiresMs = memo.ExpiresMs
+	// An outage's backlog would otherwise overtake a waiting writer for as long as it drains, and new readers wait for both.
+	if outcome.Fault.GetCode() != contract.Unavailable {
+		next.Priority = memo.Priority
+	}
+	return true
 }
 
+// unstarted is the outcome of a call that starts no tree. It decides nothing, so it is marked as a repeat.
 func unstarted(call *request.Call, status wire.Status) *wire.Outcome {
 	return &wire.Outcome{
 		Signers: call.Signers, Id: call.Id, Intent: call.Intent[:], Method: call.Method, Attempt: call.Attempt, Status: status,
-		ExpiresMs: call.ExpiresMs,
+		ExpiresMs: call.ExpiresMs, Repeated: true,
 	}
 }
 
-func (l *Ledger) emitClash(call *request.Call) {
+// brief returns an outcome without the parts that may be large.
+func brief(o *wire.Outcome) *wire.Outcome {
+	return &wire.Outcome{
+		Signers: o.Signers, Id: o.Id, Intent: o.Intent, Method: o.Method, Attempt: o.Attempt, Status: o.Status, Height: o.Height,
+		Applied: o.Applied, Repeated: o.Repeated, ExpiresMs: o.ExpiresMs, ContractVersion: o.ContractVersion, Brief: true,
+	}
+}
+
+func (l *Ledger) emitClash(call *request.Call, used *usedID) {
 	outcome := unstarted(call, wire.Status_STATUS_REJECTED)
-	outcome.Fault = l.fault(contract.Invalid, "%s has already used the id %s for another call", call.Signers[0], call.Id)
+	outcome.Fault = &wire.Fault{
+		Code: request.IDReused, Ledger: l.name, Cause: string(reason.IDReused), Details: []string{call.Signers[0], call.Id},
+	}
+	if !slices.ContainsFunc(call.Signers, func(signer string) bool { return !l.maySee(signer, used) }) {
+		outcome.Standing = brief(used.outcome)
+	}
 	l.emitOutcome(outcome)
 }
 
 // status does not tell a call that the member may not see from one that does not exist.
 func (l *Ledger) status(member string, call *wire.CallRef) *wire.Outcome {
-	key := idKey(call.Submitter, call.Id)
-	var outcome *wire.Outcome
-	if p := l.running[key]; p != nil {
-		outcome = &wire.Outcome{
-			Status: wire.Status_STATUS_RUNNING, Signers: p.Tree.Signers, Id: call.Id, Intent: p.Attempt.Intent,
-			Method: p.Attempt.Method, Attempt: p.Attempt.Number, StartedMs: p.Tree.StartedMs, Trace: l.traceSoFar(p),
-		}
-	} else {
-		_, outcome = l.remembered(key)
-	}
-	if outcome == nil || !l.members[member].Auditor && !slices.Contains(outcome.Signers, member) {
+	used := l.lookUp(call.Submitter, call.Id)
+	if used == nil || !l.maySee(member, used) {
 		return &wire.Outcome{Status: wire.Status_STATUS_UNKNOWN, Signers: []string{call.Submitter}, Id: call.Id}
 	}
-	return outcome
+	if used.running != nil {
+		used.outcome.Trace = l.traceSoFar(used.running)
+	}
+	return used.outcome
 }

@@ -25,14 +25,24 @@ const (
 
 type Retention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Ids whose calls expired by this time may have been forgotten.
-	HorizonMs int64 `protobuf:"varint,1,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
+	// Format 1 may have forgotten any id whose calls expired by this time. It no longer moves.
+	LostMs int64 `protobuf:"varint,1,opt,name=lost_ms,json=lostMs,proto3" json:"lost_ms,omitempty"`
 	// The last expiry list that has been dealt with.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// No expiry list is due before this, or zero if there is none.
 	NextMs int64 `protobuf:"varint,3,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`
-	// The highest id that has ever been remembered for each submitter: the longest, and then the last in order.
-	HighestIds    map[string]string `protobuf:"bytes,4,rep,name=highest_ids,json=highestIds,proto3" json:"highest_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// In the order of their names.
+	Parties []*Party `protobuf:"bytes,4,rep,name=parties,proto3" json:"parties,omitempty"`
+	// Memos that expired by this time are old.
+	HorizonMs int64 `protobuf:"varint,5,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
+	// The active time at which the horizon last moved.
+	MovedMs int64 `protobuf:"varint,6,opt,name=moved_ms,json=movedMs,proto3" json:"moved_ms,omitempty"`
+	// When the ledger left format 1, if it ever ran that.
+	UpgradedMs int64 `protobuf:"varint,7,opt,name=upgraded_ms,json=upgradedMs,proto3" json:"upgraded_ms,omitempty"`
+	// The last number given to a party.
+	Numbered uint64 `protobuf:"varint,8,opt,name=numbered,proto3" json:"numbered,omitempty"`
+	// Unused.
+	HighestIds    map[string]string `protobuf:"bytes,15,rep,name=highest_ids,json=highestIds,proto3" json:"highest_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,9 +77,9 @@ func (*Retention) Descriptor() ([]byte, []int) {
 	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Retention) GetHorizonMs() int64 {
+func (x *Retention) GetLostMs() int64 {
 	if x != nil {
-		return x.HorizonMs
+		return x.LostMs
 	}
 	return 0
 }
@@ -88,6 +98,41 @@ func (x *Retention) GetNextMs() int64 {
 	return 0
 }
 
+func (x *Retention) GetParties() []*Party {
+	if x != nil {
+		return x.Parties
+	}
+	return nil
+}
+
+func (x *Retention) GetHorizonMs() int64 {
+	if x != nil {
+		return x.HorizonMs
+	}
+	return 0
+}
+
+func (x *Retention) GetMovedMs() int64 {
+	if x != nil {
+		return x.MovedMs
+	}
+	return 0
+}
+
+func (x *Retention) GetUpgradedMs() int64 {
+	if x != nil {
+		return x.UpgradedMs
+	}
+	return 0
+}
+
+func (x *Retention) GetNumbered() uint64 {
+	if x != nil {
+		return x.Numbered
+	}
+	return 0
+}
+
 func (x *Retention) GetHighestIds() map[string]string {
 	if x != nil {
 		return x.HighestIds
@@ -95,7 +140,88 @@ func (x *Retention) GetHighestIds() map[string]string {
 	return nil
 }
 
-// Memo is what a ledger remembers of an id.
+// Party is what is kept for a member that has signed a call here.
+type Party struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// None of its remembered ids that is not a UUIDv7 is higher than this: longer, or as long and later in order.
+	Highest string `protobuf:"bytes,2,opt,name=highest,proto3" json:"highest,omitempty"`
+	// The same for UUIDv7s. Format 1 left this empty, and counted them with the others.
+	HighestDated string `protobuf:"bytes,3,opt,name=highest_dated,json=highestDated,proto3" json:"highest_dated,omitempty"`
+	// The latest date of a UUIDv7 of its own that has been forgotten.
+	ForgottenMs int64 `protobuf:"varint,4,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	// Stands for it as a co-signer in a stub, or is zero if it has never been one.
+	Number        uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Party) Reset() {
+	*x = Party{}
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Party) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Party) ProtoMessage() {}
+
+func (x *Party) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Party.ProtoReflect.Descriptor instead.
+func (*Party) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Party) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Party) GetHighest() string {
+	if x != nil {
+		return x.Highest
+	}
+	return ""
+}
+
+func (x *Party) GetHighestDated() string {
+	if x != nil {
+		return x.HighestDated
+	}
+	return ""
+}
+
+func (x *Party) GetForgottenMs() int64 {
+	if x != nil {
+		return x.ForgottenMs
+	}
+	return 0
+}
+
+func (x *Party) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// Memo is what a ledger remembers of an id until that is old.
 type Memo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The encoded Leaf of its latest outcome.
@@ -108,7 +234,7 @@ type Memo struct {
 
 func (x *Memo) Reset() {
 	*x = Memo{}
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[1]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -120,7 +246,7 @@ func (x *Memo) String() string {
 func (*Memo) ProtoMessage() {}
 
 func (x *Memo) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[1]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -133,7 +259,7 @@ func (x *Memo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memo.ProtoReflect.Descriptor instead.
 func (*Memo) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{1}
+	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Memo) GetLeaf() []byte {
@@ -167,7 +293,7 @@ type ExpiryList struct {
 
 func (x *ExpiryList) Reset() {
 	*x = ExpiryList{}
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[2]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -179,7 +305,7 @@ func (x *ExpiryList) String() string {
 func (*ExpiryList) ProtoMessage() {}
 
 func (x *ExpiryList) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[2]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -192,7 +318,7 @@ func (x *ExpiryList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryList.ProtoReflect.Descriptor instead.
 func (*ExpiryList) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{2}
+	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ExpiryList) GetKeys() []string {
@@ -206,17 +332,29 @@ var File_calltree_ledger_v1_ids_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccalltree/ledger/v1/ids.proto\x12\x12calltree.ledger.v1\"\xea\x01\n" +
-	"\tRetention\x12\x1d\n" +
-	"\n" +
-	"horizon_ms\x18\x01 \x01(\x03R\thorizonMs\x12\x16\n" +
+	"\x1ccalltree/ledger/v1/ids.proto\x12\x12calltree.ledger.v1\"\x90\x03\n" +
+	"\tRetention\x12\x17\n" +
+	"\alost_ms\x18\x01 \x01(\x03R\x06lostMs\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x17\n" +
-	"\anext_ms\x18\x03 \x01(\x03R\x06nextMs\x12N\n" +
-	"\vhighest_ids\x18\x04 \x03(\v2-.calltree.ledger.v1.Retention.HighestIdsEntryR\n" +
+	"\anext_ms\x18\x03 \x01(\x03R\x06nextMs\x123\n" +
+	"\aparties\x18\x04 \x03(\v2\x19.calltree.ledger.v1.PartyR\aparties\x12\x1d\n" +
+	"\n" +
+	"horizon_ms\x18\x05 \x01(\x03R\thorizonMs\x12\x19\n" +
+	"\bmoved_ms\x18\x06 \x01(\x03R\amovedMs\x12\x1f\n" +
+	"\vupgraded_ms\x18\a \x01(\x03R\n" +
+	"upgradedMs\x12\x1a\n" +
+	"\bnumbered\x18\b \x01(\x04R\bnumbered\x12N\n" +
+	"\vhighest_ids\x18\x0f \x03(\v2-.calltree.ledger.v1.Retention.HighestIdsEntryR\n" +
 	"highestIds\x1a=\n" +
 	"\x0fHighestIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"U\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x95\x01\n" +
+	"\x05Party\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\ahighest\x18\x02 \x01(\tR\ahighest\x12#\n" +
+	"\rhighest_dated\x18\x03 \x01(\tR\fhighestDated\x12!\n" +
+	"\fforgotten_ms\x18\x04 \x01(\x03R\vforgottenMs\x12\x16\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\"U\n" +
 	"\x04Memo\x12\x12\n" +
 	"\x04leaf\x18\x01 \x01(\fR\x04leaf\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1d\n" +
@@ -238,20 +376,22 @@ func file_calltree_ledger_v1_ids_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_ids_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_ids_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_calltree_ledger_v1_ids_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_calltree_ledger_v1_ids_proto_goTypes = []any{
 	(*Retention)(nil),  // 0: calltree.ledger.v1.Retention
-	(*Memo)(nil),       // 1: calltree.ledger.v1.Memo
-	(*ExpiryList)(nil), // 2: calltree.ledger.v1.ExpiryList
-	nil,                // 3: calltree.ledger.v1.Retention.HighestIdsEntry
+	(*Party)(nil),      // 1: calltree.ledger.v1.Party
+	(*Memo)(nil),       // 2: calltree.ledger.v1.Memo
+	(*ExpiryList)(nil), // 3: calltree.ledger.v1.ExpiryList
+	nil,                // 4: calltree.ledger.v1.Retention.HighestIdsEntry
 }
 var file_calltree_ledger_v1_ids_proto_depIdxs = []int32{
-	3, // 0: calltree.ledger.v1.Retention.highest_ids:type_name -> calltree.ledger.v1.Retention.HighestIdsEntry
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: calltree.ledger.v1.Retention.parties:type_name -> calltree.ledger.v1.Party
+	4, // 1: calltree.ledger.v1.Retention.highest_ids:type_name -> calltree.ledger.v1.Retention.HighestIdsEntry
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_ids_proto_init() }
@@ -265,7 +405,7 @@ func file_calltree_ledger_v1_ids_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_ids_proto_rawDesc), len(file_calltree_ledger_v1_ids_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

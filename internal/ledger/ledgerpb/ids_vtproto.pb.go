@@ -62,6 +62,38 @@ func (m *Retention) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(baseI-i))
 			i--
+			dAtA[i] = 0x7a
+		}
+	}
+	if m.Numbered != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Numbered))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.UpgradedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UpgradedMs))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.MovedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovedMs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.HorizonMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HorizonMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.Parties) > 0 {
+		for iNdEx := len(m.Parties) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Parties[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
 			dAtA[i] = 0x22
 		}
 	}
@@ -77,10 +109,74 @@ func (m *Retention) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.HorizonMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HorizonMs))
+	if m.LostMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostMs))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Party) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Party) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Party) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Number != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.ForgottenMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.HighestDated) > 0 {
+		i -= len(m.HighestDated)
+		copy(dAtA[i:], m.HighestDated)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HighestDated)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.Highest) > 0 {
+		i -= len(m.Highest)
+		copy(dAtA[i:], m.Highest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Highest)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Name) > 0 {
+		i -= len(m.Name)
+		copy(dAtA[i:], m.Name)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -183,8 +279,8 @@ func (m *Retention) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.HorizonMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.HorizonMs))
+	if m.LostMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostMs))
 	}
 	l = len(m.Cursor)
 	if l > 0 {
@@ -193,6 +289,24 @@ func (m *Retention) SizeVT() (n int) {
 	if m.NextMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextMs))
 	}
+	if len(m.Parties) > 0 {
+		for _, e := range m.Parties {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.HorizonMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HorizonMs))
+	}
+	if m.MovedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MovedMs))
+	}
+	if m.UpgradedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UpgradedMs))
+	}
+	if m.Numbered != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Numbered))
+	}
 	if len(m.HighestIds) > 0 {
 		for k, v := range m.HighestIds {
 			_ = k
@@ -200,6 +314,34 @@ func (m *Retention) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + len(v) + protohelpers.SizeOfVarint(uint64(len(v)))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Party) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Name)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Highest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.HighestDated)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ForgottenMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForgottenMs))
+	}
+	if m.Number != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
 	}
 	n += len(m.unknownFields)
 	return n

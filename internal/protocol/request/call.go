@@ -86,6 +86,8 @@ func CheckCall(call *wire.Call) error {
 		return errors.New("the call has no expiry")
 	case call.DeadlineMs > limits.DeadlineMs:
 		return fmt.Errorf("the deadline is %d ms, and the limit is %d", call.DeadlineMs, limits.DeadlineMs)
+	case len(call.SealingKey) > 0 && (!call.DryRun || len(call.SealingKey) != limits.SealingKeyBytes):
+		return fmt.Errorf("only a dry run has a sealing key, which has %d bytes", limits.SealingKeyBytes)
 	}
 	for i, signer := range call.Signers {
 		if err := CheckName("signer", signer); err != nil {
@@ -95,7 +97,7 @@ func CheckCall(call *wire.Call) error {
 			return fmt.Errorf("signer %s is named twice", signer)
 		}
 	}
-	return CheckName("id", call.Id)
+	return CheckID(call.Id)
 }
 
 // CallDigest identifies an encoded Call.
@@ -111,7 +113,8 @@ func SignerDigest(call identity.Digest, place int, attempt uint32) identity.Dige
 	return identity.Hash("calltree/v1/attempt", call[:], binary.BigEndian.AppendUint32(nil, attempt))
 }
 
-// Intent tells two calls with one id apart. It leaves out expiry and deadline, so a call may be signed afresh.
+// Intent tells two calls with one id apart. It leaves out expiry, deadline and the contract's version, so that a call
+// which is signed afresh, even after an upgrade, is answered with the outcome that it already has.
 func Intent(call *wire.Call) identity.Digest {
 	dryRun := []byte{0}
 	if call.DryRun {

@@ -76,7 +76,7 @@ func CheckKey(key string) error {
 
 // CheckCallRef refuses a reference that no call could have.
 func CheckCallRef(call *wire.CallRef) error {
-	return errors.Join(CheckName("submitter", call.GetSubmitter()), CheckName("id", call.GetId()))
+	return errors.Join(CheckName("submitter", call.GetSubmitter()), CheckID(call.GetId()))
 }
 
 // QueryDigest is what the signer of an encoded Query signs.

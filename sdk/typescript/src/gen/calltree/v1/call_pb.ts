@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/call.proto.
  */
 export const file_calltree_v1_call: GenFile = /*@__PURE__*/
-  fileDesc("ChZjYWxsdHJlZS92MS9jYWxsLnByb3RvEgtjYWxsdHJlZS52MSLPAQoEQ2FsbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbWV0aG9kGAMgASgJEgwKBGFyZ3MYBCABKAwSDwoHc2lnbmVycxgFIAMoCRIKCgJpZBgGIAEoCRISCgpleHBpcmVzX21zGAcgASgDEhMKC2RlYWRsaW5lX21zGAggASgNEg8KB2RyeV9ydW4YCSABKAgSGAoQY29udHJhY3RfdmVyc2lvbhgKIAEoDRITCgtzZWFsaW5nX2tleRgLIAEoDCJXCgpTaWduZWRDYWxsEgwKBGNhbGwYASABKAwSDwoHYXR0ZW1wdBgCIAEoDRIqCgpzaWduYXR1cmVzGAMgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlIqIBCgVRdWVyeRIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBnNpZ25lchgEIAEoCRINCgVub25jZRgFIAEoDBISCgpleHBpcmVzX21zGAYgASgDEgwKBGtleXMYByADKAkSIwoFY2FsbHMYCCADKAsyFC5jYWxsdHJlZS52MS5DYWxsUmVmIkcKC1NpZ25lZFF1ZXJ5Eg0KBXF1ZXJ5GAEgASgMEikKCXNpZ25hdHVyZRgCIAEoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSIoCgdDYWxsUmVmEhEKCXN1Ym1pdHRlchgBIAEoCRIKCgJpZBgCIAEoCSLHAgoHT3V0Y29tZRIPCgdzaWduZXJzGAEgAygJEgoKAmlkGAIgASgJEg4KBmludGVudBgDIAEoDBIOCgZtZXRob2QYBCABKAkSDwoHYXR0ZW1wdBgFIAEoDRIjCgZzdGF0dXMYBiABKA4yEy5jYWxsdHJlZS52MS5TdGF0dXMSDgoGcmVzdWx0GAcgASgMEiEKBWZhdWx0GAggASgLMhIuY2FsbHRyZWUudjEuRmF1bHQSEgoKc3RhcnRlZF9tcxgJIAEoAxISCgpkZWNpZGVkX21zGAogASgDEg4KBmhlaWdodBgLIAEoBBINCgV0cmFjZRgMIAEoDBIPCgdhcHBsaWVkGA0gASgIEhAKCHJlcGVhdGVkGA4gASgIEhIKCmV4cGlyZXNfbXMYDyABKAMSGAoQY29udHJhY3RfdmVyc2lvbhgQIAEoDSKLAQoFRmF1bHQSDAoEY29kZRgBIAEoCRIOCgZsZWRnZXIYAiABKAkSDgoGbWV0aG9kGAMgASgJEg4KBnJlYXNvbhgEIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgFIAEoAxIMCgRwYXRoGAYgASgMEg0KBWNhdXNlGAcgASgJEg8KB2RldGFpbHMYCCADKAkiKQoFVHJhY2USIAoFc3BhbnMYASADKAsyES5jYWxsdHJlZS52MS5TcGFuIrEBCgRTcGFuEgwKBHBhdGgYASABKAwSDgoGbWV0aG9kGAIgASgJEhIKCnN0YXJ0ZWRfbXMYAyABKBESFQoIZW5kZWRfbXMYBCABKBFIAIgBARInCgVob2xkcxgFIAMoCzIYLmNhbGx0cmVlLnYxLlBsYW5uZWRIb2xkEhQKDGhpZGRlbl9ob2xkcxgGIAEoDRIUCgxzZWFsZWRfaG9sZHMYByABKAxCCwoJX2VuZGVkX21zIjgKC1BsYW5uZWRIb2xkEgsKA2tleRgBIAEoCRIMCgRtb2RlGAIgASgJEg4KBmFtb3VudBgDIAEoEiIoCgdBcHBsaWVkEhEKCXN1Ym1pdHRlchgBIAEoCRIKCgJpZBgCIAEoCSJgCgVFdmVudBIMCgRyb290GAEgASgJEg8KB3NpZ25lcnMYAiADKAkSCgoCaWQYAyABKAkSEAoIY29udHJhY3QYBCABKAkSDAoEbmFtZRgFIAEoCRIMCgRkYXRhGAYgASgMIocBCgZBbnN3ZXISDgoGZGlnZXN0GAEgASgMEiEKBWZhdWx0GAIgASgLMhIuY2FsbHRyZWUudjEuRmF1bHQSIgoGdmFsdWVzGAMgAygLMhIuY2FsbHRyZWUudjEuVmFsdWUSJgoIb3V0Y29tZXMYBCADKAsyFC5jYWxsdHJlZS52MS5PdXRjb21lIjgKBVZhbHVlEgwKBGpzb24YASABKAwSIQoFZmF1bHQYAiABKAsyEi5jYWxsdHJlZS52MS5GYXVsdCqxAQoGU3RhdHVzEhYKElNUQVRVU19VTlNQRUNJRklFRBAAEhQKEFNUQVRVU19DT01NSVRURUQQARITCg9TVEFUVVNfUkVKRUNURUQQAhISCg5TVEFUVVNfUkVGVVNFRBADEhQKEFNUQVRVU19SRUhFQVJTRUQQBBISCg5TVEFUVVNfVE9PX09MRBAFEhIKDlNUQVRVU19SVU5OSU5HEAYSEgoOU1RBVFVTX1VOS05PV04QB0IjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_consortium]);
+  fileDesc("ChZjYWxsdHJlZS92MS9jYWxsLnByb3RvEgtjYWxsdHJlZS52MSLPAQoEQ2FsbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbWV0aG9kGAMgASgJEgwKBGFyZ3MYBCABKAwSDwoHc2lnbmVycxgFIAMoCRIKCgJpZBgGIAEoCRISCgpleHBpcmVzX21zGAcgASgDEhMKC2RlYWRsaW5lX21zGAggASgNEg8KB2RyeV9ydW4YCSABKAgSGAoQY29udHJhY3RfdmVyc2lvbhgKIAEoDRITCgtzZWFsaW5nX2tleRgLIAEoDCJXCgpTaWduZWRDYWxsEgwKBGNhbGwYASABKAwSDwoHYXR0ZW1wdBgCIAEoDRIqCgpzaWduYXR1cmVzGAMgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlIqIBCgVRdWVyeRIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBnNpZ25lchgEIAEoCRINCgVub25jZRgFIAEoDBISCgpleHBpcmVzX21zGAYgASgDEgwKBGtleXMYByADKAkSIwoFY2FsbHMYCCADKAsyFC5jYWxsdHJlZS52MS5DYWxsUmVmIkcKC1NpZ25lZFF1ZXJ5Eg0KBXF1ZXJ5GAEgASgMEikKCXNpZ25hdHVyZRgCIAEoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSIoCgdDYWxsUmVmEhEKCXN1Ym1pdHRlchgBIAEoCRIKCgJpZBgCIAEoCSL+AgoHT3V0Y29tZRIPCgdzaWduZXJzGAEgAygJEgoKAmlkGAIgASgJEg4KBmludGVudBgDIAEoDBIOCgZtZXRob2QYBCABKAkSDwoHYXR0ZW1wdBgFIAEoDRIjCgZzdGF0dXMYBiABKA4yEy5jYWxsdHJlZS52MS5TdGF0dXMSDgoGcmVzdWx0GAcgASgMEiEKBWZhdWx0GAggASgLMhIuY2FsbHRyZWUudjEuRmF1bHQSEgoKc3RhcnRlZF9tcxgJIAEoAxISCgpkZWNpZGVkX21zGAogASgDEg4KBmhlaWdodBgLIAEoBBINCgV0cmFjZRgMIAEoDBIPCgdhcHBsaWVkGA0gASgIEhAKCHJlcGVhdGVkGA4gASgIEhIKCmV4cGlyZXNfbXMYDyABKAMSGAoQY29udHJhY3RfdmVyc2lvbhgQIAEoDRINCgVicmllZhgRIAEoCBImCghzdGFuZGluZxgSIAEoCzIULmNhbGx0cmVlLnYxLk91dGNvbWUiiwEKBUZhdWx0EgwKBGNvZGUYASABKAkSDgoGbGVkZ2VyGAIgASgJEg4KBm1ldGhvZBgDIAEoCRIOCgZyZWFzb24YBCABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKAMSDAoEcGF0aBgGIAEoDBINCgVjYXVzZRgHIAEoCRIPCgdkZXRhaWxzGAggAygJIikKBVRyYWNlEiAKBXNwYW5zGAEgAygLMhEuY2FsbHRyZWUudjEuU3BhbiKxAQoEU3BhbhIMCgRwYXRoGAEgASgMEg4KBm1ldGhvZBgCIAEoCRISCgpzdGFydGVkX21zGAMgASgREhUKCGVuZGVkX21zGAQgASgRSACIAQESJwoFaG9sZHMYBSADKAsyGC5jYWxsdHJlZS52MS5QbGFubmVkSG9sZBIUCgxoaWRkZW5faG9sZHMYBiABKA0SFAoMc2VhbGVkX2hvbGRzGAcgASgMQgsKCV9lbmRlZF9tcyI4CgtQbGFubmVkSG9sZBILCgNrZXkYASABKAkSDAoEbW9kZRgCIAEoCRIOCgZhbW91bnQYAyABKBIiKAoHQXBwbGllZBIRCglzdWJtaXR0ZXIYASABKAkSCgoCaWQYAiABKAkiYAoFRXZlbnQSDAoEcm9vdBgBIAEoCRIPCgdzaWduZXJzGAIgAygJEgoKAmlkGAMgASgJEhAKCGNvbnRyYWN0GAQgASgJEgwKBG5hbWUYBSABKAkSDAoEZGF0YRgGIAEoDCKHAQoGQW5zd2VyEg4KBmRpZ2VzdBgBIAEoDBIhCgVmYXVsdBgCIAEoCzISLmNhbGx0cmVlLnYxLkZhdWx0EiIKBnZhbHVlcxgDIAMoCzISLmNhbGx0cmVlLnYxLlZhbHVlEiYKCG91dGNvbWVzGAQgAygLMhQuY2FsbHRyZWUudjEuT3V0Y29tZSI4CgVWYWx1ZRIMCgRqc29uGAEgASgMEiEKBWZhdWx0GAIgASgLMhIuY2FsbHRyZWUudjEuRmF1bHQqsQEKBlN0YXR1cxIWChJTVEFUVVNfVU5TUEVDSUZJRUQQABIUChBTVEFUVVNfQ09NTUlUVEVEEAESEwoPU1RBVFVTX1JFSkVDVEVEEAISEgoOU1RBVFVTX1JFRlVTRUQQAxIUChBTVEFUVVNfUkVIRUFSU0VEEAQSEgoOU1RBVFVTX1RPT19PTEQQBRISCg5TVEFUVVNfUlVOTklORxAGEhIKDlNUQVRVU19VTktOT1dOEAdCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_consortium]);
 
 /**
  * Call is what the parties to a deal agree on. Times are Unix milliseconds.
@@ -323,15 +323,14 @@ export type Outcome = Message<"calltree.v1.Outcome"> & {
   applied: boolean;
 
   /**
-   * It was decided in an earlier block, and is only repeated in this one.
+   * Nothing was decided in this block: it only repeats an earlier decision, or turns down a reused or an old id.
    *
    * @generated from field: bool repeated = 14;
    */
   repeated: boolean;
 
   /**
-   * The latest expiry that the ledger has seen for this id, which it remembers for longer than that. The outcome does
-   * not answer a call that expires later: that one could still run once the id has been forgotten.
+   * No earlier than any expiry that the ledger had seen for this id. The outcome does not answer a call that expires later.
    *
    * @generated from field: int64 expires_ms = 15;
    */
@@ -343,6 +342,21 @@ export type Outcome = Message<"calltree.v1.Outcome"> & {
    * @generated from field: uint32 contract_version = 16;
    */
   contractVersion: number;
+
+  /**
+   * The result, the fault, the trace and the times are left out, because the id is old or the ledger is busy. The status
+   * and the height stand, and the block at that height has the whole outcome.
+   *
+   * @generated from field: bool brief = 17;
+   */
+  brief: boolean;
+
+  /**
+   * With the code id_reused: what became of the call that has the id, in brief, if all these signers may see that.
+   *
+   * @generated from field: calltree.v1.Outcome standing = 18;
+   */
+  standing?: Outcome | undefined;
 };
 
 /**
@@ -673,7 +687,7 @@ export enum Status {
   COMMITTED = 1,
 
   /**
-   * For good: no attempt of this id will commit.
+   * For good: no attempt of this call will commit. With the code id_reused, another call with its id may have.
    *
    * @generated from enum value: STATUS_REJECTED = 2;
    */
@@ -694,7 +708,7 @@ export enum Status {
   REHEARSED = 4,
 
   /**
-   * The call expired so long ago that the ledger cannot tell whether it ran.
+   * The id is a UUIDv7 so old that the ledger cannot tell whether it ran. It will not run now.
    *
    * @generated from enum value: STATUS_TOO_OLD = 5;
    */

@@ -1,0 +1,107 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"slices"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// A stub is all that is left of an old id. Its key is a hash of the submitter and the id, and its value is
+//
+//	salt, tag, status, height, attempt, co-signers
+//
+// The tag is a short hash of the intent. A submitter who found two intents with one tag would get a certified commit for
+// a call that never ran, so the tag is salted, and the salt is drawn only after the first intent is fixed.
+//
+// The rest are varints. Co-signers are the differences between their numbers in rising order, so all fifteen fit on a
+// ledger that has numbered 127 members. One that does not fit loses sight of the old id, and nobody gains it.
+
+const (
+	stubPrefix    = "#o/"
+	stubHashBytes = 15
+	stubSaltBytes = 4
+	stubTagBytes  = 10
+)
+
+type stub struct {
+	salt, tag []byte
+	status    wire.Status
+	height    uint64
+	attempt   uint32
+	cosigners []uint64
+}
+
+func stubKey(submitter, id string) string {
+	hash := identity.Hash("calltree stub", []byte(submitter), []byte(id))
+	return stubPrefix + base64.RawURLEncoding.EncodeToString(hash[:stubHashBytes])
+}
+
+func intentTag(salt []byte, height uint64, intent []byte) []byte {
+	hash := identity.Hash("calltree tag", salt, binary.AppendUvarint(nil, height), intent)
+	return hash[:stubTagBytes]
+}
+
+func (s *stub) isOf(intent []byte) bool {
+	return bytes.Equal(s.tag, intentTag(s.salt, s.height, intent))
+}
+
+func (l *Ledger) writeStub(outcome *wire.Outcome) {
+	key := stubKey(outcome.Signers[0], outcome.Id)
+	salt := binary.BigEndian.AppendUint64(nil, l.random.Uint64())[:stubSaltBytes]
+	value := slices.Concat(salt, intentTag(salt, outcome.Height, outcome.Intent))
+	for _, field := range []uint64{uint64(outcome.Status), outcome.Height, uint64(outcome.Attempt)} {
+		value = binary.AppendUvarint(value, field)
+	}
+	var last uint64
+	for _, number := range l.numberCosigners(outcome.Signers[1:]) {
+		longer := binary.AppendUvarint(value, number-last)
+		if len(key)+len(longer) > limits.StubBytes {
+			break
+		}
+		value, last = longer, number
+	}
+	l.store.Set(key, value)
+}
+
+// numberCosigners passes over names that are not members, since a submitter can make up any number of those.
+func (l *Ledger) numberCosigners(names []string) []uint64 {
+	var numbers []uint64
+	for _, name := range names {
+		if l.members[name] == nil && l.party(name) == nil {
+			continue
+		}
+		party := l.enrolParty(name)
+		if party.Number == 0 {
+			l.retention.Numbered++
+			party.Number = l.retention.Numbered
+		}
+		numbers = append(numbers, party.Number)
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+func (l *Ledger) readStub(submitter, id string) *stub {
+	value := l.store.Get(stubKey(submitter, id))
+	if value == nil {
+		return nil
+	}
+	s := &stub{salt: value[:stubSaltBytes], tag: value[stubSaltBytes:][:stubTagBytes]}
+	rest := value[stubSaltBytes+stubTagBytes:]
+	next := func() uint64 {
+		number, size := binary.Uvarint(rest)
+		rest = rest[size:]
+		return number
+	}
+	s.status, s.height, s.attempt = wire.Status(next()), next(), uint32(next())
+	for number := uint64(0); len(rest) > 0; {
+		number += next()
+		s.cosigners = append(s.cosigners, number)
+	}
+	return s
+}
