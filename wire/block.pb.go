@@ -200,7 +200,12 @@ type Header struct {
 	// need them.
 	Joins []byte `protobuf:"bytes,10,opt,name=joins,proto3" json:"joins,omitempty"`
 	// Only in the last block of an epoch.
-	Earlier       *EpochHeaders `protobuf:"bytes,11,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier *EpochHeaders `protobuf:"bytes,11,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	// How often the ledger has set its time back, after clocks that ran ahead were put right. Time never goes back
+	// between two headers that have the same number.
+	Setbacks uint64 `protobuf:"varint,12,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
+	// How many of the block's leaves history lists. With it, a copy of only those leaves can be shown to be whole.
+	Listed        *uint32 `protobuf:"varint,15,opt,name=listed,proto3,oneof" json:"listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +315,20 @@ func (x *Header) GetEarlier() *EpochHeaders {
 		return x.Earlier
 	}
 	return nil
+}
+
+func (x *Header) GetSetbacks() uint64 {
+	if x != nil {
+		return x.Setbacks
+	}
+	return 0
+}
+
+func (x *Header) GetListed() uint32 {
+	if x != nil && x.Listed != nil {
+		return *x.Listed
+	}
+	return 0
 }
 
 // EpochHeaders commits a handover to the headers before it, so that its signers cannot add one later.
@@ -809,7 +828,7 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\aReading\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\x12\x16\n" +
-	"\x06height\x18\x03 \x01(\x04R\x06height\"\xdb\x02\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\"\x9f\x03\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -824,7 +843,10 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\x04next\x18\t \x01(\v2\x19.calltree.v1.ValidatorSetR\x04next\x12\x14\n" +
 	"\x05joins\x18\n" +
 	" \x01(\fR\x05joins\x123\n" +
-	"\aearlier\x18\v \x01(\v2\x19.calltree.v1.EpochHeadersR\aearlier\"T\n" +
+	"\aearlier\x18\v \x01(\v2\x19.calltree.v1.EpochHeadersR\aearlier\x12\x1a\n" +
+	"\bsetbacks\x18\f \x01(\x04R\bsetbacks\x12\x1b\n" +
+	"\x06listed\x18\x0f \x01(\rH\x00R\x06listed\x88\x01\x01B\t\n" +
+	"\a_listed\"T\n" +
 	"\fEpochHeaders\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x14\n" +
 	"\x05peaks\x18\x02 \x01(\fR\x05peaks\x12\x18\n" +
@@ -918,6 +940,7 @@ func file_calltree_v1_block_proto_init() {
 	}
 	file_calltree_v1_call_proto_init()
 	file_calltree_v1_consortium_proto_init()
+	file_calltree_v1_block_proto_msgTypes[2].OneofWrappers = []any{}
 	file_calltree_v1_block_proto_msgTypes[5].OneofWrappers = []any{
 		(*Leaf_Outcome)(nil),
 		(*Leaf_Applied)(nil),

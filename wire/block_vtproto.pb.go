@@ -198,6 +198,16 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Listed != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Listed))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.Setbacks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Setbacks))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Earlier != nil {
 		size, err := m.Earlier.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -831,6 +841,12 @@ func (m *Header) SizeVT() (n int) {
 	if m.Earlier != nil {
 		l = m.Earlier.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Setbacks != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Setbacks))
+	}
+	if m.Listed != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Listed))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -25,6 +25,9 @@ func (l *Ledger) approveRotation(rotation *wire.Rotation) error {
 	if err := certify.CheckSet(l.config.Verifier, l.rotated(rotation)); err != nil {
 		return err
 	}
+	if err := certify.CheckAddresses(rotation.Newcomer); err != nil {
+		return err
+	}
 	l.charter.Rotation = rotation
 	return nil
 }
@@ -38,11 +41,12 @@ func (l *Ledger) rotated(rotation *wire.Rotation) *wire.ValidatorSet {
 	return next
 }
 
-// nextValidators returns the next epoch's set if the newcomer has reported, or nil.
+// nextValidators returns the next epoch's set if the newcomer has reported, or nil. A newcomer that format 1 approved
+// with a bad address is never seated, since nobody would follow that handover.
 func (l *Ledger) nextValidators(readings []*wire.Reading) *wire.ValidatorSet {
 	rotation := l.charter.Rotation
 	reports := func(r *wire.Reading) bool { return bytes.Equal(r.Signature.GetPublicKey(), rotation.Newcomer.NodeKey) }
-	if rotation == nil || !slices.ContainsFunc(readings, reports) {
+	if rotation == nil || !slices.ContainsFunc(readings, reports) || certify.CheckAddresses(rotation.Newcomer) != nil {
 		return nil
 	}
 	return l.rotated(rotation)

@@ -46,6 +46,7 @@ func Check(handover, header Header, anchor []byte) error {
 	}
 	var vouched bool
 	switch index, depth, covered := place(handover, header.Height); {
+	case len(anchor) > depth*sha256.Size:
 	case header.Height == handover.Height:
 		vouched = bytes.Equal(header.Encoded, handover.Encoded)
 	case !covered:

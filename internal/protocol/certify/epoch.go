@@ -65,9 +65,24 @@ func Follow(c Checker, consortium []byte, set *wire.ValidatorSet, handovers []*w
 		if err := checkSet(c, next, set.Validators); err != nil {
 			return set, fmt.Errorf("handover: %w", err)
 		}
+		if err := checkNewcomers(header, set); err != nil {
+			return set, fmt.Errorf("handover: %w", err)
+		}
 		set = next
 	}
 	return set, nil
+}
+
+// checkNewcomers spares the addresses that were seated under format 1, which had no rule for them.
+func checkNewcomers(handover *wire.Header, old *wire.ValidatorSet) error {
+	for seat, validator := range handover.Next.Validators {
+		if handover.Version > limits.FirstVersion && !proto.Equal(validator, old.Validators[seat]) {
+			if err := CheckAddresses(validator); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // CheckSet refuses a set unless it names a ledger and a scheme, and seats seven sound and distinct validators.

@@ -26,10 +26,12 @@ func Key(name string) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-// Validator returns the validator that a name always gives, without addresses.
+// Validator returns the validator that a name always gives. Its addresses lead nowhere.
 func Validator(name string) (*wire.Validator, certify.Keys) {
 	node, bls := Key(name), certify.NewBLSKey(identity.Hash("certifytest/bls", []byte(name)))
-	return must(bls.Validator(name, node)), certify.Keys{Node: node, BLS: bls}
+	validator := must(bls.Validator(name, node))
+	validator.PeerAddress, validator.ApiAddress = name+".invalid:1", name+".invalid:2"
+	return validator, certify.Keys{Node: node, BLS: bls}
 }
 
 // New returns a ledger's committee for epoch 0.
