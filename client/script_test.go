@@ -16,6 +16,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/internal/protocol/genesis"
@@ -57,6 +58,7 @@ type script struct {
 	outcomes  map[string]*wire.Outcome
 	attempts  int
 	queries   int
+	peaks     anchor.Peaks
 	// decide gives an attempt's fault, or nil to commit it.
 	decide func(*request.Call) *wire.Fault
 	// slowApply leaves commits unapplied until apply is called.
@@ -250,7 +252,13 @@ func (s *script) seal(next *wire.ValidatorSet, leaves ...*wire.Leaf) *wire.Certi
 	result.Tree = merkle.New(hashes)
 	root := result.Tree.Root()
 	result.Header = &wire.Header{Height: s.height, LeafRoot: root[:], Next: next}
+	if result.Header.Joins = s.peaks.Joins(); next != nil {
+		result.Header.Earlier = s.peaks.Commitment(0)
+	}
 	archived.Certificate = s.committee.Seal(s.genesis.ID, result.Header)
+	if s.peaks = s.peaks.Add(archived.Certificate.Header); next != nil {
+		s.peaks = nil
+	}
 	if err := s.archive.Append(archived); err != nil {
 		s.t.Error(err)
 	}

@@ -3,7 +3,7 @@ import { same } from "./format.js";
 import type { Proof } from "./gen/calltree/v1/block_pb.js";
 import type { Call } from "./gen/calltree/v1/call_pb.js";
 
-const hashBytes = 32;
+export const hashBytes = 32;
 const maxDepth = 32;
 const leafTag = 0;
 const innerTag = Uint8Array.of(1);
@@ -34,10 +34,18 @@ export function intent({ method, args, signers, dryRun }: Call): Uint8Array {
 /** Reports whether a proof places its leaf, at its index, under a Merkle root. */
 export function proves({ leaf, salt, index, path }: Proof, root: Uint8Array): boolean {
   if (salt.length > 0xff || path.length % hashBytes !== 0 || path.length > maxDepth * hashBytes) return false;
-  let node = sha256(Uint8Array.of(leafTag, salt.length), salt, leaf);
-  for (let at = 0; at < path.length; at += hashBytes, index >>>= 1) {
+  return index < 2 ** (path.length / hashBytes) && same(climb(leafHash(salt, leaf), BigInt(index), path), root);
+}
+
+export function leafHash(salt: Uint8Array, leaf: Uint8Array): Uint8Array {
+  return sha256(Uint8Array.of(leafTag, salt.length), salt, leaf);
+}
+
+/** Returns the node that a path of whole hashes leads to, from the node at an index of its level. */
+export function climb(node: Uint8Array, index: bigint, path: Uint8Array): Uint8Array {
+  for (let at = 0; at < path.length; at += hashBytes, index >>= 1n) {
     const sibling = path.subarray(at, at + hashBytes);
-    node = index % 2 === 0 ? sha256(innerTag, node, sibling) : sha256(innerTag, sibling, node);
+    node = index % 2n === 0n ? sha256(innerTag, node, sibling) : sha256(innerTag, sibling, node);
   }
-  return index === 0 && same(node, root);
+  return node;
 }

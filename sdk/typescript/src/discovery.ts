@@ -27,19 +27,19 @@ export class Discovery {
   /** It pins no key, since a newcomer may have taken over the address. */
   async #follow(address: string): Promise<void> {
     const connection = new Connection(address, null);
-    const signal = AbortSignal.timeout(timeoutMs);
     try {
-      for (let asked; asked !== this.#epoch;) {
-        asked = this.#epoch;
-        const { handovers } = await connection.service.handovers({ epoch: asked }, { signal });
-        this.trust.follow(this.ledger, handovers);
-      }
+      await followAt(this.trust, this.ledger, connection, AbortSignal.timeout(timeoutMs));
     } finally {
       connection.close();
     }
   }
+}
 
-  get #epoch(): bigint {
-    return this.trust.validators(this.ledger).epoch;
+/** Follows every handover that one server has. */
+export async function followAt(trust: Trust, ledger: string, connection: Connection, signal: AbortSignal): Promise<void> {
+  for (let asked; asked !== trust.validators(ledger).epoch;) {
+    asked = trust.validators(ledger).epoch;
+    const { handovers } = await connection.service.handovers({ epoch: asked }, { signal });
+    trust.follow(ledger, handovers);
   }
 }
