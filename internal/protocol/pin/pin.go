@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"time"
@@ -16,6 +17,7 @@ import (
 // Certificate wraps a node key in a self-signed certificate. Only the key in it means anything.
 func Certificate(key crypto.Signer) (tls.Certificate, error) {
 	template := &x509.Certificate{
+		Subject:  pkix.Name{CommonName: "calltree"}, // Java refuses to parse a certificate with no issuer.
 		DNSNames: []string{"calltree"},
 		NotAfter: time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
 	}
