@@ -7,16 +7,26 @@ const (
 	APIRequestBytes = 1 << 20   // one request, or one message of a session
 	APIItems        = 4096      // items in one request
 	APIReplyBytes   = 8 << 20   // one message of a stream, or one reply that the SDK reads
-	APIUnreadBytes  = 128 << 20 // replies that all clients together have not read
+	APIUnreadBytes  = 128 << 20 // unread replies and unfinished requests, of all clients together
 	APIConnections  = 4096
-	APIStreams      = 256     // on one connection
-	APIRequests     = 1024    // requests and sessions being served
-	APIWatches      = 100_000 // unanswered items of one submitter
-	APIHandovers    = 1000    // in one reply
-	ListedHolds     = 1 << 20 // that a client takes from all the replies together
+	APIUploadTime   = time.Minute // for the body of a request that is not a session
+	APIStreams      = 256         // on one connection
+	APIRequests     = 1024        // requests and sessions being served
+	APIWatches      = 100_000     // unanswered items of one submitter
+	APIHandovers    = 1000        // in one reply
+	ListedHolds     = 1 << 20     // that a client takes from all the replies together
 	ListedHoldBytes = 128 << 20
 	APIHolds        = 4000 // in one reply
 	APIWait         = 30 * time.Second
 	PermitLife      = 10 * time.Minute
 	Heartbeat       = 100 * time.Millisecond // a session that owes an answer is never quiet for longer
+)
+
+// ClockTolerance is how far a ledger's time may be from a validator's clock, or from other ledgers', before health warns.
+const ClockTolerance = 10 * time.Second
+
+// For all the clients together that have not yet shown a key.
+const (
+	StrangerConnections = 512
+	StrangerBytes       = 16 << 20 // sent and received in requests that have not ended
 )

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+
+	"harbourline.example/calltree/internal/validator/lobby"
 )
 
 // resource is something that a validator has only so much of for its clients.
@@ -27,6 +29,8 @@ type amounts [resources]int
 //
 // A connection counts for the first key that is verified on it, and all strangers count as one. A signed request can be
 // replayed by whoever has seen it, so within one key's holdings it is the host with the most that loses.
+//
+// The gate stands behind a lobby, which keeps the strangers to a small part of all this.
 type gate struct {
 	most amounts
 
@@ -40,6 +44,7 @@ type gate struct {
 type visitor struct {
 	gate    *gate
 	conn    net.Conn
+	socket  *lobby.Conn
 	arrival int
 	known   atomic.Bool
 
@@ -66,7 +71,9 @@ func (g *gate) install(server *http.Server) {
 	handler := server.Handler
 	server.ConnContext = g.connect
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if state == http.StateClosed {
+		if state == http.StateIdle {
+			socketOf(conn).Settle()
+		} else if state == http.StateClosed {
 			g.mu.Lock()
 			defer g.mu.Unlock()
 			g.forget(conn)
@@ -76,6 +83,10 @@ func (g *gate) install(server *http.Server) {
 		v := visitorOf(r.Context())
 		defer v.hold(requests, -1)
 		if v.hold(requests, 1) {
+			body := &upload{ReadCloser: r.Body, visitor: v}
+			defer body.release()
+			r = r.WithContext(context.WithValue(r.Context(), uploadKey{}, body))
+			r.Body = body
 			handler.ServeHTTP(meteredWriter{w, v}, r)
 		} else {
 			http.Error(w, "this validator has too many requests; ask another", http.StatusServiceUnavailable)
@@ -83,8 +94,10 @@ func (g *gate) install(server *http.Server) {
 	})
 }
 
+func socketOf(conn net.Conn) *lobby.Conn { return conn.(*tls.Conn).NetConn().(*lobby.Conn) }
+
 func (g *gate) connect(ctx context.Context, conn net.Conn) context.Context {
-	v := &visitor{gate: g, conn: conn}
+	v := &visitor{gate: g, conn: conn, socket: socketOf(conn)}
 	v.host, _, _ = net.SplitHostPort(conn.RemoteAddr().String())
 	g.mu.Lock()
 	g.arrivals++
@@ -97,6 +110,7 @@ func (g *gate) connect(ctx context.Context, conn net.Conn) context.Context {
 // vouch notes that the connection has carried a member's, or a validator's, signature.
 func (v *visitor) vouch(key []byte) {
 	if v != nil && !v.known.Swap(true) {
+		v.socket.Admit()
 		v.gate.mu.Lock()
 		defer v.gate.mu.Unlock()
 		v.key = string(key)
@@ -158,7 +172,7 @@ func (g *gate) forget(conn net.Conn) {
 
 func (v *visitor) hangUp() {
 	if v != nil {
-		_ = v.conn.(*tls.Conn).NetConn().Close() // TLS would wait to say goodbye.
+		_ = v.socket.Close() // TLS would wait to say goodbye.
 	}
 }
 
@@ -170,9 +184,12 @@ type meteredWriter struct {
 }
 
 func (w meteredWriter) Write(reply []byte) (int, error) {
+	w.visitor.socket.Charge(len(reply))
 	w.visitor.hold(unreadBytes, len(reply))
 	defer w.visitor.hold(unreadBytes, -len(reply))
 	return w.ResponseWriter.Write(reply)
 }
+
+func (w meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w meteredWriter) Flush() { w.ResponseWriter.(http.Flusher).Flush() }

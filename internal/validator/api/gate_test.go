@@ -7,20 +7,27 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+
+	"harbourline.example/calltree/internal/validator/lobby"
 )
 
 // deafBytes is more than a client takes in without reading.
 const deafBytes = 8 << 20
+
+const strangerBytes = 1 << 20
 
 // gated is a server whose handlers stay until their connections close, or the test ends.
 type gated struct {
 	*httptest.Server
 	t    *testing.T
 	gate *gate
+	// ended has an item for each handler that has returned.
+	ended chan struct{}
 }
 
 func newGated(t *testing.T, most amounts) gated {
 	t.Helper()
+	ended := make(chan struct{}, 100)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/stranger" {
 			visitorOf(r.Context()).vouch([]byte(r.URL.Path))
@@ -29,14 +36,17 @@ func newGated(t *testing.T, most amounts) gated {
 			_, _ = w.Write(make([]byte, deafBytes))
 		}
 		_ = http.NewResponseController(w).Flush()
+		_, _ = io.Copy(io.Discard, r.Body)
 		<-r.Context().Done()
+		ended <- struct{}{}
 	}))
 	server.EnableHTTP2 = true
 	g := newGate(most)
 	g.install(server.Config)
+	server.Listener = lobby.Listen(server.Listener, lobby.Room{Places: 100, Bytes: strangerBytes})
 	server.StartTLS()
 	t.Cleanup(server.Close)
-	return gated{server, t, g}
+	return gated{server, t, g, ended}
 }
 
 // wantVisitors checks who is connected, by path. A stranger has none.
