@@ -109,4 +109,6 @@ require (
 	github.com/planetscale/vtprotobuf v0.6.1-0.20240319094008-0393e58bdf10
 )
 
+require golang.org/x/time v0.16.0
+
 ignore node_modules

@@ -24,6 +24,8 @@ type conn struct {
 	socket *socket
 	// records gathers small frames into one TLS record.
 	records *bufio.Writer
+	// cloned is set if the listener has heard this validator's key from two processes.
+	cloned bool
 }
 
 func newConn(raw net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *conn {

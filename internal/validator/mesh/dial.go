@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/pin"
@@ -62,6 +63,9 @@ func (m *Mesh) connect(ctx context.Context, l *link) *conn {
 				return r.conn
 			}
 			l.take(nil)
+			if errors.Is(r.err, errOtherGenesis) {
+				m.noteTrouble(l.Peer, r.err)
+			}
 			due.Reset(wait)
 			wait = min(2*wait, redialEvery)
 			if wait == redialEvery && !complained {

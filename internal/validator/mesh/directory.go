@@ -21,6 +21,14 @@ type Roster struct {
 	Peers []*wire.ValidatorSet
 }
 
+// id names a validator. A key alone would not, because a faulty ledger can list any key as one of its own.
+type id struct {
+	ledger string
+	key    Key
+}
+
+func (p Peer) id() id { return id{p.Ledger, p.Key} }
+
 type entry struct {
 	Peer
 	address  string
@@ -34,7 +42,7 @@ type directory struct {
 	roster  Roster
 	listed  map[string]*wire.ValidatorSet // by the roster
 	proven  map[string]*wire.ValidatorSet // the same, or newer
-	entries map[Key]entry
+	entries map[Key][]entry               // one for each ledger that lists the key
 }
 
 func newDirectory() *directory {
@@ -45,7 +53,7 @@ func newDirectory() *directory {
 func (d *directory) update(roster Roster) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	changed := !slices.EqualFunc(roster.Guests, d.roster.Guests, same)
+	changed := !slices.EqualFunc(roster.Guests, d.roster.Guests, same) || len(roster.Peers) != len(d.roster.Peers)
 	d.roster = roster
 	for _, set := range append([]*wire.ValidatorSet{roster.Validators}, roster.Peers...) {
 		ledger := set.GetLedger()
@@ -71,16 +79,17 @@ func same[M interface {
 	return a == b || proto.Equal(a, b)
 }
 
-// index rebuilds the entries. This ledger's go in last, so that another cannot claim one of its keys.
+// index rebuilds the entries. Of two for one validator, the later counts.
 func (d *directory) index() {
-	d.entries = map[Key]entry{}
+	d.entries = map[Key][]entry{}
 	own := d.roster.Validators.GetLedger()
 	add := func(ledger string, validators []*wire.Validator) {
 		standing := ledger == own || len(d.roster.Peers) <= standingPeers
 		for _, v := range validators {
 			if len(v.GetNodeKey()) == len(Key{}) {
 				key := Key(v.GetNodeKey())
-				d.entries[key] = entry{Peer{key, ledger, v.GetName()}, v.GetPeerAddress(), standing}
+				others := slices.DeleteFunc(d.entries[key], func(e entry) bool { return e.Ledger == ledger })
+				d.entries[key] = append(others, entry{Peer{key, ledger, v.GetName()}, v.GetPeerAddress(), standing})
 			}
 		}
 	}
@@ -108,23 +117,33 @@ func (d *directory) newest(ledger string) *wire.ValidatorSet {
 	return d.proven[ledger]
 }
 
-func (d *directory) find(key Key) (entry, bool) {
+// listings returns a key's entries, which must not be changed.
+func (d *directory) listings(key Key) []entry {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	found, ok := d.entries[key]
-	return found, ok
+	return d.entries[key]
 }
 
-func (d *directory) standing() []Key {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	var keys []Key
-	for key, entry := range d.entries {
-		if entry.standing {
-			keys = append(keys, key)
+func (d *directory) find(who id) (entry, bool) {
+	for _, e := range d.listings(who.key) {
+		if e.Ledger == who.ledger {
+			return e, true
 		}
 	}
-	return keys
+	return entry{}, false
+}
+
+func (d *directory) standing() (ids []id) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for _, listings := range d.entries {
+		for _, e := range listings {
+			if e.standing {
+				ids = append(ids, e.id())
+			}
+		}
+	}
+	return ids
 }
 
 func (d *directory) handovers() []*wire.Certificate {

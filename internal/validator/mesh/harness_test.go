@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -38,6 +39,7 @@ func (n *network) set(change func()) {
 }
 
 func (n *network) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
+	address = strings.TrimSuffix(address, ":1")
 	var l *listener
 	n.set(func() { l = n.listeners[address]; n.dials[address]++ })
 	if l == nil {
@@ -202,7 +204,7 @@ type history struct {
 func newHistory(ledger string, rotations int) history {
 	addressed := func(c *certifytest.Committee) *certifytest.Committee {
 		for _, v := range c.Set.Validators {
-			v.PeerAddress = v.Name
+			v.PeerAddress = v.Name + ":1"
 		}
 		return c
 	}

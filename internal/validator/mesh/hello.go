@@ -14,6 +14,11 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
+var (
+	errOtherGenesis = errors.New("it belongs to another consortium: its genesis differs from this validator's")
+	errCloned       = errors.New("its node key is in use by two processes, such as a validator and a copy of it")
+)
+
 // greeting is one end of an exchange of hellos, in which each side shows the handovers that the other has missed.
 // Handovers are public, so they are shown even to a key that is then turned away: that is how a validator that was
 // replaced while it was down finds out.
@@ -24,6 +29,8 @@ type greeting struct {
 	theirs *wire.ValidatorSet
 	said   *meshpb.Hello
 	heard  *meshpb.Hello
+	cloned bool
+	futile int
 }
 
 // introduce is the dialler's half.
@@ -37,7 +44,7 @@ func (m *Mesh) introduce(c *conn, ledger string) error {
 			return err
 		}
 	}
-	if !g.heard.GetAdmitted() {
+	if c.cloned = g.heard.GetCloned(); !g.heard.GetAdmitted() {
 		return errors.New("it does not know this validator's node key")
 	}
 	return nil
@@ -49,10 +56,14 @@ func (m *Mesh) admit(c *conn, key Key) (Peer, error) {
 	var dialler entry
 	for !g.finished() {
 		if err := g.hear(); err != nil {
-			return Peer{}, err
+			// The dialler can tell from this hello whether the two differ in version or genesis.
+			return Peer{}, errors.Join(err, (&greeting{mesh: m, conn: c}).say(false))
 		}
-		dialler, _ = m.directory.find(key)
-		if err := g.say(dialler.Ledger == g.theirs.GetLedger()); err != nil {
+		var listed bool
+		if dialler, listed = m.directory.find(id{g.theirs.GetLedger(), key}); listed && !g.said.GetAdmitted() {
+			g.cloned = m.returns(dialler.Peer, g.heard.GetProcess())
+		}
+		if err := g.say(listed); err != nil {
 			return Peer{}, err
 		}
 	}
@@ -60,6 +71,21 @@ func (m *Mesh) admit(c *conn, key Key) (Peer, error) {
 		return Peer{}, fmt.Errorf("node key %x is not a validator of %s", key, g.theirs.GetLedger())
 	}
 	return dialler.Peer, nil
+}
+
+// returns reports whether a process has come back after another had taken over its key, which no restart explains.
+func (m *Mesh) returns(peer Peer, process uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	last := m.processes[peer.id()]
+	if process == last[0] {
+		return false
+	}
+	m.processes[peer.id()] = [2]uint64{process, last[0]}
+	if process == last[1] {
+		m.noteTrouble(peer, errCloned)
+	}
+	return process == last[1]
 }
 
 // finished reports whether each side has said that it knows all that the other can show. It depends only on the last two
@@ -77,6 +103,8 @@ func (g *greeting) say(admitted bool) error {
 		Epoch:      uint64(len(handovers)),
 		YourEpoch:  g.theirs.GetEpoch(),
 		Admitted:   admitted,
+		Process:    g.mesh.process,
+		Cloned:     g.cloned,
 	}
 	if g.heard != nil {
 		missed := handovers[min(g.heard.GetYourEpoch(), g.said.GetEpoch()):]
@@ -94,7 +122,18 @@ func (g *greeting) hear() error {
 	if err != nil {
 		return err
 	}
-	return g.take(f.message)
+	// From its second hello on, an honest side has either shown handovers or taken those that it was shown.
+	last, epoch := g.heard, g.theirs.GetEpoch()
+	if err := g.take(f.message); err != nil {
+		return err
+	}
+	taken := last.GetYourEpoch() < g.heard.GetYourEpoch() && g.heard.GetYourEpoch() <= g.said.GetEpoch()
+	if last != nil && !taken && g.theirs.GetEpoch() == epoch && !g.finished() {
+		if g.futile++; g.futile > 1 {
+			return errors.New("its hellos lead nowhere")
+		}
+	}
+	return nil
 }
 
 func (g *greeting) take(message []byte) error {
@@ -109,10 +148,25 @@ func (g *greeting) take(message []byte) error {
 	case g.heard.GetVersion() != limits.Version:
 		return fmt.Errorf("it speaks version %d of the protocol, not %d", g.heard.GetVersion(), limits.Version)
 	case !bytes.Equal(g.heard.GetConsortium(), g.mesh.config.Consortium):
-		return errors.New("it belongs to another consortium")
-	case g.theirs == nil || g.theirs.GetLedger() != g.heard.GetLedger():
+		return errOtherGenesis
+	case g.theirs == nil:
 		return fmt.Errorf("its ledger %.64q is not registered here", g.heard.GetLedger())
+	case g.theirs.GetLedger() != g.heard.GetLedger():
+		return fmt.Errorf("it is a validator of %.64q, though %s lists it", g.heard.GetLedger(), g.theirs.GetLedger())
 	}
+	if len(g.heard.GetHandovers()) == 0 {
+		return nil
+	}
+	if len(g.heard.GetHandovers()) > helloHandovers {
+		return fmt.Errorf("its hello has %d handovers, and the limit is %d", len(g.heard.GetHandovers()), helloHandovers)
+	}
+	if g.mesh.followers.Add(1) > maxGreetings {
+		g.mesh.followers.Add(-1)
+		return errors.New("too many handovers are waiting to be checked")
+	}
+	defer g.mesh.followers.Add(-1)
+	g.mesh.following.Lock()
+	defer g.mesh.following.Unlock()
 	var err error
 	g.theirs, err = certify.Follow(g.mesh.config.Verifier, g.mesh.config.Consortium, g.theirs, g.heard.GetHandovers())
 	if g.mesh.directory.learn(g.theirs) {

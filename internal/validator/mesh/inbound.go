@@ -6,9 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"harbourline.example/calltree/internal/protocol/pin"
+	"harbourline.example/calltree/internal/validator/lobby"
 )
 
 // inbound is the connection on which one peer is being heard.
@@ -21,10 +25,9 @@ func (m *Mesh) accept(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = m.config.Listener.Close() })
-	// When there are too many greetings the oldest is dropped, so that strangers who say nothing cannot fill the places.
-	var greetings [maxGreetings]context.CancelFunc
-	for n := 0; ; n = (n + 1) % maxGreetings {
-		raw, err := m.config.Listener.Accept()
+	listener := lobby.Listen(m.config.Listener, lobby.Room{Places: maxGreetings, Bytes: greetingBytes})
+	for {
+		raw, err := listener.Accept()
 		switch {
 		case errors.Is(err, net.ErrClosed) && ctx.Err() != nil:
 			return nil
@@ -35,16 +38,11 @@ func (m *Mesh) accept(ctx context.Context) error {
 			time.Sleep(redialEvery)
 			continue
 		}
-		if greetings[n] != nil {
-			greetings[n]()
-		}
-		greeting, abandon := context.WithTimeout(ctx, greetingTimeout)
-		greetings[n] = abandon
-		m.workers.Go(func() { m.serve(ctx, greeting, raw) })
+		m.workers.Go(func() { m.serve(ctx, raw.(*lobby.Conn)) })
 	}
 }
 
-func (m *Mesh) serve(ctx, greeting context.Context, raw net.Conn) {
+func (m *Mesh) serve(ctx context.Context, raw *lobby.Conn) {
 	c := newConn(raw, tls.Server, &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		Certificates:           []tls.Certificate{m.certificate},
@@ -54,18 +52,19 @@ func (m *Mesh) serve(ctx, greeting context.Context, raw net.Conn) {
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
 
-	greeted := context.AfterFunc(greeting, c.close)
+	greeting := time.AfterFunc(greetingTimeout, c.close)
 	peer, err := m.identify(c)
-	greeted()
+	greeting.Stop()
 	if err != nil {
 		m.config.Log.Debug("turned a link away", "from", raw.RemoteAddr(), "error", err)
 		return
 	}
-	defer m.adopt(peer.Key, c)()
+	raw.Admit()
+	defer m.adopt(peer.id(), c)()
 	if peer.Ledger == m.ledger {
 		m.handler.Connected(peer.Key)
 	}
-	err = m.listen(c, peer)
+	err = m.listen(ctx, c, peer)
 	m.config.Log.Debug("a link has ended", "from", peer.Name, "error", err)
 }
 
@@ -90,7 +89,7 @@ func (m *Mesh) identify(c *conn) (Peer, error) {
 
 // adopt makes a connection the only one from its peer, once the last has been read as far as it will be. The peer is
 // evidently up, so a link to it that is waiting to be dialled again need wait no longer.
-func (m *Mesh) adopt(peer Key, c *conn) (release func()) {
+func (m *Mesh) adopt(peer id, c *conn) (release func()) {
 	in := &inbound{conn: c, done: make(chan struct{})}
 	m.mu.Lock()
 	last := m.inbound[peer]
@@ -116,9 +115,15 @@ func (m *Mesh) adopt(peer Key, c *conn) (release func()) {
 	}
 }
 
-func (m *Mesh) listen(c *conn, peer Peer) error {
+func (m *Mesh) listen(ctx context.Context, c *conn, peer Peer) error {
+	foreign := peer.Ledger != m.ledger
+	allowance := rate.NewLimiter(relayBytesPerSecond, MessageBytes)
+	turn, _ := m.turns.LoadOrStore(peer.Ledger, new(sync.Mutex))
 	for {
 		f, err := readFrame(c, MessageBytes)
+		if err == nil && foreign {
+			err = allowance.WaitN(ctx, max(len(f.message), leastRelayBytes))
+		}
 		switch {
 		case err != nil:
 			return err
@@ -126,10 +131,18 @@ func (m *Mesh) listen(c *conn, peer Peer) error {
 			if err := c.send(frame{channel: ping}); err != nil {
 				return err
 			}
-		case f.channel == Relay || f.channel == Strain || f.channel < Relay && peer.Ledger == m.ledger:
-			m.handler.Receive(peer, f.channel, f.message)
-		default:
+		case f.channel > Strain || foreign && !f.channel.crossesLedgers():
 			return fmt.Errorf("it may not use channel %d", f.channel)
+		case foreign:
+			m.receiveInTurn(turn.(*sync.Mutex), peer, f)
+		default:
+			m.handler.Receive(peer, f.channel, f.message)
 		}
 	}
+}
+
+func (m *Mesh) receiveInTurn(turn *sync.Mutex, peer Peer, f frame) {
+	turn.Lock()
+	defer turn.Unlock()
+	m.handler.Receive(peer, f.channel, f.message)
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 var errOverflow = errors.New("too much was queued for it")
@@ -17,10 +19,11 @@ const frameCost = 64
 // link is the queue of messages for one validator.
 type link struct {
 	entry
-	queued chan struct{} // something has been pushed
-	alive  chan struct{} // the peer has dialled in
-	ended  context.Context
-	end    context.CancelFunc
+	mostBytes int
+	queued    chan struct{} // something has been pushed
+	alive     chan struct{} // the peer has dialled in
+	ended     context.Context
+	end       context.CancelFunc
 
 	mu     sync.Mutex
 	frames []frame
@@ -28,8 +31,11 @@ type link struct {
 	reset  context.CancelCauseFunc // ends the current connection; nil if there is none
 }
 
-func newLink(to entry) *link {
-	l := &link{entry: to, queued: make(chan struct{}, 1), alive: make(chan struct{}, 1)}
+func newLink(to entry, from string) *link {
+	l := &link{entry: to, mostBytes: queueBytes, queued: make(chan struct{}, 1), alive: make(chan struct{}, 1)}
+	if to.Ledger != from {
+		l.mostBytes = relayQueueBytes
+	}
 	l.ended, l.end = context.WithCancel(context.Background())
 	return l
 }
@@ -43,7 +49,7 @@ func signal(c chan struct{}) {
 
 func (l *link) push(f frame) {
 	l.mu.Lock()
-	if l.bytes+len(f.message) > queueBytes {
+	if l.bytes+len(f.message) > l.mostBytes {
 		l.frames, l.bytes = nil, 0
 		if l.reset != nil {
 			l.reset(errOverflow)
@@ -75,17 +81,22 @@ func (m *Mesh) maintain(ctx context.Context, l *link) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(l.ended, cancel)
+	logging := rate.Sometimes{Interval: logEvery}
 	for ctx.Err() == nil {
 		c := m.connect(ctx, l)
 		if c == nil {
 			return
 		}
 		err := m.carry(ctx, l, c)
-		if err != nil && ctx.Err() == nil {
-			m.config.Log.Info("lost a link", "to", l.Name, "error", err)
-		}
 		// A peer that hangs up at once must not make this loop spin.
-		time.Sleep(firstRedialAfter)
+		pause := firstRedialAfter
+		if c.cloned {
+			pause, err = redialEvery, errors.New("it says that another process is using this validator's node key")
+		}
+		if err != nil && ctx.Err() == nil {
+			logging.Do(func() { m.config.Log.Info("lost a link", "to", l.Name, "error", err) })
+		}
+		time.Sleep(pause)
 	}
 }
 
@@ -100,13 +111,16 @@ func (m *Mesh) carry(ctx context.Context, l *link, c *conn) error {
 	defer l.onOverflow(nil)
 
 	var answered atomic.Bool
+	answered.Store(true)
 	m.workers.Go(func() {
 		for ctx.Err() == nil {
 			if _, err := readFrame(c, 0); err != nil {
 				reset(err)
 			}
 			_ = c.SetReadDeadline(time.Time{})
-			answered.Store(true)
+			if answered.Swap(true) {
+				reset(errors.New("it has answered a ping that was not sent"))
+			}
 		}
 	})
 	if l.Ledger == m.ledger {
@@ -119,7 +133,7 @@ func (m *Mesh) carry(ctx context.Context, l *link, c *conn) error {
 
 	var frames []frame
 	var pinged time.Time
-	for answered.Store(true); ; {
+	for {
 		frames = l.take(frames)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)

@@ -4,6 +4,9 @@
 // on it arrive in order. They are lost only when a link is reset: because it broke, fell silent or had too much queued.
 // Links within a ledger are kept up, and each fresh one is reported.
 //
+// A peer is a ledger and a key together. What one ledger lists, at joining or in a handover, changes only the links to
+// that ledger, and such a link carries nothing until the other end has proved the key and named the ledger.
+//
 // Dialling takes three round trips, which on a slow link is long enough for a ledger to be suspected. So in a small
 // consortium, links to other ledgers stand ready too. In a large one they are dialled when there is something to send
 // and closed when idle, so that a validator pays only for the ledgers that it talks to.
@@ -17,8 +20,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/proxy"
@@ -33,19 +39,24 @@ import (
 const MessageBytes = limits.PayloadBytes + 2<<20
 
 const (
-	queueBytes       = 3 * MessageBytes // unsent on one link, past which it is reset
-	bufferBytes      = 64 << 10         // read or written in one system call
-	helloBytes       = 256 << 10
-	helloHandovers   = 16
-	standingPeers    = 7                // the most other ledgers to which links stand ready
-	maxGreetings     = 256              // accepted connections that have not yet shown who they are
-	greetingTimeout  = 20 * time.Second // several round trips of the slowest link
-	pongTimeout      = limits.SuspectCapMs * time.Millisecond
-	pingEvery        = 500 * time.Millisecond // and only while there is something to send
-	writeTimeout     = 30 * time.Second
-	idleTimeout      = time.Minute // of a link that does not stand
-	firstRedialAfter = 25 * time.Millisecond
-	redialEvery      = time.Second
+	queueBytes          = 3 * MessageBytes // unsent on one link, past which it is reset
+	relayQueueBytes     = MessageBytes     // the same, on a link to another ledger
+	relayBytesPerSecond = 64 << 20         // read from one validator of another ledger
+	leastRelayBytes     = 32 << 10         // what a smaller message counts for
+	bufferBytes         = 64 << 10         // read or written in one system call
+	helloBytes          = 256 << 10
+	helloHandovers      = 16
+	standingPeers       = 7                // the most other ledgers to which links stand ready
+	maxGreetings        = 128              // accepted connections that have not yet shown who they are
+	greetingBytes       = 8 << 20          // that all of those together have sent
+	logEvery            = 10 * time.Second // about the loss of one link
+	greetingTimeout     = 20 * time.Second // several round trips of the slowest link
+	pongTimeout         = limits.SuspectCapMs * time.Millisecond
+	pingEvery           = 500 * time.Millisecond // and only while there is something to send
+	writeTimeout        = 30 * time.Second
+	idleTimeout         = time.Minute // of a link that does not stand
+	firstRedialAfter    = 25 * time.Millisecond
+	redialEvery         = time.Second
 )
 
 // Key is a validator's node key.
@@ -54,7 +65,7 @@ type Key = [ed25519.PublicKeySize]byte
 // Channel says which part of a validator a message is for.
 type Channel byte
 
-// Validators of another ledger are heard only on Relay and Strain.
+// Validators of another ledger are heard, and spoken to, only on Relay and Strain.
 const (
 	ping Channel = iota
 	Order
@@ -66,6 +77,8 @@ const (
 	Relay
 	Strain
 )
+
+func (c Channel) crossesLedgers() bool { return c == Relay || c == Strain }
 
 // Peer is the authenticated sender of a message. It may be lying.
 type Peer struct {
@@ -80,7 +93,7 @@ type Sender interface {
 	Send(to Key, channel Channel, message []byte)
 }
 
-// Handler takes what arrives. A call that blocks holds up only that peer.
+// Handler takes what arrives. A call that blocks holds up only that peer or, if it is of another ledger, that ledger.
 type Handler interface {
 	// Receive may keep the message. Calls for one peer do not overlap.
 	Receive(from Peer, channel Channel, message []byte)
@@ -113,11 +126,20 @@ type Mesh struct {
 	directory   *directory
 	handler     Handler
 	workers     sync.WaitGroup
+	process     uint64
+	troubles    troubles
+	// Each other ledger's messages are handled one at a time, and so are all greetings' handovers, so that neither a
+	// faulty ledger nor strangers can take more than a core.
+	turns     sync.Map // of *sync.Mutex, by ledger
+	following sync.Mutex
+	followers atomic.Int32 // that hold or await that lock
 
 	mu      sync.RWMutex
-	links   map[Key]*link
+	links   map[id]*link
 	start   func(*link) // nil unless running
-	inbound map[Key]*inbound
+	inbound map[id]*inbound
+	// processes are the last two that have spoken with each key.
+	processes map[id][2]uint64
 }
 
 // New prepares a mesh. What is sent before Run is queued.
@@ -137,8 +159,11 @@ func New(config Config) (*Mesh, error) {
 		certificate: certificate,
 		dialer:      &net.Dialer{},
 		directory:   newDirectory(),
-		links:       map[Key]*link{},
-		inbound:     map[Key]*inbound{},
+		links:       map[id]*link{},
+		inbound:     map[id]*inbound{},
+		processes:   map[id][2]uint64{},
+		process:     rand.Uint64(),
+		troubles:    troubles{latest: map[Key]trouble{}},
 	}
 	if config.Proxy != "" {
 		socks, err := proxy.SOCKS5("tcp", config.Proxy, &proxy.Auth{User: config.Name, Password: "-"}, proxy.Direct)
@@ -173,19 +198,29 @@ func (m *Mesh) Run(ctx context.Context, handler Handler) error {
 	return err
 }
 
-// Send queues a message for a validator. One for a key that is not in the directory is dropped.
+// Send queues a message for a validator. One for a key that is not in the directory is dropped. If several ledgers list
+// the key, it is queued for each, and leaves only on a link to the key's real holder.
 func (m *Mesh) Send(to Key, channel Channel, message []byte) {
+	for _, e := range m.directory.listings(to) {
+		if e.Ledger != m.ledger && !channel.crossesLedgers() {
+			continue
+		}
+		if l := m.link(e.id()); l != nil {
+			l.push(frame{channel, message})
+		}
+	}
+}
+
+func (m *Mesh) link(to id) *link {
 	m.mu.RLock()
 	l := m.links[to]
 	m.mu.RUnlock()
-	if l == nil {
-		m.mu.Lock()
-		l = m.open(to)
-		m.mu.Unlock()
-	}
 	if l != nil {
-		l.push(frame{channel, message})
+		return l
 	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.open(to)
 }
 
 // Update tells the mesh what the ledger now says about who is who. It costs little when nothing has changed.
@@ -204,32 +239,36 @@ func (m *Mesh) Validators(ledger string) *wire.ValidatorSet {
 func (m *Mesh) reconcile() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for key, l := range m.links {
-		if entry, _ := m.directory.find(key); entry != l.entry {
+	for who, l := range m.links {
+		if entry, _ := m.directory.find(who); entry != l.entry {
 			l.end()
-			delete(m.links, key)
+			delete(m.links, who)
 		}
 	}
-	for key, in := range m.inbound {
-		if _, ok := m.directory.find(key); !ok {
+	for who, in := range m.inbound {
+		if _, ok := m.directory.find(who); !ok {
 			in.conn.close()
 		}
 	}
-	for _, key := range m.directory.standing() {
-		m.open(key)
+	maps.DeleteFunc(m.processes, func(who id, _ [2]uint64) bool {
+		_, listed := m.directory.find(who)
+		return !listed
+	})
+	for _, who := range m.directory.standing() {
+		m.open(who)
 	}
 }
 
 // open returns the link to a validator, or nil if there can be none. The caller holds the lock.
-func (m *Mesh) open(to Key) *link {
+func (m *Mesh) open(to id) *link {
 	if l := m.links[to]; l != nil {
 		return l
 	}
 	entry, ok := m.directory.find(to)
-	if !ok || to == m.self {
+	if !ok || to.key == m.self {
 		return nil
 	}
-	l := newLink(entry)
+	l := newLink(entry, m.ledger)
 	m.links[to] = l
 	if m.start != nil {
 		m.start(l)

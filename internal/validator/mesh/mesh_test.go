@@ -243,7 +243,7 @@ func TestAFrozenPeerCostsBoundedMemoryAndTheLossIsReported(t *testing.T) {
 		a, b := n.start(cash.seat(0, 0)), n.start(cash.seat(0, 1))
 		expect(t, b)
 		b.gate = make(chan struct{})
-		message, l := make([]byte, 1<<20), a.links[b.self]
+		message, l := make([]byte, 1<<20), a.links[id{"cash", b.self}]
 		for range 2 * queueBytes / len(message) {
 			a.Send(b.self, Order, message)
 			synctest.Wait()

@@ -37,7 +37,11 @@ type Hello struct {
 	// The next few handovers of the sender's ledger that the receiver lacks.
 	Handovers []*wire.Certificate `protobuf:"bytes,6,rep,name=handovers,proto3" json:"handovers,omitempty"`
 	// From the listener: the dialler's key is one that it talks to.
-	Admitted      bool `protobuf:"varint,7,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	Admitted bool `protobuf:"varint,7,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	// Drawn at random when the sender's process started.
+	Process uint64 `protobuf:"fixed64,8,opt,name=process,proto3" json:"process,omitempty"`
+	// From the listener: the dialler and another process are taking turns with one node key.
+	Cloned        bool `protobuf:"varint,9,opt,name=cloned,proto3" json:"cloned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,11 +125,25 @@ func (x *Hello) GetAdmitted() bool {
 	return false
 }
 
+func (x *Hello) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *Hello) GetCloned() bool {
+	if x != nil {
+		return x.Cloned
+	}
+	return false
+}
+
 var File_calltree_mesh_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_calltree_mesh_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcalltree/mesh/v1/mesh.proto\x12\x10calltree.mesh.v1\x1a\x17calltree/v1/block.proto\"\xe2\x01\n" +
+	"\x1bcalltree/mesh/v1/mesh.proto\x12\x10calltree.mesh.v1\x1a\x17calltree/v1/block.proto\"\x94\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -136,7 +154,9 @@ const file_calltree_mesh_v1_mesh_proto_rawDesc = "" +
 	"\n" +
 	"your_epoch\x18\x05 \x01(\x04R\tyourEpoch\x126\n" +
 	"\thandovers\x18\x06 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x12\x1a\n" +
-	"\badmitted\x18\a \x01(\bR\badmittedB=Z;harbourline.example/calltree/internal/validator/mesh/meshpbb\x06proto3"
+	"\badmitted\x18\a \x01(\bR\badmitted\x12\x18\n" +
+	"\aprocess\x18\b \x01(\x06R\aprocess\x12\x16\n" +
+	"\x06cloned\x18\t \x01(\bR\x06clonedB=Z;harbourline.example/calltree/internal/validator/mesh/meshpbb\x06proto3"
 
 var (
 	file_calltree_mesh_v1_mesh_proto_rawDescOnce sync.Once
