@@ -18,17 +18,30 @@ import (
 )
 
 const (
-	// freshFor is how long after its arrival a reading may be proposed.
-	freshFor   = 300 * time.Millisecond
-	pulseBytes = 256
+	// heartbeatEvery is how long a validator lets the ledger's time stand before it wants a block for that alone.
+	heartbeatEvery = 2 * time.Second
+	// freshFor is how long after its arrival a reading may be proposed. The three that will set the ledger's time must
+	// be from the last tick, or a tree would start in the past and meet its deadline early.
+	freshFor  = 300 * time.Millisecond
+	latestFor = tickEvery + tickEvery/4
+	// closeEnoughMs is how far from this validator's clock the ledger's time may be, and still need no reading of it.
+	closeEnoughMs = 250
+	pulseBytes    = 256
 )
 
 // clock is the readings that this validator has made and heard. A block needs five fresh ones: two may be lies, and
 // the ledger takes the third highest.
+//
+// A validator is content with a block that carries its latest reading, or that shows its time anyway. If it has not
+// been content for a heartbeat, it wants blocks until it is, and then another leader. So the ledger's time is right, or
+// three honest validators complain. One whose own clock is wrong is still content with an honest leader.
 type clock struct {
-	heard   [limits.Seats]heard
-	askedAt time.Time
-	// unseen is how long blocks have gone without a reading of this validator's as late as unseenMs.
+	heard [limits.Seats]heard
+	// counted is the height of each seat's last reading in a block. The ledger passes over any that is lower.
+	counted   [limits.Seats]uint64
+	askedAt   time.Time
+	contentAt time.Time
+	// unseen is how long blocks have gone without a time as late as unseenMs.
 	unseen   pool.Wait
 	unseenMs int64
 }
@@ -38,21 +51,50 @@ type heard struct {
 	at      time.Time
 }
 
+// fresh returns the readings for a block, or nil if there are too few.
 func (c *clock) fresh(now time.Time) (readings []*wire.Reading) {
-	for _, h := range c.heard {
-		if h.reading != nil && now.Sub(h.at) < freshFor {
-			readings = append(readings, h.reading)
+	latest := 0
+	for seat, h := range c.heard {
+		if h.reading == nil || now.Sub(h.at) >= freshFor || h.reading.GetHeight() < c.counted[seat] {
+			continue
 		}
+		readings = append(readings, h.reading)
+		if now.Sub(h.at) < latestFor {
+			latest++
+		}
+	}
+	if len(readings) < limits.Quorum || latest <= limits.Faulty {
+		return nil
 	}
 	return readings
 }
 
-func (c *clock) executed(self mesh.Key, readings []*wire.Reading) {
+func (c *clock) heartbeatAt() time.Time { return c.contentAt.Add(heartbeatEvery) }
+
+// followClock takes note of the readings in a block that has just been executed.
+func (in *Intake) followClock(now time.Time, readings []*wire.Reading, skipped bool) {
+	c, view := &in.clock, in.view
+	ownMs := in.Clock().UnixMilli()
+	if c.unseen.Since.IsZero() {
+		c.unseenMs = ownMs
+	}
+	content := c.unseenMs-closeEnoughMs <= view.TimeMs && view.TimeMs <= ownMs+closeEnoughMs
 	for _, reading := range readings {
-		if reading.GetTimeMs() >= c.unseenMs && bytes.Equal(reading.GetSignature().GetPublicKey(), self[:]) {
-			c.unseen = pool.Wait{}
+		seat := view.Validators.Seat(reading.GetSignature().GetPublicKey())
+		if seat >= 0 && !skipped && reading.GetHeight() < view.Height {
+			c.counted[seat] = max(c.counted[seat], reading.GetHeight())
+			content = content || seat == in.seat(in.Self) && c.unseenMs <= reading.GetTimeMs() && reading.GetTimeMs() <= ownMs
 		}
 	}
+	// No block moves the time until a handover is sealed.
+	if content || view.Unsealed != nil {
+		c.unseen, c.contentAt = pool.Wait{}, now
+	}
+}
+
+// wantsHeartbeat reports whether this validator has a seat, and has waited long enough for the ledger's time to move.
+func (in *Intake) wantsHeartbeat(now time.Time) bool {
+	return in.introduced && !now.Before(in.clock.heartbeatAt()) && in.seat(in.Self) >= 0
 }
 
 // read signs the time.
@@ -70,7 +112,7 @@ func (in *Intake) read() (*wire.Reading, error) {
 
 // report sends a reading of this validator's to whoever may need it.
 func (in *Intake) report(now time.Time, reading *wire.Reading, caughtUp bool) {
-	pulse := &nodepb.Pulse{Reading: reading, WantsBlock: caughtUp && !in.introduced}
+	pulse := &nodepb.Pulse{Reading: reading, WantsBlock: caughtUp && !in.introduced || in.wantsHeartbeat(now)}
 	seat := in.seat(in.Self)
 	if seat < 0 {
 		if caughtUp && in.isNewcomer() && in.Inherited() {
@@ -122,7 +164,8 @@ func (in *Intake) ReceivePulse(from mesh.Key, message []byte) {
 			return
 		}
 		in.clock.heard[seat] = heard{reading, now}
-		if pulse.GetWantsBlock() && in.leader == in.seat(in.Self) {
+		// One that has yet to execute the last block may be content with it.
+		if pulse.GetWantsBlock() && in.leader == in.seat(in.Self) && reading.GetHeight() >= in.view.Height {
 			in.due = now
 		}
 	})
@@ -132,10 +175,7 @@ func (in *Intake) ReceivePulse(from mesh.Key, message []byte) {
 // A newcomer sends none, since its first reading takes the seat.
 func (in *Intake) answer(to mesh.Key) {
 	var seated bool
-	in.step(func(now time.Time) {
-		seated = in.seat(in.Self) >= 0
-		in.rouse(now)
-	})
+	in.step(func(time.Time) { seated = in.seat(in.Self) >= 0 })
 	if !seated {
 		return
 	}

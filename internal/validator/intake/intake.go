@@ -6,8 +6,10 @@ package intake
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -17,13 +19,14 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/internal/validator/throttle"
 	"harbourline.example/calltree/wire"
 )
 
 const (
 	// tickEvery is how often an active validator reads its clock and reviews what is waiting.
 	tickEvery = 40 * time.Millisecond
-	// activeFor is how long it stays active after the last sign of work.
+	// activeFor is how long it stays active after the last input. A heartbeat is none.
 	activeFor = limits.StallMs * time.Millisecond
 )
 
@@ -58,14 +61,15 @@ type Config struct {
 	BlockInterval time.Duration
 	// Inherited reports whether this validator has the ledger's history, without which it takes no seat.
 	Inherited func() bool
+	Log       *slog.Logger
 }
 
 // Intake is one validator's inputs. Its methods are safe for concurrent use.
 type Intake struct {
 	Config
 	roused chan struct{}
-	// alarm wakes the engine once the time between proposals has passed, or the ledger's timer has come.
-	alarm *time.Timer
+	// These wake the engine when the time between proposals has passed, the ledger's timer has come, and a heartbeat is due.
+	pacer, alarm, heartbeat *time.Timer
 
 	mu        sync.Mutex
 	view      *ledger.View
@@ -95,14 +99,22 @@ func New(config Config, view *ledger.View) *Intake {
 		Config: config, roused: make(chan struct{}, 1),
 		view: view, leader: -1, pool: pool.New(view.Height), admission: newAdmission(),
 	}
-	in.alarm = time.AfterFunc(time.Hour, func() { in.step(func(time.Time) {}) })
-	in.alarm.Stop()
+	in.Log = cmp.Or(in.Log, slog.Default())
+	in.pacer, in.alarm, in.heartbeat = in.newTimer(), in.newTimer(), in.newTimer()
 	return in
+}
+
+func (in *Intake) newTimer() *time.Timer {
+	timer := time.AfterFunc(time.Hour, func() { in.step(func(time.Time) {}) })
+	timer.Stop()
+	return timer
 }
 
 // Run sends clock readings and watches the leader while there is work, until the context ends or signing fails.
 func (in *Intake) Run(ctx context.Context) error {
+	defer in.pacer.Stop()
 	defer in.alarm.Stop()
+	defer in.heartbeat.Stop()
 	ticker := time.NewTicker(tickEvery)
 	defer ticker.Stop()
 	for {
@@ -124,6 +136,9 @@ func (in *Intake) Run(ctx context.Context) error {
 }
 
 func (in *Intake) tick() (active bool, err error) {
+	if in.rest() {
+		return false, nil
+	}
 	reading, err := in.read()
 	if err != nil {
 		return false, err
@@ -136,13 +151,22 @@ func (in *Intake) tick() (active bool, err error) {
 		censored = in.review(now)
 		height := in.view.Height
 		censored = caughtUp && (censored || in.clock.unseen.Censored(now, height) || in.rotating.Censored(now, height))
-		active = !in.introduced || in.isNewcomer() || now.Sub(in.activeAt) < activeFor
-		in.ticking = active
 	})
 	if censored {
 		in.Engine.Complain()
 	}
-	return active, nil
+	return true, nil
+}
+
+// rest ends the ticks if there is nothing to do, and reports whether it did.
+func (in *Intake) rest() bool {
+	now := time.Now()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.ticking = !in.introduced || in.isNewcomer() || now.Sub(in.activeAt) < activeFor || in.urgent(now); !in.ticking {
+		in.clock.unseen = pool.Wait{}
+	}
+	return !in.ticking
 }
 
 // step makes a change under the lock, with the leader up to date, and wakes the engine if a block is wanted.
@@ -156,8 +180,10 @@ func (in *Intake) step(change func(now time.Time)) {
 	}
 	change(now)
 	wanted := in.pool.Len() > 0 || in.urgent(now)
-	if wanted {
+	if in.pool.Len() > 0 {
 		in.rouse(now)
+	} else if wanted {
+		in.startTicking()
 	}
 	in.mu.Unlock()
 	if lost {
@@ -170,11 +196,15 @@ func (in *Intake) step(change func(now time.Time)) {
 
 // urgent reports whether a block is needed for something other than a request or a delivery.
 func (in *Intake) urgent(now time.Time) bool {
-	return !in.due.IsZero() && !now.Before(in.due) || in.newcomer != nil || in.handover != nil
+	return !in.due.IsZero() && !now.Before(in.due) || in.wantsHeartbeat(now) || in.newcomer != nil || in.handover != nil
 }
 
 func (in *Intake) rouse(now time.Time) {
 	in.activeAt = now
+	in.startTicking()
+}
+
+func (in *Intake) startTicking() {
 	if !in.ticking {
 		in.ticking = true
 		select {
@@ -189,7 +219,7 @@ func (in *Intake) follow(now time.Time, leader int) {
 	in.leader, in.proposals = leader, nil
 	in.pool.Reoffer()
 	in.pool.NewLeader(now)
-	in.admission.throttle.NewLeader()
+	in.admission.eachThrottle((*throttle.Throttle).NewLeader)
 	in.clock.unseen, in.rotating = pool.Wait{}, pool.Wait{}
 	in.forward(in.pool.Waiting(), in.toLeader())
 }
@@ -202,10 +232,17 @@ func (in *Intake) Executed(payload []byte, block *ledger.Block, result *ledger.R
 		view := result.View
 		replaced := in.view.Validators.GetEpoch() != view.Validators.GetEpoch()
 		in.pool.Delivered(view.Height, executedRequests(block, result))
-		in.admission.executed(now, len(block.Calls), in.view, view, in.pool.Calls())
+		in.admission.executed(now, len(block.Calls), in.view, result, in.pool.Calls())
+		if back := in.view.TimeMs - view.TimeMs; back > 0 && caughtUp {
+			in.Log.Warn("the ledger's time has been set back, because its validators' clocks had been ahead",
+				"by", time.Duration(back)*time.Millisecond, "height", view.Height)
+		}
 		in.view, in.introduced = view, in.introduced || caughtUp
-		in.rouse(now)
-		in.clock.executed(in.Self, block.Readings)
+		if len(block.Calls)+len(block.Queries)+len(block.Decrees)+len(block.Deliveries) > 0 || view.WakeAtMs != 0 {
+			in.rouse(now)
+		}
+		in.followClock(now, block.Readings, result.Skipped)
+		in.heartbeat.Reset(in.clock.heartbeatAt().Sub(now))
 		if lost = in.settle(now, payload, work) || result.Skipped || replaced; lost {
 			in.proposals = nil
 			in.pool.Reoffer()
@@ -215,7 +252,11 @@ func (in *Intake) Executed(payload []byte, block *ledger.Block, result *ledger.R
 		}
 		in.followRotation(now)
 		in.due = time.Time{}
-		if view.WakeAtMs != 0 {
+		switch view.WakeAtMs {
+		case 0:
+		case view.TimeMs:
+			in.due = now // The block has left work over.
+		default:
 			// The readings in a block are up to a tick old.
 			in.due = now.Add(time.Duration(view.WakeAtMs-view.TimeMs)*time.Millisecond + tickEvery)
 			in.alarm.Reset(in.due.Sub(now))

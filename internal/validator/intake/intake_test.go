@@ -1,9 +1,10 @@
 package intake_test
 
 import (
-	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -60,7 +61,11 @@ type seats struct {
 	leader   atomic.Int32
 	messages atomic.Int64
 	// ordered is the ids of the calls in all blocks so far.
-	ordered []string
+	ordered  []string
+	log      strings.Builder
+	readings [limits.Seats]int64
+	// leaves are put in every block.
+	leaves []ledger.Leaf
 }
 
 type seat struct {
@@ -72,6 +77,7 @@ type seat struct {
 	woken      atomic.Bool
 	complained atomic.Bool
 	strainSent atomic.Int32
+	skew       atomic.Int64
 }
 
 func (s *seat) Wake()                   { s.woken.Store(true) }
@@ -109,7 +115,8 @@ func newSeats(t testing.TB) *seats {
 		one.Intake = intake.New(intake.Config{
 			Inherited:  func() bool { return true },
 			Consortium: consortium, Ledger: "cash", Self: one.key, Key: committee.Keys[i].Node, Verifier: s.verifier,
-			Network: one, Engine: one, Deliveries: one, Clock: time.Now, BlockInterval: blockEvery / 2,
+			Network: one, Engine: one, Deliveries: one, BlockInterval: blockEvery / 2,
+			Clock: func() time.Time { return time.Now().Add(time.Duration(one.skew.Load())) }, Log: slog.New(slog.NewTextHandler(&s.log, nil)),
 		}, &first)
 		s.all[i] = one
 	}
@@ -163,10 +170,17 @@ func (s *seats) deliver(payload []byte) {
 		s.ordered = append(s.ordered, call.GetId())
 	}
 	s.view.Height++
+	skipped := len(block.Readings) <= limits.Faulty
+	if !skipped {
+		for _, reading := range block.Readings {
+			s.readings[seatOf(reading)] = reading.GetTimeMs()
+		}
+		s.view.TimeMs = slices.Sorted(slices.Values(s.readings[:]))[limits.Quorum-1]
+	}
 	view := s.view
 	for _, one := range s.all {
 		one.Executing()
-		one.Executed(payload, block, &ledger.Result{View: &view}, 0)
+		one.Executed(payload, block, &ledger.Result{View: &view, Skipped: skipped, Leaves: s.leaves}, 0)
 	}
 }
 
@@ -184,16 +198,6 @@ func (s *seats) complainers() (count int) {
 		}
 	}
 	return count
-}
-
-func TestIdleLedgerIsSilent(t *testing.T) {
-	run(t, func(s *seats) {
-		height, messages := s.view.Height, s.messages.Load()
-		s.order(10*time.Second, nil)
-		if height == 0 || s.view.Height != height || s.messages.Load() != messages {
-			t.Fatalf("%d blocks at the start, then %d, and %d messages", height, s.view.Height-height, s.messages.Load()-messages)
-		}
-	})
 }
 
 func TestCallAfterIdlingWaitsForFiveFreshReadings(t *testing.T) {
@@ -227,13 +231,14 @@ func TestNewcomerGivesNoReadingToOneWhoAsks(t *testing.T) {
 
 func TestLedgersTimerBringsABlock(t *testing.T) {
 	run(t, func(s *seats) {
-		s.view.WakeAtMs = s.view.TimeMs + 5000
+		s.awaitHeartbeat()
+		s.view.WakeAtMs = s.view.TimeMs + 1500
 		s.deliver(nil)
 		s.view.WakeAtMs = 0
 		height := s.view.Height
-		s.order(4900*time.Millisecond, nil)
+		s.order(1400*time.Millisecond, nil)
 		early := s.view.Height - height
-		s.order(time.Second, nil)
+		s.order(300*time.Millisecond, nil)
 		if early != 0 || s.view.Height != height+1 {
 			t.Fatalf("%d blocks before the time, and %d in all", early, s.view.Height-height)
 		}
@@ -311,28 +316,6 @@ func TestACallWhoseKeyIsReplacedOnItsWayIsNotMissed(t *testing.T) {
 			t.Fatalf("%d calls wait for ever", waiting)
 		}
 	})
-}
-
-func TestItTakesThreeOfAnotherLedgerToHoldClientsBack(t *testing.T) {
-	for warners, want := range map[int]time.Duration{2: 0, 3: time.Second} {
-		run(t, func(s *seats) {
-			for range 10 {
-				for seat := range warners {
-					s.all[0].ReceiveStrain(mesh.Peer{Key: keyOf(neighbour, seat), Ledger: "title"}, binary.BigEndian.AppendUint32(nil, 1e6))
-				}
-				s.deliver(nil)
-				time.Sleep(throttle.Period / 2)
-			}
-			var calls []pool.Request
-			for n := range 500 {
-				calls = append(calls, pool.Request{Kind: pool.Call, Submitter: "alice", Raw: fmt.Append(nil, n)})
-			}
-			busy := slices.Contains(s.all[0].Submit(calls), false)
-			if got := s.all[0].Load().Strain; got != want || busy != (want > 0) {
-				t.Errorf("with %d warners the strain is %v, and busy is %v", warners, got, busy)
-			}
-		})
-	}
 }
 
 func TestStrainIsAskedForByThoseWithClientsAndToldToThoseWhoAsk(t *testing.T) {

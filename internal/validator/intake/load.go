@@ -4,12 +4,16 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/internal/validator/throttle"
 )
 
 // admission holds clients back when this ledger, or one that its trees may need, is overloaded.
 type admission struct {
+	// throttle limits every call by this ledger's strain. Each neighbour has another, for the calls that need it.
 	throttle *throttle.Throttle
+	needs    needs
 	gauge    throttle.Gauge
 	// strain is the highest at the last judgement.
 	strain   time.Duration
@@ -18,14 +22,14 @@ type admission struct {
 }
 
 func newAdmission() admission {
-	return admission{throttle: throttle.New(), exchange: exchange{peers: map[string]*neighbour{}}}
+	return admission{throttle: throttle.New(), needs: needs{}, exchange: exchange{peers: map[string]*neighbour{}}}
 }
 
 // Load is how full a validator is.
 type Load struct {
 	// Waiting requests are not in a block yet.
 	Waiting int
-	// Limit is how many undecided calls it takes before it holds submitters to equal shares.
+	// Limit is how many undecided calls it takes before its own strain holds submitters to equal shares.
 	Limit int
 	// Strain is how long a block takes to execute, here or on the busiest ledger that this one sends to.
 	Strain time.Duration
@@ -45,14 +49,36 @@ func (in *Intake) Executing() {
 	in.admission.gauge.Begin(time.Now())
 }
 
-func (a *admission) executed(now time.Time, calls int, before, after *ledger.View, waiting map[string]int) {
+func (a *admission) executed(now time.Time, calls int, before *ledger.View, result *ledger.Result, waiting map[string]int) {
 	a.gauge.End(now)
-	a.throttle.Count(calls, after.Undecided, waiting)
+	a.needs.learn(now, result)
 	for name, peer := range before.Peers {
-		if after.Peers[name].Sent > peer.Sent {
+		if result.View.Peers[name].Sent > peer.Sent {
 			a.neighbour(name).fedAt = now
 		}
 	}
+	a.eachThrottle(func(t *throttle.Throttle) { t.Count(calls, result.View.Undecided, waiting) })
+}
+
+func (a *admission) eachThrottle(do func(*throttle.Throttle)) {
+	do(a.throttle)
+	for _, peer := range a.peers {
+		do(peer.throttle)
+	}
+}
+
+// hasRoom reports whether a call fits this ledger, and the others that it is likely to need.
+func (in *Intake) hasRoom(now time.Time, r pool.Request) bool {
+	a := &in.admission
+	for name, peer := range a.peers {
+		if peer.throttle.HasRoom(r.Submitter) {
+			continue
+		}
+		if call, err := request.ParseCall(in.Consortium, r.Raw); err == nil && a.needs.has(now, callKind{r.Submitter, call.Method}, name) {
+			return false
+		}
+	}
+	return a.throttle.HasRoom(r.Submitter)
 }
 
 // judge moves the limits once a period.
@@ -67,6 +93,12 @@ func (in *Intake) judge(now time.Time, caughtUp bool) {
 	}
 	in.reportStrain(now, a.strain)
 	in.askForStrain(now)
-	a.strain = max(a.strain, a.highest(now))
-	a.throttle.Judge(now, a.strain)
+	a.needs.forget(now)
+	own := a.strain
+	a.throttle.Judge(now, own)
+	for _, peer := range a.peers {
+		strain := max(own, peer.strain(now))
+		peer.throttle.Judge(now, strain)
+		a.strain = max(a.strain, strain)
+	}
 }

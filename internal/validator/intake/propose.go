@@ -62,16 +62,18 @@ func (in *Intake) gather(now time.Time, deliverable bool) *wire.Payload {
 	if !hasInputs && (len(in.proposals) > 0 || !in.urgent(now)) || !sealed && in.handover == nil {
 		return nil
 	}
-	in.rouse(now)
+	if hasInputs {
+		in.rouse(now)
+	}
 	if len(in.proposals) >= proposalsAhead {
 		return nil
 	}
 	if early := max(in.BlockInterval, in.pace.gap()) - now.Sub(in.proposedAt); early > 0 {
-		in.alarm.Reset(early)
+		in.pacer.Reset(early)
 		return nil
 	}
 	readings := in.clock.fresh(now)
-	if len(readings) < limits.Quorum {
+	if readings == nil {
 		in.askForReadings(now)
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/internal/validator/throttle"
 	"harbourline.example/calltree/wire"
 )
 
@@ -31,11 +32,11 @@ func (in *Intake) Submit(requests []pool.Request) []bool {
 			if isCall {
 				in.admission.calledAt = now
 			}
-			if isCall && !in.admission.throttle.HasRoom(request.Submitter) || !in.pool.Add(now, pool.Client, request) {
+			if isCall && !in.hasRoom(now, request) || !in.pool.Add(now, pool.Client, request) {
 				continue
 			}
 			if isCall {
-				in.admission.throttle.Take(request.Submitter)
+				in.admission.eachThrottle(func(t *throttle.Throttle) { t.Take(request.Submitter) })
 			}
 			taken[i], added = true, append(added, request)
 		}

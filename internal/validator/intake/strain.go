@@ -31,6 +31,7 @@ type exchange struct {
 }
 
 type neighbour struct {
+	throttle       *throttle.Throttle
 	fedAt, askedAt time.Time
 	// By seat: what it last reported, and when it last asked.
 	reports [limits.Seats]report
@@ -44,24 +45,21 @@ type report struct {
 
 func (e *exchange) neighbour(ledger string) *neighbour {
 	if e.peers[ledger] == nil {
-		e.peers[ledger] = new(neighbour)
+		e.peers[ledger] = &neighbour{throttle: throttle.New()}
 	}
 	return e.peers[ledger]
 }
 
-// highest returns the strain of the busiest other ledger. A ledger's is the third highest that its seats report.
-func (e *exchange) highest(now time.Time) (highest time.Duration) {
-	for _, peer := range e.peers {
-		var strains [limits.Seats]time.Duration
-		for seat, report := range peer.reports {
-			if now.Sub(report.at) < reportLasts {
-				strains[seat] = report.strain
-			}
+// strain is the third highest that a ledger's seats report.
+func (n *neighbour) strain(now time.Time) time.Duration {
+	var strains [limits.Seats]time.Duration
+	for seat, report := range n.reports {
+		if now.Sub(report.at) < reportLasts {
+			strains[seat] = report.strain
 		}
-		slices.Sort(strains[:])
-		highest = max(highest, strains[limits.Quorum-1])
 	}
-	return highest
+	slices.Sort(strains[:])
+	return strains[limits.Quorum-1]
 }
 
 func (in *Intake) askForStrain(now time.Time) {
@@ -104,7 +102,7 @@ func (in *Intake) ReceiveStrain(from mesh.Peer, message []byte) {
 	}
 	e := &in.admission.exchange
 	switch seat, peer := known.Validators.Seat(from.Key[:]), e.neighbour(from.Ledger); {
-	case seat < 0:
+	case seat < 0, len(message) == reportBytes && now.Sub(peer.askedAt) >= lately:
 	case len(message) == reportBytes:
 		peer.reports[seat] = report{time.Duration(binary.BigEndian.Uint32(message)) * time.Microsecond, now}
 	default:
