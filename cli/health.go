@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -46,7 +47,7 @@ A member's also has each ledger make a block, to prove that it can.`,
 			s.Refresh(ctx)
 			report := watch.Ledgers(ctx, s.Client, asker, ledgers)
 			if err := problems(report); err == nil || ctx.Err() != nil || time.Now().After(until) {
-				headings := []any{"LEDGER", "READY", "LEADER", "EPOCH", "HEIGHT", "TREES", "HOLDS", "OLDEST", "BACKLOG"}
+				headings := []any{"LEDGER", "READY", "LEADER", "EPOCH", "HEIGHT", "TREES", "HOLDS", "OLDEST", "BACKLOG", "QUEUED", "EXPELLED"}
 				return errors.Join(printRows(s.out, *asJSON, report, headings, healthCells), err)
 			}
 		}
@@ -82,7 +83,8 @@ func problems(report []watch.Health) error {
 func healthCells(h watch.Health) []any {
 	cells := []any{h.Ledger, fmt.Sprintf("%d/%d", h.Ready, limits.Seats), cmp.Or(h.Leader, "-"), h.Epoch, h.Height}
 	if f := h.Flight; f != nil {
-		return append(cells, f.Trees, f.Holds, milliseconds(f.OldestMs), fmt.Sprint(f.BacklogBytes, " B"))
+		return append(cells, f.Trees, f.Holds, milliseconds(f.OldestMs), fmt.Sprint(f.BacklogBytes, " B"),
+			f.Queued, cmp.Or(strings.Join(f.Expelled, ","), "-"))
 	}
-	return append(cells, "-", "-", "-", "-")
+	return append(cells, "-", "-", "-", "-", "-", "-")
 }

@@ -4,14 +4,25 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"harbourline.example/calltree/internal/validator/lobby"
 )
 
-const adminHeaderTimeout = 10 * time.Second
+const (
+	adminHeaderTimeout = 10 * time.Second
+	adminIdleTimeout   = time.Minute
+	adminHeaderBytes   = 16 << 10
+	// Nobody shows a key here, so every connection stays in the lobby.
+	adminConnections = 32
+	adminBytes       = 1 << 20
+	adminScrapes     = 4 // of the metrics at once
+)
 
 // Health is what the admin listener says at /health.
 type Health struct {
@@ -26,14 +37,17 @@ type Health struct {
 	// Seat and Leader are -1 if there is none.
 	Seat   int `json:"seat"`
 	Leader int `json:"leader"`
+	// TimeMs is the ledger's time at that height.
+	TimeMs   int64    `json:"time_ms"`
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 func (n *node) health() Health {
-	health := Health{Ledger: n.ledgerName, Name: n.Name, Seat: -1, Leader: -1}
+	health := Health{Ledger: n.ledgerName, Name: n.Name, Seat: -1, Leader: -1, Warnings: n.warnings()}
 	if r := n.current.Load(); r != nil {
 		view := r.view.Load()
 		health.Height, health.Epoch, health.Seat = view.Height, view.Validators.GetEpoch(), view.Validators.Seat(n.self[:])
-		health.Leader = r.engine.Leader()
+		health.Leader, health.TimeMs = r.engine.Leader(), view.TimeMs
 		health.Ready, health.Signing = r.ready(), r.signing.Load()
 	}
 	return health
@@ -58,12 +72,20 @@ func (n *node) serveAdmin(ctx context.Context) error {
 		_ = json.NewEncoder(w).Encode(health) // Only the asker can make this fail.
 	})
 	mux.HandleFunc("GET /live", func(http.ResponseWriter, *http.Request) {})
-	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: adminScrapes}))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: adminHeaderTimeout}
+	server := &http.Server{
+		Handler: mux, ReadHeaderTimeout: adminHeaderTimeout, IdleTimeout: adminIdleTimeout, MaxHeaderBytes: adminHeaderBytes,
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state == http.StateIdle {
+				conn.(*lobby.Conn).Settle()
+			}
+		},
+	}
+	listener = lobby.Listen(listener, lobby.Room{Places: adminConnections, Bytes: adminBytes})
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

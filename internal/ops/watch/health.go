@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,11 +24,16 @@ const blockPatience = 4 * time.Second
 // lagBlocks is more than a ledger makes while its validators are being asked.
 const lagBlocks = 200
 
+// mostWarnings is how many are shown of one validator's.
+const mostWarnings = 12
+
 // Health is the state of one ledger.
 type Health struct {
 	Ledger string `json:"ledger"`
 	Epoch  uint64 `json:"epoch"`
 	Height uint64 `json:"height"`
+	// TimeMs is the ledger's time, or zero if no validator is ready.
+	TimeMs int64 `json:"time_ms"`
 	// Ready counts the validators that have caught up and answer.
 	Ready    int      `json:"ready"`
 	Leader   string   `json:"leader,omitempty"`
@@ -43,6 +51,10 @@ type Flight struct {
 	Holds        uint32 `json:"holds"`
 	OldestMs     int64  `json:"oldest_hold_ms"`
 	BacklogBytes uint64 `json:"backlog_bytes"`
+	// Queued counts the work that waits for a block with room for it.
+	Queued uint32 `json:"queued"`
+	// Expelled names the ledgers that this one has expelled.
+	Expelled []string `json:"expelled,omitempty"`
 }
 
 // Asker is who signs the questions: a member, a validator, or with no key nobody.
@@ -66,7 +78,31 @@ func Ledgers(ctx context.Context, c *client.Client, asker Asker, ledgers []strin
 		})
 	}
 	asking.Wait()
+	compareTimes(report)
 	return report
+}
+
+// compareTimes names the ledgers whose time is far from that of the middle one.
+func compareTimes(report []Health) {
+	timed := slices.DeleteFunc(slices.Clone(report), func(h Health) bool { return h.TimeMs == 0 })
+	if len(timed) == 0 {
+		return
+	}
+	slices.SortStableFunc(timed, func(a, b Health) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
+	middle := timed[(len(timed)-1)/2]
+	for i, health := range report {
+		switch ahead := between(middle.TimeMs, health.TimeMs); {
+		case health.TimeMs == 0:
+		case ahead > limits.ClockTolerance:
+			report[i].problem("its time is %v ahead of %s's; check their clocks", ahead, middle.Ledger)
+		case ahead < -limits.ClockTolerance:
+			report[i].problem("its time is %v behind %s's: it makes no blocks, or clocks are wrong", ahead.Abs(), middle.Ledger)
+		}
+	}
+}
+
+func between(fromMs, toMs int64) time.Duration {
+	return time.UnixMilli(toMs).Sub(time.UnixMilli(fromMs)).Round(time.Second)
 }
 
 // Ledger reports on one ledger. Unlike Ledgers it makes no block, so it may be asked often.
@@ -103,6 +139,7 @@ func (h *Health) judge(replies []reply[*wire.HealthResponse]) {
 			ready, h.Seats[seat] = append(ready, reply.value), true
 		}
 	}
+	h.addWarnings(replies)
 	if h.Ready = len(ready); h.Ready < limits.Quorum {
 		h.problem("no quorum: %d validators are ready, and it takes %d", h.Ready, limits.Quorum)
 	}
@@ -111,6 +148,7 @@ func (h *Health) judge(replies []reply[*wire.HealthResponse]) {
 	}
 	typical := thirdHighest(ready, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.Height, b.Height) })
 	h.Height = typical.Height
+	h.TimeMs = thirdHighest(ready, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.TimeMs, b.TimeMs) }).TimeMs
 	if seat := int(typical.Leader); seat >= 0 && seat < len(replies) {
 		h.Leader = replies[seat].from.Name
 	}
@@ -121,6 +159,20 @@ func (h *Health) judge(replies []reply[*wire.HealthResponse]) {
 			h.Seats[seat] = false
 			h.Ready--
 		}
+	}
+}
+
+// addWarnings gives each warning once, with who says so. They are quoted, since a validator may say anything.
+func (h *Health) addWarnings(replies []reply[*wire.HealthResponse]) {
+	sayers := map[string][]string{}
+	for _, reply := range replies {
+		warnings := reply.value.GetWarnings()
+		for _, warning := range warnings[:min(len(warnings), mostWarnings)] {
+			sayers[warning] = append(sayers[warning], reply.from.Name)
+		}
+	}
+	for _, warning := range slices.Sorted(maps.Keys(sayers)) {
+		h.problem("warning from %s: %.400q", strings.Join(sayers[warning], ", "), warning)
 	}
 }
 
@@ -139,10 +191,19 @@ func (h *Health) addFlight(ctx context.Context, c *client.Client, signer client.
 		h.problem("%v", err)
 		return
 	}
-	h.Flight, h.Inspection = &Flight{Trees: inspection.Undecided}, inspection.Inspection
+	h.judgeFlight(inspection.Inspection)
+}
+
+func (h *Health) judgeFlight(inspection *wire.Inspection) {
+	h.Flight, h.Inspection = &Flight{Trees: inspection.Undecided, Queued: inspection.Queued}, inspection
 	for _, peer := range inspection.Peers {
 		h.Flight.BacklogBytes += peer.BacklogBytes
-		if peer.Suspected {
+		switch ahead := between(inspection.TimeMs, peer.WaitsUntilMs); {
+		case peer.Expelled:
+			h.Flight.Expelled = append(h.Flight.Expelled, peer.Ledger)
+		case ahead > 0:
+			h.problem("the messages of %s wait, because its clocks are %v ahead", peer.Ledger, ahead)
+		case peer.Suspected:
 			h.problem("cannot reach %s", peer.Ledger)
 		}
 	}

@@ -47,3 +47,36 @@ func TestAValidatorThatLagsUnawaresIsNotReady(t *testing.T) {
 		t.Errorf("%d are ready, with the problems %q; want 6 and %s", health.Ready, health.Problems, want)
 	}
 }
+
+func TestAWarningIsShownOnceAndStaysText(t *testing.T) {
+	var replies []reply[*wire.HealthResponse]
+	for seat, warnings := range [][]string{{"a split"}, {"a split"}, {"\x1b[2J\n"}, nil, nil} {
+		from := &client.Validator{Validator: &wire.Validator{Name: fmt.Sprint("v", seat)}}
+		replies = append(replies, reply[*wire.HealthResponse]{from: from, value: &wire.HealthResponse{Ready: true, Warnings: warnings}})
+	}
+	var health Health
+	health.judge(replies)
+	if want := `[warning from v2: "\x1b[2J\n" warning from v0, v1: "a split"]`; fmt.Sprint(health.Problems) != want {
+		t.Errorf("got %s, want %s", health.Problems, want)
+	}
+}
+
+func TestALedgerWhoseTimeIsFarFromTheOthersIsNamed(t *testing.T) {
+	report := []Health{{Ledger: "a", TimeMs: 1e6}, {Ledger: "b", TimeMs: 1e6 + 600e3}, {Ledger: "c", TimeMs: 1e6 + 2e3}, {Ledger: "down"}}
+	compareTimes(report)
+	got := fmt.Sprint(report[0].Problems, report[1].Problems, report[2].Problems, report[3].Problems)
+	if want := "[] [its time is 9m58s ahead of c's; check their clocks] [] []"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestAWaitingStreamIsAProblemAndAnExpulsionIsNot(t *testing.T) {
+	var health Health
+	health.judgeFlight(&wire.Inspection{TimeMs: 1e6, Queued: 4, Peers: []*wire.PeerState{
+		{Ledger: "early", WaitsUntilMs: 1e6 + 60e3}, {Ledger: "gone", Expelled: true, Suspected: true}, {Ledger: "well"},
+	}})
+	got := fmt.Sprint(health.Problems, health.Flight.Expelled, health.Flight.Queued)
+	if want := "[the messages of early wait, because its clocks are 1m0s ahead] [gone] 4"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -67,7 +68,8 @@ type Config struct {
 type Notary struct {
 	Config
 	ready chan struct{}
-	asked uint64 // the highest height that the last question covered
+	asked uint64       // the highest height that the last question covered
+	split atomic.Value // a string
 
 	mu sync.Mutex
 	// Heights up to certified are done, and those up to signed have a header.
@@ -131,6 +133,7 @@ func (n *Notary) Await(ctx context.Context) (*wire.Certificate, error) {
 	began, patience := time.Now(), askAfter
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
+	defer n.split.Store("")
 	for {
 		n.mu.Lock()
 		shares := maps.Clone(r.shares)
@@ -154,11 +157,20 @@ func (n *Notary) Await(ctx context.Context) (*wire.Certificate, error) {
 			if tally.gone > limits.Faulty && time.Since(began) >= giveUpAfter {
 				return nil, ErrGone
 			}
+			if patience == askEvery {
+				n.split.Store(tally.split(shares))
+			}
 			n.ask(height)
 			patience = min(2*patience, askEvery)
 			timer.Reset(patience)
 		}
 	}
+}
+
+// Split says which seats have signed what, while a certificate is overdue and they differ. Otherwise it returns "".
+func (n *Notary) Split() string {
+	split, _ := n.split.Load().(string)
+	return split
 }
 
 func (n *Notary) ask(height uint64) {

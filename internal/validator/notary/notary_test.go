@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -213,6 +215,31 @@ func FuzzReceive(f *testing.F) {
 		cancel()
 		if certificate, err := n.Await(ctx); !errors.Is(err, context.Canceled) {
 			t.Fatalf("two validators' bytes gave %v, %v", certificate, err)
+		}
+	})
+}
+
+func TestASplitIsDescribedByEverySeatUntilItEnds(t *testing.T) {
+	run(t, func(l *ledger) {
+		var notaries []*notary.Notary
+		var waiting sync.WaitGroup
+		for seat, state := range []string{"good", "good", "good", "good", "other", "other"} {
+			n := l.sign(l.start(seat, 0), 1, state)
+			notaries = append(notaries, n)
+			waiting.Go(func() { _ = l.await(n, 1, state) })
+		}
+		time.Sleep(3 * time.Second)
+		good := certify.HeaderDigest(header(1, "good"))
+		for seat, n := range notaries {
+			for _, want := range []string{"height 1", fmt.Sprintf("seats [0 1 2 3] signed %x", good[:8]), "seats [4 5] signed"} {
+				if !strings.Contains(n.Split(), want) {
+					t.Errorf("seat %d says %q, without %q", seat, n.Split(), want)
+				}
+			}
+		}
+		l.sign(l.start(6, 0), 1, "good")
+		if waiting.Wait(); notaries[0].Split() != "" {
+			t.Errorf("with five agreed, it still says %q", notaries[0].Split())
 		}
 	})
 }

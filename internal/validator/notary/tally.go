@@ -3,6 +3,9 @@ package notary
 import (
 	"bytes"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/certify"
@@ -78,6 +81,25 @@ func (t *tally) check(from order.NodeKey, certificate *wire.Certificate) (*wire.
 		return nil, t.diverged(theirs[:])
 	}
 	return &wire.Certificate{Header: t.header, Signers: certificate.GetSigners(), Signature: certificate.GetSignature()}, nil
+}
+
+// split describes the seats' shares, unless they are all for one header.
+func (t *tally) split(shares map[order.NodeKey]*nodepb.Share) string {
+	seats := map[string][]int{}
+	for seat, validator := range t.set.GetValidators() {
+		if digest := shares[order.NodeKey(validator.GetNodeKey())].GetDigest(); len(digest) == len(t.digest) {
+			seats[string(digest)] = append(seats[string(digest)], seat)
+		}
+	}
+	if len(seats) < 2 {
+		return ""
+	}
+	var camps []string
+	for _, digest := range slices.Sorted(maps.Keys(seats)) {
+		camps = append(camps, fmt.Sprintf("seats %v signed %.8x", seats[digest], digest))
+	}
+	return fmt.Sprintf("no five validators agree on the header at height %d: %s; check that all run the same release",
+		t.height, strings.Join(camps, ", "))
 }
 
 func (t *tally) diverged(theirs []byte) error {

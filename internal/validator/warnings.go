@@ -1,0 +1,68 @@
+package validator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
+)
+
+const (
+	warningsCheckEvery = 500 * time.Millisecond
+	warningsRepeat     = time.Minute
+)
+
+// warnings returns what this validator finds wrong, in sentences for an operator.
+func (n *node) warnings() []string {
+	warnings := n.mesh.Warnings()
+	r := n.current.Load()
+	if r == nil {
+		return warnings
+	}
+	if split := r.notary.Split(); split != "" {
+		warnings = append(warnings, split)
+	}
+	if r.engine.CaughtUp() {
+		warnings = append(warnings, clockWarnings(r.view.Load(), n.Clock())...)
+	}
+	return warnings
+}
+
+func clockWarnings(view *ledger.View, now time.Time) (warnings []string) {
+	ledgerTime := time.UnixMilli(view.TimeMs)
+	switch ahead := ledgerTime.Sub(now).Round(time.Second); {
+	case view.TimeMs == 0:
+	case ahead > limits.ClockTolerance:
+		warnings = append(warnings, fmt.Sprintf("the ledger's time is %v ahead of this validator's clock", ahead))
+	case ahead < -limits.ClockTolerance:
+		warnings = append(warnings, fmt.Sprintf(
+			"the ledger's time is %v behind this validator's clock: a clock is wrong, or no blocks are arriving", ahead.Abs()))
+	}
+	return warnings
+}
+
+// logWarnings logs the warnings when there are more or fewer than before, and now and then while they last.
+func (n *node) logWarnings(ctx context.Context) error {
+	ticker := time.NewTicker(warningsCheckEvery)
+	defer ticker.Stop()
+	var logged int
+	var loggedAt time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		if warnings := n.warnings(); len(warnings) != logged || time.Since(loggedAt) >= warningsRepeat {
+			for _, warning := range warnings {
+				n.Log.Warn(warning)
+			}
+			if len(warnings) == 0 && logged > 0 {
+				n.Log.Info("the warnings have ended")
+			}
+			logged, loggedAt = len(warnings), time.Now()
+		}
+	}
+}
