@@ -19,7 +19,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// ValidName reports whether a name or an id is 1 to 64 ASCII letters, digits, - or _.
+// ValidName reports whether a name is 1 to 64 ASCII letters, digits, - or _.
 func ValidName(name string) bool {
 	if len(name) == 0 || len(name) > limits.NameBytes {
 		return false

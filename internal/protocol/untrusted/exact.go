@@ -116,7 +116,9 @@ func fits(value uint64, kind protoreflect.Kind) bool {
 		return value <= 1
 	case protoreflect.Uint32Kind, protoreflect.Sint32Kind:
 		return value <= math.MaxUint32
-	case protoreflect.Int32Kind, protoreflect.EnumKind:
+	case protoreflect.EnumKind:
+		return value <= math.MaxInt32
+	case protoreflect.Int32Kind:
 		return int64(value) == int64(int32(value))
 	default:
 		return true

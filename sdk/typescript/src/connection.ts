@@ -3,10 +3,13 @@ import * as http2 from "node:http2";
 import { Socket } from "node:net";
 import * as tls from "node:tls";
 import { type Client, createClient } from "@connectrpc/connect";
-import { createConnectTransport } from "@connectrpc/connect-node";
+import { validateReadWriteMaxBytes } from "@connectrpc/connect/protocol";
+import { createTransport } from "@connectrpc/connect/protocol-connect";
+import { createNodeHttpClient } from "@connectrpc/connect-node";
 import { hex, same } from "./format.js";
 import { ValidatorService } from "./gen/calltree/v1/api_pb.js";
 import * as limits from "./limits.js";
+import { screened } from "./screen.js";
 import { wireKey } from "./signer.js";
 
 /** One HTTP/2 connection to a validator. It never keeps the process alive. */
@@ -18,17 +21,21 @@ export class Connection {
   constructor(address: string, nodeKey: Uint8Array | null) {
     let session: Promise<http2.ClientHttp2Session> | undefined;
     const authority = "https://calltree";
-    const transport = createConnectTransport({
+    const sessions = {
+      authority,
+      request: async (method: string, path: string, headers: http2.OutgoingHttpHeaders) =>
+        (await (session ??= this.#open(authority, address, nodeKey))).request({ ...headers, ":method": method, ":path": path }),
+      notifyResponseByteRead: () => undefined,
+    };
+    const transport = createTransport({
       baseUrl: authority,
-      httpVersion: "2",
+      httpClient: screened(createNodeHttpClient({ httpVersion: "2", sessionProvider: () => sessions })),
+      useBinaryFormat: true,
+      binaryOptions: { readUnknownFields: false },
+      interceptors: [],
       acceptCompression: [],
-      readMaxBytes: limits.replyBytes,
-      sessionManager: {
-        authority,
-        request: async (method, path, headers) =>
-          (await (session ??= this.#open(authority, address, nodeKey))).request({ ...headers, ":method": method, ":path": path }),
-        notifyResponseByteRead: () => undefined,
-      },
+      sendCompression: null,
+      ...validateReadWriteMaxBytes(limits.replyBytes, undefined, undefined),
     });
     this.service = createClient(ValidatorService, transport);
   }

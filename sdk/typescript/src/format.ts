@@ -1,6 +1,7 @@
 import { type DescMessage, fromBinary, fromJsonString, type MessageShape } from "@bufbuild/protobuf";
 import { describe, invalid, ProofError, quote } from "./errors.js";
 import * as limits from "./limits.js";
+import { scan } from "./scan.js";
 
 export function hex(bytes: Uint8Array): string {
   return Buffer.from(bytes).toString("hex");
@@ -21,8 +22,15 @@ export function ledgerOf(name: string): string {
   return name.slice(0, name.indexOf("/"));
 }
 
+/** Decodes a message that is signed or hashed, and refuses one that holds anything besides its fields. */
 export function decode<Schema extends DescMessage>(what: string, schema: Schema, bytes: Uint8Array): MessageShape<Schema> {
-  return reading(what, () => fromBinary(schema, bytes));
+  // A newer format is refused for its version, which encoders write first, rather than for its new fields.
+  const [tag, version = 0] = bytes;
+  if ("version" in schema.field && tag === 0x08 && version > 0) checkVersion(what, { version });
+  return reading(what, () => {
+    scan(schema, bytes, true);
+    return fromBinary(schema, bytes);
+  });
 }
 
 /** Passes over unknown fields, so that a newer format is refused for its version. */
@@ -48,12 +56,10 @@ export function checkVersion(what: string, { version }: { version: number }): vo
 interface Addressed {
   version: number;
   consortium: Uint8Array;
-  $unknown?: unknown[];
 }
 
-/** Refuses a signed message of another version or consortium, or one whose signer meant more than is understood. */
+/** Refuses a signed message of another version or consortium. */
 export function checkAddressed(what: string, message: Addressed, consortium: Uint8Array): void {
   checkVersion(what, message);
   if (!same(message.consortium, consortium)) throw new ProofError(`the ${what} is of another consortium`);
-  if (message.$unknown?.length) throw new ProofError(`the ${what} has a field that version ${limits.version} does not know`);
 }

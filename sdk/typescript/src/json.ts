@@ -1,23 +1,74 @@
-import { isInteger, parse, stringify } from "lossless-json";
+import { isInteger, parse } from "lossless-json";
 import { invalid } from "./errors.js";
 
 /** A JSON value. Every integer is a bigint, so that amounts are exact. */
 export type Json = null | boolean | string | bigint | number | Json[] | { [key: string]: Json };
 
 const decoder = new TextDecoder();
+const deepest = 1000;
+const loneSurrogate = /\p{Surrogate}/u;
 
 export function decodeJson(bytes: Uint8Array): Json {
   return parse(decoder.decode(bytes), null, (digits) => (isInteger(digits) ? BigInt(digits) : Number(digits))) as Json;
 }
 
-/** Refuses a number that has already lost digits, so that nobody signs an amount that they did not mean. */
+/** Refuses any value that JSON would change, so that nobody signs what they did not mean. */
 export function encodeJson(value: unknown): Uint8Array {
-  const text = stringify(value, (key, member) => {
-    if (typeof member === "number" && !(Math.abs(member) <= Number.MAX_SAFE_INTEGER)) {
-      throw invalid(`argument ${key} is ${member}, which is not exact as a number: use a bigint`);
-    }
-    return member;
-  });
-  if (text === undefined) throw invalid("the arguments are not JSON");
-  return Buffer.from(text);
+  return Buffer.from(write(value, []));
+}
+
+function write(value: unknown, path: string[]): string {
+  switch (typeof value) {
+    case "boolean":
+    case "bigint":
+      return String(value);
+    case "number":
+      if (!(Math.abs(value) <= Number.MAX_SAFE_INTEGER))
+        refuse(path, `is ${value}, which is not exact as a number: use a bigint`);
+      return String(value);
+    case "string":
+      if (loneSurrogate.test(value)) refuse(path, "has half of a character, which is not Unicode text");
+      return JSON.stringify(value);
+    case "object":
+      return value === null ? "null" : writeObject(value, path);
+    default:
+      return refuse(path, `is ${value === undefined ? "undefined" : `a ${typeof value}`}, which is not JSON`);
+  }
+}
+
+function writeObject(value: object, path: string[]): string {
+  if (path.length > deepest) refuse(path.slice(0, 1), "contains itself, or is nested too deeply");
+  const keys = Object.keys(value);
+  if (Array.isArray(value)) {
+    const elements = Array.from(value, (element, i) => write(element, [...path, String(i)]));
+    if (keys.length > value.length) refuse(path, "is an array with named properties, which JSON would drop");
+    return `[${elements.join()}]`;
+  }
+  if (value instanceof Date && Number.isNaN(value.getTime())) refuse(path, "is an invalid Date");
+  if ("toJSON" in value && typeof value.toJSON === "function" && !ArrayBuffer.isView(value)) {
+    return write((value as { toJSON(): unknown }).toJSON(), [...path, "toJSON()"]);
+  }
+  const kind = Object.prototype.toString.call(value).slice("[object ".length, -1);
+  if (kind !== "Object" || Symbol.iterator in value)
+    refuse(path, `is of type ${kind}, which JSON would change: use a plain object or an array`);
+  if (Reflect.ownKeys(value).length > keys.length || hidesFields(value)) refuse(path, "has properties that JSON would drop");
+  const given = Object.entries(value).filter(([, member]) => member !== undefined);
+  return `{${given.map(([key, member]) => `${write(key, path)}:${write(member, [...path, key])}`).join()}}`;
+}
+
+/** Reports whether an object inherits data or getters, or is of a class and shows none of what it holds. */
+function hidesFields(value: object): boolean {
+  for (
+    let above: unknown = Object.getPrototypeOf(value);
+    above && Object.getPrototypeOf(above);
+    above = Object.getPrototypeOf(above)
+  ) {
+    const inherited = Object.values(Object.getOwnPropertyDescriptors(above));
+    if (Object.keys(value).length === 0 || inherited.some((property) => typeof property.value !== "function")) return true;
+  }
+  return false;
+}
+
+function refuse(path: string[], complaint: string): never {
+  throw invalid(`${path.length > 0 ? `argument ${path.join(".")}` : "the value of the arguments"} ${complaint}`);
 }
