@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 )
@@ -22,7 +23,7 @@ import (
 const callHelp = `METHOD is ledger/contract.method. ARGS is JSON, or @FILE, or - for standard input; the default is {}.`
 
 const exitHelp = `The exit code is 0 for a commit, 3 for a rejection, which is final, 4 for a refusal, after which the
-same call may work, and 5 if the outcome is not known yet.`
+same call may work, 5 if the outcome is not known yet, and 6 if the id has been used for another call.`
 
 func (app App) callCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -38,7 +39,7 @@ func (app App) callCommand() *cobra.Command {
 	call, delivery := termsFlags(command), deliveryFlags(command)
 	target := app.signerFlags(command, "the `members` who sign, the submitter first").waits(command)
 	command.RunE = target.run(func(ctx context.Context, s *session, args []string) (err error) {
-		if call.Method, call.Args, err = s.readCall(args, command.InOrStdin()); err != nil {
+		if err := s.completeTerms(call, args, command.InOrStdin()); err != nil {
 			return err
 		}
 		if call.Signers, err = s.signers(); err != nil {
@@ -53,9 +54,19 @@ func (app App) callCommand() *cobra.Command {
 func termsFlags(command *cobra.Command) *client.Call {
 	call, flags := new(client.Call), command.Flags()
 	flags.StringVar(&call.ID, "id", "", "the submitter's name for the call, which commits at most once (default a new UUID)")
+	flags.Uint32Var(&call.ContractVersion, "contract-version", 0, "the only `version` of the root's contract that may run the call")
 	flags.DurationVar(&call.Deadline, "deadline", milliseconds(limits.DefaultDeadlineMs), "how long one attempt may take")
 	flags.BoolVar(&call.DryRun, "dry-run", false, "show the tree, its result and its holds, and change nothing")
 	return call
+}
+
+// completeTerms adds METHOD [ARGS] to the terms that were given as flags.
+func (s *session) completeTerms(call *client.Call, args []string, stdin io.Reader) (err error) {
+	if call.Deadline <= 0 {
+		return usageError("--deadline must be positive")
+	}
+	call.Method, call.Args, err = s.readCall(args, stdin)
+	return err
 }
 
 // readCall reads METHOD [ARGS].
@@ -84,8 +95,11 @@ func (s *session) readCall(args []string, stdin io.Reader) (method string, argum
 	if len(text) > limits.ArgsBytes {
 		return "", nil, usageError("the arguments are longer than the limit of %d bytes", limits.ArgsBytes)
 	}
+	if text, err = config.Text(text); err != nil {
+		return "", nil, usageError("the arguments: %w", err)
+	}
 	var compact bytes.Buffer
-	if err := json.Compact(&compact, bytes.TrimPrefix(text, []byte("\ufeff"))); err != nil {
+	if err := json.Compact(&compact, text); err != nil {
 		return "", nil, usageError("the arguments are not JSON: %w", err)
 	}
 	return args[0], compact.Bytes(), nil
@@ -117,10 +131,11 @@ func (d *delivery) submit(ctx context.Context, s *session, call client.Call) err
 			view.Applied = true
 		}
 	}
-	if failure, ok := errors.AsType[*client.Error](err); ok && errors.Is(err, client.ErrUnknown) {
-		const advice = "To find out, send the same call again under its id, %s. It cannot commit twice if you do so by %s; " +
-			"after that, look for it with 'calltree events' instead"
-		err = fmt.Errorf("%w\n"+advice, err, failure.ID, timestamp(failure.Expires.UnixMilli()))
+	switch {
+	case view.Code == client.CodeTooOld:
+		err = fmt.Errorf("%w\nTo find out, look for %s in the ledger's history, with the events command", err, view.ID)
+	case errors.Is(err, client.ErrUnknown):
+		err = fmt.Errorf("%w\nTo find out, send the same call again under its id, %s. It cannot commit twice", err, view.ID)
 	}
 	d.report.write(s, view, outcome)
 	return err
@@ -153,12 +168,20 @@ func (app App) statusCommand() *cobra.Command {
 		}
 		outcome, err := s.Status(ctx, asker, ledger, cmp.Or(submitter, asker.Name), args[1])
 		if err != nil {
-			return err
+			return notAsked(err)
 		}
 		report.write(s, viewOutcome(args[1], outcome, outcome.Err()), outcome)
 		return outcome.Err()
 	})
 	return command
+}
+
+// notAsked keeps a question that was rejected from passing for a call that was.
+func notAsked(err error) error {
+	if failure, ok := errors.AsType[*client.Error](err); ok && errors.Is(err, client.ErrRejected) {
+		return &client.Error{Kind: client.ErrUnknown, Code: failure.Code, Ledger: failure.Ledger, Reason: failure.Reason}
+	}
+	return err
 }
 
 func (app App) readCommand() *cobra.Command {

@@ -11,12 +11,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
 )
 
 func (app App) prepareCommand() *cobra.Command {
@@ -28,7 +28,8 @@ func (app App) prepareCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "prepare METHOD [ARGS]",
 		Short: "Write a call to a file, for its parties to sign on their own machines",
-		Long:  "Write a call to a file, for its parties to sign on their own machines. It needs no connection.\n\n" + callHelp,
+		Long: "Write a call to a file, for its parties to sign on their own machines. It needs no connection.\n\n" +
+			"The call binds the version of the root's contract that is active now, and is rejected if that has been replaced.\n\n" + callHelp,
 		Example: app.examples(
 			"prepare title/registry.sell @sale.json --signers inst02,inst01 --out sale.call",
 			"sign sale.call --as inst01      # at the seller's",
@@ -40,12 +41,15 @@ func (app App) prepareCommand() *cobra.Command {
 	command.Flags().StringVarP(&file, "out", "o", "", "the `file` to write")
 	command.Flags().DurationVar(&lifetime, "valid-for", client.DraftLifetime, "how long the call can be submitted")
 	require(command, "signers", "out")
-	command.RunE = app.targetFlags(command).run(func(_ context.Context, s *session, args []string) (err error) {
+	command.RunE = app.targetFlags(command).run(func(ctx context.Context, s *session, args []string) error {
 		if lifetime <= 0 || lifetime > milliseconds(limits.LifetimeMs) {
 			return usageError("--valid-for must be positive, and at most %v", milliseconds(limits.LifetimeMs))
 		}
-		if call.Method, call.Args, err = s.readCall(args, command.InOrStdin()); err != nil {
+		if err := s.completeTerms(call, args, command.InOrStdin()); err != nil {
 			return err
+		}
+		if call.ContractVersion == 0 {
+			call.ContractVersion = s.activeVersion(ctx, call.Method)
 		}
 		call.Expires = time.Now().Add(lifetime)
 		for _, name := range signers {
@@ -61,6 +65,22 @@ func (app App) prepareCommand() *cobra.Command {
 		return s.showDraft(draft)
 	})
 	return command
+}
+
+// activeVersion lets a draft name the version that it binds. It returns 0 if the ledger does not say at once, and the
+// draft then binds the same version by its date.
+func (s *session) activeVersion(ctx context.Context, method string) uint32 {
+	names := s.network.Signers()
+	if len(names) == 0 {
+		return 0
+	}
+	key, err := s.network.Key(names[0])
+	if err != nil {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	return s.ContractVersion(ctx, client.Signer{Name: names[0], Key: key}, method)
 }
 
 func (app App) showCommand() *cobra.Command {
@@ -123,13 +143,8 @@ func (app App) submitCommand() *cobra.Command {
 		if call.Draft, err = load(s, args[0], client.ParseDraft); err != nil {
 			return err
 		}
-		// Nobody signs by default, except the submitter of a call that it has signed already.
-		submitter := call.Draft.Call().Signers[0]
 		if !command.Flags().Changed("as") {
-			target.as = nil
-			if !slices.Contains(call.Draft.Missing(), submitter) && slices.Contains(s.network.Signers(), submitter) {
-				target.as = []string{submitter}
-			}
+			target.as = s.unaskedSigners(call.Draft)
 		}
 		if len(target.as) > 0 {
 			if call.Signers, err = s.signers(); err != nil {
@@ -141,6 +156,27 @@ func (app App) submitCommand() *cobra.Command {
 	return command
 }
 
+// unaskedSigners are the default signer if it is a party, and the submitter of a call that it has signed already.
+func (s *session) unaskedSigners(draft *client.Draft) (names []string) {
+	for i, name := range draft.Call().Signers {
+		retries := i == 0 && !slices.Contains(draft.Missing(), name) && slices.Contains(s.network.Signers(), name)
+		if retries || name == s.defaultSigner() {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func boundVersion(call *wire.Call) string {
+	switch {
+	case call.ContractVersion != 0:
+		return fmt.Sprintf("version %d", call.ContractVersion)
+	case call.PreparedMs != 0:
+		return "the version that was active at " + timestamp(call.PreparedMs)
+	}
+	return "whichever version is active when it runs"
+}
+
 func (s *session) showDraft(draft *client.Draft) error {
 	call := draft.Call()
 	table := newTable(s.out)
@@ -149,6 +185,7 @@ func (s *session) showDraft(draft *client.Draft) error {
 	for _, argument := range arguments(call.Args) {
 		table.row("  "+argument[0], argument[1])
 	}
+	table.row("Contract", boundVersion(call))
 	if call.DryRun {
 		table.row("Dry run", "it changes nothing")
 	}
@@ -195,7 +232,7 @@ func create(path string, d document) error {
 	if err != nil {
 		return err
 	}
-	return config.WriteNew(path, data)
+	return durable.WriteNew(path, data, 0o600)
 }
 
 func replace(path string, d document) error {
@@ -203,5 +240,5 @@ func replace(path string, d document) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, data, 0o600)
+	return durable.Replace(path, data, 0o600)
 }

@@ -22,18 +22,25 @@ const (
 	rehearsed = "rehearsed"
 )
 
-var failureNames = map[error]string{client.ErrRejected: "rejected", client.ErrRefused: "refused", client.ErrUnknown: "unknown"}
+var failureNames = map[error]string{
+	client.ErrRejected: "rejected", client.ErrRefused: "refused", client.ErrUnknown: "unknown", client.ErrInvalid: "invalid",
+}
 
 // outcomeView is the JSON form of what became of a call.
 type outcomeView struct {
 	ID      string   `json:"id"`
 	Call    string   `json:"call,omitempty"`
 	Signers []string `json:"signers,omitempty"`
-	// Outcome is committed, rehearsed, rejected, refused or unknown.
+	// Outcome is committed, rehearsed, rejected, refused, unknown or invalid.
 	Outcome  string          `json:"outcome"`
 	Applied  bool            `json:"applied,omitempty"`
 	Attempts int             `json:"attempts,omitempty"`
 	Result   json.RawMessage `json:"result,omitempty"`
+	// Brief is set if the ledger gave only the status and the height.
+	Brief           bool   `json:"brief,omitempty"`
+	ContractVersion uint32 `json:"contract_version,omitempty"`
+	// Standing is the other call that has the id, with the code id_reused.
+	Standing *standingView `json:"standing,omitempty"`
 
 	Code         string `json:"code,omitempty"`
 	Ledger       string `json:"ledger,omitempty"`
@@ -46,6 +53,11 @@ type outcomeView struct {
 	DecidedMs int64         `json:"decided_ms,omitempty"`
 	SignedBy  []string      `json:"signed_by,omitempty"`
 	Tree      []segmentView `json:"tree,omitempty"`
+}
+
+type standingView struct {
+	Outcome string `json:"outcome"`
+	Height  uint64 `json:"height,omitempty"`
 }
 
 // segmentView is one segment of a call's tree.
@@ -81,6 +93,10 @@ func viewOutcome(id string, outcome *client.Outcome, err error) outcomeView {
 	view.Call, view.Signers, view.Attempts = outcome.Method, outcome.Signers, int(outcome.Attempt)
 	view.Result, view.Applied = outcome.Result, outcome.Applied
 	view.Height, view.StartedMs, view.DecidedMs = outcome.Height, outcome.StartedMs, outcome.DecidedMs
+	view.Brief, view.ContractVersion = outcome.Brief, outcome.ContractVersion
+	if standing := outcome.Standing; standing != nil {
+		view.Standing = &standingView{strings.ToLower(strings.TrimPrefix(standing.Status.String(), "STATUS_")), standing.Height}
+	}
 	view.SignedBy = outcome.Statement.SignedBy()
 	if outcome.Status == wire.Status_STATUS_REHEARSED {
 		view.Outcome, view.Applied = rehearsed, false
@@ -127,8 +143,16 @@ func (v outcomeView) show(out io.Writer) error {
 	if v.Call != "" {
 		table.row("Call", v.Call+", signed by "+strings.Join(v.Signers, ", "))
 	}
-	if v.DecidedMs != 0 {
-		table.row("Decided", fmt.Sprintf("%s, in block %d, on attempt %d", timestamp(v.DecidedMs), v.Height, v.Attempts))
+	if v.ContractVersion != 0 {
+		table.row("Contract", fmt.Sprintf("version %d", v.ContractVersion))
+	}
+	if v.Height != 0 {
+		decided := fmt.Sprintf("in block %d, on attempt %d", v.Height, v.Attempts)
+		if v.Brief {
+			table.row("Decided", decided+"; the ledger's history has the whole outcome")
+		} else {
+			table.row("Decided", timestamp(v.DecidedMs)+", "+decided)
+		}
 		table.row("Certified by", strings.Join(v.SignedBy, ", "))
 	}
 	if len(v.Tree) > 0 {
@@ -178,7 +202,7 @@ func (r *outcomeReport) write(s *session, view outcomeView, outcome *client.Outc
 	var err error
 	if r.asJSON {
 		err = printJSON(s.out, view)
-	} else if outcome != nil && view.Call != "" {
+	} else if outcome != nil && (view.Call != "" || view.Brief) {
 		err = view.show(s.out)
 	}
 	if r.receiptFile != "" && outcome != nil {

@@ -38,7 +38,7 @@ Only its signers and auditors are told. If several members have used the id, eac
 				return err
 			}
 		}
-		return err
+		return notAsked(err)
 	})
 	return command
 }

@@ -26,10 +26,13 @@ const (
 	DefaultLifetime = 30 * time.Minute
 )
 
+var errUnsigned = errors.New("has not signed the call")
+
 // Call is a deal to submit.
 type Call struct {
-	// ID is the submitter's name for the call: 1 to 64 letters, digits, - or _. The default is a UUIDv7. While the ledger
-	// remembers it, submitting the same call again gives the first outcome, or retries a refusal. See Error.Expires.
+	// ID is the submitter's name for the call, such as INV/2027/0001.1, which commits at most once. Submitting the same call
+	// again gives the first outcome, or retries a refusal. The default is a new UUID. A UUIDv7 is too old after about 90
+	// minutes, and any other id is remembered for good.
 	ID string
 	// Method is ledger/contract.method.
 	Method string
@@ -45,6 +48,8 @@ type Call struct {
 	Expires time.Time
 	// DryRun runs the tree and reports on it, changing and holding nothing.
 	DryRun bool
+	// ContractVersion, if not zero, is the only version of the root's contract that may run the call.
+	ContractVersion uint32
 	// Draft, if set, is the call as its parties have signed it, and takes the place of every field but Patience and
 	// Signers. Signers are then those who have yet to sign; a refusal is retried only if the submitter is one of them.
 	Draft *Draft
@@ -87,16 +92,21 @@ func (c *Client) Go(call Call, callbacks Callbacks) {
 func (c *Client) launch(call Call, callbacks Callbacks) *waiter {
 	f, err := c.newFlight(call)
 	if err != nil {
-		code := contract.Invalid
+		failure := newError(ErrInvalid, contract.Invalid, "", err)
 		if errors.Is(err, request.ErrMethodName) {
-			code = contract.NotFound
+			failure.Code = contract.NotFound
+		} else if errors.Is(err, errUnsigned) {
+			failure.Kind, failure.Code = ErrRefused, CodeUnsigned
 		}
-		callbacks.saved(nil, rejected(code, "", err))
+		callbacks.saved(nil, failure)
 		return nil
 	}
 	w := &waiter{callbacks, f.draft.call, time.Now().Add(cmp.Or(call.Patience, DefaultPatience))}
 	f.waiters = []*waiter{w}
 	if err := c.post(f.draft.ledger(), func(r *route, now time.Time) { r.calls.add(now, f) }); err != nil {
+		if errors.Is(err, ErrRejected) {
+			err.Kind = ErrInvalid
+		}
 		callbacks.saved(nil, err)
 		return nil
 	}
@@ -116,10 +126,11 @@ func (c *Client) newFlight(call Call) (*flight, error) {
 			call.Expires = time.Now().Add(min(call.Patience, longest) + DefaultLifetime)
 		}
 		var err error
-		if f.draft, err = Prepare(c.Trust().Consortium(), call); err != nil {
+		if f.draft, err = newDraft(c.Trust().Consortium(), call, 0); err != nil {
 			return nil, err
 		}
 	}
+	f.current = f.draft.call.DryRun || call.Draft == nil && call.ID == ""
 	f.keys = make([]crypto.Signer, len(f.draft.call.Signers))
 	for _, signer := range call.Signers {
 		seat, err := f.draft.place(signer)
@@ -130,7 +141,7 @@ func (c *Client) newFlight(call Call) (*flight, error) {
 	}
 	for i, name := range f.draft.call.Signers {
 		if f.keys[i] == nil && !f.draft.signed(i) {
-			return nil, fmt.Errorf("%s has not signed the call", name)
+			return nil, fmt.Errorf("%s %w", name, errUnsigned)
 		}
 	}
 	f.intent = request.Intent(f.draft.call)
@@ -154,9 +165,11 @@ func (call Call) body(consortium []byte) (*wire.Call, error) {
 		ExpiresMs:  call.Expires.UnixMilli(),
 		DeadlineMs: uint32((call.Deadline + time.Millisecond - 1).Milliseconds()),
 		DryRun:     call.DryRun,
+
+		ContractVersion: call.ContractVersion,
 	}
 	if body.Id == "" {
-		body.Id = uuid.Must(uuid.NewV7()).String() // Only the system's source of randomness can fail.
+		body.Id = newID(call.Expires)
 	}
 	if len(body.Args) == 0 {
 		body.Args = []byte("{}")
@@ -165,6 +178,14 @@ func (call Call) body(consortium []byte) (*wire.Call, error) {
 		body.Signers[i] = signer.Name
 	}
 	return body, request.CheckCall(body)
+}
+
+// newID returns a UUIDv7, which a ledger can forget, unless that could grow too old while the call is still valid.
+func newID(expires time.Time) string {
+	if time.Until(expires) > 2*limits.IDGraceMs*time.Millisecond {
+		return uuid.NewString()
+	}
+	return uuid.Must(uuid.NewV7()).String() // Only the system's source of randomness can fail.
 }
 
 // Pending is a call that has been submitted.

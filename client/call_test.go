@@ -156,7 +156,7 @@ func TestRetriesWaitForAMissingLedger(t *testing.T) {
 	}
 }
 
-func TestBadCallsAreRejectedWithTheCause(t *testing.T) {
+func TestBadCallsAreNotTakenAndGetNoVerdict(t *testing.T) {
 	t.Parallel()
 	s := newScript(t)
 	c := s.client()
@@ -179,7 +179,7 @@ func TestBadCallsAreRejectedWithTheCause(t *testing.T) {
 		call := pay("d", alice)
 		test.spoil(&call)
 		_, err := c.Do(patient(t), call)
-		kind := client.ErrRejected
+		kind := client.ErrInvalid
 		if test.code == "unauthorized" { // The signer may yet be admitted, and a liar may have kept the call.
 			kind = client.ErrUnknown
 		}
@@ -200,7 +200,7 @@ func TestADraftIsSignedApartAndSubmittedByAnyone(t *testing.T) {
 	draft := must(client.Prepare(s.genesis.ID, pay("d", client.Signer{Name: "alice"}, client.Signer{Name: "bob"})))
 	for _, signer := range []client.Signer{bob, alice} {
 		_, err := c.Do(patient(t), client.Call{Draft: draft})
-		wantError(t, err, client.ErrRejected, "invalid")
+		wantError(t, err, client.ErrRefused, client.CodeUnsigned)
 		if err := draft.Sign(signer); err != nil {
 			t.Fatal(err)
 		}

@@ -63,7 +63,7 @@ func (c *calls) add(now time.Time, f *flight) {
 func (f *flight) join(second *flight) {
 	waiter := second.waiters[0]
 	if second.intent != f.intent {
-		waiter.saved(nil, rejected(contract.Invalid, f.draft.ledger(), errors.New("a different call with this id is under way")))
+		waiter.saved(nil, newError(ErrInvalid, CodeIDReused, f.draft.ledger(), errors.New("another call with this id is under way")))
 		return
 	}
 	f.waiters = append(f.waiters, waiter)
@@ -78,7 +78,7 @@ func (c *calls) admit(now time.Time, f *flight) {
 	case f.lane.hasRoom() && len(f.lane.held) == 0:
 		c.begin(f)
 	case !f.patientAt(now):
-		f.giveUp(c.overloaded())
+		f.giveUp(now, c.overloaded())
 	default:
 		f.enter(held)
 		f.lane.held = append(f.lane.held, f)
@@ -119,9 +119,8 @@ func (c *calls) send(now time.Time, f *flight, signed []byte, err error) {
 		f.end(nil, refused(CodeSigner, "", err))
 		return
 	}
-	f.attempt++
-	f.enter(deciding)
-	f.errand = c.route.courier.Send(now, &wire.Item{Signed: &wire.Item_Call{Call: signed}}, f)
+	f.attempt, f.signed = f.attempt+1, signed
+	f.send(now, signed)
 }
 
 func (c *calls) decided(now time.Time, statement receipt.Statement) {
@@ -131,7 +130,7 @@ func (c *calls) decided(now time.Time, statement receipt.Statement) {
 	}
 	for _, dryRun := range []bool{false, true} {
 		if f := c.flights[flightKey{outcome.Signers[0], outcome.Id, dryRun}]; f != nil {
-			f.decided(now, &Outcome{Outcome: outcome, Statement: statement})
+			f.decided(now, &Outcome{Outcome: outcome, Statement: statement, openingKey: f.draft.openingKey})
 			c.release(now, f.lane)
 		}
 	}
@@ -148,7 +147,7 @@ func (c *calls) release(now time.Time, l *lane) {
 	for ; len(l.held) > 0; l.held = l.held[1:] {
 		switch f := l.held[0]; {
 		case !f.patientAt(now):
-			f.giveUp(c.overloaded())
+			f.giveUp(now, c.overloaded())
 		case l.hasRoom():
 			c.begin(f)
 		default:
@@ -163,7 +162,7 @@ func (c *calls) sweep(now time.Time) {
 	for f := range c.resting {
 		switch {
 		case !f.patientAt(now):
-			f.giveUp(nil)
+			f.giveUp(now, nil)
 		case !now.Before(f.retryAt) && c.outages.allow(now, f):
 			c.admit(now, f)
 		}
@@ -175,10 +174,10 @@ func (c *calls) sweep(now time.Time) {
 
 func (c *calls) close() {
 	for _, f := range c.flights {
-		if f.stage == deciding || f.stage == applying {
+		if f.stage == deciding || f.stage == applying || f.outcome != nil && !f.current {
 			f.end(nil, unknown(CodePending, c.route.ledger, c.route.explain(errClosed)))
 		} else {
-			f.giveUp(refused(contract.Unavailable, c.route.ledger, errClosed))
+			f.giveUp(time.Now(), refused(contract.Unavailable, c.route.ledger, errClosed))
 		}
 	}
 }

@@ -2,7 +2,7 @@
 //
 // One Client serves any number of signers and goroutines over one connection to each ledger. It trusts no single
 // validator: it checks every certificate, moves on when a validator is dead, silent or lying, follows rotations, and
-// retries what is retryable. Every failure is an *Error that is one of ErrRejected, ErrRefused and ErrUnknown.
+// retries what is retryable. Every failure is an *Error that is one of ErrRejected, ErrRefused, ErrUnknown and ErrInvalid.
 package client
 
 import (
@@ -146,7 +146,7 @@ func (r *route) endPass(now time.Time) {
 		r.sign(now)
 	}
 	r.courier.Flush()
-	if r.courier.Busy() || r.calls.busy() {
+	if r.courier.Busy() || r.calls.busy() || r.queries.busy() {
 		r.loop.WakeBy(r.sweepAt)
 	}
 }

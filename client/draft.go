@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"crypto"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,11 +14,15 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/sealed"
 	"harbourline.example/calltree/wire"
 )
 
 // DraftLifetime is how long a prepared call is valid, unless it says otherwise.
 const DraftLifetime = 24 * time.Hour
+
+// clockTolerance is how far the clock of whoever prepared a call may be ahead of a signer's.
+const clockTolerance = time.Minute
 
 // Draft is a call that passes from party to party for signing, with no network. It is submitted as Call.Draft.
 type Draft struct {
@@ -25,29 +30,47 @@ type Draft struct {
 	encoded []byte
 	// One for each signer, empty until that one signs. The submitter's is for the first attempt.
 	signatures []*wire.Signature
+	// openingKey opens what a dry run would hold on other ledgers. It goes with the draft, and never to a validator.
+	openingKey []byte
 }
 
 // Prepare returns a draft that nobody has signed. Of the signers it uses only the names.
+//
+// The draft binds the version of the root's contract: the one that the call names, or else the one that is active now.
+// If that has been replaced when the draft is submitted, it is rejected.
 func Prepare(consortium []byte, call Call) (*Draft, error) {
 	if call.Expires.IsZero() {
 		call.Expires = time.Now().Add(DraftLifetime)
 	}
+	if call.ContractVersion != 0 {
+		return newDraft(consortium, call, 0)
+	}
+	return newDraft(consortium, call, min(time.Now().UnixMilli(), call.Expires.UnixMilli()))
+}
+
+func newDraft(consortium []byte, call Call, preparedMs int64) (*Draft, error) {
 	body, err := call.body(consortium)
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := proto.Marshal(body)
-	if err != nil {
+	body.PreparedMs = preparedMs
+	d := &Draft{call: body, signatures: make([]*wire.Signature, len(body.Signers))}
+	if body.DryRun {
+		var secret sealed.Secret
+		rand.Read(secret[:])
+		d.openingKey, body.SealingKey = secret[:], sealed.PublicKey(secret)
+	}
+	if d.encoded, err = proto.Marshal(body); err != nil {
 		return nil, err
 	}
-	return &Draft{call: body, encoded: encoded, signatures: make([]*wire.Signature, len(body.Signers))}, nil
+	return d, nil
 }
 
 // ParseDraft reads what Marshal wrote, and checks that the signatures so far are for this very call. Whether their
 // keys are the members' own is for the ledger to say.
 func ParseDraft(consortium, file []byte) (*Draft, error) {
 	var signed wire.SignedCall
-	if len(file) > limits.RequestBytes || proto.Unmarshal(file, &signed) != nil || len(signed.Call) == 0 {
+	if request.OpenEnvelope("call", file, limits.RequestBytes, &signed) != nil || len(signed.Call) == 0 {
 		return nil, errors.New("not a prepared call")
 	}
 	body, err := request.OpenCall(consortium, signed.Call)
@@ -57,7 +80,7 @@ func ParseDraft(consortium, file []byte) (*Draft, error) {
 	if len(signed.Signatures) != len(body.Signers) {
 		return nil, fmt.Errorf("the call has %d signers and room for %d signatures", len(body.Signers), len(signed.Signatures))
 	}
-	d := &Draft{call: body, encoded: signed.Call, signatures: signed.Signatures}
+	d := &Draft{call: body, encoded: signed.Call, signatures: signed.Signatures, openingKey: signed.OpeningKey}
 	for i, signature := range d.signatures {
 		if d.signed(i) && !(identity.Claim{Digest: request.SignerDigest(d.Digest(), i, 1), Signature: signature}).Valid() {
 			return nil, fmt.Errorf("the signature of %s does not match: the call has been changed since", body.Signers[i])
@@ -68,7 +91,7 @@ func ParseDraft(consortium, file []byte) (*Draft, error) {
 
 // Marshal returns the draft as an encoded SignedCall.
 func (d *Draft) Marshal() ([]byte, error) {
-	return proto.Marshal(&wire.SignedCall{Call: d.encoded, Attempt: 1, Signatures: d.signatures})
+	return proto.Marshal(&wire.SignedCall{Call: d.encoded, Attempt: 1, Signatures: d.signatures, OpeningKey: d.openingKey})
 }
 
 // Call returns a copy of what the parties are asked to agree on.
@@ -106,6 +129,9 @@ func (d *Draft) place(signer Signer) (int, error) {
 	if i < 0 {
 		return 0, fmt.Errorf("%.80q is not one of the call's signers, %v", signer.Name, d.call.Signers)
 	}
+	if prepared := time.UnixMilli(d.call.PreparedMs); time.Until(prepared) > clockTolerance {
+		return 0, fmt.Errorf("the call is dated %s, which has not come, so it binds no version of its contract", prepared.UTC())
+	}
 	return i, signer.check()
 }
 
@@ -124,7 +150,7 @@ func (d *Draft) ledger() string {
 }
 
 func (d *Draft) clone() *Draft {
-	return &Draft{call: d.call, encoded: d.encoded, signatures: slices.Clone(d.signatures)}
+	return &Draft{call: d.call, encoded: d.encoded, signatures: slices.Clone(d.signatures), openingKey: d.openingKey}
 }
 
 func (d *Draft) checkConsortium(consortium []byte) error {

@@ -7,27 +7,37 @@ import (
 	"time"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
-// The three kinds of Error, for errors.Is.
+// The four kinds of Error, for errors.Is.
 var (
-	// ErrRejected is final: the same call will never commit.
+	// ErrRejected is final: the same call will never commit. For a call, only a certified outcome says so.
 	ErrRejected = errors.New("rejected")
 	// ErrRefused means that nothing changed, and that the same call may work later.
 	ErrRefused = errors.New("refused")
 	// ErrUnknown means that the call may or may not have committed. Submitting the same call again finds out.
 	ErrUnknown = errors.New("not known")
+	// ErrInvalid means that the call cannot be taken as it was made, so nothing ran this time. It is no verdict on the id,
+	// which may have committed before or may commit later: put the call right, and keep the id.
+	ErrInvalid = errors.New("not taken")
 )
 
-// Codes that only the client gives. The others are in package contract, or are a contract's own.
+// Codes that no contract gives. The others are in package contract, or are a contract's own.
 const (
 	// CodeSigner refuses a request because a key failed to sign it.
 	CodeSigner = "signer"
 	// CodePending means that the wait ended before the answer came.
 	CodePending = "pending"
-	// CodeTooOld means that the call expired so long ago that its ledger cannot tell whether it ran.
+	// CodeUnsigned refuses a draft that lacks a signature.
+	CodeUnsigned = "unsigned"
+	// CodeTooOld means that the id is a UUIDv7 so old that its ledger cannot tell whether it ran. It will not run now.
 	CodeTooOld = "too_old"
+	// CodeIDReused means that the submitter has used the id for another call. See Outcome.Standing for what became of that.
+	CodeIDReused = request.IDReused
+	// CodeNoDetail is the code of a rejection or a refusal so old that its ledger keeps only its status and height.
+	CodeNoDetail = "no_detail"
 	// CodePruned rejects a cursor that is older than what the validators keep.
 	CodePruned = "pruned"
 	// CodeNoRecord means that the ledger remembers no such call that the asker may see.
@@ -36,7 +46,7 @@ const (
 
 // Error says why a call did not commit, or why a question was not answered.
 type Error struct {
-	// Kind is ErrRejected, ErrRefused or ErrUnknown.
+	// Kind is ErrRejected, ErrRefused, ErrUnknown or ErrInvalid.
 	Kind error
 	Code string
 	// Ledger caused it. For unavailable, it is the missing one.
@@ -48,8 +58,7 @@ type Error struct {
 	RetryAfter time.Duration
 	// Attempts is how many attempts were made. A call refused by the client itself, before it was signed, has none.
 	Attempts int
-	// ID and Expires are the call's. Submitted again with both, it never commits twice. With the ID alone, that holds
-	// only while its ledger remembers the ID, which is until some time after Expires.
+	// ID and Expires are the call's. Submitted again under that ID, however much later, it never commits twice.
 	ID      string
 	Expires time.Time
 

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"crypto"
+	cryptorand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +12,8 @@ import (
 	"harbourline.example/calltree/client/internal/courier"
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
@@ -40,8 +44,11 @@ const (
 //
 // A signed attempt may run at any time, whatever a validator says, so only a certified outcome ends one. That is why
 // a refusal counts only if it is for the newest attempt, and why overload is met before signing. It is also why an
-// outcome counts only if the ledger has seen this call's expiry: a liar could show an older one, keep the call until the
-// id has been forgotten, and have it run again.
+// outcome counts only if the ledger has seen this call's expiry.
+//
+// A refusal is the one outcome that a later one replaces. If the id may have been used before, by a program that has
+// since restarted, a liar can show a true refusal although a later attempt committed. So before such a flight ends as
+// refused, it sends its attempt once more with a nonce, which only a fresh repeat of the refusal can show.
 type flight struct {
 	calls   *calls
 	lane    *lane
@@ -52,6 +59,11 @@ type flight struct {
 
 	stage   stage
 	attempt uint32 // the newest that was signed, or that the ledger has refused
+	signed  []byte // the newest that this flight has sent
+	// current is set once no attempt can have been decided that the flight does not know of. Until then, nonce is what a
+	// refusal must show, if anything.
+	current bool
+	nonce   []byte
 	errand  *courier.Errand
 	outcome *Outcome // the last refusal, or the commit
 	retryAt time.Time
@@ -87,7 +99,8 @@ func (f *flight) decided(now time.Time, outcome *Outcome) {
 		f.calls.route.courier.Progress(now, f.errand, 0)
 		f.end(f.outcome, nil)
 	}
-	if f.stage != deciding || outcome.Status == wire.Status_STATUS_REFUSED && outcome.Attempt < f.attempt {
+	stale := outcome.Attempt < f.attempt || f.nonce != nil && !bytes.Equal(outcome.Nonce, f.nonce)
+	if f.stage != deciding || outcome.Status == wire.Status_STATUS_REFUSED && stale {
 		return
 	}
 	ran := time.Duration(outcome.DecidedMs-outcome.StartedMs) * time.Millisecond
@@ -95,6 +108,12 @@ func (f *flight) decided(now time.Time, outcome *Outcome) {
 	f.lane.answered(now)
 	failure := outcome.failure()
 	f.calls.outages.report(now, ran, f, failure)
+	confirmed := f.nonce != nil && outcome.Status == wire.Status_STATUS_REFUSED && outcome.Attempt == f.attempt
+	f.current, f.nonce = f.current || f.nonce != nil, nil
+	if confirmed {
+		f.giveUp(now, nil)
+		return
+	}
 	f.outcome = outcome
 	switch {
 	case failure == nil:
@@ -128,7 +147,7 @@ func (f *flight) retry(now time.Time, refusal *Error) {
 	f.retryAt = now.Add(max(refusal.RetryAfter, pause/2) + rand.N(pause/2))
 	switch {
 	case f.keys[0] == nil, !inherited && !f.patientAt(f.retryAt):
-		f.end(f.outcome, refusal)
+		f.giveUp(now, nil)
 	case inherited:
 		f.enter(resting)
 		f.calls.admit(now, f)
@@ -137,13 +156,24 @@ func (f *flight) retry(now time.Time, refusal *Error) {
 	}
 }
 
-// giveUp ends a flight that has no attempt under way.
-func (f *flight) giveUp(unsent *Error) {
-	if f.outcome != nil {
-		f.end(f.outcome, f.outcome.failure())
-	} else {
+// giveUp ends a flight that has no attempt under way, once its last refusal is known to stand.
+func (f *flight) giveUp(now time.Time, unsent *Error) {
+	switch {
+	case f.outcome == nil:
 		f.end(nil, unsent)
+	case f.current:
+		f.end(f.outcome, f.outcome.failure())
+	default:
+		f.nonce = make([]byte, limits.CallNonceBytes)
+		cryptorand.Read(f.nonce)
+		f.enter(resting)
+		f.send(now, request.WithNonce(f.signed, f.nonce))
 	}
+}
+
+func (f *flight) send(now time.Time, signed []byte) {
+	f.enter(deciding)
+	f.errand = f.calls.route.courier.Send(now, &wire.Item{Signed: &wire.Item_Call{Call: signed}}, f)
 }
 
 // enter keeps the lane's count and the courier in step with the stage.

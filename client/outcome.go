@@ -1,26 +1,48 @@
 package client
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/sealed"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
 
 // Outcome is what a root ledger has certified about the latest attempt of a call. It must not be changed.
+// If it is Brief, it has no Result: that is in the ledger's history, at its Height.
 type Outcome struct {
 	*wire.Outcome
 	// Statement holds the outcome, and gives its block, its signers and its Receipt.
 	Statement receipt.Statement
+
+	openingKey []byte
 }
 
-// Spans returns the segments of the call's tree, as its root heard of them.
+// Spans returns the segments of the call's tree, as its root heard of them. The holds that a dry run would take on other
+// ledgers are opened for the client that submitted it, and stay sealed for anyone else.
 func (o *Outcome) Spans() ([]*wire.Span, error) {
 	trace := new(wire.Trace)
 	err := proto.Unmarshal(o.Trace, trace)
+	for _, span := range trace.Spans {
+		o.unseal(span)
+	}
 	return trace.Spans, err
+}
+
+func (o *Outcome) unseal(span *wire.Span) {
+	if len(o.openingKey) != limits.SealingKeyBytes {
+		return
+	}
+	inner := new(wire.Span)
+	if opened, err := sealed.Open(sealed.Secret(o.openingKey), span.SealedHolds); err == nil && proto.Unmarshal(opened, inner) == nil {
+		span.Holds, span.HiddenHolds, span.SealedHolds = inner.Holds, inner.HiddenHolds, nil
+	}
 }
 
 // Err returns nil for a commit or a successful dry run, and otherwise the *Error that the outcome stands for.
@@ -38,9 +60,9 @@ func (o *Outcome) failure() *Error {
 	case wire.Status_STATUS_COMMITTED, wire.Status_STATUS_REHEARSED:
 		return nil
 	case wire.Status_STATUS_REJECTED, wire.Status_STATUS_REFUSED:
-		failure = faultError(o.Fault)
+		failure = o.faultError()
 	case wire.Status_STATUS_TOO_OLD:
-		failure = unknown(CodeTooOld, ledger, errors.New("the call expired so long ago that the ledger cannot tell whether it ran"))
+		failure = unknown(CodeTooOld, ledger, errors.New("the id is so old that the ledger cannot tell whether it ran"))
 	case wire.Status_STATUS_RUNNING:
 		failure = unknown(CodePending, ledger, errors.New("the call has begun and is not decided"))
 	default:
@@ -48,4 +70,34 @@ func (o *Outcome) failure() *Error {
 	}
 	failure.Attempts = int(o.Attempt)
 	return failure
+}
+
+func (o *Outcome) faultError() *Error {
+	failure := faultError(o.Fault)
+	if o.Status == wire.Status_STATUS_REFUSED {
+		failure.Kind = ErrRefused
+	}
+	if o.Brief {
+		failure.Code, failure.Ledger = cmp.Or(failure.Code, CodeNoDetail), cmp.Or(failure.Ledger, o.Statement.Header().Ledger)
+		failure.Reason = fmt.Sprintf("it was decided in block %d, which has the reason", o.Height)
+	}
+	// A contract could choose the same code, but it cannot give a cause.
+	if o.Fault.GetCause() == string(reason.IDReused) {
+		failure.Kind = ErrInvalid
+		failure.Reason += "; " + describeStanding(o.Standing)
+	}
+	return failure
+}
+
+func describeStanding(standing *wire.Outcome) string {
+	switch standing.GetStatus() {
+	case wire.Status_STATUS_COMMITTED:
+		return fmt.Sprintf("that call committed in block %d", standing.Height)
+	case wire.Status_STATUS_REJECTED:
+		return fmt.Sprintf("that call was rejected in block %d", standing.Height)
+	case wire.Status_STATUS_REFUSED, wire.Status_STATUS_RUNNING:
+		return "that call may yet commit"
+	default:
+		return "that call may have committed, which its submitter can ask"
+	}
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/rand"
 	"errors"
+	mathrand "math/rand/v2"
 	"slices"
 	"time"
 
@@ -27,9 +28,12 @@ var errNoAnswer = errors.New("the ledger has not answered")
 
 // question is one key, one call's status, or else a decree.
 type question struct {
-	key   string
-	call  *wire.CallRef
-	until time.Time
+	key    string
+	call   *wire.CallRef
+	signer Signer
+	until  time.Time
+	// retryAt is when it is asked again, after the ledger has said that it is overloaded.
+	retryAt time.Time
 	// done gets the answer, and the question's place among its values or its outcomes.
 	done func(answer receipt.Statement, n int, err error)
 }
@@ -48,6 +52,7 @@ type inquiry struct {
 type queries struct {
 	route     *route
 	toSign    []batch
+	resting   []*question
 	signing   map[*batch]struct{}
 	inquiries map[identity.Digest]*inquiry
 }
@@ -62,11 +67,13 @@ func newQueries(r *route) queries {
 	return queries{route: r, signing: map[*batch]struct{}{}, inquiries: map[identity.Digest]*inquiry{}}
 }
 
+func (qs *queries) busy() bool     { return len(qs.resting) > 0 }
 func (qs *queries) unsigned() bool { return len(qs.toSign) > 0 }
 
 // add never lets a question travel under another's key, even one that goes by the same name. A call's status travels
 // alone, since its receipt shows the whole answer to whoever is given it.
-func (qs *queries) add(signer Signer, q *question) {
+func (qs *queries) add(q *question) {
+	signer := q.signer
 	public, err := identity.PublicKey(signer.Key)
 	if err != nil {
 		q.fail(refused(CodeSigner, "", err))
@@ -149,6 +156,10 @@ func (qs *queries) answered(now time.Time, statement receipt.Statement) {
 		return
 	}
 	qs.route.courier.Progress(now, in.errand, 0)
+	if answer.Fault.GetCode() == contract.Overloaded && !in.isDecree() {
+		in.postpone(now, faultError(answer.Fault))
+		return
+	}
 	if answer.Fault != nil {
 		in.fail(faultError(answer.Fault))
 		return
@@ -175,7 +186,28 @@ func (in *inquiry) fits(answer *wire.Answer) bool {
 	return values == 0 && outcomes == 0
 }
 
+// postpone has the questions asked again in a new query, if there is time.
+func (in *inquiry) postpone(now time.Time, refusal *Error) {
+	in.end()
+	pause := max(refusal.RetryAfter, backoffFirst)
+	retryAt := now.Add(pause + mathrand.N(pause))
+	for _, q := range in.questions {
+		if q.retryAt = retryAt; retryAt.Before(q.until) {
+			in.queries.resting = append(in.queries.resting, q)
+		} else {
+			q.fail(refusal)
+		}
+	}
+}
+
 func (qs *queries) sweep(now time.Time) {
+	qs.resting = slices.DeleteFunc(qs.resting, func(q *question) bool {
+		due := !now.Before(q.retryAt)
+		if due {
+			qs.add(q)
+		}
+		return due
+	})
 	for _, in := range qs.inquiries {
 		if !slices.ContainsFunc(in.questions, func(q *question) bool { return now.Before(q.until) }) {
 			in.abandon(errNoAnswer)
@@ -185,6 +217,7 @@ func (qs *queries) sweep(now time.Time) {
 
 func (qs *queries) close() {
 	closed := refused(contract.Unavailable, qs.route.ledger, errClosed)
+	failAll(qs.resting, closed)
 	for _, b := range qs.toSign {
 		failAll(b.questions, closed)
 	}

@@ -69,7 +69,7 @@ func (c *Client) read(signer Signer, key string, until time.Time, done func(json
 }
 
 // Status returns what a root ledger has certified about a submitter's call, for one of its signers or an auditor.
-// The error is about asking; the outcome's Err is about the call, which may be running or unknown.
+// The error is about asking, and says nothing of the call. The outcome's Err is about the call, which may be running or unknown.
 func (c *Client) Status(ctx context.Context, signer Signer, ledger, submitter, id string) (*Outcome, error) {
 	call := &wire.CallRef{Submitter: submitter, Id: id}
 	if err := request.CheckCallRef(call); err != nil {
@@ -89,7 +89,10 @@ func (c *Client) Status(ctx context.Context, signer Signer, ledger, submitter, i
 func (c *Client) ask(ledger string, signer Signer, q *question) {
 	if err := signer.check(); err != nil {
 		q.fail(rejected(contract.Invalid, "", err))
-	} else if err := c.post(ledger, func(r *route, _ time.Time) { r.queries.add(signer, q) }); err != nil {
+		return
+	}
+	q.signer = signer
+	if err := c.post(ledger, func(r *route, _ time.Time) { r.queries.add(q) }); err != nil {
 		q.fail(err)
 	}
 }

@@ -63,6 +63,8 @@ type script struct {
 	decide func(*request.Call) *wire.Fault
 	// slowApply leaves commits unapplied until apply is called.
 	slowApply bool
+	// overloadedQueries is how many queries are refused before one is answered.
+	overloadedQueries int
 }
 
 // door is one validator. What it does with requests, and what it says, can be changed before it is used.
@@ -186,6 +188,7 @@ func (s *script) execute(r pool.Request) []*wire.Leaf {
 	key := call.Signers[0] + "/" + call.Id
 	if known := s.outcomes[key]; known != nil && (known.Status != wire.Status_STATUS_REFUSED || call.Attempt <= known.Attempt) {
 		known.Repeated, known.ExpiresMs = true, max(known.ExpiresMs, call.ExpiresMs)
+		known.Nonce = call.Nonce
 		return []*wire.Leaf{outcomeLeaf(known)}
 	}
 	s.attempts++
@@ -208,6 +211,10 @@ func (s *script) execute(r pool.Request) []*wire.Leaf {
 func (s *script) answer(query *request.Query) *wire.Answer {
 	s.queries++
 	answer := &wire.Answer{Digest: query.Claim.Digest[:]}
+	if s.queries <= s.overloadedQueries {
+		answer.Fault = &wire.Fault{Code: "overloaded", RetryAfterMs: 1}
+		return answer
+	}
 	for _, key := range query.Keys {
 		if strings.HasSuffix(key, "/skipped") {
 			continue

@@ -114,7 +114,9 @@ type Call struct {
 	// The version of the root's contract that the signers agreed to. Zero means whichever is active.
 	ContractVersion uint32 `protobuf:"varint,10,opt,name=contract_version,json=contractVersion,proto3" json:"contract_version,omitempty"`
 	// Only in a dry run: the X25519 key to which other ledgers seal the holds that they would take.
-	SealingKey    []byte `protobuf:"bytes,11,opt,name=sealing_key,json=sealingKey,proto3" json:"sealing_key,omitempty"`
+	SealingKey []byte `protobuf:"bytes,11,opt,name=sealing_key,json=sealingKey,proto3" json:"sealing_key,omitempty"`
+	// If not zero, the call is rejected if the root's contract has been deployed or upgraded since this time.
+	PreparedMs    int64 `protobuf:"varint,12,opt,name=prepared_ms,json=preparedMs,proto3" json:"prepared_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,14 +228,25 @@ func (x *Call) GetSealingKey() []byte {
 	return nil
 }
 
+func (x *Call) GetPreparedMs() int64 {
+	if x != nil {
+		return x.PreparedMs
+	}
+	return 0
+}
+
 // SignedCall is one attempt of a call. There is one signature for each signer, in the same order. The submitter signs
 // the call and the attempt; the others sign only the call.
 type SignedCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Call  []byte                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
 	// From 1.
-	Attempt       uint32       `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Signatures    []*Signature `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	Attempt    uint32       `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Signatures []*Signature `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// Empty, or 16 random bytes, which nobody signs. A repeated refusal shows them, and is thereby known to be fresh.
+	Nonce []byte `protobuf:"bytes,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Only in the file of a dry run's draft: the private half of its sealing key. A validator declines a call that has it.
+	OpeningKey    []byte `protobuf:"bytes,5,opt,name=opening_key,json=openingKey,proto3" json:"opening_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +298,20 @@ func (x *SignedCall) GetAttempt() uint32 {
 func (x *SignedCall) GetSignatures() []*Signature {
 	if x != nil {
 		return x.Signatures
+	}
+	return nil
+}
+
+func (x *SignedCall) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *SignedCall) GetOpeningKey() []byte {
+	if x != nil {
+		return x.OpeningKey
 	}
 	return nil
 }
@@ -526,11 +553,13 @@ type Outcome struct {
 	ExpiresMs int64 `protobuf:"varint,15,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	// The version of the root's contract that ran, or zero if none did.
 	ContractVersion uint32 `protobuf:"varint,16,opt,name=contract_version,json=contractVersion,proto3" json:"contract_version,omitempty"`
-	// The result, the fault, the trace and the times are left out, because the id is old or the ledger is busy. The status
-	// and the height stand, and the block at that height has the whole outcome.
+	// The result, the trace, the times and all or most of the fault are left out, because the id is old or the ledger is
+	// busy. The status and the height stand, and the block at that height has the whole outcome.
 	Brief bool `protobuf:"varint,17,opt,name=brief,proto3" json:"brief,omitempty"`
 	// With the code id_reused: what became of the call that has the id, in brief, if all these signers may see that.
-	Standing      *Outcome `protobuf:"bytes,18,opt,name=standing,proto3" json:"standing,omitempty"`
+	Standing *Outcome `protobuf:"bytes,18,opt,name=standing,proto3" json:"standing,omitempty"`
+	// In a repeated refusal: the nonce of the attempt that it answers.
+	Nonce         []byte `protobuf:"bytes,19,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -687,6 +716,13 @@ func (x *Outcome) GetBrief() bool {
 func (x *Outcome) GetStanding() *Outcome {
 	if x != nil {
 		return x.Standing
+	}
+	return nil
+}
+
+func (x *Outcome) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
 	}
 	return nil
 }
@@ -856,6 +892,7 @@ type Span struct {
 	// Only in a dry run: how many holds are not shown.
 	HiddenHolds uint32 `protobuf:"varint,6,opt,name=hidden_holds,json=hiddenHolds,proto3" json:"hidden_holds,omitempty"`
 	// Instead of holds, for a segment that is not on the root ledger: a box that only the call's sealing key opens.
+	// It holds a Span with only holds and hidden_holds.
 	SealedHolds   []byte `protobuf:"bytes,7,opt,name=sealed_holds,json=sealedHolds,proto3" json:"sealed_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1270,7 +1307,7 @@ var File_calltree_v1_call_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x16calltree/v1/call.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xbb\x02\n" +
+	"\x16calltree/v1/call.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xdc\x02\n" +
 	"\x04Call\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1288,14 +1325,19 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\x10contract_version\x18\n" +
 	" \x01(\rR\x0fcontractVersion\x12\x1f\n" +
 	"\vsealing_key\x18\v \x01(\fR\n" +
-	"sealingKey\"r\n" +
+	"sealingKey\x12\x1f\n" +
+	"\vprepared_ms\x18\f \x01(\x03R\n" +
+	"preparedMs\"\xa9\x01\n" +
 	"\n" +
 	"SignedCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\fR\x04call\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
 	"\n" +
 	"signatures\x18\x03 \x03(\v2\x16.calltree.v1.SignatureR\n" +
-	"signatures\"\xe6\x01\n" +
+	"signatures\x12\x14\n" +
+	"\x05nonce\x18\x04 \x01(\fR\x05nonce\x12\x1f\n" +
+	"\vopening_key\x18\x05 \x01(\fR\n" +
+	"openingKey\"\xe6\x01\n" +
 	"\x05Query\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1313,7 +1355,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"7\n" +
 	"\aCallRef\x12\x1c\n" +
 	"\tsubmitter\x18\x01 \x01(\tR\tsubmitter\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xa0\x04\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xb6\x04\n" +
 	"\aOutcome\x12\x18\n" +
 	"\asigners\x18\x01 \x03(\tR\asigners\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1336,7 +1378,8 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"expires_ms\x18\x0f \x01(\x03R\texpiresMs\x12)\n" +
 	"\x10contract_version\x18\x10 \x01(\rR\x0fcontractVersion\x12\x14\n" +
 	"\x05brief\x18\x11 \x01(\bR\x05brief\x120\n" +
-	"\bstanding\x18\x12 \x01(\v2\x14.calltree.v1.OutcomeR\bstanding\"\xcd\x01\n" +
+	"\bstanding\x18\x12 \x01(\v2\x14.calltree.v1.OutcomeR\bstanding\x12\x14\n" +
+	"\x05nonce\x18\x13 \x01(\fR\x05nonce\"\xcd\x01\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\tR\x06ledger\x12\x16\n" +

@@ -92,6 +92,9 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 		l.remember(key, memo)
 	}
 	if !retry {
+		if outcome.Status == wire.Status_STATUS_REFUSED {
+			outcome.Nonce = call.Nonce
+		}
 		l.repeat(call, outcome)
 		return false
 	}
@@ -113,10 +116,14 @@ func unstarted(call *request.Call, status wire.Status) *wire.Outcome {
 
 // brief returns an outcome without the parts that may be large.
 func brief(o *wire.Outcome) *wire.Outcome {
-	return &wire.Outcome{
+	short := &wire.Outcome{
 		Signers: o.Signers, Id: o.Id, Intent: o.Intent, Method: o.Method, Attempt: o.Attempt, Status: o.Status, Height: o.Height,
-		Applied: o.Applied, Repeated: o.Repeated, ExpiresMs: o.ExpiresMs, ContractVersion: o.ContractVersion, Brief: true,
+		Applied: o.Applied, Repeated: o.Repeated, ExpiresMs: o.ExpiresMs, ContractVersion: o.ContractVersion, Nonce: o.Nonce, Brief: true,
 	}
+	if o.Fault != nil {
+		short.Fault = &wire.Fault{Code: o.Fault.Code, Ledger: o.Fault.Ledger, RetryAfterMs: o.Fault.RetryAfterMs}
+	}
+	return short
 }
 
 func (l *Ledger) emitClash(call *request.Call, used *usedID) {

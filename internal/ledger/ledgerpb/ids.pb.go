@@ -41,6 +41,8 @@ type Retention struct {
 	UpgradedMs int64 `protobuf:"varint,7,opt,name=upgraded_ms,json=upgradedMs,proto3" json:"upgraded_ms,omitempty"`
 	// The last number given to a party.
 	Numbered uint64 `protobuf:"varint,8,opt,name=numbered,proto3" json:"numbered,omitempty"`
+	// The contracts that have been deployed or upgraded since the ledger has had format 2.
+	Activated []*Activated `protobuf:"bytes,9,rep,name=activated,proto3" json:"activated,omitempty"`
 	// Unused.
 	HighestIds    map[string]string `protobuf:"bytes,15,rep,name=highest_ids,json=highestIds,proto3" json:"highest_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -133,11 +135,71 @@ func (x *Retention) GetNumbered() uint64 {
 	return 0
 }
 
+func (x *Retention) GetActivated() []*Activated {
+	if x != nil {
+		return x.Activated
+	}
+	return nil
+}
+
 func (x *Retention) GetHighestIds() map[string]string {
 	if x != nil {
 		return x.HighestIds
 	}
 	return nil
+}
+
+// Activated says when a contract's present version became active.
+type Activated struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Contract      string                 `protobuf:"bytes,1,opt,name=contract,proto3" json:"contract,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Activated) Reset() {
+	*x = Activated{}
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activated) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activated) ProtoMessage() {}
+
+func (x *Activated) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activated.ProtoReflect.Descriptor instead.
+func (*Activated) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Activated) GetContract() string {
+	if x != nil {
+		return x.Contract
+	}
+	return ""
+}
+
+func (x *Activated) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 // Party is what is kept for a member that has signed a call here.
@@ -158,7 +220,7 @@ type Party struct {
 
 func (x *Party) Reset() {
 	*x = Party{}
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[1]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +232,7 @@ func (x *Party) String() string {
 func (*Party) ProtoMessage() {}
 
 func (x *Party) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[1]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +245,7 @@ func (x *Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Party.ProtoReflect.Descriptor instead.
 func (*Party) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{1}
+	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Party) GetName() string {
@@ -234,7 +296,7 @@ type Memo struct {
 
 func (x *Memo) Reset() {
 	*x = Memo{}
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[2]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +308,7 @@ func (x *Memo) String() string {
 func (*Memo) ProtoMessage() {}
 
 func (x *Memo) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[2]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +321,7 @@ func (x *Memo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memo.ProtoReflect.Descriptor instead.
 func (*Memo) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{2}
+	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Memo) GetLeaf() []byte {
@@ -293,7 +355,7 @@ type ExpiryList struct {
 
 func (x *ExpiryList) Reset() {
 	*x = ExpiryList{}
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[3]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +367,7 @@ func (x *ExpiryList) String() string {
 func (*ExpiryList) ProtoMessage() {}
 
 func (x *ExpiryList) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[3]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +380,7 @@ func (x *ExpiryList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryList.ProtoReflect.Descriptor instead.
 func (*ExpiryList) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{3}
+	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ExpiryList) GetKeys() []string {
@@ -332,7 +394,7 @@ var File_calltree_ledger_v1_ids_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccalltree/ledger/v1/ids.proto\x12\x12calltree.ledger.v1\"\x90\x03\n" +
+	"\x1ccalltree/ledger/v1/ids.proto\x12\x12calltree.ledger.v1\"\xcd\x03\n" +
 	"\tRetention\x12\x17\n" +
 	"\alost_ms\x18\x01 \x01(\x03R\x06lostMs\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x17\n" +
@@ -343,12 +405,16 @@ const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\bmoved_ms\x18\x06 \x01(\x03R\amovedMs\x12\x1f\n" +
 	"\vupgraded_ms\x18\a \x01(\x03R\n" +
 	"upgradedMs\x12\x1a\n" +
-	"\bnumbered\x18\b \x01(\x04R\bnumbered\x12N\n" +
+	"\bnumbered\x18\b \x01(\x04R\bnumbered\x12;\n" +
+	"\tactivated\x18\t \x03(\v2\x1d.calltree.ledger.v1.ActivatedR\tactivated\x12N\n" +
 	"\vhighest_ids\x18\x0f \x03(\v2-.calltree.ledger.v1.Retention.HighestIdsEntryR\n" +
 	"highestIds\x1a=\n" +
 	"\x0fHighestIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x95\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
+	"\tActivated\x12\x1a\n" +
+	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x95\x01\n" +
 	"\x05Party\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\tR\ahighest\x12#\n" +
@@ -376,22 +442,24 @@ func file_calltree_ledger_v1_ids_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_ids_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_ids_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_calltree_ledger_v1_ids_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_calltree_ledger_v1_ids_proto_goTypes = []any{
 	(*Retention)(nil),  // 0: calltree.ledger.v1.Retention
-	(*Party)(nil),      // 1: calltree.ledger.v1.Party
-	(*Memo)(nil),       // 2: calltree.ledger.v1.Memo
-	(*ExpiryList)(nil), // 3: calltree.ledger.v1.ExpiryList
-	nil,                // 4: calltree.ledger.v1.Retention.HighestIdsEntry
+	(*Activated)(nil),  // 1: calltree.ledger.v1.Activated
+	(*Party)(nil),      // 2: calltree.ledger.v1.Party
+	(*Memo)(nil),       // 3: calltree.ledger.v1.Memo
+	(*ExpiryList)(nil), // 4: calltree.ledger.v1.ExpiryList
+	nil,                // 5: calltree.ledger.v1.Retention.HighestIdsEntry
 }
 var file_calltree_ledger_v1_ids_proto_depIdxs = []int32{
-	1, // 0: calltree.ledger.v1.Retention.parties:type_name -> calltree.ledger.v1.Party
-	4, // 1: calltree.ledger.v1.Retention.highest_ids:type_name -> calltree.ledger.v1.Retention.HighestIdsEntry
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: calltree.ledger.v1.Retention.parties:type_name -> calltree.ledger.v1.Party
+	1, // 1: calltree.ledger.v1.Retention.activated:type_name -> calltree.ledger.v1.Activated
+	5, // 2: calltree.ledger.v1.Retention.highest_ids:type_name -> calltree.ledger.v1.Retention.HighestIdsEntry
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_ids_proto_init() }
@@ -405,7 +473,7 @@ func file_calltree_ledger_v1_ids_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_ids_proto_rawDesc), len(file_calltree_ledger_v1_ids_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

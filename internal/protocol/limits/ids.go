@@ -11,4 +11,5 @@ const (
 	// PlanChecks is how many times one segment of a dry run may ask whether a signer may read a key.
 	PlanChecks      = 4096
 	SealingKeyBytes = 32
+	CallNonceBytes  = 16
 )

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
@@ -27,6 +28,7 @@ type Call struct {
 	Intent identity.Digest
 	// Claims[i] is the signature of Signers[i], not yet verified.
 	Claims []identity.Claim
+	Nonce  []byte
 	// Raw is the encoded SignedCall.
 	Raw []byte
 }
@@ -44,6 +46,12 @@ func ParseCall(consortium, raw []byte) (*Call, error) {
 	if signed.Attempt == 0 {
 		return nil, errors.New("attempts count from 1")
 	}
+	if len(signed.Nonce) != 0 && len(signed.Nonce) != limits.CallNonceBytes {
+		return nil, fmt.Errorf("the nonce has %d bytes, and must have none or %d", len(signed.Nonce), limits.CallNonceBytes)
+	}
+	if len(signed.OpeningKey) > 0 {
+		return nil, errors.New("the call still has the opening key of its draft, which must be left out when it is sent")
+	}
 	if len(signed.Signatures) != len(body.Signers) {
 		return nil, fmt.Errorf("the call has %d signers and %d signatures", len(body.Signers), len(signed.Signatures))
 	}
@@ -55,7 +63,7 @@ func ParseCall(consortium, raw []byte) (*Call, error) {
 		}
 		claims[i] = identity.Claim{Digest: SignerDigest(digest, i, signed.Attempt), Signature: signature}
 	}
-	call := &Call{Call: body, Attempt: signed.Attempt, Intent: Intent(body), Claims: claims, Raw: raw}
+	call := &Call{Call: body, Attempt: signed.Attempt, Intent: Intent(body), Claims: claims, Nonce: signed.Nonce, Raw: raw}
 	call.Ledger, _, _, _ = SplitMethod(body.Method)
 	return call, nil
 }
@@ -84,6 +92,8 @@ func CheckCall(call *wire.Call) error {
 		return fmt.Errorf("the call has %d signers, and must have 1 to %d", len(call.Signers), limits.Signers)
 	case call.ExpiresMs <= 0:
 		return errors.New("the call has no expiry")
+	case call.PreparedMs < 0 || call.PreparedMs > call.ExpiresMs:
+		return errors.New("the call expires before it was prepared")
 	case call.DeadlineMs > limits.DeadlineMs:
 		return fmt.Errorf("the deadline is %d ms, and the limit is %d", call.DeadlineMs, limits.DeadlineMs)
 	case len(call.SealingKey) > 0 && (!call.DryRun || len(call.SealingKey) != limits.SealingKeyBytes):
@@ -137,4 +147,26 @@ func SignCall(call *wire.Call, attempt uint32, keys ...crypto.Signer) ([]byte, e
 		}
 	}
 	return proto.Marshal(&wire.SignedCall{Call: encoded, Attempt: attempt, Signatures: signatures})
+}
+
+const nonceField = 4
+
+// WithNonce adds a nonce to an encoded SignedCall that has none.
+func WithNonce(signed, nonce []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(slices.Clip(signed), nonceField, protowire.BytesType), nonce)
+}
+
+// WithoutNonce returns the part of an encoded SignedCall that only its signers can choose.
+func WithoutNonce(signed []byte) []byte {
+	for rest := signed; len(rest) > 0; {
+		number, _, size := protowire.ConsumeField(rest)
+		if size < 0 {
+			break
+		}
+		if number == nonceField {
+			return signed[:len(signed)-len(rest)]
+		}
+		rest = rest[size:]
+	}
+	return signed
 }

@@ -49,6 +49,9 @@ func checkQuery(query *wire.Query) error {
 	if query.ExpiresMs <= 0 {
 		return errors.New("the query has no expiry")
 	}
+	if len(query.Nonce) > limits.NameBytes {
+		return fmt.Errorf("the nonce has %d bytes, and the limit is %d", len(query.Nonce), limits.NameBytes)
+	}
 	for _, key := range query.Keys {
 		if err := CheckKey(key); err != nil {
 			return err

@@ -74,7 +74,7 @@ func (d *driver) fail(answer *history.Line, err error) {
 		answer.Attempts, answer.Code, answer.Ledger, answer.Reason = failure.Attempts, failure.Code, failure.Ledger, failure.Reason
 	}
 	switch {
-	case errors.Is(err, client.ErrRejected):
+	case errors.Is(err, client.ErrRejected), errors.Is(err, client.ErrInvalid):
 		d.finish(answer, history.Rejected)
 	case errors.Is(err, client.ErrRefused):
 		d.finish(answer, history.Refused)

@@ -28,9 +28,11 @@ var errEnded = errors.New("the session has ended")
 
 // session is one client's items and their answers.
 type session struct {
-	visitor      *visitor
-	wake         chan struct{}
-	trusted      atomic.Bool
+	visitor *visitor
+	wake    chan struct{}
+	trusted atomic.Bool
+	// drained is set once the client has closed its side, and all that it sent has been admitted.
+	drained      atomic.Bool
 	untilApplied bool
 
 	// The watchers' lock guards the rest. The epoch is the newest that the client knows, or will once it has read everything.
@@ -57,6 +59,10 @@ func (sn *session) charge() {
 
 func (sn *session) signal() {
 	sn.charge()
+	sn.rouse()
+}
+
+func (sn *session) rouse() {
 	select {
 	case sn.wake <- struct{}{}:
 	default:
@@ -127,7 +133,7 @@ func (s *Server) Submit(ctx context.Context, req *connect.Request[wire.SubmitReq
 
 type stream = connect.BidiStream[wire.SubmitRequest, wire.Update]
 
-// Session implements the service. It ends when the client closes its side.
+// Session implements the service. Once the client has closed its side, it ends when it owes nothing more.
 func (s *Server) Session(ctx context.Context, stream *stream) error {
 	sn := s.watchers.open(visitorOf(ctx), 0, true)
 	defer s.watchers.close(sn, errEnded)
@@ -138,11 +144,26 @@ func (s *Server) Session(ctx context.Context, stream *stream) error {
 	})
 	defer stranger.Stop()
 	// Returning from the handler closes the request's body, which ends the reader.
-	go func() { s.watchers.close(sn, s.read(sn, stream)) }()
-	if err := s.write(ctx, sn, stream); !errors.Is(err, io.EOF) {
-		return err
+	go func() {
+		if err := s.read(sn, stream); errors.Is(err, io.EOF) {
+			s.drain(ctx, sn)
+		} else {
+			s.watchers.close(sn, err)
+		}
+	}()
+	return s.write(ctx, sn, stream)
+}
+
+// drain gives a session whose client can send nothing again as long to be answered as Submit has.
+func (s *Server) drain(ctx context.Context, sn *session) {
+	sn.drained.Store(true)
+	sn.rouse()
+	select {
+	case <-ctx.Done():
+	case <-time.After(limits.APIWait):
+		late := errors.New("some items have no answer yet, and may still run: send them again to find out")
+		s.watchers.close(sn, connect.NewError(connect.CodeDeadlineExceeded, late))
 	}
-	return nil
 }
 
 func (s *Server) read(sn *session, stream *stream) error {
@@ -167,8 +188,9 @@ func (s *Server) write(ctx context.Context, sn *session, stream *stream) error {
 	heartbeat := time.NewTimer(limits.Heartbeat)
 	defer heartbeat.Stop()
 	for beat, beating := false, false; ; {
+		drained := sn.drained.Load()
 		update, owed, err := s.watchers.next(sn)
-		if err != nil {
+		if err != nil || drained && update == nil && !owed {
 			return err
 		}
 		if update != nil || beat && owed {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 
@@ -41,12 +42,17 @@ type watch struct {
 	attempt uint32
 	// expiresMs is the call's. An outcome from before the ledger saw that does not answer it.
 	expiresMs int64
+	// nonce is the attempt's. If there is one, a repeated refusal answers it only by showing it.
+	nonce []byte
 }
 
 // answeredBy takes the outcome in a leaf about the watch's subject, or nil for any other leaf.
 func (w *watch) answeredBy(outcome *wire.Outcome) bool {
-	return outcome == nil ||
-		outcome.ExpiresMs >= w.expiresMs && (outcome.Status != wire.Status_STATUS_REFUSED || outcome.Attempt >= w.attempt)
+	if outcome.GetStatus() == wire.Status_STATUS_REFUSED &&
+		(outcome.Attempt < w.attempt || len(w.nonce) > 0 && outcome.Repeated && !bytes.Equal(outcome.Nonce, w.nonce)) {
+		return false
+	}
+	return outcome == nil || outcome.ExpiresMs >= w.expiresMs
 }
 
 // watchers matches leaves to sessions. Its lock, taken once for each batch and each block, also guards the sessions.
@@ -106,7 +112,7 @@ func (ws *watchers) watch(sn *session, entrants []*entrant, submit func([]pool.R
 func (ws *watchers) add(w *watch) {
 	for _, same := range ws.bySubject[w.subject] {
 		if same.session == w.session {
-			same.attempt, same.expiresMs = w.attempt, w.expiresMs
+			same.attempt, same.expiresMs, same.nonce = w.attempt, w.expiresMs, w.nonce
 			return
 		}
 	}

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/call.proto.
  */
 export const file_calltree_v1_call: GenFile = /*@__PURE__*/
-  fileDesc("ChZjYWxsdHJlZS92MS9jYWxsLnByb3RvEgtjYWxsdHJlZS52MSLPAQoEQ2FsbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbWV0aG9kGAMgASgJEgwKBGFyZ3MYBCABKAwSDwoHc2lnbmVycxgFIAMoCRIKCgJpZBgGIAEoCRISCgpleHBpcmVzX21zGAcgASgDEhMKC2RlYWRsaW5lX21zGAggASgNEg8KB2RyeV9ydW4YCSABKAgSGAoQY29udHJhY3RfdmVyc2lvbhgKIAEoDRITCgtzZWFsaW5nX2tleRgLIAEoDCJXCgpTaWduZWRDYWxsEgwKBGNhbGwYASABKAwSDwoHYXR0ZW1wdBgCIAEoDRIqCgpzaWduYXR1cmVzGAMgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlIqIBCgVRdWVyeRIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBnNpZ25lchgEIAEoCRINCgVub25jZRgFIAEoDBISCgpleHBpcmVzX21zGAYgASgDEgwKBGtleXMYByADKAkSIwoFY2FsbHMYCCADKAsyFC5jYWxsdHJlZS52MS5DYWxsUmVmIkcKC1NpZ25lZFF1ZXJ5Eg0KBXF1ZXJ5GAEgASgMEikKCXNpZ25hdHVyZRgCIAEoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSIoCgdDYWxsUmVmEhEKCXN1Ym1pdHRlchgBIAEoCRIKCgJpZBgCIAEoCSL+AgoHT3V0Y29tZRIPCgdzaWduZXJzGAEgAygJEgoKAmlkGAIgASgJEg4KBmludGVudBgDIAEoDBIOCgZtZXRob2QYBCABKAkSDwoHYXR0ZW1wdBgFIAEoDRIjCgZzdGF0dXMYBiABKA4yEy5jYWxsdHJlZS52MS5TdGF0dXMSDgoGcmVzdWx0GAcgASgMEiEKBWZhdWx0GAggASgLMhIuY2FsbHRyZWUudjEuRmF1bHQSEgoKc3RhcnRlZF9tcxgJIAEoAxISCgpkZWNpZGVkX21zGAogASgDEg4KBmhlaWdodBgLIAEoBBINCgV0cmFjZRgMIAEoDBIPCgdhcHBsaWVkGA0gASgIEhAKCHJlcGVhdGVkGA4gASgIEhIKCmV4cGlyZXNfbXMYDyABKAMSGAoQY29udHJhY3RfdmVyc2lvbhgQIAEoDRINCgVicmllZhgRIAEoCBImCghzdGFuZGluZxgSIAEoCzIULmNhbGx0cmVlLnYxLk91dGNvbWUiiwEKBUZhdWx0EgwKBGNvZGUYASABKAkSDgoGbGVkZ2VyGAIgASgJEg4KBm1ldGhvZBgDIAEoCRIOCgZyZWFzb24YBCABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKAMSDAoEcGF0aBgGIAEoDBINCgVjYXVzZRgHIAEoCRIPCgdkZXRhaWxzGAggAygJIikKBVRyYWNlEiAKBXNwYW5zGAEgAygLMhEuY2FsbHRyZWUudjEuU3BhbiKxAQoEU3BhbhIMCgRwYXRoGAEgASgMEg4KBm1ldGhvZBgCIAEoCRISCgpzdGFydGVkX21zGAMgASgREhUKCGVuZGVkX21zGAQgASgRSACIAQESJwoFaG9sZHMYBSADKAsyGC5jYWxsdHJlZS52MS5QbGFubmVkSG9sZBIUCgxoaWRkZW5faG9sZHMYBiABKA0SFAoMc2VhbGVkX2hvbGRzGAcgASgMQgsKCV9lbmRlZF9tcyI4CgtQbGFubmVkSG9sZBILCgNrZXkYASABKAkSDAoEbW9kZRgCIAEoCRIOCgZhbW91bnQYAyABKBIiKAoHQXBwbGllZBIRCglzdWJtaXR0ZXIYASABKAkSCgoCaWQYAiABKAkiYAoFRXZlbnQSDAoEcm9vdBgBIAEoCRIPCgdzaWduZXJzGAIgAygJEgoKAmlkGAMgASgJEhAKCGNvbnRyYWN0GAQgASgJEgwKBG5hbWUYBSABKAkSDAoEZGF0YRgGIAEoDCKHAQoGQW5zd2VyEg4KBmRpZ2VzdBgBIAEoDBIhCgVmYXVsdBgCIAEoCzISLmNhbGx0cmVlLnYxLkZhdWx0EiIKBnZhbHVlcxgDIAMoCzISLmNhbGx0cmVlLnYxLlZhbHVlEiYKCG91dGNvbWVzGAQgAygLMhQuY2FsbHRyZWUudjEuT3V0Y29tZSI4CgVWYWx1ZRIMCgRqc29uGAEgASgMEiEKBWZhdWx0GAIgASgLMhIuY2FsbHRyZWUudjEuRmF1bHQqsQEKBlN0YXR1cxIWChJTVEFUVVNfVU5TUEVDSUZJRUQQABIUChBTVEFUVVNfQ09NTUlUVEVEEAESEwoPU1RBVFVTX1JFSkVDVEVEEAISEgoOU1RBVFVTX1JFRlVTRUQQAxIUChBTVEFUVVNfUkVIRUFSU0VEEAQSEgoOU1RBVFVTX1RPT19PTEQQBRISCg5TVEFUVVNfUlVOTklORxAGEhIKDlNUQVRVU19VTktOT1dOEAdCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_consortium]);
+  fileDesc("ChZjYWxsdHJlZS92MS9jYWxsLnByb3RvEgtjYWxsdHJlZS52MSLkAQoEQ2FsbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbWV0aG9kGAMgASgJEgwKBGFyZ3MYBCABKAwSDwoHc2lnbmVycxgFIAMoCRIKCgJpZBgGIAEoCRISCgpleHBpcmVzX21zGAcgASgDEhMKC2RlYWRsaW5lX21zGAggASgNEg8KB2RyeV9ydW4YCSABKAgSGAoQY29udHJhY3RfdmVyc2lvbhgKIAEoDRITCgtzZWFsaW5nX2tleRgLIAEoDBITCgtwcmVwYXJlZF9tcxgMIAEoAyJ7CgpTaWduZWRDYWxsEgwKBGNhbGwYASABKAwSDwoHYXR0ZW1wdBgCIAEoDRIqCgpzaWduYXR1cmVzGAMgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlEg0KBW5vbmNlGAQgASgMEhMKC29wZW5pbmdfa2V5GAUgASgMIqIBCgVRdWVyeRIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBnNpZ25lchgEIAEoCRINCgVub25jZRgFIAEoDBISCgpleHBpcmVzX21zGAYgASgDEgwKBGtleXMYByADKAkSIwoFY2FsbHMYCCADKAsyFC5jYWxsdHJlZS52MS5DYWxsUmVmIkcKC1NpZ25lZFF1ZXJ5Eg0KBXF1ZXJ5GAEgASgMEikKCXNpZ25hdHVyZRgCIAEoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSIoCgdDYWxsUmVmEhEKCXN1Ym1pdHRlchgBIAEoCRIKCgJpZBgCIAEoCSKNAwoHT3V0Y29tZRIPCgdzaWduZXJzGAEgAygJEgoKAmlkGAIgASgJEg4KBmludGVudBgDIAEoDBIOCgZtZXRob2QYBCABKAkSDwoHYXR0ZW1wdBgFIAEoDRIjCgZzdGF0dXMYBiABKA4yEy5jYWxsdHJlZS52MS5TdGF0dXMSDgoGcmVzdWx0GAcgASgMEiEKBWZhdWx0GAggASgLMhIuY2FsbHRyZWUudjEuRmF1bHQSEgoKc3RhcnRlZF9tcxgJIAEoAxISCgpkZWNpZGVkX21zGAogASgDEg4KBmhlaWdodBgLIAEoBBINCgV0cmFjZRgMIAEoDBIPCgdhcHBsaWVkGA0gASgIEhAKCHJlcGVhdGVkGA4gASgIEhIKCmV4cGlyZXNfbXMYDyABKAMSGAoQY29udHJhY3RfdmVyc2lvbhgQIAEoDRINCgVicmllZhgRIAEoCBImCghzdGFuZGluZxgSIAEoCzIULmNhbGx0cmVlLnYxLk91dGNvbWUSDQoFbm9uY2UYEyABKAwiiwEKBUZhdWx0EgwKBGNvZGUYASABKAkSDgoGbGVkZ2VyGAIgASgJEg4KBm1ldGhvZBgDIAEoCRIOCgZyZWFzb24YBCABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKAMSDAoEcGF0aBgGIAEoDBINCgVjYXVzZRgHIAEoCRIPCgdkZXRhaWxzGAggAygJIikKBVRyYWNlEiAKBXNwYW5zGAEgAygLMhEuY2FsbHRyZWUudjEuU3BhbiKxAQoEU3BhbhIMCgRwYXRoGAEgASgMEg4KBm1ldGhvZBgCIAEoCRISCgpzdGFydGVkX21zGAMgASgREhUKCGVuZGVkX21zGAQgASgRSACIAQESJwoFaG9sZHMYBSADKAsyGC5jYWxsdHJlZS52MS5QbGFubmVkSG9sZBIUCgxoaWRkZW5faG9sZHMYBiABKA0SFAoMc2VhbGVkX2hvbGRzGAcgASgMQgsKCV9lbmRlZF9tcyI4CgtQbGFubmVkSG9sZBILCgNrZXkYASABKAkSDAoEbW9kZRgCIAEoCRIOCgZhbW91bnQYAyABKBIiKAoHQXBwbGllZBIRCglzdWJtaXR0ZXIYASABKAkSCgoCaWQYAiABKAkiYAoFRXZlbnQSDAoEcm9vdBgBIAEoCRIPCgdzaWduZXJzGAIgAygJEgoKAmlkGAMgASgJEhAKCGNvbnRyYWN0GAQgASgJEgwKBG5hbWUYBSABKAkSDAoEZGF0YRgGIAEoDCKHAQoGQW5zd2VyEg4KBmRpZ2VzdBgBIAEoDBIhCgVmYXVsdBgCIAEoCzISLmNhbGx0cmVlLnYxLkZhdWx0EiIKBnZhbHVlcxgDIAMoCzISLmNhbGx0cmVlLnYxLlZhbHVlEiYKCG91dGNvbWVzGAQgAygLMhQuY2FsbHRyZWUudjEuT3V0Y29tZSI4CgVWYWx1ZRIMCgRqc29uGAEgASgMEiEKBWZhdWx0GAIgASgLMhIuY2FsbHRyZWUudjEuRmF1bHQqsQEKBlN0YXR1cxIWChJTVEFUVVNfVU5TUEVDSUZJRUQQABIUChBTVEFUVVNfQ09NTUlUVEVEEAESEwoPU1RBVFVTX1JFSkVDVEVEEAISEgoOU1RBVFVTX1JFRlVTRUQQAxIUChBTVEFUVVNfUkVIRUFSU0VEEAQSEgoOU1RBVFVTX1RPT19PTEQQBRISCg5TVEFUVVNfUlVOTklORxAGEhIKDlNUQVRVU19VTktOT1dOEAdCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_consortium]);
 
 /**
  * Call is what the parties to a deal agree on. Times are Unix milliseconds.
@@ -92,6 +92,13 @@ export type Call = Message<"calltree.v1.Call"> & {
    * @generated from field: bytes sealing_key = 11;
    */
   sealingKey: Uint8Array;
+
+  /**
+   * If not zero, the call is rejected if the root's contract has been deployed or upgraded since this time.
+   *
+   * @generated from field: int64 prepared_ms = 12;
+   */
+  preparedMs: bigint;
 };
 
 /**
@@ -124,6 +131,20 @@ export type SignedCall = Message<"calltree.v1.SignedCall"> & {
    * @generated from field: repeated calltree.v1.Signature signatures = 3;
    */
   signatures: Signature[];
+
+  /**
+   * Empty, or 16 random bytes, which nobody signs. A repeated refusal shows them, and is thereby known to be fresh.
+   *
+   * @generated from field: bytes nonce = 4;
+   */
+  nonce: Uint8Array;
+
+  /**
+   * Only in the file of a dry run's draft: the private half of its sealing key. A validator declines a call that has it.
+   *
+   * @generated from field: bytes opening_key = 5;
+   */
+  openingKey: Uint8Array;
 };
 
 /**
@@ -344,8 +365,8 @@ export type Outcome = Message<"calltree.v1.Outcome"> & {
   contractVersion: number;
 
   /**
-   * The result, the fault, the trace and the times are left out, because the id is old or the ledger is busy. The status
-   * and the height stand, and the block at that height has the whole outcome.
+   * The result, the trace, the times and all or most of the fault are left out, because the id is old or the ledger is
+   * busy. The status and the height stand, and the block at that height has the whole outcome.
    *
    * @generated from field: bool brief = 17;
    */
@@ -357,6 +378,13 @@ export type Outcome = Message<"calltree.v1.Outcome"> & {
    * @generated from field: calltree.v1.Outcome standing = 18;
    */
   standing?: Outcome | undefined;
+
+  /**
+   * In a repeated refusal: the nonce of the attempt that it answers.
+   *
+   * @generated from field: bytes nonce = 19;
+   */
+  nonce: Uint8Array;
 };
 
 /**
@@ -494,6 +522,7 @@ export type Span = Message<"calltree.v1.Span"> & {
 
   /**
    * Instead of holds, for a segment that is not on the root ledger: a box that only the call's sealing key opens.
+   * It holds a Span with only holds and hidden_holds.
    *
    * @generated from field: bytes sealed_holds = 7;
    */
