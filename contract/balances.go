@@ -1,6 +1,10 @@
 package contract
 
-import "iter"
+import (
+	"iter"
+
+	"harbourline.example/calltree/internal/protocol/reason"
+)
 
 // Balances is the balances whose keys begin with this prefix, such as "funds/". The ledger keeps each one between zero
 // and 2^63 − 1. A credit or debit reserves only its amount, so thousands of undecided trees can share one balance.
@@ -34,7 +38,7 @@ func (b Balances) Scan(ctx Context, prefix, after string) iter.Seq2[string, int6
 
 func nonNegative(ctx Context, amount int64) int64 {
 	if amount < 0 {
-		ctx.Reject(Invalid, "the amount %d is negative", amount)
+		ctx.fail(Invalid, reason.NegativeAmount, amount)
 	}
 	return amount
 }

@@ -1,5 +1,7 @@
 package contract
 
+import "harbourline.example/calltree/internal/protocol/request"
+
 // Codes with which a tree is rejected for good. A contract may add its own.
 const (
 	Invalid      = "invalid"
@@ -10,6 +12,8 @@ const (
 	Failed = "failed"
 	// Expired means that the call reached its ledger after its expiry.
 	Expired = "expired"
+	// IDReused means that the submitter has given the call's id to another call.
+	IDReused = request.IDReused
 )
 
 // Codes with which only a ledger refuses a tree. Nothing has changed, and a retry may work.

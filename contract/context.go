@@ -1,9 +1,12 @@
 package contract
 
 import (
-	"fmt"
 	"slices"
+	"strconv"
 	"time"
+
+	"harbourline.example/calltree/contract/internal/fault"
+	"harbourline.example/calltree/internal/protocol/reason"
 )
 
 // Context is the segment that a method runs in. It is valid until the method returns.
@@ -33,13 +36,19 @@ func (c Context) SignedBy(member string) bool { return slices.Contains(c.host.Si
 // RequireSigner rejects the call as unauthorized unless the member signed it.
 func (c Context) RequireSigner(member string) {
 	if !c.SignedBy(member) {
-		c.Reject(Unauthorized, "the call needs the signature of %q", member)
+		c.fail(Unauthorized, reason.MissingSignature, strconv.Quote(member))
 	}
 }
 
 // Reject aborts the whole tree for good, and does not return. The call's signers see the code and the reason.
+// The reason is certified, so the text of an error whose type is from Go's own packages is left out of it.
 func (c Context) Reject(code, format string, args ...any) {
-	c.host.Reject(code, fmt.Sprintf(format, args...))
+	c.host.Reject(code, ownWords(c.host, format, args...))
+}
+
+// fail is Reject for a fault that this package finds.
+func (c Context) fail(code string, cause reason.Cause, details ...any) {
+	fault.New(cause, details...).Reject(c.host, code)
 }
 
 // Emit records an event, which appears only if the tree commits.

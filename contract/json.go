@@ -1,40 +1,39 @@
 package contract
 
 import (
-	"errors"
+	"fmt"
+	"reflect"
 
 	"github.com/segmentio/encoding/json"
-)
 
-// The library's own error texts are never passed on. A reason is part of a certified outcome, so it must not differ
-// between validators that were built with different releases of the library.
-var errMalformed = errors.New("malformed JSON")
+	"harbourline.example/calltree/contract/internal/fault"
+	"harbourline.example/calltree/internal/protocol/reason"
+)
 
 // usualBytes holds most values, so that encoding one allocates once.
 const usualBytes = 128
 
-// parse decodes JSON that a client or another contract wrote.
-func parse[T any](encoded []byte, unknown unknownFields) (value T, err error) {
-	if err := shapeOf[T]().check(encoded, unknown); err != nil {
-		return value, err
+func decode[T any](host Host, encoded []byte, from source) (value T, err *fault.Fault) {
+	if fault.Format1(host) {
+		return decodeFormat1[T](encoded, from)
 	}
-	return decode[T](encoded)
-}
-
-func decode[T any](encoded []byte) (value T, err error) {
-	const flags = json.DontCopyString | json.DontMatchCaseInsensitiveStructFields | json.UseNumber
-	if rest, err := json.Parse(encoded, &value, flags); err != nil || len(rest) > 0 {
-		return value, errMalformed
-	}
-	return value, nil
+	r := reader{text: encoded, from: from}
+	err = r.read(layoutOf(reflect.TypeFor[T]()).shape, reflect.ValueOf(&value).Elem())
+	return value, err
 }
 
 func encode[T any](ctx Context, value T) []byte {
-	encoded, err := json.Append(make([]byte, 0, usualBytes), &value, json.SortMapKeys)
-	if err != nil {
-		ctx.Reject(Failed, "a %T cannot be written as JSON", value)
+	t := reflect.TypeFor[T]()
+	if t.Kind() == reflect.Interface {
+		t = reflect.TypeOf(value)
 	}
-	return encoded
+	if t == nil || !layoutOf(t).endless {
+		if encoded, err := json.Append(make([]byte, 0, usualBytes), &value, json.SortMapKeys); err == nil {
+			return encoded
+		}
+	}
+	ctx.fail(Failed, reason.Unwritable, fmt.Sprintf("%T", value))
+	return nil
 }
 
 // operand encodes the value for the host's next operation, unless that was done in an earlier run.

@@ -1,6 +1,11 @@
 package contract
 
-import "slices"
+import (
+	"errors"
+	"slices"
+
+	"harbourline.example/calltree/contract/internal/fault"
+)
 
 // Native is a program written in Go.
 type Native struct {
@@ -21,8 +26,8 @@ func (n Native) MayRead(member, key string) bool { return n.Readable != nil && n
 // there unless it is tagged omitempty, no other may be, and an integer is not 1.0, "1" or null. Func panics if A or R
 // holds a type that cannot cross ledgers, such as a float. An error from run rejects the call as failed.
 func Func[A, R any](run func(Context, A) (R, error), rules ...Rule) Handler {
-	shapeOf[A]()
-	shapeOf[R]()
+	mustCrossLedgers[A]()
+	mustCrossLedgers[R]()
 	return &function[A, R]{run: run, rules: rules}
 }
 
@@ -37,20 +42,15 @@ func (f *function[A, R]) Allows(host Host) bool {
 
 func (f *function[A, R]) Run(host Host, encoded []byte) []byte {
 	ctx := Context{host}
-	args, err := f.arguments(host, encoded)
-	if err != nil {
-		ctx.Reject(Invalid, "arguments: %v", err)
+	args, misfit := decode[A](host, encoded, fromCaller)
+	if misfit != nil {
+		fault.At("arguments", misfit).Reject(host, Invalid)
 	}
 	result, err := f.run(ctx, args)
-	if err != nil {
+	if found, ok := errors.AsType[*fault.Fault](err); ok {
+		found.Reject(host, Failed)
+	} else if err != nil {
 		ctx.Reject(Failed, "%v", err)
 	}
 	return encode(ctx, result)
-}
-
-func (f *function[A, R]) arguments(host Host, encoded []byte) (A, error) {
-	if host.Replaying() { // The first run has checked them.
-		return decode[A](encoded)
-	}
-	return parse[A](encoded, refuseUnknown)
 }

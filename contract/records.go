@@ -1,6 +1,11 @@
 package contract
 
-import "iter"
+import (
+	"iter"
+
+	"harbourline.example/calltree/contract/internal/fault"
+	"harbourline.example/calltree/internal/protocol/reason"
+)
 
 // scanPage is how many entries a scan fetches at a time.
 const scanPage = 100
@@ -34,7 +39,7 @@ func (r Records[T]) Put(ctx Context, key string, record T) {
 func (r Records[T]) Insert(ctx Context, key string, record T) {
 	key = string(r) + key
 	if ctx.host.Get(key, ForUpdate) != nil {
-		ctx.Reject(Invalid, "%s exists already", key)
+		ctx.fail(Invalid, reason.KeyTaken, key)
 	}
 	ctx.host.Put(key, operand(ctx, record))
 }
@@ -71,9 +76,11 @@ func (r Records[T]) get(ctx Context, key string, lock Lock) (record T, found boo
 }
 
 func stored[T any](ctx Context, key string, encoded []byte) T {
-	record, err := decode[T](encoded)
+	record, err := decode[T](ctx.host, encoded, fromStore)
 	if err != nil {
-		ctx.Reject(Failed, "the record %s is not of the type that the contract expects", key)
+		// The details stay out of the reason, since the call's signers may not be allowed to read the record.
+		fault.Tell(ctx.host, fault.At(key, err).Error())
+		ctx.fail(Failed, reason.MistypedRecord, key)
 	}
 	return record
 }

@@ -1,5 +1,12 @@
 package contract
 
+import (
+	"reflect"
+
+	"harbourline.example/calltree/contract/internal/fault"
+	"harbourline.example/calltree/internal/protocol/reason"
+)
+
 // Remote names a method as ledger/contract.method, with the types of its arguments and its result. It may be on this
 // ledger or any other. If a call fails, the whole tree aborts, so there is no error to handle.
 type Remote[A, R any] string
@@ -36,9 +43,13 @@ type Pending[R any] struct {
 // Wait returns the call's result. The tree is rejected as failed if that lacks a field of R or has one of another
 // type. Fields that R does not know are ignored, so that the called contract can add some.
 func (p Pending[R]) Wait() R {
-	result, err := parse[R](p.ctx.host.Wait(p.call), ignoreUnknown)
+	host := p.ctx.host
+	result, err := decode[R](host, host.Wait(p.call), fromCallee)
+	if unfit := layoutOf(reflect.TypeFor[R]()).unfit; unfit != "" {
+		fault.Worded(unfit, reason.UnfitResultType, p.method).Reject(host, Failed)
+	}
 	if err != nil {
-		p.ctx.Reject(Failed, "the result of %s: %v", p.method, err)
+		fault.At("the result of "+p.method, err).Reject(host, Failed)
 	}
 	return result
 }

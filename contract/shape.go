@@ -3,111 +3,218 @@ package contract
 import (
 	"cmp"
 	"encoding"
+	"encoding/json"
 	"fmt"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/segmentio/encoding/json"
 )
 
 // maxFields lets one word record which fields of an object have been seen.
 const maxFields = 64
 
-// shape is the JSON that a Go type accepts. JSON libraries let a missing field or a null pass for a zero, and take the
-// last of two fields with one name. Neither will do for arguments that several parties sign.
+// shape is the JSON that a Go type accepts.
 type shape struct {
-	kind    reflect.Kind // Int, Uint, Bool, String, Slice, Map, Struct, or Interface for any JSON at all
-	bits    int          // of an integer
-	length  int          // of a fixed array
-	nilable bool         // Go writes the zero value as null
-	element *shape
-	fields  []field
+	kind    kind
+	nilable bool // Go writes the zero value as null
+	// key and element are the parts of a map. A list and a quoted value have only an element.
+	key, element *shape
+	fields       []field
 }
+
+type kind uint8
+
+const (
+	booleanKind kind = iota
+	integerKind
+	stringKind
+	listKind
+	mapKind
+	structKind
+	anyKind
+	// These are written as strings.
+	bytesKind
+	textKind   // has an UnmarshalText method
+	quotedKind // is tagged string
+	// These may be written as any JSON, which is judged once it has been read.
+	timeKind
+	customKind // has an UnmarshalJSON method
+	scalarKind // is a json.Number or, in a record, a float or a time.Duration
+)
 
 type field struct {
 	name     string
+	index    []int
 	optional bool
 	shape    *shape
 }
 
-var nilableKinds = []reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface}
-
-var shapes sync.Map // reflect.Type to *shape
-
-func shapeOf[T any]() *shape {
-	t := reflect.TypeFor[T]()
-	known, ok := shapes.Load(t)
-	if !ok {
-		known, _ = shapes.LoadOrStore(t, shaper{}.of(t))
-	}
-	return known.(*shape)
+// layout is what is known of a whole type.
+type layout struct {
+	*shape
+	// unfit says why the type cannot be an argument or a result. It can still be a record.
+	unfit string
+	// endless is set if it holds a map or a slice that is its own element, on which the encoder would overflow its stack.
+	endless bool
 }
 
-// shaper remembers the types that it has begun, since a type may contain itself.
-type shaper map[reflect.Type]*shape
+var layouts sync.Map // reflect.Type to *layout
 
-func (begun shaper) of(t reflect.Type) *shape {
-	if s := begun[t]; s != nil {
+func layoutOf(t reflect.Type) *layout {
+	known, ok := layouts.Load(t)
+	if !ok {
+		s := shaper{begun: map[reflect.Type]*shape{}}
+		s.shape = s.of(t)
+		known, _ = layouts.LoadOrStore(t, &s.layout)
+	}
+	return known.(*layout)
+}
+
+// mustCrossLedgers panics unless T can be an argument or a result.
+func mustCrossLedgers[T any]() {
+	if unfit := layoutOf(reflect.TypeFor[T]()).unfit; unfit != "" {
+		panic("contract: " + unfit)
+	}
+}
+
+type shaper struct {
+	layout
+	// begun is needed because a type may contain itself.
+	begun map[reflect.Type]*shape
+}
+
+func (b *shaper) refuse(format string, args ...any) {
+	b.unfit = cmp.Or(b.unfit, fmt.Sprintf(format, args...))
+}
+
+var (
+	nilableKinds   = []reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface}
+	containerKinds = []reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Map, reflect.Array}
+)
+
+func (b *shaper) of(t reflect.Type) *shape {
+	if s := b.begun[t]; s != nil {
 		return s
 	}
 	s := &shape{nilable: slices.Contains(nilableKinds, t.Kind())}
-	begun[t] = s
+	b.begun[t] = s
+	if isOwnElement(t) {
+		b.endless = true
+		b.refuse("a %v is its own element; put a struct in between", t)
+		s.kind = anyKind
+		return s
+	}
 	for t.Kind() == reflect.Pointer {
 		t = t.Elem()
 	}
 	switch zero, pointer := reflect.Zero(t), reflect.PointerTo(t); {
 	case t == reflect.TypeFor[time.Duration]():
-		panic("contract: JSON libraries disagree on a time.Duration; use an integer, and name its unit")
-	case t.Kind() == reflect.Interface, t == reflect.TypeFor[json.Number](),
-		pointer.Implements(reflect.TypeFor[json.Unmarshaler]()):
-		s.kind = reflect.Interface
-	case t.Kind() == reflect.String, t.Kind() == reflect.Slice && t.Elem().Kind() == reflect.Uint8,
-		pointer.Implements(reflect.TypeFor[encoding.TextUnmarshaler]()):
-		s.kind = reflect.String
-	case zero.CanInt():
-		s.kind, s.bits = reflect.Int, t.Bits()
-	case zero.CanUint():
-		s.kind, s.bits = reflect.Uint, t.Bits()
+		s.kind = scalarKind
+		b.refuse("JSON libraries disagree on a time.Duration; use an integer, and name its unit")
+	case t == reflect.TypeFor[time.Time]():
+		s.kind = timeKind
+	case t == reflect.TypeFor[json.Number]():
+		s.kind = scalarKind
+	case t.Kind() == reflect.Interface:
+		s.kind = anyKind
+	case pointer.Implements(reflect.TypeFor[json.Unmarshaler]()):
+		s.kind = customKind
+	case pointer.Implements(reflect.TypeFor[encoding.TextUnmarshaler]()):
+		s.kind = textKind
+	case t.Kind() == reflect.String:
+		s.kind = stringKind
+	case t.Kind() == reflect.Slice && t.Elem().Kind() == reflect.Uint8:
+		s.kind, s.element = bytesKind, b.of(t.Elem())
+	case zero.CanInt(), zero.CanUint():
+		s.kind = integerKind
 	case t.Kind() == reflect.Bool:
-		s.kind = reflect.Bool
-	case t.Kind() == reflect.Array:
-		s.kind, s.length, s.element = reflect.Slice, t.Len(), begun.of(t.Elem())
-	case t.Kind() == reflect.Slice, t.Kind() == reflect.Map:
-		s.kind, s.element = t.Kind(), begun.of(t.Elem())
+		s.kind = booleanKind
+	case t.Kind() == reflect.Array, t.Kind() == reflect.Slice:
+		s.kind, s.element = listKind, b.of(t.Elem())
+	case t.Kind() == reflect.Map:
+		s.kind, s.key, s.element = mapKind, b.inString(t.Key()), b.of(t.Elem())
 	case t.Kind() == reflect.Struct:
-		s.kind, s.fields = reflect.Struct, begun.fields(t)
+		s.kind, s.fields = structKind, b.distinct(t, b.fields(t, nil))
 	default:
-		panic(fmt.Sprintf("contract: a %v cannot be an argument or a result", t))
+		s.kind = scalarKind
+		b.refuse("a %v cannot be an argument or a result", t)
 	}
 	return s
 }
 
-func (begun shaper) fields(t reflect.Type) (fields []field) {
+func isOwnElement(t reflect.Type) bool {
+	var outer []reflect.Type
+	for ; slices.Contains(containerKinds, t.Kind()); t = t.Elem() {
+		if slices.Contains(outer, t) {
+			return true
+		}
+		outer = append(outer, t)
+	}
+	return false
+}
+
+// inString is the shape of a type that is written within a string, where every JSON library carries it unchanged.
+func (b *shaper) inString(t reflect.Type) *shape {
+	return (&shaper{begun: map[reflect.Type]*shape{}}).of(t)
+}
+
+// usableName matches the names that the encoder takes from a tag.
+var usableName = regexp.MustCompile(`^[\pL\p{Nd}!#$%&()*+\-./:;<=>?@[\]^_{|}~ ]+$`)
+
+// fields lists a struct's fields, with those of the structs that it embeds.
+func (b *shaper) fields(t reflect.Type, outer []reflect.Type) (fields []field) {
 	for f := range t.Fields() {
 		tag := strings.Split(f.Tag.Get("json"), ",")
-		name, options := cmp.Or(tag[0], f.Name), tag[1:]
-		optional := slices.Contains(options, "omitempty")
-		switch {
-		case f.Anonymous && tag[0] == "" && f.Type.Kind() == reflect.Struct:
-			fields = append(fields, begun.fields(f.Type)...)
-		case f.Anonymous && tag[0] == "" && f.Type.Kind() == reflect.Pointer:
-			panic(fmt.Sprintf("contract: %v embeds a pointer; embed %v itself", t, f.Type.Elem()))
-		case !f.IsExported() || name == "-":
-		case slices.Contains(options, "omitzero"):
-			panic(fmt.Sprintf("contract: %v.%s is tagged omitzero; an optional field is tagged omitempty", t, f.Name))
-		case slices.Contains(options, "string"):
-			fields = append(fields, field{name, optional, &shape{kind: reflect.String}})
-		default:
-			fields = append(fields, field{name, optional, begun.of(f.Type)})
+		name, options := cmp.Or(usableName.FindString(tag[0]), f.Name), tag[1:]
+		inner := f.Type
+		if inner.Kind() == reflect.Pointer {
+			inner = inner.Elem()
 		}
-	}
-	for i, f := range fields {
-		if i == maxFields || slices.ContainsFunc(fields[:i], func(earlier field) bool { return earlier.name == f.name }) {
-			panic(fmt.Sprintf("contract: %v has two fields named %q, or more than %d fields", t, f.name, maxFields))
+		embeds := f.Anonymous && inner.Kind() == reflect.Struct
+		switch {
+		case embeds && tag[0] == "":
+			if inner != f.Type {
+				b.refuse("%v embeds a pointer; embed %v itself", t, inner)
+			}
+			if slices.Contains(outer, inner) {
+				continue
+			}
+			for _, promoted := range b.fields(inner, append(outer, t)) {
+				promoted.index = slices.Concat(f.Index, promoted.index)
+				fields = append(fields, promoted)
+			}
+		case !f.IsExported() && !embeds, name == "-" && len(options) == 0:
+		default:
+			if slices.Contains(options, "omitzero") {
+				b.refuse("%v.%s is tagged omitzero; an optional field is tagged omitempty", t, f.Name)
+			}
+			each := field{name: name, index: f.Index, optional: slices.Contains(options, "omitempty")}
+			if slices.Contains(options, "string") && (inner.Kind() <= reflect.Float64 || inner.Kind() == reflect.String) {
+				each.shape = &shape{kind: quotedKind, element: b.inString(f.Type)}
+			} else {
+				each.shape = b.of(f.Type)
+			}
+			fields = append(fields, each)
 		}
 	}
 	return fields
+}
+
+// distinct drops the fields that a less deeply embedded one hides.
+func (b *shaper) distinct(t reflect.Type, fields []field) (visible []field) {
+	for i, f := range fields {
+		rival := slices.IndexFunc(visible, func(earlier field) bool { return earlier.name == f.name })
+		if rival >= 0 || i == maxFields {
+			b.refuse("%v has two fields named %q, or more than %d fields", t, f.name, maxFields)
+		}
+		if rival < 0 {
+			visible = append(visible, f)
+		} else if len(f.index) < len(visible[rival].index) {
+			visible[rival] = f
+		}
+	}
+	return visible
 }

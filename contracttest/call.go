@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
@@ -54,7 +55,7 @@ func (n *Network) record(outcome *wire.Outcome) {
 		if !s.Decided && s.ID == outcome.Id && s.intent == identity.Digest(outcome.Intent) {
 			fault := outcome.Fault
 			s.Decided, s.Result = true, outcome.Result
-			s.Code, s.Ledger, s.Method, s.Reason = fault.GetCode(), fault.GetLedger(), fault.GetMethod(), fault.GetReason()
+			s.Code, s.Ledger, s.Method, s.Reason = fault.GetCode(), fault.GetLedger(), fault.GetMethod(), reason.Text(fault)
 		}
 	}
 }

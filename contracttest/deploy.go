@@ -23,6 +23,9 @@ func (n *Network) Deploy(ledgerName, path string) {
 // DeploySource is Deploy for source that is not in a file.
 func (n *Network) DeploySource(ledgerName, contractName, source string) {
 	n.t.Helper()
+	if _, err := script.Compile(contractName, source); err != nil { // The ledger's answer would say less.
+		n.t.Fatalf("contracttest: %v", err)
+	}
 	next := &wire.ContractVersion{Name: contractName, Version: 1}
 	for _, active := range n.ledger(ledgerName).Inspect().Contracts {
 		if active.Name == contractName {

@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
@@ -105,7 +106,7 @@ func (n *Network) enact(ledgerName string, activation *wire.Activation) {
 	l := n.ledger(ledgerName)
 	decree := l.Decree(&wire.Proposal{Change: &wire.Proposal_Activation{Activation: activation}})
 	if fault := n.ask(l, &wire.Payload{Decrees: [][]byte{decree}}).Fault; fault != nil {
-		n.t.Fatalf("contracttest: %s", fault.Reason)
+		n.t.Fatalf("contracttest: %s", reason.Text(fault))
 	}
 }
 

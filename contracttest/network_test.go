@@ -115,7 +115,7 @@ func TestReusedIDGetsItsOwnOutcome(t *testing.T) {
 	release := network.HoldBack(contracttest.Message{Kind: contracttest.Result})
 	first := network.CallWithID("x", "travel/agent.book", 3, "alice")
 	again := network.CallWithID("x", "travel/agent.book", 3, "alice")
-	network.CallWithID("x", "travel/agent.book", 4, "alice").MustAbort(contract.Invalid)
+	network.CallWithID("x", "travel/agent.book", 4, "alice").MustAbort(contract.IDReused)
 	release()
 	if !first.Committed() || !again.Committed() || network.Balance("rail/desk/seats/train") != 7 {
 		t.Errorf("%v, and %v, leaving %v", first, again, network.State())

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
@@ -58,7 +59,7 @@ func (n *Network) query(member, key string) *wire.Value {
 	query := testbed.SignQuery(&wire.Query{Ledger: name, Signer: member, ExpiresMs: n.expiryMs(), Keys: []string{rest}})
 	answer := n.ask(n.ledger(name), &wire.Payload{Queries: [][]byte{query}})
 	if answer.Fault != nil {
-		n.t.Fatalf("contracttest: read %s: %s", key, answer.Fault.Reason)
+		n.t.Fatalf("contracttest: read %s: %s", key, reason.Text(answer.Fault))
 	}
 	return answer.Values[0]
 }

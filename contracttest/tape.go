@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/wire"
 )
 
 // tape is a host that records what a method does. If it has an original, it takes its answers from that instead of
@@ -12,7 +14,9 @@ type tape struct {
 	contract.Host
 	original *tape
 	failing  bool
-	steps    []step
+	// log shows words that a ledger leaves out of a reason.
+	log   func(words string)
+	steps []step
 }
 
 type step struct {
@@ -117,6 +121,21 @@ func (t *tape) Emit(name string, data []byte) {
 	t.do(func() { t.Host.Emit(name, data) }, "emit %s %s", name, data)
 }
 
-func (t *tape) Reject(code, reason string) {
-	t.do(func() { t.Host.Reject(code, reason) }, "reject as %s: %s", code, reason)
+func (t *tape) Reject(code, words string) {
+	t.do(func() { t.Host.Reject(code, words) }, "reject as %s: %s", code, words)
+}
+
+func (t *tape) RejectFor(code string, cause reason.Cause, details ...string) {
+	t.do(func() {
+		if rejecter, ok := t.Host.(reason.Rejecter); ok {
+			rejecter.RejectFor(code, cause, details...)
+		}
+		t.Host.Reject(code, reason.Text(&wire.Fault{Cause: string(cause), Details: details}))
+	}, "reject as %s for %s: %q", code, cause, details)
+}
+
+func (t *tape) Uncertified(words string) {
+	if t.original == nil {
+		t.log(words)
+	}
 }

@@ -51,6 +51,7 @@ type watchedHandler struct {
 func (w watchedHandler) Run(host contract.Host, args []byte) []byte {
 	method := host.Ledger() + "/" + w.name
 	first := &tape{Host: host, failing: w.network.failing[method]}
+	first.log = func(words string) { w.network.t.Logf("contracttest: %s: %s", method, words) }
 	defer func() { // A run that waits or fails unwinds through here.
 		for range reruns {
 			w.network.divergence = cmp.Or(w.network.divergence, w.rerun(method, first, args))

@@ -1,11 +1,12 @@
 package script
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"go.starlark.net/starlark"
+
+	"harbourline.example/calltree/contract/internal/fault"
+	"harbourline.example/calltree/internal/protocol/reason"
 )
 
 // invocation is a call of a builtin function, or of a method of a builtin type.
@@ -147,7 +148,7 @@ const rangeBits = 62
 func ranging(call *invocation) (int, error) {
 	for _, arg := range call.args {
 		if n, ok := arg.(starlark.Int); ok && n.BigInt().BitLen() > rangeBits {
-			return 0, fmt.Errorf("range takes ints of up to %d bits", rangeBits)
+			return 0, fault.New(reason.ScriptRangeBits, rangeBits)
 		}
 	}
 	return 1, nil
@@ -178,7 +179,7 @@ func filling(call *invocation) (int, error) {
 			for i := range pairs.Len() {
 				pair, ok := pairs.Index(i).(starlark.Indexable)
 				if !ok || pair.Len() != 2 {
-					return 0, errors.New("a dict is made from a dict or from pairs")
+					return 0, fault.New(reason.ScriptPairs)
 				}
 				if err := checkKey(pair.Index(0)); err != nil {
 					return 0, err
@@ -198,7 +199,7 @@ const comparisons = 16
 // ordering is sorted, min and max. What a key function returns is compared later, so it must not be able to grow.
 func ordering(call *invocation) (int, error) {
 	if call.name == "sorted" && len(call.args) > 1 {
-		return 0, errors.New("sorted takes key and reverse by name")
+		return 0, fault.New(reason.ScriptSortedNames)
 	}
 	for _, pair := range call.kwargs {
 		if function := pair[1]; pair[0] == starlark.String("key") {
@@ -218,7 +219,7 @@ func sortKey(call *invocation, function starlark.Value) (starlark.Value, error) 
 		parts = starlark.Tuple{key}
 	}
 	if slices.ContainsFunc(parts, func(part starlark.Value) bool { return checkKey(part) != nil }) {
-		return nil, errors.New("a sort key is a string, an int, a bool or a tuple of those")
+		return nil, fault.New(reason.ScriptSortKey)
 	}
 	return key, call.charge(comparisons * call.weigh(key))
 }

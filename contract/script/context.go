@@ -6,7 +6,9 @@ import (
 	"go.starlark.net/starlark"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/contract/internal/fault"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 )
 
 const (
@@ -33,9 +35,8 @@ func (h handle) Hash() (uint32, error) { return 0, fmt.Errorf("unhashable type: 
 type context struct {
 	handle
 	contract.Context
+	host contract.Host
 }
-
-func newContext(ctx contract.Context) *context { return &context{contextType, ctx} }
 
 type pending struct {
 	handle
@@ -150,7 +151,7 @@ func moving(move func(contract.Context, string, int64)) operation {
 		}
 		small, fits := amount.Int64()
 		if !fits {
-			ctx.Reject(contract.Invalid, "the amount %v does not fit a balance", amount)
+			fault.New(reason.LargeAmount, amount).Reject(call.receiver.(*context).host, contract.Invalid)
 		}
 		move(ctx, key, small)
 		return starlark.None, nil
@@ -173,7 +174,7 @@ func scan(call *invocation, ctx contract.Context, prefix string) (starlark.Value
 		return nil, err
 	}
 	if limit < 1 || limit > limits.ScanEntries {
-		return nil, fmt.Errorf("scan: the limit is from 1 to %d", limits.ScanEntries)
+		return nil, fault.New(reason.ScriptScanLimit, limits.ScanEntries)
 	}
 	var entries []starlark.Value
 	for key, record := range records.Scan(ctx, prefix, after) {
@@ -235,10 +236,10 @@ func forward(call *invocation, ctx contract.Context, method string) (starlark.Va
 }
 
 func reject(call *invocation, ctx contract.Context, code string) (starlark.Value, error) {
-	var reason string
-	if err := call.unpack("reason", &reason); err != nil {
+	var words string
+	if err := call.unpack("reason", &words); err != nil {
 		return nil, err
 	}
-	ctx.Reject(code, "%s", reason)
+	ctx.Reject(code, "%s", words)
 	return starlark.None, nil
 }

@@ -7,7 +7,9 @@ import (
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
 
+	"harbourline.example/calltree/contract/internal/fault"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 )
 
 // guard rewrites a file so that it pays for all that it does, before it does it.
@@ -30,16 +32,16 @@ type rewriter struct {
 	err         error
 }
 
-func (g *rewriter) refuse(at syntax.Position, format string, args ...any) {
+func (g *rewriter) refuse(at syntax.Position, cause reason.Cause, details ...any) {
 	if g.err == nil {
-		g.err = syntax.Error{Pos: at, Msg: fmt.Sprintf(format, args...)}
+		g.err = fault.At(at.String(), fault.New(cause, details...))
 	}
 }
 
 // enter reports whether to rewrite a node. If so, leave must follow.
 func (g *rewriter) enter(node syntax.Node) bool {
 	if g.depth == limits.ScriptSyntaxDepth && g.err == nil {
-		g.refuse(syntax.Start(node), "the source is nested more than %d deep", limits.ScriptSyntaxDepth)
+		g.refuse(syntax.Start(node), reason.ScriptSourceNesting, limits.ScriptSyntaxDepth)
 	}
 	if g.err != nil {
 		return false
@@ -93,7 +95,7 @@ func (g *rewriter) statement(statement syntax.Stmt) []syntax.Stmt {
 		s.Result = g.expression(s.Result)
 	case *syntax.BranchStmt:
 	default:
-		g.refuse(syntax.Start(s), "a contract has no load or while statements")
+		g.refuse(syntax.Start(s), reason.ScriptStatement)
 	}
 	return []syntax.Stmt{statement}
 }
@@ -116,7 +118,7 @@ func (g *rewriter) augmented(s *syntax.AssignStmt) (statements []syntax.Stmt) {
 			return &syntax.IndexExpr{X: identifier(container, s.OpPos), Lbrack: lhs.Lbrack, Y: identifier(key, s.OpPos)}
 		}
 	default:
-		g.refuse(s.OpPos, "%v applies to a variable or an element", s.Op)
+		g.refuse(s.OpPos, reason.ScriptAugmented, s.Op)
 		return nil
 	}
 	assign(g.target(target()), g.operator(s.Op, s.OpPos, target(), s.RHS))
@@ -134,14 +136,14 @@ func (g *rewriter) target(target syntax.Expr) syntax.Expr {
 	case *syntax.TupleExpr:
 		t.List = each(t.List, g.target)
 	default:
-		g.refuse(syntax.Start(t), "only a variable or an element can be assigned to")
+		g.refuse(syntax.Start(t), reason.ScriptTarget)
 	}
 	return target
 }
 
 func (g *rewriter) parameters(at syntax.Position, parameters []syntax.Expr) []syntax.Expr {
 	if len(parameters) > limits.ScriptParameters {
-		g.refuse(at, "a function has more than %d parameters", limits.ScriptParameters)
+		g.refuse(at, reason.ScriptParameters, limits.ScriptParameters)
 	}
 	return each(parameters, g.argument)
 }
@@ -163,7 +165,7 @@ func (g *rewriter) expression(expression syntax.Expr) syntax.Expr {
 	switch e := expression.(type) {
 	case *syntax.Ident:
 		if len(e.Name) > limits.NameBytes {
-			g.refuse(e.NamePos, "a name is longer than %d bytes", limits.NameBytes)
+			g.refuse(e.NamePos, reason.ScriptLongName, limits.NameBytes)
 		}
 	case *syntax.Literal:
 		g.literal(e)
@@ -182,7 +184,7 @@ func (g *rewriter) expression(expression syntax.Expr) syntax.Expr {
 		e.Key, e.Value = call("$key", e.Colon, g.expression(e.Key)), g.expression(e.Value)
 	case *syntax.UnaryExpr:
 		if e.Op == syntax.STAR || e.Op == syntax.STARSTAR {
-			g.refuse(e.OpPos, "a contract has no *args or **kwargs")
+			g.refuse(e.OpPos, reason.ScriptVariadic)
 		}
 		e.X = g.expression(e.X)
 	case *syntax.BinaryExpr:
@@ -206,23 +208,23 @@ func (g *rewriter) expression(expression syntax.Expr) syntax.Expr {
 	case *syntax.Comprehension:
 		return g.comprehension(e)
 	default:
-		g.refuse(syntax.Start(e), "this expression is not available in a contract")
+		g.refuse(syntax.Start(e), reason.ScriptExpression)
 	}
 	return expression
 }
 
 func (g *rewriter) literal(literal *syntax.Literal) {
 	if literal.Token != syntax.INT && literal.Token != syntax.STRING {
-		g.refuse(literal.TokenPos, "a contract has no floats or bytes")
+		g.refuse(literal.TokenPos, reason.ScriptLiteral)
 	}
 	if n, ok := literal.Value.(*big.Int); ok && checkInt(starlark.MakeBigInt(n)) != nil {
-		g.refuse(literal.TokenPos, "%v", errLargeInt)
+		g.refuse(literal.TokenPos, reason.ScriptLargeInt, limits.ScriptIntBits)
 	}
 }
 
 func (g *rewriter) operator(op syntax.Token, at syntax.Position, x, y syntax.Expr) syntax.Expr {
 	if op == syntax.SLASH || op == syntax.SLASH_EQ {
-		g.refuse(at, "a contract has no floats; // divides integers")
+		g.refuse(at, reason.ScriptSlash)
 	}
 	return call("$"+op.String(), at, g.expression(x), g.expression(y))
 }
@@ -230,7 +232,7 @@ func (g *rewriter) operator(op syntax.Token, at syntax.Position, x, y syntax.Exp
 // comprehension pays for the whole of itself at each turn of each of its loops.
 func (g *rewriter) comprehension(c *syntax.Comprehension) syntax.Expr {
 	if len(c.Clauses) > limits.ScriptSyntaxDepth {
-		g.refuse(c.Lbrack, "a comprehension has more than %d clauses", limits.ScriptSyntaxDepth)
+		g.refuse(c.Lbrack, reason.ScriptClauses, limits.ScriptSyntaxDepth)
 	}
 	entry, isDict := c.Body.(*syntax.DictEntry)
 	if isDict {

@@ -3,13 +3,15 @@ package script
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"maps"
 	"math/big"
 	"slices"
 	"unicode/utf8"
 
 	"go.starlark.net/starlark"
+
+	"harbourline.example/calltree/contract/internal/fault"
+	"harbourline.example/calltree/internal/protocol/reason"
 )
 
 // fromJSON converts what package contract has decoded. An object's keys are put in order.
@@ -48,7 +50,7 @@ func integer(number json.Number) (starlark.Value, error) {
 	}
 	large, ok := new(big.Int).SetString(string(number), 10)
 	if !ok {
-		return nil, fmt.Errorf("%s is not an integer", number)
+		return nil, fault.New(reason.ScriptNotInteger, number)
 	}
 	value := starlark.MakeBigInt(large)
 	return value, checkInt(value)
@@ -100,7 +102,7 @@ func plain(value starlark.Value) (data any, err error) {
 		for key, element := range value.Entries() {
 			name, ok := key.(starlark.String)
 			if !ok {
-				return nil, fmt.Errorf("the keys of a JSON object are strings, not %s", key.Type())
+				return nil, fault.New(reason.ScriptJSONKey, key.Type())
 			}
 			if err = checkText(name); err == nil {
 				object[string(name)], err = plain(element)
@@ -111,13 +113,13 @@ func plain(value starlark.Value) (data any, err error) {
 		}
 		return object, nil
 	}
-	return nil, fmt.Errorf("a %s cannot be written as JSON", value.Type())
+	return nil, fault.New(reason.ScriptUnwritable, value.Type())
 }
 
 // checkText catches a string that was sliced in the middle of a character, which JSON would silently alter.
 func checkText(text starlark.String) error {
 	if !utf8.ValidString(string(text)) {
-		return errors.New("a string is not UTF-8")
+		return fault.New(reason.ScriptEncoding)
 	}
 	return nil
 }

@@ -1,11 +1,11 @@
 package script
 
 import (
-	"fmt"
-
 	"go.starlark.net/starlark"
 
+	"harbourline.example/calltree/contract/internal/fault"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 )
 
 // A step stands for a small, fixed amount of time and memory, so one budget bounds both.
@@ -16,7 +16,7 @@ const (
 	entriesPerStep = 8
 )
 
-var errNesting = fmt.Errorf("a value is nested more than %d deep, or contains itself", limits.ScriptNesting)
+var errNesting = fault.New(reason.ScriptNesting, limits.ScriptNesting)
 
 // meter is the budget of one run. It counts nothing of the interpreter's own, whose steps change between releases.
 type meter struct {
@@ -41,7 +41,7 @@ func (m *meter) charge(steps int) error {
 		return errNesting
 	}
 	if m.left -= steps; m.left < 0 {
-		return fmt.Errorf("the contract takes more than %d steps", m.budget)
+		return fault.New(reason.ScriptSteps, m.budget)
 	}
 	return nil
 }
@@ -104,7 +104,7 @@ func checkKey(key starlark.Value) error {
 	case starlark.String, starlark.Int, starlark.Bool:
 		return nil
 	}
-	return fmt.Errorf("a key or an index is a string, an int or a bool, not %s", key.Type())
+	return fault.New(reason.ScriptKeyType, key.Type())
 }
 
 func checkInt(value starlark.Value) error {
@@ -116,7 +116,7 @@ func checkInt(value starlark.Value) error {
 	return nil
 }
 
-var errLargeInt = fmt.Errorf("an int is larger than %d bits", limits.ScriptIntBits)
+var errLargeInt = fault.New(reason.ScriptLargeInt, limits.ScriptIntBits)
 
 // intDigits is more than any int takes, in any base. Parsing a longer one would take quadratic time.
 const intDigits = limits.ScriptIntBits + 8

@@ -1,15 +1,17 @@
 package script
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 
 	"go.starlark.net/starlark"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/contract/internal/fault"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 )
 
@@ -40,7 +42,7 @@ func (d declarations) declare(
 	thread *starlark.Thread, b *starlark.Builtin, args starlark.Tuple, kwargs []starlark.Tuple,
 ) (starlark.Value, error) {
 	if thread.CallFrame(thread.CallStackDepth()-1).Name != "<toplevel>" {
-		return nil, errors.New("methods are declared at the top level of the file")
+		return nil, fault.New(reason.ScriptLateMethod)
 	}
 	m := meterOf(thread)
 	if err := m.charge(m.weighArguments(args, kwargs)); err != nil {
@@ -58,15 +60,15 @@ func (d declarations) declare(
 		return nil, err
 	}
 	name := function.Name()
-	if err := request.CheckName("method", name); err != nil {
-		return nil, err
+	if !request.ValidName(name) {
+		return nil, fault.New(reason.ScriptMethodName, strconv.Quote(name), limits.NameBytes)
 	}
 	if d[name] != nil {
-		return nil, fmt.Errorf("%s is declared twice", name)
+		return nil, fault.New(reason.ScriptMethodTwice, name)
 	}
 	parameters, err := parametersOf(function, takes)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
+		return nil, fault.At(name, err)
 	}
 	rules := []contract.Rule{contract.SignedBy(signedBy...), contract.CalledBy(calledBy...)}
 	d[name] = &method{function, parameters, rules, len(signedBy) + len(calledBy)}
@@ -78,7 +80,7 @@ func (d declarations) declare(
 
 func parametersOf(function *starlark.Function, takes *starlark.Dict) ([]parameter, error) {
 	if function.NumParams() == 0 {
-		return nil, errors.New("a method's first parameter is its context")
+		return nil, fault.New(reason.ScriptNoContext)
 	}
 	var parameters []parameter
 	for i := 1; i < function.NumParams(); i++ {
@@ -86,12 +88,12 @@ func parametersOf(function *starlark.Function, takes *starlark.Dict) ([]paramete
 		declared, _, _ := takes.Get(starlark.String(name)) // A string always has a hash.
 		kind, _ := declared.(*starlark.Builtin)
 		if kinds[kind] == "" {
-			return nil, fmt.Errorf("takes must give the type of %q: str, int, bool, list or dict", name)
+			return nil, fault.New(reason.ScriptUntyped, fault.Quote(name))
 		}
 		parameters = append(parameters, parameter{name, kinds[kind], function.ParamDefault(i) != nil})
 	}
 	if takes.Len() > len(parameters) {
-		return nil, errors.New("takes names something that is not a parameter")
+		return nil, fault.New(reason.ScriptStrayType)
 	}
 	return parameters, nil
 }
@@ -117,14 +119,14 @@ func (s *stringList) Unpack(value starlark.Value) error {
 // Allows implements contract.Handler.
 func (m *method) Allows(host contract.Host) bool {
 	spend(host, m.ruleSteps)
-	return m.on(nil).Allows(host)
+	return m.on(host, nil).Allows(host)
 }
 
 // Run implements contract.Handler.
 func (m *method) Run(host contract.Host, args []byte) []byte {
 	thread, meter := newThread(limits.ScriptSteps)
 	defer func() { spend(host, len(args)/decodedBytesPerStep+meter.spent()) }()
-	return m.on(thread).Run(host, args)
+	return m.on(host, thread).Run(host, args)
 }
 
 // decodedBytesPerStep prices the decoding of arguments, which comes before the method's own budget applies.
@@ -137,26 +139,28 @@ func spend(host contract.Host, steps int) {
 }
 
 // on returns the method as a Go function that runs on a thread.
-func (m *method) on(thread *starlark.Thread) contract.Handler {
-	return contract.Func(func(ctx contract.Context, args map[string]any) (any, error) { return m.run(thread, ctx, args) }, m.rules...)
+func (m *method) on(host contract.Host, thread *starlark.Thread) contract.Handler {
+	return contract.Func(func(ctx contract.Context, args map[string]any) (any, error) {
+		return m.run(thread, &context{contextType, ctx, host}, args)
+	}, m.rules...)
 }
 
-func (m *method) run(thread *starlark.Thread, ctx contract.Context, args map[string]any) (any, error) {
+func (m *method) run(thread *starlark.Thread, ctx *context, args map[string]any) (any, error) {
 	meter := meterOf(thread)
 	kwargs, err := m.bind(meter, args)
 	if err != nil {
-		ctx.Reject(contract.Invalid, "arguments: %v", err)
+		fault.At("arguments", err).Reject(ctx.host, contract.Invalid)
 	}
-	result, err := starlark.Call(thread, m.function, starlark.Tuple{newContext(ctx)}, kwargs)
+	result, err := starlark.Call(thread, m.function, starlark.Tuple{ctx}, kwargs)
 	if err != nil {
-		return nil, located(err)
+		return nil, located(m.function.Position().String(), err)
 	}
 	if result == starlark.None {
 		return struct{}{}, nil
 	}
 	data, err := meter.toJSON(result)
 	if err != nil {
-		return nil, fmt.Errorf("%v: the result: %w", m.function.Position(), err)
+		return nil, fault.At(m.function.Position().String(), fault.At("the result", err))
 	}
 	return data, nil
 }
@@ -164,7 +168,7 @@ func (m *method) run(thread *starlark.Thread, ctx contract.Context, args map[str
 // bind checks a call's arguments as strictly as a Go method's.
 func (m *method) bind(meter *meter, args map[string]any) ([]starlark.Tuple, error) {
 	if args == nil {
-		return nil, errors.New("must be an object")
+		return nil, fault.New(reason.JSONNotObject)
 	}
 	kwargs := make([]starlark.Tuple, 0, len(m.parameters))
 	for _, p := range m.parameters {
@@ -172,20 +176,20 @@ func (m *method) bind(meter *meter, args map[string]any) ([]starlark.Tuple, erro
 		if !given && p.optional {
 			continue
 		} else if !given {
-			return nil, fmt.Errorf("%q is missing", p.name)
+			return nil, fault.New(reason.JSONMissingField, fault.Quote(p.name))
 		}
 		value, err := meter.fromJSON(data)
 		if err != nil {
-			return nil, fmt.Errorf("%q: %w", p.name, err)
+			return nil, fault.At(fault.Quote(p.name), err)
 		}
 		if value.Type() != p.kind {
-			return nil, fmt.Errorf("%q: must be of type %s", p.name, p.kind)
+			return nil, fault.At(fault.Quote(p.name), fault.New(reason.ScriptArgumentType, p.kind))
 		}
 		kwargs = append(kwargs, starlark.Tuple{starlark.String(p.name), value})
 		delete(args, p.name)
 	}
 	if len(args) > 0 {
-		return nil, fmt.Errorf("%.64q is not a known field", slices.Min(slices.Collect(maps.Keys(args))))
+		return nil, fault.New(reason.JSONUnknownField, fault.Quote(slices.Min(slices.Collect(maps.Keys(args)))))
 	}
 	return kwargs, nil
 }

@@ -1,13 +1,12 @@
 package script
 
 import (
-	"errors"
-	"fmt"
-
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
 
+	"harbourline.example/calltree/contract/internal/fault"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 )
 
 // hook is a builtin that the guard calls, always with the right arguments.
@@ -33,7 +32,7 @@ func hooks() map[string]hook {
 
 func step(thread *starlark.Thread, m *meter, args starlark.Tuple) (starlark.Value, error) {
 	if thread.CallStackDepth() > limits.ScriptCallDepth+1 {
-		return nil, fmt.Errorf("functions call each other more than %d deep", limits.ScriptCallDepth)
+		return nil, fault.New(reason.ScriptCallDepth, limits.ScriptCallDepth)
 	}
 	steps, _ := args[0].(starlark.Int).Int64()
 	return starlark.None, m.charge(int(steps))
@@ -76,7 +75,7 @@ func binary(op syntax.Token) hook {
 		}
 		if n, ok := args[0].(starlark.Int); ok && (op == syntax.IN || op == syntax.NOT_IN) && args[1].Type() == "range" {
 			if _, err := starlark.AsInt32(n); err != nil { // The library would not find it.
-				return nil, errors.New("only an int of 32 bits can be looked for in a range; compare it with < instead")
+				return nil, fault.New(reason.ScriptRangeSearch)
 			}
 		}
 		result, err := starlark.Binary(op, args[0], args[1])
@@ -146,5 +145,5 @@ func attribute(_ *starlark.Thread, _ *meter, args starlark.Tuple) (starlark.Valu
 	if ctx, ok := receiver.(*context); ok && properties[name] != nil {
 		return properties[name](ctx.Context), nil
 	}
-	return nil, fmt.Errorf("%s has no .%s", receiver.Type(), name)
+	return nil, fault.New(reason.ScriptAttribute, receiver.Type(), name)
 }

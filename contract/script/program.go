@@ -3,7 +3,6 @@
 package script
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,22 +13,25 @@ import (
 	"go.starlark.net/syntax"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/contract/internal/fault"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 )
 
 // readRule is the function with which a contract says who may read its keys.
 const readRule = "may_read"
 
 // Compile checks a contract's source and runs its top level. Errors name the line, in a file called name.star.
+// Their text is for the developer. A ledger certifies only what their method Because returns.
 func Compile(name, source string) (_ contract.Program, err error) {
 	path := name + ".star"
 	defer func() { // A ledger survives a panic in a method, but calls this unprotected.
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%s: the interpreter panicked: %v", path, cause)
+			err = fault.Worded(fmt.Sprintf("%s: the interpreter panicked: %v", path, cause), reason.ScriptPanicked, path)
 		}
 	}()
 	if len(source) > limits.SourceBytes {
-		return nil, fmt.Errorf("%s is larger than %d bytes", path, limits.SourceBytes)
+		return nil, fault.New(reason.ScriptTooLarge, path, limits.SourceBytes)
 	}
 	declared := declarations{}
 	predeclared := maps.Clone(builtins)
@@ -41,10 +43,10 @@ func Compile(name, source string) (_ contract.Program, err error) {
 	thread, m := newThread(limits.ScriptSteps)
 	globals, err := compiled.Init(thread, predeclared)
 	if err != nil {
-		return nil, located(err)
+		return nil, located(path, err)
 	}
 	if len(declared) == 0 {
-		return nil, fmt.Errorf("%s declares no method", path)
+		return nil, fault.New(reason.ScriptNoMethod, path)
 	}
 
 	// Nothing may outlive a run, so all that a method can reach is frozen. That walks it, and so must be paid for.
@@ -57,13 +59,13 @@ func Compile(name, source string) (_ contract.Program, err error) {
 		reachable = append(reachable, declared[name].function)
 	}
 	if err := m.charge(m.weigh(reachable)); err != nil {
-		return nil, fmt.Errorf("%s: the global values: %w", path, err)
+		return nil, fault.At(path, fault.At("the global values", err))
 	}
 	reachable.Freeze()
 
 	if rule, defined := globals[readRule]; defined {
 		if function, ok := rule.(*starlark.Function); !ok || function.NumParams() != 2 {
-			return nil, fmt.Errorf("%s: %s must be a function of a member and a key", path, readRule)
+			return nil, fault.At(path, fault.New(reason.ScriptReadRule))
 		}
 		program.readRule = rule
 	}
@@ -101,38 +103,26 @@ func (p *program) MayReadMetered(member, key string) (allowed bool, steps int) {
 
 func compile(path, source string, predeclared starlark.StringDict) (*starlark.Program, error) {
 	if before, _, found := strings.Cut(source, "\x00"); found { // The parser would silently ignore the rest.
-		return nil, fmt.Errorf("%s:%d: the source has a NUL byte", path, 1+strings.Count(before, "\n"))
+		return nil, fault.At(fmt.Sprintf("%s:%d", path, 1+strings.Count(before, "\n")), fault.New(reason.ScriptNUL))
 	}
 	file, err := (&syntax.FileOptions{}).Parse(path, source, 0)
 	if err != nil {
-		return nil, err
+		return nil, uncompilable(path, err)
 	}
 	if err := guard(file); err != nil {
 		return nil, err
 	}
 	program, err := starlark.FileProgram(file, predeclared.Has)
 	if err != nil {
-		return nil, err
+		return nil, uncompilable(path, err)
 	}
 	syntax.Walk(file, func(node syntax.Node) bool {
 		if name, ok := node.(*syntax.Ident); ok && err == nil {
 			if binding, _ := name.Binding.(*resolve.Binding); binding != nil && binding.Scope == resolve.Universal {
-				err = syntax.Error{Pos: name.NamePos, Msg: name.Name + " is not available in a contract"}
+				err = fault.At(name.NamePos.String(), fault.New(reason.ScriptName, name.Name))
 			}
 		}
 		return err == nil
 	})
 	return program, err
-}
-
-// located prefixes an error with the innermost place in the contract's source.
-func located(err error) error {
-	if failure, ok := errors.AsType[*starlark.EvalError](err); ok {
-		for _, frame := range slices.Backward(failure.CallStack) {
-			if frame.Pos.Line > 0 {
-				return fmt.Errorf("%v: %s", frame.Pos, failure.Msg)
-			}
-		}
-	}
-	return err
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"harbourline.example/calltree/contract/internal/fault"
 )
 
 type party struct {
@@ -66,9 +68,17 @@ var argumentCases = []struct{ json, complaint string }{
 	{`{"name":"a","count":1} {}`, "malformed"},
 }
 
+func parse[T any](encoded []byte, from source) (T, error) {
+	value, err := decode[T](nil, encoded, from)
+	if err != nil {
+		return value, fault.At("value", err)
+	}
+	return value, nil
+}
+
 func TestArgumentsAreCheckedStrictly(t *testing.T) {
 	for _, c := range argumentCases {
-		_, err := parse[order]([]byte(c.json), refuseUnknown)
+		_, err := parse[order]([]byte(c.json), fromCaller)
 		if (err == nil) != (c.complaint == "") || err != nil && !strings.Contains(err.Error(), c.complaint) {
 			t.Errorf("%.80s: got %v, want %q", c.json, err, c.complaint)
 		}
@@ -76,10 +86,10 @@ func TestArgumentsAreCheckedStrictly(t *testing.T) {
 }
 
 func TestResultMayGainFieldsButNotLoseThem(t *testing.T) {
-	if got, err := parse[party]([]byte(`{"age":{"years":[1]},"name":"a"}`), ignoreUnknown); err != nil || got.Name != "a" {
+	if got, err := parse[party]([]byte(`{"age":{"years":[1]},"name":"a"}`), fromCallee); err != nil || got.Name != "a" {
 		t.Errorf("a new field: got %v, %v", got, err)
 	}
-	if _, err := parse[party]([]byte(`{"age":1}`), ignoreUnknown); err == nil {
+	if _, err := parse[party]([]byte(`{"age":1}`), fromCallee); err == nil {
 		t.Error("a missing field passed for a zero")
 	}
 }
@@ -90,7 +100,7 @@ func TestNilThatGoWritesAsNullIsAccepted(t *testing.T) {
 		Table map[string]bool
 		Party *party
 	}
-	if _, err := parse[nilable](encode(Context{}, nilable{}), refuseUnknown); err != nil {
+	if _, err := parse[nilable](encode(Context{}, nilable{}), fromCaller); err != nil {
 		t.Error(err)
 	}
 }
@@ -127,7 +137,7 @@ func FuzzArguments(f *testing.F) {
 		f.Add([]byte(c.json))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		got, err := parse[order](encoded, refuseUnknown)
+		got, err := parse[order](encoded, fromCaller)
 		if err != nil {
 			return
 		}

@@ -1,0 +1,151 @@
+package contract
+
+import (
+	"bytes"
+	"encoding"
+	"encoding/base64"
+	"reflect"
+	"regexp"
+	"strconv"
+	"time"
+	"unicode/utf8"
+	"unsafe"
+
+	"github.com/segmentio/encoding/json"
+
+	"harbourline.example/calltree/contract/internal/fault"
+	"harbourline.example/calltree/internal/protocol/reason"
+)
+
+// view is a string that shares the bytes, which a host has promised not to change.
+func view(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
+
+// escapes matches each escape of a JSON string. Its group is a surrogate that has no partner.
+var escapes = regexp.MustCompile(`\\u[dD][89abAB]..\\u[dD][c-fC-F]..|(\\u[dD][89a-fA-F]..)|\\.`)
+
+// unquote returns the text of the current token. Libraries turn every lone surrogate into U+FFFD, and so would make
+// one name of many.
+func (r *reader) unquote() ([]byte, *fault.Fault) {
+	text := r.String()
+	if len(text) == len(r.Value)-2 || !bytes.ContainsRune(text, utf8.RuneError) {
+		return text, nil
+	}
+	for rest := r.Value; ; {
+		match := escapes.FindSubmatchIndex(rest)
+		if match == nil {
+			return text, nil
+		} else if match[2] >= 0 {
+			return text, r.inexact(fault.New(reason.JSONHalfChar))
+		}
+		rest = rest[match[1]:]
+	}
+}
+
+func notOfType(v reflect.Value) *fault.Fault { return fault.New(reason.JSONNotOfType, v.Type()) }
+
+// refused is the fault for an error, if any, from a type's own method.
+func refused(v reflect.Value, err error) *fault.Fault {
+	if err != nil {
+		return fault.Worded(err.Error(), reason.JSONNotOfType, v.Type())
+	}
+	return nil
+}
+
+func setInteger(v reflect.Value, digits []byte) *fault.Fault {
+	name := "uint"
+	if v.CanInt() {
+		name = "int"
+		if n, err := strconv.ParseInt(view(digits), 10, 64); err == nil && !v.OverflowInt(n) && digits[0] != '+' {
+			v.SetInt(n)
+			return nil
+		}
+	} else if n, err := strconv.ParseUint(view(digits), 10, 64); err == nil && !v.OverflowUint(n) {
+		v.SetUint(n)
+		return nil
+	}
+	return fault.New(reason.JSONNotInteger, name+strconv.Itoa(v.Type().Bits()))
+}
+
+// setText gives v the meaning of a string or of a map's key.
+func setText(s *shape, v reflect.Value, text []byte) *fault.Fault {
+	switch s.kind {
+	case stringKind:
+		v.SetString(view(text))
+		return nil
+	case integerKind:
+		return setInteger(v, text)
+	case timeKind:
+		return setTime(v, view(text))
+	case bytesKind:
+		decoded, err := base64.StdEncoding.AppendDecode([]byte{}, text)
+		if err != nil {
+			return fault.New(reason.JSONNotBase64)
+		}
+		v.SetBytes(decoded)
+		return nil
+	case quotedKind:
+		if s.element.kind == integerKind {
+			return setInteger(v, text)
+		}
+		inner := &reader{text: text}
+		return inner.read(&shape{kind: s.element.kind}, v)
+	}
+	if custom, ok := v.Addr().Interface().(encoding.TextUnmarshaler); ok {
+		return refused(v, custom.UnmarshalText(text))
+	}
+	if v.Kind() == reflect.String { // A key does not go through UnmarshalJSON.
+		return setText(&shape{kind: stringKind}, v, text)
+	} else if v.CanInt() || v.CanUint() {
+		return setInteger(v, text)
+	}
+	return notOfType(v)
+}
+
+// setJSON gives v the meaning of a value, which is passed both as it was written and as it was read.
+func setJSON(s *shape, v reflect.Value, written []byte, data any) *fault.Fault {
+	switch {
+	case !v.CanInterface():
+		return notOfType(v)
+	case s.kind == timeKind:
+		text, _ := data.(string)
+		return setTime(v, text)
+	case s.kind == scalarKind:
+		return refused(v, json.Unmarshal(written, v.Addr().Interface()))
+	}
+	if err := v.Addr().Interface().(json.Unmarshaler).UnmarshalJSON(written); err != nil {
+		return refused(v, err)
+	}
+	if v.Kind() == reflect.Struct { // A type that wraps a time has probably parsed it in the machine's zone.
+		for _, member := range v.Fields() {
+			if !member.CanSet() {
+				continue
+			}
+			// A zone that the type has named is its own choice.
+			if t, ok := member.Interface().(time.Time); ok && (t.Location() == time.Local || t.Location().String() == "") {
+				member.Set(reflect.ValueOf(atFixedOffset(t)))
+			}
+		}
+	}
+	return nil
+}
+
+// rfc3339 leaves out what package time takes beyond the standard, or rounds, since its releases differ on that.
+var rfc3339 = regexp.MustCompile(`^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d{1,9})?(Z|[+-]([01]\d|2[0-3]):[0-5]\d)$`)
+
+func setTime(v reflect.Value, text string) *fault.Fault {
+	t, err := time.Parse(time.RFC3339, text)
+	if err != nil || !rfc3339.MatchString(text) {
+		return fault.New(reason.JSONNotTime)
+	}
+	v.Set(reflect.ValueOf(atFixedOffset(t)))
+	return nil
+}
+
+// atFixedOffset takes a time out of the machine's zone, in which package time puts it whenever the offsets agree. The
+// zone's summer time would otherwise move the result of AddDate on some validators.
+func atFixedOffset(t time.Time) time.Time {
+	if _, offset := t.Zone(); offset != 0 {
+		return t.In(time.FixedZone("", offset))
+	}
+	return t.UTC()
+}
