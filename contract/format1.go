@@ -13,7 +13,7 @@ import (
 func decodeFormat1[T any](encoded []byte, from source) (value T, err *fault.Fault) {
 	if from != fromStore {
 		mustCrossLedgers[T]()
-		r := reader{text: encoded, from: from, lax: true}
+		r := reader{tokens: tokens{text: encoded}, from: from, lax: true}
 		if err := r.read(layoutOf(reflect.TypeFor[T]()).shape, reflect.ValueOf(new(T)).Elem()); err != nil {
 			return value, err
 		}

@@ -17,7 +17,7 @@ func decode[T any](host Host, encoded []byte, from source) (value T, err *fault.
 	if fault.Format1(host) {
 		return decodeFormat1[T](encoded, from)
 	}
-	r := reader{text: encoded, from: from}
+	r := reader{tokens: tokens{text: encoded}, from: from}
 	err = r.read(layoutOf(reflect.TypeFor[T]()).shape, reflect.ValueOf(&value).Elem())
 	return value, err
 }

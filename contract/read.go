@@ -33,15 +33,13 @@ const (
 // JSON libraries let a missing field or a null pass for a zero, take the last of two fields with one name, and repair
 // what they cannot represent. None of that will do for a text that several parties sign. Checking the text and then
 // giving it to a library's decoder is not enough either, because wherever the two read it differently, the contract
-// gets a value that nobody checked. So the library only cuts the text into tokens.
+// gets a value that nobody checked.
 type reader struct {
-	json.Tokenizer
-	text []byte
-	from source
+	tokens
+	from  source
+	depth int
 	// lax lets a value pass that has the right form but does not mean exactly one thing.
 	lax bool
-	// mispunctuated is set by a missing or stray comma or colon, which is reported only if nothing else is wrong.
-	mispunctuated bool
 }
 
 var (
@@ -54,40 +52,16 @@ func (r *reader) read(s *shape, v reflect.Value) *fault.Fault {
 	if !utf8.Valid(r.text) {
 		return fault.New(reason.JSONEncoding)
 	}
-	r.Reset(r.text)
-	defer r.Reset(nil)
-	if !r.advance(0) {
+	if !r.advance(0, 0) {
 		return errMalformed
 	}
 	if err := r.value(s, v); err != nil {
 		return err
 	}
-	if r.mispunctuated || len(bytes.TrimLeft(r.text[r.offset():], " \t\r\n")) > 0 {
+	if r.mispunctuated || len(bytes.TrimLeft(r.text[r.end:], " \t\r\n")) > 0 {
 		return errMalformed
 	}
 	return nil
-}
-
-// offset is where the current token ends.
-func (r *reader) offset() int { return len(r.text) - r.Remaining() }
-
-// advance moves to the next token that is not a comma or a colon. Unless that ends an array or an object, the
-// separator should come before it.
-func (r *reader) advance(separator json.Delim) bool {
-	var passed json.Delim
-	for r.Next() {
-		switch r.Delim {
-		case ',', ':':
-			r.mispunctuated = r.mispunctuated || passed != 0
-			passed = r.Delim
-			continue
-		case '}', ']':
-			separator = 0
-		}
-		r.mispunctuated = r.mispunctuated || passed != separator
-		return true
-	}
-	return false
 }
 
 // inexact passes on a fault in the meaning of a value, as opposed to its form.
@@ -101,9 +75,9 @@ func (r *reader) inexact(err *fault.Fault) *fault.Fault {
 // begin checks that a value can begin at the current token.
 func (r *reader) begin() *fault.Fault {
 	switch {
-	case r.Delim == '}' || r.Delim == ']':
+	case r.token[0] == '}' || r.token[0] == ']':
 		return errMalformed
-	case r.Depth > maxNesting && r.from != fromStore:
+	case r.depth > maxNesting && r.from != fromStore:
 		return fault.New(reason.JSONNesting, maxNesting)
 	}
 	return nil
@@ -119,8 +93,11 @@ func (r *reader) value(s *shape, v reflect.Value) *fault.Fault {
 	if err := r.begin(); err != nil {
 		return err
 	}
-	if r.Value.Null() {
+	if r.token.Null() {
 		return r.null(s, v)
+	}
+	if s.kind == quotedKind && s.element.nilable && string(r.token) == `"null"` { // The encoder writes nil so.
+		return nil
 	}
 	for v.Kind() == reflect.Pointer && v.CanSet() {
 		v.Set(reflect.New(v.Type().Elem()))
@@ -130,21 +107,21 @@ func (r *reader) value(s *shape, v reflect.Value) *fault.Fault {
 	case v.Kind() == reflect.Pointer:
 		return notOfType(v)
 	case s.kind == integerKind:
-		return setInteger(v, r.Value)
-	case s.kind == booleanKind && (r.Value.True() || r.Value.False()):
-		v.SetBool(r.Value.True())
+		return setInteger(v, r.token)
+	case s.kind == booleanKind && (r.token.True() || r.token.False()):
+		v.SetBool(r.token.True())
 		return nil
-	case (s.kind == stringKind || s.kind == textKind || s.kind == bytesKind || s.kind == quotedKind) && r.Value.String():
+	case (s.kind == stringKind || s.kind == textKind || s.kind == bytesKind || s.kind == quotedKind) && r.token.String():
 		text, err := r.unquote()
 		if err == nil {
 			err = r.inexact(setText(s, v, text))
 		}
 		return err
-	case (s.kind == listKind || s.kind == bytesKind && r.from == fromStore) && r.Delim == '[':
+	case (s.kind == listKind || s.kind == bytesKind && r.from == fromStore) && r.token[0] == '[':
 		return r.list(s, v)
-	case s.kind == mapKind && r.Delim == '{':
+	case s.kind == mapKind && r.token[0] == '{':
 		return r.mapping(s, v)
-	case s.kind == structKind && r.Delim == '{':
+	case s.kind == structKind && r.token[0] == '{':
 		return r.object(s, v)
 	case s.kind == anyKind || s.kind >= timeKind:
 		return r.whole(s, v)
@@ -167,7 +144,7 @@ func (r *reader) null(s *shape, v reflect.Value) *fault.Fault {
 
 // whole reads a value that may be any JSON, and then sees whether its type takes it.
 func (r *reader) whole(s *shape, v reflect.Value) *fault.Fault {
-	start := r.offset() - len(r.Value)
+	start := r.end - len(r.token)
 	lax := r.lax
 	r.lax = lax || r.from == fromStore && s.kind == customKind // Such a type wrote the text, and may have kept it as it came.
 	data, err := r.anything()
@@ -175,7 +152,7 @@ func (r *reader) whole(s *shape, v reflect.Value) *fault.Fault {
 	case err != nil:
 		return err
 	case s.kind != anyKind:
-		return r.inexact(setJSON(s, v, r.text[start:r.offset()], data))
+		return r.inexact(setJSON(s, v, r.text[start:r.end], data))
 	case v.Kind() != reflect.Interface || v.NumMethod() > 0:
 		return r.inexact(notOfType(v))
 	}
@@ -188,7 +165,7 @@ func (r *reader) anything() (any, *fault.Fault) {
 	switch err := r.begin(); {
 	case err != nil:
 		return nil, err
-	case r.Delim == '[':
+	case r.token[0] == '[':
 		list := []any{}
 		err = r.elements(func() *fault.Fault {
 			element, err := r.anything()
@@ -196,7 +173,7 @@ func (r *reader) anything() (any, *fault.Fault) {
 			return err
 		})
 		return list, err
-	case r.Delim == '{':
+	case r.token[0] == '{':
 		object := map[string]any{}
 		err = r.members(func(name []byte) (err *fault.Fault) {
 			if _, seen := object[string(name)]; seen {
@@ -206,21 +183,23 @@ func (r *reader) anything() (any, *fault.Fault) {
 			return within(name, err)
 		})
 		return object, err
-	case r.Value.String():
+	case r.token.String():
 		text, err := r.unquote()
 		return view(text), err
-	case r.Value.Null():
+	case r.token.Null():
 		return nil, nil
-	case r.Value.True() || r.Value.False():
-		return r.Value.True(), nil
+	case r.token.True() || r.token.False():
+		return r.token.True(), nil
 	}
-	return json.Number(view(r.Value)), nil
+	return json.Number(view(r.token)), nil
 }
 
 // elements calls read at the first token of each of an array's elements.
 func (r *reader) elements(read func() *fault.Fault) *fault.Fault {
-	for n, separator := 0, json.Delim(0); r.advance(separator); n, separator = n+1, ',' {
-		if r.Delim == ']' {
+	r.depth++
+	for n, separator := 0, byte(0); r.advance(separator, ']'); n, separator = n+1, ',' {
+		if r.token[0] == ']' {
+			r.depth--
 			return nil
 		}
 		if err := read(); err != nil {
@@ -232,18 +211,20 @@ func (r *reader) elements(read func() *fault.Fault) *fault.Fault {
 
 // members calls read at the first token of each of an object's values.
 func (r *reader) members(read func(name []byte) *fault.Fault) *fault.Fault {
-	for separator := json.Delim(0); r.advance(separator); separator = ',' {
-		if r.Delim == '}' {
+	r.depth++
+	for separator := byte(0); r.advance(separator, '}'); separator = ',' {
+		if r.token[0] == '}' {
+			r.depth--
 			return nil
 		}
-		if !r.Value.String() {
+		if !r.token.String() {
 			break
 		}
 		name, err := r.unquote()
 		if err != nil {
 			return err
 		}
-		if !r.advance(':') {
+		if !r.advance(':', '}') {
 			break
 		}
 		if err := read(name); err != nil {
@@ -304,15 +285,17 @@ func (r *reader) mapping(s *shape, v reflect.Value) *fault.Fault {
 }
 
 func (r *reader) object(s *shape, v reflect.Value) *fault.Fault {
-	var seen uint64
+	seen, i := uint64(0), -1
 	err := r.members(func(name []byte) *fault.Fault {
-		i := slices.IndexFunc(s.fields, func(f field) bool { return f.name == string(name) })
+		if i++; i == len(s.fields) || s.fields[i].name != string(name) { // Fields nearly always come in order.
+			i = slices.IndexFunc(s.fields, func(f field) bool { return f.name == string(name) })
+		}
 		switch {
 		case i < 0:
 			return r.unknown(s, name)
 		case seen&(1<<i) != 0:
 			return repeated(name)
-		case s.fields[i].optional && r.Value.Null() && r.from != fromStore:
+		case s.fields[i].optional && r.token.Null() && r.from != fromStore:
 			return within(name, errNull)
 		}
 		seen |= 1 << i

@@ -116,7 +116,7 @@ func TestUnfitTypesAreRefusedWhenTheMethodIsMade(t *testing.T) {
 	for want, define := range map[string]func(){
 		"float64": defineWith[struct{ Price float64 }], "time.Duration": defineWith[[]time.Duration],
 		"embeds a pointer": defineWith[struct{ *party }], `two fields named "name"`: defineWith[clash],
-		"tagged omitzero": defineWith[zeroable],
+		"tagged omitzero": defineWith[zeroable], "its own element": defineWith[struct{ Tree branches }],
 	} {
 		t.Run(want, func(t *testing.T) {
 			defer func() {
@@ -128,6 +128,8 @@ func TestUnfitTypesAreRefusedWhenTheMethodIsMade(t *testing.T) {
 		})
 	}
 }
+
+type branches map[string]branches
 
 func defineWith[A any]() { Func(func(Context, A) (bool, error) { return true, nil }) }
 

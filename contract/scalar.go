@@ -26,11 +26,11 @@ var escapes = regexp.MustCompile(`\\u[dD][89abAB]..\\u[dD][c-fC-F]..|(\\u[dD][89
 // unquote returns the text of the current token. Libraries turn every lone surrogate into U+FFFD, and so would make
 // one name of many.
 func (r *reader) unquote() ([]byte, *fault.Fault) {
-	text := r.String()
-	if len(text) == len(r.Value)-2 || !bytes.ContainsRune(text, utf8.RuneError) {
+	text := r.content
+	if !r.escaped || !bytes.ContainsRune(text, utf8.RuneError) {
 		return text, nil
 	}
-	for rest := r.Value; ; {
+	for rest := r.token; ; {
 		match := escapes.FindSubmatchIndex(rest)
 		if match == nil {
 			return text, nil
@@ -87,7 +87,7 @@ func setText(s *shape, v reflect.Value, text []byte) *fault.Fault {
 		if s.element.kind == integerKind {
 			return setInteger(v, text)
 		}
-		inner := &reader{text: text}
+		inner := &reader{tokens: tokens{text: text}}
 		return inner.read(&shape{kind: s.element.kind}, v)
 	}
 	if custom, ok := v.Addr().Interface().(encoding.TextUnmarshaler); ok {

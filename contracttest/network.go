@@ -37,6 +37,9 @@ type Ledger struct {
 	State map[string]any
 }
 
+// Record is a value of a first state that is a record even if it is an integer, such as a counter.
+type Record struct{ Value any }
+
 // Network is a consortium in memory. Each of its methods runs the ledgers until nothing more can happen without time
 // passing, and fails the test if it is misused. It is not safe for concurrent use.
 type Network struct {
@@ -64,7 +67,11 @@ func New(t testing.TB, config Config) *Network {
 			described.Contracts[i].Program = watched{definition.Program, n, definition.Name}
 		}
 		for key, value := range l.State {
-			described.State[key] = n.encode(value)
+			if record, ok := value.(Record); ok {
+				described.State[key] = ledger.AsRecord(n.encode(record.Value))
+			} else {
+				described.State[key] = n.encode(value)
+			}
 		}
 		bed.Ledgers = append(bed.Ledgers, described)
 	}

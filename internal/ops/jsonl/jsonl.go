@@ -36,6 +36,9 @@ func NewReader(name string, r io.Reader, options ...json.Options) *Reader {
 func (r *Reader) Read(value any) error {
 	for r.number++; r.scanner.Scan(); r.number++ {
 		line := bytes.TrimSpace(bytes.TrimPrefix(r.scanner.Bytes(), []byte("\ufeff")))
+		if r.number == 1 && isUTF16(line) {
+			return r.Blame(errors.New("the file is UTF-16; save it as UTF-8"))
+		}
 		if len(line) > 0 {
 			return r.Blame(explain(json.Unmarshal(line, value, r.options...)))
 		}
@@ -47,6 +50,12 @@ func (r *Reader) Read(value any) error {
 		return r.Blame(err)
 	}
 	return io.EOF
+}
+
+// isUTF16 looks for a byte order mark, or for the zero that goes with an opening brace.
+func isUTF16(line []byte) bool {
+	start := string(line[:min(2, len(line))])
+	return start == "\xff\xfe" || start == "\xfe\xff" || start == "{\x00" || start == "\x00{"
 }
 
 // Blame adds the name and the number of the line last read to an error. It returns nil for nil.
