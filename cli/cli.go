@@ -70,6 +70,7 @@ const (
 	exitRejected = 3 // for good
 	exitRefused  = 4 // nothing changed, and a retry may work
 	exitUnknown  = 5 // the outcome is not known
+	exitIDReused = 6 // the id has been used for another call, which may have committed
 )
 
 type misuseError struct{ error }
@@ -113,6 +114,11 @@ func exitCode(err error) int {
 	_, misused := errors.AsType[misuseError](err)
 	switch {
 	case misused:
+		return exitUsage
+	case errors.Is(err, client.ErrInvalid):
+		if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == client.CodeIDReused {
+			return exitIDReused
+		}
 		return exitUsage
 	case errors.Is(err, client.ErrRejected):
 		return exitRejected
