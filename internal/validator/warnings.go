@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	warningsCheckEvery = 500 * time.Millisecond
+	warningsCheckEvery = time.Second
 	warningsRepeat     = time.Minute
 )
 

@@ -20,6 +20,9 @@ import (
 const (
 	// heartbeatEvery is how long a validator lets the ledger's time stand before it wants a block for that alone.
 	heartbeatEvery = 2 * time.Second
+	// heartbeatGrace is how much longer a follower waits before its engine expects that block. An engine that is woken
+	// while the block is already on its way would ask for another.
+	heartbeatGrace = 250 * time.Millisecond
 	// freshFor is how long after its arrival a reading may be proposed. The three that will set the ledger's time must
 	// be from the last tick, or a tree would start in the past and meet its deadline early.
 	freshFor  = 300 * time.Millisecond
@@ -125,7 +128,7 @@ func (in *Intake) report(now time.Time, reading *wire.Reading, caughtUp bool) {
 	if in.clock.unseen.Since.IsZero() || reading.GetTimeMs() < in.clock.unseenMs {
 		in.clock.unseen, in.clock.unseenMs = pool.Wait{Since: now, Height: in.view.Height}, reading.GetTimeMs()
 	}
-	if pulse.GetWantsBlock() {
+	if caughtUp && !in.introduced {
 		in.due = now
 	}
 }

@@ -92,7 +92,7 @@ func TestEveryEngineExpectsAWithheldHeartbeat(t *testing.T) {
 		woken()
 		time.Sleep(1900 * time.Millisecond)
 		early := woken()
-		time.Sleep(200 * time.Millisecond)
+		time.Sleep(500 * time.Millisecond)
 		if due := woken(); early > 0 || due != limits.Seats {
 			t.Fatalf("%d expected a block early, and %d when it was due", early, due)
 		}

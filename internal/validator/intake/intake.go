@@ -179,10 +179,10 @@ func (in *Intake) step(change func(now time.Time)) {
 		in.follow(now, leader)
 	}
 	change(now)
-	wanted := in.pool.Len() > 0 || in.urgent(now)
+	wanted := in.pool.Len() > 0 || in.expectsBlock(now)
 	if in.pool.Len() > 0 {
 		in.rouse(now)
-	} else if wanted {
+	} else if in.urgent(now) {
 		in.startTicking()
 	}
 	in.mu.Unlock()
@@ -196,7 +196,19 @@ func (in *Intake) step(change func(now time.Time)) {
 
 // urgent reports whether a block is needed for something other than a request or a delivery.
 func (in *Intake) urgent(now time.Time) bool {
-	return !in.due.IsZero() && !now.Before(in.due) || in.wantsHeartbeat(now) || in.newcomer != nil || in.handover != nil
+	return in.isDue(now) || in.wantsHeartbeat(now)
+}
+
+func (in *Intake) isDue(now time.Time) bool {
+	return !in.due.IsZero() && !now.Before(in.due) || in.newcomer != nil || in.handover != nil
+}
+
+// expectsBlock reports whether the engine should hear of an urgent block, which it need not while one is on its way.
+func (in *Intake) expectsBlock(now time.Time) bool {
+	if in.leader == in.seat(in.Self) {
+		return in.urgent(now) && len(in.proposals) == 0
+	}
+	return in.isDue(now) || in.wantsHeartbeat(now.Add(-heartbeatGrace))
 }
 
 func (in *Intake) rouse(now time.Time) {
