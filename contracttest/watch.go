@@ -3,6 +3,8 @@ package contracttest
 import (
 	"cmp"
 	"fmt"
+	"runtime"
+	"runtime/debug"
 
 	"harbourline.example/calltree/contract"
 )
@@ -48,7 +50,24 @@ type watchedHandler struct {
 	name    string
 }
 
+func (w watchedHandler) Allows(host contract.Host) bool {
+	defer w.showPanic(host)
+	return w.Handler.Allows(host)
+}
+
+// showPanic logs a panic of Go's runtime, whose text a ledger does not certify, with the place where it happened.
+func (w watchedHandler) showPanic(host contract.Host) {
+	cause := recover()
+	if err, ok := cause.(runtime.Error); ok {
+		w.network.t.Logf("contracttest: %s/%s panicked: %v\n%s", host.Ledger(), w.name, err, debug.Stack())
+	}
+	if cause != nil {
+		panic(cause)
+	}
+}
+
 func (w watchedHandler) Run(host contract.Host, args []byte) []byte {
+	defer w.showPanic(host)
 	method := host.Ledger() + "/" + w.name
 	first := &tape{Host: host, failing: w.network.failing[method]}
 	first.log = func(words string) { w.network.t.Logf("contracttest: %s: %s", method, words) }

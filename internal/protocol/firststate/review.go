@@ -15,7 +15,9 @@ import (
 // Review returns the hash of a file that is about to be sealed into a genesis. Nothing can be put right afterwards, so
 // it refuses whatever the author is unlikely to have meant. Only a contract that the ledger has, or will have, may own keys.
 func Review(path, ledgerName string, has func(contract string) bool) ([]byte, error) {
-	return read(context.Background(), path, ledgerName, newKeySet(), func(key string, line *Line) error {
+	empty := true
+	hash, err := read(context.Background(), path, ledgerName, newKeySet(), func(key string, line *Line) error {
+		empty = false
 		owner, _, _ := strings.Cut(key, "/")
 		switch _, isRecord := ledger.RecordOf(line.Value); {
 		case !has(owner):
@@ -29,16 +31,23 @@ func Review(path, ledgerName string, has func(contract string) bool) ([]byte, er
 		}
 		return nil
 	})
+	if err == nil && empty {
+		return nil, fmt.Errorf("%s is empty, as a failed export leaves it; a ledger that begins with no keys needs no first state", path)
+	}
+	return hash, err
 }
 
 // amount matches a sum as spreadsheets and people write one, or a blank.
 var amount = regexp.MustCompile(`^(?:[A-Z]{3}\pZ)?[-+−(\pZ\s\p{Sc}]*(?:[.,]?\d[\d.,'’_\pZ]*(?:[eE][-+]?\d+)?[-)\pZ\s\p{Sc}]*(?:[A-Z]{3})?)?$`)
 
+// noAmount matches what they write where a sum is missing.
+var noAmount = regexp.MustCompile(`(?i)^\s*(?:#?n/?a|nan|null|none|-?inf(?:inity)?|#[a-z/0]+[!?]|[–—])\s*$`)
+
 // resemblesBalance reports whether a record could be a balance that was written the wrong way.
 func resemblesBalance(record jsontext.Value) bool {
 	if record.Kind() == '"' {
 		text, _ := jsontext.AppendUnquote(nil, record)
-		return amount.Match(text)
+		return amount.Match(text) || noAmount.Match(text)
 	}
 	return record.Kind() == '0' || record.Kind() == 'n'
 }
