@@ -22,8 +22,8 @@ type assorted struct {
 	ByInt  map[int]int64      `json:"by_int,omitempty"`
 	ByName map[string]int64   `json:"by_name,omitempty"`
 	ByHost map[netip.Addr]int `json:"by_host,omitempty"`
-	When   time.Time          `json:"when,omitempty"`
-	Day    day                `json:"day,omitempty"`
+	When   time.Time          `json:"when,omitempty"` //nolint:modernize // To a contract, the tag means optional.
+	Day    day                `json:"day,omitempty"`  //nolint:modernize // Likewise.
 	Huge   *big.Int           `json:"huge,omitempty"`
 	Blob   []byte             `json:"blob,omitempty"`
 	Pair   [2]int             `json:"pair,omitempty"`
@@ -112,7 +112,7 @@ type (
 		Term    time.Duration
 		Count   *int64 `json:"count,string"`
 		Flag    bool   `json:"flag,string"`
-		Dash    int    `json:"-,"`
+		Dash    int    `json:"-,"` //nolint:staticcheck // The encoder names it "-".
 		Zero    int    `json:"zero,omitzero"`
 		Raw     json.RawMessage
 		Number  json.Number
@@ -141,7 +141,8 @@ func TestFormat1IsReadAsItWas(t *testing.T) {
 		`{"by_int":{"7":1,"7 ":1000}}`:      " 0 map[7:1000]",
 		`{"Name":"a"}`:                      " 0 map[]",
 	} {
-		if got, err := decodeFormat1[assorted]([]byte(text), fromCallee); err != nil || fmt.Sprint(got.Name, " ", got.Quoted, got.ByInt) != want {
+		got, err := decodeFormat1[assorted]([]byte(text), fromCallee)
+		if err != nil || fmt.Sprint(got.Name, " ", got.Quoted, got.ByInt) != want {
 			t.Errorf("%s: got %+v, %v", text, got, err)
 		}
 	}

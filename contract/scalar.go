@@ -90,7 +90,7 @@ func setText(s *shape, v reflect.Value, text []byte) *fault.Fault {
 		inner := &reader{tokens: tokens{text: text}}
 		return inner.read(&shape{kind: s.element.kind}, v)
 	}
-	if custom, ok := v.Addr().Interface().(encoding.TextUnmarshaler); ok {
+	if custom, ok := reflect.TypeAssert[encoding.TextUnmarshaler](v.Addr()); ok {
 		return refused(v, custom.UnmarshalText(text))
 	}
 	if v.Kind() == reflect.String { // A key does not go through UnmarshalJSON.
@@ -121,7 +121,7 @@ func setJSON(s *shape, v reflect.Value, written []byte, data any) *fault.Fault {
 				continue
 			}
 			// A zone that the type has named is its own choice.
-			if t, ok := member.Interface().(time.Time); ok && (t.Location() == time.Local || t.Location().String() == "") {
+			if t, ok := reflect.TypeAssert[time.Time](member); ok && (t.Location() == time.Local || t.Location().String() == "") {
 				member.Set(reflect.ValueOf(atFixedOffset(t)))
 			}
 		}

@@ -24,7 +24,8 @@ the validator that parsed it. A first state sealed `1e6` as a record. Our senten
 | one pass over the library's tokens | 1,000 | 1,000 | its tokenizer spends as long on a comma as on a value |
 | one pass that cuts plain strings and integers itself | 650 | 650 | chosen. Other scalars still go to the library |
 
-These are single runs on a busy 32-core machine. The reader sets each value as it checks it, so nothing can be checked in one way
+These are single runs on a busy 32-core machine. In four alternating runs there, `BenchmarkExecuteDeal` took 95 to 103 µs
+before and 95 to 108 after, with the same allocations. The reader sets each value as it checks it, so nothing can be checked in one way
 and read in another. Arguments, results and records differ only in whether fields may be missing or unknown. 63 KB of
 empty maps now allocate under 4 MiB, where they took 99.
 

@@ -50,7 +50,7 @@ func TestEveryRunReportsItsSteps(t *testing.T) {
 }
 
 func TestAReadRuleReportsItsSteps(t *testing.T) {
-	program, err := script.Compile("c", "def f(ctx): pass\nmethod(f)\ndef may_read(member, key):\n    for i in range(100): pass\n    return True")
+	program, err := script.Compile("c", methodOf("pass")+"def may_read(member, key):\n  for i in range(100): pass\n  return True")
 	if err != nil {
 		t.Fatal(err)
 	}

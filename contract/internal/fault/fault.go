@@ -13,7 +13,7 @@ import (
 )
 
 // Fault is an error that validators can certify. It never changes.
-type Fault struct {
+type Fault struct { //nolint:errname // A ledger calls it a fault.
 	cause   reason.Cause
 	details []string
 	inner   *Fault

@@ -87,7 +87,8 @@ func TestAFileThatWasSealedImportsAsItDid(t *testing.T) {
 func TestAnExportCanBeSealedAndImportsExactly(t *testing.T) {
 	original := testbed.Store{"bank/balance": hold.Balance(41)}
 	for _, record := range []string{
-		`41`, `-41`, `41.0`, `41.00`, `1e6`, `21000000000000000000`, `null`, `true`, `"41"`, `""`, `"inst02:41"`, `{}`, `[]`, `{"a":"<é>"}`,
+		`41`, `-41`, `41.0`, `41.00`, `1e6`, `21000000000000000000`, `null`, `true`, `"41"`, `""`, `"inst02:41"`,
+		`{}`, `[]`, `{"a":"<é>"}`,
 	} {
 		original["bank/"+record] = hold.Record([]byte(record))
 	}

@@ -21,8 +21,8 @@ func Review(path, ledgerName string, has func(contract string) bool) ([]byte, er
 		owner, _, _ := strings.Cut(key, "/")
 		switch _, isRecord := ledger.RecordOf(line.Value); {
 		case !has(owner):
-			return fmt.Errorf("%s belongs to contract %s, which the ledger lacks; a plan lists one that is deployed later in later_contracts",
-				line.Key, owner)
+			return fmt.Errorf("%s belongs to contract %s, which the ledger lacks; "+
+				"a plan lists one that is deployed later in later_contracts", line.Key, owner)
 		case len(key) > limits.KeyBytes:
 			return fmt.Errorf("no contract could reach %.80q, since it has more than %d bytes with its contract's name", key, limits.KeyBytes)
 		case isRecord && resemblesBalance(line.Value):
@@ -32,13 +32,14 @@ func Review(path, ledgerName string, has func(contract string) bool) ([]byte, er
 		return nil
 	})
 	if err == nil && empty {
-		return nil, fmt.Errorf("%s is empty, as a failed export leaves it; a ledger that begins with no keys needs no first state", path)
+		return nil, fmt.Errorf("%s is empty, as a failed export leaves it; a ledger with no keys needs no first state", path)
 	}
 	return hash, err
 }
 
 // amount matches a sum as spreadsheets and people write one, or a blank.
-var amount = regexp.MustCompile(`^(?:[A-Z]{3}\pZ)?[-+−(\pZ\s\p{Sc}]*(?:[.,]?\d[\d.,'’_\pZ]*(?:[eE][-+]?\d+)?[-)\pZ\s\p{Sc}]*(?:[A-Z]{3})?)?$`)
+var amount = regexp.MustCompile(`^(?:[A-Z]{3}\pZ)?[-+−(\pZ\s\p{Sc}]*` +
+	`(?:[.,]?\d[\d.,'’_\pZ]*(?:[eE][-+]?\d+)?[-)\pZ\s\p{Sc}]*(?:[A-Z]{3})?)?$`)
 
 // noAmount matches what they write where a sum is missing.
 var noAmount = regexp.MustCompile(`(?i)^\s*(?:#?n/?a|nan|null|none|-?inf(?:inity)?|#[a-z/0]+[!?]|[–—])\s*$`)

@@ -80,10 +80,11 @@ var (
 	ScriptAttribute    = placed("script_attribute", "%s has no .%s")
 	ScriptScanLimit    = placed("script_scan_limit", "scan: the limit is from 1 to %s")
 	ScriptRangeBits    = placed("script_range_bits", "range takes ints of up to %s bits")
-	ScriptRangeSearch  = placed("script_range_search", "only an int of 32 bits can be looked for in a range; compare it with < instead")
-	ScriptPairs        = placed("script_pairs", "a dict is made from a dict or from pairs")
-	ScriptSortedNames  = placed("script_sorted_names", "sorted takes key and reverse by name")
-	ScriptSortKey      = placed("script_sort_key", "a sort key is a string, an int, a bool or a tuple of those")
+	ScriptRangeSearch  = placed("script_range_search",
+		"only an int of 32 bits can be looked for in a range; compare it with < instead")
+	ScriptPairs       = placed("script_pairs", "a dict is made from a dict or from pairs")
+	ScriptSortedNames = placed("script_sorted_names", "sorted takes key and reverse by name")
+	ScriptSortKey     = placed("script_sort_key", "a sort key is a string, an int, a bool or a tuple of those")
 )
 
 // The faults with which the interpreter ends a Starlark run.
