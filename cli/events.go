@@ -22,10 +22,11 @@ func (app App) eventsCommand() *cobra.Command {
 		Long: `Print or export the outcomes and events of a member's calls, in order, with no gap or repeat.
 
 An outcome is on its call's root ledger, and an event on the ledger of the contract that emitted it. Each line has the
-cursor that resumes after it. Validators keep only so much, so export receipts regularly.`,
+cursor that resumes after it. A cursor that is not of this ledger's history is refused.
+Validators keep everything, unless their operators have chosen a retention.`,
 		Example: app.examples(
 			"events title --as inst02 --follow",
-			"events title --as inst02 --from 1042.7 --json",
+			"events title --as inst02 --from 1042.7.9f3c01d27be4a650 --json",
 			"events title --as inst02 --receipts >> title-receipts.jsonl"),
 		Args: cobra.ExactArgs(1),
 	}

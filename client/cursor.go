@@ -2,32 +2,47 @@ package client
 
 import (
 	"cmp"
+	"encoding/hex"
 	"fmt"
+	"regexp"
 	"strconv"
-	"strings"
 )
 
-// Cursor is a place in one ledger's history. It means the same on every validator, and is written HEIGHT.INDEX.
+// CodeForeignCursor rejects a cursor that is ahead of its ledger, from another ledger, or from before a restore.
+const CodeForeignCursor = "foreign_cursor"
+
+const markBytes = 8
+
+var cursorPattern = regexp.MustCompile(`^(\d+)(?:\.(\d+)(?:\.([0-9a-f]{16}))?)?$`)
+
+// Cursor is a place in one ledger's history. It means the same on every validator, and is written HEIGHT.INDEX.MARK.
 type Cursor struct {
 	Height uint64
 	Index  uint32
+	// Mark is the start of the block's leaf root, in hex. It ties the cursor to one history, and may be empty.
+	Mark string
 }
 
 // ParseCursor reads what String wrote, or a height alone.
 func ParseCursor(text string) (Cursor, error) {
-	first, second, dotted := strings.Cut(text, ".")
-	height, err := strconv.ParseUint(first, 10, 64)
-	var index uint64
-	if err == nil && dotted {
-		index, err = strconv.ParseUint(second, 10, 32)
+	if parts := cursorPattern.FindStringSubmatch(text); parts != nil {
+		height, heightErr := strconv.ParseUint(parts[1], 10, 64)
+		index, indexErr := strconv.ParseUint(cmp.Or(parts[2], "0"), 10, 32)
+		if heightErr == nil && indexErr == nil {
+			return Cursor{Height: height, Index: uint32(index), Mark: parts[3]}, nil
+		}
 	}
-	if err != nil {
-		return Cursor{}, fmt.Errorf("cursor %.80q is not HEIGHT.INDEX", text)
-	}
-	return Cursor{Height: height, Index: uint32(index)}, nil
+	return Cursor{}, fmt.Errorf("cursor %.80q is not HEIGHT.INDEX.MARK or HEIGHT.INDEX", text)
 }
 
-func (c Cursor) String() string { return fmt.Sprintf("%d.%d", c.Height, c.Index) }
+func (c Cursor) String() string {
+	if c.Mark == "" {
+		return fmt.Sprintf("%d.%d", c.Height, c.Index)
+	}
+	return fmt.Sprintf("%d.%d.%s", c.Height, c.Index, c.Mark)
+}
+
+func markOf(leafRoot []byte) string { return hex.EncodeToString(leafRoot[:markBytes]) }
 
 // Compare orders cursors as cmp.Compare orders numbers.
 func (c Cursor) Compare(other Cursor) int {

@@ -3,11 +3,14 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"iter"
 	"slices"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -27,7 +30,8 @@ const (
 
 // Range says which part of a ledger's history is wanted.
 type Range struct {
-	// From is an entry's Next, to resume after it. Zero means the oldest that the validators keep.
+	// From is an entry's Next, to resume after it. Zero means the oldest that the validators keep. One that is not of this
+	// ledger's history is rejected with CodeForeignCursor.
 	From Cursor
 	// Follow waits for more, through outages, instead of stopping at the present.
 	Follow bool
@@ -42,10 +46,12 @@ type Entry struct {
 	receipt.Statement
 }
 
-func (e Entry) cursor() Cursor { return Cursor{e.Header().Height, e.Index()} }
+func (e Entry) cursor() Cursor { return Cursor{Height: e.Header().Height, Index: e.Index()} }
 
 // Next is the cursor that resumes after this entry.
-func (e Entry) Next() Cursor { return Cursor{e.Header().Height, e.Index() + 1} }
+func (e Entry) Next() Cursor {
+	return Cursor{Height: e.Header().Height, Index: e.Index() + 1, Mark: markOf(e.Header().LeafRoot)}
+}
 
 // History yields, in order and each once, the outcomes and events of the calls that a member signed. It ends at the
 // first error. A certificate cannot show that nothing was left out, so every stretch is the union of what at least three
@@ -69,13 +75,17 @@ type history struct {
 }
 
 func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error {
-	// Any ordered answer shows, with a certificate, how far the ledger has come and who its validators are.
-	fresh, err := h.client.Status(ctx, h.signer, h.ledger, h.signer.Name, "-")
+	if _, err := ParseCursor(h.From.String()); err != nil {
+		return rejected(contract.Invalid, h.ledger, err)
+	}
+	present, err := h.present(ctx)
 	if err != nil {
 		return err
 	}
-	present := fresh.Statement.Header().Height
-	for progressAt := time.Now(); h.Follow || h.From.Height < present; {
+	if h.From.Height > present {
+		return h.foreign(fmt.Sprintf("it is ahead of the ledger, which is at height %d", present))
+	}
+	for progressAt := time.Now(); h.Follow || h.From.Height < present || h.From.Mark != ""; {
 		from := h.From
 		entries, err := h.advance(ctx)
 		for _, entry := range entries {
@@ -106,6 +116,23 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 	return nil
 }
 
+// present asks for an ordered answer. Any shows, with a certificate, how far the ledger has come and who its validators are.
+func (h *history) present(ctx context.Context) (height uint64, err error) {
+	for {
+		fresh, err := h.client.Status(ctx, h.signer, h.ledger, h.signer.Name, "-")
+		if err == nil {
+			return fresh.Statement.Header().Height, nil
+		}
+		if !h.Follow || errors.Is(err, ErrRejected) || h.client.ctx.Err() != nil || h.pause(ctx, pagePause, err) != nil {
+			return 0, err
+		}
+	}
+}
+
+func (h *history) foreign(why string) error {
+	return rejected(CodeForeignCursor, h.ledger, fmt.Errorf("cursor %v is from another ledger, or from before a restore: %s", h.From, why))
+}
+
 func (h *history) pause(ctx context.Context, length time.Duration, trouble error) error {
 	if trouble != nil {
 		h.client.discover(ctx, h.ledger)
@@ -131,7 +158,9 @@ type tally struct {
 	covered []page
 	pruned  []uint64
 	denied  []error
-	trouble error
+	// unlike have another block than the cursor names, and behind have not executed the one before it.
+	unlike, behind int
+	trouble        error
 }
 
 // advance asks every validator, and moves From as far as it safely can.
@@ -144,6 +173,10 @@ func (h *history) advance(ctx context.Context) ([]Entry, error) {
 		return h.merge(t.covered), nil
 	case len(t.denied) >= witnesses:
 		return nil, t.denied[0]
+	case t.unlike >= witnesses:
+		return nil, h.foreign("the ledger has another block at that height")
+	case t.behind >= limits.Quorum:
+		return nil, h.foreign("it is ahead of the ledger")
 	case len(t.pruned) < witnesses:
 		return nil, t.trouble
 	}
@@ -183,7 +216,7 @@ func (h *history) poll(ctx context.Context) (t tally, err error) {
 		case <-grace:
 			return t, nil
 		}
-		if grace == nil && (max(len(t.covered), len(t.denied)) >= witnesses || len(t.pruned) >= limits.Quorum) {
+		if grace == nil && (max(len(t.covered), len(t.denied), t.unlike) >= witnesses || len(t.pruned) >= limits.Quorum) {
 			grace = time.After(pageGrace)
 		}
 	}
@@ -192,6 +225,10 @@ func (h *history) poll(ctx context.Context) (t tally, err error) {
 
 func (t *tally) add(p page, from Cursor) {
 	switch {
+	case connect.CodeOf(p.err) == connect.CodeFailedPrecondition:
+		t.unlike++
+	case connect.CodeOf(p.err) == connect.CodeOutOfRange:
+		t.behind++
 	case errors.Is(p.err, ErrRejected):
 		t.denied = append(t.denied, p.err)
 	case p.err != nil:
@@ -205,17 +242,19 @@ func (t *tally) add(p page, from Cursor) {
 
 func (h *history) fetch(ctx context.Context, v *Validator, permit *wire.SignedPermit, from Cursor) page {
 	trust := h.client.Trust()
+	mark, _ := hex.DecodeString(from.Mark) // run has checked it.
 	reply, err := unary(ctx, v, v.conn.Wary.History, &wire.HistoryRequest{
 		Permit:   permit,
 		From:     &wire.Position{Height: from.Height, Index: from.Index},
 		Epoch:    trust.Validators(h.ledger).Epoch,
 		WaitMs:   uint32(pageWait.Milliseconds()),
 		Everyone: h.Everyone,
+		Mark:     mark,
 	})
 	if err != nil {
 		return page{err: err}
 	}
-	p := page{next: Cursor{reply.Next.GetHeight(), reply.Next.GetIndex()}, oldest: reply.Oldest}
+	p := page{next: Cursor{Height: reply.Next.GetHeight(), Index: reply.Next.GetIndex()}, oldest: reply.Oldest}
 	for _, excerpt := range reply.Excerpts {
 		statements, err := trust.Open(h.ledger, excerpt)
 		if err != nil {

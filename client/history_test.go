@@ -144,3 +144,31 @@ func TestOnlyAuditorsAndValidatorsSeeEverything(t *testing.T) {
 	_, err := v.Inspect(ctx, member("mallory"))
 	wantError(t, err, client.ErrRejected, "unauthorized")
 }
+
+func TestACursorThatIsNotOfThisHistoryIsRejected(t *testing.T) {
+	t.Parallel()
+	s, other := newScript(t), newScript(t)
+	for _, d := range s.doors[:2] {
+		d.ValidatorServiceHandler = censor{d.server}
+	}
+	c, elsewhere := s.client(), other.client()
+	for _, id := range []string{"a", "b"} {
+		must(c.Do(patient(t), pay(id, alice)))
+		must(elsewhere.Do(patient(t), pay("other-"+id, alice)))
+	}
+	_, foreign := readHistory(t, elsewhere, alice, client.Range{})
+	for _, from := range []client.Cursor{foreign[0], {Height: 999999}} {
+		for _, follow := range []bool{false, true} {
+			var first error
+			for _, first = range c.History(patient(t), alice, "cash", client.Range{From: from, Follow: follow}) {
+				break
+			}
+			wantError(t, first, client.ErrRejected, client.CodeForeignCursor)
+		}
+	}
+	_, own := readHistory(t, c, alice, client.Range{})
+	unmarked := must(client.ParseCursor(fmt.Sprintf("%d.%d", own[1].Height, own[1].Index)))
+	if rest, _ := readHistory(t, c, alice, client.Range{From: unmarked}); !slices.Equal(rest, []string{"outcome b", "event b"}) {
+		t.Errorf("a cursor without a mark gave %v", rest)
+	}
+}

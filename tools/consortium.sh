@@ -8,7 +8,7 @@ usage() {
 usage: consortium.sh found FOLDER WORKLOAD ADDRESS...
          Makes FOLDER/driver for bench --network, and FOLDER/0, FOLDER/1... for the four or more hosts at these
          addresses. The first state and the regions are those of the WORKLOAD file, of which only the head is read.
-         Ports are 7000 and up, three for each validator. It heeds ENGINE, SCHEME and ARCHIVE_MIB (256).
+         Ports are 7000 and up, three for each validator. It heeds ENGINE, SCHEME and ARCHIVE_MIB (0).
        consortium.sh start HOST-FOLDER
          Starts those of the host's validators that are not running. Each has a `log` and a `pid` in its folder.
        consortium.sh sample HOST-FOLDER
@@ -40,7 +40,7 @@ found_ledger() {
     calltree validator init "$host/$name" --name "$name" --ledger "$ledger" --state "../$ledger.jsonl" \
       --peer-address "${addresses[host]}:$port" --api-address "${addresses[host]}:$((port + 1))" \
       --admin-listen "127.0.0.1:$((port + 2))" >/dev/null
-    sed -i "s/^archive_mib = .*/archive_mib = ${ARCHIVE_MIB:-256}/" "$host/$name/validator.toml"
+    sed -i "s/^archive_mib = .*/archive_mib = ${ARCHIVE_MIB:-0}/" "$host/$name/validator.toml"
     cp first.jsonl "$host"
     publics+=("$host/$name/public.json")
   done

@@ -79,6 +79,8 @@ type HealthResponse struct {
 	HistoryFrom uint64 `protobuf:"varint,10,opt,name=history_from,json=historyFrom,proto3" json:"history_from,omitempty"`
 	// It wants no older ones: it has them all, or as many as its operator has chosen to keep.
 	HistoryWhole bool `protobuf:"varint,11,opt,name=history_whole,json=historyWhole,proto3" json:"history_whole,omitempty"`
+	// It is copying older ones from the other validators, or has yet to ask them all.
+	HistoryCopying bool `protobuf:"varint,13,opt,name=history_copying,json=historyCopying,proto3" json:"history_copying,omitempty"`
 	// It answers new calls with busy, since its own disk is nearly full, or those of three seats are.
 	DiskFull      bool `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -188,6 +190,13 @@ func (x *HealthResponse) GetHistoryFrom() uint64 {
 func (x *HealthResponse) GetHistoryWhole() bool {
 	if x != nil {
 		return x.HistoryWhole
+	}
+	return false
+}
+
+func (x *HealthResponse) GetHistoryCopying() bool {
+	if x != nil {
+		return x.HistoryCopying
 	}
 	return false
 }
@@ -1314,7 +1323,7 @@ var File_calltree_v1_api_proto protoreflect.FileDescriptor
 const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"\x0f\n" +
-	"\rHealthRequest\"\xd0\x02\n" +
+	"\rHealthRequest\"\xf9\x02\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -1327,7 +1336,8 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\atime_ms\x18\t \x01(\x03R\x06timeMs\x12!\n" +
 	"\fhistory_from\x18\n" +
 	" \x01(\x04R\vhistoryFrom\x12#\n" +
-	"\rhistory_whole\x18\v \x01(\bR\fhistoryWhole\x12\x1b\n" +
+	"\rhistory_whole\x18\v \x01(\bR\fhistoryWhole\x12'\n" +
+	"\x0fhistory_copying\x18\r \x01(\bR\x0ehistoryCopying\x12\x1b\n" +
 	"\tdisk_full\x18\f \x01(\bR\bdiskFull\"(\n" +
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"K\n" +

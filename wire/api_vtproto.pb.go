@@ -79,6 +79,16 @@ func (m *HealthResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryCopying {
+		i--
+		if m.HistoryCopying {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.DiskFull {
 		i--
 		if m.DiskFull {
@@ -1234,6 +1244,9 @@ func (m *HealthResponse) SizeVT() (n int) {
 		n += 2
 	}
 	if m.DiskFull {
+		n += 2
+	}
+	if m.HistoryCopying {
 		n += 2
 	}
 	n += len(m.unknownFields)

@@ -18,10 +18,16 @@ type backend struct{ *node }
 
 func (b backend) Health() *wire.HealthResponse {
 	h := b.health()
-	return &wire.HealthResponse{
+	reply := &wire.HealthResponse{
 		Ledger: h.Ledger, Validator: h.Name, Ready: h.Ready,
-		Height: h.Height, Epoch: h.Epoch, Seat: int32(h.Seat), Leader: int32(h.Leader),
+		Height: h.Height, Epoch: h.Epoch, Seat: int32(h.Seat), Leader: int32(h.Leader), Warnings: h.Warnings, TimeMs: h.TimeMs,
 	}
+	if r := b.current.Load(); r != nil {
+		holding := r.backfill.Holding()
+		reply.HistoryFrom, reply.HistoryWhole, reply.HistoryCopying = holding.From, holding.Whole, holding.Copying
+		reply.DiskFull = r.space.refusing.Load()
+	}
+	return reply
 }
 
 func (b backend) View() *ledger.View {
@@ -43,11 +49,23 @@ func (b backend) Submit(requests []pool.Request) []bool {
 	if r == nil {
 		return make([]bool, len(requests))
 	}
-	taken := r.intake.Submit(requests)
+	taken := r.submit(requests)
 	for _, took := range taken {
 		if !took {
 			b.metrics.declined.Inc()
 		}
+	}
+	return taken
+}
+
+// submit leaves out the calls while there is no room on the disk.
+func (r *replica) submit(requests []pool.Request) []bool {
+	if !r.space.refusing.Load() {
+		return r.intake.Submit(requests)
+	}
+	taken := make([]bool, len(requests))
+	for i, request := range requests {
+		taken[i] = request.Kind != pool.Call && r.intake.Submit(requests[i : i+1])[0]
 	}
 	return taken
 }

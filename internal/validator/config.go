@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/order"
@@ -33,7 +34,7 @@ type Config struct {
 	// StateFile holds the ledger's first state. Without it, a validator with an empty disk waits for a snapshot.
 	StateFile string
 	Keys      certify.Keys
-	// EraseKeys is called when the validator has been replaced.
+	// EraseKeys is called when the validator has been replaced, and at each start after that.
 	EraseKeys func() error
 
 	PeerListen, APIListen string
@@ -46,9 +47,13 @@ type Config struct {
 	Compile   func(name, source string) (contract.Program, error)
 	Engines   map[string]order.Factory
 
-	// CacheBytes is the memory for stored state, and ArchiveBytes the disk for past outcomes and events. LogBytes is how
-	// much of the blocks is kept for others to catch up from, or as much as the state takes if that is more.
-	CacheBytes, ArchiveBytes, LogBytes int64
+	// CacheBytes is the memory for stored state. LogBytes is how much of the blocks is kept for others to catch up from, or
+	// as much as the state takes if that is more.
+	CacheBytes, LogBytes int64
+	// ArchiveBytes is how much of the newest outcomes and events is kept. Zero keeps them all.
+	ArchiveBytes int64
+	// Files holds the archive, and says how full the disk is. It is the machine's own file system if nil.
+	Files vfs.FS
 	// BlockInterval is the least time between two blocks that this validator proposes.
 	BlockInterval time.Duration
 

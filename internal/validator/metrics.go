@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -120,12 +119,17 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		s.put("call_limit", "Undecided calls past which submitters are held to equal shares.", float64(load.Limit))
 		s.put("strain_seconds", "How long a block takes to execute, here or on a ledger that this one sends to.", load.Strain.Seconds())
 		s.put("uncertified_blocks", "Blocks executed and not yet certified.", float64(len(r.executed)))
+		s.put("disk_filling", "1 if the disk has little space left.", flag(r.space.filling.Load()))
+		s.put("disk_refusing", "1 if new calls are refused for want of disk space.", flag(r.space.refusing.Load()))
+		holding := r.backfill.Holding()
+		s.put("history_from_height", "The validator has every outcome and event from this height on.", float64(holding.From))
+		s.put("history_copying", "1 while it copies older history from the other validators.", flag(holding.Copying))
 		s.ledger(r.ledger.Inspect())
 	})
 	for _, part := range []string{orderDir, stateDir, archiveDir} {
-		s.put("disk_bytes", "Space taken on disk.", float64(store.FolderBytes(vfs.Default, g.folder.path(part))), "part", part)
+		s.put("disk_bytes", "Space taken on disk.", float64(store.FolderBytes(g.Files, g.folder.path(part))), "part", part)
 	}
-	if usage, err := vfs.Default.GetDiskUsage(g.Dir); err == nil {
+	if usage, err := g.Files.GetDiskUsage(g.Dir); err == nil {
 		s.put("disk_free_bytes", "Space left on the validator's disk.", float64(usage.AvailBytes))
 	}
 }

@@ -18,15 +18,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/validator/api"
-	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/snapshot"
+	"harbourline.example/calltree/wire"
 )
 
 type node struct {
@@ -45,12 +46,23 @@ type node struct {
 	stop       context.CancelCauseFunc
 
 	current atomic.Pointer[replica]
-	// seatedUntil is one more than the last epoch in which this validator is known to have had a seat, or zero.
-	seatedUntil atomic.Uint64
+	// seatedIn is the last set in which this validator is known to have had a seat, or nil.
+	seatedIn atomic.Pointer[wire.ValidatorSet]
 }
 
-// Run runs a validator until the context ends or it has been replaced, which are not errors, or until it cannot go on.
+// Run runs a validator until it cannot go on. It returns nil when the context ends, or when the validator has been replaced
+// and the seats have its history.
 func Run(ctx context.Context, config Config) error {
+	config.Files = cmp.Or(config.Files, vfs.Default)
+	if !Retired(config.Dir) {
+		if err := validate(ctx, config); !errors.Is(err, errRetired) {
+			return err
+		}
+	}
+	return keep(ctx, config)
+}
+
+func validate(ctx context.Context, config Config) error {
 	n, err := newNode(config)
 	if err != nil {
 		return err
@@ -69,7 +81,7 @@ func Run(ctx context.Context, config Config) error {
 	err = n.folder.noteRollback(n.run(running))
 	switch cause := context.Cause(running); {
 	case errors.Is(err, errRetired):
-		return n.retire()
+		return err
 	case ctx.Err() != nil:
 		return nil
 	case cause != nil:
@@ -80,7 +92,6 @@ func Run(ctx context.Context, config Config) error {
 
 func newNode(config Config) (*node, error) {
 	config.LogBytes = cmp.Or(config.LogBytes, DefaultLogBytes)
-	config.ArchiveBytes = cmp.Or(config.ArchiveBytes, archive.DefaultBytes)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
@@ -130,6 +141,7 @@ func (n *node) run(ctx context.Context) error {
 	parts.Go(func() error { return n.mesh.Run(ctx, n) })
 	parts.Go(func() error { return api.Serve(ctx, clients, n.Keys.Node, n.api, n.Interceptors...) })
 	parts.Go(func() error { return n.awaitRetirement(ctx) })
+	parts.Go(func() error { return n.logWarnings(ctx) })
 	parts.Go(func() error { return n.replicate(ctx) })
 	return parts.Wait()
 }

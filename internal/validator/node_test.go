@@ -2,21 +2,16 @@ package validator_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator"
-	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/notary"
-	"harbourline.example/calltree/wire"
 )
 
 func TestWholeLedgerRestartsAndLosesNothing(t *testing.T) {
@@ -118,69 +113,6 @@ func TestEverySeatChangesHands(t *testing.T) {
 		c.stop(c.seats[5:]...)
 		c.add(0)
 	})
-}
-
-func TestNewcomerInheritsTheArchive(t *testing.T) {
-	eachEngine(t, func(c *cluster) {
-		c.start(c.seats...)
-		c.add(0)
-		founders := slices.Clone(c.seats)
-		for seat := range limits.Seats {
-			c.rotate(seat)
-		}
-		c.stop(founders...)
-		c.stop(c.seats[:2]...)
-		count := int64(firstCount)
-		for entry, err := range c.client.History(c.ctx, alice, "main", client.Range{From: client.Cursor{Height: 1}}) {
-			c.must(err)
-			if outcome := entry.GetOutcome(); outcome.GetStatus() == wire.Status_STATUS_COMMITTED && !outcome.GetRepeated() {
-				if count++; string(outcome.GetResult()) != fmt.Sprint(count) {
-					c.t.Fatalf("the history has %s in the place of %d", outcome.GetResult(), count)
-				}
-			}
-		}
-		if count != c.count {
-			c.t.Fatalf("the history ends at %d, not %d", count, c.count)
-		}
-	})
-}
-
-func TestNewcomerTakesNoSeatWithoutTheArchive(t *testing.T) {
-	eachEngine(t, func(c *cluster) {
-		c.start(c.seats...)
-		c.add(0)
-		newcomer := c.approve(3)
-		link := &archiveCut{}
-		newcomer.WrapNetwork = func(network mesh.Sender) mesh.Sender {
-			link.Sender = network
-			return link
-		}
-		c.start(newcomer)
-		c.until("it has asked three times in vain", func() bool {
-			c.add(0)
-			return link.dropped.Load() >= 3
-		})
-		if health := newcomer.health(); health.Epoch != 0 {
-			c.t.Fatalf("it took seat %d", health.Seat)
-		}
-		link.mended.Store(true)
-		c.ready(newcomer)
-	})
-}
-
-// archiveCut drops what a validator sends about the archive, until it is mended.
-type archiveCut struct {
-	mesh.Sender
-	dropped atomic.Int32
-	mended  atomic.Bool
-}
-
-func (a *archiveCut) Send(to mesh.Key, channel mesh.Channel, message []byte) {
-	if channel == mesh.Archive && !a.mended.Load() {
-		a.dropped.Add(1)
-		return
-	}
-	a.Sender.Send(to, channel, message)
 }
 
 func TestDeadValidatorIsReplacedWhileTwoAreDownAndRetiresWhenItReturns(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/store"
 	"harbourline.example/calltree/wire"
@@ -62,12 +63,7 @@ func (r *replica) announce(block *executed, certificate *wire.Certificate) error
 	if block.signed {
 		r.signing.Store(true)
 	}
-	archived := &nodepb.Archived{Height: block.View.Height, Certificate: certificate}
-	archived.Leaves, archived.Salts = make([][]byte, len(block.Leaves)), make([][]byte, len(block.Leaves))
-	for i, leaf := range block.Leaves {
-		archived.Leaves[i], archived.Salts[i] = leaf.Bytes, leaf.Salt
-	}
-	if err := r.archive.Append(archived); err != nil {
+	if err := r.archive.Append(archive.Block(block.Result, certificate)); err != nil {
 		return fmt.Errorf("writing the archive: %w", err)
 	}
 	r.api.Publish(block.Result, certificate)

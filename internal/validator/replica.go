@@ -20,6 +20,7 @@ import (
 	"harbourline.example/calltree/internal/validator/relay"
 	"harbourline.example/calltree/internal/validator/snapshot"
 	"harbourline.example/calltree/internal/validator/store"
+	"harbourline.example/calltree/wire"
 )
 
 const (
@@ -47,6 +48,7 @@ type replica struct {
 	snapshots *snapshot.Server
 	decoder   decoder
 	conduct   conduct.Judge
+	space     space
 
 	executed    chan *executed
 	checkpoints chan *checkpoint
@@ -56,7 +58,7 @@ type replica struct {
 
 	// executing guards the ledger and the store. The ledger is nil once the replica has stopped.
 	executing sync.Mutex
-	ledger    *ledger.Ledger
+	ledger    *replicated
 	// readers are the exports that still read the store.
 	readers sync.WaitGroup
 }
@@ -81,7 +83,7 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if r.archive, err = archive.Open(n.folder.path(archiveDir), last.GetHeight(), n.ArchiveBytes); err != nil {
+	if r.archive, err = archive.OpenOn(n.Files, n.folder.path(archiveDir), last.GetHeight(), n.ArchiveBytes); err != nil {
 		return 0, fmt.Errorf("opening the archive: %w", err)
 	}
 	defer func() { err = errors.Join(err, r.archive.Close()) }()
@@ -96,6 +98,10 @@ func (r *replica) assemble() (err error) {
 	view := r.ledger.View()
 	r.view.Store(view)
 	r.follow(view)
+	r.space.fullAt = map[mesh.Key]time.Time{}
+	if err := r.measureSpace(); err != nil {
+		return err
+	}
 	r.engine, err = r.newEngine(order.Config{
 		Dir: r.folder.path(orderDir), Consortium: r.consortium, Height: view.Height, Validators: view.Validators,
 		Key: r.Keys.Node, Network: r.channel(mesh.Order), Application: r, Log: r.Log,
@@ -109,11 +115,12 @@ func (r *replica) assemble() (err error) {
 	}, view, r.ledger.Outbox())
 	r.backfill = archive.NewBackfill(archive.BackfillConfig{
 		Archive: r.archive, Consortium: r.consortium, Verifier: r.verifier, Network: r.channel(mesh.Archive),
-		Peers: r.otherSeats, Validators: r.validatorsOf, Log: r.Log,
+		Peers: r.otherSeats, Keepers: r.keepers, AskKeeper: r.askKeeper, Full: r.space.full.Load, Filled: r.space.noteFull,
+		Validators: r.validatorsOf, Handovers: func() []*wire.Certificate { return r.view.Load().Handovers }, Log: r.Log,
 	})
 	r.intake = intake.New(intake.Config{
 		Consortium: r.consortium, Ledger: r.ledgerName, Self: r.self, Key: r.Keys.Node, Verifier: r.verifier, Network: r.network,
-		Engine: r.engine, Deliveries: r.relay, Clock: r.Clock, BlockInterval: r.BlockInterval, Inherited: r.backfill.Done,
+		Engine: r.engine, Deliveries: r.relay, Clock: r.Clock, BlockInterval: r.BlockInterval, Inherited: func() bool { return true }, Log: r.Log,
 	}, view)
 	r.notary = notary.New(notary.Config{
 		Consortium: r.consortium, Self: r.self, Keys: r.Keys, Verifier: r.verifier, Network: r.channel(mesh.Shares),
@@ -132,7 +139,7 @@ func (r *replica) run(stop context.CancelCauseFunc) {
 	r.Log.Info("starting", "height", view.Height, "epoch", view.Validators.GetEpoch(), "seat", view.Validators.Seat(r.self[:]))
 	var parts errgroup.Group
 	for _, part := range []func(context.Context) error{
-		r.engine.Run, r.intake.Run, r.relay.Run, r.publish, r.persist, r.watchEpoch, r.backfill.Run,
+		r.engine.Run, r.intake.Run, r.relay.Run, r.publish, r.persist, r.watchEpoch, r.watchSpace, r.backfill.Run,
 	} {
 		parts.Go(func() error {
 			stop(part(r.ctx))

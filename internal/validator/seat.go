@@ -1,21 +1,13 @@
 package validator
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"slices"
-	"time"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
 )
-
-const retirementCheckEvery = 500 * time.Millisecond
-
-var errRetired = errors.New("this validator has been replaced")
 
 // rosterOf says whom the mesh links to. Until a handover's certificate is in the log, the old set is still needed to
 // make it, so the roster stays at the old epoch and has the new set as guests.
@@ -40,7 +32,7 @@ func (n *node) follow(view *ledger.View) {
 
 func (n *node) noteSeat(set *wire.ValidatorSet) {
 	if set.Seat(n.self[:]) >= 0 {
-		n.seatedUntil.Store(set.GetEpoch() + 1)
+		n.seatedIn.Store(set)
 	}
 }
 
@@ -83,30 +75,4 @@ func (r *replica) validatorsOf(epoch uint64) *wire.ValidatorSet {
 	}
 	header, _ := certify.ParseHeader(r.consortium, r.ledgerName, handovers[epoch-1].GetHeader()) // The ledger has checked it.
 	return header.GetNext()
-}
-
-// awaitRetirement returns errRetired once a certified handover has taken this validator's seat away.
-func (n *node) awaitRetirement(ctx context.Context) error {
-	ticker := time.NewTicker(retirementCheckEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
-		until, newest := n.seatedUntil.Load(), n.newestValidators()
-		if until > 0 && newest.GetEpoch() >= until && newest.Seat(n.self[:]) < 0 {
-			return errRetired
-		}
-	}
-}
-
-// retire erases the keys, which to anyone who has not seen the handover would still be a vote.
-func (n *node) retire() error {
-	if err := n.EraseKeys(); err != nil {
-		return fmt.Errorf("%w, but its keys could not be erased: %w", errRetired, err)
-	}
-	n.Log.Info("replaced by another validator; the keys have been erased", "epoch", n.newestValidators().GetEpoch())
-	return nil
 }

@@ -24,6 +24,9 @@ func (n *node) warnings() []string {
 	if split := r.notary.Split(); split != "" {
 		warnings = append(warnings, split)
 	}
+	if cramped := r.space.warning(); cramped != "" {
+		warnings = append(warnings, cramped)
+	}
 	if r.engine.CaughtUp() {
 		warnings = append(warnings, clockWarnings(r.view.Load(), n.Clock())...)
 	}

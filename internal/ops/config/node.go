@@ -19,6 +19,9 @@ var engines = map[string]order.Factory{"comet": comet.New, "simplex": simplex.Ne
 func (v *Validator) Node(contracts []contract.Definition, log io.Writer) (validator.Config, error) {
 	file, ledger, foundingErr := v.Founding()
 	keys, keysErr := v.Keys()
+	if validator.Retired(v.Data) {
+		keysErr = nil
+	}
 	return validator.Config{
 		Name: v.Name, Dir: v.Data, Genesis: file, Ledger: ledger, StateFile: v.State,
 		Keys: keys, EraseKeys: v.EraseKeys,

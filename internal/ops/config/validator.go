@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -37,9 +38,9 @@ type Validator struct {
 	AdminListen string `toml:"admin_listen" comment:"Metrics, health and profiles, for anyone who can reach it."`
 	Proxy       string `toml:"proxy" comment:"A SOCKS5 proxy through which to dial other validators."`
 
-	CacheMiB    uint32 `toml:"cache_mib" comment:"Memory for the state's cache. For this and the next two, 0 is the default."`
+	CacheMiB    uint32 `toml:"cache_mib" comment:"Memory for the state's cache. For this and the next, 0 is the default."`
 	BlockLogMiB uint32 `toml:"block_log_mib" comment:"Disk for old blocks, from which other validators catch up."`
-	ArchiveMiB  uint32 `toml:"archive_mib" comment:"Disk for old outcomes and events, which members export."`
+	ArchiveMiB  uint32 `toml:"archive_mib" comment:"A retention: outcomes and events past this much disk are deleted, oldest first. 0 keeps them all."`
 
 	LogLevel slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 
@@ -118,7 +119,7 @@ func (v *Validator) Create(dir string, node Key, peerAddress, apiAddress string)
 	if _, err := os.Stat(filepath.Join(dir, ValidatorFile)); err == nil {
 		return nil, fmt.Errorf("%s holds a validator already", dir)
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(node.write(filepath.Join(dir, v.NodeKey)), bls.Write(filepath.Join(dir, v.BLSKey))); err != nil {

@@ -48,6 +48,8 @@ type Config struct {
 	Env []string
 	// Crashed is told when a validator stops without having been asked to.
 	Crashed func(error)
+	// Warned is told when the devnet has taken much of the disk, since its validators keep all their history.
+	Warned func(string)
 }
 
 // Ledger describes how one ledger begins.
@@ -76,6 +78,10 @@ type Network struct {
 	ports  ports.Pool
 	proxy  *faultproxy.Proxy
 
+	// chores run in the background until the devnet stops.
+	chores   sync.WaitGroup
+	stopping chan struct{}
+
 	remembering sync.Mutex // held while the folder's checkpoint is renewed
 
 	mu      sync.Mutex
@@ -93,7 +99,7 @@ type ledger struct {
 
 // Start returns once every validator is ready. The context bounds only the start.
 func Start(ctx context.Context, cfg Config) (*Network, error) {
-	n := &Network{config: cfg, ledgers: map[string]*ledger{}}
+	n := &Network{config: cfg, ledgers: map[string]*ledger{}, stopping: make(chan struct{})}
 	if err := n.claimFolder(); err != nil {
 		return nil, err
 	}
@@ -138,6 +144,12 @@ func (n *Network) start(ctx context.Context) (err error) {
 	validators := n.seated()
 	if err := each(validators, func(v *seated) error { return v.restart("") }); err != nil {
 		return err
+	}
+	if err := n.resumeKeepers(); err != nil {
+		return err
+	}
+	if n.config.Warned != nil {
+		n.chores.Go(n.watchDisk)
 	}
 	if err := n.Ready(ctx); err != nil || !n.config.Rewinds {
 		return err
@@ -210,10 +222,14 @@ func (n *Network) Err() error {
 // Stop ends every validator cleanly, and leaves the folder as it is.
 func (n *Network) Stop() {
 	n.mu.Lock()
+	if !n.stopped {
+		close(n.stopping)
+	}
 	n.stopped = true
 	validators := slices.Clone(n.all)
 	n.mu.Unlock()
 	_ = each(validators, (*seated).retire)
+	n.chores.Wait()
 }
 
 // Close stops the devnet, and removes its folder unless Config.Dir named it.

@@ -33,9 +33,6 @@ const (
 	stateFolder      = "state"
 )
 
-// archiveMiB is small, since all the validators share one disk.
-const archiveMiB = 256
-
 type seating map[string][limits.Seats]string
 
 func (s seating) add(place faultproxy.Place, name string) {
@@ -168,7 +165,7 @@ func validatorName(ledger string, seat int) string { return fmt.Sprintf("%s-v%d"
 // create makes a validator's folder, with new keys and ports.
 func (n *Network) create(name, ledger, host string, hasState bool) (*wire.Validator, error) {
 	settings := config.DefaultValidator()
-	settings.Name, settings.Ledger, settings.ArchiveMiB = name, ledger, archiveMiB
+	settings.Name, settings.Ledger = name, ledger
 	settings.Genesis = filepath.Join("..", "..", config.GenesisFile)
 	if hasState {
 		settings.State = filepath.Join("..", "..", stateFile(ledger))
@@ -200,6 +197,7 @@ func (n *Network) load(name string, place faultproxy.Place) (v *seated, err erro
 	}
 	if n.proxy != nil {
 		n.proxy.Admit(name, v.public.PeerAddress, place)
+		n.proxy.Admit(name, v.public.ApiAddress, place)
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

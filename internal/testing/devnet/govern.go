@@ -72,7 +72,7 @@ func (n *Network) rotate(ctx context.Context, place faultproxy.Place) error {
 	if err := newcomer.await(ctx, func(h validator.Health) bool { return h.Signing }); err != nil {
 		return err
 	}
-	if err := errors.Join(leaver.retire(), leaver.discard()); err != nil {
+	if err := n.release(leaver); err != nil {
 		return err
 	}
 	newcomer.endedCPU.Add(int64(leaver.describe().EndedCPU))
@@ -92,11 +92,6 @@ func (n *Network) recruit(leaver *seated) (*seated, error) {
 		}
 		return n.load(name, leaver.place)
 	}
-}
-
-// discard does for a leaver what its operator would: a dead one has had no chance to erase its keys.
-func (v *seated) discard() error {
-	return errors.Join(v.settings.EraseKeys(), os.RemoveAll(v.settings.Data), os.RemoveAll(filepath.Join(v.dir, copyFolder)))
 }
 
 func (n *Network) seat(v *seated) error {

@@ -1,79 +1,85 @@
-// Package archive keeps the certified statements of recent blocks, from which receipts and events are served.
+// Package archive keeps every block's certificate, outcomes and events, from which receipts and history are served.
 //
 // It is a folder of append-only segments, each named for its first height. It is synced only before a checkpoint,
 // since whatever comes after the last checkpoint is computed again at a restart. For the same reason a restart begins
 // a new segment, and never serves the torn end of an old one. An empty segment marks a gap, which a snapshot has left.
+//
+// Nothing is deleted unless the archive is opened with a limit.
 package archive
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/validator/nodepb"
-	"harbourline.example/calltree/internal/validator/store"
 )
 
 const (
-	// DefaultBytes is how much is kept unless the operator says otherwise.
-	DefaultBytes = 16 << 30
 	segmentBytes = 8 << 20
 	bufferBytes  = 256 << 10
+	// indexedSegments is how many closed segments have their index in memory, at up to 4 KiB each.
+	indexedSegments = 1024
 )
 
 // ErrMissing means that a block has been pruned or damaged, or was passed over when the validator took a snapshot.
-var ErrMissing = errors.New("this validator no longer has that block")
+var ErrMissing = errors.New("this validator does not have that block")
 
 type segment struct {
 	first uint64
 	bytes int64
+	// damaged is set once a read has failed. The segment is then copied again, and serves what it can meanwhile.
+	damaged bool
 }
 
 // Archive is written by one goroutine, and read by any.
 type Archive struct {
+	files vfs.FS
 	dir   string
 	limit int64
 
-	file    *os.File
+	file    vfs.File
 	buffer  *bufio.Writer
 	records *record.Writer
 	scratch []byte
 	// unsynced are the files of closed segments.
-	unsynced []*os.File
+	unsynced []vfs.File
+	indexes  *lru.Cache[uint64, index]
 
 	mu       sync.Mutex
 	segments []segment
 	next     uint64
+	// tip is the index of the last segment.
+	tip index
 }
 
-// Open opens the archive in a folder. It goes on after a height, and keeps the newest limit bytes or a little more.
+// Open is OpenOn for the machine's own file system.
 func Open(dir string, height uint64, limit int64) (*Archive, error) {
-	entries, err := os.ReadDir(dir)
-	if err != nil {
+	return OpenOn(vfs.Default, dir, height, limit)
+}
+
+// OpenOn opens the archive in a folder, to go on after a checkpoint's height. With a limit, it keeps the newest limit bytes
+// or a little more. At height 0 the state may have been lost, so it goes on after whatever it has.
+func OpenOn(files vfs.FS, dir string, height uint64, limit int64) (*Archive, error) {
+	a := &Archive{files: files, dir: dir, limit: limit, next: height + 1, buffer: bufio.NewWriterSize(nil, bufferBytes)}
+	a.indexes, _ = lru.New[uint64, index](indexedSegments) // The size is valid.
+	if err := a.list(); err != nil {
 		return nil, err
 	}
-	a := &Archive{dir: dir, limit: limit, next: height + 1, buffer: bufio.NewWriterSize(nil, bufferBytes)}
-	for _, entry := range entries {
-		first, err := strconv.ParseUint(entry.Name(), 10, 64)
-		if err != nil {
-			continue
-		}
-		info, err := entry.Info()
-		if err != nil {
-			return nil, err
-		}
-		if first <= height {
-			a.segments = append(a.segments, segment{first, info.Size()})
-		} else if err := os.Remove(a.path(first)); err != nil {
+	if height == 0 && len(a.segments) > 0 {
+		_, a.next = a.scan(a.last().first)
+	}
+	for ; len(a.segments) > 0 && a.last().first >= a.next; a.segments = a.segments[:len(a.segments)-1] {
+		if err := files.Remove(a.path(a.last().first)); err != nil {
 			return nil, err
 		}
 	}
@@ -83,33 +89,50 @@ func Open(dir string, height uint64, limit int64) (*Archive, error) {
 	return a, a.begin()
 }
 
+func (a *Archive) list() error {
+	names, err := a.files.List(a.dir)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		first, err := strconv.ParseUint(name, 10, 64)
+		if err != nil {
+			continue
+		}
+		info, err := a.files.Stat(a.path(first))
+		if err != nil {
+			return err
+		}
+		a.segments = append(a.segments, segment{first: first, bytes: info.Size()})
+	}
+	return nil
+}
+
+func (a *Archive) last() *segment { return &a.segments[len(a.segments)-1] }
+
 // markGap adds an empty segment if the last one stops short of the next height.
 func (a *Archive) markGap() error {
-	if len(a.segments) == 0 {
+	if len(a.segments) == 0 || a.last().bytes == 0 {
 		return nil
 	}
-	last := a.segments[len(a.segments)-1].first
-	end := last
-	whole, _ := a.readSegment(last, last, a.next, func(*nodepb.Archived) bool {
-		end++
-		return true
-	})
-	if whole {
-		return nil
+	_, end := a.scan(a.last().first)
+	if end == a.last().first {
+		a.last().damaged, end = true, end+1
 	}
-	if end == last {
-		a.segments = a.segments[:len(a.segments)-1]
+	if end >= a.next {
+		return nil
 	}
 	a.segments = append(a.segments, segment{first: end})
-	return os.WriteFile(a.path(end), nil, 0o600)
+	return a.write(end, nil)
 }
 
 func (a *Archive) path(first uint64) string {
-	return filepath.Join(a.dir, fmt.Sprintf("%020d", first))
+	return a.files.PathJoin(a.dir, fmt.Sprintf("%020d", first))
 }
 
 func (a *Archive) begin() error {
-	file, err := os.OpenFile(a.path(a.next), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := a.files.Create(a.path(a.next), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -117,27 +140,45 @@ func (a *Archive) begin() error {
 	a.file, a.records = file, record.NewWriter(a.buffer)
 
 	a.mu.Lock()
-	a.segments = append(a.segments, segment{first: a.next})
+	if len(a.tip) > 0 {
+		a.indexes.Add(a.last().first, a.tip)
+	}
+	a.segments, a.tip = append(a.segments, segment{first: a.next}), nil
 	a.mu.Unlock()
 	return a.trim()
 }
 
-// trim drops the oldest segments that are no longer needed.
+// trim drops the marks of gaps that nothing precedes, and the oldest segments that the limit has no room for.
 func (a *Archive) trim() (err error) {
 	a.mu.Lock()
 	var dropped []segment
-	for len(a.segments) > 1 && (a.segments[0].bytes == 0 || totalBytes(a.segments[1:]) >= a.limit) {
+	for len(a.segments) > 1 && (a.segments[0].bytes == 0 || a.fills(a.segments[1:])) {
 		dropped, a.segments = append(dropped, a.segments[0]), a.segments[1:]
 	}
 	a.mu.Unlock()
 	for _, old := range dropped {
-		err = errors.Join(err, os.RemoveAll(a.path(old.first)))
+		err = errors.Join(err, a.files.RemoveAll(a.path(old.first)))
 	}
 	return err
 }
 
-// Append adds the next block.
+// fills reports whether there is a limit, and some segments reach it.
+func (a *Archive) fills(segments []segment) bool {
+	var total int64
+	for _, s := range segments {
+		total += s.bytes
+	}
+	return a.limit > 0 && total >= a.limit
+}
+
+// Append adds the next block. One that the archive has already, since the state is being rebuilt, is only compared.
 func (a *Archive) Append(block *nodepb.Archived) (err error) {
+	if block.GetHeight() < a.next {
+		if held, err := a.Header(block.GetHeight()); err == nil && !bytes.Equal(held, block.GetCertificate().GetHeader()) {
+			return fmt.Errorf("%s has another block %d than the ledger has certified: move that folder away", a.dir, block.GetHeight())
+		}
+		return nil
+	}
 	if a.scratch, err = (proto.MarshalOptions{}).MarshalAppend(a.scratch[:0], block); err != nil {
 		return err
 	}
@@ -146,10 +187,10 @@ func (a *Archive) Append(block *nodepb.Archived) (err error) {
 		return err
 	}
 	a.mu.Lock()
-	a.next = block.GetHeight() + 1
-	a.segments[len(a.segments)-1].bytes = size
+	a.tip = a.tip.with(block.GetHeight(), a.last().bytes)
+	a.next, a.last().bytes = block.GetHeight()+1, size
 	a.mu.Unlock()
-	if size < min(segmentBytes, a.limit/4) {
+	if size < segmentBytes && (a.limit == 0 || size < a.limit/4) {
 		return nil
 	}
 	a.unsynced = append(a.unsynced, a.file)
@@ -161,12 +202,34 @@ func (a *Archive) Seal() (sync func() error) {
 	closed, open := a.unsynced, a.file
 	a.unsynced = nil
 	return func() error {
-		err := store.SyncDir(a.dir)
+		err := a.syncDir()
 		for _, file := range closed {
 			err = errors.Join(err, file.Sync(), file.Close())
 		}
 		return errors.Join(err, open.Sync())
 	}
+}
+
+// write makes a whole segment durable, or leaves it as it was.
+func (a *Archive) write(first uint64, contents []byte) error {
+	staged := a.files.PathJoin(a.dir, "incoming")
+	file, err := a.files.Create(staged, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(contents)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(a.files.Rename(staged, a.path(first)), a.syncDir())
+}
+
+func (a *Archive) syncDir() error {
+	dir, err := a.files.OpenDir(a.dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // Close does not sync.
@@ -183,94 +246,4 @@ func (a *Archive) Span() (first, next uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.segments[0].first, a.next
-}
-
-func totalBytes(segments []segment) (total int64) {
-	for _, s := range segments {
-		total += s.bytes
-	}
-	return total
-}
-
-// Read yields consecutive blocks from a height on, until it has caught up with Append or yield returns false.
-func (a *Archive) Read(from uint64, yield func(*nodepb.Archived) bool) error {
-	for {
-		first, end, ok := a.locate(from)
-		if !ok {
-			return fmt.Errorf("%w: height %d is older than its archive", ErrMissing, from)
-		}
-		if from >= end {
-			return nil
-		}
-		if more, err := a.readSegment(first, from, end, yield); !more {
-			return err
-		}
-		from = end
-	}
-}
-
-// locate returns the range of heights of the segment that should hold a height.
-func (a *Archive) locate(height uint64) (first, end uint64, ok bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	after := slices.IndexFunc(a.segments, func(s segment) bool { return s.first > height })
-	switch after {
-	case 0:
-		return 0, 0, false
-	case -1:
-		return a.segments[len(a.segments)-1].first, a.next, true
-	}
-	return a.segments[after-1].first, a.segments[after].first, true
-}
-
-func (a *Archive) readSegment(first, from, end uint64, yield func(*nodepb.Archived) bool) (more bool, err error) {
-	file, err := os.Open(a.path(first))
-	if err != nil {
-		return false, fmt.Errorf("%w: height %d: %w", ErrMissing, from, err)
-	}
-	defer file.Close()
-	records := record.NewReader(file, 0)
-	for height := first; height < end; height++ {
-		reader, err := records.Next()
-		if err == nil && height < from {
-			continue
-		}
-		var block nodepb.Archived
-		if err == nil {
-			err = decode(reader, height, &block)
-		}
-		if err != nil {
-			return false, fmt.Errorf("%w: height %d: %w", ErrMissing, max(height, from), err)
-		}
-		if !yield(&block) {
-			return false, nil
-		}
-	}
-	return true, nil
-}
-
-func decode(reader io.Reader, height uint64, block *nodepb.Archived) error {
-	encoded, err := io.ReadAll(reader)
-	if err != nil {
-		return err
-	}
-	if err := proto.Unmarshal(encoded, block); err != nil {
-		return err
-	}
-	if block.GetHeight() != height {
-		return fmt.Errorf("found height %d in its place", block.GetHeight())
-	}
-	return nil
-}
-
-// Header returns the encoded header of a block.
-func (a *Archive) Header(height uint64) (header []byte, err error) {
-	err = a.Read(height, func(block *nodepb.Archived) bool {
-		header = block.GetCertificate().GetHeader()
-		return false
-	})
-	if err == nil && header == nil {
-		err = fmt.Errorf("%w: height %d is yet to come", ErrMissing, height)
-	}
-	return header, err
 }

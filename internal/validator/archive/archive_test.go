@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -26,7 +27,10 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func leaf(height uint64) []byte { return bytes.Repeat([]byte{byte(height)}, leafBytes) }
+func leaf(height uint64) []byte {
+	encoded, _ := proto.Marshal(event(bytes.Repeat([]byte{byte(height)}, leafBytes)))
+	return encoded
+}
 
 // grow opens an archive after one height, and appends up to another.
 func grow(t *testing.T, dir string, after, last uint64) *archive.Archive {
@@ -62,6 +66,73 @@ func TestRestartRepeatsAndSkipsNothing(t *testing.T) {
 		if next, err := read(t, a, from); next != 41 || err != nil {
 			t.Fatalf("from %d: stopped at %d: %v", from, next, err)
 		}
+	}
+}
+
+func TestArchiveOutlivesALostStateButNotAnotherHistory(t *testing.T) {
+	dir := t.TempDir()
+	grow(t, dir, 0, 35)
+	a := grow(t, dir, 0, 3)
+	if next, err := read(t, a, 1); next != 36 || err != nil {
+		t.Fatalf("stopped at %d: %v", next, err)
+	}
+	b := filled(t, t.TempDir(), 0, 5, 0, nil)
+	other := block(5)
+	other.Certificate = chain.Certificates[5]
+	if must(t, b.Append(block(4))); b.Append(other) == nil {
+		t.Fatal("it took another block 5 for its own")
+	}
+}
+
+// counted adds up what is read from its files.
+type counted struct {
+	vfs.FS
+	bytes *int
+}
+
+type countedFile struct {
+	vfs.File
+	bytes *int
+}
+
+func (c counted) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := c.FS.Open(name, options...)
+	return countedFile{file, c.bytes}, err
+}
+
+func (f countedFile) Read(p []byte) (int, error) { *f.bytes += len(p); return f.File.Read(p) }
+
+func (f countedFile) ReadAt(p []byte, offset int64) (int, error) {
+	*f.bytes += len(p)
+	return f.File.ReadAt(p, offset)
+}
+
+func TestWithNoLimitEveryBlockIsKeptAndFoundWithoutReadingTheOthers(t *testing.T) {
+	const last = 1000
+	var bytesRead int
+	files := counted{vfs.NewMem(), &bytesRead}
+	wantCheap := func(a *archive.Archive, height uint64) {
+		bytesRead = 0
+		var got *nodepb.Archived
+		must(t, a.Read(height, func(block *nodepb.Archived) bool { got = block; return false }))
+		if got.GetHeight() != height || bytesRead > 5*leafBytes {
+			t.Fatalf("it read %d bytes for block %d, and found %d", bytesRead, height, got.GetHeight())
+		}
+	}
+	a, err := archive.OpenOn(files, "", 0, 0)
+	must(t, err)
+	for height := uint64(1); height <= last; height++ {
+		must(t, a.Append(&nodepb.Archived{Height: height, Leaves: [][]byte{leaf(height)}}))
+		wantCheap(a, height)
+	}
+	must(t, a.Close())
+	a, err = archive.OpenOn(files, "", last, 0)
+	must(t, err)
+	if next, err := read(t, a, 1); next != last+1 || err != nil {
+		t.Fatalf("stopped at %d: %v", next, err)
+	}
+	for height := uint64(1); height <= last; height++ {
+		wantCheap(a, height)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -11,43 +13,86 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
+	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
 
 const (
-	blocks = 300 // more than one piece
-	roomy  = 1 << 30
+	blocks   = 300 // more than one run
+	handover = blocks / 2
 )
 
 var (
-	consortium = []byte("consortium")
-	founders   = certifytest.New("cash", wire.Scheme_SCHEME_ED25519)
-	committees = []*certifytest.Committee{founders, founders.Rotate(0, 1, 2, 3, 4)}
+	consortium     = []byte("consortium")
+	founders       = certifytest.New("cash", wire.Scheme_SCHEME_ED25519)
+	answer         = &wire.Leaf{Statement: &wire.Leaf_Answer{Answer: &wire.Answer{Digest: make([]byte, 1000)}}}
+	chain, results = history(true, nil)
 )
 
-func certifiedBlock(height uint64, leaves ...[]byte) *nodepb.Archived {
-	salts := slices.Repeat([][]byte{bytes.Repeat([]byte{1}, 16)}, len(leaves))
-	block := &nodepb.Archived{Height: height, Leaves: leaves, Salts: salts}
-	root := archive.Tree(block).Root()
-	block.Certificate = committees[min(2*height/blocks, 1)].Seal(consortium, &wire.Header{Height: height, LeafRoot: root[:]})
-	return block
+func event(data []byte) *wire.Leaf {
+	return &wire.Leaf{Statement: &wire.Leaf_Event{Event: &wire.Event{Signers: []string{"alice"}, Data: data}}}
 }
 
-// network joins seven seats, numbered from 1, and the validator under test, which is 0.
+// executed makes a block. Unless its header counts the listed leaves, it is as format 1 made them.
+func executed(counted bool, leaves ...*wire.Leaf) *ledger.Result {
+	result := &ledger.Result{}
+	var hashes [][32]byte
+	var listed uint32
+	for _, leaf := range leaves {
+		encoded, _ := proto.Marshal(leaf)
+		salt := bytes.Repeat([]byte{1}, 16)
+		result.Leaves = append(result.Leaves, ledger.Leaf{Leaf: leaf, Bytes: encoded, Salt: salt})
+		if hashes = append(hashes, merkle.LeafHash(salt, encoded)); leaf.GetEvent() != nil {
+			listed++
+		}
+	}
+	result.Tree = merkle.New(hashes)
+	root := result.Tree.Root()
+	if result.Header = (&wire.Header{LeafRoot: root[:]}); counted {
+		result.Header.Listed = &listed
+	}
+	return result
+}
+
+// history makes two epochs of blocks, each with two events and a read. Block 100 has more leaves.
+func history(counted bool, more []*wire.Leaf) (c *certifytest.Chain, made []*ledger.Result) {
+	c = certifytest.NewChain(consortium, founders)
+	for height := uint64(1); height <= blocks; height++ {
+		leaves := []*wire.Leaf{event(bytes.Repeat([]byte{byte(height)}, leafBytes)), answer, event(nil)}
+		if height == 100 {
+			leaves = append(leaves, more...)
+		}
+		result := executed(counted, leaves...)
+		if made = append(made, result); height == handover {
+			c.HandOver(result.Header, founders.Rotate(0, 1, 2, 3, 4))
+		} else {
+			c.Append(result.Header)
+		}
+	}
+	return c, made
+}
+
+func block(height uint64) *nodepb.Archived {
+	return proto.CloneOf(archive.Block(results[height-1], chain.Certificates[height-1]))
+}
+
+// network joins seven seats, numbered from 1, keepers, numbered from 8, and the validator under test, which is 0.
 type network struct {
 	t       testing.TB
+	chain   *certifytest.Chain
 	members map[byte]*archive.Backfill
 	// tamper changes what a seat says.
 	tamper map[byte]func(*nodepb.Past) *nodepb.Past
 }
 
 func newNetwork(t testing.TB) *network {
-	return &network{t, map[byte]*archive.Backfill{}, map[byte]func(*nodepb.Past) *nodepb.Past{}}
+	return &network{t, chain, map[byte]*archive.Backfill{}, map[byte]func(*nodepb.Past) *nodepb.Past{}}
 }
 
 type link struct {
@@ -61,6 +106,9 @@ func (l link) Send(to order.NodeKey, message []byte) {
 		must(l.t, proto.Unmarshal(message, &past))
 		message, _ = proto.Marshal(tamper(&past))
 	}
+	if len(message) > 6<<20 {
+		l.t.Errorf("a message has %d bytes", len(message))
+	}
 	if member := l.members[to[0]]; member != nil {
 		member.Receive(order.NodeKey{l.from}, message)
 	}
@@ -72,75 +120,102 @@ func filled(t testing.TB, dir string, after, last uint64, limit int64, spoil fun
 	must(t, err)
 	t.Cleanup(func() { must(t, a.Close()) })
 	for height := after + 1; height <= last; height++ {
-		block := certifiedBlock(height, leaf(height))
+		next := block(height)
 		if spoil != nil {
-			spoil(block)
+			spoil(next)
 		}
-		must(t, a.Append(block))
+		must(t, a.Append(next))
 	}
 	return a
 }
 
 // holding returns an archive of the blocks after a height.
 func holding(t testing.TB, after uint64) *archive.Archive {
-	return filled(t, t.TempDir(), after, blocks, roomy, nil)
+	return filled(t, t.TempDir(), after, blocks, 0, nil)
+}
+
+func become(block, other *nodepb.Archived) {
+	proto.Reset(block)
+	proto.Merge(block, other)
 }
 
 func (n *network) add(a *archive.Archive, keys ...byte) *archive.Backfill {
 	for _, key := range keys {
 		n.members[key] = archive.NewBackfill(archive.BackfillConfig{
 			Archive: a, Consortium: consortium, Verifier: certify.NewVerifier(), Network: link{n, key}, Log: slog.New(slog.DiscardHandler),
-			Peers: func() []order.NodeKey { return []order.NodeKey{{1}, {2}, {3}, {4}, {5}, {6}, {7}} },
-			Validators: func(epoch uint64) *wire.ValidatorSet {
-				if epoch >= uint64(len(committees)) {
+			Peers:   func() []order.NodeKey { return []order.NodeKey{{1}, {2}, {3}, {4}, {5}, {6}, {7}} },
+			Keepers: func() []order.NodeKey { return []order.NodeKey{{8}, {9}} },
+			AskKeeper: func(_ context.Context, keeper order.NodeKey, asked *nodepb.Past) *nodepb.Run {
+				if n.members[keeper[0]] == nil {
 					return nil
 				}
-				return committees[epoch].Set
+				return (&archive.Lender{Archive: n.members[keeper[0]].Archive}).Answer(asked)
 			},
+			Handovers: func() []*wire.Certificate { return n.chain.Handovers },
+			Validators: func(epoch uint64) *wire.ValidatorSet {
+				if epoch >= uint64(len(n.chain.Committees)) {
+					return nil
+				}
+				return n.chain.Committees[epoch].Set
+			},
+			Full: func() bool { return false }, Filled: func(order.NodeKey) {},
 		})
 	}
 	return n.members[keys[0]]
 }
 
-func runFor(t *testing.T, length time.Duration, backfill *archive.Backfill) (oldest uint64) {
+func runFor(t *testing.T, length time.Duration, backfill *archive.Backfill) archive.Holding {
 	ctx, cancel := context.WithTimeout(t.Context(), length)
 	defer cancel()
 	must(t, backfill.Run(ctx))
-	oldest, _ = backfill.Archive.Span()
-	return oldest
+	return backfill.Holding()
 }
 
-// wantHistory runs a backfill, which must finish with every block from a height on.
+// wantHistory runs a backfill, which must come to rest with every block from a height on.
 func wantHistory(t *testing.T, backfill *archive.Backfill, from uint64) {
 	t.Helper()
-	if oldest := runFor(t, time.Minute, backfill); oldest != from || !backfill.Done() {
-		t.Fatalf("it goes back to height %d, not %d; done: %v", oldest, from, backfill.Done())
+	if got := runFor(t, time.Minute, backfill); got != (archive.Holding{From: from, Whole: from == 1}) {
+		t.Fatalf("it has %+v, and should go back to height %d", got, from)
 	}
 	if next, err := read(t, backfill.Archive, from); next != blocks+1 || err != nil {
 		t.Fatalf("stopped at %d: %v", next, err)
 	}
 }
 
+// only keeps some of a block's leaves, with a true proof of them.
+func only(b *nodepb.Archived, indexes ...uint32) {
+	result := results[b.Height-1]
+	b.Leaves, b.Salts, b.Indexes, b.Siblings = nil, nil, indexes, merkle.Siblings(result.Tree, indexes)
+	for _, index := range indexes {
+		b.Leaves, b.Salts = append(b.Leaves, result.Leaves[index].Bytes), append(b.Salts, result.Leaves[index].Salt)
+	}
+}
+
 func TestNewcomerGetsEveryOlderBlockAndNoForgery(t *testing.T) {
 	for name, spoil := range map[string]func(*nodepb.Archived){
-		"changed leaf": func(b *nodepb.Archived) { b.Leaves[0][0]++ },
-		"dropped leaf": func(b *nodepb.Archived) { b.Leaves, b.Salts = nil, nil },
-		"no salt":      func(b *nodepb.Archived) { b.Salts = nil },
+		"changed leaf":              func(b *nodepb.Archived) { b.Leaves[0][100]++ },
+		"no leaves":                 func(b *nodepb.Archived) { only(b) },
+		"event passed off as read":  func(b *nodepb.Archived) { only(b, 0) },
+		"read in place of an event": func(b *nodepb.Archived) { only(b, 0, 1) },
+		"no salt":                   func(b *nodepb.Archived) { b.Salts = nil },
+		"no indexes":                func(b *nodepb.Archived) { b.Indexes, b.Siblings = nil, nil },
 		"shifted salt": func(b *nodepb.Archived) {
 			b.Salts[0], b.Leaves[0] = append(b.Salts[0], b.Leaves[0][0]), b.Leaves[0][1:]
 		},
 		"four signers": func(b *nodepb.Archived) { b.Certificate = founders.Certify(b.Certificate.Header, 0, 1, 2, 3) },
 		"other height": func(b *nodepb.Archived) {
-			b.Leaves, b.Certificate = [][]byte{leaf(7)}, certifiedBlock(7, leaf(7)).Certificate
+			height := b.Height
+			become(b, block(7))
+			b.Height = height
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				n := newNetwork(t)
-				newcomer := n.add(holding(t, blocks-10), 0)
-				n.add(filled(t, t.TempDir(), 0, blocks, roomy, spoil), 1)
-				if oldest := runFor(t, 10*time.Second, newcomer); oldest != blocks-9 || newcomer.Done() {
-					t.Fatalf("it took a forgery, back to height %d; done: %v", oldest, newcomer.Done())
+				newcomer := n.add(holding(t, handover-10), 0)
+				n.add(filled(t, t.TempDir(), 0, blocks, 0, spoil), 1)
+				if got := runFor(t, 10*time.Second, newcomer); got.From != handover-9 {
+					t.Fatalf("it took a forgery, back to height %d", got.From)
 				}
 				n.add(holding(t, 0), 4)
 				wantHistory(t, newcomer, 1)
@@ -150,25 +225,24 @@ func TestNewcomerGetsEveryOlderBlockAndNoForgery(t *testing.T) {
 }
 
 func TestTwoLiarsNeitherHideNorHoldUpHistory(t *testing.T) {
-	for name, tamper := range map[string]func(*nodepb.Past) *nodepb.Past{
-		"silence": func(*nodepb.Past) *nodepb.Past { return &nodepb.Past{} },
-		"denial": func(p *nodepb.Past) *nodepb.Past {
-			p.Piece = []byte{}
-			return p
+	for name, run := range map[string]func(before uint64) *nodepb.Run{
+		"silence": func(uint64) *nodepb.Run { return nil },
+		"denial":  func(uint64) *nodepb.Run { return &nodepb.Run{} },
+		"endless slices": func(before uint64) *nodepb.Run {
+			return &nodepb.Run{Blocks: []*nodepb.Archived{block(before - 1)}, More: true}
 		},
-		"endless pieces": func(p *nodepb.Past) *nodepb.Past {
-			p.Piece = make([]byte, 4<<20)
-			return p
-		},
-		"a block at a time": func(p *nodepb.Past) *nodepb.Past {
-			p.Piece, _ = proto.Marshal(&nodepb.Run{Blocks: []*nodepb.Archived{certifiedBlock(p.Before-1, leaf(p.Before-1))}})
-			return p
-		},
+		"a block at a time": func(before uint64) *nodepb.Run { return &nodepb.Run{Blocks: []*nodepb.Archived{block(before - 1)}} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				n := newNetwork(t)
-				n.tamper[1], n.tamper[2] = tamper, tamper
+				n.tamper[1] = func(p *nodepb.Past) *nodepb.Past {
+					if p.Run = run(p.Before); p.Run == nil {
+						p.DiskFull = true
+					}
+					return p
+				}
+				n.tamper[2] = n.tamper[1]
 				n.add(holding(t, blocks-10), 3, 4)
 				n.add(holding(t, 0), 1, 2, 5, 6, 7)
 				wantHistory(t, n.add(holding(t, blocks-10), 0), 1)
@@ -177,36 +251,28 @@ func TestTwoLiarsNeitherHideNorHoldUpHistory(t *testing.T) {
 	}
 }
 
-func TestNewcomerWaitsForHistoryThatThreeMayHave(t *testing.T) {
+func TestNewcomerGoesOnAskingAndTurnsToThoseWhoHaveLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNetwork(t)
 		newcomer := n.add(holding(t, blocks-10), 0)
-		n.add(holding(t, blocks-10), 1, 2, 3, 4)
-		n.add(filled(t, t.TempDir(), 0, 100, roomy, nil), 5) // It lags, and so cannot tell.
-		if runFor(t, time.Hour, newcomer); newcomer.Done() {
-			t.Fatal("it took the word of four")
+		if !newcomer.Holding().Copying {
+			t.Fatal("it calls history gone before it has asked")
 		}
-		n.add(holding(t, 0), 7)
-		wantHistory(t, newcomer, 1)
-	})
-}
-
-func TestHistoryEndsWhereFiveHaveDroppedItWhileTwoAreDown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := newNetwork(t)
 		n.add(holding(t, 200), 3, 4, 5, 6)
 		n.add(holding(t, 50), 7)
-		wantHistory(t, n.add(holding(t, blocks-10), 0), 51)
+		wantHistory(t, newcomer, 51)
+		n.add(holding(t, 0), 9)
+		wantHistory(t, newcomer, 1)
 	})
 }
 
 func TestNewcomerKeepsAsMuchAsItsLimitAndStops(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNetwork(t)
-		n.add(holding(t, 0), 1)
-		newcomer := n.add(filled(t, t.TempDir(), blocks-10, blocks, limit, nil), 0)
-		if oldest := runFor(t, time.Minute, newcomer); oldest == 1 || oldest > blocks-limit/leafBytes || !newcomer.Done() {
-			t.Fatalf("it goes back to height %d; done: %v", oldest, newcomer.Done())
+		n.add(holding(t, 100), 1)
+		got := runFor(t, time.Minute, n.add(filled(t, t.TempDir(), blocks-10, blocks, limit, nil), 0))
+		if got.From > blocks-limit/leafBytes || !got.Whole {
+			t.Fatalf("it has %+v", got)
 		}
 	})
 }
@@ -215,30 +281,73 @@ func TestGapsLeftBySnapshotsAreFilled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, dir := newNetwork(t), t.TempDir()
 		n.add(holding(t, 0), 1)
-		filled(t, dir, 3, 5, roomy, nil)
-		filled(t, dir, 20, 20, roomy, nil)
-		filled(t, dir, 40, 45, roomy, nil)
-		wantHistory(t, n.add(filled(t, dir, blocks-10, blocks, roomy, nil), 0), 1)
-		wantHistory(t, newNetwork(t).add(filled(t, dir, blocks, blocks, roomy, nil), 0), 1)
+		filled(t, dir, 3, 5, 0, nil)
+		filled(t, dir, 20, 20, 0, nil)
+		filled(t, dir, 40, 45, 0, nil)
+		wantHistory(t, n.add(filled(t, dir, blocks-10, blocks, 0, nil), 0), 1)
+		wantHistory(t, newNetwork(t).add(filled(t, dir, blocks, blocks, 0, nil), 0), 1)
 	})
 }
 
-func TestBlockLargerThanAMessageIsCopied(t *testing.T) {
+func TestDamageThatAReaderFindsIsCopiedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n, large := newNetwork(t), make([]byte, 11<<20)
-		n.add(filled(t, t.TempDir(), 0, blocks, roomy, func(b *nodepb.Archived) {
-			if b.Height == 100 {
-				whole := certifiedBlock(100, leaf(100), large)
-				b.Leaves, b.Salts, b.Certificate = whole.Leaves, whole.Salts, whole.Certificate
-			}
-		}), 1)
-		wantHistory(t, n.add(holding(t, blocks-10), 0), 1)
+		n, dir := newNetwork(t), t.TempDir()
+		n.add(holding(t, 0), 1)
+		filled(t, dir, 0, 200, 0, nil)
+		a := filled(t, dir, 200, blocks, 0, nil)
+		paths, _ := filepath.Glob(filepath.Join(dir, "0*"))
+		must(t, os.Truncate(paths[0], 50*leafBytes))
+		if _, err := read(t, a, 1); err == nil {
+			t.Fatal("the damage went unnoticed")
+		}
+		wantHistory(t, n.add(a, 0), 1)
 	})
+}
+
+func TestNoBlockIsTooLargeToCopy(t *testing.T) {
+	more := slices.Repeat([]*wire.Leaf{event(make([]byte, 64<<10)), answer}, 1100)
+	more = append(more, &wire.Leaf{Statement: &wire.Leaf_Answer{Answer: &wire.Answer{Digest: make([]byte, 4<<20)}}})
+	for name, counted := range map[string]bool{"format 1": false, "format 2": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := newNetwork(t)
+				var made []*ledger.Result
+				n.chain, made = history(counted, more)
+				want := func(height uint64) *nodepb.Archived {
+					return archive.Block(made[height-1], n.chain.Certificates[height-1])
+				}
+				swap := func(b *nodepb.Archived) { become(b, want(b.Height)) }
+				n.add(filled(t, t.TempDir(), 0, blocks, 0, swap), 1)
+				n.add(filled(t, t.TempDir(), blocks, blocks, 0, nil), 2, 3, 4, 5, 6, 7)
+				newcomer := n.add(filled(t, t.TempDir(), blocks-10, blocks, 0, swap), 0)
+				wantHistory(t, newcomer, 1)
+				must(t, newcomer.Archive.Read(100, func(got *nodepb.Archived) bool {
+					if !proto.Equal(got, want(100)) {
+						t.Error("the large block differs")
+					}
+					return false
+				}))
+			})
+		})
+	}
+}
+
+func TestReadsAndEmptyBlocksCostAlmostNothing(t *testing.T) {
+	certificate, reads := chain.Certificates[0], slices.Repeat([]*wire.Leaf{answer}, 3000)
+	repeated := &wire.Leaf{Statement: &wire.Leaf_Outcome{Outcome: &wire.Outcome{Signers: []string{"alice"}, Repeated: true}}}
+	if size := proto.Size(archive.Block(executed(true, append(reads, repeated)...), certificate)); size > proto.Size(certificate)+8 {
+		t.Errorf("a block that lists nothing takes %d bytes", size)
+	}
+	result := executed(true, slices.Concat(reads, []*wire.Leaf{event(nil)}, reads)...)
+	kept := archive.Block(result, certificate)
+	if size := proto.Size(kept); size > proto.Size(certificate)+512 || !bytes.Equal(archive.Tree(kept).Path(3000), result.Tree.Path(3000)) {
+		t.Errorf("one event among reads takes %d bytes, or has lost its proof", size)
+	}
 }
 
 func FuzzBackfill(f *testing.F) {
-	run, _ := proto.Marshal(&nodepb.Run{Blocks: []*nodepb.Archived{{Height: blocks, Certificate: &wire.Certificate{Signers: 31}}}})
-	for _, past := range []*nodepb.Past{{Before: 1}, {Before: 1<<64 - 1, Offset: 1}, {Before: blocks + 1, Piece: run}} {
+	run := &nodepb.Run{Blocks: []*nodepb.Archived{{Height: blocks, Certificate: &wire.Certificate{Signers: 31}}}, More: true}
+	for _, past := range []*nodepb.Past{{}, {Before: 1}, {Before: 1<<64 - 1, Skip: 1}, {Before: blocks + 1, Run: run}} {
 		seed, _ := proto.Marshal(past)
 		f.Add(seed)
 	}
@@ -246,8 +355,8 @@ func FuzzBackfill(f *testing.F) {
 		synctest.Test(t, func(t *testing.T) {
 			newcomer := newNetwork(t).add(holding(t, blocks), 0)
 			time.AfterFunc(time.Millisecond, func() { newcomer.Receive(order.NodeKey{1}, message) })
-			if oldest := runFor(t, 2*time.Second, newcomer); oldest != blocks+1 {
-				t.Fatalf("one validator's bytes were archived as height %d", oldest)
+			if got := runFor(t, 2*time.Second, newcomer); got.From != blocks+1 {
+				t.Fatalf("one validator's bytes were archived as height %d", got.From)
 			}
 		})
 	})

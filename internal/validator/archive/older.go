@@ -2,70 +2,52 @@ package archive
 
 import (
 	"bytes"
-	"errors"
-	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/record"
-	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/validator/nodepb"
-	"harbourline.example/calltree/internal/validator/store"
 )
 
-// Tree rebuilds a block's Merkle tree. The block has a salt for each leaf.
-func Tree(block *nodepb.Archived) *merkle.Tree {
-	hashes := make([][32]byte, len(block.GetLeaves()))
-	for i, leaf := range block.GetLeaves() {
-		hashes[i] = merkle.LeafHash(block.GetSalts()[i], leaf)
+// before returns blocks that end just below a height: about limit bytes of them, or one larger block, or none.
+func (a *Archive) before(height uint64, limit int64) (blocks []*nodepb.Archived) {
+	in, ok := a.locate(height - 1)
+	if !ok || height-1 >= in.end {
+		return nil
 	}
-	return merkle.New(hashes)
-}
-
-// before returns the blocks that end just below a height: as many as fit in limit bytes, and at least one if it has that.
-func (a *Archive) before(height uint64, limit int) (blocks []*nodepb.Archived) {
-	for size := 0; ; {
-		first, _, ok := a.locate(height - 1)
-		var older []*nodepb.Archived
-		if ok {
-			ok, _ = a.readSegment(first, first, height, func(block *nodepb.Archived) bool {
-				older = append(older, block)
-				return true
-			})
-		}
-		if !ok {
-			return blocks
-		}
-		for i, block := range slices.Backward(older) {
-			if size += proto.Size(block); size > limit {
-				if i == len(older)-1 && len(blocks) == 0 {
-					return older[i:]
-				}
-				return append(older[i+1:], blocks...)
-			}
-		}
-		blocks, height = append(older, blocks...), first
+	marks := in.marks.upTo(height - 1)
+	from := slices.IndexFunc(marks, func(m mark) bool { return marks[len(marks)-1].offset-m.offset <= limit })
+	in.end = height
+	whole, _ := a.readSegment(in, marks[from].height, func(block *nodepb.Archived) bool {
+		blocks = append(blocks, block)
+		return true
+	})
+	if !whole {
+		return nil
 	}
+	if newest := blocks[len(blocks)-1:]; int64(proto.Size(newest[0])) > limit {
+		return newest
+	}
+	return blocks
 }
 
 // gap is the heights from first up to end, which an archive lacks.
 type gap struct{ first, end uint64 }
 
-// wanted returns the newest gap, if there is one and its blocks would be kept.
+// wanted returns the newest gap, and whether it has any blocks that would be kept.
 func (a *Archive) wanted() (missing gap, ok bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	after := len(a.segments) - 1
-	for after > 0 && a.segments[after-1].bytes > 0 {
+	for after > 0 && a.segments[after-1].bytes > 0 && !a.segments[after-1].damaged {
 		after--
 	}
 	missing = gap{first: 1, end: a.segments[after].first}
 	if after > 0 {
 		missing.first = a.segments[after-1].first
 	}
-	return missing, missing.first < missing.end && totalBytes(a.segments[after:]) < a.limit
+	return missing, missing.first < missing.end && !a.fills(a.segments[after:])
 }
 
 // prepend adds a segment of blocks from the end of a gap, unless what follows them has been dropped meanwhile.
@@ -78,17 +60,24 @@ func (a *Archive) prepend(blocks []*nodepb.Archived) error {
 		}
 	}
 	first := blocks[0].GetHeight()
-	err := errors.Join(records.Close(), renameio.WriteFile(a.path(first), file.Bytes(), 0o600), store.SyncDir(a.dir))
-	if err != nil {
+	if err := records.Close(); err != nil {
+		return err
+	}
+	if err := a.write(first, file.Bytes()); err != nil {
 		return err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.segments[0].first > first+uint64(len(blocks)) {
-		return os.RemoveAll(a.path(first))
+		return a.files.RemoveAll(a.path(first))
 	}
+	a.indexes.Remove(first)
 	a.segments = slices.DeleteFunc(a.segments, func(s segment) bool { return s.first == first })
-	after := slices.IndexFunc(a.segments, func(s segment) bool { return s.first > first })
-	a.segments = slices.Insert(a.segments, after, segment{first, int64(file.Len())})
+	a.segments = slices.Insert(a.segments, a.after(first), segment{first: first, bytes: int64(file.Len())})
 	return nil
+}
+
+func encode(message proto.Message) []byte {
+	encoded, _ := proto.Marshal(message) // These have no strings, which alone can make this fail.
+	return encoded
 }

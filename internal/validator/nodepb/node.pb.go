@@ -737,14 +737,18 @@ func (x *Checkpoint) GetSaved() []byte {
 	return nil
 }
 
-// Archived is a certified block's statements.
+// Archived is a certified block, with those of its statements that history lists.
 type Archived struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Height      uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Certificate *wire.Certificate      `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	// One of each for each leaf.
-	Leaves        [][]byte `protobuf:"bytes,3,rep,name=leaves,proto3" json:"leaves,omitempty"`
-	Salts         [][]byte `protobuf:"bytes,4,rep,name=salts,proto3" json:"salts,omitempty"`
+	// One of each for each leaf that is kept.
+	Leaves [][]byte `protobuf:"bytes,3,rep,name=leaves,proto3" json:"leaves,omitempty"`
+	Salts  [][]byte `protobuf:"bytes,4,rep,name=salts,proto3" json:"salts,omitempty"`
+	// Where those are in the block, and the hashes that stand for the others. With no indexes, it has every leaf or none.
+	Indexes       []uint32 `protobuf:"varint,5,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	Depth         uint32   `protobuf:"varint,6,opt,name=depth,proto3" json:"depth,omitempty"`
+	Siblings      []byte   `protobuf:"bytes,7,opt,name=siblings,proto3" json:"siblings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,12 +811,38 @@ func (x *Archived) GetSalts() [][]byte {
 	return nil
 }
 
-// Past asks for a piece of the encoded Run that ends just below a height, or answers with it.
+func (x *Archived) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *Archived) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+func (x *Archived) GetSiblings() []byte {
+	if x != nil {
+		return x.Siblings
+	}
+	return nil
+}
+
+// Past asks for the Run that ends just below a height, or answers with it.
 type Past struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Before        uint64                 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
-	Offset        uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Piece         []byte                 `protobuf:"bytes,3,opt,name=piece,proto3,oneof" json:"piece,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Before uint64                 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
+	// How many leaves of the block just below that height the asker has already.
+	Skip uint32 `protobuf:"varint,2,opt,name=skip,proto3" json:"skip,omitempty"`
+	Run  *Run   `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	// Only for a keeper: those that lead from the epoch in which it had its seat to the asker's.
+	Handovers []*wire.Certificate `protobuf:"bytes,4,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	// Instead of the rest: the sender's disk is nearly full. It says so twice a second while that lasts.
+	DiskFull      bool `protobuf:"varint,5,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,24 +884,40 @@ func (x *Past) GetBefore() uint64 {
 	return 0
 }
 
-func (x *Past) GetOffset() uint32 {
+func (x *Past) GetSkip() uint32 {
 	if x != nil {
-		return x.Offset
+		return x.Skip
 	}
 	return 0
 }
 
-func (x *Past) GetPiece() []byte {
+func (x *Past) GetRun() *Run {
 	if x != nil {
-		return x.Piece
+		return x.Run
 	}
 	return nil
 }
 
-// Run is consecutive archived blocks, oldest first. It is empty if the validator has not kept them.
+func (x *Past) GetHandovers() []*wire.Certificate {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
+func (x *Past) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
+}
+
+// Run is consecutive archived blocks, oldest first, or some leaves of one large block. It is empty if the sender lacks them.
 type Run struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Blocks        []*Archived            `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Blocks []*Archived            `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// The large block has more leaves.
+	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,11 +959,72 @@ func (x *Run) GetBlocks() []*Archived {
 	return nil
 }
 
+func (x *Run) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+// Retirement is what a validator that has been replaced needs in order to keep its history for the others.
+type Retirement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest set that it knew.
+	Validators    *wire.ValidatorSet `protobuf:"bytes,1,opt,name=validators,proto3" json:"validators,omitempty"`
+	Seat          uint32             `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retirement) Reset() {
+	*x = Retirement{}
+	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retirement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retirement) ProtoMessage() {}
+
+func (x *Retirement) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
+func (*Retirement) Descriptor() ([]byte, []int) {
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Retirement) GetValidators() *wire.ValidatorSet {
+	if x != nil {
+		return x.Validators
+	}
+	return nil
+}
+
+func (x *Retirement) GetSeat() uint32 {
+	if x != nil {
+		return x.Seat
+	}
+	return 0
+}
+
 var File_calltree_node_v1_node_proto protoreflect.FileDescriptor
 
 const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcalltree/node/v1/node.proto\x12\x10calltree.node.v1\x1a\x17calltree/v1/block.proto\"i\n" +
+	"\x1bcalltree/node/v1/node.proto\x12\x10calltree.node.v1\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\"i\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05calls\x18\x02 \x03(\fR\x05calls\x12\x18\n" +
@@ -966,19 +1073,30 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"consortium\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05saved\x18\x04 \x01(\fR\x05saved\"\x8c\x01\n" +
+	"\x05saved\x18\x04 \x01(\fR\x05saved\"\xd8\x01\n" +
 	"\bArchived\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12:\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12\x16\n" +
 	"\x06leaves\x18\x03 \x03(\fR\x06leaves\x12\x14\n" +
-	"\x05salts\x18\x04 \x03(\fR\x05salts\"[\n" +
+	"\x05salts\x18\x04 \x03(\fR\x05salts\x12\x18\n" +
+	"\aindexes\x18\x05 \x03(\rR\aindexes\x12\x14\n" +
+	"\x05depth\x18\x06 \x01(\rR\x05depth\x12\x1a\n" +
+	"\bsiblings\x18\a \x01(\fR\bsiblings\"\xb0\x01\n" +
 	"\x04Past\x12\x16\n" +
-	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x19\n" +
-	"\x05piece\x18\x03 \x01(\fH\x00R\x05piece\x88\x01\x01B\b\n" +
-	"\x06_piece\"9\n" +
+	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x12\n" +
+	"\x04skip\x18\x02 \x01(\rR\x04skip\x12'\n" +
+	"\x03run\x18\x03 \x01(\v2\x15.calltree.node.v1.RunR\x03run\x126\n" +
+	"\thandovers\x18\x04 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x12\x1b\n" +
+	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\"M\n" +
 	"\x03Run\x122\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x1a.calltree.node.v1.ArchivedR\x06blocksB8Z6harbourline.example/calltree/internal/validator/nodepbb\x06proto3"
+	"\x06blocks\x18\x01 \x03(\v2\x1a.calltree.node.v1.ArchivedR\x06blocks\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"[\n" +
+	"\n" +
+	"Retirement\x129\n" +
+	"\n" +
+	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
+	"validators\x12\x12\n" +
+	"\x04seat\x18\x02 \x01(\rR\x04seatB8Z6harbourline.example/calltree/internal/validator/nodepbb\x06proto3"
 
 var (
 	file_calltree_node_v1_node_proto_rawDescOnce sync.Once
@@ -992,39 +1110,44 @@ func file_calltree_node_v1_node_proto_rawDescGZIP() []byte {
 	return file_calltree_node_v1_node_proto_rawDescData
 }
 
-var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_calltree_node_v1_node_proto_goTypes = []any{
-	(*Offer)(nil),            // 0: calltree.node.v1.Offer
-	(*Pulse)(nil),            // 1: calltree.node.v1.Pulse
-	(*Notice)(nil),           // 2: calltree.node.v1.Notice
-	(*Share)(nil),            // 3: calltree.node.v1.Share
-	(*Transfer)(nil),         // 4: calltree.node.v1.Transfer
-	(*Held)(nil),             // 5: calltree.node.v1.Held
-	(*Vouch)(nil),            // 6: calltree.node.v1.Vouch
-	(*Manifest)(nil),         // 7: calltree.node.v1.Manifest
-	(*Part)(nil),             // 8: calltree.node.v1.Part
-	(*Checkpoint)(nil),       // 9: calltree.node.v1.Checkpoint
-	(*Archived)(nil),         // 10: calltree.node.v1.Archived
-	(*Past)(nil),             // 11: calltree.node.v1.Past
-	(*Run)(nil),              // 12: calltree.node.v1.Run
-	(*wire.Reading)(nil),     // 13: calltree.v1.Reading
-	(*wire.Certificate)(nil), // 14: calltree.v1.Certificate
+	(*Offer)(nil),             // 0: calltree.node.v1.Offer
+	(*Pulse)(nil),             // 1: calltree.node.v1.Pulse
+	(*Notice)(nil),            // 2: calltree.node.v1.Notice
+	(*Share)(nil),             // 3: calltree.node.v1.Share
+	(*Transfer)(nil),          // 4: calltree.node.v1.Transfer
+	(*Held)(nil),              // 5: calltree.node.v1.Held
+	(*Vouch)(nil),             // 6: calltree.node.v1.Vouch
+	(*Manifest)(nil),          // 7: calltree.node.v1.Manifest
+	(*Part)(nil),              // 8: calltree.node.v1.Part
+	(*Checkpoint)(nil),        // 9: calltree.node.v1.Checkpoint
+	(*Archived)(nil),          // 10: calltree.node.v1.Archived
+	(*Past)(nil),              // 11: calltree.node.v1.Past
+	(*Run)(nil),               // 12: calltree.node.v1.Run
+	(*Retirement)(nil),        // 13: calltree.node.v1.Retirement
+	(*wire.Reading)(nil),      // 14: calltree.v1.Reading
+	(*wire.Certificate)(nil),  // 15: calltree.v1.Certificate
+	(*wire.ValidatorSet)(nil), // 16: calltree.v1.ValidatorSet
 }
 var file_calltree_node_v1_node_proto_depIdxs = []int32{
-	13, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
+	14, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
 	3,  // 1: calltree.node.v1.Notice.shares:type_name -> calltree.node.v1.Share
-	14, // 2: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
+	15, // 2: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
 	5,  // 3: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
 	6,  // 4: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
 	8,  // 5: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
 	8,  // 6: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
-	14, // 7: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
-	10, // 8: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	15, // 7: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
+	12, // 8: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
+	15, // 9: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
+	10, // 10: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
+	16, // 11: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_calltree_node_v1_node_proto_init() }
@@ -1040,14 +1163,13 @@ func file_calltree_node_v1_node_proto_init() {
 		(*Transfer_Fetch)(nil),
 		(*Transfer_Part)(nil),
 	}
-	file_calltree_node_v1_node_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_node_v1_node_proto_rawDesc), len(file_calltree_node_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,7 +9,7 @@ import { type Excerpt, type HistoryRequest, HistoryRequestSchema, PermitSchema }
 import { HeaderSchema } from "./gen/calltree/v1/block_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
 import * as limits from "./limits.js";
-import type { Asker } from "./query.js";
+import { ask, type Asker } from "./query.js";
 import { signatureOf } from "./signer.js";
 import type { Statement } from "./statement.js";
 
@@ -27,10 +27,11 @@ const placeOf = ({ height, index }: { height: bigint; index: number }): Place =>
 const heightOf = (place: Place) => place >> 32n;
 const ascending = (a: bigint, b: bigint) => Number(a > b) - Number(a < b);
 
-function parseCursor(cursor: string): Place {
-  const [, height, index = "0"] = /^(\d{1,19})(?:\.(\d{1,9}))?$/.exec(cursor) ?? [];
-  if (height === undefined) throw invalid(`cursor ${quote(cursor)} is not HEIGHT.INDEX`);
-  return placeOf({ height: BigInt(height), index: Number(index) });
+/** A cursor's mark is the start of its block's leaf root. It ties the cursor to one history, and may be left out. */
+function parseCursor(cursor: string): [Place, mark: Uint8Array] {
+  const [, height, index = "0", mark = ""] = /^(\d{1,19})(?:\.(\d{1,9})(?:\.([0-9a-f]{16}))?)?$/.exec(cursor) ?? [];
+  if (height === undefined) throw invalid(`cursor ${quote(cursor)} is not HEIGHT.INDEX.MARK or HEIGHT.INDEX`);
+  return [placeOf({ height: BigInt(height), index: Number(index) }), Buffer.from(mark, "hex")];
 }
 
 /** What the validators said of the stretch that begins at one place. */
@@ -41,6 +42,9 @@ interface Round {
   /** The oldest heights of those that have not kept it. */
   pruned: bigint[];
   denials: string[];
+  /** How many have another block than the cursor names, and how many have not executed the one before it. */
+  unlike: number;
+  behind: number;
   trouble?: string;
 }
 
@@ -51,6 +55,7 @@ interface Round {
 export class History {
   readonly #connections = new Map<string, Connection>();
   #place: Place;
+  #mark: Uint8Array;
   /** Set while the place may still move up to what the validators keep. */
   #anywhere: boolean;
 
@@ -59,7 +64,7 @@ export class History {
     private readonly everyone: boolean,
     cursor = "0",
   ) {
-    this.#place = parseCursor(cursor);
+    [this.#place, this.#mark] = parseCursor(cursor);
     this.#anywhere = this.#place === 0n;
   }
 
@@ -68,7 +73,10 @@ export class History {
     const { courier, signal } = this.asker;
     const unavailable = (reason: string) => new CalltreeError("refused", "unavailable", reason, { ledger: courier.ledger });
     try {
-      for (let progressAt = performance.now(); height === undefined || heightOf(this.#place) < height;) {
+      const present = height ?? (await this.#present());
+      if (heightOf(this.#place) > present) throw this.#foreign(`it is ahead of the ledger, which is at height ${present}`);
+      const goesOn = () => height === undefined || heightOf(this.#place) < height || this.#mark.length > 0;
+      for (let progressAt = performance.now(); goesOn();) {
         if (signal.aborted) throw unavailable(describe(signal.reason));
         const from = this.#place;
         const round = await this.#poll();
@@ -88,12 +96,30 @@ export class History {
     }
   }
 
-  #advance({ entries, ends, pruned, denials }: Round): Statement[] {
+  /** Waits out any outage for an answer, which shows with a certificate how far the ledger has come. */
+  async #present(): Promise<bigint> {
+    for (;;) {
+      try {
+        const signal = AbortSignal.any([this.asker.signal, AbortSignal.timeout(patienceMs)]);
+        return (await ask({ ...this.asker, signal }, {})).statement.height;
+      } catch (error) {
+        if (this.asker.signal.aborted || !(error instanceof CalltreeError) || error.kind === "rejected") throw error;
+        await sleep(pauseMs);
+      }
+    }
+  }
+
+  #foreign(why: string): CalltreeError {
+    const reason = `the cursor is from another ledger, or from before a restore: ${why}`;
+    return new CalltreeError("rejected", "foreign_cursor", reason, { ledger: this.asker.courier.ledger });
+  }
+
+  #advance({ entries, ends, pruned, denials, unlike, behind }: Round): Statement[] {
     const { ledger } = this.asker.courier;
     const from = this.#place;
     const next = ends.sort(ascending).at(-limits.witnesses);
     if (next !== undefined) {
-      [this.#place, this.#anywhere] = [next, false];
+      [this.#place, this.#mark, this.#anywhere] = [next, new Uint8Array(), false];
       return [...entries]
         .filter(([place, entry]) => place < next && this.#belongs(entry))
         .sort(([a], [b]) => ascending(a, b))
@@ -101,6 +127,8 @@ export class History {
     }
     const denial = denials.at(limits.witnesses - 1);
     if (denial !== undefined) throw new CalltreeError("rejected", "unauthorized", denial, { ledger });
+    if (unlike >= limits.witnesses) throw this.#foreign("the ledger has another block at that height");
+    if (behind >= limits.quorum) throw this.#foreign("it is ahead of the ledger");
     // Two more say as much or more, so this is no higher than an honest validator's.
     const oldest = pruned.sort(ascending).slice(0, limits.quorum).at(-limits.witnesses);
     if (oldest !== undefined && this.#anywhere) {
@@ -115,7 +143,7 @@ export class History {
   async #poll(): Promise<Round> {
     const { trust, ledger } = this.asker.courier;
     const request = await this.#request();
-    const round: Round = { entries: new Map(), ends: [], pruned: [], denials: [] };
+    const round: Round = { entries: new Map(), ends: [], pruned: [], denials: [], unlike: 0, behind: 0 };
     const over = new AbortController();
     const end = () => over.abort();
     const timers = [setTimeout(end, 2 * pageWaitMs)];
@@ -123,7 +151,8 @@ export class History {
     await Promise.all(
       trust.validators(ledger).validators.map(async (validator) => {
         await this.#fetch(validator, request, round, over.signal);
-        if (Math.max(round.ends.length, round.denials.length) >= limits.witnesses || round.pruned.length >= limits.quorum) {
+        const agreed = Math.max(round.ends.length, round.denials.length, round.unlike);
+        if (agreed >= limits.witnesses || round.pruned.length >= limits.quorum) {
           timers.push(setTimeout(end, graceMs));
         }
       }),
@@ -145,6 +174,7 @@ export class History {
       epoch: trust.validators(ledger).epoch,
       waitMs: pageWaitMs,
       everyone: this.everyone,
+      mark: this.#mark,
     });
   }
 
@@ -170,6 +200,8 @@ export class History {
       if (signal.aborted && round.ends.length >= limits.witnesses) return; // It was only not needed.
       round.trouble = `${validator.name} at ${validator.apiAddress}: ${rawMessage}`;
       if (code === Code.Unauthenticated || code === Code.PermissionDenied) round.denials.push(round.trouble);
+      if (code === Code.FailedPrecondition) round.unlike++;
+      if (code === Code.OutOfRange) round.behind++;
       connection.close();
       this.#connections.delete(key);
     }

@@ -1,0 +1,65 @@
+package devnet
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/devnet/faultproxy"
+	"harbourline.example/calltree/internal/validator"
+)
+
+// release does for a leaver what its operator would. One that works is left to lend its history until it ends by itself.
+// Any other is discarded at once, and has had no chance to erase its keys.
+func (n *Network) release(leaver *seated) error {
+	p := leaver.process.Load()
+	if !p.running() || p.paused.Load() || p.lie != "" {
+		return leaver.discard()
+	}
+	n.chores.Go(func() {
+		if <-p.ended; !p.dismissed.Load() && p.command.ProcessState.Success() {
+			if err := leaver.discard(); err != nil {
+				n.crashed(err)
+			}
+		}
+	})
+	return nil
+}
+
+func (v *seated) discard() error {
+	return errors.Join(v.retire(), v.settings.EraseKeys(), os.RemoveAll(v.settings.Data), os.RemoveAll(filepath.Join(v.dir, copyFolder)))
+}
+
+// resumeKeepers starts the leavers that still had their data when the devnet was stopped.
+func (n *Network) resumeKeepers() error {
+	folders, _ := filepath.Glob(filepath.Join(n.Dir, validatorsFolder, "*", config.DefaultValidator().Data))
+	for _, data := range folders {
+		name := filepath.Base(filepath.Dir(data))
+		place, ok := n.placeOf(name)
+		if !ok || !validator.Retired(data) || n.seats(place.Ledger)[place.Seat].public.Name == name {
+			continue
+		}
+		leaver, err := n.load(name, place)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(leaver.restart(""), n.release(leaver)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *Network) placeOf(name string) (faultproxy.Place, bool) {
+	for _, ledger := range n.Ledgers() {
+		for seat := range limits.Seats {
+			if strings.HasPrefix(name+"-", validatorName(ledger, seat)+"-") {
+				return faultproxy.Place{Ledger: ledger, Seat: seat}, true
+			}
+		}
+	}
+	return faultproxy.Place{}, false
+}

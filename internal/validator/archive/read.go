@@ -1,0 +1,175 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2/record"
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/validator/nodepb"
+)
+
+// frameBytes is the unit of package record. A reader may begin at any multiple of it, and finds the next record.
+const frameBytes = 32 << 10
+
+// index finds a segment's blocks by height. It has a mark for the first block that begins in each frame.
+type index []mark
+
+type mark struct {
+	height uint64
+	offset int64
+}
+
+// with notes that a block was written when the segment had a size.
+func (x index) with(height uint64, size int64) index {
+	if offset := size - size%frameBytes; len(x) == 0 || x[len(x)-1].offset < offset {
+		return append(x, mark{height, offset})
+	}
+	return x
+}
+
+// upTo returns the marks at or below a height.
+func (x index) upTo(height uint64) index {
+	return x[:sort.Search(len(x), func(i int) bool { return x[i].height > height })]
+}
+
+// scan indexes a segment as far as it can be read, and returns the height after that.
+func (a *Archive) scan(first uint64) (marks index, end uint64) {
+	marks = marks.with(first, 0)
+	file, err := a.files.Open(a.path(first))
+	if err != nil {
+		return marks, first
+	}
+	defer file.Close()
+	records := record.NewReader(file, 0)
+	for end = first; ; end++ {
+		size := records.Offset()
+		reader, err := records.Next()
+		if err == nil {
+			_, err = io.Copy(io.Discard, reader)
+		}
+		if err != nil {
+			return marks, end
+		}
+		marks = marks.with(end, size)
+	}
+}
+
+// extent is the heights from first up to end, which are those of one segment.
+type extent struct {
+	first, end uint64
+	marks      index
+}
+
+// locate returns the segment that should hold a height.
+func (a *Archive) locate(height uint64) (found extent, ok bool) {
+	a.mu.Lock()
+	after := a.after(height)
+	if after == len(a.segments) {
+		found = extent{a.last().first, a.next, a.tip}
+	} else if after > 0 {
+		found = extent{first: a.segments[after-1].first, end: a.segments[after].first}
+		found.marks, _ = a.indexes.Get(found.first)
+	}
+	a.mu.Unlock()
+	if found.marks == nil && height < found.end {
+		var end uint64
+		if found.marks, end = a.scan(found.first); end >= found.end {
+			a.indexes.Add(found.first, found.marks)
+		}
+	}
+	return found, after > 0
+}
+
+// after returns the place of the first segment that begins above a height. The caller holds the lock.
+func (a *Archive) after(height uint64) int {
+	return sort.Search(len(a.segments), func(i int) bool { return a.segments[i].first > height })
+}
+
+// Read yields consecutive blocks from a height on, until it has caught up with Append or yield returns false.
+func (a *Archive) Read(from uint64, yield func(*nodepb.Archived) bool) error {
+	for {
+		in, ok := a.locate(from)
+		if !ok {
+			return fmt.Errorf("%w: height %d is older than its archive", ErrMissing, from)
+		}
+		if from >= in.end {
+			return nil
+		}
+		if more, err := a.readSegment(in, from, yield); !more {
+			return err
+		}
+		from = in.end
+	}
+}
+
+// Header returns the encoded header of a block.
+func (a *Archive) Header(height uint64) (header []byte, err error) {
+	err = a.Read(height, func(block *nodepb.Archived) bool {
+		header = block.GetCertificate().GetHeader()
+		return false
+	})
+	if err == nil && header == nil {
+		err = fmt.Errorf("%w: height %d is yet to come", ErrMissing, height)
+	}
+	return header, err
+}
+
+func (a *Archive) readSegment(in extent, from uint64, yield func(*nodepb.Archived) bool) (more bool, err error) {
+	file, err := a.files.Open(a.path(in.first))
+	if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			a.noteDamage(in.first)
+		}
+		return false, fmt.Errorf("%w: height %d: %w", ErrMissing, from, err)
+	}
+	defer file.Close()
+	marks := in.marks.upTo(from)
+	offset := marks[len(marks)-1].offset
+	records := record.NewReader(io.NewSectionReader(file, offset, math.MaxInt64-offset), 0)
+	for ; from < in.end; from++ {
+		block, err := seek(records, from)
+		if err != nil {
+			a.noteDamage(in.first)
+			return false, fmt.Errorf("%w: height %d: %w", ErrMissing, from, err)
+		}
+		if !yield(block) {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// seek reads on to the block at a height.
+func seek(records *record.Reader, height uint64) (*nodepb.Archived, error) {
+	for {
+		reader, err := records.Next()
+		if err != nil {
+			return nil, err
+		}
+		encoded, err := io.ReadAll(reader)
+		if err != nil {
+			return nil, err
+		}
+		block := new(nodepb.Archived)
+		switch err := proto.Unmarshal(encoded, block); {
+		case err != nil || block.GetHeight() == height:
+			return block, err
+		case block.GetHeight() > height:
+			return nil, fmt.Errorf("found height %d in its place", block.GetHeight())
+		}
+	}
+}
+
+func (a *Archive) noteDamage(first uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if after := a.after(first); after > 0 && a.segments[after-1].first == first {
+		a.segments[after-1].damaged = true
+	}
+}

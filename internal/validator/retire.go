@@ -1,0 +1,119 @@
+package validator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/internal/validator/keeper"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	retirementCheckEvery = 500 * time.Millisecond
+	// retiredFile holds a nodepb.Retirement. It is written before the keys are erased, so that a restart needs none.
+	retiredFile = "retired"
+)
+
+var errRetired = errors.New("this validator has been replaced")
+
+// Retired reports whether a data folder is of a validator that has been replaced. Run then needs no keys.
+func Retired(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, retiredFile))
+	return err == nil
+}
+
+func (c *Config) dialer() keeper.Dialer { return keeper.Dialer{Proxy: c.Proxy, Name: c.Name} }
+
+// awaitRetirement returns errRetired once a handover that took this validator's seat is sealed in the log. Until then the
+// ledger may still need its signature of that handover.
+func (n *node) awaitRetirement(ctx context.Context) error {
+	ticker := time.NewTicker(retirementCheckEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		seated, newest := n.seatedIn.Load(), n.newestValidators()
+		if seated == nil || newest.GetEpoch() <= seated.GetEpoch() || newest.Seat(n.self[:]) >= 0 || !n.dialer().Sealed(ctx, newest) {
+			continue
+		}
+		record, err := proto.Marshal(&nodepb.Retirement{Validators: newest, Seat: uint32(seated.Seat(n.self[:]))})
+		if err == nil {
+			err = errors.Join(renameio.WriteFile(n.folder.path(retiredFile), record, 0o600), n.folder.sync())
+		}
+		if err != nil {
+			return errors.Join(fmt.Errorf("recording that this validator has been replaced: %w", err), n.EraseKeys())
+		}
+		return errRetired
+	}
+}
+
+// keep erases the keys, which to anyone who has not seen the handover would still be a vote. It then lends the archive to
+// the seats until they have it.
+func keep(ctx context.Context, config Config) error {
+	if err := config.EraseKeys(); err != nil {
+		return fmt.Errorf("%w, but its keys could not be erased: %w", errRetired, err)
+	}
+	f, err := openFolder(config.Dir)
+	if err != nil {
+		return err
+	}
+	defer f.close()
+	var retirement nodepb.Retirement
+	record, err := os.ReadFile(f.path(retiredFile))
+	if err = errors.Join(err, proto.Unmarshal(record, &retirement)); err != nil {
+		return fmt.Errorf("reading %s: %w", f.path(retiredFile), err)
+	}
+	config.Log.Info("replaced by another validator; the keys have been erased", "epoch", retirement.GetValidators().GetEpoch())
+	past, err := archive.OpenOn(config.Files, f.path(archiveDir), 0, 0)
+	if err != nil {
+		return fmt.Errorf("opening the archive: %w", err)
+	}
+	defer past.Close()
+	listener, err := listen(ctx, "other validators", config.PeerListen)
+	if err != nil {
+		return err
+	}
+	return keeper.Run(ctx, keeper.Config{
+		Consortium: config.Genesis.ID, Retirement: &retirement, Archive: past, Listener: listener, Dialer: config.dialer(), Log: config.Log,
+	})
+}
+
+// leavers returns the validator that each handover replaced, in order.
+func (r *replica) leavers() (left []*wire.Validator) {
+	before := r.validatorsOf(0)
+	for epoch := range uint64(len(r.view.Load().Handovers)) {
+		after := r.validatorsOf(epoch + 1)
+		seat := slices.IndexFunc(before.GetValidators(), func(v *wire.Validator) bool { return after.Seat(v.GetNodeKey()) < 0 })
+		left, before = append(left, before.GetValidators()[max(seat, 0)]), after
+	}
+	return left
+}
+
+func (r *replica) keepers() []mesh.Key {
+	left := r.leavers()
+	slices.Reverse(left)
+	return r.othersAmong(left)
+}
+
+func (r *replica) askKeeper(ctx context.Context, key mesh.Key, asked *nodepb.Past) *nodepb.Run {
+	for epoch, v := range slices.Backward(r.leavers()) {
+		if mesh.Key(v.GetNodeKey()) == key {
+			return r.dialer().Ask(ctx, r.Keys.Node, v.GetPeerAddress(), r.view.Load().Handovers[epoch:], asked)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package validator_test
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/wire"
+)
+
+// hoarder is honest until it has executed an epoch's last block. It then says nothing, and keeps that block's certificate.
+type hoarder struct {
+	mesh.Sender
+	v        *seated
+	silent   atomic.Bool
+	handover *atomic.Pointer[wire.Certificate]
+}
+
+func (h *hoarder) Send(to mesh.Key, channel mesh.Channel, message []byte) {
+	var notice nodepb.Notice
+	if channel == mesh.Shares && proto.Unmarshal(message, &notice) == nil && (h.silent.Load() || h.v.health().Epoch > 0) {
+		h.silent.Store(true)
+		for _, share := range notice.GetShares() {
+			if header := new(wire.Header); proto.Unmarshal(share.GetCertificate().GetHeader(), header) == nil && header.Next != nil {
+				h.handover.Store(share.GetCertificate())
+			}
+		}
+	}
+	if !h.silent.Load() {
+		h.Sender.Send(to, channel, message)
+	}
+}
+
+// lagging loses what a validator sends in its first second, as a slow start would.
+type lagging struct {
+	mesh.Sender
+	until time.Time
+}
+
+func (l lagging) Send(to mesh.Key, channel mesh.Channel, message []byte) {
+	if time.Now().After(l.until) {
+		l.Sender.Send(to, channel, message)
+	}
+}
+
+type deaf struct{}
+
+func (deaf) Receive(mesh.Peer, mesh.Channel, []byte) {}
+func (deaf) Connected(mesh.Key)                      {}
+
+// The leaver is honest, and is restarting as its seat changes hands. Two liars keep their shares of the handover
+// to themselves, and show its certificate to the leaver alone. The control shows it to nobody.
+func TestLiarsCannotRetireALeaverBeforeItHasSigned(t *testing.T) {
+	for name, shown := range map[string]bool{"control": false, "shown": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, "simplex")
+			quiet := slog.New(slog.DiscardHandler)
+			for _, v := range c.seats {
+				v.LogBytes, v.Log = 0, quiet
+			}
+			leaver, liars := c.seats[3], c.seats[5:]
+			var handover atomic.Pointer[wire.Certificate]
+			for _, v := range liars {
+				v.WrapNetwork = func(network mesh.Sender) mesh.Sender { return &hoarder{Sender: network, v: v, handover: &handover} }
+			}
+			c.start(c.seats...)
+			c.ready(c.seats...)
+			c.add(0)
+			newcomer := c.approve(3)
+			newcomer.Log = quiet
+			c.stop(leaver)
+			c.start(newcomer)
+			c.until("a liar has the handover", func() bool { return handover.Load() != nil })
+			c.stop(liars...)
+
+			if shown {
+				header := new(wire.Header)
+				c.must(proto.Unmarshal(handover.Load().GetHeader(), header))
+				listener, err := net.Listen("tcp", "127.0.0.1:0")
+				c.must(err)
+				// Its roster has only the leaver's address, so it greets nobody else.
+				next := proto.CloneOf(header.Next)
+				for _, v := range next.Validators {
+					v.NodeKey = nil
+				}
+				greeter, err := mesh.New(mesh.Config{
+					Consortium: leaver.Genesis.ID, Name: "liar", Key: liars[0].Keys.Node, Listener: listener,
+					Verifier: certify.NewVerifier(), Log: quiet,
+					Roster: mesh.Roster{Validators: next, Guests: []*wire.Validator{leaver.public}, Handovers: []*wire.Certificate{handover.Load()}},
+				})
+				c.must(err)
+				go func() { _ = greeter.Run(c.ctx, deaf{}) }()
+			}
+			leaver.WrapNetwork = func(network mesh.Sender) mesh.Sender { return lagging{network, time.Now().Add(time.Second)} }
+			c.start(leaver)
+
+			ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
+			defer cancel()
+			call := client.Call{Method: "main/counter.add", Signers: []client.Signer{alice}, Args: []byte(`{"padding": ""}`)}
+			if _, err := c.client.Do(ctx, call); err != nil {
+				t.Errorf("with the newcomer and four honest validators up, and the leaver's keys erased (%t): %v", leaver.erased.Load(), err)
+			}
+		})
+	}
+}

@@ -1,0 +1,93 @@
+package validator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+)
+
+const (
+	spaceCheckEvery = 500 * time.Millisecond
+	// fullFor is how long another seat's word that its disk is full is believed.
+	fullFor = 5 * time.Second
+	// reserveBytes, and a quarter of the state for its compactions, are left for what must go on when new calls do not.
+	reserveBytes = 256 << 20
+)
+
+// space is how much room the disk has. History is never deleted to make room, so a validator warns while its disk is
+// filling, and takes no new calls once only the reserve is left. Nor does it while three other seats are that full: the
+// ledger cannot do without them all, and two liars are not enough to claim it.
+type space struct {
+	filling, full, refusing atomic.Bool
+
+	mu     sync.Mutex
+	fullAt map[mesh.Key]time.Time
+}
+
+// warning returns a sentence for an operator, or nothing.
+func (s *space) warning() string {
+	switch {
+	case s.full.Load():
+		return "its disk is nearly full, so it answers new calls with busy: add space, or choose a retention with archive_mib"
+	case s.refusing.Load():
+		return "the disks of three other seats are nearly full, so it answers new calls with busy"
+	case s.filling.Load():
+		return "its disk is filling, and it will refuse new calls before that is full: add space, or choose a retention with archive_mib"
+	}
+	return ""
+}
+
+func (s *space) noteFull(peer mesh.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.fullAt[peer] = time.Now()
+}
+
+func (s *space) countFull(seats []mesh.Key) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(slices.DeleteFunc(seats, func(seat mesh.Key) bool { return time.Since(s.fullAt[seat]) > fullFor }))
+}
+
+func (r *replica) measureSpace() error {
+	usage, err := r.Files.GetDiskUsage(r.Dir)
+	if err != nil {
+		return fmt.Errorf("measuring the disk of %s: %w", r.Dir, err)
+	}
+	reserve := min(reserveBytes+r.store.DiskBytes()/4, usage.TotalBytes/10)
+	full := usage.AvailBytes < reserve
+	r.space.filling.Store(usage.AvailBytes < max(4*reserve, usage.TotalBytes/10))
+	r.space.full.Store(full)
+	r.space.refusing.Store(full || r.space.countFull(r.otherSeats()) > limits.Faulty)
+	if full {
+		notice, _ := proto.Marshal(&nodepb.Past{DiskFull: true}) // It has no strings, which alone can make this fail.
+		for _, seat := range r.otherSeats() {
+			r.network.Send(seat, mesh.Archive, notice)
+		}
+	}
+	return nil
+}
+
+func (r *replica) watchSpace(ctx context.Context) error {
+	ticker := time.NewTicker(spaceCheckEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		if err := r.measureSpace(); err != nil {
+			return err
+		}
+	}
+}
