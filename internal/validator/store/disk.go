@@ -97,6 +97,9 @@ func staggered(size int64) int64 { return size - rand.N(size/2) }
 // OpenPebble is pebble.Open, with ErrDamaged for files that make no sense. Pebble marks only some of those. What is
 // left when the operating system has no complaint, or misses a file that Pebble wrote, is damage as well.
 func OpenPebble(dir string, settings *pebble.Options) (*pebble.DB, error) {
+	// The default scheduler wakes ten times a second, which is half of an idle validator's CPU time. Despite its name,
+	// this is the same one without that timer. A compaction that has to wait starts when a running one ends.
+	settings.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	db, err := pebble.Open(dir, settings)
 	if _, refused := errors.AsType[syscall.Errno](err); err != nil && (!refused || errors.Is(err, fs.ErrNotExist)) {
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
