@@ -84,8 +84,9 @@ func (r *reader) begin() *fault.Fault {
 }
 
 var expectations = map[kind]reason.Cause{
-	booleanKind: reason.JSONNotBool, listKind: reason.JSONNotArray, mapKind: reason.JSONNotObject, structKind: reason.JSONNotObject,
-	stringKind: reason.JSONNotString, bytesKind: reason.JSONNotString, textKind: reason.JSONNotString, quotedKind: reason.JSONNotString,
+	booleanKind: reason.JSONNotBool, listKind: reason.JSONNotArray, mapKind: reason.JSONNotObject,
+	structKind: reason.JSONNotObject, stringKind: reason.JSONNotString, bytesKind: reason.JSONNotString,
+	textKind: reason.JSONNotString, quotedKind: reason.JSONNotString,
 }
 
 // value reads the value that begins at the current token, and stops on its last token.

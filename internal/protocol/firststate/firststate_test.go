@@ -56,8 +56,8 @@ func TestWhatMayBeAMistakeIsNotSealed(t *testing.T) {
 		"\x00{\x00\"":                                                    "UTF-16",
 	}
 	for _, value := range []string{
-		`1000000.00`, `1000000.0`, `1e6`, `null`, `"1000000"`, `"1,000,000.00"`, `"1\u00a0000"`, `"$5"`, `"USD 5"`, `"5 EUR"`, `"(5)"`, `""`,
-		`"n/a"`, `"#REF!"`,
+		`1000000.00`, `1000000.0`, `1e6`, `null`, `"1000000"`, `"1,000,000.00"`, `"1\u00a0000"`, `"$5"`,
+		`"USD 5"`, `"5 EUR"`, `"(5)"`, `""`, `"n/a"`, `"#REF!"`,
 	} {
 		cases[valued(value)] = "line 1: the value of cash/bank/k is " + value + ", which is not a balance"
 	}

@@ -24,7 +24,7 @@ func Review(path, ledgerName string, has func(contract string) bool) ([]byte, er
 			return fmt.Errorf("%s belongs to contract %s, which the ledger lacks; "+
 				"a plan lists one that is deployed later in later_contracts", line.Key, owner)
 		case len(key) > limits.KeyBytes:
-			return fmt.Errorf("no contract could reach %.80q, since it has more than %d bytes with its contract's name", key, limits.KeyBytes)
+			return fmt.Errorf("no contract could reach %.80q, which with its contract's name is over %d bytes", key, limits.KeyBytes)
 		case isRecord && resemblesBalance(line.Value):
 			return fmt.Errorf(`the value of %s is %.80s, which is not a balance; write a balance as a plain integer, `+
 				`or a record with "record" in place of "value"`, line.Key, line.Value)
