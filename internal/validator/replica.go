@@ -120,7 +120,7 @@ func (r *replica) assemble() (err error) {
 	})
 	r.intake = intake.New(intake.Config{
 		Consortium: r.consortium, Ledger: r.ledgerName, Self: r.self, Key: r.Keys.Node, Verifier: r.verifier, Network: r.network,
-		Engine: r.engine, Deliveries: r.relay, Clock: r.Clock, BlockInterval: r.BlockInterval, Inherited: func() bool { return true }, Log: r.Log,
+		Engine: r.engine, Deliveries: r.relay, Clock: r.Clock, BlockInterval: r.BlockInterval, Log: r.Log,
 	}, view)
 	r.notary = notary.New(notary.Config{
 		Consortium: r.consortium, Self: r.self, Keys: r.Keys, Verifier: r.verifier, Network: r.channel(mesh.Shares),

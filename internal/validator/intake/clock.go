@@ -118,7 +118,7 @@ func (in *Intake) report(now time.Time, reading *wire.Reading, caughtUp bool) {
 	pulse := &nodepb.Pulse{Reading: reading, WantsBlock: caughtUp && !in.introduced || in.wantsHeartbeat(now)}
 	seat := in.seat(in.Self)
 	if seat < 0 {
-		if caughtUp && in.isNewcomer() && in.Inherited() {
+		if caughtUp && in.isNewcomer() {
 			in.send(in.others(), mesh.Clock, pulse)
 		}
 		return

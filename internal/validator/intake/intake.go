@@ -59,9 +59,7 @@ type Config struct {
 	Clock func() time.Time
 	// BlockInterval is the least time between two proposals.
 	BlockInterval time.Duration
-	// Inherited reports whether this validator has the ledger's history, without which it takes no seat.
-	Inherited func() bool
-	Log       *slog.Logger
+	Log           *slog.Logger
 }
 
 // Intake is one validator's inputs. Its methods are safe for concurrent use.

@@ -113,7 +113,6 @@ func newSeats(t testing.TB) *seats {
 	for i := range s.all {
 		one := &seat{seats: s, key: keyOf(committee, i), inbox: make(chan func(), 1024)}
 		one.Intake = intake.New(intake.Config{
-			Inherited:  func() bool { return true },
 			Consortium: consortium, Ledger: "cash", Self: one.key, Key: committee.Keys[i].Node, Verifier: s.verifier,
 			Network: one, Engine: one, Deliveries: one, BlockInterval: blockEvery / 2,
 			Clock: func() time.Time { return time.Now().Add(time.Duration(one.skew.Load())) }, Log: slog.New(slog.NewTextHandler(&s.log, nil)),
