@@ -71,9 +71,10 @@ func (g *gate) install(server *http.Server) {
 	handler := server.Handler
 	server.ConnContext = g.connect
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if state == http.StateIdle {
+		switch state {
+		case http.StateIdle:
 			socketOf(conn).Settle()
-		} else if state == http.StateClosed {
+		case http.StateClosed:
 			g.mu.Lock()
 			defer g.mu.Unlock()
 			g.forget(conn)

@@ -13,7 +13,7 @@ func (s gated) stall(path string, size int) (awaitHangUp func()) {
 	body, rest := io.Pipe()
 	request, _ := http.NewRequestWithContext(s.t.Context(), http.MethodPost, s.URL+path, body)
 	s.t.Cleanup(func() { _ = rest.Close() })
-	reply, err := client.Do(request) //nolint:bodyclose // The clean-up closes it.
+	reply, err := client.Do(request)
 	if err != nil {
 		s.t.Fatal(err)
 	}

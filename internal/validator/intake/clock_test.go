@@ -65,7 +65,8 @@ func TestALeaderThatHoldsTheTimeBackIsComplainedOf(t *testing.T) {
 		"hoarded readings": func(p *wire.Payload) { p.Readings = hoarded(p) },
 		"two fresh readings among hoarded ones": func(p *wire.Payload) {
 			old := slices.DeleteFunc(slices.Clone(hoarded(p)), func(r *wire.Reading) bool { return seatOf(r) < limits.Faulty })
-			p.Readings = append(old, slices.DeleteFunc(slices.Clone(p.Readings), func(r *wire.Reading) bool { return seatOf(r) >= limits.Faulty })...)
+			fresh := slices.DeleteFunc(slices.Clone(p.Readings), func(r *wire.Reading) bool { return seatOf(r) >= limits.Faulty })
+			p.Readings = slices.Concat(old, fresh)
 		},
 	} {
 		hoard = nil
@@ -137,7 +138,8 @@ func TestTimeThatGoesBackIsLogged(t *testing.T) {
 			}
 			s.order(5*time.Second, nil)
 		}
-		if log := s.log.String(); strings.Count(log, "level=WARN") != limits.Seats || !strings.Contains(log, "clock") || s.complainers() > 0 {
+		log := s.log.String()
+		if strings.Count(log, "level=WARN") != limits.Seats || !strings.Contains(log, "clock") || s.complainers() > 0 {
 			t.Fatalf("%d complain, and they logged %q", s.complainers(), log)
 		}
 	})

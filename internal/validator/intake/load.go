@@ -74,7 +74,8 @@ func (in *Intake) hasRoom(now time.Time, r pool.Request) bool {
 		if peer.throttle.HasRoom(r.Submitter) {
 			continue
 		}
-		if call, err := request.ParseCall(in.Consortium, r.Raw); err == nil && a.needs.has(now, callKind{r.Submitter, call.Method}, name) {
+		call, err := request.ParseCall(in.Consortium, r.Raw)
+		if err == nil && a.needs.has(now, callKind{r.Submitter, call.Method}, name) {
 			return false
 		}
 	}
