@@ -18,12 +18,14 @@ const (
 	// Call starts a segment, and Result answers it.
 	Call
 	Result
-	// Notice tells a root that a ledger takes part in its tree, and Failure asks the root to abort it.
+	// Notice tells a root that a ledger takes part in its tree, as a vote does too. Failure asks the root to abort it.
 	Notice
 	Failure
 	// Commit and Abort are the root's decision.
 	Commit
 	Abort
+	// Vote tells a root that a ledger has finished its part of the tree.
+	Vote
 )
 
 // Message describes messages between ledgers. A field that is left out matches anything.
@@ -79,8 +81,8 @@ func (m *Message) matches(from, to string, batch *ledgerpb.Batch) bool {
 		return slices.ContainsFunc(batch.Calls, func(call *ledgerpb.Call) bool { return call.Method == m.Method })
 	}
 	counts := [...]int{
-		AnyKind: 1, Call: len(batch.Calls), Result: len(batch.Results), Notice: len(batch.Notices),
-		Failure: len(batch.Failures), Commit: len(batch.Commits), Abort: len(batch.Aborts),
+		AnyKind: 1, Call: len(batch.Calls), Result: len(batch.Results), Notice: len(batch.Notices) + len(batch.Votes),
+		Failure: len(batch.Failures), Commit: len(batch.Commits), Abort: len(batch.Aborts), Vote: len(batch.Votes),
 	}
 	return counts[m.Kind] > 0
 }

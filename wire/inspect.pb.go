@@ -42,7 +42,9 @@ type Inspection struct {
 	Peers          []*PeerState `protobuf:"bytes,12,rep,name=peers,proto3" json:"peers,omitempty"`
 	Roots          []*RootHolds `protobuf:"bytes,13,rep,name=roots,proto3" json:"roots,omitempty"`
 	// Segments and requests that wait for a block with room for their work.
-	Queued        uint32 `protobuf:"varint,14,opt,name=queued,proto3" json:"queued,omitempty"`
+	Queued uint32 `protobuf:"varint,14,opt,name=queued,proto3" json:"queued,omitempty"`
+	// Who may sign on this ledger.
+	Members       []*Member `protobuf:"bytes,15,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *Inspection) GetQueued() uint32 {
 		return x.Queued
 	}
 	return 0
+}
+
+func (x *Inspection) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
 }
 
 type PeerState struct {
@@ -548,7 +557,7 @@ var File_calltree_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xae\x04\n" +
+	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xdd\x04\n" +
 	"\n" +
 	"Inspection\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
@@ -567,7 +576,8 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\x0eunacknowledged\x18\v \x01(\rR\x0eunacknowledged\x12,\n" +
 	"\x05peers\x18\f \x03(\v2\x16.calltree.v1.PeerStateR\x05peers\x12,\n" +
 	"\x05roots\x18\r \x03(\v2\x16.calltree.v1.RootHoldsR\x05roots\x12\x16\n" +
-	"\x06queued\x18\x0e \x01(\rR\x06queued\"\xb6\x02\n" +
+	"\x06queued\x18\x0e \x01(\rR\x06queued\x12-\n" +
+	"\amembers\x18\x0f \x03(\v2\x13.calltree.v1.MemberR\amembers\"\xb6\x02\n" +
 	"\tPeerState\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
@@ -628,6 +638,7 @@ var file_calltree_v1_inspect_proto_goTypes = []any{
 	(*Rotation)(nil),        // 6: calltree.v1.Rotation
 	(*Limits)(nil),          // 7: calltree.v1.Limits
 	(*ContractVersion)(nil), // 8: calltree.v1.ContractVersion
+	(*Member)(nil),          // 9: calltree.v1.Member
 }
 var file_calltree_v1_inspect_proto_depIdxs = []int32{
 	5, // 0: calltree.v1.Inspection.validators:type_name -> calltree.v1.ValidatorSet
@@ -636,13 +647,14 @@ var file_calltree_v1_inspect_proto_depIdxs = []int32{
 	8, // 3: calltree.v1.Inspection.contracts:type_name -> calltree.v1.ContractVersion
 	1, // 4: calltree.v1.Inspection.peers:type_name -> calltree.v1.PeerState
 	2, // 5: calltree.v1.Inspection.roots:type_name -> calltree.v1.RootHolds
-	3, // 6: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
-	3, // 7: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9, // 6: calltree.v1.Inspection.members:type_name -> calltree.v1.Member
+	3, // 7: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
+	3, // 8: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_inspect_proto_init() }

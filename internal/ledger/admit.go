@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
@@ -24,19 +25,24 @@ func (l *Ledger) admit(call *request.Call) (started bool) {
 		return false
 	}
 	p := l.startTree(call, memo.Priority, memo.ExpiresMs)
-	if fault := l.turnAway(call, stranger); fault != nil {
+	fault := l.turnAway(call, stranger)
+	if fault == nil {
+		first := &ledgerpb.Call{Tree: p.Tree, Method: call.Method, Args: call.Args, ReplyTo: l.name, Token: p.Attempt.Token}
+		fault = l.startSegment(p, first, l.name)
+	}
+	if fault != nil {
 		fault.Method = call.Method
 		l.abort(p, fault, nil)
-		return true
+	} else {
+		p.Attempt.ContractVersion = p.segments[0].ContractVersion
 	}
-	l.startSegment(p, &ledgerpb.Call{Tree: p.Tree, Method: call.Method, Args: call.Args, ReplyTo: l.name, Token: p.Attempt.Token})
 	return true
 }
 
 // nextPriority makes each call younger than the last, though many start within one tick of the clock. Otherwise a call
 // could wound the one that started just before it and rightly has the lock.
 func (l *Ledger) nextPriority() int64 {
-	l.chain.Priority = max(l.chain.Priority+1, l.clock.Logical*1000)
+	l.chain.Priority = max(l.chain.Priority+1, l.clock.TimeMs*1000)
 	return l.chain.Priority
 }
 
@@ -69,14 +75,19 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 		id.Serial = l.random.Uint64()
 	}
 	deadline := int64(cmp.Or(call.DeadlineMs, limits.DefaultDeadlineMs))
+	keys := make([]byte, 0, len(call.Signers)*limits.FingerprintBytes)
+	for _, signer := range call.Signers {
+		keys = append(keys, l.fingerprints[signer]...)
+	}
 	return l.join(&ledgerpb.Presence{
+		Payer: l.name,
 		Tree: &ledgerpb.Tree{
 			Root: id.Root, Serial: id.Serial, Id: call.Id, Signers: call.Signers, Priority: priority, DryRun: call.DryRun,
-			StartedMs: l.clock.TimeMs, LeaseEnd: l.clock.Logical + deadline + limits.LeaseGraceMs,
+			StartedMs: l.clock.TimeMs, LeaseEnd: l.clock.TimeMs + deadline + limits.LeaseGraceMs, Keys: keys, SealingKey: call.SealingKey,
 		},
 		Attempt: &ledgerpb.Attempt{
 			Number: call.Attempt, Intent: call.Intent[:], Method: call.Method,
-			DeadlineMs: l.clock.TimeMs + deadline, ExpiresMs: expiresMs, Token: l.random.Uint64(),
+			DeadlineMs: l.clock.TimeMs + deadline, ExpiresMs: expiresMs, Token: l.randomBytes(limits.TokenBytes),
 		},
 	})
 }
@@ -87,20 +98,14 @@ func (l *Ledger) turnAway(call *request.Call, stranger string) *wire.Fault {
 	places := int(l.charter.Limits.Trees)
 	switch {
 	case stranger != "":
-		return l.fault(contract.Unauthorized, "signer %s is not a member", stranger)
+		return l.fault(contract.Unauthorized, reason.NotAMember, stranger)
 	case call.ExpiresMs < l.clock.TimeMs:
-		return l.fault(contract.Expired, "the call expired %d ms ago", l.clock.TimeMs-call.ExpiresMs)
+		return l.fault(contract.Expired, reason.CallExpired, l.clock.TimeMs-call.ExpiresMs)
 	case call.ExpiresMs > l.clock.TimeMs+limits.LifetimeMs:
 		// The ledger's time may be stale after a long idle spell, so this cannot be final.
-		return l.fault(contract.Deadline, "the call expires more than %d hours ahead", limits.LifetimeMs/3600_000)
+		return l.fault(contract.Deadline, reason.ExpiresTooLate, limits.LifetimeMs/3600_000)
 	case l.undecided > places, l.undecided > places/2 && l.bySubmitter[call.Signers[0]] > places/8:
-		return l.overloaded("%d trees are in flight", l.undecided-1)
+		return l.overloaded(reason.TooManyTrees, l.undecided-1)
 	}
 	return nil
-}
-
-func (l *Ledger) overloaded(format string, args ...any) *wire.Fault {
-	fault := l.fault(contract.Overloaded, format, args...)
-	fault.RetryAfterMs = limits.RetryAfterMs
-	return fault
 }

@@ -36,6 +36,10 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 		block.Forged = len(payload) > 0
 		return block
 	}
+	if len(in.Calls)+len(in.Queries)+len(in.Decrees) > limits.Requests {
+		block.Forged = true
+		return block
+	}
 	block.Handover = in.Handover
 	block.unpack(in.Deliveries, consortium, ledger)
 
@@ -56,6 +60,10 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 	}
 	block.Forged = block.Forged || len(genuine) < len(in.Readings)+len(in.Calls)+len(in.Queries)+len(in.Decrees)
 	return block
+}
+
+func (b *Block) hasInputs() bool {
+	return len(b.Deliveries)+len(b.Calls)+len(b.Queries)+len(b.Decrees) > 0
 }
 
 // unpack takes the deliveries. One with no batches need prove nothing, since it may bring only handovers.

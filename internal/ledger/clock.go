@@ -2,46 +2,76 @@ package ledger
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 
-// A ledger keeps three times, none of which goes back.
+// A ledger keeps two times and a horizon.
 //
-// Its own time is the third-highest of the seats' latest readings, so two liars can neither push it nor hold it.
-// A seat's reading may go back: if its highest were kept, three clocks that were each wrong once would add up.
-// Deadlines and expiry use it.
+// Its own time is the third-highest of the seats' latest readings, so two liars can neither push it nor hold it. Deadlines
+// and expiry use it. It goes back only when five seats have seen it and report a time well behind it, which is what
+// happens when clocks that were wrong are put right.
 //
-// Active time follows it, but skips this ledger's stalls and idle spells. Waits and suspicion use it.
+// Active time follows it, but skips this ledger's stalls and the leaps of its clocks. Waits and suspicion use it.
 //
-// Logical time is at or past every stamp received, and leases use it. After a peer's time leaps ahead, logical time
-// must go on advancing, so the ledger keeps the size of the leap as a lead over its own time. Keeping the whole
-// difference would ratchet: a stamp that arrives while the ledger's own time is a little stale would raise the lead,
-// then the peer's, and so on for ever. So the lead stays a slack short of the stamp.
+// The horizon makes leases safe under any clocks. A ledger that lets a tree's shared locks lapse moves its horizon up to
+// the end of that lease. Every batch is stamped with its sender's horizon, and moves the receiver's. So whatever depends on
+// a write that the lapse let through carries the news with it, and a root never commits a tree whose lease its horizon
+// has reached.
+//
+// A batch waits while its stamp is ahead of the receiver's time. A faulty ledger can therefore end only leases whose trees
+// are past their deadlines anyway. Stamping batches with the sender's time would be simpler, but then the batches of a
+// ledger whose clocks had leapt would wait too, and with them the decisions that free its holds.
 
-// latestTime keeps sums of times far from overflow, whatever a peer stamps.
-const latestTime = math.MaxInt64 / 4
+// latestTime keeps sums of times far from overflow, whatever a seat reports.
+const latestTime = math.MaxInt64 / 4 / 1000
 
-func (l *Ledger) readClocks(readings []*wire.Reading) {
+// readClocks reports whether an honest seat's reading is sure to be among those that it took.
+func (l *Ledger) readClocks(readings []*wire.Reading) (timed bool) {
 	c := l.clock
+	var seats uint
 	for _, reading := range readings {
 		seat := l.charter.Validators.Seat(reading.Signature.GetPublicKey())
 		if seat >= 0 && c.Heights[seat] <= reading.Height && reading.Height < l.chain.Height {
-			c.Readings[seat], c.Heights[seat] = min(reading.TimeMs, latestTime), reading.Height
+			c.Readings[seat], c.Heights[seat] = min(max(reading.TimeMs, 0), latestTime), reading.Height
+			seats |= 1 << seat
 		}
 	}
-	sorted := slices.Sorted(slices.Values(c.Readings))
-	now := max(c.TimeMs, sorted[limits.Seats-1-limits.Faulty])
-	c.ActiveMs += min(now-c.TimeMs, limits.StallMs)
-	c.TimeMs = now
-	c.Logical = max(c.Logical, now+c.Lead)
+	sorted := [limits.Seats]int64(c.Readings)
+	slices.Sort(sorted[:])
+	switch now := sorted[limits.Seats-1-limits.Faulty]; {
+	case now > c.TimeMs:
+		c.ActiveMs += min(now-c.TimeMs, limits.StallMs)
+		c.TimeMs, c.ChangedAt = now, l.chain.Height
+	case l.seatsFarBehind() >= limits.Quorum:
+		l.setBack(now)
+	}
+	return bits.OnesCount(seats) > limits.Faulty
 }
 
-func (l *Ledger) mergeStamp(stamp int64) {
+func (l *Ledger) seatsFarBehind() (seats int) {
 	c := l.clock
-	stamp = min(max(stamp, 0), latestTime)
-	c.Logical = max(c.Logical, stamp)
-	c.Lead = max(c.Lead, stamp-c.TimeMs-limits.LeadSlackMs)
+	for seat, reading := range c.Readings {
+		if c.Heights[seat] >= c.ChangedAt && reading < c.TimeMs-limits.SetBackMs {
+			seats++
+		}
+	}
+	return seats
+}
+
+// setBack also ends the trees rooted here, whose deadlines were counted from the wrong time.
+func (l *Ledger) setBack(now int64) {
+	c := l.clock
+	c.TimeMs, c.ChangedAt = now, l.chain.Height
+	c.Setbacks++
+	l.chain.SweepMs, l.chain.CheckpointMs, l.chain.Priority = 0, 0, 0
+	l.eachPresence((*presence).isRoot, func(p *presence) { p.Attempt.DeadlineMs = 0 })
+}
+
+// latestStamp is the latest stamp that a batch may have, if it is to be consumed now.
+func (l *Ledger) latestStamp() int64 {
+	return max(l.clock.Horizon, l.clock.TimeMs+limits.StampSlackMs)
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
@@ -44,6 +46,14 @@ func (l *Ledger) program(name string, version uint32) contract.Program {
 	return l.programs[key]
 }
 
+// MissingContract is a version that the ledger needs and this binary does not have.
+type MissingContract struct { //nolint:errname // It reads better in errors.As without the suffix.
+	Name    string
+	Version uint32
+}
+
+func (MissingContract) Error() string { return "this binary does not have it" }
+
 func (l *Ledger) loadProgram(key programKey) (contract.Program, error) {
 	if source := l.store.Get(key.sourceKey()); source != nil {
 		return l.compile(key.name, string(source))
@@ -53,7 +63,7 @@ func (l *Ledger) loadProgram(key programKey) (contract.Program, error) {
 			return definition.Program, nil
 		}
 	}
-	return nil, errors.New("this binary does not have it")
+	return nil, MissingContract{key.name, key.version}
 }
 
 func (l *Ledger) compile(name, source string) (contract.Program, error) {
@@ -64,13 +74,13 @@ func (l *Ledger) compile(name, source string) (contract.Program, error) {
 	return l.config.Compile(name, source)
 }
 
-func (l *Ledger) scheduleActivation(activation *wire.Activation) error {
-	if err := request.CheckName("contract", activation.Contract.GetName()); err != nil {
-		return err
+func (l *Ledger) scheduleActivation(activation *wire.Activation) *wire.Fault {
+	if name := activation.Contract.GetName(); !request.ValidName(name) {
+		return l.fault(contract.Invalid, reason.BadName, "contract", name, limits.NameBytes)
 	}
 	if activation.Source != "" {
-		if err := l.deploy(programKey{activation.Contract.Name, activation.Contract.Version}, activation.Source); err != nil {
-			return err
+		if fault := l.deploy(programKey{activation.Contract.Name, activation.Contract.Version}, activation.Source); fault != nil {
+			return fault
 		}
 	}
 	// A later activation of a contract replaces one that is still to come.
@@ -85,14 +95,20 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) error {
 }
 
 // deploy stores a new version's source. A version's meaning never changes, since segments in flight depend on it.
-func (l *Ledger) deploy(key programKey, source string) error {
+func (l *Ledger) deploy(key programKey, source string) *wire.Fault {
 	for _, known := range l.charter.Known {
 		if known.Name == key.name && known.Version == key.version {
-			return fmt.Errorf("contract %s has a version %d already; deploy this source under a new number", key.name, key.version)
+			return l.fault(contract.Invalid, reason.VersionExists, key.name, key.version)
 		}
 	}
-	if _, err := l.compile(key.name, source); err != nil {
-		return err
+	var explained interface {
+		Because() (reason.Cause, []string)
+	}
+	if _, err := l.compile(key.name, source); errors.As(err, &explained) {
+		cause, details := explained.Because()
+		return l.faultOf(contract.Invalid, cause, details)
+	} else if err != nil {
+		return l.fault(contract.Invalid, reason.DoesNotCompile, key.name)
 	}
 	l.store.Set(key.sourceKey(), []byte(source))
 	return nil

@@ -5,6 +5,8 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/ledger/tree"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
 )
 
@@ -21,52 +23,59 @@ type owedCommit struct {
 	holder int
 }
 
-// addHolder makes sure that a ledger gets the tree's decision. If it may not, the tree aborts.
-func (l *Ledger) addHolder(p *presence, name string) {
-	holder := l.streams[name]
-	if holder == nil {
-		l.abort(p, l.fault(contract.Unauthorized, "ledger %s has not registered ledger %s", l.name, name), nil)
-		return
-	}
-	if l.need(p, holder); holder.Suspected {
-		l.abort(p, l.unavailable(name), nil)
-	}
+func (l *Ledger) rootedHere(serial uint64) *presence {
+	return l.presences[tree.ID{Root: l.name, Serial: serial}]
 }
 
-// conclude decides a tree whose every method has returned.
-func (l *Ledger) conclude(p *presence, result *ledgerpb.Result) {
-	for _, name := range result.Holders {
-		if name != l.name && !p.Failed {
-			l.addHolder(p, name)
-		}
+// takeOwnResult takes the result of the call that began a tree.
+func (l *Ledger) takeOwnResult(p *presence, result *ledgerpb.Result) {
+	value, fault := l.resultValue(result)
+	if fault == nil && p.Tally != 0 && !l.keep(p, len(value)) {
+		fault = l.overloaded(reason.HoldsCapped, l.name)
 	}
+	if fault != nil {
+		fault.Method = p.Attempt.Method
+		l.abort(p, fault, nil)
+		return
+	}
+	p.Attempt.Returned, p.Attempt.Value = true, value
+	l.conclude(p)
+}
+
+// conclude decides a tree once its method has returned and every participant has voted.
+func (l *Ledger) conclude(p *presence) {
+	if !p.Attempt.Returned || p.Tally != 0 || len(p.segments) > 0 {
+		return
+	}
+	absent := slices.IndexFunc(p.Peers, func(name string) bool { return l.streams[name].absent() })
 	switch {
-	case p.Failed:
+	case absent >= 0:
+		l.abort(p, l.unavailable(l.streams[p.Peers[absent]]), nil)
 	case l.overdue(p):
-		l.abort(p, l.deadlinePassed(), result.Trace)
+		l.abort(p, l.deadlinePassed(), nil)
 	case p.Tree.DryRun:
 		l.sendAborts(p)
-		l.decide(p, &wire.Outcome{Status: wire.Status_STATUS_REHEARSED, Result: result.Value, Trace: result.Trace})
+		l.decide(p, &wire.Outcome{Status: wire.Status_STATUS_REHEARSED, Result: p.Attempt.Value, Trace: p.Trace})
 	default:
 		l.sendCommits(p)
 		l.decide(p, &wire.Outcome{
-			Status: wire.Status_STATUS_COMMITTED, Result: result.Value, Trace: result.Trace, Applied: len(p.Peers) == 0,
+			Status: wire.Status_STATUS_COMMITTED, Result: p.Attempt.Value, Trace: p.Trace, Applied: len(p.Peers) == 0,
 		})
 	}
 }
 
-// overdue reports whether it is too late to commit a tree or to reject it for good: past its lease, what it read may
-// have changed.
+// overdue reports whether it is too late to commit a tree or to reject it for good. Once the horizon has reached its lease,
+// what it read on other ledgers may have changed.
 func (l *Ledger) overdue(p *presence) bool {
-	return l.clock.TimeMs > p.Attempt.DeadlineMs || l.clock.Logical >= p.Tree.LeaseEnd
+	return l.clock.TimeMs > p.Attempt.DeadlineMs || len(p.Peers) > 0 && l.clock.Horizon >= p.Tree.LeaseEnd
 }
 
 func (l *Ledger) deadlinePassed() *wire.Fault {
-	return l.fault(contract.Deadline, "the tree was not decided by its deadline")
+	return l.fault(contract.Deadline, reason.DeadlinePassed)
 }
 
-// abort ends a tree rooted here. The root forgets it at once: streams lose nothing, and a holder that it did not know
-// of will send a notice.
+// abort ends a tree rooted here. The root forgets it at once: streams lose nothing, and a participant that it did not
+// know of will send a notice or a vote.
 func (l *Ledger) abort(p *presence, fault *wire.Fault, trace []byte) {
 	if !contract.Retryable(fault.Code) && l.overdue(p) {
 		fault = l.deadlinePassed()
@@ -84,23 +93,22 @@ func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 	t, attempt := p.Tree, p.Attempt
 	outcome.Signers, outcome.Id, outcome.Intent, outcome.Method = t.Signers, t.Id, attempt.Intent, attempt.Method
 	outcome.Attempt, outcome.StartedMs, outcome.ExpiresMs = attempt.Number, t.StartedMs, attempt.ExpiresMs
-	outcome.DecidedMs, outcome.Height = l.clock.TimeMs, l.chain.Height
+	outcome.DecidedMs, outcome.Height, outcome.ContractVersion = l.clock.TimeMs, l.chain.Height, attempt.ContractVersion
 	leaf := l.emitOutcome(outcome)
 	if !t.DryRun {
 		l.remember(p.key, &ledgerpb.Memo{Leaf: leaf, Priority: t.Priority, ExpiresMs: attempt.ExpiresMs})
 	}
-	l.leave(p, outcome.Status == wire.Status_STATUS_COMMITTED)
+	var counted uint32
+	if outcome.Status == wire.Status_STATUS_COMMITTED {
+		counted = 1
+	}
+	l.leave(p, counted)
 }
 
 func (l *Ledger) sendAborts(p *presence) {
 	for _, name := range p.Peers {
 		sendAbort(l.streams[name], p.Tree.Serial)
 	}
-}
-
-func sendAbort(holder *peer, serial uint64) {
-	batch := holder.Open(serialBytes)
-	batch.Aborts = append(batch.Aborts, serial)
 }
 
 func (l *Ledger) sendCommits(p *presence) {
@@ -112,7 +120,8 @@ func (l *Ledger) sendCommits(p *presence) {
 	for i, name := range p.Peers {
 		holder := l.streams[name]
 		batch := holder.Open(serialBytes)
-		batch.Commits, sequences[i] = append(batch.Commits, t.Serial), holder.Filling()
+		batch.Commits, batch.Counted = append(batch.Commits, t.Serial), append(batch.Counted, p.counted(i))
+		sequences[i] = holder.Filling()
 	}
 	l.awaitHolders(p.key, &ledgerpb.Committed{
 		Serial: t.Serial, Submitter: t.Signers[0], Id: t.Id, Holders: p.Peers, Sequences: sequences, Number: l.chain.Commits,

@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
@@ -12,9 +14,7 @@ func (l *Ledger) deliver(block *Block) {
 	l.followHandovers(block.Deliveries)
 	for _, parcel := range stream.Certify(l.config.Verifier, block.parcels, l.validatorsOf) {
 		from := l.streams[parcel.Source()]
-		for _, batch := range from.Consume(parcel) {
-			l.receive(from, batch)
-		}
+		from.Consume(parcel, l.latestStamp(), func(batch *ledgerpb.Batch) { l.receive(from, batch) })
 	}
 }
 
@@ -37,6 +37,7 @@ func (b *Block) Claims(view *View) []certify.Claim {
 }
 
 func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {
+	followed := map[*peer]int{}
 	for _, delivery := range deliveries {
 		first := &wire.Header{}
 		if len(delivery.Handovers) == 0 || untrusted.Unmarshal(delivery.Handovers[0].Header, first) != nil {
@@ -44,7 +45,16 @@ func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {
 		}
 		if from := l.streams[first.Ledger]; from != nil {
 			// A bad handover leaves the stream with the last good set, whose epoch the delivery's header then lacks.
-			from.Validators, _ = certify.Follow(l.config.Verifier, l.config.Consortium, from.Validators, delivery.Handovers)
+			for _, handover := range delivery.Handovers {
+				if followed[from] == limits.Handovers {
+					break
+				}
+				next, err := certify.Follow(l.config.Verifier, l.config.Consortium, from.Validators, []*wire.Certificate{handover})
+				if err != nil || next != from.Validators {
+					followed[from]++
+				}
+				from.Validators = next
+			}
 		}
 	}
 }

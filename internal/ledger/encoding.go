@@ -3,24 +3,29 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
-	"strings"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
-
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
+// encodable is a message with a generated encoder, whose output no library's release can change.
+type encodable interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
 // encode encodes a message that the ledger built. Every string in one has been checked to be UTF-8.
-func encode(message proto.Message) []byte {
+func encode(message encodable) []byte {
 	return appendEncoded(nil, message)
 }
 
-func appendEncoded(to []byte, message proto.Message) []byte {
-	encoded, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(to, message)
-	if err != nil {
+func appendEncoded(to []byte, message encodable) []byte {
+	size := message.SizeVT()
+	to = slices.Grow(to, size)[:len(to)+size]
+	if _, err := message.MarshalToSizedBufferVT(to[len(to)-size:]); err != nil {
 		panic(fmt.Errorf("encode %T: %w", message, err))
 	}
-	return encoded
+	return to
 }
 
 // decodeStored decodes what the ledger itself has stored.
@@ -43,9 +48,4 @@ func cutField(from []byte) (field, rest []byte) {
 		return nil, from[end:]
 	}
 	return from[read:end:end], from[end:]
-}
-
-// clip makes a reason fit to be sent.
-func clip(reason string) string {
-	return strings.ToValidUTF8(reason[:min(len(reason), limits.ReasonBytes)], "?")
 }

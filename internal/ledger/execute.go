@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 
 	"harbourline.example/calltree/identity"
@@ -8,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
@@ -24,8 +26,8 @@ type Result struct {
 	View    *View
 	// Checkpoint marks the blocks after which every validator saves its ledger.
 	Checkpoint bool
-	// Skipped is set if the block's deliveries and requests were ignored, because the ledger has no time yet or
-	// awaits the certificate of a handover.
+	// Skipped is set if the block's deliveries and requests were ignored, because too few seats vouch for its time
+	// or the ledger awaits the certificate of a handover.
 	Skipped bool
 	// Started counts the block's calls that began a tree. The rest were repeats, or not their signers'.
 	Started int
@@ -57,8 +59,7 @@ func (l *Ledger) Execute(block *Block) (*Result, error) {
 	result := &Result{Skipped: true}
 	var next *wire.ValidatorSet
 	if l.charter.Unsealed == nil {
-		l.readClocks(block.Readings)
-		if l.clock.TimeMs > 0 {
+		if timed := l.readClocks(block.Readings); l.clock.TimeMs > 0 && (timed || !block.hasInputs()) {
 			result.Skipped, result.Started = false, l.executeInputs(block)
 			next = l.nextValidators(block.Readings)
 		}
@@ -77,7 +78,10 @@ func (l *Ledger) Execute(block *Block) (*Result, error) {
 
 func (l *Ledger) executeInputs(block *Block) (started int) {
 	l.holds.TimeMs, l.holds.ActiveMs = l.clock.TimeMs, l.clock.ActiveMs
-	l.holds.Caps = hold.Quota{Locks: int(l.charter.Limits.LocksPerRoot), Others: int(l.charter.Limits.HoldsPerRoot)}
+	set := l.charter.Limits
+	l.holds.Caps = hold.Amounts{hold.Locks: int(set.LocksPerRoot), hold.Others: int(set.HoldsPerRoot), hold.Bytes: int(set.BytesPerRoot)}
+	l.holds.Work = 0
+	l.meter.beginBlock(int(set.BlockSteps))
 	l.activateContracts()
 	l.deliver(block)
 	l.sweep()
@@ -88,45 +92,65 @@ func (l *Ledger) executeInputs(block *Block) (started int) {
 		l.settle()
 	}
 	for _, query := range block.Queries {
-		l.answer(query)
+		l.takeQuery(query)
 	}
 	for _, decree := range block.Decrees {
 		l.govern(decree)
 	}
+	l.settle()
+	l.runQueued()
+	l.report()
 	l.listExpiring()
 	return started
 }
 
 func (l *Ledger) closeBlock(result *Result, next *wire.ValidatorSet) {
 	for _, p := range l.peers {
-		result.Batches = p.Seal(result.Batches, l.clock.Logical, l.clock.ActiveMs)
+		result.Batches = p.Seal(result.Batches, l.clock.Horizon, l.clock.ActiveMs)
 		if p.Used() {
 			l.emit(&wire.Leaf{Statement: &wire.Leaf_StreamHead{StreamHead: p.Head()}})
 		}
 	}
 	result.Leaves, l.leaves = l.leaves, make([]Leaf, 0, len(l.leaves))
-	salts := make([]byte, saltBytes*len(result.Leaves))
-	_, _ = l.random.Read(salts) // It cannot fail.
+	salts := l.randomBytes(saltBytes * len(result.Leaves))
+	var listed uint32
 	hashes := make([][32]byte, len(result.Leaves))
 	for i := range result.Leaves {
 		leaf := &result.Leaves[i]
 		leaf.Salt = salts[i*saltBytes:][:saltBytes:saltBytes]
 		hashes[i] = merkle.LeafHash(leaf.Salt, leaf.Bytes)
+		if request.InHistory(leaf.Leaf, "", true) {
+			listed++
+		}
 	}
 	result.Tree = merkle.New(hashes)
 	root := result.Tree.Root()
 	digest := identity.Hash("calltree state", l.chain.StateDigest, l.chain.Seed, l.store.writes, root[:])
+	l.chain.BytesSinceCheckpoint += uint64(len(l.store.writes))
 	l.chain.StateDigest, l.store.writes = digest[:], l.store.writes[:0]
 	result.Header = &wire.Header{
 		Version: limits.Version, Consortium: l.config.Consortium, Ledger: l.name, Epoch: l.charter.Validators.Epoch,
 		Height: l.chain.Height, TimeMs: l.clock.TimeMs, StateDigest: digest[:], LeafRoot: root[:], Next: next,
+		Setbacks: l.clock.Setbacks, Listed: &listed,
 	}
+	l.anchor(result.Header)
 	result.HeaderBytes = encode(result.Header)
+	l.accumulate(result.HeaderBytes)
+}
+
+// randomBytes uses only the generator's words, whose sequence is specified. The size is a multiple of eight.
+func (l *Ledger) randomBytes(size int) []byte {
+	random := make([]byte, 0, size)
+	for len(random) < size {
+		random = binary.LittleEndian.AppendUint64(random, l.random.Uint64())
+	}
+	return random
 }
 
 // emit adds a leaf to the block, and returns its encoding.
 func (l *Ledger) emit(leaf *wire.Leaf) []byte {
 	encoded := encode(leaf)
+	l.meter.spent += len(encoded) / bytesPerStep
 	l.leaves = append(l.leaves, Leaf{Leaf: leaf, Bytes: encoded})
 	return encoded
 }
@@ -136,10 +160,10 @@ func (l *Ledger) emit(leaf *wire.Leaf) []byte {
 func (l *Ledger) checkpoint(wanted bool) bool {
 	l.chain.BlocksSinceCheckpoint++
 	due := l.clock.TimeMs-l.chain.CheckpointMs >= limits.CheckpointEveryMs ||
-		l.chain.BlocksSinceCheckpoint >= limits.CheckpointBlocks
+		l.chain.BlocksSinceCheckpoint >= limits.CheckpointBlocks || l.chain.BytesSinceCheckpoint >= limits.CheckpointBytes
 	if l.charter.Unsealed != nil || !wanted && !due {
 		return false
 	}
-	l.chain.CheckpointMs, l.chain.BlocksSinceCheckpoint = l.clock.TimeMs, 0
+	l.chain.CheckpointMs, l.chain.BlocksSinceCheckpoint, l.chain.BytesSinceCheckpoint = l.clock.TimeMs, 0, 0
 	return true
 }

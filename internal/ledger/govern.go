@@ -2,17 +2,14 @@ package ledger
 
 import (
 	"bytes"
-	"errors"
-	"fmt"
 	"math/bits"
 	"slices"
 	"strconv"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/ledger/stream"
-	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
@@ -34,13 +31,11 @@ func (l *Ledger) govern(decree *request.Decree) {
 	answer := &wire.Answer{Digest: decree.Digest[:]}
 	switch {
 	case past != nil:
-		answer.Fault = l.fault(contract.Invalid, "proposal number %d has been used; the next is %d", decree.Number, l.charter.Enacted)
+		answer.Fault = l.fault(contract.Invalid, reason.ProposalUsed, decree.Number, l.charter.Enacted)
 	case decree.Number != l.charter.Enacted:
-		answer.Fault = l.fault(contract.Conflict, "proposal number %d must wait for number %d", decree.Number, l.charter.Enacted)
+		answer.Fault = l.fault(contract.Conflict, reason.ProposalEarly, decree.Number, l.charter.Enacted)
 	default:
-		if err := l.enact(decree.Proposal); err != nil {
-			answer.Fault = l.fault(contract.Invalid, "%v", err)
-		}
+		answer.Fault = l.enact(decree.Proposal)
 		l.charter.Enacted++
 		l.store.Set(key, encode(answer))
 	}
@@ -57,7 +52,7 @@ func (l *Ledger) approved(decree *request.Decree) bool {
 	return bits.OnesCount(seats) >= limits.Quorum
 }
 
-func (l *Ledger) enact(proposal *wire.Proposal) error {
+func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 	switch change := proposal.Change.(type) {
 	case *wire.Proposal_Rotation:
 		return l.approveRotation(change.Rotation)
@@ -67,25 +62,35 @@ func (l *Ledger) enact(proposal *wire.Proposal) error {
 		return l.registerPeer(change.Peer)
 	case *wire.Proposal_Limits:
 		if change.Limits.IdRetentionMs < 0 {
-			return errors.New("the retention of ids is negative")
+			return l.fault(contract.Invalid, reason.NegativeRetention)
 		}
 		l.charter.Limits = limits.WithDefaults(change.Limits)
+		for _, p := range l.peers {
+			p.Window = int(l.charter.Limits.StreamWindowBytes)
+		}
 		return nil
 	case *wire.Proposal_Activation:
 		return l.scheduleActivation(change.Activation)
+	case *wire.Proposal_Expulsion:
+		return l.expel(change.Expulsion)
+	case *wire.Proposal_Settlement:
+		return l.settleTree(change.Settlement)
 	}
-	return errors.New("the proposal changes nothing")
+	return l.fault(contract.Invalid, reason.NoChange)
 }
 
-func (l *Ledger) changeMember(member *wire.Member) error {
+func (l *Ledger) changeMember(member *wire.Member) *wire.Fault {
 	others := slices.DeleteFunc(slices.Clone(l.charter.Members), func(m *wire.Member) bool { return m.Name == member.Name })
 	if len(member.PublicKey) > 0 {
-		if err := errors.Join(request.CheckName("member", member.Name), identity.CheckKey(member.PublicKey)); err != nil {
-			return err
+		if !request.ValidName(member.Name) {
+			return l.fault(contract.Invalid, reason.BadName, "member", member.Name, limits.NameBytes)
+		}
+		if identity.CheckKey(member.PublicKey) != nil {
+			return l.fault(contract.Invalid, reason.BadMemberKey, member.Name)
 		}
 		others = append(others, member)
 	} else if l.members[member.Name] == nil {
-		return fmt.Errorf("there is no member %s to remove", member.Name)
+		return l.fault(contract.Invalid, reason.NoMember, member.Name)
 	}
 	l.setMembers(others)
 	return nil
@@ -94,27 +99,14 @@ func (l *Ledger) changeMember(member *wire.Member) error {
 // setMembers makes a new map, since views share the old one.
 func (l *Ledger) setMembers(members []*wire.Member) {
 	l.charter.Members, l.members = members, make(map[string]*wire.Member, len(members))
+	l.fingerprints = make(map[string][]byte, len(members))
 	for _, member := range members {
-		l.members[member.Name] = member
+		l.members[member.Name], l.fingerprints[member.Name] = member, Fingerprint(member.PublicKey)
 	}
 }
 
-func (l *Ledger) registerPeer(validators *wire.ValidatorSet) error {
-	if err := certify.CheckSet(l.config.Verifier, validators); err != nil {
-		return err
-	}
-	known := l.streams[validators.Ledger]
-	switch {
-	case validators.Ledger == l.name:
-		return errors.New("a ledger cannot register itself")
-	case known == nil:
-		fresh := stream.New(validators)
-		fresh.Open(0) // The greeting that outOfReach waits for.
-		l.addPeer(fresh)
-	case validators.Epoch > known.Validators.Epoch:
-		known.Validators = validators
-	default:
-		return fmt.Errorf("ledger %s is registered already, at epoch %d", validators.Ledger, known.Validators.Epoch)
-	}
-	return nil
+// Fingerprint stands for a signer's key in a tree, so that each ledger can apply its own membership.
+func Fingerprint(publicKey []byte) []byte {
+	digest := identity.Hash("calltree member", publicKey)
+	return digest[:limits.FingerprintBytes]
 }

@@ -2,12 +2,13 @@ package ledger
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
+	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
 )
 
@@ -18,15 +19,12 @@ import (
 // Nothing is executed between the last two. Otherwise the new set could certify decisions that nobody outside can
 // check, because the old set left without signing the handover that leads to it.
 
-func (l *Ledger) approveRotation(rotation *wire.Rotation) error {
+func (l *Ledger) approveRotation(rotation *wire.Rotation) *wire.Fault {
 	if rotation.Seat >= limits.Seats {
-		return fmt.Errorf("there is no seat %d", rotation.Seat)
+		return l.fault(contract.Invalid, reason.NoSeat, rotation.Seat)
 	}
-	if err := certify.CheckSet(l.config.Verifier, l.rotated(rotation)); err != nil {
-		return err
-	}
-	if err := certify.CheckAddresses(rotation.Newcomer); err != nil {
-		return err
+	if certify.CheckSet(l.config.Verifier, l.rotated(rotation)) != nil || certify.CheckAddresses(rotation.Newcomer) != nil {
+		return l.fault(contract.Invalid, reason.BadValidators)
 	}
 	l.charter.Rotation = rotation
 	return nil

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -9,6 +8,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
@@ -24,6 +24,8 @@ type host struct {
 	written    []byte
 	operations int
 	at         tree.Position
+	// until is the count of the block's work at which the run is suspended.
+	until int
 	// inside is set while the ledger's own code runs. A panic there is not the contract's, and must stop the node.
 	inside bool
 	// over is set once the run has been unwound, so that a contract that recovers can do no more.
@@ -36,6 +38,9 @@ type ending struct {
 	fault   *wire.Fault
 	calls   []*ledgerpb.Call
 	forward *ledgerpb.Call
+	fields  []byte
+	// suspended is set if the run has done a block's worth of work, and must go on at its next turn.
+	suspended bool
 }
 
 // unwinding is the panic that ends a run early.
@@ -44,10 +49,12 @@ type unwinding struct{}
 func (l *Ledger) run(s *segment) ending {
 	h := &l.host
 	*h = host{ledger: l, segment: s, unread: s.Log, written: h.written[:0]}
+	l.meter.spent += len(s.Call.Args)/bytesPerStep + len(s.Log)/replayedBytesPerStep
+	h.until = l.spent() + l.meter.budget
 	h.at.Path, h.at.Above = s.path, s.Call.Awaited
 	program := l.program(s.contract, s.ContractVersion)
 	if program == nil {
-		return ending{fault: l.fault(contract.Failed, "the contract is missing")}
+		return ending{fault: l.fault(contract.Failed, reason.NoContract, l.name, s.contract)}
 	}
 	value, panicked := h.call(program)
 	switch {
@@ -58,48 +65,47 @@ func (l *Ledger) run(s *segment) ending {
 			s.Log = append(s.Log, h.written...)
 		}
 	case panicked != nil:
-		h.fault = l.fault(contract.Failed, "the contract panicked: %s", describe(panicked))
+		h.fault = l.panicked(s, panicked)
 	case len(h.unread) > 0:
-		h.fault = l.fault(contract.Failed, notDeterministic)
+		h.fault = l.fault(contract.Failed, reason.NotDeterministic)
 	case len(value) > limits.ArgsBytes:
-		h.fault = l.fault(contract.Failed, "the result is larger than %d bytes", limits.ArgsBytes)
+		h.fault = l.fault(contract.Failed, reason.ResultTooLarge, limits.ArgsBytes)
+	case !l.keep(s.presence, len(value)):
+		h.fault = l.overloaded(reason.HoldsCapped, s.Call.Tree.Root)
 	default:
+		s.BytesKept += uint32(len(value))
 		s.Returned, s.Value, s.Log = true, value, nil
 	}
 	return h.ending
 }
-
-const notDeterministic = "the contract is not deterministic: it did something else when it was run again"
 
 func (h *host) call(program contract.Program) (value []byte, panicked any) {
 	defer func() { panicked = recover() }()
 	s := h.segment
 	handler := program.Method(s.method)
 	if handler == nil {
-		h.reject(contract.NotFound, "contract %s has no method %s", s.contract, s.method)
+		h.reject(contract.NotFound, reason.NoMethod, s.contract, s.method)
 	}
-	if !handler.Allows(h) {
-		h.reject(contract.Unauthorized, "%s may not call this method", h.who())
+	switch {
+	case handler.Allows(h):
+	case h.Caller() != "":
+		h.reject(contract.Unauthorized, reason.CallerBarred, h.Caller())
+	default:
+		h.reject(contract.Unauthorized, reason.SignersBarred, strings.Join(h.Signers(), ", "))
 	}
 	return handler.Run(h, s.Call.Args), nil
 }
 
-func (h *host) who() string {
-	if h.Caller() != "" {
-		return h.Caller()
+// panicked certifies a panic's words only if they are a string, and so the contract's own. An error may be worded by Go or
+// by a library, and may hold an address.
+func (l *Ledger) panicked(s *segment, value any) *wire.Fault {
+	if words, own := value.(string); own {
+		return l.fault(contract.Failed, reason.PanickedWith, words)
 	}
-	return "a call signed by " + strings.Join(h.Signers(), ", ")
-}
-
-// describe words a panic alike on every validator, which printing an address would not.
-func describe(panicked any) string {
-	switch cause := panicked.(type) {
-	case string:
-		return cause
-	case error:
-		return cause.Error()
+	if l.config.Panicked != nil {
+		l.config.Panicked(s.Call.Method, value)
 	}
-	return fmt.Sprintf("a value of type %T", panicked)
+	return l.fault(contract.Failed, reason.Panicked)
 }
 
 func (h *host) unwind() {
@@ -114,8 +120,8 @@ func (h *host) fail(fault *wire.Fault) {
 	h.unwind()
 }
 
-func (h *host) reject(code, format string, args ...any) {
-	h.fail(h.ledger.fault(code, format, args...))
+func (h *host) reject(code string, cause reason.Cause, details ...any) {
+	h.fail(h.ledger.fault(code, cause, details...))
 }
 
 // begin starts an operation. If an earlier run did it, begin returns its answer. Otherwise end must follow.
@@ -124,15 +130,19 @@ func (h *host) begin(kind byte, subject string) (answer []byte, replayed bool) {
 		h.unwind()
 	}
 	if h.operations++; h.operations > limits.Operations {
-		h.reject(contract.Failed, "the method does more than %d operations", limits.Operations)
+		h.reject(contract.Failed, reason.TooManyOperations, limits.Operations)
 	}
 	if !h.Replaying() {
+		if h.suspended = len(h.written) > 0 && h.ledger.spent() > h.until; h.suspended {
+			h.unwind()
+		}
 		h.inside = true
 		return nil, false
 	}
+	h.ledger.meter.spent += replaySteps
 	logged, rest := cutField(h.unread[1:])
 	if h.unread[0] != kind || string(logged) != subject {
-		h.reject(contract.Failed, notDeterministic)
+		h.reject(contract.Failed, reason.NotDeterministic)
 	}
 	answer, h.unread = cutField(rest)
 	return answer, true
@@ -140,10 +150,14 @@ func (h *host) begin(kind byte, subject string) (answer []byte, replayed bool) {
 
 // end logs an operation's answer, and charges the tree for that and for what else the operation keeps.
 func (h *host) end(kind byte, subject string, answer []byte, kept int) {
-	s := h.segment
+	l, p, size := h.ledger, h.segment.presence, len(subject)+len(answer)+kept
 	h.written = appendField(appendField(append(h.written, kind), subject), answer)
-	if s.presence.BytesUsed += uint32(operationBytes + len(subject) + len(answer) + kept); s.presence.BytesUsed > limits.TreeBytes {
-		h.reject(contract.Failed, "the tree uses more than %d bytes on one ledger", limits.TreeBytes)
+	l.meter.spent += operationSteps + size/bytesPerStep
+	if p.BytesUsed += uint32(operationBytes + size); p.BytesUsed > limits.TreeBytes {
+		h.reject(contract.Failed, reason.TreeTooLarge, limits.TreeBytes)
+	}
+	if !l.keep(p, operationBytes+size) {
+		h.fail(l.overloaded(reason.HoldsCapped, p.Tree.Root))
 	}
 	h.inside = false
 }
@@ -158,15 +172,21 @@ func (h *host) Caller() string    { return h.segment.Call.Caller }
 func (h *host) TimeMs() int64     { return h.segment.Call.Tree.StartedMs }
 func (h *host) Replaying() bool   { return len(h.unread) > 0 }
 
+// Spend implements contract.Meter.
+func (h *host) Spend(steps int) { h.ledger.meter.spent += max(steps, 0) }
+
 func (h *host) Start(method string, args []byte) int {
 	if _, replayed := h.begin('c', method); !replayed {
 		l, s := h.ledger, h.segment
-		call := h.newCall(method, args)
-		call.ReplyTo, call.ReplyDepth, call.Token = l.name, uint32(len(call.Path)), l.random.Uint64()
+		child := &ledgerpb.Child{
+			Method: method, Token: l.randomBytes(limits.TokenBytes), Lineage: l.random.Uint64(), StartedMs: l.sinceStart(s.presence),
+		}
+		call := h.newCall(method, args, child.Lineage)
+		call.ReplyTo, call.Token = l.name, child.Token
 		if s.path != "" {
 			call.Trail = l.appendSpan(slices.Clip(s.Call.Trail), s, false)
 		}
-		s.Children = append(s.Children, &ledgerpb.Child{Method: method, Token: call.Token, StartedMs: l.sinceStart(s.presence)})
+		s.Children = append(s.Children, child)
 		s.Outstanding |= 1 << h.at.Started
 		h.calls = append(h.calls, call)
 		h.end('c', method, nil, len(args))
@@ -175,31 +195,34 @@ func (h *host) Start(method string, args []byte) int {
 	return h.at.Started - 1
 }
 
-func (h *host) newCall(method string, args []byte) *ledgerpb.Call {
+func (h *host) newCall(method string, args []byte, lineage uint64) *ledgerpb.Call {
 	s := h.segment
 	switch _, _, _, named := request.SplitMethod(method); {
 	case !named:
-		h.reject(contract.NotFound, "%q is not of the form ledger/contract.method", method)
+		h.reject(contract.NotFound, reason.NotAMethod, method)
 	case len(args) > limits.ArgsBytes:
-		h.reject(contract.Failed, "the arguments for %s are larger than %d bytes", method, limits.ArgsBytes)
+		h.reject(contract.Failed, reason.ArgumentsTooLarge, method, limits.ArgsBytes)
 	case len(s.path) >= limits.Depth:
-		h.reject(contract.Failed, "the tree is more than %d calls deep", limits.Depth)
+		h.reject(contract.Failed, reason.TreeTooDeep, limits.Depth)
 	case h.at.Started >= limits.FanOut:
-		h.reject(contract.Failed, "the method starts more than %d calls", limits.FanOut)
+		h.reject(contract.Failed, reason.TooManyCalls, limits.FanOut)
 	}
 	return &ledgerpb.Call{
 		Tree: s.Call.Tree, Method: method, Args: args, Caller: s.Call.Method[:len(s.Call.Method)-len(s.method)-1],
 		Path:    append(slices.Clip(s.Call.Path), byte(h.at.Started)),
 		Awaited: append(slices.Clip(s.Call.Awaited), h.at.Awaited),
+		Lineage: append(slices.Clip(s.Call.Lineage), lineage),
 	}
 }
 
 func (h *host) Wait(call int) []byte {
 	if call < 0 || call >= h.at.Started {
-		h.reject(contract.Failed, "the method waits for a call that it has not started")
+		h.reject(contract.Failed, reason.NotStarted)
 	}
 	h.await(1 << call)
-	return h.segment.Children[call].Value
+	value := h.segment.Children[call].Value
+	h.ledger.meter.spent += replaySteps + len(value)/bytesPerStep
+	return value
 }
 
 func (h *host) await(calls uint64) {
@@ -216,13 +239,9 @@ func (h *host) await(calls uint64) {
 func (h *host) Forward(method string, args, fields []byte) {
 	h.await(1<<h.at.Started - 1)
 	if h.Replaying() {
-		h.reject(contract.Failed, notDeterministic)
+		h.reject(contract.Failed, reason.NotDeterministic)
 	}
-	if len(fields) > limits.ArgsBytes {
-		h.reject(contract.Failed, "the result is larger than %d bytes", limits.ArgsBytes)
-	}
-	h.forward = h.newCall(method, args)
-	h.forward.Fields = fields
+	h.forward, h.fields = h.newCall(method, args, 0), fields
 	h.unwind()
 }
 
@@ -230,18 +249,29 @@ func (h *host) Emit(name string, data []byte) {
 	if _, replayed := h.begin('e', name); replayed {
 		return
 	}
-	if err := request.CheckName("event", name); err != nil {
-		h.reject(contract.Failed, "%v", err)
+	if !request.ValidName(name) {
+		h.reject(contract.Failed, reason.BadName, "event", name, limits.NameBytes)
 	}
 	h.checkValue(data)
 	p := h.segment.presence
-	p.Events = append(p.Events, &ledgerpb.Emitted{Contract: h.segment.contract, Name: name, Data: data})
+	p.Events = append(p.Events, &ledgerpb.Emitted{Contract: h.segment.contract, Name: name, Data: data, Votes: p.Votes})
 	h.end('e', name, nil, len(data))
 }
 
-func (h *host) Reject(code, reason string) {
-	if !request.ValidName(code) || contract.Retryable(code) {
-		h.reject(contract.Failed, "a contract cannot reject with the code %q: %s", code, reason)
+func (h *host) Reject(code, words string) {
+	h.checkCode(code, words)
+	h.fail(&wire.Fault{Code: code, Ledger: h.ledger.name, Reason: clip(words, limits.ReasonBytes)})
+}
+
+// RejectFor implements reason.Rejecter.
+func (h *host) RejectFor(code string, cause reason.Cause, details ...string) {
+	h.checkCode(code, string(cause))
+	h.fail(h.ledger.faultOf(code, cause, details))
+}
+
+// checkCode keeps for the ledger the codes that tell a client to retry, or that its id is taken.
+func (h *host) checkCode(code, words string) {
+	if !request.ValidName(code) || contract.Retryable(code) || code == request.IDReused {
+		h.reject(contract.Failed, reason.BadCode, code, words)
 	}
-	h.reject(code, "%s", reason)
 }

@@ -7,6 +7,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 )
 
 func (h *host) Get(key string, lock contract.Lock) []byte {
@@ -48,10 +49,11 @@ func (h *host) Scan(prefix, after string, limit int) []contract.Entry {
 	answer, replayed := h.begin('s', prefix)
 	if !replayed {
 		if limit < 1 || limit > limits.ScanEntries {
-			h.reject(contract.Failed, "a scan's limit must be from 1 to %d", limits.ScanEntries)
+			h.reject(contract.Failed, reason.BadScanLimit, limits.ScanEntries)
 		}
 		base := h.segment.contract + "/"
-		found, verdict := h.ledger.holds.Scan(h.owner(), h.at, h.fullPrefix(prefix), base+after, limit)
+		room := limits.TreeBytes - int(h.segment.presence.BytesUsed)
+		found, verdict := h.ledger.holds.Scan(h.owner(), h.at, h.fullPrefix(prefix), base+after, limit, room)
 		h.obey(verdict, prefix)
 		for _, each := range found {
 			answer = appendField(appendField(answer, each.Key[len(base):]), each.Value.JSON())
@@ -106,7 +108,7 @@ func (h *host) owner() *hold.Owner { return &h.segment.presence.owner }
 
 func (h *host) fullKey(key string) string {
 	if key == "" {
-		h.reject(contract.Invalid, "a key is empty")
+		h.reject(contract.Invalid, reason.EmptyKey)
 	}
 	return h.fullPrefix(key)
 }
@@ -114,14 +116,14 @@ func (h *host) fullKey(key string) string {
 func (h *host) fullPrefix(prefix string) string {
 	full := h.segment.contract + "/" + prefix
 	if len(full) > limits.KeyBytes || !utf8.ValidString(prefix) {
-		h.reject(contract.Invalid, "a key must be UTF-8, and at most %d bytes with its contract's name", limits.KeyBytes)
+		h.reject(contract.Invalid, reason.BadKey, limits.KeyBytes)
 	}
 	return full
 }
 
 func (h *host) checkValue(value []byte) {
 	if len(value) == 0 || len(value) > limits.ValueBytes {
-		h.reject(contract.Failed, "a value must be from 1 to %d bytes", limits.ValueBytes)
+		h.reject(contract.Failed, reason.BadValue, limits.ValueBytes)
 	}
 }
 
@@ -132,18 +134,20 @@ func (h *host) obey(verdict hold.Verdict, key string) {
 	case hold.Queued, hold.Uncertain:
 		h.unwind()
 	case hold.Insufficient:
-		h.reject(contract.Insufficient, "%s is too low", key)
+		h.reject(contract.Insufficient, reason.TooLow, key)
 	case hold.Overflow:
-		h.reject(contract.Invalid, "%s would pass 2^63-1", key)
+		h.reject(contract.Invalid, reason.TooHigh, key)
 	case hold.Missing:
-		h.reject(contract.NotFound, "there is no %s", key)
+		h.reject(contract.NotFound, reason.NoBalance, key)
 	case hold.WrongKind:
-		h.reject(contract.Failed, "%s is used both as a record and as a balance", key)
+		h.reject(contract.Failed, reason.WrongKind, key)
 	case hold.Unordered:
-		h.reject(contract.Failed, "two branches of the tree touch %s, and no call or awaited result orders them", key)
+		h.reject(contract.Failed, reason.Unordered, key)
 	case hold.Undecided:
-		h.reject(contract.Conflict, "what a dry run finds in %s depends on an undecided tree", key)
+		h.reject(contract.Conflict, reason.DryUndecided, key)
 	case hold.Capped:
-		h.fail(h.ledger.overloaded("trees rooted at %s hold too much here", h.owner().Root))
+		h.fail(h.ledger.overloaded(reason.HoldsCapped, h.owner().Root))
+	case hold.TooLarge:
+		h.reject(contract.Failed, reason.TreeTooLarge, limits.TreeBytes)
 	}
 }

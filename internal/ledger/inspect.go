@@ -16,12 +16,13 @@ func (l *Ledger) Inspect() *wire.Inspection {
 	inspection := &wire.Inspection{
 		Ledger: l.name, Height: l.chain.Height, TimeMs: l.clock.TimeMs, StateDigest: l.chain.StateDigest,
 		Validators: c.Validators, Rotation: c.Rotation, NextProposal: c.Enacted, Limits: c.Limits, Contracts: c.Contracts,
-		Undecided: uint32(l.undecided), Unacknowledged: uint32(len(l.committed)),
+		Undecided: uint32(l.undecided), Unacknowledged: uint32(len(l.committed)), Queued: uint32(l.meter.queued), Members: c.Members,
 	}
 	for _, p := range l.peers {
 		inspection.Peers = append(inspection.Peers, &wire.PeerState{
 			Ledger: p.Peer(), Epoch: p.Validators.Epoch, Suspected: p.Suspected, RoundTripMs: p.RoundTripMs,
 			Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received, BacklogBytes: uint64(p.Backlog()),
+			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p),
 		})
 	}
 	roots := map[string]*wire.RootHolds{}
@@ -67,6 +68,7 @@ func (l *Ledger) Holds(key, root string) []*wire.HoldDetail {
 		add := func(detail *wire.HoldDetail) {
 			if key == "" || detail.Key == key {
 				detail.Root, detail.Signers, detail.Id, detail.WaitingFor = p.Tree.Root, p.Tree.Signers, p.Tree.Id, waitingFor(p)
+				detail.Serial = p.Tree.Serial
 				details = append(details, detail)
 			}
 		}
@@ -87,6 +89,9 @@ func waitingFor(p *presence) string {
 		awaited = append(awaited, "a hold on "+w.Key())
 	}
 	for _, s := range p.segments {
+		if s.Queued {
+			awaited = append(awaited, "a block with room to run "+s.Call.Method)
+		}
 		for i, child := range s.Children {
 			if s.Outstanding>>i&1 == 1 {
 				awaited = append(awaited, "the result of "+child.Method)
@@ -96,6 +101,8 @@ func waitingFor(p *presence) string {
 	switch {
 	case len(awaited) > 0:
 		return strings.Join(awaited, ", and ")
+	case p.Attempt.GetReturned():
+		return "the votes of its participants"
 	case p.isRoot():
 		return "the result of its last call"
 	}

@@ -8,10 +8,12 @@
 //	execute.go   the steps of one block, and its header
 //	admit.go     the root checks a signed call against what it remembers of the id, and starts a tree
 //	segment.go   a method runs, through host.go, until it returns or must wait
+//	meter.go     or waits for its turn, if the block has no room for it
 //	send.go      its calls and its result go into streams
 //	deliver.go   another ledger checks their certificate
 //	receive.go   and runs segments of its own
-//	decide.go    the root commits or aborts; holders apply that, and the root hears that they have
+//	vote.go      each participant tells the root when it has finished
+//	decide.go    the root commits or aborts; participants apply that, and the root hears that they have
 //	sweep.go     deadlines, leases, wounds and suspicion end the trees that do not end by themselves
 //
 // docs/protocol.md gives the rules and the reasons for them.
@@ -19,7 +21,6 @@ package ledger
 
 import (
 	"container/list"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -54,6 +55,8 @@ type Config struct {
 	// Contracts are the versions that are compiled in, and Compile builds those that are deployed as source.
 	Contracts []contract.Definition
 	Compile   func(name, source string) (contract.Program, error)
+	// Panicked, if it is set, is shown a Go contract's panic, whose words are not certified.
+	Panicked func(method string, value any)
 }
 
 // Ledger is one replica of one ledger. It is not safe for concurrent use.
@@ -69,13 +72,20 @@ type Ledger struct {
 	charter   *ledgerpb.Charter
 	retention *ledgerpb.Retention
 	members   map[string]*wire.Member
-	programs  map[programKey]contract.Program
+	// fingerprints are those of the members' keys.
+	fingerprints map[string][]byte
+	programs     map[programKey]contract.Program
 
 	// Peers by name, and in the order of their names.
 	streams map[string]*peer
 	peers   []*peer
 
 	holds *hold.Table
+	// quota is what the trees rooted here keep.
+	quota hold.Quota
+	meter meter
+	// requested has the keys of the requests that wait for their turn.
+	requested map[string]bool
 	// Undecided trees by id, and in the order in which they came here.
 	presences map[tree.ID]*presence
 	arrivals  list.List
@@ -89,6 +99,7 @@ type Ledger struct {
 	// The rest lasts for one block.
 	random   *rand.ChaCha8
 	ready    []*segment
+	touched  []*presence
 	leaves   []Leaf
 	expiring map[int64][]string
 	host     host
@@ -136,6 +147,7 @@ func New(config Config) (*Ledger, error) {
 }
 
 func (l *Ledger) addPeer(s *stream.Stream) {
+	s.Window = int(l.charter.Limits.StreamWindowBytes)
 	l.streams[s.Peer()] = &peer{Stream: s}
 	l.peers = append(l.peers, l.streams[s.Peer()])
 	slices.SortFunc(l.peers, func(a, b *peer) int { return strings.Compare(a.Peer(), b.Peer()) })
@@ -155,8 +167,4 @@ func (s *digestingStore) Set(key string, value []byte) {
 func (s *digestingStore) Delete(key string) {
 	s.writes = appendField(appendField(s.writes, key), "")
 	s.Store.Delete(key)
-}
-
-func (l *Ledger) fault(code, format string, args ...any) *wire.Fault {
-	return &wire.Fault{Code: code, Ledger: l.name, Reason: clip(fmt.Sprintf(format, args...))}
 }

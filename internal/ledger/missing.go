@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"slices"
+
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
 )
 
@@ -11,28 +14,46 @@ import (
 // failure has a way round: the root is then in touch with others, and lacks this ledger. If the failure must wait for the
 // root, then by the time that the root reads it, it is the root that has been away.
 
+// absent reports whether trees cannot count on a peer.
+func (p *peer) absent() bool { return p.Suspected || p.Expelled || p.Jammed() }
+
 // outOfReach reports whether a root's decision could not be counted on to come. Every ledger registers the founders. It
-// hears a latecomer only once it has registered that one by decree, and then it sends a greeting.
+// hears a latecomer only once it has registered that one by a proposal, and then it sends a greeting.
 func (l *Ledger) outOfReach(root *peer) bool {
-	return root.Suspected || l.latecomer && root.Received == 0
+	return root.absent() || l.latecomer && root.Received == 0
 }
 
-func (l *Ledger) unavailable(missing string) *wire.Fault {
-	fault := l.fault(contract.Unavailable, "ledger %s gets no answer from ledger %s", l.name, missing)
+func (l *Ledger) unavailable(missing *peer) *wire.Fault {
+	cause := reason.NoAnswer
+	if missing.Expelled {
+		cause = reason.Expelled
+	}
+	fault := l.fault(contract.Unavailable, cause, l.name, missing.Peer())
 	fault.RetryAfterMs = limits.RetryAfterMs
-	if !l.cutOff() {
-		fault.Ledger = missing
+	if missing.Expelled || !l.cutOff() {
+		fault.Ledger = missing.Peer()
 	}
 	return fault
 }
 
 func (l *Ledger) rootUnavailable(root *peer) *wire.Fault {
-	fault := l.unavailable(root.Peer())
+	fault := l.unavailable(root)
 	fault.Ledger = l.name
-	if l.latecomer && root.Received == 0 {
-		fault.Reason += ", which may not have registered it"
+	if l.latecomer && root.Received == 0 && !root.Expelled {
+		fault.Cause = string(reason.NeverHeard)
 	}
 	return fault
+}
+
+// lose fails the trees that need a ledger which has just become absent.
+func (l *Ledger) lose(missing *peer) {
+	l.eachPresence(func(p *presence) bool { return !p.Failed && slices.Contains(p.Peers, missing.Peer()) }, func(p *presence) {
+		if p.Tree.Root == missing.Peer() {
+			l.failTree(p, l.rootUnavailable(missing), nil)
+		} else {
+			l.failTree(p, l.unavailable(missing), nil)
+		}
+	})
 }
 
 // blameIfSilent is for a fault that a holder has given in its own name, and that now goes to the root.

@@ -1,22 +1,23 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/wire"
 )
 
-// receive acts on one certified batch. Acknowledged commits are forgotten last, so that a holder's notice is always
-// seen while the root still knows of the commit.
+// receive acts on one certified batch, whose every field is within its limits. Its sender may be lying about all the rest.
 func (l *Ledger) receive(from *peer, batch *ledgerpb.Batch) {
-	l.mergeStamp(batch.Stamp)
+	l.clock.Horizon = max(l.clock.Horizon, batch.Stamp)
 	acknowledged := from.Acknowledge(batch.Acknowledged, l.clock.ActiveMs)
-	for _, serial := range batch.Commits {
-		l.onDecision(from, serial, true)
+	for i, serial := range batch.Commits {
+		l.onDecision(from, serial, batch.Counted[i])
 	}
 	for _, serial := range batch.Notices {
 		l.onNotice(from, serial)
@@ -25,13 +26,18 @@ func (l *Ledger) receive(from *peer, batch *ledgerpb.Batch) {
 		l.onCall(from, call)
 	}
 	for _, result := range batch.Results {
-		l.onResult(result)
+		if !from.Expelled {
+			l.onResult(from.Peer(), result)
+		}
+	}
+	for _, vote := range batch.Votes {
+		l.onVote(from, vote)
 	}
 	for _, failure := range batch.Failures {
 		l.onFailure(failure)
 	}
 	for _, serial := range batch.Aborts {
-		l.onDecision(from, serial, false)
+		l.onDecision(from, serial, 0)
 	}
 	if acknowledged {
 		l.onAcknowledged(from)
@@ -39,86 +45,105 @@ func (l *Ledger) receive(from *peer, batch *ledgerpb.Batch) {
 	l.settle()
 }
 
-func (l *Ledger) onDecision(root *peer, serial uint64, commit bool) {
+func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32) {
 	if p := l.presences[tree.ID{Root: root.Peer(), Serial: serial}]; p != nil {
-		l.leave(p, commit)
+		l.leave(p, min(counted, p.Votes))
 	}
 }
 
-// onNotice learns of a holder. A commit has reached all its holders already, so an unknown tree has aborted.
-func (l *Ledger) onNotice(holder *peer, serial uint64) {
-	if p := l.presences[tree.ID{Root: l.name, Serial: serial}]; p != nil {
-		l.addHolder(p, holder.Peer())
-	} else if l.committed[serial] == nil {
-		sendAbort(holder, serial)
-	}
-}
-
+// onCall starts a segment, or refuses the call. A refusal leaves nothing behind, and goes back to the sender, which passes
+// it on. A faulty ledger therefore cannot use this one to flood a third.
 func (l *Ledger) onCall(from *peer, call *ledgerpb.Call) {
-	if !l.wellFormed(from, call) {
-		return
-	}
 	t := call.Tree
-	p, root := l.presences[tree.ID{Root: t.Root, Serial: t.Serial}], l.streams[t.Root]
-	if t.Root != l.name && (root == nil || l.outOfReach(root)) {
-		l.refuseCall(from, call)
+	p := l.presences[tree.ID{Root: t.Root, Serial: t.Serial}]
+	if p == nil && t.Root == l.name || p != nil && p.Failed {
 		return
 	}
-	if p == nil && root != nil {
-		p = l.join(&ledgerpb.Presence{Tree: t})
-		l.need(p, root)
-		if from != root {
-			batch := root.Open(serialBytes)
-			batch.Notices = append(batch.Notices, t.Serial)
+	fault := l.checkCall(from, p, t)
+	if fault == nil {
+		fault = l.takeCall(from, p, call)
+	}
+	if fault != nil {
+		fault.Method, fault.Path = call.Method, call.Path
+		if from.Peer() == t.Root {
+			l.blameIfSilent(from, fault)
+		}
+		l.sendFailure(from, &ledgerpb.Failure{Root: t.Root, Serial: t.Serial, Fault: fault, Trace: call.Trail})
+	}
+}
+
+// checkCall returns why a call may not run for its tree, which is present here or nil.
+func (l *Ledger) checkCall(from *peer, p *presence, t *ledgerpb.Tree) *wire.Fault {
+	root := l.streams[t.Root]
+	switch {
+	case from.Expelled:
+		return l.unavailable(from)
+	case p != nil && !sameTree(p.Tree, t):
+		return l.fault(contract.Failed, reason.FalseCall, from.Peer())
+	case t.Root == l.name:
+		return nil
+	case root == nil:
+		return l.fault(contract.Unauthorized, reason.Unregistered, l.name, t.Root)
+	case l.outOfReach(root):
+		return l.rootUnavailable(root)
+	case l.clock.Horizon >= t.LeaseEnd:
+		return l.fault(contract.Deadline, reason.CallTooLate)
+	case t.StartedMs > l.clock.TimeMs+limits.ClockLeadMs:
+		return l.fault(contract.Deadline, reason.ClocksDiffer, t.Root, l.name)
+	}
+	for i, signer := range t.Signers {
+		if !bytes.Equal(l.fingerprints[signer], t.Keys[i*limits.FingerprintBytes:][:limits.FingerprintBytes]) {
+			return l.fault(contract.Unauthorized, reason.OtherKey, signer, l.name)
 		}
 	}
-	if p == nil || p.Failed || p.segmentAt(call.Path) != nil {
-		return
+	return nil
+}
+
+func sameTree(a, b *ledgerpb.Tree) bool {
+	return a.Id == b.Id && a.Priority == b.Priority && a.StartedMs == b.StartedMs && a.LeaseEnd == b.LeaseEnd &&
+		a.DryRun == b.DryRun && slices.Equal(a.Signers, b.Signers) && bytes.Equal(a.Keys, b.Keys) &&
+		bytes.Equal(a.SealingKey, b.SealingKey)
+}
+
+func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fault {
+	t := call.Tree
+	if p == nil {
+		p = l.join(&ledgerpb.Presence{
+			Tree: t, Payer: from.Peer(), JoinedMs: l.clock.ActiveMs,
+			AskAtMs: l.clock.ActiveMs + t.LeaseEnd - t.StartedMs + limits.AskEveryMs,
+		})
+		l.need(p, l.streams[t.Root])
 	}
-	if from != root {
+	call.Tree = p.Tree
+	if fault := l.startSegment(p, call, from.Peer()); fault != nil {
+		if p.SegmentsRun == 0 {
+			l.leave(p, 0)
+		}
+		return fault
+	}
+	p.Tally ^= call.Share
+	if l.touch(p); from.Peer() == t.Root {
+		p.Known = true
+	} else {
 		p.Via = from.Peer()
 	}
-	l.startSegment(p, call)
+	return nil
 }
 
-// refuseCall turns a call away before it holds anything, because no decision could come.
-func (l *Ledger) refuseCall(from *peer, call *ledgerpb.Call) {
-	t := call.Tree
-	fault := l.fault(contract.Unauthorized, "ledger %s has not registered the tree's root, %s", l.name, t.Root)
-	if root := l.streams[t.Root]; root != nil {
-		fault = l.rootUnavailable(root)
-	}
-	fault.Method, fault.Path = call.Method, call.Path
-	trace := extendTrace(extendTrace(nil, call.Trail), call.Trace)
-	l.sendFailure(&ledgerpb.Failure{Root: t.Root, Serial: t.Serial, Fault: fault, Trace: trace}, from.Peer())
-}
-
-// wellFormed holds for every call that a sound ledger sends. A ledger speaks only for its own contracts.
-func (l *Ledger) wellFormed(from *peer, call *ledgerpb.Call) bool {
-	ledger, _, _, named := request.SplitMethod(call.Method)
-	depth := len(call.Path)
-	return named && ledger == l.name && ledgerOf(call.Caller) == from.Peer() && len(call.GetTree().GetSigners()) > 0 &&
-		depth > 0 && depth <= limits.Depth && len(call.Awaited) == depth && int(call.ReplyDepth) <= depth &&
-		slices.Max(call.Path) < limits.FanOut
-}
-
-func (l *Ledger) onResult(result *ledgerpb.Result) {
+func (l *Ledger) onResult(from string, result *ledgerpb.Result) {
 	switch p := l.presences[tree.ID{Root: result.Root, Serial: result.Serial}]; {
 	case p == nil || p.Failed:
 	case len(result.Path) > 0:
-		l.takeResult(p, result)
-	case p.isRoot() && result.Token == p.Attempt.Token:
-		l.conclude(p, result)
+		l.takeResult(from, p, result)
+	case p.isRoot() && !p.Attempt.Returned && answers(from, result, p.Attempt.Method, p.Attempt.Token):
+		l.takeOwnResult(p, result)
 	}
 }
 
+// onFailure fails a tree in which this ledger takes part. Only those that take part know a tree's serial.
 func (l *Ledger) onFailure(failure *ledgerpb.Failure) {
-	switch p := l.presences[tree.ID{Root: failure.Root, Serial: failure.Serial}]; {
-	case !request.ValidName(failure.Fault.GetCode()):
-	case failure.Root != l.name:
+	if p := l.presences[tree.ID{Root: failure.Root, Serial: failure.Serial}]; p != nil && !p.Failed {
 		l.blameIfSilent(l.streams[failure.Root], failure.Fault)
-		l.sendFailure(failure, "")
-	case p != nil:
-		l.abort(p, failure.Fault, failure.Trace)
+		l.failTree(p, failure.Fault, failure.Trace)
 	}
 }

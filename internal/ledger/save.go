@@ -33,6 +33,9 @@ func (l *Ledger) Save() []byte {
 		saved.Committed = append(saved.Committed, c.Committed)
 	}
 	slices.SortFunc(saved.Committed, func(a, b *ledgerpb.Committed) int { return cmp.Compare(a.Number, b.Number) })
+	for _, ln := range l.meter.lanes {
+		saved.Lanes = append(saved.Lanes, &ledgerpb.Lane{Source: ln.Source, Member: ln.Member, Served: ln.Served, Requests: ln.savedRequests()})
+	}
 	encoded := encode(saved)
 	for _, p := range saved.Presences {
 		p.Segments, p.Holds, p.Waits = nil, nil, nil
@@ -59,13 +62,11 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 		programs: map[programKey]contract.Program{}, streams: map[string]*peer{}, presences: map[tree.ID]*presence{},
 		running: map[string]*presence{}, bySubmitter: map[string]int{},
 		committed: map[uint64]*committed{}, unapplied: map[string]*committed{}, expiring: map[int64][]string{},
+		meter: meter{byName: map[hold.Payer]*lane{}, served: map[string]*int64{}}, requested: map[string]bool{},
 	}
 	l.latecomer = !slices.ContainsFunc(config.Genesis.Ledgers, func(g *wire.LedgerGenesis) bool {
 		return g.Validators.Ledger == l.name
 	})
-	if l.retention.HighestIds == nil {
-		l.retention.HighestIds = map[string]string{}
-	}
 	l.holds = hold.NewTable(l.store)
 	l.setMembers(l.charter.Members)
 	for _, active := range l.charter.Contracts {
@@ -74,11 +75,18 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 	for _, s := range saved.Streams {
 		l.addPeer(stream.Restore(s))
 	}
+	for _, state := range saved.Lanes {
+		if err := l.restoreLane(state); err != nil {
+			return nil, fmt.Errorf("the saved ledger is damaged: %w", err)
+		}
+	}
 	for _, state := range saved.Presences {
 		p := l.join(state)
 		l.holds.Restore(&p.owner, state.Holds, state.Waits)
 		for _, s := range state.Segments {
-			p.addSegment(s)
+			if added := p.addSegment(s); s.Queued {
+				l.queueSegment(l.meter.lane(s.Source, p.Tree.Signers[0]), added)
+			}
 		}
 		state.Segments, state.Holds, state.Waits = nil, nil, nil
 	}

@@ -6,7 +6,9 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
 )
 
 // segment is one method of a tree, from its call until its result is sent. While it waits it is plain data: the
@@ -16,8 +18,9 @@ type segment struct {
 	presence *presence
 	// From the call: its path, and the parts of its method.
 	path, contract, method string
-	// queued is set while it is on the ready list.
-	queued bool
+	// ready is set while it is on the ready list, and job while it waits in its lane.
+	ready bool
+	job   *job
 }
 
 func (p *presence) addSegment(state *ledgerpb.Segment) *segment {
@@ -27,38 +30,48 @@ func (p *presence) addSegment(state *ledgerpb.Segment) *segment {
 	return s
 }
 
-// startSegment takes a well-formed call for a tree that is present.
-func (l *Ledger) startSegment(p *presence, call *ledgerpb.Call) {
-	s := p.addSegment(&ledgerpb.Segment{
-		Call: call, StartedMs: l.sinceStart(p), Holders: slices.Clip(call.Holders), Trace: slices.Clip(call.Trace),
-	})
-	p.SegmentsRun++
-	active := l.activeVersion(s.contract)
+// startSegment takes a well-formed call for a tree that is present, or returns why it cannot. Its work is charged to the
+// source.
+func (l *Ledger) startSegment(p *presence, call *ledgerpb.Call, source string) *wire.Fault {
+	_, name, _, _ := request.SplitMethod(call.Method)
+	active, size := l.activeVersion(name), segmentBytes+callBytes(call)
 	switch {
 	case active == nil:
-		l.failSegment(s, l.fault(contract.NotFound, "ledger %s has no contract %s", l.name, s.contract))
-	case p.SegmentsRun > limits.Segments:
-		l.failSegment(s, l.fault(contract.Failed, "the tree runs more than %d segments on one ledger", limits.Segments))
-	case l.clock.Logical >= p.Tree.LeaseEnd:
-		l.failSegment(s, l.fault(contract.Deadline, "the call came after the tree's deadline"))
-	default:
-		s.ContractVersion = active.Version
-		l.wake(s)
+		return l.fault(contract.NotFound, reason.NoContract, l.name, name)
+	case p.SegmentsRun >= limits.Segments:
+		return l.fault(contract.Failed, reason.TooManySegments, limits.Segments)
+	case !p.fits(call):
+		return l.fault(contract.Failed, reason.FalseCall, source)
+	case p.SegmentsRun == 0 && l.meter.lane(source, p.Tree.Signers[0]).full():
+		return l.overloaded(reason.QueueFull, p.Tree.Signers[0])
+	case !l.keep(p, size):
+		return l.overloaded(reason.HoldsCapped, p.Tree.Root)
 	}
+	p.SegmentsRun++
+	l.wake(p.addSegment(&ledgerpb.Segment{
+		Call: call, StartedMs: l.sinceStart(p), ContractVersion: active.Version, Source: source, BytesKept: uint32(size),
+	}))
+	return nil
 }
 
+// segmentBytes is about what a segment takes in memory, besides its call.
+const segmentBytes = 512
+
 func (l *Ledger) wake(s *segment) {
-	if !s.queued {
-		s.queued = true
+	if !s.ready {
+		s.ready = true
 		l.ready = append(l.ready, s)
 	}
 }
 
-// settle runs segments until every one is waiting for another ledger or another tree.
+// settle runs segments until every one is waiting for another ledger, another tree or its turn.
 func (l *Ledger) settle() {
 	for next := 0; ; {
 		if waiter := l.holds.Next(); waiter != nil {
-			l.advance(l.presences[waiter.Owner.ID].segmentAt([]byte(waiter.Path)))
+			s := l.presences[waiter.Owner.ID].segmentAt([]byte(waiter.Path))
+			if !l.runOrQueue(s) {
+				l.holds.Keep(waiter)
+			}
 			continue
 		}
 		if next == len(l.ready) {
@@ -66,16 +79,32 @@ func (l *Ledger) settle() {
 		}
 		s := l.ready[next]
 		next++
-		if s.queued = false; !s.presence.Failed {
-			l.advance(s)
+		if s.ready = false; !s.presence.Failed {
+			l.runOrQueue(s)
 		}
 	}
 	clear(l.ready)
 	l.ready = l.ready[:0]
 }
 
-// advance runs a segment as far as it goes, and sends what that produces.
-func (l *Ledger) advance(s *segment) {
+func (l *Ledger) runOrQueue(s *segment) (ran bool) {
+	ln := l.meter.lane(s.Source, s.presence.Tree.Signers[0])
+	if ran = l.meter.prompt(ln); ran {
+		l.runSegment(ln, s)
+	} else {
+		l.queueSegment(ln, s)
+	}
+	return ran
+}
+
+func (l *Ledger) queueSegment(ln *lane, s *segment) {
+	s.Queued, s.job = true, &job{age: s.presence.owner.Age, path: s.path, segment: s, bytes: int(s.BytesKept)}
+	l.meter.push(ln, s.job)
+}
+
+// runSegment runs a segment as far as it goes, and sends what that produces.
+func (l *Ledger) runSegment(ln *lane, s *segment) {
+	defer l.charge(ln, l.spent())
 	p := s.presence
 	s.Needed = 0
 	if !s.Returned {
@@ -85,13 +114,15 @@ func (l *Ledger) advance(s *segment) {
 			return
 		}
 		for _, call := range ended.calls {
-			if l.sendCall(s, call); p.Failed {
+			if l.sendCall(ln, s, call); p.Failed {
 				return
 			}
 		}
-		if ended.forward != nil {
-			l.forward(s, ended.forward)
-			return
+		switch {
+		case ended.forward != nil:
+			l.forward(ln, s, ended.forward, ended.fields)
+		case ended.suspended:
+			l.queueSegment(ln, s)
 		}
 	}
 	if s.Returned {
@@ -103,60 +134,46 @@ func (l *Ledger) advance(s *segment) {
 }
 
 // takeResult gives a segment the result of one of its calls.
-func (l *Ledger) takeResult(p *presence, result *ledgerpb.Result) {
+func (l *Ledger) takeResult(from string, p *presence, result *ledgerpb.Result) {
 	last := len(result.Path) - 1
 	s, child := p.segmentAt(result.Path[:last]), int(result.Path[last])
-	if s == nil || child >= len(s.Children) || s.Outstanding>>child&1 == 0 || s.Children[child].Token != result.Token {
+	if s == nil || s.Outstanding>>child&1 == 0 || !answers(from, result, s.Children[child].Method, s.Children[child].Token) {
 		return
 	}
-	s.Children[child].Value = result.Value
+	value, fault := l.resultValue(result)
+	switch {
+	case fault != nil:
+	case p.runsBeneath(result.Path):
+		fault = l.fault(contract.Failed, reason.EarlyResult, from)
+	case !l.keep(p, len(value)):
+		fault = l.overloaded(reason.HoldsCapped, p.Tree.Root)
+	}
+	if fault != nil {
+		l.failSegment(s, fault)
+		return
+	}
+	s.Children[child].Value = value
+	s.BytesKept += uint32(len(value))
 	s.Outstanding &^= 1 << child
-	s.Holders = union(s.Holders, result.Holders...)
-	s.Trace = extendTrace(s.Trace, result.Trace)
 	if s.Needed != 0 && s.Needed&s.Outstanding == 0 {
 		l.wake(s)
 	}
 }
 
-// finish ends a segment that has nothing outstanding. It returns the holders and the trace of all that it has done.
-func (l *Ledger) finish(s *segment) (holders []string, trace []byte) {
+// finish ends a segment that has nothing outstanding.
+func (l *Ledger) finish(s *segment) {
 	p := s.presence
 	p.segments = slices.DeleteFunc(p.segments, func(other *segment) bool { return other == s })
-	return union(s.Holders, l.name), l.appendSpan(s.Trace, s, true)
+	before := len(p.Trace)
+	p.Trace = l.appendSpan(p.Trace, s, true)
+	p.charge(len(p.Trace) - before - int(s.BytesKept))
+	l.touch(p)
 }
 
 func (l *Ledger) reply(s *segment) {
-	value, fault := l.resultOf(s)
-	if fault != nil {
-		l.failSegment(s, fault)
-		return
-	}
-	t := s.Call.Tree
-	result := &ledgerpb.Result{
-		Root: t.Root, Serial: t.Serial, Path: s.Call.Path[:s.Call.ReplyDepth], Token: s.Call.Token, Value: value,
-	}
-	result.Holders, result.Trace = l.finish(s)
-	l.sendResult(s, result)
-}
-
-// forward ends a segment with a call that answers in its place.
-func (l *Ledger) forward(s *segment, call *ledgerpb.Call) {
-	fields, fault := l.joinFields(s.Call.Fields, call.Fields)
-	if fault != nil {
-		l.failSegment(s, fault)
-		return
-	}
-	call.Fields, call.Trail = fields, s.Call.Trail
-	call.ReplyTo, call.ReplyDepth, call.Token = s.Call.ReplyTo, s.Call.ReplyDepth, s.Call.Token
-	call.Holders, call.Trace = l.finish(s)
-	l.sendCall(s, call)
-}
-
-func union(set []string, more ...string) []string {
-	for _, name := range more {
-		if !slices.Contains(set, name) {
-			set = append(slices.Grow(set, len(more)), name)
-		}
-	}
-	return set
+	call := s.Call
+	l.sendResult(s, &ledgerpb.Result{
+		Root: call.Tree.Root, Serial: call.Tree.Serial, Path: call.Path[:len(call.Path)-len(call.Hops)],
+		Hops: call.Hops, Token: call.Token, Value: s.Value,
+	})
 }

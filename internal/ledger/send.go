@@ -5,14 +5,21 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
 )
 
-// About what a message takes besides its values, and what a serial takes.
+// A message counts as its size and this much more, which also covers what it takes once decoded. A serial counts as the
+// most that it can take with its count of votes.
 const (
 	messageBytes = 256
-	serialBytes  = 8
+	hopBytes     = 64
+	serialBytes  = 16
 )
+
+func callBytes(call *ledgerpb.Call) int {
+	return messageBytes + hopBytes*len(call.Hops) + call.SizeVT()
+}
 
 // ledgerOf returns the ledger of a method or a contract.
 func ledgerOf(name string) string {
@@ -20,42 +27,62 @@ func ledgerOf(name string) string {
 	return ledger
 }
 
-func (l *Ledger) sendCall(from *segment, call *ledgerpb.Call) {
-	destination := ledgerOf(call.Method)
+// sendCall starts a call of a segment's, or fails the segment. A heavy lane may fill only half of a stream's window, so
+// that the others' calls still get through.
+func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
+	p, destination := from.presence, ledgerOf(call.Method)
 	if destination == l.name {
-		l.startSegment(from.presence, call)
+		if fault := l.startSegment(p, call, from.Source); fault != nil {
+			fault.Method, fault.Path = call.Method, call.Path
+			l.failTree(p, fault, call.Trail)
+		}
 		return
 	}
 	to := l.reach(from, destination)
 	if to == nil {
 		return
 	}
-	if to.Backlog() > int(l.charter.Limits.StreamWindowBytes) {
-		l.failSegment(from, l.overloaded("the stream to %s is full", destination))
+	window := int(l.charter.Limits.StreamWindowBytes)
+	if l.meter.heavy(ln) {
+		window /= 2
+	}
+	if to.Backlog() > window {
+		l.failSegment(from, l.overloaded(reason.StreamFull, destination))
 		return
 	}
-	l.need(from.presence, to)
-	batch := to.Open(messageBytes + len(call.Args) + len(call.Fields) + len(call.Trail) + len(call.Trace))
+	l.need(p, to)
+	call.Share = l.random.Uint64()
+	p.Tally ^= call.Share
+	batch := l.open(to, callBytes(call))
 	batch.Calls = append(batch.Calls, call)
 }
 
+// sendResult ends a segment with its result.
 func (l *Ledger) sendResult(from *segment, result *ledgerpb.Result) {
 	if from.Call.ReplyTo == l.name {
-		l.onResult(result)
+		l.finish(from)
+		l.onResult(l.name, result)
 	} else if to := l.reach(from, from.Call.ReplyTo); to != nil {
+		l.finish(from)
 		l.need(from.presence, to)
-		batch := to.Open(messageBytes + len(result.Value) + len(result.Trace))
+		batch := l.open(to, messageBytes+hopBytes*len(result.Hops)+result.SizeVT())
 		batch.Results = append(batch.Results, result)
 	}
 }
 
-// reach returns a ledger that a segment must send to. If that is unknown or suspected, the segment fails instead.
+// open returns the batch for a job's message, and charges for it.
+func (l *Ledger) open(to *peer, size int) *ledgerpb.Batch {
+	l.meter.spent += size / bytesPerStep
+	return to.Open(size)
+}
+
+// reach returns a ledger that a segment must send to. If that is unknown or absent, the segment fails instead.
 func (l *Ledger) reach(from *segment, ledger string) *peer {
 	switch to := l.streams[ledger]; {
 	case to == nil:
-		l.failSegment(from, l.fault(contract.NotFound, "ledger %s has not registered a ledger %s", l.name, ledger))
-	case to.Suspected:
-		l.failSegment(from, l.unavailable(ledger))
+		l.failSegment(from, l.fault(contract.NotFound, reason.Unregistered, l.name, ledger))
+	case to.absent():
+		l.failSegment(from, l.unavailable(to))
 	default:
 		return to
 	}
@@ -64,29 +91,49 @@ func (l *Ledger) reach(from *segment, ledger string) *peer {
 
 func (l *Ledger) failSegment(s *segment, fault *wire.Fault) {
 	fault.Method, fault.Path = s.Call.Method, s.Call.Path
-	l.failTree(s.presence, fault, l.appendSpan(extendTrace(extendTrace(nil, s.Call.Trail), s.Trace), s, true))
+	l.failTree(s.presence, fault, l.appendSpan(extendTrace(nil, s.Call.Trail), s, true))
 }
 
-// failTree stops a tree here, and has its root abort it.
+// failTree stops a tree here, and has its root abort it. If the tree has nothing here that a commit could apply or an abort
+// could free, it is forgotten at once.
 func (l *Ledger) failTree(p *presence, fault *wire.Fault, trace []byte) {
 	if p.isRoot() {
 		l.abort(p, fault, trace)
 		return
 	}
 	l.halt(p)
-	l.sendFailure(&ledgerpb.Failure{Root: p.Tree.Root, Serial: p.Tree.Serial, Fault: fault, Trace: trace}, p.Via)
+	l.tellRoot(p, fault, extendTrace(extendTrace(nil, p.Trace), trace))
+	if p.Votes == 0 && len(p.owner.Holds()) == 0 {
+		l.leave(p, 0)
+	}
 }
 
-// sendFailure sends a failure to a foreign root, or through another ledger of the tree if the root is out of reach.
-func (l *Ledger) sendFailure(failure *ledgerpb.Failure, via string) {
-	to := l.streams[failure.Root]
-	if other := l.streams[via]; other != nil && (to == nil || l.outOfReach(to) && !other.Suspected) {
-		to = other
-	} else if failure.Fault.Ledger == l.name {
-		l.blameIfSilent(to, failure.Fault)
+// tellRoot sends a failure to a foreign root, or through the ledger that called this one if the root is out of reach.
+func (l *Ledger) tellRoot(p *presence, fault *wire.Fault, trace []byte) {
+	to := l.streams[p.Tree.Root]
+	if via := l.streams[p.Via]; via != nil && l.outOfReach(to) && !via.absent() {
+		to = via
+	} else if fault.Ledger == l.name {
+		l.blameIfSilent(to, fault)
 	}
-	if to != nil {
-		batch := to.Open(messageBytes + len(failure.Fault.Reason) + len(failure.Trace))
+	l.sendFailure(to, &ledgerpb.Failure{Root: p.Tree.Root, Serial: p.Tree.Serial, Fault: fault, Trace: trace})
+}
+
+// sendFailure may leave out the trace, or on a jammed stream the whole failure: the root's deadline ends the tree anyway.
+func (l *Ledger) sendFailure(to *peer, failure *ledgerpb.Failure) {
+	if to.Backlog() > int(l.charter.Limits.StreamWindowBytes)/4 {
+		failure.Trace = nil
+	}
+	if !to.Jammed() {
+		batch := l.open(to, messageBytes+failure.SizeVT())
 		batch.Failures = append(batch.Failures, failure)
+	}
+}
+
+// sendAbort sends nothing on a jammed stream. A participant that still has the tree asks again.
+func sendAbort(to *peer, serial uint64) {
+	if !to.Jammed() {
+		batch := to.Open(serialBytes)
+		batch.Aborts = append(batch.Aborts, serial)
 	}
 }

@@ -5,8 +5,8 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/hold"
-	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
 )
 
@@ -17,10 +17,15 @@ func (l *Ledger) sweep() {
 	}
 	l.chain.SweepMs = l.clock.TimeMs
 	l.watchPeers()
-	l.eachPresence(func(p *presence) bool { return l.timedOut(p) || len(p.owner.Waiters()) > 0 }, func(p *presence) {
-		if l.timedOut(p) {
+	end := l.spent() + l.meter.budget
+	l.eachPresence(func(p *presence) bool { return l.timedOut(p) || l.asksAgain(p) || len(p.owner.Waiters()) > 0 }, func(p *presence) {
+		switch {
+		case l.timedOut(p):
 			l.timeOut(p)
-		} else {
+		case l.asksAgain(p):
+			p.AskAtMs = l.clock.ActiveMs + limits.AskEveryMs
+			l.sendNotice(p)
+		case l.spent() < end:
 			l.reviewWaits(p)
 		}
 	})
@@ -28,13 +33,27 @@ func (l *Ledger) sweep() {
 	l.forget()
 }
 
-// wakeAt returns when the next sweep is wanted, or 0 if it has nothing to watch.
+// wakeAt returns when the next block is wanted, or 0 if there is nothing to run or to watch.
 func (l *Ledger) wakeAt() int64 {
-	awaited := func(p *peer) bool { return !p.Suspected && p.Silence(l.clock.ActiveMs) >= 0 }
+	if l.meter.queued > 0 {
+		return l.clock.TimeMs
+	}
+	awaited := func(p *peer) bool {
+		soon := l.waitsUntil(p) != 0 && p.WaitsUntilMs < l.clock.TimeMs+limits.ClockLeadMs
+		return soon || !p.Suspected && p.Silence(l.clock.ActiveMs) >= 0
+	}
 	if len(l.presences) == 0 && !slices.ContainsFunc(l.peers, awaited) {
 		return 0
 	}
 	return l.clock.TimeMs + limits.TickMs
+}
+
+// waitsUntil returns the stamp of a peer's next batch, if that could not be consumed now.
+func (l *Ledger) waitsUntil(p *peer) int64 {
+	if p.WaitsUntilMs <= l.latestStamp() {
+		return 0
+	}
+	return p.WaitsUntilMs
 }
 
 // watchPeers probes the ledgers that trees need, and fails those trees when one goes missing. While one is late it
@@ -46,34 +65,36 @@ func (l *Ledger) watchPeers() {
 		if other.Interest > 0 || doubt && other.Used() {
 			other.Probe(now)
 		}
-		if !other.Watch(now) {
-			continue
+		if other.Watch(now) {
+			l.lose(other)
 		}
-		missing := other.Peer()
-		l.eachPresence(func(p *presence) bool { return !p.Failed && slices.Contains(p.Peers, missing) }, func(p *presence) {
-			if p.Tree.Root == missing {
-				l.failTree(p, l.rootUnavailable(other), nil)
-			} else {
-				l.failTree(p, l.unavailable(missing), nil)
-			}
-		})
 	}
 }
 
+// timedOut reports whether a root must abort a tree, or a participant may let its lease lapse. A participant asks its active
+// time as well, so that a leap of its clocks ends no lease early.
 func (l *Ledger) timedOut(p *presence) bool {
 	if p.isRoot() {
 		return l.overdue(p)
 	}
-	return !p.LeaseOver && l.clock.Logical >= p.Tree.LeaseEnd
+	t := p.Tree
+	return !p.LeaseOver && l.clock.TimeMs >= t.LeaseEnd && l.clock.ActiveMs-p.JoinedMs >= t.LeaseEnd-t.StartedMs-limits.LeaseGraceMs
+}
+
+// asksAgain reports whether a participant should remind a root that is in touch of a tree that is long overdue.
+func (l *Ledger) asksAgain(p *presence) bool {
+	return !p.isRoot() && l.clock.ActiveMs >= p.AskAtMs && !l.streams[p.Tree.Root].Suspected
 }
 
 func (l *Ledger) timeOut(p *presence) {
 	if p.isRoot() || len(p.segments) > 0 {
 		l.failTree(p, l.deadlinePassed(), nil)
 	}
-	if !p.isRoot() {
+	if !p.isRoot() && p.arrival != nil {
 		p.LeaseOver = true
-		l.holds.EndLease(&p.owner)
+		if l.holds.EndLease(&p.owner) {
+			l.clock.Horizon = max(l.clock.Horizon, p.Tree.LeaseEnd)
+		}
 	}
 }
 
@@ -92,14 +113,15 @@ func (l *Ledger) reviewWait(waiter *hold.Waiter) *wire.Fault {
 	waited := l.clock.ActiveMs - waiter.SinceMs
 	if waiter.ForFunds {
 		if waited > limits.FundsWaitMs {
-			return l.fault(contract.Conflict, "whether %s suffices depends on other trees", waiter.Key())
+			return l.fault(contract.Conflict, reason.FundsDepend, waiter.Key())
 		}
 		return nil
 	}
 	for _, blocker := range l.holds.Blockers(waiter) {
-		if root := l.streams[blocker.Root]; root != nil && root.Suspected {
-			fault := l.unavailable(blocker.Root)
-			fault.Reason = clip(waiter.Key() + " is held by a tree whose root is out of reach: " + fault.Reason)
+		if root := l.streams[blocker.Root]; root != nil && root.absent() {
+			fault := l.unavailable(root)
+			stranded := l.fault(fault.Code, reason.Stranded, waiter.Key(), l.name, blocker.Root)
+			fault.Cause, fault.Details = stranded.Cause, stranded.Details
 			return fault
 		}
 		if holder := l.presences[blocker.ID]; blocker.Compare(waiter.Owner.Age) > 0 && waited > l.patience(holder) {
@@ -121,12 +143,12 @@ func (l *Ledger) patience(holder *presence) int64 {
 // wound asks a tree's root to abort it. The root may have committed it already, so it goes on running here.
 // The reason names the tree's own hold. Where either is a prefix, the waiter's key is the other tree's business.
 func (l *Ledger) wound(p *presence, waiter *hold.Waiter) {
-	fault := l.fault(contract.Conflict, "an older tree needs %s", p.owner.InTheWayOf(waiter).Key())
+	fault := l.fault(contract.Conflict, reason.Wounded, p.owner.InTheWayOf(waiter).Key())
 	switch {
 	case p.isRoot():
 		l.abort(p, fault, nil)
 	case !p.Wounded && !p.Failed:
 		p.Wounded = true
-		l.sendFailure(&ledgerpb.Failure{Root: p.Tree.Root, Serial: p.Tree.Serial, Fault: fault}, p.Via)
+		l.tellRoot(p, fault, nil)
 	}
 }

@@ -68,7 +68,6 @@ func (l *Ledger) traceSoFar(p *presence) []byte {
 				trace = l.spans.appendTo(trace)
 			}
 		}
-		trace = extendTrace(trace, s.Trace)
 	}
-	return trace
+	return extendTrace(trace, p.Trace)
 }

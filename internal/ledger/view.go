@@ -10,9 +10,13 @@ import (
 type View struct {
 	Height uint64
 	TimeMs int64
-	// Logical is the time by which leases end.
-	Logical int64
-	// WakeAtMs is when a block is wanted even if there is nothing for it, or 0 if the ledger is idle.
+	// Setbacks counts how often the time has been set back.
+	Setbacks uint64
+	// HorizonMs is the latest end of a lease that is known to have lapsed, here or elsewhere.
+	HorizonMs int64
+	Logical   int64
+	// WakeAtMs is when a block is wanted even if there is nothing for it, or 0 if the ledger is idle. It is TimeMs
+	// while work is waiting for a block.
 	WakeAtMs   int64
 	Validators *wire.ValidatorSet
 	// Rotation has been approved, and waits for the newcomer's reading.
@@ -34,7 +38,9 @@ type View struct {
 type Peer struct {
 	Validators                   *wire.ValidatorSet
 	Sent, Acknowledged, Received uint64
-	Suspected                    bool
+	Suspected, Expelled          bool
+	// WaitsUntilMs is the stamp of the next batch if that is too far ahead to be consumed now, and otherwise 0.
+	WaitsUntilMs int64
 	// RoundTripMs is how long the peer has lately taken to acknowledge a batch.
 	RoundTripMs int64
 	// Chain is the chain hash of the last batch received.
@@ -47,7 +53,7 @@ type Peer struct {
 func (l *Ledger) View() *View {
 	c := l.charter
 	view := &View{
-		Height: l.chain.Height, TimeMs: l.clock.TimeMs, Logical: l.clock.Logical, WakeAtMs: l.wakeAt(),
+		Height: l.chain.Height, TimeMs: l.clock.TimeMs, Setbacks: l.clock.Setbacks, HorizonMs: l.clock.Horizon, WakeAtMs: l.wakeAt(),
 		Validators: c.Validators, Rotation: c.Rotation, Unsealed: c.Unsealed, Previous: c.Previous, Handovers: c.Handovers,
 		Members: l.members, Limits: c.Limits, Peers: make(map[string]*Peer, len(l.peers)),
 		Undecided: maps.Clone(l.bySubmitter),
@@ -56,6 +62,7 @@ func (l *Ledger) View() *View {
 		view.Peers[p.Peer()] = &Peer{
 			Validators: p.Validators, Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received,
 			Suspected: p.Suspected, RoundTripMs: p.RoundTripMs, Chain: p.ReceivedChain, Latest: p.Latest,
+			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p),
 		}
 	}
 	return view

@@ -10,6 +10,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -126,7 +127,7 @@ func describeFault(fault *wire.Fault) string {
 	if fault == nil {
 		return ""
 	}
-	return fmt.Sprintf("%s at %s: %s", fault.Code, fault.Ledger, fault.Reason)
+	return fmt.Sprintf("%s at %s: %s", fault.Code, fault.Ledger, reason.Text(fault))
 }
 
 func (w *world) noteBatch(from string, sealed ledger.Batch) {
@@ -136,6 +137,7 @@ func (w *world) noteBatch(from string, sealed ledger.Batch) {
 	}
 	messages := strings.Repeat("commit ", len(batch.Commits)) + strings.Repeat("notice ", len(batch.Notices)) +
 		strings.Repeat("call ", len(batch.Calls)) + strings.Repeat("result ", len(batch.Results)) +
+		strings.Repeat("vote ", len(batch.Votes)) +
 		strings.Repeat("failure ", len(batch.Failures)) + strings.Repeat("abort ", len(batch.Aborts))
 	if messages != "" {
 		w.note("%s>%s %s", from, sealed.Destination, tidy(messages))

@@ -29,6 +29,7 @@ func (t *Table) Add(owner *Owner, at tree.Position, key string, amount int64) Ve
 	}
 	h, verdict := t.acquire(owner, at, e, own, Reserved, amount)
 	if verdict == Granted {
+		h.begin()
 		h.reserve(h.net+amount, min(h.low, h.net+amount), max(h.high, h.net+amount))
 	}
 	return verdict
@@ -64,7 +65,7 @@ func (t *Table) Open(owner *Owner, at tree.Position, key string) (created bool, 
 	case h.value() != nil:
 		return false, WrongKind
 	}
-	h.written, h.provisional = true, Balance(0)
+	h.write(Balance(0))
 	return true, Granted
 }
 

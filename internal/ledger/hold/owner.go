@@ -9,8 +9,10 @@ import (
 // Owner is one tree's holds and waits.
 type Owner struct {
 	tree.Age
-	// Quota is shared by the trees of one foreign root. It is nil for a tree rooted here.
-	Quota *Quota
+	// Account is charged for its holds. It is nil for a tree rooted here, which nobody else can strand.
+	Account *Account
+	// Votes counts the votes that this ledger has cast for the tree.
+	Votes uint32
 	// Private is for a dry run: it sees its own writes, but is in nobody's way, and never waits.
 	Private bool
 
@@ -59,10 +61,11 @@ func (o *Owner) add(h *Hold) {
 }
 
 // ordered reports whether every conflicting touch of the target by this same tree is certain to come before this one.
-func (o *Owner) ordered(at tree.Position, target Target, own *Hold, mode Mode) bool {
+func (t *Table) ordered(o *Owner, at tree.Position, target Target, own *Hold, mode Mode) bool {
 	if !o.scanned && !target.Prefix {
 		return own == nil || own.precedes(at, mode)
 	}
+	t.Work += len(o.holds)
 	return !slices.ContainsFunc(o.holds, func(h *Hold) bool { return h.entry.overlaps(target) && !h.precedes(at, mode) })
 }
 
@@ -76,10 +79,11 @@ type Hold struct {
 	modes Mode
 	kind  Kind
 
-	written     bool
-	provisional Value
-	// The running sum of the tree's changes to a balance, and the lowest and highest that it has been.
-	net, low, high int64
+	change
+	// earlier is the change as it stood at the votes that were followed by another.
+	earlier []change
+	// The lowest and highest that the running sum has been.
+	low, high int64
 
 	touches    []touch
 	firstTouch [1]touch
@@ -148,14 +152,17 @@ func (e *entry) base(own *Hold) Value {
 	return e.committed
 }
 
-func (h *Hold) setModes(modes Mode) {
+func (t *Table) setModes(h *Hold, modes Mode) {
 	e := h.entry
 	e.shared += modes.count(Shared) - h.modes.count(Shared)
 	e.exclusive += modes.count(Exclusive) - h.modes.count(Exclusive)
 	e.reserved += modes.count(Reserved) - h.modes.count(Reserved)
-	h.owner.Quota.charge(h.kind, -1)
+	h.owner.Account.count(h.kind, -1)
 	h.modes, h.kind = modes, e.kind(modes)
-	h.owner.Quota.charge(h.kind, 1)
+	h.owner.Account.count(h.kind, 1)
+	if !h.owner.Private {
+		t.index(e)
+	}
 }
 
 func (h *Hold) touch(step tree.Step, mode Mode) {
@@ -175,32 +182,4 @@ func (h *Hold) precedes(at tree.Position, mode Mode) bool {
 		}
 	}
 	return true
-}
-
-// Quota counts what a root that goes missing would leave stranded. Shared locks are not counted, since they lapse.
-type Quota struct {
-	// Locks are exclusive locks on existing records, which keep everybody out.
-	Locks int
-	// Others are inserts and reservations, which block only their own key or amount.
-	Others int
-}
-
-func (q *Quota) charge(kind Kind, count int) {
-	switch {
-	case q == nil || kind == SharedLock:
-	case kind == ExclusiveLock:
-		q.Locks += count
-	default:
-		q.Others += count
-	}
-}
-
-func (t *Table) capped(owner *Owner, e *entry, own *Hold, mode Mode) bool {
-	if owner.Quota == nil || mode == Shared || own != nil && own.kind != SharedLock {
-		return false
-	}
-	if e.kind(mode) == ExclusiveLock {
-		return owner.Quota.Locks >= t.Caps.Locks
-	}
-	return owner.Quota.Others >= t.Caps.Others
 }

@@ -15,11 +15,12 @@ type Waiter struct {
 	ForFunds bool
 	SinceMs  int64
 
-	entry *entry // nil once the wait is over
+	target Target
+	entry  *entry // nil once the wait is over
 }
 
 // Key is the key or prefix that is wanted.
-func (w *Waiter) Key() string { return w.entry.Key }
+func (w *Waiter) Key() string { return w.target.Key }
 
 // Kind is the kind of hold that is wanted.
 func (w *Waiter) Kind() Kind { return w.entry.kind(w.Mode) }
@@ -42,9 +43,10 @@ func (t *Table) enqueue(e *entry, w *Waiter) {
 	if e.unused() {
 		t.entries(e.Target)[e.Key] = e
 	}
-	w.entry = e
+	w.target, w.entry = e.Target, e
 	*w.line() = slices.Insert(*w.line(), w.place(), w)
 	w.Owner.waiters = append(w.Owner.waiters, w)
+	t.index(e)
 }
 
 func (t *Table) dequeue(w *Waiter) {
@@ -72,8 +74,9 @@ func (t *Table) changed(e *entry) {
 	if e.unused() {
 		delete(t.entries(e.Target), e.Key)
 	}
+	t.index(e)
 	t.stir(e)
-	for _, other := range t.neighbours(e) {
+	for other := range t.neighbours(e) {
 		t.stir(other)
 	}
 }
@@ -85,8 +88,8 @@ func (t *Table) stir(e *entry) {
 	}
 }
 
-// Next ends and returns a wait whose request would now get another verdict, or nil if there is none. The caller must
-// repeat that request before it does anything else with the table.
+// Next ends and returns a wait whose request would now get another verdict, or nil if there is none. Before the
+// caller does anything else with the table, it must repeat that request or call Keep.
 func (t *Table) Next() *Waiter {
 	for len(t.candidates)+len(t.stirred) > 0 {
 		if len(t.candidates) == 0 {
@@ -109,6 +112,18 @@ func (t *Table) Next() *Waiter {
 	return nil
 }
 
+// Keep gives a waiter its lock ahead of its request, so that it keeps its turn though its segment cannot run yet.
+func (t *Table) Keep(w *Waiter) {
+	e, own := t.find(w.Owner, w.target)
+	if w.ForFunds || w.Mode == Exclusive && e.committed.IsBalance() || t.capped(w.Owner, e, own, w.Mode) {
+		return
+	}
+	if own == nil {
+		own = t.attach(w.Owner, e, t.TimeMs)
+	}
+	t.setModes(own, own.modes|w.Mode)
+}
+
 // InTheWayOf returns the first hold by which a blocker keeps a waiter back.
 func (o *Owner) InTheWayOf(w *Waiter) *Hold {
 	return o.holds[slices.IndexFunc(o.holds, func(h *Hold) bool {
@@ -116,13 +131,17 @@ func (o *Owner) InTheWayOf(w *Waiter) *Hold {
 	})]
 }
 
+// blockerWork is what sorting and judging one blocker counts for.
+const blockerWork = 8
+
 // Blockers returns the trees whose holds keep a waiter back, oldest first.
 func (t *Table) Blockers(w *Waiter) []*Owner {
 	var blockers []*Owner
-	for _, e := range append(t.neighbours(w.entry), w.entry) {
+	for _, e := range append(slices.Collect(t.neighbours(w.entry)), w.entry) {
 		if e.othersModes(w.Owner.find(e.Target))&w.Mode.conflicts() == 0 {
 			continue
 		}
+		t.Work += blockerWork * len(e.holders)
 		for _, h := range e.holders {
 			if h.owner != w.Owner && h.modes&w.Mode.conflicts() != 0 {
 				blockers = append(blockers, h.owner)

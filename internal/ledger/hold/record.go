@@ -21,7 +21,7 @@ func (t *Table) Read(owner *Owner, at tree.Position, key string, mode Mode) (Val
 func (t *Table) Write(owner *Owner, at tree.Position, key string, value Value) Verdict {
 	h, verdict := t.lockRecord(owner, at, key, Exclusive)
 	if verdict == Granted {
-		h.written, h.provisional = true, value
+		h.write(value)
 	}
 	return verdict
 }
@@ -34,14 +34,21 @@ func (t *Table) lockRecord(owner *Owner, at tree.Position, key string, mode Mode
 	return t.acquire(owner, at, e, own, mode, 0)
 }
 
+// Reading an entry of the store counts as this many holds walked over, and as one more for each so many bytes.
+const (
+	scannedWork  = 32
+	scannedBytes = 8
+)
+
 // Found is one key of a scan.
 type Found struct {
 	Key   string
 	Value Value
 }
 
-// Scan locks a prefix, and returns up to limit of its keys after the key after, as the tree sees them.
-func (t *Table) Scan(owner *Owner, at tree.Position, prefix, after string, limit int) ([]Found, Verdict) {
+// Scan locks a prefix, and returns up to limit of its keys after the key after, as the tree sees them. It gives up
+// once it has read more than room bytes.
+func (t *Table) Scan(owner *Owner, at tree.Position, prefix, after string, limit, room int) ([]Found, Verdict) {
 	e, own := t.find(owner, Target{Key: prefix, Prefix: true})
 	if _, verdict := t.acquire(owner, at, e, own, Shared, 0); verdict != Granted {
 		return nil, verdict
@@ -57,9 +64,14 @@ func (t *Table) Scan(owner *Owner, at tree.Position, prefix, after string, limit
 		if _, changed := seen[key]; !changed {
 			seen[key] = slices.Clone(value)
 			wanted--
+			room -= len(value) - 1
 		}
-		return wanted > 0
+		t.Work += scannedWork + len(value)/scannedBytes
+		return wanted > 0 && room >= 0
 	})
+	if room < 0 {
+		return nil, TooLarge
+	}
 	var found []Found
 	for _, key := range slices.Sorted(maps.Keys(seen)) {
 		if seen[key] != nil && len(found) < limit {

@@ -8,7 +8,10 @@ func (t *Table) rehearse(private *entry, own *Hold, mode Mode, amount int64) Ver
 		others = shared
 	}
 	changing := mode.conflicts() &^ Shared
-	for _, e := range append(t.neighbours(private), others) {
+	if others.othersModes(nil)&changing != 0 {
+		return Undecided
+	}
+	for e := range t.neighbours(private) {
 		if e.othersModes(nil)&changing != 0 {
 			return Undecided
 		}

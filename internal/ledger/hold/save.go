@@ -10,7 +10,10 @@ func (o *Owner) Save() (holds []*ledgerpb.Hold, waits []*ledgerpb.Wait) {
 	for _, h := range o.holds {
 		saved := &ledgerpb.Hold{
 			Key: h.entry.Key, Prefix: h.entry.Prefix, Modes: uint32(h.modes), SinceMs: h.SinceMs,
-			Written: h.written, Value: h.provisional, Net: h.net, Low: h.low, High: h.high,
+			Written: h.written, Value: h.provisional, Net: h.net, Low: h.low, High: h.high, Votes: h.votes,
+		}
+		for _, c := range h.earlier {
+			saved.Earlier = append(saved.Earlier, &ledgerpb.Change{Votes: c.votes, Written: c.written, Value: c.provisional, Net: c.net})
 		}
 		if o.Private {
 			saved.Seen = h.entry.committed
@@ -37,8 +40,11 @@ func (t *Table) Restore(owner *Owner, holds []*ledgerpb.Hold, waits []*ledgerpb.
 			e.committed = saved.Seen
 		}
 		h := t.attach(owner, e, saved.SinceMs)
-		h.written, h.provisional = saved.Written, saved.Value
-		h.setModes(Mode(saved.Modes))
+		h.change = change{votes: saved.Votes, written: saved.Written, provisional: saved.Value}
+		for _, c := range saved.Earlier {
+			h.earlier = append(h.earlier, change{c.Votes, c.Written, c.Value, c.Net})
+		}
+		t.setModes(h, Mode(saved.Modes))
 		h.reserve(saved.Net, saved.Low, saved.High)
 		for _, touched := range saved.Touches {
 			h.touch(tree.Step{Path: string(touched.Path), Started: int(touched.Started)}, Mode(touched.Mode))

@@ -13,8 +13,9 @@
 package hold
 
 import (
-	"slices"
 	"strings"
+
+	"github.com/google/btree"
 
 	"harbourline.example/calltree/internal/ledger/tree"
 )
@@ -73,6 +74,7 @@ const (
 	Unordered            // another branch of the same tree has touched the key
 	Undecided            // the answer to a dry run depends on how other trees end
 	Capped               // the tree's root holds too much here
+	TooLarge             // a scan found more than the tree has room for
 )
 
 // entry is a target that some tree holds or waits for.
@@ -86,18 +88,22 @@ type entry struct {
 	low, high int64
 	// Waiters for the hold and for funds, oldest first.
 	queue, uncertain []*Waiter
-	stirred          bool
+	stirred, indexed bool
 }
 
 // Table is every hold on one ledger.
 type Table struct {
-	// Caps is the most that the trees of one foreign root may hold.
-	Caps Quota
+	// Caps is the most that the trees of one root may hold.
+	Caps Amounts
+	// Work counts the holds that have been walked over, for the ledger's meter. It is the same on every validator.
+	Work int
 	// TimeMs dates new holds, and ActiveMs new waits.
 	TimeMs, ActiveMs int64
 
 	store          Store
 	keys, prefixes map[string]*entry
+	// obstacles is built by the first scan.
+	obstacles *btree.BTreeG[*entry]
 	// Entries whose waiters may be able to go on, and the waiters that are being looked at.
 	stirred    []*entry
 	candidates []*Waiter
@@ -133,28 +139,6 @@ func (t *Table) find(owner *Owner, target Target) (*entry, *Hold) {
 
 func (e *entry) unused() bool { return len(e.holders)+len(e.queue)+len(e.uncertain) == 0 }
 
-// neighbours returns the prefixes above a key, or the keys beneath a prefix, in order. Prefixes are only ever shared,
-// so they do not concern each other.
-func (t *Table) neighbours(e *entry) []*entry {
-	var found []*entry
-	switch {
-	case e.Prefix:
-		for key, other := range t.keys {
-			if strings.HasPrefix(key, e.Key) {
-				found = append(found, other)
-			}
-		}
-		slices.SortFunc(found, func(a, b *entry) int { return strings.Compare(a.Key, b.Key) })
-	case len(t.prefixes) > 0:
-		for end := range len(e.Key) {
-			if other := t.prefixes[e.Key[:end+1]]; other != nil {
-				found = append(found, other)
-			}
-		}
-	}
-	return found
-}
-
 // acquire grants a mode, or queues the request.
 func (t *Table) acquire(owner *Owner, at tree.Position, e *entry, own *Hold, mode Mode, amount int64) (*Hold, Verdict) {
 	verdict := t.judge(owner, e, own, mode, amount)
@@ -166,7 +150,7 @@ func (t *Table) acquire(owner *Owner, at tree.Position, e *entry, own *Hold, mod
 		return nil, verdict
 	case verdict != Granted:
 		return nil, verdict
-	case !owner.ordered(at, e.Target, own, mode):
+	case !t.ordered(owner, at, e.Target, own, mode):
 		return nil, Unordered
 	case t.capped(owner, e, own, mode):
 		return nil, Capped
@@ -174,7 +158,7 @@ func (t *Table) acquire(owner *Owner, at tree.Position, e *entry, own *Hold, mod
 	if own == nil {
 		own = t.attach(owner, e, t.TimeMs)
 	}
-	own.setModes(own.modes | mode)
+	t.setModes(own, own.modes|mode)
 	own.touch(at.Step, mode)
 	return own, Granted
 }
@@ -197,7 +181,7 @@ func (t *Table) blocked(owner *Owner, e *entry, own *Hold, mode Mode) bool {
 	if e.blocks(owner, own, mode) {
 		return true
 	}
-	for _, other := range t.neighbours(e) {
+	for other := range t.neighbours(e) {
 		if other.blocks(owner, owner.find(other.Target), mode) {
 			return true
 		}
@@ -262,7 +246,7 @@ func (t *Table) attach(owner *Owner, e *entry, sinceMs int64) *Hold {
 
 func (t *Table) detach(h *Hold) {
 	e := h.entry
-	h.setModes(0)
+	t.setModes(h, 0)
 	e.low -= h.low
 	e.high -= h.high
 	last := len(e.holders) - 1
@@ -274,11 +258,12 @@ func (t *Table) detach(h *Hold) {
 	}
 }
 
-// Release ends all of a tree's holds and waits. If it committed, its writes and reservations go to the store.
-func (t *Table) Release(owner *Owner, commit bool) {
+// Release ends all of a tree's holds and waits. What it had written and reserved when it cast the last of the counted
+// votes goes to the store, so counting none is an abort.
+func (t *Table) Release(owner *Owner, counted uint32) {
 	t.Cancel(owner)
 	for _, h := range owner.holds {
-		if commit && (h.written || h.net != 0) {
+		if h.rollBack(counted); h.written || h.net != 0 {
 			t.apply(h)
 		}
 		t.detach(h)
@@ -295,19 +280,21 @@ func (t *Table) apply(h *Hold) {
 	}
 }
 
-// EndLease drops a tree's shared holds. Its other holds wait for the decision, however late.
-func (t *Table) EndLease(owner *Owner) {
+// EndLease drops a tree's shared holds, and reports whether it had any. Its other holds wait for the decision, however late.
+func (t *Table) EndLease(owner *Owner) (lapsed bool) {
 	holds := owner.holds
 	owner.holds, owner.index = nil, nil
 	for _, h := range holds {
+		lapsed = lapsed || h.modes&Shared != 0 && !owner.Private
 		if h.modes == Shared {
 			t.detach(h)
 			continue
 		}
 		owner.add(h)
 		if h.modes&Shared != 0 && !owner.Private {
-			h.setModes(h.modes &^ Shared)
+			t.setModes(h, h.modes&^Shared)
 			t.changed(h.entry)
 		}
 	}
+	return lapsed
 }

@@ -24,18 +24,20 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Batch is one numbered element of a stream. Its fields take effect in the order of their numbers.
+// Batch is one numbered element of a stream. Its messages take effect in the order in which they are listed here.
 type Batch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// The sender's logical time.
+	// The sender's horizon: the latest end of a lease that it has let lapse, or has heard of another ledger letting lapse.
 	Stamp int64 `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// Serials of trees rooted at the sender.
+	// Serials of trees rooted at the sender, and for each, how many of the receiver's votes the root counted.
 	Commits []uint64 `protobuf:"fixed64,3,rep,packed,name=commits,proto3" json:"commits,omitempty"`
-	// Serials of trees rooted at the receiver, which the sender now takes part in.
+	Counted []uint32 `protobuf:"varint,11,rep,packed,name=counted,proto3" json:"counted,omitempty"`
+	// Serials of trees rooted at the receiver, in which the sender takes part and needs the decision.
 	Notices  []uint64   `protobuf:"fixed64,4,rep,packed,name=notices,proto3" json:"notices,omitempty"`
 	Calls    []*Call    `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
 	Results  []*Result  `protobuf:"bytes,6,rep,name=results,proto3" json:"results,omitempty"`
+	Votes    []*Vote    `protobuf:"bytes,12,rep,name=votes,proto3" json:"votes,omitempty"`
 	Failures []*Failure `protobuf:"bytes,7,rep,name=failures,proto3" json:"failures,omitempty"`
 	// Serials of trees rooted at the sender.
 	Aborts []uint64 `protobuf:"fixed64,8,rep,packed,name=aborts,proto3" json:"aborts,omitempty"`
@@ -98,6 +100,13 @@ func (x *Batch) GetCommits() []uint64 {
 	return nil
 }
 
+func (x *Batch) GetCounted() []uint32 {
+	if x != nil {
+		return x.Counted
+	}
+	return nil
+}
+
 func (x *Batch) GetNotices() []uint64 {
 	if x != nil {
 		return x.Notices
@@ -115,6 +124,13 @@ func (x *Batch) GetCalls() []*Call {
 func (x *Batch) GetResults() []*Result {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *Batch) GetVotes() []*Vote {
+	if x != nil {
+		return x.Votes
 	}
 	return nil
 }
@@ -155,12 +171,16 @@ type Tree struct {
 	Serial  uint64   `protobuf:"fixed64,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	Id      string   `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	Signers []string `protobuf:"bytes,4,rep,name=signers,proto3" json:"signers,omitempty"`
-	// The root's logical time at the id's first attempt, in microseconds and never twice the same. Lower is older, and older goes first.
+	// The root's time at the id's first attempt, in microseconds and never twice the same. Lower is older, and older goes first.
 	Priority  int64 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
 	StartedMs int64 `protobuf:"varint,6,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
-	// The logical time at which the tree's shared locks lapse.
-	LeaseEnd      int64 `protobuf:"varint,7,opt,name=lease_end,json=leaseEnd,proto3" json:"lease_end,omitempty"`
-	DryRun        bool  `protobuf:"varint,8,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// The time, by the root's clock, at which the tree's shared locks may lapse.
+	LeaseEnd int64 `protobuf:"varint,7,opt,name=lease_end,json=leaseEnd,proto3" json:"lease_end,omitempty"`
+	DryRun   bool  `protobuf:"varint,8,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// The fingerprints of the keys that signed, end to end in the order of the signers.
+	Keys []byte `protobuf:"bytes,9,opt,name=keys,proto3" json:"keys,omitempty"`
+	// As in the signed call.
+	SealingKey    []byte `protobuf:"bytes,10,opt,name=sealing_key,json=sealingKey,proto3" json:"sealing_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +271,20 @@ func (x *Tree) GetDryRun() bool {
 	return false
 }
 
+func (x *Tree) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Tree) GetSealingKey() []byte {
+	if x != nil {
+		return x.SealingKey
+	}
+	return nil
+}
+
 // Call starts a segment.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -259,20 +293,20 @@ type Call struct {
 	Path []byte `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	// For each level, the parent's calls that it had awaited when it started this one, one bit each.
 	Awaited []uint64 `protobuf:"varint,3,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
+	// For each level, the secret that the parent gave this branch, or zero if it forwarded and so waits for nothing.
+	Lineage []uint64 `protobuf:"varint,17,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	Method  string   `protobuf:"bytes,4,opt,name=method,proto3" json:"method,omitempty"`
 	Args    []byte   `protobuf:"bytes,5,opt,name=args,proto3" json:"args,omitempty"`
 	Caller  string   `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
-	// The result answers the call at path[:reply_depth], on that ledger. It is this call unless it was forwarded.
-	ReplyTo    string `protobuf:"bytes,7,opt,name=reply_to,json=replyTo,proto3" json:"reply_to,omitempty"`
-	ReplyDepth uint32 `protobuf:"varint,8,opt,name=reply_depth,json=replyDepth,proto3" json:"reply_depth,omitempty"`
-	// Known only along the chain of forwarded calls, so that no other ledger can answer.
-	Token uint64 `protobuf:"fixed64,9,opt,name=token,proto3" json:"token,omitempty"`
+	// The ledger that waits for the result.
+	ReplyTo string `protobuf:"bytes,7,opt,name=reply_to,json=replyTo,proto3" json:"reply_to,omitempty"`
+	// The forwards that led here from the call that it waits for, and that call's secret with each of them hashed in.
+	Hops  []*Hop `protobuf:"bytes,15,rep,name=hops,proto3" json:"hops,omitempty"`
+	Token []byte `protobuf:"bytes,14,opt,name=token,proto3" json:"token,omitempty"`
+	// A random number that only the sender and the receiver know. Both put it into their votes.
+	Share uint64 `protobuf:"fixed64,16,opt,name=share,proto3" json:"share,omitempty"`
 	// The spans of the segments that wait above this one, for the trace of a failure.
-	Trail []byte `protobuf:"bytes,10,opt,name=trail,proto3" json:"trail,omitempty"`
-	// What the segments that forwarded this call add to its result.
-	Fields        []byte   `protobuf:"bytes,11,opt,name=fields,proto3" json:"fields,omitempty"`
-	Holders       []string `protobuf:"bytes,12,rep,name=holders,proto3" json:"holders,omitempty"`
-	Trace         []byte   `protobuf:"bytes,13,opt,name=trace,proto3" json:"trace,omitempty"`
+	Trail         []byte `protobuf:"bytes,10,opt,name=trail,proto3" json:"trail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +362,13 @@ func (x *Call) GetAwaited() []uint64 {
 	return nil
 }
 
+func (x *Call) GetLineage() []uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 func (x *Call) GetMethod() string {
 	if x != nil {
 		return x.Method
@@ -356,16 +397,23 @@ func (x *Call) GetReplyTo() string {
 	return ""
 }
 
-func (x *Call) GetReplyDepth() uint32 {
+func (x *Call) GetHops() []*Hop {
 	if x != nil {
-		return x.ReplyDepth
+		return x.Hops
 	}
-	return 0
+	return nil
 }
 
-func (x *Call) GetToken() uint64 {
+func (x *Call) GetToken() []byte {
 	if x != nil {
 		return x.Token
+	}
+	return nil
+}
+
+func (x *Call) GetShare() uint64 {
+	if x != nil {
+		return x.Share
 	}
 	return 0
 }
@@ -377,23 +425,55 @@ func (x *Call) GetTrail() []byte {
 	return nil
 }
 
-func (x *Call) GetFields() []byte {
+// Hop is one forward: the ledger that was to answer instead, and the fields that were added to its answer.
+type Hop struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ledger        string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Fields        []byte                 `protobuf:"bytes,2,opt,name=fields,proto3" json:"fields,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hop) Reset() {
+	*x = Hop{}
+	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hop) ProtoMessage() {}
+
+func (x *Hop) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hop.ProtoReflect.Descriptor instead.
+func (*Hop) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_batch_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Hop) GetLedger() string {
+	if x != nil {
+		return x.Ledger
+	}
+	return ""
+}
+
+func (x *Hop) GetFields() []byte {
 	if x != nil {
 		return x.Fields
-	}
-	return nil
-}
-
-func (x *Call) GetHolders() []string {
-	if x != nil {
-		return x.Holders
-	}
-	return nil
-}
-
-func (x *Call) GetTrace() []byte {
-	if x != nil {
-		return x.Trace
 	}
 	return nil
 }
@@ -404,18 +484,17 @@ type Result struct {
 	Root   string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	Serial uint64                 `protobuf:"fixed64,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	Path   []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
-	Token  uint64                 `protobuf:"fixed64,4,opt,name=token,proto3" json:"token,omitempty"`
-	Value  []byte                 `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
-	// The ledgers that took part beneath the call.
-	Holders       []string `protobuf:"bytes,6,rep,name=holders,proto3" json:"holders,omitempty"`
-	Trace         []byte   `protobuf:"bytes,7,opt,name=trace,proto3" json:"trace,omitempty"`
+	// As in the call that is answered last.
+	Hops          []*Hop `protobuf:"bytes,8,rep,name=hops,proto3" json:"hops,omitempty"`
+	Token         []byte `protobuf:"bytes,9,opt,name=token,proto3" json:"token,omitempty"`
+	Value         []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[3]
+	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +506,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[3]
+	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +519,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_batch_proto_rawDescGZIP(), []int{3}
+	return file_calltree_ledger_v1_batch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Result) GetRoot() string {
@@ -464,11 +543,18 @@ func (x *Result) GetPath() []byte {
 	return nil
 }
 
-func (x *Result) GetToken() uint64 {
+func (x *Result) GetHops() []*Hop {
+	if x != nil {
+		return x.Hops
+	}
+	return nil
+}
+
+func (x *Result) GetToken() []byte {
 	if x != nil {
 		return x.Token
 	}
-	return 0
+	return nil
 }
 
 func (x *Result) GetValue() []byte {
@@ -478,21 +564,70 @@ func (x *Result) GetValue() []byte {
 	return nil
 }
 
-func (x *Result) GetHolders() []string {
-	if x != nil {
-		return x.Holders
-	}
-	return nil
+// Vote tells a root that every segment that the sender has run for a tree has finished.
+type Vote struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Serial uint64                 `protobuf:"fixed64,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The exclusive or of the shares of the calls that the sender has sent and received since its last vote.
+	Tally uint64 `protobuf:"fixed64,2,opt,name=tally,proto3" json:"tally,omitempty"`
+	// The spans of those segments.
+	Trace         []byte `protobuf:"bytes,3,opt,name=trace,proto3" json:"trace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Result) GetTrace() []byte {
+func (x *Vote) Reset() {
+	*x = Vote{}
+	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vote) ProtoMessage() {}
+
+func (x *Vote) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vote.ProtoReflect.Descriptor instead.
+func (*Vote) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_batch_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Vote) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Vote) GetTally() uint64 {
+	if x != nil {
+		return x.Tally
+	}
+	return 0
+}
+
+func (x *Vote) GetTrace() []byte {
 	if x != nil {
 		return x.Trace
 	}
 	return nil
 }
 
-// Failure asks a root to abort a tree. Any other ledger passes it on to the root.
+// Failure asks a root to abort a tree. A participant passes it on to the root.
 type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Root          string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
@@ -505,7 +640,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[4]
+	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +652,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[4]
+	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +665,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_batch_proto_rawDescGZIP(), []int{4}
+	return file_calltree_ledger_v1_batch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Failure) GetRoot() string {
@@ -565,19 +700,21 @@ var File_calltree_ledger_v1_batch_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\xfb\x02\n" +
+	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\xc5\x03\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +
 	"\acommits\x18\x03 \x03(\x06R\acommits\x12\x18\n" +
+	"\acounted\x18\v \x03(\rR\acounted\x12\x18\n" +
 	"\anotices\x18\x04 \x03(\x06R\anotices\x12.\n" +
 	"\x05calls\x18\x05 \x03(\v2\x18.calltree.ledger.v1.CallR\x05calls\x124\n" +
-	"\aresults\x18\x06 \x03(\v2\x1a.calltree.ledger.v1.ResultR\aresults\x127\n" +
+	"\aresults\x18\x06 \x03(\v2\x1a.calltree.ledger.v1.ResultR\aresults\x12.\n" +
+	"\x05votes\x18\f \x03(\v2\x18.calltree.ledger.v1.VoteR\x05votes\x127\n" +
 	"\bfailures\x18\a \x03(\v2\x1b.calltree.ledger.v1.FailureR\bfailures\x12\x16\n" +
 	"\x06aborts\x18\b \x03(\x06R\x06aborts\x12\"\n" +
 	"\facknowledged\x18\t \x01(\x04R\facknowledged\x123\n" +
 	"\x15wants_acknowledgement\x18\n" +
-	" \x01(\bR\x14wantsAcknowledgement\"\xcd\x01\n" +
+	" \x01(\bR\x14wantsAcknowledgement\"\x82\x02\n" +
 	"\x04Tree\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x0e\n" +
@@ -587,31 +724,40 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\n" +
 	"started_ms\x18\x06 \x01(\x03R\tstartedMs\x12\x1b\n" +
 	"\tlease_end\x18\a \x01(\x03R\bleaseEnd\x12\x17\n" +
-	"\adry_run\x18\b \x01(\bR\x06dryRun\"\xd6\x02\n" +
+	"\adry_run\x18\b \x01(\bR\x06dryRun\x12\x12\n" +
+	"\x04keys\x18\t \x01(\fR\x04keys\x12\x1f\n" +
+	"\vsealing_key\x18\n" +
+	" \x01(\fR\n" +
+	"sealingKey\"\xdc\x02\n" +
 	"\x04Call\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +
-	"\aawaited\x18\x03 \x03(\x04R\aawaited\x12\x16\n" +
+	"\aawaited\x18\x03 \x03(\x04R\aawaited\x12\x18\n" +
+	"\alineage\x18\x11 \x03(\x04R\alineage\x12\x16\n" +
 	"\x06method\x18\x04 \x01(\tR\x06method\x12\x12\n" +
 	"\x04args\x18\x05 \x01(\fR\x04args\x12\x16\n" +
 	"\x06caller\x18\x06 \x01(\tR\x06caller\x12\x19\n" +
-	"\breply_to\x18\a \x01(\tR\areplyTo\x12\x1f\n" +
-	"\vreply_depth\x18\b \x01(\rR\n" +
-	"replyDepth\x12\x14\n" +
-	"\x05token\x18\t \x01(\x06R\x05token\x12\x14\n" +
+	"\breply_to\x18\a \x01(\tR\areplyTo\x12+\n" +
+	"\x04hops\x18\x0f \x03(\v2\x17.calltree.ledger.v1.HopR\x04hops\x12\x14\n" +
+	"\x05token\x18\x0e \x01(\fR\x05token\x12\x14\n" +
+	"\x05share\x18\x10 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05trail\x18\n" +
-	" \x01(\fR\x05trail\x12\x16\n" +
-	"\x06fields\x18\v \x01(\fR\x06fields\x12\x18\n" +
-	"\aholders\x18\f \x03(\tR\aholders\x12\x14\n" +
-	"\x05trace\x18\r \x01(\fR\x05trace\"\xa4\x01\n" +
+	" \x01(\fR\x05trailJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"J\x04\b\v\x10\x0e\"5\n" +
+	"\x03Hop\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
+	"\x06fields\x18\x02 \x01(\fR\x06fields\"\xb3\x01\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\fR\x04path\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x06R\x05token\x12\x14\n" +
-	"\x05value\x18\x05 \x01(\fR\x05value\x12\x18\n" +
-	"\aholders\x18\x06 \x03(\tR\aholders\x12\x14\n" +
-	"\x05trace\x18\a \x01(\fR\x05trace\"u\n" +
+	"\x04path\x18\x03 \x01(\fR\x04path\x12+\n" +
+	"\x04hops\x18\b \x03(\v2\x17.calltree.ledger.v1.HopR\x04hops\x12\x14\n" +
+	"\x05token\x18\t \x01(\fR\x05token\x12\x14\n" +
+	"\x05value\x18\x05 \x01(\fR\x05valueJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"J\n" +
+	"\x04Vote\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x14\n" +
+	"\x05tally\x18\x02 \x01(\x06R\x05tally\x12\x14\n" +
+	"\x05trace\x18\x03 \x01(\fR\x05trace\"u\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12(\n" +
@@ -630,26 +776,31 @@ func file_calltree_ledger_v1_batch_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_batch_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_calltree_ledger_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_calltree_ledger_v1_batch_proto_goTypes = []any{
 	(*Batch)(nil),      // 0: calltree.ledger.v1.Batch
 	(*Tree)(nil),       // 1: calltree.ledger.v1.Tree
 	(*Call)(nil),       // 2: calltree.ledger.v1.Call
-	(*Result)(nil),     // 3: calltree.ledger.v1.Result
-	(*Failure)(nil),    // 4: calltree.ledger.v1.Failure
-	(*wire.Fault)(nil), // 5: calltree.v1.Fault
+	(*Hop)(nil),        // 3: calltree.ledger.v1.Hop
+	(*Result)(nil),     // 4: calltree.ledger.v1.Result
+	(*Vote)(nil),       // 5: calltree.ledger.v1.Vote
+	(*Failure)(nil),    // 6: calltree.ledger.v1.Failure
+	(*wire.Fault)(nil), // 7: calltree.v1.Fault
 }
 var file_calltree_ledger_v1_batch_proto_depIdxs = []int32{
 	2, // 0: calltree.ledger.v1.Batch.calls:type_name -> calltree.ledger.v1.Call
-	3, // 1: calltree.ledger.v1.Batch.results:type_name -> calltree.ledger.v1.Result
-	4, // 2: calltree.ledger.v1.Batch.failures:type_name -> calltree.ledger.v1.Failure
-	1, // 3: calltree.ledger.v1.Call.tree:type_name -> calltree.ledger.v1.Tree
-	5, // 4: calltree.ledger.v1.Failure.fault:type_name -> calltree.v1.Fault
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 1: calltree.ledger.v1.Batch.results:type_name -> calltree.ledger.v1.Result
+	5, // 2: calltree.ledger.v1.Batch.votes:type_name -> calltree.ledger.v1.Vote
+	6, // 3: calltree.ledger.v1.Batch.failures:type_name -> calltree.ledger.v1.Failure
+	1, // 4: calltree.ledger.v1.Call.tree:type_name -> calltree.ledger.v1.Tree
+	3, // 5: calltree.ledger.v1.Call.hops:type_name -> calltree.ledger.v1.Hop
+	3, // 6: calltree.ledger.v1.Result.hops:type_name -> calltree.ledger.v1.Hop
+	7, // 7: calltree.ledger.v1.Failure.fault:type_name -> calltree.v1.Fault
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_batch_proto_init() }
@@ -663,7 +814,7 @@ func file_calltree_ledger_v1_batch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_batch_proto_rawDesc), len(file_calltree_ledger_v1_batch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

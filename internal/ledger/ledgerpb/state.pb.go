@@ -35,6 +35,7 @@ type Saved struct {
 	Streams       []*Stream              `protobuf:"bytes,6,rep,name=streams,proto3" json:"streams,omitempty"`
 	Presences     []*Presence            `protobuf:"bytes,7,rep,name=presences,proto3" json:"presences,omitempty"`
 	Committed     []*Committed           `protobuf:"bytes,8,rep,name=committed,proto3" json:"committed,omitempty"`
+	Lanes         []*Lane                `protobuf:"bytes,9,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +126,13 @@ func (x *Saved) GetCommitted() []*Committed {
 	return nil
 }
 
+func (x *Saved) GetLanes() []*Lane {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
 type Chain struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Height      uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -139,9 +147,10 @@ type Chain struct {
 	// The last priority given to a call.
 	Priority int64 `protobuf:"varint,8,opt,name=priority,proto3" json:"priority,omitempty"`
 	// The peaks of the Merkle tree of this epoch's headers so far.
-	EpochPeaks    [][]byte `protobuf:"bytes,9,rep,name=epoch_peaks,json=epochPeaks,proto3" json:"epoch_peaks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EpochPeaks           [][]byte `protobuf:"bytes,9,rep,name=epoch_peaks,json=epochPeaks,proto3" json:"epoch_peaks,omitempty"`
+	BytesSinceCheckpoint uint64   `protobuf:"varint,10,opt,name=bytes_since_checkpoint,json=bytesSinceCheckpoint,proto3" json:"bytes_since_checkpoint,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Chain) Reset() {
@@ -237,6 +246,13 @@ func (x *Chain) GetEpochPeaks() [][]byte {
 	return nil
 }
 
+func (x *Chain) GetBytesSinceCheckpoint() uint64 {
+	if x != nil {
+		return x.BytesSinceCheckpoint
+	}
+	return 0
+}
+
 type Clock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each seat's latest reading.
@@ -244,11 +260,14 @@ type Clock struct {
 	TimeMs   int64   `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// A time that stands nearly still while this ledger makes no blocks.
 	ActiveMs int64 `protobuf:"varint,3,opt,name=active_ms,json=activeMs,proto3" json:"active_ms,omitempty"`
-	Logical  int64 `protobuf:"varint,4,opt,name=logical,proto3" json:"logical,omitempty"`
-	// How far logical time runs ahead of this ledger's own.
-	Lead int64 `protobuf:"varint,5,opt,name=lead,proto3" json:"lead,omitempty"`
 	// The height at which each seat made its latest reading.
-	Heights       []uint64 `protobuf:"varint,6,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	Heights []uint64 `protobuf:"varint,6,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	// The height at which the time last changed.
+	ChangedAt uint64 `protobuf:"varint,7,opt,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`
+	// The latest end of a lease that this ledger has let lapse, or has heard of another letting lapse.
+	Horizon int64 `protobuf:"varint,8,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// How often the time has been set back.
+	Setbacks      uint64 `protobuf:"varint,9,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,25 +323,32 @@ func (x *Clock) GetActiveMs() int64 {
 	return 0
 }
 
-func (x *Clock) GetLogical() int64 {
-	if x != nil {
-		return x.Logical
-	}
-	return 0
-}
-
-func (x *Clock) GetLead() int64 {
-	if x != nil {
-		return x.Lead
-	}
-	return 0
-}
-
 func (x *Clock) GetHeights() []uint64 {
 	if x != nil {
 		return x.Heights
 	}
 	return nil
+}
+
+func (x *Clock) GetChangedAt() uint64 {
+	if x != nil {
+		return x.ChangedAt
+	}
+	return 0
+}
+
+func (x *Clock) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *Clock) GetSetbacks() uint64 {
+	if x != nil {
+		return x.Setbacks
+	}
+	return 0
 }
 
 // Charter is what governance decides.
@@ -462,9 +488,14 @@ type Stream struct {
 	Received       uint64                 `protobuf:"varint,6,opt,name=received,proto3" json:"received,omitempty"`
 	ReceivedChain  []byte                 `protobuf:"bytes,7,opt,name=received_chain,json=receivedChain,proto3" json:"received_chain,omitempty"`
 	// By the active clock.
-	HeardMs       int64 `protobuf:"varint,8,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
-	RoundTripMs   int64 `protobuf:"varint,9,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
-	Suspected     bool  `protobuf:"varint,10,opt,name=suspected,proto3" json:"suspected,omitempty"`
+	HeardMs     int64 `protobuf:"varint,8,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
+	RoundTripMs int64 `protobuf:"varint,9,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	Suspected   bool  `protobuf:"varint,10,opt,name=suspected,proto3" json:"suspected,omitempty"`
+	Expelled    bool  `protobuf:"varint,11,opt,name=expelled,proto3" json:"expelled,omitempty"`
+	// The stamp of the next batch, if that has been left unconsumed for being too far ahead.
+	WaitsUntilMs int64 `protobuf:"varint,12,opt,name=waits_until_ms,json=waitsUntilMs,proto3" json:"waits_until_ms,omitempty"`
+	// One more than what the peer had acknowledged when it was last acknowledged over a jammed stream.
+	AnsweredAt    uint64 `protobuf:"varint,13,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +600,27 @@ func (x *Stream) GetSuspected() bool {
 	return false
 }
 
+func (x *Stream) GetExpelled() bool {
+	if x != nil {
+		return x.Expelled
+	}
+	return false
+}
+
+func (x *Stream) GetWaitsUntilMs() int64 {
+	if x != nil {
+		return x.WaitsUntilMs
+	}
+	return 0
+}
+
+func (x *Stream) GetAnsweredAt() uint64 {
+	if x != nil {
+		return x.AnsweredAt
+	}
+	return 0
+}
+
 type SentBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch []byte                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -638,18 +690,31 @@ type Presence struct {
 	Holds    []*Hold                `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
 	Waits    []*Wait                `protobuf:"bytes,4,rep,name=waits,proto3" json:"waits,omitempty"`
 	Events   []*Emitted             `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
-	// The other ledgers that the tree is known to need. At the root, these are the holders.
+	// The other ledgers that the tree is known to need. At the root, these are the participants.
 	Peers []string `protobuf:"bytes,6,rep,name=peers,proto3" json:"peers,omitempty"`
 	// Only at the root.
 	Attempt     *Attempt `protobuf:"bytes,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	SegmentsRun uint32   `protobuf:"varint,8,opt,name=segments_run,json=segmentsRun,proto3" json:"segments_run,omitempty"`
 	BytesUsed   uint32   `protobuf:"varint,9,opt,name=bytes_used,json=bytesUsed,proto3" json:"bytes_used,omitempty"`
-	// The tree is bound to abort, so nothing more runs for it here.
+	// The tree is bound to abort, or to commit as far as the votes already cast, so nothing more runs for it here.
 	Failed    bool `protobuf:"varint,10,opt,name=failed,proto3" json:"failed,omitempty"`
 	Wounded   bool `protobuf:"varint,11,opt,name=wounded,proto3" json:"wounded,omitempty"`
 	LeaseOver bool `protobuf:"varint,12,opt,name=lease_over,json=leaseOver,proto3" json:"lease_over,omitempty"`
 	// The latest ledger but the root to have called this one: a way round if the root is cut off.
-	Via           string `protobuf:"bytes,13,opt,name=via,proto3" json:"via,omitempty"`
+	Via string `protobuf:"bytes,13,opt,name=via,proto3" json:"via,omitempty"`
+	// The ledger whose call began the presence, and the memory that is charged to that ledger and the submitter.
+	Payer     string `protobuf:"bytes,14,opt,name=payer,proto3" json:"payer,omitempty"`
+	BytesKept uint32 `protobuf:"varint,15,opt,name=bytes_kept,json=bytesKept,proto3" json:"bytes_kept,omitempty"`
+	// The votes that this ledger has cast.
+	Votes uint32 `protobuf:"varint,16,opt,name=votes,proto3" json:"votes,omitempty"`
+	// The shares and the spans that the next vote will carry. At the root, those of every vote too.
+	Tally uint64 `protobuf:"fixed64,17,opt,name=tally,proto3" json:"tally,omitempty"`
+	Trace []byte `protobuf:"bytes,18,opt,name=trace,proto3" json:"trace,omitempty"`
+	// The root knows that this ledger takes part.
+	Known bool `protobuf:"varint,19,opt,name=known,proto3" json:"known,omitempty"`
+	// By the active clock: when the presence began, and when the root is next asked for the decision.
+	JoinedMs      int64 `protobuf:"varint,20,opt,name=joined_ms,json=joinedMs,proto3" json:"joined_ms,omitempty"`
+	AskAtMs       int64 `protobuf:"varint,21,opt,name=ask_at_ms,json=askAtMs,proto3" json:"ask_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +840,62 @@ func (x *Presence) GetVia() string {
 	return ""
 }
 
+func (x *Presence) GetPayer() string {
+	if x != nil {
+		return x.Payer
+	}
+	return ""
+}
+
+func (x *Presence) GetBytesKept() uint32 {
+	if x != nil {
+		return x.BytesKept
+	}
+	return 0
+}
+
+func (x *Presence) GetVotes() uint32 {
+	if x != nil {
+		return x.Votes
+	}
+	return 0
+}
+
+func (x *Presence) GetTally() uint64 {
+	if x != nil {
+		return x.Tally
+	}
+	return 0
+}
+
+func (x *Presence) GetTrace() []byte {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
+}
+
+func (x *Presence) GetKnown() bool {
+	if x != nil {
+		return x.Known
+	}
+	return false
+}
+
+func (x *Presence) GetJoinedMs() int64 {
+	if x != nil {
+		return x.JoinedMs
+	}
+	return 0
+}
+
+func (x *Presence) GetAskAtMs() int64 {
+	if x != nil {
+		return x.AskAtMs
+	}
+	return 0
+}
+
 type Attempt struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Number     uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -783,9 +904,15 @@ type Attempt struct {
 	DeadlineMs int64                  `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	ExpiresMs  int64                  `protobuf:"varint,5,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	// Answers the root's own call.
-	Token         uint64 `protobuf:"fixed64,6,opt,name=token,proto3" json:"token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Token []byte `protobuf:"bytes,7,opt,name=token,proto3" json:"token,omitempty"`
+	// The result of that call, once there is one.
+	Returned bool   `protobuf:"varint,8,opt,name=returned,proto3" json:"returned,omitempty"`
+	Value    []byte `protobuf:"bytes,9,opt,name=value,proto3" json:"value,omitempty"`
+	// How many votes each of the peers has cast. It may be shorter than they are.
+	Votes           []uint32 `protobuf:"varint,10,rep,packed,name=votes,proto3" json:"votes,omitempty"`
+	ContractVersion uint32   `protobuf:"varint,11,opt,name=contract_version,json=contractVersion,proto3" json:"contract_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -853,9 +980,37 @@ func (x *Attempt) GetExpiresMs() int64 {
 	return 0
 }
 
-func (x *Attempt) GetToken() uint64 {
+func (x *Attempt) GetToken() []byte {
 	if x != nil {
 		return x.Token
+	}
+	return nil
+}
+
+func (x *Attempt) GetReturned() bool {
+	if x != nil {
+		return x.Returned
+	}
+	return false
+}
+
+func (x *Attempt) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Attempt) GetVotes() []uint32 {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
+}
+
+func (x *Attempt) GetContractVersion() uint32 {
+	if x != nil {
+		return x.ContractVersion
 	}
 	return 0
 }
@@ -873,10 +1028,13 @@ type Segment struct {
 	Outstanding uint64 `protobuf:"varint,6,opt,name=outstanding,proto3" json:"outstanding,omitempty"`
 	Needed      uint64 `protobuf:"varint,7,opt,name=needed,proto3" json:"needed,omitempty"`
 	// The method has returned this value, and only its children keep it here.
-	Returned      bool     `protobuf:"varint,8,opt,name=returned,proto3" json:"returned,omitempty"`
-	Value         []byte   `protobuf:"bytes,9,opt,name=value,proto3" json:"value,omitempty"`
-	Holders       []string `protobuf:"bytes,10,rep,name=holders,proto3" json:"holders,omitempty"`
-	Trace         []byte   `protobuf:"bytes,11,opt,name=trace,proto3" json:"trace,omitempty"`
+	Returned bool   `protobuf:"varint,8,opt,name=returned,proto3" json:"returned,omitempty"`
+	Value    []byte `protobuf:"bytes,9,opt,name=value,proto3" json:"value,omitempty"`
+	// The ledger whose share of a block its work comes out of, and whether it waits for its turn.
+	Source string `protobuf:"bytes,12,opt,name=source,proto3" json:"source,omitempty"`
+	Queued bool   `protobuf:"varint,13,opt,name=queued,proto3" json:"queued,omitempty"`
+	// Its part of the presence's bytes_kept.
+	BytesKept     uint32 `protobuf:"varint,14,opt,name=bytes_kept,json=bytesKept,proto3" json:"bytes_kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,26 +1132,35 @@ func (x *Segment) GetValue() []byte {
 	return nil
 }
 
-func (x *Segment) GetHolders() []string {
+func (x *Segment) GetSource() string {
 	if x != nil {
-		return x.Holders
+		return x.Source
 	}
-	return nil
+	return ""
 }
 
-func (x *Segment) GetTrace() []byte {
+func (x *Segment) GetQueued() bool {
 	if x != nil {
-		return x.Trace
+		return x.Queued
 	}
-	return nil
+	return false
+}
+
+func (x *Segment) GetBytesKept() uint32 {
+	if x != nil {
+		return x.BytesKept
+	}
+	return 0
 }
 
 type Child struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Method        string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
-	Token         uint64                 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
-	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	StartedMs     int32                  `protobuf:"zigzag32,4,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Method    string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
+	Value     []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	StartedMs int32                  `protobuf:"zigzag32,4,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
+	// The secrets that its result must show, and that any call beneath it must show.
+	Token         []byte `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
+	Lineage       uint64 `protobuf:"varint,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1035,13 +1202,6 @@ func (x *Child) GetMethod() string {
 	return ""
 }
 
-func (x *Child) GetToken() uint64 {
-	if x != nil {
-		return x.Token
-	}
-	return 0
-}
-
 func (x *Child) GetValue() []byte {
 	if x != nil {
 		return x.Value
@@ -1056,11 +1216,27 @@ func (x *Child) GetStartedMs() int32 {
 	return 0
 }
 
+func (x *Child) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *Child) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
 type Emitted struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Contract      string                 `protobuf:"bytes,1,opt,name=contract,proto3" json:"contract,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Contract string                 `protobuf:"bytes,1,opt,name=contract,proto3" json:"contract,omitempty"`
+	Name     string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Data     []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// The votes that had been cast before it.
+	Votes         uint32 `protobuf:"varint,4,opt,name=votes,proto3" json:"votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1116,6 +1292,13 @@ func (x *Emitted) GetData() []byte {
 	return nil
 }
 
+func (x *Emitted) GetVotes() uint32 {
+	if x != nil {
+		return x.Votes
+	}
+	return 0
+}
+
 type Hold struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1129,7 +1312,10 @@ type Hold struct {
 	SinceMs int64                  `protobuf:"varint,9,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
 	Touches []*Touch               `protobuf:"bytes,10,rep,name=touches,proto3" json:"touches,omitempty"`
 	// The committed value that a dry run saw. Nothing keeps it from changing.
-	Seen          []byte `protobuf:"bytes,11,opt,name=seen,proto3" json:"seen,omitempty"`
+	Seen []byte `protobuf:"bytes,11,opt,name=seen,proto3" json:"seen,omitempty"`
+	// The votes that had been cast when it was last changed, and what it was before later votes, oldest first.
+	Votes         uint32    `protobuf:"varint,12,opt,name=votes,proto3" json:"votes,omitempty"`
+	Earlier       []*Change `protobuf:"bytes,13,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1241,6 +1427,89 @@ func (x *Hold) GetSeen() []byte {
 	return nil
 }
 
+func (x *Hold) GetVotes() uint32 {
+	if x != nil {
+		return x.Votes
+	}
+	return 0
+}
+
+func (x *Hold) GetEarlier() []*Change {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+// Change is what a tree had done to a key when it cast a vote.
+type Change struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Votes         uint32                 `protobuf:"varint,1,opt,name=votes,proto3" json:"votes,omitempty"`
+	Written       bool                   `protobuf:"varint,2,opt,name=written,proto3" json:"written,omitempty"`
+	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	Net           int64                  `protobuf:"zigzag64,4,opt,name=net,proto3" json:"net,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Change) GetVotes() uint32 {
+	if x != nil {
+		return x.Votes
+	}
+	return 0
+}
+
+func (x *Change) GetWritten() bool {
+	if x != nil {
+		return x.Written
+	}
+	return false
+}
+
+func (x *Change) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Change) GetNet() int64 {
+	if x != nil {
+		return x.Net
+	}
+	return 0
+}
+
 type Touch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -1252,7 +1521,7 @@ type Touch struct {
 
 func (x *Touch) Reset() {
 	*x = Touch{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1533,7 @@ func (x *Touch) String() string {
 func (*Touch) ProtoMessage() {}
 
 func (x *Touch) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1546,7 @@ func (x *Touch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Touch.ProtoReflect.Descriptor instead.
 func (*Touch) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Touch) GetPath() []byte {
@@ -1316,7 +1585,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1597,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1610,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Wait) GetKey() string {
@@ -1393,7 +1662,7 @@ func (x *Wait) GetSinceMs() int64 {
 	return 0
 }
 
-// Committed is a tree rooted here whose commit some holder has not acknowledged.
+// Committed is a tree rooted here whose commit some participant has not acknowledged.
 type Committed struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Serial    uint64                 `protobuf:"fixed64,1,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -1410,7 +1679,7 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1691,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1704,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Committed) GetSerial() uint64 {
@@ -1480,11 +1749,152 @@ func (x *Committed) GetNumber() uint64 {
 	return 0
 }
 
+// Lane is the work of one member that comes by way of one ledger. Its segments are saved with their trees.
+type Lane struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Member string                 `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
+	// The steps that it has lately been given.
+	Served        int64      `protobuf:"varint,3,opt,name=served,proto3" json:"served,omitempty"`
+	Requests      []*Request `protobuf:"bytes,4,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lane) Reset() {
+	*x = Lane{}
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lane) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lane) ProtoMessage() {}
+
+func (x *Lane) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lane.ProtoReflect.Descriptor instead.
+func (*Lane) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Lane) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Lane) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *Lane) GetServed() int64 {
+	if x != nil {
+		return x.Served
+	}
+	return 0
+}
+
+func (x *Lane) GetRequests() []*Request {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+// Request is a query, or the repeat of a large outcome, that waits for its turn.
+type Request struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Priority int64                  `protobuf:"varint,1,opt,name=priority,proto3" json:"priority,omitempty"`
+	// An encoded SignedQuery, and whether its signer may read each of the keys that have been looked at so far.
+	Query   []byte `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	Allowed []bool `protobuf:"varint,3,rep,packed,name=allowed,proto3" json:"allowed,omitempty"`
+	// Instead, the id whose outcome is to be repeated.
+	Id            string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Request) Reset() {
+	*x = Request{}
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Request) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Request) ProtoMessage() {}
+
+func (x *Request) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Request.ProtoReflect.Descriptor instead.
+func (*Request) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Request) GetPriority() int64 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *Request) GetQuery() []byte {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *Request) GetAllowed() []bool {
+	if x != nil {
+		return x.Allowed
+	}
+	return nil
+}
+
+func (x *Request) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 var File_calltree_ledger_v1_state_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ecalltree/ledger/v1/state.proto\x12\x12calltree.ledger.v1\x1a\x1ecalltree/ledger/v1/batch.proto\x1a\x1ccalltree/ledger/v1/ids.proto\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\"\xa6\x03\n" +
+	"\x1ecalltree/ledger/v1/state.proto\x12\x12calltree.ledger.v1\x1a\x1ecalltree/ledger/v1/batch.proto\x1a\x1ccalltree/ledger/v1/ids.proto\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\"\xd6\x03\n" +
 	"\x05Saved\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12/\n" +
 	"\x05chain\x18\x02 \x01(\v2\x19.calltree.ledger.v1.ChainR\x05chain\x12/\n" +
@@ -1493,7 +1903,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\tretention\x18\x05 \x01(\v2\x1d.calltree.ledger.v1.RetentionR\tretention\x124\n" +
 	"\astreams\x18\x06 \x03(\v2\x1a.calltree.ledger.v1.StreamR\astreams\x12:\n" +
 	"\tpresences\x18\a \x03(\v2\x1c.calltree.ledger.v1.PresenceR\tpresences\x12;\n" +
-	"\tcommitted\x18\b \x03(\v2\x1d.calltree.ledger.v1.CommittedR\tcommitted\"\xa5\x02\n" +
+	"\tcommitted\x18\b \x03(\v2\x1d.calltree.ledger.v1.CommittedR\tcommitted\x12.\n" +
+	"\x05lanes\x18\t \x03(\v2\x18.calltree.ledger.v1.LaneR\x05lanes\"\xdb\x02\n" +
 	"\x05Chain\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12!\n" +
 	"\fstate_digest\x18\x02 \x01(\fR\vstateDigest\x12\x12\n" +
@@ -1504,14 +1915,18 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\acommits\x18\a \x01(\x04R\acommits\x12\x1a\n" +
 	"\bpriority\x18\b \x01(\x03R\bpriority\x12\x1f\n" +
 	"\vepoch_peaks\x18\t \x03(\fR\n" +
-	"epochPeaks\"\xa1\x01\n" +
+	"epochPeaks\x124\n" +
+	"\x16bytes_since_checkpoint\x18\n" +
+	" \x01(\x04R\x14bytesSinceCheckpoint\"\xd4\x01\n" +
 	"\x05Clock\x12\x1a\n" +
 	"\breadings\x18\x01 \x03(\x03R\breadings\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\tactive_ms\x18\x03 \x01(\x03R\bactiveMs\x12\x18\n" +
-	"\alogical\x18\x04 \x01(\x03R\alogical\x12\x12\n" +
-	"\x04lead\x18\x05 \x01(\x03R\x04lead\x12\x18\n" +
-	"\aheights\x18\x06 \x03(\x04R\aheights\"\xa3\x04\n" +
+	"\aheights\x18\x06 \x03(\x04R\aheights\x12\x1d\n" +
+	"\n" +
+	"changed_at\x18\a \x01(\x04R\tchangedAt\x12\x18\n" +
+	"\ahorizon\x18\b \x01(\x03R\ahorizon\x12\x1a\n" +
+	"\bsetbacks\x18\t \x01(\x04R\bsetbacksJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xa3\x04\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -1526,7 +1941,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\vactivations\x18\t \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12\x18\n" +
 	"\aenacted\x18\n" +
 	" \x01(\x04R\aenacted\x122\n" +
-	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\"\x8f\x03\n" +
+	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\"\xf2\x03\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -1541,11 +1956,15 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\bheard_ms\x18\b \x01(\x03R\aheardMs\x12\"\n" +
 	"\rround_trip_ms\x18\t \x01(\x03R\vroundTripMs\x12\x1c\n" +
 	"\tsuspected\x18\n" +
-	" \x01(\bR\tsuspected\"o\n" +
+	" \x01(\bR\tsuspected\x12\x1a\n" +
+	"\bexpelled\x18\v \x01(\bR\bexpelled\x12$\n" +
+	"\x0ewaits_until_ms\x18\f \x01(\x03R\fwaitsUntilMs\x12\x1f\n" +
+	"\vanswered_at\x18\r \x01(\x04R\n" +
+	"answeredAt\"o\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
-	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\"\xf8\x03\n" +
+	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\"\xbe\x05\n" +
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SegmentR\bsegments\x12.\n" +
@@ -1562,7 +1981,16 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\awounded\x18\v \x01(\bR\awounded\x12\x1d\n" +
 	"\n" +
 	"lease_over\x18\f \x01(\bR\tleaseOver\x12\x10\n" +
-	"\x03via\x18\r \x01(\tR\x03via\"\xa7\x01\n" +
+	"\x03via\x18\r \x01(\tR\x03via\x12\x14\n" +
+	"\x05payer\x18\x0e \x01(\tR\x05payer\x12\x1d\n" +
+	"\n" +
+	"bytes_kept\x18\x0f \x01(\rR\tbytesKept\x12\x14\n" +
+	"\x05votes\x18\x10 \x01(\rR\x05votes\x12\x14\n" +
+	"\x05tally\x18\x11 \x01(\x06R\x05tally\x12\x14\n" +
+	"\x05trace\x18\x12 \x01(\fR\x05trace\x12\x14\n" +
+	"\x05known\x18\x13 \x01(\bR\x05known\x12\x1b\n" +
+	"\tjoined_ms\x18\x14 \x01(\x03R\bjoinedMs\x12\x1a\n" +
+	"\task_at_ms\x18\x15 \x01(\x03R\aaskAtMs\"\xa0\x02\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +
@@ -1571,7 +1999,12 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"deadlineMs\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x05 \x01(\x03R\texpiresMs\x12\x14\n" +
-	"\x05token\x18\x06 \x01(\x06R\x05token\"\xe6\x02\n" +
+	"\x05token\x18\a \x01(\fR\x05token\x12\x1a\n" +
+	"\breturned\x18\b \x01(\bR\breturned\x12\x14\n" +
+	"\x05value\x18\t \x01(\fR\x05value\x12\x14\n" +
+	"\x05votes\x18\n" +
+	" \x03(\rR\x05votes\x12)\n" +
+	"\x10contract_version\x18\v \x01(\rR\x0fcontractVersionJ\x04\b\x06\x10\a\"\x91\x03\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +
@@ -1582,20 +2015,24 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\voutstanding\x18\x06 \x01(\x04R\voutstanding\x12\x16\n" +
 	"\x06needed\x18\a \x01(\x04R\x06needed\x12\x1a\n" +
 	"\breturned\x18\b \x01(\bR\breturned\x12\x14\n" +
-	"\x05value\x18\t \x01(\fR\x05value\x12\x18\n" +
-	"\aholders\x18\n" +
-	" \x03(\tR\aholders\x12\x14\n" +
-	"\x05trace\x18\v \x01(\fR\x05trace\"j\n" +
+	"\x05value\x18\t \x01(\fR\x05value\x12\x16\n" +
+	"\x06source\x18\f \x01(\tR\x06source\x12\x16\n" +
+	"\x06queued\x18\r \x01(\bR\x06queued\x12\x1d\n" +
+	"\n" +
+	"bytes_kept\x18\x0e \x01(\rR\tbytesKeptJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\x8a\x01\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
-	"started_ms\x18\x04 \x01(\x11R\tstartedMs\"M\n" +
+	"started_ms\x18\x04 \x01(\x11R\tstartedMs\x12\x14\n" +
+	"\x05token\x18\x05 \x01(\fR\x05token\x12\x18\n" +
+	"\alineage\x18\x06 \x01(\x04R\alineageJ\x04\b\x02\x10\x03\"c\n" +
 	"\aEmitted\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x92\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
+	"\x05votes\x18\x04 \x01(\rR\x05votes\"\xde\x02\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\bR\x06prefix\x12\x14\n" +
@@ -1608,7 +2045,14 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\bsince_ms\x18\t \x01(\x03R\asinceMs\x123\n" +
 	"\atouches\x18\n" +
 	" \x03(\v2\x19.calltree.ledger.v1.TouchR\atouches\x12\x12\n" +
-	"\x04seen\x18\v \x01(\fR\x04seen\"I\n" +
+	"\x04seen\x18\v \x01(\fR\x04seen\x12\x14\n" +
+	"\x05votes\x18\f \x01(\rR\x05votes\x124\n" +
+	"\aearlier\x18\r \x03(\v2\x1a.calltree.ledger.v1.ChangeR\aearlier\"`\n" +
+	"\x06Change\x12\x14\n" +
+	"\x05votes\x18\x01 \x01(\rR\x05votes\x12\x18\n" +
+	"\awritten\x18\x02 \x01(\bR\awritten\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12\x10\n" +
+	"\x03net\x18\x04 \x01(\x12R\x03net\"I\n" +
 	"\x05Touch\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\rR\astarted\x12\x12\n" +
@@ -1627,7 +2071,17 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x18\n" +
 	"\aholders\x18\x04 \x03(\tR\aholders\x12\x1c\n" +
 	"\tsequences\x18\x05 \x03(\x04R\tsequences\x12\x16\n" +
-	"\x06number\x18\x06 \x01(\x04R\x06numberB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\x06number\x18\x06 \x01(\x04R\x06number\"\x87\x01\n" +
+	"\x04Lane\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\tR\x06member\x12\x16\n" +
+	"\x06served\x18\x03 \x01(\x03R\x06served\x127\n" +
+	"\brequests\x18\x04 \x03(\v2\x1b.calltree.ledger.v1.RequestR\brequests\"e\n" +
+	"\aRequest\x12\x1a\n" +
+	"\bpriority\x18\x01 \x01(\x03R\bpriority\x12\x14\n" +
+	"\x05query\x18\x02 \x01(\fR\x05query\x12\x18\n" +
+	"\aallowed\x18\x03 \x03(\bR\aallowed\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\tR\x02idB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_state_proto_rawDescOnce sync.Once
@@ -1641,7 +2095,7 @@ func file_calltree_ledger_v1_state_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_state_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*Saved)(nil),                // 0: calltree.ledger.v1.Saved
 	(*Chain)(nil),                // 1: calltree.ledger.v1.Chain
@@ -1655,54 +2109,60 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*Child)(nil),                // 9: calltree.ledger.v1.Child
 	(*Emitted)(nil),              // 10: calltree.ledger.v1.Emitted
 	(*Hold)(nil),                 // 11: calltree.ledger.v1.Hold
-	(*Touch)(nil),                // 12: calltree.ledger.v1.Touch
-	(*Wait)(nil),                 // 13: calltree.ledger.v1.Wait
-	(*Committed)(nil),            // 14: calltree.ledger.v1.Committed
-	(*Retention)(nil),            // 15: calltree.ledger.v1.Retention
-	(*wire.ValidatorSet)(nil),    // 16: calltree.v1.ValidatorSet
-	(*wire.Rotation)(nil),        // 17: calltree.v1.Rotation
-	(*wire.Certificate)(nil),     // 18: calltree.v1.Certificate
-	(*wire.Member)(nil),          // 19: calltree.v1.Member
-	(*wire.Limits)(nil),          // 20: calltree.v1.Limits
-	(*wire.ContractVersion)(nil), // 21: calltree.v1.ContractVersion
-	(*wire.Activation)(nil),      // 22: calltree.v1.Activation
-	(*Tree)(nil),                 // 23: calltree.ledger.v1.Tree
-	(*Call)(nil),                 // 24: calltree.ledger.v1.Call
+	(*Change)(nil),               // 12: calltree.ledger.v1.Change
+	(*Touch)(nil),                // 13: calltree.ledger.v1.Touch
+	(*Wait)(nil),                 // 14: calltree.ledger.v1.Wait
+	(*Committed)(nil),            // 15: calltree.ledger.v1.Committed
+	(*Lane)(nil),                 // 16: calltree.ledger.v1.Lane
+	(*Request)(nil),              // 17: calltree.ledger.v1.Request
+	(*Retention)(nil),            // 18: calltree.ledger.v1.Retention
+	(*wire.ValidatorSet)(nil),    // 19: calltree.v1.ValidatorSet
+	(*wire.Rotation)(nil),        // 20: calltree.v1.Rotation
+	(*wire.Certificate)(nil),     // 21: calltree.v1.Certificate
+	(*wire.Member)(nil),          // 22: calltree.v1.Member
+	(*wire.Limits)(nil),          // 23: calltree.v1.Limits
+	(*wire.ContractVersion)(nil), // 24: calltree.v1.ContractVersion
+	(*wire.Activation)(nil),      // 25: calltree.v1.Activation
+	(*Tree)(nil),                 // 26: calltree.ledger.v1.Tree
+	(*Call)(nil),                 // 27: calltree.ledger.v1.Call
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	1,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
 	2,  // 1: calltree.ledger.v1.Saved.clock:type_name -> calltree.ledger.v1.Clock
 	3,  // 2: calltree.ledger.v1.Saved.charter:type_name -> calltree.ledger.v1.Charter
-	15, // 3: calltree.ledger.v1.Saved.retention:type_name -> calltree.ledger.v1.Retention
+	18, // 3: calltree.ledger.v1.Saved.retention:type_name -> calltree.ledger.v1.Retention
 	4,  // 4: calltree.ledger.v1.Saved.streams:type_name -> calltree.ledger.v1.Stream
 	6,  // 5: calltree.ledger.v1.Saved.presences:type_name -> calltree.ledger.v1.Presence
-	14, // 6: calltree.ledger.v1.Saved.committed:type_name -> calltree.ledger.v1.Committed
-	16, // 7: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
-	17, // 8: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
-	16, // 9: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
-	18, // 10: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
-	19, // 11: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
-	20, // 12: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
-	21, // 13: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
-	22, // 14: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
-	21, // 15: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
-	16, // 16: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	18, // 17: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
-	5,  // 18: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	23, // 19: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	8,  // 20: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	11, // 21: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	13, // 22: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	10, // 23: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	7,  // 24: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	24, // 25: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	9,  // 26: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	12, // 27: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	15, // 6: calltree.ledger.v1.Saved.committed:type_name -> calltree.ledger.v1.Committed
+	16, // 7: calltree.ledger.v1.Saved.lanes:type_name -> calltree.ledger.v1.Lane
+	19, // 8: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
+	20, // 9: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
+	19, // 10: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
+	21, // 11: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
+	22, // 12: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
+	23, // 13: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
+	24, // 14: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
+	25, // 15: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
+	24, // 16: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
+	19, // 17: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	21, // 18: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	5,  // 19: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
+	26, // 20: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	8,  // 21: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	11, // 22: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	14, // 23: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	10, // 24: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	7,  // 25: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	27, // 26: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	9,  // 27: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	13, // 28: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	12, // 29: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	17, // 30: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }
@@ -1718,7 +2178,7 @@ func file_calltree_ledger_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_state_proto_rawDesc), len(file_calltree_ledger_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

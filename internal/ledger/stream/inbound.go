@@ -2,11 +2,10 @@ package stream
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/certify"
@@ -23,7 +22,7 @@ type Parcel struct {
 	head   *wire.StreamHead
 	// The digests of the delivered batches and of the later ones.
 	digests [][]byte
-	// A batch that cannot be decoded is nil.
+	// A batch that is too dense to decode on a carrier's word is nil.
 	decoded []*ledgerpb.Batch
 }
 
@@ -37,13 +36,20 @@ func Unpack(delivery *wire.Delivery, consortium []byte, destination string) (*Pa
 		return nil, err
 	}
 	for _, encoded := range delivery.Batches {
-		batch := &ledgerpb.Batch{}
-		if untrusted.Unmarshal(encoded, batch) != nil {
-			batch = nil
-		}
-		p.decoded = append(p.decoded, batch)
+		p.decoded = append(p.decoded, p.decode(encoded, 0))
 	}
 	return p, nil
+}
+
+// certifiedParts is more messages than any sound batch has, however small they are.
+const certifiedParts = limits.LargestBatch / 64
+
+func (p *Parcel) decode(encoded []byte, smallParts int) *ledgerpb.Batch {
+	batch := &ledgerpb.Batch{}
+	if (untrusted.Options{DiscardUnknown: true, SmallParts: smallParts}).Unmarshal(encoded, batch) != nil {
+		return nil
+	}
+	return screen(batch, p.Header.Ledger, p.head.Destination)
 }
 
 // Prove does only the checks, which is all that a carrier needs.
@@ -57,12 +63,14 @@ func Prove(delivery *wire.Delivery, consortium []byte, destination string) (*Par
 	p.head = leaf.GetStreamHead()
 	count := uint64(len(delivery.Batches) + len(delivery.Later))
 	switch {
-	case p.Header.Version != limits.Version || !bytes.Equal(p.Header.Consortium, consortium):
+	case !limits.Readable(p.Header.Version) || !bytes.Equal(p.Header.Consortium, consortium):
 		return nil, errors.New("header of another version or consortium")
 	case p.head == nil || p.head.Destination != destination || !merkle.Verify(p.Header.LeafRoot, delivery.Head):
 		return nil, errors.New("the head is not that of a stream to this ledger")
 	case delivery.First == 0 || count > p.head.Sequence || delivery.First != p.head.Sequence-count+1:
 		return nil, errors.New("the batches do not lead up to the head")
+	case count > limits.Backlog || slices.ContainsFunc(delivery.Batches, func(b []byte) bool { return len(b) > limits.LargestBatch }):
+		return nil, errors.New("more batches, or a larger one, than any sound ledger sends")
 	case slices.ContainsFunc(delivery.Later, func(digest []byte) bool { return len(digest) != sha256.Size }):
 		return nil, errors.New("a digest of the wrong size")
 	}
@@ -73,6 +81,9 @@ func Prove(delivery *wire.Delivery, consortium []byte, destination string) (*Par
 	p.digests = append(p.digests, delivery.Later...)
 	return p, nil
 }
+
+// Head is the number of the last batch that the parcel's certificate covers.
+func (p *Parcel) Head() uint64 { return p.head.Sequence }
 
 // Links returns the hashes of the delivered batches that follow a point in the stream. It returns none if there is a gap,
 // or if the chain from that point does not lead to the head.
@@ -123,30 +134,23 @@ func Certify(checker certify.Checker, parcels []*Parcel, validators Directory) (
 	return certified
 }
 
-// Consume returns the batches of a parcel that come next. It returns none if there is a gap, or if the batches are not
-// the ones that the head certifies, or of an unknown version.
-func (s *Stream) Consume(certified Certified) []*ledgerpb.Batch {
+// Consume hands over the batches of a parcel that come next, up to the first whose stamp is later than latest. It takes
+// none if there is a gap, or if the batches are not the ones that the head certifies.
+func (s *Stream) Consume(certified Certified, latest int64, receive func(*ledgerpb.Batch)) {
 	p := certified.parcel
 	links := p.Links(s.Received, s.ReceivedChain)
-	if links == nil {
-		return nil
-	}
-	fresh := p.decoded[len(p.decoded)-len(links):]
-	for i, batch := range fresh {
+	for i, link := range links {
+		n := len(p.Batches) - len(links) + i
+		batch := p.decoded[n]
 		if batch == nil {
-			// It was too dense to decode on a carrier's word, and is now known to be the peer's.
-			fresh[i] = &ledgerpb.Batch{}
-			if proto.Unmarshal(p.Batches[len(p.Batches)-len(fresh)+i], fresh[i]) != nil {
-				return nil
-			}
+			batch = cmp.Or(p.decode(p.Batches[n], certifiedParts), ignored())
 		}
-		if fresh[i].Version != limits.Version {
-			return nil
+		if batch.Stamp > latest {
+			s.WaitsUntilMs = batch.Stamp
+			return
 		}
-	}
-	for _, batch := range fresh {
+		s.Received, s.ReceivedChain, s.Latest, s.WaitsUntilMs = s.Received+1, link.Chain, p.Certificate, 0
 		s.owesAck = s.owesAck || batch.WantsAcknowledgement
+		receive(batch)
 	}
-	s.Received, s.ReceivedChain, s.Latest = s.Received+uint64(len(fresh)), links[len(links)-1].Chain, p.Certificate
-	return fresh
 }

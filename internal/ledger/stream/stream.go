@@ -5,8 +5,6 @@ package stream
 import (
 	"crypto/sha256"
 
-	"google.golang.org/protobuf/proto"
-
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
@@ -25,6 +23,8 @@ type Stream struct {
 	*ledgerpb.Stream
 	// Interest counts the undecided trees that need the peer.
 	Interest int
+	// Window is the backlog past which new calls are refused.
+	Window int
 
 	// The batches that the current block is filling, and about how large the last is.
 	open      []*ledgerpb.Batch
@@ -58,6 +58,11 @@ func (s *Stream) Backlog() int { return s.backlog }
 // Acknowledged is the last batch that the peer is known to have consumed.
 func (s *Stream) Acknowledged() uint64 { return s.Sent - uint64(len(s.Unacknowledged)) }
 
+// Jammed reports whether the peer has left so much unacknowledged that nothing more may be sent but commits.
+func (s *Stream) Jammed() bool {
+	return s.backlog > s.Window+limits.JamBytes || len(s.Unacknowledged) >= limits.JamBatches
+}
+
 // Used reports whether anything has ever been sent.
 func (s *Stream) Used() bool { return s.Sent > 0 }
 
@@ -77,7 +82,7 @@ func (s *Stream) Filling() uint64 { return s.Sent + uint64(len(s.open)) }
 
 // Seal closes the block's batches, and appends them to sealed.
 func (s *Stream) Seal(sealed []Batch, stamp, activeMs int64) []Batch {
-	if len(s.open) == 0 && s.owesAck {
+	if len(s.open) == 0 && s.owesAck && s.mayAcknowledge() {
 		s.open = append(s.open, &ledgerpb.Batch{})
 	}
 	for i, batch := range s.open {
@@ -85,7 +90,7 @@ func (s *Stream) Seal(sealed []Batch, stamp, activeMs int64) []Batch {
 		if i == len(s.open)-1 {
 			batch.Acknowledged = s.Received
 		}
-		encoded, err := proto.Marshal(batch)
+		encoded, err := batch.MarshalVT()
 		if err != nil {
 			panic(err)
 		}
@@ -100,6 +105,17 @@ func (s *Stream) Seal(sealed []Batch, stamp, activeMs int64) []Batch {
 	s.backlog -= s.estimated
 	s.open, s.estimated, s.owesAck = nil, 0, false
 	return sealed
+}
+
+// mayAcknowledge allows a jammed stream one acknowledgement for each that the peer gives. That is enough for two jammed
+// ledgers to free each other, and a peer that gives none cannot make the backlog grow.
+func (s *Stream) mayAcknowledge() bool {
+	if !s.Jammed() {
+		return true
+	}
+	answered := s.AnsweredAt == s.Acknowledged()+1
+	s.AnsweredAt = s.Acknowledged() + 1
+	return !answered
 }
 
 // Head is the leaf that certifies everything sent so far.

@@ -49,7 +49,7 @@ func (s *Stream) Watch(activeMs int64) bool {
 
 // Probe asks for an acknowledgement, unless one is owed or has just come.
 func (s *Stream) Probe(activeMs int64) {
-	if s.Silence(activeMs) < 0 && activeMs-s.HeardMs >= limits.TickMs {
+	if s.Silence(activeMs) < 0 && !s.Jammed() && activeMs-s.HeardMs >= limits.TickMs {
 		s.Open(0)
 	}
 }

@@ -52,7 +52,8 @@ const (
 	ValueBytes  = 64 << 10 // a record, or an event's data
 	TreeBytes   = 8 << 20  // what one tree reads, writes and sends on one ledger
 	ScanEntries = 1000
-	ReasonBytes = 1024
+	ReasonBytes = 1024 // a fault's reason, or its details together
+	Details     = 8
 	TraceBytes  = 32 << 10 // spans past this are left out of a trace
 )
 
@@ -70,12 +71,28 @@ const (
 // Blocks and streams.
 const (
 	PayloadBytes     = 8 << 20
-	Deliveries       = 256     // in one block
-	Forgotten        = 20_000  // ids forgotten in one block
-	CheckpointBlocks = 2000    // at most this many blocks lie between two checkpoints
-	BatchBytes       = 1 << 20 // a batch is closed once it passes this
+	Deliveries       = 256                  // in one block
+	Requests         = 4096                 // calls, queries and governance transactions in one block
+	Handovers        = 8                    // of one other ledger, in one block
+	QueueBytes       = 8 << 20              // of one member's work that came by way of one ledger and waits for a block
+	CheckpointBytes  = 64 << 20             // writes after which a block is a checkpoint
+	Forgotten        = 20_000               // ids forgotten in one block
+	CheckpointBlocks = 2000                 // at most this many blocks lie between two checkpoints
+	BatchBytes       = 1 << 20              // a batch is closed once it passes this
+	LargestBatch     = BatchBytes + 256<<10 // so no batch is larger than this
+	// A stream is jammed when this many batches, or this much beyond its window, are unacknowledged. Next to nothing is added then.
+	JamBatches = 8192
+	JamBytes   = 16 << 20
+	Backlog    = 2 * JamBatches // so no stream has more unconsumed batches than this
 	// ArchivedBlockBytes is the most statements of one block that a validator copies from another's archive.
 	ArchivedBlockBytes = 64 << 20
+)
+
+// Secrets and keys in messages between ledgers.
+const (
+	TokenBytes       = 16
+	FingerprintBytes = 16
+	SealingKeyLimit  = 32
 )
 
 // Times, in a ledger's own milliseconds.
@@ -85,10 +102,14 @@ const (
 	WoundAfterMs      = 250  // an older tree waits this long, plus two round trips, before it wounds a younger one
 	TickMs            = 200  // a ledger with anything in flight makes a block at least this often
 	SweepMs           = 50   // timers are looked at no more often than this
-	LeadSlackMs       = 1000 // a peer's time may be this far ahead before it counts as a leap
-	RetryAfterMs      = 500  // advice to a client whose call was refused as unavailable or overloaded
-	StallMs           = 500  // a longer gap between two blocks is this ledger's own stall
-	SuspectAfterMs    = 1400 // plus two round trips
+	StampSlackMs      = 1000 // a batch waits while its stamp is further ahead than this
+	LeadSlackMs       = 1000
+	ClockLeadMs       = 30_000 // a call is refused if its root's time is further ahead than this
+	SetBackMs         = 2000   // the time goes back if five clocks are further behind it than this
+	AskEveryMs        = 5000   // a participant asks this often for a decision that is overdue
+	RetryAfterMs      = 500    // advice to a client whose call was refused as unavailable or overloaded
+	StallMs           = 500    // a longer gap between two blocks is this ledger's own stall
+	SuspectAfterMs    = 1400   // plus two round trips
 	SuspectCapMs      = 6000
 	SlowestRoundTrip  = 5000 // a slower acknowledgement is an outage, and teaches nothing
 	CheckpointEveryMs = 4000

@@ -5,6 +5,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 
@@ -56,6 +57,9 @@ func (r *Relay) check(d *wire.Delivery, own string, validators *wire.ValidatorSe
 	if epoch := found.validators.GetEpoch(); parcel.Header.GetEpoch() != epoch {
 		found.gap = parcel.Header.GetEpoch() > epoch
 		return found, nil
+	}
+	if parcel.Head() > executed.sequence+limits.Backlog {
+		return found, nil // This validator is far behind, or the source is faulty.
 	}
 	links := parcel.Links(held.sequence, held.chain)
 	if links == nil {

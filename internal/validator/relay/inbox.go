@@ -51,6 +51,9 @@ func (in *inbox) holding() bool {
 	return len(in.batches) > 0 || len(in.handovers) > 0
 }
 
+// early reports whether the ledger has found the next batch stamped too far ahead, so that no block can take it yet.
+func (in *inbox) early() bool { return in.executed.WaitsUntilMs != 0 }
+
 func (in *inbox) chain() []byte {
 	if len(in.batches) == 0 {
 		return in.executed.Chain
@@ -67,7 +70,9 @@ func (in *inbox) advance(executed *ledger.Peer) {
 		}
 		in.drop(int(done))
 	}
-	in.executed = executed
+	if in.executed = executed; in.early() {
+		in.proposed = progress{}
+	}
 	epoch, known := executed.Validators.GetEpoch(), in.validators.GetEpoch()
 	if epoch < known {
 		in.handovers = in.handovers[len(in.handovers)-int(known-epoch):]
@@ -112,7 +117,7 @@ func (in *inbox) extend(after uint64, batches []batch, proof evidence) {
 func (in *inbox) delivery(after progress, budget int) (*wire.Delivery, progress) {
 	end := progress{max(after.sequence, in.executed.Received), in.validators.GetEpoch()}
 	d := &wire.Delivery{Handovers: slices.Clone(in.handovers)}
-	if end.sequence < in.held().sequence {
+	if end.sequence < in.held().sequence && !in.early() {
 		d.Certificate, d.Head, d.First = in.evidence.certificate, in.evidence.head, end.sequence+1
 		for _, b := range in.batches[end.sequence-in.executed.Received:] {
 			if budget -= len(b.bytes); budget >= 0 {
@@ -135,6 +140,6 @@ func (in *inbox) delivery(after progress, budget int) (*wire.Delivery, progress)
 
 // unproposed reports whether there is something that no block under way has taken.
 func (in *inbox) unproposed() bool {
-	return len(in.batches) > 0 && in.proposed.sequence < in.held().sequence ||
+	return len(in.batches) > 0 && !in.early() && in.proposed.sequence < in.held().sequence ||
 		len(in.handovers) > 0 && in.proposed.epoch < in.held().epoch
 }

@@ -105,7 +105,7 @@ func (r *Relay) followLeader(now time.Time) {
 // validator's, so that the blame is not put on the leader when links are slow or this validator is behind.
 func (r *Relay) watch(p *peer, now time.Time) (censored bool) {
 	in := &p.in
-	if !in.holding() {
+	if !in.holding() || in.early() {
 		in.awaited = progress{}
 		return false
 	}

@@ -33,9 +33,9 @@ const (
 	// witnesses is how many seats must say the same thing for one of them to be honest.
 	witnesses = limits.Faulty + 1
 
-	deliveryBytes     = 2 << 20 // a delivery takes no more batches once it has this much
-	deliveryHandovers = 16
-	inboxBytes        = limits.PayloadBytes // held for one source
+	deliveryBytes     = 2 << 20              // a delivery takes no more batches once it has this much
+	deliveryHandovers = limits.Handovers / 2 // so that two deliveries' worth fit in a block
+	inboxBytes        = limits.PayloadBytes  // held for one source
 
 	tickEvery      = 100 * time.Millisecond // and only while something is outstanding
 	offerAfter     = 2                      // whole ticks past the stream's usual round trip
@@ -109,7 +109,7 @@ func (r *Relay) Executed(result *ledger.Result) {
 
 func (r *Relay) advance(view *ledger.View, batches []ledger.Batch) {
 	r.view, r.seat = view, view.Validators.Seat(r.config.Key[:])
-	r.timeline.record(view.Height, view.TimeMs)
+	r.timeline.record(moment{height: view.Height, setbacks: view.Setbacks, timeMs: view.TimeMs})
 	for name := range view.Peers {
 		if r.peers[name] == nil {
 			r.peers[name] = &peer{name: name, out: outbox{leader: -1}}

@@ -83,8 +83,8 @@ func (r *Relay) tell(to mesh.Key, position *relaypb.Position) {
 
 // hear takes the position of one of a peer's validators.
 func (r *Relay) hear(from mesh.Peer, p *peer, position *relaypb.Position, shunned bool) {
-	if !shunned {
-		r.checkRollback(from, position.GetLatest())
+	if !shunned && r.checkRollback(from, position.GetLatest()) {
+		return
 	}
 	r.step(func(now time.Time) bool {
 		destination := r.config.Validators(p.name)

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"log/slog"
+	"math"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
@@ -200,7 +202,8 @@ func (l *toy) execute(d *wire.Delivery) {
 		w.t.Fatal(err)
 	}
 	certified := stream.Certify(w.verifier, []*stream.Parcel{parcel}, func(string) *wire.ValidatorSet { return s.Validators })
-	batches := s.Consume(certified[0])
+	var batches []*ledgerpb.Batch
+	s.Consume(certified[0], math.MaxInt64, func(batch *ledgerpb.Batch) { batches = append(batches, batch) })
 	if len(batches) == 0 {
 		w.t.Fatalf("batch %d was proposed after %d", d.First, s.Received)
 	}

@@ -1,0 +1,63 @@
+package hold
+
+import (
+	"iter"
+	"strings"
+
+	"github.com/google/btree"
+)
+
+// A scan is concerned only with the keys beneath its prefix that some tree may change, or is waiting for. Those are the
+// obstacles. They are kept in order, so that a scan's cost does not depend on what is held elsewhere. A ledger whose
+// contracts never scan does not pay for that.
+
+const obstaclesDegree = 16
+
+func (e *entry) obstacle() bool {
+	return !e.Prefix && e.exclusive+e.reserved+len(e.queue)+len(e.uncertain) > 0
+}
+
+// index must follow every change to an entry's modes or waiters.
+func (t *Table) index(e *entry) {
+	if t.obstacles == nil || e.indexed == e.obstacle() {
+		return
+	}
+	if e.indexed = !e.indexed; e.indexed {
+		t.obstacles.ReplaceOrInsert(e)
+	} else {
+		t.obstacles.Delete(e)
+	}
+}
+
+// neighbours yields the prefixes above a key, or the obstacles beneath a prefix, in order. Prefixes are only ever shared,
+// so they do not concern each other.
+func (t *Table) neighbours(e *entry) iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		switch {
+		case e.Prefix:
+			t.beneath(e, yield)
+		case len(t.prefixes) > 0:
+			for end := range len(e.Key) {
+				if other := t.prefixes[e.Key[:end+1]]; other != nil && !yield(other) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (t *Table) beneath(prefix *entry, yield func(*entry) bool) {
+	if t.obstacles == nil {
+		t.obstacles = btree.NewG(obstaclesDegree, func(a, b *entry) bool { return a.Key < b.Key })
+		for _, e := range t.keys {
+			t.index(e)
+		}
+	}
+	t.obstacles.AscendGreaterOrEqual(prefix, func(e *entry) bool {
+		if !strings.HasPrefix(e.Key, prefix.Key) {
+			return false
+		}
+		t.Work++
+		return yield(e)
+	})
+}

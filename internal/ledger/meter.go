@@ -1,0 +1,198 @@
+package ledger
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+
+	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/ledger/tree"
+	"harbourline.example/calltree/internal/protocol/limits"
+)
+
+// A block is final before it runs, so its work must be bounded by the ledger itself, and alike on every validator.
+//
+// Work is counted in steps, each of which takes about as long as a step of Starlark. It comes in jobs: a run of a segment,
+// a query, or the repeat of a large outcome. A job that has used a whole budget is suspended at its next operation. A
+// block starts no job once its budget is spent, so it takes little more than two budgets at worst.
+//
+// Each job belongs to a lane, which is one member's work that came by way of one ledger. While a block has room, the jobs
+// of a lane that has had little run as they come. The others wait in the replicated state, oldest tree first. At the end
+// of each block, the ledger that has lately had least goes first, and within it the member that has had least.
+//
+// Decisions, votes, results and acknowledgements are not jobs, and never wait. What they cost is bounded by the size of a
+// payload, and by the caps on what trees may hold.
+
+// What things cost, in steps.
+const (
+	jobSteps       = 50
+	operationSteps = 30
+	replaySteps    = 4
+	bytesPerStep   = 8
+	// Bytes that are only looked over again.
+	replayedBytesPerStep = 64
+)
+
+const (
+	// forgetShift takes a sixteenth off what a lane has had, in each block.
+	forgetShift = 4
+	// turns is how many turns at least make up a block's budget.
+	turns = 64
+)
+
+// meter counts a block's work, and keeps what must wait for another block.
+type meter struct {
+	budget, spent int
+	// lanes are in the order in which they began. One ends when it has no jobs and what it had has been forgotten.
+	lanes  []*lane
+	byName map[hold.Payer]*lane
+	// served is what the lanes of each ledger have lately had.
+	served map[string]*int64
+	queued int
+}
+
+type lane struct {
+	*ledgerpb.Lane
+	sourceServed *int64
+	jobs         jobs
+	bytes        int
+}
+
+// job is a segment or a request that waits for its turn.
+type job struct {
+	age     tree.Age
+	path    string
+	segment *segment
+	request *pendingRequest
+	bytes   int
+	lane    *lane
+	index   int
+}
+
+// jobs is a heap. No two jobs are equal, so the order in which they leave does not depend on how it was built.
+type jobs []*job
+
+func (q jobs) Len() int           { return len(q) }
+func (q jobs) Less(i, j int) bool { return q[i].compare(q[j]) < 0 }
+
+func (j *job) compare(other *job) int {
+	return cmp.Or(j.age.Compare(other.age), cmp.Compare(j.path, other.path))
+}
+
+func (q jobs) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].index, q[j].index = i, j
+}
+
+func (q *jobs) Push(added any) {
+	added.(*job).index = len(*q)
+	*q = append(*q, added.(*job))
+}
+
+func (q *jobs) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = slices.Delete(*q, len(*q)-1, len(*q))
+	return last
+}
+
+func (m *meter) lane(source, member string) *lane {
+	if known := m.byName[hold.Payer{Ledger: source, Member: member}]; known != nil {
+		return known
+	}
+	return m.addLane(&ledgerpb.Lane{Source: source, Member: member})
+}
+
+func (m *meter) addLane(state *ledgerpb.Lane) *lane {
+	if m.served[state.Source] == nil {
+		m.served[state.Source] = new(int64)
+	}
+	added := &lane{Lane: state, sourceServed: m.served[state.Source]}
+	*added.sourceServed += state.Served
+	m.lanes, m.byName[hold.Payer{Ledger: state.Source, Member: state.Member}] = append(m.lanes, added), added
+	return added
+}
+
+func (m *meter) beginBlock(budget int) {
+	m.budget, m.spent = budget, 0
+	m.lanes = slices.DeleteFunc(m.lanes, func(ln *lane) bool {
+		forgotten := min(ln.Served, ln.Served>>forgetShift+1)
+		ln.Served -= forgotten
+		*ln.sourceServed -= forgotten
+		ended := ln.Served == 0 && len(ln.jobs) == 0
+		if ended {
+			delete(m.byName, hold.Payer{Ledger: ln.Source, Member: ln.Member})
+		}
+		return ended
+	})
+}
+
+// heavy reports whether a lane has lately had more than a sixteenth of each block.
+func (m *meter) heavy(ln *lane) bool { return ln.Served > int64(m.budget) }
+
+// prompt reports whether a lane's next job may run as it comes.
+func (m *meter) prompt(ln *lane) bool {
+	return len(ln.jobs) == 0 && m.spent < m.budget/2 && !m.heavy(ln)
+}
+
+func (ln *lane) full() bool { return ln.bytes >= limits.QueueBytes }
+
+func (m *meter) push(ln *lane, j *job) {
+	j.lane = ln
+	heap.Push(&ln.jobs, j)
+	ln.bytes += j.bytes
+	m.queued++
+}
+
+func (m *meter) remove(j *job) {
+	heap.Remove(&j.lane.jobs, j.index)
+	j.lane.bytes -= j.bytes
+	m.queued--
+	if j.segment != nil {
+		j.segment.job, j.segment.Queued = nil, false
+	}
+}
+
+// neediest returns the lane whose turn it is. There must be a job.
+func (m *meter) neediest() (best *lane) {
+	for _, ln := range m.lanes {
+		if len(ln.jobs) > 0 &&
+			(best == nil || cmp.Or(cmp.Compare(*ln.sourceServed, *best.sourceServed), cmp.Compare(ln.Served, best.Served)) < 0) {
+			best = ln
+		}
+	}
+	return best
+}
+
+// spent is the block's work so far.
+func (l *Ledger) spent() int {
+	l.meter.spent += l.holds.Work
+	l.holds.Work = 0
+	return l.meter.spent
+}
+
+// charge adds to a lane the work that has been done since the block's count was at a number.
+func (l *Ledger) charge(ln *lane, since int) {
+	l.meter.spent += jobSteps
+	steps := int64(l.spent() - since)
+	ln.Served += steps
+	*ln.sourceServed += steps
+}
+
+// runQueued spends the rest of the block's budget on the jobs that wait. They get half of it however the block began, so
+// that a stream of new heavy jobs cannot starve them.
+func (l *Ledger) runQueued() {
+	m := &l.meter
+	for end := max(m.budget, l.spent()+m.budget/2+1); m.queued > 0 && l.spent() < end; {
+		ln := m.neediest()
+		for turnEnd := m.spent + m.budget/turns; len(ln.jobs) > 0 && m.spent <= turnEnd; {
+			next := ln.jobs[0]
+			if m.remove(next); next.segment != nil {
+				l.runSegment(ln, next.segment)
+			} else {
+				l.runRequest(ln, next.request)
+			}
+			l.settle()
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/ledger/tree"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/wire"
+)
+
+// registerPeer admits another ledger, brings its validators up to date, or lets it back after an expulsion.
+func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
+	misaddressed := func(v *wire.Validator) bool { return certify.CheckAddresses(v) != nil }
+	if certify.CheckSet(l.config.Verifier, validators) != nil || slices.ContainsFunc(validators.Validators, misaddressed) {
+		return l.fault(contract.Invalid, reason.BadValidators)
+	}
+	known := l.streams[validators.Ledger]
+	switch {
+	case validators.Ledger == l.name:
+		return l.fault(contract.Invalid, reason.OwnPeer)
+	case known == nil:
+		fresh := stream.New(validators)
+		fresh.Open(0) // The greeting that outOfReach waits for.
+		l.addPeer(fresh)
+	case validators.Epoch > known.Validators.Epoch:
+		known.Validators, known.Expelled = validators, false
+	case known.Expelled:
+		known.Expelled = false
+	default:
+		return l.fault(contract.Invalid, reason.Registered, validators.Ledger, known.Validators.Epoch)
+	}
+	return nil
+}
+
+// expel stops all business with a ledger. It decides none of that ledger's trees, since it may have committed them
+// elsewhere. Their holds stay until its decision comes, or until a settlement.
+func (l *Ledger) expel(name string) *wire.Fault {
+	other := l.streams[name]
+	if other == nil {
+		return l.fault(contract.Invalid, reason.Unregistered, l.name, name)
+	}
+	other.Expelled = true
+	l.lose(other)
+	return nil
+}
+
+// settleTree stands in for the decision of an expelled root. A commit applies what this ledger has voted for.
+func (l *Ledger) settleTree(settlement *wire.Settlement) *wire.Fault {
+	root, p := l.streams[settlement.Root], l.presences[tree.ID{Root: settlement.Root, Serial: settlement.Serial}]
+	switch {
+	case root == nil || !root.Expelled:
+		return l.fault(contract.Invalid, reason.NotExpelled, settlement.Root)
+	case p == nil:
+		return l.fault(contract.Invalid, reason.NoTree, settlement.Root, fmt.Sprintf("%016x", settlement.Serial))
+	case settlement.Commit && p.Votes == 0:
+		return l.fault(contract.Invalid, reason.NeverVoted)
+	case settlement.Commit:
+		l.leave(p, p.Votes)
+	default:
+		l.leave(p, 0)
+	}
+	return nil
+}

@@ -1,0 +1,92 @@
+package stream
+
+import (
+	"slices"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/untrusted"
+	"harbourline.example/calltree/wire"
+)
+
+// Every field that another ledger sends is bounded here, before the ledger sees it. A sound ledger sends nothing that
+// fails, so whatever does is dropped without an answer.
+
+// screen drops the messages of a batch that are malformed. A batch of another version loses them all.
+func screen(batch *ledgerpb.Batch, source, destination string) *ledgerpb.Batch {
+	if batch.Version != limits.Version || len(batch.Counted) != len(batch.Commits) {
+		return ignored()
+	}
+	batch.Calls = slices.DeleteFunc(batch.Calls, func(c *ledgerpb.Call) bool { return !soundCall(c, source, destination) })
+	batch.Results = slices.DeleteFunc(batch.Results, func(r *ledgerpb.Result) bool { return !soundResult(r) })
+	batch.Votes = slices.DeleteFunc(batch.Votes, func(v *ledgerpb.Vote) bool { return !soundTrace(v.Trace) })
+	batch.Failures = slices.DeleteFunc(batch.Failures, func(f *ledgerpb.Failure) bool {
+		return !soundFault(f.Fault) || !soundTrace(f.Trace)
+	})
+	return batch
+}
+
+// ignored stands for a batch that cannot be understood.
+func ignored() *ledgerpb.Batch { return &ledgerpb.Batch{WantsAcknowledgement: true} }
+
+// soundCall also makes sure that a ledger speaks only for its own contracts.
+func soundCall(c *ledgerpb.Call, source, destination string) bool {
+	called, _, _, named := request.SplitMethod(c.Method)
+	caller, _, _, callerNamed := request.SplitMethod(c.Caller + ".m")
+	depth := len(c.Path)
+	return named && called == destination && callerNamed && caller == source && request.ValidName(c.ReplyTo) &&
+		depth > 0 && soundPath(c.Path) && len(c.Awaited) == depth && len(c.Lineage) == depth && len(c.Hops) <= depth &&
+		soundHops(c.Hops) && len(c.Token) == limits.TokenBytes && len(c.Args) <= limits.ArgsBytes &&
+		soundTree(c.Tree) && soundTrace(c.Trail)
+}
+
+func soundTree(t *ledgerpb.Tree) bool {
+	if t == nil || len(t.Signers) == 0 || len(t.Signers) > limits.Signers || len(t.Keys) != len(t.Signers)*limits.FingerprintBytes {
+		return false
+	}
+	for i, signer := range t.Signers {
+		if !request.ValidName(signer) || slices.Contains(t.Signers[:i], signer) {
+			return false
+		}
+	}
+	deadline := t.LeaseEnd - t.StartedMs - limits.LeaseGraceMs
+	return request.ValidName(t.Root) && request.ValidID(t.Id) && len(t.SealingKey) <= limits.SealingKeyLimit &&
+		t.StartedMs > 0 && t.LeaseEnd > 0 && deadline > 0 && deadline <= limits.DeadlineMs
+}
+
+func soundPath(path []byte) bool {
+	return len(path) <= limits.Depth && !slices.ContainsFunc(path, func(call byte) bool { return call >= limits.FanOut })
+}
+
+func soundHops(hops []*ledgerpb.Hop) bool {
+	size := 0
+	for _, hop := range hops {
+		if size += len(hop.Fields); !request.ValidName(hop.Ledger) {
+			return false
+		}
+	}
+	return len(hops) <= limits.Depth && size <= limits.ArgsBytes
+}
+
+func soundResult(r *ledgerpb.Result) bool {
+	return soundPath(r.Path) && soundHops(r.Hops) && len(r.Value) <= limits.ArgsBytes
+}
+
+func soundFault(f *wire.Fault) bool {
+	_, _, _, named := request.SplitMethod(f.GetMethod())
+	words := len(f.GetReason())
+	for _, detail := range f.GetDetails() {
+		words += len(detail)
+	}
+	return request.ValidName(f.GetCode()) && request.ValidName(f.Ledger) && (named || f.Method == "") &&
+		(f.Cause == "" || request.ValidName(f.Cause)) && len(f.Details) <= limits.Details && words <= limits.ReasonBytes &&
+		f.RetryAfterMs >= 0 && f.RetryAfterMs <= limits.RetryAfterMs && soundPath(f.Path)
+}
+
+// soundTrace makes sure that one ledger's spans cannot make a whole trace unreadable.
+func soundTrace(trace []byte) bool {
+	const leastSpan = 8
+	options := untrusted.Options{DiscardUnknown: true, SmallParts: len(trace) / leastSpan}
+	return len(trace) == 0 || len(trace) <= limits.TraceBytes && options.Unmarshal(trace, &wire.Trace{}) == nil
+}

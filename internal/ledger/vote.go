@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"slices"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+)
+
+// A root must know that every segment of a tree has finished before it commits, and it cannot take one ledger's word for
+// another's. So each participant votes for itself, whenever it has no segment of the tree left.
+//
+// The root does not know in advance who takes part. Each call between two ledgers therefore carries a random share that
+// only those two know. A vote is the exclusive or of the shares of the calls that the ledger has sent and received since
+// its last vote. The root adds its own shares and all the votes in the same way. Each share then appears twice or not at
+// all, and the tally is zero, exactly when both ends of every counted call have voted for it. A faulty ledger can cancel
+// the shares of its own calls, but it cannot guess the share of a call between two others.
+//
+// The commit tells each participant how many of its votes were counted, and it applies nothing that it did afterwards.
+// Whatever a faulty ledger hides, a call between two healthy ledgers is thus committed on both or on neither.
+//
+// Having each result list the ledgers beneath it is simpler, and lets any ledger on the way leave one out.
+
+// touch notes that a tree may have something to tell its root at the end of the block.
+func (l *Ledger) touch(p *presence) {
+	if !p.touched {
+		p.touched = true
+		l.touched = append(l.touched, p)
+	}
+}
+
+// report casts the block's votes. A tree that must wait sends a notice instead, so that an abort can find it.
+func (l *Ledger) report() {
+	for _, p := range l.touched {
+		if p.touched = false; p.arrival == nil || p.isRoot() {
+			continue
+		}
+		switch root := l.streams[p.Tree.Root]; {
+		case p.Failed || len(p.segments) > 0:
+			if !p.Known {
+				l.sendNotice(p)
+			}
+		case root.Jammed():
+			l.halt(p)
+		default:
+			batch := root.Open(messageBytes + len(p.Trace))
+			batch.Votes = append(batch.Votes, &ledgerpb.Vote{Serial: p.Tree.Serial, Tally: p.Tally, Trace: p.Trace})
+			p.charge(-len(p.Trace))
+			p.Votes++
+			p.owner.Votes, p.Tally, p.Trace, p.Known = p.Votes, 0, nil, true
+		}
+	}
+	clear(l.touched)
+	l.touched = l.touched[:0]
+}
+
+func (l *Ledger) sendNotice(p *presence) {
+	if root := l.streams[p.Tree.Root]; !root.Jammed() {
+		batch := root.Open(serialBytes)
+		batch.Notices, p.Known = append(batch.Notices, p.Tree.Serial), true
+	}
+}
+
+// onNotice learns of a participant, and returns the tree if it is still undecided. A commit has been sent to all that it
+// concerns already, so any other participant is told to abort.
+func (l *Ledger) onNotice(from *peer, serial uint64) *presence {
+	p := l.rootedHere(serial)
+	if p == nil {
+		sendAbort(from, serial)
+		return nil
+	}
+	if l.need(p, from); from.absent() {
+		l.abort(p, l.unavailable(from), nil)
+		return nil
+	}
+	return p
+}
+
+func (l *Ledger) onVote(from *peer, vote *ledgerpb.Vote) {
+	p := l.onNotice(from, vote.Serial)
+	if p == nil {
+		return
+	}
+	attempt := p.Attempt
+	attempt.Votes = append(attempt.Votes, make([]uint32, len(p.Peers)-len(attempt.Votes))...)
+	attempt.Votes[slices.Index(p.Peers, from.Peer())]++
+	p.Tally ^= vote.Tally
+	if longer := extendTrace(p.Trace, vote.Trace); l.keep(p, len(longer)-len(p.Trace)) {
+		p.Trace = longer
+	}
+	l.conclude(p)
+}
+
+// counted returns how many votes the root has had from one of the tree's peers.
+func (p *presence) counted(peer int) uint32 {
+	if peer < len(p.Attempt.Votes) {
+		return p.Attempt.Votes[peer]
+	}
+	return 0
+}
