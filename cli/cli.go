@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -79,8 +80,10 @@ func usageError(format string, args ...any) error {
 	return misuseError{fmt.Errorf(format, args...)}
 }
 
-// Main runs the command line, and exits.
+// Main runs the command line, and exits. It makes UTC the local time zone, since the times that a contract makes would
+// otherwise differ from one validator's machine to the next.
 func Main(app App) {
+	time.Local = time.UTC
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	context.AfterFunc(ctx, stop) // A second Ctrl-C ends the program at once.
 	os.Exit(Run(ctx, app, os.Args[1:], os.Stdout, os.Stderr))
@@ -159,6 +162,9 @@ func (app App) rootCommand() *cobra.Command {
 		for _, command := range section.commands {
 			command.GroupID = section.title
 			root.AddCommand(command)
+			if !slices.Contains(app.Commands, command) {
+				readNumbersExactly(command)
+			}
 		}
 	}
 	return root

@@ -129,6 +129,7 @@ func (app App) runDevnet(ctx context.Context, cfg devnet.Config, out io.Writer) 
 			report(err)
 		}
 	}
+	cfg.Warned = func(warning string) { report(warning) }
 	network, err := devnet.Start(ctx, cfg)
 	if err != nil {
 		return err

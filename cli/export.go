@@ -1,12 +1,14 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/internal/ops/jsonl"
+	"harbourline.example/calltree/internal/protocol/firststate"
 )
 
 func (app App) exportCommand() *cobra.Command {
@@ -27,9 +29,12 @@ The state is one validator's, as of one block, and is not certified.`,
 			return err
 		}
 		ledger, _, _ := strings.Cut(args[0], "/")
-		out := bufio.NewWriter(s.out)
+		out := jsonl.NewWriter(s.out)
 		err = witness.Validator.Export(ctx, asker, func(key string, value []byte) error {
-			return printJSON(out, stateLine{ledger + "/" + key, value})
+			if !out.Write(firststate.Exported(ledger+"/"+key, value)) {
+				return out.Flush()
+			}
+			return nil
 		})
 		return errors.Join(err, out.Flush())
 	})

@@ -2,15 +2,18 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/protocol/genesis"
@@ -71,35 +74,31 @@ func (app App) genesisShowCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	target := app.targetFlags(command)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		network, err := target.open()
-		if err != nil {
+	command.Flags().DurationVar(&target.timeout, "timeout", 10*time.Second, "how long to ask the ledgers about a replaced key")
+	command.RunE = target.run(func(ctx context.Context, s *session, _ []string) error {
+		if err := genesis.Verify(s.network.Foundings()...); err != nil {
 			return err
 		}
-		if err := genesis.Verify(network.Foundings()...); err != nil {
-			return err
-		}
-		out := command.OutOrStdout()
-		fmt.Fprintf(out, "Consortium %s, id %x\n\n", network.Genesis.Name, network.Genesis.ID)
-		membersErr := showMembers(out, network)
-		for _, ledger := range network.Foundings() {
-			if err := showLedger(out, ledger); err != nil {
+		fmt.Fprintf(s.out, "Consortium %s, id %x\n\n", s.network.Genesis.Name, s.network.Genesis.ID)
+		membersErr := s.showFounders(ctx)
+		for _, ledger := range s.network.Foundings() {
+			if err := showLedger(s.out, ledger); err != nil {
 				return err
 			}
 		}
 		return membersErr
-	}
+	})
 	return command
 }
 
-func showMembers(out io.Writer, network *config.Network) error {
-	keys, err := network.Keys()
+func (s *session) showFounders(ctx context.Context) error {
+	keys, err := s.network.Keys()
 	if err != nil {
 		return err
 	}
 	var errs []error
-	table := newTable(out, "MEMBER", "KEY", "")
-	for _, member := range network.Genesis.Members {
+	table := newTable(s.out, "MEMBER", "KEY", "")
+	for _, member := range s.network.Genesis.Members {
 		var notes []string
 		if member.Auditor {
 			notes = append(notes, "auditor: sees everything")
@@ -107,18 +106,43 @@ func showMembers(out io.Writer, network *config.Network) error {
 		if key, ours := keys[member.Name]; ours {
 			if public, _ := identity.PublicKey(key); bytes.Equal(public, member.PublicKey) {
 				notes = append(notes, "your key")
+			} else if ledger := s.ledgerKnowing(ctx, client.Signer{Name: member.Name, Key: key}); ledger != "" {
+				notes = append(notes, "replaced since by your key, as "+ledger+" certifies")
 			} else {
-				errs = append(errs, fmt.Errorf("the genesis gives %s another key than the one in this folder", member.Name))
+				errs = append(errs, fmt.Errorf("the genesis gives %s another key than the one in this folder, "+
+					"and no ledger has confirmed that it was replaced", member.Name))
 			}
 		}
 		table.row(member.Name, fmt.Sprintf("%x", member.PublicKey), strings.Join(notes, "; "))
 	}
-	for _, name := range network.Signers() {
-		if !slices.Contains(memberNames(network.Genesis), name) {
+	for _, name := range s.network.Signers() {
+		if !slices.Contains(memberNames(s.network.Genesis), name) {
 			table.row(name, "", "your key, but not a founding member")
 		}
 	}
 	return errors.Join(append(errs, table.Flush())...)
+}
+
+// ledgerKnowing returns a founding ledger that certifies an answer to a signer, as it does only for a member's present key.
+func (s *session) ledgerKnowing(ctx context.Context, signer client.Signer) string {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	knowing := make(chan string, len(s.network.Genesis.Ledgers))
+	for _, founding := range s.network.Genesis.Ledgers {
+		go func() {
+			ledger := founding.Validators.Ledger
+			if _, err := s.Status(ctx, signer, ledger, signer.Name, "genesis-check"); err != nil {
+				ledger = ""
+			}
+			knowing <- ledger
+		}()
+	}
+	for range s.network.Genesis.Ledgers {
+		if ledger := <-knowing; ledger != "" {
+			return ledger
+		}
+	}
+	return ""
 }
 
 func showLedger(out io.Writer, ledger *wire.LedgerGenesis) error {
@@ -162,6 +186,11 @@ func describeContracts(contracts ...*wire.ContractVersion) string {
 
 func describeLimits(set *wire.Limits) string {
 	l := limits.WithDefaults(set)
-	return fmt.Sprintf("ids kept %v, %d trees, %d locks and %d holds for each root, %d bytes on a stream",
-		milliseconds(l.IdRetentionMs), l.Trees, l.LocksPerRoot, l.HoldsPerRoot, l.StreamWindowBytes)
+	retention := milliseconds(l.IdRetentionMs).String()
+	if milliseconds(l.IdRetentionMs).Milliseconds() != l.IdRetentionMs {
+		retention = fmt.Sprintf("%d ms", l.IdRetentionMs) // It is more than a Duration holds.
+	}
+	return fmt.Sprintf("ids kept %v, %d trees, %d locks, %d holds and %d bytes for each root, "+
+		"%d bytes on a stream, %d steps in a block",
+		retention, l.Trees, l.LocksPerRoot, l.HoldsPerRoot, l.BytesPerRoot, l.StreamWindowBytes, l.BlockSteps)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +18,7 @@ import (
 type heldView struct {
 	holdView
 	Root       string   `json:"root"`
+	Serial     string   `json:"serial"`
 	Signers    []string `json:"signers"`
 	ID         string   `json:"id"`
 	AgeMs      int64    `json:"age_ms"`
@@ -29,8 +31,11 @@ func (v heldView) cells() []any {
 	if v.Queued {
 		mode = "wants " + mode
 	}
-	return []any{v.Key, mode, v.Root, strings.Join(v.Signers, ","), v.ID, milliseconds(v.AgeMs), v.WaitingFor}
+	return []any{v.Key, mode, v.Root, v.Serial, strings.Join(v.Signers, ","), v.ID, milliseconds(v.AgeMs), v.WaitingFor}
 }
+
+// serialText is how a tree's serial is shown and given. It is text even in JSON, where a double would round it.
+func serialText(serial uint64) string { return fmt.Sprintf("%016x", serial) }
 
 func (app App) holdsCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -54,9 +59,10 @@ func (app App) holdsCommand() *cobra.Command {
 		var views []heldView
 		for _, h := range listed.Holds {
 			held := holdView{ledger + "/" + h.Key, h.Mode, h.Amount}
-			views = append(views, heldView{held, h.Root, h.Signers, h.Id, h.AgeMs, h.Queued, h.WaitingFor})
+			views = append(views, heldView{held, h.Root, serialText(h.Serial), h.Signers, h.Id, h.AgeMs, h.Queued, h.WaitingFor})
 		}
-		return printRows(s.out, *asJSON, views, []any{"KEY", "HOLD", "ROOT", "SIGNERS", "ID", "AGE", "WAITING FOR"}, heldView.cells)
+		headings := []any{"KEY", "HOLD", "ROOT", "SERIAL", "SIGNERS", "ID", "AGE", "WAITING FOR"}
+		return printRows(s.out, *asJSON, views, headings, heldView.cells)
 	})
 	return command
 }
@@ -68,7 +74,8 @@ func (app App) inDoubtCommand() *cobra.Command {
 		Short: "List what the ledgers hold for each root's overdue decisions, with amounts",
 		Long: `List what the ledgers hold for each root's overdue decisions, with amounts. It is for auditors and operators.
 
-Only the root can release these holds, and does so by itself when it can be reached again.`,
+The root releases these holds by itself when it can be reached again. If it has been expelled,
+'propose settle' can too.`,
 		Example: app.examples("in-doubt", "in-doubt cash --older-than 1m --json"),
 		Args:    cobra.MaximumNArgs(1),
 	}

@@ -42,7 +42,7 @@ func (app App) memberCommand() *cobra.Command {
 	}
 	create.Flags().BoolVar(&p256, "p256", false, "make a P-256 key instead of an Ed25519 one")
 	app.keyFlag(create, &reference)
-	return group("member", "Make a member's key", create)
+	return group("member", "Make a member's key, or list the members", create, app.memberListCommand())
 }
 
 func (app App) keyFlag(command *cobra.Command, reference *string) {

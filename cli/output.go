@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"text/tabwriter"
 	"time"
 	"unicode"
+	"unicode/utf16"
 
 	"github.com/spf13/cobra"
 )
@@ -33,13 +35,27 @@ func (t table) row(cells ...any) {
 }
 
 // plain escapes whatever a terminal would obey or hide, since contracts and other members choose much of what is shown.
+// JSON gets JSON's escapes, and so keeps its value.
 func plain(text string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) }) {
+		return strings.ToValidUTF8(text, "\ufffd")
+	}
+	var compact bytes.Buffer
+	isJSON := json.Compact(&compact, []byte(text)) == nil
+	if isJSON {
+		text = compact.String()
+	}
 	var shown strings.Builder
 	for _, r := range text {
-		if unicode.IsGraphic(r) {
+		switch {
+		case unicode.IsGraphic(r):
 			shown.WriteRune(r)
-		} else {
+		case !isJSON:
 			shown.WriteString(strings.Trim(strconv.QuoteRune(r), "'"))
+		default:
+			for _, unit := range utf16.AppendRune(nil, r) {
+				fmt.Fprintf(&shown, `\u%04x`, unit)
+			}
 		}
 	}
 	return shown.String()

@@ -3,7 +3,13 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
@@ -21,16 +27,45 @@ import (
 // change fills in what a proposal changes, given the arguments after the ledger.
 type change func(proposal *wire.Proposal, args []string, now standing) error
 
-// standing is a ledger as it is now, in its consortium.
+// errNoChange is how a change says that a ledger is as it should be already.
+var errNoChange = errors.New("there is nothing to change")
+
+// standing is a ledger as it is now, with the session that asked it.
 type standing struct {
 	*wire.Inspection
-	consortium *genesis.File
+	session *session
 }
+
+func (now standing) member(name string) *wire.Member {
+	if i := slices.IndexFunc(now.Members, func(member *wire.Member) bool { return member.Name == name }); i >= 0 {
+		return now.Members[i]
+	}
+	return nil
+}
+
+func (now standing) peer(name string) (*wire.PeerState, error) {
+	if i := slices.IndexFunc(now.Peers, func(peer *wire.PeerState) bool { return peer.Ledger == name }); i >= 0 {
+		return now.Peers[i], nil
+	}
+	return nil, usageError("%.80q is not a peer of %s", name, now.Ledger)
+}
+
+func (now standing) note(format string, args ...any) {
+	fmt.Fprintf(now.session.notes, "On %s, %s.\n", now.Ledger, fmt.Sprintf(format, args...))
+}
+
+// everyLedger is no valid name, so no ledger has it.
+const everyLedger = "@all"
+
+const severalLedgersHelp = `LEDGER may also be a list, such as cash,title, or ` + everyLedger + `.
+Then --out is a new folder, with a proposal for each ledger that needs the change.
+The commands review, approve and enact take that folder.`
 
 func (app App) proposeCommand() *cobra.Command {
 	command := group("propose", "Write a change to a ledger as a file, for five of its validators to approve",
 		app.proposeRotation(), app.proposeMember(), app.proposeRemoval(),
-		app.proposeLedger(), app.proposeLimits(), app.proposeContract())
+		app.proposeLedger(), app.proposeExpulsion(), app.proposeSettlement(), app.proposeLimits(), app.proposeContract())
+	command.Long = command.Short + ".\n\n" + severalLedgersHelp
 	command.Example = app.examples(
 		"propose member cash inst41.json --out admit.proposal",
 		"approve admit.proposal --validator /srv/calltree/cash    # at five operators'",
@@ -39,31 +74,73 @@ func (app App) proposeCommand() *cobra.Command {
 }
 
 func (app App) proposal(use, short, example string, arguments int, fill change) *cobra.Command {
-	var file string
+	var out string
 	command := &cobra.Command{
-		Use: use, Short: short, Example: app.examples("propose " + example), Args: cobra.ExactArgs(1 + arguments),
+		Use: use, Short: short, Long: short + ".\n\n" + severalLedgersHelp,
+		Example: app.examples("propose " + example), Args: cobra.ExactArgs(1 + arguments),
 	}
-	command.Flags().StringVarP(&file, "out", "o", "", "the `file` to write")
+	command.Flags().StringVarP(&out, "out", "o", "", "the `file` to write, or the folder for several ledgers")
 	require(command, "out")
 	command.RunE = app.operatorFlags(command).waits(command).run(func(ctx context.Context, s *session, args []string) error {
-		now, _, err := s.inspect(ctx, args[0])
-		if err != nil {
-			return err
+		ledgers := slices.Compact(slices.Sorted(strings.SplitSeq(args[0], ",")))
+		if args[0] == everyLedger {
+			ledgers = s.Trust().Ledgers()
 		}
-		proposal := &wire.Proposal{Ledger: args[0], Number: now.NextProposal}
-		if err := fill(proposal, args[1:], standing{now.Inspection, s.network.Genesis}); err != nil {
-			return err
+		var motions []*govern.Motion
+		for _, ledger := range ledgers {
+			motion, err := s.propose(ctx, ledger, args[1:], fill)
+			switch {
+			case err == nil:
+				motions = append(motions, motion)
+			case errors.Is(err, errNoChange) && len(ledgers) > 1:
+				fmt.Fprintf(s.notes, "On %s, %v.\n", ledger, err)
+			default:
+				return err
+			}
 		}
-		motion, err := govern.Propose(s.network.Genesis.ID, proposal)
-		if err != nil {
-			return err
-		}
-		if err := create(file, motion); err != nil {
-			return err
-		}
-		return s.showMotion(motion)
+		return s.writeMotions(motions, out, args[0] != ledgers[0])
 	})
 	return command
+}
+
+func (s *session) propose(ctx context.Context, ledger string, args []string, fill change) (*govern.Motion, error) {
+	now, err := s.standing(ctx, ledger)
+	if err != nil {
+		return nil, err
+	}
+	proposal := &wire.Proposal{Ledger: ledger, Number: now.NextProposal}
+	if err := fill(proposal, args, now); err != nil {
+		return nil, err
+	}
+	return govern.Propose(s.network.Genesis.ID, proposal)
+}
+
+func (s *session) writeMotions(motions []*govern.Motion, out string, inFolder bool) error {
+	if len(motions) == 0 {
+		return errNoChange
+	}
+	if inFolder {
+		if err := os.Mkdir(out, 0o777); err != nil {
+			return err
+		}
+	}
+	for _, motion := range motions {
+		path := out
+		if inFolder {
+			path = filepath.Join(out, motion.Ledger+proposalSuffix)
+		}
+		data, err := motion.Marshal()
+		if err != nil {
+			return err
+		}
+		if err := config.WriteNew(path, data); err != nil {
+			return err
+		}
+		if err := s.showMotion(motion); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (app App) proposeRotation() *cobra.Command {
@@ -85,35 +162,101 @@ func (app App) proposeRotation() *cobra.Command {
 
 func (app App) proposeMember() *cobra.Command {
 	var auditor bool
-	command := app.proposal("member LEDGER PUBLIC-FILE", "Admit a member, or give one a new key",
-		"member cash inst41.json --out admit.proposal", 1,
-		func(proposal *wire.Proposal, args []string, _ standing) error {
+	var command *cobra.Command
+	command = app.proposal("member LEDGER PUBLIC-FILE", "Admit a member, or give one a new key or role",
+		"member @all inst41.json --out admit", 1,
+		func(proposal *wire.Proposal, args []string, now standing) error {
 			member, err := config.ReadPublicMember(args[0], auditor)
+			if err != nil {
+				return err
+			}
+			known := now.member(member.Name)
+			if known.GetAuditor() && !command.Flags().Changed("auditor") {
+				member.Auditor = true
+				now.note("%s is an auditor, and stays one; --auditor=false would end that", member.Name)
+			}
+			if proto.Equal(known, member) {
+				return fmt.Errorf("%s has that key and role already, so %w", member.Name, errNoChange)
+			}
 			proposal.Change = &wire.Proposal_Member{Member: member}
-			return err
+			return nil
 		})
-	command.Flags().BoolVar(&auditor, "auditor", false, "let the member see every call and every key")
+	command.Flags().BoolVar(&auditor, "auditor", false, "let the member see every call and every key (default its present role)")
 	return command
 }
 
 func (app App) proposeRemoval() *cobra.Command {
-	return app.proposal("removal LEDGER MEMBER", "Remove a member", "removal cash inst41 --out remove.proposal", 1,
-		func(proposal *wire.Proposal, args []string, _ standing) error {
+	return app.proposal("removal LEDGER MEMBER", "Remove a member", "removal @all inst41 --out remove", 1,
+		func(proposal *wire.Proposal, args []string, now standing) error {
+			if now.member(args[0]) == nil {
+				return fmt.Errorf("%.80q is not a member, so %w", args[0], errNoChange)
+			}
 			proposal.Change = &wire.Proposal_Member{Member: &wire.Member{Name: args[0]}}
-			return request.CheckName("member name", args[0])
+			return nil
 		})
 }
 
 func (app App) proposeLedger() *cobra.Command {
-	return app.proposal("ledger LEDGER LEDGER-GENESIS", "Register another ledger, so that the two can call each other",
+	return app.proposal("ledger LEDGER LEDGER-GENESIS|PEER",
+		"Register another ledger so that the two can call each other, or let an expelled one back",
 		"ledger cash freight.pb --out freight.proposal", 1,
 		func(proposal *wire.Proposal, args []string, now standing) error {
+			if peer, _ := now.peer(args[0]); peer != nil || args[0] == now.Ledger {
+				validators := now.session.Trust().Validators(args[0])
+				switch {
+				case !peer.GetExpelled():
+					return fmt.Errorf("%s is not expelled, so %w", args[0], errNoChange)
+				case validators == nil:
+					return usageError("this folder does not know the validators of %s: put its genesis in %s/", args[0], config.LedgersFolder)
+				}
+				proposal.Change = &wire.Proposal_Peer{Peer: validators}
+				return nil
+			}
 			joining, err := genesis.LoadLedger(args[0])
 			if err != nil {
 				return err
 			}
+			if joining.Validators.Ledger == now.Ledger {
+				return fmt.Errorf("a ledger does not register itself, so %w", errNoChange)
+			}
 			proposal.Change = &wire.Proposal_Peer{Peer: joining.Validators}
-			return cmp.Or(genesis.Verify(joining), now.consortium.CheckNames(joining))
+			return cmp.Or(genesis.Verify(joining), now.session.network.Genesis.CheckNames(joining))
+		})
+}
+
+func (app App) proposeExpulsion() *cobra.Command {
+	return app.proposal("expel LEDGER PEER", "Refuse another ledger's calls, and call it no more",
+		"expel cash freight --out expel.proposal", 1,
+		func(proposal *wire.Proposal, args []string, now standing) error {
+			peer, err := now.peer(args[0])
+			if args[0] == now.Ledger || peer.GetExpelled() {
+				return fmt.Errorf("%s is this ledger, or is expelled already, so %w", args[0], errNoChange)
+			}
+			proposal.Change = &wire.Proposal_Expulsion{Expulsion: args[0]}
+			return err
+		})
+}
+
+func (app App) proposeSettlement() *cobra.Command {
+	return app.proposal("settle LEDGER ROOT SERIAL commit|abort",
+		"Decide one tree of an expelled root, by the serial that holds shows",
+		"settle cash freight 7265a1c09be4f3bd abort --out settle.proposal", 3,
+		func(proposal *wire.Proposal, args []string, now standing) error {
+			root, err := now.peer(args[0])
+			serial, serialErr := strconv.ParseUint(args[1], 16, 64)
+			switch {
+			case err != nil:
+				return err
+			case serialErr != nil || len(args[1]) != len(serialText(serial)):
+				return usageError("the serial is %.80q, not the 16 hexadecimal digits that holds shows", args[1])
+			case args[2] != "commit" && args[2] != "abort":
+				return usageError("the decision is %.80q, not commit or abort", args[2])
+			case !root.Expelled:
+				return fmt.Errorf("%s has not expelled %s, so only %[2]s can decide its trees", now.Ledger, args[0])
+			}
+			settlement := &wire.Settlement{Root: args[0], Serial: serial, Commit: args[2] == "commit"}
+			proposal.Change = &wire.Proposal_Settlement{Settlement: settlement}
+			return nil
 		})
 }
 
@@ -131,11 +274,17 @@ func (app App) proposeLimits() *cobra.Command {
 			return nil
 		})
 	flags := command.Flags()
-	flags.TextVar(&changed.IDRetention, "id-retention", config.Duration{}, "the `time` for which an expired call's id is remembered")
-	flags.Uint32Var(&changed.Trees, "trees", 0, "undecided trees rooted here")
-	flags.Uint32Var(&changed.LocksPerRoot, "locks-per-root", 0, "exclusive locks on existing records, for each foreign root")
-	flags.Uint32Var(&changed.HoldsPerRoot, "holds-per-root", 0, "inserts and reservations, for each foreign root")
-	flags.Uint32Var(&changed.StreamWindowBytes, "stream-window-bytes", 0, "unacknowledged bytes on one stream")
+	flags.TextVar(&changed.IDRetention, "id-retention", config.Period{},
+		"the `time` for which a call's whole outcome is kept after it expires")
+	count := func(limit *config.Count, name, usage string) {
+		flags.TextVar(limit, name, config.Count{}, "the `number` of "+usage)
+	}
+	count(&changed.Trees, "trees", "undecided trees rooted here")
+	count(&changed.LocksPerRoot, "locks-per-root", "exclusive locks on existing records, for each foreign root")
+	count(&changed.HoldsPerRoot, "holds-per-root", "inserts and reservations, for each foreign root")
+	count(&changed.BytesPerRoot, "bytes-per-root", "bytes that the undecided trees of one root may keep in memory")
+	count(&changed.StreamWindowBytes, "stream-window-bytes", "unacknowledged bytes on one stream")
+	count(&changed.BlockSteps, "block-steps", "steps of work after which a block starts nothing more")
 	return command
 }
 
@@ -146,28 +295,29 @@ func (app App) proposeContract() *cobra.Command {
 			app.Name+" propose contract cash bank --version 2 --height 910000 --out bank.proposal", 1,
 		func(proposal *wire.Proposal, args []string, now standing) error {
 			a.name = args[0]
-			return a.fill(app, proposal, now.Inspection)
+			return a.fill(app, proposal, now)
 		})
 	flags := command.Flags()
 	flags.StringVar(&a.sourceFile, "source", "", "the Starlark `file`; without one, the version must be built into the validators")
-	flags.Uint32Var(&a.version, "version", 0, "the version (default the next)")
+	flags.TextVar(&a.version, "version", config.Count{}, "the version's `number` (default the next)")
 	flags.Uint64Var(&a.height, "height", 0, "the first block that uses it (default at once)")
 	return command
 }
 
 type activation struct {
 	name, sourceFile string
-	version          uint32
+	version          config.Count
 	height           uint64
 }
 
-func (a activation) fill(app App, proposal *wire.Proposal, now *wire.Inspection) error {
-	contract := &wire.ContractVersion{Name: a.name, Version: cmp.Or(a.version, 1)}
+func (a activation) fill(app App, proposal *wire.Proposal, now standing) error {
+	var present uint32
 	for _, active := range now.Contracts {
-		if active.Name == a.name && a.version == 0 {
-			contract.Version = active.Version + 1
+		if active.Name == a.name {
+			present = active.Version
 		}
 	}
+	contract := &wire.ContractVersion{Name: a.name, Version: cmp.Or(a.version.Value, present+1)}
 	var source []byte
 	err := request.CheckName("contract name", a.name)
 	switch {
@@ -178,6 +328,9 @@ func (a activation) fill(app App, proposal *wire.Proposal, now *wire.Inspection)
 		if source, err = config.ReadText(a.sourceFile); err == nil {
 			_, err = script.Compile(a.name, string(source))
 		}
+	}
+	if err == nil && present == 0 {
+		now.note("%s is a new contract, and shares no state with any other", a.name)
 	}
 	activation := &wire.Activation{Contract: contract, Height: a.height, Source: string(source)}
 	proposal.Change = &wire.Proposal_Activation{Activation: activation}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -148,6 +149,18 @@ func (t *target) operator() (operator client.Signer, ledger string, err error) {
 	}
 	keys, err := settings.Keys()
 	return client.Signer{Name: settings.Name, Key: keys.Node}, settings.Ledger, err
+}
+
+// standing returns a ledger's members and settings.
+func (s *session) standing(ctx context.Context, ledger string) (standing, error) {
+	_, err := s.ledgerOf(ledger)
+	asker, askerErr := s.asker()
+	if err := cmp.Or(err, askerErr); err != nil {
+		return standing{}, err
+	}
+	s.Refresh(ctx)
+	charter, err := watch.Charter(ctx, s.Client, asker, ledger)
+	return standing{charter, s}, err
 }
 
 // inspect finds an up-to-date validator of the ledger that a name begins with, and returns who asked it.

@@ -14,8 +14,10 @@ import (
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/protocol/firststate"
 	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/devnet"
 	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/internal/validator/store"
 	"harbourline.example/calltree/wire"
 )
 
@@ -51,6 +53,9 @@ func (app App) loadSettings(path string) (*config.Validator, error) {
 func (app App) loadNode(path string, log io.Writer) (validator.Config, error) {
 	settings, err := app.loadSettings(path)
 	if err != nil {
+		return validator.Config{}, err
+	}
+	if err := settings.CheckPorts(); err != nil {
 		return validator.Config{}, err
 	}
 	cfg, err := settings.Node(app.Contracts, log)
@@ -123,12 +128,21 @@ func (app App) validatorInitCommand() *cobra.Command {
 func (app App) validatorCheckCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "check FOLDER",
-		Short:   "Check a validator's settings, keys, contracts and first state against the genesis",
+		Short:   "Check a validator's settings, keys, contracts, first state and data against the genesis",
 		Example: app.examples("validator check /srv/calltree/cash"),
 		Args:    cobra.ExactArgs(1),
 		RunE: app.onFolder(func(out io.Writer, cfg validator.Config, _ []string) error {
+			if validator.Retired(cfg.Dir) {
+				fmt.Fprintf(out, "%s has been replaced. It runs only to lend its history, and exits once the seats have it.\n", cfg.Name)
+				return nil
+			}
 			seat, seatErr := foundingSeat(cfg)
-			if err := errors.Join(seatErr, checkState(cfg), app.checkContracts(cfg.Ledger.Contracts)); err != nil {
+			dataErr := validator.CheckData(cfg)
+			if errors.Is(dataErr, store.ErrInUse) {
+				fmt.Fprintf(out, "The data in %s is not checked, since a validator is running on it.\n", cfg.Dir)
+				dataErr = nil
+			}
+			if err := errors.Join(seatErr, dataErr, checkState(cfg), app.checkContracts(cfg.Ledger.Contracts)); err != nil {
 				return err
 			}
 			fmt.Fprintf(out, "Consortium %s, id %x\n", cfg.Genesis.Name, cfg.Genesis.ID)
@@ -169,6 +183,10 @@ func checkState(cfg validator.Config) error {
 		return nil
 	}
 	hash, err := firststate.Check(cfg.StateFile, cfg.Ledger.Validators.Ledger)
+	if err == nil && cfg.Genesis.Version > limits.FirstVersion {
+		// A plan may have named the file by its hash alone, and then nobody has reviewed it yet.
+		_, err = firststate.Review(cfg.StateFile, cfg.Ledger.Validators.Ledger, func(string) bool { return true })
+	}
 	if err == nil && !bytes.Equal(hash, cfg.Ledger.StateHash) {
 		err = fmt.Errorf("state: %s is not the first state that the genesis names", cfg.StateFile)
 	}

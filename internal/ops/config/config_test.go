@@ -27,10 +27,11 @@ func wantError(t *testing.T, err error, want string) {
 	}
 }
 
-func create(dir, name string) error {
+func create(dir, name string, beforeHost ...string) error {
 	settings := DefaultValidator()
 	settings.Name, settings.Ledger = name, "cash"
-	_, err := settings.Create(dir, Key{Signer: identity.GenerateKey()}, name+".test:7000", name+".test:7001")
+	host := strings.Join(beforeHost, "") + name + ".test"
+	_, err := settings.Create(dir, Key{Signer: identity.GenerateKey()}, host+":7000", host+":7001")
 	return err
 }
 
@@ -47,6 +48,9 @@ func TestSettingsErrorsNameTheField(t *testing.T) {
 		shortest + `data = ""`:                   `data: must be given`,
 		shortest + `log_level = "loud"`:          `line 5: log_level`,
 		shortest + `admin_listen = "9000"`:       `admin_listen: "9000" is not host:port`,
+		shortest + `proxy = "a b:1080"`:          `proxy: "a b:1080" is not host:port`,
+		"\xff\xfen\x00a\x00":                     "UTF-16",
+		shortest + "# caf\xe9":                   "not in UTF-8",
 		shortest + `proxy = "`:                   `line 5: proxy`,
 		strings.Replace(shortest, "v", "a b", 1): `name "a b" must be`,
 		"":                                       `api_listen: must be given`,
@@ -107,7 +111,7 @@ func TestGenesisFromPublicFiles(t *testing.T) {
 		t.Fatal(err)
 	}
 	write(t, alice, string(bytes.Replace(text, []byte("{"), []byte(`{"auditor": true,`), 1)))
-	write(t, filepath.Join(dir, "cash.jsonl"), "")
+	write(t, filepath.Join(dir, "cash.jsonl"), `{"key": "cash/bank/a", "value": 5}`)
 	plan := `name = "test"
 members = ["members/alice.json"]
 auditors = ["members/audit.json"]
@@ -115,7 +119,7 @@ auditors = ["members/audit.json"]
 name = "cash"
 state = "cash.jsonl"
 contracts = {vault = 2, bank = 1}
-limits = {id_retention = "2h"}
+limits = {id_retention = "2h", block_steps = 500_000}
 validators = [` + validators + "]"
 
 	file, err := AssembleGenesis(write(t, filepath.Join(dir, "plan.toml"), plan))
@@ -126,7 +130,8 @@ validators = [` + validators + "]"
 	if file.Members[0].Auditor || !file.Members[1].Auditor {
 		t.Errorf("wrong auditors: %v", file.Members)
 	}
-	if cash.Contracts[0].Name != "bank" || cash.Limits.IdRetentionMs != 7_200_000 || len(cash.StateHash) == 0 {
+	if cash.Contracts[0].Name != "bank" || cash.Limits.IdRetentionMs != 7_200_000 || cash.Limits.BlockSteps != 500_000 ||
+		len(cash.StateHash) == 0 {
 		t.Errorf("the plan was not followed: %v", cash)
 	}
 
@@ -136,6 +141,15 @@ validators = [` + validators + "]"
 		t.Errorf("naming the state by its hash gave another genesis, or %v", err)
 	}
 
+	for _, bad := range [][3]string{
+		{`"2h"`, `"1ns"`, "milliseconds"}, {`"2h"`, `"0s"`, "zero"}, {`"2h"`, "7200", "missing unit"},
+		{"500_000", "0", "zero"}, {"500_000", "1.5", "whole number"}, {"500_000", "4294967297", "whole number"},
+		{"vault = 2", "vault = 0", "zero"},
+	} {
+		_, err = AssembleGenesis(write(t, filepath.Join(dir, "plan.toml"), strings.Replace(plan, bad[0], bad[1], 1)))
+		wantError(t, err, bad[2])
+	}
+	wantError(t, create(t.TempDir(), "v", " "), "is not host:port")
 	_, err = AssembleGenesis(write(t, filepath.Join(dir, "plan.toml"), strings.Replace(plan, "v1/", "v0/", 1)))
 	wantError(t, err, `seat 1 of ledger "cash" has the same key as seat 0`)
 	_, err = AssembleGenesis(write(t, filepath.Join(dir, "plan.toml"), strings.Replace(plan, "v1/public.json", "v1/node.key", 1)))
@@ -146,4 +160,13 @@ validators = [` + validators + "]"
 	write(t, filepath.Join(dir, "cash.jsonl"), strings.Repeat(`{"key": "cash/bank/a", "value": 5}`+"\n", 2))
 	_, err = AssembleGenesis(write(t, filepath.Join(dir, "plan.toml"), plan))
 	wantError(t, err, "has bank/a twice")
+	write(t, filepath.Join(dir, "cash.jsonl"), `{"key": "cash/bank/a", "value": 1e6}`)
+	_, err = AssembleGenesis(write(t, filepath.Join(dir, "plan.toml"), plan))
+	wantError(t, err, "1e6")
+	write(t, filepath.Join(dir, "cash.jsonl"), `{"key": "cash/rooms/a", "value": 5}`)
+	_, err = AssembleGenesis(write(t, filepath.Join(dir, "plan.toml"), plan))
+	wantError(t, err, "rooms")
+	if _, err = AssembleGenesis(write(t, filepath.Join(dir, "plan.toml"), plan+"\nlater_contracts = ['rooms']")); err != nil {
+		t.Error(err)
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"harbourline.example/calltree/internal/protocol/firststate"
 	"harbourline.example/calltree/internal/protocol/genesis"
@@ -23,45 +22,36 @@ type plan struct {
 }
 
 type ledgerPlan struct {
-	Name       string            `toml:"name"`
-	Engine     string            `toml:"engine"`
-	Scheme     string            `toml:"scheme"`
-	Contracts  map[string]uint32 `toml:"contracts"`
-	State      string            `toml:"state"`
-	StateHash  string            `toml:"state_sha256"`
-	Validators []string          `toml:"validators"`
-	Limits     Limits            `toml:"limits"`
+	Name       string           `toml:"name"`
+	Engine     string           `toml:"engine"`
+	Scheme     string           `toml:"scheme"`
+	Contracts  map[string]Count `toml:"contracts"`
+	State      string           `toml:"state"`
+	StateHash  string           `toml:"state_sha256"`
+	Validators []string         `toml:"validators"`
+	Limits     Limits           `toml:"limits"`
+	// Later names the contracts that will be deployed once the ledger runs, and whose keys the first state may hold.
+	Later []string `toml:"later_contracts"`
 }
 
-// Limits is how a person writes a ledger's limits. Zero means the default.
+// Limits is how a person writes a ledger's limits. One that is not given is zero, which the ledger takes for the default.
 type Limits struct {
-	IDRetention       Duration `toml:"id_retention"`
-	Trees             uint32   `toml:"trees"`
-	LocksPerRoot      uint32   `toml:"locks_per_root"`
-	HoldsPerRoot      uint32   `toml:"holds_per_root"`
-	StreamWindowBytes uint32   `toml:"stream_window_bytes"`
+	IDRetention       Period `toml:"id_retention"`
+	Trees             Count  `toml:"trees"`
+	LocksPerRoot      Count  `toml:"locks_per_root"`
+	HoldsPerRoot      Count  `toml:"holds_per_root"`
+	StreamWindowBytes Count  `toml:"stream_window_bytes"`
+	BlockSteps        Count  `toml:"block_steps"`
+	BytesPerRoot      Count  `toml:"bytes_per_root"`
 }
 
 // Wire returns the limits as a ledger keeps them.
 func (l Limits) Wire() *wire.Limits {
 	return &wire.Limits{
-		IdRetentionMs: l.IDRetention.Milliseconds(), Trees: l.Trees, LocksPerRoot: l.LocksPerRoot,
-		HoldsPerRoot: l.HoldsPerRoot, StreamWindowBytes: l.StreamWindowBytes,
+		IdRetentionMs: l.IDRetention.Milliseconds(), Trees: l.Trees.Value, LocksPerRoot: l.LocksPerRoot.Value,
+		HoldsPerRoot: l.HoldsPerRoot.Value, StreamWindowBytes: l.StreamWindowBytes.Value,
+		BlockSteps: l.BlockSteps.Value, BytesPerRoot: l.BytesPerRoot.Value,
 	}
-}
-
-// Duration is a length of time that is written like "90s" or "12h".
-type Duration struct{ time.Duration }
-
-// MarshalText implements encoding.TextMarshaler.
-func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (d *Duration) UnmarshalText(text []byte) (err error) {
-	if d.Duration, err = time.ParseDuration(string(text)); d.Duration < 0 {
-		return errors.New("a duration cannot be negative")
-	}
-	return err
 }
 
 // AssembleGenesis makes and verifies the genesis that a plan describes.
@@ -130,7 +120,7 @@ func (p ledgerPlan) read(planFile string) (*wire.LedgerGenesis, error) {
 		Limits:     p.Limits.Wire(),
 	}
 	for _, name := range slices.Sorted(maps.Keys(p.Contracts)) {
-		ledger.Contracts = append(ledger.Contracts, &wire.ContractVersion{Name: name, Version: p.Contracts[name]})
+		ledger.Contracts = append(ledger.Contracts, &wire.ContractVersion{Name: name, Version: p.Contracts[name].Value})
 	}
 	for _, path := range p.Validators {
 		Resolve(planFile, &path)
@@ -153,5 +143,8 @@ func (p ledgerPlan) stateHash(planFile string) ([]byte, error) {
 		return nil, errors.New("give either state or state_sha256")
 	}
 	Resolve(planFile, &p.State)
-	return firststate.Check(p.State, p.Name)
+	return firststate.Review(p.State, p.Name, func(name string) bool {
+		_, listed := p.Contracts[name]
+		return listed || slices.Contains(p.Later, name)
+	})
 }

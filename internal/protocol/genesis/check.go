@@ -2,6 +2,7 @@ package genesis
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -49,8 +50,8 @@ func CheckJoining(ledger *wire.LedgerGenesis) error {
 	return errors.Join(taken.checkMembers(ledger.Members), taken.checkLedger(ledger))
 }
 
-// CheckNames refuses a joining ledger that gives a founding member's name to another key. Ledgers take each other's
-// word for who signed, so that key could act as the member everywhere.
+// CheckNames refuses a joining ledger that gives a founding member's name to another key. The other ledgers would
+// reject whatever that key signs, so it is a mistake or an imposture.
 func (f *File) CheckNames(joining *wire.LedgerGenesis) error {
 	for _, member := range joining.Members {
 		if slices.ContainsFunc(f.Members, func(founder *wire.Member) bool {
@@ -100,7 +101,7 @@ func (o owners) checkLedger(ledger *wire.LedgerGenesis) error {
 	}
 	for seat, validator := range set.Validators {
 		who := fmt.Sprintf("seat %d of %s", seat, who)
-		errs = append(errs, CheckValidator(validator),
+		errs = append(errs, checkReachable(validator),
 			o.claim(who, "validator name", validator.Name),
 			o.claim(who, "key", string(validator.NodeKey)), o.claim(who, "BLS key", string(validator.BlsKey)),
 			o.claim(who, "address", validator.PeerAddress), o.claim(who, "address", validator.ApiAddress))
@@ -116,13 +117,22 @@ func CheckMember(member *wire.Member) error {
 	return request.CheckName("member name", member.Name)
 }
 
-// CheckValidator checks a validator's name and addresses.
+// CheckValidator checks the name and addresses of a validator that is yet to be seated.
 func CheckValidator(validator *wire.Validator) error {
+	err := cmp.Or(checkReachable(validator), certify.CheckAddresses(validator))
+	if err == nil && validator.PeerAddress == validator.ApiAddress {
+		return fmt.Errorf("validator %q: peers and clients cannot share the address %s", validator.Name, validator.ApiAddress)
+	}
+	return err
+}
+
+// checkReachable leaves the spelling of hosts alone, since a consortium may be running with one that is misspelt.
+func checkReachable(validator *wire.Validator) error {
 	if err := request.CheckName("validator name", validator.Name); err != nil {
 		return err
 	}
 	for _, address := range []string{validator.PeerAddress, validator.ApiAddress} {
-		host, err := SplitAddress(address)
+		host, err := splitPort(address)
 		if err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
 			err = fmt.Errorf("%q names no host that others can reach", address)
 		}
@@ -135,6 +145,13 @@ func CheckValidator(validator *wire.Validator) error {
 
 // SplitAddress checks that an address is host:port, and returns the host, which may be empty.
 func SplitAddress(address string) (string, error) {
+	if strings.ContainsFunc(address, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return "", fmt.Errorf("%+.80q is not host:port: it has a space, or a character that is not ASCII", address)
+	}
+	return splitPort(address)
+}
+
+func splitPort(address string) (string, error) {
 	host, port, _ := net.SplitHostPort(address)
 	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
 		return "", fmt.Errorf("%.80q is not host:port", address)

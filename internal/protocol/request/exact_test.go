@@ -66,7 +66,8 @@ func TestOtherEncodersMayReorderFieldsAndWriteZeros(t *testing.T) {
 
 func TestAnEnvelopeHasOneEncoding(t *testing.T) {
 	for _, raw := range [][]byte{
-		must(request.SignCall(call(), 1, alice, bob)), must(request.SignQuery(query(), alice)), must(request.SignDecree(proposal(), alice)),
+		must(request.SignCall(call(), 1, alice, bob)), must(request.SignQuery(query(), alice)),
+		must(request.SignDecree(proposal(), alice)),
 	} {
 		_, _, size := protowire.ConsumeField(raw)
 		body, signatures := raw[:size], raw[size:]

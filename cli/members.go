@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+// membership is one key and role under a name, with the ledgers that know it so.
+type membership struct {
+	Name    string   `json:"name"`
+	Key     string   `json:"key"`
+	Auditor bool     `json:"auditor"`
+	Ledgers []string `json:"ledgers"`
+}
+
+func (app App) memberListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "list [NAME]",
+		Short:   "Show which ledgers know each member, and by which key",
+		Long:    "Show which ledgers know each member, and by which key. A member whom the ledgers know differently has several lines.",
+		Example: app.examples("member list", "member list inst41 --json"),
+		Args:    cobra.MaximumNArgs(1),
+	}
+	asJSON := jsonFlag(command)
+	command.RunE = app.operatorFlags(command).waits(command).run(func(ctx context.Context, s *session, args []string) error {
+		ledgers, err := s.askable()
+		var rows []*membership
+		for _, ledger := range ledgers {
+			now, unanswered := s.standing(ctx, ledger)
+			err = errors.Join(err, unanswered)
+			for _, member := range now.GetMembers() {
+				if len(args) > 0 && args[0] != member.Name {
+					continue
+				}
+				row := &membership{Name: member.Name, Key: fmt.Sprintf("%x", member.PublicKey), Auditor: member.Auditor}
+				if i := slices.IndexFunc(rows, row.same); i >= 0 {
+					row = rows[i]
+				} else {
+					rows = append(rows, row)
+				}
+				row.Ledgers = append(row.Ledgers, ledger)
+			}
+		}
+		if err != nil && len(rows) == 0 {
+			return err
+		}
+		slices.SortStableFunc(rows, func(a, b *membership) int { return cmp.Compare(a.Name, b.Name) })
+		headings := []any{"MEMBER", "KEY", "AUDITOR", "LEDGERS"}
+		return errors.Join(err, printRows(s.out, *asJSON, rows, headings, func(m *membership) []any {
+			return []any{m.Name, m.Key, m.Auditor, strings.Join(m.Ledgers, ",")}
+		}))
+	})
+	return command
+}
+
+func (m *membership) same(other *membership) bool {
+	return m.Name == other.Name && m.Key == other.Key && m.Auditor == other.Auditor
+}

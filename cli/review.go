@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/internal/ops/govern"
+	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+func (app App) reviewCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "review FILE|FOLDER", Short: "Show a proposal in plain words, and who has approved it",
+		Example: app.examples("review admit.proposal --validator /srv/calltree/cash"), Args: cobra.ExactArgs(1),
+	}
+	command.RunE = app.targetFlags(command).orValidator(command).run(func(_ context.Context, s *session, args []string) error {
+		copies, err := s.loadMotions(args)
+		for _, c := range copies {
+			err = errors.Join(err, s.showMotion(c.Motion))
+		}
+		return err
+	})
+	return command
+}
+
+// showMotion shows every field of a proposal, since whoever approves it signs them all.
+func (s *session) showMotion(motion *govern.Motion) error {
+	set := s.Trust().Validators(motion.Ledger)
+	var approvers []string
+	for _, approver := range motion.Approvers(set) {
+		approvers = append(approvers, approver.Name)
+	}
+	table := newTable(s.out)
+	table.row("Proposal", fmt.Sprintf("number %d of ledger %s, in %s", motion.Number, motion.Ledger, s.network.Genesis.Name))
+	describeChange(table, motion.Proposal, set)
+	table.row("Approvals", fmt.Sprintf("%d of the %d needed  %s", len(approvers), limits.Quorum, strings.Join(approvers, ", ")))
+	table.row("Fingerprint", fmt.Sprintf("%x", motion.Digest()))
+	table.row()
+	err := table.Flush()
+	if source := motion.GetActivation().GetSource(); source != "" {
+		fmt.Fprintln(s.out, plainLines(source))
+	}
+	return err
+}
+
+func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
+	switch change := proposal.Change.(type) {
+	case *wire.Proposal_Rotation:
+		seat, newcomer := int(change.Rotation.Seat), change.Rotation.Newcomer
+		t.row("Change", fmt.Sprintf("give seat %d to %s", seat, newcomer.GetName()))
+		if seat < len(set.GetValidators()) {
+			t.row("  in place of", set.Validators[seat].Name)
+		}
+		describeValidator(t, newcomer)
+	case *wire.Proposal_Member:
+		describeMember(t, change.Member)
+	case *wire.Proposal_Peer:
+		peer := change.Peer
+		t.row("Change", fmt.Sprintf("trust these validators as ledger %s, from epoch %d", peer.Ledger, peer.Epoch))
+		t.row("  and its word", "for which of this ledger's members have signed its calls")
+		t.row("  if expelled", "this lets it back")
+		t.row("  certificates", genesis.SchemeName(peer.Scheme))
+		for seat, validator := range peer.Validators {
+			t.row(fmt.Sprint("Seat ", seat), validator.Name)
+			describeValidator(t, validator)
+		}
+	case *wire.Proposal_Limits:
+		t.row("Change", "set the limits: "+describeLimits(change.Limits))
+	case *wire.Proposal_Activation:
+		describeActivation(t, change.Activation)
+	case *wire.Proposal_Expulsion:
+		t.row("Change", "expel ledger "+change.Expulsion)
+		t.row("  calls", "its calls are refused here, and calls to it fail")
+		t.row("  holds", "its trees keep their holds until it shows its certified decision, or a settlement decides them")
+	case *wire.Proposal_Settlement:
+		describeSettlement(t, proposal.Ledger, change.Settlement)
+	}
+}
+
+func describeValidator(t table, validator *wire.Validator) {
+	t.row("  addresses", fmt.Sprintf("%q for peers, %q for clients", validator.GetPeerAddress(), validator.GetApiAddress()))
+	t.row("  node key", fmt.Sprintf("%x", validator.GetNodeKey()))
+	t.row("  BLS key", fmt.Sprintf("%x", validator.GetBlsKey()))
+	t.row("  its proof", fmt.Sprintf("%x", validator.GetBlsPossession()))
+}
+
+func describeMember(t table, member *wire.Member) {
+	if len(member.PublicKey) == 0 && !member.Auditor {
+		t.row("Change", "remove member "+member.Name)
+		return
+	}
+	t.row("Change", "admit member "+member.Name+", or replace its key")
+	t.row("  key", fmt.Sprintf("%x", member.PublicKey))
+	if member.Auditor {
+		t.row("  role", "AUDITOR: it will see every call and every key")
+	} else {
+		t.row("  role", "ordinary member; if it is an auditor now, it stops being one")
+	}
+}
+
+func describeActivation(t table, activation *wire.Activation) {
+	t.row("Change", "run contract "+describeContracts(activation.Contract))
+	if activation.Height > 0 {
+		t.row("  from block", activation.Height)
+	}
+	if activation.Source == "" {
+		t.row("  built in", "a validator whose program lacks this version will stop")
+	} else {
+		t.row("  source", fmt.Sprintf("below, with SHA-256 %x", sha256.Sum256([]byte(activation.Source))))
+	}
+}
+
+func describeSettlement(t table, ledger string, settlement *wire.Settlement) {
+	verdict, effect := "ABORT", "its holds are released, and its writes are dropped"
+	if settlement.Commit {
+		verdict, effect = "COMMIT", "its writes, debits and credits are applied"
+	}
+	t.row("Change", verdict+" a tree of the expelled ledger "+settlement.Root)
+	t.row("  serial", serialText(settlement.Serial))
+	t.row("  on "+ledger, effect+", for good")
+	t.row("  elsewhere", "nothing changes; the tree stays atomic only if every other ledger in it ends it the same way")
+}
