@@ -34,7 +34,7 @@ func testCalls(u user, _ string) {
 	u.run("call %s --as alice --id once --json", payWest).says(`"outcome":"committed"`)
 	u.run("status east once --as alice --json").says(`"outcome":"committed"`, `"result":{"fee":1}`)
 
-	u.try(`call east/wallet.pay {"ledger":"west","amount":7} --as alice --id once`).exits(3).says("already used the id")
+	u.try(`call east/wallet.pay {"ledger":"west","amount":7} --as alice --id once`).exits(6).says("id_reused", "that call committed")
 	u.try(`call east/wallet.pay {"ledger":"west","amount":7,"memo":"\u001b[2J"} --as alice`).exits(3).
 		says("unwanted at west/wallet.receive", `\x1b[2J`).omits("\x1b")
 	u.try(`call east/wallet.receive {} --as alice --json`).exits(3).says(`"code":"unauthorized"`)
@@ -91,7 +91,7 @@ func testCosigning(u user, dir string) {
 	alice.run("prepare %s --signers alice,bob --id joint --out %s", payWest, file)
 	alice.try("prepare %s --signers alice --out %s", payWest, file).exits(1).says("exists")
 	alice.run("sign %s", file)
-	alice.try("submit %s", file).exits(3).says("bob")
+	alice.try("submit %s", file).exits(4).says("bob")
 	bob.run("show %s", file).says("east/wallet.pay", "amount", "100", "Yet to sign  bob")
 
 	changed := write(u.T, file+"-changed", strings.Replace(read(u.T, file), `"amount":100`, `"amount":900`, 1))
@@ -108,7 +108,8 @@ func testReceipts(u user, dir string) {
 	u.run("call %s --as bob --id early --receipt %s", payWest, file)
 	u.run("devnet rotate east 2")
 	u.run("call %s --as bob --id late --receipt %s", payWest, file)
-	u.run("verify %s", file).says("call early of bob", "call late of bob", "committed")
+	u.run("verify %s --trust %s", file, genesis).says("call early of bob", "call late of bob", "committed")
+	testRenewal(u, file, genesis)
 
 	var first struct{ Cursor string }
 	u.run("events east --as bob --json").lineWith(`"id":"early"`).decode(&first)

@@ -88,7 +88,10 @@ func (app App) verifyCommand() *cobra.Command {
 		Short: "Check receipts with no connection, and show what they prove",
 		Long: `Check receipts with no connection, and show what they prove. FILE has one receipt on each line.
 
-The exit code is 0 if every receipt is genuine, even one that proves a rejection.`,
+The exit code is 0 if every receipt is genuine, even one that proves a rejection.
+
+A checkpoint knows which validators have retired, and a network folder keeps one. It accepts a receipt that was saved
+before they did only once that has been renewed. The genesis accepts it as it is, on the word of those validators.`,
 		Example: app.examples("verify sale-17.json", "verify outcomes.jsonl --trust genesis.pb"),
 		Args:    cobra.ExactArgs(1),
 	}
@@ -97,7 +100,13 @@ The exit code is 0 if every receipt is genuine, even one that proves a rejection
 	command.MarkFlagsMutuallyExclusive("trust", "network", "profile")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		verify := func(trust *receipt.Trust) error {
-			return verifyFile(trust, args[0], func(v statementView) error { return v.print(command.OutOrStdout(), *asJSON) })
+			check := &fileCheck{given: trust.Clone(), learning: trust, out: command.OutOrStdout(), asJSON: *asJSON}
+			err := readReceipts(args[0], check.verify)
+			if check.unanchored > 0 {
+				fmt.Fprintf(command.ErrOrStderr(), "%d of these receipts rest on keys that others in the file show to have retired. "+
+					"To rule out that they were signed since, use `%s renew`.\n", check.unanchored, app.Name)
+			}
+			return err
 		}
 		if trustFile == "" {
 			return target.run(func(_ context.Context, s *session, _ []string) error { return verify(s.Trust()) })(command, args)
@@ -111,7 +120,7 @@ The exit code is 0 if every receipt is genuine, even one that proves a rejection
 	return command
 }
 
-func verifyFile(trust *receipt.Trust, path string, proven func(statementView) error) error {
+func readReceipts(path string, each func(*wire.Receipt) error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -129,18 +138,32 @@ func verifyFile(trust *receipt.Trust, path string, proven func(statementView) er
 		case err != nil:
 			return err
 		}
-		if err := verifyLine(trust, line, proven); err != nil {
+		evidence, err := receipt.Unmarshal(line)
+		if err == nil {
+			err = each(evidence)
+		}
+		if err != nil {
 			return lines.Blame(err)
 		}
 	}
 }
 
-func verifyLine(trust *receipt.Trust, line []byte, proven func(statementView) error) error {
-	evidence, err := receipt.Unmarshal(line)
-	if err != nil {
-		return err
+// fileCheck verifies the receipts of one file. It learns handovers from them, but demands an anchor only where the trust
+// that it was given does, so that genuine receipts pass in any order.
+type fileCheck struct {
+	given, learning *receipt.Trust
+	out             io.Writer
+	asJSON          bool
+	unanchored      int
+}
+
+func (c *fileCheck) verify(evidence *wire.Receipt) error {
+	statement, err := c.learning.Verify(evidence)
+	if errors.Is(err, receipt.ErrUnanchored) {
+		if statement, err = c.given.Clone().Verify(evidence); err == nil {
+			c.unanchored++
+		}
 	}
-	statement, err := trust.Verify(evidence)
 	if err != nil {
 		return err
 	}
@@ -149,7 +172,7 @@ func verifyLine(trust *receipt.Trust, line []byte, proven func(statementView) er
 		return errors.New("the receipt is genuine, but is of no outcome or event")
 	}
 	for _, view := range views {
-		if err := proven(view); err != nil {
+		if err := view.print(c.out, c.asJSON); err != nil {
 			return err
 		}
 	}

@@ -1,17 +1,25 @@
 package receipt
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
+
+// ErrUnanchored is the cause when a receipt is well signed, but was saved before a handover that the Trust has seen. The
+// validators that retired then could have signed it since, so it needs its anchor, which client.Client.Renew fetches.
+var ErrUnanchored = anchor.ErrMissing
 
 // Statement is a leaf whose certificate and proof have been checked. Only a Trust makes one.
 type Statement struct {
@@ -25,7 +33,9 @@ type block struct {
 	header      *wire.Header
 	certificate *wire.Certificate
 	validators  *wire.ValidatorSet
-	handovers   []*wire.Certificate
+	// The handovers lead to the block's epoch. If there is an anchor, it has been checked against one more.
+	handovers []*wire.Certificate
+	anchor    []byte
 }
 
 // Header returns the header of the block that made the statement.
@@ -51,6 +61,7 @@ func (s Statement) Receipt() *wire.Receipt {
 		Handovers:   s.block.handovers,
 		Certificate: s.block.certificate,
 		Proof:       s.proof,
+		Anchor:      s.block.anchor,
 	}
 }
 
@@ -59,8 +70,13 @@ func (t *Trust) Verify(receipt *wire.Receipt) (Statement, error) {
 	if err := checkVersion("receipt", receipt); err != nil {
 		return Statement{}, err
 	}
-	excerpt := &wire.Excerpt{Handovers: receipt.Handovers, Certificate: receipt.Certificate, Proofs: []*wire.Proof{receipt.Proof}}
-	statements, err := t.Open(receipt.Ledger, excerpt)
+	statements, err := t.Open(receipt.Ledger, &wire.Excerpt{
+		Handovers: receipt.Handovers, Certificate: receipt.Certificate, Proofs: []*wire.Proof{receipt.Proof}, Anchor: receipt.Anchor,
+	})
+	if errors.Is(err, ErrUnanchored) {
+		return Statement{}, fmt.Errorf("%w, so validators that have retired could have signed it since: "+
+			"fetch its anchor with `calltree renew` or the client's Renew, or else trust the genesis alone", err)
+	}
 	if err != nil {
 		return Statement{}, err
 	}
@@ -72,17 +88,14 @@ func (t *Trust) Open(ledger string, excerpt *wire.Excerpt) ([]Statement, error) 
 	if err := t.Follow(ledger, excerpt.GetHandovers()); err != nil {
 		return nil, err
 	}
-	certified, err := t.openBlock(ledger, excerpt.GetCertificate())
+	certified, err := t.openBlock(ledger, excerpt)
 	if err != nil {
 		return nil, err
 	}
 	statements := make([]Statement, len(excerpt.Proofs))
 	for i, proof := range excerpt.Proofs {
-		if !merkle.Verify(certified.header.LeafRoot, proof) {
-			return nil, errors.New("the statement is not in the certified block")
-		}
 		statements[i] = Statement{Leaf: new(wire.Leaf), proof: proof, block: certified}
-		if err := proto.Unmarshal(proof.Leaf, statements[i].Leaf); err != nil {
+		if err := cmp.Or(untrusted.Exact(proof.Leaf, statements[i].Leaf), proto.Unmarshal(proof.Leaf, statements[i].Leaf)); err != nil {
 			return nil, fmt.Errorf("the statement is malformed: %w", err)
 		}
 		reason.Explain(statements[i].Leaf)
@@ -90,7 +103,9 @@ func (t *Trust) Open(ledger string, excerpt *wire.Excerpt) ([]Statement, error) 
 	return statements, nil
 }
 
-func (t *Trust) openBlock(ledger string, certificate *wire.Certificate) (*block, error) {
+// openBlock checks the anchor last, so that ErrUnanchored means that nothing else is wrong.
+func (t *Trust) openBlock(ledger string, excerpt *wire.Excerpt) (*block, error) {
+	certificate, path := excerpt.GetCertificate(), excerpt.GetAnchor()
 	known, err := t.lineage(ledger)
 	if err != nil {
 		return nil, err
@@ -104,11 +119,21 @@ func (t *Trust) openBlock(ledger string, certificate *wire.Certificate) (*block,
 		return nil, fmt.Errorf("the block is from epoch %d of %s, and only %d to %d are known", header.Epoch, ledger, first, last)
 	}
 	n := header.Epoch - first
-	if header.Epoch < last && header.Height > known.ends[n] {
-		return nil, fmt.Errorf("block %d is signed by validators that retired at block %d", header.Height, known.ends[n])
-	}
 	if _, err := certify.Open(t.verifier, t.consortium, known.sets[n], certificate); err != nil {
 		return nil, err
 	}
-	return &block{header: header, certificate: certificate, validators: known.sets[n], handovers: known.handovers[:n:n]}, nil
+	if slices.ContainsFunc(excerpt.Proofs, func(proof *wire.Proof) bool { return !merkle.Verify(header.LeafRoot, proof) }) {
+		return nil, errors.New("the statement is not in the certified block")
+	}
+	opened := &block{header: header, certificate: certificate, validators: known.sets[n], handovers: known.handovers[:n:n]}
+	if header.Epoch == last {
+		return opened, nil
+	}
+	if err := anchor.Check(known.ends[n], anchor.Header{Header: header, Encoded: certificate.Header}, path); err != nil {
+		return nil, err
+	}
+	if len(path) > 0 {
+		opened.handovers, opened.anchor = known.handovers[:n+1:n+1], path
+	}
+	return opened, nil
 }

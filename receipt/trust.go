@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 
+	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -28,11 +29,11 @@ type Trust struct {
 	ledgers map[string]lineage
 }
 
-// lineage is a ledger's epochs, oldest first. handovers[n] ended sets[n], at height ends[n]. The slices only grow.
+// lineage is a ledger's epochs, oldest first. handovers[n] ended sets[n], and ends[n] is its header. The slices only grow.
 type lineage struct {
 	sets      []*wire.ValidatorSet
 	handovers []*wire.Certificate
-	ends      []uint64
+	ends      []anchor.Header
 }
 
 func (l lineage) newest() *wire.ValidatorSet { return l.sets[len(l.sets)-1] }
@@ -93,7 +94,7 @@ func Load(path string) (*Trust, error) {
 }
 
 // Checkpoint returns everything that is trusted so far, as JSON. Whoever starts from it cannot be shown another line of
-// handovers by validators that have since retired.
+// handovers, or another block of their epoch, by validators that have since retired.
 func (t *Trust) Checkpoint() ([]byte, error) {
 	checkpoint := &wire.Checkpoint{Version: limits.Version, Consortium: t.consortium}
 	for _, name := range t.Ledgers() {
@@ -101,6 +102,17 @@ func (t *Trust) Checkpoint() ([]byte, error) {
 		checkpoint.Ledgers = append(checkpoint.Ledgers, &wire.Lineage{First: known.sets[0], Handovers: known.handovers})
 	}
 	return encode(checkpoint)
+}
+
+// Clone returns a Trust that knows what this one does now. Neither learns what the other is shown afterwards.
+func (t *Trust) Clone() *Trust {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	clone := &Trust{consortium: t.consortium, verifier: t.verifier, ledgers: make(map[string]lineage, len(t.ledgers))}
+	for name, known := range t.ledgers {
+		clone.ledgers[name] = lineage{slices.Clip(known.sets), slices.Clip(known.handovers), slices.Clip(known.ends)}
+	}
+	return clone
 }
 
 // AddLedger trusts the first validators of a ledger that joined after the genesis.
@@ -140,7 +152,10 @@ func (t *Trust) Validators(ledger string) *wire.ValidatorSet {
 // not be changed.
 func (t *Trust) Epochs(ledger string) (sets []*wire.ValidatorSet, ends []uint64) {
 	known, _ := t.lineage(ledger)
-	return slices.Clip(known.sets), slices.Clip(known.ends)
+	for _, end := range known.ends {
+		ends = append(ends, end.Height)
+	}
+	return slices.Clip(known.sets), ends
 }
 
 func (t *Trust) lineage(ledger string) (lineage, error) {
@@ -168,15 +183,15 @@ func (t *Trust) Follow(ledger string, handovers []*wire.Certificate) error {
 		if err != nil {
 			return err
 		}
-		t.extend(next, handover, header.Height)
+		t.extend(next, handover, anchor.Header{Header: header, Encoded: handover.Header})
 	}
 	return nil
 }
 
-func (t *Trust) extend(next *wire.ValidatorSet, handover *wire.Certificate, height uint64) {
+func (t *Trust) extend(next *wire.ValidatorSet, handover *wire.Certificate, end anchor.Header) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if known := t.ledgers[next.Ledger]; next.Epoch == known.newest().Epoch+1 {
-		t.ledgers[next.Ledger] = lineage{append(known.sets, next), append(known.handovers, handover), append(known.ends, height)}
+		t.ledgers[next.Ledger] = lineage{append(known.sets, next), append(known.handovers, handover), append(known.ends, end)}
 	}
 }

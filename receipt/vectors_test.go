@@ -3,6 +3,7 @@ package receipt_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"flag"
 	"os"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/internal/protocol/merkle"
@@ -31,18 +33,18 @@ func vectors() object {
 	w := newWorld()
 	id, alice, bob := w.genesis.ID, certifytest.Key("alice"), certifytest.Key("bob")
 	call := &wire.Call{
-		Version: 1, Consortium: id, Method: "cash/bank.transfer", Args: []byte(`{"amount":9223372036854775807}`),
+		Version: 2, Consortium: id, Method: "cash/bank.transfer", Args: []byte(`{"amount":9223372036854775807}`),
 		Signers: []string{"alice", "bob"}, Id: "d1", ExpiresMs: 1.8e12, DeadlineMs: 5000,
 	}
 	query := &wire.Query{
-		Version: 1, Consortium: id, Ledger: "cash", Signer: "alice", Nonce: []byte("0123456789abcdef"), ExpiresMs: 1.8e12,
+		Version: 2, Consortium: id, Ledger: "cash", Signer: "alice", Nonce: []byte("0123456789abcdef"), ExpiresMs: 1.8e12,
 		Keys: []string{"bank/balance/a"}, Calls: []*wire.CallRef{{Submitter: "alice", Id: "d1"}},
 	}
 	removal := &wire.Proposal_Member{Member: &wire.Member{Name: "bob"}}
-	proposal := &wire.Proposal{Version: 1, Consortium: id, Ledger: "cash", Change: removal}
-	permit := &wire.Permit{Version: 1, Consortium: id, Ledger: "cash", Signer: "alice", Method: "History", ExpiresMs: 1.8e12}
+	proposal := &wire.Proposal{Version: 2, Consortium: id, Ledger: "cash", Change: removal}
+	permit := &wire.Permit{Version: 2, Consortium: id, Ledger: "cash", Signer: "alice", Method: "History", ExpiresMs: 1.8e12}
 	agreed := request.CallDigest(must(proto.Marshal(call)))
-	example := w.receipt("cash", 0, 5)
+	example := w.receipt("cash", 5)
 	asJSON := func(r *wire.Receipt) json.RawMessage { return must(receipt.Marshal(r)) }
 	return object{
 		"genesis":    w.genesis.Bytes,
@@ -71,9 +73,81 @@ func vectors() object {
 			"hash": bytesOf(merkle.LeafHash(example.Proof.Salt, example.Proof.Leaf)),
 		},
 		"receipts": object{
-			"bls": asJSON(example), "blsAfterTwoHandovers": asJSON(w.receipt("cash", 2, 30)),
-			"ed25519": asJSON(w.receipt("fx", 0, 5)), "ed25519AfterTwoHandovers": asJSON(w.receipt("fx", 2, 30)),
+			"bls": asJSON(example), "blsAfterTwoHandovers": asJSON(w.receipt("cash", 30)),
+			"ed25519": asJSON(w.receipt("fx", 5)), "ed25519AfterTwoHandovers": asJSON(w.receipt("fx", 30)),
 		},
+		"renewedReceipts": object{"bls": asJSON(w.renewed("cash", 5)), "ed25519": asJSON(w.renewed("fx", 5))},
+		"afterHandovers":  afterHandovers(),
+	}
+}
+
+// afterHandovers gives the verdicts of a verifier that has seen two handovers. The ledger began format 2 at height 4.
+func afterHandovers() object {
+	w := switchedWorld(4)
+	verdict := func(want string, given *wire.Receipt) object {
+		given.Handovers = nil
+		return object{"verdict": want, "receipt": json.RawMessage(must(receipt.Marshal(given)))}
+	}
+	borrowed := w.forged("fx", 0, 2, 5)
+	borrowed.Anchor = w.renewed("fx", 5).Anchor
+	return object{"checkpoint": json.RawMessage(must(w.informed().Checkpoint())), "cases": object{
+		"format 1, before the switch":                   verdict("genuine", w.receipt("fx", 3)),
+		"renewed, under the larger peak":                verdict("genuine", w.renewed("fx", 6)),
+		"renewed, under the smaller peak":               verdict("genuine", w.renewed("fx", 9)),
+		"a header that is a peak":                       verdict("genuine", w.receipt("fx", 19)),
+		"the handover itself":                           verdict("genuine", w.receipt("fx", 20)),
+		"not renewed":                                   verdict("unanchored", w.receipt("fx", 5)),
+		"with another header's anchor":                  verdict("false", borrowed),
+		"in the place of a peak":                        verdict("false", w.forged("fx", 1, 2, 19)),
+		"in the place of the handover":                  verdict("false", w.forged("fx", 1, 2, 20)),
+		"format 2, before the switch":                   verdict("false", w.forged("fx", 0, 2, 3)),
+		"format 1, after the switch":                    verdict("false", w.forged("fx", 0, 1, 4)),
+		"format 1, by the keys of an epoch of format 2": verdict("false", w.forged("fx", 1, 1, 3)),
+	}}
+}
+
+func readVectors[T any](path string) (vectors T) {
+	must(0, json.Unmarshal(must(os.ReadFile(path)), &vectors))
+	return vectors
+}
+
+func TestTheVerdictsInTheVectors(t *testing.T) {
+	given := readVectors[struct {
+		AfterHandovers struct {
+			Checkpoint json.RawMessage
+			Cases      map[string]struct {
+				Verdict string
+				Receipt json.RawMessage
+			}
+		}
+	}](vectorsPath).AfterHandovers
+	trust := must(receipt.FromCheckpoint(given.Checkpoint))
+	causes := map[string]error{"genuine": nil, "unanchored": receipt.ErrUnanchored, "false": anchor.ErrFalse}
+	for name, c := range given.Cases {
+		if _, err := trust.Verify(must(receipt.Unmarshal(c.Receipt))); !errors.Is(err, causes[c.Verdict]) {
+			t.Errorf("%s: got %v, want it %s", name, err, c.Verdict)
+		}
+	}
+}
+
+// The vectors of format 1 are never made again.
+func TestWhatFormat1SignedIsStillRead(t *testing.T) {
+	old := readVectors[struct {
+		Genesis  []byte
+		Call     struct{ Encoded, Digest []byte }
+		Query    struct{ Encoded, Digest []byte }
+		Receipts map[string]json.RawMessage
+	}]("testdata/vectors-1.json")
+	if !bytes.Equal(bytesOf(request.CallDigest(old.Call.Encoded)), old.Call.Digest) ||
+		!bytes.Equal(bytesOf(request.QueryDigest(old.Query.Encoded)), old.Query.Digest) {
+		t.Error("a request of format 1 has another digest")
+	}
+	trust := must(receipt.FromGenesis(old.Genesis))
+	for _, name := range []string{"bls", "blsAfterTwoHandovers", "bls", "ed25519", "ed25519AfterTwoHandovers", "ed25519"} {
+		statement, err := trust.Verify(must(receipt.Unmarshal(old.Receipts[name])))
+		if err != nil || statement.GetOutcome().GetId() != "d2" {
+			t.Errorf("%s: %v, %v", name, statement.Leaf, err)
+		}
 	}
 }
 

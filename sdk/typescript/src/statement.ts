@@ -1,5 +1,5 @@
 import { create, toJsonString } from "@bufbuild/protobuf";
-import { decode } from "./format.js";
+import { decode, hex } from "./format.js";
 import { type Certificate, type Header, type Leaf, LeafSchema, type Proof } from "./gen/calltree/v1/block_pb.js";
 import { ReceiptSchema } from "./gen/calltree/v1/receipt_pb.js";
 import { decodeJson, type Json } from "./json.js";
@@ -10,8 +10,9 @@ import { Outcome } from "./outcome.js";
 export interface Block {
   header: Header;
   certificate: Certificate;
-  /** Those that lead from the first trusted epoch to the block's. */
+  /** Those that lead from the first trusted epoch to the block's. If there is an anchor, it was checked against one more. */
   handovers: Certificate[];
+  anchor?: Uint8Array;
   signedBy: readonly string[];
 }
 
@@ -62,13 +63,13 @@ export class Statement {
 
   /** The cursor that resumes a ledger's history after this statement. */
   get next(): string {
-    return `${this.height}.${this.index + 1}`;
+    return `${this.height}.${this.index + 1}.${hex(this.#block.header.leafRoot.subarray(0, 8))}`;
   }
 
   /** Returns the evidence for the statement, as one line of JSON, for anyone who has the genesis. */
   receipt(): string {
-    const { handovers, certificate } = this.#block;
-    const receipt = { version: limits.version, ledger: this.ledger, handovers, certificate, proof: this.#proof };
+    const { handovers, certificate, anchor } = this.#block;
+    const receipt = { version: limits.version, ledger: this.ledger, handovers, certificate, proof: this.#proof, anchor };
     return toJsonString(ReceiptSchema, create(ReceiptSchema, receipt));
   }
 }

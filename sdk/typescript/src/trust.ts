@@ -1,12 +1,13 @@
 import { readFile } from "node:fs/promises";
 import { create, toJsonString } from "@bufbuild/protobuf";
 import { LRUCache } from "lru-cache";
+import { type Certified, checkAnchor } from "./anchor.js";
 import { Committee } from "./committee.js";
 import { proves, sha256 } from "./digest.js";
 import { describe, ProofError, quote } from "./errors.js";
 import { checkAddressed, checkVersion, decode, decodeText, hex } from "./format.js";
 import type { Excerpt } from "./gen/calltree/v1/api_pb.js";
-import { type Certificate, type Header, HeaderSchema, type Proof } from "./gen/calltree/v1/block_pb.js";
+import { type Certificate, type Header, HeaderSchema, ProofSchema } from "./gen/calltree/v1/block_pb.js";
 import { GenesisSchema, type ValidatorSet } from "./gen/calltree/v1/consortium_pb.js";
 import { CheckpointSchema, ReceiptSchema } from "./gen/calltree/v1/receipt_pb.js";
 import * as limits from "./limits.js";
@@ -17,7 +18,7 @@ const rememberedCertificates = 4096;
 /** A ledger's epochs, oldest first. Each that has ended has its handover. */
 interface Lineage {
   first: ValidatorSet;
-  ended: { committee: Committee; handover: Certificate; height: bigint }[];
+  ended: ({ committee: Committee } & Certified)[];
   present: Committee;
 }
 
@@ -68,7 +69,10 @@ export class Trust {
 
   /** Returns everything that is trusted so far, as JSON. */
   checkpoint(): string {
-    const ledgers = [...this.#lineages.values()].map(({ first, ended }) => ({ first, handovers: ended.map((e) => e.handover) }));
+    const ledgers = [...this.#lineages.values()].map(({ first, ended }) => ({
+      first,
+      handovers: ended.map((e) => e.certificate),
+    }));
     const checkpoint = create(CheckpointSchema, { version: limits.version, consortium: this.consortium, ledgers });
     return toJsonString(CheckpointSchema, checkpoint);
   }
@@ -82,19 +86,20 @@ export class Trust {
     return this.#lineage(ledger).present.set;
   }
 
-  /** Returns what a receipt proves, or throws a ProofError. */
+  /** Returns what a receipt proves, or throws a ProofError. That is an UnanchoredError if it only needs renewing. */
   verify(text: string): Statement {
     const receipt = decodeText("receipt", ReceiptSchema, text);
     checkVersion("receipt", receipt);
     this.follow(receipt.ledger, receipt.handovers);
-    return prove(this.#block(receipt.ledger, receipt.certificate), receipt.proof);
+    const { proof = create(ProofSchema) } = receipt;
+    return new Statement(this.#open(receipt.ledger, { ...receipt, proofs: [proof] }), proof);
   }
 
   /** Checks an excerpt of one of a ledger's blocks, and returns a statement for each proof. */
   open(ledger: string, excerpt: Excerpt): Statement[] {
     this.follow(ledger, excerpt.handovers);
-    const block = this.#block(ledger, excerpt.certificate);
-    return excerpt.proofs.map((proof) => prove(block, proof));
+    const block = this.#open(ledger, excerpt);
+    return excerpt.proofs.map((proof) => new Statement(block, proof));
   }
 
   /** Is `open` for the answer to a request, which retired validators could forge if they had kept their keys. */
@@ -110,14 +115,15 @@ export class Trust {
   follow(ledger: string, handovers: Certificate[]): void {
     const lineage = this.#lineage(ledger);
     for (const handover of handovers) {
-      const { epoch, height, next } = this.#header(ledger, handover);
+      const header = this.#header(ledger, handover);
+      const { epoch, next } = header;
       if (epoch < lineage.present.set.epoch) continue;
       if (next?.ledger !== ledger || next.epoch !== epoch + 1n) {
         throw new ProofError("the handover does not name the next epoch's validators");
       }
       this.#block(ledger, handover);
       const successors = new Committee(next);
-      lineage.ended.push({ committee: lineage.present, handover, height });
+      lineage.ended.push({ committee: lineage.present, certificate: handover, header });
       lineage.present = successors;
     }
   }
@@ -145,17 +151,21 @@ export class Trust {
     }
     const age = Number(header.epoch - first.epoch);
     const past = ended[age];
-    if (past && header.height > past.height) {
-      throw new ProofError(`block ${header.height} is signed by validators that retired at block ${past.height}`);
-    }
     const key = `${certificate.signers} ${hex(sha256(sha256(certificate.header), certificate.signature))}`;
     const signedBy = this.#signedBy.get(key) ?? (past?.committee ?? present).signersOf(certificate).map((v) => v.name);
     this.#signedBy.set(key, signedBy);
-    return { header, certificate, signedBy, handovers: ended.slice(0, age).map((e) => e.handover) };
+    return { header, certificate, signedBy, handovers: ended.slice(0, age).map((e) => e.certificate) };
   }
-}
 
-function prove(block: Block, proof: Proof | undefined): Statement {
-  if (!proof || !proves(proof, block.header.leafRoot)) throw new ProofError("the statement is not in the certified block");
-  return new Statement(block, proof);
+  /** Checks the anchor last, so that an UnanchoredError means that nothing else is wrong. */
+  #open(ledger: string, { certificate, proofs, anchor }: Pick<Excerpt, "certificate" | "proofs" | "anchor">): Block {
+    const block = this.#block(ledger, certificate);
+    if (!proofs.every((proof) => proves(proof, block.header.leafRoot))) {
+      throw new ProofError("the statement is not in the certified block");
+    }
+    const end = this.#lineage(ledger).ended[block.handovers.length];
+    if (!end) return block;
+    checkAnchor(end, block, anchor);
+    return anchor.length > 0 ? { ...block, anchor, handovers: [...block.handovers, end.certificate] } : block;
+  }
 }

@@ -1,0 +1,144 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+const anchorPatience = 10 * time.Second
+
+// Renew adds to each receipt whose epoch has ended, in place, the anchor that shows that it was signed before then. A
+// Trust that has seen the handover demands that. A renewed receipt never needs renewing again. Renew needs no key, and
+// shows validators only the headers of their own blocks.
+//
+// A receipt that cannot be renewed is left as it was, and the others are still tried. The error is then that of the first.
+func (c *Client) Renew(ctx context.Context, receipts ...*wire.Receipt) error {
+	r := renewal{client: c, reached: map[string]*Error{}, anchors: map[string][]byte{}}
+	var first *Error
+	var place, failures int
+	for i, saved := range receipts {
+		if err := r.renew(ctx, saved); err != nil {
+			if failures++; first == nil {
+				first, place = err, i+1
+			}
+		}
+	}
+	if first == nil {
+		return nil
+	}
+	if len(receipts) > 1 {
+		first.Reason = fmt.Sprintf("%d of %d receipts were not renewed; the first is number %d: %s", failures, len(receipts), place, first.Reason)
+	}
+	return first
+}
+
+// renewal asks once for each ledger's handovers, and once for each block's anchor.
+type renewal struct {
+	client  *Client
+	reached map[string]*Error
+	anchors map[string][]byte // by header
+}
+
+func (r *renewal) renew(ctx context.Context, saved *wire.Receipt) *Error {
+	ledger, header, trust := saved.GetLedger(), saved.GetCertificate().GetHeader(), r.client.Trust()
+	if err := r.reach(ctx, ledger); err != nil {
+		return err
+	}
+	// Slower answers are still being checked when the receipt is changed, so they must not read it.
+	version, handovers, certificate, proof := saved.Version, saved.Handovers, saved.Certificate, saved.Proof
+	verify := func(anchor []byte) (receipt.Statement, error) {
+		return trust.Verify(&wire.Receipt{
+			Version: version, Ledger: ledger, Handovers: handovers, Certificate: certificate, Proof: proof, Anchor: anchor,
+		})
+	}
+	anchor := saved.Anchor
+	if len(anchor) == 0 {
+		anchor = r.anchors[string(header)]
+	}
+	statement, err := verify(anchor)
+	if errors.Is(err, receipt.ErrUnanchored) {
+		var failure *Error
+		anchor, failure = askAll(ctx, r.client, ledger, func(ctx context.Context, v *Validator) ([]byte, error) {
+			reply, err := v.conn.Wary.Anchor(ctx, connect.NewRequest(&wire.AnchorRequest{Header: header}))
+			if err != nil {
+				return nil, err
+			}
+			if len(reply.Msg.Anchor) == 0 {
+				return nil, errors.New("it has not seen the handover yet")
+			}
+			_, err = verify(reply.Msg.Anchor)
+			return reply.Msg.Anchor, err
+		})
+		if failure != nil {
+			return failure
+		}
+		r.anchors[string(header)] = anchor
+		statement, err = verify(anchor)
+	}
+	if err != nil {
+		return rejected(contract.Invalid, ledger, err)
+	}
+	if renewed := statement.Receipt(); len(renewed.Anchor) > 0 && len(saved.Anchor) == 0 {
+		saved.Version, saved.Handovers, saved.Anchor = renewed.Version, renewed.Handovers, renewed.Anchor
+	}
+	return nil
+}
+
+// reach follows a ledger's handovers. It fails if no validator answers, since the epoch may then have ended unseen.
+func (r *renewal) reach(ctx context.Context, ledger string) *Error {
+	err, tried := r.reached[ledger]
+	if tried {
+		return err
+	}
+	if _, err = r.client.validators(ledger); err == nil {
+		r.client.discover(ctx, ledger)
+		_, err = askAll(ctx, r.client, ledger, func(ctx context.Context, v *Validator) (any, error) {
+			return v.conn.Wary.Health(ctx, connect.NewRequest(&wire.HealthRequest{}))
+		})
+	}
+	r.reached[ledger] = err
+	return err
+}
+
+// askAll returns the first good answer from any of a known ledger's validators. If three call the question invalid, it is.
+func askAll[T any](ctx context.Context, c *Client, ledger string, ask func(context.Context, *Validator) (T, error)) (none T, _ *Error) {
+	type answer struct {
+		from  *Validator
+		value T
+		err   error
+	}
+	ctx, cancel := context.WithTimeout(ctx, anchorPatience)
+	defer cancel()
+	validators, _ := c.Validators(ledger)
+	answers := make(chan answer, len(validators))
+	for _, v := range validators {
+		go func() {
+			value, err := ask(ctx, v)
+			answers <- answer{v, value, err}
+		}()
+	}
+	var trouble *Error
+	denials := 0
+	for range validators {
+		a := <-answers
+		if a.err == nil {
+			return a.value, nil
+		}
+		if connect.CodeOf(a.err) == connect.CodeInvalidArgument {
+			if denials++; denials > limits.Faulty {
+				return none, rejected(contract.Invalid, ledger, fmt.Errorf("%.1024s", a.err))
+			}
+		}
+		trouble = refused(contract.Unavailable, ledger, fmt.Errorf("validator %s at %s: %.1024s", a.from.Name, a.from.ApiAddress, a.err))
+	}
+	return none, trouble
+}
