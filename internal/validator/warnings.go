@@ -3,8 +3,6 @@ package validator
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
@@ -44,13 +42,6 @@ func clockWarnings(view *ledger.View, now time.Time) (warnings []string) {
 	case ahead < -limits.ClockTolerance:
 		warnings = append(warnings, fmt.Sprintf(
 			"the ledger's time is %v behind this validator's clock: a clock is wrong, or no blocks are arriving", ahead.Abs()))
-	}
-	for _, name := range slices.Sorted(maps.Keys(view.Peers)) {
-		peer := view.Peers[name]
-		ahead := time.UnixMilli(peer.WaitsUntilMs).Sub(ledgerTime).Round(time.Second)
-		if ahead > limits.ClockTolerance && !peer.Expelled {
-			warnings = append(warnings, fmt.Sprintf("the clocks of %s are %v ahead of this ledger's, so its messages wait", name, ahead))
-		}
 	}
 	return warnings
 }

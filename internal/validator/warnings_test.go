@@ -19,14 +19,3 @@ func TestALedgersTimeThatIsFarFromTheClockIsWarnedOf(t *testing.T) {
 		}
 	}
 }
-
-func TestAnotherLedgerWhoseClocksAreAheadIsWarnedOfUntilItIsExpelled(t *testing.T) {
-	now := time.Unix(1e9, 0)
-	ahead := now.Add(time.Hour).UnixMilli()
-	got := clockWarnings(&ledger.View{TimeMs: now.UnixMilli(), Peers: map[string]*ledger.Peer{
-		"early": {WaitsUntilMs: ahead}, "gone": {WaitsUntilMs: ahead, Expelled: true}, "well": {},
-	}}, now)
-	if len(got) != 1 || !strings.Contains(got[0], "the clocks of early are 1h0m0s ahead") {
-		t.Errorf("got %q", got)
-	}
-}

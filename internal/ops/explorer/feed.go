@@ -72,7 +72,7 @@ func (f *feed) follow(ctx context.Context) {
 func (f *feed) read(ctx context.Context, span client.Range) error {
 	var count int
 	var since time.Time
-	var blockMs int64
+	block := &wire.Header{}
 	for entry, err := range f.client.History(ctx, f.viewer, f.ledger, span) {
 		if err != nil {
 			return err
@@ -80,14 +80,14 @@ func (f *feed) read(ctx context.Context, span client.Range) error {
 		if count++; time.Since(since) > rest {
 			count, since = 0, time.Now()
 		}
-		if count > allowance && entry.Header().TimeMs > blockMs {
+		if count > allowance && entry.Header().Height > block.Height {
 			break
 		}
-		if blockMs = entry.Header().TimeMs; entry.GetOutcome() != nil {
+		if block = entry.Header(); entry.GetOutcome() != nil {
 			f.add(&client.Outcome{Outcome: entry.GetOutcome(), Statement: entry.Statement})
 		}
 	}
-	f.meter.pause(blockMs)
+	f.meter.pause(min(block.TimeMs, time.Now().UnixMilli())) // A ledger whose clocks are ahead may yet set its time back.
 	return nil
 }
 
