@@ -24,6 +24,7 @@ never becomes a link, since the other end must both prove the key and name the l
 | exchange empty hellos for 20 s, as could any stranger | a greeting ends at the second hello that makes no progress |
 | send answers to pings without end | the link is reset |
 | fill the log by hanging up | one line in 10 s for each link |
+| stay linked once it had left the roster | its links are closed |
 | report strain unasked, and cut the limit on all calls from 8,192 to 128 | see below |
 
 ## Strain
@@ -42,6 +43,5 @@ a clone makes an old one return, so that is what the warning waits for.
 
 ## What is left
 
-A faulty ledger can take about two cores and 200 MiB from each validator, by the sum of these limits; that was not
-measured. Expulsion does not end this, since an expelled ledger keeps its links so that its decisions can arrive.
-It can also have validators open TLS connections to any address that it lists.
+A faulty ledger can take about two cores and 200 MiB from each validator until it is expelled, by these limits' sum;
+that was not measured. It can also have validators open TLS connections to any address that it lists.

@@ -176,7 +176,7 @@ func classify(err error) (verdict record.Verdict, code, reason string) {
 	if failure, ok := errors.AsType[*client.Error](err); ok {
 		code = failure.Code
 	}
-	if errors.Is(err, client.ErrRejected) {
+	if errors.Is(err, client.ErrRejected) || errors.Is(err, client.ErrInvalid) {
 		verdict = record.Rejected
 	} else if errors.Is(err, client.ErrRefused) {
 		verdict = record.Refused

@@ -47,6 +47,7 @@ func (r *run) collect(ctx context.Context) error {
 		return err
 	}
 	r.verifyOffline()
+	r.renew(ctx)
 	return errors.Join(r.catchUp(ctx), r.askStatuses(ctx), r.inspectFolders(ctx))
 }
 
@@ -58,6 +59,18 @@ func (r *run) verifyOffline() {
 		for _, trust := range []*receipt.Trust{must(receipt.FromGenesis(r.genesis)), must(receipt.FromCheckpoint(checkpoint))} {
 			_, err := trust.Verify(given)
 			r.expect(record.Certified, "verifying a receipt offline", answer(err), succeeded)
+		}
+	}
+}
+
+// renew has some receipts that were saved with their outcomes renewed, and gives them to a verifier that knows every handover.
+func (r *run) renew(ctx context.Context) {
+	informed := must(receipt.FromCheckpoint(must(r.main.Trust().Checkpoint())))
+	for i := 0; i < len(r.calls); i += len(r.calls)/receiptSamples + 1 {
+		if saved := r.calls[i].Sends[0].Receipt; saved != nil {
+			r.expect(record.Certified, "renewing a receipt", answer(r.spare.Renew(ctx, saved)), succeeded)
+			_, err := informed.Verify(saved)
+			r.expect(record.Certified, "verifying a renewed receipt", answer(err), succeeded)
 		}
 	}
 }

@@ -23,6 +23,8 @@ import (
 	"harbourline.example/calltree/wire/wireconnect"
 )
 
+const format = 2
+
 // door is one validator's API, used as docs/api.md says. The SDK would not send a bad request, and might hide a leak.
 type door struct {
 	*run
@@ -60,7 +62,7 @@ func (d door) sign(signer, domain string, parts ...[]byte) *wire.Signature {
 // signedCall is one that its contract rejects, so that it does no harm if it is let in.
 func (d door) signedCall(edit func(*wire.Call)) *wire.SignedCall {
 	call := &wire.Call{
-		Version: 1, Consortium: d.main.Trust().Consortium(), Method: d.ledger + "/probe.run",
+		Version: format, Consortium: d.main.Trust().Consortium(), Method: d.ledger + "/probe.run",
 		Args:    []byte(`{"steps":[{"op":"planned"}]}`),
 		Signers: []string{member(1), member(2)}, Id: record.TrialPrefix + d.label(), ExpiresMs: time.Now().Add(time.Minute).UnixMilli(),
 	}
@@ -87,7 +89,7 @@ func (d door) tryCalls(ctx context.Context) {
 		"another consortium":    func(c *wire.Call) { c.Consortium = make([]byte, len(c.Consortium)) },
 		"an unknown field":      func(c *wire.Call) { c.ProtoReflect().SetUnknown([]byte{0xf8, 0x01, 1}) },
 		"a long id":             func(c *wire.Call) { c.Id += strings.Repeat("x", 65-len(c.Id)) },
-		"a slash in its id":     func(c *wire.Call) { c.Id += "/" },
+		"a slash ending its id": func(c *wire.Call) { c.Id += "/" },
 		"long arguments":        func(c *wire.Call) { c.Args = append(c.Args, bytes.Repeat([]byte(" "), 1<<16+1-len(c.Args))...) },
 		"a long deadline":       func(c *wire.Call) { c.DeadlineMs = 600_001 },
 		"a distant expiry":      func(c *wire.Call) { c.ExpiresMs = time.Now().Add(8 * 24 * time.Hour).UnixMilli() },
@@ -133,7 +135,7 @@ func (d door) submit(ctx context.Context, item *wire.Item) (*wire.Leaf, *wire.Re
 func (d door) read(ctx context.Context) error {
 	read := &record.Read{Key: d.ledger + "/probe/vault", Sent: time.Now()}
 	query := must(proto.Marshal(&wire.Query{
-		Version: 1, Consortium: d.main.Trust().Consortium(), Ledger: d.ledger, Signer: member(1), Nonce: []byte(rand.Text()[:16]),
+		Version: format, Consortium: d.main.Trust().Consortium(), Ledger: d.ledger, Signer: member(1), Nonce: []byte(rand.Text()[:16]),
 		ExpiresMs: time.Now().Add(time.Minute).UnixMilli(), Keys: []string{"probe/vault"},
 	}))
 	signed := must(proto.Marshal(&wire.SignedQuery{Query: query, Signature: d.sign(member(1), "query", query)}))
@@ -152,7 +154,7 @@ func (d door) read(ctx context.Context) error {
 
 func (d door) permit(signer, method string, edit func(*wire.Permit)) *wire.SignedPermit {
 	permit := &wire.Permit{
-		Version: 1, Consortium: d.main.Trust().Consortium(), Ledger: d.ledger, Signer: signer, Method: method,
+		Version: format, Consortium: d.main.Trust().Consortium(), Ledger: d.ledger, Signer: signer, Method: method,
 		ExpiresMs: time.Now().Add(collectWithin).UnixMilli(),
 	}
 	edit(permit)

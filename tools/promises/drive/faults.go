@@ -86,7 +86,12 @@ func (a *author) crashes() []beat {
 		partition(long, "cut "+l[2]+" "+l[3], "rotate "+l[2]+" leader"),
 		[]beat{a.beat(calm, "rotate "+l[3]+" "+s[6])},
 	)
-	return slices.Concat([]beat{a.beat(calm, skews...)}, slices.Concat(episodes...))
+	// Health warns of a wrong clock, so all are put right in the end.
+	var mended []string
+	for _, skew := range skews {
+		mended = append(mended, strings.Join(strings.Fields(skew)[:3], " ")+" 0")
+	}
+	return slices.Concat([]beat{a.beat(calm, skews...)}, slices.Concat(episodes...), []beat{a.beat(calm, mended...)})
 }
 
 // lies gives every ledger two liars of each kind in turn. The second takes the leader's seat, and so hands the lead to the

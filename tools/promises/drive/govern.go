@@ -3,6 +3,7 @@ package drive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -146,16 +147,20 @@ func (g *governor) upgrade(ctx context.Context) {
 	g.limit(ctx, "--trees", "40000", "--locks-per-root", "1900", "--holds-per-root", "200000")
 }
 
-// retention lets a ledger forget an id, and sends its call again before and after the retention is made longer.
+// retention sends a call whose id is dated too long ago to be remembered. It then sends an ordinary call again after its
+// retention, and once more after that is made longer, and the judge expects the same decision each time.
 func (g *governor) retention(ctx context.Context) {
-	call, late := g.own.call(g.own.marked(g.ledger)), g.own.call(g.own.marked(g.ledger))
+	call, late, ancient := g.own.call(g.own.marked(g.ledger)), g.own.call(g.own.marked(g.ledger)), g.own.call(g.own.marked(g.ledger))
 	late.Expires, late.Plan.Doom = time.Now().Add(-soon), "expired"
 	g.expect(record.Timely, "a call past its expiry", g.send(ctx, g.spare, late, client.OneAttempt).Code, late.Plan.Doom)
+	dated := time.Now().AddDate(0, -1, 0).UnixMilli()
+	ancient.ID, ancient.Plan.Doom = fmt.Sprintf("%08x-%04x-7000-8000-000000000000", dated>>16, dated&0xffff), client.CodeTooOld
+	g.expect(record.Once, "a call whose id is a month old", g.send(ctx, g.spare, ancient, client.OneAttempt).Code, ancient.Plan.Doom)
 	g.limit(ctx, "--id-retention", "1s")
 	call.Expires, call.Plan.Calm = time.Now().Add(2*time.Second), true
 	g.send(ctx, g.spare, call, time.Second)
 	time.Sleep(time.Until(call.Expires.Add(3 * time.Second)))
-	g.expect(record.Once, "a call past its retention", g.send(ctx, g.spare, call, client.OneAttempt).Code, client.CodeTooOld)
+	g.expect(record.Once, "a call past its retention", string(g.send(ctx, g.spare, call, client.OneAttempt).Verdict), string(record.Accepted))
 	g.limit(ctx, "--id-retention", "1h")
 	g.send(ctx, g.spare, call, client.OneAttempt)
 }

@@ -71,6 +71,6 @@ func (a *author) trespass() *record.Call {
 func impostor(of *record.Call) *record.Call {
 	return &record.Call{
 		ID: of.ID, Method: of.Method, Signers: of.Signers, Args: `{"steps":[]}`, Deadline: longDeadline,
-		Plan: record.Plan{Doom: "invalid", Impostor: true},
+		Plan: record.Plan{Doom: "id_reused", Impostor: true},
 	}
 }

@@ -20,6 +20,7 @@ import (
 // This file follows "Checking an excerpt" in docs/api.md, with other libraries than the validators use.
 
 const (
+	format   = 2
 	seats    = 7
 	quorum   = 5
 	blsSuite = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
@@ -59,7 +60,12 @@ func (v *verifier) open(receipt *wire.Receipt) (*wire.Header, *wire.Leaf, error)
 	if set == nil {
 		return nil, nil, errors.New("no receipt of a known ledger")
 	}
-	for _, handover := range receipt.Handovers {
+	handovers := receipt.Handovers
+	var closing *wire.Certificate
+	if last := len(handovers) - 1; len(receipt.Anchor) > 0 && last >= 0 {
+		handovers, closing = handovers[:last], handovers[last]
+	}
+	for _, handover := range handovers {
 		header, err := v.certified(set, handover)
 		if err != nil {
 			return nil, nil, fmt.Errorf("handover from epoch %d: %w", set.Epoch, err)
@@ -76,6 +82,11 @@ func (v *verifier) open(receipt *wire.Receipt) (*wire.Header, *wire.Leaf, error)
 	if !proves(receipt.Proof, header.LeafRoot) {
 		return nil, nil, errors.New("the proof does not lead to the header's root")
 	}
+	if len(receipt.Anchor) > 0 {
+		if end, err := v.certified(set, closing); err != nil || !anchored(receipt, header.Height, end) {
+			return nil, nil, errors.Join(errors.New("the anchor does not lead to a peak of the epoch's handover"), err)
+		}
+	}
 	var leaf wire.Leaf
 	return header, &leaf, proto.Unmarshal(receipt.Proof.Leaf, &leaf)
 }
@@ -85,7 +96,7 @@ func (v *verifier) certified(set *wire.ValidatorSet, certificate *wire.Certifica
 	if err := proto.Unmarshal(certificate.GetHeader(), &header); err != nil {
 		return nil, err
 	}
-	if header.Version != 1 || !bytes.Equal(header.Consortium, v.consortium[:]) ||
+	if header.Version != format || !bytes.Equal(header.Consortium, v.consortium[:]) ||
 		header.Ledger != set.Ledger || header.Epoch != set.Epoch {
 		return nil, fmt.Errorf("the header is not of %s in epoch %d", set.Ledger, set.Epoch)
 	}
@@ -151,6 +162,18 @@ func (v *verifier) point(key []byte) (*bls12381.G2, error) {
 		return point, point.SetBytes(key)
 	}))
 	return decode.(func() (*bls12381.G2, error))()
+}
+
+// anchored walks the handover's trees from the smallest, which holds the newest headers, to the one with a height.
+func anchored(receipt *wire.Receipt, height uint64, handover *wire.Header) bool {
+	first, sizes := handover.Height, handover.Earlier.GetCount()
+	for peak := range slices.Chunk(handover.Earlier.GetPeaks(), sha256.Size) {
+		size := sizes & -sizes
+		if first, sizes = first-size, sizes-size; first <= height {
+			return proves(&wire.Proof{Leaf: receipt.Certificate.Header, Index: uint32(height - first), Path: receipt.Anchor}, peak)
+		}
+	}
+	return false
 }
 
 func proves(proof *wire.Proof, root []byte) bool {

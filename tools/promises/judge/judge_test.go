@@ -155,6 +155,10 @@ var forgeries = []plant{
 	{"retired signers", record.Certified, func(w *world) {
 		w.receipt().Certificate = w.sign(w.receipt().Certificate.Header, 0, 5)
 	}},
+	{"a false anchor", record.Certified, func(w *world) {
+		given := w.receipt()
+		given.Handovers, given.Anchor = append(given.Handovers, given.Certificate), make([]byte, 32)
+	}},
 	{"a missing handover", record.Certified, func(w *world) { w.receipt().Handovers = nil }},
 	{"a false handover", record.Certified, func(w *world) {
 		w.receipt().Handovers[0] = w.sign(w.receipt().Handovers[0].Header, 1, 5)

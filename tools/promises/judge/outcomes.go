@@ -65,7 +65,8 @@ func (j *judge) checkSend(call *record.Call, send *record.Send) {
 			j.fail(record.Answered, "%s should not have been refused: %s", call.Name(), send.Reason)
 		}
 	default:
-		if forgotten := send.Outcome.GetStatus() == wire.Status_STATUS_TOO_OLD && j.expired(call, send); !forgotten && !send.Abandoned {
+		forgotten := send.Outcome.GetStatus() == wire.Status_STATUS_TOO_OLD && (call.Plan.Doom == "too_old" || j.expired(call, send))
+		if !forgotten && !send.Abandoned {
 			j.fail(record.Answered, "%s got no outcome: %s", call.Name(), send.Reason)
 		}
 	}

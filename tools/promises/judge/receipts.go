@@ -2,6 +2,7 @@ package judge
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"runtime"
@@ -69,7 +70,7 @@ func (v *verifier) proven(entry record.Entry) (*wire.Header, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case !proto.Equal(leaf.GetOutcome(), entry.Outcome) || !proto.Equal(leaf.GetEvent(), entry.Event):
+	case !sameOutcome(leaf.GetOutcome(), entry.Outcome) || !proto.Equal(leaf.GetEvent(), entry.Event):
 		return nil, errors.New("the receipt proves something else")
 	case entry.Outcome != nil && !strings.HasPrefix(entry.Outcome.Method, header.Ledger+"/"):
 		return nil, errors.New("the outcome is not from its root")
@@ -77,12 +78,21 @@ func (v *verifier) proven(entry record.Entry) (*wire.Header, error) {
 	return header, nil
 }
 
+// sameOutcome allows for the sentence that an SDK writes for a fault that was certified with only its cause.
+func sameOutcome(certified, shown *wire.Outcome) bool {
+	if certified.GetFault().GetReason() == "" && shown.GetFault() != nil {
+		shown = proto.CloneOf(shown)
+		shown.Fault.Reason = ""
+	}
+	return proto.Equal(certified, shown)
+}
+
 func (j *judge) checkChain(chain map[uint64]*wire.Header) {
 	last := &wire.Header{}
 	for _, height := range slices.Sorted(maps.Keys(chain)) {
 		header := chain[height]
-		if header.TimeMs < last.TimeMs {
-			j.fail(record.Timely, "the time of %s went back at height %d", header.Ledger, height)
+		if cmp.Or(cmp.Compare(header.Setbacks, last.Setbacks), cmp.Compare(header.TimeMs, last.TimeMs)) < 0 {
+			j.fail(record.Timely, "the time of %s went back, with no setback declared, at height %d", header.Ledger, height)
 		}
 		if header.Epoch < last.Epoch || last.Next != nil && header.Epoch == last.Epoch {
 			j.fail(record.Certified, "retired validators of %s certified height %d", header.Ledger, height)

@@ -133,14 +133,14 @@ func (w *world) receipt() *wire.Receipt { return w.first.Sends[0].Receipt }
 func (w *world) sealed() *record.Record {
 	w.Genesis = w.encode(&wire.Genesis{Ledgers: []*wire.LedgerGenesis{{Validators: w.set(0)}}})
 	consortium := sha256.Sum256(w.Genesis)
-	handover := w.sign(w.encode(&wire.Header{Version: 1, Consortium: consortium[:], Ledger: "a", Next: w.set(1)}), 0, quorum)
+	handover := w.sign(w.encode(&wire.Header{Version: format, Consortium: consortium[:], Ledger: "a", Next: w.set(1)}), 0, quorum)
 	list := func(leaf *wire.Leaf) *wire.Receipt {
 		salt := w.salt(len(w.History))
 		proof := &wire.Proof{Leaf: w.encode(leaf), Salt: salt, Index: 1, Path: make([]byte, sha256.Size)}
 		node := sha256.Sum256(slices.Concat([]byte{0, byte(len(salt))}, salt, proof.Leaf))
 		root := sha256.Sum256(slices.Concat([]byte{1}, proof.Path, node[:]))
 		header := &wire.Header{
-			Version: 1, Consortium: consortium[:], Ledger: "a", Epoch: 1, Height: uint64(len(w.History) + 1), LeafRoot: root[:],
+			Version: format, Consortium: consortium[:], Ledger: "a", Epoch: 1, Height: uint64(len(w.History) + 1), LeafRoot: root[:],
 		}
 		w.edit(header)
 		receipt := &wire.Receipt{
