@@ -1,9 +1,9 @@
 #!/bin/bash
 # Makes the .tar.zst files beside this script, with the calltree binary of commit 84d74fa. It needs curl, jq and zstd.
 #
-#   make.sh OLD_BINARY [simplex|comet|handover]...
+#   make.sh OLD_BINARY [simplex|comet|handover|deals]...
 #
-# Each file is a devnet's folder, killed at a bad moment, with what its members and operators had made in papers/.
+# Each but deals is a devnet's folder, killed at a bad moment, with what its members and operators had made in papers/.
 # The keys are throwaway ones.
 set -euo pipefail
 old=$(realpath "$1") here=$(dirname "$(realpath "$0")")
@@ -34,7 +34,7 @@ pack() {
   wait
   cd "$work/net"
   find papers -name '*.receipt' -exec cat {} + >>papers/receipts.jsonl
-  rm -rf papers/*.receipt validators/*/*.log validators/*/data.* devnet.*
+  rm -rf papers/*.receipt validators/*/*.log validators/*/data.* devnet.* control.json
   tar --sort=name --owner=0 --group=0 --sparse -c . | zstd -19 --long=27 -q -f -o "$here/$1.tar.zst"
   rm -rf "$work"
 }
@@ -87,10 +87,52 @@ handover() {
   pack handover
 }
 
+# Harbourline's ledgers under contention and a cut. A build of 84d74fa writes down every payload with its header.
+deals() {
+  work=$(mktemp -d)
+  git -C "$here/../../.." archive 84d74fa | tar -x -C "$work"
+  cd "$work"
+  sed -i 's|^\tr.judgeLeader(conduct.Block{|\tr.record(ordered.Payload, done.HeaderBytes)\n&|' internal/node/execute.go
+  cat >internal/node/record.go <<'END'
+package node
+
+import (
+	"os"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+func (r *replica) record(payload, header []byte) {
+	file, _ := os.OpenFile(r.folder.path("blocks"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	file.Write(protowire.AppendBytes(protowire.AppendBytes(nil, payload), header))
+	file.Close()
+}
+END
+  sed -i 's|DefaultBlockInterval = 14|DefaultBlockInterval = 100|' internal/node/config.go
+  go build -o recorder ./cmd/calltree
+  ./recorder workload --rate 100 --duration 3s --accounts 40 --resale 0.3 --deadline 2s --patience 2s >workload.jsonl
+  timeout 120 ./recorder devnet --dir net --workload workload.jsonl >log 2>&1 &
+  devnet=$!
+  trap 'kill $devnet' EXIT
+  until grep -q ready log; do kill -0 $devnet && sleep 0.1; done
+  export CALLTREE_NETWORK=$work/net
+  for args in '{"payer": 1}' '{"amount": 1e30}' '{"other": 1}' '[]' '{"payer": "shop\ud83c"}'; do
+    "$old" call cash/bank.transfer "$args" --as inst01 || true
+  done
+  (sleep 2.5 && "$old" devnet isolate customs && sleep 3 && "$old" devnet heal) &
+  "$old" bench --workload workload.jsonl --network net
+  trap - EXIT
+  kill $devnet
+  wait
+  for ledger in net/validators/*-v0; do cp "$ledger/data/blocks" "net/state/$(basename "$ledger" -v0).blocks"; done
+  tar --sort=name --owner=0 --group=0 -C net -c genesis.pb state | zstd -19 --long=27 -q -f -o "$here/deals.tar.zst"
+  rm -rf "$work"
+}
+
 for name in "$@"; do
   case $name in
   simplex) in_flight simplex bls ;;
   comet) in_flight comet ed25519 ;;
-  handover) handover ;;
+  handover | deals) "$name" ;;
   esac
 done
