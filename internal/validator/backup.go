@@ -89,6 +89,9 @@ func Restore(config Config, in io.Reader) (source string, err error) {
 	if _, err := io.Copy(io.Discard, zipped); err != nil { // The checksum comes last.
 		return "", fmt.Errorf("the backup is damaged: %w", err)
 	}
+	if err := f.noteRestored(config.Clock); err != nil {
+		return "", err
+	}
 	for _, part := range backedUp {
 		if err := errors.Join(os.RemoveAll(f.path(part)), os.Rename(filepath.Join(staging, part), f.path(part)), f.sync()); err != nil {
 			return "", err
@@ -103,9 +106,9 @@ func checkBackup(config Config, archive *tar.Reader) (source string, err error) 
 		return "", errors.New("not a validator's backup")
 	}
 	about, ledger := header.PAXRecords, config.Ledger.GetValidators().GetLedger()
-	switch {
-	case about[backupFormat] != strconv.Itoa(format):
-		return "", fmt.Errorf("the backup is of format %.20s, and this binary reads %d", about[backupFormat], format)
+	switch found, err := strconv.Atoi(about[backupFormat]); {
+	case err != nil || found > format:
+		return "", fmt.Errorf("the backup is of format %.20s, and this binary reads up to %d", about[backupFormat], format)
 	case about[backupConsortium] != hex.EncodeToString(config.Genesis.ID):
 		return "", errors.New("the backup is of another consortium")
 	case about[backupLedger] != ledger:

@@ -42,7 +42,7 @@ func (r *replica) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 
 	before := r.view.Load()
 	signers := before.Validators
-	done, err := r.execute(block)
+	done, err := r.execute(ordered.Payload, block)
 	if err != nil {
 		return nil, err
 	}
@@ -52,10 +52,13 @@ func (r *replica) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	done.payloadBytes, done.signed = len(ordered.Payload), signers.Seat(r.self[:]) >= 0
 	r.view.Store(done.View)
 	r.follow(done.View)
+	r.relay.Executed(done.Result)
+	if err := r.confirmRestore(done); err != nil {
+		return nil, err
+	}
 	if err := r.notary.Sign(ordered.Height, done.HeaderBytes, signers); err != nil {
 		return nil, err
 	}
-	r.relay.Executed(done.Result)
 	r.intake.Executed(ordered.Payload, block, done.Result, done.work)
 	select {
 	case r.executed <- done:
@@ -75,13 +78,13 @@ func (r *replica) judgeLeader(block conduct.Block) {
 	}
 }
 
-func (r *replica) execute(block *ledger.Block) (done *executed, err error) {
+func (r *replica) execute(payload []byte, block *ledger.Block) (done *executed, err error) {
 	r.executing.Lock()
 	defer r.executing.Unlock()
 	defer r.survive(&err)
 	defer r.metrics.observe(phaseExecute, time.Now())
 	var result *ledger.Result
-	work := cpuTime(func() { result, err = r.ledger.Execute(block) })
+	work := cpuTime(func() { result, err = r.ledger.Execute(payload, block) })
 	if err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ import (
 // format is the version of everything in a validator's folder. It is kept in a file's name, where no damage to the
 // contents of files can make a newer folder look like a broken one.
 const (
-	format       = 1
+	format       = 2
 	formatPrefix = "format-"
 )
 
@@ -35,6 +35,8 @@ const (
 type folder struct {
 	dir  string
 	lock io.Closer
+	// restoredMs is when a backup was restored here, until the other ledgers have confirmed it. Otherwise it is zero.
+	restoredMs int64
 }
 
 func openFolder(dir string) (*folder, error) {
@@ -58,7 +60,7 @@ func openFolder(dir string) (*folder, error) {
 	err = errors.Join(
 		os.WriteFile(f.path(formatPrefix+strconv.Itoa(format)), nil, 0o600),
 		os.MkdirAll(f.path(orderDir), 0o700), os.MkdirAll(f.path(archiveDir), 0o700),
-		f.sync(), store.SyncDir(filepath.Dir(dir)),
+		f.sync(), store.SyncDir(filepath.Dir(dir)), f.readRestored(),
 	)
 	if err != nil {
 		f.close()

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/firststate"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -22,33 +25,49 @@ const quickImportBytes = 128 << 20
 
 // replicate keeps a replica running, and finds it a new state whenever the one on disk will not do.
 func (n *node) replicate(ctx context.Context) error {
+	var passed, missing ledger.MissingContract
 	for ctx.Err() == nil {
-		if err := n.advance(ctx); err != nil && !errors.Is(err, snapshot.ErrUnavailable) {
+		height, err := n.advance(ctx)
+		// A version that is still needed after a snapshot has been fetched to pass it is in use, and its lack is fatal.
+		if errors.As(err, &missing) && missing != passed && n.hasLater(missing) {
+			n.Log.Warn("cannot replay blocks with a version that this binary has dropped", "height", height, "reason", err)
+			if err = n.fetch(ctx, height+1); err == nil {
+				passed = missing
+			}
+		}
+		if err != nil && !errors.Is(err, snapshot.ErrUnavailable) {
 			return err
 		}
 	}
 	return nil
 }
 
-// advance runs a replica until it needs a new state, and tries once to get that.
-func (n *node) advance(ctx context.Context) error {
+// hasLater tells a binary that has dropped an old version from one that has not been given a new one.
+func (n *node) hasLater(missing ledger.MissingContract) bool {
+	return slices.ContainsFunc(n.Contracts, func(d contract.Definition) bool {
+		return d.Name == missing.Name && d.Version > missing.Version
+	})
+}
+
+// advance runs a replica until it needs a new state, and tries once to get that. It returns the last height executed.
+func (n *node) advance(ctx context.Context) (uint64, error) {
 	present, err := n.folder.hasState()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if !present {
-		return n.begin(ctx)
+		return 0, n.begin(ctx)
 	}
 	height, err := n.runReplica(ctx)
 	switch {
 	case errors.Is(err, store.ErrDamaged):
 		n.Log.Error("discarding the state, to rebuild it", "error", err)
-		return n.folder.discardState()
+		err = n.folder.discardState()
 	case errors.Is(err, order.ErrBehind), errors.Is(err, notary.ErrGone), errors.Is(err, errOutdated):
 		n.Log.Info("too far behind to replay blocks", "height", height, "reason", err)
-		return n.fetch(ctx, height)
+		err = n.fetch(ctx, height)
 	}
-	return err
+	return height, err
 }
 
 // begin gets a first state. A founder can import the genesis and replay from there, but asks for a snapshot first if the

@@ -7,12 +7,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/migrate"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/store"
 )
 
 // replicated is the state machine that a replica runs.
-type replicated = ledger.Ledger
+type replicated = migrate.Ledger
 
 // restore rebuilds the ledger from the last checkpoint.
 func (r *replica) restore() (last *nodepb.Checkpoint, err error) {
@@ -33,11 +34,7 @@ func (r *replica) restore() (last *nodepb.Checkpoint, err error) {
 		Consortium: r.consortium, Genesis: r.Genesis.Genesis, Ledger: r.Ledger,
 		Store: r.store, Verifier: r.verifier, Contracts: r.Contracts, Compile: r.Compile,
 	}
-	if last.GetHeight() == 0 {
-		r.ledger, err = ledger.New(config)
-	} else {
-		r.ledger, err = ledger.Restore(config, last.GetSaved())
-	}
+	r.ledger, err = migrate.Open(config, last.GetSaved())
 	return last, err
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strconv"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -31,4 +33,43 @@ func (f *folder) refuseRollback() error {
 		return err
 	}
 	return fmt.Errorf("%s cannot be used again: %s", f.dir, cause)
+}
+
+// restoredFile holds the time at which a backup was restored. The ledger may then be behind what it has told the others,
+// so the validator signs no block from after that time until they have all confirmed that it is not.
+const restoredFile = "restored"
+
+func (f *folder) noteRestored(clock func() time.Time) error {
+	if clock == nil {
+		clock = time.Now
+	}
+	return errors.Join(renameio.WriteFile(f.path(restoredFile), fmt.Append(nil, clock().UnixMilli()), 0o600), f.sync())
+}
+
+func (f *folder) readRestored() error {
+	text, err := os.ReadFile(f.path(restoredFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		f.restoredMs, err = strconv.ParseInt(string(text), 10, 64)
+	}
+	if err != nil {
+		return fmt.Errorf("reading %s: %w", f.path(restoredFile), err)
+	}
+	return nil
+}
+
+// confirmRestore holds back the first block that was made after a restore. Only such a block shows which of the ledger's
+// certificates are not in its history, so the relay must have been shown it.
+func (r *replica) confirmRestore(block *executed) error {
+	f := r.folder
+	if f.restoredMs == 0 || block.View.TimeMs < f.restoredMs || !block.signed {
+		return nil
+	}
+	if err := r.relay.Confirm(r.ctx); err != nil {
+		return err
+	}
+	f.restoredMs = 0
+	return errors.Join(os.RemoveAll(f.path(restoredFile)), f.sync())
 }

@@ -10,6 +10,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/identity"
+	core "harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/migrate/format1/stream"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -201,7 +202,7 @@ func (l *Ledger) loadProgram(key programKey) (contract.Program, error) {
 			return definition.Program, nil
 		}
 	}
-	return nil, errors.New("this binary does not have it")
+	return nil, core.MissingContract{Name: key.name, Version: key.version}
 }
 
 func (l *Ledger) compile(name, source string) (contract.Program, error) {

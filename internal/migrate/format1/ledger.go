@@ -1,6 +1,7 @@
 package format1
 
 import (
+	"bytes"
 	"cmp"
 	"container/list"
 	"encoding/binary"
@@ -187,9 +188,9 @@ func load(config core.Config, saved *format1pb.Saved) (*Ledger, error) {
 func (l *Ledger) View() *core.View {
 	c := l.charter
 	view := &core.View{
-		Height: l.chain.Height, TimeMs: l.clock.TimeMs, Logical: l.clock.Logical,
+		Height: l.chain.Height, TimeMs: l.clock.TimeMs,
 		Validators: c.Validators, Rotation: c.Rotation, Unsealed: c.Unsealed, Previous: c.Previous, Handovers: c.Handovers,
-		Members: l.members, Limits: c.Limits, Peers: make(map[string]*core.Peer, len(l.peers)),
+		Members: l.members, Limits: limits.WithDefaults(c.Limits), Peers: make(map[string]*core.Peer, len(l.peers)),
 		Undecided: maps.Clone(l.bySubmitter),
 	}
 	for _, p := range l.peers {
@@ -243,4 +244,9 @@ func cutField(from []byte) (field, rest []byte) {
 
 func clip(reason string) string {
 	return strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "?")
+}
+
+// Wrote reports whether a saved ledger is of format 1. Every format begins with its version.
+func Wrote(saved []byte) bool {
+	return bytes.HasPrefix(saved, encode(&format1pb.Saved{Version: version}))
 }

@@ -1,0 +1,131 @@
+// Package migrate carries a ledger from format 1 to format 2.
+//
+// A folder of format 1 ends with blocks that are in its log and not in its checkpoint, and its validators stopped at
+// different heights. So format 1 is replayed, by package format1, for as long as the log is of that format. The first
+// payload of format 2 is one height for all seven. There each converts its state, and the core takes over for good.
+package migrate
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/migrate/format1"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// Ledger is a ledger.Ledger that may not have left format 1 yet.
+type Ledger struct {
+	config ledger.Config
+	// Exactly one of these is set.
+	old  *format1.Ledger
+	core *ledger.Ledger
+}
+
+// Open returns the ledger that was saved, in either format. With nothing saved, it returns the ledger at height 0, in
+// the format of its genesis.
+func Open(config ledger.Config, saved []byte) (l *Ledger, err error) {
+	l = &Ledger{config: config}
+	switch {
+	case len(saved) == 0 && config.Genesis.Version == limits.FirstVersion:
+		l.old, err = format1.New(config)
+	case len(saved) == 0:
+		l.core, err = ledger.New(config)
+	case format1.Wrote(saved):
+		l.old, err = format1.Restore(config, saved)
+	default:
+		l.core, err = ledger.Restore(config, saved)
+	}
+	return l, err
+}
+
+// Execute executes the next payload, of which block is what ledger.Decode makes.
+func (l *Ledger) Execute(payload []byte, block *ledger.Block) (*ledger.Result, error) {
+	switch {
+	case l.old == nil:
+		return l.core.Execute(block)
+	case !upgraded(block, l.old.View().Validators):
+		return l.old.Execute(payload)
+	}
+	core, err := l.converted()
+	if err != nil {
+		return nil, err
+	}
+	before := l.old.View().Peers
+	resent := slices.DeleteFunc(core.Outbox(), func(b ledger.Batch) bool { return b.Sequence <= before[b.Destination].Sent })
+	l.old, l.core = nil, core
+	result, err := core.Execute(block)
+	if err == nil {
+		result.Batches = append(resent, result.Batches...)
+	}
+	return result, err
+}
+
+// upgraded reports whether an honest validator has read its clock for a block in format 2. The payload's version is no
+// proof: a lying leader could write any, and format 1 certified such a block as an empty one.
+func upgraded(block *ledger.Block, validators *wire.ValidatorSet) bool {
+	var seats uint
+	for _, reading := range block.Readings {
+		if seat := validators.Seat(reading.Signature.GetPublicKey()); seat >= 0 {
+			seats |= 1 << seat
+		}
+	}
+	return bits.OnesCount(seats) > limits.Faulty
+}
+
+func (l *Ledger) converted() (*ledger.Ledger, error) {
+	saved, err := convert(l.old.Save())
+	if err != nil {
+		return nil, fmt.Errorf("converting the ledger to format %d: %w", limits.Version, err)
+	}
+	encoded, err := proto.Marshal(saved)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.Restore(l.config, encoded)
+}
+
+// state is what both formats can tell of themselves.
+type state interface {
+	View() *ledger.View
+	Outbox() []ledger.Batch
+	Save() []byte
+}
+
+func (l *Ledger) state() state {
+	if l.old != nil {
+		return l.old
+	}
+	return l.core
+}
+
+// View returns the ledger as of its last block.
+func (l *Ledger) View() *ledger.View { return l.state().View() }
+
+// Outbox returns every batch that has not been acknowledged.
+func (l *Ledger) Outbox() []ledger.Batch { return l.state().Outbox() }
+
+// Save returns what Open takes.
+func (l *Ledger) Save() []byte { return l.state().Save() }
+
+// Inspect sums up what the ledger has in flight.
+func (l *Ledger) Inspect() *wire.Inspection { return l.inspected().Inspect() }
+
+// Holds lists the holds on a key of the trees of a root.
+func (l *Ledger) Holds(key, root string) []*wire.HoldDetail { return l.inspected().Holds(key, root) }
+
+// inspected shows a ledger of format 1 as it would be if it switched now.
+func (l *Ledger) inspected() *ledger.Ledger {
+	if l.old == nil {
+		return l.core
+	}
+	core, err := l.converted()
+	if err != nil {
+		panic(err) // The state is this program's own, and its contracts have been loaded once.
+	}
+	return core
+}

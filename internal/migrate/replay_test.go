@@ -1,0 +1,101 @@
+package migrate_test
+
+import (
+	"bytes"
+	"path/filepath"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/harbourline"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/migrate"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/firststate"
+	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+type memory struct{ testbed.Store }
+
+func (memory) Spill() error { return nil }
+
+// recording is one of the ledgers of testdata/deals.tar.zst, with the payloads and headers that are still to come.
+type recording struct {
+	*migrate.Ledger
+	config ledger.Config
+	rest   []byte
+}
+
+func recordings(t *testing.T) map[string]*recording {
+	dir := unpack(t, "deals")
+	file, err := genesis.Parse(read(t, dir, "genesis.pb"))
+	must(t, err)
+	all := map[string]*recording{}
+	for _, founding := range file.Ledgers {
+		name, state := founding.Validators.Ledger, memory{testbed.Store{}}
+		_, err := firststate.Import(t.Context(), filepath.Join(dir, "state", name+".jsonl"), name, state)
+		must(t, err)
+		r := &recording{rest: read(t, dir, "state", name+".blocks"), config: ledger.Config{
+			Consortium: file.ID, Genesis: file.Genesis, Ledger: founding, Store: state,
+			Verifier: certify.NewVerifier(), Contracts: harbourline.Contracts(),
+		}}
+		r.Ledger, err = migrate.Open(r.config, nil)
+		must(t, err)
+		all[name] = r
+	}
+	return all
+}
+
+func (r *recording) next() []byte {
+	field, size := protowire.ConsumeBytes(r.rest)
+	r.rest = r.rest[size:]
+	return field
+}
+
+func (r *recording) execute(t *testing.T, payload []byte) *ledger.Result {
+	result, err := r.Execute(payload, ledger.Decode(r.config.Consortium, r.config.Ledger.Validators.Ledger, payload, r.config.Verifier))
+	must(t, err)
+	return result
+}
+
+func TestOldBlocksAreReplayedToTheirHeaders(t *testing.T) {
+	t.Parallel()
+	for name, r := range recordings(t) {
+		for len(r.rest) > 0 {
+			result := r.execute(t, r.next())
+			if !bytes.Equal(result.HeaderBytes, r.next()) {
+				t.Fatalf("block %d of %s has another header than it had. Its leaves are %v", result.View.Height, name, result.Leaves)
+			}
+			// Any state can be converted, and doing so changes nothing.
+			if inspection := r.Inspect(); inspection.Height != result.View.Height {
+				t.Fatalf("%s is inspected at height %d, not %d", name, inspection.Height, result.View.Height)
+			}
+			if result.View.Height%7 == 0 {
+				var err error
+				r.Ledger, err = migrate.Open(r.config, r.Save())
+				must(t, err)
+			}
+		}
+		if height := r.View().Height; height < 20 {
+			t.Errorf("%s has only %d blocks", name, height)
+		}
+	}
+}
+
+// Under 84d74fa a lying leader could order this, and it was certified as an empty block.
+func TestOldPayloadThatClaimsTheNewFormatIsNoSwitch(t *testing.T) {
+	t.Parallel()
+	r, payload := recordings(t)["cash"], &wire.Payload{}
+	for len(payload.Readings) < limits.Quorum {
+		must(t, proto.Unmarshal(r.next(), payload))
+		r.next()
+	}
+	payload.Version = limits.Version
+	if header := r.execute(t, testbed.Encode(payload)).Header; header.Version != limits.FirstVersion {
+		t.Fatalf("the header has version %d", header.Version)
+	}
+}

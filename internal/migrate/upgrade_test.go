@@ -1,0 +1,296 @@
+package migrate_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/govern"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/internal/validator/relay"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+const deposit = 1_000_000
+
+// payment is a call that testdata/make.sh made.
+type payment struct {
+	from, to, id string
+	amount       int
+}
+
+func payments() []payment {
+	all := []payment{{"a", "b", "early", 1}, {"b", "a", "rotated", 2}, {"a", "b", "slow", 5}}
+	for n := 10; n <= 45; n++ {
+		all = append(all, payment{"a", "b", fmt.Sprint("out-", n), n}, payment{"b", "a", fmt.Sprint("back-", n), 10 * n})
+	}
+	return all
+}
+
+func (n *network) call(p payment) client.Call {
+	return client.Call{
+		ID: p.id, Method: p.from + "/bank.pay", Args: fmt.Appendf(nil, `{"to":%q,"amount":%d}`, p.to, p.amount),
+		Signers: []client.Signer{n.signer("alice")}, Patience: patience,
+	}
+}
+
+// receipts verifies what the members kept, and returns the outcomes by id.
+func (n *network) receipts(trust *receipt.Trust) map[string]*wire.Outcome {
+	outcomes := map[string]*wire.Outcome{}
+	for line := range bytes.Lines(read(n.t, n.dir, "papers", "receipts.jsonl")) {
+		kept, err := receipt.Unmarshal(line)
+		must(n.t, err)
+		statement, err := trust.Verify(kept)
+		must(n.t, err)
+		outcomes[statement.GetOutcome().Id] = statement.GetOutcome()
+	}
+	return outcomes
+}
+
+// settle waits until no tree is in flight.
+func (n *network) settle(c *client.Client) {
+	auditor := n.signer("auditor")
+	for _, ledger := range c.Trust().Ledgers() {
+		_, err := c.Read(n.ctx, auditor, ledger+"/bank/cash")
+		must(n.t, err)
+		validators, err := c.Validators(ledger)
+		must(n.t, err)
+		for _, v := range validators[:limits.Quorum] {
+			n.until("every tree has ended on "+ledger, func() bool {
+				seen, err := v.Inspect(n.ctx, auditor)
+				return err == nil && seen.Undecided == 0 && seen.Unacknowledged == 0 && len(seen.Roots) == 0
+			})
+		}
+	}
+}
+
+// audit checks that each payment is on both ledgers or on neither, in their keys and in their histories, and that the
+// cash is what those payments leave. It returns the ids that are.
+func (n *network) audit(c *client.Client, all []payment) map[string]bool {
+	n.settle(c)
+	alice, listed := n.signer("alice"), map[string]int{}
+	for _, ledger := range []string{"a", "b"} {
+		for entry, err := range c.History(n.ctx, alice, ledger, client.Range{}) {
+			must(n.t, err)
+			if outcome := entry.GetOutcome(); outcome == nil {
+				listed[entry.GetEvent().GetId()]++
+			} else if outcome.Status == wire.Status_STATUS_COMMITTED && !outcome.Repeated {
+				listed[outcome.Id]++
+			}
+		}
+	}
+	keys := []string{"a/bank/cash", "b/bank/cash"}
+	for _, p := range all {
+		keys = append(keys, p.from+"/bank/paid/"+p.id, p.to+"/bank/taken/"+p.id)
+	}
+	values, err := c.Read(n.ctx, alice, keys...)
+	must(n.t, err)
+	cash, paid := map[string]int{"a": deposit, "b": deposit}, map[string]bool{}
+	for i, p := range all {
+		debited, credited := values[2+2*i] != nil, values[3+2*i] != nil
+		if debited != credited || debited && listed[p.id] != 3 || !debited && listed[p.id] != 0 {
+			n.t.Errorf("%s is debited: %v, credited: %v, and has %d of its 3 entries in history", p.id, debited, credited, listed[p.id])
+		}
+		if debited {
+			paid[p.id], cash[p.from], cash[p.to] = true, cash[p.from]-p.amount, cash[p.to]+p.amount
+		}
+	}
+	if got, want := fmt.Sprintf("%s %s", values[0], values[1]), fmt.Sprint(cash["a"], cash["b"]); got != want {
+		n.t.Errorf("the ledgers hold %s, want %s", got, want)
+	}
+	return paid
+}
+
+// repeat sends every payment again. One that had committed must say so, with its old height.
+func (n *network) repeat(c *client.Client, kept map[string]*wire.Outcome, paid map[string]bool) {
+	results := make(chan error)
+	for _, p := range payments() {
+		call := n.call(p)
+		go func() {
+			outcome, err := c.Do(n.ctx, call)
+			old := kept[p.id]
+			switch committed := old.GetStatus() == wire.Status_STATUS_COMMITTED; {
+			case err != nil:
+			case committed && (!paid[p.id] || outcome.Height != old.Height):
+				err = fmt.Errorf("%s had committed at height %d, and now has %v", p.id, old.Height, outcome.Outcome)
+			case paid[p.id] && !outcome.Repeated:
+				err = fmt.Errorf("%s has run twice", p.id)
+			}
+			results <- err
+		}()
+	}
+	for range payments() {
+		if err := <-results; err != nil {
+			n.t.Error(err)
+		}
+	}
+	var failure *client.Error
+	outcome, err := c.Do(n.ctx, n.call(payment{"a", "b", "overdraft", 2 * deposit}))
+	if !errors.As(err, &failure) || failure.Code != "insufficient" || outcome.Height != kept["overdraft"].Height {
+		n.t.Errorf("the overdraft now has %v: %v", outcome, err)
+	}
+}
+
+func eachEngine(t *testing.T, test func(*network)) {
+	for _, engine := range []string{"simplex", "comet"} {
+		t.Run(engine, func(t *testing.T) {
+			t.Parallel()
+			test(open(t, engine))
+		})
+	}
+}
+
+func TestFoldersWithTreesInFlightAreUpgradedWhole(t *testing.T) {
+	eachEngine(t, func(n *network) {
+		n.start(n.of("")...)
+		n.signing(n.of("")...)
+		c := n.connect()
+		kept, paid := n.receipts(c.Trust()), n.audit(c, payments())
+		if len(paid) < 10 || len(paid) > len(payments())-10 {
+			n.t.Errorf("%d payments had committed, so the folders do not have trees at every stage", len(paid))
+		}
+		n.repeat(c, kept, paid)
+
+		n.stop(n.of("")...)
+		if _, err := os.Stat(filepath.Join(n.nodes["a-v1"].Dir, "format-2")); err != nil {
+			n.t.Error("the old binary would open the folder:", err)
+		}
+		// A founder replays both formats from the genesis.
+		n.wipe(n.nodes["a-v1"])
+		n.start(n.of("")...)
+		n.signing(n.of("")...)
+		if paid := n.audit(n.connect(), payments()); len(paid) != len(payments()) {
+			n.t.Errorf("%d payments have committed after the retries", len(paid))
+		}
+	})
+}
+
+// The holders switch while their root is down, and ask about trees of which some have committed.
+func TestOneLedgerIsUpgradedLongBeforeTheOther(t *testing.T) {
+	eachEngine(t, func(n *network) {
+		n.start(n.of("b")...)
+		n.signing(n.of("b")...)
+		n.stop(n.of("b")...)
+		n.start(n.of("")...)
+		n.signing(n.of("")...)
+		c := n.connect()
+		n.repeat(c, n.receipts(c.Trust()), n.audit(c, payments()))
+	})
+}
+
+func TestOldSnapshotAndOldBackupGiveAValidatorItsState(t *testing.T) {
+	eachEngine(t, func(n *network) {
+		newcomer, restored := n.nodes["a-v0-1"], n.nodes["b-v6"]
+		n.wipe(newcomer, restored)
+		_, err := validator.Restore(restored.Config, bytes.NewReader(read(n.t, n.dir, "papers", "b-v6.tar.gz")))
+		must(n.t, err)
+		// Without a fifth validator the ledger cannot switch, so the snapshot is of format 1.
+		n.start(n.of("a")[:5]...)
+		n.until("the newcomer has a snapshot", func() bool { return newcomer.health().Height > 0 })
+		n.start(n.of("a")[5:]...)
+		n.start(n.of("b")...)
+		n.signing(n.of("")...)
+		n.audit(n.connect(), payments())
+	})
+}
+
+func TestOldDraftsAndProposalsStillWork(t *testing.T) {
+	n := open(t, "simplex")
+	consortium := n.folder.Genesis.ID
+	unsigned, err := client.ParseDraft(consortium, read(t, n.dir, "papers", "unsigned.call"))
+	must(t, err)
+	signed, err := client.ParseDraft(consortium, read(t, n.dir, "papers", "signed.call"))
+	must(t, err)
+	if got := fmt.Sprint(unsigned.Missing(), signed.Missing()); got != "[alice bob] [alice]" {
+		t.Errorf("the drafts lack the signatures of %s", got)
+	}
+	// The ledgers' clocks are never past the draft's last day.
+	late := max(time.Since(time.UnixMilli(signed.Call().ExpiresMs).Add(-24*time.Hour)), 0)
+	for _, v := range n.nodes {
+		v.Clock = func() time.Time { return time.Now().Add(-late) }
+	}
+	n.start(n.of("")...)
+	n.signing(n.of("")...)
+	c := n.connect()
+	_, err = c.Do(n.ctx, client.Call{Draft: signed, Signers: []client.Signer{n.signer("alice")}, Patience: patience})
+	must(t, err)
+
+	for file, approvals := range map[string]int{"unapproved.proposal": 0, "approved.proposal": limits.Seats} {
+		motion, err := govern.Parse(consortium, read(t, n.dir, "papers", file))
+		must(t, err)
+		if got := len(motion.Approvers(c.Trust().Validators("b"))); got != approvals {
+			t.Errorf("%s has %d approvals", file, got)
+		}
+	}
+	must(t, c.Enact(n.ctx, read(t, n.dir, "papers", "approved.proposal")))
+	if _, err := c.Read(n.ctx, n.signer("bob"), "b/bank/cash"); err == nil {
+		t.Error("the member that the old proposal removes can still read")
+	}
+}
+
+func TestLedgerThatStoppedInsideAHandoverFinishesIt(t *testing.T) {
+	t.Parallel()
+	n := open(t, "handover")
+	n.start(n.of("a")...)
+	n.signing(n.of("a")[1:]...)
+	c := n.connect()
+	n.receipts(c.Trust())
+	values, err := c.Read(n.ctx, n.signer("alice"), "a/bank/cash")
+	if must(t, err); !bytes.Equal(values[0], json.RawMessage(fmt.Sprint(deposit))) {
+		t.Errorf("the ledger holds %s", values[0])
+	}
+	leaver := n.nodes["a-v0"]
+	<-leaver.ended
+	if _, err := os.Stat(filepath.Join(leaver.Dir, "..", "node.key")); leaver.err != nil || err == nil {
+		t.Errorf("the leaver ended with %v, and kept its key: %v", leaver.err, err == nil)
+	}
+}
+
+func TestOldGenesisFoundsALedgerThatNeverRan(t *testing.T) {
+	t.Parallel()
+	n := open(t, "comet")
+	n.wipe(n.of("b")...)
+	n.start(n.of("b")...)
+	n.signing(n.of("b")...)
+	var failure *client.Error
+	outcome, err := n.connect().Do(n.ctx, n.call(payment{"b", "a", "first", 1}))
+	if !errors.As(err, &failure) || failure.Code != "not_found" || outcome.Statement.Header().Version != limits.Version {
+		t.Errorf("a call of a contract that is not deployed got %v: %v", outcome, err)
+	}
+}
+
+// All of b's disks are lost, and its backup is older than payments that a has seen.
+func TestRestoredLedgerCertifiesNothingUntilItsPeersHaveAnswered(t *testing.T) {
+	t.Parallel()
+	n := open(t, "simplex")
+	restored := n.of("b")[:limits.Quorum]
+	n.wipe(restored...)
+	for _, v := range restored {
+		_, err := validator.Restore(v.Config, bytes.NewReader(read(t, n.dir, "papers", "b-v6.tar.gz")))
+		must(t, err)
+	}
+	n.start(restored...)
+	ctx, cancel := context.WithTimeout(n.ctx, 5*time.Second)
+	defer cancel()
+	outcome, err := n.connect().Do(ctx, client.Call{
+		Method: "b/bank.deposit", Args: []byte(`{"amount": 1}`), Signers: []client.Signer{n.signer("alice")},
+	})
+	if outcome != nil {
+		t.Fatalf("the ledger has certified %v: %v", outcome.Outcome, err)
+	}
+	n.start(n.of("a")...)
+	for _, v := range restored {
+		if <-v.ended; !errors.Is(v.err, relay.ErrRolledBack) {
+			t.Errorf("%s ended with %v", v.Name, v.err)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package validator_test
+
+import (
+	"crypto"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/wire"
+)
+
+func counterVersions(versions ...uint32) (definitions []contract.Definition) {
+	for _, version := range versions {
+		definition := counter(1)[0]
+		definition.Version = version
+		definitions = append(definitions, definition)
+	}
+	return definitions
+}
+
+func (c *cluster) activate(version uint32) {
+	var keys []crypto.Signer
+	for _, v := range c.seats {
+		keys = append(keys, v.Keys.Node)
+	}
+	decree, err := request.SignDecree(&wire.Proposal{
+		Version: limits.Version, Consortium: c.seats[0].Genesis.ID, Ledger: "main", Number: c.decrees,
+		Change: &wire.Proposal_Activation{Activation: &wire.Activation{
+			Contract: &wire.ContractVersion{Name: "counter", Version: version},
+		}},
+	}, keys...)
+	c.must(err)
+	c.must(c.client.Enact(c.ctx, decree))
+	c.decrees++
+}
+
+func TestBinaryThatHasDroppedAnOldVersionRecoversFromAnEmptyDisk(t *testing.T) {
+	eachEngine(t, func(c *cluster) {
+		var lead atomic.Int64
+		for _, v := range c.seats {
+			v.Contracts, v.LogBytes = counterVersions(1, 2, 3), validator.DefaultLogBytes
+			v.Clock = func() time.Time { return time.Now().Add(time.Duration(lead.Load())) }
+		}
+		c.start(c.seats...)
+		for _, version := range []uint32{2, 3} {
+			c.add(0)
+			c.activate(version)
+		}
+		lead.Add(int64(limits.CheckpointEveryMs * time.Millisecond)) // It brings a checkpoint.
+		c.add(0)
+
+		// One lacks the version of the genesis, and the other one that it meets on the way.
+		wiped := c.seats[5:]
+		c.stop(wiped...)
+		wiped[0].Contracts, wiped[1].Contracts = counterVersions(3), counterVersions(1, 3)
+		for _, v := range wiped {
+			c.must(os.RemoveAll(v.Dir))
+		}
+		c.start(wiped...)
+		c.ready(wiped...)
+		c.stop(c.seats[:2]...)
+		c.add(0)
+	})
+}
+
+func TestBinaryThatLacksTheVersionInUseStopsAndNamesIt(t *testing.T) {
+	eachEngine(t, func(c *cluster) {
+		for _, v := range c.seats {
+			v.Contracts = counterVersions(1, 2)
+		}
+		lacking := slices.Clone(c.seats[5:])
+		lacking[0].Contracts, lacking[1].Contracts = counterVersions(1), counterVersions(1, 3)
+		c.start(c.seats...)
+		c.ready(c.seats...)
+		c.activate(2)
+		for _, v := range lacking {
+			if err := v.wait(); err == nil || !strings.Contains(err.Error(), "needs version 2 of contract counter") {
+				c.t.Errorf("%s ended with %v", v.Name, err)
+			}
+		}
+	})
+}
