@@ -3,6 +3,8 @@ package validator
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
@@ -28,12 +30,12 @@ func (n *node) warnings() []string {
 		warnings = append(warnings, cramped)
 	}
 	if r.engine.CaughtUp() {
-		warnings = append(warnings, clockWarnings(r.view.Load(), n.Clock())...)
+		warnings = append(warnings, clockWarnings(r.view.Load(), n.Clock(), r.intake.Ahead())...)
 	}
 	return warnings
 }
 
-func clockWarnings(view *ledger.View, now time.Time) (warnings []string) {
+func clockWarnings(view *ledger.View, now time.Time, seenAhead map[string]time.Duration) (warnings []string) {
 	ledgerTime := time.UnixMilli(view.TimeMs)
 	switch ahead := ledgerTime.Sub(now).Round(time.Second); {
 	case view.TimeMs == 0:
@@ -42,6 +44,13 @@ func clockWarnings(view *ledger.View, now time.Time) (warnings []string) {
 	case ahead < -limits.ClockTolerance:
 		warnings = append(warnings, fmt.Sprintf(
 			"the ledger's time is %v behind this validator's clock: a clock is wrong, or no blocks are arriving", ahead.Abs()))
+	}
+	for _, name := range slices.Sorted(maps.Keys(view.Peers)) {
+		peer := view.Peers[name]
+		ahead := max(time.UnixMilli(peer.WaitsUntilMs).Sub(ledgerTime), seenAhead[name]).Round(time.Second)
+		if ahead > limits.ClockTolerance && !peer.Expelled {
+			warnings = append(warnings, fmt.Sprintf("the clocks of %s are %v ahead of this ledger's", name, ahead))
+		}
 	}
 	return warnings
 }

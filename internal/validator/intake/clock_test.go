@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
@@ -141,6 +142,18 @@ func TestTimeThatGoesBackIsLogged(t *testing.T) {
 		log := s.log.String()
 		if strings.Count(log, "level=WARN") != limits.Seats || !strings.Contains(log, "clock") || s.complainers() > 0 {
 			t.Fatalf("%d complain, and they logged %q", s.complainers(), log)
+		}
+	})
+}
+
+func TestABatchFromTheFutureShowsItsLedgerAheadUntilTheNext(t *testing.T) {
+	run(t, func(s *seats) {
+		for n, ahead := range []time.Duration{time.Hour, 0} {
+			latest := neighbour.Seal(consortium, &wire.Header{TimeMs: s.view.TimeMs + ahead.Milliseconds()})
+			s.view.Peers = map[string]*ledger.Peer{"title": {Validators: neighbour.Set, Received: uint64(n + 1), Latest: latest}}
+			if s.deliver(nil); s.all[3].Ahead()["title"] != ahead {
+				t.Errorf("got %v, want %v", s.all[3].Ahead(), ahead)
+			}
 		}
 	})
 }

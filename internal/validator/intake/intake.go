@@ -75,6 +75,7 @@ type Intake struct {
 	pool      *pool.Pool
 	clock     clock
 	admission admission
+	skews     map[string]skew
 	// due is when a block is needed though there may be nothing to put in it. It is zero if never.
 	due time.Time
 	// introduced is set once a block has been executed at the tip, whose certificate other ledgers can be shown.
@@ -95,7 +96,7 @@ type Intake struct {
 func New(config Config, view *ledger.View) *Intake {
 	in := &Intake{
 		Config: config, roused: make(chan struct{}, 1),
-		view: view, leader: -1, pool: pool.New(view.Height), admission: newAdmission(),
+		view: view, leader: -1, pool: pool.New(view.Height), admission: newAdmission(), skews: map[string]skew{},
 	}
 	in.Log = cmp.Or(in.Log, slog.Default())
 	in.pacer, in.alarm, in.heartbeat = in.newTimer(), in.newTimer(), in.newTimer()
@@ -246,6 +247,9 @@ func (in *Intake) Executed(payload []byte, block *ledger.Block, result *ledger.R
 		if back := in.view.TimeMs - view.TimeMs; back > 0 && caughtUp {
 			in.Log.Warn("the ledger's time has been set back, because its validators' clocks had been ahead",
 				"by", time.Duration(back)*time.Millisecond, "height", view.Height)
+		}
+		if caughtUp {
+			in.noteSkews(now, view)
 		}
 		in.view, in.introduced = view, in.introduced || caughtUp
 		if len(block.Calls)+len(block.Queries)+len(block.Decrees)+len(block.Deliveries) > 0 || view.WakeAtMs != 0 {

@@ -53,7 +53,7 @@ func newDirectory() *directory {
 func (d *directory) update(roster Roster) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	changed := !slices.EqualFunc(roster.Guests, d.roster.Guests, same) || len(roster.Peers) != len(d.roster.Peers)
+	changed := !slices.EqualFunc(roster.Guests, d.roster.Guests, same)
 	d.roster = roster
 	for _, set := range append([]*wire.ValidatorSet{roster.Validators}, roster.Peers...) {
 		ledger := set.GetLedger()

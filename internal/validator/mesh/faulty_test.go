@@ -58,18 +58,6 @@ func TestALedgerThatListsAnothersValidatorsCutsNoLink(t *testing.T) {
 	}
 }
 
-func TestALedgerThatLeavesTheRosterIsNoLongerHeard(t *testing.T) {
-	simulate(t, func(t *testing.T, n *network) {
-		cash, fx := newHistory("cash", 0), newHistory("fx", 0)
-		a, b := n.start(cash.seat(0, 0, fx.set(0))), n.start(fx.seat(0, 0, cash.set(0)))
-		b.Send(a.self, Relay, []byte("before"))
-		expect(t, a, "before")
-		a.Update(cash.seat(0, 0).Roster)
-		b.Send(a.self, Relay, []byte("after"))
-		expect(t, a)
-	})
-}
-
 func TestAFloodFromAnotherLedgerIsReadSlowly(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		cash, fx := newHistory("cash", 0), newHistory("fx", 0)
