@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -24,7 +25,8 @@ func (app App) healthCommand() *cobra.Command {
 		Long: `Show the health of every ledger, or of those named, and exit with 1 if there is any problem.
 
 With no key it shows the validators. A member's or an operator's key adds what is in flight, and the links between ledgers.
-A member's also has each ledger make a block, to prove that it can.`,
+A member's also has each ledger make a block, to prove that it can.
+Validators' warnings are always shown, and count as problems once three validators of a ledger have any.`,
 		Example: app.examples("health", "health cash --validator /srv/calltree/cash --wait 5m --json"),
 	}
 	command.Flags().DurationVar(&wait, "wait", 0, "wait this long for the problems to end")
@@ -48,6 +50,7 @@ A member's also has each ledger make a block, to prove that it can.`,
 			report := watch.Ledgers(ctx, s.Client, asker, ledgers)
 			if err := problems(report); err == nil || ctx.Err() != nil || time.Now().After(until) {
 				headings := []any{"LEDGER", "READY", "LEADER", "EPOCH", "HEIGHT", "TREES", "HOLDS", "OLDEST", "BACKLOG", "QUEUED", "EXPELLED"}
+				defer printWarnings(command.ErrOrStderr(), report)
 				return errors.Join(printRows(s.out, *asJSON, report, headings, healthCells), err)
 			}
 		}
@@ -65,6 +68,14 @@ func (s *session) optionalAsker() (asker watch.Asker, err error) {
 		return asker, nil
 	}
 	return asker, err
+}
+
+func printWarnings(out io.Writer, report []watch.Health) {
+	for _, health := range report {
+		for _, warning := range health.Warnings {
+			_, _ = fmt.Fprintf(out, "%s: %s\n", health.Ledger, warning)
+		}
+	}
 }
 
 func problems(report []watch.Health) error {

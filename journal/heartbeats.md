@@ -40,4 +40,5 @@ A leader also leaves out readings that the ledger would pass over, which a valid
 
 A wrong clock, a split between headers, a wrong genesis and a cloned key each stopped or stalled a ledger in silence. The
 earlier tests checked that the ledger stayed safe, and never read what an operator would see. One list of warnings now
-feeds the log, `/health` and `calltree health`. They are not certified, so health names who said each.
+feeds the log, `/health` and `calltree health`. They are not certified, so health names who said each. At first any
+warning failed `calltree health`, which let two liars keep `--wait` from ever ending. Now it takes three validators.

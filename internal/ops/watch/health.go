@@ -39,6 +39,8 @@ type Health struct {
 	Leader   string   `json:"leader,omitempty"`
 	Flight   *Flight  `json:"in_flight,omitempty"`
 	Problems []string `json:"problems"`
+	// Warnings come from so few validators that the ledger is healthy all the same.
+	Warnings []string `json:"warnings,omitempty"`
 
 	// Seats says which validators are ready. Inspection is there whenever Flight is.
 	Seats      [limits.Seats]bool `json:"-"`
@@ -162,17 +164,22 @@ func (h *Health) judge(replies []reply[*wire.HealthResponse]) {
 	}
 }
 
-// addWarnings gives each warning once, with who says so. They are quoted, since a validator may say anything.
+// addWarnings gives each warning once, with who says so. They are quoted, since a validator may say anything,
+// and they are problems only if more validators warn than may be lying.
 func (h *Health) addWarnings(replies []reply[*wire.HealthResponse]) {
-	sayers := map[string][]string{}
+	sayers, warners := map[string][]string{}, 0
 	for _, reply := range replies {
 		warnings := reply.value.GetWarnings()
+		warners += min(len(warnings), 1)
 		for _, warning := range warnings[:min(len(warnings), mostWarnings)] {
 			sayers[warning] = append(sayers[warning], reply.from.Name)
 		}
 	}
 	for _, warning := range slices.Sorted(maps.Keys(sayers)) {
-		h.problem("warning from %s: %.400q", strings.Join(sayers[warning], ", "), warning)
+		h.Warnings = append(h.Warnings, fmt.Sprintf("warning from %s: %.400q", strings.Join(sayers[warning], ", "), warning))
+	}
+	if warners > limits.Faulty {
+		h.Problems, h.Warnings = append(h.Problems, h.Warnings...), nil
 	}
 }
 

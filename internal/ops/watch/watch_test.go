@@ -48,7 +48,7 @@ func TestAValidatorThatLagsUnawaresIsNotReady(t *testing.T) {
 	}
 }
 
-func TestAWarningIsShownOnceAndStaysText(t *testing.T) {
+func TestAWarningIsShownOnceAsTextAndThreeMakeAProblem(t *testing.T) {
 	var replies []reply[*wire.HealthResponse]
 	for seat, warnings := range [][]string{{"a split"}, {"a split"}, {"\x1b[2J\n"}, nil, nil} {
 		from := &client.Validator{Validator: &wire.Validator{Name: fmt.Sprint("v", seat)}}
@@ -58,6 +58,10 @@ func TestAWarningIsShownOnceAndStaysText(t *testing.T) {
 	health.judge(replies)
 	if want := `[warning from v2: "\x1b[2J\n" warning from v0, v1: "a split"]`; fmt.Sprint(health.Problems) != want {
 		t.Errorf("got %s, want %s", health.Problems, want)
+	}
+	replies[2].value.Warnings, health = nil, Health{}
+	if health.judge(replies); len(health.Problems) != 0 || len(health.Warnings) != 1 {
+		t.Errorf("with two that warn, the problems are %q and the warnings %q", health.Problems, health.Warnings)
 	}
 }
 
