@@ -36,7 +36,8 @@ func (c *Client) Renew(ctx context.Context, receipts ...*wire.Receipt) error {
 		return nil
 	}
 	if len(receipts) > 1 {
-		first.Reason = fmt.Sprintf("%d of %d receipts were not renewed; the first is number %d: %s", failures, len(receipts), place, first.Reason)
+		first.Reason = fmt.Sprintf("%d of %d receipts were not renewed; the first is number %d: %s",
+			failures, len(receipts), place, first.Reason)
 	}
 	return first
 }
@@ -110,7 +111,9 @@ func (r *renewal) reach(ctx context.Context, ledger string) *Error {
 }
 
 // askAll returns the first good answer from any of a known ledger's validators. If three call the question invalid, it is.
-func askAll[T any](ctx context.Context, c *Client, ledger string, ask func(context.Context, *Validator) (T, error)) (none T, _ *Error) {
+func askAll[T any](
+	ctx context.Context, c *Client, ledger string, ask func(context.Context, *Validator) (T, error),
+) (none T, _ *Error) {
 	type answer struct {
 		from  *Validator
 		value T
@@ -135,10 +138,10 @@ func askAll[T any](ctx context.Context, c *Client, ledger string, ask func(conte
 		}
 		if connect.CodeOf(a.err) == connect.CodeInvalidArgument {
 			if denials++; denials > limits.Faulty {
-				return none, rejected(contract.Invalid, ledger, fmt.Errorf("%.1024s", a.err))
+				return none, rejected(contract.Invalid, ledger, fmt.Errorf("%.1024s", a.err.Error()))
 			}
 		}
-		trouble = refused(contract.Unavailable, ledger, fmt.Errorf("validator %s at %s: %.1024s", a.from.Name, a.from.ApiAddress, a.err))
+		trouble = a.from.failure(fmt.Errorf("%.1024s", a.err.Error()))
 	}
 	return none, trouble
 }

@@ -18,7 +18,9 @@ type falseAnchors struct {
 	wireconnect.ValidatorServiceHandler
 }
 
-func (falseAnchors) Anchor(context.Context, *connect.Request[wire.AnchorRequest]) (*connect.Response[wire.AnchorResponse], error) {
+func (falseAnchors) Anchor(
+	context.Context, *connect.Request[wire.AnchorRequest],
+) (*connect.Response[wire.AnchorResponse], error) {
 	return connect.NewResponse(&wire.AnchorResponse{Anchor: make([]byte, 64)}), nil
 }
 

@@ -11,6 +11,15 @@ import (
 // The verifier has seen both handovers, and retired keys then sign a commit that never happened, dated before them.
 func TestRetiredKeysCannotBackdateAReceipt(t *testing.T) {
 	w := newWorld()
+	trust := w.trust()
+	must(0, trust.Follow("cash", w.handovers["cash"]))
+	if statement, err := trust.Verify(w.receipt("cash", 0, 9)); err == nil {
+		t.Errorf("a verifier at epoch %d believes %v", trust.Validators("cash").Epoch, statement.Leaf)
+	}
+}
+
+func TestNoHeightFormatOrBorrowedAnchorHelpsRetiredKeys(t *testing.T) {
+	w := newWorld()
 	trust := w.informed()
 	for epoch := range 2 {
 		for height := range uint64(22) {
@@ -46,9 +55,9 @@ func TestOnlyBlocksFromBeforeTheSwitchNeedNoAnchor(t *testing.T) {
 
 func TestAReceiptWithoutItsAnchorVerifiesFromTheGenesisAndElsewhereSaysWhatItLacks(t *testing.T) {
 	w := newWorld()
-	saved, learning := w.receipt("cash", 5), w.trust()
+	saved, learning := w.saved("cash", 5), w.trust()
 	founding := learning.Clone()
-	must(learning.Verify(w.receipt("cash", 25)))
+	must(learning.Verify(w.saved("cash", 25)))
 	if _, err := learning.Verify(saved); !errors.Is(err, receipt.ErrUnanchored) || !strings.Contains(err.Error(), "calltree renew") {
 		t.Errorf("got %v", err)
 	}

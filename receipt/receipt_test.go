@@ -28,8 +28,9 @@ func must[T any](value T, err error) T {
 
 // world is two ledgers of 30 blocks, one of each scheme. Each has replaced all its validators at height 10, and one more at 20.
 type world struct {
-	genesis *genesis.File
-	chains  map[string]*certifytest.Chain
+	genesis   *genesis.File
+	chains    map[string]*certifytest.Chain
+	handovers map[string][]*wire.Certificate
 	// Every block has three outcomes under this root, and the proof is of the last, whose id is d2.
 	root  [32]byte
 	proof *wire.Proof
@@ -39,7 +40,7 @@ func newWorld() *world { return switchedWorld(1) }
 
 // switchedWorld makes the blocks below a height in format 1.
 func switchedWorld(switchHeight int) *world {
-	w := &world{chains: map[string]*certifytest.Chain{}}
+	w := &world{chains: map[string]*certifytest.Chain{}, handovers: map[string][]*wire.Certificate{}}
 	hashes := make([][32]byte, 3)
 	for i := range hashes {
 		outcome := &wire.Outcome{Signers: []string{"alice"}, Id: fmt.Sprint("d", i), Attempt: 1, Status: wire.Status_STATUS_COMMITTED}
@@ -50,7 +51,9 @@ func switchedWorld(switchHeight int) *world {
 	tree := merkle.New(hashes)
 	w.root, w.proof.Path = tree.Root(), tree.Path(2)
 
-	founders := []*certifytest.Committee{certifytest.New("cash", wire.Scheme_SCHEME_BLS), certifytest.New("fx", wire.Scheme_SCHEME_ED25519)}
+	founders := []*certifytest.Committee{
+		certifytest.New("cash", wire.Scheme_SCHEME_BLS), certifytest.New("fx", wire.Scheme_SCHEME_ED25519),
+	}
 	members := []*wire.Member{{Name: "alice", PublicKey: must(identity.PublicKey(certifytest.Key("alice")))}}
 	w.genesis = must(genesis.Assemble("example", members, []*wire.LedgerGenesis{
 		{Validators: founders[0].Set, Engine: "simplex"}, {Validators: founders[1].Set, Engine: "simplex"},
@@ -71,6 +74,7 @@ func switchedWorld(switchHeight int) *world {
 				chain.Append(header)
 			}
 		}
+		w.handovers[first.Set.Ledger] = chain.Handovers
 	}
 	return w
 }
@@ -80,14 +84,14 @@ func (w *world) trust() *receipt.Trust { return must(receipt.FromGenesis(w.genes
 // informed has seen every handover.
 func (w *world) informed() *receipt.Trust {
 	trust := w.trust()
-	for ledger, chain := range w.chains {
-		must(0, trust.Follow(ledger, chain.Handovers))
+	for ledger, handovers := range w.handovers {
+		must(0, trust.Follow(ledger, handovers))
 	}
 	return trust
 }
 
-// receipt is as it was saved when its block was made.
-func (w *world) receipt(ledger string, height uint64) *wire.Receipt {
+// saved is a receipt as it was when its block was made.
+func (w *world) saved(ledger string, height uint64) *wire.Receipt {
 	chain := w.chains[ledger]
 	return proto.CloneOf(&wire.Receipt{
 		Version: limits.Version, Ledger: ledger, Handovers: chain.Handovers[:(height-1)/10],
@@ -96,16 +100,21 @@ func (w *world) receipt(ledger string, height uint64) *wire.Receipt {
 }
 
 func (w *world) renewed(ledger string, height uint64) *wire.Receipt {
-	renewed, chain := w.receipt(ledger, height), w.chains[ledger]
+	renewed, chain := w.saved(ledger, height), w.chains[ledger]
 	if renewed.Anchor = chain.Anchor(height); len(renewed.Anchor) > 0 {
 		renewed.Handovers = append(renewed.Handovers, chain.Handovers[len(renewed.Handovers)])
 	}
 	return renewed
 }
 
+// receipt is signed only now, so it is not of the block that the chain has at that height.
+func (w *world) receipt(ledger string, epoch int, height uint64) *wire.Receipt {
+	return w.forged(ledger, epoch, limits.Version, height)
+}
+
 // forged is what an epoch's validators can sign with the keys that they have kept.
 func (w *world) forged(ledger string, epoch int, version uint32, height uint64) *wire.Receipt {
-	forged := w.receipt(ledger, uint64(10*epoch+1))
+	forged := w.saved(ledger, uint64(10*epoch+1))
 	forged.Certificate = w.chains[ledger].Committees[epoch].Certify(must(proto.Marshal(&wire.Header{
 		Version: version, Consortium: w.genesis.ID, Ledger: ledger, Epoch: uint64(epoch), Height: height, TimeMs: 1, LeafRoot: w.root[:],
 	})))
@@ -148,9 +157,9 @@ func TestFalseReceipts(t *testing.T) {
 		"handover:":                  func(r *wire.Receipt) { r.Handovers = r.Handovers[1:] },
 		"not signed by 5":            func(r *wire.Receipt) { r.Certificate = last.Certify(r.Certificate.Header, 0, 1, 2, 3) },
 		"another consortium":         func(r *wire.Receipt) { r.Certificate = last.Seal([]byte("other"), &wire.Header{}) },
-		"retired at block 10":        func(r *wire.Receipt) { r.Certificate = w.forged("cash", 0, 2, 11).Certificate },
+		"retired at block 10":        func(r *wire.Receipt) { r.Certificate = w.receipt("cash", 0, 11).Certificate },
 	} {
-		bad := w.receipt("cash", 30)
+		bad := w.saved("cash", 30)
 		spoil(bad)
 		if _, err := w.trust().Verify(bad); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("got %v, want %q", err, cause)
@@ -161,12 +170,12 @@ func TestFalseReceipts(t *testing.T) {
 func TestRetiredKeysCannotForkAnInformedTrust(t *testing.T) {
 	w := newWorld()
 	trust := w.trust()
-	must(trust.Verify(w.receipt("fx", 15)))
+	must(trust.Verify(w.saved("fx", 15)))
 	chain := w.chains["fx"]
 	retired := chain.Committees[0]
 	chain.Committees[1] = retired.Rotate(0)
 	chain.Handovers[0] = retired.Seal(w.genesis.ID, &wire.Header{Height: 10, Next: chain.Committees[1].Set})
-	if _, err := trust.Verify(w.forged("fx", 1, 2, 16)); err == nil {
+	if _, err := trust.Verify(w.receipt("fx", 1, 16)); err == nil {
 		t.Error("a second line of handovers was followed")
 	}
 }
@@ -180,7 +189,7 @@ func TestALedgerThatJoinedLater(t *testing.T) {
 	if trust.AddLedger(founders.Set) != nil || trust.AddLedger(w.chains["cash"].Committees[1].Set) == nil {
 		t.Fatal("a new ledger was refused, or a known one replaced")
 	}
-	if _, err := must(receipt.FromCheckpoint(must(trust.Checkpoint()))).Verify(w.receipt("title", 1)); err != nil {
+	if _, err := must(receipt.FromCheckpoint(must(trust.Checkpoint()))).Verify(w.saved("title", 1)); err != nil {
 		t.Error(err)
 	}
 }
@@ -189,7 +198,7 @@ func FuzzReceiptsAndCheckpoints(f *testing.F) {
 	w := newWorld()
 	trust := w.trust()
 	f.Add(must(receipt.Marshal(w.renewed("fx", 5))))
-	f.Add(must(receipt.Marshal(w.receipt("cash", 15))))
+	f.Add(must(receipt.Marshal(w.saved("cash", 15))))
 	f.Add(must(trust.Checkpoint()))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if other, err := receipt.FromCheckpoint(file); err == nil {

@@ -44,7 +44,7 @@ func vectors() object {
 	proposal := &wire.Proposal{Version: 2, Consortium: id, Ledger: "cash", Change: removal}
 	permit := &wire.Permit{Version: 2, Consortium: id, Ledger: "cash", Signer: "alice", Method: "History", ExpiresMs: 1.8e12}
 	agreed := request.CallDigest(must(proto.Marshal(call)))
-	example := w.receipt("cash", 5)
+	example := w.saved("cash", 5)
 	asJSON := func(r *wire.Receipt) json.RawMessage { return must(receipt.Marshal(r)) }
 	return object{
 		"genesis":    w.genesis.Bytes,
@@ -73,8 +73,8 @@ func vectors() object {
 			"hash": bytesOf(merkle.LeafHash(example.Proof.Salt, example.Proof.Leaf)),
 		},
 		"receipts": object{
-			"bls": asJSON(example), "blsAfterTwoHandovers": asJSON(w.receipt("cash", 30)),
-			"ed25519": asJSON(w.receipt("fx", 5)), "ed25519AfterTwoHandovers": asJSON(w.receipt("fx", 30)),
+			"bls": asJSON(example), "blsAfterTwoHandovers": asJSON(w.saved("cash", 30)),
+			"ed25519": asJSON(w.saved("fx", 5)), "ed25519AfterTwoHandovers": asJSON(w.saved("fx", 30)),
 		},
 		"renewedReceipts": object{"bls": asJSON(w.renewed("cash", 5)), "ed25519": asJSON(w.renewed("fx", 5))},
 		"afterHandovers":  afterHandovers(),
@@ -88,19 +88,19 @@ func afterHandovers() object {
 		given.Handovers = nil
 		return object{"verdict": want, "receipt": json.RawMessage(must(receipt.Marshal(given)))}
 	}
-	borrowed := w.forged("fx", 0, 2, 5)
+	borrowed := w.receipt("fx", 0, 5)
 	borrowed.Anchor = w.renewed("fx", 5).Anchor
 	return object{"checkpoint": json.RawMessage(must(w.informed().Checkpoint())), "cases": object{
-		"format 1, before the switch":                   verdict("genuine", w.receipt("fx", 3)),
+		"format 1, before the switch":                   verdict("genuine", w.saved("fx", 3)),
 		"renewed, under the larger peak":                verdict("genuine", w.renewed("fx", 6)),
 		"renewed, under the smaller peak":               verdict("genuine", w.renewed("fx", 9)),
-		"a header that is a peak":                       verdict("genuine", w.receipt("fx", 19)),
-		"the handover itself":                           verdict("genuine", w.receipt("fx", 20)),
-		"not renewed":                                   verdict("unanchored", w.receipt("fx", 5)),
+		"a header that is a peak":                       verdict("genuine", w.saved("fx", 19)),
+		"the handover itself":                           verdict("genuine", w.saved("fx", 20)),
+		"not renewed":                                   verdict("unanchored", w.saved("fx", 5)),
 		"with another header's anchor":                  verdict("false", borrowed),
-		"in the place of a peak":                        verdict("false", w.forged("fx", 1, 2, 19)),
-		"in the place of the handover":                  verdict("false", w.forged("fx", 1, 2, 20)),
-		"format 2, before the switch":                   verdict("false", w.forged("fx", 0, 2, 3)),
+		"in the place of a peak":                        verdict("false", w.receipt("fx", 1, 19)),
+		"in the place of the handover":                  verdict("false", w.receipt("fx", 1, 20)),
+		"format 2, before the switch":                   verdict("false", w.receipt("fx", 0, 3)),
 		"format 1, after the switch":                    verdict("false", w.forged("fx", 0, 1, 4)),
 		"format 1, by the keys of an epoch of format 2": verdict("false", w.forged("fx", 1, 1, 3)),
 	}}

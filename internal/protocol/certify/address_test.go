@@ -21,8 +21,11 @@ func TestAddressesAreBoundedAndAreHostAndPort(t *testing.T) {
 		},
 	} {
 		for _, address := range addresses {
-			for _, validator := range []*wire.Validator{{PeerAddress: address, ApiAddress: "a:1"}, {PeerAddress: "a:1", ApiAddress: address}} {
-				if err := certify.CheckAddresses(validator); (err == nil) != (cause == "") || err != nil && !strings.Contains(err.Error(), cause) {
+			for _, validator := range []*wire.Validator{
+				{PeerAddress: address, ApiAddress: "a:1"}, {PeerAddress: "a:1", ApiAddress: address},
+			} {
+				err := certify.CheckAddresses(validator)
+				if (err == nil) != (cause == "") || err != nil && !strings.Contains(err.Error(), cause) {
 					t.Errorf("%.80q: got %v, want %q", address, err, cause)
 				}
 			}

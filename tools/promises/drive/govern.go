@@ -160,7 +160,8 @@ func (g *governor) retention(ctx context.Context) {
 	call.Expires, call.Plan.Calm = time.Now().Add(2*time.Second), true
 	g.send(ctx, g.spare, call, time.Second)
 	time.Sleep(time.Until(call.Expires.Add(3 * time.Second)))
-	g.expect(record.Once, "a call past its retention", string(g.send(ctx, g.spare, call, client.OneAttempt).Verdict), string(record.Accepted))
+	again := g.send(ctx, g.spare, call, client.OneAttempt)
+	g.expect(record.Once, "a call past its retention", string(again.Verdict), string(record.Accepted))
 	g.limit(ctx, "--id-retention", "1h")
 	g.send(ctx, g.spare, call, client.OneAttempt)
 }
