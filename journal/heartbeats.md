@@ -26,6 +26,8 @@ The figures are the CPU time of the processes of two idle ledgers over 30 s, tim
 | and no second block | 0.29 | 0.44 |
 | and no timer in Pebble's scheduler | 0.21 | 0.26 |
 
+A real network of 42 validators then took 0.17 cores on `simplex` and 0.20 on `comet`, in one run of 30 s each.
+
 The second block was a surprise. A late reading woke the leader's engine while the block was on its way, and the engine
 then ordered an empty one. The larger cost was not the heartbeat at all: an execution trace showed each Pebble database
 waking ten times a second, and `comet` has two.
