@@ -68,8 +68,23 @@ groups:
           summary: "{{ $labels.ledger }} turns away {{ $value | humanize }} requests a second"
 
       - alert: DiskFilling
-        expr: calltree_disk_free_bytes < 2e9 or predict_linear(calltree_disk_free_bytes[1h], 12 * 3600) < 0
+        expr: calltree_disk_filling == 1 or predict_linear(calltree_disk_free_bytes[6h], 3 * 86400) < 0
         for: 10m
         labels: {severity: page}
         annotations:
-          summary: "The disk of {{ $labels.validator }} is nearly full, or will be within 12 hours"
+          summary: "The disk of {{ $labels.validator }} is short of space, or will be full within three days"
+
+      - alert: DiskRefusingCalls
+        expr: calltree_disk_refusing == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.validator }} refuses new calls for want of disk space"
+
+      - alert: HistoryShort
+        expr: >-
+          calltree_history_from_height > 1 and calltree_history_copying == 0
+          and on (ledger) min by (ledger) (calltree_history_from_height) == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.validator }} has no history below height {{ $value }}, which another validator has"

@@ -32,7 +32,7 @@ data, or show one ledger's or institution's business to another? The fixes are i
 | `propose member` without `--auditor` takes the role away | it errs towards seeing less |
 | no admin listener; the explorer is on loopback, behind a secret | neither is open unless asked for |
 | validators listen on every interface | peers need a pinned key, and clients a member's signature for all but health and handovers |
-| a cursor older than the archive is `pruned` | history is dropped at `archive_mib`, but never skipped in silence |
+| a cursor older than the archive is `pruned` | history is dropped only under a [retention](history.md), and never skipped in silence |
 | a rolled-back ledger stops | nothing overrides that |
 | a devnet's keys are throwaway, and it is on loopback | `--host` must be given |
 
