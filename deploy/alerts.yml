@@ -18,7 +18,7 @@ groups:
           summary: "{{ $labels.validator }} has not caught up, or has no seat"
 
       - alert: LedgerStalled
-        expr: calltree_waiting_requests + calltree_undecided_trees > 0 and changes(calltree_height[20s]) == 0
+        expr: changes(calltree_height[20s]) == 0
         for: 15s
         labels: {severity: page}
         annotations:
