@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -63,6 +64,9 @@ Validators keep everything, unless their operators have chosen a retention.`,
 		for entry, err := range s.History(ctx, asker, ledger, span) {
 			if err != nil && span.Follow && ctx.Err() != nil {
 				return nil
+			}
+			if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == client.CodeForeignCursor {
+				next = client.Cursor{}
 			}
 			if err == nil {
 				err = s.printEntry(entry, *asJSON, receipts)

@@ -22,7 +22,7 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.ledger }} has work and makes no blocks"
+          summary: "{{ $labels.ledger }} makes no blocks, not even the empty ones of an idle ledger"
 
       - alert: PeerSuspected
         expr: max by (ledger, peer) (calltree_peer_suspected) == 1

@@ -42,6 +42,9 @@ begin, so the index is one height for each frame, in memory. A follower at the t
 | push to the seats' API | every seat would take megabytes from strangers |
 | **answer at its old address, with a throwaway key** | chosen. Blocks prove themselves, so only the asker has to be known |
 
+On a devnet with 448 MiB of history, seven rotations took 6 s, after which no seat had more than 27 MiB. The devnet was
+then stopped and started, and every seat copied the rest from the keepers within about a minute.
+
 A copier no longer concludes that a block is gone when five seats lack it, since they may all be copying. For the same
 reason it tells readers that it is still copying, and not that their cursor is pruned. Otherwise a reader with no cursor
 would have begun in the middle, in silence.

@@ -9,7 +9,6 @@ import (
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/devnet/faultproxy"
-	"harbourline.example/calltree/internal/validator"
 )
 
 // release does for a leaver what its operator would. One that works is left to lend its history until it ends by itself.
@@ -39,7 +38,7 @@ func (n *Network) resumeKeepers() error {
 	for _, data := range folders {
 		name := filepath.Base(filepath.Dir(data))
 		place, ok := n.placeOf(name)
-		if !ok || !validator.Retired(data) || n.seats(place.Ledger)[place.Seat].public.Name == name {
+		if !ok || !precedes(name, n.seats(place.Ledger)[place.Seat].public.Name) {
 			continue
 		}
 		leaver, err := n.load(name, place)
@@ -52,6 +51,9 @@ func (n *Network) resumeKeepers() error {
 	}
 	return nil
 }
+
+// precedes orders the names of one seat's validators by generation.
+func precedes(a, b string) bool { return len(a) < len(b) || len(a) == len(b) && a < b }
 
 func (n *Network) placeOf(name string) (faultproxy.Place, bool) {
 	for _, ledger := range n.Ledgers() {
