@@ -208,6 +208,11 @@ func TestNewcomerGetsEveryOlderBlockAndNoForgery(t *testing.T) {
 			become(b, block(7))
 			b.Height = height
 		},
+		"signed after the epoch's end": func(b *nodepb.Archived) {
+			forged := executed(true, event([]byte("backdated")))
+			forged.Header.Height = b.Height
+			become(b, archive.Block(forged, founders.Seal(consortium, forged.Header)))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -80,5 +80,8 @@ func (c copier) open(block *nodepb.Archived, height uint64) *wire.Header {
 	if err != nil || header.GetHeight() != height {
 		return nil
 	}
+	if _, err := c.anchors.Anchor(block.Certificate.Header); err != nil {
+		return nil
+	}
 	return header
 }
