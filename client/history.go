@@ -130,7 +130,8 @@ func (h *history) present(ctx context.Context) (height uint64, err error) {
 }
 
 func (h *history) foreign(why string) error {
-	return rejected(CodeForeignCursor, h.ledger, fmt.Errorf("cursor %v is from another ledger, or from before a restore: %s", h.From, why))
+	err := fmt.Errorf("cursor %v is from another ledger, or from before a restore: %s", h.From, why)
+	return rejected(CodeForeignCursor, h.ledger, err)
 }
 
 func (h *history) pause(ctx context.Context, length time.Duration, trouble error) error {

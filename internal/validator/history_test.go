@@ -228,7 +228,8 @@ func TestFullDisksRefuseCallsButNotReadsOrGovernanceAndLoseNothing(t *testing.T)
 	impatient := client.New(client.Config{Trust: c.client.Trust()})
 	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
 	defer cancel()
-	_, err := impatient.Do(ctx, client.Call{Method: "main/counter.add", Signers: []client.Signer{alice}, Args: []byte(`{"padding": ""}`)})
+	call := client.Call{Method: "main/counter.add", Signers: []client.Signer{alice}, Args: []byte(`{"padding": ""}`)}
+	_, err := impatient.Do(ctx, call)
 	if impatient.Close(); err == nil {
 		t.Fatal("a call committed")
 	}

@@ -41,7 +41,7 @@ func (s *space) warning() string {
 	case s.refusing.Load():
 		return "the disks of three other seats are nearly full, so it answers new calls with busy"
 	case s.filling.Load():
-		return "its disk is filling, and it will refuse new calls before that is full: add space, or choose a retention with archive_mib"
+		return "its disk is filling, and it will refuse new calls in the end: add space, or choose a retention with archive_mib"
 	}
 	return ""
 }

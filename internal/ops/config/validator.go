@@ -40,7 +40,7 @@ type Validator struct {
 
 	CacheMiB    uint32 `toml:"cache_mib" comment:"Memory for the state's cache. For this and the next, 0 is the default."`
 	BlockLogMiB uint32 `toml:"block_log_mib" comment:"Disk for old blocks, from which other validators catch up."`
-	ArchiveMiB  uint32 `toml:"archive_mib" comment:"A retention: outcomes and events past this much disk are deleted, oldest first. 0 keeps them all."`
+	ArchiveMiB  uint32 `toml:"archive_mib" comment:"Outcomes and events past this are deleted, oldest first. 0 keeps all."`
 
 	LogLevel slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 

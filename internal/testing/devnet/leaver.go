@@ -29,7 +29,8 @@ func (n *Network) release(leaver *seated) error {
 }
 
 func (v *seated) discard() error {
-	return errors.Join(v.retire(), v.settings.EraseKeys(), os.RemoveAll(v.settings.Data), os.RemoveAll(filepath.Join(v.dir, copyFolder)))
+	copied := filepath.Join(v.dir, copyFolder)
+	return errors.Join(v.retire(), v.settings.EraseKeys(), os.RemoveAll(v.settings.Data), os.RemoveAll(copied))
 }
 
 // resumeKeepers starts the leavers that still had their data when the devnet was stopped.

@@ -11,7 +11,9 @@ import (
 )
 
 // Anchor implements the service. Its askers have no keys, and so share one place in the line for the archive.
-func (s *Server) Anchor(ctx context.Context, req *connect.Request[wire.AnchorRequest]) (*connect.Response[wire.AnchorResponse], error) {
+func (s *Server) Anchor(
+	ctx context.Context, req *connect.Request[wire.AnchorRequest],
+) (*connect.Response[wire.AnchorResponse], error) {
 	view, past := s.config.Backend.View(), s.config.Backend.Archive()
 	if view == nil || past == nil {
 		return nil, errNotReady()

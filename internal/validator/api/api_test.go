@@ -154,7 +154,8 @@ func TestWhatIsDeclinedNeverReachesTheLedger(t *testing.T) {
 	forged.GetCall()[len(forged.GetCall())-2] ^= 1
 	elsewhere := call("d", "alice")
 	elsewhere.Method = "fx/desk.remit"
-	change := &wire.Proposal{Version: 1, Consortium: consortium, Ledger: "cash", Change: &wire.Proposal_Limits{Limits: &wire.Limits{Trees: 9}}}
+	fewer := &wire.Proposal_Limits{Limits: &wire.Limits{Trees: 9}}
+	change := &wire.Proposal{Version: 1, Consortium: consortium, Ledger: "cash", Change: fewer}
 	keys := committee.Keys
 	decree := must(request.SignDecree(change, keys[0].Node, keys[1].Node, keys[2].Node, keys[3].Node, alice))
 	server, b := newServer()

@@ -345,7 +345,8 @@ func TestReadsAndEmptyBlocksCostAlmostNothing(t *testing.T) {
 	}
 	result := executed(true, slices.Concat(reads, []*wire.Leaf{event(nil)}, reads)...)
 	kept := archive.Block(result, certificate)
-	if size := proto.Size(kept); size > proto.Size(certificate)+512 || !bytes.Equal(archive.Tree(kept).Path(3000), result.Tree.Path(3000)) {
+	size := proto.Size(kept)
+	if size > proto.Size(certificate)+512 || !bytes.Equal(archive.Tree(kept).Path(3000), result.Tree.Path(3000)) {
 		t.Errorf("one event among reads takes %d bytes, or has lost its proof", size)
 	}
 }

@@ -94,7 +94,9 @@ func healthOf(ctx context.Context, seat wireconnect.ValidatorServiceClient) *wir
 
 // Ask puts a seat's question to the keeper at an address, and returns nil if no answer comes. The handovers begin with the
 // one that took the keeper's seat.
-func (d Dialer) Ask(ctx context.Context, key crypto.Signer, address string, handovers []*wire.Certificate, asked *nodepb.Past) *nodepb.Run {
+func (d Dialer) Ask(
+	ctx context.Context, key crypto.Signer, address string, handovers []*wire.Certificate, asked *nodepb.Past,
+) *nodepb.Run {
 	certificate, err := pin.Certificate(key)
 	if err != nil {
 		return nil
