@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -20,22 +21,39 @@ func (w *world) audit() {
 	busy := slices.ContainsFunc(w.calls, func(c *call) bool { return !c.final })
 	for _, n := range w.nodes {
 		holds := n.Holds("", "")
-		n.checkQueues(holds)
+		if w.blockSteps == 0 { // A small budget also rations the review of waits.
+			n.checkQueues(holds)
+		}
+		if w.faulty {
+			n.checkDoubts(holds)
+			n.settle(holds)
+		}
 		holds = slices.DeleteFunc(holds, func(h *wire.HoldDetail) bool { return h.Queued })
 		n.checkCaps(holds)
 		for _, h := range holds {
-			n.checkLease(h)
-			n.checkReleased(h)
-			n.checkRootWatched(h)
+			c := w.holder(h)
+			if n.checkLease(h, c); c.root.healthy() {
+				n.checkReleased(h, c)
+				n.checkRootWatched(h, c)
+			}
 		}
-		busy = busy || len(holds) > 0
+		busy = busy || len(holds) > 0 || n.View().WakeAtMs != 0 || w.faulty && !w.rogue.silent
 	}
 	if busy && w.nowMs > w.calmMs+recoveryMs {
 		w.checkEnd()
+		w.violate(Liveness, "a ledger still wants blocks, though every call has ended")
 	}
 	if busy {
 		w.after(auditMs, w.audit)
 	}
+}
+
+// holder returns the call that a hold belongs to. In a tree that the rogue can name, the hold's own id may be false.
+func (w *world) holder(h *wire.HoldDetail) *call {
+	if a := w.trees[tree.ID{Root: h.Root, Serial: h.Serial}]; a != nil {
+		return a.call
+	}
+	return w.byID[h.Id]
 }
 
 func (w *world) checkDeadline(a *attempt) {
@@ -46,13 +64,13 @@ func (w *world) checkDeadline(a *attempt) {
 
 // checkSuspicion demands that a root gives up on a ledger that it has called and cannot reach, whatever the deadline.
 func (w *world) checkSuspicion(a *attempt) {
-	root := a.segments[""]
+	root := a.segments[a.top.path]
 	for _, done := range root.steps[:len(root.answers)] {
 		if done.operation != start {
 			continue
 		}
 		callee := root.children[done.child]
-		if a.segments[callee.path] != nil && !callee.does(emit) {
+		if !callee.node.healthy() || a.segments[callee.path] != nil && (w.faulty || !callee.does(emit)) {
 			continue // It may have answered, and hold nothing.
 		}
 		if a.root.mustSuspect(callee.node, w.nowMs-root.progressMs) {
@@ -61,8 +79,8 @@ func (w *world) checkSuspicion(a *attempt) {
 	}
 }
 
-func (n *node) checkRootWatched(h *wire.HoldDetail) {
-	if n.mustSuspect(n.world.byID[h.Id].root, h.AgeMs) && !n.View().Peers[h.Root].Suspected {
+func (n *node) checkRootWatched(h *wire.HoldDetail, c *call) {
+	if n.mustSuspect(c.root, h.AgeMs) && !n.View().Peers[h.Root].Suspected {
 		n.world.violate(Suspicion, "%s holds %s for %s, which has long been cut off, and does not suspect it", n.Name, h.Key, h.Root)
 	}
 }
@@ -93,11 +111,11 @@ func (n *node) checkQueues(holds []*wire.HoldDetail) {
 
 func (n *node) checkCaps(holds []*wire.HoldDetail) {
 	caps := n.View().Limits
-	for _, root := range n.world.nodes {
+	for _, root := range n.world.ledgers {
 		var locks, others uint32
 		for _, h := range holds {
 			switch {
-			case h.Root != root.Name || root == n || h.Mode == hold.SharedLock.String() || n.world.byID[h.Id].signed.DryRun:
+			case h.Root != root.Name || root == n || h.Mode == hold.SharedLock.String():
 			case h.Mode == hold.ExclusiveLock.String():
 				locks++
 			default:
@@ -110,22 +128,27 @@ func (n *node) checkCaps(holds []*wire.HoldDetail) {
 	}
 }
 
-// checkLease allows for logical time standing still, for up to the lead's slack, after a stamp from a faster clock.
-func (n *node) checkLease(h *wire.HoldDetail) {
-	var longestMs int64
-	for _, a := range n.world.byID[h.Id].attempts {
-		longestMs = max(longestMs, a.deadlineMs-a.startedMs)
+// checkLease demands that a shared lock lapses once this ledger's clock is past the lease, and the ledger has been running
+// for as long as the tree's deadline.
+func (n *node) checkLease(h *wire.HoldDetail, c *call) {
+	var longestMs, endMs int64
+	if c.exposed {
+		longestMs = limits.DeadlineMs + limits.ClockLeadMs
 	}
-	if h.Mode == hold.SharedLock.String() && h.AgeMs > longestMs+limits.LeaseGraceMs+limits.LeadSlackMs+limits.SweepMs {
-		n.world.violate(Lease, "%s has held %s for %s for %d ms", n.Name, h.Key, h.Id, h.AgeMs)
+	for _, a := range c.attempts {
+		longestMs, endMs = max(longestMs, a.deadlineMs-a.startedMs), max(endMs, a.leaseEndMs())
+	}
+	heldMs := min(h.AgeMs, n.world.nowMs-n.stalledUntilMs)
+	if h.Mode == hold.SharedLock.String() && min(heldMs-longestMs, n.clockMs()-endMs) > slackMs {
+		n.world.violate(Lease, "%s has held %s for %s for %d ms", n.Name, h.Key, h.Id, heldMs)
 	}
 }
 
 // checkReleased allows a decided tree's hold the time for a notice to reach the root, and for the answer to come back.
-func (n *node) checkReleased(h *wire.HoldDetail) {
-	w, c := n.world, n.world.byID[h.Id]
+func (n *node) checkReleased(h *wire.HoldDetail, c *call) {
+	w := n.world
 	there, back := n.links[c.root], c.root.links[n]
-	if !c.attempts[len(c.attempts)-1].decided || there.cuts+back.cuts > 0 {
+	if slices.ContainsFunc(c.attempts, func(a *attempt) bool { return !a.decided }) || there.cuts+back.cuts > 0 {
 		return
 	}
 	reachableMs := w.nowMs - max(c.decidedMs, there.changedMs, back.changedMs, n.stalledUntilMs, c.root.stalledUntilMs)
@@ -146,7 +169,7 @@ func (w *world) checkEnd() {
 		}
 	}
 	for _, a := range w.committed {
-		if !a.applied {
+		if !a.applied && !a.exposed {
 			w.violate(Atomic, "%v committed, but is never said to be applied", a)
 		}
 	}
@@ -155,11 +178,16 @@ func (w *world) checkEnd() {
 		if holds := n.Holds("", ""); len(holds) > 0 {
 			w.violate(Deadline, "%s still holds %v", n.Name, holds)
 		}
+		if len(n.unanswered) > 0 {
+			w.violate(Answered, "%s has not answered %d queries and decrees", n.Name, len(n.unanswered))
+		}
+		n.checkLean()
 		rotations += len(n.epochs) - 1
 	}
 	if rotations != w.tally["newcomers"] {
 		w.violate(Handover, "%d of %d newcomers have a seat", rotations, w.tally["newcomers"])
 	}
+	w.checkTrust()
 	w.checkConserved()
 	w.checkSerializable()
 }

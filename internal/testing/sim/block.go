@@ -8,6 +8,9 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
@@ -15,60 +18,67 @@ import (
 func (n *node) checkBlock(payload *wire.Payload, result *ledger.Result) {
 	n.checkUnforgeable(result)
 	n.checkGuards(result.View)
-	var events []*wire.Event
+	n.checkUnpadded(result)
+	w := n.world
 	var applied []string
-	answers, commitsBefore := 0, len(n.world.committed)
+	var events []*wire.Event
+	commitsBefore, anyEvents := len(w.committed), false
+	n.expectAnswers(payload)
 	for _, leaf := range result.Leaves {
+		if answer := leaf.GetAnswer(); answer != nil {
+			n.onAnswer(answer)
+		}
+	}
+	n.dropFoundReads()
+	for i, leaf := range result.Leaves {
 		switch statement := leaf.Statement.(type) {
 		case *wire.Leaf_Outcome:
-			if n.world.onOutcome(n, statement.Outcome); statement.Outcome.Applied {
+			if w.onOutcome(n, statement.Outcome); statement.Outcome.Applied {
 				applied = append(applied, statement.Outcome.Id)
 			}
 		case *wire.Leaf_Applied:
 			applied = append(applied, statement.Applied.Id)
 		case *wire.Leaf_Event:
-			events = append(events, statement.Event)
-		case *wire.Leaf_Answer:
-			answers++
-			n.onAnswer(statement.Answer)
+			events, anyEvents = append(events, statement.Event), true
+			a, _ := w.sourceOf(statement.Event)
+			if i+1 < len(result.Leaves) && result.Leaves[i+1].GetEvent() != nil {
+				if next, _ := w.sourceOf(result.Leaves[i+1].GetEvent()); next == a {
+					continue
+				}
+			}
+			n.onApplied(a, events)
+			events = nil
 		}
 	}
-	n.dateAttempts(n.world.committed[commitsBefore:], result.View.Logical)
-	if asked := len(payload.Queries) + len(payload.Decrees); answers != asked {
-		n.world.violate(Answered, "%s answered %d of %d queries and decrees", n.Name, answers, asked)
-	}
-	n.dropFoundReads()
-	for _, event := range events {
-		n.onEvent(event)
-		n.dropFoundReads()
-	}
+	n.dateAttempts(w.committed[commitsBefore:], result.View)
 	for _, missed := range n.reads {
-		n.world.violate(Isolated, "%s gave %s as %s, which is not its committed value", n.Name, missed.key, missed.value)
+		w.violate(Isolated, "%s gave %s as %s, which is not its committed value", n.Name, missed.key, missed.value)
 	}
-	if len(events) > 0 && !maps.Equal(n.state(), n.applied) {
-		n.world.violate(Atomic, "%s holds %v, but the trees that it has applied make %v", n.Name, n.state(), n.applied)
+	if anyEvents && !maps.Equal(n.state(), n.applied) {
+		w.violate(Atomic, "%s holds %v, but the trees that it has applied make %v", n.Name, n.state(), n.applied)
+	}
+	for _, key := range n.debited {
+		n.checkEscrow(key)
 	}
 	for _, id := range applied {
-		n.world.checkApplied(n.world.byID[id])
+		w.checkApplied(w.byID[id])
 	}
 }
 
-// dateAttempts notes the age and lease of each tree that began in this block, and a logical time for each that committed in it.
-// Logical time rises during a block, so that is the latest one that the leases and the order of the commits allow.
-func (n *node) dateAttempts(committed []*attempt, logical int64) {
+// dateAttempts notes the age of each call that began in this block, and a horizon for each tree that committed in it. The
+// horizon rises during a block, so that is the latest one that the leases and the order of the commits allow.
+func (n *node) dateAttempts(committed []*attempt, view *ledger.View) {
 	for _, c := range n.world.calls {
 		if c.root == n && c.priority == 0 && len(c.attempts)+len(c.outcomes) > 0 {
-			c.priority = logical
+			c.priority = view.TimeMs
 		}
 	}
-	for _, a := range n.begun {
-		if a.leaseEnd == 0 {
-			a.leaseEnd = logical + a.deadlineMs - a.startedMs + limits.LeaseGraceMs
-		}
-	}
+	horizonMs := view.HorizonMs
 	for _, a := range slices.Backward(committed) {
-		logical = min(logical, a.leaseEnd-1)
-		a.committedAt = logical
+		if a.leased() {
+			horizonMs = min(horizonMs, a.leaseEndMs()-1)
+		}
+		a.horizonMs = horizonMs
 	}
 }
 
@@ -86,21 +96,39 @@ func (n *node) checkUnforgeable(result *ledger.Result) {
 	}
 }
 
-// checkGuards demands that a missing root gains no segments, and that ledgers do not ratchet up each other's logical time.
+// checkGuards demands that a missing root gains no segments, and that nobody can push a ledger's horizon past the clocks.
 func (n *node) checkGuards(after *ledger.View) {
 	w := n.world
 	for _, a := range n.begun {
-		if a.root != n && n.before.Peers[a.root.Name].Suspected && after.Peers[a.root.Name].Suspected {
+		if a.root != nil && a.root != n && n.before.Peers[a.root.Name].Suspected && after.Peers[a.root.Name].Suspected {
 			w.violate(Suspicion, "%s began a segment of %v, whose root it suspects", n.Name, a)
 		}
 	}
-	if after.Logical > w.nowMs+w.aheadMs {
-		w.violate(Lease, "the logical time of %s is %d ms ahead of what the clocks explain", n.Name, after.Logical-w.nowMs-w.aheadMs)
+	if after.HorizonMs > w.nowMs+w.aheadMs+limits.StampSlackMs {
+		w.violate(Lease, "the horizon of %s is %d ms ahead of what the clocks explain", n.Name, after.HorizonMs-w.nowMs-w.aheadMs)
+	}
+}
+
+func (n *node) expectAnswers(payload *wire.Payload) {
+	for _, signed := range payload.Queries {
+		query, err := request.ParseQuery(testbed.Consortium, signed)
+		must(err)
+		n.unanswered[string(query.Claim.Digest[:])] = true
+	}
+	for _, signed := range payload.Decrees {
+		decree, err := request.ParseDecree(testbed.Consortium, signed)
+		must(err)
+		n.unanswered[string(decree.Digest[:])] = true
 	}
 }
 
 func (n *node) onAnswer(answer *wire.Answer) {
-	if answer.Fault != nil && !n.world.wildClocks { // A leap may expire a query.
+	delete(n.unanswered, string(answer.Digest))
+	// A settlement may come after the decision, or commit what never voted.
+	if cause := reason.Cause(answer.Fault.GetCause()); cause == reason.NoTree || cause == reason.NeverVoted {
+		return
+	}
+	if answer.Fault != nil && !n.world.wildClocks && !n.world.jumps { // A leap may expire a query.
 		n.world.violate(Answered, "%s turned down a sound request: %v", n.Name, answer.Fault)
 	}
 	for i, value := range answer.Values {
@@ -113,23 +141,35 @@ func (n *node) dropFoundReads() {
 	n.reads = slices.DeleteFunc(n.reads, func(r read) bool { return n.applied[r.key] == r.value })
 }
 
-// onEvent learns that this ledger has applied a tree. Every segment that writes emits one event.
-func (n *node) onEvent(event *wire.Event) {
+func (w *world) sourceOf(event *wire.Event) (*attempt, *segment) {
 	started, path, _ := strings.Cut(strings.Trim(string(event.Data), `"`), " ")
+	s := w.scripts[path]
+	if s.graft != nil {
+		return s.graft.attempt, s.graft.attempt.segments[path]
+	}
 	startedMs, _ := strconv.ParseInt(started, 10, 64)
-	a := n.world.byID[event.Id].attemptAt(startedMs)
-	if !a.committed || a.segments[path].emitted {
-		n.world.violate(Atomic, "%s applied %v twice, or without a commit", n.Name, a)
+	a := s.call.attemptAt(startedMs)
+	return a, a.segments[path]
+}
+
+// onApplied learns which segments of a tree this ledger has applied. Every segment that writes emits one event.
+func (n *node) onApplied(a *attempt, events []*wire.Event) {
+	w, applied := n.world, map[*segment]bool{}
+	for _, event := range events {
+		_, s := w.sourceOf(event)
+		n.checkApplicable(a, s)
+		s.emitted, applied[s] = true, true
 	}
-	first := true
-	for _, s := range a.segments {
-		first = first && (s.node != n || !s.emitted)
-	}
-	a.segments[path].emitted = true
-	for _, done := range a.history {
-		if first && done.node == n {
-			n.applied.apply(done)
+	history := slices.DeleteFunc(slices.Clone(a.history), func(done answered) bool { return !applied[done.by] })
+	for _, done := range history {
+		if n.applied.apply(done); a.foreign { // The rogue may commit one serial twice in a row.
+			n.dropFoundReads()
 		}
+	}
+	n.dropFoundReads()
+	if a.foreign { // Each ledger's part of it has a place of its own in the serial order.
+		w.tally["commits by the rogue"]++
+		w.committed = append(w.committed, &attempt{call: a.call, history: history, foreign: true})
 	}
 }
 
@@ -137,7 +177,7 @@ func (w *world) checkApplied(c *call) {
 	c.applied = true
 	a := c.attempts[len(c.attempts)-1]
 	for _, path := range slices.Sorted(maps.Keys(a.segments)) {
-		if s := a.segments[path]; !a.committed || s.does(emit) && !s.emitted {
+		if s := a.segments[path]; !a.committed || s.graft == nil && s.does(emit) && !s.emitted {
 			w.violate(Atomic, "%v is said to be applied everywhere, but is not on %s", a, s.node.Name)
 		}
 	}

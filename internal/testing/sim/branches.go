@@ -21,6 +21,9 @@ type precedence map[place]places
 
 // walk adds a script that starts after the known steps, and returns what is known once its result has arrived.
 func (order precedence) walk(s *script, known places) places {
+	if !s.node.healthy() {
+		return known
+	}
 	ends := make([]places, len(s.children))
 	for i, each := range s.steps {
 		order[place{s, i}], known = known, maps.Clone(known)
@@ -48,7 +51,7 @@ func merge(into places, more []places) places {
 // races reports whether two steps of a tree clash on one key, and could run in either order.
 func (c *call) races(clash func(a, b step) bool) bool {
 	order := precedence{}
-	order.walk(c.scripts[""], places{})
+	order.walk(c.top, places{})
 	for a, beforeA := range order {
 		for b, beforeB := range order {
 			if a != b && a.script.node == b.script.node && !beforeA[b] && !beforeB[a] &&

@@ -10,23 +10,30 @@ import (
 )
 
 const (
-	dayMs = 24 * 3600_000
+	dayMs  = 24 * 3600_000
+	yearMs = 365 * dayMs
+	// exposedAttempts is how often a client tries a call that depends on the rogue.
+	exposedAttempts = 4
 	// patientDeadlineMs lets any tree finish, however slow the links and long the queue.
 	patientDeadlineMs = 120_000
 )
 
 // call is a client that retries one id until its outcome is final.
 type call struct {
+	// datedMs is the date in the id, if it has one.
+	datedMs int64
 	id      string
 	root    *node
-	scripts map[string]*script // by path
+	top     *script
+	// exposed is set if its tree passes through the rogue, which may then fail it in any way.
+	exposed bool
 	signed  *wire.Call
 	// sent[n] is attempt n+1 as it was signed, and outcomes[n] what first became of it.
 	sent     [][]byte
 	outcomes []*wire.Outcome
 	attempts []*attempt
 
-	// priority is the root's logical time at the first attempt.
+	// priority is the root's time at the first attempt.
 	priority       int64
 	final, applied bool
 	// decidedMs is the real time of the latest decision.
@@ -35,18 +42,28 @@ type call struct {
 
 func (w *world) scheduleCalls() {
 	for n := range w.callCount {
-		c := &call{id: fmt.Sprintf("c%d", n), scripts: map[string]*script{}}
-		for _, s := range w.drawTree() {
-			c.scripts[s.path] = s
+		c := &call{id: fmt.Sprintf("c%d", n)}
+		// A UUIDv7 can be forgotten, and this one soon. One that is too old while the clocks are wrong may run afterwards.
+		if w.chance(30) && !w.jumps {
+			c.datedMs = w.nowMs - limits.IDGraceMs + w.between(0, 20_000)
+			c.id = fmt.Sprintf("%08x-%04x-7abc-9def-%012x", c.datedMs>>16, c.datedMs&0xffff, n)
 		}
-		c.root = c.scripts[""].node
+		scripts := w.drawTree(c.id)
+		for _, s := range scripts {
+			w.scripts[s.path], s.call = s, c
+		}
+		c.top, c.root, c.exposed = scripts[0], scripts[0].node, scripts[0].reachesRogue()
+		c.final = !c.root.healthy() // Nothing that the rogue tells its clients is checked.
 		w.calls, w.byID[c.id] = append(w.calls, c), c
 		w.after(w.Int64N(w.loadMs), func() {
 			c.signed = &wire.Call{
-				Method: c.scripts[""].method(), Args: c.scripts[""].args(), Signers: []string{pick(w, members...)}, Id: c.id,
-				ExpiresMs:  c.root.clockMs() + pick[int64](w, 3000, dayMs, dayMs, dayMs, dayMs),
+				Method: c.top.method(), Args: c.top.args(), Signers: []string{pick(w, members...)}, Id: c.id,
+				ExpiresMs:  pick(w, c.root.clockMs(), c.root.clockMs(), w.nowMs) + pick[int64](w, 3000, dayMs, dayMs, dayMs, dayMs),
 				DeadlineMs: pick[uint32](w, 200, 1500, 4000, limits.DefaultDeadlineMs),
 				DryRun:     w.chance(4) && c.root.committee == nil, // An engine may order it twice.
+			}
+			if w.chance(20) && c.root != w.nodes[0] { // A root gives no outcome to a call under a wrong key.
+				c.signed.Signers = append(c.signed.Signers, dismissed)
 			}
 			w.submit(c)
 		})
@@ -57,6 +74,9 @@ func (w *world) scheduleCalls() {
 func (w *world) submit(c *call) {
 	if w.nowMs > w.calmMs {
 		c.signed.DeadlineMs = patientDeadlineMs
+	}
+	if c.signed.ExpiresMs > c.root.clockMs()+limits.LifetimeMs { // The client had believed a clock that had jumped.
+		c.signed.ExpiresMs = c.root.clockMs() + dayMs
 	}
 	signed := testbed.SignCall(c.signed, uint32(len(c.sent)+1))
 	c.sent = append(c.sent, signed)
@@ -78,7 +98,33 @@ func (w *world) readKeys() []string {
 	return []string{prefix + recordKey(0), prefix + recordKey(w.records-1), prefix + balanceKey(0)}
 }
 
-// replayForgottenCalls waits until every id may have been pruned, and submits each call's last attempt again.
+// probe demands that every healthy ledger serves again, as a root and for the others. Other calls may have ended by expiring.
+func (w *world) probe() {
+	if w.violation != nil {
+		return
+	}
+	var probes []*call
+	for i, n := range w.nodes {
+		c := &call{id: "probe-" + n.Name, root: n}
+		c.top = &script{node: n, path: c.id + "/", call: c, steps: []step{{operation: emit}, {operation: start}}}
+		c.top.adopt(&script{node: w.nodes[(i+1)%len(w.nodes)], path: c.id + "/0", call: c, steps: []step{{operation: emit}}})
+		c.signed = &wire.Call{Method: c.top.method(), Args: c.top.args(), Signers: members[:1], Id: c.id, ExpiresMs: w.nowMs + dayMs}
+		w.scripts[c.top.path], w.scripts[c.top.children[0].path], w.byID[c.id] = c.top, c.top.children[0], c
+		probes = append(probes, c)
+		w.after(max(w.calmMs-w.nowMs, 0)+1, func() { w.submit(c) })
+	}
+	w.calls = append(w.calls, probes...)
+	w.after(auditMs, w.audit)
+	w.runUntilIdle()
+	for _, c := range probes {
+		if !c.applied {
+			w.violate(Liveness, "%s does not serve again: %v", c.root.Name, c.outcomes)
+		}
+	}
+}
+
+// replayForgottenCalls waits until every id may have been pruned, and submits each call's last attempt again, perhaps
+// with a new expiry.
 func (w *world) replayForgottenCalls() {
 	if w.violation != nil {
 		return
@@ -86,8 +132,9 @@ func (w *world) replayForgottenCalls() {
 	w.nowMs += 2 * dayMs
 	for range 2 { // The first round wakes the ledgers, which prune as they make blocks.
 		for _, c := range w.calls {
-			if !c.signed.DryRun {
-				c.root.offer(&wire.Payload{Calls: c.sent[len(c.sent)-1:]})
+			if !c.signed.DryRun && len(c.outcomes) == len(c.sent) {
+				c.signed.ExpiresMs = pick(w, c.signed.ExpiresMs, c.root.clockMs()+dayMs)
+				c.root.offer(&wire.Payload{Calls: [][]byte{testbed.SignCall(c.signed, uint32(len(c.sent)))}})
 			}
 		}
 		w.runUntilIdle()
@@ -106,7 +153,7 @@ func (w *world) attemptOf(c *call, startedMs int64) *attempt {
 		w.violate(OneOutcome, "%s started after it had expired", c.id)
 	}
 	a := &attempt{
-		call: c, startedMs: startedMs, deadlineMs: startedMs + int64(c.signed.DeadlineMs),
+		call: c, begunMs: w.nowMs, startedMs: startedMs, deadlineMs: startedMs + int64(c.signed.DeadlineMs),
 		segments: map[string]*segment{}, commitsBefore: len(w.committed),
 	}
 	c.attempts, w.running = append(c.attempts, a), append(w.running, a)

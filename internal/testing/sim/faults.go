@@ -16,10 +16,15 @@ func (w *world) scheduleFaults() {
 			w.after(w.Int64N(w.loadMs), fault)
 		}
 	}
+	if w.wildClocks {
+		w.after(w.calmMs-w.nowMs, w.alignClocks)
+	}
 	if w.limits != nil { // A tree may need more than a tiny cap allows, so it is lifted in the end.
 		w.after(w.calmMs-w.nowMs, func() {
 			for _, n := range w.nodes {
-				n.decree(&wire.Proposal{Change: &wire.Proposal_Limits{Limits: &wire.Limits{IdRetentionMs: w.limits.IdRetentionMs}}})
+				n.decree(&wire.Proposal{Change: &wire.Proposal_Limits{Limits: &wire.Limits{
+					IdRetentionMs: w.limits.IdRetentionMs, BlockSteps: w.blockSteps,
+				}}})
 			}
 		})
 	}
@@ -74,15 +79,6 @@ func (w *world) restart() {
 	})
 }
 
-// leap puts all of a ledger's honest clocks forward.
-func (w *world) leap() {
-	n, leapMs := pick(w, w.nodes...), pick[int64](w, 1500, 5000, 20_000, 3600_000)
-	n.skewMs += leapMs
-	w.aheadMs += leapMs
-	n.stalledUntilMs = max(n.stalledUntilMs, w.nowMs) // To its own clock, it has just stalled.
-	n.wakeAfter(0)
-}
-
 // rotate replaces one of a ledger's validators, or up to all seven in a row.
 func (w *world) rotate() {
 	n := pick(w, w.nodes...)
@@ -90,6 +86,18 @@ func (w *world) rotate() {
 		w.tally["newcomers"]++
 		newcomer := testbed.Validator(fmt.Sprintf("newcomer-%d", w.tally["newcomers"]))
 		n.decree(&wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: uint32(seat), Newcomer: newcomer}}})
+	}
+}
+
+// dismiss has one ledger remove a member, or give the name to another key, while the others go on as before.
+func (w *world) dismiss() {
+	member := &wire.Member{Name: dismissed}
+	if w.chance(50) {
+		member.PublicKey = testbed.KeyOf("successor")
+	}
+	if n := w.nodes[0]; !n.dismissing {
+		n.dismissing = true
+		n.decree(&wire.Proposal{Change: &wire.Proposal_Member{Member: member}})
 	}
 }
 

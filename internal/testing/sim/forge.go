@@ -8,7 +8,6 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
@@ -44,9 +43,6 @@ func (w *world) impersonate(n *node) {
 	must(err)
 	n.offer(&wire.Payload{Calls: [][]byte{signed}})
 }
-
-// trusted is the sender's validators as the receiver knows them.
-func (l *link) trusted() *wire.ValidatorSet { return l.to.View().Peers[l.from.Name].Validators }
 
 func (l *link) shortOfQuorum() *wire.Delivery { return l.invent(l.trusted(), fourSeats, l.to) }
 
@@ -91,27 +87,13 @@ func (l *link) altered() *wire.Delivery {
 // misaddressed is well certified, but for another destination.
 func (l *link) misaddressed() *wire.Delivery { return l.invent(l.trusted(), allSeats, l.from) }
 
-var inventedBatch = testbed.Encode(&ledgerpb.Batch{Version: limits.Version, Commits: []uint64{1}})
+var inventedBatch = testbed.Encode(&ledgerpb.Batch{Version: limits.Version, Aborts: []uint64{1}})
 
 // invent returns a batch that would come next in the stream, certified by some seats of a set.
 func (l *link) invent(set *wire.ValidatorSet, signers uint32, addressee *node) *wire.Delivery {
 	received, digest := l.to.Received(l.from.Name), sha256.Sum256(inventedBatch)
-	head := &wire.Proof{Salt: digest[:], Leaf: testbed.Encode(&wire.Leaf{Statement: &wire.Leaf_StreamHead{
-		StreamHead: &wire.StreamHead{
-			Destination: addressee.Name, Sequence: received + 1, Chain: stream.Link(l.from.Chain(l.to.Name, received), digest[:]),
-		},
-	}})}
-	header, root := l.header(set), merkle.New([][32]byte{merkle.LeafHash(head.Salt, head.Leaf)}).Root()
-	header.LeafRoot = root[:]
-	return &wire.Delivery{
-		Certificate: testbed.Certify(set, signers, testbed.Encode(header)),
-		Head:        head, First: received + 1, Batches: [][]byte{inventedBatch},
+	head := &wire.StreamHead{
+		Destination: addressee.Name, Sequence: received + 1, Chain: stream.Link(l.from.Chain(l.to.Name, received), digest[:]),
 	}
-}
-
-func (l *link) header(set *wire.ValidatorSet) *wire.Header {
-	return &wire.Header{
-		Version: limits.Version, Consortium: testbed.Consortium, Ledger: set.Ledger, Epoch: set.Epoch,
-		Height: l.from.View().Height + 1, TimeMs: l.from.clockMs(),
-	}
+	return l.sign(set, signers, head, [][]byte{inventedBatch})
 }

@@ -11,6 +11,8 @@ const (
 // link carries one stream, unreliably.
 type link struct {
 	from, to *node
+	// tape replaces the sender's batches on the links to and from the rogue.
+	tape *tape
 	// pushed is the last batch that has been sent once, and delivered the last that has really arrived.
 	pushed, delivered uint64
 	// acknowledgedMs is when the sender last learnt of progress.
@@ -32,7 +34,19 @@ func (p plan) worstDelayMs() int64 {
 	return delayMs
 }
 
-func (l *link) sent() uint64 { return uint64(len(l.from.Sent(l.to.Name))) }
+func (l *link) sent() uint64 {
+	if l.tape != nil {
+		return uint64(len(l.tape.batches))
+	}
+	return uint64(len(l.from.Sent(l.to.Name)))
+}
+
+func (l *link) delivery(first, last uint64) *wire.Delivery {
+	if l.tape != nil {
+		return l.play(first, last)
+	}
+	return l.from.Delivery(l.to.Ledger, first, last)
+}
 
 // acknowledge takes the sender's word that it has heard of progress, if there has been that much.
 func (l *link) acknowledge(sequence uint64) {
@@ -43,6 +57,9 @@ func (l *link) acknowledge(sequence uint64) {
 }
 
 func (l *link) push() {
+	if l.tape != nil {
+		l.from.world.rogue.transcribe(l)
+	}
 	if l.pushed < l.sent() {
 		l.pushed = l.sent()
 		l.send()
@@ -53,7 +70,7 @@ func (l *link) push() {
 func (l *link) send() {
 	w := l.from.world
 	first, last := l.to.Received(l.from.Name)+1, l.sent()
-	if first > last || l.cuts > 0 {
+	if first > last || l.cuts > 0 || l.tape != nil && w.rogue.silent {
 		return
 	}
 	if !l.resending {
@@ -79,7 +96,7 @@ func (l *link) garble() {
 }
 
 func (l *link) carry(first, last uint64, delayMs int64) {
-	delivery := l.from.Delivery(l.to.Ledger, first, last)
+	delivery := l.delivery(first, last)
 	l.from.world.after(delayMs, func() {
 		if l.cuts == 0 {
 			l.delivered = max(l.delivered, last)

@@ -48,6 +48,10 @@ func (s state) expect(done answered) bool {
 	return true
 }
 
+func (s step) shared() bool {
+	return s.operation == getShared || s.operation == readBalance || s.operation == scan
+}
+
 func (s state) apply(done answered) {
 	switch {
 	case done.operation == put:
@@ -65,11 +69,11 @@ func (s state) apply(done answered) {
 // must end as the model does.
 //
 // The order is that of the decisions in real time, which makes it strict. Wild clocks, or a block that is ordered
-// long after its readings, let a lease lapse on one ledger before its root's time gets there. Then it is by logical time.
+// long after its readings, let a lease lapse on one ledger before its root's time gets there. Then it is by horizon first.
 func (w *world) checkSerializable() {
 	order := slices.Clone(w.committed)
-	if w.wildClocks || w.simplex {
-		slices.SortStableFunc(order, func(a, b *attempt) int { return cmp.Compare(a.committedAt, b.committedAt) })
+	if w.wildClocks || w.jumps || w.simplex {
+		slices.SortStableFunc(order, func(a, b *attempt) int { return cmp.Compare(a.horizonMs, b.horizonMs) })
 	}
 	models := map[*node]state{}
 	for _, n := range w.nodes {
@@ -77,7 +81,11 @@ func (w *world) checkSerializable() {
 	}
 	for _, a := range order {
 		for _, done := range a.history {
-			if !models[done.node].expect(done) {
+			if !done.counts() {
+				continue
+			}
+			// The rogue chooses the lease of what it calls, so those shared locks may have lapsed.
+			if (done.by.faithful() || !done.shared()) && !models[done.node].expect(done) {
 				w.violate(Serializable, "%v: on %s, %+v was told %q, but in series the state is %v",
 					a, done.node.Name, done.step, done.answer, models[done.node])
 			}
@@ -100,8 +108,29 @@ func (w *world) checkConserved() {
 			gained += last.amount(key) - n.first.amount(key)
 		}
 	}
-	if gained != 0 {
+	if gained != 0 && !w.faulty { // Scripts keep the sum only if they all run once.
 		w.violate(Atomic, "the consortium has gained %d from nowhere", gained)
+	}
+}
+
+// checkEscrow demands that a balance covers the lowest running sums of all the undecided trees at once. A serial replay
+// seldom shows that it does not, because the trees would have to commit in just the wrong order.
+func (n *node) checkEscrow(key string) {
+	least := n.applied.amount(key)
+	for _, a := range n.world.running {
+		var sum, lowest int64
+		for _, done := range a.history {
+			if done.node == n && done.key == key && done.operation == add {
+				sum += done.amount
+				lowest = min(lowest, sum)
+			}
+		}
+		if !a.signed.DryRun && !a.exposed {
+			least += lowest
+		}
+	}
+	if least < 0 {
+		n.world.violate(Escrow, "on %s, undecided trees could take %s to %d", n.Name, key, least)
 	}
 }
 
@@ -116,11 +145,11 @@ func (w *world) checkRejection(a *attempt, failed *segment) {
 	concerns := func(done answered) bool { return done.node == refused.node && done.key == refused.key }
 	model := maps.Clone(refused.node.first)
 	for commits := 0; commits <= len(w.committed); commits++ {
-		if commits >= a.commitsBefore && !model.alwaysAllows(refused, a.history, concerns) {
+		if commits >= a.commitsBefore && !model.alwaysAllows(refused, a.history[:failed.historyAt], concerns) {
 			return
 		}
 		for i := 0; commits < len(w.committed) && i < len(w.committed[commits].history); i++ {
-			if done := w.committed[commits].history[i]; concerns(done) {
+			if done := w.committed[commits].history[i]; concerns(done) && done.counts() {
 				model.apply(done)
 			}
 		}
@@ -128,7 +157,7 @@ func (w *world) checkRejection(a *attempt, failed *segment) {
 	w.violate(Rejection, "%v: on %s, %+v was rejected, though it always fitted", a, refused.node.Name, refused.step)
 }
 
-// alwaysAllows reports whether a step fits after a tree's own history, which stops on its ledger when the step fails.
+// alwaysAllows reports whether a step fits after a tree's own history.
 func (s state) alwaysAllows(refused answered, own []answered, concerns func(answered) bool) bool {
 	s = maps.Clone(s)
 	for _, done := range own {

@@ -25,6 +25,7 @@ type node struct {
 	*testbed.Ledger
 	world  *world
 	skewMs int64
+	jumped bool
 	// readingMs is what the honest validators last reported, and timeMs the latest of that to have been executed.
 	readingMs, timeMs int64
 	// committee is nil unless a real engine orders this ledger's blocks.
@@ -42,16 +43,27 @@ type node struct {
 	// epochs has every validator set so far.
 	epochs []*wire.ValidatorSet
 	// decrees wait their turn, since each must carry the next number.
-	decrees  []*wire.Proposal
-	enacted  uint64
-	upgraded bool
+	decrees              []*wire.Proposal
+	enacted              uint64
+	upgraded, dismissing bool
+	// dismissedMs is the real time at which it enacted the dismissal, or zero.
+	dismissedMs int64
+	// expelledAt is the stream from the rogue as it stood when this ledger expelled it, and doubts are the rogue's trees
+	// that had holds here at the last audit.
+	expelledAt *ledger.Peer
+	doubts     []*attempt
+
+	// unanswered has the digests of the queries and decrees that have been ordered and have no answer yet.
+	unanswered map[string]bool
 
 	// first is the state at genesis, and applied adds the trees that this ledger says it has applied.
 	first, applied state
 	// The ledger before the current block, that block's committed reads, and the trees that it began segments for.
 	before *ledger.View
 	reads  []read
-	begun  []*attempt
+	// debited has the balances that it has granted debits from.
+	debited []string
+	begun   []*attempt
 }
 
 type logged struct {
@@ -62,14 +74,20 @@ type logged struct {
 type read struct{ key, value string }
 
 func (w *world) startNodes() {
-	config := testbed.Config{Members: members, Verifier: w.flaws.verifier}
-	for i := range w.ledgers {
+	config := testbed.Config{Members: append([]string{dismissed}, members...), Verifier: w.flaws.verifier}
+	count := w.healthyCount
+	if w.faulty {
+		count++
+	}
+	for i := range count {
 		n := &node{world: w, first: w.firstState(), inbox: &wire.Payload{}, links: map[*node]*link{}, skewMs: w.between(-300, 300)}
+		n.unanswered = map[string]bool{}
 		if n.applied = maps.Clone(n.first); w.wildClocks {
 			n.skewMs = w.between(-15_000, 15_000)
 		}
 		w.aheadMs = max(w.aheadMs, n.skewMs)
-		described := testbed.LedgerConfig{Name: fmt.Sprintf("l%d", i), State: map[string][]byte{}, Limits: w.limits}
+		described := testbed.LedgerConfig{Name: fmt.Sprintf("l%d", i), State: map[string][]byte{}, Limits: &wire.Limits{BlockSteps: w.blockSteps}}
+		proto.Merge(described.Limits, w.limits)
 		for key, value := range n.first {
 			described.State[contractName+"/"+key] = []byte(value)
 		}
@@ -77,21 +95,34 @@ func (w *world) startNodes() {
 			described.Contracts = append(described.Contracts,
 				contract.Definition{Name: contractName, Version: version, Program: program{n, version}})
 		}
-		w.nodes, config.Ledgers = append(w.nodes, n), append(config.Ledgers, described)
+		w.ledgers, config.Ledgers = append(w.ledgers, n), append(config.Ledgers, described)
 	}
 	ledgers, err := testbed.New(config)
 	must(err)
-	for i, n := range w.nodes {
+	w.nodes = w.ledgers[:w.healthyCount]
+	for i, n := range w.ledgers {
 		n.Ledger = ledgers[i]
 		n.epochs, n.checkpoints = []*wire.ValidatorSet{n.View().Validators}, map[int]testbed.Checkpoint{0: n.Checkpoint()}
-		for _, other := range w.nodes {
+		for _, other := range w.ledgers {
 			n.links[other] = &link{from: n, to: other}
 		}
+	}
+	if w.faulty {
+		w.rogue = newRogue(w.ledgers[w.healthyCount])
 	}
 	if w.simplex {
 		w.nodes[0].committee = newCommittee(w.nodes[0])
 	}
 }
+
+func (w *world) nodeNamed(name string) *node {
+	if i := slices.IndexFunc(w.ledgers, func(n *node) bool { return n.Name == name }); i >= 0 {
+		return w.ledgers[i]
+	}
+	return nil
+}
+
+func (n *node) healthy() bool { return n.world.rogue == nil || n != n.world.rogue.node }
 
 func (n *node) clockMs() int64 { return n.world.nowMs + n.skewMs }
 
@@ -119,7 +150,7 @@ func (n *node) wakeAfter(delayMs int64) {
 	}
 	n.dueMs = dueMs
 	w.after(dueMs-w.nowMs, func() {
-		if n.dueMs != dueMs {
+		if n.dueMs != dueMs || !n.healthy() && w.rogue.silent {
 			return
 		}
 		if n.dueMs = 0; w.nowMs < n.stalledUntilMs {
@@ -135,13 +166,16 @@ func (n *node) wakeAfter(delayMs int64) {
 }
 
 func (n *node) execute(payload *wire.Payload) *ledger.Result {
-	n.before, n.begun = n.View(), nil
+	n.before, n.begun, n.debited = n.View(), nil, nil
 	w := n.world
 	result, err := n.Execute(payload)
 	must(err)
 	w.tally["blocks"]++
 	n.log = append(n.log, logged{payload, result.HeaderBytes})
-	if w.flaws.block != nil {
+	if result.View.WakeAtMs == result.View.TimeMs {
+		w.tally["blocks that left work waiting"]++
+	}
+	if w.flaws.block != nil && n.healthy() {
 		w.flaws.block(n, result)
 	}
 	if result.Skipped {
@@ -152,20 +186,31 @@ func (n *node) execute(payload *wire.Payload) *ledger.Result {
 	if len(payload.Readings) > 0 {
 		n.timeMs = payload.Readings[0].TimeMs
 	}
-	n.checkBlock(payload, result)
+	if n.healthy() {
+		n.checkBlock(payload, result)
+	}
 	if set := result.View.Validators; set.Epoch == uint64(len(n.epochs)) {
 		n.epochs = append(n.epochs, set)
 		w.tally["handovers"]++
 	}
 	if len(payload.Decrees) > 0 && n.Inspect().NextProposal > n.enacted {
+		if expelled := n.decrees[0].GetExpulsion(); expelled != "" {
+			n.expelledAt = result.View.Peers[expelled]
+		}
+		if n.decrees[0].GetMember() != nil {
+			n.dismissedMs = w.nowMs
+		}
 		n.decrees, n.enacted = n.decrees[1:], n.enacted+1
 	}
 	if w.nowMs < w.calmMs && (result.Checkpoint || w.chance(3)) {
 		n.checkpoints[len(n.log)] = n.Checkpoint()
 	}
-	for _, peer := range w.nodes {
-		if peer != n && result.View.Peers[peer.Name].Acknowledged > n.before.Peers[peer.Name].Acknowledged {
+	for _, peer := range w.ledgers {
+		if peer != n && n.links[peer].tape == nil && result.View.Peers[peer.Name].Acknowledged > n.before.Peers[peer.Name].Acknowledged {
 			n.links[peer].acknowledge(result.View.Peers[peer.Name].Acknowledged)
+		}
+		if w.wildClocks && peer != n && result.View.Peers[peer.Name].WaitsUntilMs != 0 {
+			peer.links[n].changedMs = w.nowMs // To a ledger whose clocks are behind, the link is as good as cut.
 		}
 		n.links[peer].push()
 	}
@@ -187,7 +232,11 @@ func (n *node) propose() *wire.Payload {
 	w, view, payload := n.world, n.View(), n.inbox
 	n.inbox = &wire.Payload{}
 	n.readingMs = max(n.readingMs+1, n.clockMs()-pick(w, 0, 0, w.between(0, staleMs)))
-	for seat, validator := range slices.Backward(view.Validators.Validators[:limits.Quorum]) {
+	seats := limits.Quorum
+	if n.readingMs < view.TimeMs { // Time goes back only on the word of five.
+		seats = limits.Seats
+	}
+	for seat, validator := range slices.Backward(view.Validators.Validators[:seats]) {
 		switch {
 		case seat >= limits.Faulty:
 			payload.Readings = append(payload.Readings, n.Reading(validator, n.readingMs))

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
 )
 
@@ -15,14 +17,14 @@ func (w *world) onOutcome(n *node, outcome *wire.Outcome) {
 		return // An impostor's.
 	case outcome.Status == wire.Status_STATUS_TOO_OLD:
 		w.tally["too old"]++
-		if c.final = true; n.clockMs() < c.signed.ExpiresMs {
-			w.violate(OneOutcome, "%s is too old before it has expired", c.id)
+		if c.final = true; c.datedMs == 0 || w.nowMs+w.aheadMs < c.datedMs+limits.IDGraceMs {
+			w.violate(OneOutcome, "%s is too old before its time", c.id)
 		}
 	case int(outcome.Attempt) <= len(c.outcomes):
 		w.tally["repeated outcomes"]++
 		first := c.outcomes[outcome.Attempt-1]
-		if outcome.Status != first.Status || !bytes.Equal(outcome.Result, first.Result) ||
-			outcome.Fault.GetCode() != first.Fault.GetCode() {
+		same := outcome.Brief || bytes.Equal(outcome.Result, first.Result) && outcome.Fault.GetCode() == first.Fault.GetCode()
+		if outcome.Status != first.Status || outcome.Height != first.Height || !same {
 			w.violate(OneOutcome, "%s had the outcome %v, and then %v", c.id, first, outcome)
 		}
 	default:
@@ -42,16 +44,19 @@ func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	switch {
 	case outcome.Status == wire.Status_STATUS_COMMITTED:
 		w.onCommit(a, outcome)
-	case code == contract.Unavailable && w.quiet():
+	case c.exposed:
+	case code == contract.Unauthorized && (w.nodes[0].dismissedMs == 0 || !slices.Contains(c.signed.Signers, dismissed)):
+		w.violate(Trust, "%s was rejected, though all its signers are members: %v", c.id, outcome.Fault)
+	case code == contract.Unavailable && w.quiet() && w.nodeNamed(outcome.Fault.Ledger).healthy():
 		w.violate(Suspicion, "%s was refused because of %s, which is only slow", c.id, outcome.Fault.Ledger)
-	case code == contract.Conflict && outcome.Fault.Method == "" && w.quiet():
+	case code == contract.Conflict && outcome.Fault.Method == "" && w.quiet() && !w.faulty:
 		w.checkWound(a)
 	case code == contract.Failed && !a.races(mayConflict) && !a.crashes():
-		w.violate(Branches, "%v failed for no reason: %s", a, outcome.Fault.Reason)
+		w.violate(Branches, "%v failed for no reason: %s", a, reason.Text(outcome.Fault))
 	case (code == contract.Insufficient || code == contract.Invalid || code == contract.NotFound) && !c.signed.DryRun:
-		w.checkRejection(a, a.segments[digits(outcome.Fault.Path)])
+		w.checkRejection(a, a.segments[c.top.path+digits(outcome.Fault.Path)])
 	}
-	if c.final = outcome.Status != wire.Status_STATUS_REFUSED; !c.final {
+	if c.final = outcome.Status != wire.Status_STATUS_REFUSED || c.exposed && len(c.sent) == exposedAttempts; !c.final {
 		w.after(w.between(1, 50<<min(len(c.sent), 7)), func() { w.submit(c) })
 	}
 }
@@ -68,8 +73,10 @@ func (w *world) onCommit(a *attempt, outcome *wire.Outcome) {
 	if a.races(losesUpdate) {
 		w.violate(Branches, "%v committed, though two of its branches race", a)
 	}
-	w.checkResult(a, a.scripts[""], outcome.Result)
-	a.committed = true
+	w.checkResult(a, a.top, outcome.Result)
+	if a.committed = true; a.exposed {
+		w.tally["commits through the rogue"]++
+	}
 	w.committed = append(w.committed, a)
 }
 
@@ -86,7 +93,7 @@ func (w *world) checkInTime(a *attempt, outcome *wire.Outcome) {
 	case outcome.Status == wire.Status_STATUS_REFUSED:
 	case outcome.DecidedMs > a.deadlineMs:
 		w.violate(Deadline, "%v became final %d ms after its deadline", a, outcome.DecidedMs-a.deadlineMs)
-	case a.leaseEnd != 0 && a.root.before.Logical >= a.leaseEnd:
+	case outcome.Status == wire.Status_STATUS_COMMITTED && a.leased() && a.root.before.HorizonMs >= a.leaseEndMs():
 		w.violate(Lease, "%v became final after its lease", a)
 	}
 }

@@ -11,10 +11,12 @@ import (
 // plan is the kind of world that a seed chose. Each seed leaves out some faults and some operations, since bugs hide
 // in runs that have a lot of one thing.
 type plan struct {
-	ledgers, records, balances int
-	callCount                  int
+	healthyCount, records, balances int
+	callCount                       int
 	// The most levels and transfers that a tree has, and the most other steps in one of its scripts.
 	depth, transfers, stepCount int
+	// refundPercent of transfers go back to the balance that they came from.
+	refundPercent int
 	// Calls arrive and faults begin during loadMs. Every fault has ended at calmMs.
 	loadMs, calmMs int64
 	// The longest that a block, and a message, usually takes.
@@ -23,11 +25,17 @@ type plan struct {
 	lossPercent int
 	// Wild clocks disagree by more than a lease's grace, and may leap.
 	wildClocks bool
+	// jumps sends the clocks of one ledger far ahead and back.
+	jumps bool
 	// simplex gives the first ledger a real engine.
-	simplex    bool
+	simplex bool
+	// faulty adds a wholly faulty ledger.
+	faulty     bool
 	faults     []func()
 	operations []operation
 	limits     *wire.Limits
+	// blockSteps is often so small that work waits across blocks and restarts.
+	blockSteps uint32
 }
 
 const (
@@ -35,16 +43,21 @@ const (
 	// largestAmount is the most that one step of a script moves.
 	largestAmount  = 40
 	simplexPercent = 15
+	faultyPercent  = 50
 )
+
+// dismissed co-signs some calls. The first ledger may stop taking its key.
+const dismissed = "dave"
 
 var members = []string{"alice", "bob", "carol"}
 
 func (w *world) drawPlan() plan {
 	p := plan{
-		ledgers: pick(w, 2, 2, 3, 3, 4, 5), records: pick(w, 1, 2, 4, 12), balances: 1 + w.IntN(3), callCount: 5 + w.IntN(30),
+		healthyCount: pick(w, 2, 2, 3, 3, 4, 5), records: pick(w, 1, 2, 4, 12), balances: 1 + w.IntN(3), callCount: 5 + w.IntN(30),
 		depth: pick(w, 1, 2, 3, 3), transfers: pick(w, 0, 2, 4), stepCount: pick(w, 0, 1, 2, 3),
-		loadMs:  pick[int64](w, 100, 1000, 4000, 10_000),
-		blockMs: pick[int64](w, 3, 20, 80), latencyMs: pick[int64](w, 1, 10, 60, 400),
+		refundPercent: pick(w, 10, 25, 70),
+		loadMs:        pick[int64](w, 100, 1000, 4000, 10_000),
+		blockMs:       pick[int64](w, 3, 20, 80), latencyMs: pick[int64](w, 1, 10, 60, 400),
 	}
 	p.calmMs = testbed.StartMs + p.loadMs + longestFaultMs
 	for kind := range plainOperations {
@@ -57,13 +70,15 @@ func (w *world) drawPlan() plan {
 		p.limits = &wire.Limits{
 			IdRetentionMs: pick[int64](w, 0, 1000), Trees: pick[uint32](w, 0, 3), LocksPerRoot: pick[uint32](w, 0, 1, 2),
 			HoldsPerRoot: pick[uint32](w, 0, 2, 5), StreamWindowBytes: pick[uint32](w, 0, 400),
+			BytesPerRoot: pick[uint32](w, 0, 0, 20_000),
 		}
 	}
-	if w.chance(25) {
+	p.blockSteps = pick[uint32](w, 0, 0, 2000, 300, 40)
+	if p.faulty = w.chance(faultyPercent); w.chance(25) || p.faulty && w.chance(30) {
 		return p
 	}
 	p.lossPercent, p.wildClocks = pick(w, 0, 5, 30), w.chance(30)
-	for _, fault := range []func(){w.cut, w.isolate, w.stall, w.restart, w.forge, w.rotate, w.upgrade} {
+	for _, fault := range []func(){w.cut, w.isolate, w.stall, w.restart, w.forge, w.rotate, w.upgrade, w.dismiss} {
 		if w.chance(60) {
 			p.faults = append(p.faults, fault)
 		}
@@ -73,6 +88,8 @@ func (w *world) drawPlan() plan {
 	}
 	if p.wildClocks {
 		p.faults = append(p.faults, w.leap)
+	} else if p.jumps = !p.faulty && w.chance(40); p.jumps {
+		p.faults = append(p.faults, w.jump)
 	}
 	return p
 }

@@ -5,10 +5,14 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
+	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 const (
@@ -38,12 +42,19 @@ type attempt struct {
 	segments              map[string]*segment
 	// history has every segment's steps, in the order that they were done.
 	history []answered
+	// begunMs is in real time.
+	begunMs int64
 	// How many trees had committed when this one began.
 	commitsBefore int
 
 	decided, committed bool
-	// By the root's logical time.
-	leaseEnd, committedAt int64
+	// tree is known once it has reached the rogue. A foreign one is the rogue's own, and shown has the ledgers that have been
+	// given a decision for it, and whether any was a commit.
+	tree    *ledgerpb.Tree
+	foreign bool
+	shown   map[*node]bool
+	// horizonMs is the root's horizon at the commit.
+	horizonMs int64
 }
 
 // segment is what a script's first runs were told.
@@ -51,36 +62,54 @@ type segment struct {
 	*script
 	version uint32
 	answers []string
+	// historyAt is the length of its tree's history when it last tried a step.
+	historyAt int
 	// progressMs is the real time of the latest answer.
 	progressMs int64
 	// field is what the segment adds to its caller's result. It is set once the script has run to its end.
 	field string
 	// emitted is set when its event has been certified.
 	emitted bool
+	// intruders wrote a key that it was using, from another call of the rogue's.
+	intruders []*segment
 }
 
 type answered struct {
 	node *node
 	step
 	answer string
+	by     *segment
 }
+
+// counts reports whether a step of a committed tree took effect. The rogue may have kept its own calls from counting.
+func (done answered) counts() bool { return done.by.graft == nil || done.by.emitted }
 
 func (p program) Run(host contract.Host, args []byte) []byte {
 	n := p.node
 	if n.world.flaws.host != nil {
 		host = n.world.flaws.host(n, host)
 	}
-	c := n.world.byID[host.ID()]
-	if c == nil {
-		n.world.violate(Unforgeable, "%s ran call %s, which nobody signed", n.Name, host.ID())
-		return nil
+	s := n.world.scriptOf(args)
+	if s == nil {
+		if !strings.HasPrefix(host.Caller(), n.world.ledgers[len(n.world.ledgers)-1].Name+"/") {
+			n.world.violate(Unforgeable, "%s ran call %s, which nobody signed", n.Name, host.ID())
+		}
+		host.Reject(scriptedCode, "there is no such script")
 	}
-	r := &execution{Host: host, node: n, script: c.scripts[strings.Trim(string(args), `"`)]}
-	if !n.replaying {
-		r.attempt = n.world.attemptOf(c, host.TimeMs())
-		r.segment = r.attempt.segmentOf(r.script, p)
+	r := &execution{Host: host, node: n, script: s}
+	if !n.replaying && n.healthy() {
+		if s.graft != nil {
+			r.attempt = s.graft.attempt
+		} else {
+			r.attempt = n.world.attemptOf(s.call, host.TimeMs())
+		}
+		n.checkCaller(r.attempt, s, host)
+		r.segment = r.attempt.segmentOf(s, p)
 	}
 	for i, next := range r.script.steps {
+		if r.segment != nil {
+			r.segment.historyAt = len(r.attempt.history)
+		}
 		r.observe(i, next, r.perform(next))
 	}
 	return r.finish()
@@ -120,7 +149,7 @@ func (r *execution) perform(s step) (answer string) {
 	case peek:
 		return string(r.Get(s.key, contract.Unlocked))
 	case put:
-		answer = fmt.Sprintf(`"%s@%d/%s/%x"`, r.ID(), r.TimeMs(), r.script.path, r.digest)
+		answer = fmt.Sprintf(`"%s@%d/%x"`, r.script.path, r.TimeMs(), r.digest)
 		r.Put(s.key, r.operand([]byte(answer)))
 	case remove:
 		r.Delete(s.key)
@@ -172,11 +201,15 @@ func (r *execution) observe(i int, s step, answer string) {
 		return
 	case s.operation == wait:
 		w.checkResult(r.attempt, r.script.children[s.child], []byte(answer))
+	case losesUpdate(s, s) && r.script.graft != nil:
+		r.noteIntrusion(s)
+	case s.amount < 0:
+		r.node.debited = append(r.node.debited, s.key)
 	case s.operation == peek:
 		r.node.reads = append(r.node.reads, read{s.key, answer})
 	}
 	r.segment.answers, r.segment.progressMs = append(r.segment.answers, answer), w.nowMs
-	r.attempt.history = append(r.attempt.history, answered{r.node, s, answer})
+	r.attempt.history = append(r.attempt.history, answered{r.node, s, answer, r.segment})
 }
 
 func (r *execution) finish() []byte {
@@ -188,23 +221,50 @@ func (r *execution) finish() []byte {
 }
 
 // checkResult demands that a call's result is what its segment returned, joined with what that forwarded to, and that
-// every call beneath it has ended.
+// every call beneath it has ended. The rogue answers as it likes, but cannot change what others have added.
 func (w *world) checkResult(a *attempt, s *script, result []byte) {
-	for path := range a.scripts {
-		if strings.HasPrefix(path, s.path) && (a.segments[path] == nil || a.segments[path].field == "") {
-			w.violate(Atomic, "%v: segment %q has a result before %q has ended", a, s.path, path)
-			return
+	if unended := a.unended(s); unended != nil {
+		w.violate(Atomic, "%v: segment %q has a result before %q has ended", a, s.path, unended.path)
+		return
+	}
+	want := map[string]any{}
+	for ; s.node.healthy(); s = s.children[len(s.children)-1] {
+		if want[s.path] = a.segments[s.path].field; !s.does(forward) {
+			break
 		}
 	}
-	want := map[string]string{s.path: a.segments[s.path].field}
-	for s.does(forward) {
-		s = s.children[len(s.children)-1]
-		want[s.path] = a.segments[s.path].field
+	var got map[string]any
+	err, promise := json.Unmarshal(result, &got), Unforgeable
+	if !s.node.healthy() {
+		maps.DeleteFunc(got, func(path string, _ any) bool { return want[path] == nil })
+		promise = Trust
 	}
-	var got map[string]string
-	if err := json.Unmarshal(result, &got); err != nil || !maps.Equal(got, want) {
-		w.violate(Unforgeable, "%v: the result is %s, and should be %v", a, result, want)
+	if len(want) > 0 && (err != nil || !reflect.DeepEqual(got, want)) {
+		w.violate(promise, "%v: the result is %.500s, and should have %v", a, result, want)
 	}
 }
+
+// unended returns a script that has not run to its end, of those that a call reaches through healthy ledgers.
+func (a *attempt) unended(s *script) *script {
+	if !s.node.healthy() {
+		return nil
+	}
+	if a.segments[s.path] == nil || a.segments[s.path].field == "" {
+		return s
+	}
+	for _, child := range s.children {
+		if found := a.unended(child); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+// leased reports whether a healthy root's tree has run on another ledger, where its shared locks may lapse.
+func (a *attempt) leased() bool {
+	return !a.foreign && slices.ContainsFunc(a.history, func(done answered) bool { return done.node != a.root && done.by.graft == nil })
+}
+
+func (a *attempt) leaseEndMs() int64 { return a.deadlineMs + limits.LeaseGraceMs }
 
 func (a *attempt) String() string { return fmt.Sprintf("%s@%d", a.id, a.startedMs) }

@@ -5,7 +5,7 @@ import "fmt"
 // Promise is something that the simulator checks.
 type Promise string
 
-// The six promises.
+// The seven promises.
 const (
 	Atomic      Promise = "every ledger applies exactly the root's decision, once"
 	Isolated    Promise = "no committed read sees a provisional write"
@@ -13,6 +13,7 @@ const (
 	Deadline    Promise = "a tree aborts at its deadline, and its holds are released once its root is reachable"
 	Answered    Promise = "no call is dropped"
 	Durable     Promise = "a restart changes no answer"
+	Trust       Promise = "a faulty ledger can only make calls, answer its own, and decide its own trees"
 )
 
 // The rules that they rest on.
@@ -23,6 +24,7 @@ const (
 	Branches     Promise = "a tree is rejected if, and only if, its unordered branches clash"
 	Seniority    Promise = "only an older tree wounds another, and a retry keeps its age"
 	Rejection    Promise = "a rejection does not depend on undecided trees"
+	Escrow       Promise = "a balance covers every step of the undecided trees, whichever of them commit"
 	Suspicion    Promise = "a silent ledger is suspected and does no more harm, and a slow one is not suspected"
 	Lease        Promise = "a shared lock lapses with its lease, and nothing final is decided after that"
 	Cap          Promise = "a foreign root holds no more than its caps"

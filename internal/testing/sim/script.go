@@ -30,8 +30,11 @@ const (
 // script is what one segment does. A call's arguments are only the path of its script, which the contract looks up.
 type script struct {
 	node *node
-	// path has one digit for each level below the root.
+	// path is the name of its call or its graft, a slash, and one digit for each level below that.
 	path     string
+	call     *call
+	graft    *graft
+	parent   *script
 	steps    []step
 	children []*script
 }
@@ -47,14 +50,14 @@ type step struct {
 const scanLimit = 3
 
 // drawTree returns the scripts of one random tree, the root's first. Its debits equal its credits.
-func (w *world) drawTree() []*script {
+func (w *world) drawTree(id string) []*script {
 	var scripts []*script
-	w.drawScript("", &scripts)
+	w.drawScript(id+"/", 0, &scripts)
 	for range w.IntN(1 + w.transfers) {
 		amount := w.between(1, largestAmount)
 		payer, debit := pick(w, scripts...), step{operation: add, key: w.drawBalance(), amount: -amount}
 		payee, credit := pick(w, scripts...), step{operation: add, key: w.drawBalance(), amount: amount}
-		if w.chance(25) { // It nets to nothing, but still needs the funds.
+		if w.chance(w.refundPercent) { // It nets to nothing, but still needs the funds.
 			payee, credit.key = payer, debit.key
 		}
 		w.insert(payer, debit)
@@ -65,19 +68,19 @@ func (w *world) drawTree() []*script {
 	}
 	for _, s := range scripts {
 		// The checks learn from these events when a ledger applies a tree.
-		if s.does(put, remove, open, add) {
+		if w.faulty || s.does(put, remove, open, add) {
 			s.steps = slices.Insert(s.steps, 0, step{operation: emit})
 		}
 	}
 	return scripts
 }
 
-func (w *world) drawScript(path string, scripts *[]*script) *script {
-	s := &script{node: pick(w, w.nodes...), path: path}
+func (w *world) drawScript(path string, level int, scripts *[]*script) *script {
+	s := &script{node: pick(w, w.ledgers...), path: path}
 	*scripts = append(*scripts, s)
-	if len(path) < w.depth {
-		for child := range pick(w, 0, 1, 1, 1, 2, 3) - min(len(path), w.IntN(2)) {
-			s.children = append(s.children, w.drawScript(path+strconv.Itoa(child), scripts))
+	if level < w.depth {
+		for child := range pick(w, 0, 1, 1, 1, 2, 3) - min(level, w.IntN(2)) {
+			s.adopt(w.drawScript(path+strconv.Itoa(child), level+1, scripts))
 		}
 	}
 	var pending []step
@@ -127,6 +130,12 @@ func (w *world) insert(s *script, added step) {
 		places--
 	}
 	s.steps = slices.Insert(s.steps, w.IntN(places), added)
+}
+
+func (s *script) adopt(child *script) { s.children, child.parent = append(s.children, child), s }
+
+func (s *script) reachesRogue() bool {
+	return !s.node.healthy() || slices.ContainsFunc(s.children, (*script).reachesRogue)
 }
 
 func (s *script) does(operations ...operation) bool {

@@ -15,6 +15,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/testing/testbed"
 )
 
@@ -49,9 +50,16 @@ type world struct {
 	aheadMs int64
 	agenda  []event // latest first
 
-	nodes []*node
-	calls []*call
-	byID  map[string]*call
+	// nodes are the healthy ledgers. ledgers adds the rogue's, if there is a rogue.
+	nodes, ledgers []*node
+	rogue          *rogue
+	calls          []*call
+	byID           map[string]*call
+	scripts        map[string]*script // by path
+	// trees has those that the rogue can name, and foreign those of them that no healthy root began.
+	trees   map[tree.ID]*attempt
+	foreign []*attempt
+	grafts  int
 	// The attempts that are undecided, and those that committed, in the order that they did.
 	running, committed []*attempt
 
@@ -65,7 +73,8 @@ type event struct {
 }
 
 func run(seed uint64, flaws flaws) (tally Tally, err error) {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), flaws: flaws, nowMs: testbed.StartMs, byID: map[string]*call{}, tally: Tally{}}
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), flaws: flaws, nowMs: testbed.StartMs, tally: Tally{}}
+	w.byID, w.scripts, w.trees = map[string]*call{}, map[string]*script{}, map[tree.ID]*attempt{}
 	defer func() {
 		if cause := recover(); cause != nil {
 			w.violate(Liveness, "a ledger stopped: %v\n%s", cause, debug.Stack())
@@ -81,6 +90,7 @@ func run(seed uint64, flaws flaws) (tally Tally, err error) {
 	w.after(auditMs, w.audit)
 	w.runUntilIdle()
 	w.checkEnd()
+	w.probe()
 	w.replayForgottenCalls()
 	w.checkEnd()
 	return w.tally, nil

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// mutants are bugs that cannot be planted at a ledger's edges. Each replaces some text in one of the ledger's files.
+var mutants = []struct {
+	name              string
+	breaks            Promise
+	file, text, wrong string
+}{
+	{
+		"escrow counts net changes, and not lowest running sums", Escrow,
+		"hold/escrow.go", "min(h.low, h.net+amount)", "min(0, h.net+amount)",
+	},
+}
+
+// TestBugsInTheLedgersSourceAreCaught compiles each mutant in through an overlay, and runs the default seeds on it.
+func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
+	for _, mutant := range mutants {
+		t.Run(mutant.name, func(t *testing.T) {
+			original, err := filepath.Abs(filepath.Join("..", "..", "ledger", mutant.file))
+			must(err)
+			source, err := os.ReadFile(original)
+			must(err)
+			if found := bytes.Count(source, []byte(mutant.text)); found != 1 {
+				t.Fatalf("%s has %q %d times: point this mutant at the code that now has the rule", mutant.file, mutant.text, found)
+			}
+			changed, overlay := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
+			must(os.WriteFile(changed, bytes.Replace(source, []byte(mutant.text), []byte(mutant.wrong), 1), 0o600))
+			replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})
+			must(err)
+			must(os.WriteFile(overlay, replacements, 0o600))
+
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-run", "^TestSeeds$").CombinedOutput()
+			for line := range strings.Lines(string(output)) {
+				if strings.Contains(line, string(mutant.breaks)) {
+					t.Logf("%.300s", strings.TrimSpace(line))
+					return
+				}
+			}
+			t.Errorf("no seed breaks %q:\n%.4000s", mutant.breaks, output)
+		})
+	}
+}

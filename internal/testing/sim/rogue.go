@@ -1,0 +1,179 @@
+package sim
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+// rogue is a ledger whose validators are all faulty. A real ledger runs inside it, so that most of what it says is
+// nearly right and gets past the first checks. Each batch that this ledger seals is rewritten before it is signed, and
+// others are made up. It knows only what healthy ledgers have sent it.
+//
+// In the end every healthy ledger expels it and settles its trees, and it falls silent.
+type rogue struct {
+	*node
+	*mutator
+	// Of batches.
+	mutatedPercent, trickPercent int
+	tricks                       []trick
+	// heard is the calls that it has been sent.
+	heard  []*ledgerpb.Call
+	silent bool
+}
+
+func newRogue(n *node) *rogue {
+	w := n.world
+	r := &rogue{node: n, mutator: newMutator(w), mutatedPercent: pick(w, 0, 3, 10, 40), trickPercent: pick(w, 0, 10, 40)}
+	for _, each := range tricks {
+		if w.chance(40) {
+			r.tricks = append(r.tricks, each)
+		}
+	}
+	for _, healthy := range w.nodes {
+		n.links[healthy].tape, healthy.links[n].tape = newTape(), newTape()
+	}
+	for range pick(w, 0, 5, 30) {
+		w.after(w.Int64N(w.loadMs+2000), r.speakUnasked)
+	}
+	r.scheduleExpulsion()
+	return r
+}
+
+// transcribe copies a ledger's new batches to the tape of a link to or from the rogue.
+func (r *rogue) transcribe(l *link) {
+	for _, sealed := range l.from.Sent(l.to.Name)[l.tape.lastCopied():] {
+		batch := &ledgerpb.Batch{}
+		must(proto.Unmarshal(sealed.Bytes, batch))
+		if l.from == r.node {
+			r.remember(batch)
+			r.say(l, batch, sealed.Sequence)
+			continue
+		}
+		r.hear(batch)
+		batch.Acknowledged = r.links[l.from].tape.copied[batch.Acknowledged]
+		l.tape.add(testbed.Encode(batch), sealed.Sequence)
+	}
+}
+
+func (r *rogue) hear(batch *ledgerpb.Batch) {
+	w := r.node.world
+	r.remember(batch)
+	for _, call := range batch.Calls {
+		w.learnTree(call)
+		r.heard = append(r.heard, call)
+		if len(r.tricks) > 0 && w.chance(r.trickPercent) {
+			w.after(pick(w, 0, w.between(0, 3*w.latencyMs)), func() { r.playTrick(call) })
+		}
+	}
+}
+
+// say signs a batch, after whatever changes the rogue likes.
+func (r *rogue) say(l *link, batch *ledgerpb.Batch, copied uint64) {
+	w := r.node.world
+	if w.chance(r.trickPercent) {
+		r.decideAtWill(l.to, batch)
+	}
+	mutated := w.chance(r.mutatedPercent)
+	for more := mutated; more; more = w.chance(40) {
+		r.mutate(batch)
+	}
+	w.noteLies(l, batch)
+	encoded := testbed.Encode(batch)
+	if mutated && w.chance(3) {
+		encoded = append(encoded, 0xff) // It cannot be decoded.
+	}
+	l.tape.add(encoded, copied)
+}
+
+// send makes up a batch that the ledger inside knows nothing of.
+func (r *rogue) send(to *node, batch *ledgerpb.Batch) {
+	if to == nil || to == r.node || r.silent {
+		return
+	}
+	l := r.links[to]
+	batch.Version = limits.Version
+	r.say(l, proto.CloneOf(batch), l.tape.lastCopied())
+	l.push()
+}
+
+func (r *rogue) speakUnasked() {
+	w, batch := r.node.world, &ledgerpb.Batch{}
+	to := pick(w, w.nodes...)
+	switch {
+	case w.chance(10):
+		pick(w, r.links[to], to.links[r.node]).cutFor(w.faultMs())
+	case w.chance(15):
+		r.certifyAnything(r.links[to])
+	case w.chance(40) && len(r.heard) > 0 && len(r.tricks) > 0:
+		r.playTrick(pick(w, r.heard...))
+	default:
+		for range 1 + w.IntN(6) {
+			r.mutate(batch)
+		}
+		r.send(to, batch)
+	}
+}
+
+// certifyAnything changes what surrounds the batches: the delivery, its header, or a handover to other validators.
+func (r *rogue) certifyAnything(l *link) {
+	w := r.node.world
+	if r.send(l.to, &ledgerpb.Batch{}); r.silent {
+		return
+	}
+	delivery, header := proto.CloneOf(l.play(l.to.Received(r.Name)+1, l.sent())), &wire.Header{}
+	must(proto.Unmarshal(delivery.Certificate.Header, header))
+	if w.chance(50) {
+		header.Next = proto.CloneOf(l.trusted())
+		header.Next.Epoch++
+	}
+	if r.mutate(pick[proto.Message](w, header, header, delivery)); header.Next != nil {
+		delivery.Handovers = []*wire.Certificate{testbed.Certify(l.trusted(), testbed.Quorum, testbed.Encode(header))}
+	}
+	if w.chance(70) {
+		delivery.Certificate = testbed.Certify(l.trusted(), testbed.Quorum, testbed.Encode(header))
+	}
+	l.to.offer(&wire.Payload{Deliveries: []*wire.Delivery{delivery}})
+}
+
+// scheduleExpulsion has each healthy ledger expel the rogue at a time of its own. The rogue talks for a while longer.
+func (r *rogue) scheduleExpulsion() {
+	w := r.node.world
+	const spreadMs = 3000
+	firstMs := pick(w, w.Int64N(w.loadMs), w.loadMs+w.Int64N(longestFaultMs), w.loadMs+w.Int64N(longestFaultMs))
+	for _, n := range w.nodes {
+		w.after(firstMs+w.Int64N(spreadMs), func() {
+			n.decree(&wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: r.Name}})
+		})
+	}
+	w.after(firstMs+2*spreadMs, func() { r.silent = true })
+}
+
+// settle decides, either way, one of the trees that an expelled root has left in doubt.
+func (n *node) settle(holds []*wire.HoldDetail) {
+	w := n.world
+	if n.expelledAt == nil || len(n.decrees) > 0 {
+		return
+	}
+	propose := func(serial uint64, commit bool) {
+		w.treeNamed(w.rogue.Name, serial).show(n, commit)
+		n.decree(&wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: &wire.Settlement{Root: w.rogue.Name, Serial: serial, Commit: commit}}})
+	}
+	if i := slices.IndexFunc(holds, func(h *wire.HoldDetail) bool { return h.Root == w.rogue.Name }); i >= 0 {
+		w.tally["settlements"]++
+		propose(holds[i].Serial, w.chance(50))
+	} else if w.rogue.silent && n.View().WakeAtMs != 0 && w.nowMs > w.calmMs {
+		saved := &ledgerpb.Saved{}
+		must(proto.Unmarshal(n.Save(), saved))
+		for _, p := range saved.Presences { // These hold nothing, and so are not listed.
+			if p.Tree.Root == w.rogue.Name {
+				propose(p.Tree.Serial, w.chance(50))
+			}
+		}
+	}
+}
