@@ -14,7 +14,6 @@ type View struct {
 	Setbacks uint64
 	// HorizonMs is the latest end of a lease that is known to have lapsed, here or elsewhere.
 	HorizonMs int64
-	Logical   int64
 	// WakeAtMs is when a block is wanted even if there is nothing for it, or 0 if the ledger is idle. It is TimeMs
 	// while work is waiting for a block.
 	WakeAtMs   int64

@@ -97,13 +97,12 @@ const (
 
 // Times, in a ledger's own milliseconds.
 const (
-	LeaseGraceMs      = 2000 // a shared lock outlives its tree's deadline by this
-	FundsWaitMs       = 2000 // a reservation that depends on undecided trees waits this long
-	WoundAfterMs      = 250  // an older tree waits this long, plus two round trips, before it wounds a younger one
-	TickMs            = 200  // a ledger with anything in flight makes a block at least this often
-	SweepMs           = 50   // timers are looked at no more often than this
-	StampSlackMs      = 1000 // a batch waits while its stamp is further ahead than this
-	LeadSlackMs       = 1000
+	LeaseGraceMs      = 2000   // a shared lock outlives its tree's deadline by this
+	FundsWaitMs       = 2000   // a reservation that depends on undecided trees waits this long
+	WoundAfterMs      = 250    // an older tree waits this long, plus two round trips, before it wounds a younger one
+	TickMs            = 200    // a ledger with anything in flight makes a block at least this often
+	SweepMs           = 50     // timers are looked at no more often than this
+	StampSlackMs      = 1000   // a batch waits while its stamp is further ahead than this
 	ClockLeadMs       = 30_000 // a call is refused if its root's time is further ahead than this
 	SetBackMs         = 2000   // the time goes back if five clocks are further behind it than this
 	AskEveryMs        = 5000   // a participant asks this often for a decision that is overdue

@@ -158,7 +158,9 @@ func (n *node) onApplied(a *attempt, events []*wire.Event) {
 	for _, event := range events {
 		_, s := w.sourceOf(event)
 		n.checkApplicable(a, s)
-		s.emitted, applied[s] = true, true
+		if s.emitted, applied[s] = true, true; s.graft != nil && !a.foreign {
+			w.tally["calls of the rogue's that were applied"]++
+		}
 	}
 	history := slices.DeleteFunc(slices.Clone(a.history), func(done answered) bool { return !applied[done.by] })
 	for _, done := range history {

@@ -20,6 +20,17 @@ var mutants = []struct {
 		"escrow counts net changes, and not lowest running sums", Escrow,
 		"hold/escrow.go", "min(h.low, h.net+amount)", "min(0, h.net+amount)",
 	},
+	{"the chain of a result's token is not checked", Trust, "forward.go", " && bytes.Equal(token, result.Token)", ""},
+	{"a root commits without every vote", Atomic, "decide.go", "Returned || p.Tally != 0", "Returned"},
+	{"work that no vote counted is applied", Trust, "receive.go", "min(counted, p.Votes)", "min(counted, 1)*(p.Votes+1)"},
+	{"a dry run can be committed", Trust, "presence.go", "if t.DryRun {\n\t\tcounted = 0", "if false {\n\t\tcounted = 0"},
+	{"a call may differ from its tree", Trust, "receive.go", "p != nil && !sameTree(p.Tree, t)", "false"},
+	{"a call may claim any place in its tree", Trust, "segment.go", "!p.fits(call)", "false"},
+	{"a signer is only a name", Trust, "receive.go", "if !bytes.Equal(l.fingerprints[signer],", "if false && !bytes.Equal(l.fingerprints[signer],"},
+	{"any stamp is believed", Lease, "stream/inbound.go", "batch.Stamp > latest", "false"},
+	{"a root commits after the horizon has passed its lease", Lease, "decide.go", " || len(p.Peers) > 0 && l.clock.Horizon >= p.Tree.LeaseEnd", ""},
+	{"a lapse does not move the horizon", Serializable, "sweep.go", "l.clock.Horizon = max(l.clock.Horizon, p.Tree.LeaseEnd)", ""},
+	{"time is never set back", Unforgeable, "clock.go", "l.seatsFarBehind() >= limits.Quorum", "false"},
 }
 
 // TestBugsInTheLedgersSourceAreCaught compiles each mutant in through an overlay, and runs the default seeds on it.
@@ -39,7 +50,7 @@ func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
 			must(err)
 			must(os.WriteFile(overlay, replacements, 0o600))
 
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-run", "^TestSeeds$").CombinedOutput()
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-run", "^TestSeeds$", "-failures", "1").CombinedOutput()
 			for line := range strings.Lines(string(output)) {
 				if strings.Contains(line, string(mutant.breaks)) {
 					t.Logf("%.300s", strings.TrimSpace(line))

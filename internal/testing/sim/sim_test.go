@@ -9,15 +9,17 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
 )
 
 var (
-	firstSeed = flag.Uint64("first", 1, "the first seed to simulate")
-	seedCount = flag.Uint64("seeds", 500, "how many seeds to simulate")
+	firstSeed   = flag.Uint64("first", 1, "the first seed to simulate")
+	seedCount   = flag.Uint64("seeds", 500, "how many seeds to simulate")
+	reportLimit = flag.Uint64("failures", 10, "how many seeds may fail before the run ends")
 )
-
-// reportLimit ends a run that fails for most seeds.
-const reportLimit = 10
 
 // A large run must reach each of these cases.
 var cases = []string{
@@ -25,6 +27,19 @@ var cases = []string{
 	"STATUS_REFUSED overloaded", "STATUS_REJECTED insufficient", "STATUS_REJECTED invalid", "STATUS_REJECTED not_found",
 	"STATUS_REJECTED failed", "STATUS_REJECTED expired", "too old", "repeated outcomes", "restarts", "forged deliveries",
 	"handovers", "blocks without their handover", "blocks ordered by Simplex", "power cuts", "lost disks", "snapshots",
+	"STATUS_REJECTED unauthorized", "blocks that left work waiting", "clock jumps", "tricks", "commits by the rogue",
+	"commits through the rogue", "calls of the rogue's that were applied", "settlements",
+}
+
+// mutations names a case for every field of a message, and of the messages within it.
+func mutations(message protoreflect.MessageDescriptor) (names []string) {
+	for i := range message.Fields().Len() {
+		field := message.Fields().Get(i)
+		if names = append(names, "mutated "+string(field.FullName())); field.Message() != nil {
+			names = append(names, mutations(field.Message())...)
+		}
+	}
+	return names
 }
 
 func TestSeeds(t *testing.T) {
@@ -36,7 +51,7 @@ func TestSeeds(t *testing.T) {
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := next.Add(1); n <= *seedCount && failures.Load() < reportLimit; n = next.Add(1) {
+			for n := next.Add(1); n <= *seedCount && failures.Load() < *reportLimit; n = next.Add(1) {
 				seed := *firstSeed + n - 1
 				tally, err := Run(seed)
 				if err != nil {
@@ -56,8 +71,8 @@ func TestSeeds(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(total)) {
 		t.Logf("%10d %s", total[name], name)
 	}
-	for _, name := range cases {
-		if total[name] == 0 && total["seeds"] >= 100 {
+	for _, name := range slices.Concat(cases, mutations((&ledgerpb.Batch{}).ProtoReflect().Descriptor())) {
+		if total[name] == 0 && total["seeds"] >= 500 {
 			t.Errorf("no seed reached %q", name)
 		}
 	}
