@@ -2,7 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import pLimit, { type LimitFunction } from "p-limit";
 import { Courier } from "./courier.js";
 import { Draft, type Terms } from "./draft.js";
-import { CalltreeError, describe, invalid, quote } from "./errors.js";
+import { CalltreeError, describe, invalid, noVerdict, quote } from "./errors.js";
 import { fly } from "./flight.js";
 import { ledgerOf } from "./format.js";
 import { History } from "./history.js";
@@ -85,12 +85,17 @@ export class Client {
   async call(call: Call, options: CallOptions = {}): Promise<Outcome> {
     const patienceMs = Math.min(options.patienceMs ?? defaultPatienceMs, limits.lifetimeMs / 2);
     const expires = call.expires ?? new Date(Date.now() + patienceMs + lifetimeMs);
-    const draft = Draft.prepare(this.trust, { ...call, expires, signers: call.signers.map((signer) => signer.name) });
-    return this.submit(draft, call.signers, options);
+    const signers = call.signers.map((signer) => signer.name);
+    const draft = Draft.prepare(this.trust, { ...call, expires, signers, contractVersion: call.contractVersion ?? 0 });
+    return this.#submit(draft, call.signers, options, call.id === undefined);
   }
 
   /** Is `call` for a draft, given those who have yet to sign. A refusal is retried only if the submitter is among them. */
   async submit(draft: Draft, signers: readonly Signer[] = [], options: CallOptions = {}): Promise<Outcome> {
+    return this.#submit(draft, signers, options, false);
+  }
+
+  async #submit(draft: Draft, signers: readonly Signer[], options: CallOptions, newId: boolean): Promise<Outcome> {
     const { until = "applied", patienceMs = defaultPatienceMs } = options;
     const { timeoutMs = patienceMs + draft.deadlineMs + defaultTimeoutMs } = options;
     const retryUntil = performance.now() + patienceMs;
@@ -98,9 +103,10 @@ export class Client {
       if (!draft.isFor(this.trust)) throw invalid("the call was prepared for another consortium");
       const { courier, window } = this.#route(ledgerOf(draft.method));
       return await this.#within({ ...options, timeoutMs }, (signal) =>
-        admit(window, signal, () => fly({ courier, draft: draft.clone(), signers, until, retryUntil, signal })),
+        admit(window, signal, () => fly({ courier, draft: draft.clone(), signers, until, retryUntil, signal, newId })),
       );
-    } catch (error) {
+    } catch (cause) {
+      const error = noVerdict(cause);
       if (error instanceof CalltreeError) [error.id, error.expires] = [draft.id, draft.expires];
       throw error;
     }
@@ -123,12 +129,12 @@ export class Client {
 
   /** Returns what a root ledger knows now of a call, which may be running or unknown. It is for signers and auditors. */
   async status(signer: Signer, call: CallRef, options: WaitOptions = {}): Promise<Outcome> {
-    return this.#asking(signer, call.ledger, options, (asker) => readStatus(asker, call.submitter ?? signer.name, call.id));
+    return this.#askingAbout(signer, call, options, (asker) => readStatus(asker, call.submitter ?? signer.name, call.id));
   }
 
   /** Waits for a call that someone else submits to be applied, and throws if it is rejected. A refusal may be retried. */
   async wait(signer: Signer, call: CallRef, options: WaitOptions = {}): Promise<Outcome> {
-    return this.#asking(signer, call.ledger, options, async (asker) => {
+    return this.#askingAbout(signer, call, options, async (asker) => {
       for (let outcome: Outcome | undefined; ;) {
         try {
           outcome = await readStatus(asker, call.submitter ?? signer.name, call.id);
@@ -184,6 +190,14 @@ export class Client {
   #asking<T>(signer: Signer, ledger: string, options: WaitOptions, work: (asker: Asker) => Promise<T>): Promise<T> {
     const { courier } = this.#route(ledger);
     return this.#within(options, (signal) => work({ courier, signer, signal }));
+  }
+
+  async #askingAbout(signer: Signer, call: CallRef, options: WaitOptions, work: (asker: Asker) => Promise<Outcome>) {
+    try {
+      return await this.#asking(signer, call.ledger, options, work);
+    } catch (error) {
+      throw noVerdict(error);
+    }
   }
 
   async #within<T>(options: WaitOptions, work: (signal: AbortSignal) => Promise<T>): Promise<T> {

@@ -17,7 +17,10 @@ function bigEndian(value: number): Uint8Array {
 }
 
 /** Hashes for one purpose. Each part follows its length, so that a digest never stands for another. */
-export function digest(purpose: "call" | "attempt" | "intent" | "query" | "permit" | "header", ...parts: Uint8Array[]) {
+export function digest(
+  purpose: "call" | "attempt" | "intent" | "query" | "permit" | "header" | "sealed",
+  ...parts: Uint8Array[]
+) {
   return sha256(...[Buffer.from(`calltree/v1/${purpose}`), ...parts].flatMap((part) => [bigEndian(part.length), part]));
 }
 

@@ -1,16 +1,19 @@
-import { v7 as timeOrderedId } from "uuid";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { digest, intent, signerDigest } from "./digest.js";
-import { invalid, ProofError, quote } from "./errors.js";
+import { invalid, noVerdict, ProofError, quote } from "./errors.js";
 import { checkAddressed, checkName, decode, hex, same } from "./format.js";
 import { type Call, CallSchema, SignedCallSchema } from "./gen/calltree/v1/call_pb.js";
 import { type Signature, SignatureSchema } from "./gen/calltree/v1/consortium_pb.js";
+import { checkId, newId } from "./id.js";
 import { decodeJson, encodeJson, type Json } from "./json.js";
 import * as limits from "./limits.js";
+import { sealingKeys } from "./sealed.js";
 import { signatureOf, type Signer, verifies } from "./signer.js";
 import type { Trust } from "./trust.js";
 
 const draftLifetimeMs = 24 * 3600_000;
+/** How far the clock of whoever prepared a call may be ahead of a signer's. */
+const clockToleranceMs = 60_000;
 export const defaultDeadlineMs = 10_000;
 
 /** What the parties to a call agree on. */
@@ -21,7 +24,7 @@ export interface Terms {
   args?: unknown;
   /** The members' names. The first is the submitter. */
   signers: readonly string[];
-  /** The submitter's name for the call, which commits at most once. The default is a UUIDv7. */
+  /** The submitter's name for the call, which commits at most once. The default is a new UUID. */
   id?: string;
   /** How long one attempt may take. The default is 10 s. */
   deadlineMs?: number;
@@ -29,6 +32,8 @@ export interface Terms {
   expires?: Date;
   /** Runs the tree and reports on it, changing and holding nothing. */
   dryRun?: boolean;
+  /** The only version of the root's contract that may run the call, or 0 for any. A draft binds the present one by default. */
+  contractVersion?: number;
 }
 
 /** A call that passes from party to party for signing, with no network. Its bytes are those of `calltree prepare`. */
@@ -38,8 +43,11 @@ export class Draft implements Required<Terms> {
   readonly #digest: Uint8Array;
   /** One for each signer, empty until that one signs. The submitter's is for the first attempt. */
   readonly #signatures: Signature[];
+  /** Opens what a dry run would hold on other ledgers. It goes with the draft, and never to a validator. */
+  readonly openingKey: Uint8Array;
 
-  private constructor(call: Call, encoded: Uint8Array, signatures: Signature[]) {
+  private constructor(call: Call, encoded: Uint8Array, signatures: Signature[], openingKey: Uint8Array = new Uint8Array()) {
+    this.openingKey = openingKey;
     this.#call = call;
     this.#encoded = encoded;
     this.#digest = digest("call", encoded);
@@ -48,6 +56,19 @@ export class Draft implements Required<Terms> {
 
   /** Returns a draft that nobody has signed. It lasts 24 hours, unless the terms say otherwise. */
   static prepare(trust: Trust, terms: Terms): Draft {
+    try {
+      return Draft.#build(trust, terms);
+    } catch (error) {
+      throw noVerdict(error);
+    }
+  }
+
+  static #build(trust: Trust, terms: Terms): Draft {
+    const { contractVersion } = terms;
+    if (contractVersion !== undefined && contractVersion !== contractVersion >>> 0) {
+      throw invalid(`the contract's version is ${contractVersion}, and must be a whole number below 2^32`);
+    }
+    const keys = terms.dryRun ? sealingKeys() : undefined;
     const expiresMs = terms.expires?.getTime() ?? Date.now() + draftLifetimeMs;
     if (!(expiresMs > 0 && expiresMs <= Date.now() + limits.lifetimeMs)) {
       throw invalid("the expiry must be a date at most seven days ahead");
@@ -58,27 +79,34 @@ export class Draft implements Required<Terms> {
       method: terms.method,
       args: encodeJson(terms.args ?? {}),
       signers: [...terms.signers],
-      id: terms.id ?? timeOrderedId(),
+      id: terms.id ?? newId(expiresMs),
       expiresMs: BigInt(expiresMs),
       deadlineMs: Math.ceil(terms.deadlineMs ?? 0),
       dryRun: terms.dryRun,
+      contractVersion,
+      sealingKey: keys?.publicKey,
+      preparedMs: contractVersion === undefined ? BigInt(Math.min(Date.now(), expiresMs)) : 0n,
     });
     check(call);
     const unsigned = call.signers.map(() => create(SignatureSchema));
-    return new Draft(call, toBinary(CallSchema, call), unsigned);
+    return new Draft(call, toBinary(CallSchema, call), unsigned, keys?.secretKey);
   }
 
   /** Reads a draft, and checks that its signatures are of this very call. Whose keys they are is for the ledger to say. */
   static parse(trust: Trust, file: Uint8Array): Draft {
     if (file.length > limits.signedBytes) throw new ProofError("not a prepared call: it is too large");
-    const { call: encoded, signatures } = decode("prepared call", SignedCallSchema, Uint8Array.from(file));
+    const { call: encoded, signatures, openingKey } = decode("prepared call", SignedCallSchema, Uint8Array.from(file));
     const call = decode("prepared call", CallSchema, encoded);
     checkAddressed("prepared call", call, trust.consortium);
-    check(call);
+    try {
+      check(call);
+    } catch (error) {
+      throw noVerdict(error);
+    }
     if (signatures.length !== call.signers.length) {
       throw new ProofError(`the call has ${call.signers.length} signers and room for ${signatures.length} signatures`);
     }
-    const draft = new Draft(call, encoded, signatures);
+    const draft = new Draft(call, encoded, signatures, openingKey);
     const forged = signatures.findIndex(
       (s, place) => draft.#signed(place) && !verifies(s, signerDigest(draft.#digest, place, 1)),
     );
@@ -114,6 +142,16 @@ export class Draft implements Required<Terms> {
     return this.#call.dryRun;
   }
 
+  /** The version of the root's contract that the draft names, or 0. */
+  get contractVersion(): number {
+    return this.#call.contractVersion;
+  }
+
+  /** If it is set, the draft binds the version that was active at this time. */
+  get prepared(): Date | undefined {
+    return this.#call.preparedMs ? new Date(Number(this.#call.preparedMs)) : undefined;
+  }
+
   /** Identifies what is signed, so that the parties can compare drafts. */
   get digest(): string {
     return hex(this.#digest);
@@ -136,15 +174,23 @@ export class Draft implements Required<Terms> {
   /** Adds one party's signature. Once all have signed, whoever has the draft can submit its first attempt. */
   async sign(signer: Signer): Promise<void> {
     const place = this.signers.indexOf(signer.name);
-    if (place < 0) throw invalid(`${quote(signer.name)} is not one of the call's signers, ${this.signers.join(", ")}`);
+    if (place < 0) throw noVerdict(invalid(`${quote(signer.name)} is not one of the call's signers, ${this.signers.join(", ")}`));
+    if (this.#call.preparedMs > Date.now() + clockToleranceMs) {
+      throw noVerdict(invalid("the call is dated in the future, so it binds no version of its contract"));
+    }
     this.#signatures[place] = await signatureOf(signer, signerDigest(this.#digest, place, 1));
   }
 
   clone(): Draft {
-    return new Draft(this.#call, this.#encoded, [...this.#signatures]);
+    return new Draft(this.#call, this.#encoded, [...this.#signatures], this.openingKey);
   }
 
   toBytes(): Uint8Array {
+    return this.#envelope(1, this.#signatures, this.openingKey);
+  }
+
+  /** Returns what is sent for a draft that everyone has signed. */
+  firstAttempt(): Uint8Array {
     return this.#envelope(1, this.#signatures);
   }
 
@@ -156,8 +202,8 @@ export class Draft implements Required<Terms> {
     );
   }
 
-  #envelope(attempt: number, signatures: Signature[]): Uint8Array {
-    return toBinary(SignedCallSchema, create(SignedCallSchema, { call: this.#encoded, attempt, signatures }));
+  #envelope(attempt: number, signatures: Signature[], openingKey?: Uint8Array): Uint8Array {
+    return toBinary(SignedCallSchema, create(SignedCallSchema, { call: this.#encoded, attempt, signatures, openingKey }));
   }
 
   #signed(place: number): boolean {
@@ -181,5 +227,5 @@ function check({ method, args, signers, id, deadlineMs }: Call): void {
     checkName("signer", signer);
     if (signers.indexOf(signer) < place) throw invalid(`signer ${signer} is named twice`);
   });
-  checkName("id", id);
+  checkId(id);
 }

@@ -1,12 +1,14 @@
 import type { Fault } from "./gen/calltree/v1/call_pb.js";
 import type { Outcome } from "./outcome.js";
+import { reasonOf } from "./reason.js";
 
 /**
- * - `rejected`: the same call will never commit.
+ * - `rejected`: the same call will never commit. For a call, only a certified outcome says so.
  * - `refused`: nothing changed, and the same call may work later.
  * - `unknown`: the call may have committed. Submitting it again under the same id finds out.
+ * - `invalid`: the call cannot be taken as it was made. That is no verdict on its id: put it right, and keep the id.
  */
-export type Kind = "rejected" | "refused" | "unknown";
+export type Kind = "rejected" | "refused" | "unknown" | "invalid";
 
 interface Details {
   ledger?: string;
@@ -26,7 +28,7 @@ export class CalltreeError extends Error {
   readonly retryAfterMs: number;
   /** The certified outcome, if there is one. */
   readonly outcome?: Outcome;
-  /** The call's id and expiry. Submitted again with both, it never commits twice, however much later. */
+  /** The call's id and expiry. Submitted again under that id, it never commits twice, however much later. */
   id?: string;
   expires?: Date;
 
@@ -54,10 +56,16 @@ export function invalid(reason: string): CalltreeError {
   return new CalltreeError("rejected", "invalid", reason);
 }
 
+/** Keeps a failure that is not a call's certified outcome from saying that the call will never commit. */
+export function noVerdict(error: unknown): unknown {
+  if (!(error instanceof CalltreeError) || error.kind !== "rejected" || error.outcome) return error;
+  return new CalltreeError("invalid", error.code, error.reason, { ledger: error.ledger });
+}
+
 const retryable = new Set(["conflict", "deadline", "unavailable", "overloaded"]);
 
 export function faultError(fault: Fault, outcome?: Outcome): CalltreeError {
-  return new CalltreeError(retryable.has(fault.code) ? "refused" : "rejected", fault.code, fault.reason, {
+  return new CalltreeError(retryable.has(fault.code) ? "refused" : "rejected", fault.code, reasonOf(fault), {
     ledger: fault.ledger || undefined,
     method: fault.method || undefined,
     retryAfterMs: Number(fault.retryAfterMs),

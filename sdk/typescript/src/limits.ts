@@ -6,6 +6,7 @@ export const quorum = 5;
 /** So many validators include an honest one. */
 export const witnesses = 3;
 
+export const nonceBytes = 16;
 export const signers = 16;
 export const argsBytes = 64 << 10;
 export const keyBytes = 512;

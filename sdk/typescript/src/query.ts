@@ -1,10 +1,12 @@
 import { randomBytes } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { aboutQuery, type Courier } from "./courier.js";
 import { digest } from "./digest.js";
 import { faultError, invalid, ProofError, quote } from "./errors.js";
 import { checkName } from "./format.js";
 import { QuerySchema, SignedQuerySchema } from "./gen/calltree/v1/call_pb.js";
+import { checkId } from "./id.js";
 import { decodeJson, type Json } from "./json.js";
 import * as limits from "./limits.js";
 import { Outcome } from "./outcome.js";
@@ -13,7 +15,7 @@ import type { Statement } from "./statement.js";
 
 /** It has to cover the difference between the client's clock and the ledger's. */
 const lifetimeMs = 10 * 60_000;
-const nonceBytes = 16;
+const shortestPauseMs = 20;
 
 export interface Asker {
   courier: Courier;
@@ -26,8 +28,19 @@ interface Questions {
   calls?: { submitter: string; id: string }[];
 }
 
-/** Has a ledger order a query and certify its answer. */
-export async function ask({ courier, signer, signal }: Asker, questions: Questions) {
+/** Has a ledger order a query and certify its answer. While it is overloaded, it is asked again until the wait ends. */
+export async function ask(asker: Asker, questions: Questions) {
+  for (;;) {
+    const answer = await askOnce(asker, questions);
+    if (!answer.fault) return answer;
+    const error = faultError(answer.fault);
+    if (error.code !== "overloaded") throw error;
+    const pauseMs = Math.max(error.retryAfterMs, shortestPauseMs) * (1 + Math.random());
+    await sleep(pauseMs, undefined, { signal: asker.signal }).catch(() => Promise.reject(error));
+  }
+}
+
+async function askOnce({ courier, signer, signal }: Asker, questions: Questions) {
   checkName("signer", signer.name);
   const query = toBinary(
     QuerySchema,
@@ -36,7 +49,7 @@ export async function ask({ courier, signer, signal }: Asker, questions: Questio
       consortium: courier.trust.consortium,
       ledger: courier.ledger,
       signer: signer.name,
-      nonce: randomBytes(nonceBytes),
+      nonce: randomBytes(limits.nonceBytes),
       expiresMs: BigInt(Date.now() + lifetimeMs),
       ...questions,
     }),
@@ -45,9 +58,7 @@ export async function ask({ courier, signer, signal }: Asker, questions: Questio
   const value = toBinary(SignedQuerySchema, create(SignedQuerySchema, { query, signature: await signatureOf(signer, asked) }));
   const settle = (statement: Statement) =>
     statement.leaf.case === "answer" ? { ...statement.leaf.value, statement } : undefined;
-  const answer = await courier.deliver({ signed: { case: "query", value }, subject: aboutQuery(asked), settle }, signal);
-  if (answer.fault) throw faultError(answer.fault);
-  return answer;
+  return courier.deliver({ signed: { case: "query", value }, subject: aboutQuery(asked), settle }, signal);
 }
 
 export function checkKey(key: string): void {
@@ -68,7 +79,7 @@ export async function readValues(asker: Asker, keys: string[]): Promise<(Json | 
 
 export async function readStatus(asker: Asker, submitter: string, id: string): Promise<Outcome> {
   checkName("submitter", submitter);
-  checkName("id", id);
+  checkId(id);
   const { outcomes, statement } = await ask(asker, { calls: [{ submitter, id }] });
   if (!outcomes[0]) throw new ProofError("the ledger's answer holds no outcome");
   return new Outcome(outcomes[0], statement);

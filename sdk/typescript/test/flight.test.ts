@@ -1,11 +1,13 @@
 /* eslint-disable @typescript-eslint/no-unsafe-class-instance-assignment -- The stand-ins have only what a flight uses. */
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { create } from "@bufbuild/protobuf";
+import { create, fromBinary, type MessageInitShape } from "@bufbuild/protobuf";
 import type { Courier } from "../src/courier.js";
 import { fly } from "../src/flight.js";
-import { OutcomeSchema, Status } from "../src/gen/calltree/v1/call_pb.js";
+import { AnswerSchema, FaultSchema, OutcomeSchema, SignedCallSchema, Status } from "../src/gen/calltree/v1/call_pb.js";
 import { Draft } from "../src/index.js";
+import { ask } from "../src/query.js";
+import { reasonOf } from "../src/reason.js";
 import type { Statement } from "../src/statement.js";
 import { foundingTrust, seededSigner } from "./vectors.js";
 
@@ -22,4 +24,58 @@ test("an old outcome does not answer a call that expires later", async (t) => {
   const signers = [seededSigner("alice")];
   const outcome = await fly({ courier, draft, signers, until: "saved", retryUntil: 0, signal: t.signal });
   assert.equal(outcome.status, "committed");
+});
+
+type Shown = MessageInitShape<typeof OutcomeSchema>;
+
+/** Flies a signed draft with no key and no patience, to a ledger that shows some outcomes for each request. */
+async function flyAgainst(show: (nonce: Uint8Array) => Shown[], signal: AbortSignal) {
+  const draft = Draft.prepare(foundingTrust(), { method: "cash/bank.transfer", signers: ["alice"] });
+  await draft.sign(seededSigner("alice"));
+  const about: { intent: Uint8Array; expiresMs: bigint } = {
+    intent: Buffer.from(draft.intent, "hex"),
+    expiresMs: BigInt(draft.expires.getTime()),
+  };
+  const deliver: Courier["deliver"] = ({ signed, settle }) => {
+    const { nonce } = fromBinary(SignedCallSchema, signed.value);
+    const values = show(nonce).map((shown) => ({ ...create(OutcomeSchema, shown), ...about }));
+    const settled = values.map((value) => settle({ leaf: { case: "outcome", value } } as Statement));
+    return Promise.resolve(settled.find(Boolean) ?? assert.fail());
+  };
+  return fly({ courier: { deliver } as Courier, draft, signers: [], until: "saved", retryUntil: 0, signal });
+}
+
+const refusal = { status: Status.REFUSED, attempt: 1, fault: { code: "conflict" } };
+
+test("an old refusal is not final for a call that has committed since", async (t) => {
+  const outcome = await flyAgainst(() => [refusal, { status: Status.COMMITTED, attempt: 2 }], t.signal);
+  assert.equal(outcome.status, "committed");
+});
+
+test("a refusal that shows the nonce stands", async (t) => {
+  const flying = flyAgainst((nonce) => [{ ...refusal, nonce }], t.signal);
+  await assert.rejects(flying, { kind: "refused", code: "conflict" });
+});
+
+test("a brief rejection is not taken for a commit", async (t) => {
+  const flying = flyAgainst(() => [{ status: Status.REJECTED, attempt: 1, height: 9n, brief: true }], t.signal);
+  await assert.rejects(flying, { kind: "rejected", code: "no_detail", reason: /block 9/ });
+});
+
+test("an overloaded query is asked again as a new one", async (t) => {
+  const subjects = new Set<string>();
+  const deliver: Courier["deliver"] = ({ subject, settle }) => {
+    const value = create(AnswerSchema, subjects.add(subject).size < 3 ? { fault: { code: "overloaded" } } : {});
+    return Promise.resolve(settle({ leaf: { case: "answer", value } } as Statement) ?? assert.fail());
+  };
+  const courier = { deliver, trust: foundingTrust(), ledger: "cash" } as Courier;
+  await ask({ courier, signer: seededSigner("alice"), signal: t.signal }, {});
+  assert.equal(subjects.size, 3);
+});
+
+test("a cause is worded from its details, or else shown by its name", () => {
+  const worded = (cause: string, ...details: string[]) => reasonOf(create(FaultSchema, { cause, details }));
+  assert.match(worded("id_reused", "%s", "$&"), /^%s has already used the id \$& for/);
+  assert.equal(worded("id_reused", "alice"), "id_reused: alice");
+  assert.equal(worded("constructor", "a", "b"), "constructor: a: b");
 });

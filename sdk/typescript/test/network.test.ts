@@ -47,7 +47,11 @@ for (const scheme of ["ed25519", "bls"]) {
       }
       const keys = ["away/wrapped/supply", "home/token/balance/alice", "home/notes/alice/none", "home/token/locked"];
       assert.deepEqual(await client.read(alice, keys, patient), [amount, most - amount, undefined, amount]);
-      await assert.rejects(client.call(send("first", 1n), patient), { kind: "rejected", reason: /already used the id/ });
+      await assert.rejects(client.call(send("first", 1n), patient), {
+        kind: "invalid",
+        code: "id_reused",
+        reason: /already used the id .* committed in block/,
+      });
     });
 
     test("say where and why a call was rejected", async () => {
@@ -76,7 +80,7 @@ for (const scheme of ["ed25519", "bls"]) {
 
     test("do not reject for good a call that expires too far ahead for now", async (t) => {
       t.mock.timers.enable({ apis: ["Date"], now: Date.now() + 7 * 24 * 3600_000 });
-      const draft = Draft.prepare(client.trust, { ...send("early", 1n), signers: ["alice"] });
+      const draft = Draft.prepare(client.trust, { ...send("early", 1n), signers: ["alice"], contractVersion: 0 });
       t.mock.timers.reset();
       const expected = { kind: "unknown", code: "invalid", message: /hours ahead/, expires: draft.expires };
       await assert.rejects(client.submit(draft, [alice], patient), expected);
@@ -96,7 +100,7 @@ for (const scheme of ["ed25519", "bls"]) {
       await writeFile(file, Draft.prepare(client.trust, terms).toBytes());
       await devnet.cli("sign", file, "--as", "bob");
       const draft = Draft.parse(client.trust, await readFile(file));
-      await assert.rejects(client.submit(draft, [alice]), { kind: "rejected", message: /not signed by carol/ });
+      await assert.rejects(client.submit(draft, [alice]), { kind: "refused", code: "unsigned", message: /not signed by carol/ });
       await draft.sign(carol);
       const waiting = client.wait(bob, { ledger: "home", submitter: "alice", id: "both" }, patient);
       const saved = await client.submit(draft, [alice], { ...patient, until: "saved" });

@@ -33,7 +33,7 @@ describe("the golden vectors", () => {
     t.mock.timers.enable({ apis: ["Date"], now: 1.8e12 });
     const trust = foundingTrust();
     assert.deepEqual(trust.consortium, bytes(vectors.consortium));
-    const draft = Draft.prepare(trust, { ...terms, expires: new Date(1.8e12), deadlineMs: 5000 });
+    const draft = Draft.prepare(trust, { ...terms, expires: new Date(1.8e12), deadlineMs: 5000, contractVersion: 0 });
     assert.equal(draft.digest, hex(bytes(vectors.call.digest)));
     assert.equal(draft.intent, hex(bytes(vectors.call.intent)));
     await draft.sign(bob);
@@ -169,7 +169,7 @@ describe("a draft", () => {
       [{ expires: new Date(Date.now() + 8 * 24 * 3600_000) }, /seven days/],
     ];
     for (const [change, message] of cases) {
-      assert.throws(() => Draft.prepare(trust, { ...terms, ...change }), { kind: "rejected", code: "invalid", message });
+      assert.throws(() => Draft.prepare(trust, { ...terms, ...change }), { kind: "invalid", code: "invalid", message });
     }
   });
 });

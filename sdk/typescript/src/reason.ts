@@ -1,0 +1,10 @@
+import type { Fault } from "./gen/calltree/v1/call_pb.js";
+import { sentences } from "./gen/sentences.js";
+
+/** Words a fault. A ledger certifies only its cause and details, and a cause that is not known here is shown by its name. */
+export function reasonOf({ cause, details, reason }: Fault): string {
+  if (!cause) return reason;
+  const parts = Object.hasOwn(sentences, cause) ? sentences[cause]?.split("%s") : undefined;
+  if (parts?.length !== details.length + 1) return [cause, ...details].join(": ");
+  return parts.map((part, n) => part.replaceAll("%%", "%") + (details[n] ?? "")).join("");
+}
