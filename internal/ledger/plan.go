@@ -3,19 +3,47 @@ package ledger
 import (
 	"slices"
 
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/sealed"
 	"harbourline.example/calltree/wire"
 )
 
-// planHolds lists what a segment of a dry run would hold, as far as every signer may know: all see the outcome.
+// sealSteps is what sealing one span costs.
+const sealSteps = 2000
+
+// planHolds lists what a segment of a dry run would hold, as far as every signer may know: all see the outcome. The span
+// passes through other ledgers unless this one is the root, so the list is then sealed to the client.
 func (l *Ledger) planHolds(span *wire.Span, s *segment) {
-	for _, h := range s.presence.owner.Holds() {
-		barred := func(signer string) bool { return l.members[signer] == nil || !l.mayRead(signer, h.Key()) }
+	plan := l.listHolds(s)
+	if s.presence.isRoot() || len(plan.Holds) == 0 {
+		span.Holds, span.HiddenHolds = plan.Holds, plan.HiddenHolds
+		return
+	}
+	l.meter.spent += sealSteps
+	ephemeral := sealed.Secret(l.randomBytes(limits.SealingKeyBytes))
+	var err error
+	if span.SealedHolds, err = sealed.Seal(s.Call.Tree.SealingKey, ephemeral, encode(plan)); err != nil {
+		span.HiddenHolds = plan.HiddenHolds + uint32(len(plan.Holds))
+	}
+}
+
+// listHolds counts a hold as hidden once the checks have taken as much work as one segment may spend on them.
+func (l *Ledger) listHolds(s *segment) *wire.Span {
+	plan, holds := new(wire.Span), s.presence.owner.Holds()
+	l.meter.spent += len(holds)
+	checks, end := 0, l.meter.spent+limits.ScriptSteps
+	for _, h := range holds {
+		barred := func(signer string) bool {
+			checks++
+			return checks > limits.PlanChecks || l.meter.spent >= end || l.members[signer] == nil || !l.mayRead(signer, h.Key())
+		}
 		switch {
 		case !h.TouchedBy(s.path):
 		case !slices.ContainsFunc(s.Call.Tree.Signers, barred):
-			span.Holds = append(span.Holds, &wire.PlannedHold{Key: l.name + "/" + h.Key(), Mode: h.Kind().String(), Amount: h.Net()})
+			plan.Holds = append(plan.Holds, &wire.PlannedHold{Key: l.name + "/" + h.Key(), Mode: h.Kind().String(), Amount: h.Net()})
 		default:
-			span.HiddenHolds++
+			plan.HiddenHolds++
 		}
 	}
+	return plan
 }

@@ -42,9 +42,7 @@ type Retention struct {
 	// The last number given to a party.
 	Numbered uint64 `protobuf:"varint,8,opt,name=numbered,proto3" json:"numbered,omitempty"`
 	// The contracts that have been deployed or upgraded since the ledger has had format 2.
-	Activated []*Activated `protobuf:"bytes,9,rep,name=activated,proto3" json:"activated,omitempty"`
-	// Unused.
-	HighestIds    map[string]string `protobuf:"bytes,15,rep,name=highest_ids,json=highestIds,proto3" json:"highest_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Activated     []*Activated `protobuf:"bytes,9,rep,name=activated,proto3" json:"activated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,13 +136,6 @@ func (x *Retention) GetNumbered() uint64 {
 func (x *Retention) GetActivated() []*Activated {
 	if x != nil {
 		return x.Activated
-	}
-	return nil
-}
-
-func (x *Retention) GetHighestIds() map[string]string {
-	if x != nil {
-		return x.HighestIds
 	}
 	return nil
 }
@@ -394,7 +385,7 @@ var File_calltree_ledger_v1_ids_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccalltree/ledger/v1/ids.proto\x12\x12calltree.ledger.v1\"\xcd\x03\n" +
+	"\x1ccalltree/ledger/v1/ids.proto\x12\x12calltree.ledger.v1\"\xbe\x02\n" +
 	"\tRetention\x12\x17\n" +
 	"\alost_ms\x18\x01 \x01(\x03R\x06lostMs\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x17\n" +
@@ -406,12 +397,7 @@ const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\vupgraded_ms\x18\a \x01(\x03R\n" +
 	"upgradedMs\x12\x1a\n" +
 	"\bnumbered\x18\b \x01(\x04R\bnumbered\x12;\n" +
-	"\tactivated\x18\t \x03(\v2\x1d.calltree.ledger.v1.ActivatedR\tactivated\x12N\n" +
-	"\vhighest_ids\x18\x0f \x03(\v2-.calltree.ledger.v1.Retention.HighestIdsEntryR\n" +
-	"highestIds\x1a=\n" +
-	"\x0fHighestIdsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
+	"\tactivated\x18\t \x03(\v2\x1d.calltree.ledger.v1.ActivatedR\tactivated\"@\n" +
 	"\tActivated\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x95\x01\n" +
@@ -442,24 +428,22 @@ func file_calltree_ledger_v1_ids_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_ids_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_ids_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_calltree_ledger_v1_ids_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_calltree_ledger_v1_ids_proto_goTypes = []any{
 	(*Retention)(nil),  // 0: calltree.ledger.v1.Retention
 	(*Activated)(nil),  // 1: calltree.ledger.v1.Activated
 	(*Party)(nil),      // 2: calltree.ledger.v1.Party
 	(*Memo)(nil),       // 3: calltree.ledger.v1.Memo
 	(*ExpiryList)(nil), // 4: calltree.ledger.v1.ExpiryList
-	nil,                // 5: calltree.ledger.v1.Retention.HighestIdsEntry
 }
 var file_calltree_ledger_v1_ids_proto_depIdxs = []int32{
 	2, // 0: calltree.ledger.v1.Retention.parties:type_name -> calltree.ledger.v1.Party
 	1, // 1: calltree.ledger.v1.Retention.activated:type_name -> calltree.ledger.v1.Activated
-	5, // 2: calltree.ledger.v1.Retention.highest_ids:type_name -> calltree.ledger.v1.Retention.HighestIdsEntry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_ids_proto_init() }
@@ -473,7 +457,7 @@ func file_calltree_ledger_v1_ids_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_ids_proto_rawDesc), len(file_calltree_ledger_v1_ids_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

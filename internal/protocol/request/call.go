@@ -36,7 +36,7 @@ type Call struct {
 // ParseCall reads an encoded SignedCall, and keeps the slice. Arguments are left to the contract to judge.
 func ParseCall(consortium, raw []byte) (*Call, error) {
 	var signed wire.SignedCall
-	if err := openEnvelope("call", raw, limits.RequestBytes, &signed); err != nil {
+	if err := OpenEnvelope("call", raw, limits.RequestBytes, &signed); err != nil {
 		return nil, err
 	}
 	body, err := OpenCall(consortium, signed.Call)

@@ -26,7 +26,7 @@ type Query struct {
 // ParseQuery reads an encoded SignedQuery, and keeps the slice.
 func ParseQuery(consortium, raw []byte) (*Query, error) {
 	var signed wire.SignedQuery
-	if err := openEnvelope("query", raw, limits.RequestBytes, &signed); err != nil {
+	if err := OpenEnvelope("query", raw, limits.RequestBytes, &signed); err != nil {
 		return nil, err
 	}
 	query := new(wire.Query)

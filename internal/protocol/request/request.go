@@ -104,8 +104,6 @@ func OpenEnvelope(what string, raw []byte, limit int, envelope proto.Message) er
 	return nil
 }
 
-var openEnvelope = OpenEnvelope
-
 func wellFormed(signature *wire.Signature) bool {
 	key := len(signature.GetPublicKey())
 	return 0 < key && key <= identity.LongestKeyBytes && len(signature.GetSignature()) == identity.SignatureBytes

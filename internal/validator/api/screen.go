@@ -62,12 +62,21 @@ func (s *Server) admit(sn *session, items []*wire.Item) error {
 		sn.trusted.Store(true)
 		sn.visitor.vouch(entrants[0].claims[0].Signature.PublicKey)
 	}
-	for _, e := range s.watchers.watch(sn, entrants, s.config.Backend.Submit) {
-		busy := &wire.Decline{Tag: e.tag, Code: request.Busy, Reason: "the submitter's queue is full", RetryAfterMs: busyForMs}
-		declines = append(declines, busy)
+	if busy := s.watchers.watch(sn, entrants, s.config.Backend.Submit); len(busy) > 0 {
+		why := s.whyBusy()
+		for _, e := range busy {
+			declines = append(declines, &wire.Decline{Tag: e.tag, Code: request.Busy, Reason: why, RetryAfterMs: busyForMs})
+		}
 	}
 	s.watchers.decline(sn, declines)
 	return nil
+}
+
+func (s *Server) whyBusy() string {
+	if s.config.Backend.Health().GetDiskFull() {
+		return "the validators' disks are nearly full, so the ledger takes no new calls"
+	}
+	return "the submitter's queue is full"
 }
 
 func decline(tag uint64, err error) *wire.Decline {

@@ -10,6 +10,7 @@ import type { Json } from "./json.js";
 import * as limits from "./limits.js";
 import type { Outcome } from "./outcome.js";
 import { ask, type Asker, checkKey, readStatus, readValues } from "./query.js";
+import { renew } from "./renew.js";
 import type { Signer } from "./signer.js";
 import type { Statement } from "./statement.js";
 import type { Trust } from "./trust.js";
@@ -159,11 +160,19 @@ export class Client {
     try {
       const history = new History({ courier, signer, signal }, options.everyone ?? false, options.from);
       // Any answer shows, with a certificate, how far the ledger has come and who its validators are.
-      const { statement } = await this.#asking(signer, ledger, { signal }, (asker) => ask(asker, {}));
-      yield* history.read(options.follow ? undefined : statement.height);
+      const present = options.follow ? undefined : await this.#asking(signer, ledger, { signal }, (asker) => ask(asker, {}));
+      yield* history.read(present?.statement.height);
     } finally {
       end();
     }
+  }
+
+  /**
+   * Returns a receipt with the anchor that shows that it was signed before its epoch ended, which a Trust demands once it
+   * has seen the handover. A receipt that needs no anchor, or has one, is returned as it was. It needs no key.
+   */
+  async renew(receipt: string, options: WaitOptions = {}): Promise<string> {
+    return this.#within(options, (signal) => renew(this.trust, receipt, this.#seeds, signal));
   }
 
   /** Hangs up, and fails whatever is still waiting. An idle client does not keep its process alive. */

@@ -1,3 +1,4 @@
+export { UnanchoredError } from "./anchor.js";
 export { type Call, type CallOptions, type CallRef, Client, type ClientOptions } from "./client.js";
 export type { HistoryOptions, WaitOptions } from "./client.js";
 export { Draft, type Terms } from "./draft.js";

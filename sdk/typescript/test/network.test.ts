@@ -92,6 +92,9 @@ for (const scheme of ["ed25519", "bls"]) {
       assert.equal(outcome.status, "rehearsed");
       assert.deepEqual(outcome.segments[0]?.holds.find((hold) => hold.key.endsWith("alice"))?.amount, -5n);
       assert.equal(await minted(), before);
+      const args = { key: "dry", text: "unseen", to: "away/notes.write" };
+      const { segments } = await client.call({ method: "home/notes.copy", args, signers: [alice], dryRun: true }, patient);
+      assert.equal(segments[1]?.holds[0]?.key, "away/notes/alice/dry");
     });
 
     test("take a draft that the command line and the SDK have signed in turn", async () => {
@@ -236,10 +239,14 @@ for (const scheme of ["ed25519", "bls"]) {
       assert.equal(late.statement.epoch, 7n);
 
       const file = join(devnet.scratch, "deal.receipt");
+      const renewer = await devnet.client({ seeds });
+      assert.throws(() => checkpoint.verify(early.statement.receipt()), /has no anchor/);
       for (const { id, statement } of [early, late]) {
         assert.equal((await founding()).verify(statement.receipt()).outcome?.id, id);
-        assert.equal(checkpoint.verify(statement.receipt()).outcome?.id, id);
-        await writeFile(file, statement.receipt());
+        const renewed = await renewer.renew(statement.receipt(), patient);
+        assert.equal(renewed === statement.receipt(), id === "late");
+        assert.equal(checkpoint.verify(renewed).outcome?.id, id);
+        await writeFile(file, renewed);
         assert.match(await devnet.cli("verify", file), new RegExp(id));
       }
       const own = join(devnet.scratch, "go.receipt");

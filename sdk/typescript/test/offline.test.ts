@@ -89,14 +89,15 @@ for (const [name, receipt] of Object.entries(vectors.receipts)) {
       trust.verify(JSON.stringify(receipt));
       const newer = Trust.fromCheckpoint(trust.checkpoint());
       assert.equal(newer.verify(JSON.stringify({ ...receipt, handovers: [] })).epoch, 2n);
-      assert.equal(newer.verify(JSON.stringify(vectors.receipts[receipt.ledger === "fx" ? "ed25519" : "bls"])).epoch, 0n);
+      assert.equal(newer.verify(JSON.stringify(vectors.renewedReceipts[receipt.ledger === "fx" ? "ed25519" : "bls"])).epoch, 0n);
     });
   });
 }
 
 test("a block of an ended epoch is a receipt, but answers no request", () => {
-  const { ed25519: old, ed25519AfterTwoHandovers: newer } = vectors.receipts;
-  const excerpt = fromJsonString(ExcerptSchema, JSON.stringify({ certificate: old.certificate, proofs: [old.proof] }));
+  const [old, newer] = [vectors.renewedReceipts.ed25519, vectors.receipts.ed25519AfterTwoHandovers];
+  const { certificate, proof, anchor } = old;
+  const excerpt = fromJsonString(ExcerptSchema, JSON.stringify({ certificate, proofs: [proof], anchor }));
   const trust = foundingTrust();
   assert.equal(trust.openFresh(old.ledger, excerpt).length, 1);
   trust.verify(JSON.stringify(newer));
@@ -108,7 +109,7 @@ test("what is not a receipt, a genesis or a checkpoint is refused with its cause
   const trust = foundingTrust();
   assert.throws(() => trust.verify("hello"), /not a receipt/);
   assert.throws(() => trust.verify("{}"), /it has no version/);
-  assert.throws(() => trust.verify('{"version":2,"novelty":1}'), /has format 2.*upgrade/);
+  assert.throws(() => trust.verify('{"version":3,"novelty":1}'), /has format 3.*upgrade/);
   assert.throws(() => Trust.fromGenesis(Buffer.from("hello")), /not a genesis/);
   assert.throws(() => Trust.fromCheckpoint('{"version":1}'), /names no consortium/);
   const other = Trust.fromGenesis(Buffer.concat([bytes(vectors.genesis), Buffer.from("\x12\x01x")]));

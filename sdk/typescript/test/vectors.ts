@@ -15,6 +15,7 @@ export interface ReceiptJson {
   handovers?: CertificateJson[];
   certificate: CertificateJson;
   proof: { leaf: string; salt: string; index: number; path: string };
+  anchor?: string;
 }
 
 /** What the Go packages sign and hash. Bytes are base64. */
@@ -26,6 +27,7 @@ export const vectors = JSON.parse(readFileSync(inRepository("receipt/testdata/ve
   query: Record<"encoded" | "digest", string>;
   header: Record<"encoded" | "digest", string>;
   receipts: Record<"bls" | "ed25519" | "blsAfterTwoHandovers" | "ed25519AfterTwoHandovers", ReceiptJson>;
+  renewedReceipts: Record<"bls" | "ed25519", ReceiptJson>;
 };
 
 export const bytes = (base64: string) => Buffer.from(base64, "base64");
