@@ -122,7 +122,7 @@ func (g *governor) membership(ctx context.Context) {
 	g.enact(ctx, "a new key, as an auditor", g.propose(ctx, "member", secondFile, "--auditor"), succeeded)
 	g.standing(ctx, "with a replaced key", first, "stranger")
 	g.standing(ctx, "as a new auditor", second, auditor)
-	g.enact(ctx, "a demotion", g.propose(ctx, "member", secondFile), succeeded)
+	g.enact(ctx, "a demotion", g.propose(ctx, "member", secondFile, "--auditor=false"), succeeded)
 	g.standing(ctx, "as a former auditor", second, "member")
 
 	g.enact(ctx, "a removal", g.propose(ctx, "removal", guest), succeeded)
