@@ -126,18 +126,18 @@ func (c *consortium) loseDisks(names ...string) {
 	}
 }
 
-// govern has east's last five founders approve a proposal, each on a copy of its own.
+// govern has the last five founders of the ledger that a proposal names approve it, each on a copy of its own.
 func (c *consortium) govern(format string, args ...any) {
 	c.Helper()
-	dir := c.TempDir()
+	dir, ledger := c.TempDir(), strings.Fields(format)[1]
 	file := filepath.Join(dir, "proposal")
-	c.run("propose "+format+" --validator "+c.path("east6")+" --out "+file, args...)
+	c.run("propose "+format+" --validator "+c.path(ledger+"6")+" --out "+file, args...)
 	var copies []string
-	for _, name := range seats("east")[limits.Faulty:] {
+	for _, name := range seats(ledger)[limits.Faulty:] {
 		copies = append(copies, write(c.T, filepath.Join(dir, name), read(c.T, file)))
 		c.run("approve %s --validator %s", copies[len(copies)-1], c.path(name)).says("1 of the 5", name)
 	}
-	c.alice.try("enact %s %s", copies[1], strings.Join(copies[1:], " ")).exits(1).says("4 of the validators of east")
+	c.alice.try("enact %s %s", copies[1], strings.Join(copies[1:], " ")).exits(1).says("4 of the validators of " + ledger)
 	c.alice.run("enact %s", strings.Join(copies, " "))
 }
 
@@ -181,6 +181,8 @@ func TestALedgerJoinsAndValidatorsChangeUnderLoad(t *testing.T) {
 	c.start(seats("west")...)
 	c.alice.try("read west/wallet/of/alice").exits(3).says("member") // It has only the members of its own plan.
 	c.govern("ledger east %s", c.path("shared/west.pb"))
+	c.alice.try("call %s", payWest).exits(3).says("alice is not a member of ledger west")
+	c.govern("member west %s", c.path("shared/alice.json"))
 	load := startLoad(t, c.path("alice"), "west")
 	load.await(1)
 
@@ -256,6 +258,7 @@ func TestALedgerRestoredFromAnOldBackupStaysStopped(t *testing.T) {
 	c.start(slices.Concat(east, seats("west"))...)
 	c.auditor.awaitHealth()
 	c.govern("ledger east %s", c.path("shared/west.pb"))
+	c.govern("member west %s", c.path("shared/alice.json"))
 	backup := c.path("backup.tar.gz")
 	c.running["east0"].stop(syscall.SIGTERM)
 	c.run("validator backup %s %s", c.path("east0"), backup)
