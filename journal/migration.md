@@ -46,7 +46,9 @@ switch together.
 
 `internal/migrate/testdata/make.sh` made the test data with the old binary. It has two-ledger devnets on each engine that
 were killed under load over a slow link, one ledger that was killed inside a handover, and every payload and header of
-Harbourline's six ledgers through contention and a cut. The tests run real validators on copies of those folders.
+Harbourline's six ledgers through contention and a cut. The tests run real validators on copies of those folders. At the
+switch each of the two ledgers has 7 undecided trees of its own, 7 of the other's, and 8 unacknowledged commits. Without
+the repeated commits, the audit finds payments that are debited and never credited.
 
 ## Two faults of recovery
 

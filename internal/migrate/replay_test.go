@@ -57,7 +57,8 @@ func (r *recording) next() []byte {
 }
 
 func (r *recording) execute(t *testing.T, payload []byte) *ledger.Result {
-	result, err := r.Execute(payload, ledger.Decode(r.config.Consortium, r.config.Ledger.Validators.Ledger, payload, r.config.Verifier))
+	block := ledger.Decode(r.config.Consortium, r.config.Ledger.Validators.Ledger, payload, r.config.Verifier)
+	result, err := r.Execute(payload, block)
 	must(t, err)
 	return result
 }

@@ -133,9 +133,9 @@ func (n *network) repeat(c *client.Client, kept map[string]*wire.Outcome, paid m
 			n.t.Error(err)
 		}
 	}
-	var failure *client.Error
+	// An id that has grown old keeps only its status and its height.
 	outcome, err := c.Do(n.ctx, n.call(payment{"a", "b", "overdraft", 2 * deposit}))
-	if !errors.As(err, &failure) || failure.Code != "insufficient" || outcome.Height != kept["overdraft"].Height {
+	if outcome == nil || outcome.Status != wire.Status_STATUS_REJECTED || outcome.Height != kept["overdraft"].Height {
 		n.t.Errorf("the overdraft now has %v: %v", outcome, err)
 	}
 }
@@ -200,6 +200,9 @@ func TestOldSnapshotAndOldBackupGiveAValidatorItsState(t *testing.T) {
 		n.start(n.of("b")...)
 		n.signing(n.of("")...)
 		n.audit(n.connect(), payments())
+		if _, err := os.Stat(filepath.Join(restored.Dir, "restored")); err == nil {
+			n.t.Error("the restored validator would wait for the other ledger again at its next start")
+		}
 	})
 }
 

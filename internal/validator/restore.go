@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"bytes"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -26,9 +25,8 @@ func (r *replica) restore() (last *nodepb.Checkpoint, err error) {
 	if record == nil || proto.Unmarshal(record, last) != nil {
 		return nil, fmt.Errorf("%w: it has no checkpoint", store.ErrDamaged)
 	}
-	if !bytes.Equal(last.GetConsortium(), r.consortium) || last.GetLedger() != r.ledgerName {
-		return nil, fmt.Errorf("%s holds ledger %s of consortium %x, not ledger %s of consortium %x",
-			r.Dir, last.GetLedger(), last.GetConsortium(), r.ledgerName, r.consortium)
+	if err := r.checkOwner(last); err != nil {
+		return nil, err
 	}
 	config := ledger.Config{
 		Consortium: r.consortium, Genesis: r.Genesis.Genesis, Ledger: r.Ledger,

@@ -11,7 +11,8 @@ import (
 const complainEvery = 100
 
 // Confirm returns once a quorum of every other ledger that is not expelled has said how far it has followed this one. Any
-// quorum has an honest validator that knows the last position that its ledger certified. If an answer proves a rollback, Run fails.
+// quorum has an honest validator that knows the last position that its ledger certified. If an answer proves a rollback,
+// Run fails.
 func (r *Relay) Confirm(ctx context.Context) error {
 	r.mu.Lock()
 	for _, p := range r.order {
