@@ -16,6 +16,15 @@ func (w *world) leap() {
 	n.setClocks(n.skewMs + pick[int64](w, 1500, 5000, 20_000, 3600_000))
 }
 
+// freeze stops a ledger's clocks for a while, so that its trees outlive their leases on other ledgers.
+func (w *world) freeze() {
+	const stepMs = 100
+	n := pick(w, w.nodes...)
+	for atMs := w.faultMs() - stepMs; atMs > 0; atMs -= stepMs {
+		w.after(atMs, func() { n.skewMs, n.stalledUntilMs = n.skewMs-stepMs, max(n.stalledUntilMs, w.nowMs) })
+	}
+}
+
 // alignClocks brings every ledger up to the fastest, since ledgers whose clocks differ by much refuse each other's calls.
 func (w *world) alignClocks() {
 	for _, n := range w.ledgers {

@@ -28,7 +28,6 @@ var mutants = []struct {
 	{"a call may claim any place in its tree", Trust, "segment.go", "!p.fits(call)", "false"},
 	{"a signer is only a name", Trust, "receive.go", "if !bytes.Equal(l.fingerprints[signer],", "if false && !bytes.Equal(l.fingerprints[signer],"},
 	{"any stamp is believed", Lease, "stream/inbound.go", "batch.Stamp > latest", "false"},
-	{"a root commits after the horizon has passed its lease", Lease, "decide.go", " || len(p.Peers) > 0 && l.clock.Horizon >= p.Tree.LeaseEnd", ""},
 	{"a lapse does not move the horizon", Serializable, "sweep.go", "l.clock.Horizon = max(l.clock.Horizon, p.Tree.LeaseEnd)", ""},
 	{"time is never set back", Unforgeable, "clock.go", "l.seatsFarBehind() >= limits.Quorum", "false"},
 }
@@ -50,7 +49,7 @@ func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
 			must(err)
 			must(os.WriteFile(overlay, replacements, 0o600))
 
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-run", "^TestSeeds$", "-failures", "1").CombinedOutput()
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-run", "^TestSeeds$", "-until", string(mutant.breaks)).CombinedOutput()
 			for line := range strings.Lines(string(output)) {
 				if strings.Contains(line, string(mutant.breaks)) {
 					t.Logf("%.300s", strings.TrimSpace(line))

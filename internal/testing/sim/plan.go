@@ -23,7 +23,7 @@ type plan struct {
 	blockMs, latencyMs int64
 	// Of deliveries.
 	lossPercent int
-	// Wild clocks disagree by more than a lease's grace, and may leap.
+	// Wild clocks disagree by more than a lease's grace, and may leap or stand still.
 	wildClocks bool
 	// jumps sends the clocks of one ledger far ahead and back.
 	jumps bool
@@ -87,7 +87,7 @@ func (w *world) drawPlan() plan {
 		p.faults = append(p.faults, w.crash)
 	}
 	if p.wildClocks {
-		p.faults = append(p.faults, w.leap)
+		p.faults = append(p.faults, w.leap, w.freeze)
 	} else if p.jumps = !p.faulty && w.chance(40); p.jumps {
 		p.faults = append(p.faults, w.jump)
 	}

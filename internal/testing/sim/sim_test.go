@@ -6,6 +6,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,10 +17,13 @@ import (
 )
 
 var (
-	firstSeed   = flag.Uint64("first", 1, "the first seed to simulate")
-	seedCount   = flag.Uint64("seeds", 500, "how many seeds to simulate")
-	reportLimit = flag.Uint64("failures", 10, "how many seeds may fail before the run ends")
+	firstSeed = flag.Uint64("first", 1, "the first seed to simulate")
+	seedCount = flag.Uint64("seeds", 500, "how many seeds to simulate")
+	until     = flag.String("until", "", "a promise: run until a seed breaks it, and report no other")
 )
+
+// reportLimit ends a run that fails for most seeds.
+const reportLimit = 10
 
 // A large run must reach each of these cases.
 var cases = []string{
@@ -51,11 +55,13 @@ func TestSeeds(t *testing.T) {
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := next.Add(1); n <= *seedCount && failures.Load() < *reportLimit; n = next.Add(1) {
+			for n := next.Add(1); n <= *seedCount && failures.Load() < reportLimit; n = next.Add(1) {
 				seed := *firstSeed + n - 1
 				tally, err := Run(seed)
-				if err != nil {
-					failures.Add(1)
+				if err != nil && strings.Contains(err.Error(), *until) {
+					if failures.Add(1); *until != "" {
+						failures.Add(reportLimit)
+					}
 					t.Errorf("%v\nrepeat it with: make soak FIRST=%d SEEDS=1", err, seed)
 				}
 				mutex.Lock()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -63,11 +64,15 @@ func (r *rogue) answer(call *ledgerpb.Call, hops []*ledgerpb.Hop) {
 func (r *rogue) beneath(call *ledgerpb.Call) *ledgerpb.Call {
 	w := r.node.world
 	s := pick(w, w.calls...).top
+	if own := w.byID[call.Tree.Id]; own != nil && w.chance(70) { // Its scripts want the keys that the tree holds.
+		s = own.top
+	}
 	for len(s.children) > 0 && w.chance(70) {
 		s = pick(w, s.children...)
 	}
+	to := &script{node: pick(w, s.node, s.node, pick(w, w.nodes...))}
 	return &ledgerpb.Call{
-		Tree: call.Tree, Method: (&script{node: pick(w, w.nodes...)}).method(), Args: s.args(), Caller: r.Name + "/" + contractName,
+		Tree: call.Tree, Method: to.method(), Args: s.args(), Caller: r.Name + "/" + contractName,
 		Path: append(call.Path, byte(w.IntN(8))), Awaited: append(call.Awaited, math.MaxUint64), Lineage: append(call.Lineage, w.Uint64()),
 		ReplyTo: r.Name, Token: call.Token, Share: w.Uint64(),
 	}
@@ -99,7 +104,27 @@ func (r *rogue) callAsAnotherBranch(call *ledgerpb.Call) {
 	depth := 1 + r.IntN(len(forged.Path))
 	forged.Path, forged.Lineage, forged.Awaited = forged.Path[:depth], forged.Lineage[:depth], slices.Repeat([]uint64{math.MaxUint64}, depth)
 	forged.Path[depth-1] = byte(r.IntN(8))
+	for _, a := range r.running {
+		for _, path := range slices.Sorted(maps.Keys(a.segments)) {
+			// The rogue may well guess which ledger waits, and with which key.
+			if s := a.segments[path]; a.id == call.Tree.Id && s.field == "" && len(s.answers) > 0 && r.chance(70) {
+				forged.Method, forged.Args = s.method(), r.overwriter(s).args()
+			}
+		}
+	}
 	r.call(forged)
+}
+
+// overwriter returns a script that writes the last record that a segment has used.
+func (r *rogue) overwriter(s *segment) *script {
+	key := recordKey(0)
+	for _, done := range s.steps[:len(s.answers)] {
+		if strings.HasPrefix(done.key, "record/") && done.operation != scan {
+			key = done.key
+		}
+	}
+	r.scripts[key] = &script{node: s.node, path: key, steps: []step{{operation: emit}, {operation: put, key: key}}}
+	return r.scripts[key]
 }
 
 func (r *rogue) callMissingContract(call *ledgerpb.Call) {
