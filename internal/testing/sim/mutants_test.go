@@ -6,16 +6,20 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
 
-// mutants are bugs that cannot be planted at a ledger's edges. Each replaces some text in one of the ledger's files.
-var mutants = []struct {
+// mutant is a bug that cannot be planted at a ledger's edges. It replaces some text in one of the ledger's files.
+type mutant struct {
 	name              string
 	breaks            Promise
 	file, text, wrong string
-}{
+}
+
+// The default seeds must catch these.
+var commonMutants = []mutant{
 	{
 		"escrow counts net changes, and not lowest running sums", Escrow,
 		"hold/escrow.go", "min(h.low, h.net+amount)", "min(0, h.net+amount)",
@@ -24,17 +28,21 @@ var mutants = []struct {
 	{"a root commits without every vote", Atomic, "decide.go", "Returned || p.Tally != 0", "Returned"},
 	{"work that no vote counted is applied", Trust, "receive.go", "min(counted, p.Votes)", "min(counted, 1)*(p.Votes+1)"},
 	{"a dry run can be committed", Trust, "presence.go", "if t.DryRun {\n\t\tcounted = 0", "if false {\n\t\tcounted = 0"},
-	{"a call may differ from its tree", Trust, "receive.go", "p != nil && !sameTree(p.Tree, t)", "false"},
-	{"a call may claim any place in its tree", Trust, "segment.go", "!p.fits(call)", "false"},
 	{"a signer is only a name", Trust, "receive.go", "if !bytes.Equal(l.fingerprints[signer],", "if false && !bytes.Equal(l.fingerprints[signer],"},
 	{"any stamp is believed", Lease, "stream/inbound.go", "batch.Stamp > latest", "false"},
-	{"a lapse does not move the horizon", Serializable, "sweep.go", "l.clock.Horizon = max(l.clock.Horizon, p.Tree.LeaseEnd)", ""},
 	{"time is never set back", Unforgeable, "clock.go", "l.seatsFarBehind() >= limits.Quorum", "false"},
 }
 
-// TestBugsInTheLedgersSourceAreCaught compiles each mutant in through an overlay, and runs the default seeds on it.
+// These show in only one seed of some hundreds.
+var rareMutants = []mutant{
+	{"a call may differ from its tree", Trust, "receive.go", "p != nil && !sameTree(p.Tree, t)", "false"},
+	{"a call may claim any place in its tree", Trust, "segment.go", "!p.fits(call)", "false"},
+	{"a lapse does not move the horizon", Serializable, "sweep.go", "l.clock.Horizon = max(l.clock.Horizon, p.Tree.LeaseEnd)", ""},
+}
+
+// TestBugsInTheLedgersSourceAreCaught compiles each mutant in through an overlay, and runs seeds until one catches it.
 func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
-	for _, mutant := range mutants {
+	for i, mutant := range slices.Concat(commonMutants, rareMutants) {
 		t.Run(mutant.name, func(t *testing.T) {
 			original, err := filepath.Abs(filepath.Join("..", "..", "ledger", mutant.file))
 			must(err)
@@ -49,7 +57,11 @@ func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
 			must(err)
 			must(os.WriteFile(overlay, replacements, 0o600))
 
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-run", "^TestSeeds$", "-until", string(mutant.breaks)).CombinedOutput()
+			args := []string{"test", "-overlay", overlay, "-vet", "off", "-run", "^TestSeeds$", "-until", string(mutant.breaks)}
+			if i >= len(commonMutants) {
+				args = append(args, "-seeds", "10000")
+			}
+			output, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
 			for line := range strings.Lines(string(output)) {
 				if strings.Contains(line, string(mutant.breaks)) {
 					t.Logf("%.300s", strings.TrimSpace(line))

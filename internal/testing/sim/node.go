@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -74,7 +75,7 @@ type logged struct {
 type read struct{ key, value string }
 
 func (w *world) startNodes() {
-	config := testbed.Config{Members: append([]string{dismissed}, members...), Verifier: w.flaws.verifier}
+	config := testbed.Config{Members: append([]string{dismissed}, members...), Verifier: cmp.Or[ledger.Verifier](w.flaws.verifier, verifier{})}
 	count := w.healthyCount
 	if w.faulty {
 		count++

@@ -70,8 +70,8 @@ type segment struct {
 	field string
 	// emitted is set when its event has been certified.
 	emitted bool
-	// intruders wrote a key that it was using, from another call of the rogue's.
-	intruders []*segment
+	// intruder wrote a key that it was using, from another call of the rogue's.
+	intruder *segment
 }
 
 type answered struct {
@@ -105,6 +105,7 @@ func (p program) Run(host contract.Host, args []byte) []byte {
 		}
 		n.checkCaller(r.attempt, s, host)
 		r.segment = r.attempt.segmentOf(s, p)
+		r.checkUndisturbed()
 	}
 	for i, next := range r.script.steps {
 		if r.segment != nil {

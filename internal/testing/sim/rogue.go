@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"crypto/ed25519"
+	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -29,9 +32,9 @@ type rogue struct {
 
 func newRogue(n *node) *rogue {
 	w := n.world
-	r := &rogue{node: n, mutator: newMutator(w), mutatedPercent: pick(w, 0, 3, 10, 40), trickPercent: pick(w, 0, 10, 40)}
+	r := &rogue{node: n, mutator: newMutator(w), mutatedPercent: pick(w, 0, 3, 10, 40), trickPercent: pick(w, 0, 10, 40, 90)}
 	for _, each := range tricks {
-		if w.chance(40) {
+		if w.chance(50) {
 			r.tricks = append(r.tricks, each)
 		}
 	}
@@ -132,6 +135,9 @@ func (r *rogue) certifyAnything(l *link) {
 		header.Next = proto.CloneOf(l.trusted())
 		header.Next.Epoch++
 	}
+	if w.chance(3) {
+		header.StateDigest = make([]byte, paddedBytes)
+	}
 	if r.mutate(pick[proto.Message](w, header, header, delivery)); header.Next != nil {
 		delivery.Handovers = []*wire.Certificate{testbed.Certify(l.trusted(), testbed.Quorum, testbed.Encode(header))}
 	}
@@ -139,6 +145,16 @@ func (r *rogue) certifyAnything(l *link) {
 		delivery.Certificate = testbed.Certify(l.trusted(), testbed.Quorum, testbed.Encode(header))
 	}
 	l.to.offer(&wire.Payload{Deliveries: []*wire.Delivery{delivery}})
+}
+
+// verifier refuses the validators whose names or keys a real one would, since the rogue hands over to any.
+type verifier struct{ testbed.Verifier }
+
+func (verifier) Validator(v *wire.Validator) error {
+	if len(v.GetBlsKey())+len(v.GetBlsPossession()) > 0 || len(v.GetNodeKey()) != ed25519.PublicKeySize {
+		return errors.New("these are not stand-in keys")
+	}
+	return request.CheckName("validator", v.Name)
 }
 
 // scheduleExpulsion has each healthy ledger expel the rogue at a time of its own. The rogue talks for a while longer.

@@ -22,7 +22,7 @@ type trick func(*rogue, *ledgerpb.Call)
 
 var tricks = []trick{
 	(*rogue).answerAtOnce, (*rogue).rewriteForwardedFields, (*rogue).callOnTheSide, (*rogue).callUnderAnotherTree,
-	(*rogue).callAsAnotherBranch, (*rogue).callMissingContract, (*rogue).padFailure, (*rogue).stampAhead,
+	(*rogue).callAsAnotherBranch, (*rogue).callAsAnotherBranch, (*rogue).callMissingContract, (*rogue).padFailure, (*rogue).stampAhead,
 }
 
 func (r *rogue) playTrick(call *ledgerpb.Call) {
@@ -104,27 +104,21 @@ func (r *rogue) callAsAnotherBranch(call *ledgerpb.Call) {
 	depth := 1 + r.IntN(len(forged.Path))
 	forged.Path, forged.Lineage, forged.Awaited = forged.Path[:depth], forged.Lineage[:depth], slices.Repeat([]uint64{math.MaxUint64}, depth)
 	forged.Path[depth-1] = byte(r.IntN(8))
-	for _, a := range r.running {
-		for _, path := range slices.Sorted(maps.Keys(a.segments)) {
-			// The rogue may well guess which ledger waits, and with which key.
-			if s := a.segments[path]; a.id == call.Tree.Id && s.field == "" && len(s.answers) > 0 && r.chance(70) {
-				forged.Method, forged.Args = s.method(), r.overwriter(s).args()
+	// The rogue may well guess which ledger waits, and with which key.
+	if c := r.byID[call.Tree.Id]; c != nil && c.attemptAt(call.Tree.StartedMs) != nil {
+		segments := c.attemptAt(call.Tree.StartedMs).segments
+		for _, path := range slices.Sorted(maps.Keys(segments)) {
+			s := segments[path]
+			for _, done := range s.steps[:len(s.answers)] {
+				if s.field == "" && strings.HasPrefix(done.key, "record/") {
+					r.scripts[done.key] = &script{node: s.node, path: done.key, steps: []step{{operation: emit}, {operation: put, key: done.key}}}
+					forged.Method, forged.Args = s.method(), r.scripts[done.key].args()
+					r.call(proto.CloneOf(forged))
+				}
 			}
 		}
 	}
 	r.call(forged)
-}
-
-// overwriter returns a script that writes the last record that a segment has used.
-func (r *rogue) overwriter(s *segment) *script {
-	key := recordKey(0)
-	for _, done := range s.steps[:len(s.answers)] {
-		if strings.HasPrefix(done.key, "record/") && done.operation != scan {
-			key = done.key
-		}
-	}
-	r.scripts[key] = &script{node: s.node, path: key, steps: []step{{operation: emit}, {operation: put, key: key}}}
-	return r.scripts[key]
 }
 
 func (r *rogue) callMissingContract(call *ledgerpb.Call) {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/hold"
@@ -63,9 +65,6 @@ func (w *world) checkTrust() {
 			if s.graft == nil && s.does(emit) && !s.emitted {
 				w.violate(Trust, "%v committed without segment %q on %s", a, path, s.node.Name)
 			}
-			if i := slices.IndexFunc(s.intruders, func(other *segment) bool { return other.emitted }); i >= 0 && s.emitted {
-				w.violate(Trust, "%v: %q wrote what %q was using, though that had not called the rogue", a, s.intruders[i].path, path)
-			}
 			for _, child := range s.children {
 				callee := a.segments[child.path]
 				if s.graft != nil && child.node.healthy() && (!a.foreign || child.node == s.node) && s.emitted != (callee != nil && callee.emitted) {
@@ -87,8 +86,15 @@ func (r *execution) noteIntrusion(written step) {
 			exposed = exposed && !done.covers(written.key) || done.operation == start && s.children[done.child].reachesRogue()
 		}
 		if !exposed {
-			s.intruders = append(s.intruders, r.segment)
+			s.intruder = r.segment
 		}
+	}
+}
+
+// checkUndisturbed is for a segment that runs again, which shows that it was still waiting when another wrote its key.
+func (r *execution) checkUndisturbed() {
+	if s := r.segment; s.intruder != nil {
+		r.node.world.violate(Trust, "%v: %q wrote what %q was using, though that had not called the rogue", r.attempt, s.intruder.path, s.path)
 	}
 }
 
@@ -115,10 +121,13 @@ func (n *node) checkLean() {
 	}
 }
 
-// checkUnpadded demands that a ledger does not pass on, or certify, a field that the rogue has padded.
+// checkUnpadded demands that a ledger does not pass on, certify or keep a field that the rogue has padded.
 func (n *node) checkUnpadded(result *ledger.Result) {
 	if slices.ContainsFunc(result.Batches, func(b ledger.Batch) bool { return len(b.Bytes) >= paddedBytes }) ||
 		slices.ContainsFunc(result.Leaves, func(l ledger.Leaf) bool { return len(l.Bytes) >= paddedBytes }) {
 		n.world.violate(Trust, "%s has sealed a batch or a statement of over %d bytes", n.Name, paddedBytes)
+	}
+	if w := n.world; w.faulty && proto.Size(result.View.Peers[w.rogue.Name].Latest) >= paddedBytes {
+		w.violate(Trust, "%s keeps a certificate of over %d bytes", n.Name, paddedBytes)
 	}
 }
