@@ -1,6 +1,7 @@
 package request
 
 import (
+	"bytes"
 	"crypto"
 	"encoding/binary"
 	"errors"
@@ -149,24 +150,32 @@ func SignCall(call *wire.Call, attempt uint32, keys ...crypto.Signer) ([]byte, e
 	return proto.Marshal(&wire.SignedCall{Call: encoded, Attempt: attempt, Signatures: signatures})
 }
 
-const nonceField = 4
+// Fields of a SignedCall.
+const (
+	signaturesField = 3
+	nonceField      = 4
+)
+
+var nonceHead = protowire.AppendVarint(protowire.AppendTag(nil, nonceField, protowire.BytesType), limits.CallNonceBytes)
 
 // WithNonce adds a nonce to an encoded SignedCall that has none.
 func WithNonce(signed, nonce []byte) []byte {
-	return protowire.AppendBytes(protowire.AppendTag(slices.Clip(signed), nonceField, protowire.BytesType), nonce)
+	return slices.Concat(signed, nonceHead, nonce)
 }
 
-// WithoutNonce returns the part of an encoded SignedCall that only its signers can choose.
+// WithoutNonce cuts a well-formed nonce off an encoded SignedCall, and returns anything else whole. What it is given is
+// therefore a valid request exactly if what it returns is.
 func WithoutNonce(signed []byte) []byte {
+	var last protowire.Number
 	for rest := signed; len(rest) > 0; {
+		if last == signaturesField && len(rest) == len(nonceHead)+limits.CallNonceBytes && bytes.HasPrefix(rest, nonceHead) {
+			return signed[:len(signed)-len(rest)]
+		}
 		number, _, size := protowire.ConsumeField(rest)
 		if size < 0 {
 			break
 		}
-		if number == nonceField {
-			return signed[:len(signed)-len(rest)]
-		}
-		rest = rest[size:]
+		last, rest = number, rest[size:]
 	}
 	return signed
 }

@@ -1,10 +1,13 @@
 package request_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 
+	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
 )
 
 func TestIDsThatBanksUseAreValidAndPathTricksAreNot(t *testing.T) {
@@ -27,6 +30,22 @@ func TestOnlyAUUIDv7HasADate(t *testing.T) {
 	} {
 		if ms, dated := request.IDDate(id); ms != want || dated != (want != 0) {
 			t.Errorf("IDDate(%q) is %d, %v", id, ms, dated)
+		}
+	}
+}
+
+func TestOnlyAWellFormedNonceIsCutOffACall(t *testing.T) {
+	key, nonce := certifytest.Key("alice"), bytes.Repeat([]byte{7}, 16)
+	call, _ := request.SignCall(&wire.Call{Id: "d"}, 1, key)
+	query, _ := request.SignQuery(&wire.Query{Ledger: "cash"}, key)
+	if got := request.WithoutNonce(request.WithNonce(call, nonce)); !bytes.Equal(got, call) {
+		t.Errorf("got %x, want %x", got, call)
+	}
+	for _, whole := range [][]byte{
+		call, request.WithNonce(query, nonce), request.WithNonce(call, nonce[1:]), request.WithNonce(request.WithNonce(call, nonce), nonce),
+	} {
+		if got := request.WithoutNonce(whole); !bytes.Equal(got, whole) {
+			t.Errorf("%x was cut to %x", whole, got)
 		}
 	}
 }
