@@ -29,7 +29,8 @@ func (app App) prepareCommand() *cobra.Command {
 		Use:   "prepare METHOD [ARGS]",
 		Short: "Write a call to a file, for its parties to sign on their own machines",
 		Long: "Write a call to a file, for its parties to sign on their own machines. It needs no connection.\n\n" +
-			"The call binds the version of the root's contract that is active now, and is rejected if that has been replaced.\n\n" + callHelp,
+			"The call binds the version of the root's contract that is active now, and is rejected if that has been replaced.\n\n" +
+			callHelp,
 		Example: app.examples(
 			"prepare title/registry.sell @sale.json --signers inst02,inst01 --out sale.call",
 			"sign sale.call --as inst01      # at the seller's",

@@ -70,7 +70,8 @@ func TestAReusedIDIsNoRejection(t *testing.T) {
 
 func TestABriefRefusalIsRetriedAndABriefRejectionIsFinal(t *testing.T) {
 	t.Parallel()
-	for status, want := range map[wire.Status]error{wire.Status_STATUS_REFUSED: nil, wire.Status_STATUS_REJECTED: client.ErrRejected} {
+	wants := map[wire.Status]error{wire.Status_STATUS_REFUSED: nil, wire.Status_STATUS_REJECTED: client.ErrRejected}
+	for status, want := range wants {
 		s := newScript(t)
 		call := pay("d", alice)
 		intent := request.Intent(must(client.Prepare(s.genesis.ID, call)).Call())

@@ -40,7 +40,8 @@ func (o *Outcome) unseal(span *wire.Span) {
 		return
 	}
 	inner := new(wire.Span)
-	if opened, err := sealed.Open(sealed.Secret(o.openingKey), span.SealedHolds); err == nil && proto.Unmarshal(opened, inner) == nil {
+	opened, err := sealed.Open(sealed.Secret(o.openingKey), span.SealedHolds)
+	if err == nil && proto.Unmarshal(opened, inner) == nil {
 		span.Holds, span.HiddenHolds, span.SealedHolds = inner.Holds, inner.HiddenHolds, nil
 	}
 }

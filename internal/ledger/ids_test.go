@@ -66,7 +66,8 @@ func (w idWorld) sendSigned(id string, signed []byte, want wire.Status) *wire.Ou
 }
 
 func (w idWorld) ask(member, id string) *wire.Outcome {
-	query := &wire.Query{Ledger: "a", Signer: member, ExpiresMs: w.nowMs + 1000, Calls: []*wire.CallRef{{Submitter: "alice", Id: id}}}
+	query := &wire.Query{Ledger: "a", Signer: member, ExpiresMs: w.nowMs + 1000}
+	query.Calls = []*wire.CallRef{{Submitter: "alice", Id: id}}
 	return w.block(w.ledger("a"), &wire.Payload{Queries: [][]byte{testbed.SignQuery(query)}}).Leaves[0].GetAnswer().Outcomes[0]
 }
 
@@ -107,7 +108,8 @@ func TestAnOldIDStillAnswersAndIsSmall(t *testing.T) {
 		w.wantPaid(1)
 		w.send(w.payment("other", "mallory"), 1, wire.Status_STATUS_COMMITTED)
 		w.idle(10_000)
-		for member, height := range map[string]uint64{"alice": first.Height, "bob": first.Height, testbed.Auditor: first.Height, "mallory": 0} {
+		heights := map[string]uint64{"alice": first.Height, "bob": first.Height, testbed.Auditor: first.Height, "mallory": 0}
+		for member, height := range heights {
 			if got := w.ask(member, id); got.Height != height || (got.Status == wire.Status_STATUS_COMMITTED) != (height > 0) {
 				t.Errorf("%s is told %v", member, got)
 			}
@@ -194,6 +196,20 @@ func TestAClockThatJumpsAYearMakesNoIDOld(t *testing.T) {
 	w.idle(20_000)
 	if got := w.ask("alice", id); got.Status != wire.Status_STATUS_COMMITTED || got.Brief {
 		t.Errorf("got %v", got)
+	}
+	w.nowMs -= idYearMs
+	putRight := new(wire.Payload)
+	for _, validator := range w.ledger("a").View().Validators.Validators {
+		putRight.Readings = append(putRight.Readings, w.ledger("a").Reading(validator, w.nowMs))
+	}
+	w.block(w.ledger("a"), putRight)
+	w.idle(10_000)
+	w.send(w.payment(id), 1, wire.Status_STATUS_COMMITTED)
+	w.send(w.payment(w.ripeID(2)), 1, wire.Status_STATUS_COMMITTED)
+	w.wantPaid(2)
+	size := w.idBytes()
+	if w.idle(10_000); w.idBytes() >= size {
+		t.Error("ids no longer grow old")
 	}
 }
 

@@ -54,7 +54,8 @@ func TestADryRunsHoldsOnAnotherLedgerReachOnlyItsClient(t *testing.T) {
 			continue
 		}
 		plan := new(wire.Span)
-		if err != nil || proto.Unmarshal(opened, plan) != nil || len(plan.Holds) != 1 || plan.Holds[0].Amount != -7 || plan.HiddenHolds != 1 {
+		if err != nil || proto.Unmarshal(opened, plan) != nil || len(plan.Holds) != 1 ||
+			plan.Holds[0].Amount != -7 || plan.HiddenHolds != 1 {
 			t.Errorf("got %v, %v", plan, err)
 		}
 	}

@@ -37,7 +37,8 @@ func (l *Ledger) lookUp(submitter, id string) *usedID {
 		used.outcome.ExpiresMs = used.memo.ExpiresMs
 	} else if used.stub = l.readStub(submitter, id); used.stub != nil {
 		used.outcome = &wire.Outcome{
-			Signers: []string{submitter}, Id: id, Status: used.stub.status, Height: used.stub.height, Attempt: used.stub.attempt, Brief: true,
+			Signers: []string{submitter}, Id: id, Status: used.stub.status, Height: used.stub.height, Attempt: used.stub.attempt,
+			Brief: true,
 		}
 	} else {
 		return nil
@@ -118,7 +119,8 @@ func unstarted(call *request.Call, status wire.Status) *wire.Outcome {
 func brief(o *wire.Outcome) *wire.Outcome {
 	short := &wire.Outcome{
 		Signers: o.Signers, Id: o.Id, Intent: o.Intent, Method: o.Method, Attempt: o.Attempt, Status: o.Status, Height: o.Height,
-		Applied: o.Applied, Repeated: o.Repeated, ExpiresMs: o.ExpiresMs, ContractVersion: o.ContractVersion, Nonce: o.Nonce, Brief: true,
+		Applied: o.Applied, Repeated: o.Repeated, ExpiresMs: o.ExpiresMs, ContractVersion: o.ContractVersion, Nonce: o.Nonce,
+		Brief: true,
 	}
 	if o.Fault != nil {
 		short.Fault = &wire.Fault{Code: o.Fault.Code, Ledger: o.Fault.Ledger, RetryAfterMs: o.Fault.RetryAfterMs}

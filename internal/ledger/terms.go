@@ -34,7 +34,8 @@ func (l *Ledger) checkTerms(call *request.Call) *wire.Fault {
 	case active == 0:
 		return nil // The call fails for its missing contract.
 	case call.ContractVersion != 0 && call.ContractVersion != active:
-		fault.Cause, fault.Details = string(reason.OtherVersion), append(fault.Details, strconv.FormatUint(uint64(call.ContractVersion), 10))
+		fault.Cause = string(reason.OtherVersion)
+		fault.Details = append(fault.Details, strconv.FormatUint(uint64(call.ContractVersion), 10))
 	case call.PreparedMs != 0 && slices.ContainsFunc(l.retention.Activated, since):
 		fault.Cause = string(reason.UpgradedSince)
 	default:

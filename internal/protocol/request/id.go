@@ -32,8 +32,8 @@ func ValidID(id string) bool {
 // CheckID is ValidID with an error that gives the rule.
 func CheckID(id string) error {
 	if !ValidID(id) {
-		return fmt.Errorf("id %.80q must be 1 to %d letters, digits or any of %s, and no part between slashes may be empty or one or two dots",
-			id, limits.NameBytes, idPunctuation)
+		const parts = "no part between slashes may be empty or one or two dots"
+		return fmt.Errorf("id %.80q must be 1 to %d letters, digits or any of %s, and %s", id, limits.NameBytes, idPunctuation, parts)
 	}
 	return nil
 }

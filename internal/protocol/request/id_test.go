@@ -42,7 +42,8 @@ func TestOnlyAWellFormedNonceIsCutOffACall(t *testing.T) {
 		t.Errorf("got %x, want %x", got, call)
 	}
 	for _, whole := range [][]byte{
-		call, request.WithNonce(query, nonce), request.WithNonce(call, nonce[1:]), request.WithNonce(request.WithNonce(call, nonce), nonce),
+		call, request.WithNonce(query, nonce), request.WithNonce(call, nonce[1:]),
+		request.WithNonce(request.WithNonce(call, nonce), nonce),
 	} {
 		if got := request.WithoutNonce(whole); !bytes.Equal(got, whole) {
 			t.Errorf("%x was cut to %x", whole, got)

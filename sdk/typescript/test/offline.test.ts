@@ -4,12 +4,13 @@ import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { describe, test } from "node:test";
-import { fromJsonString } from "@bufbuild/protobuf";
+import { fromBinary, fromJsonString, toBinary } from "@bufbuild/protobuf";
 import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE, numberToBytesLE } from "@noble/curves/utils.js";
 import { digest } from "../src/digest.js";
 import { hex } from "../src/format.js";
 import { ExcerptSchema } from "../src/gen/calltree/v1/api_pb.js";
+import { GenesisSchema } from "../src/gen/calltree/v1/consortium_pb.js";
 import { createSigner, Draft, loadSigner, ProofError, type Terms, Trust } from "../src/index.js";
 import { decodeJson, encodeJson } from "../src/json.js";
 import { verifies } from "../src/signer.js";
@@ -112,7 +113,7 @@ test("what is not a receipt, a genesis or a checkpoint is refused with its cause
   assert.throws(() => trust.verify('{"version":3,"novelty":1}'), /has format 3.*upgrade/);
   assert.throws(() => Trust.fromGenesis(Buffer.from("hello")), /not a genesis/);
   assert.throws(() => Trust.fromCheckpoint('{"version":1}'), /names no consortium/);
-  const other = Trust.fromGenesis(Buffer.concat([bytes(vectors.genesis), Buffer.from("\x12\x01x")]));
+  const other = Trust.fromGenesis(toBinary(GenesisSchema, { ...fromBinary(GenesisSchema, bytes(vectors.genesis)), name: "x" }));
   assert.throws(() => other.verify(JSON.stringify(vectors.receipts.ed25519)), /another consortium/);
 });
 

@@ -26,7 +26,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "fields_not_objects": "a forwarded call's result and the fields added to it must be JSON objects",
   "funds_depend": "whether %s suffices depends on other trees",
   "holds_capped": "trees rooted at %s hold too much here",
-  "id_reused": "%s has already used the id %s for a call with another method, other arguments or other signers",
+  "id_reused": "%s has already used the id %s for a call with another method, arguments or signers",
   "json_encoding": "%s: not UTF-8",
   "json_field_case": "%s: %s differs from the field %s only in letter case",
   "json_half_character": "%s: has a \\u escape that is half of a surrogate pair",
