@@ -1,6 +1,7 @@
 # The consortium simulator
 
-`internal/testing/sim` runs two to five real ledgers from one seed. `make soak` runs 100,000 seeds, and `make test` the first 500.
+`internal/testing/sim` runs two to five real ledgers from one seed, and in half of the seeds a wholly faulty one beside
+them. `make soak` runs 100,000 seeds, and `make test` the first 500.
 
 ## How it judges a run
 
@@ -10,7 +11,7 @@ answer that it gets, and the checks work from those.
 
 - **Serializability** needs one serial order that explains every answer and the final state. Searching for one is
   expensive, and two-phase locking supplies it: the order of the decisions in real time, which also shows strictness. With
-  wild clocks it is the order of logical time. A wrong choice of order could raise a false alarm, but hide nothing.
+  wrong clocks it is the order of the roots' horizons first. A wrong choice of order could raise a false alarm, but hide nothing.
 - **Atomicity** is checked in every block that applies something. Each segment that writes emits an event, and the store
   must equal the first state plus the trees whose events have appeared.
 - **Timing** (deadlines, release, suspicion, leases, caps) is audited every 500 ms of simulated time. A link loses at most
@@ -21,7 +22,63 @@ restarts from random checkpoints and must give the same headers again. In about 
 replicas order the first ledger's blocks, through power cuts, lost disks and the ledger's own handovers. Crashes at every
 write and twins are in the engine's own simulator.
 
-## What it catches
+## The faulty ledger
+
+Promise 7 had no checker, because every simulated ledger ran honest code and only carriers lied. A forged delivery always
+lacked a signature or a hash, so no test reached the code behind the certificate with a false message. Against the core
+of format 1, the faulty ledger's first seed had a healthy ledger commit half of a method, and its sixth put a ledger's
+logical time 73 million years ahead.
+
+Messages made from nothing would mostly fail the first check. So a real ledger runs inside the faulty one, and each batch
+that it seals is rewritten and signed again. There are three kinds of lie.
+
+- **Mutations** use protobuf reflection, so a new field is covered without a change here, and `TestSeeds` fails if some
+  field of a batch was never mutated. A value is an extreme, a near miss, 600 KiB of padding, or one that the ledger has
+  seen in this or another field. Lists lose, repeat and gain messages. Headers, handovers and deliveries are changed too.
+- **Tricks** take several consistent messages: answering and voting before its own calls have ended, rewriting forwarded
+  fields, calling under another version of the tree, claiming another branch's place, and stamping the future.
+- **As a root**, it commits aborted trees, dry runs and running trees, on any ledger and with any count of votes.
+
+Each healthy ledger expels it at a time of its own, and settles its trees at random. Then every ledger must fall idle, and
+commit a fresh call.
+
+A contract sees only what a call claims, so the checks could not tell which call a segment came from. Each call of the
+faulty ledger therefore gets a copy of its script under a new name. With that, `trust.go` demands that only whole methods
+are applied, each after a commit and never in a dry run, and that a call between two healthy ledgers under a healthy root
+is committed on both or on neither. It also demands that forwarded fields arrive unchanged, that callers and signers are
+true, that no padding is passed on or kept, and that an expulsion frees no hold.
+
+Two things are deliberately not demanded. Shared reads beneath the faulty ledger's own trees, or beneath a tree that it
+has altered, need not be serializable, since it chooses their lease. A tree that passes through it may fail in any way.
+
+## Bugs planted in the ledger's source
+
+`mutants_test.go` compiles each of these in through `go test -overlay`, as part of `make test`. Planting them at the
+ledger's edges would have meant writing the protocol's hashes a second time.
+
+| the ledger is changed so that | check | within |
+| --- | --- | --- |
+| escrow counts net changes, and not lowest running sums | `Escrow` | the default seeds |
+| a result's token chain is not checked | `Trust` | the default seeds |
+| a root commits without every vote | `Atomic` | the default seeds |
+| work that no vote counted is applied | `Trust` | the default seeds |
+| a dry run can be committed | `Trust` | the default seeds |
+| a signer is only a name | `Trust` | the default seeds |
+| any stamp is believed | `Lease` | the default seeds |
+| time is never set back | `Unforgeable` | the default seeds |
+| a call may differ from its tree | `Trust` | some hundreds of seeds |
+| a call may claim any place in its tree | `Trust` | some hundreds of seeds |
+| a lapse does not move the horizon | `Serializable` | some hundreds of seeds |
+
+Three of them survived at first. The serial replay showed the escrow bug in one seed of 500, even with more refunds,
+because the trees must commit in just the wrong order. The invariant is now checked after every debit. The lapse needed a
+root whose clocks stand still. The false place needed a trick that aims at the key that a waiting method has used.
+
+One survives 500 seeds and is not in the test: a root that ignores its horizon when it commits. A batch waits until its
+stamp is within a second of the root's time, and a lease ends two seconds after the deadline, so such a root is already
+overdue. The rule can matter only after the root's time has been set back.
+
+## What it caught in format 1
 
 The first 300 seeds passed at the first try, which proved little. The tests plant a bug for each promise at the ledger's
 edges: in its store, its verifier, its timer and its host. Then the ledger's own source was broken, one rule at a time.
@@ -65,7 +122,7 @@ With those gaps closed, at ea70c9e:
 The last is harmless: the commit is already ahead of that abort in the same stream. Missing probes are the weakest catch,
 and lie outside the seeds of `make test`, because almost any other traffic to a peer does a probe's work.
 
-## The long run
+## The long run of format 1
 
 At c910744, seeds 100,001 to 200,000 passed in 669 s on four cores of a busy machine. The first 100,000 had passed at
 e3a882a, in 862 s, with these totals:

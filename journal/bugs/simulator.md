@@ -1,6 +1,6 @@
 # What the consortium simulator found
 
-Nothing in the ledger or in the Simplex replica so far. [Its own journal](../simulator.md) shows what it can catch.
+In format 1 it found nothing in the ledger or in the Simplex replica. [Its own journal](../simulator.md) shows what it can catch.
 
 It raised three false alarms. Each time the check or a stand-in was corrected, and no seed or limit was changed. The
 seeds belong to earlier versions of the generator.
@@ -12,3 +12,27 @@ seeds belong to earlier versions of the generator.
 | 663, 1284 | a replica asked for blocks for ever | It was four epochs behind, and only two of the peers that it knew were left, too few to prove that the blocks were gone. A real validator gives up on an old epoch by a timer. The stand-in did so only while a block was wanted. | The stand-in has the timer too. |
 
 A second reader checked these three changes, and made two of them stricter: see [assumptions](../assumptions.md).
+
+## With the faulty ledger and the meter
+
+These were found in the first version of format 2, before any release.
+
+| what happened | cause |
+| --- | --- |
+| With a small budget, a segment ran twice, sent its forward twice, or made its ledger panic. | A second result woke a segment that was already waiting in its lane. No faulty ledger was needed. |
+| A faulty ledger's 600 KiB header stayed in every checkpoint. | The latest certificate of each peer is kept, and its size had no bound. |
+| A call committed with a result that was not JSON. | The faulty ledger answered a forwarded call with `{"a":{}`, and only the outer braces were checked before the fields were joined. |
+| A ledger never fell idle after an expulsion. | A tree that has voted and holds nothing was not listed, so nobody could settle it. The simulated operator now finds such trees in the saved state. |
+
+The checks allow three things that the simulator has seen.
+
+- An id can be called too old while its root's clocks are far ahead, and run once they are put right. It still runs at
+  most once. The worlds with such a jump use ids without a date.
+- A very small budget also delays the review of waits, so the check that nothing waits behind a suspected root runs only
+  under the default budget.
+- A ledger whose clocks are many seconds behind leaves stamped batches unconsumed, decisions included. The timing checks
+  count that link as cut, in the worlds with wild clocks only.
+
+Three alarms came from stand-ins. The stand-in verifier accepted a handover with a padded key, which the real one refuses.
+The stand-in proposer put more padded deliveries in a block than an engine takes. And a refusal behind the faulty ledger's
+tree named the refusing ledger, whose other peer was late; the check now reads the refusal's details.

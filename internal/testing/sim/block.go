@@ -33,7 +33,7 @@ func (n *node) checkBlock(payload *wire.Payload, result *ledger.Result) {
 	for i, leaf := range result.Leaves {
 		switch statement := leaf.Statement.(type) {
 		case *wire.Leaf_Outcome:
-			if w.onOutcome(n, statement.Outcome); statement.Outcome.Applied {
+			if w.onOutcome(statement.Outcome); statement.Outcome.Applied {
 				applied = append(applied, statement.Outcome.Id)
 			}
 		case *wire.Leaf_Applied:

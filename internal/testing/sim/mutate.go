@@ -181,6 +181,7 @@ func (m *mutator) varyBytes(old []byte) []byte {
 	if len(old) > 0 {
 		changed[m.IntN(len(old))] ^= pick[byte](m.world, 1, 2, 0xff)
 	}
-	return pick(m.world, changed, changed, old[:len(old)/2], slices.Concat(old, old), slices.Concat(old, []byte{0}), slices.Concat(old, []byte{1}),
+	return pick(m.world, changed, changed, old[:len(old)/2], slices.Concat(old, old),
+		slices.Concat(old, []byte{0}), slices.Concat(old, []byte{1}),
 		[]byte(pick(m.world, "{}", "null", `{"`, `{"a":1},{"b":2}`, `{"a":{}`, m.rogue.Name, pick(m.world, m.nodes...).Name)))
 }

@@ -75,7 +75,9 @@ type logged struct {
 type read struct{ key, value string }
 
 func (w *world) startNodes() {
-	config := testbed.Config{Members: append([]string{dismissed}, members...), Verifier: cmp.Or[ledger.Verifier](w.flaws.verifier, verifier{})}
+	config := testbed.Config{
+		Members: append([]string{dismissed}, members...), Verifier: cmp.Or[ledger.Verifier](w.flaws.verifier, verifier{}),
+	}
 	count := w.healthyCount
 	if w.faulty {
 		count++
@@ -87,7 +89,9 @@ func (w *world) startNodes() {
 			n.skewMs = w.between(-15_000, 15_000)
 		}
 		w.aheadMs = max(w.aheadMs, n.skewMs)
-		described := testbed.LedgerConfig{Name: fmt.Sprintf("l%d", i), State: map[string][]byte{}, Limits: &wire.Limits{BlockSteps: w.blockSteps}}
+		described := testbed.LedgerConfig{
+			Name: fmt.Sprintf("l%d", i), State: map[string][]byte{}, Limits: &wire.Limits{BlockSteps: w.blockSteps},
+		}
 		proto.Merge(described.Limits, w.limits)
 		for key, value := range n.first {
 			described.State[contractName+"/"+key] = []byte(value)
@@ -207,7 +211,8 @@ func (n *node) execute(payload *wire.Payload) *ledger.Result {
 		n.checkpoints[len(n.log)] = n.Checkpoint()
 	}
 	for _, peer := range w.ledgers {
-		if peer != n && n.links[peer].tape == nil && result.View.Peers[peer.Name].Acknowledged > n.before.Peers[peer.Name].Acknowledged {
+		if peer != n && n.links[peer].tape == nil &&
+			result.View.Peers[peer.Name].Acknowledged > n.before.Peers[peer.Name].Acknowledged {
 			n.links[peer].acknowledge(result.View.Peers[peer.Name].Acknowledged)
 		}
 		if w.wildClocks && peer != n && result.View.Peers[peer.Name].WaitsUntilMs != 0 {
@@ -232,6 +237,12 @@ func (n *node) scheduleNextBlock(view *ledger.View) {
 func (n *node) propose() *wire.Payload {
 	w, view, payload := n.world, n.View(), n.inbox
 	n.inbox = &wire.Payload{}
+	room := limits.PayloadBytes / 2 // The rogue's padded deliveries may not all fit, and are sent again.
+	payload.Deliveries = slices.DeleteFunc(payload.Deliveries, func(d *wire.Delivery) bool {
+		size := d.SizeVT()
+		room -= size
+		return room < 0 && size >= paddedBytes
+	})
 	n.readingMs = max(n.readingMs+1, n.clockMs()-pick(w, 0, 0, w.between(0, staleMs)))
 	seats := limits.Quorum
 	if n.readingMs < view.TimeMs { // Time goes back only on the word of five.

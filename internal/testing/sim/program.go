@@ -263,7 +263,8 @@ func (a *attempt) unended(s *script) *script {
 
 // leased reports whether a healthy root's tree has run on another ledger, where its shared locks may lapse.
 func (a *attempt) leased() bool {
-	return !a.foreign && slices.ContainsFunc(a.history, func(done answered) bool { return done.node != a.root && done.by.graft == nil })
+	return !a.foreign &&
+		slices.ContainsFunc(a.history, func(done answered) bool { return done.node != a.root && done.by.graft == nil })
 }
 
 func (a *attempt) leaseEndMs() int64 { return a.deadlineMs + limits.LeaseGraceMs }

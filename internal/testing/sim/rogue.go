@@ -178,7 +178,8 @@ func (n *node) settle(holds []*wire.HoldDetail) {
 	}
 	propose := func(serial uint64, commit bool) {
 		w.treeNamed(w.rogue.Name, serial).show(n, commit)
-		n.decree(&wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: &wire.Settlement{Root: w.rogue.Name, Serial: serial, Commit: commit}}})
+		settlement := &wire.Settlement{Root: w.rogue.Name, Serial: serial, Commit: commit}
+		n.decree(&wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}})
 	}
 	if i := slices.IndexFunc(holds, func(h *wire.HoldDetail) bool { return h.Root == w.rogue.Name }); i >= 0 {
 		w.tally["settlements"]++

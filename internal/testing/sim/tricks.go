@@ -22,7 +22,8 @@ type trick func(*rogue, *ledgerpb.Call)
 
 var tricks = []trick{
 	(*rogue).answerAtOnce, (*rogue).rewriteForwardedFields, (*rogue).callOnTheSide, (*rogue).callUnderAnotherTree,
-	(*rogue).callAsAnotherBranch, (*rogue).callAsAnotherBranch, (*rogue).callMissingContract, (*rogue).padFailure, (*rogue).stampAhead,
+	(*rogue).callAsAnotherBranch, (*rogue).callAsAnotherBranch, (*rogue).callMissingContract,
+	(*rogue).padFailure, (*rogue).stampAhead,
 }
 
 func (r *rogue) playTrick(call *ledgerpb.Call) {
@@ -73,8 +74,8 @@ func (r *rogue) beneath(call *ledgerpb.Call) *ledgerpb.Call {
 	to := &script{node: pick(w, s.node, s.node, pick(w, w.nodes...))}
 	return &ledgerpb.Call{
 		Tree: call.Tree, Method: to.method(), Args: s.args(), Caller: r.Name + "/" + contractName,
-		Path: append(call.Path, byte(w.IntN(8))), Awaited: append(call.Awaited, math.MaxUint64), Lineage: append(call.Lineage, w.Uint64()),
-		ReplyTo: r.Name, Token: call.Token, Share: w.Uint64(),
+		Path: append(call.Path, byte(w.IntN(8))), Awaited: append(call.Awaited, math.MaxUint64),
+		Lineage: append(call.Lineage, w.Uint64()), ReplyTo: r.Name, Token: call.Token, Share: w.Uint64(),
 	}
 }
 
@@ -102,7 +103,8 @@ func (r *rogue) callUnderAnotherTree(call *ledgerpb.Call) {
 func (r *rogue) callAsAnotherBranch(call *ledgerpb.Call) {
 	forged := r.beneath(call)
 	depth := 1 + r.IntN(len(forged.Path))
-	forged.Path, forged.Lineage, forged.Awaited = forged.Path[:depth], forged.Lineage[:depth], slices.Repeat([]uint64{math.MaxUint64}, depth)
+	forged.Path, forged.Lineage = forged.Path[:depth], forged.Lineage[:depth]
+	forged.Awaited = slices.Repeat([]uint64{math.MaxUint64}, depth)
 	forged.Path[depth-1] = byte(r.IntN(8))
 	// The rogue may well guess which ledger waits, and with which key.
 	if c := r.byID[call.Tree.Id]; c != nil && c.attemptAt(call.Tree.StartedMs) != nil {
@@ -111,7 +113,8 @@ func (r *rogue) callAsAnotherBranch(call *ledgerpb.Call) {
 			s := segments[path]
 			for _, done := range s.steps[:len(s.answers)] {
 				if s.field == "" && strings.HasPrefix(done.key, "record/") {
-					r.scripts[done.key] = &script{node: s.node, path: done.key, steps: []step{{operation: emit}, {operation: put, key: done.key}}}
+					steps := []step{{operation: emit}, {operation: put, key: done.key}}
+					r.scripts[done.key] = &script{node: s.node, path: done.key, steps: steps}
 					forged.Method, forged.Args = s.method(), r.scripts[done.key].args()
 					r.call(proto.CloneOf(forged))
 				}
@@ -131,20 +134,23 @@ func (r *rogue) callMissingContract(call *ledgerpb.Call) {
 func (r *rogue) padFailure(call *ledgerpb.Call) {
 	fault := &wire.Fault{Code: contract.Failed, Ledger: r.Name, Reason: strings.Repeat(" ", paddedBytes)}
 	if r.chance(10) {
-		r.sendTo(call.ReplyTo, &ledgerpb.Batch{Failures: []*ledgerpb.Failure{{Root: call.Tree.Root, Serial: call.Tree.Serial, Fault: fault}}})
+		failure := &ledgerpb.Failure{Root: call.Tree.Root, Serial: call.Tree.Serial, Fault: fault}
+		r.sendTo(call.ReplyTo, &ledgerpb.Batch{Failures: []*ledgerpb.Failure{failure}})
 	}
 }
 
 // stampAhead tries to end the leases of others' trees.
 func (r *rogue) stampAhead(call *ledgerpb.Call) {
-	r.sendTo(call.ReplyTo, &ledgerpb.Batch{Stamp: pick(r.node.world, r.clockMs(), call.Tree.LeaseEnd, call.Tree.LeaseEnd, math.MaxInt64)})
+	stamp := pick(r.node.world, r.clockMs(), call.Tree.LeaseEnd, call.Tree.LeaseEnd, math.MaxInt64)
+	r.sendTo(call.ReplyTo, &ledgerpb.Batch{Stamp: stamp})
 }
 
 // decideAtWill commits, on one ledger, trees of its own that have aborted, are dry runs, or are still running there.
 func (r *rogue) decideAtWill(to *node, batch *ledgerpb.Batch) {
 	w := r.node.world
 	commit := func(batch *ledgerpb.Batch, serial uint64) *ledgerpb.Batch {
-		batch.Commits, batch.Counted = append(batch.Commits, serial), append(batch.Counted, pick[uint32](w, 0, 1, 1, 2, 3, math.MaxUint32))
+		batch.Commits = append(batch.Commits, serial)
+		batch.Counted = append(batch.Counted, pick[uint32](w, 0, 1, 1, 2, 3, math.MaxUint32))
 		return batch
 	}
 	for _, serial := range batch.Aborts {

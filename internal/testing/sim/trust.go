@@ -67,7 +67,8 @@ func (w *world) checkTrust() {
 			}
 			for _, child := range s.children {
 				callee := a.segments[child.path]
-				if s.graft != nil && child.node.healthy() && (!a.foreign || child.node == s.node) && s.emitted != (callee != nil && callee.emitted) {
+				if s.graft != nil && child.node.healthy() && (!a.foreign || child.node == s.node) &&
+					s.emitted != (callee != nil && callee.emitted) {
 					w.violate(Trust, "%v: of %q on %s and its call to %s, only one committed", a, path, s.node.Name, child.node.Name)
 				}
 			}
@@ -94,7 +95,8 @@ func (r *execution) noteIntrusion(written step) {
 // checkUndisturbed is for a segment that runs again, which shows that it was still waiting when another wrote its key.
 func (r *execution) checkUndisturbed() {
 	if s := r.segment; s.intruder != nil {
-		r.node.world.violate(Trust, "%v: %q wrote what %q was using, though that had not called the rogue", r.attempt, s.intruder.path, s.path)
+		r.node.world.violate(Trust, "%v: %q wrote what %q was using, though that had not called the rogue",
+			r.attempt, s.intruder.path, s.path)
 	}
 }
 
