@@ -22,6 +22,7 @@ These were found in the first version of format 2, before any release.
 | With a small budget, a segment ran twice, sent its forward twice, or made its ledger panic. | A second result woke a segment that was already waiting in its lane. No faulty ledger was needed. |
 | A faulty ledger's 600 KiB header stayed in every checkpoint. | The latest certificate of each peer is kept, and its size had no bound. |
 | A call committed with a result that was not JSON. | The faulty ledger answered a forwarded call with `{"a":{}`, and only the outer braces were checked before the fields were joined. |
+| A shared lock outlived its lease. | The lease had ended while the tree held nothing shared, so the horizon stayed, and a later call was still taken. |
 | A ledger never fell idle after an expulsion. | A tree that has voted and holds nothing was not listed, so nobody could settle it. The simulated operator now finds such trees in the saved state. |
 
 The checks allow three things that the simulator has seen.
@@ -33,6 +34,9 @@ The checks allow three things that the simulator has seen.
 - A ledger whose clocks are many seconds behind leaves stamped batches unconsumed, decisions included. The timing checks
   count that link as cut, in the worlds with wild clocks only.
 
-Three alarms came from stand-ins. The stand-in verifier accepted a handover with a padded key, which the real one refuses.
-The stand-in proposer put more padded deliveries in a block than an engine takes. And a refusal behind the faulty ledger's
-tree named the refusing ledger, whose other peer was late; the check now reads the refusal's details.
+Six alarms were false. The stand-in verifier accepted a handover with a padded key, which the real one refuses.
+The stand-in proposer put more padded deliveries in a block than an engine takes. A refusal behind the faulty ledger's
+tree named the refusing ledger, whose other peer was late; the check now reads the refusal's details. The audit,
+which also settles trees, stopped before a stalled ledger had enacted its expulsion. A ledger's time rightly stood still
+when its clocks came back to within two seconds of it. And a call of the faulty ledger's wrote a key that a later-arriving
+one had read, which is the same as running the reader first.

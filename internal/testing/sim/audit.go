@@ -37,7 +37,7 @@ func (w *world) audit() {
 				n.checkRootWatched(h, c)
 			}
 		}
-		busy = busy || len(holds) > 0 || n.View().WakeAtMs != 0 || w.faulty && !w.rogue.silent
+		busy = busy || len(holds) > 0 || n.View().WakeAtMs != 0 || w.faulty && (!w.rogue.silent || n.expelledAt == nil)
 	}
 	if busy && w.nowMs > w.calmMs+recoveryMs {
 		w.checkEnd()

@@ -244,6 +244,9 @@ func (n *node) propose() *wire.Payload {
 		return room < 0 && size >= paddedBytes
 	})
 	n.readingMs = max(n.readingMs+1, n.clockMs()-pick(w, 0, 0, w.between(0, staleMs)))
+	if behindMs := view.TimeMs - n.readingMs; behindMs >= 0 && behindMs <= limits.SetBackMs && n.committee == nil {
+		n.readingMs = view.TimeMs + 1 // The time would stand still, and the checks tell attempts apart by it.
+	}
 	seats := limits.Quorum
 	if n.readingMs < view.TimeMs { // Time goes back only on the word of five.
 		seats = limits.Seats

@@ -61,6 +61,8 @@ type attempt struct {
 type segment struct {
 	*script
 	version uint32
+	// number counts the segments of its tree that ran before it.
+	number  int
 	answers []string
 	// historyAt is the length of its tree's history when it last tried a step.
 	historyAt int
@@ -118,7 +120,7 @@ func (p program) Run(host contract.Host, args []byte) []byte {
 
 func (a *attempt) segmentOf(s *script, p program) *segment {
 	if a.segments[s.path] == nil {
-		a.segments[s.path] = &segment{script: s, version: p.version}
+		a.segments[s.path] = &segment{script: s, version: p.version, number: len(a.segments)}
 		p.node.begun = append(p.node.begun, a)
 	}
 	switch found := a.segments[s.path]; {
