@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"harbourline.example/calltree/contract"
 )
@@ -33,6 +34,9 @@ func (s script) Run(host contract.Host, args []byte) []byte {
 	}
 	return r.result()
 }
+
+// spendings counts how often any script has spent steps.
+var spendings atomic.Int64
 
 type scriptRun struct {
 	contract.Host
@@ -111,6 +115,11 @@ func (r *scriptRun) step(verb string) {
 		r.Emit(r.word(), []byte("{}"))
 	case "say":
 		r.see("%s", r.word())
+	case "big":
+		r.see("%s", strings.Repeat("x", int(r.number())))
+	case "spend":
+		spendings.Add(1)
+		r.Host.(contract.Meter).Spend(int(r.number()))
 	case "version":
 		r.see("v%d", r.version)
 	case "reject":
