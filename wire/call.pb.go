@@ -34,7 +34,7 @@ const (
 	Status_STATUS_REFUSED Status = 3
 	// A dry run reached the point where it would have committed.
 	Status_STATUS_REHEARSED Status = 4
-	// The id is a UUIDv7 so old that the ledger cannot tell whether it ran. It will not run now.
+	// The id is a UUIDv7 so old that the ledger cannot tell whether it ran. This block has not run it.
 	Status_STATUS_TOO_OLD Status = 5
 	// Only in an answer: the attempt has begun and is not decided.
 	Status_STATUS_RUNNING Status = 6

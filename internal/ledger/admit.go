@@ -107,5 +107,5 @@ func (l *Ledger) turnAway(call *request.Call, stranger string) *wire.Fault {
 	case l.undecided > places, l.undecided > places/2 && l.bySubmitter[call.Signers[0]] > places/8:
 		return l.overloaded(reason.TooManyTrees, l.undecided-1)
 	}
-	return nil
+	return l.checkTerms(call)
 }

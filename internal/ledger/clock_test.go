@@ -111,7 +111,7 @@ func TestARootCommitsOnlyWithinTheLease(t *testing.T) {
 	w.skew["a"] = 0
 	w.setBack("a")
 	w.submit(w.fresh("t", "a", "call b [ get x ]"), w.fresh("local", "a", "put k x"))
-	if w.settle(); w.outcomes["t"].GetFault().GetCode() != contract.Deadline {
+	if w.pass(300); w.outcomes["t"].GetFault().GetCode() != contract.Deadline {
 		t.Errorf("with its lease behind the horizon: %v", w.outcomes["t"])
 	}
 	w.wantCommitted("local")

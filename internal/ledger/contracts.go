@@ -122,6 +122,7 @@ func (l *Ledger) activateContracts() {
 			replaced := func(old *wire.ContractVersion) bool { return old.Name == next.Name }
 			c.Contracts = append(slices.DeleteFunc(slices.Clone(c.Contracts), replaced), next)
 			l.program(next.Name, next.Version)
+			l.noteActivation(next.Name)
 		}
 	}
 	c.Activations = slices.DeleteFunc(c.Activations, due)

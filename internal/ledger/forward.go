@@ -78,7 +78,7 @@ func (l *Ledger) resultValue(result *ledgerpb.Result) ([]byte, *wire.Fault) {
 	}
 	add(result.Value)
 	joined = append(joined, '}')
-	if !objects {
+	if !objects || !json.Valid(joined) {
 		return nil, l.fault(contract.Failed, reason.FieldsNotObjects)
 	}
 	if name, repeated := repeatedName(joined); repeated {

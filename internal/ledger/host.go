@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -153,10 +154,12 @@ func (h *host) end(kind byte, subject string, answer []byte, kept int) {
 	l, p, size := h.ledger, h.segment.presence, len(subject)+len(answer)+kept
 	h.written = appendField(appendField(append(h.written, kind), subject), answer)
 	l.meter.spent += operationSteps + size/bytesPerStep
+	fits := p.account.Fits(hold.Bytes, operationBytes+size, l.holds.Caps)
+	p.charge(operationBytes + size) // The hold stays until the decision, even if the tree fails now.
 	if p.BytesUsed += uint32(operationBytes + size); p.BytesUsed > limits.TreeBytes {
 		h.reject(contract.Failed, reason.TreeTooLarge, limits.TreeBytes)
 	}
-	if !l.keep(p, operationBytes+size) {
+	if !fits {
 		h.fail(l.overloaded(reason.HoldsCapped, p.Tree.Root))
 	}
 	h.inside = false

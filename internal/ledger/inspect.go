@@ -61,16 +61,22 @@ func count(counts *wire.HoldCounts, kind hold.Kind) {
 	}
 }
 
-// Holds lists the holds on a key, and the waits for it, of the trees of a root. An empty key or root stands for any.
+// Holds lists the holds on a key, and the waits for it, of the trees of a root. An empty key or root stands for any. A tree
+// of an expelled root that holds nothing is listed with no key, so that it too can be settled.
 func (l *Ledger) Holds(key, root string) []*wire.HoldDetail {
 	var details []*wire.HoldDetail
-	l.eachPresence(func(p *presence) bool { return holding(p) && (root == "" || p.Tree.Root == root) }, func(p *presence) {
+	orphaned := func(p *presence) bool { return !p.isRoot() && l.streams[p.Tree.Root].Expelled }
+	l.eachPresence(func(p *presence) bool { return (holding(p) || orphaned(p)) && (root == "" || p.Tree.Root == root) }, func(p *presence) {
 		add := func(detail *wire.HoldDetail) {
 			if key == "" || detail.Key == key {
 				detail.Root, detail.Signers, detail.Id, detail.WaitingFor = p.Tree.Root, p.Tree.Signers, p.Tree.Id, waitingFor(p)
 				detail.Serial = p.Tree.Serial
 				details = append(details, detail)
 			}
+		}
+		if !holding(p) {
+			add(&wire.HoldDetail{Mode: "none", AgeMs: l.clock.ActiveMs - p.JoinedMs})
+			return
 		}
 		for _, h := range p.owner.Holds() {
 			add(&wire.HoldDetail{Key: h.Key(), Mode: h.Kind().String(), Amount: h.Net(), AgeMs: l.clock.TimeMs - h.SinceMs})

@@ -180,12 +180,13 @@ func (l *Ledger) charge(ln *lane, since int) {
 }
 
 // runQueued spends the rest of the block's budget on the jobs that wait. They get half of it however the block began, so
-// that a stream of new heavy jobs cannot starve them.
+// that a stream of new heavy jobs cannot starve them. No turn begins unless one as long as the last would fit.
 func (l *Ledger) runQueued() {
 	m := &l.meter
-	for end := max(m.budget, l.spent()+m.budget/2+1); m.queued > 0 && l.spent() < end; {
+	end := max(m.budget, l.spent()+m.budget/2+1)
+	for began := m.spent; m.queued > 0 && l.spent()+(m.spent-began) < end; {
 		ln := m.neediest()
-		for turnEnd := m.spent + m.budget/turns; len(ln.jobs) > 0 && m.spent <= turnEnd; {
+		for began = m.spent; len(ln.jobs) > 0 && m.spent <= began+m.budget/turns; {
 			next := ln.jobs[0]
 			if m.remove(next); next.segment != nil {
 				l.runSegment(ln, next.segment)

@@ -215,6 +215,16 @@ func TestAHeavyLedgerDelaysOnlyItself(t *testing.T) {
 	}
 }
 
+// The first result wakes the segment, which must wait for its turn. The second must not give it another.
+func TestASegmentThatWaitsForItsTurnRunsOnce(t *testing.T) {
+	w := newWorld(t, "c f 0", nil)
+	w.submit(w.call("t", "a", "spend 500000 start b [ ] start b [ ] join 0 forward c [ add f 1 ]"))
+	w.pass(500)
+	if w.wantCommitted("t"); w.balance("c", "f") != 1 {
+		t.Errorf("c was credited %d times", w.balance("c", "f"))
+	}
+}
+
 func TestALongRunIsSuspendedAndCommits(t *testing.T) {
 	w := newWorld(t, "b f 0", &wire.Limits{BlockSteps: 1000})
 	w.restarts = true

@@ -106,6 +106,8 @@ func (r *scriptRun) step(verb string) {
 		r.Start(r.call())
 	case "wait":
 		r.see("%s", r.Wait(int(r.number())))
+	case "join":
+		r.Wait(int(r.number()))
 	case "call":
 		r.see("%s", r.Wait(r.Start(r.call())))
 	case "forward":

@@ -128,7 +128,7 @@ func (l *Ledger) runSegment(ln *lane, s *segment) {
 	if s.Returned {
 		// A call that nobody waited for can still fail, so the result waits for them all.
 		if s.Needed = s.Outstanding; s.Needed == 0 {
-			l.reply(s)
+			l.reply(ln, s)
 		}
 	}
 }
@@ -156,6 +156,7 @@ func (l *Ledger) takeResult(from string, p *presence, result *ledgerpb.Result) {
 	s.BytesKept += uint32(len(value))
 	s.Outstanding &^= 1 << child
 	if s.Needed != 0 && s.Needed&s.Outstanding == 0 {
+		s.Needed = 0 // Another result must not wake it again while it waits for its turn.
 		l.wake(s)
 	}
 }
@@ -170,9 +171,9 @@ func (l *Ledger) finish(s *segment) {
 	l.touch(p)
 }
 
-func (l *Ledger) reply(s *segment) {
+func (l *Ledger) reply(ln *lane, s *segment) {
 	call := s.Call
-	l.sendResult(s, &ledgerpb.Result{
+	l.sendResult(ln, s, &ledgerpb.Result{
 		Root: call.Tree.Root, Serial: call.Tree.Serial, Path: call.Path[:len(call.Path)-len(call.Hops)],
 		Hops: call.Hops, Token: call.Token, Value: s.Value,
 	})

@@ -27,8 +27,16 @@ func ledgerOf(name string) string {
 	return ledger
 }
 
-// sendCall starts a call of a segment's, or fails the segment. A heavy lane may fill only half of a stream's window, so
-// that the others' calls still get through.
+// full reports whether a lane may add no more to a stream. A heavy one may fill only half of the window, so that the
+// others' calls still get through.
+func (l *Ledger) full(ln *lane, to *peer) bool {
+	if l.meter.heavy(ln) {
+		return to.Backlog() > to.Window/2
+	}
+	return to.Backlog() > to.Window
+}
+
+// sendCall starts a call of a segment's, or fails the segment.
 func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 	p, destination := from.presence, ledgerOf(call.Method)
 	if destination == l.name {
@@ -42,11 +50,7 @@ func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 	if to == nil {
 		return
 	}
-	window := int(l.charter.Limits.StreamWindowBytes)
-	if l.meter.heavy(ln) {
-		window /= 2
-	}
-	if to.Backlog() > window {
+	if l.full(ln, to) {
 		l.failSegment(from, l.overloaded(reason.StreamFull, destination))
 		return
 	}
@@ -57,12 +61,20 @@ func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 	batch.Calls = append(batch.Calls, call)
 }
 
-// sendResult ends a segment with its result.
-func (l *Ledger) sendResult(from *segment, result *ledgerpb.Result) {
-	if from.Call.ReplyTo == l.name {
+// sendResult ends a segment with its result. A window holds back no result, unless a heavy lane sends it to a third ledger:
+// the caller chose that ledger, and may have done so only to fill the stream.
+func (l *Ledger) sendResult(ln *lane, from *segment, result *ledgerpb.Result) {
+	destination := from.Call.ReplyTo
+	if destination == l.name {
 		l.finish(from)
 		l.onResult(l.name, result)
-	} else if to := l.reach(from, from.Call.ReplyTo); to != nil {
+		return
+	}
+	switch to := l.reach(from, destination); {
+	case to == nil:
+	case destination != from.Source && l.meter.heavy(ln) && l.full(ln, to):
+		l.failSegment(from, l.overloaded(reason.StreamFull, destination))
+	default:
 		l.finish(from)
 		l.need(from.presence, to)
 		batch := l.open(to, messageBytes+hopBytes*len(result.Hops)+result.SizeVT())
@@ -121,7 +133,7 @@ func (l *Ledger) tellRoot(p *presence, fault *wire.Fault, trace []byte) {
 
 // sendFailure may leave out the trace, or on a jammed stream the whole failure: the root's deadline ends the tree anyway.
 func (l *Ledger) sendFailure(to *peer, failure *ledgerpb.Failure) {
-	if to.Backlog() > int(l.charter.Limits.StreamWindowBytes)/4 {
+	if to.Backlog() > to.Window/4 {
 		failure.Trace = nil
 	}
 	if !to.Jammed() {

@@ -17,7 +17,7 @@ func (l *Ledger) sweep() {
 	}
 	l.chain.SweepMs = l.clock.TimeMs
 	l.watchPeers()
-	end := l.spent() + l.meter.budget
+	var waiting []*presence
 	l.eachPresence(func(p *presence) bool { return l.timedOut(p) || l.asksAgain(p) || len(p.owner.Waiters()) > 0 }, func(p *presence) {
 		switch {
 		case l.timedOut(p):
@@ -25,12 +25,27 @@ func (l *Ledger) sweep() {
 		case l.asksAgain(p):
 			p.AskAtMs = l.clock.ActiveMs + limits.AskEveryMs
 			l.sendNotice(p)
-		case l.spent() < end:
-			l.reviewWaits(p)
+		default:
+			waiting = append(waiting, p)
 		}
 	})
+	l.reviewSome(waiting)
 	l.settle()
 	l.forget()
+}
+
+// reviewSome reviews as many waiting trees as a budget covers. The oldest come first for half of it, and the rest goes to a
+// run that begins at random, so that none is passed over for good.
+func (l *Ledger) reviewSome(waiting []*presence) {
+	review := func(trees []*presence) (left []*presence) {
+		for end := l.spent() + l.meter.budget/2; len(trees) > 0 && l.spent() <= end; trees = trees[1:] {
+			l.reviewWaits(trees[0])
+		}
+		return trees
+	}
+	if left := review(waiting); len(left) > 0 {
+		review(left[l.random.Uint64()%uint64(len(left)):])
+	}
 }
 
 // wakeAt returns when the next block is wanted, or 0 if there is nothing to run or to watch.

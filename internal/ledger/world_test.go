@@ -172,8 +172,9 @@ func (w *world) deliver(from, to *testbed.Ledger) bool {
 	if delivery == nil || to == w.stalled || to.View().Peers[from.Name] == nil {
 		return false
 	}
+	before := to.Received(from.Name)
 	w.block(to, &wire.Payload{Deliveries: []*wire.Delivery{delivery}})
-	return true
+	return to.Received(from.Name) > before
 }
 
 // settle delivers everything that can get through, with no time passing.

@@ -65,6 +65,8 @@ func Prove(delivery *wire.Delivery, consortium []byte, destination string) (*Par
 	switch {
 	case !limits.Readable(p.Header.Version) || !bytes.Equal(p.Header.Consortium, consortium):
 		return nil, errors.New("header of another version or consortium")
+	case len(delivery.Certificate.Header) > limits.HeaderBytes:
+		return nil, errors.New("a larger header than any sound ledger signs")
 	case p.head == nil || p.head.Destination != destination || !merkle.Verify(p.Header.LeafRoot, delivery.Head):
 		return nil, errors.New("the head is not that of a stream to this ledger")
 	case delivery.First == 0 || count > p.head.Sequence || delivery.First != p.head.Sequence-count+1:

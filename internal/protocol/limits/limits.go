@@ -71,6 +71,7 @@ const (
 // Blocks and streams.
 const (
 	PayloadBytes     = 8 << 20
+	HeaderBytes      = 64 << 10             // of another ledger, whose latest certificate is kept
 	Deliveries       = 256                  // in one block
 	Requests         = 4096                 // calls, queries and governance transactions in one block
 	Handovers        = 8                    // of one other ledger, in one block

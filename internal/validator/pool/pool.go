@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 )
 
 const (
@@ -272,5 +273,5 @@ func (p *Pool) Waiting() []Request {
 // key hashes all of a request, signatures too, so that a look-alike with other signatures cannot stand in for it. The
 // seed is secret, so nobody can aim for a collision.
 func (p *Pool) key(raw []byte) uint64 {
-	return maphash.Bytes(p.seed, raw)
+	return maphash.Bytes(p.seed, request.WithoutNonce(raw))
 }

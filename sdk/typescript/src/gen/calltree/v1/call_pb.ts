@@ -737,7 +737,7 @@ export enum Status {
   REHEARSED = 4,
 
   /**
-   * The id is a UUIDv7 so old that the ledger cannot tell whether it ran. It will not run now.
+   * The id is a UUIDv7 so old that the ledger cannot tell whether it ran. This block has not run it.
    *
    * @generated from enum value: STATUS_TOO_OLD = 5;
    */
