@@ -1,4 +1,4 @@
-.PHONY: build test soak profile lint generate release sdk test-web
+.PHONY: build test soak mutants profile lint generate release sdk test-web
 
 VERSION = $(shell git describe --tags --always --dirty --match 'v[0-9]*')
 RELEASE = calltree-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
@@ -15,6 +15,10 @@ SEEDS = 100000
 soak:
 	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run TestSeeds -first $(FIRST) -seeds $(SEEDS)
 	go test ./internal/order/simplex/replica -count 1 -timeout 0 -v -run TestSimulation -seed $(FIRST) -seeds $(SEEDS)
+
+# Also plants the bugs that the simulator needs thousands of seeds to catch.
+mutants:
+	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run LedgersSource -seeds $(SEEDS)
 
 # Renews the profile by which the compiler optimises cmd/calltree. A stale one only gains less.
 profile:

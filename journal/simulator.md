@@ -53,8 +53,9 @@ has altered, need not be serializable, since it chooses their lease. A tree that
 
 ## Bugs planted in the ledger's source
 
-`mutants_test.go` compiles each of these in through `go test -overlay`, as part of `make test`. Planting them at the
-ledger's edges would have meant writing the protocol's hashes a second time.
+`mutants_test.go` compiles each of these in through `go test -overlay`. `make test` has those that the default seeds
+catch, and `make mutants` has them all. Planting them at the ledger's edges would have meant writing the protocol's
+hashes a second time.
 
 | the ledger is changed so that | check | within |
 | --- | --- | --- |
@@ -66,9 +67,9 @@ ledger's edges would have meant writing the protocol's hashes a second time.
 | a signer is only a name | `Trust` | the default seeds |
 | any stamp is believed | `Lease` | the default seeds |
 | time is never set back | `Unforgeable` | the default seeds |
-| a call may differ from its tree | `Trust` | some hundreds of seeds |
-| a call may claim any place in its tree | `Trust` | some hundreds of seeds |
-| a lapse does not move the horizon | `Serializable` | some hundreds of seeds |
+| a call may differ from its tree | `Trust` | 1,000 seeds |
+| a call may claim any place in its tree | `Trust` | 2,000 seeds |
+| a lapse does not move the horizon | `Serializable` | 5,000 seeds |
 
 Three of them survived at first. The serial replay showed the escrow bug in one seed of 500, even with more refunds,
 because the trees must commit in just the wrong order. The invariant is now checked after every debit. The lapse needed a

@@ -14,6 +14,11 @@ const slackMs = 1000
 
 // audit checks what must happen in time, and comes round again for as long as anything is in flight.
 func (w *world) audit() {
+	for _, n := range w.nodes {
+		if w.wildClocks && n.readingMs > n.clockMs() {
+			n.stoodMs = w.nowMs
+		}
+	}
 	for _, a := range w.running {
 		w.checkDeadline(a)
 		w.checkSuspicion(a)
@@ -88,7 +93,7 @@ func (n *node) checkRootWatched(h *wire.HoldDetail, c *call) {
 // mustSuspect reports whether a peer has been cut off, in either direction, for longer than any ledger may wait. If
 // only the way there is cut, what it acknowledges from before may still arrive, and the wait begins again.
 func (n *node) mustSuspect(peer *node, awaitedMs int64) bool {
-	sinceMs := max(n.stalledUntilMs, n.links[peer].acknowledgedMs)
+	sinceMs := max(n.stalledUntilMs, n.stoodMs, n.links[peer].acknowledgedMs)
 	return slices.ContainsFunc([]*link{n.links[peer], peer.links[n]}, func(l *link) bool {
 		return l.cuts > 0 && min(awaitedMs, n.world.nowMs-max(l.changedMs, sinceMs)) > limits.SuspectCapMs+slackMs
 	})
@@ -138,7 +143,7 @@ func (n *node) checkLease(h *wire.HoldDetail, c *call) {
 	for _, a := range c.attempts {
 		longestMs, endMs = max(longestMs, a.deadlineMs-a.startedMs), max(endMs, a.leaseEndMs())
 	}
-	heldMs := min(h.AgeMs, n.world.nowMs-n.stalledUntilMs)
+	heldMs := min(h.AgeMs, n.world.nowMs-max(n.stalledUntilMs, n.stoodMs))
 	if h.Mode == hold.SharedLock.String() && min(heldMs-longestMs, n.clockMs()-endMs) > slackMs {
 		n.world.violate(Lease, "%s has held %s for %s for %d ms", n.Name, h.Key, h.Id, heldMs)
 	}

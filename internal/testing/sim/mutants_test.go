@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -33,7 +34,9 @@ var commonMutants = []mutant{
 	{"time is never set back", Unforgeable, "clock.go", "l.seatsFarBehind() >= limits.Quorum", "false"},
 }
 
-// These show in only one seed of some hundreds.
+// rareSeeds is enough for the mutants that show in only one seed of thousands. `make mutants` has that many.
+const rareSeeds = 50_000
+
 var rareMutants = []mutant{
 	{"a call may differ from its tree", Trust, "receive.go", "p != nil && !sameTree(p.Tree, t)", "false"},
 	{"a call may claim any place in its tree", Trust, "segment.go", "!p.fits(call)", "false"},
@@ -42,7 +45,11 @@ var rareMutants = []mutant{
 
 // TestBugsInTheLedgersSourceAreCaught compiles each mutant in through an overlay, and runs seeds until one catches it.
 func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
-	for i, mutant := range slices.Concat(commonMutants, rareMutants) {
+	mutants := commonMutants
+	if *seedCount >= rareSeeds {
+		mutants = slices.Concat(mutants, rareMutants)
+	}
+	for _, mutant := range mutants {
 		t.Run(mutant.name, func(t *testing.T) {
 			original, err := filepath.Abs(filepath.Join("..", "..", "ledger", mutant.file))
 			must(err)
@@ -58,9 +65,7 @@ func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
 			must(os.WriteFile(overlay, replacements, 0o600))
 
 			args := []string{"test", "-overlay", overlay, "-vet", "off", "-run", "^TestSeeds$", "-until", string(mutant.breaks)}
-			if i >= len(commonMutants) {
-				args = append(args, "-seeds", "10000")
-			}
+			args = append(args, "-timeout", "0", "-seeds", strconv.FormatUint(*seedCount, 10))
 			output, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
 			for line := range strings.Lines(string(output)) {
 				if strings.Contains(line, string(mutant.breaks)) {

@@ -29,6 +29,8 @@ type node struct {
 	jumped bool
 	// readingMs is what the honest validators last reported, and timeMs the latest of that to have been executed.
 	readingMs, timeMs int64
+	// stoodMs is when its time was last seen to stand still, because wild clocks had gone back.
+	stoodMs int64
 	// committee is nil unless a real engine orders this ledger's blocks.
 	committee *committee
 	links     map[*node]*link // outgoing

@@ -47,7 +47,7 @@ func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	case c.exposed:
 	case code == contract.Unauthorized && (w.nodes[0].dismissedMs == 0 || !slices.Contains(c.signed.Signers, dismissed)):
 		w.violate(Trust, "%s was rejected, though all its signers are members: %v", c.id, outcome.Fault)
-	case code == contract.Unavailable && w.quiet() && !(w.faulty && slices.Contains(outcome.Fault.Details, w.rogue.Name)):
+	case code == contract.Unavailable && w.quiet() && (!w.faulty || !slices.Contains(outcome.Fault.Details, w.rogue.Name)):
 		w.violate(Suspicion, "%s was refused because of %s, which is only slow", c.id, outcome.Fault.Ledger)
 	case code == contract.Conflict && outcome.Fault.Method == "" && w.quiet() && !w.faulty:
 		w.checkWound(a)
