@@ -23,7 +23,7 @@ These were found in the first version of format 2, before any release.
 | A faulty ledger's 600 KiB header stayed in every checkpoint. | The latest certificate of each peer is kept, and its size had no bound. |
 | A call committed with a result that was not JSON. | The faulty ledger answered a forwarded call with `{"a":{}`, and only the outer braces were checked before the fields were joined. |
 | A shared lock outlived its lease. | The lease had ended while the tree held nothing shared, so the horizon stayed, and a later call was still taken. |
-| A ledger never fell idle after an expulsion. | A tree that has voted and holds nothing was not listed, so nobody could settle it. The simulated operator now finds such trees in the saved state. |
+| A ledger never fell idle after an expulsion. | A tree that has voted and holds nothing was not listed, so nobody could settle it. It is now listed with no key. |
 
 The checks allow three things that the simulator has seen.
 

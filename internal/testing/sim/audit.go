@@ -33,7 +33,7 @@ func (w *world) audit() {
 			n.checkDoubts(holds)
 			n.settle(holds)
 		}
-		holds = slices.DeleteFunc(holds, func(h *wire.HoldDetail) bool { return h.Queued })
+		holds = slices.DeleteFunc(holds, func(h *wire.HoldDetail) bool { return h.Queued || h.Key == "" })
 		n.checkCaps(holds)
 		for _, h := range holds {
 			c := w.holder(h)

@@ -173,24 +173,12 @@ func (r *rogue) scheduleExpulsion() {
 // settle decides, either way, one of the trees that an expelled root has left in doubt.
 func (n *node) settle(holds []*wire.HoldDetail) {
 	w := n.world
-	if n.expelledAt == nil || len(n.decrees) > 0 {
+	i := slices.IndexFunc(holds, func(h *wire.HoldDetail) bool { return h.Root == w.rogue.Name })
+	if i < 0 || n.expelledAt == nil || len(n.decrees) > 0 {
 		return
 	}
-	propose := func(serial uint64, commit bool) {
-		w.treeNamed(w.rogue.Name, serial).show(n, commit)
-		settlement := &wire.Settlement{Root: w.rogue.Name, Serial: serial, Commit: commit}
-		n.decree(&wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}})
-	}
-	if i := slices.IndexFunc(holds, func(h *wire.HoldDetail) bool { return h.Root == w.rogue.Name }); i >= 0 {
-		w.tally["settlements"]++
-		propose(holds[i].Serial, w.chance(50))
-	} else if w.rogue.silent && n.View().WakeAtMs != 0 && w.nowMs > w.calmMs {
-		saved := &ledgerpb.Saved{}
-		must(proto.Unmarshal(n.Save(), saved))
-		for _, p := range saved.Presences { // These hold nothing, and so are not listed.
-			if p.Tree.Root == w.rogue.Name {
-				propose(p.Tree.Serial, w.chance(50))
-			}
-		}
-	}
+	settlement := &wire.Settlement{Root: holds[i].Root, Serial: holds[i].Serial, Commit: w.chance(50)}
+	w.tally["settlements"]++
+	w.treeNamed(settlement.Root, settlement.Serial).show(n, settlement.Commit)
+	n.decree(&wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}})
 }

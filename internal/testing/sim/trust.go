@@ -107,7 +107,7 @@ func (n *node) checkDoubts(holds []*wire.HoldDetail) {
 	w, before := n.world, n.doubts
 	n.doubts = nil
 	for _, h := range holds {
-		if h.Root == w.rogue.Name && !h.Queued && h.Mode != hold.SharedLock.String() {
+		if h.Root == w.rogue.Name && h.Key != "" && !h.Queued && h.Mode != hold.SharedLock.String() {
 			n.doubts = append(n.doubts, w.treeNamed(h.Root, h.Serial))
 		}
 	}
