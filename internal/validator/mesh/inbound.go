@@ -121,6 +121,9 @@ func (m *Mesh) listen(ctx context.Context, c *conn, peer Peer) error {
 	turn, _ := m.turns.LoadOrStore(peer.Ledger, new(sync.Mutex))
 	for {
 		f, err := readFrame(c, MessageBytes)
+		if err == nil {
+			m.heard.Store(peer.Key, time.Now())
+		}
 		if err == nil && foreign {
 			err = allowance.WaitN(ctx, max(len(f.message), leastRelayBytes))
 		}

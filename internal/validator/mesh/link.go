@@ -24,6 +24,8 @@ type link struct {
 	alive     chan struct{} // the peer has dialled in
 	ended     context.Context
 	end       context.CancelFunc
+	pingedAt  atomic.Int64
+	roundTrip atomic.Int64
 
 	mu     sync.Mutex
 	frames []frame
@@ -47,7 +49,9 @@ func signal(c chan struct{}) {
 	}
 }
 
-func (l *link) push(f frame) {
+// push queues a message, and reports whether it is due at once.
+func (l *link) push(message Message) bool {
+	f := frame{message.Channel, message.Bytes}
 	l.mu.Lock()
 	if l.bytes+len(f.message) > l.mostBytes {
 		l.frames, l.bytes = nil, 0
@@ -58,8 +62,13 @@ func (l *link) push(f frame) {
 	l.frames = append(l.frames, f)
 	l.bytes += len(f.message) + frameCost
 	l.mu.Unlock()
-	signal(l.queued)
+	if message.Within > 0 {
+		time.AfterFunc(message.Within, l.flush)
+	}
+	return message.Within <= 0
 }
+
+func (l *link) flush() { signal(l.queued) }
 
 // take empties the queue, and lets it reuse the slice that the last take returned.
 func (l *link) take(spent []frame) []frame {
@@ -88,6 +97,9 @@ func (m *Mesh) maintain(ctx context.Context, l *link) {
 			return
 		}
 		err := m.carry(ctx, l, c)
+		if l.Ledger == m.ledger && m.config.Lost != nil && ctx.Err() == nil {
+			m.config.Lost(l.Key)
+		}
 		// A peer that hangs up at once must not make this loop spin.
 		pause := firstRedialAfter
 		if c.cloned {
@@ -116,7 +128,9 @@ func (m *Mesh) carry(ctx context.Context, l *link, c *conn) error {
 		for ctx.Err() == nil {
 			if _, err := readFrame(c, 0); err != nil {
 				reset(err)
+				return
 			}
+			l.roundTrip.Store(time.Now().UnixNano() - l.pingedAt.Load())
 			_ = c.SetReadDeadline(time.Time{})
 			if answered.Swap(true) {
 				reset(errors.New("it has answered a ping that was not sent"))
@@ -141,6 +155,7 @@ func (m *Mesh) carry(ctx context.Context, l *link, c *conn) error {
 		now := time.Now()
 		if now.Sub(pinged) >= pingEvery && (len(frames) > 0 || pinged.IsZero()) && answered.Swap(false) {
 			pinged = now
+			l.pingedAt.Store(now.UnixNano())
 			_ = c.SetReadDeadline(now.Add(pongTimeout))
 			_ = c.SetWriteDeadline(now.Add(writeTimeout))
 			frames = slices.Insert(frames, 0, frame{channel: ping})

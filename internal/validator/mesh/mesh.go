@@ -113,7 +113,9 @@ type Config struct {
 	// Verifier checks the handovers that other validators show.
 	Verifier certify.Checker
 	Roster   Roster
-	Log      *slog.Logger
+	// Lost, if it is set, is told as soon as a link to a validator of this ledger has broken. It must not block.
+	Lost func(peer Key)
+	Log  *slog.Logger
 }
 
 // Mesh is one validator's links. Its methods are safe for concurrent use.
@@ -131,6 +133,7 @@ type Mesh struct {
 	// Each other ledger's messages are handled one at a time, and so are all greetings' handovers, so that neither a
 	// faulty ledger nor strangers can take more than a core.
 	turns     sync.Map // of *sync.Mutex, by ledger
+	heard     sync.Map // of time.Time, by key
 	following sync.Mutex
 	followers atomic.Int32 // that hold or await that lock
 
@@ -196,19 +199,6 @@ func (m *Mesh) Run(ctx context.Context, handler Handler) error {
 	m.mu.Unlock()
 	m.workers.Wait()
 	return err
-}
-
-// Send queues a message for a validator. One for a key that is not in the directory is dropped. If several ledgers list
-// the key, it is queued for each, and leaves only on a link to the key's real holder.
-func (m *Mesh) Send(to Key, channel Channel, message []byte) {
-	for _, e := range m.directory.listings(to) {
-		if e.Ledger != m.ledger && !channel.crossesLedgers() {
-			continue
-		}
-		if l := m.link(e.id()); l != nil {
-			l.push(frame{channel, message})
-		}
-	}
 }
 
 func (m *Mesh) link(to id) *link {
