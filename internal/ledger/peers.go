@@ -24,7 +24,7 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
 		return l.fault(contract.Invalid, reason.OwnPeer)
 	case known == nil:
 		fresh := stream.New(validators)
-		fresh.Open(0) // The greeting that outOfReach waits for.
+		fresh.Ask() // The greeting that outOfReach waits for.
 		l.addPeer(fresh)
 	case validators.Epoch > known.Validators.Epoch:
 		known.Validators, known.Expelled = validators, false

@@ -43,10 +43,12 @@ type Batch struct {
 	Aborts []uint64 `protobuf:"fixed64,8,rep,packed,name=aborts,proto3" json:"aborts,omitempty"`
 	// The sender has consumed the opposite stream up to here.
 	Acknowledged uint64 `protobuf:"varint,9,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	// Set on every batch but one that only acknowledges. With no messages, it is a probe.
+	// The receiver is to acknowledge it at once, and not only when it has something else to send. With no messages, it is a probe.
 	WantsAcknowledgement bool `protobuf:"varint,10,opt,name=wants_acknowledgement,json=wantsAcknowledgement,proto3" json:"wants_acknowledgement,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// No tree waits for anything in it, so its carriers may hold it back for a moment.
+	Patient       bool `protobuf:"varint,13,opt,name=patient,proto3" json:"patient,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -159,6 +161,13 @@ func (x *Batch) GetAcknowledged() uint64 {
 func (x *Batch) GetWantsAcknowledgement() bool {
 	if x != nil {
 		return x.WantsAcknowledgement
+	}
+	return false
+}
+
+func (x *Batch) GetPatient() bool {
+	if x != nil {
+		return x.Patient
 	}
 	return false
 }
@@ -700,7 +709,7 @@ var File_calltree_ledger_v1_batch_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\xc5\x03\n" +
+	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\xdf\x03\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +
@@ -714,7 +723,8 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x06aborts\x18\b \x03(\x06R\x06aborts\x12\"\n" +
 	"\facknowledged\x18\t \x01(\x04R\facknowledged\x123\n" +
 	"\x15wants_acknowledgement\x18\n" +
-	" \x01(\bR\x14wantsAcknowledgement\"\x82\x02\n" +
+	" \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
+	"\apatient\x18\r \x01(\bR\apatient\"\x82\x02\n" +
 	"\x04Tree\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x0e\n" +

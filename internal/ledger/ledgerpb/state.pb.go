@@ -627,6 +627,7 @@ type SentBatch struct {
 	// By the active clock.
 	SentMs               int64 `protobuf:"varint,2,opt,name=sent_ms,json=sentMs,proto3" json:"sent_ms,omitempty"`
 	WantsAcknowledgement bool  `protobuf:"varint,3,opt,name=wants_acknowledgement,json=wantsAcknowledgement,proto3" json:"wants_acknowledgement,omitempty"`
+	Patient              bool  `protobuf:"varint,4,opt,name=patient,proto3" json:"patient,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -678,6 +679,13 @@ func (x *SentBatch) GetSentMs() int64 {
 func (x *SentBatch) GetWantsAcknowledgement() bool {
 	if x != nil {
 		return x.WantsAcknowledgement
+	}
+	return false
+}
+
+func (x *SentBatch) GetPatient() bool {
+	if x != nil {
+		return x.Patient
 	}
 	return false
 }
@@ -1960,11 +1968,12 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\bexpelled\x18\v \x01(\bR\bexpelled\x12$\n" +
 	"\x0ewaits_until_ms\x18\f \x01(\x03R\fwaitsUntilMs\x12\x1f\n" +
 	"\vanswered_at\x18\r \x01(\x04R\n" +
-	"answeredAt\"o\n" +
+	"answeredAt\"\x89\x01\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
-	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\"\xbe\x05\n" +
+	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
+	"\apatient\x18\x04 \x01(\bR\apatient\"\xbe\x05\n" +
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SegmentR\bsegments\x12.\n" +

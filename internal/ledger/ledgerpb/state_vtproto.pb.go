@@ -770,6 +770,16 @@ func (m *SentBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Patient {
+		i--
+		if m.Patient {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.WantsAcknowledgement {
 		i--
 		if m.WantsAcknowledgement {
@@ -2241,6 +2251,9 @@ func (m *SentBatch) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentMs))
 	}
 	if m.WantsAcknowledgement {
+		n += 2
+	}
+	if m.Patient {
 		n += 2
 	}
 	n += len(m.unknownFields)

@@ -84,6 +84,11 @@ func Prove(delivery *wire.Delivery, consortium []byte, destination string) (*Par
 	return p, nil
 }
 
+// Urgent reports whether any batch of an unpacked parcel is. That is only its sender's word.
+func (p *Parcel) Urgent() bool {
+	return slices.ContainsFunc(p.decoded, func(batch *ledgerpb.Batch) bool { return !batch.GetPatient() })
+}
+
 // Head is the number of the last batch that the parcel's certificate covers.
 func (p *Parcel) Head() uint64 { return p.head.Sequence }
 

@@ -16,6 +16,8 @@ type Batch struct {
 	Sequence    uint64
 	Bytes       []byte
 	Digest      [32]byte
+	// Urgent is set if a tree waits for something in it. Any other batch may wait for company, up to limits.PatienceMs.
+	Urgent bool
 }
 
 // Stream is both directions between this ledger and one peer.
@@ -31,7 +33,8 @@ type Stream struct {
 	openBytes int
 	// backlog includes the estimated size of the open batches.
 	backlog, estimated int
-	owesAck            bool
+	// In this block, the peer has asked for an acknowledgement, or this ledger is to ask for one.
+	owesAck, probing bool
 }
 
 // New returns a stream that has carried nothing.
@@ -69,7 +72,7 @@ func (s *Stream) Used() bool { return s.Sent > 0 }
 // Open returns the batch to which a message of about this size must be added. That batch will be number Filling.
 func (s *Stream) Open(size int) *ledgerpb.Batch {
 	if len(s.open) == 0 || s.openBytes > limits.BatchBytes {
-		s.open, s.openBytes = append(s.open, &ledgerpb.Batch{WantsAcknowledgement: true}), 0
+		s.open, s.openBytes = append(s.open, &ledgerpb.Batch{}), 0
 	}
 	s.openBytes += size
 	s.backlog += size
@@ -82,14 +85,18 @@ func (s *Stream) Filling() uint64 { return s.Sent + uint64(len(s.open)) }
 
 // Seal closes the block's batches, and appends them to sealed.
 func (s *Stream) Seal(sealed []Batch, stamp, activeMs int64) []Batch {
+	asks := len(s.open) > 0 && s.asks(activeMs)
 	if len(s.open) == 0 && s.owesAck && s.mayAcknowledge() {
 		s.open = append(s.open, &ledgerpb.Batch{})
 	}
 	for i, batch := range s.open {
 		batch.Version, batch.Stamp = limits.Version, stamp
-		if i == len(s.open)-1 {
+		last := i == len(s.open)-1
+		if last {
 			batch.Acknowledged = s.Received
 		}
+		batch.WantsAcknowledgement = last && asks || len(batch.Commits) > 0
+		batch.Patient = len(batch.Commits)+len(batch.Calls)+len(batch.Results)+len(batch.Votes)+len(batch.Failures)+len(batch.Aborts) == 0
 		encoded, err := batch.MarshalVT()
 		if err != nil {
 			panic(err)
@@ -97,13 +104,14 @@ func (s *Stream) Seal(sealed []Batch, stamp, activeMs int64) []Batch {
 		digest := sha256.Sum256(encoded)
 		s.Sent++
 		s.SentChain = Link(s.SentChain, digest[:])
-		s.Unacknowledged = append(s.Unacknowledged,
-			&ledgerpb.SentBatch{Batch: encoded, SentMs: activeMs, WantsAcknowledgement: batch.WantsAcknowledgement})
+		s.Unacknowledged = append(s.Unacknowledged, &ledgerpb.SentBatch{
+			Batch: encoded, SentMs: activeMs, WantsAcknowledgement: batch.WantsAcknowledgement, Patient: batch.Patient,
+		})
 		s.backlog += len(encoded)
-		sealed = append(sealed, Batch{s.Peer(), s.Sent, encoded, digest})
+		sealed = append(sealed, Batch{s.Peer(), s.Sent, encoded, digest, !batch.Patient})
 	}
 	s.backlog -= s.estimated
-	s.open, s.estimated, s.owesAck = nil, 0, false
+	s.open, s.estimated, s.owesAck, s.probing = nil, 0, false, false
 	return sealed
 }
 
@@ -127,7 +135,7 @@ func (s *Stream) Head() *wire.StreamHead {
 func (s *Stream) Outbox() []Batch {
 	batches := make([]Batch, len(s.Unacknowledged))
 	for i, sent := range s.Unacknowledged {
-		batches[i] = Batch{s.Peer(), s.Acknowledged() + 1 + uint64(i), sent.Batch, sha256.Sum256(sent.Batch)}
+		batches[i] = Batch{s.Peer(), s.Acknowledged() + 1 + uint64(i), sent.Batch, sha256.Sum256(sent.Batch), !sent.Patient}
 	}
 	return batches
 }

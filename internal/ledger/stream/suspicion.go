@@ -1,6 +1,8 @@
 package stream
 
 import (
+	"slices"
+
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 )
@@ -8,14 +10,24 @@ import (
 // A peer is suspected when it has owed an acknowledgement, and given none, for much longer than its usual round trip.
 // Only an acknowledgement ends that: calls that still arrive prove nothing about the other direction. All times here
 // are by the ledger's active clock, so its own stalls are not held against a peer.
+//
+// Every batch acknowledges all that its sender has consumed, but a batch of its own is sent only if the peer has asked. A
+// ledger asks with each commit, whose client waits to hear that it is applied, and otherwise about once a tick.
 
 // heard learns from an acknowledgement of these batches.
 func (s *Stream) heard(batches []*ledgerpb.SentBatch, activeMs int64) {
 	s.HeardMs, s.Suspected = activeMs, false
-	newest := batches[len(batches)-1]
-	sample := activeMs - newest.SentMs
+	for _, sent := range slices.Backward(batches) {
+		if sent.WantsAcknowledgement {
+			s.sample(activeMs - sent.SentMs)
+			return
+		}
+	}
+}
+
+func (s *Stream) sample(sample int64) {
 	switch {
-	case !newest.WantsAcknowledgement || sample > limits.SlowestRoundTrip:
+	case sample > limits.SlowestRoundTrip:
 	case sample > s.RoundTripMs:
 		s.RoundTripMs += (sample - s.RoundTripMs + 1) / 2
 	default:
@@ -47,9 +59,25 @@ func (s *Stream) Watch(activeMs int64) bool {
 	return true
 }
 
+// quiet reports whether no acknowledgement is owed, and none has come lately.
+func (s *Stream) quiet(activeMs int64) bool {
+	return activeMs-s.HeardMs >= limits.TickMs && s.Silence(activeMs) < 0
+}
+
+// asks reports whether the block's messages should be acknowledged at once. They must be well before the window is full.
+func (s *Stream) asks(activeMs int64) bool {
+	return s.probing || s.quiet(activeMs) || s.backlog > s.Window/8
+}
+
+// Ask sends a batch that wants an acknowledgement, even if there is nothing to put in it.
+func (s *Stream) Ask() {
+	s.Open(0)
+	s.probing = true
+}
+
 // Probe asks for an acknowledgement, unless one is owed or has just come.
 func (s *Stream) Probe(activeMs int64) {
-	if s.Silence(activeMs) < 0 && !s.Jammed() && activeMs-s.HeardMs >= limits.TickMs {
-		s.Open(0)
+	if s.quiet(activeMs) && !s.Jammed() {
+		s.Ask()
 	}
 }

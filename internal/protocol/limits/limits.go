@@ -102,6 +102,7 @@ const (
 	FundsWaitMs       = 2000   // a reservation that depends on undecided trees waits this long
 	WoundAfterMs      = 250    // an older tree waits this long, plus two round trips, before it wounds a younger one
 	TickMs            = 200    // a ledger with anything in flight makes a block at least this often
+	PatienceMs        = 100    // carriers may hold back a batch that is not urgent for this long
 	SweepMs           = 50     // timers are looked at no more often than this
 	StampSlackMs      = 1000   // a batch waits while its stamp is further ahead than this
 	ClockLeadMs       = 30_000 // a call is refused if its root's time is further ahead than this
