@@ -79,6 +79,19 @@ One survives 500 seeds and is not in the test: a root that ignores its horizon w
 stamp is within a second of the root's time, and a lease ends two seconds after the deadline, so such a root is already
 overdue. The rule can matter only after the root's time has been set back.
 
+## The long run with the faulty ledger
+
+At f117657, the first 100,000 seeds took 272 s on 30 cores of a busy machine, and 99,996 passed. The other four were one
+false alarm of `Seniority`, which dated a queued call by its first run and not by its admission. That check applies only in
+worlds without faults. It was corrected, and all those worlds among the 100,000 were run again and passed.
+
+| | |
+| --- | --- |
+| blocks; of them with work left waiting | 39,297,821; 2,730,705 |
+| trees committed; of them through the faulty ledger | 1,319,267; 79,868 |
+| tricks; commits of the faulty ledger's own trees; settlements | 317,905; 80,064; 13,435 |
+| ledger restarts; clocks that jumped and were put right | 76,570; 13,096 |
+
 ## What it caught in format 1
 
 The first 300 seeds passed at the first try, which proved little. The tests plant a bug for each promise at the ledger's

@@ -34,10 +34,11 @@ The checks allow three things that the simulator has seen.
 - A ledger whose clocks are many seconds behind leaves stamped batches unconsumed, decisions included. The timing checks
   count that link as cut, in the worlds with wild clocks only.
 
-Seven alarms were false. The stand-in verifier accepted a handover with a padded key, which the real one refuses.
+Nine alarms were false. The stand-in verifier accepted a handover with a padded key, which the real one refuses.
 The stand-in proposer put more padded deliveries in a block than an engine takes. A refusal behind the faulty ledger's
 tree named the refusing ledger, whose other peer was late; the check now reads the refusal's details. The audit,
 which also settles trees, stopped before a stalled ledger had enacted its expulsion. A ledger's time rightly stood still
 when its clocks came back to within two seconds of it. Two freezes at once sent clocks back, and the check of suspicion
 did not allow for the time that stood still until they had caught up. And a call of the faulty ledger's wrote a key that a later-arriving
-one had read, which is the same as running the reader first.
+one had read, which is the same as running the reader first. The check of caps counted the rows of trees that hold nothing.
+The check of seniority dated a queued call by its first run.

@@ -50,7 +50,7 @@ func (n *node) checkBlock(payload *wire.Payload, result *ledger.Result) {
 			events = nil
 		}
 	}
-	n.dateAttempts(w.committed[commitsBefore:], result.View)
+	dateAttempts(w.committed[commitsBefore:], result.View)
 	for _, missed := range n.reads {
 		w.violate(Isolated, "%s gave %s as %s, which is not its committed value", n.Name, missed.key, missed.value)
 	}
@@ -65,14 +65,9 @@ func (n *node) checkBlock(payload *wire.Payload, result *ledger.Result) {
 	}
 }
 
-// dateAttempts notes the age of each call that began in this block, and a horizon for each tree that committed in it. The
-// horizon rises during a block, so that is the latest one that the leases and the order of the commits allow.
-func (n *node) dateAttempts(committed []*attempt, view *ledger.View) {
-	for _, c := range n.world.calls {
-		if c.root == n && c.priority == 0 && len(c.attempts)+len(c.outcomes) > 0 {
-			c.priority = view.TimeMs
-		}
-	}
+// dateAttempts notes a horizon for each tree that committed in this block. The horizon rises during a block, so that is
+// the latest one that the leases and the order of the commits allow.
+func dateAttempts(committed []*attempt, view *ledger.View) {
 	horizonMs := view.HorizonMs
 	for _, a := range slices.Backward(committed) {
 		if a.leased() {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -156,6 +157,7 @@ func (w *world) attemptOf(c *call, startedMs int64) *attempt {
 		call: c, begunMs: w.nowMs, startedMs: startedMs, deadlineMs: startedMs + int64(c.signed.DeadlineMs),
 		segments: map[string]*segment{}, commitsBefore: len(w.committed),
 	}
+	c.priority = cmp.Or(c.priority, startedMs)
 	c.attempts, w.running = append(c.attempts, a), append(w.running, a)
 	return a
 }

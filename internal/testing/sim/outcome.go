@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"harbourline.example/calltree/contract"
@@ -35,6 +36,7 @@ func (w *world) onOutcome(outcome *wire.Outcome) {
 
 func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	code := outcome.Fault.GetCode()
+	c.priority = cmp.Or(c.priority, outcome.StartedMs)
 	w.tally[outcome.Status.String()+" "+code]++
 	a := c.attemptAt(outcome.StartedMs)
 	if a != nil {
