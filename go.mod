@@ -111,4 +111,9 @@ require (
 
 require golang.org/x/time v0.16.0
 
+require (
+	github.com/bits-and-blooms/bitset v1.24.4 // indirect
+	github.com/consensys/gnark-crypto v0.20.1
+)
+
 ignore node_modules

@@ -10,6 +10,7 @@ import (
 
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/certify/blskey"
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
@@ -101,7 +102,7 @@ func optionalAddress(address string) error {
 // Create fills a folder with a node key, a new BLS key, these settings, and the public file of a validator that
 // others reach at the given addresses. Unless the settings say otherwise, it listens on their ports.
 func (v *Validator) Create(dir string, node Key, peerAddress, apiAddress string) (*wire.Validator, error) {
-	bls := certify.GenerateBLSKey()
+	bls := blskey.Generate()
 	public, err := bls.Validator(v.Name, node.Signer)
 	if err != nil {
 		return nil, err
@@ -140,7 +141,7 @@ func listenFor(address string) string {
 // Keys reads the validator's private keys.
 func (v *Validator) Keys() (certify.Keys, error) {
 	node, nodeErr := v.Vault.read(v.NodeKey)
-	bls, blsErr := certify.ReadBLSKey(v.BLSKey)
+	bls, blsErr := blskey.Read(v.BLSKey)
 	return certify.Keys{Node: node, BLS: bls}, errors.Join(blame("node_key", nodeErr), blame("bls_key", blsErr))
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/certify/blskey"
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/wire"
 )
@@ -195,11 +196,11 @@ func TestUnsoundSetIsRefusedEvenFromAQuorum(t *testing.T) {
 }
 
 func TestBLSKeyFile(t *testing.T) {
-	path, key := filepath.Join(t.TempDir(), "bls.pem"), certify.GenerateBLSKey()
+	path, key := filepath.Join(t.TempDir(), "bls.pem"), blskey.Generate()
 	if err := key.Write(path); err != nil {
 		t.Fatal(err)
 	}
-	read, err := certify.ReadBLSKey(path)
+	read, err := blskey.Read(path)
 	if err != nil || fmt.Sprint(read.Public()) != fmt.Sprint(key.Public()) {
 		t.Errorf("read another key, or %v", err)
 	}

@@ -5,14 +5,15 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/certify/bls"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 
 // Gathering collects the shares of one header until they make a certificate. It is not safe for concurrent use.
 //
-// Five shares are joined and checked as one. Only if that fails is each checked alone, and a seat caught that way has
-// its later shares checked alone first, and only when they are needed, so that a liar costs one check a block at most.
+// Five shares are joined and checked as one. Only if that fails are the bad ones sought, and a seat caught that way
+// has its later shares checked alone first, and only when they are needed, so that a liar costs one check a block at most.
 type Gathering struct {
 	verifier *Verifier
 	roster   *roster
@@ -65,9 +66,12 @@ func (g *Gathering) join(signers uint32) bool {
 }
 
 func (g *Gathering) checkAlone(signers uint32) {
+	var shares []attestation
 	for _, seat := range Seats(signers) {
-		share := attestation{g.roster, g.digest, 1 << seat, g.shares[seat]}
-		if g.verifier.attestations.verdicts([]attestation{share})[0] {
+		shares = append(shares, attestation{g.roster, g.digest, 1 << seat, g.shares[seat]})
+	}
+	for i, good := range g.verifier.attestations.verdicts(shares) {
+		if share := shares[i]; good {
 			g.good |= share.signers
 		} else {
 			g.bad |= share.signers
@@ -79,7 +83,7 @@ func (g *Gathering) checkAlone(signers uint32) {
 // Join makes a certificate's signature from shares in seat order, without checking them.
 func Join(scheme wire.Scheme, shares [][]byte) []byte {
 	if scheme == wire.Scheme_SCHEME_BLS {
-		return addShares(shares)
+		return bls.Add(shares)
 	}
 	return slices.Concat(shares...)
 }

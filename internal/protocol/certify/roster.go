@@ -4,9 +4,8 @@ import (
 	"encoding/binary"
 	"sync/atomic"
 
-	blst "github.com/supranational/blst/bindings/go"
-
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/certify/bls"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -16,7 +15,7 @@ type roster struct {
 	digest identity.Digest
 	scheme wire.Scheme
 	node   [limits.Seats][]byte
-	bls    [limits.Seats]*blst.P2Affine // nil if invalid
+	bls    [limits.Seats]*bls.Key // nil if invalid
 	// cheats has a bit for each seat that has sent a bad share. It decides the order of checks, never a verdict.
 	cheats atomic.Uint32
 }
@@ -39,7 +38,7 @@ func newRoster(digest identity.Digest, set *wire.ValidatorSet) *roster {
 	for seat, validator := range set.Validators {
 		r.node[seat] = validator.GetNodeKey()
 		if r.scheme == wire.Scheme_SCHEME_BLS {
-			r.bls[seat] = parseBLSKey(validator.GetBlsKey())
+			r.bls[seat] = bls.ParseKey(validator.GetBlsKey())
 		}
 	}
 	return r
@@ -69,16 +68,25 @@ func (a attestation) key() identity.Digest {
 	return identity.Hash("calltree/v1/attestation", a.roster.digest[:], a.digest[:], signers, a.signature)
 }
 
-func (a attestation) equation() (equation, bool) {
-	var key blst.P2Aggregate
-	for _, seat := range Seats(a.signers) {
-		if a.roster.bls[seat] == nil {
-			return equation{}, false
+// quorum names some seats of a roster.
+type quorum struct {
+	roster  identity.Digest
+	signers uint32
+}
+
+// prepared returns the sum of the keys of an attestation's signers, or nil if they can sign nothing.
+func (v *Verifier) prepared(a attestation) *bls.Signers {
+	q := quorum{a.roster.digest, a.signers}
+	signers, known := v.quorums.Get(q)
+	if !known {
+		var keys []*bls.Key
+		for _, seat := range Seats(a.signers) {
+			keys = append(keys, a.roster.bls[seat])
 		}
-		key.Add(a.roster.bls[seat], false)
+		signers = bls.Prepare(keys...)
+		v.quorums.Add(q, signers)
 	}
-	signature := parseBLSSignature(a.signature)
-	return equation{key: key.ToAffine(), signature: signature, digest: a.digest}, signature != nil
+	return signers
 }
 
 func (a attestation) claims() []identity.Claim {
@@ -95,10 +103,10 @@ func (a attestation) claims() []identity.Claim {
 }
 
 // verifyAttestations reports which attestations are true, with one batch for each scheme.
-func verifyAttestations(attestations []attestation) []bool {
+func (v *Verifier) verifyAttestations(attestations []attestation) []bool {
 	verdicts := make([]bool, len(attestations))
 	var (
-		equations      []equation
+		equations      []bls.Claim
 		claims         []identity.Claim
 		equationOwners []int
 		claimOwners    []int
@@ -106,9 +114,8 @@ func verifyAttestations(attestations []attestation) []bool {
 	for i, a := range attestations {
 		switch a.roster.scheme {
 		case wire.Scheme_SCHEME_BLS:
-			if e, ok := a.equation(); ok {
-				equations, equationOwners = append(equations, e), append(equationOwners, i)
-			}
+			e := bls.Claim{Signers: v.prepared(a), Message: bls.Hash(bls.Signing, a.digest[:]), Signature: a.signature}
+			equations, equationOwners = append(equations, e), append(equationOwners, i)
 		case wire.Scheme_SCHEME_ED25519:
 			for _, claim := range a.claims() {
 				claims, claimOwners = append(claims, claim), append(claimOwners, i)
@@ -117,7 +124,7 @@ func verifyAttestations(attestations []attestation) []bool {
 		default:
 		}
 	}
-	for n, holds := range solve(equations) {
+	for n, holds := range bls.Verify(equations) {
 		verdicts[equationOwners[n]] = holds
 	}
 	for n, valid := range identity.Verify(claims) {

@@ -11,6 +11,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/certify/bls"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
@@ -19,6 +20,7 @@ import (
 // How much a Verifier remembers.
 const (
 	rememberedRosters      = 512
+	rememberedQuorums      = 256 // of 13 KiB each; a set has 21 quorums of five
 	rememberedCertificates = 4096
 	rememberedSignatures   = 28_000
 )
@@ -33,6 +35,7 @@ type Claim struct {
 // What it remembers never changes a verdict. It is safe for concurrent use.
 type Verifier struct {
 	rosters      *lru.Cache[identity.Digest, *roster]
+	quorums      *lru.Cache[quorum, *bls.Signers]
 	attestations *memo[attestation]
 	signatures   *memo[identity.Claim]
 
@@ -43,7 +46,8 @@ type Verifier struct {
 func NewVerifier() *Verifier {
 	v := new(Verifier)
 	v.rosters, _ = lru.New[identity.Digest, *roster](rememberedRosters) // fails only for a size below 1
-	v.attestations = newMemo(rememberedCertificates, attestation.key, metered(&v.certificateWork, verifyAttestations))
+	v.quorums, _ = lru.New[quorum, *bls.Signers](rememberedQuorums)
+	v.attestations = newMemo(rememberedCertificates, attestation.key, metered(&v.certificateWork, v.verifyAttestations))
 	v.signatures = newMemo(rememberedSignatures, claimKey, metered(&v.signatureWork, identity.Verify))
 	return v
 }
@@ -103,7 +107,15 @@ func checkKeys(validator *wire.Validator) error {
 	if err := identity.CheckKey(validator.NodeKey); err != nil {
 		return err
 	}
-	return checkPossession(validator)
+	key := bls.ParseKey(validator.BlsKey)
+	if key == nil {
+		return errors.New("its BLS key is not a valid point")
+	}
+	proof := bls.Claim{Signers: bls.Prepare(key), Message: bls.Hash(bls.Possession, Possessed(validator)), Signature: validator.BlsPossession}
+	if !bls.Verify([]bls.Claim{proof})[0] {
+		return errors.New("its proof of possession does not match its keys")
+	}
+	return nil
 }
 
 // Work is how many checks were made, not counting those remembered, and how long they took.

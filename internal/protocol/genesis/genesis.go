@@ -18,7 +18,7 @@ import (
 // What a ledger gets if it does not choose.
 const (
 	DefaultEngine = "simplex"
-	DefaultScheme = wire.Scheme_SCHEME_ED25519
+	DefaultScheme = wire.Scheme_SCHEME_BLS
 )
 
 // Engines names the ordering engines.

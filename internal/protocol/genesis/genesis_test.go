@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/certify/blskey"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -27,7 +27,7 @@ func sound(t testing.TB) *wire.Genesis {
 	for _, name := range []string{"cash", "fx"} {
 		set := &wire.ValidatorSet{Ledger: name, Scheme: DefaultScheme}
 		for seat := range limits.Seats {
-			validator, err := certify.GenerateBLSKey().Validator(fmt.Sprint(name, seat), identity.GenerateKey())
+			validator, err := blskey.Generate().Validator(fmt.Sprint(name, seat), identity.GenerateKey())
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -10,6 +10,8 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/certify/blskey"
+	"harbourline.example/calltree/internal/protocol/certify/certifytest/seeded"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -22,13 +24,12 @@ type Committee struct {
 
 // Key returns the Ed25519 key that a name always gives.
 func Key(name string) ed25519.PrivateKey {
-	seed := identity.Hash("certifytest/ed25519", []byte(name))
-	return ed25519.NewKeyFromSeed(seed[:])
+	return seeded.Key(name)
 }
 
 // Validator returns the validator that a name always gives. Its addresses lead nowhere.
 func Validator(name string) (*wire.Validator, certify.Keys) {
-	node, bls := Key(name), certify.NewBLSKey(identity.Hash("certifytest/bls", []byte(name)))
+	node, bls := Key(name), blskey.New(identity.Hash("certifytest/bls", []byte(name)))
 	validator := must(bls.Validator(name, node))
 	validator.PeerAddress, validator.ApiAddress = name+".invalid:1", name+".invalid:2"
 	return validator, certify.Keys{Node: node, BLS: bls}
