@@ -88,6 +88,13 @@ func TestBenchAppliesFaultsToItsOwnNetwork(t *testing.T) {
 	}
 }
 
+func TestBenchRunsFollowersUnderOtherLimits(t *testing.T) {
+	s := newShell(t)
+	s.run("bench --rate 20 --duration 1s --accounts 50 --uuids 0.5 --followers 1 --limits locks_per_root:5000", 0,
+		"Followers   40 were given", "Limits      locks_per_root:5000", "Audit       passed")
+	s.run("bench --rate 1 --limits lock:5", 1, "unknown field: lock")
+}
+
 func TestTwoDriversShareANetwork(t *testing.T) {
 	s := newShell(t)
 	s.write("w", s.run("workload --rate 20 --duration 1s --accounts 50", 0))

@@ -36,6 +36,8 @@ func mixFlags(mix *workload.Mix) *pflag.FlagSet {
 	flags.IntVar(&mix.Pools, "pools", mix.Pools, "how many pools the loans are spread over")
 	flags.DurationVar(&mix.Deadline, "deadline", mix.Deadline, "how long one attempt may take")
 	flags.DurationVar(&mix.Patience, "patience", mix.Patience, "how long refusals are retried; 0 for one attempt")
+	flags.Float64Var(&mix.UUIDs, "uuids", mix.UUIDs, "the share of calls whose id is a UUIDv7, which a ledger can forget")
+	flags.Int64Var(&mix.UUIDsFromMs, "uuids-from-ms", mix.UUIDsFromMs, "the Unix `time` of the run's start in those ids (default now)")
 	return flags
 }
 

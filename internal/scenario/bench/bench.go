@@ -27,6 +27,8 @@ type Options struct {
 	Start time.Time
 	// SlackMs is how far the validators' clocks may be from the driver's.
 	SlackMs float64
+	// Followers is how many programs of each institution follow its history during the run.
+	Followers int
 	// Progress, if not nil, is called about once a second while the load runs.
 	Progress func(Progress)
 }
@@ -60,7 +62,7 @@ func Run(ctx context.Context, network *Network, w *workload.Workload, options Op
 		return nil, err
 	}
 	if options.Share.Of > 0 {
-		return &Report{Usage: d.usage, Troubles: d.troubles}, nil
+		return &Report{Usage: d.usage, Following: d.following, Troubles: d.troubles}, nil
 	}
 	if d.unrest != nil {
 		record.State = ""
@@ -73,7 +75,7 @@ func Run(ctx context.Context, network *Network, w *workload.Workload, options Op
 	if err != nil {
 		return nil, err
 	}
-	report.Usage, report.Troubles = d.usage, d.troubles
+	report.Usage, report.Following, report.Limits, report.Troubles = d.usage, d.following, network.limits, d.troubles
 	return report, nil
 }
 

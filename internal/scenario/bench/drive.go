@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	linesAhead = 1 << 14          // read from the workload before they are due
-	tick       = time.Millisecond // lines that are due this close together are sent together
+	linesAhead    = 1 << 14               // read from the workload before they are due
+	tick          = time.Millisecond      // lines that are due this close together are sent together
+	followerStart = 10 * time.Millisecond // for each follower to connect, before the clock starts
 	// How long the network may take, once the faults are undone, beyond the longest patience and deadline.
 	recoveryTime = 2 * time.Minute
 )
@@ -31,6 +32,9 @@ type driver struct {
 	longest  time.Duration  // that any call may be retried and run
 	usage    *Usage
 	unrest   error // why the network did not come to rest
+
+	followers *followers
+	following *Following
 
 	mu       sync.Mutex
 	troubles []string
@@ -56,6 +60,7 @@ func (d *driver) run(ctx context.Context, to io.Writer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	lines := d.readAhead(ctx, cancel)
+	d.followers = d.startFollowers(ctx)
 	if err := d.awaitStart(ctx); err != nil {
 		return err
 	}
@@ -75,6 +80,9 @@ func (d *driver) run(ctx context.Context, to io.Writer) error {
 	stopWatching()
 	watchers.Wait()
 	d.usage.LatestSendMs = latestMs
+	following, err := d.followers.finish(ctx)
+	d.following = following
+	d.trouble(err)
 	if d.unrest == nil {
 		d.unrest = d.settle(ctx)
 	}
@@ -116,7 +124,7 @@ func (s Share) has(line *workload.Line) bool {
 }
 
 func (d *driver) awaitStart(ctx context.Context) error {
-	wait := time.Duration(0)
+	wait := time.Duration(len(d.followers.all)) * followerStart
 	if !d.options.Start.IsZero() {
 		if wait = time.Until(d.options.Start); wait < 0 {
 			return errors.New("the start time passed before the driver was ready")

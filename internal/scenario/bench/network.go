@@ -31,6 +31,7 @@ type Network struct {
 	keys    map[string]crypto.Signer
 	ledgers []string
 	devnet  *devnet.Network // nil for a network that others run
+	limits  string
 }
 
 // Devnet is how to start a network for a run.
@@ -40,12 +41,18 @@ type Devnet struct {
 	Engines []string // which the ledgers take in turn
 	Scheme  wire.Scheme
 	Env     []string
+	// Limits, such as locks_per_root:20000, are enacted on every ledger before the run.
+	Limits string
 }
 
 // Start starts a devnet in a workload's first state, ready for its faults.
 func Start(ctx context.Context, w *workload.Workload, options Devnet) (*Network, error) {
 	if kept, _ := os.ReadDir(options.Dir); len(kept) > 0 {
 		return nil, fmt.Errorf("%s is not empty, and a run needs a new network", options.Dir)
+	}
+	limits, err := parseLimits(options.Limits)
+	if err != nil {
+		return nil, err
 	}
 	cfg := devnet.Config{Dir: options.Dir, Env: options.Env, Members: workload.Members, Auditors: []string{workload.Auditor}}
 	for _, line := range w.Faults {
@@ -71,7 +78,12 @@ func Start(ctx context.Context, w *workload.Workload, options Devnet) (*Network,
 	if err != nil {
 		return nil, errors.Join(err, running.Close())
 	}
-	network.devnet = running
+	network.devnet, network.limits = running, options.Limits
+	if options.Limits != "" {
+		if err := enactLimits(ctx, running, limits); err != nil {
+			return nil, errors.Join(err, network.Close())
+		}
+	}
 	return network, nil
 }
 

@@ -25,7 +25,10 @@ type Record struct {
 type Report struct {
 	// Figures is nil for one driver's part of a run.
 	*figures.Figures
-	Usage      *Usage            `json:"usage,omitzero"`
+	Usage     *Usage     `json:"usage,omitzero"`
+	Following *Following `json:"following,omitzero"`
+	// Limits are those that were changed from their defaults for the run.
+	Limits     string            `json:"limits,omitzero"`
 	Violations []audit.Violation `json:"violations"`
 	// StateChecked is false if there was no final state to compare with.
 	StateChecked bool `json:"state_checked"`
@@ -91,6 +94,12 @@ func (r *Report) Print(out io.Writer) {
 		r.Figures.Print(out)
 		fmt.Fprintf(out, "Deals       %.0f committed a second, p50 %s ms, p99 %s ms, %d of %d refused\n",
 			r.CommittedPerS, figures.Latency(r.P50Ms), figures.Latency(r.P99Ms), r.Refused, r.Count)
+	}
+	if r.Limits != "" {
+		fmt.Fprintf(out, "Limits      %s, by a proposal on every ledger\n", r.Limits)
+	}
+	if r.Following != nil {
+		r.Following.print(out)
 	}
 	if r.Usage != nil {
 		r.Usage.print(out, deals)

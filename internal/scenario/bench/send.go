@@ -44,6 +44,9 @@ func (d *driver) call(line *workload.Line, answer *history.Line) {
 				StartedMs: d.ms(time.UnixMilli(outcome.StartedMs)), DecidedMs: d.ms(time.UnixMilli(outcome.DecidedMs)),
 				AppliedMs: d.nowMs(), Result: outcome.Result,
 			}
+			if !d.workload.Repeated[line.ID] {
+				d.followers.expect(outcome)
+			}
 			d.finish(answer, history.Committed)
 		},
 	})

@@ -28,6 +28,8 @@ type Figures struct {
 	PeakLocks    int      `json:"peak_locks"`
 	Phases       []Phase  `json:"phases,omitempty"`
 	Seconds      []Second `json:"seconds"`
+	// Periods has the deals that were due in each ten minutes, if the run was longer than that.
+	Periods []Group `json:"periods,omitempty"`
 }
 
 // Group sums up some calls. A latency is nil if it falls among those that were refused, which count as endlessly slow.
@@ -188,7 +190,7 @@ func (t *Tally) Figures() *Figures {
 	deals := where(t.samples, sample.deal)
 	f := &Figures{
 		Group: summarize(deals), CommittedPerS: committedPerSecond(deals), Outcomes: t.outcomes, Calls: map[string]Group{},
-		Phases: t.phases(), Seconds: seconds(deals),
+		Phases: t.phases(), Seconds: seconds(deals), Periods: periods(deals),
 	}
 	for index, samples := range groupBy(t.samples, func(s sample) int { return int(s.method) }) {
 		f.Calls[methods[index].name] = summarize(samples)
@@ -265,6 +267,19 @@ func committedPerSecond(deals []sample) float64 {
 		return 0
 	}
 	return math.Round(commits * 1000 / (lastMs - firstMs))
+}
+
+const periodMinutes = 10
+
+func periods(deals []sample) (groups []Group) {
+	for period, due := range groupBy(deals, func(s sample) int { return int(s.atMs / (periodMinutes * 60_000)) }) {
+		groups = append(groups, make([]Group, max(0, period+1-len(groups)))...)
+		groups[period] = summarize(due)
+	}
+	if len(groups) < 2 {
+		return nil
+	}
+	return groups
 }
 
 func seconds(deals []sample) (timeline []Second) {

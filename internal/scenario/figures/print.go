@@ -59,6 +59,13 @@ func (f *Figures) Print(out io.Writer) {
 			}
 		})
 	}
+	if len(f.Periods) > 0 {
+		table(out, "from minute\t"+groupHeadings, func(row func(string, ...any)) {
+			for period, group := range f.Periods {
+				row("%d\t%s", period*periodMinutes, group.cells())
+			}
+		})
+	}
 	if len(f.Phases) > 0 {
 		f.printPhases(out)
 	}

@@ -135,6 +135,24 @@ func rotateAll(g *generator) {
 	}
 }
 
+// rotating has each ledger replace a validator every 15 s. The ledgers take turns within that time.
+func rotating(g *generator) {
+	const everyMs = 15_000
+	ledgers := g.ledgers()
+	gapMs := everyMs / float64(len(ledgers))
+	for n := 0; float64(n+1)*gapMs < g.endMs; n++ {
+		g.hit(float64(n+1)*gapMs, "rotate", ledgers[n%len(ledgers)], fault.Seat(n/len(ledgers)%limits.Seats))
+	}
+}
+
+// killTwoLeaders kills every ledger's leader at once, and later every successor. None comes back during the run.
+func killTwoLeaders(g *generator) {
+	for _, ledger := range g.ledgers() {
+		g.hit(g.endMs/3, "kill", ledger, fault.Leader)
+		g.hit(g.endMs*2/3, "kill", ledger, fault.Leader)
+	}
+}
+
 func rotateDead(g *generator) {
 	twoDown(g)
 	for n, ledger := range g.ledgers() {

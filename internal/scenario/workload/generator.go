@@ -2,11 +2,14 @@ package workload
 
 import (
 	"container/heap"
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/google/uuid"
 
 	"harbourline.example/calltree/internal/testing/fault"
 )
@@ -15,12 +18,14 @@ import (
 type generator struct {
 	Mix
 	random *rand.Rand
-	nowMs  float64
-	endMs  float64
-	steps  steps
-	queued int // steps scheduled so far
-	lines  int // calls and reads so far
-	emit   func(*Line)
+	// idRandom is apart from random, so that the kind of ids changes nothing else.
+	idRandom *rand.Rand
+	nowMs    float64
+	endMs    float64
+	steps    steps
+	queued   int // steps scheduled so far
+	lines    int // calls and reads so far
+	emit     func(*Line)
 
 	regions   []*region
 	accounts  zipf
@@ -33,7 +38,7 @@ type generator struct {
 func newGenerator(m Mix) *generator {
 	random := rand.New(rand.NewPCG(m.Seed, 0))
 	g := &generator{
-		Mix: m, random: random, endMs: m.Duration.Seconds() * 1000, balances: map[string]int64{},
+		Mix: m, random: random, idRandom: rand.New(rand.NewPCG(m.Seed, 1)), endMs: m.Duration.Seconds() * 1000, balances: map[string]int64{},
 		accounts:  newZipf(random, m.Accounts, m.Skew),
 		countries: newZipf(random, len(Countries), m.Skew),
 		insurers:  newZipf(random, len(Insurers), m.Skew),
@@ -104,9 +109,21 @@ func (g *generator) newID(prefix string) string {
 	return prefix + strconv.Itoa(g.lines)
 }
 
+func (g *generator) newCallID() string {
+	id := g.newID("d")
+	if g.idRandom.Float64() >= g.UUIDs {
+		return id
+	}
+	const version, variant = 7 << 12, 2 << 62
+	var dated uuid.UUID
+	binary.BigEndian.PutUint64(dated[:], uint64(g.UUIDsFromMs+int64(g.nowMs))<<16|version)
+	binary.BigEndian.PutUint64(dated[8:], variant|g.idRandom.Uint64()>>2)
+	return dated.String()
+}
+
 // call emits a call, signed by these members, and returns its id.
 func (g *generator) call(method string, args object, signers ...string) string {
-	line := &Line{ID: g.newID("d"), Call: method, Signers: slices.Compact(signers), Args: args.close()}
+	line := &Line{ID: g.newCallID(), Call: method, Signers: slices.Compact(signers), Args: args.close()}
 	if g.Deadline != DefaultDeadline {
 		line.DeadlineMs = new(float64(g.Deadline / time.Millisecond))
 	}

@@ -23,6 +23,10 @@ type Mix struct {
 	Pools    int           // how many pools the finance deals are spread over
 	Deadline time.Duration // of each attempt
 	Patience time.Duration
+	// UUIDs is the share of calls whose id is a UUIDv7. Each is dated when it is due, in a run that starts at UUIDsFromMs.
+	// If that is zero, Generate takes the present.
+	UUIDs       float64
+	UUIDsFromMs int64
 
 	// script adds faults and special traffic. It runs before the first line.
 	script script
@@ -38,9 +42,10 @@ func Standard() Mix {
 
 // The largest mix that can be generated.
 const (
-	maxRate     = 1_000_000
-	maxAccounts = 100_000_000
-	maxDeals    = 1_000_000_000
+	maxRate      = 1_000_000
+	maxAccounts  = 100_000_000
+	maxDeals     = 1_000_000_000
+	latestUUIDMs = 1 << 47
 )
 
 func (m Mix) check() error {
@@ -55,6 +60,8 @@ func (m Mix) check() error {
 		within("the burst", m.Burst, 1, 1000),
 		within("the share of resales", m.Resale, 0, 1),
 		within("reads for each deal", m.Reads, 0, 1000),
+		within("the share of UUIDs", m.UUIDs, 0, 1),
+		within("the time of UUIDs", m.UUIDsFromMs, 0, latestUUIDMs),
 		within("pools", m.Pools, 1, len(Pools)),
 		within("the deadline in seconds", m.Deadline.Seconds(), 0.001, limits.DeadlineMs/1000),
 		within("the patience in seconds", m.Patience.Seconds(), 0, MaxMs/1000),
@@ -66,6 +73,7 @@ func (m Mix) Generate() (*Workload, error) {
 	if err := m.check(); err != nil {
 		return nil, err
 	}
+	m.UUIDsFromMs = cmp.Or(m.UUIDsFromMs, time.Now().UnixMilli())
 	w := &Workload{Genesis: Genesis{Accounts: m.Accounts, Cargoes: m.Cargoes}}
 	if m.Regions > 1 {
 		w.Genesis.Regions = m.Regions

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/scenario/workload"
 )
 
@@ -218,4 +219,25 @@ func TestEveryGenesisKeyHasAValue(t *testing.T) {
 			t.Errorf("%s is %v", key, value)
 		}
 	}
+}
+
+func TestUUIDsAreDatedWhenTheyAreDueAndChangeNothingElse(t *testing.T) {
+	const fromMs = 1_800_000_000_000
+	plain := lines(t, generate(t, "standard", func(m *workload.Mix) { m.Duration = time.Second }))
+	mixed := lines(t, generate(t, "standard", func(m *workload.Mix) { m.Duration, m.UUIDs, m.UUIDsFromMs = time.Second, 0.5, fromMs }))
+	var calls, uuids float64
+	for i, line := range mixed {
+		if line.AtMs != plain[i].AtMs || string(line.Args) != string(plain[i].Args) {
+			t.Fatalf("line %d is %+v, and was %+v", i, line, plain[i])
+		}
+		if line.Call != "" {
+			calls++
+		}
+		if ms, dated := request.IDDate(line.ID); dated {
+			if uuids++; math.Abs(float64(ms-fromMs)-line.AtMs) > 1 {
+				t.Fatalf("%s is due at %v", line.ID, line.AtMs)
+			}
+		}
+	}
+	near(t, "the share of UUIDs", uuids/calls, 0.5)
 }

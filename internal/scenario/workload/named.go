@@ -51,6 +51,9 @@ var Catalogue = []Named{
 	{"rotate-all", "every validator is replaced, one after another", func(m *Mix, _ []string) {
 		m.Rate, m.Duration, m.script = 3400, 3*time.Minute, rotateAll
 	}},
+	{"rotating", "every ledger replaces a validator every 15 s", func(m *Mix, _ []string) {
+		m.Rate, m.Duration, m.script = 3400, 2*time.Minute, rotating
+	}},
 	{"rotate-dead", "two validators of each ledger die, and are replaced", scripted(rotateDead)},
 	{"rotate-unseen:LEDGER:PEER", "the peer replaces all seven while the ledger is cut off", withArgs(rotateUnseen)},
 
@@ -65,6 +68,7 @@ var Catalogue = []Named{
 	{"lying-leaders:HOW", "the same, with each ledger's leader and the next in line as the liars", withArgs(lyingLeaders)},
 	{"skew", "two clocks of each ledger are an hour out", scripted(skewClocks)},
 	{"kill-leaders", "each ledger's leader is killed in turn", scripted(inTurn("kill", fault.Leader))},
+	{"kill-two-leaders", "all the leaders are killed at once for good, and later their successors", scripted(killTwoLeaders)},
 	{"pause-leaders", "each ledger's leader is frozen in turn", scripted(inTurn("pause", fault.Leader))},
 	{"kill-ledgers", "each ledger is killed whole in turn", scripted(inTurn("kill", fault.All))},
 	{"blackout", "every validator is killed at once", scripted(blackout)},
