@@ -43,8 +43,10 @@ sdk: $(SDK)/node_modules
 	mkdir -p dist
 	cd $(SDK) && npm pack --pack-destination ../../dist
 
+# The generated decoders have a variable named wire, so they must import that package under another name.
 generate: $(SDK)/node_modules
 	go tool -modfile=tools/buf/go.mod buf generate
+	perl -pi -e 's/\bwire(?=\.[A-Z]| ")/wirepb/g' internal/ledger/ledgerpb/*_vtproto.pb.go
 	go tool -modfile=tools/buf/go.mod buf generate --template $(SDK)/buf.gen.yaml
 
 # Without this, blst needs instructions that older x86 processors lack.

@@ -9,5 +9,5 @@ plugins:
   # Whatever is hashed or signed is encoded by this code, which a new release of a library cannot change.
   - local: [go, tool, -modfile=tools/protoc/go.mod, protoc-gen-go-vtproto]
     out: .
-    opt: [module=harbourline.example/calltree, features=marshal+size]
+    opt: [module=harbourline.example/calltree, features=marshal+size+unmarshal+unmarshal_unsafe]
     types: [calltree.v1, calltree.ledger.v1]

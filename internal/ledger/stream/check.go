@@ -87,6 +87,8 @@ func soundFault(f *wire.Fault) bool {
 // soundTrace makes sure that one ledger's spans cannot make a whole trace unreadable.
 func soundTrace(trace []byte) bool {
 	const leastSpan = 8
-	options := untrusted.Options{DiscardUnknown: true, SmallParts: len(trace) / leastSpan}
-	return len(trace) == 0 || len(trace) <= limits.TraceBytes && options.Unmarshal(trace, &wire.Trace{}) == nil
+	options := untrusted.Options{SmallParts: len(trace) / leastSpan}
+	return len(trace) == 0 || len(trace) <= limits.TraceBytes && options.Accepts(trace, anyTrace)
 }
+
+var anyTrace = &wire.Trace{}

@@ -7,9 +7,7 @@ package untrusted
 import (
 	"errors"
 
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // A message may take a word of memory for each of its bytes, and a few to spare, by these estimates of its parts.
@@ -23,6 +21,9 @@ const (
 // ErrSwarm refuses a message that would take many times its size once decoded.
 var ErrSwarm = errors.New("the message has too many parts for its size")
 
+// ErrMalformed refuses what is not protobuf, is nested too deeply, or has a string that is not UTF-8.
+var ErrMalformed = errors.New("the encoding is not valid protobuf, or has text that is not UTF-8")
+
 // Unmarshal is proto.Unmarshal in memory proportional to the input. It drops unknown fields, which could pad a message
 // that is passed on.
 func Unmarshal(encoded []byte, message proto.Message) error {
@@ -34,41 +35,43 @@ type Options struct {
 	DiscardUnknown bool
 	// SmallParts is how many messages may be nested inside however few bytes they have.
 	SmallParts int
+	// Borrow lets strings and bytes point into the input, which must never change afterwards. Any one of them then keeps all of
+	// the input in memory, and appending to one would overwrite what follows it.
+	Borrow bool
+}
+
+// generated is a message with generated decoders. They are quick, but they take any bytes for a string, keep unknown fields,
+// and are lax about malformed input. So they are given only what a survey has found to be regular.
+type generated interface {
+	UnmarshalVT([]byte) error
+	UnmarshalVTUnsafe([]byte) error
 }
 
 // Unmarshal decodes a message unless it is a swarm.
 func (o Options) Unmarshal(encoded []byte, message proto.Message) error {
-	if words(encoded, message.ProtoReflect().Descriptor(), depth) > spareWords+o.SmallParts*messageWords+len(encoded) {
+	var found survey
+	wellFormed := found.walk(encoded, shapeOf(message), depth)
+	quick, isGenerated := message.(generated)
+	switch {
+	case o.swarm(found, encoded):
 		return ErrSwarm
+	case !wellFormed:
+		return ErrMalformed
+	case found.unknown || !isGenerated:
+		return proto.UnmarshalOptions{DiscardUnknown: o.DiscardUnknown, RecursionLimit: depth}.Unmarshal(encoded, message)
 	}
-	return proto.UnmarshalOptions{DiscardUnknown: o.DiscardUnknown, RecursionLimit: depth}.Unmarshal(encoded, message)
+	if proto.Reset(message); o.Borrow {
+		return quick.UnmarshalVTUnsafe(encoded)
+	}
+	return quick.UnmarshalVT(encoded)
 }
 
-// words stops where the decoder will stop: at malformed input, and past the depth.
-func words(encoded []byte, message protoreflect.MessageDescriptor, depth int) (total int) {
-	fields := message.Fields()
-	for len(encoded) > 0 && depth >= 0 {
-		number, kind, tagSize := protowire.ConsumeTag(encoded)
-		if tagSize < 0 {
-			break
-		}
-		size := protowire.ConsumeFieldValue(number, kind, encoded[tagSize:])
-		if size < 0 {
-			break
-		}
-		value := encoded[tagSize : tagSize+size]
-		encoded = encoded[tagSize+size:]
-		if kind != protowire.BytesType {
-			continue
-		}
-		switch field := fields.ByNumber(number); {
-		case field == nil:
-		case field.Message() != nil:
-			inner, _ := protowire.ConsumeBytes(value)
-			total += messageWords + words(inner, field.Message(), depth-1)
-		case field.IsList():
-			total += elementWords
-		}
-	}
-	return total
+// Accepts reports whether Unmarshal would succeed. It decodes nothing, and only the message's type is used.
+func (o Options) Accepts(encoded []byte, message proto.Message) bool {
+	var found survey
+	return found.walk(encoded, shapeOf(message), depth) && !o.swarm(found, encoded)
+}
+
+func (o Options) swarm(found survey, encoded []byte) bool {
+	return found.words > spareWords+o.SmallParts*messageWords+len(encoded)
 }

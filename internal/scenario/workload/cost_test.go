@@ -42,7 +42,9 @@ func BenchmarkExecuteDeal(b *testing.B) {
 	}
 	b.ReportAllocs()
 	b.ResetTimer()
-	sent := 0
+	var sent, stated int
+	var decoding, executing time.Duration
+	byLedger := map[string]time.Duration{}
 	for round := int64(0); unanswered > 0; round++ {
 		payloads := make([]*wire.Payload, len(ledgers))
 		for i, l := range ledgers {
@@ -54,10 +56,13 @@ func BenchmarkExecuteDeal(b *testing.B) {
 			if err != nil {
 				b.Fatal(err)
 			}
+			decoding, executing = decoding+l.Decoding, executing+l.Executing
+			byLedger[l.Name] += l.Executing
 			for _, batch := range result.Batches {
 				sent += len(batch.Bytes)
 			}
 			for _, leaf := range result.Leaves {
+				stated += len(leaf.Bytes)
 				if outcome := leaf.GetOutcome(); outcome != nil {
 					if unanswered--; contract.Retryable(outcome.GetFault().GetCode()) {
 						b.Fatal(outcome)
@@ -66,7 +71,12 @@ func BenchmarkExecuteDeal(b *testing.B) {
 			}
 		}
 	}
-	b.ReportMetric(float64(sent)/float64(b.N), "stream-B/op")
+	for unit, total := range map[string]float64{
+		"stream-B/op": float64(sent), "leaf-B/op": float64(stated), "decode-ns/op": float64(decoding), "execute-ns/op": float64(executing),
+		"cash-ns/op": float64(byLedger["cash"]), "title-ns/op": float64(byLedger["title"]),
+	} {
+		b.ReportMetric(total/float64(b.N), unit)
+	}
 }
 
 func inMemory(b *testing.B, genesis workload.Genesis) []*testbed.Ledger {

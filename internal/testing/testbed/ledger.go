@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"time"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/stream"
@@ -22,6 +23,8 @@ type Ledger struct {
 	Name   string
 	Store  Store
 	Config ledger.Config
+	// Decoding and Executing are how long the latest block took, for benchmarks.
+	Decoding, Executing time.Duration
 
 	// The latest block, and the validators that certify it.
 	latest  *ledger.Result
@@ -60,7 +63,12 @@ func (l *Ledger) Execute(payload *wire.Payload) (*ledger.Result, error) {
 
 // Replay executes a block that was ordered before a restart.
 func (l *Ledger) Replay(payload *wire.Payload) (*ledger.Result, error) {
-	return l.Ledger.Execute(ledger.Decode(Consortium, l.Name, Encode(payload), l.Config.Verifier))
+	encoded := Encode(payload)
+	began := time.Now()
+	block := ledger.Decode(Consortium, l.Name, encoded, l.Config.Verifier)
+	l.Decoding = time.Since(began)
+	defer func() { l.Executing = time.Since(began) - l.Decoding }()
+	return l.Ledger.Execute(block)
 }
 
 func (l *Ledger) stream(destination string) *sent {

@@ -1,0 +1,121 @@
+package untrusted
+
+import (
+	"sync"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// shape is what a descriptor says of a message's fields, by their numbers, in a form that is quick to ask.
+type shape struct{ fields []fieldShape }
+
+type fieldShape struct {
+	known, list, text bool
+	kind              protowire.Type
+	message           *shape
+}
+
+var shapes sync.Map // descriptor to *shape
+
+func shapeOf(message proto.Message) *shape {
+	descriptor := message.ProtoReflect().Descriptor()
+	known, ok := shapes.Load(descriptor)
+	if !ok {
+		known, _ = shapes.LoadOrStore(descriptor, newShape(descriptor, map[protoreflect.FullName]*shape{}))
+	}
+	return known.(*shape)
+}
+
+func newShape(message protoreflect.MessageDescriptor, begun map[protoreflect.FullName]*shape) *shape {
+	if s := begun[message.FullName()]; s != nil {
+		return s
+	}
+	s := &shape{}
+	begun[message.FullName()] = s
+	for i := range message.Fields().Len() {
+		field := message.Fields().Get(i)
+		f := fieldShape{known: true, list: field.IsList(), text: field.Kind() == protoreflect.StringKind, kind: wireType(field.Kind())}
+		if field.Message() != nil {
+			f.message = newShape(field.Message(), begun)
+		}
+		s.fields = append(s.fields, make([]fieldShape, max(0, int(field.Number())+1-len(s.fields)))...)
+		s.fields[field.Number()] = f
+	}
+	return s
+}
+
+// survey is what one pass over an encoding has found, without allocating.
+type survey struct {
+	// words estimates the memory that decoding would take.
+	words int
+	// unknown is set if there is a field that the message lacks, or has with another wire type.
+	unknown bool
+}
+
+// walk reports whether the library's decoder would accept an encoding.
+func (v *survey) walk(encoded []byte, s *shape, depth int) bool {
+	for len(encoded) > 0 {
+		tag, size := varint(encoded)
+		number, kind := protowire.DecodeTag(tag)
+		if size < 0 || number < protowire.MinValidNumber || number > protowire.MaxValidNumber {
+			return false
+		}
+		encoded = encoded[size:]
+		var field fieldShape
+		if int(number) < len(s.fields) {
+			field = s.fields[number]
+		}
+		if kind == protowire.BytesType {
+			length, prefix := varint(encoded)
+			if prefix < 0 || length > uint64(len(encoded)-prefix) {
+				return false
+			}
+			if size = prefix + int(length); !v.run(encoded[prefix:size], field, depth) {
+				return false
+			}
+		} else {
+			if size = protowire.ConsumeFieldValue(number, kind, encoded); size < 0 {
+				return false
+			}
+			v.unknown = v.unknown || !field.known || kind != field.kind
+		}
+		encoded = encoded[size:]
+	}
+	return true
+}
+
+// run looks at a field that came as a run of bytes.
+func (v *survey) run(value []byte, field fieldShape, depth int) bool {
+	switch {
+	case field.message != nil:
+		v.words += messageWords
+		return depth > 1 && v.walk(value, field.message, depth-1)
+	case field.kind == protowire.BytesType:
+		if field.list {
+			v.words += elementWords
+		}
+		return !field.text || utf8.Valid(value)
+	case field.list:
+		for len(value) > 0 {
+			size := protowire.ConsumeFieldValue(0, field.kind, value)
+			if size < 0 {
+				return false
+			}
+			value = value[size:]
+		}
+	default:
+		v.unknown = true
+	}
+	return true
+}
+
+// varint is short enough to be inlined, and most tags and lengths are one byte.
+func varint(encoded []byte) (value uint64, size int) {
+	if len(encoded) > 0 && encoded[0] < 0x80 {
+		return uint64(encoded[0]), 1
+	}
+	return protowire.ConsumeVarint(encoded)
+}
