@@ -104,6 +104,8 @@ type Ledger struct {
 	expiring map[int64][]string
 	host     host
 	spans    spanWriter
+	// successors are the next epoch's validators, if this block has changed their scheme.
+	successors *wire.ValidatorSet
 	// broken is why this validator cannot go on.
 	broken error
 }

@@ -10,7 +10,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/certify/certifytest"
+	"harbourline.example/calltree/internal/protocol/certify/certifytest/seeded"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -25,7 +25,7 @@ var keys sync.Map // name to Key
 func KeyOf(name string) Key {
 	key, known := keys.Load(name)
 	if !known {
-		key, _ = keys.LoadOrStore(name, Key(certifytest.Key(name).Public().(ed25519.PublicKey)))
+		key, _ = keys.LoadOrStore(name, Key(seeded.Key(name).Public().(ed25519.PublicKey)))
 	}
 	return key.(Key)
 }
