@@ -48,8 +48,6 @@ func forge(l *liar) {
 			return [][]byte{rewrite(message, func(m *relaypb.Message) { f.relay(to, m) }), f.relayed.swap(message)}
 		case mesh.Shares:
 			return [][]byte{rewrite(message, f.shares)}
-		case mesh.Strain:
-			return [][]byte{bytes.Repeat([]byte{0xff}, len(message))}
 		case mesh.Snapshot:
 			return [][]byte{rewrite(message, f.snapshot)}
 		}

@@ -3,6 +3,7 @@ package validator
 import (
 	"context"
 	"errors"
+	"time"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/validator/archive"
@@ -60,13 +61,16 @@ func (b backend) Submit(requests []pool.Request) []bool {
 
 // submit leaves out the calls while there is no room on the disk.
 func (r *replica) submit(requests []pool.Request) []bool {
-	if !r.space.refusing.Load() {
-		return r.intake.Submit(requests)
-	}
 	taken := make([]bool, len(requests))
-	for i, request := range requests {
-		taken[i] = request.Kind != pool.Call && r.intake.Submit(requests[i : i+1])[0]
-	}
+	r.path.step(func(now time.Time) {
+		if !r.space.refusing.Load() {
+			taken = r.path.machine.Submit(now, requests)
+			return
+		}
+		for i, request := range requests {
+			taken[i] = request.Kind != pool.Call && r.path.machine.Submit(now, requests[i:i+1])[0]
+		}
+	})
 	return taken
 }
 

@@ -9,7 +9,8 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
-	"harbourline.example/calltree/internal/order/conduct"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
@@ -28,7 +29,13 @@ type executed struct {
 }
 
 // Propose implements order.Application.
-func (r *replica) Propose() []byte { return r.intake.Propose() }
+func (r *replica) Propose() (payload []byte) {
+	r.path.step(func(now time.Time) { payload = r.path.machine.Propose(now) })
+	return payload
+}
+
+// Gap is the least time that this validator would leave between two blocks.
+func (r *replica) Gap() time.Duration { return time.Duration(r.path.gap.Load()) }
 
 // Preview implements order.Application.
 func (r *replica) Preview(payload []byte) { r.decoder.begin(payload, r.decode) }
@@ -36,45 +43,32 @@ func (r *replica) Preview(payload []byte) { r.decoder.begin(payload, r.decode) }
 // Deliver implements order.Application.
 func (r *replica) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	began := time.Now()
-	r.intake.Executing()
-	block := r.decoder.finish(ordered.Payload, r.decode)
+	decoded := r.decoder.finish(ordered.Payload, r.decode)
 	r.metrics.observe(phaseDecode, began)
 
-	before := r.view.Load()
-	signers := before.Validators
-	done, err := r.execute(ordered.Payload, block)
+	signers := r.view.Load().Validators
+	done, err := r.execute(ordered.Payload, decoded.block)
 	if err != nil {
 		return nil, err
 	}
-	r.judgeLeader(conduct.Block{
-		Leader: r.engine.Leader(), Began: began, Ended: done.at, Inputs: conduct.Count(block, before, done.Result),
-	})
 	done.payloadBytes, done.signed = len(ordered.Payload), signers.Seat(r.self[:]) >= 0
 	r.view.Store(done.View)
 	r.follow(done.View)
-	r.relay.Executed(done.Result)
-	if err := r.confirmRestore(done); err != nil {
+	signed, err := r.path.machine.Sign(done.Result, signers)
+	if err != nil {
 		return nil, err
 	}
-	if err := r.notary.Sign(ordered.Height, done.HeaderBytes, signers); err != nil {
-		return nil, err
-	}
-	r.intake.Executed(ordered.Payload, block, done.Result, done.work)
+	r.path.step(func(now time.Time) {
+		r.path.machine.Executed(now, blockpath.Block{
+			Payload: ordered.Payload, Decoded: decoded.block, Result: done.Result, Signed: signed,
+			Seen: decoded.seen, Began: began, Work: done.work, Effort: decoded.took,
+		})
+	})
 	select {
 	case r.executed <- done:
 		return done.Header.GetNext(), nil
 	case <-r.ctx.Done():
 		return nil, context.Cause(r.ctx)
-	}
-}
-
-func (r *replica) judgeLeader(block conduct.Block) {
-	if !r.engine.CaughtUp() {
-		return
-	}
-	if fault := r.conduct.Executed(block); fault != conduct.None {
-		r.Log.Warn("asking for another leader", "leader", block.Leader, "because", fault)
-		r.engine.Complain()
 	}
 }
 
@@ -101,10 +95,16 @@ func (r *replica) execute(payload []byte, block *ledger.Block) (done *executed, 
 }
 
 // decode makes the checks that need no state. It also checks the deliveries' certificates against the keys that are
-// known now, so that the verifier remembers the verdicts when the ledger asks.
+// known now, so that the verifier remembers the verdicts when the ledger asks. This ledger's own join that batch.
 func (r *replica) decode(payload []byte) *ledger.Block {
 	block := ledger.Decode(r.consortium, r.ledgerName, payload, r.verifier)
-	block.Forged = slices.Contains(r.verifier.Certificates(block.Claims(r.view.Load())), false) || block.Forged
+	var own []certify.Claim
+	r.path.look(func(m *blockpath.Machine) { own = m.Unchecked() })
+	verdicts := r.verifier.Certificates(slices.Concat(own, block.Claims(r.view.Load())))
+	if len(own) > 0 {
+		r.path.step(func(now time.Time) { r.path.machine.Checked(now, own, verdicts) })
+	}
+	block.Forged = slices.Contains(verdicts[len(own):], false) || block.Forged
 	return block
 }
 
@@ -116,33 +116,49 @@ type decoder struct {
 
 type decoding struct {
 	payload []byte
-	block   chan *ledger.Block
+	seen    time.Time
+	done    chan struct{}
+	// These are set once it is done.
+	block *ledger.Block
+	took  time.Duration
+}
+
+func newDecoding(payload []byte) *decoding {
+	return &decoding{payload: payload, seen: time.Now(), done: make(chan struct{}, 1)}
+}
+
+func (d *decoding) run(decode func([]byte) *ledger.Block) {
+	d.block = decode(d.payload)
+	d.took = time.Since(d.seen)
+	d.done <- struct{}{}
 }
 
 func (d *decoder) begin(payload []byte, decode func([]byte) *ledger.Block) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.pending) == previews && len(d.pending[0].block) > 0 {
+	if len(d.pending) == previews && len(d.pending[0].done) > 0 {
 		d.pending = slices.Delete(d.pending, 0, 1)
 	}
 	if len(d.pending) < previews && d.find(payload) < 0 {
-		begun := &decoding{payload: payload, block: make(chan *ledger.Block, 1)}
+		begun := newDecoding(payload)
 		d.pending = append(d.pending, begun)
-		go func() { begun.block <- decode(payload) }()
+		go begun.run(decode)
 	}
 }
 
-func (d *decoder) finish(payload []byte, decode func([]byte) *ledger.Block) *ledger.Block {
+func (d *decoder) finish(payload []byte, decode func([]byte) *ledger.Block) (begun *decoding) {
 	d.mu.Lock()
-	i := d.find(payload)
-	if i < 0 {
-		d.mu.Unlock()
-		return decode(payload)
+	if i := d.find(payload); i >= 0 {
+		begun = d.pending[i]
+		d.pending = slices.Delete(d.pending, 0, i+1)
 	}
-	begun := d.pending[i]
-	d.pending = slices.Delete(d.pending, 0, i+1)
 	d.mu.Unlock()
-	return <-begun.block
+	if begun == nil {
+		begun = newDecoding(payload)
+		begun.run(decode)
+	}
+	<-begun.done
+	return begun
 }
 
 func (d *decoder) find(payload []byte) int {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -36,7 +37,7 @@ type folder struct {
 	dir  string
 	lock io.Closer
 	// restoredMs is when a backup was restored here, until the other ledgers have confirmed it. Otherwise it is zero.
-	restoredMs int64
+	restoredMs atomic.Int64
 }
 
 func openFolder(dir string) (*folder, error) {

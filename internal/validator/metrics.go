@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/internal/validator/store"
 	"harbourline.example/calltree/wire"
 )
@@ -114,10 +115,12 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	s.put("check_seconds_total", "Time spent checking signatures.", signatures.Time.Seconds(), "of", "signatures")
 
 	_ = g.inspect(func(r *replica) { // Without a replica there is nothing more to report.
-		load := r.intake.Load()
+		var load blockpath.Load
+		r.path.look(func(m *blockpath.Machine) { load = m.Load() })
+		s.put("block_gap_seconds", "The least time that this validator would leave between two blocks.", r.Gap().Seconds())
 		s.put("waiting_requests", "Requests that are not in a block yet.", float64(load.Waiting))
 		s.put("call_limit", "Undecided calls past which submitters are held to equal shares.", float64(load.Limit))
-		s.put("strain_seconds", "How long a block takes to execute, here or on a ledger that this one sends to.", load.Strain.Seconds())
+		s.put("strain_seconds", "How long a block takes to execute.", load.Strain.Seconds())
 		s.put("uncertified_blocks", "Blocks executed and not yet certified.", float64(len(r.executed)))
 		s.put("disk_filling", "1 if the disk has little space left.", flag(r.space.filling.Load()))
 		s.put("disk_refusing", "1 if new calls are refused for want of disk space.", flag(r.space.refusing.Load()))

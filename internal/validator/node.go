@@ -1,7 +1,7 @@
 // Package validator is one validator: the shell of goroutines, sockets and files around a pure ledger.
 //
-// A block takes one path. The engine orders it and syncs it, the ledger executes it, the notary signs and certifies its
-// header, and then the relay, the clients and the archive hear of it. A certified checkpoint goes to disk behind that.
+// A block takes one path. The engine orders it and syncs it, the ledger executes it, the block path certifies its
+// header, and then other ledgers, the clients and the archive hear of it. A certified checkpoint goes to disk behind that.
 //
 // The links and the listeners last as long as the process. Everything that depends on the ledger's state is a replica,
 // which is built again when that state is found damaged, or is too old to be brought up to date.
@@ -41,6 +41,7 @@ type node struct {
 	metrics    *metrics
 	mesh       *mesh.Mesh
 	network    mesh.Sender
+	sendAll    func(...mesh.Message)
 	api        *api.Server
 	fetcher    *snapshot.Fetcher
 	stop       context.CancelCauseFunc
@@ -170,9 +171,14 @@ func (n *node) link(listener net.Listener) (err error) {
 	if err != nil {
 		return err
 	}
-	n.network = n.mesh
+	n.network, n.sendAll = n.mesh, n.mesh.SendAll
 	if n.WrapNetwork != nil {
 		n.network = n.WrapNetwork(n.network)
+		n.sendAll = func(messages ...mesh.Message) {
+			for _, message := range messages {
+				n.network.Send(message.To, message.Channel, message.Bytes)
+			}
+		}
 	}
 	n.fetcher = snapshot.NewFetcher(n.snapshotConfig(), n.newestValidators)
 	return nil
@@ -197,7 +203,7 @@ func (n *node) Receive(from mesh.Peer, channel mesh.Channel, message []byte) {
 func (n *node) Connected(peer mesh.Key) {
 	if r := n.current.Load(); r != nil {
 		r.engine.Connected(peer)
-		r.intake.Connected(peer)
+		r.path.step(func(now time.Time) { r.path.machine.Connected(now, peer) })
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator"
-	"harbourline.example/calltree/internal/validator/notary"
+	"harbourline.example/calltree/internal/validator/blockpath"
 )
 
 func TestWholeLedgerRestartsAndLosesNothing(t *testing.T) {
@@ -85,7 +85,7 @@ func TestValidatorThatComputesOtherwiseStopsAndSaysSo(t *testing.T) {
 		odd.Contracts = counter(2)
 		c.start(c.seats...)
 		c.add(0)
-		if err := odd.wait(); !errors.Is(err, notary.ErrDiverged) {
+		if err := odd.wait(); !errors.Is(err, blockpath.ErrDiverged) {
 			c.t.Fatalf("it stopped with %v", err)
 		}
 		odd.Contracts = counter(1)

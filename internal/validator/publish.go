@@ -34,12 +34,13 @@ func (r *replica) publish(ctx context.Context) error {
 			return nil
 		case block = <-r.executed:
 		}
-		certificate, err := r.notary.Await(ctx)
-		if err != nil {
-			return err
+		var certificate *wire.Certificate
+		select {
+		case <-ctx.Done():
+			return nil
+		case certificate = <-r.path.certified:
 		}
 		r.metrics.observe(phaseCertify, block.at)
-		r.conduct.Certified(time.Since(block.at))
 		if err := r.announce(block, certificate); err != nil {
 			return err
 		}
@@ -56,10 +57,6 @@ func (r *replica) publish(ctx context.Context) error {
 
 func (r *replica) announce(block *executed, certificate *wire.Certificate) error {
 	defer r.metrics.observe(phasePublish, time.Now())
-	if r.engine.CaughtUp() {
-		r.relay.Certified(block.Result, certificate)
-	}
-	r.intake.Certified(block.Header, certificate)
 	if block.signed {
 		r.signing.Store(true)
 	}

@@ -14,8 +14,8 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/firststate"
+	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/internal/validator/nodepb"
-	"harbourline.example/calltree/internal/validator/notary"
 	"harbourline.example/calltree/internal/validator/snapshot"
 	"harbourline.example/calltree/internal/validator/store"
 )
@@ -63,7 +63,7 @@ func (n *node) advance(ctx context.Context) (uint64, error) {
 	case errors.Is(err, store.ErrDamaged):
 		n.Log.Error("discarding the state, to rebuild it", "error", err)
 		err = n.folder.discardState()
-	case errors.Is(err, order.ErrBehind), errors.Is(err, notary.ErrGone), errors.Is(err, errOutdated):
+	case errors.Is(err, order.ErrBehind), errors.Is(err, blockpath.ErrGone), errors.Is(err, errOutdated):
 		n.Log.Info("too far behind to replay blocks", "height", height, "reason", err)
 		err = n.fetch(ctx, height)
 	}

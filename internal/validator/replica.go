@@ -12,12 +12,9 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
-	"harbourline.example/calltree/internal/order/conduct"
 	"harbourline.example/calltree/internal/validator/archive"
-	"harbourline.example/calltree/internal/validator/intake"
+	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/internal/validator/mesh"
-	"harbourline.example/calltree/internal/validator/notary"
-	"harbourline.example/calltree/internal/validator/relay"
 	"harbourline.example/calltree/internal/validator/snapshot"
 	"harbourline.example/calltree/internal/validator/store"
 	"harbourline.example/calltree/wire"
@@ -25,7 +22,7 @@ import (
 
 const (
 	// uncertifiedBlocks is how far execution may run ahead of certification.
-	uncertifiedBlocks = notary.Window / 2
+	uncertifiedBlocks = blockpath.Window / 2
 	// outdatedAfter is how long a replica may make no progress while its ledger is known to be in a later epoch.
 	outdatedAfter = 3 * time.Second
 )
@@ -42,12 +39,9 @@ type replica struct {
 	archive   *archive.Archive
 	backfill  *archive.Backfill
 	engine    order.Engine
-	intake    *intake.Intake
-	notary    *notary.Notary
-	relay     *relay.Relay
+	path      *driver
 	snapshots *snapshot.Server
 	decoder   decoder
-	conduct   conduct.Judge
 	space     space
 
 	executed    chan *executed
@@ -87,14 +81,14 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 		return 0, fmt.Errorf("opening the archive: %w", err)
 	}
 	defer func() { err = errors.Join(err, r.archive.Close()) }()
-	if err := r.assemble(); err != nil {
+	if err := r.assemble(stop); err != nil {
 		return 0, err
 	}
 	r.run(stop)
 	return r.view.Load().Height, context.Cause(ctx)
 }
 
-func (r *replica) assemble() (err error) {
+func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 	view := r.ledger.View()
 	r.view.Store(view)
 	r.follow(view)
@@ -102,6 +96,7 @@ func (r *replica) assemble() (err error) {
 	if err := r.measureSpace(); err != nil {
 		return err
 	}
+	r.path = r.newDriver(stop)
 	r.engine, err = r.newEngine(order.Config{
 		Dir: r.folder.path(orderDir), Consortium: r.consortium, Height: view.Height, Validators: view.Validators,
 		Key: r.Keys.Node, Network: r.channel(mesh.Order), Application: r, Log: r.Log,
@@ -109,22 +104,11 @@ func (r *replica) assemble() (err error) {
 	if err != nil {
 		return fmt.Errorf("opening the %s engine: %w", r.Ledger.GetEngine(), err)
 	}
-	r.relay = relay.New(relay.Config{
-		Consortium: r.consortium, Key: r.self, Network: r.network, Validators: r.mesh.Validators, Verifier: r.verifier,
-		Leader: r.engine.Leader, Wake: r.engine.Wake, Complain: r.engine.Complain, Log: r.Log,
-	}, view, r.ledger.Outbox())
+	r.path.engine = r.engine
 	r.backfill = archive.NewBackfill(archive.BackfillConfig{
 		Archive: r.archive, Consortium: r.consortium, Verifier: r.verifier, Network: r.channel(mesh.Archive),
 		Peers: r.otherSeats, Keepers: r.keepers, AskKeeper: r.askKeeper, Full: r.space.full.Load, Filled: r.space.noteFull,
 		Validators: r.validatorsOf, Handovers: func() []*wire.Certificate { return r.view.Load().Handovers }, Log: r.Log,
-	})
-	r.intake = intake.New(intake.Config{
-		Consortium: r.consortium, Ledger: r.ledgerName, Self: r.self, Key: r.Keys.Node, Verifier: r.verifier, Network: r.network,
-		Engine: r.engine, Deliveries: r.relay, Clock: r.Clock, BlockInterval: r.BlockInterval, Log: r.Log,
-	}, view)
-	r.notary = notary.New(notary.Config{
-		Consortium: r.consortium, Self: r.self, Keys: r.Keys, Verifier: r.verifier, Network: r.channel(mesh.Shares),
-		Height: view.Height, Archived: r.archivedCertificates, Audience: r.audience,
 	})
 	r.snapshots = snapshot.NewServer(r.snapshotConfig())
 	if view.Height > 0 {
@@ -139,7 +123,7 @@ func (r *replica) run(stop context.CancelCauseFunc) {
 	r.Log.Info("starting", "height", view.Height, "epoch", view.Validators.GetEpoch(), "seat", view.Validators.Seat(r.self[:]))
 	var parts errgroup.Group
 	for _, part := range []func(context.Context) error{
-		r.engine.Run, r.intake.Run, r.relay.Run, r.publish, r.persist, r.watchEpoch, r.watchSpace, r.backfill.Run,
+		r.engine.Run, r.path.run, r.publish, r.persist, r.watchEpoch, r.watchSpace, r.backfill.Run,
 	} {
 		parts.Go(func() error {
 			stop(part(r.ctx))
@@ -165,20 +149,14 @@ func (r *replica) receive(from mesh.Peer, channel mesh.Channel, message []byte) 
 	switch channel {
 	case mesh.Order:
 		r.engine.Receive(from.Key, message)
-	case mesh.Pool:
-		r.intake.ReceiveOffer(from.Key, message)
-	case mesh.Clock:
-		r.intake.ReceivePulse(from.Key, message)
-	case mesh.Shares:
-		r.notary.Receive(from.Key, message)
 	case mesh.Snapshot:
 		r.snapshots.Receive(from.Key, message)
 	case mesh.Archive:
 		r.backfill.Receive(from.Key, message)
-	case mesh.Relay:
-		r.relay.Receive(from, message)
-	case mesh.Strain:
-		r.intake.ReceiveStrain(from, message)
+	default:
+		if decoded := blockpath.Decode(channel, message); decoded != nil {
+			r.path.stepAndWait(func(now time.Time) { r.path.machine.Receive(now, from, decoded) })
+		}
 	}
 }
 

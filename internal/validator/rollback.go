@@ -10,7 +10,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"harbourline.example/calltree/internal/validator/relay"
+	"harbourline.example/calltree/internal/validator/blockpath"
 )
 
 // rolledBackFile holds why the folder may not be used again. Without it, a validator that is restarted often enough would
@@ -18,7 +18,7 @@ import (
 const rolledBackFile = "rolled-back"
 
 func (f *folder) noteRollback(cause error) error {
-	if !errors.Is(cause, relay.ErrRolledBack) {
+	if !errors.Is(cause, blockpath.ErrRolledBack) {
 		return cause
 	}
 	return errors.Join(cause, renameio.WriteFile(f.path(rolledBackFile), []byte(cause.Error()), 0o600), f.sync())
@@ -52,7 +52,9 @@ func (f *folder) readRestored() error {
 		return nil
 	}
 	if err == nil {
-		f.restoredMs, err = strconv.ParseInt(string(text), 10, 64)
+		var restoredMs int64
+		restoredMs, err = strconv.ParseInt(string(text), 10, 64)
+		f.restoredMs.Store(restoredMs)
 	}
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", f.path(restoredFile), err)
@@ -60,16 +62,7 @@ func (f *folder) readRestored() error {
 	return nil
 }
 
-// confirmRestore holds back the first block that was made after a restore. Only such a block shows which of the ledger's
-// certificates are not in its history, so the relay must have been shown it.
-func (r *replica) confirmRestore(block *executed) error {
-	f := r.folder
-	if f.restoredMs == 0 || block.View.TimeMs < f.restoredMs || !block.signed {
-		return nil
-	}
-	if err := r.relay.Confirm(r.ctx); err != nil {
-		return err
-	}
-	f.restoredMs = 0
+func (f *folder) noteConfirmed() error {
+	f.restoredMs.Store(0)
 	return errors.Join(os.RemoveAll(f.path(restoredFile)), f.sync())
 }

@@ -9,6 +9,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/blockpath"
 )
 
 const (
@@ -23,14 +24,23 @@ func (n *node) warnings() []string {
 	if r == nil {
 		return warnings
 	}
-	if split := r.notary.Split(); split != "" {
-		warnings = append(warnings, split)
-	}
+	var ahead map[string]time.Duration
+	r.path.look(func(m *blockpath.Machine) {
+		now := time.Now()
+		if split := m.Split(now); split != "" {
+			warnings = append(warnings, split)
+		}
+		if lag := m.Lag(); lag > 0 {
+			warnings = append(warnings, fmt.Sprintf("this validator executes blocks %v after the others: its disk or its CPU is slow",
+				lag.Round(time.Millisecond)))
+		}
+		ahead = m.Ahead(now)
+	})
 	if cramped := r.space.warning(); cramped != "" {
 		warnings = append(warnings, cramped)
 	}
 	if r.engine.CaughtUp() {
-		warnings = append(warnings, clockWarnings(r.view.Load(), n.Clock(), r.intake.Ahead())...)
+		warnings = append(warnings, clockWarnings(r.view.Load(), n.Clock(), ahead)...)
 	}
 	return warnings
 }

@@ -19,7 +19,7 @@ const module = "harbourline.example/calltree/"
 // The packages whose results must depend on their arguments alone, with those beneath them.
 var pure = []string{
 	"contract", "harbourline", "internal/ledger", "internal/protocol/merkle", "internal/order/simplex/replica",
-	"internal/migrate", "internal/validator/pool", "internal/validator/throttle",
+	"internal/migrate", "internal/validator/blockpath", "internal/validator/pool", "internal/validator/throttle",
 }
 
 var (

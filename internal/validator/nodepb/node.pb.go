@@ -162,7 +162,13 @@ type Notice struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shares []*Share               `protobuf:"bytes,1,rep,name=shares,proto3" json:"shares,omitempty"`
 	// Asks for the certificates, or failing those the shares, from this height on.
-	Wanted        uint64 `protobuf:"varint,2,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	Wanted uint64 `protobuf:"varint,2,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	// The sender's clock as it signed its share.
+	Reading *wire.Reading `protobuf:"bytes,3,opt,name=reading,proto3" json:"reading,omitempty"`
+	// The sender has clients, so it should be sent the certificate at once.
+	Prompt bool `protobuf:"varint,4,opt,name=prompt,proto3" json:"prompt,omitempty"`
+	// The sender leads, has found itself much slower than its followers, and asks to be replaced.
+	Resigns       bool `protobuf:"varint,5,opt,name=resigns,proto3" json:"resigns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +215,27 @@ func (x *Notice) GetWanted() uint64 {
 		return x.Wanted
 	}
 	return 0
+}
+
+func (x *Notice) GetReading() *wire.Reading {
+	if x != nil {
+		return x.Reading
+	}
+	return nil
+}
+
+func (x *Notice) GetPrompt() bool {
+	if x != nil {
+		return x.Prompt
+	}
+	return false
+}
+
+func (x *Notice) GetResigns() bool {
+	if x != nil {
+		return x.Resigns
+	}
+	return false
 }
 
 // Share is one validator's word on one height.
@@ -1034,10 +1061,13 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\areading\x18\x01 \x01(\v2\x14.calltree.v1.ReadingR\areading\x12%\n" +
 	"\x0ewants_readings\x18\x02 \x01(\bR\rwantsReadings\x12\x1f\n" +
 	"\vwants_block\x18\x03 \x01(\bR\n" +
-	"wantsBlock\"Q\n" +
+	"wantsBlock\"\xb3\x01\n" +
 	"\x06Notice\x12/\n" +
 	"\x06shares\x18\x01 \x03(\v2\x17.calltree.node.v1.ShareR\x06shares\x12\x16\n" +
-	"\x06wanted\x18\x02 \x01(\x04R\x06wanted\"\xa5\x01\n" +
+	"\x06wanted\x18\x02 \x01(\x04R\x06wanted\x12.\n" +
+	"\areading\x18\x03 \x01(\v2\x14.calltree.v1.ReadingR\areading\x12\x16\n" +
+	"\x06prompt\x18\x04 \x01(\bR\x06prompt\x12\x18\n" +
+	"\aresigns\x18\x05 \x01(\bR\aresigns\"\xa5\x01\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
@@ -1133,21 +1163,22 @@ var file_calltree_node_v1_node_proto_goTypes = []any{
 var file_calltree_node_v1_node_proto_depIdxs = []int32{
 	14, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
 	3,  // 1: calltree.node.v1.Notice.shares:type_name -> calltree.node.v1.Share
-	15, // 2: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
-	5,  // 3: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
-	6,  // 4: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
-	8,  // 5: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
-	8,  // 6: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
-	15, // 7: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
-	12, // 8: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
-	15, // 9: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
-	10, // 10: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
-	16, // 11: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 2: calltree.node.v1.Notice.reading:type_name -> calltree.v1.Reading
+	15, // 3: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
+	5,  // 4: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
+	6,  // 5: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
+	8,  // 6: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
+	8,  // 7: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
+	15, // 8: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
+	12, // 9: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
+	15, // 10: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
+	10, // 11: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
+	16, // 12: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_calltree_node_v1_node_proto_init() }

@@ -51,13 +51,20 @@ type Origin int
 // Client is the origin of requests that came through this validator's own API.
 const Client Origin = limits.Seats
 
+// Wait is since when the present leader has had something that belongs in a block. The zero Wait is for nothing.
+type Wait struct {
+	Since  time.Time
+	Height uint64
+	// ShownAt is when it was last shown to the other validators.
+	ShownAt time.Time
+}
+
 type item struct {
 	Request
-	origin   Origin
-	queue    *queue
-	removed  bool
-	wait     Wait // for the present leader
-	spreadAt time.Time
+	origin  Origin
+	queue   *queue
+	removed bool
+	wait    Wait
 }
 
 func (i *item) cost() int { return len(i.Raw) + itemOverhead }
@@ -129,7 +136,7 @@ func (p *Pool) Add(now time.Time, origin Origin, request Request) bool {
 	if p.items[key] != nil {
 		return true
 	}
-	added := &item{Request: request, origin: origin, wait: Wait{now, p.height}}
+	added := &item{Request: request, origin: origin, wait: Wait{Since: now, Height: p.height}}
 	lane := lane{request.Kind, request.Submitter}
 	q := p.lanes[lane]
 	if q == nil {
@@ -268,6 +275,22 @@ func (p *Pool) Waiting() []Request {
 		}
 	}
 	return requests
+}
+
+// Oldest yields the oldest request of each queue. It is a witness for the rest, which the leader must take after it.
+func (p *Pool) Oldest(yield func(Request, *Wait) bool) {
+	for _, q := range p.queues {
+		if !yield(q.items[0].Request, &q.items[0].wait) {
+			return
+		}
+	}
+}
+
+// NewLeader starts every request's wait again.
+func (p *Pool) NewLeader(now time.Time) {
+	for _, waiting := range p.items {
+		waiting.wait = Wait{Since: now, Height: p.height}
+	}
 }
 
 // key hashes all of a request, signatures too, so that a look-alike with other signatures cannot stand in for it. The

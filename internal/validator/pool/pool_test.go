@@ -2,7 +2,6 @@ package pool_test
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -124,34 +123,5 @@ func TestMemoryIsBoundedHoweverManySubmit(t *testing.T) {
 	}
 	if total == 0 || total > 8<<20 {
 		t.Fatalf("took %d bytes", total)
-	}
-}
-
-func TestCensorshipNeedsTimeAndBlocks(t *testing.T) {
-	for name, c := range map[string]struct {
-		waited           time.Duration
-		blocks           uint64
-		spread, censored bool
-	}{
-		"just arrived":      {10 * time.Millisecond, 0, false, false},
-		"fast blocks":       {200 * time.Millisecond, 50, false, false},
-		"no blocks":         {200 * time.Millisecond, 0, true, false},
-		"slow blocks":       {5 * time.Second, 3, true, false},
-		"left out of many":  {2 * time.Second, 20, true, true},
-		"spread beforehand": {600 * time.Millisecond, 20, true, false},
-	} {
-		p := pool.New(0)
-		p.Add(start, pool.Client, call("a", 0))
-		p.Add(start, pool.Client, call("a", 1))
-		p.Delivered(c.blocks, nil)
-		now := start.Add(c.waited)
-		spread, censored := p.Review(now)
-		if slices.EqualFunc(raws(spread...), raws(call("a", 0)), slices.Equal) != c.spread || censored != c.censored {
-			t.Errorf("%s: spread %s, censored %v", name, raws(spread...), censored)
-		}
-		p.NewLeader(now)
-		if spread, censored := p.Review(now.Add(time.Millisecond)); len(spread) > 0 || censored {
-			t.Errorf("%s: a new leader is blamed at once", name)
-		}
 	}
 }

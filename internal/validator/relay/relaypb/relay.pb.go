@@ -32,7 +32,9 @@ type Message struct {
 	//	*Message_Position
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// Only on a delivery that is passed on: the ledger that it is from.
-	Source        string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	Source string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	// No tree waits for the delivery, so it may wait for a block that has another reason.
+	Patient       bool `protobuf:"varint,4,opt,name=patient,proto3" json:"patient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,13 @@ func (x *Message) GetSource() string {
 		return x.Source
 	}
 	return ""
+}
+
+func (x *Message) GetPatient() bool {
+	if x != nil {
+		return x.Patient
+	}
+	return false
 }
 
 type isMessage_Body interface {
@@ -255,11 +264,12 @@ var File_calltree_relay_v1_relay_proto protoreflect.FileDescriptor
 
 const file_calltree_relay_v1_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1dcalltree/relay/v1/relay.proto\x12\x11calltree.relay.v1\x1a\x17calltree/v1/block.proto\"\x99\x01\n" +
+	"\x1dcalltree/relay/v1/relay.proto\x12\x11calltree.relay.v1\x1a\x17calltree/v1/block.proto\"\xb3\x01\n" +
 	"\aMessage\x123\n" +
 	"\bdelivery\x18\x01 \x01(\v2\x15.calltree.v1.DeliveryH\x00R\bdelivery\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.calltree.relay.v1.PositionH\x00R\bposition\x12\x16\n" +
-	"\x06source\x18\x03 \x01(\tR\x06sourceB\x06\n" +
+	"\x06source\x18\x03 \x01(\tR\x06source\x12\x18\n" +
+	"\apatient\x18\x04 \x01(\bR\apatientB\x06\n" +
 	"\x04body\"<\n" +
 	"\bProgress\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +

@@ -1,12 +1,12 @@
-package relay
+package blockpath
 
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
 )
 
@@ -21,11 +21,10 @@ type inbox struct {
 	bytes    int
 	evidence evidence
 
-	proposed   progress
-	proposedAt time.Time
-	// awaited is what the leader should have put in a block by now, given that it could have since awaitedAt.
-	awaited   progress
-	awaitedAt time.Time
+	proposed progress
+	// awaited is what was held when the wait began, all of which the leader owes a block.
+	awaited progress
+	wait    pool.Wait
 }
 
 type batch struct {

@@ -1,4 +1,4 @@
-package relay
+package blockpath
 
 import (
 	"slices"
@@ -21,16 +21,19 @@ func (p progress) covers(other progress) bool {
 type outbox struct {
 	acknowledged uint64
 	batches      []ledger.Batch // all those after it
-	// heads is how far the stream was certified at each of the last few ticks, newest first.
-	heads [offerWithin + 1]progress
-	// patience is how many ticks a batch is left to the fast path.
-	patience int
+	// awaited is how far the stream was certified when this validator began to wait for it to arrive, and offerAt is
+	// when the wait is overdue. It is zero while nothing is awaited.
+	awaited progress
+	offerAt time.Time
+	// neglectedAt is when the destination's leader last lacked something overdue.
+	neglectedAt time.Time
 
-	seats      [limits.Seats]seat
-	leader     int // -1 until enough seats have named one
-	polled     time.Time
-	turn       int
-	unanswered int
+	seats  [limits.Seats]seat
+	leader int // -1 until enough seats have named one
+	polled time.Time
+	// turn counts the offers of what is awaited, rounds all offers, and unanswered those since the last answer.
+	turn, rounds int
+	unanswered   int
 }
 
 // seat is one validator of the destination.
@@ -49,7 +52,6 @@ type seat struct {
 // advance drops what the destination has acknowledged.
 func (o *outbox) advance(executed *ledger.Peer) {
 	o.acknowledged = executed.Acknowledged
-	o.patience = int(min(offerAfter+executed.RoundTripMs/tickEvery.Milliseconds(), offerWithin))
 	done := 0
 	for done < len(o.batches) && o.batches[done].Sequence <= o.acknowledged {
 		done++
@@ -112,6 +114,9 @@ type certified struct {
 }
 
 func (c *certified) head(destination string) progress {
+	if c == nil {
+		return progress{}
+	}
 	if peer := c.View.Peers[destination]; peer != nil {
 		return progress{peer.Sent, c.Header.GetEpoch()}
 	}
@@ -139,7 +144,7 @@ func (c *certified) delivery(destination string, o *outbox, to *seat) *wire.Deli
 	d.Certificate, d.Head, d.First = c.certificate, c.proof(destination), batches[0].Sequence
 	size := 0
 	for _, batch := range batches {
-		if size >= deliveryBytes {
+		if size >= pushBytes {
 			d.Later = append(d.Later, batch.Digest[:])
 			continue
 		}

@@ -1,4 +1,4 @@
-package intake
+package blockpath
 
 import (
 	"maps"
@@ -19,28 +19,26 @@ type skew struct {
 
 // noteSkews compares the ledger's time with that of the batches that a block has consumed. A sender that seems to be
 // behind may only have been delayed, so that is left for the sender to notice.
-func (in *Intake) noteSkews(now time.Time, after *ledger.View) {
+func (m *Machine) noteSkews(after *ledger.View) {
 	for name, peer := range after.Peers {
-		if before := in.view.Peers[name]; before == nil || before.Received == peer.Received {
+		if before := m.view.Peers[name]; before == nil || before.Received == peer.Received {
 			continue
 		}
-		header, _ := certify.ParseHeader(in.Consortium, name, peer.Latest.GetHeader()) // The ledger has checked it.
-		delete(in.skews, name)
+		header, _ := certify.ParseHeader(m.Consortium, name, peer.Latest.GetHeader()) // The ledger has checked it.
+		delete(m.skews, name)
 		if ahead := time.UnixMilli(header.GetTimeMs()).Sub(time.UnixMilli(after.TimeMs)); ahead > limits.ClockTolerance {
-			in.skews[name] = skew{ahead, now}
+			m.skews[name] = skew{ahead, m.now}
 		}
 	}
 }
 
 // Ahead returns the other ledgers whose time has lately been far ahead of this one's, and by how much.
-func (in *Intake) Ahead() map[string]time.Duration {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if maps.DeleteFunc(in.skews, func(_ string, s skew) bool { return time.Since(s.at) > skewLasts }); len(in.skews) == 0 {
+func (m *Machine) Ahead(now time.Time) map[string]time.Duration {
+	if maps.DeleteFunc(m.skews, func(_ string, s skew) bool { return now.Sub(s.at) > skewLasts }); len(m.skews) == 0 {
 		return nil
 	}
 	ahead := map[string]time.Duration{}
-	for name, s := range in.skews {
+	for name, s := range m.skews {
 		ahead[name] = s.ahead
 	}
 	return ahead

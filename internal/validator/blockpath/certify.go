@@ -1,0 +1,338 @@
+package blockpath
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/wire"
+)
+
+// Each validator signs the header of each block that it executes, and sends that share to the leader. The leader joins
+// five, checks the result once, and sends the certificate along with its next proposal. A follower checks it together with
+// the foreign certificates in that proposal, which costs less than half as much as checking it alone.
+//
+// Distant validators send their shares to everyone, and each joins five for itself. So do all of them at the end of an
+// epoch, when it is unclear who leads.
+//
+// A validator that has waited too long asks everyone, and is answered with certificates where they exist and with shares
+// where they do not. That one request covers lost messages, a dead or lying leader, a validator that replays old blocks,
+// and a whole ledger that restarts.
+const (
+	// Window is how many heights, from the oldest without a certificate, are worked on.
+	Window = 128
+
+	recentCertificates = 1024
+	// With this many headers waiting, the validator is replaying blocks whose shares were sent long ago.
+	replayBacklog = 12
+	// stuckAfter is when a missing certificate is warned of, or given up if the others have dropped it.
+	stuckAfter = 2 * time.Second
+	// answerEvery is how often one peer is answered, since an answer is thousands of times the size of its question.
+	answerEvery = 20 * time.Millisecond
+	// clientsStay is how long after a request its client is assumed to wait.
+	clientsStay = 5 * time.Second
+)
+
+var (
+	// ErrDiverged means that this validator computed another header than its ledger did.
+	ErrDiverged = errors.New("this validator's state differs from the certified state")
+	// ErrGone means that the others no longer keep a certificate that this validator needs.
+	ErrGone = errors.New("the missing certificates have been pruned")
+)
+
+type certifier struct {
+	// Heights up to first needed no certificate, and those up to height have one.
+	first, height uint64
+	rounds        map[uint64]*round
+	// executed are the rounds that have a header, oldest first.
+	executed []*round
+	recent   [recentCertificates]*wire.Certificate
+	checking bool
+
+	// askedAt is when the last question was sent, and asked the highest height that it covered.
+	askedAt    time.Time
+	asked      uint64
+	answeredAt map[mesh.Key]time.Time
+	clientsAt  time.Time
+	// prompt is until when each follower is sent certificates at once.
+	prompt map[mesh.Key]time.Time
+}
+
+func newCertifier(height uint64) certifier {
+	return certifier{
+		first: height, height: height, rounds: map[uint64]*round{},
+		answeredAt: map[mesh.Key]time.Time{}, prompt: map[mesh.Key]time.Time{},
+	}
+}
+
+func (c *certifier) round(height uint64) *round {
+	if c.rounds[height] == nil {
+		c.rounds[height] = &round{height: height}
+	}
+	return c.rounds[height]
+}
+
+// Signed is a validator's signatures for one block. It is empty for one without a seat.
+type Signed struct {
+	share   []byte
+	reading *wire.Reading
+}
+
+// Sign makes this validator's share of a header that a set is to certify. It may be called on any goroutine.
+func (m *Machine) Sign(result *ledger.Result, set *wire.ValidatorSet) (signed Signed, err error) {
+	if set.Seat(m.Self[:]) < 0 {
+		return signed, nil
+	}
+	if signed.share, err = m.Keys.Sign(set.GetScheme(), result.HeaderBytes); err != nil {
+		return signed, fmt.Errorf("signing header %d: %w", result.View.Height, err)
+	}
+	signed.reading, err = m.read(result.View.Height)
+	return signed, err
+}
+
+// beginRound shares an executed block's header, and returns how long ago a quorum is known to have executed it.
+func (m *Machine) beginRound(b Block, set *wire.ValidatorSet) (lag time.Duration) {
+	c := &m.certifier
+	r := c.round(m.view.Height)
+	r.result, r.set, r.digest, r.at = b.Result, set, certify.HeaderDigest(b.Result.HeaderBytes), m.now
+	c.executed = append(c.executed, r)
+	if !r.quorumAt.IsZero() {
+		lag = m.now.Sub(r.quorumAt)
+	}
+	if b.Signed.share != nil {
+		m.holdIfRestored()
+		r.own = &nodepb.Share{Height: r.height, Digest: r.digest[:], Signature: b.Signed.share}
+		m.clock.readAt = m.now
+		m.hear(mesh.Peer{Key: m.Self}, b.Signed.reading)
+		m.share(r, b.Signed.reading)
+	}
+	return lag
+}
+
+func (m *Machine) share(r *round, reading *wire.Reading) {
+	if r.own == nil || m.restoration.holding {
+		return
+	}
+	r.keep(m.Self, r.own, m.now)
+	to := m.toLeader()
+	if m.far() || r.result.Header.GetNext() != nil {
+		to = m.audience()
+	}
+	m.send(to, mesh.Shares, &nodepb.Notice{Shares: []*nodepb.Share{r.own}, Reading: reading, Prompt: m.hurried()})
+}
+
+func (m *Machine) shareAgain() {
+	for _, r := range m.certifier.executed {
+		m.share(r, nil)
+	}
+}
+
+// hurried reports whether someone is likely to be waiting for this validator to certify a block.
+func (m *Machine) hurried() bool {
+	return m.now.Sub(m.certifier.clientsAt) < clientsStay || m.view.Unsealed != nil || m.view.Rotation != nil ||
+		m.tip == nil || slices.ContainsFunc(m.peers, m.carries)
+}
+
+func (m *Machine) resign() { m.send(m.otherSeats(), mesh.Shares, &nodepb.Notice{Resigns: true}) }
+
+func (m *Machine) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
+	c := &m.certifier
+	if notice.GetReading() != nil {
+		m.hear(from, notice.GetReading())
+	}
+	if notice.GetPrompt() || notice.GetWanted() > 0 {
+		c.prompt[from.Key] = m.now.Add(m.patience())
+	}
+	if notice.GetResigns() && m.isLeader(from.Key) {
+		m.complain(resigning)
+	}
+	for _, share := range notice.GetShares() {
+		if height := share.GetHeight(); c.height < height && height <= c.height+Window && proto.Size(share) <= shareBytes {
+			r := c.round(height)
+			r.keep(from.Key, share, m.now)
+			if r.quorumAt.IsZero() && (len(r.words) >= limits.Quorum || share.GetCertificate() != nil && m.isLeader(from.Key)) {
+				r.quorumAt = m.now
+			}
+		}
+	}
+	if notice.GetWanted() > 0 && m.now.Sub(c.answeredAt[from.Key]) >= answerEvery {
+		c.answeredAt[from.Key] = m.now
+		m.answer(from.Key, notice.GetWanted())
+	}
+}
+
+func (m *Machine) answer(to mesh.Key, from uint64) {
+	c := &m.certifier
+	inMemory := max(c.first, c.height-min(c.height, recentCertificates)) + 1
+	var shares []*nodepb.Share
+	for height := max(from, inMemory); height <= m.view.Height && height-from < Window; height++ {
+		if height <= c.height {
+			shares = append(shares, &nodepb.Share{Height: height, Certificate: c.recent[height%recentCertificates]})
+		} else if own := c.rounds[height].own; own != nil && !m.restoration.holding {
+			shares = append(shares, own)
+		}
+	}
+	m.start(func() {
+		if from >= inMemory {
+			return
+		}
+		certificates := m.Archived(from, int(min(inMemory-from, Window)))
+		for i, certificate := range certificates {
+			shares = append(shares, &nodepb.Share{Height: from + uint64(i), Certificate: certificate})
+		}
+		if len(certificates) == 0 {
+			shares = append(shares, &nodepb.Share{Height: from, Gone: true})
+		}
+	}, func() {
+		for some := range slices.Chunk(shares, noticeBytes/shareBytes-1) {
+			m.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: some})
+		}
+	})
+}
+
+// Unchecked returns the certificates of this ledger that wait to be checked. A driver that is about to check others
+// should add these to its batch, and hand the verdicts to Checked.
+func (m *Machine) Unchecked() (claims []certify.Claim) {
+	for _, r := range m.certifier.executed {
+		if w := r.candidate(); w != nil {
+			claims = append(claims, certify.Claim{Set: r.set, Certificate: w.certificate})
+		}
+	}
+	return claims
+}
+
+// Checked takes the verdicts on claims from Unchecked.
+func (m *Machine) Checked(now time.Time, claims []certify.Claim, verdicts []bool) {
+	m.now = now
+	for _, r := range m.certifier.executed {
+		w := r.candidate()
+		i := slices.IndexFunc(claims, func(c certify.Claim) bool { return w != nil && c.Certificate == w.certificate })
+		if i < 0 {
+			continue
+		}
+		w.tried = true
+		theirs := w.certificate.GetHeader()
+		if verdicts[i] && bytes.Equal(theirs, r.result.HeaderBytes) {
+			r.certificate, r.fromLeader = w.certificate, m.isLeader(w.from)
+		} else if header, err := certify.ParseHeader(m.Consortium, m.name, theirs); verdicts[i] && err == nil &&
+			header.GetHeight() == r.height && header.GetEpoch() == r.set.GetEpoch() {
+			digest := certify.HeaderDigest(theirs)
+			m.fail(r.diverged(digest[:]))
+		}
+	}
+}
+
+// certify hands on the blocks that have their certificates, and works on the rest.
+func (m *Machine) certify() {
+	c := &m.certifier
+	var last *round
+	for len(c.executed) > 0 && c.executed[0].certificate != nil {
+		last, c.executed = c.executed[0], c.executed[1:]
+		m.publish(last)
+	}
+	if last != nil && m.caughtUp {
+		m.carryFrom(&certified{last.result, last.certificate})
+	}
+	if len(c.executed) == 0 {
+		return
+	}
+	if !c.checking {
+		m.checkRounds()
+	}
+	oldest := c.executed[0]
+	waited := max(c.askedAt.Sub(oldest.at), 0)
+	replaying := (len(c.executed) >= replayBacklog || !m.caughtUp) && oldest.height > c.asked
+	if oldest.candidate() == nil && !c.checking && (replaying || m.due(oldest.at.Add(waited+min(waited, stuckAfter/2)+m.patience()))) {
+		m.ask(oldest)
+	}
+}
+
+func (m *Machine) ask(oldest *round) {
+	c := &m.certifier
+	if oldest.gone() > limits.Faulty && m.now.Sub(oldest.at) >= stuckAfter {
+		m.fail(ErrGone)
+	}
+	c.askedAt, c.asked = m.now, oldest.height+Window-1
+	m.after(m.patience())
+	notice := &nodepb.Notice{Wanted: oldest.height}
+	for _, r := range c.executed {
+		if r.own != nil && !m.restoration.holding {
+			notice.Shares = append(notice.Shares, r.own)
+		}
+	}
+	m.send(m.audience(), mesh.Shares, notice)
+}
+
+// checkRounds starts one Task for all the certificates that cannot wait, and all the shares that may make one.
+func (m *Machine) checkRounds() {
+	var joins []*join
+	urgent := false
+	for _, r := range m.certifier.executed {
+		if w := r.candidate(); w != nil {
+			waits := !m.hurried() && m.isLeader(w.from) && r.at.After(m.certifier.askedAt)
+			urgent = urgent || !waits || m.due(w.at.Add(m.Gap()))
+		} else if j, err := r.join(); j != nil {
+			joins = append(joins, j)
+		} else {
+			m.fail(err)
+		}
+	}
+	if !urgent && len(joins) == 0 {
+		return
+	}
+	m.certifier.checking = true
+	claims := m.Unchecked()
+	var verdicts []bool
+	m.start(func() {
+		for _, j := range joins {
+			j.run(m.Gather)
+		}
+		verdicts = m.Verifier.Certificates(claims)
+	}, func() {
+		m.certifier.checking = false
+		m.Checked(m.now, claims, verdicts)
+		for _, j := range joins {
+			j.finish()
+		}
+	})
+}
+
+func (m *Machine) publish(r *round) {
+	c := &m.certifier
+	delete(c.rounds, r.height)
+	c.height, c.recent[r.height%recentCertificates] = r.height, r.certificate
+	m.out.Certified = append(m.out.Certified, r.certificate)
+	if r.result.Header.GetNext() != nil {
+		m.rotation.handover = r.certificate
+		m.followRotation()
+	}
+	if m.leads() && m.caughtUp {
+		encoded := encode(&nodepb.Notice{Shares: []*nodepb.Share{{Height: r.height, Certificate: r.certificate}}})
+		for _, to := range m.audience() {
+			message := mesh.Message{To: to, Channel: mesh.Shares, Bytes: encoded}
+			if m.now.After(c.prompt[to]) {
+				message.Within = 2 * m.Gap()
+			}
+			m.out.Sends = append(m.out.Sends, message)
+		}
+	} else if m.caughtUp && !r.fromLeader && c.askedAt.After(r.at) && m.judge.blocks > settledBlocks {
+		m.charge(m.patience(), withholding)
+	}
+}
+
+// Split says which seats have signed what, while a certificate is overdue and they differ. Otherwise it returns "".
+func (m *Machine) Split(now time.Time) string {
+	if c := &m.certifier; len(c.executed) > 0 && now.Sub(c.executed[0].at) >= stuckAfter {
+		return c.executed[0].split()
+	}
+	return ""
+}

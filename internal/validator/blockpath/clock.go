@@ -1,0 +1,226 @@
+package blockpath
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	// heartbeatEvery is how long a validator lets the ledger's time stand before it wants a block for that alone.
+	heartbeatEvery = 2 * time.Second
+	// freshFor is how much older than one gap a reading may be when it is proposed. With older ones, a tree would start
+	// in the past and meet its deadline early.
+	freshFor = 36 * time.Millisecond
+	// closeEnough is how far from this validator's clock the ledger's time may be, and still need no reading of it.
+	closeEnough = 250 * time.Millisecond
+)
+
+var errFalseReading = errors.New("the signature of its clock reading is false")
+
+// clock is the readings that this validator has heard. They ride on shares, so the leader of a busy ledger always has
+// fresh ones, and it asks for them only after a lull. It waits for five, since two may be lies and the ledger takes the
+// third highest.
+//
+// A validator is content with a block that carries a recent reading of its own, or that shows its time anyway. If it has
+// not been content for a heartbeat, it wants blocks until it is, and then another leader. So the ledger's time is right,
+// or three honest validators complain. One whose own clock is wrong is still content with an honest leader.
+type clock struct {
+	heard [limits.Seats]*heard
+	// counted is the height of each seat's last reading in a block. The ledger passes over any that is lower.
+	counted                    [limits.Seats]uint64
+	askedAt, readAt, contentAt time.Time
+	// wait began with the first block that did not content this validator.
+	wait pool.Wait
+	// introduced is set once a block has been executed at the tip, whose certificate other ledgers can be shown.
+	introduced bool
+}
+
+type heard struct {
+	*wire.Reading
+	from     mesh.Peer
+	at       time.Time
+	verified bool
+}
+
+// rotation has the two inputs of a rotation: the newcomer's reading, and the old epoch's last certificate.
+type rotation struct {
+	newcomer *wire.Reading
+	handover *wire.Certificate
+	wait     pool.Wait
+}
+
+func (m *Machine) fresh(h *heard) bool { return h != nil && m.now.Sub(h.at) < m.Gap()+freshFor }
+
+// choose returns the readings for a block, or nil if too few are fresh. Every validator must check each one, so it leaves
+// out those that are below the third highest and near it: they change neither the time nor anyone's contentment.
+func (m *Machine) choose() []*heard {
+	var fresh []*heard
+	for seat, h := range m.clock.heard {
+		if m.fresh(h) && h.GetHeight() >= m.clock.counted[seat] {
+			fresh = append(fresh, h)
+		}
+	}
+	if len(fresh) < limits.Quorum {
+		return nil
+	}
+	slices.SortStableFunc(fresh, func(a, b *heard) int { return cmp.Compare(b.GetTimeMs(), a.GetTimeMs()) })
+	third := fresh[limits.Faulty].GetTimeMs()
+	if third < m.view.TimeMs {
+		return fresh // Setting the time back takes five.
+	}
+	near := func(h *heard) bool { return h.GetTimeMs() > third-closeEnough.Milliseconds()/2 }
+	return slices.Concat(fresh[:limits.Faulty+1], slices.DeleteFunc(fresh[limits.Faulty+1:], near))
+}
+
+func (m *Machine) askForReadings() {
+	if c := &m.clock; m.due(c.askedAt.Add(m.Gap() + m.pace.trip + freshFor)) {
+		c.askedAt = m.now
+		m.after(m.Gap() + m.pace.trip + freshFor)
+		m.send(m.otherSeats(), mesh.Clock, &nodepb.Pulse{WantsReadings: true})
+		m.report(nil, false)
+	}
+}
+
+// followClock takes note of the readings in a block that has just been executed.
+func (m *Machine) followClock(b Block) {
+	c, own := &m.clock, m.Clock()
+	recent := func(timeMs int64) bool {
+		return own.Add(-closeEnough-m.patience()).UnixMilli() <= timeMs && timeMs <= own.Add(closeEnough).UnixMilli()
+	}
+	// No block moves the time until a handover is sealed.
+	content := recent(m.view.TimeMs) || m.view.Unsealed != nil
+	for _, reading := range b.Decoded.Readings {
+		seat := m.view.Validators.Seat(reading.GetSignature().GetPublicKey())
+		if seat >= 0 && !b.Result.Skipped && reading.GetHeight() < m.view.Height {
+			c.counted[seat] = max(c.counted[seat], reading.GetHeight())
+			content = content || seat == m.seat && recent(reading.GetTimeMs())
+		}
+	}
+	if c.introduced = c.introduced || m.caughtUp; content {
+		c.wait, c.contentAt = pool.Wait{}, m.now
+	} else if c.wait.Since.IsZero() && m.seat >= 0 {
+		c.wait = m.beginWait()
+	}
+}
+
+// wantsTime reports whether this validator has just started, or has waited a heartbeat and some grace for the time to move.
+func (m *Machine) wantsTime(grace time.Duration) bool {
+	return m.seat >= 0 && m.caughtUp && (!m.clock.introduced || m.due(m.clock.contentAt.Add(heartbeatEvery+grace)))
+}
+
+// pulse sends the readings that do not ride on shares.
+func (m *Machine) pulse() {
+	var to []mesh.Key
+	every, wantsBlock := m.patience()/2, false
+	switch {
+	case m.isNewcomer() && m.caughtUp:
+		to = m.otherSeats()
+	case m.seat < 0:
+		return
+	case !m.leads() && m.wantsTime(m.patience()/2):
+		to, wantsBlock = m.toLeader(), true
+	case m.far() && m.view.WakeAtMs != 0:
+		to, every = m.toLeader(), m.Gap()+freshFor/2 // A distant leader would lose a round trip by asking.
+	default:
+		return
+	}
+	if m.due(m.clock.readAt.Add(every)) {
+		m.after(every)
+		m.report(to, wantsBlock)
+	}
+}
+
+// report signs the time, and sends it.
+func (m *Machine) report(to []mesh.Key, wantsBlock bool) {
+	m.clock.readAt = m.now
+	var reading *wire.Reading
+	var err error
+	height := m.view.Height
+	m.start(func() { reading, err = m.read(height) }, func() {
+		if m.fail(err); err == nil {
+			m.hear(mesh.Peer{Key: m.Self}, reading)
+			m.send(to, mesh.Clock, &nodepb.Pulse{Reading: reading, WantsBlock: wantsBlock})
+		}
+	})
+}
+
+func (m *Machine) read(height uint64) (*wire.Reading, error) {
+	timeMs := m.Clock().UnixMilli()
+	signature, err := identity.Sign(m.Keys.Node, request.ReadingDigest(m.Consortium, m.name, height, timeMs))
+	if err != nil {
+		return nil, fmt.Errorf("signing a clock reading: %w", err)
+	}
+	return &wire.Reading{TimeMs: timeMs, Height: height, Signature: signature}, nil
+}
+
+func (m *Machine) claimOf(reading *wire.Reading) identity.Claim {
+	digest := request.ReadingDigest(m.Consortium, m.name, reading.GetHeight(), reading.GetTimeMs())
+	return identity.Claim{Digest: digest, Signature: reading.GetSignature()}
+}
+
+// hear keeps a seat's reading. Its signature is checked only if it is chosen for a block.
+func (m *Machine) hear(from mesh.Peer, reading *wire.Reading) {
+	seat := m.view.Validators.Seat(from.Key[:])
+	if seat >= 0 && bytes.Equal(reading.GetSignature().GetPublicKey(), from.Key[:]) && !m.shuns(from.Key) {
+		m.clock.heard[seat] = &heard{reading, from, m.now, from.Key == m.Self}
+	}
+}
+
+func (m *Machine) takePulse(from mesh.Peer, pulse *nodepb.Pulse) {
+	// A newcomer answers nobody, since its first reading takes the seat.
+	if pulse.GetWantsReadings() && m.seat >= 0 {
+		m.report([]mesh.Key{from.Key}, false)
+	}
+	reading := pulse.GetReading()
+	if m.view.Validators.Seat(from.Key[:]) >= 0 {
+		m.hear(from, reading)
+		// One that has yet to execute the last block may be content with it.
+		if pulse.GetWantsBlock() && m.leads() && reading.GetHeight() >= m.view.Height {
+			m.proposer.dueAt = m.now
+		}
+		return
+	}
+	if bytes.Equal(reading.GetSignature().GetPublicKey(), from.Key[:]) && m.rotation.newcomer == nil {
+		var genuine bool
+		m.start(func() { genuine = m.Verifier.Signatures([]identity.Claim{m.claimOf(reading)})[0] }, func() {
+			if genuine && m.rotation.newcomer == nil {
+				m.rotation.newcomer = reading
+				m.followRotation()
+			}
+		})
+	}
+}
+
+// followRotation drops the inputs of a rotation once they have done their work, and times the leader until then.
+func (m *Machine) followRotation() {
+	r := &m.rotation
+	if !bytes.Equal(r.newcomer.GetSignature().GetPublicKey(), m.view.Rotation.GetNewcomer().GetNodeKey()) {
+		r.newcomer = nil
+	}
+	if !bytes.Equal(r.handover.GetHeader(), m.view.Unsealed) {
+		r.handover = nil
+	}
+	if !r.pending() {
+		r.wait = pool.Wait{}
+	} else if r.wait.Since.IsZero() {
+		r.wait = m.beginWait()
+	}
+}
+
+func (r *rotation) pending() bool { return r.newcomer != nil || r.handover != nil }
+
+func (m *Machine) isNewcomer() bool {
+	return bytes.Equal(m.view.Rotation.GetNewcomer().GetNodeKey(), m.Self[:])
+}

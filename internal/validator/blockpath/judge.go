@@ -1,0 +1,220 @@
+package blockpath
+
+import (
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/validator/pool"
+)
+
+// The engine replaces a leader that makes no blocks. A leader that does make them can fail in three more ways.
+//
+// It can propose a forgery, and one is enough, since an honest leader proposes only what it has checked.
+//
+// It can leave something out. Requests, other ledgers' batches, the time and the inputs of a rotation are all owed a
+// block, and the one rule for them is that none may wait both too long and for too many blocks. Both must pass, so that
+// neither slow links nor fast blocks look like censorship.
+//
+// It can waste time. That may be chance, so waste runs up a debt, which calm pays off. Every allowance follows from what
+// this validator has measured itself, so machines that are all equally starved find no fault with each other. If the
+// waste was not the leader's after all, the next leader will seem as bad, so each that goes doubles the debt allowed.
+const (
+	overduePatiences = 5
+	overdueBlocks    = 8
+
+	// settledBlocks is more than a leader has under way, so after that many the blocks are the present leader's own.
+	settledBlocks = 6
+	// resendBlocks is how long a new leader is sent again what its predecessor may have ordered.
+	resendBlocks = 16
+	// An honest leader proposes as soon as the first input ends a lull, so that block seldom has inputs from a crowd. A
+	// lull past longestLull is an idle ledger, or else a leader that leaves things out.
+	crowd       = 3
+	longestLull = time.Second
+
+	// A leader may waste one part in wasteAllowed of the time, and one block counts for at most half of leastDebt.
+	wasteAllowed  = 10
+	leastDebt     = 400 * time.Millisecond
+	mostDoublings = 10
+	// calmFor is how long without much debt undoes one doubling.
+	calmFor = time.Minute
+)
+
+// The reasons for a complaint, as they read in a log.
+const (
+	forging     = "it has proposed a forgery"
+	censoring   = "it keeps leaving something out"
+	dawdling    = "it keeps inputs waiting"
+	replaying   = "it fills blocks with old inputs"
+	withholding = "it withholds certificates"
+	resigning   = "it is much slower than its followers"
+)
+
+type judge struct {
+	// fedAt is when the last block with fresh inputs was executed.
+	fedAt time.Time
+	// lag is how long after a quorum this validator has lately executed blocks.
+	lag          time.Duration
+	complainedAt time.Time
+
+	doublings            int
+	calmSince, chargedAt time.Time
+	// A change of leader forgets these.
+	blocks int
+	debt   time.Duration
+	blamed bool
+}
+
+func (j *judge) newTerm() {
+	if j.blamed {
+		j.doublings = min(j.doublings+1, mostDoublings)
+	}
+	j.fedAt, j.blocks, j.debt, j.blamed = time.Time{}, 0, 0, false
+}
+
+// inputs is what a block brought.
+type inputs struct {
+	// fresh counts the calls that started a tree, the batches that came next in their streams, and the queries and
+	// decrees. stale counts the other calls and batches.
+	fresh, stale int
+	// parties counts the submitters and the other ledgers, but no further than matters.
+	parties int
+}
+
+func countInputs(b Block, before *ledger.View) (in inputs) {
+	if b.Result.Skipped {
+		return in
+	}
+	offered, taken := len(b.Decoded.Calls), b.Result.Started
+	for _, delivery := range b.Decoded.Deliveries {
+		offered += len(delivery.GetBatches())
+	}
+	for name, peer := range before.Peers {
+		if batches := b.Result.View.Peers[name].Received - peer.Received; batches > 0 {
+			taken += int(batches)
+			in.parties++
+		}
+	}
+	in.fresh, in.stale = taken+len(b.Decoded.Queries)+len(b.Decoded.Decrees), offered-taken
+	submitters := make([]string, 0, crowd)
+	for _, call := range b.Decoded.Calls {
+		if len(submitters) < crowd && !slices.Contains(submitters, call.Signers[0]) {
+			submitters = append(submitters, call.Signers[0])
+		}
+	}
+	in.parties += len(submitters)
+	return in
+}
+
+// lull is the longest that an honest leader leaves between two blocks while it has inputs.
+func (m *Machine) lull() time.Duration {
+	return leastPatience/4 + 2*(m.Gap()+m.pace.trip) + m.pace.waited + m.pace.effort
+}
+
+// Lag returns how long after the others this validator executes blocks, if that is too long, and otherwise zero.
+func (m *Machine) Lag() time.Duration {
+	if m.judge.lag < m.patience() {
+		return 0
+	}
+	return m.judge.lag
+}
+
+// review learns from a block that a quorum had executed some time before this validator, and judges its leader.
+func (m *Machine) review(b Block, in inputs, lag time.Duration) {
+	j := &m.judge
+	if !m.caughtUp {
+		return
+	}
+	lull, allowed := b.Began.Sub(j.fedAt), m.lull()
+	slow := m.learn(b, m.now.Sub(b.Seen)-lag)
+	if j.lag += (min(lag, longestLull) - j.lag) / 8; in.fresh > 0 {
+		j.fedAt = m.now
+	}
+	j.blocks++
+	var replayed time.Duration
+	if in.stale > in.fresh && j.blocks > resendBlocks {
+		replayed = m.now.Sub(b.Began) * time.Duration(in.stale-in.fresh) / time.Duration(in.stale+in.fresh)
+	}
+	if in.parties >= crowd && lull <= longestLull {
+		slow = max(slow, lull-allowed)
+	}
+	switch {
+	case m.leads():
+		m.charge(lag-leastPatience/4-2*m.Gap(), resigning)
+	case b.Decoded.Forged && j.blocks > settledBlocks:
+		m.complain(forging)
+	case lag > 0:
+		// The others were served sooner, so the delay was this validator's own.
+	case replayed > slow:
+		m.charge(replayed, replaying)
+	default:
+		m.charge(slow, dawdling)
+	}
+}
+
+// charge adds waste to the leader's debt, and complains if that is more than is allowed.
+func (m *Machine) charge(waste time.Duration, fault string) {
+	j := &m.judge
+	j.debt = max(j.debt-m.now.Sub(j.chargedAt)/wasteAllowed, 0) + min(max(waste, 0), leastDebt/2)
+	j.chargedAt = m.now
+	if j.debt > leastDebt {
+		j.calmSince = m.now
+	} else if m.now.Sub(j.calmSince) >= calmFor {
+		j.doublings, j.calmSince = max(j.doublings-1, 0), m.now
+	}
+	if allowed := leastDebt << j.doublings; waste > 0 && j.debt > allowed {
+		j.debt, j.blamed = allowed, true
+		m.complain(fault)
+	}
+}
+
+func (m *Machine) complain(fault string) {
+	if m.out.Complain = true; m.leads() {
+		m.resign()
+	}
+	if m.now.Sub(m.judge.complainedAt) >= longestLull {
+		m.judge.complainedAt = m.now
+		m.Log.Warn("asking for another leader", "leader", m.leader, "because", fault)
+	}
+}
+
+// owed yields the wait of everything that a follower holds for a block.
+func (m *Machine) owed(yield func(*pool.Wait) bool) {
+	waits := []*pool.Wait{&m.clock.wait, &m.rotation.wait}
+	for _, p := range m.peers {
+		waits = append(waits, m.awaitStream(&p.in))
+	}
+	for _, wait := range m.pool.Oldest {
+		waits = append(waits, wait)
+	}
+	for _, wait := range waits {
+		if !wait.Since.IsZero() && !yield(wait) {
+			return
+		}
+	}
+}
+
+// watchOwed has a follower's engine expect a block while one is owed, and complains if the oldest input is overdue.
+func (m *Machine) watchOwed() {
+	if m.leads() {
+		return
+	}
+	m.spread()
+	var oldest *pool.Wait
+	expected := m.expectsBlock()
+	for wait := range m.owed {
+		expected = expected || wait != &m.clock.wait
+		if oldest == nil || wait.Since.Before(oldest.Since) {
+			oldest = wait
+		}
+	}
+	if expected {
+		m.wake()
+	}
+	if oldest != nil && m.view.Height >= oldest.Height+overdueBlocks && m.caughtUp && m.Lag() == 0 &&
+		m.due(oldest.Since.Add(overduePatiences*m.patience())) {
+		m.complain(censoring)
+	}
+}
+
+func (m *Machine) beginWait() pool.Wait { return pool.Wait{Since: m.now, Height: m.view.Height} }

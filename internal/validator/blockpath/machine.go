@@ -1,0 +1,322 @@
+// Package blockpath is everything that happens to a block besides ordering and executing it: gathering its inputs,
+// deciding when to propose it, judging its leader, certifying its header, and carrying its batches to other ledgers.
+//
+// A Machine is a deterministic state machine. It reads no timer, starts no goroutine and does no I/O. Its driver gives it
+// inputs, each with the time, and then calls Advance, which returns what to send, what to tell the engine, which blocks
+// are certified, and when to call again. Signatures are made and checked in Tasks, which the driver runs wherever it
+// likes and then hands back.
+//
+// On the fast path everything goes through the leader. Requests, clock readings and shares go to it. It joins five shares
+// into a certificate, and sends the block's batches straight to the leaders of the ledgers that they are for. Nothing
+// depends on that for safety, and every step has a slow path that begins when it is overdue and needs no leader:
+//
+//   - A request that is not in a block is shown to every validator.
+//   - A validator that lacks a certificate shows its share to everyone, and asks for theirs.
+//   - A batch that has not arrived is offered by every validator to one seat of its destination after another.
+//
+// Whatever a validator holds that belongs in a block is owed by the leader. If blocks keep passing over the oldest such
+// input, the validator complains, and the engine replaces a leader of whom enough complain.
+package blockpath
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	// retryEvery is the least time between two questions or answers of one kind to one peer.
+	retryEvery = 100 * time.Millisecond
+	// shunFor is how long a validator that has sent a forgery is not listened to.
+	shunFor = 10 * time.Second
+)
+
+// Gathering joins the shares of one header. *certify.Gathering is one.
+type Gathering interface {
+	// Add returns the verified certificate once there is one.
+	Add(seat int, share []byte) *wire.Certificate
+}
+
+// Config sets up a Machine. Keys, Verifier, Gather and Archived are used only by Tasks and by Sign.
+type Config struct {
+	Consortium []byte
+	Self       mesh.Key
+	Keys       certify.Keys
+	Verifier   ledger.Verifier
+	Gather     func(set *wire.ValidatorSet, header []byte) Gathering
+	// Archived returns up to count consecutive certificates from a height on, or none.
+	Archived func(from uint64, count int) []*wire.Certificate
+	// Validators returns the newest known set of this ledger or of a registered one.
+	Validators func(ledger string) *wire.ValidatorSet
+	// RoundTrip returns the least recent round trip to a validator, or zero.
+	RoundTrip func(mesh.Key) time.Duration
+	// Clock is the time that this validator reports. Waits are measured by the time that the inputs carry.
+	Clock func() time.Time
+	// LeastGap is the least time between two proposals.
+	LeastGap time.Duration
+	// RestoredMs is when this validator was restored from a backup, if other ledgers have yet to confirm that.
+	RestoredMs int64
+	Log        *slog.Logger
+}
+
+// Output is what a Machine wants done.
+type Output struct {
+	Sends []mesh.Message
+	Tasks []Task
+	// Certified has the certificates of executed blocks, one for each, in order.
+	Certified []*wire.Certificate
+	// Wake and Complain are for the engine.
+	Wake, Complain bool
+	// Confirmed says that no other ledger has seen more of this one than its backup held.
+	Confirmed bool
+	// Next is when to call Advance again, if no input comes first. It is zero if there is no need.
+	Next time.Time
+	// Err is why the validator must stop.
+	Err error
+}
+
+// Task is work that takes too long for the machine's own thread.
+type Task struct{ run, finish func() }
+
+// Run may be called on any goroutine. The Task then goes to Finished.
+func (t Task) Run() { t.run() }
+
+// Machine is one validator's block path. It is not safe for concurrent use, except for Sign.
+type Machine struct {
+	Config
+	name string
+	now  time.Time
+	out  Output
+
+	view *ledger.View
+	// seat is -1 without one, and leader is -1 until the engine has named one.
+	seat, leader int
+	caughtUp     bool
+	shunned      map[mesh.Key]time.Time
+
+	pool      *pool.Pool
+	admission admission
+	clock     clock
+	rotation  rotation
+	pace      pace
+	proposer  proposer
+	judge     judge
+	certifier certifier
+
+	peers []*peer // turned at each proposal, so that no source always comes last
+	// tip is the newest certified block that other ledgers may be shown, or nil.
+	tip         *certified
+	timeline    timeline
+	restoration restoration
+	skews       map[string]skew
+}
+
+// New returns a Machine for a ledger that has just been created or restored, with its unacknowledged batches.
+func New(config Config, view *ledger.View, unacknowledged []ledger.Batch) *Machine {
+	m := &Machine{
+		Config: config, name: view.Validators.GetLedger(), leader: -1, shunned: map[mesh.Key]time.Time{},
+		pool: pool.New(view.Height), admission: newAdmission(), certifier: newCertifier(view.Height), skews: map[string]skew{},
+	}
+	m.Log = cmp.Or(m.Log, slog.Default())
+	m.adopt(view, unacknowledged)
+	return m
+}
+
+// Follow tells the machine what the engine now says. It is cheap, and should come before each input.
+func (m *Machine) Follow(now time.Time, leader int, caughtUp bool) {
+	if m.now = now; caughtUp != m.caughtUp {
+		m.caughtUp, m.proposer.wokenAt = caughtUp, time.Time{}
+	}
+	if leader != m.leader {
+		m.leader = leader
+		m.greetLeader()
+	}
+}
+
+// greetLeader gives a new leader everything that is waiting, and a fresh start.
+func (m *Machine) greetLeader() {
+	m.reoffer()
+	m.pool.NewLeader(m.now)
+	m.admission.throttle.NewLeader()
+	m.judge.newTerm()
+	m.clock.wait, m.rotation.wait, m.proposer.wokenAt = pool.Wait{}, pool.Wait{}, time.Time{}
+	m.forward(m.pool.Waiting(), m.toLeader())
+	m.shareAgain()
+	for _, p := range m.peers {
+		p.in.wait, p.out.neglectedAt = pool.Wait{}, time.Time{}
+		m.passOn(p)
+		m.announceLeader(p)
+		m.carry(p)
+	}
+}
+
+// Connected reports a fresh link to a validator of this ledger, which may have missed earlier messages.
+func (m *Machine) Connected(now time.Time, peer mesh.Key) {
+	if m.now = now; slices.Contains(m.toLeader(), peer) {
+		m.forward(m.pool.Waiting(), m.toLeader())
+		m.shareAgain()
+	}
+}
+
+// Block is what a validator saw of one block.
+type Block struct {
+	Payload []byte
+	Decoded *ledger.Block
+	Result  *ledger.Result
+	// Signed is from Sign.
+	Signed Signed
+	// Seen is when the block was proposed or first shown to this validator, and Began when it was delivered.
+	Seen, Began time.Time
+	// Work is the CPU time of executing it. Effort is the time on the clock that this validator took to sync and decode it.
+	Work, Effort time.Duration
+}
+
+// Executed follows the ledger through its next block.
+func (m *Machine) Executed(now time.Time, b Block) {
+	m.now = now
+	before, view := m.view, b.Result.View
+	if m.caughtUp {
+		m.noteSkews(view)
+		if back := before.TimeMs - view.TimeMs; back > 0 {
+			m.Log.Warn("the ledger's time has been set back, because its validators' clocks had been ahead",
+				"by", time.Duration(back)*time.Millisecond, "height", view.Height)
+		}
+	}
+	m.adopt(view, b.Result.Batches)
+	m.pool.Delivered(view.Height, executedRequests(b))
+	m.admission.executed(now, b, m.pool.Calls())
+	m.followClock(b)
+	m.followRotation()
+	in := countInputs(b, before)
+	m.review(b, in, m.beginRound(b, before.Validators))
+	m.settle(b, in)
+	if before.Validators.GetEpoch() != view.Validators.GetEpoch() {
+		m.greetLeader()
+	}
+}
+
+func (m *Machine) adopt(view *ledger.View, batches []ledger.Batch) {
+	m.view, m.seat = view, view.Validators.Seat(m.Self[:])
+	m.timeline.record(moment{height: view.Height, setbacks: view.Setbacks, timeMs: view.TimeMs})
+	m.adoptStreams(batches)
+}
+
+// Finished takes back a Task that has run.
+func (m *Machine) Finished(now time.Time, task Task) {
+	m.now = now
+	task.finish()
+}
+
+// Advance does whatever is due, and returns all that the inputs since its last call have led to.
+func (m *Machine) Advance(now time.Time) Output {
+	m.now = now
+	m.confirmRestore()
+	m.certify()
+	m.pulse()
+	m.prepare()
+	m.watchOwed()
+	for _, p := range m.peers {
+		m.watchStream(p)
+	}
+	out := m.out
+	m.out = Output{}
+	return out
+}
+
+// due reports whether a time has come. If it has not, the machine is advanced again when it does.
+func (m *Machine) due(at time.Time) bool {
+	if !m.now.Before(at) {
+		return true
+	}
+	if m.out.Next.IsZero() || at.Before(m.out.Next) {
+		m.out.Next = at
+	}
+	return false
+}
+
+// after returns a time to come, at which the machine is advanced again.
+func (m *Machine) after(wait time.Duration) time.Time {
+	at := m.now.Add(wait)
+	m.due(at)
+	return at
+}
+
+// start begins a Task. Only finish may touch the machine's state.
+func (m *Machine) start(run, finish func()) { m.out.Tasks = append(m.out.Tasks, Task{run, finish}) }
+
+func (m *Machine) fail(err error) { m.out.Err = cmp.Or(m.out.Err, err) }
+
+func (m *Machine) leads() bool { return m.seat >= 0 && m.seat == m.leader }
+
+// toLeader returns the leader's key, or nothing if that is this validator's own or unknown.
+func (m *Machine) toLeader() []mesh.Key {
+	if m.leader < 0 || m.leads() {
+		return nil
+	}
+	return []mesh.Key{keyOf(m.view.Validators, m.leader)}
+}
+
+func (m *Machine) isLeader(key mesh.Key) bool {
+	return m.leader >= 0 && key == keyOf(m.view.Validators, m.leader)
+}
+
+func (m *Machine) otherSeats() []mesh.Key { return m.others(m.view.Validators.GetValidators()) }
+
+// audience returns everyone else who follows the ledger, with or without a seat.
+func (m *Machine) audience() []mesh.Key {
+	validators := slices.Concat(m.view.Validators.GetValidators(), m.Validators(m.name).GetValidators())
+	if newcomer := m.view.Rotation.GetNewcomer(); newcomer != nil {
+		validators = append(validators, newcomer)
+	}
+	return m.others(validators)
+}
+
+func (m *Machine) others(validators []*wire.Validator) []mesh.Key {
+	keys := make([]mesh.Key, 0, len(validators))
+	for _, validator := range validators {
+		if key := mesh.Key(validator.GetNodeKey()); key != m.Self && !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func (m *Machine) send(to []mesh.Key, channel mesh.Channel, message proto.Message) {
+	if len(to) == 0 {
+		return
+	}
+	encoded := encode(message)
+	for _, key := range to {
+		m.out.Sends = append(m.out.Sends, mesh.Message{To: key, Channel: channel, Bytes: encoded})
+	}
+}
+
+func (m *Machine) shun(validator mesh.Peer, err error) {
+	if !m.shuns(validator.Key) {
+		m.Log.Warn("a validator sent something that does not check out", "from", validator.Name, "error", err)
+		m.shunned[validator.Key] = m.now.Add(shunFor)
+	}
+}
+
+func (m *Machine) shuns(key mesh.Key) bool { return m.now.Before(m.shunned[key]) }
+
+func encode(message proto.Message) []byte {
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		panic(err) // Only a string can make this fail, and the only one is the name of a registered ledger.
+	}
+	return encoded
+}
+
+func keyOf(set *wire.ValidatorSet, seat int) mesh.Key {
+	return mesh.Key(set.GetValidators()[seat].GetNodeKey())
+}

@@ -1,0 +1,205 @@
+package blockpath
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	requestBytes  = limits.PayloadBytes / 4
+	deliveryBytes = limits.PayloadBytes / 2
+)
+
+// proposer is a validator's state as leader. A block is made in two steps. When the gap has passed, one Task checks all
+// the deliveries that have come since the last block, and the chosen readings. Then the engine is woken, and calls Propose.
+type proposer struct {
+	// proposals have not been executed yet, oldest first.
+	proposals []proposal
+	// cutAt is when the work on the last proposal began, and openedAt when that on the next did.
+	cutAt, openedAt time.Time
+	// dueAt is when a block is needed though there may be nothing to put in it. It is zero if never.
+	dueAt time.Time
+	// expectAt is when a follower of a busy ledger has its engine expect the next block. It is zero if never.
+	expectAt time.Time
+	wokenAt  time.Time
+
+	checking bool
+	// checked says that a check has ended since the last proposal, and readings are what it found genuine.
+	checked  bool
+	readings []*heard
+}
+
+type proposal struct {
+	payload []byte
+	at      time.Time
+	// ends are how far it takes each stream.
+	ends map[*peer]progress
+}
+
+// NextBlock returns when this validator will next gather a block's inputs, or the zero time if it does not lead.
+func (m *Machine) NextBlock() time.Time {
+	if !m.leads() {
+		return time.Time{}
+	}
+	return m.proposer.cutAt.Add(m.Gap())
+}
+
+// wantsBlock reports whether a leader has a reason for a block, or will have once its deliveries are checked.
+func (m *Machine) wantsBlock() bool {
+	p := &m.proposer
+	if m.view.Unsealed != nil {
+		return m.rotation.handover != nil && len(p.proposals) == 0
+	}
+	return m.pool.Unproposed() || slices.ContainsFunc(m.peers, (*peer).deliverable) ||
+		len(p.proposals) == 0 && (m.rotation.pending() || !p.dueAt.IsZero() && m.due(p.dueAt) || m.wantsTime(0))
+}
+
+// expectsBlock reports whether a follower should by now have seen a block for which it holds no input.
+func (m *Machine) expectsBlock() bool {
+	p := &m.proposer
+	return !p.expectAt.IsZero() && m.due(p.expectAt) || m.wantsTime(m.patience())
+}
+
+// mayPropose reports whether a leader wants a block, and the window and the gap allow one.
+func (m *Machine) mayPropose() bool {
+	p := &m.proposer
+	if len(p.proposals) > 0 && m.due(p.proposals[len(p.proposals)-1].at.Add(overduePatiences*m.patience())) {
+		m.reoffer()
+	}
+	underWay := len(p.proposals) + len(m.certifier.executed)
+	return m.leads() && m.wantsBlock() && underWay < m.window() && (m.backlogged() || m.due(p.cutAt.Add(m.Gap())))
+}
+
+// prepare starts the checks that are due, and wakes the engine once a proposal is ready.
+func (m *Machine) prepare() {
+	p := &m.proposer
+	open := m.mayPropose()
+	if !open {
+		p.checked, p.openedAt = false, time.Time{}
+	} else if p.openedAt.IsZero() {
+		p.openedAt = m.now
+	}
+	ready := open && m.prepared()
+	if ready {
+		m.wake()
+	}
+	var readings []*heard
+	if open {
+		if readings = m.choose(); readings == nil && !ready {
+			m.askForReadings()
+		}
+	}
+	if !p.checking && (!ready && readings != nil || m.mustCheck(open)) {
+		m.check(readings, open)
+	}
+}
+
+func (m *Machine) prepared() bool {
+	p := &m.proposer
+	stale := func(h *heard) bool { return m.now.Sub(h.at) >= m.Gap()+2*freshFor }
+	return p.checked && len(p.readings) > 0 && !slices.ContainsFunc(p.readings, stale)
+}
+
+// check verifies some readings, and all the deliveries that have arrived.
+func (m *Machine) check(readings []*heard, open bool) {
+	p := &m.proposer
+	p.checking = true
+	unverified := slices.DeleteFunc(slices.Clone(readings), func(h *heard) bool { return h.verified })
+	streams := m.takeArrivals()
+	var verdicts []bool
+	m.start(func() {
+		claims := make([]identity.Claim, len(unverified))
+		for i, h := range unverified {
+			claims[i] = m.claimOf(h.Reading)
+		}
+		verdicts = m.Verifier.Signatures(claims)
+		m.checkStreams(streams)
+	}, func() {
+		for i, h := range unverified {
+			if h.verified = verdicts[i]; !h.verified {
+				m.shun(h.from, errFalseReading)
+				if seat := m.view.Validators.Seat(h.from.Key[:]); seat >= 0 {
+					m.clock.heard[seat] = nil
+				}
+			}
+		}
+		if readings != nil && !slices.Contains(verdicts, false) {
+			p.readings = readings
+		}
+		p.checking, p.checked = false, open
+		m.keepFindings(streams)
+	})
+}
+
+// wake tells the engine that a block is wanted, but not at every step.
+func (m *Machine) wake() {
+	if p := &m.proposer; m.now.Sub(p.wokenAt) >= retryEvery {
+		m.out.Wake, p.wokenAt = true, m.now
+	}
+}
+
+// Propose returns the payload for the next block, or nil if it is not yet time for one.
+func (m *Machine) Propose(now time.Time) []byte {
+	m.now = now
+	p := &m.proposer
+	if p.wokenAt = (time.Time{}); !m.mayPropose() || !m.prepared() {
+		return nil
+	}
+	payload := &wire.Payload{Version: limits.Version, Handover: m.rotation.handover}
+	for _, h := range p.readings {
+		payload.Readings = append(payload.Readings, h.Reading)
+	}
+	if m.rotation.newcomer != nil {
+		payload.Readings = append(payload.Readings, m.rotation.newcomer)
+	}
+	made := proposal{at: now}
+	if m.view.Unsealed == nil {
+		payload.Calls, payload.Queries, payload.Decrees = byKind(m.pool.Propose(limits.Requests, requestBytes))
+		payload.Deliveries, made.ends = m.takeDeliveries(deliveryBytes)
+	}
+	made.payload = encode(payload)
+	p.proposals, p.cutAt = append(p.proposals, made), p.openedAt
+	p.checked, p.readings, p.openedAt = false, nil, time.Time{}
+	return made.payload
+}
+
+// settle matches an executed block with its proposal, and notes when the next one is needed.
+func (m *Machine) settle(b Block, in inputs) {
+	p, lost := &m.proposer, b.Result.Skipped
+	if len(p.proposals) > 0 && len(b.Payload) > 0 {
+		oldest := p.proposals[0]
+		p.proposals = p.proposals[1:]
+		lost = lost || !bytes.Equal(oldest.payload, b.Payload)
+		for source, end := range oldest.ends {
+			if !source.in.received().covers(end) {
+				source.in.proposed = progress{}
+			}
+		}
+	}
+	if lost {
+		m.reoffer()
+	}
+	p.dueAt, p.expectAt, p.wokenAt = time.Time{}, time.Time{}, time.Time{}
+	if m.view.WakeAtMs != 0 {
+		p.dueAt = m.now.Add(time.Duration(m.view.WakeAtMs-m.view.TimeMs) * time.Millisecond)
+		p.expectAt = p.dueAt.Add(m.lull())
+		// Nobody but its leader hears of a busy ledger's inputs, so the followers assume that there are more.
+		if in.parties >= crowd {
+			p.expectAt = m.now.Add(m.lull())
+		}
+	}
+}
+
+// reoffer forgets what has been proposed, because a proposal may have been lost.
+func (m *Machine) reoffer() {
+	m.proposer.proposals = nil
+	m.pool.Reoffer()
+	for _, p := range m.peers {
+		p.in.proposed = progress{}
+	}
+}

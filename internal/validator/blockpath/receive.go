@@ -1,0 +1,178 @@
+package blockpath
+
+import (
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/internal/validator/relay/relaypb"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	// inboxBytes is how much is held for one source, checked. Each carrier may have half as much waiting to be checked,
+	// in at most arrivalsEach deliveries.
+	inboxBytes   = limits.PayloadBytes
+	arrivalsEach = 32
+)
+
+// arrival is a delivery that has not been checked.
+type arrival struct {
+	*wire.Delivery
+	from mesh.Peer
+	at   time.Time
+	size int
+	// patient says that it should ride with a block and not cause one.
+	patient bool
+
+	found findings
+	err   error
+}
+
+func (m *Machine) takeRelayed(from mesh.Peer, message *relaypb.Message, size int) {
+	source := from.Ledger
+	if source == m.name && message.GetDelivery() != nil {
+		source = message.GetSource()
+	}
+	switch p, position := m.peer(source), message.GetPosition(); {
+	case p == nil:
+	case position != nil:
+		m.checkRollback(from, position.GetLatest(), func() { m.takePosition(from, p, position) })
+	case message.GetDelivery() != nil && !m.shuns(from.Key):
+		m.arrive(p, &arrival{Delivery: message.GetDelivery(), from: from, at: m.now, size: size, patient: message.GetPatient()})
+	}
+}
+
+func (m *Machine) arrive(p *peer, a *arrival) {
+	count, size := 0, 0
+	for _, earlier := range p.arrivals {
+		if earlier.from.Key == a.from.Key {
+			count, size = count+1, size+earlier.size
+		}
+	}
+	if count >= arrivalsEach || size >= inboxBytes/2 || p.in.bytes >= inboxBytes || len(p.in.handovers) >= deliveryHandovers {
+		return
+	}
+	if len(a.GetHandovers()) == 0 && a.GetFirst()+uint64(len(a.GetBatches())) <= p.in.held().sequence+1 {
+		m.answerCarrier(p, a, false)
+		return
+	}
+	p.arrivals = append(p.arrivals, a)
+}
+
+// deliverable reports whether a source has given a reason for a block.
+func (p *peer) deliverable() bool {
+	return p.in.unproposed() || !p.in.early() && slices.ContainsFunc(p.arrivals, func(a *arrival) bool { return !a.patient })
+}
+
+// mustCheck reports whether any delivery should be checked now. A leader leaves them until it is about to propose, when
+// it can check them all in one batch, but for no longer than two gaps.
+func (m *Machine) mustCheck(proposing bool) bool {
+	return slices.ContainsFunc(m.peers, func(p *peer) bool {
+		return len(p.arrivals) > 0 && (proposing || !m.leads() || m.due(p.arrivals[0].at.Add(min(2*m.Gap(), limits.PatienceMs*time.Millisecond))))
+	})
+}
+
+func (m *Machine) takeArrivals() (streams []*streamCheck) {
+	for _, p := range m.peers {
+		if in := &p.in; len(p.arrivals) > 0 {
+			streams = append(streams, &streamCheck{
+				peer: p, arrivals: p.arrivals, validators: in.validators,
+				executed: standing{in.executed.Received, in.executed.Chain}, held: standing{in.held().sequence, in.chain()},
+			})
+			p.arrivals = nil
+		}
+	}
+	return streams
+}
+
+// keepFindings adds what has been checked to the inboxes, whose ledger may have moved on meanwhile.
+func (m *Machine) keepFindings(streams []*streamCheck) {
+	for _, s := range streams {
+		p, passOn := s.peer, false
+		for _, a := range s.arrivals {
+			if a.err != nil {
+				m.shun(a.from, a.err)
+				continue
+			}
+			before, found := p.in.held(), a.found
+			epoch := found.validators.GetEpoch()
+			if len(found.handovers) > 0 && before.epoch+uint64(len(found.handovers)) == epoch {
+				p.in.handOver(found.handovers, found.validators)
+			}
+			if len(found.batches) > 0 && p.in.held().epoch == epoch {
+				p.in.extend(found.after, found.batches, evidence{a.GetCertificate(), a.GetHead(), a.GetLater()})
+			}
+			news := p.in.held() != before
+			passOn = passOn || news && a.from.Ledger == p.name
+			m.answerCarrier(p, a, found.gap || news && len(a.GetLater()) > 0)
+		}
+		if passOn {
+			m.passOn(p)
+		}
+	}
+}
+
+// answerCarrier tells a carrier if more is wanted, or if it is out of date about who leads or what has been followed.
+func (m *Machine) answerCarrier(p *peer, a *arrival, more bool) {
+	if a.from.Ledger == p.name && (more || !m.leads() || len(a.GetHandovers()) > 0) {
+		m.tell(a.from.Key, m.position(p, more))
+	}
+}
+
+func (m *Machine) position(p *peer, wants bool) *relaypb.Position {
+	received := p.in.received()
+	position := &relaypb.Position{
+		Received: &relaypb.Progress{Sequence: received.sequence, Epoch: received.epoch},
+		Leader:   uint32(m.leader),
+		Latest:   p.in.executed.Latest,
+	}
+	if wants {
+		position.WantsAfter = new(p.in.held().sequence)
+	}
+	return position
+}
+
+// passOn gives the leader what is held.
+func (m *Machine) passOn(p *peer) {
+	if delivery, _ := p.in.delivery(progress{}, deliveryBytes); delivery != nil {
+		m.send(m.toLeader(), mesh.Relay, &relaypb.Message{Body: &relaypb.Message_Delivery{Delivery: delivery}, Source: p.name})
+	}
+}
+
+// announceLeader tells all the validators of a source who leads here, since any of them may come to lead there.
+func (m *Machine) announceLeader(p *peer) {
+	if m.seat >= 0 && p.in.executed.Received > 0 {
+		m.send(m.others(m.Validators(p.name).GetValidators()), mesh.Relay,
+			&relaypb.Message{Body: &relaypb.Message_Position{Position: m.position(p, false)}})
+	}
+}
+
+// awaitStream returns the leader's wait for what is held of a stream.
+func (m *Machine) awaitStream(in *inbox) *pool.Wait {
+	if !in.holding() || in.early() {
+		in.wait = pool.Wait{}
+	} else if in.wait.Since.IsZero() || in.received().covers(in.awaited) {
+		in.awaited, in.wait = in.held(), m.beginWait()
+	}
+	return &in.wait
+}
+
+// takeDeliveries returns the deliveries for the next block, which encode to at most a budget of bytes.
+func (m *Machine) takeDeliveries(budget int) (deliveries []*wire.Delivery, ends map[*peer]progress) {
+	const framing = 8
+	ends = map[*peer]progress{}
+	for _, p := range m.peers {
+		delivery, end := p.in.delivery(p.in.proposed, budget*3/4)
+		if size := delivery.SizeVT() + framing; delivery != nil && size <= budget && len(deliveries) < limits.Deliveries {
+			budget -= size
+			deliveries, ends[p], p.in.proposed = append(deliveries, delivery), end, end
+		}
+	}
+	if len(m.peers) > 1 {
+		m.peers = append(m.peers[1:], m.peers[0])
+	}
+	return deliveries, ends
+}

@@ -1,0 +1,169 @@
+package blockpath
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	// An offer is closed once it has this many requests or bytes.
+	offerRequests = 1024
+	offerBytes    = 256 << 10
+)
+
+// Submit takes requests from this validator's clients, and reports for each whether there was room for it.
+func (m *Machine) Submit(now time.Time, requests []pool.Request) []bool {
+	m.now, m.certifier.clientsAt = now, now
+	taken := make([]bool, len(requests))
+	var added []pool.Request
+	for i, r := range requests {
+		if r.Kind == pool.Call && !m.admission.throttle.HasRoom(r.Submitter) || !m.pool.Add(now, pool.Client, r) {
+			continue
+		}
+		if taken[i] = true; r.Kind == pool.Call {
+			m.admission.throttle.Take(r.Submitter)
+		}
+		if !m.leads() {
+			added = append(added, r)
+		}
+	}
+	m.forward(added, m.toLeader())
+	return taken
+}
+
+func (m *Machine) forward(requests []pool.Request, to []mesh.Key) {
+	for len(requests) > 0 && len(to) > 0 {
+		count := 0
+		for size := 0; count < min(len(requests), offerRequests) && size < offerBytes; count++ {
+			size += len(requests[count].Raw)
+		}
+		offer := &nodepb.Offer{Height: m.view.Height}
+		offer.Calls, offer.Queries, offer.Decrees = byKind(requests[:count])
+		m.send(to, mesh.Pool, offer)
+		requests = requests[count:]
+	}
+}
+
+// spread shows every validator the requests that are late, since a leader is replaced only if several want that. No leader
+// takes a request whose key has been replaced since it came, so those are dropped instead.
+func (m *Machine) spread() {
+	var late []pool.Request
+	for r, wait := range m.pool.Oldest {
+		waited := max(wait.ShownAt.Sub(wait.Since), 0)
+		if next := 2*waited + m.patience(); m.due(wait.Since.Add(next)) {
+			wait.ShownAt, late = m.now, append(late, r)
+			m.due(wait.Since.Add(2*m.now.Sub(wait.Since) + m.patience()))
+		}
+	}
+	outdated := func(r pool.Request) bool {
+		_, ok := m.parse(r.Kind, r.Raw, m.view.Members)
+		return !ok
+	}
+	if slices.ContainsFunc(late, outdated) {
+		m.pool.Drop(outdated)
+	}
+	if late = slices.DeleteFunc(late, outdated); len(late) > 0 {
+		m.forward(late, m.otherSeats())
+	}
+}
+
+// claimed is a request whose signatures have yet to be verified.
+type claimed struct {
+	pool.Request
+	claims []identity.Claim
+}
+
+func (m *Machine) takeOffer(from mesh.Key, offer *nodepb.Offer) {
+	origin := pool.Origin(m.view.Validators.Seat(from[:]))
+	if origin < 0 || len(offer.GetCalls())+len(offer.GetQueries())+len(offer.GetDecrees()) > offerRequests {
+		return
+	}
+	known := func(raw []byte) bool { return m.pool.Has(raw) || m.pool.DeliveredAfter(raw, offer.GetHeight()) }
+	kinds := [...][][]byte{
+		pool.Call:   slices.DeleteFunc(offer.Calls, known),
+		pool.Query:  slices.DeleteFunc(offer.Queries, known),
+		pool.Decree: slices.DeleteFunc(offer.Decrees, known),
+	}
+	members := m.view.Members
+	var offered []claimed
+	m.start(func() {
+		for kind, raws := range kinds {
+			for _, raw := range raws {
+				if c, ok := m.parse(pool.Kind(kind), raw, members); ok {
+					offered = append(offered, c)
+				}
+			}
+		}
+		offered, _ = identity.Sift(m.Verifier.Signatures, offered, func(c claimed) []identity.Claim { return c.claims })
+	}, func() {
+		var added []pool.Request
+		for _, c := range offered {
+			// A block may have brought it meanwhile.
+			if !known(c.Raw) && m.pool.Add(m.now, origin, c.Request) {
+				added = append(added, c.Request)
+			}
+		}
+		m.forward(added, m.toLeader())
+	})
+}
+
+// parse accepts a request that is for this ledger, and under its submitter's key.
+func (m *Machine) parse(kind pool.Kind, raw []byte, members map[string]*wire.Member) (claimed, bool) {
+	c, ledger := claimed{Request: pool.Request{Kind: kind, Raw: raw}}, ""
+	switch kind {
+	case pool.Call:
+		if call, err := request.ParseCall(m.Consortium, raw); err == nil {
+			ledger, c.Submitter, c.claims = call.Ledger, call.Signers[0], call.Claims
+		}
+	case pool.Query:
+		if query, err := request.ParseQuery(m.Consortium, raw); err == nil {
+			ledger, c.Submitter, c.claims = query.Ledger, query.Signer, []identity.Claim{query.Claim}
+		}
+	case pool.Decree:
+		if decree, err := request.ParseDecree(m.Consortium, raw); err == nil {
+			ledger, c.claims = decree.Ledger, decree.Claims
+		}
+	}
+	return c, ledger == m.name &&
+		(kind == pool.Decree || bytes.Equal(members[c.Submitter].GetPublicKey(), c.claims[0].Signature.PublicKey))
+}
+
+func byKind(requests []pool.Request) (calls, queries, decrees [][]byte) {
+	for _, r := range requests {
+		switch r.Kind {
+		case pool.Call:
+			calls = append(calls, r.Raw)
+		case pool.Query:
+			queries = append(queries, r.Raw)
+		case pool.Decree:
+			decrees = append(decrees, r.Raw)
+		}
+	}
+	return calls, queries, decrees
+}
+
+func executedRequests(b Block) [][]byte {
+	if b.Result.Skipped {
+		return nil
+	}
+	block := b.Decoded
+	raws := make([][]byte, 0, len(block.Calls)+len(block.Queries)+len(block.Decrees))
+	for _, call := range block.Calls {
+		raws = append(raws, call.Raw)
+	}
+	for _, query := range block.Queries {
+		raws = append(raws, query.Raw)
+	}
+	for _, decree := range block.Decrees {
+		raws = append(raws, decree.Raw)
+	}
+	return raws
+}

@@ -1,0 +1,171 @@
+package blockpath
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/wire"
+)
+
+// round is what has been said about one height. Words may arrive before the block has been executed here.
+type round struct {
+	height uint64
+	words  []*word
+	// quorumAt is when others first showed that five had executed the block.
+	quorumAt time.Time
+
+	result *ledger.Result
+	set    *wire.ValidatorSet
+	digest identity.Digest
+	at     time.Time
+	own    *nodepb.Share
+
+	gathering   Gathering
+	certificate *wire.Certificate
+	fromLeader  bool
+}
+
+// word is what one peer has said. Each peer has one share and one certificate checked, at most.
+type word struct {
+	from              mesh.Key
+	digest, signature []byte
+	certificate       *wire.Certificate
+	at                time.Time
+	gone              bool
+	added, tried      bool
+}
+
+func (r *round) keep(from mesh.Key, share *nodepb.Share, now time.Time) {
+	i := slices.IndexFunc(r.words, func(w *word) bool { return w.from == from })
+	if i < 0 {
+		i, r.words = len(r.words), append(r.words, &word{from: from})
+	}
+	w := r.words[i]
+	if w.gone = share.GetGone(); w.signature == nil {
+		w.digest, w.signature = share.GetDigest(), share.GetSignature()
+	}
+	if w.certificate == nil {
+		w.certificate, w.at = share.GetCertificate(), now
+	}
+}
+
+// candidate returns the word with the next certificate to check, or nil.
+func (r *round) candidate() *word {
+	for _, w := range r.words {
+		if w.certificate != nil && !w.tried && r.certificate == nil {
+			return w
+		}
+	}
+	return nil
+}
+
+// seated yields the words of the seats that certify this height.
+func (r *round) seated(yield func(int, *word) bool) {
+	for _, w := range r.words {
+		if seat := r.set.Seat(w.from[:]); seat >= 0 && !yield(seat, w) {
+			return
+		}
+	}
+}
+
+func (r *round) gone() (seats int) {
+	for _, w := range r.seated {
+		if w.gone {
+			seats++
+		}
+	}
+	return seats
+}
+
+// camps returns the seats that have signed each digest.
+func (r *round) camps() map[string][]int {
+	camps := map[string][]int{}
+	for seat, w := range r.seated {
+		if len(w.digest) == len(r.digest) {
+			camps[string(w.digest)] = append(camps[string(w.digest)], seat)
+		}
+	}
+	return camps
+}
+
+// join is an attempt to make a certificate with the shares that have come since the last attempt.
+type join struct {
+	round       *round
+	shares      [limits.Seats][]byte
+	certificate *wire.Certificate
+}
+
+// join returns nil unless five seats agree with this validator, and one of them is new.
+func (r *round) join() (*join, error) {
+	if r.certificate != nil || len(r.words) < limits.Quorum {
+		return nil, nil
+	}
+	camps := r.camps()
+	for digest, seats := range camps {
+		// Links are authenticated, so a quorum's word needs no signature check.
+		if len(seats) >= limits.Quorum && digest != string(r.digest[:]) {
+			return nil, r.diverged([]byte(digest))
+		}
+	}
+	if len(camps[string(r.digest[:])]) < limits.Quorum {
+		return nil, nil
+	}
+	var j *join
+	for seat, w := range r.seated {
+		if !w.added && w.signature != nil && bytes.Equal(w.digest, r.digest[:]) {
+			if j == nil {
+				j = &join{round: r}
+			}
+			w.added, j.shares[seat] = true, w.signature
+		}
+	}
+	return j, nil
+}
+
+// run is part of a Task. One runs at a time, and nothing else touches a round's gathering.
+func (j *join) run(gather func(*wire.ValidatorSet, []byte) Gathering) {
+	r := j.round
+	if r.gathering == nil {
+		r.gathering = gather(r.set, r.result.HeaderBytes)
+	}
+	for seat, share := range j.shares {
+		if share != nil && j.certificate == nil {
+			j.certificate = r.gathering.Add(seat, share)
+		}
+	}
+}
+
+func (j *join) finish() {
+	if j.round.certificate == nil {
+		j.round.certificate = j.certificate
+	}
+}
+
+// split describes the seats' shares, unless they are all for one header.
+func (r *round) split() string {
+	camps := r.camps()
+	if len(camps) < 2 {
+		return ""
+	}
+	var parts []string
+	for _, digest := range slices.Sorted(maps.Keys(camps)) {
+		slices.Sort(camps[digest])
+		parts = append(parts, fmt.Sprintf("seats %v signed %.8x", camps[digest], digest))
+	}
+	return fmt.Sprintf("no five validators agree on the header at height %d: %s; check that all run the same release",
+		r.height, strings.Join(parts, ", "))
+}
+
+func (r *round) diverged(theirs []byte) error {
+	return fmt.Errorf("%w: at height %d of %s it computed header %x, and five others signed %x",
+		ErrDiverged, r.height, r.set.GetLedger(), r.digest, theirs)
+}

@@ -1,0 +1,201 @@
+package blockpath
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/relay/relaypb"
+)
+
+// No carrier of batches is trusted, and the sender drives everything, so a silent ledger costs its peers next to nothing.
+//
+// As soon as a block is certified, its leader pushes the new batches to each destination's leader. Every other validator
+// waits for the acknowledgement. When that is overdue, it offers the batches to the destination's leader, and then to one
+// seat after another. A seat that lacks them asks for them, and is owed a block by its leader. If the destination's leader
+// lacked them, this ledger's leader may be at fault, so three seats carry that stream as well for a while.
+const (
+	// witnesses is how many seats must say the same thing for one of them to be honest.
+	witnesses = limits.Faulty + 1
+
+	pushBytes         = 2 << 20              // a delivery takes no more batches once it has this much
+	deliveryHandovers = limits.Handovers / 2 // so that two deliveries' worth fit in a block
+
+	// offerWithin bounds the wait for an acknowledgement, however slow they have lately been.
+	offerWithin = 1200 * time.Millisecond
+	// silentEvery is the time between offers to a ledger none of whose seats answers.
+	silentEvery = 5 * retryEvery
+	// pollEvery is how often every seat may be asked who leads, when one names another leader.
+	pollEvery = time.Second
+	// standInFor is how long followers carry a stream that their leader has neglected.
+	standInFor = time.Minute
+)
+
+// peer is the two streams between this ledger and another.
+type peer struct {
+	name     string
+	in       inbox
+	arrivals []*arrival
+	out      outbox
+}
+
+func (m *Machine) peer(name string) *peer {
+	if i := slices.IndexFunc(m.peers, func(p *peer) bool { return p.name == name }); i >= 0 {
+		return m.peers[i]
+	}
+	return nil
+}
+
+func (m *Machine) adoptStreams(batches []ledger.Batch) {
+	if len(m.peers) < len(m.view.Peers) {
+		for _, name := range slices.Sorted(maps.Keys(m.view.Peers)) {
+			if m.peer(name) == nil {
+				m.peers = append(m.peers, &peer{name: name, out: outbox{leader: -1}})
+			}
+		}
+	}
+	for _, batch := range batches {
+		p := m.peer(batch.Destination)
+		p.out.batches = append(p.out.batches, batch)
+	}
+	for _, p := range m.peers {
+		p.out.advance(m.view.Peers[p.name])
+		p.in.advance(m.view.Peers[p.name])
+	}
+}
+
+// carryFrom sends what a new certificate covers.
+func (m *Machine) carryFrom(tip *certified) {
+	last, epoch := m.tip, tip.Header.GetEpoch()
+	if uint64(len(tip.View.Handovers)) < epoch {
+		return
+	}
+	m.tip = tip
+	for _, p := range m.peers {
+		if last != nil && last.Header.GetEpoch() < epoch {
+			// A destination drops what it holds under the old keys.
+			for n := range p.out.seats {
+				p.out.seats[n].pushed = 0
+			}
+		}
+		m.carry(p)
+	}
+}
+
+// carries reports whether this validator pushes a stream's batches unasked.
+func (m *Machine) carries(p *peer) bool {
+	standsIn := m.seat >= 0 && (m.seat-m.leader+limits.Seats)%limits.Seats <= limits.Faulty
+	return m.leads() || standsIn && m.now.Sub(p.out.neglectedAt) < standInFor
+}
+
+// carry is the fast path. Until the destination's leader is known, it goes to every seat.
+func (m *Machine) carry(p *peer) {
+	if m.tip == nil || !m.carries(p) || len(p.out.batches) == 0 {
+		return
+	}
+	destination := m.Validators(p.name)
+	for n := range limits.Seats {
+		if p.out.leader == n || p.out.leader < 0 {
+			m.push(p, p.out.seat(destination, n))
+		}
+	}
+}
+
+func (m *Machine) push(p *peer, to *seat) {
+	after := max(to.pushed, p.out.acknowledged)
+	if delivery := m.tip.delivery(p.name, &p.out, to); delivery != nil {
+		urgent := slices.ContainsFunc(p.out.between(after, to.pushed), func(b ledger.Batch) bool { return b.Urgent })
+		m.send([]mesh.Key{to.key}, mesh.Relay, &relaypb.Message{
+			Body: &relaypb.Message_Delivery{Delivery: delivery}, Patient: !urgent && len(delivery.GetHandovers()) == 0,
+		})
+	}
+}
+
+// watchStream is the slow path.
+func (m *Machine) watchStream(p *peer) {
+	o := &p.out
+	if m.seat < 0 || m.tip == nil {
+		return
+	}
+	if o.offerAt.IsZero() || o.arrived(o.awaited) {
+		if o.awaited, o.offerAt = m.tip.head(p.name), (time.Time{}); o.arrived(o.awaited) {
+			return
+		}
+		usual := time.Duration(p.in.executed.RoundTripMs+limits.TickMs) * time.Millisecond
+		o.offerAt, o.turn = m.now.Add(min(usual+m.patience(), offerWithin)), 0
+	}
+	if !m.due(o.offerAt) {
+		return
+	}
+	// Three answers are needed even for a batch that has arrived, if it is one that nobody acknowledges.
+	if o.turn == 0 && o.leader >= 0 {
+		m.offer(p, o.leader)
+	}
+	o.turn++
+	o.rounds++
+	m.offer(p, (m.seat+o.rounds)%limits.Seats)
+	if o.unanswered++; o.unanswered <= limits.Seats {
+		o.offerAt = m.after(retryEvery)
+	} else {
+		o.offerAt = m.after(silentEvery)
+	}
+}
+
+func (m *Machine) offer(p *peer, seat int) {
+	position := m.position(p, false)
+	position.Offer = &relaypb.Progress{Sequence: p.out.awaited.sequence, Epoch: p.out.awaited.epoch}
+	m.tell(keyOf(m.Validators(p.name), seat), position)
+}
+
+func (m *Machine) tell(to mesh.Key, position *relaypb.Position) {
+	m.send([]mesh.Key{to}, mesh.Relay, &relaypb.Message{Body: &relaypb.Message_Position{Position: position}})
+}
+
+// takePosition hears where one of a peer's validators stands.
+func (m *Machine) takePosition(from mesh.Peer, p *peer, position *relaypb.Position) {
+	destination := m.Validators(p.name)
+	n := destination.Seat(from.Key[:])
+	if n < 0 || m.seat < 0 || position.GetLeader() >= limits.Seats {
+		return
+	}
+	if offer := position.GetOffer(); offer != nil {
+		lacks := !p.in.held().covers(progress{offer.GetSequence(), offer.GetEpoch()})
+		m.tell(from.Key, m.position(p, lacks && !p.in.holding()))
+	}
+	o := &p.out
+	s := o.seat(destination, n)
+	s.heard, s.received = true, progress{position.GetReceived().GetSequence(), position.GetReceived().GetEpoch()}
+	o.unanswered = 0
+	if position.WantsAfter != nil {
+		if n == o.leader && n == int(position.GetLeader()) && position.GetWantsAfter() < o.awaited.sequence {
+			o.neglectedAt = m.now
+		}
+		m.serve(p, s, position.GetWantsAfter())
+	}
+	if o.back(s, int(position.GetLeader())) {
+		m.carry(p)
+	} else if s.backing && m.carries(p) && len(o.batches) > 0 && m.now.Sub(o.polled) >= pollEvery {
+		o.polled = m.now
+		for n := range limits.Seats {
+			m.offer(p, n)
+		}
+	}
+}
+
+// serve sends a seat what it has asked for. A seat that is behind the acknowledgements will get it from its own ledger.
+func (m *Machine) serve(p *peer, to *seat, after uint64) {
+	if m.tip == nil || after < p.out.acknowledged {
+		return
+	}
+	if after < to.pushed || to.received.epoch < m.tip.Header.GetEpoch() {
+		if m.now.Sub(to.resent) < retryEvery {
+			return
+		}
+		to.resent = m.now
+	}
+	to.pushed = min(after, m.tip.head(p.name).sequence)
+	m.push(p, to)
+}
