@@ -131,7 +131,7 @@ func (c *Client) newFlight(call Call) (*flight, error) {
 		}
 	}
 	f.current = f.draft.call.DryRun || call.Draft == nil && call.ID == ""
-	f.keys = make([]crypto.Signer, len(f.draft.call.Signers))
+	f.keys, f.paths = make([]crypto.Signer, len(f.draft.call.Signers)), make([][]byte, len(f.draft.call.Signers))
 	for _, signer := range call.Signers {
 		seat, err := f.draft.place(signer)
 		if err != nil {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -14,7 +15,7 @@ const (
 	// flightsPerLedger bounds a client's memory. Further calls are refused as overloaded.
 	flightsPerLedger = 500_000
 	// signedTogether is how many calls one goroutine signs.
-	signedTogether = 128
+	signedTogether = 4096
 	// overloadPause is the time to retry in a refusal of the client's own.
 	overloadPause = 500 * time.Millisecond
 )
@@ -100,13 +101,10 @@ func (c *calls) overloaded() *Error {
 func (c *calls) sign() {
 	for batch := range slices.Chunk(c.toSign, signedTogether) {
 		go func() {
-			signed, errs := make([][]byte, len(batch)), make([]error, len(batch))
-			for i, f := range batch {
-				signed[i], errs[i] = f.draft.attempt(f.attempt+1, f.keys)
-			}
+			envelopes := signAttempts(batch)
 			c.route.loop.Rush(func(now time.Time) {
 				for i, f := range batch {
-					c.send(now, f, signed[i], errs[i])
+					c.send(now, f, envelopes[i].signed, cmp.Or(envelopes[i].errs...))
 				}
 			})
 		}()

@@ -74,7 +74,7 @@ type route struct {
 	calls      calls
 	queries    queries
 	sweepAt    time.Time
-	signAt     time.Time
+	signedAt   time.Time
 }
 
 // post runs a task on a ledger's loop.
@@ -145,19 +145,23 @@ func (r *route) endPass(now time.Time) {
 	if r.calls.unsigned() || r.queries.unsigned() {
 		r.sign(now)
 	}
+	r.loop.LingerUntil(r.courier.Departure(r.signedAt))
 	r.courier.Flush()
 	if r.courier.Busy() || r.calls.busy() || r.queries.busy() {
 		r.loop.WakeBy(r.sweepAt)
 	}
 }
 
-// sign signs at most once a linger, because a validator verifies a batch at a third of the cost of its calls singly.
+// sign gathers requests for as long as that costs them nothing, and at least for a linger, since each key then signs
+// only once for all of them.
 func (r *route) sign(now time.Time) {
-	if now.Before(r.signAt) {
-		r.loop.WakeBy(r.signAt)
-		return
+	for _, due := range []time.Time{r.courier.Departure(r.signedAt), r.signedAt.Add(loop.Linger)} {
+		if now.Before(due) {
+			r.loop.WakeBy(due)
+			return
+		}
 	}
-	r.signAt = now.Add(loop.Linger)
+	r.signedAt = now
 	r.calls.sign()
 	r.queries.sign(now)
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"crypto"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -60,7 +59,7 @@ func newDraft(consortium []byte, call Call, preparedMs int64) (*Draft, error) {
 		rand.Read(secret[:])
 		d.openingKey, body.SealingKey = secret[:], sealed.PublicKey(secret)
 	}
-	if d.encoded, err = proto.Marshal(body); err != nil {
+	if d.encoded, err = body.MarshalVT(); err != nil {
 		return nil, err
 	}
 	return d, nil
@@ -158,20 +157,4 @@ func (d *Draft) checkConsortium(consortium []byte) error {
 		return errors.New("the call was prepared for another consortium")
 	}
 	return nil
-}
-
-// attempt returns an encoded SignedCall. It signs with the keys that it is given, and the other parties only once.
-func (d *Draft) attempt(attempt uint32, keys []crypto.Signer) ([]byte, error) {
-	agreed := d.Digest()
-	for i, key := range keys {
-		if key == nil || i > 0 && d.signed(i) {
-			continue
-		}
-		signature, err := identity.Sign(key, request.SignerDigest(agreed, i, attempt))
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", d.call.Signers[i], err)
-		}
-		d.signatures[i] = signature
-	}
-	return proto.Marshal(&wire.SignedCall{Call: d.encoded, Attempt: attempt, Signatures: d.signatures})
 }

@@ -54,6 +54,7 @@ type flight struct {
 	lane    *lane
 	draft   *Draft
 	keys    []crypto.Signer // by signer; nil for one that signed the draft elsewhere
+	paths   [][]byte        // by signer, from the draft's digests to the batches that its signatures cover
 	intent  identity.Digest
 	waiters []*waiter
 

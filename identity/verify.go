@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/sha256"
@@ -9,6 +10,7 @@ import (
 	"math/big"
 	"slices"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
@@ -16,7 +18,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// expandedKeys is how many Ed25519 keys are kept with their tables, at about 1.5 KB each.
+// expandedKeys is how many keys of each kind are kept ready for use. An Ed25519 key with its table takes about 1.5 KB.
 const expandedKeys = 1024
 
 // rule is ZIP-215, under which a signature gets the same verdict alone and in any batch, except that a key must also
@@ -24,6 +26,8 @@ const expandedKeys = 1024
 var rule = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true, AllowNonCanonicalR: true}}
 
 var expanded = cache.NewVerifier(cache.NewLRUCache(expandedKeys))
+
+var decompressed, _ = lru.New[[p256KeyBytes]byte, *ecdsa.PublicKey](expandedKeys) // It fails only for a size below 1.
 
 // Claim says that a digest was signed. Whether the key belongs to the right party is for the caller to check.
 type Claim struct {
@@ -79,23 +83,36 @@ func Verify(claims []Claim) []bool {
 	return valid
 }
 
-// Sift verifies the claims of many items in one batch, and parts those whose claims are all true from the rest.
+// Sift verifies the claims of many items in one batch, and parts those whose claims are all true from the rest. A claim
+// that several items make is verified once.
 func Sift[T any](verify func([]Claim) []bool, items []T, claimsOf func(T) []Claim) (genuine, forged []T) {
-	claims := make([]Claim, 0, 2*len(items))
-	for _, item := range items {
-		claims = append(claims, claimsOf(item)...)
+	var distinct []Claim
+	places, ends := make([]int, 0, 2*len(items)), make([]int, len(items))
+	latest := map[Digest]int{}
+	for i, item := range items {
+		for _, claim := range claimsOf(item) {
+			place, seen := latest[claim.Digest]
+			if !seen || !sameSignature(distinct[place].Signature, claim.Signature) {
+				place, latest[claim.Digest], distinct = len(distinct), len(distinct), append(distinct, claim)
+			}
+			places = append(places, place)
+		}
+		ends[i] = len(places)
 	}
-	verdicts, genuine := verify(claims), make([]T, 0, len(items))
-	for _, item := range items {
-		count := len(claimsOf(item))
-		if slices.Contains(verdicts[:count], false) {
+	verdicts, genuine, start := verify(distinct), make([]T, 0, len(items)), 0
+	for i, item := range items {
+		if slices.ContainsFunc(places[start:ends[i]], func(place int) bool { return !verdicts[place] }) {
 			forged = append(forged, item)
 		} else {
 			genuine = append(genuine, item)
 		}
-		verdicts = verdicts[count:]
+		start = ends[i]
 	}
 	return genuine, forged
+}
+
+func sameSignature(a, b *wire.Signature) bool {
+	return bytes.Equal(a.GetSignature(), b.GetSignature()) && bytes.Equal(a.GetPublicKey(), b.GetPublicKey())
 }
 
 // Valid reports whether one claim is true.
@@ -104,9 +121,13 @@ func (c Claim) Valid() bool {
 }
 
 func verifyP256(public []byte, digest Digest, signature []byte) bool {
-	key, err := parseP256(public)
-	if err != nil {
-		return false
+	key, known := decompressed.Get([p256KeyBytes]byte(public))
+	if !known {
+		var err error
+		if key, err = parseP256(public); err != nil {
+			return false
+		}
+		decompressed.Add([p256KeyBytes]byte(public), key)
 	}
 	hashed := sha256.Sum256(digest[:])
 	r, s := new(big.Int).SetBytes(signature[:scalarBytes]), new(big.Int).SetBytes(signature[scalarBytes:])

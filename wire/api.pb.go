@@ -306,7 +306,9 @@ type SubmitRequest struct {
 	// Only for Submit: go on waiting until commits are applied.
 	UntilApplied bool `protobuf:"varint,3,opt,name=until_applied,json=untilApplied,proto3" json:"until_applied,omitempty"`
 	// Only for Submit: how long to wait before replying with what there is. Zero means 30 s, which is also the limit.
-	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// The client can check a SharedPath. In a session, only the first request says so.
+	SharedPaths   bool `protobuf:"varint,5,opt,name=shared_paths,json=sharedPaths,proto3" json:"shared_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +369,13 @@ func (x *SubmitRequest) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *SubmitRequest) GetSharedPaths() bool {
+	if x != nil {
+		return x.SharedPaths
+	}
+	return false
 }
 
 // Item is one signed request. Sending it again, to any validator, is always safe.
@@ -483,7 +492,11 @@ type Update struct {
 	Excerpts []*Excerpt             `protobuf:"bytes,1,rep,name=excerpts,proto3" json:"excerpts,omitempty"`
 	Declines []*Decline             `protobuf:"bytes,2,rep,name=declines,proto3" json:"declines,omitempty"`
 	// The seat that requests reach a block soonest through.
-	Leader        int32 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader int32 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	// Only from the leader: how soon it will close its next block, which may be overdue, and the time between blocks. A
+	// request that arrives sooner gains nothing, so a busy client can sign and send once for each block.
+	NextBlockUs   int32  `protobuf:"zigzag32,4,opt,name=next_block_us,json=nextBlockUs,proto3" json:"next_block_us,omitempty"`
+	BlockGapUs    uint32 `protobuf:"varint,5,opt,name=block_gap_us,json=blockGapUs,proto3" json:"block_gap_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +552,20 @@ func (x *Update) GetLeader() int32 {
 	return 0
 }
 
+func (x *Update) GetNextBlockUs() int32 {
+	if x != nil {
+		return x.NextBlockUs
+	}
+	return 0
+}
+
+func (x *Update) GetBlockGapUs() uint32 {
+	if x != nil {
+		return x.BlockGapUs
+	}
+	return 0
+}
+
 // Excerpt is some leaves of one block, with all that is needed to trust them.
 type Excerpt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -547,7 +574,9 @@ type Excerpt struct {
 	Certificate *Certificate   `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	Proofs      []*Proof       `protobuf:"bytes,3,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	// For a block of an epoch that has ended, as in a Receipt. The handovers then reach the end of that epoch.
-	Anchor        []byte `protobuf:"bytes,4,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	Anchor []byte `protobuf:"bytes,4,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	// If set, it takes the place of the proofs' own paths, and their indexes ascend.
+	Shared        *SharedPath `protobuf:"bytes,5,opt,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +639,68 @@ func (x *Excerpt) GetAnchor() []byte {
 	return nil
 }
 
+func (x *Excerpt) GetShared() *SharedPath {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
+// SharedPath proves several leaves of one block at once.
+type SharedPath struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many hashes one leaf's path would have.
+	Depth uint32 `protobuf:"varint,1,opt,name=depth,proto3" json:"depth,omitempty"`
+	// The hashes that the leaves themselves do not give, end to end: lowest level first, and from left to right.
+	Siblings      []byte `protobuf:"bytes,2,opt,name=siblings,proto3" json:"siblings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedPath) Reset() {
+	*x = SharedPath{}
+	mi := &file_calltree_v1_api_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedPath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedPath) ProtoMessage() {}
+
+func (x *SharedPath) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_api_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedPath.ProtoReflect.Descriptor instead.
+func (*SharedPath) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SharedPath) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+func (x *SharedPath) GetSiblings() []byte {
+	if x != nil {
+		return x.Siblings
+	}
+	return nil
+}
+
 // Decline says that this validator did not take an item. It is not certified, and so is not an outcome.
 type Decline struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -625,7 +716,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_calltree_v1_api_proto_msgTypes[8]
+	mi := &file_calltree_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +728,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[8]
+	mi := &file_calltree_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +741,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Decline) GetTag() uint64 {
@@ -699,7 +790,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_calltree_v1_api_proto_msgTypes[9]
+	mi := &file_calltree_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +802,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[9]
+	mi := &file_calltree_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +815,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Permit) GetVersion() uint32 {
@@ -779,7 +870,7 @@ type SignedPermit struct {
 
 func (x *SignedPermit) Reset() {
 	*x = SignedPermit{}
-	mi := &file_calltree_v1_api_proto_msgTypes[10]
+	mi := &file_calltree_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +882,7 @@ func (x *SignedPermit) String() string {
 func (*SignedPermit) ProtoMessage() {}
 
 func (x *SignedPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[10]
+	mi := &file_calltree_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +895,7 @@ func (x *SignedPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedPermit.ProtoReflect.Descriptor instead.
 func (*SignedPermit) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SignedPermit) GetPermit() []byte {
@@ -833,14 +924,18 @@ type HistoryRequest struct {
 	Everyone bool `protobuf:"varint,5,opt,name=everyone,proto3" json:"everyone,omitempty"`
 	// The first 8 bytes of the leaf root of the block at from.height, or empty. If that block has another root, the position
 	// is from another ledger or from before a restore, and the error is failed_precondition.
-	Mark          []byte `protobuf:"bytes,6,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark []byte `protobuf:"bytes,6,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The client can check a SharedPath.
+	SharedPaths bool `protobuf:"varint,7,opt,name=shared_paths,json=sharedPaths,proto3" json:"shared_paths,omitempty"`
+	// If set, the validator only counts the entries before this position, and waits until it has every block before it.
+	CountUntil    *Position `protobuf:"bytes,8,opt,name=count_until,json=countUntil,proto3" json:"count_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[11]
+	mi := &file_calltree_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +947,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[11]
+	mi := &file_calltree_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +960,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryRequest) GetPermit() *SignedPermit {
@@ -910,6 +1005,20 @@ func (x *HistoryRequest) GetMark() []byte {
 	return nil
 }
 
+func (x *HistoryRequest) GetSharedPaths() bool {
+	if x != nil {
+		return x.SharedPaths
+	}
+	return false
+}
+
+func (x *HistoryRequest) GetCountUntil() *Position {
+	if x != nil {
+		return x.CountUntil
+	}
+	return nil
+}
+
 // Position is a leaf's place in its ledger, which is the same on every validator.
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -921,7 +1030,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_calltree_v1_api_proto_msgTypes[12]
+	mi := &file_calltree_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1042,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[12]
+	mi := &file_calltree_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1055,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Position) GetHeight() uint64 {
@@ -969,14 +1078,16 @@ type HistoryResponse struct {
 	Excerpts []*Excerpt `protobuf:"bytes,1,rep,name=excerpts,proto3" json:"excerpts,omitempty"`
 	Next     *Position  `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// The oldest height that this validator has kept. If the request was for an older one, nothing else is set.
-	Oldest        uint64 `protobuf:"varint,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	Oldest uint64 `protobuf:"varint,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	// Instead of excerpts, if the request was for a count.
+	Count         uint64 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[13]
+	mi := &file_calltree_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1099,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[13]
+	mi := &file_calltree_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1112,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HistoryResponse) GetExcerpts() []*Excerpt {
@@ -1025,6 +1136,13 @@ func (x *HistoryResponse) GetOldest() uint64 {
 	return 0
 }
 
+func (x *HistoryResponse) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type InspectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Permit        *SignedPermit          `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
@@ -1034,7 +1152,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[14]
+	mi := &file_calltree_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1164,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[14]
+	mi := &file_calltree_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1177,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InspectRequest) GetPermit() *SignedPermit {
@@ -1082,7 +1200,7 @@ type HoldsRequest struct {
 
 func (x *HoldsRequest) Reset() {
 	*x = HoldsRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[15]
+	mi := &file_calltree_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1212,7 @@ func (x *HoldsRequest) String() string {
 func (*HoldsRequest) ProtoMessage() {}
 
 func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[15]
+	mi := &file_calltree_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1225,7 @@ func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
 func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HoldsRequest) GetPermit() *SignedPermit {
@@ -1141,7 +1259,7 @@ type HoldsResponse struct {
 
 func (x *HoldsResponse) Reset() {
 	*x = HoldsResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[16]
+	mi := &file_calltree_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1271,7 @@ func (x *HoldsResponse) String() string {
 func (*HoldsResponse) ProtoMessage() {}
 
 func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[16]
+	mi := &file_calltree_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1284,7 @@ func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsResponse.ProtoReflect.Descriptor instead.
 func (*HoldsResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HoldsResponse) GetHolds() []*HoldDetail {
@@ -1185,7 +1303,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[17]
+	mi := &file_calltree_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1315,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[17]
+	mi := &file_calltree_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1328,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExportRequest) GetPermit() *SignedPermit {
@@ -1230,7 +1348,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[18]
+	mi := &file_calltree_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1360,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[18]
+	mi := &file_calltree_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1373,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExportResponse) GetEntries() []*StateEntry {
@@ -1276,7 +1394,7 @@ type StateEntry struct {
 
 func (x *StateEntry) Reset() {
 	*x = StateEntry{}
-	mi := &file_calltree_v1_api_proto_msgTypes[19]
+	mi := &file_calltree_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1406,7 @@ func (x *StateEntry) String() string {
 func (*StateEntry) ProtoMessage() {}
 
 func (x *StateEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[19]
+	mi := &file_calltree_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1419,7 @@ func (x *StateEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateEntry.ProtoReflect.Descriptor instead.
 func (*StateEntry) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StateEntry) GetKey() string {
@@ -1342,27 +1460,36 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"K\n" +
 	"\x11HandoversResponse\x126\n" +
-	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\x8c\x01\n" +
+	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\xaf\x01\n" +
 	"\rSubmitRequest\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.calltree.v1.ItemR\x05items\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
 	"\runtil_applied\x18\x03 \x01(\bR\funtilApplied\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"j\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12!\n" +
+	"\fshared_paths\x18\x05 \x01(\bR\vsharedPaths\"j\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x04call\x18\x02 \x01(\fH\x00R\x04call\x12\x16\n" +
 	"\x05query\x18\x03 \x01(\fH\x00R\x05query\x12\x18\n" +
 	"\x06decree\x18\x04 \x01(\fH\x00R\x06decreeB\b\n" +
-	"\x06signed\"\x84\x01\n" +
+	"\x06signed\"\xca\x01\n" +
 	"\x06Update\x120\n" +
 	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x120\n" +
 	"\bdeclines\x18\x02 \x03(\v2\x14.calltree.v1.DeclineR\bdeclines\x12\x16\n" +
-	"\x06leader\x18\x03 \x01(\x05R\x06leader\"\xc1\x01\n" +
+	"\x06leader\x18\x03 \x01(\x05R\x06leader\x12\"\n" +
+	"\rnext_block_us\x18\x04 \x01(\x11R\vnextBlockUs\x12 \n" +
+	"\fblock_gap_us\x18\x05 \x01(\rR\n" +
+	"blockGapUs\"\xf2\x01\n" +
 	"\aExcerpt\x126\n" +
 	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x12:\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12*\n" +
 	"\x06proofs\x18\x03 \x03(\v2\x12.calltree.v1.ProofR\x06proofs\x12\x16\n" +
-	"\x06anchor\x18\x04 \x01(\fR\x06anchor\"m\n" +
+	"\x06anchor\x18\x04 \x01(\fR\x06anchor\x12/\n" +
+	"\x06shared\x18\x05 \x01(\v2\x17.calltree.v1.SharedPathR\x06shared\">\n" +
+	"\n" +
+	"SharedPath\x12\x14\n" +
+	"\x05depth\x18\x01 \x01(\rR\x05depth\x12\x1a\n" +
+	"\bsiblings\x18\x02 \x01(\fR\bsiblings\"m\n" +
 	"\aDecline\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
@@ -1380,21 +1507,25 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\"\\\n" +
 	"\fSignedPermit\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\fR\x06permit\x124\n" +
-	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xcd\x01\n" +
+	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xa8\x02\n" +
 	"\x0eHistoryRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12)\n" +
 	"\x04from\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04from\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x1a\n" +
 	"\beveryone\x18\x05 \x01(\bR\beveryone\x12\x12\n" +
-	"\x04mark\x18\x06 \x01(\fR\x04mark\"8\n" +
+	"\x04mark\x18\x06 \x01(\fR\x04mark\x12!\n" +
+	"\fshared_paths\x18\a \x01(\bR\vsharedPaths\x126\n" +
+	"\vcount_until\x18\b \x01(\v2\x15.calltree.v1.PositionR\n" +
+	"countUntil\"8\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\x86\x01\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\x9c\x01\n" +
 	"\x0fHistoryResponse\x120\n" +
 	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x12)\n" +
 	"\x04next\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04next\x12\x16\n" +
-	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"C\n" +
+	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x14\n" +
+	"\x05count\x18\x04 \x01(\x04R\x05count\"C\n" +
 	"\x0eInspectRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\"g\n" +
 	"\fHoldsRequest\x121\n" +
@@ -1434,7 +1565,7 @@ func file_calltree_v1_api_proto_rawDescGZIP() []byte {
 	return file_calltree_v1_api_proto_rawDescData
 }
 
-var file_calltree_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_calltree_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_calltree_v1_api_proto_goTypes = []any{
 	(*HealthRequest)(nil),     // 0: calltree.v1.HealthRequest
 	(*HealthResponse)(nil),    // 1: calltree.v1.HealthResponse
@@ -1444,67 +1575,70 @@ var file_calltree_v1_api_proto_goTypes = []any{
 	(*Item)(nil),              // 5: calltree.v1.Item
 	(*Update)(nil),            // 6: calltree.v1.Update
 	(*Excerpt)(nil),           // 7: calltree.v1.Excerpt
-	(*Decline)(nil),           // 8: calltree.v1.Decline
-	(*Permit)(nil),            // 9: calltree.v1.Permit
-	(*SignedPermit)(nil),      // 10: calltree.v1.SignedPermit
-	(*HistoryRequest)(nil),    // 11: calltree.v1.HistoryRequest
-	(*Position)(nil),          // 12: calltree.v1.Position
-	(*HistoryResponse)(nil),   // 13: calltree.v1.HistoryResponse
-	(*InspectRequest)(nil),    // 14: calltree.v1.InspectRequest
-	(*HoldsRequest)(nil),      // 15: calltree.v1.HoldsRequest
-	(*HoldsResponse)(nil),     // 16: calltree.v1.HoldsResponse
-	(*ExportRequest)(nil),     // 17: calltree.v1.ExportRequest
-	(*ExportResponse)(nil),    // 18: calltree.v1.ExportResponse
-	(*StateEntry)(nil),        // 19: calltree.v1.StateEntry
-	(*Certificate)(nil),       // 20: calltree.v1.Certificate
-	(*Proof)(nil),             // 21: calltree.v1.Proof
-	(*Signature)(nil),         // 22: calltree.v1.Signature
-	(*HoldDetail)(nil),        // 23: calltree.v1.HoldDetail
-	(*AnchorRequest)(nil),     // 24: calltree.v1.AnchorRequest
-	(*AnchorResponse)(nil),    // 25: calltree.v1.AnchorResponse
-	(*Inspection)(nil),        // 26: calltree.v1.Inspection
+	(*SharedPath)(nil),        // 8: calltree.v1.SharedPath
+	(*Decline)(nil),           // 9: calltree.v1.Decline
+	(*Permit)(nil),            // 10: calltree.v1.Permit
+	(*SignedPermit)(nil),      // 11: calltree.v1.SignedPermit
+	(*HistoryRequest)(nil),    // 12: calltree.v1.HistoryRequest
+	(*Position)(nil),          // 13: calltree.v1.Position
+	(*HistoryResponse)(nil),   // 14: calltree.v1.HistoryResponse
+	(*InspectRequest)(nil),    // 15: calltree.v1.InspectRequest
+	(*HoldsRequest)(nil),      // 16: calltree.v1.HoldsRequest
+	(*HoldsResponse)(nil),     // 17: calltree.v1.HoldsResponse
+	(*ExportRequest)(nil),     // 18: calltree.v1.ExportRequest
+	(*ExportResponse)(nil),    // 19: calltree.v1.ExportResponse
+	(*StateEntry)(nil),        // 20: calltree.v1.StateEntry
+	(*Certificate)(nil),       // 21: calltree.v1.Certificate
+	(*Proof)(nil),             // 22: calltree.v1.Proof
+	(*Signature)(nil),         // 23: calltree.v1.Signature
+	(*HoldDetail)(nil),        // 24: calltree.v1.HoldDetail
+	(*AnchorRequest)(nil),     // 25: calltree.v1.AnchorRequest
+	(*AnchorResponse)(nil),    // 26: calltree.v1.AnchorResponse
+	(*Inspection)(nil),        // 27: calltree.v1.Inspection
 }
 var file_calltree_v1_api_proto_depIdxs = []int32{
-	20, // 0: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
+	21, // 0: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
 	5,  // 1: calltree.v1.SubmitRequest.items:type_name -> calltree.v1.Item
 	7,  // 2: calltree.v1.Update.excerpts:type_name -> calltree.v1.Excerpt
-	8,  // 3: calltree.v1.Update.declines:type_name -> calltree.v1.Decline
-	20, // 4: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
-	20, // 5: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
-	21, // 6: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
-	22, // 7: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
-	10, // 8: calltree.v1.HistoryRequest.permit:type_name -> calltree.v1.SignedPermit
-	12, // 9: calltree.v1.HistoryRequest.from:type_name -> calltree.v1.Position
-	7,  // 10: calltree.v1.HistoryResponse.excerpts:type_name -> calltree.v1.Excerpt
-	12, // 11: calltree.v1.HistoryResponse.next:type_name -> calltree.v1.Position
-	10, // 12: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
-	10, // 13: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
-	23, // 14: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
-	10, // 15: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
-	19, // 16: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
-	0,  // 17: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
-	2,  // 18: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
-	24, // 19: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
-	4,  // 20: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
-	4,  // 21: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
-	11, // 22: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
-	14, // 23: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
-	15, // 24: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
-	17, // 25: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
-	1,  // 26: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
-	3,  // 27: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
-	25, // 28: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
-	6,  // 29: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
-	6,  // 30: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
-	13, // 31: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
-	26, // 32: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
-	16, // 33: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
-	18, // 34: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 3: calltree.v1.Update.declines:type_name -> calltree.v1.Decline
+	21, // 4: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
+	21, // 5: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
+	22, // 6: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
+	8,  // 7: calltree.v1.Excerpt.shared:type_name -> calltree.v1.SharedPath
+	23, // 8: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
+	11, // 9: calltree.v1.HistoryRequest.permit:type_name -> calltree.v1.SignedPermit
+	13, // 10: calltree.v1.HistoryRequest.from:type_name -> calltree.v1.Position
+	13, // 11: calltree.v1.HistoryRequest.count_until:type_name -> calltree.v1.Position
+	7,  // 12: calltree.v1.HistoryResponse.excerpts:type_name -> calltree.v1.Excerpt
+	13, // 13: calltree.v1.HistoryResponse.next:type_name -> calltree.v1.Position
+	11, // 14: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
+	11, // 15: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
+	24, // 16: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
+	11, // 17: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
+	20, // 18: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
+	0,  // 19: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
+	2,  // 20: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
+	25, // 21: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
+	4,  // 22: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
+	4,  // 23: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
+	12, // 24: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
+	15, // 25: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
+	16, // 26: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
+	18, // 27: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
+	1,  // 28: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
+	3,  // 29: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
+	26, // 30: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
+	6,  // 31: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
+	6,  // 32: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
+	14, // 33: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
+	27, // 34: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
+	17, // 35: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
+	19, // 36: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
+	28, // [28:37] is the sub-list for method output_type
+	19, // [19:28] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_api_proto_init() }
@@ -1527,7 +1661,7 @@ func file_calltree_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_api_proto_rawDesc), len(file_calltree_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

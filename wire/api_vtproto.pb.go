@@ -291,6 +291,16 @@ func (m *SubmitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SharedPaths {
+		i--
+		if m.SharedPaths {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.WaitMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitMs))
 		i--
@@ -445,6 +455,16 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BlockGapUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockGapUs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.NextBlockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.NextBlockUs)<<1)^uint32((m.NextBlockUs>>31))))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Leader != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leader))
 		i--
@@ -507,6 +527,16 @@ func (m *Excerpt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Shared != nil {
+		size, err := m.Shared.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.Anchor) > 0 {
 		i -= len(m.Anchor)
 		copy(dAtA[i:], m.Anchor)
@@ -547,6 +577,51 @@ func (m *Excerpt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa
 		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SharedPath) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SharedPath) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SharedPath) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Siblings) > 0 {
+		i -= len(m.Siblings)
+		copy(dAtA[i:], m.Siblings)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Siblings)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Depth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Depth))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -759,6 +834,26 @@ func (m *HistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CountUntil != nil {
+		size, err := m.CountUntil.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x42
+	}
+	if m.SharedPaths {
+		i--
+		if m.SharedPaths {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Mark) > 0 {
 		i -= len(m.Mark)
 		copy(dAtA[i:], m.Mark)
@@ -881,6 +976,11 @@ func (m *HistoryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Count != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Count))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Oldest != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Oldest))
@@ -1306,6 +1406,9 @@ func (m *SubmitRequest) SizeVT() (n int) {
 	if m.WaitMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitMs))
 	}
+	if m.SharedPaths {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1377,6 +1480,12 @@ func (m *Update) SizeVT() (n int) {
 	if m.Leader != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leader))
 	}
+	if m.NextBlockUs != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.NextBlockUs))
+	}
+	if m.BlockGapUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockGapUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1404,6 +1513,27 @@ func (m *Excerpt) SizeVT() (n int) {
 		}
 	}
 	l = len(m.Anchor)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Shared != nil {
+		l = m.Shared.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SharedPath) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Depth != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Depth))
+	}
+	l = len(m.Siblings)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1512,6 +1642,13 @@ func (m *HistoryRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SharedPaths {
+		n += 2
+	}
+	if m.CountUntil != nil {
+		l = m.CountUntil.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1550,6 +1687,9 @@ func (m *HistoryResponse) SizeVT() (n int) {
 	}
 	if m.Oldest != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Oldest))
+	}
+	if m.Count != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Count))
 	}
 	n += len(m.unknownFields)
 	return n

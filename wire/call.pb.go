@@ -243,10 +243,13 @@ type SignedCall struct {
 	// From 1.
 	Attempt    uint32       `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Signatures []*Signature `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// Empty, unless a signer has signed a batch that this call is in. Then there is a path for each signer: up to six
+	// sibling hashes end to end, lowest first, that lead from what the signer would have signed to what it did sign.
+	Paths [][]byte `protobuf:"bytes,4,rep,name=paths,proto3" json:"paths,omitempty"`
 	// Empty, or 16 random bytes, which nobody signs. A repeated refusal shows them, and is thereby known to be fresh.
-	Nonce []byte `protobuf:"bytes,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce []byte `protobuf:"bytes,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Only in the file of a dry run's draft: the private half of its sealing key. A validator declines a call that has it.
-	OpeningKey    []byte `protobuf:"bytes,5,opt,name=opening_key,json=openingKey,proto3" json:"opening_key,omitempty"`
+	OpeningKey    []byte `protobuf:"bytes,6,opt,name=opening_key,json=openingKey,proto3" json:"opening_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +301,13 @@ func (x *SignedCall) GetAttempt() uint32 {
 func (x *SignedCall) GetSignatures() []*Signature {
 	if x != nil {
 		return x.Signatures
+	}
+	return nil
+}
+
+func (x *SignedCall) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
 	}
 	return nil
 }
@@ -1327,7 +1337,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\vsealing_key\x18\v \x01(\fR\n" +
 	"sealingKey\x12\x1f\n" +
 	"\vprepared_ms\x18\f \x01(\x03R\n" +
-	"preparedMs\"\xa9\x01\n" +
+	"preparedMs\"\xbf\x01\n" +
 	"\n" +
 	"SignedCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\fR\x04call\x12\x18\n" +
@@ -1335,8 +1345,9 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x03 \x03(\v2\x16.calltree.v1.SignatureR\n" +
 	"signatures\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\fR\x05nonce\x12\x1f\n" +
-	"\vopening_key\x18\x05 \x01(\fR\n" +
+	"\x05paths\x18\x04 \x03(\fR\x05paths\x12\x14\n" +
+	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12\x1f\n" +
+	"\vopening_key\x18\x06 \x01(\fR\n" +
 	"openingKey\"\xe6\x01\n" +
 	"\x05Query\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +

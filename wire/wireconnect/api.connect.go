@@ -68,8 +68,8 @@ type ValidatorServiceClient interface {
 	Anchor(context.Context, *connect.Request[wire.AnchorRequest]) (*connect.Response[wire.AnchorResponse], error)
 	// Submit sends a batch, and waits for the certified leaves that answer it.
 	Submit(context.Context, *connect.Request[wire.SubmitRequest]) (*connect.Response[wire.Update], error)
-	// Session is Submit without end. It replies to the first request at once, and at least every 100 ms while it owes
-	// an answer. It follows every commit until it is applied.
+	// Session is Submit without end. It replies at once to the first request and to any empty one, and at least every
+	// 100 ms while it owes an answer. It follows every commit until it is applied.
 	Session(context.Context) *connect.BidiStreamForClient[wire.SubmitRequest, wire.Update]
 	// History waits for, and returns, the outcomes and events of the calls that the signer signed. If the position is
 	// still ahead of the validator after the wait, the error is out_of_range.
@@ -219,8 +219,8 @@ type ValidatorServiceHandler interface {
 	Anchor(context.Context, *connect.Request[wire.AnchorRequest]) (*connect.Response[wire.AnchorResponse], error)
 	// Submit sends a batch, and waits for the certified leaves that answer it.
 	Submit(context.Context, *connect.Request[wire.SubmitRequest]) (*connect.Response[wire.Update], error)
-	// Session is Submit without end. It replies to the first request at once, and at least every 100 ms while it owes
-	// an answer. It follows every commit until it is applied.
+	// Session is Submit without end. It replies at once to the first request and to any empty one, and at least every
+	// 100 ms while it owes an answer. It follows every commit until it is applied.
 	Session(context.Context, *connect.BidiStream[wire.SubmitRequest, wire.Update]) error
 	// History waits for, and returns, the outcomes and events of the calls that the signer signed. If the position is
 	// still ahead of the validator after the wait, the error is out_of_range.

@@ -75,10 +75,11 @@ type Config struct {
 // Courier carries one ledger's errands.
 type Courier struct {
 	Config
-	ctx     context.Context
-	seats   seats
-	errands map[uint64]*Errand
-	tag     uint64
+	ctx       context.Context
+	seats     seats
+	errands   map[uint64]*Errand
+	tag       uint64
+	timetable timetable
 	// usual is a smoothed upper estimate of how long a tree runs, by certified times that no validator can stretch.
 	usual time.Duration
 	// tolerance is the sweeps of silence that false alarms have added to the usual allowance.

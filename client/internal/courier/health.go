@@ -66,6 +66,7 @@ func (c *Courier) heard(now time.Time, s *session, update *wire.Update, statemen
 		c.decline(now, s, decline)
 	}
 	if s.seat == c.seats.current {
+		c.timetable = readTimetable(now, update)
 		c.followLeader(now, int(update.Leader))
 	}
 }

@@ -24,7 +24,9 @@ type Loop struct {
 	// lingering is set while a task that is not urgent is queued. Such tasks were last run at lingeredAt.
 	lingering  bool
 	lingeredAt time.Time
-	closed     bool
+	// until is a time before which such tasks need not run.
+	until  time.Time
+	closed bool
 }
 
 // New returns a loop that has yet to be run.
@@ -34,7 +36,7 @@ func New() *Loop {
 	return &Loop{timer: timer}
 }
 
-// Post queues a task for a pass that begins within Linger. It reports false if the loop has ended.
+// Post queues a task for a pass that begins within Linger, or by the time given to LingerUntil. It reports false if the loop has ended.
 func (l *Loop) Post(task Task) bool { return l.post(task, Linger) }
 
 // Rush is Post without lingering.
@@ -46,9 +48,20 @@ func (l *Loop) post(task Task, linger time.Duration) bool {
 	if !l.closed {
 		l.tasks = append(l.tasks, task)
 		l.lingering = l.lingering || linger > 0
-		l.wakeBy(l.lingeredAt.Add(linger))
+		at := l.lingeredAt.Add(linger)
+		if linger > 0 && l.until.After(at) {
+			at = l.until
+		}
+		l.wakeBy(at)
 	}
 	return !l.closed
+}
+
+// LingerUntil lets the tasks that are posted from now on wait until a time.
+func (l *Loop) LingerUntil(at time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.until = at
 }
 
 // WakeBy asks for a pass no later than a time.

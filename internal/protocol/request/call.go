@@ -27,7 +27,7 @@ type Call struct {
 	// Ledger is the root, which Method names.
 	Ledger string
 	Intent identity.Digest
-	// Claims[i] is the signature of Signers[i], not yet verified.
+	// Claims[i] is the signature of Signers[i], not yet verified. Calls that were signed in one batch have equal claims.
 	Claims []identity.Claim
 	Nonce  []byte
 	// Raw is the encoded SignedCall.
@@ -64,9 +64,29 @@ func ParseCall(consortium, raw []byte) (*Call, error) {
 		}
 		claims[i] = identity.Claim{Digest: SignerDigest(digest, i, signed.Attempt), Signature: signature}
 	}
+	if err := followPaths(claims, signed.Paths); err != nil {
+		return nil, err
+	}
 	call := &Call{Call: body, Attempt: signed.Attempt, Intent: Intent(body), Claims: claims, Nonce: signed.Nonce, Raw: raw}
 	call.Ledger, _, _, _ = SplitMethod(body.Method)
 	return call, nil
+}
+
+// followPaths turns each claim about a call into one about the batch that the call was signed in.
+func followPaths(claims []identity.Claim, paths [][]byte) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	if len(paths) != len(claims) || !slices.ContainsFunc(paths, func(path []byte) bool { return len(path) > 0 }) {
+		return errors.New("the call must have no paths, or else one for each signer of which some are not empty")
+	}
+	for i, path := range paths {
+		var ok bool
+		if claims[i].Digest, ok = identity.BatchRoot(claims[i].Digest, path); !ok {
+			return fmt.Errorf("a path has %d bytes, which no batch of up to %d calls gives", len(path), identity.BatchSize)
+		}
+	}
+	return nil
 }
 
 // OpenCall reads and checks an encoded Call that may not be signed yet.
@@ -153,7 +173,8 @@ func SignCall(call *wire.Call, attempt uint32, keys ...crypto.Signer) ([]byte, e
 // Fields of a SignedCall.
 const (
 	signaturesField = 3
-	nonceField      = 4
+	pathsField      = 4
+	nonceField      = 5
 )
 
 var nonceHead = protowire.AppendVarint(protowire.AppendTag(nil, nonceField, protowire.BytesType), limits.CallNonceBytes)
@@ -168,7 +189,8 @@ func WithNonce(signed, nonce []byte) []byte {
 func WithoutNonce(signed []byte) []byte {
 	var last protowire.Number
 	for rest := signed; len(rest) > 0; {
-		if last == signaturesField && len(rest) == len(nonceHead)+limits.CallNonceBytes && bytes.HasPrefix(rest, nonceHead) {
+		signedSoFar := last == signaturesField || last == pathsField
+		if signedSoFar && len(rest) == len(nonceHead)+limits.CallNonceBytes && bytes.HasPrefix(rest, nonceHead) {
 			return signed[:len(signed)-len(rest)]
 		}
 		number, _, size := protowire.ConsumeField(rest)

@@ -45,6 +45,9 @@ type Config struct {
 	Ledger     string
 	Verifier   Verifier
 	Backend    Backend
+	// NextBlock, if set, says when this validator will next close a block, and the time between its blocks. The gap is
+	// zero unless it leads. It is asked for every update, and must be cheap.
+	NextBlock func() (at time.Time, gap time.Duration)
 }
 
 // Server implements wireconnect.ValidatorServiceHandler.

@@ -223,5 +223,10 @@ func (s *Server) send(stream *stream, update *wire.Update) error {
 		return errNotReady()
 	}
 	update.Leader = health.GetLeader()
+	if s.config.NextBlock != nil {
+		if at, gap := s.config.NextBlock(); gap > 0 {
+			update.NextBlockUs, update.BlockGapUs = int32(max(time.Until(at), -gap).Microseconds()), uint32(gap.Microseconds())
+		}
+	}
 	return stream.Send(update)
 }

@@ -20,7 +20,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/api.proto.
  */
 export const file_calltree_v1_api: GenFile = /*@__PURE__*/
-  fileDesc("ChVjYWxsdHJlZS92MS9hcGkucHJvdG8SC2NhbGx0cmVlLnYxIg8KDUhlYWx0aFJlcXVlc3Qi+wEKDkhlYWx0aFJlc3BvbnNlEg4KBmxlZGdlchgBIAEoCRIRCgl2YWxpZGF0b3IYAiABKAkSDQoFcmVhZHkYAyABKAgSDgoGaGVpZ2h0GAQgASgEEg0KBWVwb2NoGAUgASgEEgwKBHNlYXQYBiABKAUSDgoGbGVhZGVyGAcgASgFEhAKCHdhcm5pbmdzGAggAygJEg8KB3RpbWVfbXMYCSABKAMSFAoMaGlzdG9yeV9mcm9tGAogASgEEhUKDWhpc3Rvcnlfd2hvbGUYCyABKAgSFwoPaGlzdG9yeV9jb3B5aW5nGA0gASgIEhEKCWRpc2tfZnVsbBgMIAEoCCIhChBIYW5kb3ZlcnNSZXF1ZXN0Eg0KBWVwb2NoGAEgASgEIkAKEUhhbmRvdmVyc1Jlc3BvbnNlEisKCWhhbmRvdmVycxgBIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlImgKDVN1Ym1pdFJlcXVlc3QSIAoFaXRlbXMYASADKAsyES5jYWxsdHJlZS52MS5JdGVtEg0KBWVwb2NoGAIgASgEEhUKDXVudGlsX2FwcGxpZWQYAyABKAgSDwoHd2FpdF9tcxgEIAEoDSJQCgRJdGVtEgsKA3RhZxgBIAEoBBIOCgRjYWxsGAIgASgMSAASDwoFcXVlcnkYAyABKAxIABIQCgZkZWNyZWUYBCABKAxIAEIICgZzaWduZWQiaAoGVXBkYXRlEiYKCGV4Y2VycHRzGAEgAygLMhQuY2FsbHRyZWUudjEuRXhjZXJwdBImCghkZWNsaW5lcxgCIAMoCzIULmNhbGx0cmVlLnYxLkRlY2xpbmUSDgoGbGVhZGVyGAMgASgFIpkBCgdFeGNlcnB0EisKCWhhbmRvdmVycxgBIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEi0KC2NlcnRpZmljYXRlGAIgASgLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSIgoGcHJvb2ZzGAMgAygLMhIuY2FsbHRyZWUudjEuUHJvb2YSDgoGYW5jaG9yGAQgASgMIkwKB0RlY2xpbmUSCwoDdGFnGAEgASgEEgwKBGNvZGUYAiABKAkSDgoGcmVhc29uGAMgASgJEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNInEKBlBlcm1pdBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBnNpZ25lchgEIAEoCRIOCgZtZXRob2QYBSABKAkSEgoKZXhwaXJlc19tcxgGIAEoAyJJCgxTaWduZWRQZXJtaXQSDgoGcGVybWl0GAEgASgMEikKCXNpZ25hdHVyZRgCIAEoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSKgAQoOSGlzdG9yeVJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EiMKBGZyb20YAiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhINCgVlcG9jaBgDIAEoBBIPCgd3YWl0X21zGAQgASgNEhAKCGV2ZXJ5b25lGAUgASgIEgwKBG1hcmsYBiABKAwiKQoIUG9zaXRpb24SDgoGaGVpZ2h0GAEgASgEEg0KBWluZGV4GAIgASgNIm4KD0hpc3RvcnlSZXNwb25zZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSIwoEbmV4dBgCIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEg4KBm9sZGVzdBgDIAEoBCI7Cg5JbnNwZWN0UmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQiVAoMSG9sZHNSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdBILCgNrZXkYAiABKAkSDAoEcm9vdBgDIAEoCSI3Cg1Ib2xkc1Jlc3BvbnNlEiYKBWhvbGRzGAEgAygLMhcuY2FsbHRyZWUudjEuSG9sZERldGFpbCI6Cg1FeHBvcnRSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdCI6Cg5FeHBvcnRSZXNwb25zZRIoCgdlbnRyaWVzGAEgAygLMhcuY2FsbHRyZWUudjEuU3RhdGVFbnRyeSInCgpTdGF0ZUVudHJ5EgsKA2tleRgBIAEoCRIMCgRqc29uGAIgASgMMvwEChBWYWxpZGF0b3JTZXJ2aWNlEkYKBkhlYWx0aBIaLmNhbGx0cmVlLnYxLkhlYWx0aFJlcXVlc3QaGy5jYWxsdHJlZS52MS5IZWFsdGhSZXNwb25zZSIDkAIBEk8KCUhhbmRvdmVycxIdLmNhbGx0cmVlLnYxLkhhbmRvdmVyc1JlcXVlc3QaHi5jYWxsdHJlZS52MS5IYW5kb3ZlcnNSZXNwb25zZSIDkAIBEkYKBkFuY2hvchIaLmNhbGx0cmVlLnYxLkFuY2hvclJlcXVlc3QaGy5jYWxsdHJlZS52MS5BbmNob3JSZXNwb25zZSIDkAIBEjkKBlN1Ym1pdBIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUSPgoHU2Vzc2lvbhIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUoATABEkQKB0hpc3RvcnkSGy5jYWxsdHJlZS52MS5IaXN0b3J5UmVxdWVzdBocLmNhbGx0cmVlLnYxLkhpc3RvcnlSZXNwb25zZRI/CgdJbnNwZWN0EhsuY2FsbHRyZWUudjEuSW5zcGVjdFJlcXVlc3QaFy5jYWxsdHJlZS52MS5JbnNwZWN0aW9uEkAKBUhvbGRzEhkuY2FsbHRyZWUudjEuSG9sZHNSZXF1ZXN0GhouY2FsbHRyZWUudjEuSG9sZHNSZXNwb25zZTABEkMKBkV4cG9ydBIaLmNhbGx0cmVlLnYxLkV4cG9ydFJlcXVlc3QaGy5jYWxsdHJlZS52MS5FeHBvcnRSZXNwb25zZTABQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_block, file_calltree_v1_consortium, file_calltree_v1_inspect, file_calltree_v1_receipt]);
+  fileDesc("ChVjYWxsdHJlZS92MS9hcGkucHJvdG8SC2NhbGx0cmVlLnYxIg8KDUhlYWx0aFJlcXVlc3Qi+wEKDkhlYWx0aFJlc3BvbnNlEg4KBmxlZGdlchgBIAEoCRIRCgl2YWxpZGF0b3IYAiABKAkSDQoFcmVhZHkYAyABKAgSDgoGaGVpZ2h0GAQgASgEEg0KBWVwb2NoGAUgASgEEgwKBHNlYXQYBiABKAUSDgoGbGVhZGVyGAcgASgFEhAKCHdhcm5pbmdzGAggAygJEg8KB3RpbWVfbXMYCSABKAMSFAoMaGlzdG9yeV9mcm9tGAogASgEEhUKDWhpc3Rvcnlfd2hvbGUYCyABKAgSFwoPaGlzdG9yeV9jb3B5aW5nGA0gASgIEhEKCWRpc2tfZnVsbBgMIAEoCCIhChBIYW5kb3ZlcnNSZXF1ZXN0Eg0KBWVwb2NoGAEgASgEIkAKEUhhbmRvdmVyc1Jlc3BvbnNlEisKCWhhbmRvdmVycxgBIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlIn4KDVN1Ym1pdFJlcXVlc3QSIAoFaXRlbXMYASADKAsyES5jYWxsdHJlZS52MS5JdGVtEg0KBWVwb2NoGAIgASgEEhUKDXVudGlsX2FwcGxpZWQYAyABKAgSDwoHd2FpdF9tcxgEIAEoDRIUCgxzaGFyZWRfcGF0aHMYBSABKAgiUAoESXRlbRILCgN0YWcYASABKAQSDgoEY2FsbBgCIAEoDEgAEg8KBXF1ZXJ5GAMgASgMSAASEAoGZGVjcmVlGAQgASgMSABCCAoGc2lnbmVkIpUBCgZVcGRhdGUSJgoIZXhjZXJwdHMYASADKAsyFC5jYWxsdHJlZS52MS5FeGNlcnB0EiYKCGRlY2xpbmVzGAIgAygLMhQuY2FsbHRyZWUudjEuRGVjbGluZRIOCgZsZWFkZXIYAyABKAUSFQoNbmV4dF9ibG9ja191cxgEIAEoERIUCgxibG9ja19nYXBfdXMYBSABKA0iwgEKB0V4Y2VycHQSKwoJaGFuZG92ZXJzGAEgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSLQoLY2VydGlmaWNhdGUYAiABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIiCgZwcm9vZnMYAyADKAsyEi5jYWxsdHJlZS52MS5Qcm9vZhIOCgZhbmNob3IYBCABKAwSJwoGc2hhcmVkGAUgASgLMhcuY2FsbHRyZWUudjEuU2hhcmVkUGF0aCItCgpTaGFyZWRQYXRoEg0KBWRlcHRoGAEgASgNEhAKCHNpYmxpbmdzGAIgASgMIkwKB0RlY2xpbmUSCwoDdGFnGAEgASgEEgwKBGNvZGUYAiABKAkSDgoGcmVhc29uGAMgASgJEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNInEKBlBlcm1pdBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBnNpZ25lchgEIAEoCRIOCgZtZXRob2QYBSABKAkSEgoKZXhwaXJlc19tcxgGIAEoAyJJCgxTaWduZWRQZXJtaXQSDgoGcGVybWl0GAEgASgMEikKCXNpZ25hdHVyZRgCIAEoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSLiAQoOSGlzdG9yeVJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EiMKBGZyb20YAiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhINCgVlcG9jaBgDIAEoBBIPCgd3YWl0X21zGAQgASgNEhAKCGV2ZXJ5b25lGAUgASgIEgwKBG1hcmsYBiABKAwSFAoMc2hhcmVkX3BhdGhzGAcgASgIEioKC2NvdW50X3VudGlsGAggASgLMhUuY2FsbHRyZWUudjEuUG9zaXRpb24iKQoIUG9zaXRpb24SDgoGaGVpZ2h0GAEgASgEEg0KBWluZGV4GAIgASgNIn0KD0hpc3RvcnlSZXNwb25zZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSIwoEbmV4dBgCIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEg4KBm9sZGVzdBgDIAEoBBINCgVjb3VudBgEIAEoBCI7Cg5JbnNwZWN0UmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQiVAoMSG9sZHNSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdBILCgNrZXkYAiABKAkSDAoEcm9vdBgDIAEoCSI3Cg1Ib2xkc1Jlc3BvbnNlEiYKBWhvbGRzGAEgAygLMhcuY2FsbHRyZWUudjEuSG9sZERldGFpbCI6Cg1FeHBvcnRSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdCI6Cg5FeHBvcnRSZXNwb25zZRIoCgdlbnRyaWVzGAEgAygLMhcuY2FsbHRyZWUudjEuU3RhdGVFbnRyeSInCgpTdGF0ZUVudHJ5EgsKA2tleRgBIAEoCRIMCgRqc29uGAIgASgMMvwEChBWYWxpZGF0b3JTZXJ2aWNlEkYKBkhlYWx0aBIaLmNhbGx0cmVlLnYxLkhlYWx0aFJlcXVlc3QaGy5jYWxsdHJlZS52MS5IZWFsdGhSZXNwb25zZSIDkAIBEk8KCUhhbmRvdmVycxIdLmNhbGx0cmVlLnYxLkhhbmRvdmVyc1JlcXVlc3QaHi5jYWxsdHJlZS52MS5IYW5kb3ZlcnNSZXNwb25zZSIDkAIBEkYKBkFuY2hvchIaLmNhbGx0cmVlLnYxLkFuY2hvclJlcXVlc3QaGy5jYWxsdHJlZS52MS5BbmNob3JSZXNwb25zZSIDkAIBEjkKBlN1Ym1pdBIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUSPgoHU2Vzc2lvbhIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUoATABEkQKB0hpc3RvcnkSGy5jYWxsdHJlZS52MS5IaXN0b3J5UmVxdWVzdBocLmNhbGx0cmVlLnYxLkhpc3RvcnlSZXNwb25zZRI/CgdJbnNwZWN0EhsuY2FsbHRyZWUudjEuSW5zcGVjdFJlcXVlc3QaFy5jYWxsdHJlZS52MS5JbnNwZWN0aW9uEkAKBUhvbGRzEhkuY2FsbHRyZWUudjEuSG9sZHNSZXF1ZXN0GhouY2FsbHRyZWUudjEuSG9sZHNSZXNwb25zZTABEkMKBkV4cG9ydBIaLmNhbGx0cmVlLnYxLkV4cG9ydFJlcXVlc3QaGy5jYWxsdHJlZS52MS5FeHBvcnRSZXNwb25zZTABQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_block, file_calltree_v1_consortium, file_calltree_v1_inspect, file_calltree_v1_receipt]);
 
 /**
  * @generated from message calltree.v1.HealthRequest
@@ -197,6 +197,13 @@ export type SubmitRequest = Message<"calltree.v1.SubmitRequest"> & {
    * @generated from field: uint32 wait_ms = 4;
    */
   waitMs: number;
+
+  /**
+   * The client can check a SharedPath. In a session, only the first request says so.
+   *
+   * @generated from field: bool shared_paths = 5;
+   */
+  sharedPaths: boolean;
 };
 
 /**
@@ -272,6 +279,19 @@ export type Update = Message<"calltree.v1.Update"> & {
    * @generated from field: int32 leader = 3;
    */
   leader: number;
+
+  /**
+   * Only from the leader: how soon it will close its next block, which may be overdue, and the time between blocks. A
+   * request that arrives sooner gains nothing, so a busy client can sign and send once for each block.
+   *
+   * @generated from field: sint32 next_block_us = 4;
+   */
+  nextBlockUs: number;
+
+  /**
+   * @generated from field: uint32 block_gap_us = 5;
+   */
+  blockGapUs: number;
 };
 
 /**
@@ -310,6 +330,13 @@ export type Excerpt = Message<"calltree.v1.Excerpt"> & {
    * @generated from field: bytes anchor = 4;
    */
   anchor: Uint8Array;
+
+  /**
+   * If set, it takes the place of the proofs' own paths, and their indexes ascend.
+   *
+   * @generated from field: calltree.v1.SharedPath shared = 5;
+   */
+  shared?: SharedPath | undefined;
 };
 
 /**
@@ -318,6 +345,34 @@ export type Excerpt = Message<"calltree.v1.Excerpt"> & {
  */
 export const ExcerptSchema: GenMessage<Excerpt> = /*@__PURE__*/
   messageDesc(file_calltree_v1_api, 7);
+
+/**
+ * SharedPath proves several leaves of one block at once.
+ *
+ * @generated from message calltree.v1.SharedPath
+ */
+export type SharedPath = Message<"calltree.v1.SharedPath"> & {
+  /**
+   * How many hashes one leaf's path would have.
+   *
+   * @generated from field: uint32 depth = 1;
+   */
+  depth: number;
+
+  /**
+   * The hashes that the leaves themselves do not give, end to end: lowest level first, and from left to right.
+   *
+   * @generated from field: bytes siblings = 2;
+   */
+  siblings: Uint8Array;
+};
+
+/**
+ * Describes the message calltree.v1.SharedPath.
+ * Use `create(SharedPathSchema)` to create a new message.
+ */
+export const SharedPathSchema: GenMessage<SharedPath> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 8);
 
 /**
  * Decline says that this validator did not take an item. It is not certified, and so is not an outcome.
@@ -355,7 +410,7 @@ export type Decline = Message<"calltree.v1.Decline"> & {
  * Use `create(DeclineSchema)` to create a new message.
  */
 export const DeclineSchema: GenMessage<Decline> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 8);
+  messageDesc(file_calltree_v1_api, 9);
 
 /**
  * Permit shows who is asking, for the methods that are not ordered.
@@ -405,7 +460,7 @@ export type Permit = Message<"calltree.v1.Permit"> & {
  * Use `create(PermitSchema)` to create a new message.
  */
 export const PermitSchema: GenMessage<Permit> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 9);
+  messageDesc(file_calltree_v1_api, 10);
 
 /**
  * @generated from message calltree.v1.SignedPermit
@@ -427,7 +482,7 @@ export type SignedPermit = Message<"calltree.v1.SignedPermit"> & {
  * Use `create(SignedPermitSchema)` to create a new message.
  */
 export const SignedPermitSchema: GenMessage<SignedPermit> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 10);
+  messageDesc(file_calltree_v1_api, 11);
 
 /**
  * @generated from message calltree.v1.HistoryRequest
@@ -471,6 +526,20 @@ export type HistoryRequest = Message<"calltree.v1.HistoryRequest"> & {
    * @generated from field: bytes mark = 6;
    */
   mark: Uint8Array;
+
+  /**
+   * The client can check a SharedPath.
+   *
+   * @generated from field: bool shared_paths = 7;
+   */
+  sharedPaths: boolean;
+
+  /**
+   * If set, the validator only counts the entries before this position, and waits until it has every block before it.
+   *
+   * @generated from field: calltree.v1.Position count_until = 8;
+   */
+  countUntil?: Position | undefined;
 };
 
 /**
@@ -478,7 +547,7 @@ export type HistoryRequest = Message<"calltree.v1.HistoryRequest"> & {
  * Use `create(HistoryRequestSchema)` to create a new message.
  */
 export const HistoryRequestSchema: GenMessage<HistoryRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 11);
+  messageDesc(file_calltree_v1_api, 12);
 
 /**
  * Position is a leaf's place in its ledger, which is the same on every validator.
@@ -502,7 +571,7 @@ export type Position = Message<"calltree.v1.Position"> & {
  * Use `create(PositionSchema)` to create a new message.
  */
 export const PositionSchema: GenMessage<Position> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 12);
+  messageDesc(file_calltree_v1_api, 13);
 
 /**
  * @generated from message calltree.v1.HistoryResponse
@@ -526,6 +595,13 @@ export type HistoryResponse = Message<"calltree.v1.HistoryResponse"> & {
    * @generated from field: uint64 oldest = 3;
    */
   oldest: bigint;
+
+  /**
+   * Instead of excerpts, if the request was for a count.
+   *
+   * @generated from field: uint64 count = 4;
+   */
+  count: bigint;
 };
 
 /**
@@ -533,7 +609,7 @@ export type HistoryResponse = Message<"calltree.v1.HistoryResponse"> & {
  * Use `create(HistoryResponseSchema)` to create a new message.
  */
 export const HistoryResponseSchema: GenMessage<HistoryResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 13);
+  messageDesc(file_calltree_v1_api, 14);
 
 /**
  * @generated from message calltree.v1.InspectRequest
@@ -550,7 +626,7 @@ export type InspectRequest = Message<"calltree.v1.InspectRequest"> & {
  * Use `create(InspectRequestSchema)` to create a new message.
  */
 export const InspectRequestSchema: GenMessage<InspectRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 14);
+  messageDesc(file_calltree_v1_api, 15);
 
 /**
  * @generated from message calltree.v1.HoldsRequest
@@ -581,7 +657,7 @@ export type HoldsRequest = Message<"calltree.v1.HoldsRequest"> & {
  * Use `create(HoldsRequestSchema)` to create a new message.
  */
 export const HoldsRequestSchema: GenMessage<HoldsRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 15);
+  messageDesc(file_calltree_v1_api, 16);
 
 /**
  * HoldsResponse is the next part of a list that is as of one height.
@@ -600,7 +676,7 @@ export type HoldsResponse = Message<"calltree.v1.HoldsResponse"> & {
  * Use `create(HoldsResponseSchema)` to create a new message.
  */
 export const HoldsResponseSchema: GenMessage<HoldsResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 16);
+  messageDesc(file_calltree_v1_api, 17);
 
 /**
  * @generated from message calltree.v1.ExportRequest
@@ -617,7 +693,7 @@ export type ExportRequest = Message<"calltree.v1.ExportRequest"> & {
  * Use `create(ExportRequestSchema)` to create a new message.
  */
 export const ExportRequestSchema: GenMessage<ExportRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 17);
+  messageDesc(file_calltree_v1_api, 18);
 
 /**
  * ExportResponse is the next committed keys, in order, as of one height.
@@ -636,7 +712,7 @@ export type ExportResponse = Message<"calltree.v1.ExportResponse"> & {
  * Use `create(ExportResponseSchema)` to create a new message.
  */
 export const ExportResponseSchema: GenMessage<ExportResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 18);
+  messageDesc(file_calltree_v1_api, 19);
 
 /**
  * @generated from message calltree.v1.StateEntry
@@ -660,7 +736,7 @@ export type StateEntry = Message<"calltree.v1.StateEntry"> & {
  * Use `create(StateEntrySchema)` to create a new message.
  */
 export const StateEntrySchema: GenMessage<StateEntry> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 19);
+  messageDesc(file_calltree_v1_api, 20);
 
 /**
  * @generated from service calltree.v1.ValidatorService
@@ -705,8 +781,8 @@ export const ValidatorService: GenService<{
     output: typeof UpdateSchema;
   },
   /**
-   * Session is Submit without end. It replies to the first request at once, and at least every 100 ms while it owes
-   * an answer. It follows every commit until it is applied.
+   * Session is Submit without end. It replies at once to the first request and to any empty one, and at least every
+   * 100 ms while it owes an answer. It follows every commit until it is applied.
    *
    * @generated from rpc calltree.v1.ValidatorService.Session
    */
