@@ -69,7 +69,7 @@ func newDraft(consortium []byte, call Call, preparedMs int64) (*Draft, error) {
 // keys are the members' own is for the ledger to say.
 func ParseDraft(consortium, file []byte) (*Draft, error) {
 	var signed wire.SignedCall
-	if request.OpenEnvelope("call", file, limits.RequestBytes, &signed) != nil || len(signed.Call) == 0 {
+	if request.OpenEnvelope("call", bytes.Clone(file), limits.RequestBytes, &signed) != nil || len(signed.Call) == 0 {
 		return nil, errors.New("not a prepared call")
 	}
 	body, err := request.OpenCall(consortium, signed.Call)

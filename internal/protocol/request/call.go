@@ -14,6 +14,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
@@ -91,10 +92,13 @@ func followPaths(claims []identity.Claim, paths [][]byte) error {
 
 // OpenCall reads and checks an encoded Call that may not be signed yet.
 func OpenCall(consortium, encoded []byte) (*wire.Call, error) {
+	// The fields share one copy, so that a ledger which keeps them does not keep the block that they came in.
 	call := new(wire.Call)
-	if err := Open("call", consortium, encoded, call); err != nil {
+	options := untrusted.Options{SmallParts: limits.QueryItems, Borrow: true}
+	if err := open(options, "call", consortium, bytes.Clone(encoded), call); err != nil {
 		return nil, err
 	}
+	call.Args, call.SealingKey = slices.Clip(call.Args), slices.Clip(call.SealingKey)
 	if err := CheckCall(call); err != nil {
 		return nil, err
 	}

@@ -11,8 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/untrusted"
@@ -66,7 +64,7 @@ func ReadingDigest(consortium []byte, ledger string, height uint64, timeMs int64
 
 // Addressed is the signed part of a request, which says what it is meant for.
 type Addressed interface {
-	proto.Message
+	untrusted.Generated
 	GetVersion() uint32
 	GetConsortium() []byte
 }
@@ -74,31 +72,35 @@ type Addressed interface {
 // Open decodes the signed part of a request. It refuses one of another version or consortium, and one that holds anything
 // which its signer may not have been shown.
 func Open(what string, consortium, encoded []byte, body Addressed) error {
-	if err := (untrusted.Options{SmallParts: limits.QueryItems}).Unmarshal(encoded, body); err != nil {
-		return fmt.Errorf("the %s is malformed: %w", what, err)
+	return open(untrusted.Options{SmallParts: limits.QueryItems}, what, consortium, encoded, body)
+}
+
+func open(options untrusted.Options, what string, consortium, encoded []byte, body Addressed) error {
+	inexact := options.UnmarshalExact(encoded, body)
+	// A later version may have more fields, and is to be refused for its version.
+	if inexact != nil {
+		if err := options.Unmarshal(encoded, body); err != nil {
+			return fmt.Errorf("the %s is malformed: %w", what, err)
+		}
 	}
 	switch {
 	case !limits.Readable(body.GetVersion()):
 		return fmt.Errorf("the %s has format version %d, and only 1 to %d are understood", what, body.GetVersion(), limits.Version)
 	case !bytes.Equal(body.GetConsortium(), consortium):
 		return fmt.Errorf("the %s is meant for another consortium: %.8x, not %.8x", what, body.GetConsortium(), consortium)
-	}
-	if err := untrusted.Exact(encoded, body); err != nil {
-		return fmt.Errorf("the %s is malformed: %w", what, err)
+	case inexact != nil:
+		return fmt.Errorf("the %s is malformed: %w", what, inexact)
 	}
 	return nil
 }
 
-// OpenEnvelope decodes a request with its signatures, and refuses one that has been padded on its way.
-func OpenEnvelope(what string, raw []byte, limit int, envelope proto.Message) error {
+// OpenEnvelope decodes a request with its signatures, and refuses one that has been padded on its way. The envelope
+// points into raw, which must not change afterwards.
+func OpenEnvelope(what string, raw []byte, limit int, envelope untrusted.Generated) error {
 	if len(raw) > limit {
 		return fmt.Errorf("the signed %s has %d bytes, and the limit is %d", what, len(raw), limit)
 	}
-	err := untrusted.ExactInOrder(raw, envelope)
-	if err == nil {
-		err = untrusted.Options{SmallParts: limits.Signers}.Unmarshal(raw, envelope)
-	}
-	if err != nil {
+	if err := (untrusted.Options{SmallParts: 2 * limits.Signers, Borrow: true}).UnmarshalEnvelope(raw, envelope); err != nil {
 		return fmt.Errorf("the signed %s is malformed: %w", what, err)
 	}
 	return nil

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"reflect"
+	"sync"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -16,61 +19,146 @@ import (
 // It is not a test for one canonical encoding, since honest encoders differ: fields may come in any order, and a zero
 // may be written out. Only the message's type is used.
 func Exact(encoded []byte, message proto.Message) error {
-	return exact(encoded, message.ProtoReflect().Descriptor(), false, depth)
+	return new(inspection).walk(encoded, rulesOf(message), depth)
 }
 
-// ExactInOrder is Exact for an envelope. No signature covers one, so anyone could make copies of it by shuffling its fields.
-func ExactInOrder(encoded []byte, message proto.Message) error {
-	return exact(encoded, message.ProtoReflect().Descriptor(), true, depth)
+// UnmarshalExact is Exact and Unmarshal, with one pass over the encoding for the checks of both.
+func (o Options) UnmarshalExact(encoded []byte, message Generated) error {
+	return o.unmarshalInspected(&inspection{}, encoded, message)
+}
+
+// UnmarshalEnvelope is UnmarshalExact for a message whose fields must also be in order. No signature covers an envelope, so
+// anyone could make copies of one by shuffling its fields.
+func (o Options) UnmarshalEnvelope(encoded []byte, message Generated) error {
+	return o.unmarshalInspected(&inspection{inOrder: true}, encoded, message)
+}
+
+// Generated is a message with generated decoders.
+type Generated interface {
+	proto.Message
+	generated
+	Reset()
+}
+
+func (o Options) unmarshalInspected(in *inspection, encoded []byte, message Generated) error {
+	err := in.walk(encoded, rulesOf(message), depth)
+	switch message.Reset(); {
+	case err != nil:
+		return err
+	case o.swarm(in.survey, encoded):
+		return ErrSwarm
+	case in.garbled:
+		return ErrMalformed
+	case o.Borrow:
+		return message.UnmarshalVTUnsafe(encoded)
+	}
+	return message.UnmarshalVT(encoded)
+}
+
+// rules are what a descriptor says of an exact encoding, by field number.
+type rules struct {
+	name   protoreflect.Name
+	fields []rule
+}
+
+type rule struct {
+	name protoreflect.Name // empty if there is no such field
+	kind protoreflect.Kind
+	wire protowire.Type
+	// once is the field's bit among those that may not repeat. The fields of a oneof share the bit of the first.
+	once    uint64
+	message *rules
+}
+
+var knownRules sync.Map // reflect.Type to *rules
+
+func rulesOf(message proto.Message) *rules {
+	known, ok := knownRules.Load(reflect.TypeOf(message))
+	if !ok {
+		known = newRules(message.ProtoReflect().Descriptor(), map[protoreflect.FullName]*rules{})
+		knownRules.Store(reflect.TypeOf(message), known)
+	}
+	return known.(*rules)
+}
+
+func newRules(message protoreflect.MessageDescriptor, begun map[protoreflect.FullName]*rules) *rules {
+	r := &rules{name: message.Name()}
+	begun[message.FullName()] = r
+	for i := range message.Fields().Len() {
+		field := message.Fields().Get(i)
+		f := rule{name: field.Name(), kind: field.Kind(), wire: wireType(field.Kind())}
+		if oneof := field.ContainingOneof(); oneof != nil {
+			f.once = 1 << oneof.Fields().Get(0).Index()
+		} else if !field.IsList() {
+			f.once = 1 << i
+		}
+		if inner := field.Message(); inner != nil {
+			if f.message = begun[inner.FullName()]; f.message == nil {
+				f.message = newRules(inner, begun)
+			}
+		}
+		for len(r.fields) <= int(field.Number()) {
+			r.fields = append(r.fields, rule{})
+		}
+		r.fields[field.Number()] = f
+	}
+	return r
 }
 
 var errPadded = errors.New("is padded or cut short")
 
-func exact(encoded []byte, message protoreflect.MessageDescriptor, inOrder bool, depth int) error {
-	fields := message.Fields()
-	var seen uint64 // One bit for each field. The fields of a oneof share the bit of the first.
+// inspection is one pass over an encoding that must be exact.
+type inspection struct {
+	survey
+	inOrder bool
+	// garbled is set if a string is not UTF-8.
+	garbled bool
+}
+
+func (in *inspection) walk(encoded []byte, message *rules, depth int) error {
+	var seen uint64
 	var last protowire.Number
 	for len(encoded) > 0 {
 		tag, rest, ok := shortestVarint(encoded)
 		if !ok || depth == 0 {
-			return fmt.Errorf("%s %w", message.Name(), errPadded)
+			return fmt.Errorf("%s %w", message.name, errPadded)
 		}
 		number, kind := protowire.DecodeTag(tag)
-		field := fields.ByNumber(number)
-		if field == nil {
-			return fmt.Errorf("%s has a field %d that this version does not know", message.Name(), number)
+		if number < 0 || int(number) >= len(message.fields) || message.fields[number].name == "" {
+			return fmt.Errorf("%s has a field %d that this version does not know", message.name, number)
 		}
-		slot := field.Index()
-		if oneof := field.ContainingOneof(); oneof != nil {
-			slot = oneof.Fields().Get(0).Index()
-		}
-		value, rest, err := exactValue(rest, field, kind)
+		field := &message.fields[number]
+		value, rest, err := field.take(rest, kind)
 		switch {
 		case err != nil:
-		case seen&(1<<slot) != 0 && !field.IsList():
+		case seen&field.once != 0:
 			err = errors.New("is given twice")
-		case inOrder && number < last:
+		case in.inOrder && number < last:
 			err = errors.New("is out of order")
-		case field.Message() != nil:
-			if err := exact(value, field.Message(), inOrder, depth-1); err != nil {
+		case field.message != nil:
+			in.words += messageWords
+			if err := in.walk(value, field.message, depth-1); err != nil {
 				return err
 			}
+		case field.once == 0:
+			in.words += elementWords
 		}
 		if err != nil {
-			return fmt.Errorf("%s.%s %w", message.Name(), field.Name(), err)
+			return fmt.Errorf("%s.%s %w", message.name, field.name, err)
 		}
-		encoded, seen, last = rest, seen|1<<slot, number
+		in.garbled = in.garbled || field.kind == protoreflect.StringKind && !utf8.Valid(value)
+		encoded, seen, last = rest, seen|field.once, number
 	}
 	return nil
 }
 
-// exactValue takes one field's value off the front of an encoding, and returns it if it is a run of bytes.
-func exactValue(encoded []byte, field protoreflect.FieldDescriptor, kind protowire.Type) (value, rest []byte, err error) {
-	if kind != wireType(field.Kind()) {
+// take takes the field's value off the front of an encoding, and returns it if it is a run of bytes.
+func (field *rule) take(encoded []byte, kind protowire.Type) (value, rest []byte, err error) {
+	if kind != field.wire {
 		return nil, nil, errors.New("has the wrong wire type")
 	}
 	if kind == protowire.Fixed32Type || kind == protowire.Fixed64Type {
-		size := protowire.ConsumeFieldValue(field.Number(), kind, encoded)
+		size := protowire.ConsumeFieldValue(0, kind, encoded)
 		if size < 0 {
 			return nil, nil, errPadded
 		}
@@ -82,14 +170,14 @@ func exactValue(encoded []byte, field protoreflect.FieldDescriptor, kind protowi
 		return nil, nil, errPadded
 	case kind == protowire.BytesType:
 		return rest[:number], rest[number:], nil
-	case !fits(number, field.Kind()):
+	case !fits(number, field.kind):
 		return nil, nil, errors.New("is too large for its type")
 	}
 	return nil, rest, nil
 }
 
 func shortestVarint(encoded []byte) (value uint64, rest []byte, ok bool) {
-	value, size := protowire.ConsumeVarint(encoded)
+	value, size := varint(encoded)
 	if size != protowire.SizeVarint(value) {
 		return 0, nil, false
 	}
