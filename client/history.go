@@ -26,6 +26,9 @@ const (
 	pageGrace = 30 * time.Millisecond
 	pageWait  = 5 * time.Second
 	pagePause = 200 * time.Millisecond
+	// followGap is the least time between two stretches of a follower that has caught up. It lets a busy ledger be
+	// followed at a small part of the cost, and does not delay the entries of a quiet one.
+	followGap = 300 * time.Millisecond
 )
 
 // Range says which part of a ledger's history is wanted.
@@ -37,7 +40,8 @@ type Range struct {
 	Follow bool
 	// Everyone is for auditors: every call, and not only those that the signer signed.
 	Everyone bool
-	// Pace is a pause after each stretch. It makes following a busy ledger cheaper, and later.
+	// Pace is a pause after each stretch. It makes following a busy ledger cheaper, and later. Without one, a follower
+	// that has caught up asks about three times a second.
 	Pace time.Duration
 }
 
@@ -54,8 +58,8 @@ func (e Entry) Next() Cursor {
 }
 
 // History yields, in order and each once, the outcomes and events of the calls that a member signed. It ends at the
-// first error. A certificate cannot show that nothing was left out, so every stretch is the union of what at least three
-// validators say it holds.
+// first error. A certificate cannot show that nothing was left out, so at least three validators vouch that
+// each stretch holds nothing more.
 func (c *Client) History(ctx context.Context, signer Signer, ledger string, span Range) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		h := &history{client: c, signer: signer, ledger: ledger, Range: span, anywhere: span.From == Cursor{}}
@@ -72,6 +76,12 @@ type history struct {
 	ledger string
 	// anywhere is set while From may still move up to what the validators keep.
 	anywhere bool
+	// more is set if the last stretch ended before the present.
+	more  bool
+	panel panel
+
+	permit   *wire.SignedPermit
+	signedAt time.Time
 }
 
 func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error {
@@ -86,7 +96,7 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 		return h.foreign(fmt.Sprintf("it is ahead of the ledger, which is at height %d", present))
 	}
 	for progressAt := time.Now(); h.Follow || h.From.Height < present || h.From.Mark != ""; {
-		from := h.From
+		from, began := h.From, time.Now()
 		entries, err := h.advance(ctx)
 		for _, entry := range entries {
 			if !yield(entry, nil) {
@@ -95,8 +105,8 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 		}
 		switch {
 		case h.From != from:
-			if h.Pace > 0 {
-				if err := h.pause(ctx, h.Pace, nil); err != nil {
+			if rest := h.rest(began, present); rest > 0 {
+				if err := h.pause(ctx, rest, nil); err != nil {
 					return err
 				}
 			}
@@ -114,6 +124,14 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 		}
 	}
 	return nil
+}
+
+// rest returns how long to pause after a stretch that was asked for at a time.
+func (h *history) rest(began time.Time, present uint64) time.Duration {
+	if h.Pace > 0 || !h.Follow || h.more || h.From.Height < present {
+		return h.Pace
+	}
+	return followGap - time.Since(began)
 }
 
 // present asks for an ordered answer. Any shows, with a certificate, how far the ledger has come and who its validators are.
@@ -148,7 +166,10 @@ func (h *history) pause(ctx context.Context, length time.Duration, trouble error
 
 // page is one validator's account of a stretch that begins at From.
 type page struct {
+	from    *Validator
 	entries []Entry
+	count   uint64
+	more    bool
 	next    Cursor
 	oldest  uint64
 	err     error
@@ -164,13 +185,25 @@ type tally struct {
 	trouble        error
 }
 
-// advance asks every validator, and moves From as far as it safely can.
+// advance moves From as far as it safely can. It asks every validator, unless the panel can vouch for a stretch.
 func (h *history) advance(ctx context.Context) ([]Entry, error) {
-	t, err := h.poll(ctx)
-	switch {
-	case err != nil:
+	epoch := h.epoch()
+	validators, err := h.client.Validators(h.ledger)
+	if err != nil {
 		return nil, err
+	}
+	if time.Since(h.signedAt) > limits.PermitLife/10 {
+		if h.permit, err = validators[0].permit(h.signer, "History"); err != nil {
+			return nil, err
+		}
+		h.signedAt = time.Now()
+	}
+	if entries, ok := h.consult(ctx); ok {
+		return entries, nil
+	}
+	switch t := h.poll(ctx, validators); {
 	case len(t.covered) >= witnesses:
+		h.panel.choose(t.covered, epoch)
 		return h.merge(t.covered), nil
 	case len(t.denied) >= witnesses:
 		return nil, t.denied[0]
@@ -180,34 +213,32 @@ func (h *history) advance(ctx context.Context) ([]Entry, error) {
 		return nil, h.foreign("it is ahead of the ledger")
 	case len(t.pruned) < witnesses:
 		return nil, t.trouble
+	default:
+		return nil, h.skipPruned(t)
 	}
+}
+
+func (h *history) skipPruned(t tally) error {
 	// Two more say as much or more, so this is no higher than an honest validator's.
 	slices.Sort(t.pruned)
 	oldest := t.pruned[min(limits.Faulty, len(t.pruned)-witnesses)]
 	if h.anywhere {
 		h.From = Cursor{Height: oldest}
-		return nil, nil
+		return nil
 	}
 	if len(t.pruned)+len(t.covered) < limits.Quorum {
-		return nil, t.trouble
+		return t.trouble
 	}
-	return nil, rejected(CodePruned, h.ledger, fmt.Errorf("history at %v is gone; it now begins at height %d", h.From, oldest))
+	return rejected(CodePruned, h.ledger, fmt.Errorf("history at %v is gone; it now begins at height %d", h.From, oldest))
 }
 
-func (h *history) poll(ctx context.Context) (t tally, err error) {
-	validators, err := h.client.Validators(h.ledger)
-	if err != nil {
-		return t, err
-	}
-	permit, err := validators[0].permit(h.signer, "History")
-	if err != nil {
-		return t, err
-	}
+func (h *history) poll(ctx context.Context, validators []*Validator) (t tally) {
 	ctx, cancel := context.WithTimeout(ctx, 2*pageWait)
 	defer cancel()
 	pages, from := make(chan page, len(validators)), h.From
 	for _, validator := range validators {
-		go func() { pages <- h.fetch(ctx, validator, permit, from) }()
+		asked := h.request(pageWait)
+		go func() { pages <- h.fetch(ctx, validator, asked) }()
 	}
 	var grace <-chan time.Time
 	for range validators {
@@ -215,13 +246,13 @@ func (h *history) poll(ctx context.Context) (t tally, err error) {
 		case p := <-pages:
 			t.add(p, from)
 		case <-grace:
-			return t, nil
+			return t
 		}
 		if grace == nil && (max(len(t.covered), len(t.denied), t.unlike) >= witnesses || len(t.pruned) >= limits.Quorum) {
 			grace = time.After(pageGrace)
 		}
 	}
-	return t, nil
+	return t
 }
 
 func (t *tally) add(p page, from Cursor) {
@@ -241,30 +272,35 @@ func (t *tally) add(p page, from Cursor) {
 	}
 }
 
-func (h *history) fetch(ctx context.Context, v *Validator, permit *wire.SignedPermit, from Cursor) page {
-	trust := h.client.Trust()
-	mark, _ := hex.DecodeString(from.Mark) // run has checked it.
-	reply, err := unary(ctx, v, v.conn.Wary.History, &wire.HistoryRequest{
-		Permit:   permit,
-		From:     &wire.Position{Height: from.Height, Index: from.Index},
-		Epoch:    trust.Validators(h.ledger).Epoch,
-		WaitMs:   uint32(pageWait.Milliseconds()),
-		Everyone: h.Everyone,
-		Mark:     mark,
-	})
+func (h *history) epoch() uint64 { return h.client.Trust().Validators(h.ledger).GetEpoch() }
+
+func (h *history) request(wait time.Duration) *wire.HistoryRequest {
+	mark, _ := hex.DecodeString(h.From.Mark) // run has checked it.
+	return &wire.HistoryRequest{
+		Permit:      h.permit,
+		From:        &wire.Position{Height: h.From.Height, Index: h.From.Index},
+		Epoch:       h.epoch(),
+		WaitMs:      uint32(wait.Milliseconds()),
+		Everyone:    h.Everyone,
+		Mark:        mark,
+		SharedPaths: true,
+	}
+}
+
+func (h *history) fetch(ctx context.Context, v *Validator, asked *wire.HistoryRequest) page {
+	reply, err := unary(ctx, v, v.conn.Wary.History, asked)
 	if err != nil {
 		return page{err: err}
 	}
-	p := page{next: Cursor{Height: reply.Next.GetHeight(), Index: reply.Next.GetIndex()}, oldest: reply.Oldest}
-	for _, excerpt := range reply.Excerpts {
-		statements, err := trust.Open(h.ledger, excerpt)
-		if err != nil {
-			return page{err: v.failure(err)}
-		}
-		for _, statement := range statements {
-			if request.InHistory(statement.Leaf, h.signer.Name, h.Everyone) {
-				p.entries = append(p.entries, Entry{statement})
-			}
+	statements, err := h.client.Trust().OpenAll(h.ledger, reply.Excerpts)
+	if err != nil {
+		return page{err: v.failure(err)}
+	}
+	p := page{from: v, count: reply.Count, more: reply.More, oldest: reply.Oldest}
+	p.next = Cursor{Height: reply.Next.GetHeight(), Index: reply.Next.GetIndex()}
+	for _, statement := range statements {
+		if request.InHistory(statement.Leaf, h.signer.Name, asked.Everyone) {
+			p.entries = append(p.entries, Entry{statement})
 		}
 	}
 	return p
@@ -273,8 +309,14 @@ func (h *history) fetch(ctx context.Context, v *Validator, permit *wire.SignedPe
 // merge returns the union of the pages, as far as enough of them reach.
 func (h *history) merge(pages []page) []Entry {
 	slices.SortFunc(pages, func(a, b page) int { return b.next.Compare(a.next) })
-	from, next := h.From, pages[witnesses-1].next
-	var entries []Entry
+	shortest := pages[witnesses-1]
+	entries := union(pages, h.From, shortest.next)
+	h.From, h.more, h.anywhere = shortest.next, shortest.more, false
+	return entries
+}
+
+// union returns the pages' entries from one cursor up to another, in order and each once.
+func union(pages []page, from, next Cursor) (entries []Entry) {
 	for _, p := range pages {
 		for _, entry := range p.entries {
 			if at := entry.cursor(); at.Compare(from) >= 0 && at.Compare(next) < 0 {
@@ -282,7 +324,6 @@ func (h *history) merge(pages []page) []Entry {
 			}
 		}
 	}
-	h.From, h.anywhere = next, false
 	slices.SortFunc(entries, func(a, b Entry) int { return a.cursor().Compare(b.cursor()) })
 	return slices.CompactFunc(entries, func(a, b Entry) bool { return a.cursor() == b.cursor() })
 }

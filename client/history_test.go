@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -170,5 +172,67 @@ func TestACursorThatIsNotOfThisHistoryIsRejected(t *testing.T) {
 	unmarked := must(client.ParseCursor(fmt.Sprintf("%d.%d", own[1].Height, own[1].Index)))
 	if rest, _ := readHistory(t, c, alice, client.Range{From: unmarked}); !slices.Equal(rest, []string{"outcome b", "event b"}) {
 		t.Errorf("a cursor without a mark gave %v", rest)
+	}
+}
+
+// skimmer is honest until it is armed. It then drops an excerpt from each page, and counts nothing.
+type skimmer struct {
+	wireconnect.ValidatorServiceHandler
+	armed         *atomic.Bool
+	pages, counts *atomic.Int64
+}
+
+func (s skimmer) History(
+	ctx context.Context, req *connect.Request[wire.HistoryRequest],
+) (*connect.Response[wire.HistoryResponse], error) {
+	reply, err := s.ValidatorServiceHandler.History(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	if req.Msg.CountUntil != nil {
+		s.counts.Add(1)
+	} else if len(reply.Msg.Excerpts) > 0 {
+		s.pages.Add(1)
+	}
+	if s.armed.Load() {
+		reply.Msg.Excerpts, reply.Msg.Count = reply.Msg.Excerpts[min(1, len(reply.Msg.Excerpts)):], 0
+	}
+	return reply, nil
+}
+
+func TestAFollowerIsSentEachEntryOnceAndStillMissesNoneToLiars(t *testing.T) {
+	t.Parallel()
+	const honestBlocks, blocks = 30, 100
+	s := newScript(t)
+	var armed, never atomic.Bool
+	var pages, counts atomic.Int64
+	for seat, d := range s.doors {
+		d.ValidatorServiceHandler = skimmer{d.server, map[bool]*atomic.Bool{true: &armed, false: &never}[seat < 2], &pages, &counts}
+	}
+	seen := 0
+	publish := func() {
+		event := func(signer string) *wire.Leaf {
+			return &wire.Leaf{Statement: &wire.Leaf_Event{Event: &wire.Event{Signers: []string{signer}, Id: fmt.Sprint(seen)}}}
+		}
+		s.with(func() { s.seal(nil, event("bob"), event("alice"), event("bob")) })
+	}
+	publish()
+	c := s.client()
+	for entry, err := range c.History(patient(t), alice, "cash", client.Range{Follow: true, Pace: time.Nanosecond}) {
+		if err != nil || entry.GetEvent().Id != fmt.Sprint(seen) || must(c.Trust().Verify(entry.Receipt())).Index() != 1 {
+			t.Fatalf("entry %d: %v, %v", seen, entry.Leaf, err)
+		}
+		if seen++; seen == blocks {
+			break
+		}
+		if seen == honestBlocks {
+			if armed.Store(true); pages.Load() > 2*honestBlocks || counts.Load() < honestBlocks {
+				t.Errorf("%d blocks took %d pages and %d counts", honestBlocks, pages.Load(), counts.Load())
+			}
+		}
+		if seen > honestBlocks && seen%10 == 0 {
+			s.rotate(2 + seen/10%5) // The follower then draws another panel.
+		}
+		publish()
 	}
 }

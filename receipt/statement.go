@@ -1,12 +1,9 @@
 package receipt
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
@@ -20,6 +17,12 @@ import (
 // ErrUnanchored is the cause when a receipt is well signed, but was saved before a handover that the Trust has seen. The
 // validators that retired then could have signed it since, so it needs its anchor, which client.Client.Renew fetches.
 var ErrUnanchored = anchor.ErrMissing
+
+// certificatesTogether is how many certificates are checked as one batch.
+const certificatesTogether = 256
+
+// A certified leaf may have any number of small parts, such as the empty values of an answer.
+var leafOptions = untrusted.Options{SmallParts: limits.APIReplyBytes}
 
 // Statement is a leaf whose certificate and proof have been checked. Only a Trust makes one.
 type Statement struct {
@@ -36,6 +39,8 @@ type block struct {
 	// The handovers lead to the block's epoch. If there is an anchor, it has been checked against one more.
 	handovers []*wire.Certificate
 	anchor    []byte
+	// path gives a leaf's own path, if the excerpt had a shared one.
+	path func(index uint32) []byte
 }
 
 // Header returns the header of the block that made the statement.
@@ -55,12 +60,16 @@ func (s Statement) SignedBy() []string {
 
 // Receipt returns the evidence for the statement, for anyone who has the genesis.
 func (s Statement) Receipt() *wire.Receipt {
+	proof := s.proof
+	if s.block.path != nil {
+		proof = &wire.Proof{Leaf: proof.Leaf, Salt: proof.Salt, Index: proof.Index, Path: s.block.path(proof.Index)}
+	}
 	return &wire.Receipt{
 		Version:     limits.Version,
 		Ledger:      s.block.header.Ledger,
 		Handovers:   s.block.handovers,
 		Certificate: s.block.certificate,
-		Proof:       s.proof,
+		Proof:       proof,
 		Anchor:      s.block.anchor,
 	}
 }
@@ -83,6 +92,38 @@ func (t *Trust) Verify(receipt *wire.Receipt) (Statement, error) {
 	return statements[0], nil
 }
 
+// OpenAll is Open for a run of excerpts, whose certificates cost much less when they are checked together.
+func (t *Trust) OpenAll(ledger string, excerpts []*wire.Excerpt) (statements []Statement, err error) {
+	for run := range slices.Chunk(excerpts, certificatesTogether) {
+		if len(run) > 1 {
+			t.verifier.Certificates(t.claims(ledger, run)) // The verifier remembers its verdicts.
+		}
+		for _, excerpt := range run {
+			opened, err := t.Open(ledger, excerpt)
+			if err != nil {
+				return nil, err
+			}
+			statements = append(statements, opened...)
+		}
+	}
+	return statements, nil
+}
+
+// claims returns those of some excerpts' certificates that are of known epochs.
+func (t *Trust) claims(ledger string, excerpts []*wire.Excerpt) (claims []certify.Claim) {
+	known, err := t.lineage(ledger)
+	if err != nil {
+		return nil
+	}
+	for _, excerpt := range excerpts {
+		header, err := certify.ParseHeader(t.consortium, ledger, excerpt.GetCertificate().GetHeader())
+		if n := header.GetEpoch() - known.sets[0].Epoch; err == nil && n < uint64(len(known.sets)) {
+			claims = append(claims, certify.Claim{Set: known.sets[n], Certificate: excerpt.Certificate})
+		}
+	}
+	return claims
+}
+
 // Open checks an excerpt of one of a ledger's blocks, and returns one statement for each proof.
 func (t *Trust) Open(ledger string, excerpt *wire.Excerpt) ([]Statement, error) {
 	if err := t.Follow(ledger, excerpt.GetHandovers()); err != nil {
@@ -95,7 +136,7 @@ func (t *Trust) Open(ledger string, excerpt *wire.Excerpt) ([]Statement, error) 
 	statements := make([]Statement, len(excerpt.Proofs))
 	for i, proof := range excerpt.Proofs {
 		statements[i] = Statement{Leaf: new(wire.Leaf), proof: proof, block: certified}
-		if err := cmp.Or(untrusted.Exact(proof.Leaf, statements[i].Leaf), proto.Unmarshal(proof.Leaf, statements[i].Leaf)); err != nil {
+		if err := leafOptions.UnmarshalExact(proof.Leaf, statements[i].Leaf); err != nil {
 			return nil, fmt.Errorf("the statement is malformed: %w", err)
 		}
 		reason.Explain(statements[i].Leaf)
@@ -122,10 +163,16 @@ func (t *Trust) openBlock(ledger string, excerpt *wire.Excerpt) (*block, error) 
 	if _, err := certify.Open(t.verifier, t.consortium, known.sets[n], certificate); err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(excerpt.Proofs, func(proof *wire.Proof) bool { return !merkle.Verify(header.LeafRoot, proof) }) {
+	opened := &block{header: header, certificate: certificate, validators: known.sets[n], handovers: known.handovers[:n:n]}
+	var proved bool
+	if excerpt.Shared != nil {
+		opened.path, proved = merkle.VerifyShared(header.LeafRoot, excerpt.Proofs, excerpt.Shared)
+	} else {
+		proved = !slices.ContainsFunc(excerpt.Proofs, func(proof *wire.Proof) bool { return !merkle.Verify(header.LeafRoot, proof) })
+	}
+	if !proved {
 		return nil, errors.New("the statement is not in the certified block")
 	}
-	opened := &block{header: header, certificate: certificate, validators: known.sets[n], handovers: known.handovers[:n:n]}
 	if header.Epoch == last {
 		return opened, nil
 	}

@@ -1080,7 +1080,9 @@ type HistoryResponse struct {
 	// The oldest height that this validator has kept. If the request was for an older one, nothing else is set.
 	Oldest uint64 `protobuf:"varint,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	// Instead of excerpts, if the request was for a count.
-	Count         uint64 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	Count uint64 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	// The reply was full before it reached the validator's newest block.
+	More          bool `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1143,13 @@ func (x *HistoryResponse) GetCount() uint64 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *HistoryResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 type InspectRequest struct {
@@ -1520,12 +1529,13 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"countUntil\"8\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\x9c\x01\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\xb0\x01\n" +
 	"\x0fHistoryResponse\x120\n" +
 	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x12)\n" +
 	"\x04next\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04next\x12\x16\n" +
 	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\x04R\x05count\"C\n" +
+	"\x05count\x18\x04 \x01(\x04R\x05count\x12\x12\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\"C\n" +
 	"\x0eInspectRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\"g\n" +
 	"\fHoldsRequest\x121\n" +

@@ -80,6 +80,8 @@ type Courier struct {
 	errands   map[uint64]*Errand
 	tag       uint64
 	timetable timetable
+	// No errand is overdue, or due to be sent again, before dueAt.
+	dueAt time.Time
 	// usual is a smoothed upper estimate of how long a tree runs, by certified times that no validator can stretch.
 	usual time.Duration
 	// tolerance is the sweeps of silence that false alarms have added to the usual allowance.
@@ -151,6 +153,17 @@ func (e *Errand) release() {
 func (c *Courier) beginWait(now time.Time, e *Errand) {
 	e.since, e.slow, e.rescues = now, 0, 0
 	e.overdueAt = now.Add(c.overdue(0))
+	c.note(e)
+}
+
+// note has Sweep look at an errand in time.
+func (c *Courier) note(e *Errand) {
+	if e.overdueAt.Before(c.dueAt) {
+		c.dueAt = e.overdueAt
+	}
+	if e.holder == nil && e.sendAt.Before(c.dueAt) {
+		c.dueAt = e.sendAt
+	}
 }
 
 // overdue backs off only once an honest validator must have had the errand.
@@ -164,6 +177,7 @@ func (c *Courier) resend(now time.Time, e *Errand, avoid uint8) {
 		avoid |= e.slow
 	}
 	c.dispatch(now, e, c.seats.other(now, avoid, e.seat))
+	c.note(e)
 }
 
 func (c *Courier) dispatch(now time.Time, e *Errand, seat int) {
@@ -206,6 +220,10 @@ func (c *Courier) Sweep(now time.Time) {
 			c.listen(now, s)
 		}
 	}
+	if now.Before(c.dueAt) {
+		return
+	}
+	c.dueAt = now.Add(overdueCap)
 	for _, e := range c.errands {
 		switch {
 		case now.After(e.overdueAt):
@@ -215,6 +233,8 @@ func (c *Courier) Sweep(now time.Time) {
 			c.resend(now, e, 1<<e.seat)
 		case e.holder == nil && !now.Before(e.sendAt):
 			c.resend(now, e, 0)
+		default:
+			c.note(e)
 		}
 	}
 }
@@ -228,6 +248,7 @@ func (c *Courier) decline(now time.Time, s *session, decline *wire.Decline) {
 	if decline.Code == request.Busy {
 		e.sendAt = now.Add(min(max(time.Duration(decline.RetryAfterMs)*time.Millisecond, Tick<<min(e.bounces, 8)), busyCap))
 		e.bounces++
+		c.note(e)
 		c.seats.busy(now, s.seat)
 		e.owner.Bounced(now)
 		return

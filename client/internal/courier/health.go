@@ -12,7 +12,9 @@ import (
 
 // Silence is counted in sweeps, not by the clock, so that a stall of this process is not blamed on a validator.
 const (
-	silentSweeps    = int(3*limits.Heartbeat/Tick) + 2 // doubled after each false alarm
+	silentSweeps = int(3*limits.Heartbeat/Tick) + 2 // doubled after each false alarm
+	// A leader that has missed one heartbeat is left as soon as another validator names a new one.
+	scoutSweeps     = int(limits.Heartbeat/Tick) + 1
 	silentSweepsCap = int(3 * time.Second / Tick)
 	deadSweeps      = int(10 * time.Second / Tick)
 
@@ -38,8 +40,14 @@ func (c *Courier) listen(now time.Time, s *session) {
 	case s.quiet > silentSweeps+c.tolerance && (!s.silent || s.owed > 0 && s.quiet%silentSweeps == 0):
 		s.silent = true
 		c.leave(now, s, errSilent)
+	case s.doubted():
+		if scout := c.session(now, c.seats.next(now, 1<<s.seat, s.seat)); scout != nil && scout.greeted {
+			scout.ask()
+		}
 	}
 }
+
+func (s *session) doubted() bool { return s != nil && s.leads && !s.silent && s.quiet > scoutSweeps }
 
 // heard takes a session's update, whose excerpts have been checked and opened.
 func (c *Courier) heard(now time.Time, s *session, update *wire.Update, statements []receipt.Statement) {
@@ -61,9 +69,13 @@ func (c *Courier) heard(now time.Time, s *session, update *wire.Update, statemen
 	} else if c.tolerance > 0 && now.Sub(c.toleratedAt) > toleranceHalfLife {
 		c.tolerance, c.toleratedAt = c.tolerance/2, now
 	}
-	s.greeted, s.silent, s.quiet = true, false, 0
+	s.greeted, s.silent, s.quiet, s.leads = true, false, 0, int(update.Leader) == s.seat
 	for _, decline := range update.Declines {
 		c.decline(now, s, decline)
+	}
+	if old := c.seats.records[c.seats.current].session; old.doubted() && update.Leader >= 0 && int(update.Leader) != old.seat {
+		old.silent = true
+		c.leave(now, old, errSilent)
 	}
 	if s.seat == c.seats.current {
 		c.timetable = readTimetable(now, update)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/client/internal/dial"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -17,6 +16,8 @@ import (
 
 // unreadUpdates bounds what a validator can pile up ahead of the loop.
 const unreadUpdates = 8
+
+var errRetiredKeys = errors.New("it answers with the keys of an epoch that has ended")
 
 type stream = connect.BidiStreamForClient[wire.SubmitRequest, wire.Update]
 
@@ -31,11 +32,13 @@ type session struct {
 	owed            int // errands that it holds
 	quiet           int // sweeps since it spoke
 	greeted, silent bool
+	leads           bool // by its own last word
 
 	wake   chan struct{}
 	mu     sync.Mutex
 	unsent []*wire.Item
-	stuck  int // sweeps since the writer last took any
+	asking bool // who leads, which an empty request does
+	stuck  int  // sweeps since the writer last took any
 }
 
 // clogged counts a sweep, and reports whether the validator has long read nothing. It may still be sending heartbeats.
@@ -81,6 +84,18 @@ func (s *session) flush() {
 	s.mu.Unlock()
 	clear(s.pending)
 	s.pending = s.pending[:0]
+	s.rouse()
+}
+
+// ask has the validator say who leads.
+func (s *session) ask() {
+	s.mu.Lock()
+	s.asking = true
+	s.mu.Unlock()
+	s.rouse()
+}
+
+func (s *session) rouse() {
 	select {
 	case s.wake <- struct{}{}:
 	default:
@@ -90,8 +105,9 @@ func (s *session) flush() {
 // write leaves errors to the reader, which gets the better account of them. Its first request is empty.
 func (s *session) write(ctx context.Context, stream *stream, epoch uint64) {
 	defer func() { _ = stream.CloseRequest() }()
-	for items := []*wire.Item(nil); stream.Send(&wire.SubmitRequest{Items: items, Epoch: epoch}) == nil; {
-		for items = s.take(); len(items) == 0; items = s.take() {
+	for items := []*wire.Item(nil); stream.Send(&wire.SubmitRequest{Items: items, Epoch: epoch, SharedPaths: true}) == nil; {
+		var due bool
+		for items, due = s.take(); !due; items, due = s.take() {
 			select {
 			case <-s.wake:
 			case <-ctx.Done():
@@ -101,19 +117,19 @@ func (s *session) write(ctx context.Context, stream *stream, epoch uint64) {
 	}
 }
 
-func (s *session) take() []*wire.Item {
+func (s *session) take() (items []*wire.Item, due bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	n := 0
 	for size := 0; n < min(len(s.unsent), limits.APIItems) && size < limits.APIRequestBytes/2; n++ {
-		size += proto.Size(s.unsent[n])
+		size += s.unsent[n].SizeVT()
 	}
-	items := s.unsent[:n:n]
-	s.stuck = 0
+	items, due = s.unsent[:n:n], n > 0 || s.asking
+	s.stuck, s.asking = 0, false
 	if s.unsent = s.unsent[n:]; len(s.unsent) == 0 {
 		s.unsent = nil
 	}
-	return items
+	return items, due
 }
 
 func (c *Courier) read(ctx context.Context, s *session, stream *stream) error {
@@ -140,16 +156,20 @@ func (c *Courier) read(ctx context.Context, s *session, stream *stream) error {
 }
 
 func (c *Courier) openExcerpts(excerpts []*wire.Excerpt) ([]receipt.Statement, error) {
-	var statements []receipt.Statement
-	for _, excerpt := range excerpts {
-		opened, err := c.Trust.Open(c.Ledger, excerpt)
-		if err != nil {
-			return nil, err
+	oldest := c.Trust.Validators(c.Ledger).Epoch
+	statements, err := c.Trust.OpenAll(c.Ledger, excerpts)
+	if err != nil || len(statements) == 0 {
+		return nil, err
+	}
+	for _, statement := range statements {
+		epoch := statement.Header().Epoch
+		if epoch < oldest {
+			return nil, errRetiredKeys
 		}
-		if len(opened) > 0 && opened[0].Header().Epoch < c.Trust.Validators(c.Ledger).Epoch {
-			return nil, errors.New("it answers with the keys of an epoch that has ended")
-		}
-		statements = append(statements, opened...)
+		oldest = epoch
+	}
+	if oldest < c.Trust.Validators(c.Ledger).Epoch {
+		return nil, errRetiredKeys
 	}
 	return statements, nil
 }

@@ -54,19 +54,21 @@ type Config struct {
 type Server struct {
 	config   Config
 	watchers *watchers
-	// History takes at most one core from the ledger, and a block waits for at most one inspection.
-	reading, inspecting *turns
+	recent   recent
+	// Old history and new each take at most one core from the ledger, and a block waits for at most one inspection.
+	reading, following, inspecting *turns
 	// A key has one list of holds, or one export, at a time, since each pins a copy of the past.
 	listing places
 }
 
 // New returns a server that has published nothing.
 func New(config Config) *Server {
-	return &Server{config: config, watchers: newWatchers(), reading: newTurns(), inspecting: newTurns()}
+	return &Server{config: config, watchers: newWatchers(), reading: newTurns(), following: newTurns(), inspecting: newTurns()}
 }
 
 // Publish shows a certified block's leaves to those who wait for them. Blocks come in order of height.
 func (s *Server) Publish(result *ledger.Result, certificate *wire.Certificate) {
+	s.recent.add(time.Now(), result, certificate)
 	s.watchers.publish(result, certificate)
 }
 

@@ -3,28 +3,26 @@ package api
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sort"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/merkle"
-	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
 
-// A page of history ends when it has shown, or looked through, this much.
+// A page of history ends when it has shown, or read from the archive, this much.
 const (
 	pageBytes    = 2 << 20
-	scannedBytes = 16 << 20
+	scannedBytes = 32 << 20
 )
 
 var errForeign = errors.New("the block at that height is not the one that the cursor names")
@@ -41,7 +39,8 @@ func (s *Server) History(
 	if past == nil {
 		return nil, errNotReady()
 	}
-	s.awaitBlock(ctx, past, from, waitFor(req.Msg.WaitMs))
+	needed := max(from, lastBlockBefore(req.Msg.CountUntil))
+	s.awaitBlock(ctx, past, needed, waitFor(req.Msg.WaitMs))
 	view := s.config.Backend.View()
 	if view == nil {
 		return nil, errNotReady()
@@ -51,7 +50,7 @@ func (s *Server) History(
 	}
 	p := &page{
 		view: view, anchors: anchor.NewProver(view.Handovers, past.Header),
-		member: who.name, everyone: req.Msg.Everyone, epoch: req.Msg.Epoch, mark: req.Msg.Mark,
+		member: who.name, asked: req.Msg, epoch: req.Msg.Epoch, mark: req.Msg.Mark,
 	}
 	copying := s.config.Backend.Health().GetHistoryCopying()
 	if p.reply.Oldest, _ = past.Span(); from < p.reply.Oldest && copying {
@@ -59,8 +58,7 @@ func (s *Server) History(
 	}
 	if from >= p.reply.Oldest {
 		p.reply.Next = &wire.Position{Height: from, Index: req.Msg.From.GetIndex()}
-		err := s.reading.take(ctx, who.key, func() error { return past.Read(from, p.add) })
-		switch err = errors.Join(err, p.err); {
+		switch err := errors.Join(s.fill(ctx, p, who, past, needed), p.err); {
 		case errors.Is(err, errForeign):
 			return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 		case err != nil:
@@ -68,6 +66,39 @@ func (s *Server) History(
 		}
 	}
 	return connect.NewResponse(&p.reply), nil
+}
+
+func lastBlockBefore(position *wire.Position) uint64 {
+	if position.GetIndex() > 0 {
+		return position.Height
+	}
+	return max(position.GetHeight(), 1) - 1
+}
+
+// fill takes turns apart for memory and for the disk, so that those who read old history do not hold up followers.
+func (s *Server) fill(ctx context.Context, p *page, who viewer, past *archive.Archive, needed uint64) error {
+	from := p.reply.Next.Height
+	if blocks := s.recent.since(time.Now(), from, needed); blocks != nil {
+		return s.following.take(ctx, who.key, func() error {
+			for len(blocks) > 0 && p.add(blocks[0]) {
+				blocks = blocks[1:]
+			}
+			return nil
+		})
+	}
+	if _, next := past.Span(); from >= next {
+		return nil
+	}
+	return s.reading.take(ctx, who.key, func() error {
+		return past.Read(from, func(block *nodepb.Archived) bool {
+			var l *listing
+			if l, p.err = listArchived(block); p.err != nil {
+				return false
+			}
+			p.scanned += l.bytes
+			return p.add(l)
+		})
+	})
 }
 
 func (s *Server) awaitBlock(ctx context.Context, past *archive.Archive, height uint64, wait time.Duration) {
@@ -92,55 +123,88 @@ type page struct {
 	// mark is what the first block's leaf root must begin with.
 	mark           []byte
 	member         string
-	everyone       bool
+	asked          *wire.HistoryRequest
 	epoch          uint64
 	reply          wire.HistoryResponse
 	shown, scanned int
 	err            error
 }
 
-func (p *page) add(block *nodepb.Archived) (more bool) {
-	var header wire.Header
-	if p.err = proto.Unmarshal(block.GetCertificate().GetHeader(), &header); p.err != nil {
-		return false
-	}
-	if !bytes.HasPrefix(header.LeafRoot, p.mark) {
+func (p *page) add(block *listing) (more bool) {
+	if !bytes.HasPrefix(block.header.LeafRoot, p.mark) {
 		p.err = errForeign
 		return false
 	}
 	p.mark = nil
-	next, proofs := p.reply.Next, []*wire.Proof(nil)
-	tree := sync.OnceValue(func() merkle.Prover { return archive.Tree(block) })
-	n := sort.Search(len(block.Leaves), func(n int) bool { return archive.Index(block, n) >= next.Index })
-	for ; n < len(block.Leaves) && p.shown < pageBytes; n++ {
-		index, leaf := archive.Index(block, n), new(wire.Leaf)
-		if p.err = proto.Unmarshal(block.Leaves[n], leaf); p.err != nil {
-			return false
-		}
-		if p.scanned += len(block.Leaves[n]); request.InHistory(leaf, p.member, p.everyone) {
-			proof := &wire.Proof{Leaf: block.Leaves[n], Salt: block.Salts[n], Index: index, Path: tree().Path(int(index))}
-			proofs, p.shown = append(proofs, proof), p.shown+proto.Size(proof)
-		}
-		next.Index = index + 1
+	next, entries := p.reply.Next, block.byMember[p.member]
+	if p.asked.Everyone {
+		entries = block.everyone
 	}
-	if len(proofs) > 0 {
-		p.show(header.Epoch, block.Certificate, proofs)
+	entries = entries[before(entries, next.Index):]
+	if until := p.asked.CountUntil; until != nil {
+		return p.count(block.header.Height, entries, until)
 	}
-	if n == len(block.Leaves) {
-		next.Height, next.Index = block.Height+1, 0
+	n, pathBytes := 0, 0
+	if len(entries) > 0 {
+		pathBytes = block.tree().Depth() * sha256.Size
 	}
-	p.scanned += proto.Size(block.Certificate)
-	return p.shown < pageBytes && p.scanned < scannedBytes
+	for ; n < len(entries) && p.shown < pageBytes; n++ {
+		p.shown += entries[n].SizeVT() + pathBytes
+	}
+	if n > 0 {
+		p.show(block, entries[:n:n])
+	}
+	if n < len(entries) {
+		next.Index = entries[n].Index
+	} else {
+		next.Height, next.Index = block.header.Height+1, 0
+	}
+	p.reply.More = p.shown >= pageBytes || p.scanned >= scannedBytes
+	return !p.reply.More
+}
+
+// before returns how many of some entries come before an index.
+func before(entries []*wire.Proof, index uint32) int {
+	return sort.Search(len(entries), func(n int) bool { return entries[n].Index >= index })
+}
+
+// count reads further than a page does, so that it covers any page that another validator has given.
+func (p *page) count(height uint64, entries []*wire.Proof, until *wire.Position) (more bool) {
+	next := p.reply.Next
+	switch {
+	case height < until.Height:
+		next.Height, next.Index = height+1, 0
+	case height == until.Height:
+		entries, next.Index = entries[:before(entries, until.Index)], max(next.Index, until.Index)
+	default:
+		return false
+	}
+	p.reply.Count += uint64(len(entries))
+	return height < lastBlockBefore(until) && p.scanned < 2*scannedBytes
 }
 
 // show leaves out the anchor, and the handover that calls for one, if the archive has yet to reach the end of the epoch.
-func (p *page) show(epoch uint64, certificate *wire.Certificate, proofs []*wire.Proof) {
-	path, err := p.anchors.Anchor(certificate.GetHeader())
-	if err == nil {
-		epoch++
+func (p *page) show(block *listing, entries []*wire.Proof) {
+	epoch := block.header.Epoch
+	excerpt := &wire.Excerpt{Certificate: block.certificate}
+	if path, err := p.anchors.Anchor(block.certificate.GetHeader()); err == nil {
+		excerpt.Anchor, epoch = path, epoch+1
 	}
-	excerpt := &wire.Excerpt{Handovers: handovers(p.view, p.epoch, epoch), Certificate: certificate, Proofs: proofs, Anchor: path}
+	excerpt.Handovers = handovers(p.view, p.epoch, epoch)
+	prove(excerpt, block.tree(), entries, p.asked.SharedPaths)
 	p.epoch += uint64(len(excerpt.Handovers))
-	p.shown += proto.Size(certificate) + len(path)
+	p.shown += block.certificate.SizeVT() + len(excerpt.Anchor)
 	p.reply.Excerpts = append(p.reply.Excerpts, excerpt)
+}
+
+// prove puts some leaves of a tree in an excerpt, with one path for all or one for each. It leaves the entries as they are.
+func prove(excerpt *wire.Excerpt, tree merkle.Prover, entries []*wire.Proof, shared bool) {
+	if shared {
+		excerpt.Proofs, excerpt.Shared = entries, merkle.Share(tree, entries)
+		return
+	}
+	for _, entry := range entries {
+		proof := &wire.Proof{Leaf: entry.Leaf, Salt: entry.Salt, Index: entry.Index, Path: tree.Path(int(entry.Index))}
+		excerpt.Proofs = append(excerpt.Proofs, proof)
+	}
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"sync/atomic"
@@ -36,9 +37,10 @@ type session struct {
 	untilApplied bool
 
 	// The watchers' lock guards the rest. The epoch is the newest that the client knows, or will once it has read everything.
-	epoch   uint64
-	watches map[*watch]struct{}
-	unread  []unread
+	epoch       uint64
+	sharedPaths bool
+	watches     map[*watch]struct{}
+	unread      []unread
 	// charged is how many unread bytes the gate knows of, and queued how many there are.
 	charged, queued int
 	err             error
@@ -83,22 +85,28 @@ func (sn *session) grow(size int) {
 	sn.queued += size
 }
 
-func (sn *session) show(result *ledger.Result, certificate *wire.Certificate, leaf int) {
-	proof := result.Proof(leaf)
-	update := sn.room(len(proof.Leaf) + len(proof.Salt) + len(proof.Path))
-	if n := len(update.Excerpts); n == 0 || update.Excerpts[n-1].Certificate != certificate {
+// show adds some leaves of a block, in the block's order. It begins another excerpt whenever it begins another update.
+func (sn *session) show(result *ledger.Result, certificate *wire.Certificate, leaves []int) {
+	pathBytes := result.Tree.Depth() * sha256.Size
+	for len(leaves) > 0 {
+		update := sn.room(0)
+		var entries []*wire.Proof
+		for size := sn.unread[len(sn.unread)-1].size; len(leaves) > 0 && size < updateBytes; leaves = leaves[1:] {
+			leaf := result.Leaves[leaves[0]]
+			entries = append(entries, &wire.Proof{Leaf: leaf.Bytes, Salt: leaf.Salt, Index: uint32(leaves[0])})
+			size += len(leaf.Bytes) + len(leaf.Salt) + pathBytes
+		}
 		excerpt := &wire.Excerpt{Handovers: handovers(result.View, sn.epoch, result.Header.Epoch), Certificate: certificate}
+		prove(excerpt, result.Tree, entries, sn.sharedPaths)
 		update.Excerpts = append(update.Excerpts, excerpt)
 		sn.epoch += uint64(len(excerpt.Handovers))
-		sn.grow(proto.Size(excerpt))
+		sn.grow(excerpt.SizeVT())
 	}
-	excerpt := update.Excerpts[len(update.Excerpts)-1]
-	excerpt.Proofs = append(excerpt.Proofs, proof)
 }
 
 // Submit implements the service.
 func (s *Server) Submit(ctx context.Context, req *connect.Request[wire.SubmitRequest]) (*connect.Response[wire.Update], error) {
-	sn := s.watchers.open(visitorOf(ctx), req.Msg.Epoch, req.Msg.UntilApplied)
+	sn := s.watchers.open(visitorOf(ctx), req.Msg)
 	defer s.watchers.close(sn, errEnded)
 	if err := s.admit(sn, req.Msg.Items); err != nil {
 		return nil, err
@@ -135,7 +143,7 @@ type stream = connect.BidiStream[wire.SubmitRequest, wire.Update]
 
 // Session implements the service. Once the client has closed its side, it ends when it owes nothing more.
 func (s *Server) Session(ctx context.Context, stream *stream) error {
-	sn := s.watchers.open(visitorOf(ctx), 0, true)
+	sn := s.watchers.open(visitorOf(ctx), &wire.SubmitRequest{UntilApplied: true})
 	defer s.watchers.close(sn, errEnded)
 	stranger := time.AfterFunc(strangerLife, func() {
 		if !sn.trusted.Load() {
@@ -172,11 +180,11 @@ func (s *Server) read(sn *session, stream *stream) error {
 		if err != nil {
 			return err
 		}
-		if first {
+		if first || len(batch.Items) == 0 {
 			if _, err := s.ready(); err != nil {
 				return err
 			}
-			s.watchers.greet(sn, batch.Epoch)
+			s.watchers.greet(sn, batch, first)
 		}
 		if err := s.admit(sn, batch.Items); err != nil {
 			return err

@@ -155,7 +155,7 @@ func (ws *watchers) publish(result *ledger.Result, certificate *wire.Certificate
 	if len(ws.bySubject) == 0 {
 		return
 	}
-	shown := map[*session]struct{}{}
+	shown := map[*session][]int{}
 	for i, leaf := range result.Leaves {
 		about, ok := subjectOf(leaf.Leaf)
 		if !ok {
@@ -166,15 +166,15 @@ func (ws *watchers) publish(result *ledger.Result, certificate *wire.Certificate
 			if !w.answeredBy(outcome) {
 				return false
 			}
-			w.session.show(result, certificate, i)
-			shown[w.session] = struct{}{}
+			shown[w.session] = append(shown[w.session], i)
 			if outcome.GetStatus() == wire.Status_STATUS_COMMITTED && !outcome.Applied && w.session.untilApplied {
 				ws.add(&watch{subject: subject{submitter: w.submitter, id: w.id}, session: w.session, member: w.member})
 			}
 			return true
 		})
 	}
-	for sn := range shown {
+	for sn, leaves := range shown {
+		sn.show(result, certificate, leaves)
 		sn.signal()
 	}
 }
@@ -195,9 +195,10 @@ func (ws *watchers) decline(sn *session, declines []*wire.Decline) {
 	sn.signal()
 }
 
-func (ws *watchers) open(v *visitor, epoch uint64, untilApplied bool) *session {
+func (ws *watchers) open(v *visitor, first *wire.SubmitRequest) *session {
 	sn := &session{
-		visitor: v, wake: make(chan struct{}, 1), untilApplied: untilApplied, epoch: epoch, watches: map[*watch]struct{}{},
+		visitor: v, wake: make(chan struct{}, 1), watches: map[*watch]struct{}{},
+		untilApplied: first.UntilApplied, epoch: first.Epoch, sharedPaths: first.SharedPaths,
 	}
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
@@ -241,11 +242,13 @@ func (ws *watchers) nextBlock() <-chan struct{} {
 	return ws.published
 }
 
-// greet makes a session reply at once, so that its client knows that the validator is there.
-func (ws *watchers) greet(sn *session, epoch uint64) {
+// greet makes a session reply at once, so that its client knows that the validator is there, and who leads.
+func (ws *watchers) greet(sn *session, batch *wire.SubmitRequest, first bool) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	sn.epoch = epoch
+	if first {
+		sn.epoch, sn.sharedPaths = batch.Epoch, batch.SharedPaths
+	}
 	sn.room(0)
 	sn.signal()
 }

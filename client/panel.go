@@ -1,0 +1,68 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"harbourline.example/calltree/wire"
+)
+
+// panelTime is how long a panel has for a stretch, unless it has lately run out of time.
+const panelTime = 500 * time.Millisecond
+
+// panel is three validators that vouch for a stretch of history cheaply: one sends its entries, and the others only count
+// theirs. Every entry is proved, so a stretch with as many as an honest validator counts is whole. They take turns to
+// send, so a liar's short page costs one turn. If anything else is amiss, all the validators are asked again.
+type panel struct {
+	members []*Validator
+	// epoch is the one in which they were drawn. A validator that has since retired vouches for nothing.
+	epoch uint64
+	turn  int
+	// extra is the time that it is allowed because the network or this machine has been slow.
+	extra time.Duration
+}
+
+// choose draws the members from the validators that have just answered, so that followers spread over them.
+func (p *panel) choose(covered []page, epoch uint64) {
+	p.members, p.epoch = nil, epoch
+	for _, i := range rand.Perm(len(covered))[:witnesses] {
+		p.members = append(p.members, covered[i].from)
+	}
+}
+
+// consult moves From past one stretch, if the panel agrees on it in time.
+func (h *history) consult(ctx context.Context) (entries []Entry, ok bool) {
+	p := &h.panel
+	if p.members == nil || p.epoch != h.epoch() {
+		return nil, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, panelTime+p.extra)
+	defer cancel()
+	defer func() {
+		if ctx.Err() != nil {
+			p.extra = min(panelTime+2*p.extra, pageWait)
+		} else {
+			p.extra /= 2
+		}
+	}()
+	p.turn = (p.turn + 1) % witnesses
+	sent := h.fetch(ctx, p.members[p.turn], h.request(panelTime/2))
+	if sent.err != nil || sent.next.Compare(h.From) <= 0 {
+		return nil, false
+	}
+	entries = union([]page{sent}, h.From, sent.next)
+	counts := make(chan page, witnesses-1)
+	for n := 1; n < witnesses; n++ {
+		counter, asked := p.members[(p.turn+n)%witnesses], h.request(pageWait)
+		asked.CountUntil = &wire.Position{Height: sent.next.Height, Index: sent.next.Index}
+		go func() { counts <- h.fetch(ctx, counter, asked) }()
+	}
+	for range witnesses - 1 {
+		if counted := <-counts; counted.err != nil || counted.next != sent.next || counted.count > uint64(len(entries)) {
+			return nil, false
+		}
+	}
+	h.From, h.more = sent.next, sent.more
+	return entries, true
+}
