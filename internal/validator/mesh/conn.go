@@ -10,8 +10,11 @@ import (
 	"sync"
 )
 
-// A frame is the message's length in four bytes, its channel in one, and the message.
-const frameHeaderBytes = 5
+const (
+	// A frame is the message's length in four bytes, its channel in one, and the message.
+	frameHeaderBytes = 5
+	recordBytes      = 16 << 10 // the most that TLS puts in one record
+)
 
 type frame struct {
 	channel Channel
@@ -22,32 +25,50 @@ type frame struct {
 type conn struct {
 	*tls.Conn
 	socket *socket
-	// records gathers small frames into one TLS record.
-	records *bufio.Writer
+	frames frameReader
+	// process is the number that the other end's process has drawn.
+	process uint64
 	// cloned is set if the listener has heard this validator's key from two processes.
 	cloned bool
 }
 
 func newConn(raw net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *conn {
 	config.DynamicRecordSizingDisabled = true
-	s := &socket{Conn: raw, in: bufio.NewReaderSize(raw, bufferBytes)}
+	s := &socket{Conn: raw}
 	c := secure(s, config)
-	return &conn{Conn: c, socket: s, records: bufio.NewWriter(c)}
+	return &conn{Conn: c, socket: s, frames: frameReader{from: c}}
 }
 
-// send writes frames with as few system calls as their size allows.
+var recordBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordBytes) }}
+
+// send encrypts frames in as few records as their size allows. On a link it leaves the last of them in the socket's buffer,
+// and it waits for the socket only if they take more than writeBytes.
 func (c *conn) send(frames ...frame) error {
-	c.socket.cork()
+	records := recordBuffers.Get().(*bufio.Writer)
+	records.Reset(c.Conn)
+	defer func() {
+		records.Reset(nil)
+		recordBuffers.Put(records)
+	}()
+	gathered := 0
 	for _, f := range frames {
-		header := binary.BigEndian.AppendUint32(c.records.AvailableBuffer(), uint32(len(f.message)))
+		header := binary.BigEndian.AppendUint32(records.AvailableBuffer(), uint32(len(f.message)))
 		// A bufio.Writer keeps its first error for Flush.
-		_, _ = c.records.Write(append(header, byte(f.channel)))
-		_, _ = c.records.Write(f.message)
+		_, _ = records.Write(append(header, byte(f.channel)))
+		gathered += frameHeaderBytes
+		rest := f.message
+		for gathered+len(rest) > writeBytes {
+			fits := max(writeBytes-gathered, 0)
+			_, _ = records.Write(rest[:fits])
+			if err := c.socket.flush(); err != nil {
+				return err
+			}
+			gathered, rest = 0, rest[fits:]
+		}
+		_, _ = records.Write(rest)
+		gathered += len(rest)
 	}
-	if err := c.records.Flush(); err != nil {
-		return err
-	}
-	return c.socket.uncork()
+	return records.Flush()
 }
 
 // close does not wait to say goodbye, as tls.Conn.Close would.
@@ -55,62 +76,20 @@ func (c *conn) close() {
 	_ = c.socket.Close()
 }
 
-func readFrame(r io.Reader, limit int) (frame, error) {
-	var header [frameHeaderBytes]byte
-	if _, err := io.ReadFull(r, header[:]); err != nil {
+type frameReader struct {
+	from   io.Reader
+	header [frameHeaderBytes]byte
+}
+
+func (r *frameReader) next(limit int) (frame, error) {
+	if _, err := io.ReadFull(r.from, r.header[:]); err != nil {
 		return frame{}, err
 	}
-	size := int64(binary.BigEndian.Uint32(header[:]))
+	size := int64(binary.BigEndian.Uint32(r.header[:]))
 	if size > int64(limit) {
 		return frame{}, fmt.Errorf("a message of %d bytes is past the limit of %d", size, limit)
 	}
-	f := frame{Channel(header[4]), make([]byte, size)}
-	_, err := io.ReadFull(r, f.message)
+	f := frame{Channel(r.header[4]), make([]byte, size)}
+	_, err := io.ReadFull(r.from, f.message)
 	return f, err
-}
-
-// socket buffers beneath TLS, which would otherwise make a system call for every 16 KiB record.
-type socket struct {
-	net.Conn
-	in *bufio.Reader
-
-	mu     sync.Mutex
-	corked bool
-	out    []byte
-}
-
-func (s *socket) Read(p []byte) (int, error) {
-	return s.in.Read(p)
-}
-
-func (s *socket) Write(p []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.out = append(s.out, p...)
-	if s.corked && len(s.out) < bufferBytes {
-		return len(p), nil
-	}
-	return len(p), s.flush()
-}
-
-func (s *socket) cork() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.corked = true
-}
-
-func (s *socket) uncork() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.corked = false
-	return s.flush()
-}
-
-func (s *socket) flush() error {
-	if len(s.out) == 0 {
-		return nil
-	}
-	_, err := s.Conn.Write(s.out)
-	s.out = s.out[:0]
-	return err
 }

@@ -4,94 +4,168 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"net"
+	"sync"
 	"time"
+
+	"golang.org/x/net/proxy"
 
 	"harbourline.example/calltree/internal/protocol/pin"
 )
 
-// connect dials until it succeeds, or returns nil when the context ends. An attempt that hangs may be on a slow link or
-// may have been swallowed by a partition, so it is left to run while new ones start beside it.
-// One to another ledger is repeated only if there is something to send, or that validator has dialled in.
-func (m *Mesh) connect(ctx context.Context, l *link) *conn {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type result struct {
-		conn *conn
-		err  error
-	}
-	results := make(chan result)
-	attempt := func() {
-		c, err := m.dial(ctx, l.entry)
-		select {
-		case results <- result{c, err}:
-		case <-ctx.Done():
-			if err == nil {
-				c.close()
+// maintain dials a link whenever it has no sound connection, until it ends.
+func (m *Mesh) maintain(l *link) {
+	for pause := time.Duration(0); l.ended.Err() == nil; {
+		m.connect(l, pause)
+		for l.state().sound {
+			select {
+			case <-l.changed:
+			case <-l.ended.Done():
+				return
 			}
 		}
+		// A peer that hangs up at once must not make this loop spin.
+		if pause = firstRedialAfter; l.state().cloned {
+			pause = redialEvery
+		}
 	}
+}
 
-	due := time.NewTimer(0)
-	defer due.Stop()
-	wait, complained := firstRedialAfter, false
-	eager := l.standing
-	var wanted <-chan struct{} // set while an attempt waits only for something to send
-	start := func() {
-		wanted, eager = nil, l.Ledger == m.ledger
-		m.workers.Go(attempt)
-		due.Reset(redialEvery)
+type linkState struct {
+	sound  bool // it has a connection that is not in doubt
+	needed bool // something is waiting to be sent, or to be answered
+	cloned bool
+}
+
+func (l *link) state() linkState {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return linkState{
+		sound:  l.current != nil && !l.current.doubted,
+		needed: l.current != nil || len(l.frames) > 0,
+		cloned: l.last != nil && l.last.cloned,
 	}
-	for {
+}
+
+// connect dials until the link is sound, by either end's doing. An attempt that hangs may be on a slow link or may have been
+// swallowed by a partition, so it is left to run while new ones start beside it. A link to another ledger that nothing
+// needs yet is dialled at leisure: a few such at a time, and ever more rarely.
+func (m *Mesh) connect(l *link, pause time.Duration) {
+	ctx, cancel := context.WithCancel(l.ended)
+	defer cancel()
+	failures := make(chan error)
+	soonest := time.Now().Add(pause)
+	atLeisure, wait, leisure, complained := soonest, firstRedialAfter, redialEvery, false
+	start := func(release func()) {
+		soonest, atLeisure = time.Now().Add(redialEvery), time.Now().Add(greetingTimeout)
+		m.workers.Go(func() {
+			time.AfterFunc(leisurelyTurn, release)
+			err := m.dial(ctx, l)
+			if release(); err != nil {
+				select {
+				case failures <- err:
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
+	for state := l.state(); !state.sound; state = l.state() {
+		urgent, due := state.needed || l.Ledger == m.ledger, atLeisure
+		if urgent {
+			due = soonest
+		}
+		var later <-chan time.Time
+		var turn chan<- struct{}
+		switch left := time.Until(due); {
+		case left > 0:
+			later = time.After(left)
+		case urgent:
+			start(func() {})
+			continue
+		default:
+			turn = m.leisurely
+		}
 		select {
 		case <-ctx.Done():
-			return nil
-		case <-l.alive:
-			if eager = l.standing; wait > firstRedialAfter || wanted != nil {
-				wait = firstRedialAfter
-				due.Reset(0)
+			return
+		case <-l.changed:
+		case <-later:
+		case turn <- struct{}{}:
+			start(sync.OnceFunc(func() { <-m.leisurely }))
+		case err := <-failures:
+			if !errors.Is(err, errNotChosen) {
+				l.discard()
 			}
-		case <-due.C:
-			if eager {
-				start()
-			} else {
-				wanted = l.queued
+			if errors.Is(err, errOtherGenesis) {
+				m.noteTrouble(l.Peer, err)
 			}
-		case <-wanted:
-			start()
-		case r := <-results:
-			if r.err == nil {
-				return r.conn
-			}
-			l.take(nil)
-			if errors.Is(r.err, errOtherGenesis) {
-				m.noteTrouble(l.Peer, r.err)
-			}
-			due.Reset(wait)
-			wait = min(2*wait, redialEvery)
+			soonest, atLeisure = time.Now().Add(wait), time.Now().Add(leisure)
+			wait, leisure = min(2*wait, redialEvery), min(2*leisure, leisurelyRedialEvery)
 			if wait == redialEvery && !complained {
 				complained = true
-				m.config.Log.Warn("cannot reach a validator", "to", l.Name, "address", l.address, "error", r.err)
+				m.config.Log.Warn("cannot reach a validator", "to", l.Name, "address", l.address, "error", err)
 			}
 		}
 	}
 }
 
-func (m *Mesh) dial(ctx context.Context, to entry) (*conn, error) {
+func (m *Mesh) dial(ctx context.Context, l *link) error {
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
-	raw, err := m.dialer.DialContext(ctx, "tcp", to.address)
+	known := l.lastToken()
+	raw, err := m.dialer.DialContext(ctx, "tcp", l.address)
+	if err != nil {
+		return err
+	}
+	config := pin.Client(l.Key[:])
+	config.Certificates = []tls.Certificate{m.certificate}
+	c := newConn(raw, tls.Client, config)
+	keep := context.AfterFunc(ctx, c.close)
+	if err = c.Handshake(); err == nil {
+		err = m.introduce(c, l.Ledger)
+	}
+	var chosen token
+	if err == nil && !m.chooses(l) {
+		if err = c.send(frame{choice, known[:]}); err == nil {
+			chosen, err = c.readToken()
+		}
+		if err != nil {
+			err = fmt.Errorf("%w: %w", errNotChosen, err)
+		}
+	}
+	if !keep() || err != nil {
+		c.close()
+		return errors.Join(err, ctx.Err())
+	}
+	return m.adopt(l, c, chosen)
+}
+
+// socksDialer returns the system's own socket, which package proxy would hide in a wrapper.
+type socksDialer struct {
+	address string
+	socks   socksClient
+}
+
+type socksClient interface {
+	DialWithConn(ctx context.Context, c net.Conn, network, address string) (net.Addr, error)
+}
+
+func newSocksDialer(address, user string) (proxy.ContextDialer, error) {
+	socks, err := proxy.SOCKS5("tcp", address, &proxy.Auth{User: user, Password: "-"}, proxy.Direct)
+	if err != nil {
+		return nil, fmt.Errorf("proxy %s: %w", address, err)
+	}
+	return socksDialer{address, socks.(socksClient)}, nil
+}
+
+func (d socksDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	c, err := new(net.Dialer).DialContext(ctx, network, d.address)
 	if err != nil {
 		return nil, err
 	}
-	config := pin.Client(to.Key[:])
-	config.Certificates = []tls.Certificate{m.certificate}
-	c := newConn(raw, tls.Client, config)
-	defer context.AfterFunc(ctx, c.close)()
-	if err = c.Handshake(); err == nil {
-		err = m.introduce(c, to.Ledger)
-	}
-	if err != nil {
-		c.close()
+	if _, err := d.socks.DialWithConn(ctx, c, network, address); err != nil {
+		_ = c.Close()
 		return nil, err
 	}
 	return c, nil

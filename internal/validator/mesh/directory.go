@@ -31,8 +31,7 @@ func (p Peer) id() id { return id{p.Ledger, p.Key} }
 
 type entry struct {
 	Peer
-	address  string
-	standing bool
+	address string
 }
 
 // directory knows the validators in the roster, and those to whom handovers lead from there. Without the second kind, a
@@ -84,12 +83,11 @@ func (d *directory) index() {
 	d.entries = map[Key][]entry{}
 	own := d.roster.Validators.GetLedger()
 	add := func(ledger string, validators []*wire.Validator) {
-		standing := ledger == own || len(d.roster.Peers) <= standingPeers
 		for _, v := range validators {
 			if len(v.GetNodeKey()) == len(Key{}) {
 				key := Key(v.GetNodeKey())
 				others := slices.DeleteFunc(d.entries[key], func(e entry) bool { return e.Ledger == ledger })
-				d.entries[key] = append(others, entry{Peer{key, ledger, v.GetName()}, v.GetPeerAddress(), standing})
+				d.entries[key] = append(others, entry{Peer{key, ledger, v.GetName()}, v.GetPeerAddress()})
 			}
 		}
 	}
@@ -133,17 +131,13 @@ func (d *directory) find(who id) (entry, bool) {
 	return entry{}, false
 }
 
-func (d *directory) standing() (ids []id) {
+func (d *directory) all() (entries []entry) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	for _, listings := range d.entries {
-		for _, e := range listings {
-			if e.standing {
-				ids = append(ids, e.id())
-			}
-		}
+		entries = append(entries, listings...)
 	}
-	return ids
+	return entries
 }
 
 func (d *directory) handovers() []*wire.Certificate {

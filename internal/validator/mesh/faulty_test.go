@@ -91,7 +91,7 @@ func TestHellosThatLeadNowhereAreCutShort(t *testing.T) {
 			t.Fatal(err)
 		}
 		for answers := 0; near.send(frame{ping, hello}) == nil; answers++ {
-			if _, err := readFrame(near, helloBytes); err != nil {
+			if _, err := near.frames.next(helloBytes); err != nil {
 				break
 			}
 			if answers > 3 {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +24,8 @@ type network struct {
 	mu        sync.Mutex
 	listeners map[string]*listener
 	dials     map[string]int
+	writes    atomic.Int64
+	open      atomic.Int64 // directions of connections
 	delay     time.Duration
 	// While swallowing, and for ever on a connection that has lost anything, nothing arrives.
 	swallowing bool
@@ -64,20 +67,27 @@ func (n *network) forward(from, to net.Conn) {
 		due  time.Time
 	}
 	packets := make(chan packet, 64)
+	var hidden bool // that the sender has hung up
 	go func() {
-		defer to.Close()
 		for p := range packets {
 			time.Sleep(time.Until(p.due))
 			_, _ = to.Write(p.data)
 		}
+		if !hidden {
+			_ = to.Close()
+		}
 	}()
+	n.open.Add(1)
+	defer n.open.Add(-1)
 	defer close(packets)
 	for broken := false; ; {
 		data := make([]byte, 32<<10)
 		size, err := from.Read(data)
 		if err != nil {
+			n.set(func() { hidden = n.swallowing })
 			return
 		}
+		n.writes.Add(1)
 		var delay time.Duration
 		n.set(func() { broken, delay = broken || n.swallowing, n.delay })
 		if !broken {

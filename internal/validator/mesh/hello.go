@@ -118,7 +118,7 @@ func (g *greeting) say(admitted bool) error {
 }
 
 func (g *greeting) hear() error {
-	f, err := readFrame(g.conn, helloBytes)
+	f, err := g.conn.frames.next(helloBytes)
 	if err != nil {
 		return err
 	}
@@ -127,6 +127,7 @@ func (g *greeting) hear() error {
 	if err := g.take(f.message); err != nil {
 		return err
 	}
+	g.conn.process = g.heard.GetProcess()
 	taken := last.GetYourEpoch() < g.heard.GetYourEpoch() && g.heard.GetYourEpoch() <= g.said.GetEpoch()
 	if last != nil && !taken && g.theirs.GetEpoch() == epoch && !g.finished() {
 		if g.futile++; g.futile > 1 {

@@ -3,9 +3,8 @@ package mesh
 import (
 	"context"
 	"errors"
-	"slices"
+	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -16,161 +15,188 @@ var errOverflow = errors.New("too much was queued for it")
 // frameCost is what a queued frame takes besides its message.
 const frameCost = 64
 
-// link is the queue of messages for one validator.
+// link is all that is kept for one validator: the queue of messages for it, and the connection that carries them.
+//
+// Whoever makes a message due also writes it, unless a write is under way. A goroutine takes over only what would have to
+// wait for the socket, or would take long to encrypt.
 type link struct {
 	entry
 	mostBytes int
-	queued    chan struct{} // something has been pushed
-	alive     chan struct{} // the peer has dialled in
+	changed   chan struct{} // there may be a reason to dial, or to stop dialling
 	ended     context.Context
-	end       context.CancelFunc
-	pingedAt  atomic.Int64
-	roundTrip atomic.Int64
+	cancel    context.CancelFunc
+	logging   rate.Sometimes
 
-	mu     sync.Mutex
-	frames []frame
-	bytes  int
-	reset  context.CancelCauseFunc // ends the current connection; nil if there is none
+	mu      sync.Mutex
+	frames  []frame
+	bytes   int
+	dueAt   time.Time // when the first of the messages that may wait must leave, or zero
+	due     *time.Timer
+	current *session // nil while there is no connection
+	last    *session // the current one, or else the one before
+	heard   time.Time
+	trips   trips
+}
+
+// session is a connection that both ends have chosen for a link. The link's lock guards what changes in it.
+type session struct {
+	*conn
+	token   token
+	failure error         // why it ended
+	read    chan struct{} // closed when nothing more of it will be handled
+	control []frame       // the mesh's own frames, which go ahead of the queue
+	spare   []frame
+	writing bool
+	behind  bool // something became due during the write
+	probe
 }
 
 func newLink(to entry, from string) *link {
-	l := &link{entry: to, mostBytes: queueBytes, queued: make(chan struct{}, 1), alive: make(chan struct{}, 1)}
+	l := &link{entry: to, mostBytes: queueBytes, changed: make(chan struct{}, 1), logging: rate.Sometimes{Interval: logEvery}}
 	if to.Ledger != from {
 		l.mostBytes = relayQueueBytes
 	}
-	l.ended, l.end = context.WithCancel(context.Background())
+	l.due = time.AfterFunc(math.MaxInt64, l.flush)
+	l.due.Stop()
+	l.ended, l.cancel = context.WithCancel(context.Background())
 	return l
 }
 
-func signal(c chan struct{}) {
+// end closes a link for good.
+func (l *link) end() {
+	l.cancel()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.drop(l.current, l.ended.Err())
+}
+
+func (l *link) signal() {
 	select {
-	case c <- struct{}{}:
+	case l.changed <- struct{}{}:
 	default:
 	}
 }
 
 // push queues a message, and reports whether it is due at once.
 func (l *link) push(message Message) bool {
-	f := frame{message.Channel, message.Bytes}
 	l.mu.Lock()
-	if l.bytes+len(f.message) > l.mostBytes {
+	defer l.mu.Unlock()
+	if l.bytes+len(message.Bytes) > l.mostBytes {
 		l.frames, l.bytes = nil, 0
-		if l.reset != nil {
-			l.reset(errOverflow)
-		}
+		l.drop(l.current, errOverflow)
 	}
-	l.frames = append(l.frames, f)
-	l.bytes += len(f.message) + frameCost
-	l.mu.Unlock()
+	l.frames = append(l.frames, frame{message.Channel, message.Bytes})
+	l.bytes += len(message.Bytes) + frameCost
 	if message.Within > 0 {
-		time.AfterFunc(message.Within, l.flush)
+		l.flushWithin(message.Within)
 	}
 	return message.Within <= 0
 }
 
-func (l *link) flush() { signal(l.queued) }
-
-// take empties the queue, and lets it reuse the slice that the last take returned.
-func (l *link) take(spent []frame) []frame {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	frames := l.frames
-	l.frames, l.bytes = spent[:0], 0
-	return frames
+// flushWithin is called with the lock.
+func (l *link) flushWithin(wait time.Duration) {
+	if at := time.Now().Add(wait); l.dueAt.IsZero() || at.Before(l.dueAt) {
+		l.dueAt = at
+		l.due.Reset(wait)
+	}
 }
 
-func (l *link) onOverflow(reset context.CancelCauseFunc) {
+// flush sends all that is queued, and does not block.
+func (l *link) flush() {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.reset = reset
-}
+	if !l.dueAt.IsZero() {
+		l.dueAt = time.Time{}
+		l.due.Stop()
+	}
+	s := l.current
+	if s == nil {
+		l.mu.Unlock()
+		l.signal()
+		return
+	}
+	if s.writing {
+		s.behind = true
+		l.mu.Unlock()
+		return
+	}
+	s.writing = true
+	frames, bytes := l.take(s)
+	l.mu.Unlock()
 
-// maintain connects a link whenever it is needed, until it ends.
-func (m *Mesh) maintain(ctx context.Context, l *link) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(l.ended, cancel)
-	logging := rate.Sometimes{Interval: logEvery}
-	for ctx.Err() == nil {
-		c := m.connect(ctx, l)
-		if c == nil {
+	if bytes > writeBytes {
+		go l.drain(s, frames)
+		return
+	}
+	err := s.send(frames...)
+	clear(frames)
+	if whole := s.socket.offer(); err != nil || whole {
+		if frames = l.written(s, frames, err); frames == nil {
 			return
 		}
-		err := m.carry(ctx, l, c)
-		if l.Ledger == m.ledger && m.config.Lost != nil && ctx.Err() == nil {
-			m.config.Lost(l.Key)
+	} else {
+		frames = frames[:0]
+	}
+	go l.drain(s, frames)
+}
+
+// drain writes until nothing more is due.
+func (l *link) drain(s *session, frames []frame) {
+	for more := true; more; more = frames != nil {
+		err := s.socket.flush()
+		if err == nil {
+			err = errors.Join(s.send(frames...), s.socket.flush())
 		}
-		// A peer that hangs up at once must not make this loop spin.
-		pause := firstRedialAfter
-		if c.cloned {
-			pause, err = redialEvery, errors.New("it says that another process is using this validator's node key")
-		}
-		if err != nil && ctx.Err() == nil {
-			logging.Do(func() { m.config.Log.Info("lost a link", "to", l.Name, "error", err) })
-		}
-		time.Sleep(pause)
+		clear(frames)
+		frames = l.written(s, frames, err)
 	}
 }
 
-// carry writes a link's messages to a connection until that fails or is idle. TCP alone would go on retrying through a partition,
-// ever more rarely, and so be slow to notice the end of it. Therefore a ping goes along with the messages now and then,
-// and must be answered.
-func (m *Mesh) carry(ctx context.Context, l *link, c *conn) error {
-	ctx, reset := context.WithCancelCause(ctx)
-	defer reset(nil)
-	context.AfterFunc(ctx, c.close)
-	l.onOverflow(reset)
-	defer l.onOverflow(nil)
-
-	var answered atomic.Bool
-	answered.Store(true)
-	m.workers.Go(func() {
-		for ctx.Err() == nil {
-			if _, err := readFrame(c, 0); err != nil {
-				reset(err)
-				return
-			}
-			l.roundTrip.Store(time.Now().UnixNano() - l.pingedAt.Load())
-			_ = c.SetReadDeadline(time.Time{})
-			if answered.Swap(true) {
-				reset(errors.New("it has answered a ping that was not sent"))
-			}
-		}
-	})
-	if l.Ledger == m.ledger {
-		m.workers.Go(func() { m.handler.Connected(l.Key) })
+// written ends a write. If more has become due meanwhile, it returns that, and the caller is still the writer.
+func (l *link) written(s *session, spent []frame, err error) []frame {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err != nil {
+		l.drop(s, err)
 	}
-	var idle <-chan time.Time
-	if !l.standing {
-		idle = time.Tick(idleTimeout)
+	s.spare = spent[:0]
+	if s.behind && s == l.current {
+		if frames, _ := l.take(s); len(frames) > 0 {
+			return frames
+		}
 	}
+	s.writing = false
+	return nil
+}
 
-	var frames []frame
-	var pinged time.Time
-	for {
-		frames = l.take(frames)
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		now := time.Now()
-		if now.Sub(pinged) >= pingEvery && (len(frames) > 0 || pinged.IsZero()) && answered.Swap(false) {
-			pinged = now
-			l.pingedAt.Store(now.UnixNano())
-			_ = c.SetReadDeadline(now.Add(pongTimeout))
-			_ = c.SetWriteDeadline(now.Add(writeTimeout))
-			frames = slices.Insert(frames, 0, frame{channel: ping})
-		}
-		if err := c.send(frames...); err != nil {
-			reset(err)
-		}
-		clear(frames)
-		select {
-		case <-l.queued:
-		case <-idle:
-			if time.Since(pinged) >= idleTimeout {
-				return nil
-			}
-		case <-ctx.Done():
-		}
+// take empties the queue, and returns no less than the bytes that the frames take. The caller holds the lock.
+func (l *link) take(s *session) (frames []frame, bytes int) {
+	s.addPing()
+	if len(l.frames) > 0 || s.pinging() {
+		l.expectAnswer(s)
+	}
+	frames, bytes = l.frames, l.bytes+len(s.control)*frameCost
+	if len(s.control) > 0 {
+		frames = append(s.control, frames...)
+	}
+	l.frames, l.bytes = s.spare, 0
+	s.control, s.spare, s.behind = nil, nil, false
+	return frames, bytes
+}
+
+// drop ends a session, if it is the current one. The caller holds the lock.
+func (l *link) drop(s *session, cause error) {
+	if s != nil && s == l.current {
+		l.current, s.failure = nil, cause
+		s.close()
+		l.signal()
+	}
+}
+
+// discard forgets what is queued for a validator that cannot be reached.
+func (l *link) discard() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.current == nil {
+		l.frames, l.bytes = nil, 0
 	}
 }

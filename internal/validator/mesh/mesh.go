@@ -1,15 +1,14 @@
-// Package mesh links a validator to the others of its ledger, and to those of the ledgers that it talks to.
+// Package mesh links a validator to the others of its ledger, and to those of the other ledgers.
 //
-// A link is mutual TLS between two node keys, and carries messages one way, from the dialler to the listener. Messages
-// on it arrive in order. They are lost only when a link is reset: because it broke, fell silent or had too much queued.
-// Links within a ledger are kept up, and each fresh one is reported.
+// A link is one connection of mutual TLS between two node keys, which either may have dialled and which carries messages
+// both ways. Messages on it arrive in order. They are lost only when a link is reset: because it broke, fell silent or had
+// too much queued. Each fresh link within a ledger is reported.
 //
 // A peer is a ledger and a key together. What one ledger lists, at joining or in a handover, changes only the links to
 // that ledger, and such a link carries nothing until the other end has proved the key and named the ledger.
 //
-// Dialling takes three round trips, which on a slow link is long enough for a ledger to be suspected. So in a small
-// consortium, links to other ledgers stand ready too. In a large one they are dialled when there is something to send
-// and closed when idle, so that a validator pays only for the ledgers that it talks to.
+// Dialling takes four round trips, which on a slow link or in a crowd is long enough for a ledger to be suspected. So every
+// link is dialled before it is needed, and kept. One that is idle carries nothing of the mesh's own.
 package mesh
 
 import (
@@ -18,7 +17,6 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -39,24 +37,27 @@ import (
 const MessageBytes = limits.PayloadBytes + 2<<20
 
 const (
-	queueBytes          = 3 * MessageBytes // unsent on one link, past which it is reset
-	relayQueueBytes     = MessageBytes     // the same, on a link to another ledger
-	relayBytesPerSecond = 64 << 20         // read from one validator of another ledger
-	leastRelayBytes     = 32 << 10         // what a smaller message counts for
-	bufferBytes         = 64 << 10         // read or written in one system call
-	helloBytes          = 256 << 10
-	helloHandovers      = 16
-	standingPeers       = 7                // the most other ledgers to which links stand ready
-	maxGreetings        = 128              // accepted connections that have not yet shown who they are
-	greetingBytes       = 8 << 20          // that all of those together have sent
-	logEvery            = 10 * time.Second // about the loss of one link
-	greetingTimeout     = 20 * time.Second // several round trips of the slowest link
-	pongTimeout         = limits.SuspectCapMs * time.Millisecond
-	pingEvery           = 500 * time.Millisecond // and only while there is something to send
-	writeTimeout        = 30 * time.Second
-	idleTimeout         = time.Minute // of a link that does not stand
-	firstRedialAfter    = 25 * time.Millisecond
-	redialEvery         = time.Second
+	queueBytes           = 3 * MessageBytes // unsent on one link, past which it is reset
+	relayQueueBytes      = MessageBytes     // the same, on a link to another ledger
+	relayBytesPerSecond  = 64 << 20         // read from one validator of another ledger
+	leastRelayBytes      = 32 << 10         // what a smaller message counts for
+	writeBytes           = 256 << 10        // written in one system call, and encrypted by the sender itself
+	helloBytes           = 256 << 10
+	helloHandovers       = 16
+	maxGreetings         = 128              // accepted connections that have not yet shown who they are
+	greetingBytes        = 8 << 20          // that all of those together have sent
+	logEvery             = 10 * time.Second // about the loss of one link
+	greetingTimeout      = 20 * time.Second // several round trips of the slowest link
+	pongTimeout          = limits.SuspectCapMs * time.Millisecond
+	pingAfter            = time.Second     // of silence after a write, or since the last ping if round trips are asked for
+	pingWithin           = 3 * time.Second // that the second kind of ping waits for a write to ride on
+	tripsLast            = 5 * time.Second
+	keepAliveAfter       = 2 * time.Minute // of idleness, so that firewalls remember the connection
+	firstRedialAfter     = 25 * time.Millisecond
+	redialEvery          = time.Second
+	leisurelyRedialEvery = 30 * time.Second
+	leisurelyDials       = 8                      // under way at once, of links that nothing needs yet
+	leisurelyTurn        = 250 * time.Millisecond // after which such a dial lets another start
 )
 
 // Key is a validator's node key.
@@ -76,6 +77,10 @@ const (
 	Archive
 	Relay
 	Strain
+	channels
+
+	choice Channel = 254
+	pong   Channel = 255
 )
 
 func (c Channel) crossesLedgers() bool { return c == Relay || c == Strain }
@@ -130,17 +135,16 @@ type Mesh struct {
 	workers     sync.WaitGroup
 	process     uint64
 	troubles    troubles
+	leisurely   chan struct{}
 	// Each other ledger's messages are handled one at a time, and so are all greetings' handovers, so that neither a
 	// faulty ledger nor strangers can take more than a core.
 	turns     sync.Map // of *sync.Mutex, by ledger
-	heard     sync.Map // of time.Time, by key
 	following sync.Mutex
 	followers atomic.Int32 // that hold or await that lock
 
-	mu      sync.RWMutex
-	links   map[id]*link
-	start   func(*link) // nil unless running
-	inbound map[id]*inbound
+	mu    sync.RWMutex
+	links map[id]*link
+	start func(*link) // nil until Run
 	// processes are the last two that have spoken with each key.
 	processes map[id][2]uint64
 }
@@ -163,17 +167,15 @@ func New(config Config) (*Mesh, error) {
 		dialer:      &net.Dialer{},
 		directory:   newDirectory(),
 		links:       map[id]*link{},
-		inbound:     map[id]*inbound{},
+		leisurely:   make(chan struct{}, leisurelyDials),
 		processes:   map[id][2]uint64{},
 		process:     rand.Uint64(),
 		troubles:    troubles{latest: map[Key]trouble{}},
 	}
 	if config.Proxy != "" {
-		socks, err := proxy.SOCKS5("tcp", config.Proxy, &proxy.Auth{User: config.Name, Password: "-"}, proxy.Direct)
-		if err != nil {
-			return nil, fmt.Errorf("proxy %s: %w", config.Proxy, err)
+		if m.dialer, err = newSocksDialer(config.Proxy, config.Name); err != nil {
+			return nil, err
 		}
-		m.dialer = socks.(proxy.ContextDialer)
 	}
 	m.Update(config.Roster)
 	return m, nil
@@ -183,7 +185,7 @@ func New(config Config) (*Mesh, error) {
 func (m *Mesh) Run(ctx context.Context, handler Handler) error {
 	m.handler = handler
 	m.mu.Lock()
-	m.start = func(l *link) { m.workers.Go(func() { m.maintain(ctx, l) }) }
+	m.start = func(l *link) { m.workers.Go(func() { m.maintain(l) }) }
 	for _, l := range m.links {
 		m.start(l)
 	}
@@ -192,7 +194,7 @@ func (m *Mesh) Run(ctx context.Context, handler Handler) error {
 	err := m.accept(ctx)
 
 	m.mu.Lock()
-	m.start = nil
+	m.start = func(l *link) { l.end() }
 	for _, l := range m.links {
 		l.end()
 	}
@@ -201,6 +203,7 @@ func (m *Mesh) Run(ctx context.Context, handler Handler) error {
 	return err
 }
 
+// link returns the link to a validator, or nil if there can be none.
 func (m *Mesh) link(to id) *link {
 	m.mu.RLock()
 	l := m.links[to]
@@ -225,7 +228,7 @@ func (m *Mesh) Validators(ledger string) *wire.ValidatorSet {
 	return m.directory.newest(ledger)
 }
 
-// reconcile ends the links of those who have left the directory, and opens those that stand.
+// reconcile ends the links of those who have left the directory, and opens those of the others.
 func (m *Mesh) reconcile() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -235,17 +238,12 @@ func (m *Mesh) reconcile() {
 			delete(m.links, who)
 		}
 	}
-	for who, in := range m.inbound {
-		if _, ok := m.directory.find(who); !ok {
-			in.conn.close()
-		}
-	}
 	maps.DeleteFunc(m.processes, func(who id, _ [2]uint64) bool {
 		_, listed := m.directory.find(who)
 		return !listed
 	})
-	for _, who := range m.directory.standing() {
-		m.open(who)
+	for _, e := range m.directory.all() {
+		m.open(e.id())
 	}
 }
 

@@ -39,63 +39,55 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 		cash := newHistory("cash", 0)
 		b, a := n.start(cash.seat(0, 1)), n.start(cash.seat(0, 0))
 		var want []string
-		for i, size := range []int{0, 1, 4091, 4092, bufferBytes, 3, MessageBytes, 7} {
+		for i, size := range []int{0, 1, recordBytes - frameHeaderBytes, recordBytes, writeBytes, 3, MessageBytes, 7} {
 			want = append(want, strings.Repeat(strconv.Itoa(i), size))
 			a.Send(b.self, Order, []byte(want[i]))
 		}
-		if links := expect(t, b, want...); links != 2 {
-			t.Errorf("%d fresh links were reported, want one each way", links)
+		if links := expect(t, b, want...); links != 1 {
+			t.Errorf("%d fresh links were reported, want one", links)
 		}
 	})
 }
 
-func TestInALargeConsortiumAnotherLedgerIsDialledOnDemandAndHeardOnlyOnRelay(t *testing.T) {
+func TestAnotherLedgerIsHeardOnlyOnRelay(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		cash, fx := newHistory("cash", 0), newHistory("fx", 0)
-		var others []*wire.ValidatorSet
-		for i := range standingPeers {
-			others = append(others, &wire.ValidatorSet{Ledger: "other" + strconv.Itoa(i)})
-		}
-		a := n.start(cash.seat(0, 0, append(slices.Clone(others), fx.set(0))...))
-		b := n.start(fx.seat(0, 0, append(others, cash.set(0))...))
-		dials := func(want int) {
-			t.Helper()
-			n.set(func() {
-				if got := n.dials["fx-0"]; got != want {
-					t.Fatalf("dialled %d times, want %d", got, want)
-				}
-			})
-		}
-		expect(t, b)
-		dials(0)
+		b, a := n.start(fx.seat(0, 0, cash.set(0))), n.start(cash.seat(0, 0, fx.set(0)))
 		a.Send(b.self, Relay, []byte("batch"))
+		a.Send(b.self, Order, []byte("vote"))
 		if links := expect(t, b, "batch"); links != 0 {
 			t.Error("a link from another ledger was reported")
 		}
-		time.Sleep(2 * idleTimeout)
-		dials(1)
-		if len(b.inbound) != 0 {
-			t.Error("an idle link was kept")
-		}
-		a.Send(b.self, Relay, []byte("after idling"))
-		a.Send(b.self, Order, []byte("vote"))
-		expect(t, b, "after idling")
+		l := a.link(id{"fx", b.self})
+		l.push(Message{Channel: Order, Bytes: []byte("vote")})
+		l.flush()
+		expect(t, b)
 	})
 }
 
-func TestInASmallConsortiumLinksStandReady(t *testing.T) {
+func TestLinksStandReadyInAConsortiumOfAnySize(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		n.delay = 400 * time.Millisecond
 		cash, fx := newHistory("cash", 0), newHistory("fx", 0)
-		a := n.start(cash.seat(0, 0, fx.set(0)))
+		var others []*wire.ValidatorSet
+		for i := range 46 {
+			others = append(others, newHistory("other"+strconv.Itoa(i), 0).set(0))
+		}
+		a := n.start(cash.seat(0, 0, append(slices.Clone(others), fx.set(0))...))
+		time.Sleep(time.Minute)
+		n.set(func() { clear(n.dials) })
 		time.Sleep(time.Minute)
 		n.set(func() {
-			if n.dials["fx-0"] != 1 {
-				t.Errorf("an absent validator was dialled %d times", n.dials["fx-0"])
+			if n.dials["fx-0"] > int(time.Minute/leisurelyRedialEvery) {
+				t.Errorf("an absent validator was dialled %d times in a minute", n.dials["fx-0"])
 			}
 		})
-		b := n.start(fx.seat(0, 0, cash.set(0)))
-		time.Sleep(3 * idleTimeout)
+		b := n.start(fx.seat(0, 0, append(others, cash.set(0))...))
+		time.Sleep(5 * time.Second)
+		written := n.writes.Load()
+		if time.Sleep(3 * time.Minute); n.writes.Load() != written {
+			t.Errorf("an idle link took %d writes", n.writes.Load()-written)
+		}
 		a.Send(b.self, Relay, []byte("there"))
 		expect(t, b, "there")
 		b.Send(a.self, Relay, []byte("back"))
@@ -194,8 +186,8 @@ func TestARestartIsNoticedAtOnce(t *testing.T) {
 		time.Sleep(time.Minute)
 		n.start(cash.seat(0, 1))
 		time.Sleep(time.Millisecond)
-		if _, links := a.drain(); links != 2 {
-			t.Errorf("%d fresh links, want one each way", links)
+		if _, links := a.drain(); links != 1 {
+			t.Errorf("%d fresh links, want one", links)
 		}
 	})
 }
@@ -280,7 +272,7 @@ func FuzzFrame(f *testing.F) {
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 1})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		const limit = 100
-		got, err := readFrame(bytes.NewReader(data), limit)
+		got, err := (&frameReader{from: bytes.NewReader(data)}).next(limit)
 		if len(got.message) > limit || err == nil && !bytes.HasPrefix(data[frameHeaderBytes:], got.message) {
 			t.Fatalf("read %x from %x", got.message, data)
 		}

@@ -40,20 +40,33 @@ func (m *Mesh) SendAll(messages ...Message) {
 	}
 }
 
-// RoundTrip returns the least of a link's recent round trips, or 0 if none has been measured. The peer can make it
-// longer than it is, but not shorter.
-func (m *Mesh) RoundTrip(peer Key) (least time.Duration) {
-	for _, e := range m.directory.listings(peer) {
-		if l := m.link(e.id()); l != nil {
-			least = max(least, time.Duration(l.roundTrip.Load()))
-		}
-	}
+// RoundTrip returns the least of a link's recent round trips, or 0 if none has been measured. It tells the distance, since
+// busy processors hardly change it. The peer can make it longer than it is, but not shorter.
+func (m *Mesh) RoundTrip(peer Key) time.Duration {
+	least, _ := m.RoundTrips(peer)
 	return least
 }
 
+// RoundTrips also returns the usual round trip, which includes the waits at both ends. It rises at once and falls slowly.
+func (m *Mesh) RoundTrips(peer Key) (least, usual time.Duration) {
+	for _, e := range m.directory.listings(peer) {
+		if l := m.link(e.id()); l != nil && least == 0 {
+			least, usual = l.roundTrip()
+		}
+	}
+	return least, usual
+}
+
 // Heard returns when anything last arrived from a validator, or the zero time.
-func (m *Mesh) Heard(peer Key) time.Time {
-	at, _ := m.heard.Load(peer)
-	last, _ := at.(time.Time)
+func (m *Mesh) Heard(peer Key) (last time.Time) {
+	for _, e := range m.directory.listings(peer) {
+		if l := m.link(e.id()); l != nil {
+			l.mu.Lock()
+			if l.heard.After(last) {
+				last = l.heard
+			}
+			l.mu.Unlock()
+		}
+	}
 	return last
 }

@@ -1,9 +1,9 @@
 // Package faultproxy is a SOCKS5 proxy that delays and drops the traffic between a devnet's validators, so that
 // network faults need neither root nor any code in the validator.
 //
-// Validators send only on connections that they dialled, so a connection has one direction. A partition treats it as
-// badly as a real network can: nothing gets through, nobody is told, and the sender's buffers fill. When the partition
-// ends the connection is broken, and what was in flight is lost.
+// A partition treats each direction of a connection as badly as a real network can: nothing gets through, nobody is told,
+// and the sender's buffers fill. When the partition ends the connection is broken, and what was in flight is lost. A cut
+// of one direction leaves the other open on the connections that exist, and lets no new one be made.
 package faultproxy
 
 import (
@@ -67,12 +67,12 @@ func (p *Proxy) Close() {
 	p.running.Wait()
 }
 
-func (p *Proxy) route(name, address string) (*route, bool) {
+func (p *Proxy) routes(name, address string) (there, back *route, known bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	from, knowsName := p.byName[name]
 	to, knowsAddress := p.byAddress[address]
-	return &route{rules: &p.rules, from: from, to: to}, knowsName && knowsAddress
+	return &route{&p.rules, from, to}, &route{&p.rules, to, from}, knowsName && knowsAddress
 }
 
 func (p *Proxy) connect(ctx context.Context, caller net.Conn) {
@@ -84,18 +84,19 @@ func (p *Proxy) connect(ctx context.Context, caller net.Conn) {
 	if err != nil {
 		return
 	}
-	route, known := p.route(name, address)
+	there, back, known := p.routes(name, address)
 	if !known {
 		reply(caller, replyForbidden)
 		return
 	}
-	if p.rules.Load().drops(route.from, route.to) {
+	if p.Drops(there.from, there.to) || p.Drops(back.from, back.to) {
 		// Callers give up and dial again for as long as the partition lasts, so their connections must not pile up.
 		p.running.Go(func() {
 			_, _ = io.Copy(io.Discard, caller)
 			hangUp()
 		})
-		route.passes(ctx)
+		there.passes(ctx)
+		back.passes(ctx)
 		return
 	}
 	callee, err := new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -107,13 +108,13 @@ func (p *Proxy) connect(ctx context.Context, caller net.Conn) {
 	reply(caller, replyConnected)
 
 	p.running.Go(func() {
-		route.carry(ctx, caller, callee)
+		there.carry(ctx, caller, callee)
 		hangUp()
 	})
-	route.carry(ctx, callee, caller)
+	back.carry(ctx, callee, caller)
 }
 
-// route is the way from the validator that dialled to the one that it dialled.
+// route is one direction between two validators.
 type route struct {
 	rules    *atomic.Pointer[rules]
 	from, to Place

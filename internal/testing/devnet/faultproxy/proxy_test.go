@@ -73,9 +73,9 @@ func roundTrip(conn net.Conn, patience time.Duration) error {
 func TestPartitionIsSilentAndLosesWhatWasInFlight(t *testing.T) {
 	p, address := echoBehindProxy(t)
 	conn := mustDial(t, p, address)
-	p.Cut(Inbound("cash"))
+	p.Cut(Inbound("pool"))
 	if err := roundTrip(conn, time.Minute); err != nil {
-		t.Fatalf("a partition of the other direction stopped the link: %v", err)
+		t.Fatalf("a partition of another ledger stopped the link: %v", err)
 	}
 	p.Cut(Outbound("cash"))
 	if err := roundTrip(conn, 500*time.Millisecond); !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -87,6 +87,37 @@ func TestPartitionIsSilentAndLosesWhatWasInFlight(t *testing.T) {
 	}
 	if err := roundTrip(mustDial(t, p, address), time.Minute); err != nil {
 		t.Fatalf("on a fresh link: %v", err)
+	}
+}
+
+func TestACutOfOneDirectionLeavesTheOtherOpen(t *testing.T) {
+	for name, cutsDialler := range map[string]bool{"the dialler's": true, "the listener's": false} {
+		t.Run(name, func(t *testing.T) {
+			p, _ := echoBehindProxy(t)
+			listener := listen(t)
+			p.Admit("fx-1", listener.Addr().String(), Place{"fx", 1})
+			mute := mustDial(t, p, listener.Addr().String())
+			deaf, err := listener.Accept()
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer deaf.Close()
+			if cutsDialler {
+				p.Cut(Outbound("cash"))
+			} else {
+				p.Cut(Inbound("cash"))
+				mute, deaf = deaf, mute
+			}
+			if _, err := mute.Write([]byte{1}); err != nil {
+				t.Fatal(err)
+			}
+			if err := roundTrip(deaf, 200*time.Millisecond); !errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Errorf("in the direction that is cut: %v, want silence", err)
+			}
+			if err := roundTrip(mute, time.Minute); err != nil {
+				t.Errorf("in the other direction: %v", err)
+			}
+		})
 	}
 }
 

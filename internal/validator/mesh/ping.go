@@ -1,0 +1,137 @@
+package mesh
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"time"
+)
+
+// token is a number that cannot be guessed.
+type token [8]byte
+
+func newToken() (t token) {
+	rand.Read(t[:])
+	return t
+}
+
+// probe finds out whether the other end of a session is still there. Whatever arrives shows that it is, so a link that is idle
+// or is used both ways needs no pings. After a write that nothing follows, a ping asks. If that is not answered either, the
+// session is in doubt: it stays in use, but the link is dialled again beside it. TCP alone would go on retrying through a
+// partition, ever more rarely, and so be slow to notice the end of it.
+type probe struct {
+	wantsPing bool
+	nonce     []byte // of the ping that has yet to be answered
+	pingedAt  time.Time
+
+	watch    *time.Timer
+	watching bool
+	// The first write since the socket had been read this often was made at this time.
+	reads   uint64
+	askedAt time.Time
+	doubted bool
+}
+
+func (p *probe) pinging() bool { return p.nonce != nil }
+
+func (s *session) addPing() {
+	if s.wantsPing && !s.pinging() {
+		nonce := newToken()
+		s.nonce, s.pingedAt = nonce[:], time.Now()
+		s.control = append(s.control, frame{ping, s.nonce})
+	}
+	s.wantsPing = false
+}
+
+// expectAnswer notes a write. The caller holds the lock.
+func (l *link) expectAnswer(s *session) {
+	if reads := s.socket.reads.Load(); reads != s.reads || !s.watching {
+		s.reads, s.askedAt = reads, time.Now()
+	}
+	if !s.watching {
+		s.watching = true
+		s.watch.Reset(pingAfter)
+	}
+}
+
+// examine runs for as long as nothing has arrived since a write.
+func (l *link) examine(s *session) {
+	l.mu.Lock()
+	silence := time.Since(s.askedAt)
+	s.watching = s == l.current && s.socket.reads.Load() == s.reads
+	if doubted := s.watching && silence >= pingAfter+pongTimeout; doubted != s.doubted {
+		s.doubted = doubted
+		l.signal()
+	}
+	asks := s.watching && silence >= pingAfter && !s.pinging()
+	s.wantsPing = s.wantsPing || asks
+	if s.watching {
+		s.watch.Reset(pingAfter - silence%pingAfter)
+	}
+	l.mu.Unlock()
+	if asks {
+		l.flush()
+	}
+}
+
+// hear notes a frame, and deals with it if it is a ping or a pong.
+func (l *link) hear(s *session, f frame) error {
+	if f.channel == ping {
+		defer l.flush()
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.heard = time.Now()
+	if s.doubted {
+		s.doubted = false
+		l.signal()
+	}
+	switch f.channel {
+	case ping:
+		if len(f.message) != len(token{}) || slices.ContainsFunc(s.control, func(f frame) bool { return f.channel == pong }) {
+			return errors.New("its ping is malformed, or did not wait for the answer to the last")
+		}
+		s.control = append(s.control, frame{pong, f.message})
+	case pong:
+		if !s.pinging() || !bytes.Equal(f.message, s.nonce) {
+			return errors.New("it has answered a ping that was not sent")
+		}
+		s.nonce = nil
+		l.trips.add(s.pingedAt, l.heard)
+	}
+	return nil
+}
+
+// roundTrip also sees to it that the next answer is fresh.
+func (l *link) roundTrip() (least, usual time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s := l.current; s != nil && !s.wantsPing && !s.pinging() && time.Since(s.pingedAt) >= pingAfter {
+		s.wantsPing = true
+		l.flushWithin(pingWithin)
+	}
+	if len(l.trips.recent) > 0 {
+		least = l.trips.recent[0].took
+	}
+	return least, l.trips.usual
+}
+
+// trips sums up a link's round trips.
+type trips struct {
+	// recent are those that ended within tripsLast of the latest, and are shorter than all that came after them.
+	recent []trip
+	usual  time.Duration
+}
+
+type trip struct {
+	took  time.Duration
+	ended time.Time
+}
+
+func (t *trips) add(began, ended time.Time) {
+	took := max(ended.Sub(began), 1)
+	t.recent = slices.DeleteFunc(t.recent, func(old trip) bool { return old.took >= took || ended.Sub(old.ended) > tripsLast })
+	t.recent = append(t.recent, trip{took, ended})
+	t.usual = max(took, t.usual-(t.usual-took)/4)
+}
