@@ -9,6 +9,7 @@ import (
 	"crypto"
 	"errors"
 	"log/slog"
+	"time"
 
 	"harbourline.example/calltree/wire"
 )
@@ -20,6 +21,8 @@ type NodeKey = [32]byte
 type Block struct {
 	Height  uint64
 	Payload []byte
+	// Sync is how long a sync of this validator's own log has lately taken, or 0 if the engine does not know.
+	Sync time.Duration
 }
 
 // Application is what an engine orders blocks for. Its methods are safe for concurrent use.
@@ -44,6 +47,15 @@ type Network interface {
 	Send(to NodeKey, message []byte)
 }
 
+// Pace is what a validator has measured for itself of how fast its ledger can be. An engine takes its timeouts from
+// it, so a leader must not be able to draw any of it out. Its methods are safe for concurrent use.
+type Pace interface {
+	// Gap is the time that this validator would leave between blocks, if it led. It grows when machines are busy.
+	Gap() time.Duration
+	// RoundTrip is the least time of the recent pings to a peer, or 0. It shows how far away the peer is.
+	RoundTrip(peer NodeKey) time.Duration
+}
+
 // Config starts an engine.
 type Config struct {
 	// Dir is the engine's own folder. It may be empty, or older than the validator's last votes.
@@ -57,7 +69,9 @@ type Config struct {
 	Key         crypto.Signer
 	Network     Network
 	Application Application
-	Log         *slog.Logger
+	// Pace may be nil, which stands for idle machines side by side.
+	Pace Pace
+	Log  *slog.Logger
 }
 
 // ErrBehind ends Run when the blocks that the validator lacks can be had neither from its disk nor from its peers.

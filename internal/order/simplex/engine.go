@@ -49,7 +49,9 @@ func New(config order.Config) (order.Engine, error) {
 	if len(self) != len(order.NodeKey{}) {
 		return nil, errors.New("a validator's node key must be Ed25519")
 	}
-	log, err := blocklog.Open(blocklog.Config{FS: vfs.Default, Dir: config.Dir, FileBytes: fileBytes, Checkpoint: config.Height})
+	log, err := blocklog.Open(blocklog.Config{
+		FS: vfs.Default, Dir: config.Dir, FileBytes: fileBytes, Checkpoint: config.Height, Seed: rand.Uint64(),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +61,7 @@ func New(config order.Config) (order.Engine, error) {
 	e := &engine{config: config, host: newHost(config), inbox: newInbox(), log: log}
 	e.replica, err = replica.New(replica.Config{
 		Consortium: config.Consortium, Height: config.Height, Validators: config.Validators,
-		Self: order.NodeKey(self), Nonce: rand.Uint64() | 1, Log: log, Host: e.host,
+		Self: order.NodeKey(self), Nonce: rand.Uint64() | 1, Log: log, Host: e.host, Pace: config.Pace,
 	})
 	if err != nil {
 		return nil, errors.Join(err, log.Close())

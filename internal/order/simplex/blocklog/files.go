@@ -2,9 +2,14 @@ package blocklog
 
 import (
 	"cmp"
+	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,46 +17,96 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 )
 
-const suffix = ".log"
+// A sync is cheapest when it only overwrites space that has been written before, because the file system then has
+// nothing of its own to record. So a pruned file is kept to be used again, and a new file is extended with zeros.
+const (
+	spareFiles = 2
+	// growthSteps is in how many steps a new file reaches its full size.
+	growthSteps = 16
+)
 
 // file is one of the log's files. Only the newest is written to, and never one from before a restart.
 type file struct {
 	vfs.File
 	number uint64
-	size   int64
+	salt   salt
+	// The next record goes at end. The file is durable up to synced, and has size bytes on the disk.
+	end, synced, size int64
 	// top is the greatest height that a record in it names.
 	top uint64
 }
 
-func (l *Log) path(number uint64) string {
-	return l.FS.PathJoin(l.Dir, fmt.Sprintf("%012d%s", number, suffix))
+// name holds the salt, so that renaming a file empties it in one step.
+func (f *file) name() string {
+	if f.isUnsalted() {
+		return fmt.Sprintf("%012d.log", f.number)
+	}
+	return fmt.Sprintf("%012d-%x.log", f.number, f.salt)
 }
 
-// startFile begins a new file. It repeats the pledge, so that any older file can be deleted.
+// parseName returns the unopened file of a name, or nil if the name is not one of the log's.
+func parseName(name string) *file {
+	number, salted, _ := strings.Cut(strings.TrimSuffix(name, ".log"), "-")
+	f := new(file)
+	f.number, _ = strconv.ParseUint(number, 10, 64)
+	decoded, _ := hex.DecodeString(salted)
+	if copy(f.salt[:], decoded); f.name() != name {
+		return nil
+	}
+	return f
+}
+
+func (l *Log) path(f *file) string {
+	return l.FS.PathJoin(l.Dir, f.name())
+}
+
+// startFile begins the next file. It repeats the pledge, so that any older file can be deleted.
 func (l *Log) startFile() {
-	number, preface := uint64(1), &simplexpb.Preface{Version: limits.OrderVersion}
+	next, preface := &file{number: 1}, &simplexpb.Preface{Version: limits.OrderVersion}
 	for _, f := range l.files {
-		number, preface.EarlierTop = f.number+1, max(preface.EarlierTop, f.top)
+		next.number, preface.EarlierTop = f.number+1, max(preface.EarlierTop, f.top)
 	}
-	if l.Sync() != nil {
+	binary.BigEndian.PutUint64(next.salt[:], rand.NewPCG(l.Seed, next.number).Uint64()|1)
+	if l.err != nil {
 		return
 	}
-	handle, err := l.FS.Create(l.path(number), vfs.WriteCategoryUnspecified)
-	if l.err = err; err != nil {
+	if l.err = l.provide(next); l.err != nil {
 		return
 	}
-	l.files = append(l.files, &file{File: handle, number: number})
+	l.files = append(l.files, next)
+	l.err = l.syncFolder(l.Dir)
 	l.write(&simplexpb.Record{Entry: &simplexpb.Record_Preface{Preface: preface}})
 	if l.pledge != nil {
 		l.write(&simplexpb.Record{Entry: &simplexpb.Record_Pledge{Pledge: l.pledge}})
 	}
+	l.err = l.Sync()
+}
+
+// provide opens a file that is about to be written, by renaming a spare one if there is any.
+func (l *Log) provide(f *file) (err error) {
+	if len(l.spares) == 0 {
+		f.File, err = l.FS.OpenReadWrite(l.path(f), vfs.WriteCategoryUnspecified)
+		return err
+	}
+	spare := l.spares[0]
+	if err := l.FS.Rename(l.path(spare), l.path(f)); err != nil {
+		return err
+	}
+	f.File, f.size, l.spares = spare.File, spare.size, l.spares[1:]
+	return nil
+}
+
+// seal syncs the newest file, and ends it with an empty record that says so. Damage to its last records is then not
+// taken for a torn write.
+func (l *Log) seal() {
 	if l.Sync() == nil {
-		l.err = l.syncFolder(l.Dir)
+		l.write(new(simplexpb.Record))
 	}
 }
 
 func (l *Log) append(record *simplexpb.Record) {
-	if l.newest().size >= l.FileBytes {
+	if l.newest().end >= l.FileBytes {
+		l.seal()
 		l.startFile()
 	}
 	l.write(record)
@@ -61,16 +116,19 @@ func (l *Log) write(record *simplexpb.Record) {
 	if l.err != nil {
 		return
 	}
-	if l.frame, l.err = appendFrame(l.frame[:0], record); l.err != nil {
-		return
-	}
 	f := l.newest()
-	if _, l.err = f.Write(l.frame); l.err != nil {
+	if l.buffer, l.err = encodeFrame(l.buffer, f, record); l.err != nil {
 		return
 	}
-	l.index(record, f, f.size)
-	f.size += int64(len(l.frame))
-	l.unsynced = true
+	end := f.end + int64(len(l.buffer))
+	if end > f.size {
+		f.size = max(end, min(end+l.FileBytes/growthSteps, l.FileBytes))
+		l.buffer = append(l.buffer, make([]byte, f.size-end)...)
+	}
+	if _, l.err = f.WriteAt(l.buffer, f.end); l.err == nil {
+		l.index(record, f, f.end)
+		f.end = end
+	}
 }
 
 // Err returns the first write or sync that failed.
@@ -80,17 +138,13 @@ func (l *Log) Err() error {
 
 // Sync makes everything that was written durable, and returns Err.
 func (l *Log) Sync() error {
-	if l.err == nil && l.unsynced {
-		l.err = l.newest().SyncData()
-		l.unsynced, l.unsyncedBlocks = false, false
+	if l.err != nil {
+		return l.err
 	}
-	return l.err
-}
-
-// SyncBlocks is Sync, except that it does not trouble the disk for the sake of finalizations alone.
-func (l *Log) SyncBlocks() error {
-	if l.unsyncedBlocks {
-		return l.Sync()
+	if f := l.newest(); f.synced < f.end {
+		if l.err = f.SyncData(); l.err == nil {
+			f.synced = f.end
+		}
 	}
 	return l.err
 }
@@ -103,26 +157,31 @@ func (l *Log) syncFolder(path string) error {
 	return errors.Join(folder.Sync(), folder.Close())
 }
 
-// deleteFiles deletes each file, but the newest, that names no height from the floor upwards.
-func (l *Log) deleteFiles() {
+// dropFiles gives up each file, but the newest, that names no height from the floor upwards.
+func (l *Log) dropFiles() {
 	newest := l.newest()
 	l.files = slices.DeleteFunc(l.files, func(f *file) bool {
 		if l.err != nil || f == newest || f.top >= l.floor {
 			return false
 		}
-		l.err = l.deleteFile(f)
+		if len(l.spares) < spareFiles {
+			l.spares = append(l.spares, f)
+		} else {
+			l.err = l.deleteFile(f)
+		}
 		return true
 	})
 }
 
 func (l *Log) deleteFile(f *file) error {
-	return cmp.Or(f.Close(), l.FS.Remove(l.path(f.number)))
+	return cmp.Or(f.Close(), l.FS.Remove(l.path(f)))
 }
 
 // Close syncs the log and closes its files.
 func (l *Log) Close() error {
-	err := l.Sync()
-	for _, f := range l.files {
+	l.seal()
+	err := l.err
+	for _, f := range slices.Concat(l.files, l.spares) {
 		err = cmp.Or(err, f.Close())
 	}
 	return err

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"io"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -13,59 +12,93 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 )
 
-// A frame is a record's length, its checksum, a checksum of those two, and then the record. The head has a checksum of
-// its own so that a damaged record can be stepped over.
+// A frame is its file's salt, a checksum of the rest of the frame, the record's length, how much of the file had been
+// synced when the frame was written, and then the record.
+//
+// The salt is random, and changes when a file is reused. So nothing that the file held before can pass for a frame, not
+// even a payload that was made to look like one, and after damage the next frame is found by searching for the salt.
 const (
-	headBytes   = 12
+	checksumAt, lengthAt, syncedAt, headBytes = 8, 12, 16, 20
+
 	recordBytes = limits.PayloadBytes + 4096
 )
+
+type salt [checksumAt]byte
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-	errBadHead   = errors.New("a record's head fails its checksum")
 	errBadRecord = errors.New("a record fails its checksum")
 )
 
-func appendFrame(buffer []byte, record *simplexpb.Record) ([]byte, error) {
-	start := len(buffer)
-	buffer, err := proto.MarshalOptions{}.MarshalAppend(append(buffer, make([]byte, headBytes)...), record)
+// frame is a view of bytes that have passed their checksum.
+type frame []byte
+
+func (f frame) synced() int64 { return int64(binary.LittleEndian.Uint32(f[syncedAt:])) }
+
+func (f frame) record() (*simplexpb.Record, error) {
+	record := new(simplexpb.Record)
+	if proto.Unmarshal(f[headBytes:], record) != nil {
+		return nil, errBadRecord
+	}
+	return record, nil
+}
+
+// encodeFrame overwrites a buffer with the frame that comes next in a file.
+func encodeFrame(buffer []byte, f *file, record *simplexpb.Record) ([]byte, error) {
+	buffer, err := proto.MarshalOptions{}.MarshalAppend(append(buffer[:0], make([]byte, headBytes)...), record)
 	if err != nil {
 		return nil, err
 	}
-	head, body := buffer[start:start+headBytes], buffer[start+headBytes:]
-	binary.LittleEndian.PutUint32(head, uint32(len(body)))
-	binary.LittleEndian.PutUint32(head[4:], crc32.Checksum(body, castagnoli))
-	binary.LittleEndian.PutUint32(head[8:], crc32.Checksum(head[:8], castagnoli))
+	copy(buffer, f.salt[:])
+	binary.LittleEndian.PutUint32(buffer[lengthAt:], uint32(len(buffer)-headBytes))
+	binary.LittleEndian.PutUint32(buffer[syncedAt:], uint32(f.synced))
+	binary.LittleEndian.PutUint32(buffer[checksumAt:], crc32.Checksum(buffer[lengthAt:], castagnoli))
 	return buffer, nil
 }
 
-// frameReader reads frames through one buffer.
-type frameReader struct {
-	buffer []byte
+// frameBytes returns the size that a head claims for its frame, or 0 if it is no head of this file.
+func frameBytes(data []byte, s salt) int {
+	if len(data) < headBytes || salt(data) != s || binary.LittleEndian.Uint32(data[lengthAt:]) > recordBytes {
+		return 0
+	}
+	return headBytes + int(binary.LittleEndian.Uint32(data[lengthAt:]))
 }
 
-// read returns the record at an offset and where the next one starts, which it also knows after errBadRecord. A frame
-// that runs past the end of the file gives io.EOF.
-func (r *frameReader) read(file io.ReaderAt, offset int64) (record *simplexpb.Record, next int64, err error) {
-	var head [headBytes]byte
-	if _, err := file.ReadAt(head[:], offset); err != nil {
-		return nil, 0, err
+// parseFrame returns the whole frame that some bytes begin with, or nil.
+func parseFrame(data []byte, s salt) frame {
+	size := frameBytes(data, s)
+	if size == 0 || size > len(data) ||
+		binary.LittleEndian.Uint32(data[checksumAt:]) != crc32.Checksum(data[lengthAt:size], castagnoli) {
+		return nil
 	}
-	if head == [headBytes]byte{} {
-		return nil, 0, io.EOF // A file can grow before its data reaches the disk.
+	return data[:size]
+}
+
+// read returns the record at an offset.
+func (l *Log) read(f *file, offset int64) (*simplexpb.Record, error) {
+	if f.isUnsalted() {
+		record, _, err := l.readUnsalted(f, offset)
+		return record, err
 	}
-	size := int(binary.LittleEndian.Uint32(head[:]))
-	if binary.LittleEndian.Uint32(head[8:]) != crc32.Checksum(head[:8], castagnoli) || size > recordBytes {
-		return nil, 0, errBadHead
+	head, err := l.readBytes(f, offset, headBytes)
+	if err != nil {
+		return nil, err
 	}
-	r.buffer = slices.Grow(r.buffer[:0], size)[:size]
-	if _, err := file.ReadAt(r.buffer, offset+headBytes); err != nil {
-		return nil, 0, err
+	data, err := l.readBytes(f, offset, frameBytes(head, f.salt))
+	if err != nil {
+		return nil, err
 	}
-	record, next = new(simplexpb.Record), offset+headBytes+int64(size)
-	if binary.LittleEndian.Uint32(head[4:]) != crc32.Checksum(r.buffer, castagnoli) || proto.Unmarshal(r.buffer, record) != nil {
-		return nil, next, errBadRecord
+	if whole := parseFrame(data, f.salt); whole != nil {
+		return whole.record()
 	}
-	return record, next, nil
+	return nil, errBadRecord
+}
+
+// readBytes returns bytes that are good until the log's next read or write.
+func (l *Log) readBytes(f *file, offset int64, count int) (_ []byte, err error) {
+	if l.buffer = slices.Grow(l.buffer[:0], count)[:count]; count > 0 {
+		_, err = f.ReadAt(l.buffer, offset)
+	}
+	return l.buffer, err
 }

@@ -61,18 +61,18 @@ type Config struct {
 	FileBytes int64
 	// Checkpoint is the height of the application's state on disk. Open may drop blocks that are far below it.
 	Checkpoint uint64
+	// Seed chooses the salts of new files. Whoever can guess it could make a payload that passes for a record.
+	Seed uint64
 }
 
 // Log is not safe for concurrent use. Once a write has failed, nothing more is written.
 type Log struct {
 	Config
 	files   []*file
-	frame   []byte
-	reader  frameReader
+	spares  []*file
+	buffer  []byte
 	damaged int
-
-	unsynced, unsyncedBlocks bool
-	err                      error
+	err     error
 
 	pledge *simplexpb.Pledge
 	blocks map[Hash]stored
@@ -116,7 +116,6 @@ func (l *Log) Add(hash Hash, block *simplexpb.Block) {
 	}
 	entry := &simplexpb.StoredBlock{Hash: hash[:], Block: block}
 	l.append(&simplexpb.Record{Entry: &simplexpb.Record_Block{Block: entry}})
-	l.unsyncedBlocks = true
 	if len(l.recent) == recentBlocks {
 		l.recent = append(l.recent[:0], l.recent[1:]...)
 	}
@@ -127,6 +126,18 @@ func (l *Log) Add(hash Hash, block *simplexpb.Block) {
 func (l *Log) Has(hash Hash) bool {
 	_, found := l.blocks[hash]
 	return found
+}
+
+// Synced reports whether a block is stored, and would survive a power cut.
+func (l *Log) Synced(hash Hash) bool {
+	block, found := l.blocks[hash]
+	return found && block.offset < block.file.synced
+}
+
+// Parent returns the hash of a block's parent, if the block is stored.
+func (l *Log) Parent(hash Hash) (Hash, bool) {
+	block, found := l.blocks[hash]
+	return block.parent, found
 }
 
 // Size returns the size of a block's payload, if the block is stored.
@@ -146,7 +157,7 @@ func (l *Log) Block(hash Hash) *simplexpb.Block {
 			return entry.Block
 		}
 	}
-	record, _, err := l.reader.read(where.file, where.offset)
+	record, err := l.read(where.file, where.offset)
 	if err != nil {
 		delete(l.blocks, hash)
 		l.descend(where.Position)
@@ -170,7 +181,7 @@ func (l *Log) Finalization(final Final) *simplexpb.Certificate {
 	if !final.Certified() {
 		return nil
 	}
-	record, _, _ := l.reader.read(final.finalization.file, final.finalization.offset)
+	record, _ := l.read(final.finalization.file, final.finalization.offset)
 	return record.GetFinalization()
 }
 
@@ -213,7 +224,7 @@ func (l *Log) Prune(below uint64) {
 	maps.DeleteFunc(l.blocks, func(_ Hash, block stored) bool { return block.Height < below })
 	maps.DeleteFunc(l.finals, func(at Position, _ Final) bool { return at.Height < below })
 	maps.DeleteFunc(l.gaps, func(at Position, _ struct{}) bool { return at.Height < below })
-	l.deleteFiles()
+	l.dropFiles()
 }
 
 // index takes in a record, whether it has just been written or is being replayed.

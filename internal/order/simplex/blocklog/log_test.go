@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -19,7 +21,11 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 )
 
-const firstFile = "log/000000000001.log"
+// firstFile is the first file of a log whose seed is 0.
+var firstFile = func() string {
+	l := must(Open(Config{FS: vfs.NewMem(), Dir: "log", FileBytes: 1}))
+	return l.path(l.newest())
+}()
 
 func hashAt(height uint64) Hash { return sha256.Sum256(fmt.Append(nil, height)) }
 
@@ -51,22 +57,28 @@ func reopen(t testing.TB, l *Log) *Log {
 	return must(Open(l.Config))
 }
 
-// sample returns a file with three blocks, each followed by a pledge, and where each pledge ends.
+// sample returns a file with three blocks, each followed by a pledge and a sync, and where each pledge ends.
 func sample() (file []byte, ends []int) {
 	fs := vfs.NewMem()
 	l := must(Open(Config{FS: fs, Dir: "log", FileBytes: 1 << 20}))
 	for height := uint64(1); height <= 3; height++ {
 		l.Add(hashAt(height), blockAt(height))
 		l.SetPledge(&simplexpb.Pledge{Voted: height})
-		ends = append(ends, int(l.newest().size))
+		must(0, l.Sync())
+		ends = append(ends, int(l.newest().end))
 	}
-	return must(io.ReadAll(must(fs.Open(firstFile)))), ends
+	must(0, l.Close())
+	return contents(l, l.newest())[:l.newest().end], ends
 }
 
-func openWith(file []byte) (*Log, error) {
+func contents(l *Log, f *file) []byte { return must(io.ReadAll(must(l.FS.Open(l.path(f))))) }
+
+func openWith(file []byte) (*Log, error) { return openNamed(firstFile, file) }
+
+func openNamed(name string, file []byte) (*Log, error) {
 	fs := vfs.NewMem()
 	must(0, fs.MkdirAll("log", 0o700))
-	must(must(fs.Create(firstFile, vfs.WriteCategoryUnspecified)).Write(slices.Clone(file)))
+	must(must(fs.Create(name, vfs.WriteCategoryUnspecified)).Write(slices.Clone(file)))
 	return Open(Config{FS: fs, Dir: "log", FileBytes: 1 << 20})
 }
 
@@ -98,13 +110,12 @@ func TestTornWriteAtEveryByte(t *testing.T) {
 }
 
 func TestDamageAtEveryByte(t *testing.T) {
-	file, _ := sample()
-	lastRecord := len(file) - proto.Size(&simplexpb.Record{Entry: &simplexpb.Record_Pledge{Pledge: &simplexpb.Pledge{Voted: 3}}})
-	for at := range lastRecord {
+	file, ends := sample()
+	for at := range ends[2] {
 		damaged := slices.Clone(file)
 		damaged[at] ^= 0x10
-		if l := must(openWith(damaged)); l.Damaged() == 0 {
-			t.Fatalf("a flipped bit at %d went unnoticed, with %d blocks held", at, held(t, l))
+		if l := must(openWith(damaged)); l.Damaged() != 1 || held(t, l) < 2 || l.Pledge().GetVoted() < 2 {
+			t.Fatalf("a flipped bit at %d left %d damaged parts, %d blocks and pledge %v", at, l.Damaged(), held(t, l), l.Pledge())
 		}
 	}
 }
@@ -119,9 +130,73 @@ func TestDamagedBlockCostsOnlyThatBlock(t *testing.T) {
 	}
 }
 
+func TestPledgeNeverOutlivesATornBlock(t *testing.T) {
+	file, ends := sample()
+	file = file[:ends[2]]
+	clear(file[ends[1]:][:headBytes])
+	if l := must(openWith(file)); l.Pledge().GetVoted() != 2 || held(t, l) != 2 || l.Damaged() != 0 {
+		t.Errorf("pledge %v, %d blocks and %d damaged parts", l.Pledge(), held(t, l), l.Damaged())
+	}
+}
+
+// Each payload holds a whole frame of a pledge, as the log would write it if the salts were known.
+func TestReusedFileShowsNothingOfItsPast(t *testing.T) {
+	forgery := must(encodeFrame(nil, parseName(path.Base(firstFile)), &simplexpb.Record{
+		Entry: &simplexpb.Record_Pledge{Pledge: &simplexpb.Pledge{Voted: 1 << 40}},
+	}))
+	for last := uint64(100); last < 130; last++ {
+		l := must(Open(Config{FS: vfs.NewCrashableMem(), Dir: "log", FileBytes: 2000, Seed: last}))
+		handles := map[vfs.File]bool{}
+		for height := uint64(1); height <= last; height++ {
+			block := blockAt(height)
+			block.Payload = forgery
+			l.Add(hashAt(height), block)
+			l.SetPledge(&simplexpb.Pledge{Voted: height})
+			l.Prune(height)
+			handles[l.newest().File] = true
+		}
+		must(0, l.Sync())
+		if len(handles) > 2 || l.newest().number < 6 {
+			t.Fatalf("%d files were made for %d numbers", len(handles), l.newest().number)
+		}
+		l.FS = l.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+		if l = must(Open(l.Config)); l.Pledge().GetVoted() != last || !l.Has(hashAt(last)) || l.Has(hashAt(last-40)) || l.Damaged() != 0 {
+			t.Fatalf("after %d blocks: pledge %v, %d blocks and %d damaged parts", last, l.Pledge(), len(l.blocks), l.Damaged())
+		}
+	}
+}
+
+func TestFewSyncsChangeAFilesSize(t *testing.T) {
+	l := must(Open(Config{FS: vfs.NewMem(), Dir: "log", FileBytes: 1 << 16}))
+	sizes := map[int64]bool{}
+	for height := uint64(1); len(l.files) == 1; height++ {
+		sizes[must(l.newest().Stat()).Size()] = true
+		l.Add(hashAt(height), blockAt(height))
+	}
+	if len(sizes) > growthSteps+1 {
+		t.Errorf("the file had %d sizes", len(sizes))
+	}
+}
+
+// The file is the sample as the first release wrote it.
+func TestUnsaltedFileIsRead(t *testing.T) {
+	const name = "log/000000000001.log"
+	file := must(os.ReadFile("testdata/unsalted.bin"))
+	if l := reopen(t, must(openNamed(name, file))); l.Pledge().GetVoted() != 3 || held(t, l) != 3 || l.Damaged() != 0 {
+		t.Errorf("pledge %v, %d blocks and %d damaged parts", l.Pledge(), held(t, l), l.Damaged())
+	}
+	if l := must(openNamed(name, file[:len(file)-1])); l.Pledge().GetVoted() != 2 || l.Damaged() != 0 {
+		t.Errorf("after a torn write: pledge %v and %d damaged parts", l.Pledge(), l.Damaged())
+	}
+	file[bytes.Index(file, blockAt(2).Payload)]++
+	if l := must(openNamed(name, file)); l.Pledge().GetVoted() != 3 || held(t, l) != 2 || l.Damaged() != 1 {
+		t.Errorf("after damage: pledge %v, %d blocks and %d damaged parts", l.Pledge(), held(t, l), l.Damaged())
+	}
+}
+
 func TestNewerFormatIsRefused(t *testing.T) {
 	preface := &simplexpb.Preface{Version: limits.OrderVersion + 1}
-	file := must(appendFrame(nil, &simplexpb.Record{Entry: &simplexpb.Record_Preface{Preface: preface}}))
+	file := must(encodeFrame(nil, parseName(path.Base(firstFile)), &simplexpb.Record{Entry: &simplexpb.Record_Preface{Preface: preface}}))
 	if _, err := openWith(file); err == nil || !strings.Contains(err.Error(), "its format is version 2") {
 		t.Errorf("got %v", err)
 	}
@@ -163,7 +238,7 @@ func TestPruningBoundsTheFolderAndKeepsThePledge(t *testing.T) {
 		l.Finalize(finalizationAt(height))
 		l.Prune(max(height, 10) - 10)
 	}
-	if files := must(fs.List("log")); len(files) > 4 || len(l.blocks) != 11 || len(l.finals) != 11 || len(l.gaps) != 0 {
+	if files := must(fs.List("log")); len(files) > 4+spareFiles || len(l.blocks) != 11 || len(l.finals) != 11 || len(l.gaps) != 0 {
 		t.Errorf("%d files, %d blocks, %d finals and %d gaps are left", len(files), len(l.blocks), len(l.finals), len(l.gaps))
 	}
 	if l = reopen(t, l); l.Pledge().GetVoted() != 7 || !proto.Equal(l.Block(hashAt(490)), blockAt(490)) {

@@ -1,15 +1,14 @@
 package blocklog
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
-	"io"
+	"iter"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 )
 
@@ -30,9 +29,10 @@ func (l *Log) recover() error {
 	}
 	for _, f := range l.files {
 		if err := l.replay(f); err != nil {
-			return fmt.Errorf("%s: %w", l.path(f.number), err)
+			return fmt.Errorf("%s: %w", l.path(f), err)
 		}
 	}
+	l.buffer = nil
 	// What a killed process wrote can be read back without having reached the disk.
 	return l.newest().SyncData()
 }
@@ -50,20 +50,19 @@ func (l *Log) openFiles() error {
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64)
-		if err != nil || !strings.HasSuffix(name, suffix) {
+		f := parseName(name)
+		if f == nil {
 			continue
 		}
-		handle, err := l.FS.OpenReadWrite(l.path(number), vfs.WriteCategoryUnspecified)
+		if f.File, err = l.FS.OpenReadWrite(l.path(f), vfs.WriteCategoryUnspecified); err != nil {
+			return err
+		}
+		l.files = append(l.files, f)
+		info, err := f.Stat()
 		if err != nil {
 			return err
 		}
-		l.files = append(l.files, &file{File: handle, number: number})
-		info, err := handle.Stat()
-		if err != nil {
-			return err
-		}
-		l.newest().size = info.Size()
+		f.size, f.end, f.synced = info.Size(), info.Size(), info.Size()
 	}
 	return nil
 }
@@ -75,7 +74,7 @@ func (l *Log) spentFiles() int {
 		if kept += f.size; kept < filesReplayed*l.FileBytes {
 			continue
 		}
-		record, _, _ := l.reader.read(f, 0) // A file with no preface is kept, and replay reports it.
+		record, _ := l.read(f, 0) // A file with no preface is kept, and replay reports it.
 		if preface := record.GetPreface(); preface.GetVersion() == limits.OrderVersion && preface.EarlierTop < l.Checkpoint {
 			return i
 		}
@@ -83,27 +82,60 @@ func (l *Log) spentFiles() int {
 	return 0
 }
 
-// replay takes in every record of a file that is whole. A bad record at the end is a torn write, and was never relied on.
+// replay takes in a file's records. It tells damage from a torn write by what the later frames say had been synced.
+// Nothing after a tear was ever relied on, and all of it is left out, so that a pledge never outlives the unsynced
+// block that it names. The end of the records in a reused file looks like a tear with nothing after it.
 func (l *Log) replay(f *file) error {
-	bad := 0
-	for offset := int64(0); ; {
-		record, next, err := l.reader.read(f, offset)
-		switch version := record.GetPreface().GetVersion(); {
-		case errors.Is(err, io.EOF):
-			return nil
-		case errors.Is(err, errBadHead):
-			l.damaged += bad + 1
-			return nil
-		case errors.Is(err, errBadRecord):
-			bad++
-		case err != nil:
-			return err
-		case version > limits.OrderVersion:
-			return fmt.Errorf("its format is version %d, and this program reads up to %d", version, limits.OrderVersion)
-		default:
-			l.damaged, bad = l.damaged+bad, 0
-			l.index(record, f, offset)
-		}
-		offset = next
+	if f.isUnsalted() {
+		return l.replayUnsalted(f)
 	}
+	data, err := l.readBytes(f, 0, int(f.size))
+	if err != nil {
+		return err
+	}
+	var synced, expected int64
+	for _, whole := range frames(data, f.salt) {
+		synced = whole.synced()
+	}
+	for offset, whole := range frames(data, f.salt) {
+		if offset != expected {
+			if expected >= synced {
+				return nil
+			}
+			l.damaged++
+		}
+		expected = offset + int64(len(whole))
+		if record, err := whole.record(); err != nil {
+			l.damaged++
+		} else if err := l.restore(record, f, offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// frames yields each whole frame in a file's bytes, with its offset.
+func frames(data []byte, s salt) iter.Seq2[int64, frame] {
+	return func(yield func(int64, frame) bool) {
+		for offset := 0; ; {
+			skipped := bytes.Index(data[offset:], s[:])
+			if skipped < 0 {
+				return
+			}
+			offset += skipped
+			whole := parseFrame(data[offset:], s)
+			if whole != nil && !yield(int64(offset), whole) {
+				return
+			}
+			offset += max(len(whole), 1)
+		}
+	}
+}
+
+func (l *Log) restore(record *simplexpb.Record, f *file, offset int64) error {
+	if version := record.GetPreface().GetVersion(); version > limits.OrderVersion {
+		return fmt.Errorf("its format is version %d, and this program reads up to %d", version, limits.OrderVersion)
+	}
+	l.index(record, f, offset)
+	return nil
 }

@@ -23,9 +23,10 @@ func (w *world) timeToBlock(n *node) time.Duration {
 	return w.now - start
 }
 
-func TestBlockCostsTwoSyncsAndEightChecks(t *testing.T) {
+func TestBlockCostsOneSyncAndThirtyMessages(t *testing.T) {
 	play(t, settledWorld(1), func(w *world) {
 		const blocks = 5
+		w.run(copyFor)
 		n := w.seats[3]
 		syncs, checks, sent, files := n.disk.syncs, n.checks, w.sent, len(n.disk.listed)
 		for range blocks {
@@ -33,13 +34,13 @@ func TestBlockCostsTwoSyncsAndEightChecks(t *testing.T) {
 		}
 		w.run(time.Second)
 		syncs += 2 * (len(n.disk.listed) - files) // Starting a file syncs the old one and the new.
-		if got := n.disk.syncs - syncs; got > 2*blocks {
+		if got := n.disk.syncs - syncs; got > blocks {
 			t.Errorf("%d blocks took %d syncs", blocks, got)
 		}
 		if got := n.checks - checks; got != 8*blocks {
 			t.Errorf("%d blocks took %d signature checks", blocks, got)
 		}
-		if got, want := w.sent-sent, blocks*(1+2*limits.Seats)*(limits.Seats-1); got != want {
+		if got, want := w.sent-sent, blocks*5*(limits.Seats-1); got != want {
 			t.Errorf("%d blocks took %d messages, want %d", blocks, got, want)
 		}
 	})
@@ -190,6 +191,7 @@ func TestLiarGetsFewSignaturesChecked(t *testing.T) {
 func TestLeaderCannotWinPatienceByDrawingOutVotes(t *testing.T) {
 	play(t, settledWorld(1, 0), func(w *world) {
 		early, late := w.seats[1], w.seats[4:]
+		timeout := early.replica.timeout()
 		w.filter = func(_, to *node, m *Message) *Message {
 			if m.Proposal != nil && slices.Contains(late, to) && !to.replica.nudged {
 				return nil
@@ -201,7 +203,7 @@ func TestLeaderCannotWinPatienceByDrawingOutVotes(t *testing.T) {
 		if pause := w.timeToBlock(early) + w.timeToBlock(early); pause < leastTimeout/2 {
 			t.Fatalf("two blocks took only %v", pause)
 		}
-		if w.run(10 * time.Second); early.replica.timeout() > leastTimeout+6*w.delay {
+		if w.run(10 * time.Second); early.replica.timeout() > timeout {
 			t.Errorf("the timeout has grown to %v", early.replica.timeout())
 		}
 	})
@@ -257,7 +259,7 @@ func TestLiarsCannotSkipSlotsForEver(t *testing.T) {
 			liar.retire()
 		}
 		for _, n := range distant {
-			n.replica.latency = 10 * time.Millisecond
+			n.gap = 30 * time.Millisecond
 		}
 		w.every(w.delay, func() {
 			if vote := hasty.replica.signed[skip]; vote != nil {

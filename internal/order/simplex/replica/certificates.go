@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 
 	"harbourline.example/calltree/identity"
@@ -49,7 +50,7 @@ func (r *Replica) receiveVote(seat int, vote *simplexpb.Vote) {
 	r.tally(seat, vote)
 }
 
-// tally counts a vote, and adopts the certificate that it completes.
+// tally counts a vote, and takes the certificate that it completes.
 func (r *Replica) tally(seat int, vote *simplexpb.Vote) {
 	s := statementOf(vote.Statement)
 	if r.ballots.find(seat, s) == nil {
@@ -87,41 +88,45 @@ func (r *Replica) tally(seat int, vote *simplexpb.Vote) {
 		proof.Signers |= 1 << seat
 		proof.Signatures = append(proof.Signatures, r.ballots.find(seat, s).signature...)
 	}
-	r.adopt(certificate{s, proof})
+	r.admit(certificate{s, proof})
 }
 
-// learn adopts a peer's certificate if it is news. It returns false if the certificate turns out to be forged.
+// learn takes a peer's certificate if it is news. It returns false if the certificate turns out to be forged.
 func (r *Replica) learn(proof *simplexpb.Certificate) bool {
 	if proof == nil || proof.Statement.Epoch != r.number || !r.isNews(statementOf(proof.Statement)) {
 		return true
 	}
 	c, valid := r.check(proof)
 	if valid {
-		r.adopt(c)
+		r.admit(c)
 	}
 	return valid
 }
 
-// check verifies a certificate, unless the replica holds one that says the same.
+// check verifies a certificate, unless the replica holds one that says the same. It does not check its own vote again.
 func (r *Replica) check(proof *simplexpb.Certificate) (certificate, bool) {
 	if proof == nil || proof.Statement.Epoch != r.number {
 		return certificate{}, false
 	}
 	s := statementOf(proof.Statement)
-	for _, held := range []certificate{r.notarized, r.skipped, r.finalized} {
+	for _, held := range append([]certificate{r.notarized, r.skipped, r.finalized}, r.pending...) {
 		if held.statement == s {
 			return held, true
 		}
 	}
 	var seats []int
-	for seat := range limits.Seats {
-		if proof.Signers&(1<<seat) != 0 {
-			seats = append(seats, seat)
+	var signatures [][]byte
+	for seat, rest := 0, proof.Signatures; seat < limits.Seats; seat++ {
+		if proof.Signers&(1<<seat) == 0 {
+			continue
+		}
+		signature := rest[:identity.SignatureBytes]
+		rest = rest[identity.SignatureBytes:]
+		if known := r.ballots.find(seat, s); known == nil || !known.verified || !bytes.Equal(known.signature, signature) {
+			seats, signatures = append(seats, seat), append(signatures, signature)
 		}
 	}
-	valid := r.verify(proof.Statement, seats, func(i int) []byte {
-		return proof.Signatures[i*identity.SignatureBytes:][:identity.SignatureBytes]
-	})
+	valid := r.verify(proof.Statement, seats, func(i int) []byte { return signatures[i] })
 	return certificate{s, proof}, !slices.Contains(valid, false)
 }
 
@@ -142,10 +147,10 @@ func (r *Replica) digest(s *simplexpb.Statement) identity.Digest {
 func (r *Replica) isNews(s statement) bool {
 	switch s.kind {
 	case notarize:
-		return s.slot > r.notarized.slot
+		return s.slot > r.notarized.slot && !r.isPending(s)
 	case skip:
 		// A skip is useless to a leader without the notarization that it starts from. Honest peers send both.
-		return s.slot >= r.slot() && s.since <= r.notarized.slot
+		return s.slot >= r.slot() && s.since <= r.provedNotarized() && !r.isPending(s)
 	default:
 		_, known := r.log.Final(r.at(s.height))
 		return s.slot > r.finalized.slot || s.height > r.tip && !known

@@ -14,7 +14,7 @@ func TestBadlySignedVoteCompletesNoQuorum(t *testing.T) {
 		for _, n := range w.seats[4:] {
 			n.kill()
 		}
-		mark, liar := w.seats[1], w.seats[6]
+		mark, liar := w.seats[0], w.seats[6]
 		w.submit(w.seats[0])
 		w.run(10 * time.Millisecond)
 		s := mark.replica.signed[notarize].Statement
@@ -37,9 +37,12 @@ func TestSkipIsTakenOnlyWithItsNotarization(t *testing.T) {
 	play(t, settledWorld(1, 6), func(w *world) {
 		mark, liar := w.seats[1], w.seats[6]
 		slot := mark.replica.slot()
-		w.filter = apart(mark)
+		w.filter = func(_, to *node, m *Message) *Message {
+			return without(m, withheld{notarizations: to == mark, finalizations: to == mark})
+		}
 		w.submit(w.seats[0])
 		w.run(10 * time.Millisecond)
+		w.filter = apart(mark)
 		notarized := w.seats[2].replica.notarized.proof
 		skipped := skipOneSlot(w)
 		w.filter = nil

@@ -13,14 +13,17 @@ func (r *Replica) deliver() {
 		}
 		r.tip++
 	}
-	for r.handed < min(r.tip, r.delivered+Deliveries) && !r.fail(r.log.SyncBlocks()) {
+	for r.handed < min(r.tip, r.delivered+Deliveries) {
 		final, _ := r.log.Final(r.at(r.handed + 1))
+		if !r.log.Synced(final.Hash) && !r.sync() {
+			return
+		}
 		block := r.log.Block(final.Hash)
 		if block == nil { // The disk has lost it, so it is fetched again.
 			r.tip = r.handed
 			return
 		}
 		r.handed++
-		r.host.Deliver(r.number, order.Block{Height: block.Height, Payload: block.Payload})
+		r.host.Deliver(r.number, order.Block{Height: block.Height, Payload: block.Payload, Sync: r.syncTime})
 	}
 }

@@ -28,8 +28,9 @@ type disk struct {
 }
 
 type diskFile struct {
-	data   []byte
-	synced int
+	// data is what reads see, and stable what has been synced. They differ only from dirtyFrom to dirtyTo.
+	data, stable       []byte
+	dirtyFrom, dirtyTo int
 }
 
 // handle is an open file, or the folder.
@@ -55,7 +56,7 @@ func (d *disk) names() []string { return slices.Sorted(maps.Keys(d.listed)) }
 func (d *disk) clone() *disk {
 	clone := newDisk()
 	for name, file := range d.listed {
-		clone.listed[name] = &diskFile{slices.Clone(file.data), len(file.data)}
+		clone.listed[name] = &diskFile{data: slices.Clone(file.data), stable: slices.Clone(file.data)}
 	}
 	clone.durable = maps.Clone(clone.listed)
 	return clone
@@ -68,30 +69,29 @@ func (d *disk) losePower(random *rand.Rand) {
 	}
 	for _, name := range d.names() {
 		file := d.listed[name]
-		kept := file.data[file.synced:file.synced]
-		if unsynced := file.data[file.synced:]; random != nil {
-			kept = unsynced[:random.IntN(len(unsynced)+1)]
-			if from := random.IntN(4*len(kept) + 1); from < len(kept) {
-				clear(kept[from:min(from+32, len(kept))])
-			}
+		if random != nil {
+			kept := file.data[file.dirtyFrom:][:random.IntN(file.dirtyTo-file.dirtyFrom+1)]
+			hole := min(random.IntN(2*len(kept)+1), len(kept))
+			after := min(hole+32, len(kept))
+			file.stable = overwrite(overwrite(file.stable, file.dirtyFrom, kept[:hole]), file.dirtyFrom+after, kept[after:])
 		}
-		file.data = file.data[:file.synced+len(kept)]
-		file.synced = len(file.data)
+		*file = diskFile{data: slices.Clone(file.stable), stable: file.stable}
 	}
 	d.durable = maps.Clone(d.listed)
 }
 
 func (d *disk) flipBit(random *rand.Rand) {
 	if names := d.names(); len(names) > 0 {
-		if data := d.listed[names[random.IntN(len(names))]].data; len(data) > 0 {
-			data[random.IntN(len(data))] ^= 1 << random.IntN(8)
+		if file := d.listed[names[random.IntN(len(names))]]; len(file.stable) > 0 {
+			at, bit := random.IntN(len(file.stable)), byte(1)<<random.IntN(8)
+			file.data[at], file.stable[at] = file.data[at]^bit, file.stable[at]^bit
 		}
 	}
 }
 
 func (d *disk) holdsDurably(data []byte) bool {
 	for _, file := range d.durable {
-		if bytes.Contains(file.data[:file.synced], data) {
+		if bytes.Contains(file.stable, data) {
 			return true
 		}
 	}
@@ -104,13 +104,16 @@ func (d *disk) PathJoin(parts ...string) string    { return path.Join(parts...) 
 func (d *disk) List(string) ([]string, error)      { return d.names(), nil }
 func (d *disk) OpenDir(string) (vfs.File, error)   { return handle{disk: d}, nil }
 
-func (d *disk) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
-	d.listed[name] = new(diskFile)
-	return handle{disk: d, file: d.listed[name]}, d.count()
+func (d *disk) OpenReadWrite(name string, _ vfs.DiskWriteCategory, _ ...vfs.OpenOption) (_ vfs.File, err error) {
+	if d.listed[name] == nil {
+		d.listed[name], err = new(diskFile), d.count()
+	}
+	return handle{disk: d, file: d.listed[name]}, err
 }
 
-func (d *disk) OpenReadWrite(name string, _ vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
-	return handle{disk: d, file: d.listed[name]}, nil
+func (d *disk) Rename(from, to string) error {
+	d.listed[to] = d.listed[from]
+	return d.Remove(from)
 }
 
 func (d *disk) Remove(name string) error {
@@ -118,13 +121,23 @@ func (d *disk) Remove(name string) error {
 	return d.count()
 }
 
-func (h handle) Write(data []byte) (int, error) {
+func (h handle) WriteAt(data []byte, offset int64) (int, error) {
 	err := h.disk.count()
 	if err != nil {
 		data = data[:h.disk.writes%(len(data)+1)]
 	}
-	h.file.data = append(h.file.data, data...)
+	f := h.file
+	if f.dirtyFrom == f.dirtyTo {
+		f.dirtyFrom = int(offset)
+	}
+	f.data, f.dirtyTo = overwrite(f.data, int(offset), data), max(f.dirtyTo, int(offset)+len(data))
 	return len(data), err
+}
+
+func overwrite(file []byte, offset int, data []byte) []byte {
+	file = append(file, make([]byte, max(offset+len(data)-len(file), 0))...)
+	copy(file[offset:], data)
+	return file
 }
 
 func (h handle) ReadAt(into []byte, offset int64) (int, error) {
@@ -137,7 +150,8 @@ func (h handle) ReadAt(into []byte, offset int64) (int, error) {
 func (h handle) SyncData() error {
 	err := h.disk.count()
 	if h.disk.syncs++; err == nil && !h.disk.ignoresSyncs {
-		h.file.synced = len(h.file.data)
+		f := h.file
+		f.stable, f.dirtyFrom, f.dirtyTo = overwrite(f.stable, f.dirtyFrom, f.data[f.dirtyFrom:f.dirtyTo]), 0, 0
 	}
 	return err
 }

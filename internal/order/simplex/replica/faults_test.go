@@ -25,6 +25,9 @@ type backup struct {
 func simulate(w *world) {
 	s := &storm{world: w, liars: pick(w, []int{0, 1, 2, 2}), backups: map[*node]backup{}}
 	w.delay, w.jitter = w.upTo(100*time.Millisecond), w.upTo(50*time.Millisecond)
+	if w.latePings = w.chance(2); w.chance(2) {
+		w.delay = w.upTo(farRoundTrip/2 - 1)
+	}
 	w.checkpointEvery = pick(w, []uint64{0, 3, 10, 30})
 	w.fileBytes = pick(w, []int64{1 << 10, 8 << 10})
 	s.corrupt()

@@ -24,8 +24,8 @@ const (
 	slownessPenalty = 200
 )
 
-// fetcher gets the final blocks that a replica lacks, from one seat after another. It trusts none of them: a block is
-// taken only if a finalization, or a child that was taken, names its hash.
+// fetcher gets the blocks that a replica lacks, from one seat after another. It trusts none of them: a block is
+// taken only if a certificate, or a child that was taken, names its hash.
 type fetcher struct {
 	// at is when to ask next, and asked the seat that was asked last, at askedAt. It has since sent gained blocks.
 	at, askedAt   time.Duration
@@ -37,7 +37,8 @@ type fetcher struct {
 
 func (r *Replica) fetch() {
 	f := &r.fetcher
-	lacking := r.tip < r.finalized.height
+	wanted := r.wantedBlocks()
+	lacking := r.tip < r.finalized.height || len(wanted) > 0
 	switch {
 	case !lacking && !slices.ContainsFunc(r.peers[:], r.isAhead):
 		r.rankSource()
@@ -58,6 +59,9 @@ func (r *Replica) fetch() {
 	request := &simplexpb.Fetch{From: r.tip + 1}
 	if height, hash := r.log.Gap(r.at(request.From)); height != 0 {
 		request.GapHeight, request.GapHash = height, hash[:]
+	} else if len(wanted) > 0 {
+		// Some may be lost for good, so each in turn is asked of every seat.
+		request.GapHash = wanted[f.fruitless/limits.Seats%len(wanted)][:]
 	}
 	r.send(r.keys[f.asked], &simplexpb.Message{Fetch: request})
 	r.peers[f.asked].epoch = 0 // Its claim is spent until it speaks again.
@@ -95,7 +99,7 @@ func (r *Replica) isAhead(p peer) bool {
 func (r *Replica) receiveFetched(seat int, m *Message) {
 	f := &r.fetcher
 	if block := m.Fetched; block != nil && block.Height > r.tip && !r.log.Has(m.hash) {
-		if final, _ := r.log.Final(r.at(block.Height)); final.Hash == m.hash {
+		if final, _ := r.log.Final(r.at(block.Height)); final.Hash == m.hash || slices.Contains(r.wantedBlocks(), m.hash) {
 			r.log.Add(m.hash, block)
 			f.fruitless, f.gone = 0, 0
 			if seat == f.asked {

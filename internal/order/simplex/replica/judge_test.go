@@ -16,7 +16,7 @@ import (
 type judge struct {
 	chain  [][]byte
 	blocks map[blocklog.Hash]*simplexpb.Block
-	// signers has a bit for each seat that has sent a vote for a statement.
+	// signers has a bit for each seat that has signed a vote for a statement.
 	signers map[said]uint32
 	// certified lists the statements that could be certified, by epoch and kind, in the order in which they became so.
 	certified map[uint64]*[kinds][]statement
@@ -55,25 +55,24 @@ func (w *world) witness(n *node, block order.Block) {
 	}
 }
 
-func (w *world) overhear(from *node, m *Message) {
+func (w *world) overhear(m *Message) {
 	if m.Proposal != nil {
 		w.blocks[m.hash] = m.Proposal
 	}
-	for _, vote := range []*simplexpb.Vote{m.Notarize, m.Finalize, m.Skip} {
-		if vote == nil || from.liar {
-			continue
-		}
-		s := said{vote.Statement.Epoch, statementOf(vote.Statement)}
-		before := w.signers[s] | w.liarSeats(s.epoch)
-		after := before | 1<<from.replica.seat
-		if after == before {
-			continue
-		}
-		w.signers[s] |= 1 << from.replica.seat
-		w.checkVote(from, s)
-		if bits.OnesCount32(after) == limits.Quorum {
-			w.checkCertified(s)
-		}
+}
+
+// noteVote takes a vote as known to the liars once it is signed, since a leader's own travels only in certificates.
+func (w *world) noteVote(from *node, vote *simplexpb.Statement) {
+	s := said{vote.Epoch, statementOf(vote)}
+	before := w.signers[s] | w.liarSeats(s.epoch)
+	after := before | 1<<from.replica.seat
+	w.signers[s] |= 1 << from.replica.seat
+	if after == before {
+		return
+	}
+	w.checkVote(from, s)
+	if bits.OnesCount32(after) == limits.Quorum {
+		w.checkCertified(s)
 	}
 }
 
@@ -112,8 +111,21 @@ func (w *world) checkVote(n *node, s said) {
 		}
 	}
 	w.votes[n] = append(w.votes[n], s)
-	if s.kind == notarize && !n.disk.holdsDurably(w.blocks[s.hash].Payload) && s.height >= n.checkpoint.height {
-		violate("durability: a validator voted for block %d before it was synced", s.height)
+	if s.kind == finalize {
+		w.checkDurable(n, s.statement)
+	}
+}
+
+// checkDurable demands that whoever votes to finalize a block has synced it, and each ancestor that is not yet final.
+func (w *world) checkDurable(n *node, s statement) {
+	for block := w.blocks[s.hash]; block.GetHeight() > max(n.replica.finalized.height, n.replica.tip); {
+		if !n.disk.holdsDurably(block.Payload) {
+			violate("durability: a validator voted to finalize block %d before block %d was synced", s.height, block.Height)
+		}
+		if len(block.Parent) == 0 {
+			return
+		}
+		block = w.blocks[blocklog.Hash(block.Parent)]
 	}
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"harbourline.example/calltree/internal/protocol/limits"
 )
@@ -14,8 +15,8 @@ import (
 // up, as happens when most of a ledger restarts.
 type election struct {
 	term, wish uint64
-	// announced is the wish that was last sent to everyone.
-	announced uint64
+	// calledAt is when the replica last nudged everyone.
+	calledAt time.Duration
 }
 
 // Leader returns the seat that leads, as far as this replica knows.
@@ -40,7 +41,7 @@ func (r *Replica) wishForNextLeader() {
 	r.elect()
 }
 
-// stepsToLiveSeat returns how far after the leader the next seat is that has been heard from lately. It passes over at
+// stepsToLiveSeat returns how far after the leader the next seat is that is not silent. It passes over at
 // most two, so that two liars cannot hand the lead back and forth.
 func (r *Replica) stepsToLiveSeat() int {
 	for steps := 1; steps <= limits.Faulty; steps++ {
@@ -51,9 +52,10 @@ func (r *Replica) stepsToLiveSeat() int {
 	return limits.Faulty + 1
 }
 
+// isSilent reports whether a seat has said nothing since it was last nudged. Followers do not otherwise hear each other.
 func (r *Replica) isSilent(seat int) bool {
 	heard := r.peers[seat].heard
-	return seat != r.seat && (heard == 0 || r.now-heard > r.halfTimeout())
+	return seat != r.seat && (heard == 0 || heard < r.calledAt)
 }
 
 func (r *Replica) hear(seat int, m *Message) {
@@ -61,6 +63,9 @@ func (r *Replica) hear(seat int, m *Message) {
 	p.epoch, p.wish, p.abstaining = m.Epoch, m.Wish, m.Abstaining
 	if !m.Abstaining {
 		p.heard = r.now
+	}
+	if seat == r.Leader() {
+		r.headStart = 0
 	}
 	r.elect()
 }

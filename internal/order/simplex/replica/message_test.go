@@ -101,7 +101,7 @@ func FuzzReceive(f *testing.F) {
 				m.Proposal.Payload = w.junk()
 				m.hash = hashBlock(m.Proposal)
 			}
-			w.overhear(w.seats[0], m)
+			w.overhear(m)
 			for _, n := range w.seats[1:] {
 				w.carry(w.seats[0], n.key, m)
 			}

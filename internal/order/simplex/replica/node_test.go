@@ -41,6 +41,8 @@ type node struct {
 	// slowness is the most time that it takes to execute a block, or to notice an input.
 	slowness    time.Duration
 	pausedUntil time.Duration
+	// gap is what its application says that it would leave between blocks.
+	gap time.Duration
 	// checks counts the signatures that it has verified, all of which pass if it is credulous.
 	checks    int
 	credulous bool
@@ -83,7 +85,7 @@ func (n *node) start() {
 	if n.running() || n.retired {
 		return
 	}
-	log, err := blocklog.Open(blocklog.Config{FS: n.disk, FileBytes: n.fileBytes, Checkpoint: n.checkpoint.height})
+	log, err := blocklog.Open(blocklog.Config{FS: n.disk, FileBytes: n.fileBytes, Checkpoint: n.checkpoint.height, Seed: n.random.Uint64()})
 	if err != nil {
 		n.stopWith(err)
 		return
@@ -92,7 +94,7 @@ func (n *node) start() {
 	n.beginWaiting()
 	n.replica, err = New(Config{
 		Consortium: consortium, Height: n.state.height, Validators: n.sets[n.state.epoch],
-		Self: n.key, Nonce: n.random.Uint64() | 1, Log: log, Host: n,
+		Self: n.key, Nonce: n.random.Uint64() | 1, Log: log, Host: n, Pace: n,
 	})
 	if err != nil {
 		n.stopWith(err)
@@ -194,6 +196,20 @@ func (n *node) beginWaiting() { n.waitingSince, n.waitingFrom = n.now, n.state.h
 
 func (n *node) Now() time.Duration { return n.now + n.clock }
 
+func (n *node) Gap() time.Duration { return n.gap }
+
+// RoundTrip is what pings would show. Liars answer them as late as they like, and nobody answers for a stopped node.
+func (n *node) RoundTrip(peer order.NodeKey) time.Duration {
+	switch other := n.nodes[peer[0]-1]; {
+	case other.liar && n.latePings:
+		return time.Hour
+	case !other.running():
+		return 0
+	default:
+		return 2 * n.delay
+	}
+}
+
 func (n *node) Send(to order.NodeKey, encoded []byte) {
 	if len(n.lastSent) == 0 || &encoded[0] != &n.lastSent[0] {
 		m, err := Decode(encoded)
@@ -201,7 +217,7 @@ func (n *node) Send(to order.NodeKey, encoded []byte) {
 			violate("a replica sent a malformed message: %v", err)
 		}
 		n.lastSent, n.lastDecoded = encoded, m
-		n.overhear(n, m)
+		n.overhear(m)
 	}
 	n.carry(n, to, n.lastDecoded)
 }
@@ -209,7 +225,14 @@ func (n *node) Send(to order.NodeKey, encoded []byte) {
 // signature is cheap to make and to check. The liars make only their own.
 func signature(key []byte, digest identity.Digest) []byte { return append(digest[:], key...) }
 
-func (n *node) Sign(digest identity.Digest) ([]byte, error) { return signature(n.key[:], digest), nil }
+func (n *node) Sign(digest identity.Digest) ([]byte, error) {
+	for _, s := range n.replica.intended {
+		if !n.liar && n.replica.digest(s) == digest {
+			n.noteVote(n, s)
+		}
+	}
+	return signature(n.key[:], digest), nil
+}
 
 func (n *node) Verify(claims []identity.Claim) []bool {
 	n.checks += len(claims)

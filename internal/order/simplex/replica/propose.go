@@ -18,6 +18,8 @@ type proposer struct {
 	// proposal is the latest that it made, with its justification, and proposedAt is when.
 	proposal   *simplexpb.Message
 	proposedAt time.Duration
+	// spreadNotarized and spreadFinalized are the latest slots whose certificates it has sent to everyone.
+	spreadNotarized, spreadFinalized uint64
 	// mayHaveInput is false from when the application proposes nothing until something changes.
 	mayHaveInput bool
 	// demanded is the slot up to which blocks are wanted, even empty ones, and forceAt is when the next is allowed.
@@ -30,7 +32,7 @@ func (r *Replica) demand(slot uint64) {
 }
 
 // propose makes a block for the current slot, if this replica leads and there is a reason for one. A proposal is not
-// signed and binds nobody, so it goes out before the sync, and even while the leader abstains.
+// signed and binds nobody, so it needs no sync, and goes out even while the leader abstains.
 func (r *Replica) propose() {
 	r.forceAt = 0
 	slot := r.slot()
@@ -61,6 +63,7 @@ func (r *Replica) propose() {
 		}
 	}
 	r.proposal, r.proposedAt = &simplexpb.Message{Proposal: block, Notarized: r.notarized.proof, Skipped: skipped}, r.now
+	r.proposal.Finalized = r.unspread().Finalized
 	r.broadcast(r.proposal)
 	r.offers[r.seat] = offer{block, hashBlock(block), skipped != nil}
 	r.expect(slot)

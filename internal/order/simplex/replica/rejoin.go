@@ -53,7 +53,7 @@ func (r *Replica) receiveEcho(seat int, m *Message) {
 		j.answered |= 1 << r.seat
 	}
 	if bits.OnesCount(j.answered) >= limits.Quorum {
-		j.proved, j.height, j.horizon = true, r.finalized.height, r.slot()+1
+		j.proved, j.height, j.horizon = true, r.finalized.height, r.provedSlot()+1
 		r.restartTimer()
 	}
 }

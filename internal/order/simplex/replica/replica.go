@@ -12,17 +12,17 @@
 // One skip vote stands for the paper's dummy votes on all the slots since the voter's latest notarization. Two
 // certificates therefore justify any proposal, and are all that a validator must store or be told in order to take part.
 //
+// A validator syncs once in each slot, as it enters it (vote.go), and enters it only when it holds the blocks that lead
+// there (pending.go). docs/ordering.md says why that is enough. Votes usually travel through the leader (route.go).
+//
 // The argument never mentions who proposes. Choosing the leader is a separate matter (leader.go), which can cost time
 // but never safety, and so needs no signature and no disk.
 package replica
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/order"
@@ -64,6 +64,8 @@ type Config struct {
 	Nonce uint64
 	Log   *blocklog.Log
 	Host  Host
+	// Pace may be nil.
+	Pace order.Pace
 }
 
 // Replica is not safe for concurrent use. Its inputs only take note, and Advance acts on them.
@@ -80,7 +82,9 @@ type Replica struct {
 	peers [limits.Seats + 1]peer
 	election
 	pace
-	caughtUp bool
+	// announced is what everyone was last told of this replica.
+	announced standing
+	caughtUp  bool
 	epoch
 }
 
@@ -90,6 +94,8 @@ type peer struct {
 	abstaining  bool
 	// heard is when it last spoke without abstaining.
 	heard time.Duration
+	// copyUntil is how long it is sent the votes that would otherwise go only to the leader.
+	copyUntil time.Duration
 	// restUntil is when it may next be sent blocks that it asks for.
 	restUntil time.Duration
 	// turnAt ranks it as a source of blocks: the earliest is asked first.
@@ -108,6 +114,8 @@ type epoch struct {
 
 	// The latest certificates. A finalization proves a notarization too, so it may stand as both.
 	finalized, notarized, skipped certificate
+	// pending are the later ones that cannot be adopted yet, in the order of their slots.
+	pending []certificate
 
 	voter
 	proposer
@@ -119,6 +127,9 @@ type epoch struct {
 
 // New returns a replica that carries on from its log.
 func New(config Config) (*Replica, error) {
+	if config.Pace == nil {
+		config.Pace = unmeasured{}
+	}
 	r := &Replica{config: config, host: config.Host, log: config.Log, now: config.Host.Now(), delivered: config.Height}
 	r.enter(config.Validators)
 	return r, r.err
@@ -216,9 +227,11 @@ func (r *Replica) Delivered(next *wire.ValidatorSet) {
 func (r *Replica) Advance() (time.Duration, error) {
 	for again := true; again && r.err == nil; {
 		r.now = r.host.Now()
+		r.adoptPending()
 		r.deliver()
 		r.considerRejoining()
 		r.propose()
+		r.spread()
 		r.watch()
 		r.vote()
 		again = r.cast()
@@ -227,7 +240,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 		return 0, r.err
 	}
 	r.fetch()
-	if r.announced != r.wish {
+	if r.announced != r.standing() {
 		r.broadcast(new(simplexpb.Message))
 	}
 	return earliest(r.alarm, r.fetcher.at, r.forceAt, r.rejoin.resumeAt), r.err
@@ -252,29 +265,6 @@ func (r *Replica) seatOf(key order.NodeKey) int {
 
 func (r *Replica) at(height uint64) blocklog.Position {
 	return blocklog.Position{Epoch: r.number, Height: height}
-}
-
-func (r *Replica) send(to order.NodeKey, m *simplexpb.Message) {
-	r.host.Send(to, r.encode(m))
-}
-
-func (r *Replica) broadcast(m *simplexpb.Message) {
-	encoded := r.encode(m)
-	for seat, key := range r.keys {
-		if seat != r.seat {
-			r.host.Send(key, encoded)
-		}
-	}
-	r.announced = r.wish
-}
-
-func (r *Replica) encode(m *simplexpb.Message) []byte {
-	m.Version, m.Epoch, m.Wish, m.Abstaining = limits.OrderVersion, r.number, r.wish, !r.maySign(r.slot())
-	encoded, err := proto.Marshal(m)
-	if err != nil {
-		panic(fmt.Sprintf("simplex: encoding a message: %v", err))
-	}
-	return encoded
 }
 
 // fail keeps the first error, and reports whether there has been one.

@@ -30,6 +30,8 @@ func settledWorld(seed uint64, liars ...int) *world {
 // notarized. It returns the block's notarization, and leaves seat 6 and the leader cut off.
 func finalizeInSecret(w *world, blind ...*node) statement {
 	insider := w.seats[6]
+	insider.take(func(r *Replica) { r.greet = true }) // Everyone then sends it their votes.
+	w.run(5 * w.delay)
 	w.filter = func(_, to *node, m *Message) *Message {
 		return without(m, withheld{finalizations: to != insider, notarizations: slices.Contains(blind, to)})
 	}
@@ -199,7 +201,7 @@ func TestMessagesLostAcrossTwoLeaderChanges(t *testing.T) {
 				}
 				w.await("a second leader change", func() bool { return w.seats[3].replica.term >= 2 })
 				if w.seats[1].replica.proposal == nil {
-					violate("script: the second leader proposed nothing")
+					violate("script: the second leader proposed nothing\n%s", w)
 				}
 				w.filter = cutOff
 				w.submit(w.nodes...)

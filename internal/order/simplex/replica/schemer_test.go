@@ -59,7 +59,7 @@ func (w *world) tellAsIs(liar, to *node, m *simplexpb.Message) {
 		panic(err)
 	}
 	if decoded, err := Decode(encoded); err == nil {
-		w.overhear(liar, decoded)
+		w.overhear(decoded)
 		w.carry(liar, to.key, decoded)
 	}
 }

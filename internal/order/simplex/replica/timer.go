@@ -1,27 +1,38 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
-// The timeout is the least one plus six times the usual wait from a notarization to its finalization. It doubles with
-// each change of leader, and halves again with each finalization.
+// The timeout allows twice for what a block needs: the gap before it, a sync, and three round trips from an input to its
+// finalization. It doubles with each change of leader, and halves again with each finalization.
+//
+// It is never learned from how long blocks take. A leader that gathers the votes could draw out any such wait, and so
+// win itself patience.
 const (
 	leastTimeout    = 180 * time.Millisecond
 	greatestTimeout = 5 * time.Second
-	// greatestSample keeps an outage from teaching much.
+	// greatestSample keeps one stall of the disk from teaching much.
 	greatestSample  = time.Second
 	greatestBackoff = 5
 )
 
 // pace is what a replica has learned of how fast its ledger is.
 type pace struct {
-	latency time.Duration
-	backoff int
+	syncTime time.Duration
+	backoff  int
 }
+
+// unmeasured is the Pace of a host that gives none.
+type unmeasured struct{}
+
+func (unmeasured) Gap() time.Duration                    { return 0 }
+func (unmeasured) RoundTrip(order.NodeKey) time.Duration { return 0 }
 
 // timer is how a replica notices that its ledger is stuck. It runs only while a block is due, so an idle ledger is
 // silent. After half the timeout the replica nudges everyone, which repairs lost messages, starts their timers, and
@@ -34,15 +45,11 @@ type timer struct {
 	due    uint64
 	alarm  time.Duration
 	nudged bool
+	// headStart is how long the leader had been quiet at the last finalization, until it speaks. The followers can
+	// finish a dead leader's last block among themselves, and that must not win it half a timeout more.
+	headStart time.Duration
 	// greet asks for a nudge at once.
 	greet bool
-	// stopwatches start at the latest notarizations. A leader could draw out any earlier step, and so win itself patience.
-	stopwatches [leadWindow]stopwatch
-}
-
-type stopwatch struct {
-	slot    uint64
-	started time.Duration
 }
 
 // expect notes that a slot, or a later one, should be finalized soon.
@@ -55,7 +62,23 @@ func (r *Replica) timeout() time.Duration {
 }
 
 func (r *Replica) usualTimeout() time.Duration {
-	return leastTimeout + 6*r.latency
+	return min(leastTimeout+2*r.config.Pace.Gap()+6*(r.roundTrip()+r.syncTime), greatestTimeout)
+}
+
+// roundTrip returns the third-longest of the round trips to the other seats, which two liars cannot lengthen.
+func (r *Replica) roundTrip() time.Duration {
+	var trips [limits.Seats]time.Duration
+	for seat, key := range r.keys {
+		if seat != r.seat {
+			trips[seat] = r.config.Pace.RoundTrip(key)
+		}
+	}
+	slices.Sort(trips[:])
+	return trips[limits.Quorum-1]
+}
+
+func (r *Replica) noteSync(took time.Duration) {
+	r.syncTime += (min(took, greatestSample) - r.syncTime) / 8
 }
 
 func (r *Replica) halfTimeout() time.Duration {
@@ -77,13 +100,13 @@ func (r *Replica) waiting() bool {
 func (r *Replica) watch() {
 	if r.greet {
 		r.greet = false
-		r.broadcast(r.nudge())
+		r.nudgeEveryone()
 	}
 	switch {
 	case !r.waiting():
 		r.restartTimer()
-	case r.alarm == 0:
-		r.alarm = r.now + r.halfTimeout()
+	case r.alarm == 0 && r.headStart < r.halfTimeout():
+		r.alarm = r.now + r.halfTimeout() - r.headStart
 	case r.now < r.alarm:
 	case r.nudged && r.inStep() && r.delivered >= r.finalized.height:
 		r.skipWanted = r.slot()
@@ -95,8 +118,13 @@ func (r *Replica) watch() {
 		if r.due > r.finalized.slot {
 			r.demand(max(r.due, r.slot())) // A notarized block that some have skipped needs a child to make it final.
 		}
-		r.broadcast(r.nudge())
+		r.nudgeEveryone()
 	}
+}
+
+func (r *Replica) nudgeEveryone() {
+	r.calledAt = r.now
+	r.broadcast(r.nudge())
 }
 
 func (r *Replica) nudge() *simplexpb.Message {
@@ -115,6 +143,7 @@ func (r *Replica) answerNudge(from order.NodeKey, seat int, m *Message) {
 	if seat == guest || m.Epoch != r.number {
 		return
 	}
+	r.peers[seat].copyUntil = r.now + copyFor
 	r.grant(min(m.Nudge.Due, r.slot()+1))
 	if m.Nudge.WantsProposal {
 		r.repeatProposal(seat)
@@ -130,28 +159,23 @@ func (r *Replica) grant(due uint64) {
 // noteNotarization gives a leader's block time to be finalized, before the leader makes another just for its sake. The
 // others count only finalization as progress.
 func (r *Replica) noteNotarization() {
-	slot := r.notarized.slot
-	r.expect(slot)
-	if r.notarized.kind == notarize {
-		r.stopwatches[slot%leadWindow] = stopwatch{slot, r.now}
-	}
+	r.expect(r.notarized.slot)
 	if r.Leader() == r.seat {
 		r.restartTimer()
 	}
 }
 
 func (r *Replica) noteFinalization() {
-	if watch := r.stopwatches[r.finalized.slot%leadWindow]; watch.slot == r.finalized.slot {
-		sample := min(r.now-watch.started, greatestSample)
-		if r.latency += (sample - r.latency) / 8; r.backoff > 0 {
-			r.latency = max(r.latency, sample) // The timeout may have been too short, so it must not fall back there.
-		}
-	}
 	r.backoff = max(r.backoff-1, 0)
 	r.restartTimer()
+	if r.Leader() != r.seat {
+		r.headStart = r.now - r.peers[r.Leader()].heard
+	}
 }
 
 func (r *Replica) noteNewTerm() {
 	r.backoff = min(r.backoff+1, greatestBackoff)
+	r.headStart = 0
+	r.greet = true // The old leader may have kept votes or certificates to itself.
 	r.restartTimer()
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
@@ -16,6 +17,9 @@ const voteWindow = 12
 type voter struct {
 	// The latest slots in which it has voted each way.
 	voted, finalizedSlot, skippedSlot uint64
+	// reserved is the slot up to which its synced pledge allows it to have voted for a block. The pledge from before a
+	// restart allowed that up to forfeited, so it never votes for a block there.
+	reserved, forfeited uint64
 	// skipWanted is the latest slot that it has lost patience with.
 	skipWanted uint64
 	// inherited is the slot in which the present term began.
@@ -37,9 +41,10 @@ type offer struct {
 // finalization, and the replica is not in step until it has replayed past it.
 func (r *Replica) recall(pledge *simplexpb.Pledge) {
 	if pledge != nil && pledge.Epoch == r.number {
-		r.voted, r.skippedSlot, r.skipWanted = pledge.Voted, pledge.Skipped, pledge.Skipped
+		r.reserved, r.forfeited = pledge.Voted, pledge.Voted
+		r.skippedSlot, r.skipWanted = pledge.Skipped, pledge.Skipped
 		r.notarized, r.skipped = trusted(pledge.Notarization), trusted(pledge.Skip)
-		r.expect(max(r.voted, r.notarized.slot))
+		r.expect(max(r.forfeited, r.notarized.slot))
 	}
 }
 
@@ -90,7 +95,7 @@ func (r *Replica) storeCertifiedOffers() {
 		if offer.Block == nil {
 			continue
 		}
-		if final, _ := r.log.Final(r.at(offer.Height)); offer.hash == final.Hash || offer.hash == r.notarized.hash {
+		if final, _ := r.log.Final(r.at(offer.Height)); offer.hash == final.Hash || offer.hash == r.notarized.hash || slices.Contains(r.wantedBlocks(), offer.hash) {
 			r.store(offer)
 		}
 	}
@@ -108,14 +113,14 @@ func (r *Replica) store(o offer) {
 // vote decides what to sign. These are the protocol's three rules.
 func (r *Replica) vote() {
 	slot := r.slot()
-	if o := r.offers[r.Leader()]; o.GetSlot() == slot && r.voted < slot && r.maySign(slot) &&
+	if o := r.offers[r.Leader()]; o.GetSlot() == slot && max(r.voted, r.forfeited) < slot && r.maySign(slot) &&
 		(o.Height <= r.delivered+voteWindow || o.afterSkip && len(o.Payload) == 0) {
 		r.store(o)
 		r.voted = slot
 		r.intend(&simplexpb.Statement{Kind: notarize, Slot: slot, Height: o.Height, Hash: o.hash[:]})
 		r.expect(slot)
 	}
-	if n := r.notarized; n.slot > max(r.finalizedSlot, r.skippedSlot) && r.maySign(n.slot) {
+	if n := r.notarized; n.slot > max(r.finalizedSlot, r.finalized.slot, r.skippedSlot) && r.maySign(n.slot) && r.holds(n) {
 		r.finalizedSlot = n.slot
 		r.intend(&simplexpb.Statement{Kind: finalize, Slot: n.slot, Height: n.height, Hash: n.hash[:]})
 	}
@@ -130,7 +135,7 @@ func (r *Replica) vote() {
 // givesUp reports whether to skip a slot. Once three have, it cannot be finalized, so there is nothing to wait for.
 func (r *Replica) givesUp(slot uint64) bool {
 	skipping := r.ballots.skipping(slot)
-	return r.skipWanted == slot || skipping > limits.Faulty || slot == r.inherited && skipping > 0
+	return r.skipWanted == slot || r.forfeited == slot || skipping > limits.Faulty || slot == r.inherited && skipping > 0
 }
 
 // inheritSlot keeps a new leader from being timed out in a slot whose votes the old one has split. Whoever has voted in
@@ -146,16 +151,29 @@ func (r *Replica) intend(s *simplexpb.Statement) {
 	r.intended = append(r.intended, s)
 }
 
-// cast makes the intended votes durable, with the block that they name, and only then signs, sends and counts them. It
-// reports whether there were any.
-func (r *Replica) cast() bool {
-	if len(r.intended) == 0 {
-		return false
+// sync makes the log durable, and reports whether it could. A replica that takes part adds its pledge first. The pledge
+// reserves the vote for a block in the present slot, so that vote will need no sync of its own.
+func (r *Replica) sync() bool {
+	if r.inStep() {
+		r.reserved = max(r.reserved, r.slot())
+		r.log.SetPledge(&simplexpb.Pledge{
+			Epoch: r.number, Voted: r.reserved, Skipped: r.skippedSlot, Notarization: r.notarized.proof, Skip: r.skipCertificate(),
+		})
 	}
-	r.log.SetPledge(&simplexpb.Pledge{
-		Epoch: r.number, Voted: r.voted, Skipped: r.skippedSlot, Notarization: r.notarized.proof, Skip: r.skipCertificate(),
-	})
-	if r.fail(r.log.Sync()) {
+	began := r.host.Now()
+	err := r.log.Sync()
+	r.noteSync(r.host.Now() - began)
+	return !r.fail(err)
+}
+
+func (r *Replica) needsSync(s *simplexpb.Statement) bool {
+	return s.Kind != notarize || s.Slot > r.reserved
+}
+
+// cast makes sure that the disk covers the intended votes, and only then signs, sends and counts them. It reports
+// whether there were any.
+func (r *Replica) cast() bool {
+	if len(r.intended) == 0 || slices.ContainsFunc(r.intended, r.needsSync) && !r.sync() {
 		return false
 	}
 	var votes [kinds]*simplexpb.Vote
@@ -173,7 +191,7 @@ func (r *Replica) cast() bool {
 		// Liars may have shown these to some validators only, and the others cannot vote alike without them.
 		m.Notarized, m.Skipped = r.notarized.proof, r.skipCertificate()
 	}
-	r.broadcast(m)
+	r.route(m)
 	for _, vote := range votes {
 		if vote != nil {
 			r.tally(r.seat, vote)

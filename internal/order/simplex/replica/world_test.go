@@ -47,7 +47,9 @@ type world struct {
 
 	// delay is the least time that a message takes, and jitter the most that is added.
 	delay, jitter time.Duration
-	arrivals      map[[2]*node]time.Duration
+	// latePings has the liars draw out their answers to pings.
+	latePings bool
+	arrivals  map[[2]*node]time.Duration
 	// filter returns what a message turns into on its way, or nil to lose it.
 	filter func(from, to *node, m *Message) *Message
 	broken [][2]*node

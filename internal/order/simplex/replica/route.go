@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+)
+
+// A vote is signed, so its route cannot affect safety. It usually goes to the leader alone, who sends everyone the
+// certificate. That takes a third of the messages that sending every vote to everyone takes, and two more delays.
+//
+// A validator that has waited for half its timeout nudges the others, and they then send it their votes directly. So a
+// leader that keeps certificates to itself is bypassed, and one late validator does not make everyone talk to everyone.
+const (
+	copyFor = time.Second
+	// From this round trip upwards, two more delays cost more than the messages that they save.
+	farRoundTrip = 8 * time.Millisecond
+)
+
+// standing is what every message says of its sender. Everyone is told when it changes.
+type standing struct {
+	wish       uint64
+	abstaining bool
+}
+
+func (r *Replica) standing() standing {
+	return standing{r.wish, !r.maySign(r.slot())}
+}
+
+// route sends this replica's votes to those who count them. Everyone counts skips, since the leader is then in doubt.
+func (r *Replica) route(m *simplexpb.Message) {
+	if m.Skip != nil || r.roundTrip() >= farRoundTrip {
+		r.broadcast(m)
+		return
+	}
+	var encoded []byte
+	for seat, key := range r.keys {
+		if seat != r.seat && (seat == r.Leader() || r.now < r.peers[seat].copyUntil) {
+			if encoded == nil {
+				encoded = r.encode(m)
+			}
+			r.host.Send(key, encoded)
+		}
+	}
+}
+
+// spread has the leader send out the certificates that did not go with a proposal. It comes before the leader's own
+// sync, so that everyone syncs at the same time.
+func (r *Replica) spread() {
+	if r.Leader() == r.seat && (r.notarized.slot > r.spreadNotarized || r.finalized.slot > r.spreadFinalized) {
+		r.broadcast(r.unspread())
+	}
+}
+
+// unspread returns the certificates that the leader has yet to send to everyone, and takes them as sent.
+func (r *Replica) unspread() *simplexpb.Message {
+	m := new(simplexpb.Message)
+	if r.notarized.slot > max(r.spreadNotarized, r.finalized.slot) {
+		m.Notarized = r.notarized.proof
+	}
+	if r.finalized.slot > r.spreadFinalized {
+		m.Finalized = r.finalized.proof
+	}
+	r.spreadNotarized, r.spreadFinalized = r.notarized.slot, r.finalized.slot
+	return m
+}
+
+func (r *Replica) send(to order.NodeKey, m *simplexpb.Message) {
+	r.host.Send(to, r.encode(m))
+}
+
+func (r *Replica) broadcast(m *simplexpb.Message) {
+	encoded := r.encode(m)
+	for seat, key := range r.keys {
+		if seat != r.seat {
+			r.host.Send(key, encoded)
+		}
+	}
+	r.announced = r.standing()
+}
+
+func (r *Replica) encode(m *simplexpb.Message) []byte {
+	own := r.standing()
+	m.Version, m.Epoch, m.Wish, m.Abstaining = limits.OrderVersion, r.number, own.wish, own.abstaining
+	encoded, err := proto.Marshal(m)
+	if err != nil {
+		panic(fmt.Sprintf("simplex: encoding a message: %v", err))
+	}
+	return encoded
+}
