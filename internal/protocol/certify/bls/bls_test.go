@@ -162,6 +162,17 @@ func TestEveryVerdictIsBlstsAloneAndInAnyBatch(t *testing.T) {
 	}
 }
 
+func TestTheHashIsBlsts(t *testing.T) {
+	for n := range 1000 {
+		for _, suite := range []bls.Suite{bls.Signing, bls.Possession} {
+			message := bytes.Repeat([]byte{byte(n)}, n/4)
+			if !bytes.Equal(bls.Hash(suite, message).Point(), blst.HashToG1(message, []byte(suite)).Serialize()) {
+				t.Fatalf("the hashes of %x differ", message)
+			}
+		}
+	}
+}
+
 func TestErrorsDoNotCancel(t *testing.T) {
 	known, offset := prepared{}, sign("offset", 9).signature
 	for first := range 4 {
@@ -192,4 +203,27 @@ func FuzzAgreesWithBlst(f *testing.F) {
 			t.Error("the hashes differ")
 		}
 	})
+}
+
+// BenchmarkVerify starts from bytes, and goes round more messages than the hashes that are remembered.
+func BenchmarkVerify(b *testing.B) {
+	const messages = 600
+	for _, shape := range []struct{ claims, quorums, bad int }{{1, 1, 0}, {6, 6, 0}, {6, 6, 1}, {6, 6, 6}, {20, 1, 0}} {
+		b.Run(fmt.Sprintf("%d-of-%d-quorums-%d-bad", shape.claims, shape.quorums, shape.bad), func(b *testing.B) {
+			known, pool, claims := prepared{}, make([]signed, messages), make([]bls.Claim, shape.claims)
+			for i := range pool {
+				pool[i] = sign(fmt.Sprint(i), i%shape.quorums)
+				if place := i + i/shape.claims; place%shape.claims < shape.bad {
+					pool[i].message = fmt.Append(nil, "not ", i)
+				}
+			}
+			next := 0
+			for b.Loop() {
+				for i := range claims {
+					claims[i], next = known.claim(pool[next]), (next+1)%messages
+				}
+				bls.Verify(claims)
+			}
+		})
+	}
 }

@@ -6,18 +6,6 @@ import (
 	"bytes"
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/hash_to_curve"
-	lru "github.com/hashicorp/golang-lru/v2"
-)
-
-// Suite keeps the signatures that are made for one purpose from serving another.
-type Suite string
-
-// The proof-of-possession ciphersuite of the IETF's BLS signature draft.
-const (
-	Signing    Suite = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
-	Possession Suite = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 )
 
 // Key is a point of G2 other than infinity.
@@ -63,37 +51,4 @@ func Add(signatures [][]byte) []byte {
 	}
 	compressed := new(curve.G1Affine).FromJacobian(&sum).Bytes()
 	return compressed[:]
-}
-
-// Hashed is a message's hash to the curve by RFC 9380, before the last step, which clears the cofactor.
-type Hashed struct{ point curve.G1Affine }
-
-type message struct {
-	suite Suite
-	text  string
-}
-
-// hashes lets a validator hash a header once, though it signs it and then checks its shares and its certificate.
-var hashes, _ = lru.New[message, Hashed](256) // fails only for a size below 1
-
-// Hash maps a message to the curve.
-func Hash(suite Suite, text []byte) Hashed {
-	m := message{suite, string(text)}
-	hashed, known := hashes.Get(m)
-	if !known {
-		halves, _ := fp.Hash(text, []byte(suite), 2) // fails only for a suite of over 255 bytes
-		for i := range halves {
-			half := curve.MapToCurve1(&halves[i])
-			hash_to_curve.G1Isogeny(&half.X, &half.Y)
-			hashed.point.Add(&hashed.point, &half)
-		}
-		hashes.Add(m, hashed)
-	}
-	return hashed
-}
-
-// Point finishes the hash, and returns the uncompressed point of G1 that a signer multiplies by its secret.
-func (h Hashed) Point() []byte {
-	uncompressed := new(curve.G1Affine).ClearCofactor(&h.point).RawBytes()
-	return uncompressed[:]
 }
