@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/testing/devnet"
@@ -92,9 +94,39 @@ func (app App) approveCommand() *cobra.Command {
 				return err
 			}
 		}
+		if successors := ours.GetSuccessors(); successors != nil {
+			if err := app.checkSeat(target.validator, successors); err != nil {
+				return err
+			}
+		}
 		return s.approve(ours, operator)
 	})
 	return command
+}
+
+// checkSeat refuses a set in which a validator could not sign. A ledger under Ed25519 never uses its BLS keys, so one
+// may have been lost unnoticed. Five approvals thus mean that five can certify the new epoch's blocks.
+func (app App) checkSeat(folder string, set *wire.ValidatorSet) error {
+	settings, err := app.loadSettings(folder)
+	if err != nil {
+		return err
+	}
+	keys, err := settings.Keys()
+	if err != nil {
+		return err
+	}
+	nodeKey, err := identity.PublicKey(keys.Node)
+	if err != nil {
+		return err
+	}
+	blsKey, _ := keys.BLS.Public().([]byte)
+	switch seat := set.Seat(nodeKey); {
+	case seat < 0:
+		return fmt.Errorf("%s has no seat among the proposal's validators", settings.Name)
+	case set.Scheme == wire.Scheme_SCHEME_BLS && !bytes.Equal(set.Validators[seat].BlsKey, blsKey):
+		return fmt.Errorf("%s is not the BLS key of seat %d: restore that key, or replace the validator first", settings.BLSKey, seat)
+	}
+	return nil
 }
 
 func (app App) devnetApproveCommand() *cobra.Command {

@@ -63,7 +63,7 @@ The commands review, approve and enact take that folder.`
 
 func (app App) proposeCommand() *cobra.Command {
 	command := group("propose", "Write a change to a ledger as a file, for five of its validators to approve",
-		app.proposeRotation(), app.proposeMember(), app.proposeRemoval(),
+		app.proposeRotation(), app.proposeScheme(), app.proposeMember(), app.proposeRemoval(),
 		app.proposeLedger(), app.proposeExpulsion(), app.proposeSettlement(), app.proposeLimits(), app.proposeContract())
 	command.Long = command.Short + ".\n\n" + severalLedgersHelp
 	command.Example = app.examples(
@@ -157,6 +157,23 @@ func (app App) proposeRotation() *cobra.Command {
 			}
 			proposal.Change = &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: uint32(seat), Newcomer: newcomer}}
 			return certify.NewVerifier().Validator(newcomer)
+		})
+}
+
+func (app App) proposeScheme() *cobra.Command {
+	return app.proposal("scheme LEDGER bls|ed25519", "Change how a ledger's validators sign its certificates",
+		"scheme @all bls --out bls", 1,
+		func(proposal *wire.Proposal, args []string, now standing) error {
+			scheme, err := genesis.ParseScheme(args[0])
+			if err != nil {
+				return usageError("%v", err)
+			}
+			present := now.session.Trust().Validators(now.Ledger)
+			if scheme == present.GetScheme() {
+				return fmt.Errorf("the scheme is %s already, so %w", genesis.SchemeName(scheme), errNoChange)
+			}
+			proposal.Change = &wire.Proposal_Successors{Successors: present.Successors(scheme)}
+			return nil
 		})
 }
 

@@ -66,11 +66,12 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 		t.row("Change", fmt.Sprintf("trust these validators as ledger %s, from epoch %d", peer.Ledger, peer.Epoch))
 		t.row("  and its word", "for which of this ledger's members have signed its calls")
 		t.row("  if expelled", "this lets it back")
-		t.row("  certificates", genesis.SchemeName(peer.Scheme))
-		for seat, validator := range peer.Validators {
-			t.row(fmt.Sprint("Seat ", seat), validator.Name)
-			describeValidator(t, validator)
-		}
+		describeSet(t, peer)
+	case *wire.Proposal_Successors:
+		next := change.Successors
+		t.row("Change", fmt.Sprintf("begin epoch %d of %s with another certificate scheme", next.Epoch, next.Ledger))
+		t.row("  only if", "these are its validators already")
+		describeSet(t, next)
 	case *wire.Proposal_Limits:
 		t.row("Change", "set the limits: "+describeLimits(change.Limits))
 	case *wire.Proposal_Activation:
@@ -81,6 +82,14 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 		t.row("  holds", "its trees keep their holds until it shows its certified decision, or a settlement decides them")
 	case *wire.Proposal_Settlement:
 		describeSettlement(t, proposal.Ledger, change.Settlement)
+	}
+}
+
+func describeSet(t table, set *wire.ValidatorSet) {
+	t.row("  certificates", genesis.SchemeName(set.Scheme))
+	for seat, validator := range set.Validators {
+		t.row(fmt.Sprint("Seat ", seat), validator.Name)
+		describeValidator(t, validator)
 	}
 }
 

@@ -20,7 +20,7 @@ ledger's retention, and safety would then rest on a clock.
 
 | library | what the code assumes | found |
 | --- | --- | --- |
-| blst | Decompressing checks the length, but not the subgroup or infinity | Keys and signatures are validated for both before any pairing. Shares are added unchecked, but their sum is checked. blst itself refuses a sum of keys that is infinity. The pairing context copies its suite |
+| gnark-crypto | Decompressing takes trailing bytes, uncompressed points and infinity, and its pairing takes any point. It does not promise constant time | Lengths are exact, infinity is refused for keys, their sums and signatures, and subgroups are checked before any pairing. Shares are added unchecked, but their sum is checked. A test compares every verdict with blst's, and only blst sees a secret |
 | curve25519-voi | A signature has one verdict alone and in any batch | The batch and its fallback are both cofactored. A key that cannot be expanded fails only its own entry. An empty batch returns no verdicts. Blinding comes from `crypto/rand` |
 | Pebble | What is called synced is synced | Checkpoints are one synced batch. A table for ingestion is synced when it is finished. `ApplyNoSyncWait` is always followed by `SyncWait`. `WriteRecord` writes through to the archive's buffer, which is then flushed. Values are copied out of iterators |
 | Pebble | Damage is reported | **Not in the manifest**, which it reads as far as the first bad record (`version_set.go`); `internal/validator/store/chain.go` now detects that. Its files and folder are readable by anyone, so the folder is now made first, for its owner alone. An iterator's `Close` returns a failure to read a value. `renameio` syncs a file and not its folder, which the archive now does |

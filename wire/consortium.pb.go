@@ -623,6 +623,7 @@ type Proposal struct {
 	//	*Proposal_Activation
 	//	*Proposal_Expulsion
 	//	*Proposal_Settlement
+	//	*Proposal_Successors
 	Change        isProposal_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -756,6 +757,15 @@ func (x *Proposal) GetSettlement() *Settlement {
 	return nil
 }
 
+func (x *Proposal) GetSuccessors() *ValidatorSet {
+	if x != nil {
+		if x, ok := x.Change.(*Proposal_Successors); ok {
+			return x.Successors
+		}
+	}
+	return nil
+}
+
 type isProposal_Change interface {
 	isProposal_Change()
 }
@@ -791,6 +801,12 @@ type Proposal_Settlement struct {
 	Settlement *Settlement `protobuf:"bytes,11,opt,name=settlement,proto3,oneof"`
 }
 
+type Proposal_Successors struct {
+	// The ledger's present validators in the next epoch, under the other scheme. That epoch begins at once. The keys
+	// are spelled out so that each who approves can check, with no connection, that it can sign as one of them.
+	Successors *ValidatorSet `protobuf:"bytes,12,opt,name=successors,proto3,oneof"`
+}
+
 func (*Proposal_Rotation) isProposal_Change() {}
 
 func (*Proposal_Member) isProposal_Change() {}
@@ -804,6 +820,8 @@ func (*Proposal_Activation) isProposal_Change() {}
 func (*Proposal_Expulsion) isProposal_Change() {}
 
 func (*Proposal_Settlement) isProposal_Change() {}
+
+func (*Proposal_Successors) isProposal_Change() {}
 
 // Settlement decides, on this ledger alone, one tree whose root has been expelled.
 type Settlement struct {
@@ -1140,7 +1158,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x13stream_window_bytes\x18\x05 \x01(\rR\x11streamWindowBytes\x12\x1f\n" +
 	"\vblock_steps\x18\x06 \x01(\rR\n" +
 	"blockSteps\x12$\n" +
-	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xd8\x03\n" +
+	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\x95\x04\n" +
 	"\bProposal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1159,7 +1177,10 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	" \x01(\tH\x00R\texpulsion\x129\n" +
 	"\n" +
 	"settlement\x18\v \x01(\v2\x17.calltree.v1.SettlementH\x00R\n" +
-	"settlementB\b\n" +
+	"settlement\x12;\n" +
+	"\n" +
+	"successors\x18\f \x01(\v2\x19.calltree.v1.ValidatorSetH\x00R\n" +
+	"successorsB\b\n" +
 	"\x06change\"P\n" +
 	"\n" +
 	"Settlement\x12\x12\n" +
@@ -1232,14 +1253,15 @@ var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	7,  // 11: calltree.v1.Proposal.limits:type_name -> calltree.v1.Limits
 	11, // 12: calltree.v1.Proposal.activation:type_name -> calltree.v1.Activation
 	9,  // 13: calltree.v1.Proposal.settlement:type_name -> calltree.v1.Settlement
-	4,  // 14: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
-	6,  // 15: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
-	13, // 16: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	5,  // 14: calltree.v1.Proposal.successors:type_name -> calltree.v1.ValidatorSet
+	4,  // 15: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
+	6,  // 16: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
+	13, // 17: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_consortium_proto_init() }
@@ -1255,6 +1277,7 @@ func file_calltree_v1_consortium_proto_init() {
 		(*Proposal_Activation)(nil),
 		(*Proposal_Expulsion)(nil),
 		(*Proposal_Settlement)(nil),
+		(*Proposal_Successors)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -56,6 +56,8 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 	switch change := proposal.Change.(type) {
 	case *wire.Proposal_Rotation:
 		return l.approveRotation(change.Rotation)
+	case *wire.Proposal_Successors:
+		return l.changeScheme(change.Successors)
 	case *wire.Proposal_Member:
 		return l.changeMember(change.Member)
 	case *wire.Proposal_Peer:

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
@@ -18,6 +20,9 @@ import (
 //
 // Nothing is executed between the last two. Otherwise the new set could certify decisions that nobody outside can
 // check, because the old set left without signing the handover that leads to it.
+//
+// A change of scheme has nobody to wait for, so the block that enacts it ends the epoch. A rotation that is waiting
+// for its newcomer goes on waiting in the next.
 
 func (l *Ledger) approveRotation(rotation *wire.Rotation) *wire.Fault {
 	if rotation.Seat >= limits.Seats {
@@ -30,18 +35,33 @@ func (l *Ledger) approveRotation(rotation *wire.Rotation) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) rotated(rotation *wire.Rotation) *wire.ValidatorSet {
-	old := l.charter.Validators
-	next := &wire.ValidatorSet{
-		Ledger: old.Ledger, Epoch: old.Epoch + 1, Scheme: old.Scheme, Validators: slices.Clone(old.Validators),
+// changeScheme checks the set as those who follow the handover will, which includes every proof of a BLS key.
+func (l *Ledger) changeScheme(successors *wire.ValidatorSet) *wire.Fault {
+	next := l.charter.Validators.Successors(successors.GetScheme())
+	switch {
+	case !proto.Equal(successors, next):
+		return l.fault(contract.Invalid, reason.OtherValidators, l.charter.Validators.Epoch)
+	case next.Scheme == l.charter.Validators.Scheme:
+		return l.fault(contract.Invalid, reason.NoChange)
+	case certify.CheckSet(l.config.Verifier, next) != nil:
+		return l.fault(contract.Invalid, reason.BadScheme)
 	}
+	l.successors = next
+	return nil
+}
+
+func (l *Ledger) rotated(rotation *wire.Rotation) *wire.ValidatorSet {
+	next := l.charter.Validators.Successors(l.charter.Validators.Scheme)
 	next.Validators[rotation.Seat] = rotation.Newcomer
 	return next
 }
 
-// nextValidators returns the next epoch's set if the newcomer has reported, or nil. A newcomer that format 1 approved
-// with a bad address is never seated, since nobody would follow that handover.
+// nextValidators returns the next epoch's set if the scheme has changed or the newcomer has reported, or nil. A newcomer
+// that format 1 approved with a bad address is never seated, since nobody would follow that handover.
 func (l *Ledger) nextValidators(readings []*wire.Reading) *wire.ValidatorSet {
+	if l.successors != nil {
+		return l.successors
+	}
 	rotation := l.charter.Rotation
 	reports := func(r *wire.Reading) bool { return bytes.Equal(r.Signature.GetPublicKey(), rotation.Newcomer.NodeKey) }
 	if rotation == nil || !slices.ContainsFunc(readings, reports) || certify.CheckAddresses(rotation.Newcomer) != nil {
@@ -73,8 +93,10 @@ func (l *Ledger) accumulate(header []byte) {
 func (l *Ledger) beginEpoch(next *wire.ValidatorSet, lastHeader []byte) {
 	c := l.charter
 	l.chain.EpochPeaks = nil
-	l.clock.Readings[c.Rotation.Seat] = 0
-	c.Previous, c.Validators, c.Rotation, c.Unsealed = c.Validators, next, nil, lastHeader
+	if l.successors == nil {
+		l.clock.Readings[c.Rotation.Seat], c.Rotation = 0, nil
+	}
+	c.Previous, c.Validators, c.Unsealed, l.successors = c.Validators, next, lastHeader, nil
 }
 
 // sealHandover reports whether a certificate is the one that the epoch was waiting for.

@@ -111,7 +111,8 @@ func checkKeys(validator *wire.Validator) error {
 	if key == nil {
 		return errors.New("its BLS key is not a valid point")
 	}
-	proof := bls.Claim{Signers: bls.Prepare(key), Message: bls.Hash(bls.Possession, Possessed(validator)), Signature: validator.BlsPossession}
+	message := bls.Hash(bls.Possession, Possessed(validator))
+	proof := bls.Claim{Signers: bls.Prepare(key), Message: message, Signature: validator.BlsPossession}
 	if !bls.Verify([]bls.Claim{proof})[0] {
 		return errors.New("its proof of possession does not match its keys")
 	}

@@ -43,7 +43,8 @@ func (s signed) byBlst() bool {
 		sum.Add(key, false)
 	}
 	signature := new(blst.P1Affine).Uncompress(s.signature)
-	return signature != nil && signature.SigValidate(true) && signature.Verify(false, sum.ToAffine(), false, s.message, []byte(bls.Signing))
+	return signature != nil && signature.SigValidate(true) &&
+		signature.Verify(false, sum.ToAffine(), false, s.message, []byte(bls.Signing))
 }
 
 // prepared gives the same keys the same Signers, as a verifier does, so that a batch joins their pairings.
