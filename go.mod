@@ -104,7 +104,6 @@ require (
 )
 
 require (
-	github.com/VictoriaMetrics/fastcache v1.13.2
 	github.com/google/uuid v1.6.0
 	github.com/planetscale/vtprotobuf v0.6.1-0.20240319094008-0393e58bdf10
 )

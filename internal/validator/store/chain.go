@@ -17,14 +17,8 @@ const linkPrefix = "link"
 
 func linkKey(number uint64) []byte { return binary.BigEndian.AppendUint64([]byte(linkPrefix), number) }
 
-// linkWriter is a batch, or a table that is to be ingested.
-type linkWriter interface {
-	Set(key, value []byte, _ *pebble.WriteOptions) error
-	Delete(key []byte, _ *pebble.WriteOptions) error
-}
-
 // addLink makes a batch or a table the next of the chain. It writes its keys in order.
-func (d *disk) addLink(batch linkWriter) error {
+func (d *disk) addLink(batch writer) error {
 	d.links++
 	if d.links == 1 {
 		return errors.Join(batch.Set([]byte(linkPrefix), nil, nil), batch.Set(linkKey(1), nil, nil))

@@ -26,6 +26,17 @@ func TestFlippedBitNeverLosesAnEarlierCheckpointAlone(t *testing.T) {
 	}
 }
 
+func TestFlippedBitNeverLosesALargeCheckpointAlone(t *testing.T) {
+	whole := t.TempDir()
+	s := open(t, options(whole, nil))
+	for n, size := range []int{1, 2 << 20, 2 << 20, 1} {
+		s.Set(fmt.Sprint(n+1), make([]byte, size))
+		must(t, s.Commit(s.Freeze(), fmt.Append(nil, n+1)))
+	}
+	must(t, s.Close())
+	flipBits(t, whole)
+}
+
 func TestFlippedBitNeverLosesALoadedTableAlone(t *testing.T) {
 	whole := t.TempDir()
 	s := open(t, options(whole, nil))

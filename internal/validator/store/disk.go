@@ -20,10 +20,14 @@ const (
 	// Pebble takes the memtables out of the cache, and also each checkpoint that is too large for one until it is flushed.
 	// What is left must hold the filters even then. Only reads fill it. Unless it is set, it grows with the state.
 	leastCacheBytes = 256 << 20
-	cachePerTable   = 16
+	cachePerTable   = 32
+	// Pebble's cache of blocks is this many times as large as the cache of keys.
+	blocksPerKeys   = 8
 	mostCacheBytes  = 1 << 30
 	statePerCache   = 16
 	bloomBitsPerKey = 10
+	// topLevelBytes is small, since the level below level 0 is rewritten whole every few checkpoints.
+	topLevelBytes = 4 << 20
 )
 
 // ErrDamaged means that the disk returned something other than what was written.
@@ -53,6 +57,8 @@ type disk struct {
 	wedged atomic.Bool
 	// links counts the commits since the store was made.
 	links uint64
+	// bottomFilters says whether the bottom level's Bloom filters are worth reading.
+	bottomFilters atomic.Bool
 }
 
 func openDisk(options Options) (*disk, error) {
@@ -64,8 +70,9 @@ func openDisk(options Options) (*disk, error) {
 		FS:                         files,
 		FormatMajorVersion:         pebble.FormatWALSyncChunks,
 		CacheSize:                  cacheBytes,
-		MemTableSize:               uint64(staggered(max(min(cacheBytes/cachePerTable, 128<<20), 256<<10))),
-		L0CompactionThreshold:      int(staggered(16)),
+		MemTableSize:               uint64(staggered(max(min(cacheBytes/cachePerTable, 8<<20), 256<<10))),
+		L0CompactionThreshold:      int(staggered(9)),
+		LBaseMaxBytes:              topLevelBytes,
 		L0StopWritesThreshold:      32,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		Logger:                     d,
@@ -76,6 +83,7 @@ func openDisk(options Options) (*disk, error) {
 	}
 	settings.Experimental.L0CompactionConcurrency = 20
 	settings.Experimental.ReadSamplingMultiplier = -1 // Point reads gain nothing from compactions of their own.
+	settings.Experimental.IngestSplit = func() bool { return true }
 	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	settings.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	settings.EnsureDefaults()
@@ -87,6 +95,7 @@ func openDisk(options Options) (*disk, error) {
 	if err := d.followChain(); err != nil {
 		return nil, errors.Join(err, d.close())
 	}
+	d.weighFilters()
 	return d, nil
 }
 
@@ -120,11 +129,11 @@ func (d *disk) DiskBytes() uint64 {
 	return d.db.Metrics().DiskSpaceUsage()
 }
 
-// filtersFit reports whether the bottom level's Bloom filters can stay in the cache. Each is read whole, so once they
+// weighFilters notes whether the bottom level's Bloom filters can stay in the cache. Each is read whole, so once they
 // cannot, they cost far more than the reads that they save.
-func (d *disk) filtersFit() bool {
+func (d *disk) weighFilters() {
 	levels := d.db.Metrics().Levels
-	return levels[len(levels)-1].TablesSize < 4*d.settings.CacheSize
+	d.bottomFilters.Store(levels[len(levels)-1].TablesSize < 4*d.settings.CacheSize)
 }
 
 func (d *disk) close() error {

@@ -77,7 +77,7 @@ func runModel(t *testing.T, random *rand.Rand) {
 	text := func(least, most int) string {
 		letters := make([]byte, least+random.IntN(most-least+1))
 		for i := range letters {
-			letters[i] = "ab\x00\xff"[random.IntN(4)]
+			letters[i] = "ab/\x00\xff"[random.IntN(5)]
 		}
 		return string(letters)
 	}
@@ -98,6 +98,8 @@ func runModel(t *testing.T, random *rand.Rand) {
 		case dice < 45:
 			delete(present, key)
 			s.Delete(key)
+		case dice < 50:
+			s.Prefetch([]string{key, text(1, 3), key})
 		case dice < 75:
 			want, exists := present[key]
 			if got := s.Get(key); (got != nil) != exists || string(got) != want {
@@ -111,7 +113,9 @@ func runModel(t *testing.T, random *rand.Rand) {
 				t.Fatalf("step %d: scan of %q after %q gave %q, want %q", step, prefix, after, got, want)
 			}
 		case dice < 92:
-			frozen = append(frozen, checkpoint{s.Freeze(), maps.Clone(present), fmt.Sprint(step)})
+			// A large record sends a checkpoint straight into tables.
+			record := fmt.Sprint(step) + strings.Repeat(" ", random.IntN(3)/2*(2<<20))
+			frozen = append(frozen, checkpoint{s.Freeze(), maps.Clone(present), record})
 		case dice < 97 && len(frozen) > 0:
 			durable, frozen = frozen[0], frozen[1:]
 			must(t, s.Commit(durable.writes, []byte(durable.record)))
@@ -126,7 +130,7 @@ func runModel(t *testing.T, random *rand.Rand) {
 			must(t, s.Close())
 			s, present, frozen = open(t, options("", fs)), maps.Clone(durable.state), nil
 			if record, err := s.Record(); err != nil || string(record) != durable.record {
-				t.Fatalf("step %d: the record is %q, %v; want %q", step, record, err, durable.record)
+				t.Fatalf("step %d: the record is %.9q, %v; want %.9q", step, record, err, durable.record)
 			}
 		}
 	}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// tableCheckpointBytes is the size from which a checkpoint is written straight into tables. That spares it Pebble's log and
+	// memtable, and spares reads the memtable too. Smaller ones would make so many tables that compacting them cost more.
+	tableCheckpointBytes = 2 << 20
+	// familyTableBytes is the size from which a table ends with its family of keys. A read then looks only in the tables of
+	// its own family, and a family that only grows at its end is never compacted.
+	familyTableBytes = 16 << 10
+)
+
+// Commit puts a checkpoint's writes and its record on disk, all or nothing, and syncs them.
+func (s *Store) Commit(frozen *Frozen, record []byte) error {
+	if frozen.bytes+len(record) < tableCheckpointBytes {
+		return s.finish(frozen, s.writeBatch(frozen.layer, record, pebble.Sync))
+	}
+	return s.finish(frozen, s.writeTables(frozen.layer, record))
+}
+
+func (s *Store) finish(frozen *Frozen, err error) error {
+	if err != nil {
+		return s.fail(err)
+	}
+	s.weighFilters()
+	s.cache.commit(frozen.layer)
+	close(frozen.committed)
+	return nil
+}
+
+func (s *Store) writeBatch(l *layer, record []byte, sync *pebble.WriteOptions) error {
+	batch := s.db.NewBatchWithSize(l.bytes + len(record))
+	err := s.write(batch, l, record, func() error { return nil })
+	if err == nil {
+		err = batch.Commit(sync)
+	}
+	return errors.Join(err, batch.Close())
+}
+
+func (s *Store) writeTables(l *layer, record []byte) error {
+	t := &tables{disk: s.disk}
+	err := s.write(t, l, record, func() error { return t.endAt(familyTableBytes) })
+	if err != nil {
+		return errors.Join(err, t.endAt(0))
+	}
+	return t.ingest()
+}
+
+// write gives a checkpoint's keys in order, and calls between before each family.
+func (s *Store) write(to writer, l *layer, record []byte, between func() error) error {
+	err := s.addLink(to)
+	if record != nil {
+		err = errors.Join(err, to.Set([]byte(recordKey), record, nil))
+	}
+	var key, last []byte
+	for _, at := range l.sorted() {
+		name, value := l.entry(at)
+		if next := family(name); last == nil || string(next) != string(last) {
+			last, err = next, errors.Join(err, between())
+		}
+		if key = diskKey(key, name); err != nil {
+			break
+		} else if value != nil {
+			err = to.Set(key, value, nil)
+		} else {
+			err = to.Delete(key, nil)
+		}
+	}
+	return err
+}

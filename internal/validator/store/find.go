@@ -1,0 +1,115 @@
+package store
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// A prefetch has one goroutine for each keysPerReader keys, since a disk serves many reads as fast as one.
+	keysPerReader = 8
+	mostReaders   = 32
+	// slowRead is how long a read must take on average before more than one goroutine is worth its cost.
+	slowRead = 40 * time.Microsecond
+	// No read counts for more than longestRead, since on a crowded machine it may have waited for a core.
+	longestRead = time.Millisecond
+)
+
+// finder reads keys through one long-lived iterator, which unlike Pebble's Get can use the bottom level's Bloom filters.
+type finder struct {
+	iterator *pebble.Iterator
+	// version is the cache's, from just before the iterator was made.
+	version uint64
+	key     []byte
+}
+
+// readers is what the goroutines that read ahead have in common.
+type readers struct {
+	// open is held for reading by each prefetch.
+	open   sync.RWMutex
+	closed bool
+	waited atomic.Int64
+	// usual is a moving average of the time that a read takes.
+	usual atomic.Int64
+}
+
+// find reads a key from the disk into the cache. The value lasts until the finder is used again.
+func (s *Store) find(f *finder, hash uint64, key string) (value []byte, err error) {
+	defer s.readers.note(time.Now())
+	if version := s.cache.version.Load(); f.iterator == nil || f.version != version {
+		f.close()
+		f.version = version
+		if f.iterator, err = s.db.NewIter(&pebble.IterOptions{UseL6Filters: s.bottomFilters.Load()}); err != nil {
+			return nil, err
+		}
+	}
+	if f.key = diskKey(f.key, key); !f.iterator.SeekPrefixGE(f.key) {
+		err = f.iterator.Error()
+	} else if value, err = f.iterator.ValueAndErr(); value == nil {
+		value = []byte{}
+	}
+	if err == nil {
+		s.cache.offer(f.version, hash, key, value)
+	}
+	return value, err
+}
+
+func (f *finder) close() {
+	if f.iterator != nil {
+		_ = f.iterator.Close() // It repeats the error of a seek, which has been reported.
+		f.iterator = nil
+	}
+}
+
+func (r *readers) note(began time.Time) {
+	const smoothing = 64
+	took := int64(min(time.Since(began), longestRead))
+	r.waited.Add(took)
+	r.usual.Add((took - r.usual.Load()) / smoothing)
+}
+
+func (r *readers) close() {
+	r.open.Lock()
+	defer r.open.Unlock()
+	r.closed = true
+}
+
+// Waited returns the time that all reads from the disk have taken so far, ahead of need or not.
+func (s *Store) Waited() time.Duration { return time.Duration(s.readers.waited.Load()) }
+
+// Prefetch brings keys into the cache, which changes no answer. It may be called at any time, even after Close, and it
+// reorders the slice.
+func (s *Store) Prefetch(keys []string) {
+	s.readers.open.RLock()
+	defer s.readers.open.RUnlock()
+	if s.readers.closed {
+		return
+	}
+	keys = slices.DeleteFunc(keys, func(key string) bool { return s.cache.has(hashOf(key), key) })
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	share := len(keys)
+	if time.Duration(s.readers.usual.Load()) > slowRead {
+		share = len(keys)/mostReaders + 1
+	}
+	var group sync.WaitGroup
+	for run := range slices.Chunk(keys, max(share, keysPerReader)) {
+		group.Go(func() { s.fetch(run) })
+	}
+	group.Wait()
+}
+
+func (s *Store) fetch(keys []string) {
+	var f finder
+	defer f.close()
+	for _, key := range keys {
+		if _, err := s.find(&f, hashOf(key), key); err != nil {
+			_ = s.fail(err)
+			return
+		}
+	}
+}
