@@ -100,7 +100,7 @@ func (l *Ledger) executeInputs(block *Block) (started int) {
 	l.settle()
 	l.runQueued()
 	l.report()
-	l.listExpiring()
+	l.writePages()
 	return started
 }
 

@@ -57,6 +57,8 @@ type Config struct {
 	Compile   func(name, source string) (contract.Program, error)
 	// Panicked, if it is set, is shown a Go contract's panic, whose words are not certified.
 	Panicked func(method string, value any)
+	// Sampled, if it is set, is shown some of the keys that are read, and by which call. It must keep neither.
+	Sampled func(key string, by Invocation)
 }
 
 // Ledger is one replica of one ledger. It is not safe for concurrent use.
@@ -97,13 +99,13 @@ type Ledger struct {
 	unapplied   map[string]*committed
 
 	// The rest lasts for one block.
-	random   *rand.ChaCha8
-	ready    []*segment
-	touched  []*presence
-	leaves   []Leaf
-	expiring map[int64][]string
-	host     host
-	spans    spanWriter
+	random  *rand.ChaCha8
+	ready   []*segment
+	touched []*presence
+	leaves  []Leaf
+	pages   pages
+	host    host
+	spans   spanWriter
 	// successors are the next epoch's validators, if this block has changed their scheme.
 	successors *wire.ValidatorSet
 	// broken is why this validator cannot go on.
@@ -153,20 +155,4 @@ func (l *Ledger) addPeer(s *stream.Stream) {
 	l.streams[s.Peer()] = &peer{Stream: s}
 	l.peers = append(l.peers, l.streams[s.Peer()])
 	slices.SortFunc(l.peers, func(a, b *peer) int { return strings.Compare(a.Peer(), b.Peer()) })
-}
-
-// digestingStore hashes a block's writes as they are made.
-type digestingStore struct {
-	Store
-	writes []byte
-}
-
-func (s *digestingStore) Set(key string, value []byte) {
-	s.writes = appendField(appendField(s.writes, key), value)
-	s.Store.Set(key, value)
-}
-
-func (s *digestingStore) Delete(key string) {
-	s.writes = appendField(appendField(s.writes, key), "")
-	s.Store.Delete(key)
 }

@@ -1,10 +1,6 @@
 package ledger
 
 import (
-	"fmt"
-	"maps"
-	"slices"
-	"strconv"
 	"strings"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
@@ -19,9 +15,9 @@ import (
 //
 // So safety rests on no clock. The horizon only chooses when detail is dropped, and it may go back.
 //
-// Each block lists the memos that it wrote by the second in which they expire, so that finding old ones takes no search.
-
-const secondDigits = 16
+// Memos are filed by the second in which they expire, so that finding old ones takes no search. An id gets a new memo in
+// two ways: a refusal is retried, or a later expiry is seen, which marks the old page as revised. Any other memo is still
+// its id's, and is retired without a look at the id's key.
 
 func idKey(submitter, id string) string { return memoPrefix + submitter + "/" + id }
 
@@ -51,14 +47,6 @@ func (l *Ledger) tooOld(call *request.Call) bool {
 	return dated && dateMs <= r.LostMs && !oldDraft
 }
 
-func (l *Ledger) readMemo(key string) *ledgerpb.Memo {
-	stored := l.store.Get(key)
-	if stored == nil {
-		return nil
-	}
-	return decodeStored(stored, &ledgerpb.Memo{})
-}
-
 func memoOutcome(memo *ledgerpb.Memo) *wire.Outcome {
 	return decodeStored(memo.Leaf, &wire.Leaf{}).GetOutcome()
 }
@@ -70,21 +58,17 @@ func (l *Ledger) remember(key string, memo *ledgerpb.Memo) {
 	if dateMs, ok := l.forgettable(id); ok && dateMs <= l.clock.TimeMs+limits.IDGraceMs {
 		memo.ExpiresMs = max(memo.ExpiresMs, dateMs+limits.IDGraceMs)
 	}
-	l.store.Set(key, encode(memo))
+	l.writeMemo(key, memo)
 	l.noteHighest(submitter, id)
-	second := memo.ExpiresMs/1000 + 1
-	l.expiring[second] = append(l.expiring[second], key)
 }
 
-func (l *Ledger) listExpiring() {
-	for _, second := range slices.Sorted(maps.Keys(l.expiring)) {
-		key := fmt.Sprintf("%s%0*x%016x", expiryPrefix, secondDigits, second, l.chain.Height)
-		l.store.Set(key, encode(&ledgerpb.ExpiryList{Keys: l.expiring[second]}))
-		if r := l.retention; r.NextMs == 0 || second*1000 < r.NextMs {
-			r.NextMs = second * 1000
-		}
+// prolong gives a memo a later expiry.
+func (l *Ledger) prolong(key string, m *memo, expiresMs int64) {
+	if m.at.height > 0 {
+		l.store.Set(expiryKey(expirySecond(m.Memo), m.at), []byte(revised))
 	}
-	clear(l.expiring)
+	m.ExpiresMs = expiresMs
+	l.remember(key, m.Memo)
 }
 
 // moveHorizon keeps the horizon one retention behind the ledger's time. It advances at a pace set by active time, so
@@ -110,39 +94,77 @@ func (l *Ledger) forget() {
 	if r.NextMs == 0 || r.NextMs > r.HorizonMs {
 		return
 	}
-	var lists, keys []string
+	var due []string
+	var old []expired
 	r.NextMs = 0
-	l.store.Scan(expiryPrefix, r.Cursor, func(list string, value []byte) bool {
-		second, _ := strconv.ParseInt(list[len(expiryPrefix):][:secondDigits], 16, 64) // listExpiring wrote it.
-		if second*1000 > r.HorizonMs || len(keys) >= limits.Forgotten {
+	l.store.Scan(expiryPrefix, r.Cursor, func(key string, value []byte) bool {
+		second, at := parseExpiry(key)
+		if second*1000 > r.HorizonMs || max(len(old), len(due)) >= limits.Forgotten {
 			r.NextMs = second * 1000
 			return false
 		}
-		lists, keys = append(lists, list), append(keys, decodeStored(value, &ledgerpb.ExpiryList{}).Keys...)
+		if due = append(due, key); at.height > 0 {
+			old = l.appendPage(old, at, string(value) == revised)
+		} else {
+			old = l.appendList(old, value)
+		}
 		return true
 	})
-	for _, list := range lists {
-		l.store.Delete(list)
-		r.Cursor = list
-	}
-	for _, key := range keys {
-		switch memo := l.readMemo(key); {
-		case memo == nil, memo.ExpiresMs > r.HorizonMs:
-		case l.unapplied[key] != nil:
-			l.remember(key, memo)
-		default:
-			l.retire(key, memo)
+	for _, key := range due {
+		if _, at := parseExpiry(key); at.height > 0 {
+			l.store.Delete(pagePrefix + at.suffix())
 		}
+		l.store.Delete(key)
+		r.Cursor = key
+	}
+	for _, each := range old {
+		l.retire(each)
 	}
 }
 
-func (l *Ledger) retire(key string, memo *ledgerpb.Memo) {
+// expired is a memo that is behind the horizon. It is doubtful if its id may have another by now.
+type expired struct {
+	memo
+	doubtful bool
+}
+
+func (l *Ledger) appendPage(old []expired, at address, doubtful bool) []expired {
+	for rest := l.readPage(at); len(rest) > 0; at.line++ {
+		var encoded []byte
+		encoded, rest = cutField(rest)
+		old = append(old, expired{memo{decodeStored(encoded, &ledgerpb.Memo{}), at}, doubtful})
+	}
+	return old
+}
+
+// appendList takes a list of format 1, which may name an id that a later one names too.
+func (l *Ledger) appendList(old []expired, list []byte) []expired {
+	for _, key := range decodeStored(list, &ledgerpb.ExpiryList{}).Keys {
+		if m := l.readMemo(key); m != nil && m.at.height == 0 && m.ExpiresMs <= l.retention.HorizonMs {
+			old = append(old, expired{*m, true})
+		}
+	}
+	return old
+}
+
+func (l *Ledger) retire(m expired) {
+	outcome := memoOutcome(m.Memo)
+	submitter, id := outcome.Signers[0], outcome.Id
+	key := idKey(submitter, id)
+	if m.doubtful || outcome.Status == wire.Status_STATUS_REFUSED {
+		if at, old := l.findMemo(key); at != m.at || at.height == 0 && old == nil {
+			return
+		}
+	}
+	if l.unapplied[key] != nil {
+		l.remember(key, m.Memo)
+		return
+	}
 	l.store.Delete(key)
-	submitter, id := splitIDKey(key)
 	if dateMs, ok := l.forgettable(id); ok && dateMs+limits.IDGraceMs <= l.retention.HorizonMs {
 		party := l.enrolParty(submitter)
 		party.ForgottenMs = max(party.ForgottenMs, dateMs)
 	} else {
-		l.writeStub(memoOutcome(memo))
+		l.writeStub(outcome)
 	}
 }

@@ -15,7 +15,7 @@ import (
 type usedID struct {
 	outcome *wire.Outcome
 	running *presence
-	memo    *ledgerpb.Memo
+	memo    *memo
 	stub    *stub
 }
 
@@ -33,7 +33,7 @@ func (l *Ledger) lookUp(submitter, id string) *usedID {
 	}
 	used := new(usedID)
 	if used.memo = l.readMemo(key); used.memo != nil {
-		used.outcome = memoOutcome(used.memo)
+		used.outcome = memoOutcome(used.memo.Memo)
 		used.outcome.ExpiresMs = used.memo.ExpiresMs
 	} else if used.stub = l.readStub(submitter, id); used.stub != nil {
 		used.outcome = &wire.Outcome{
@@ -77,20 +77,20 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 		used.running.Attempt.ExpiresMs = max(used.running.Attempt.ExpiresMs, call.ExpiresMs)
 		return false
 	}
-	key, outcome, memo := idKey(call.Signers[0], call.Id), used.outcome, used.memo
+	key, outcome, last := idKey(call.Signers[0], call.Id), used.outcome, used.memo
 	retry := outcome.Status == wire.Status_STATUS_REFUSED && call.Attempt > outcome.Attempt
 	outcome.ExpiresMs = max(outcome.ExpiresMs, call.ExpiresMs)
 	if used.stub != nil {
 		outcome.Signers, outcome.Intent, outcome.Method = call.Signers, call.Intent[:], call.Method
 		if retry {
 			// The stub becomes a memo again, so that it cannot outlive the outcome of the retry.
-			memo = &ledgerpb.Memo{Leaf: encode(&wire.Leaf{Statement: &wire.Leaf_Outcome{Outcome: outcome}}), Priority: next.Priority}
+			leaf := encode(&wire.Leaf{Statement: &wire.Leaf_Outcome{Outcome: outcome}})
+			last = &memo{Memo: &ledgerpb.Memo{Leaf: leaf, Priority: next.Priority}}
 			l.store.Delete(stubKey(call.Signers[0], call.Id))
 		}
 	}
-	if memo != nil && call.ExpiresMs > memo.ExpiresMs {
-		memo.ExpiresMs = call.ExpiresMs
-		l.remember(key, memo)
+	if last != nil && call.ExpiresMs > last.ExpiresMs {
+		l.prolong(key, last, call.ExpiresMs)
 	}
 	if !retry {
 		if outcome.Status == wire.Status_STATUS_REFUSED {
@@ -99,10 +99,10 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 		l.repeat(call, outcome)
 		return false
 	}
-	next.ExpiresMs = memo.ExpiresMs
+	next.ExpiresMs = last.ExpiresMs
 	// An outage's backlog would otherwise overtake a waiting writer for as long as it drains, and new readers wait for both.
 	if outcome.Fault.GetCode() != contract.Unavailable {
-		next.Priority = memo.Priority
+		next.Priority = last.Priority
 	}
 	return true
 }

@@ -61,12 +61,13 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 		chain: saved.Chain, clock: saved.Clock, charter: saved.Charter, retention: saved.Retention,
 		programs: map[programKey]contract.Program{}, streams: map[string]*peer{}, presences: map[tree.ID]*presence{},
 		running: map[string]*presence{}, bySubmitter: map[string]int{},
-		committed: map[uint64]*committed{}, unapplied: map[string]*committed{}, expiring: map[int64][]string{},
+		committed: map[uint64]*committed{}, unapplied: map[string]*committed{},
 		meter: meter{byName: map[hold.Payer]*lane{}, served: map[string]*int64{}}, requested: map[string]bool{},
 	}
 	l.latecomer = !slices.ContainsFunc(config.Genesis.Ledgers, func(g *wire.LedgerGenesis) bool {
 		return g.Validators.Ledger == l.name
 	})
+	l.store.sample = l.sample
 	l.holds = hold.NewTable(l.store)
 	l.setMembers(l.charter.Members)
 	for _, active := range l.charter.Contracts {

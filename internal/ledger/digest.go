@@ -1,0 +1,26 @@
+package ledger
+
+// digestingStore gathers a block's writes for the state digest, and samples its reads.
+type digestingStore struct {
+	Store
+	writes []byte
+	reads  uint
+	sample func(key string)
+}
+
+func (s *digestingStore) Get(key string) []byte {
+	if s.reads++; s.reads%ReadsPerSample == 0 {
+		s.sample(key)
+	}
+	return s.Store.Get(key)
+}
+
+func (s *digestingStore) Set(key string, value []byte) {
+	s.writes = appendField(appendField(s.writes, key), value)
+	s.Store.Set(key, value)
+}
+
+func (s *digestingStore) Delete(key string) {
+	s.writes = appendField(appendField(s.writes, key), "")
+	s.Store.Delete(key)
+}
