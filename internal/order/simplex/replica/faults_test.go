@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -41,7 +42,7 @@ func simulate(w *world) {
 	})
 	// Each seed leaves out some kinds of fault, so that the others strike more often.
 	faults := slices.DeleteFunc([]func(){
-		s.crash, s.crashAtWrite, s.crashMany, s.loseDisk, s.loseDisk, s.pause, s.leapClock, s.leapClock, s.slowDown, s.complain,
+		s.crash, s.crashAtWrite, s.crashMany, s.blackOut, s.loseDisk, s.loseDisk, s.pause, s.leapClock, s.leapClock, s.slowDown, s.complain,
 		s.partition, s.partition, s.loseVotes, s.loseVotes, s.loseVotes, w.heal, s.rotate,
 	}, func(func()) bool { return w.chance(3) })
 	faults = append(faults, w.heal)
@@ -77,6 +78,7 @@ func (s *storm) calm() {
 	for _, n := range s.nodes {
 		n.disk.failAt, n.slowness = 0, min(n.slowness, 5*time.Millisecond)
 	}
+	s.onNotarizable = nil
 	s.retention = 5 * time.Second // Nobody can catch up if a snapshot is out of date before it is installed.
 	s.startAll()
 	if s.chance(2) {
@@ -168,6 +170,23 @@ func (s *storm) crashMany() {
 		if n != spared {
 			s.stop(n)
 		}
+	}
+}
+
+// blackOut cuts the power of nearly everyone as soon as the next block can be notarized, which is before it is synced.
+func (s *storm) blackOut() {
+	s.onNotarizable = func() {
+		s.onNotarizable = nil
+		s.after(s.upTo(2*s.delay), func() {
+			spared := pick(s.world, []*node{nil, s.victim()})
+			for _, n := range s.nodes {
+				if n != spared {
+					n.kill()
+					n.disk.losePower(pick(s.world, []*rand.Rand{nil, s.random}))
+					s.after(s.upTo(time.Second), n.start)
+				}
+			}
+		})
 	}
 }
 

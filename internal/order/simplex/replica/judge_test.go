@@ -26,6 +26,8 @@ type judge struct {
 	forgot map[*node]said
 	// lost is all that each validator had signed on its lost disks.
 	lost map[*node][]said
+	// onNotarizable is called, if it is set, when a block has enough votes.
+	onNotarizable func()
 }
 
 type said struct {
@@ -160,6 +162,9 @@ func (w *world) checkCertified(s said) {
 	certified[s.kind] = append(certified[s.kind], s.statement)
 	if s.kind != notarize {
 		return
+	}
+	if w.onNotarizable != nil {
+		w.onNotarizable()
 	}
 	if parent := w.blocks[s.hash].Parent; len(parent) > 0 &&
 		!slices.ContainsFunc(certified[notarize], func(p statement) bool { return bytes.Equal(p.hash[:], parent) }) {

@@ -49,7 +49,8 @@ func (r *Replica) propose() {
 	if !roomy && skipped == nil {
 		return
 	}
-	if roomy && (r.mayHaveInput || slot <= r.demanded) {
+	// After a restart, the slot that was reserved may well be skipped, so it gets no inputs.
+	if roomy && slot > r.forfeited && (r.mayHaveInput || slot <= r.demanded) {
 		block.Payload = r.host.Propose()
 		r.mayHaveInput = block.Payload != nil
 	}
