@@ -1,5 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import pLimit, { type LimitFunction } from "p-limit";
+import { type Sign, signTogether } from "./batch.js";
 import { Courier } from "./courier.js";
 import { Draft, type Terms } from "./draft.js";
 import { CalltreeError, describe, invalid, noVerdict, quote } from "./errors.js";
@@ -73,7 +74,7 @@ export interface HistoryOptions {
 export class Client {
   readonly trust: Trust;
   readonly #seeds: Map<string, readonly string[]>;
-  readonly #routes = new Map<string, { courier: Courier; window: LimitFunction }>();
+  readonly #routes = new Map<string, { courier: Courier; window: LimitFunction; sign: Sign }>();
   readonly #waits = new Set<AbortController>();
   #closed = false;
 
@@ -102,9 +103,9 @@ export class Client {
     const retryUntil = performance.now() + patienceMs;
     try {
       if (!draft.isFor(this.trust)) throw invalid("the call was prepared for another consortium");
-      const { courier, window } = this.#route(ledgerOf(draft.method));
+      const { courier, window, sign } = this.#route(ledgerOf(draft.method));
       return await this.#within({ ...options, timeoutMs }, (signal) =>
-        admit(window, signal, () => fly({ courier, draft: draft.clone(), signers, until, retryUntil, signal, newId })),
+        admit(window, signal, () => fly({ courier, draft: draft.clone(), signers, sign, until, retryUntil, signal, newId })),
       );
     } catch (cause) {
       const error = noVerdict(cause);
@@ -190,7 +191,8 @@ export class Client {
       if (!ledgers.includes(ledger)) {
         throw new CalltreeError("rejected", "not_found", `there is no ledger ${quote(ledger)}, only ${ledgers.join(", ")}`);
       }
-      route = { courier: new Courier(this.trust, ledger, this.#seeds.get(ledger) ?? []), window: pLimit(limits.openCalls) };
+      const courier = new Courier(this.trust, ledger, this.#seeds.get(ledger) ?? []);
+      route = { courier, window: pLimit(limits.openCalls), sign: signTogether() };
       this.#routes.set(ledger, route);
     }
     return route;

@@ -21,7 +21,16 @@ export function digest(
   purpose: "call" | "attempt" | "intent" | "query" | "permit" | "header" | "sealed",
   ...parts: Uint8Array[]
 ) {
-  return sha256(...[Buffer.from(`calltree/v1/${purpose}`), ...parts].flatMap((part) => [bigEndian(part.length), part]));
+  return hashIn(`calltree/v1/${purpose}`, parts);
+}
+
+function hashIn(domain: string, parts: Uint8Array[]): Uint8Array {
+  return sha256(...[Buffer.from(domain), ...parts].flatMap((part) => [bigEndian(part.length), part]));
+}
+
+/** Joins two nodes of a batch that is signed at once. */
+export function pairDigest(a: Uint8Array, b: Uint8Array): Uint8Array {
+  return hashIn("calltree/v2/batch", Buffer.compare(a, b) <= 0 ? [a, b] : [b, a]);
 }
 
 /** What the signer in a given place signs. Only the first, the submitter, signs each attempt. */

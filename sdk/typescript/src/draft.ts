@@ -1,4 +1,5 @@
 import { create, toBinary } from "@bufbuild/protobuf";
+import { type Sign, signAlone } from "./batch.js";
 import { digest, intent, signerDigest } from "./digest.js";
 import { invalid, noVerdict, ProofError, quote } from "./errors.js";
 import { checkAddressed, checkName, decode, hex, same } from "./format.js";
@@ -8,7 +9,7 @@ import { checkId, newId } from "./id.js";
 import { decodeJson, encodeJson, type Json } from "./json.js";
 import * as limits from "./limits.js";
 import { sealingKeys } from "./sealed.js";
-import { signatureOf, type Signer, verifies } from "./signer.js";
+import { type Signer, verifies } from "./signer.js";
 import type { Trust } from "./trust.js";
 
 const draftLifetimeMs = 24 * 3600_000;
@@ -43,6 +44,8 @@ export class Draft implements Required<Terms> {
   readonly #digest: Uint8Array;
   /** One for each signer, empty until that one signs. The submitter's is for the first attempt. */
   readonly #signatures: Signature[];
+  /** By place, for the signatures that cover a batch. Only the copy that is being sent has any. */
+  readonly #paths = new Map<number, Uint8Array>();
   /** Opens what a dry run would hold on other ledgers. It goes with the draft, and never to a validator. */
   readonly openingKey: Uint8Array;
 
@@ -173,37 +176,48 @@ export class Draft implements Required<Terms> {
 
   /** Adds one party's signature. Once all have signed, whoever has the draft can submit its first attempt. */
   async sign(signer: Signer): Promise<void> {
+    return this.signBy(signAlone, signer);
+  }
+
+  /** Is `sign` for the copy of a draft that is being sent. */
+  async signBy(sign: Sign, signer: Signer, attempt = 1): Promise<void> {
     const place = this.signers.indexOf(signer.name);
     if (place < 0) throw noVerdict(invalid(`${quote(signer.name)} is not one of the call's signers, ${this.signers.join(", ")}`));
     if (this.#call.preparedMs > Date.now() + clockToleranceMs) {
       throw noVerdict(invalid("the call is dated in the future, so it binds no version of its contract"));
     }
-    this.#signatures[place] = await signatureOf(signer, signerDigest(this.#digest, place, 1));
+    const { signature, path } = await sign(signer, signerDigest(this.#digest, place, attempt));
+    this.#signatures[place] = signature;
+    this.#paths.set(place, path);
   }
 
   clone(): Draft {
-    return new Draft(this.#call, this.#encoded, [...this.#signatures], this.openingKey);
+    const copy = new Draft(this.#call, this.#encoded, [...this.#signatures], this.openingKey);
+    for (const [place, path] of this.#paths) copy.#paths.set(place, path);
+    return copy;
   }
 
   toBytes(): Uint8Array {
-    return this.#envelope(1, this.#signatures, this.openingKey);
+    return this.#envelope(1, this.openingKey);
   }
 
   /** Returns what is sent for a draft that everyone has signed. */
   firstAttempt(): Uint8Array {
-    return this.#envelope(1, this.#signatures);
+    return this.#envelope(1);
   }
 
   /** Returns a later attempt of a draft that everyone has signed. */
-  async retry(attempt: number, submitter: Signer): Promise<Uint8Array> {
-    return this.#envelope(
-      attempt,
-      this.#signatures.with(0, await signatureOf(submitter, signerDigest(this.#digest, 0, attempt))),
-    );
+  async retry(attempt: number, submitter: Signer, sign = signAlone): Promise<Uint8Array> {
+    const copy = this.clone();
+    await copy.signBy(sign, submitter, attempt);
+    return copy.#envelope(attempt);
   }
 
-  #envelope(attempt: number, signatures: Signature[], openingKey?: Uint8Array): Uint8Array {
-    return toBinary(SignedCallSchema, create(SignedCallSchema, { call: this.#encoded, attempt, signatures, openingKey }));
+  #envelope(attempt: number, openingKey?: Uint8Array): Uint8Array {
+    const signatures = this.#signatures;
+    const each = signatures.map((_, place) => this.#paths.get(place) ?? new Uint8Array());
+    const paths = each.some((path) => path.length > 0) ? each : [];
+    return toBinary(SignedCallSchema, create(SignedCallSchema, { call: this.#encoded, attempt, signatures, paths, openingKey }));
   }
 
   #signed(place: number): boolean {

@@ -1,6 +1,7 @@
 import { randomBytes } from "node:crypto";
 import { setTimeout } from "node:timers/promises";
 import { toBinary } from "@bufbuild/protobuf";
+import { type Sign, signAlone } from "./batch.js";
 import { aboutCall, type Courier } from "./courier.js";
 import type { Draft } from "./draft.js";
 import { CalltreeError, describe } from "./errors.js";
@@ -18,6 +19,7 @@ export interface Flight {
   courier: Courier;
   draft: Draft;
   signers: readonly Signer[];
+  sign?: Sign;
   until: "saved" | "applied";
   /** No attempt is begun after this, by `performance.now()`. */
   retryUntil: number;
@@ -40,8 +42,8 @@ interface Decision {
  * flight ends as refused, it sends its attempt once more with a nonce, which only a fresh repeat of the refusal can show.
  */
 export async function fly(flight: Flight): Promise<Outcome> {
-  const { draft, signers, retryUntil, signal } = flight;
-  for (const signer of signers) await draft.sign(signer);
+  const { draft, signers, sign = signAlone, retryUntil, signal } = flight;
+  await Promise.all(signers.map((signer) => draft.signBy(sign, signer)));
   if (draft.missing.length > 0) {
     throw new CalltreeError("refused", "unsigned", `the call is not signed by ${draft.missing.join(", ")}`);
   }
@@ -64,7 +66,7 @@ export async function fly(flight: Flight): Promise<Outcome> {
     nonce = undefined;
     if (submitter && (ofEarlierSubmission || (patient && (await setTimeout(pauseMs, true, { signal }).catch(() => false))))) {
       attempt = outcome.attempt + 1;
-      signed = await draft.retry(attempt, submitter);
+      signed = await draft.retry(attempt, submitter, sign);
     } else if (current) {
       throw error;
     } else if (signal.aborted) {

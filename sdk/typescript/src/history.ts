@@ -18,6 +18,8 @@ const pageWaitMs = 5000;
 /** How long more pages are awaited once there are enough, in case a liar's is short. */
 const graceMs = 30;
 const pauseMs = 200;
+/** The least time between two stretches of a follower that has caught up. It lets a busy ledger be followed cheaply. */
+const followGapMs = 300;
 const patienceMs = 10_000;
 
 /** A place in a ledger's history, as one number that sorts: the height, and then 32 bits of index. */
@@ -45,6 +47,8 @@ interface Round {
   /** How many have another block than the cursor names, and how many have not executed the one before it. */
   unlike: number;
   behind: number;
+  /** Some page ended before its validator's newest block. */
+  more?: boolean;
   trouble?: string;
 }
 
@@ -79,10 +83,13 @@ export class History {
       for (let progressAt = performance.now(); goesOn();) {
         if (signal.aborted) throw unavailable(describe(signal.reason));
         const from = this.#place;
+        const began = performance.now();
         const round = await this.#poll();
         yield* this.#advance(round);
         if (this.#place !== from) {
           progressAt = performance.now();
+          const caughtUp = height === undefined && !round.more && heightOf(this.#place) >= present;
+          if (caughtUp) await sleep(Math.max(0, began + followGapMs - progressAt));
           continue;
         }
         if (height !== undefined && performance.now() - progressAt > patienceMs) {
@@ -183,7 +190,7 @@ export class History {
     const connection = this.#connections.get(key) ?? new Connection(validator.apiAddress, validator.nodeKey);
     this.#connections.set(key, connection);
     try {
-      const { excerpts, next, oldest } = await connection.service.history(request, { signal });
+      const { excerpts, next, oldest, more } = await connection.service.history(request, { signal });
       if (next && placeOf(next) > this.#place) {
         for (const excerpt of excerpts) {
           this.#add(excerpt, round.entries);
@@ -192,6 +199,7 @@ export class History {
           if (this.asker.signal.aborted) return;
         }
         round.ends.push(placeOf(next));
+        if (more) round.more = true;
       } else if (oldest > heightOf(this.#place)) {
         round.pruned.push(oldest);
       }

@@ -8,6 +8,8 @@ export const witnesses = 3;
 
 export const nonceBytes = 16;
 export const signers = 16;
+/** One signature covers at most so many calls. */
+export const signedTogether = 64;
 export const argsBytes = 64 << 10;
 export const keyBytes = 512;
 export const signedBytes = 80 << 10;

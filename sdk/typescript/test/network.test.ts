@@ -54,6 +54,16 @@ for (const scheme of ["ed25519", "bls"]) {
       });
     });
 
+    test("take one signature from each party for calls that are made together", async () => {
+      let uses = 0;
+      const counted = (signer: Signer): Signer => ({ ...signer, sign: (message) => (uses++, signer.sign(message)) });
+      const signers = [counted(alice), counted(bob)];
+      const write = (id: string) =>
+        client.call({ id, method: "home/notes.write", args: { key: id, text: id }, signers }, patient);
+      await Promise.all(Array.from({ length: 70 }, (_, n) => write(`together-${n}`)));
+      assert.equal(uses, 4);
+    });
+
     test("say where and why a call was rejected", async () => {
       const call = {
         id: "no",
