@@ -62,7 +62,7 @@ func Run(ctx context.Context, network *Network, w *workload.Workload, options Op
 		return nil, err
 	}
 	if options.Share.Of > 0 {
-		return &Report{Usage: d.usage, Following: d.following, Troubles: d.troubles}, nil
+		return d.complete(&Report{Seed: w.Seed}), nil
 	}
 	if d.unrest != nil {
 		record.State = ""
@@ -75,8 +75,13 @@ func Run(ctx context.Context, network *Network, w *workload.Workload, options Op
 	if err != nil {
 		return nil, err
 	}
-	report.Usage, report.Following, report.Limits, report.Troubles = d.usage, d.following, network.limits, d.troubles
-	return report, nil
+	return d.complete(report), nil
+}
+
+// complete adds to a report what only the driver knows.
+func (d *driver) complete(r *Report) *Report {
+	r.Usage, r.Following, r.Limits, r.ClockSteps, r.Troubles = d.usage, d.following, d.network.limits, d.steps, d.troubles
+	return r
 }
 
 func writeFile(path string, write func(io.Writer) error) error {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"os"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -16,6 +18,8 @@ const (
 	linesAhead    = 1 << 14               // read from the workload before they are due
 	tick          = time.Millisecond      // lines that are due this close together are sent together
 	followerStart = 10 * time.Millisecond // for each follower to connect, before the clock starts
+	// gcPercent trades memory for processor time while the load runs, as any busy client may.
+	gcPercent = 400
 	// How long the network may take, once the faults are undone, beyond the longest patience and deadline.
 	recoveryTime = 2 * time.Minute
 )
@@ -35,6 +39,7 @@ type driver struct {
 
 	followers *followers
 	following *Following
+	steps     []Step
 
 	mu       sync.Mutex
 	troubles []string
@@ -59,6 +64,9 @@ func (d *driver) nowMs() float64 { return max(d.ms(time.Now()), 0.001) }
 func (d *driver) run(ctx context.Context, to io.Writer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	if os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
+	}
 	lines := d.readAhead(ctx, cancel)
 	d.followers = d.startFollowers(ctx)
 	if err := d.awaitStart(ctx); err != nil {
@@ -69,6 +77,7 @@ func (d *driver) run(ctx context.Context, to io.Writer) error {
 	watching, stopWatching := context.WithCancel(ctx)
 	var watchers sync.WaitGroup
 	watchers.Go(func() { d.usage = d.network.measure(watching) })
+	watchers.Go(func() { d.steps = d.watchClock(watching) })
 	watchers.Go(func() { d.reportProgress(watching) })
 	watchers.Go(func() { d.sampleHolds(watching) })
 	watchers.Go(func() { d.profileMiddle(ctx) })

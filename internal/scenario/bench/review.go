@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -25,8 +26,11 @@ type Record struct {
 type Report struct {
 	// Figures is nil for one driver's part of a run.
 	*figures.Figures
-	Usage     *Usage     `json:"usage,omitzero"`
-	Following *Following `json:"following,omitzero"`
+	// Seed is nil for a workload that was read from a file.
+	Seed       *uint64    `json:"seed,omitzero"`
+	ClockSteps []Step     `json:"clock_steps,omitzero"`
+	Usage      *Usage     `json:"usage,omitzero"`
+	Following  *Following `json:"following,omitzero"`
 	// Limits are those that were changed from their defaults for the run.
 	Limits     string            `json:"limits,omitzero"`
 	Violations []audit.Violation `json:"violations"`
@@ -71,11 +75,14 @@ func Review(ctx context.Context, w *workload.Workload, record Record) (*Report, 
 			return nil, err
 		}
 	}
-	return &Report{Figures: tally.Figures(), Violations: auditor.Violations(), StateChecked: record.State != ""}, nil
+	return &Report{Figures: tally.Figures(), Seed: w.Seed, Violations: auditor.Violations(), StateChecked: record.State != ""}, nil
 }
 
 // Err is not nil if anything was wrong with the run.
 func (r *Report) Err() error {
+	if len(r.ClockSteps) > 0 {
+		return errors.New(r.ClockSteps[0].String())
+	}
 	wrong := len(r.Troubles)
 	for _, violation := range r.Violations {
 		wrong += violation.Count
@@ -88,12 +95,18 @@ func (r *Report) Err() error {
 
 // Print writes the report for a person, with the verdict last.
 func (r *Report) Print(out io.Writer) {
+	for _, step := range r.ClockSteps {
+		fmt.Fprintf(out, "CLOCK       %s\n", step)
+	}
 	deals := 0
 	if r.Figures != nil {
 		deals = r.Committed
 		r.Figures.Print(out)
 		fmt.Fprintf(out, "Deals       %.0f committed a second, p50 %s ms, p99 %s ms, %d of %d refused\n",
 			r.CommittedPerS, figures.Latency(r.P50Ms), figures.Latency(r.P99Ms), r.Refused, r.Count)
+	}
+	if r.Seed != nil {
+		fmt.Fprintf(out, "Seed        %d\n", *r.Seed)
 	}
 	if r.Limits != "" {
 		fmt.Fprintf(out, "Limits      %s, by a proposal on every ledger\n", r.Limits)

@@ -74,7 +74,7 @@ func (m Mix) Generate() (*Workload, error) {
 		return nil, err
 	}
 	m.UUIDsFromMs = cmp.Or(m.UUIDsFromMs, time.Now().UnixMilli())
-	w := &Workload{Genesis: Genesis{Accounts: m.Accounts, Cargoes: m.Cargoes}}
+	w := &Workload{Seed: &m.Seed, Genesis: Genesis{Accounts: m.Accounts, Cargoes: m.Cargoes}}
 	if m.Regions > 1 {
 		w.Genesis.Regions = m.Regions
 	}

@@ -54,6 +54,8 @@ func Milliseconds(ms float64) time.Duration { return time.Duration(ms * float64(
 // Workload is a whole workload that has been checked. It does not hold its lines in memory.
 type Workload struct {
 	Genesis Genesis
+	// Seed is nil unless the workload was generated.
+	Seed *uint64
 	// Lines yields the timed lines in order, from the first each time that it is ranged over. Only a file that has
 	// changed or gone since it was checked gives an error.
 	Lines iter.Seq2[*Line, error]
