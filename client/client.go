@@ -74,7 +74,6 @@ type route struct {
 	calls      calls
 	queries    queries
 	sweepAt    time.Time
-	signedAt   time.Time
 }
 
 // post runs a task on a ledger's loop.
@@ -145,23 +144,19 @@ func (r *route) endPass(now time.Time) {
 	if r.calls.unsigned() || r.queries.unsigned() {
 		r.sign(now)
 	}
-	r.loop.LingerUntil(r.courier.Departure(r.signedAt))
+	r.loop.LingerUntil(r.courier.Departure())
 	r.courier.Flush()
 	if r.courier.Busy() || r.calls.busy() || r.queries.busy() {
 		r.loop.WakeBy(r.sweepAt)
 	}
 }
 
-// sign gathers requests for as long as that costs them nothing, and at least for a linger, since each key then signs
-// only once for all of them.
 func (r *route) sign(now time.Time) {
-	for _, due := range []time.Time{r.courier.Departure(r.signedAt), r.signedAt.Add(loop.Linger)} {
-		if now.Before(due) {
-			r.loop.WakeBy(due)
-			return
-		}
+	if due := r.courier.Departure(); now.Before(due) {
+		r.loop.WakeBy(due)
+		return
 	}
-	r.signedAt = now
+	r.courier.Depart(now)
 	r.calls.sign()
 	r.queries.sign(now)
 }

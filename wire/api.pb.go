@@ -495,8 +495,11 @@ type Update struct {
 	Leader int32 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Only from the leader: how soon it will close its next block, which may be overdue, and the time between blocks. A
 	// request that arrives sooner gains nothing, so a busy client can sign and send once for each block.
-	NextBlockUs   int32  `protobuf:"zigzag32,4,opt,name=next_block_us,json=nextBlockUs,proto3" json:"next_block_us,omitempty"`
-	BlockGapUs    uint32 `protobuf:"varint,5,opt,name=block_gap_us,json=blockGapUs,proto3" json:"block_gap_us,omitempty"`
+	NextBlockUs int32  `protobuf:"zigzag32,4,opt,name=next_block_us,json=nextBlockUs,proto3" json:"next_block_us,omitempty"`
+	BlockGapUs  uint32 `protobuf:"varint,5,opt,name=block_gap_us,json=blockGapUs,proto3" json:"block_gap_us,omitempty"`
+	// With those, once after each request: the tag of its last item, and how long ago the leader had checked and queued it.
+	TakenTag      uint64 `protobuf:"varint,6,opt,name=taken_tag,json=takenTag,proto3" json:"taken_tag,omitempty"`
+	TakenUsAgo    uint32 `protobuf:"varint,7,opt,name=taken_us_ago,json=takenUsAgo,proto3" json:"taken_us_ago,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +565,20 @@ func (x *Update) GetNextBlockUs() int32 {
 func (x *Update) GetBlockGapUs() uint32 {
 	if x != nil {
 		return x.BlockGapUs
+	}
+	return 0
+}
+
+func (x *Update) GetTakenTag() uint64 {
+	if x != nil {
+		return x.TakenTag
+	}
+	return 0
+}
+
+func (x *Update) GetTakenUsAgo() uint32 {
+	if x != nil {
+		return x.TakenUsAgo
 	}
 	return 0
 }
@@ -1481,14 +1498,17 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x04call\x18\x02 \x01(\fH\x00R\x04call\x12\x16\n" +
 	"\x05query\x18\x03 \x01(\fH\x00R\x05query\x12\x18\n" +
 	"\x06decree\x18\x04 \x01(\fH\x00R\x06decreeB\b\n" +
-	"\x06signed\"\xca\x01\n" +
+	"\x06signed\"\x89\x02\n" +
 	"\x06Update\x120\n" +
 	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x120\n" +
 	"\bdeclines\x18\x02 \x03(\v2\x14.calltree.v1.DeclineR\bdeclines\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\x05R\x06leader\x12\"\n" +
 	"\rnext_block_us\x18\x04 \x01(\x11R\vnextBlockUs\x12 \n" +
 	"\fblock_gap_us\x18\x05 \x01(\rR\n" +
-	"blockGapUs\"\xf2\x01\n" +
+	"blockGapUs\x12\x1b\n" +
+	"\ttaken_tag\x18\x06 \x01(\x04R\btakenTag\x12 \n" +
+	"\ftaken_us_ago\x18\a \x01(\rR\n" +
+	"takenUsAgo\"\xf2\x01\n" +
 	"\aExcerpt\x126\n" +
 	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x12:\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12*\n" +

@@ -455,6 +455,16 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TakenUsAgo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TakenUsAgo))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.TakenTag != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TakenTag))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.BlockGapUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockGapUs))
 		i--
@@ -1495,6 +1505,12 @@ func (m *Update) SizeVT() (n int) {
 	}
 	if m.BlockGapUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockGapUs))
+	}
+	if m.TakenTag != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TakenTag))
+	}
+	if m.TakenUsAgo != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TakenUsAgo))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2839,6 +2855,44 @@ func (m *Update) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BlockGapUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenTag", wireType)
+			}
+			m.TakenTag = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TakenTag |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenUsAgo", wireType)
+			}
+			m.TakenUsAgo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TakenUsAgo |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5878,6 +5932,44 @@ func (m *Update) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BlockGapUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenTag", wireType)
+			}
+			m.TakenTag = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TakenTag |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenUsAgo", wireType)
+			}
+			m.TakenUsAgo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TakenUsAgo |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -46,7 +46,8 @@ type Errand struct {
 	item  *wire.Item
 	owner Owner
 
-	holder *session // nil while it waits for sendAt
+	leftAt time.Time // when it began to be signed
+	holder *session  // nil while it waits for sendAt
 	sendAt time.Time
 	// The present wait began at since, and is overdue at overdueAt.
 	since, overdueAt time.Time
@@ -106,7 +107,7 @@ func (c *Courier) Trouble() error { return c.trouble }
 func (c *Courier) Send(now time.Time, item *wire.Item, owner Owner) *Errand {
 	c.tag++
 	item.Tag = c.tag
-	e := &Errand{item: item, owner: owner}
+	e := &Errand{item: item, owner: owner, leftAt: c.timetable.leftAt}
 	c.errands[item.Tag] = e
 	c.dispatch(now, e, c.seats.choose(now))
 	c.beginWait(now, e)

@@ -51,6 +51,9 @@ func (s *session) doubted() bool { return s != nil && s.leads && !s.silent && s.
 
 // heard takes a session's update, whose excerpts have been checked and opened.
 func (c *Courier) heard(now time.Time, s *session, update *wire.Update, statements []receipt.Statement) {
+	if s.seat == c.seats.current {
+		c.timetable.read(now, update, c.errands[update.TakenTag])
+	}
 	if len(statements) > 0 {
 		c.trouble = nil
 		c.seats.proved(now, s.seat)
@@ -78,7 +81,6 @@ func (c *Courier) heard(now time.Time, s *session, update *wire.Update, statemen
 		c.leave(now, old, errSilent)
 	}
 	if s.seat == c.seats.current {
-		c.timetable = readTimetable(now, update)
 		c.followLeader(now, int(update.Leader))
 	}
 }

@@ -35,6 +35,8 @@ type session struct {
 	// drained is set once the client has closed its side, and all that it sent has been admitted.
 	drained      atomic.Bool
 	untilApplied bool
+	// taken is the last request that was admitted, until the client has been told of it.
+	taken atomic.Pointer[taken]
 
 	// The watchers' lock guards the rest. The epoch is the newest that the client knows, or will once it has read everything.
 	epoch       uint64
@@ -44,6 +46,11 @@ type session struct {
 	// charged is how many unread bytes the gate knows of, and queued how many there are.
 	charged, queued int
 	err             error
+}
+
+type taken struct {
+	tag uint64
+	at  time.Time
 }
 
 type unread struct {
@@ -189,6 +196,9 @@ func (s *Server) read(sn *session, stream *stream) error {
 		if err := s.admit(sn, batch.Items); err != nil {
 			return err
 		}
+		if n := len(batch.Items); n > 0 {
+			sn.taken.Store(&taken{batch.Items[n-1].GetTag(), time.Now()})
+		}
 	}
 }
 
@@ -202,7 +212,7 @@ func (s *Server) write(ctx context.Context, sn *session, stream *stream) error {
 			return err
 		}
 		if update != nil || beat && owed {
-			if err := s.send(stream, cmp.Or(update, new(wire.Update))); err != nil {
+			if err := s.send(sn, stream, cmp.Or(update, new(wire.Update))); err != nil {
 				return err
 			}
 			beat, beating = false, false
@@ -225,16 +235,25 @@ func (s *Server) write(ctx context.Context, sn *session, stream *stream) error {
 }
 
 // send stops a validator that has fallen behind from keeping a client with heartbeats alone.
-func (s *Server) send(stream *stream, update *wire.Update) error {
+func (s *Server) send(sn *session, stream *stream, update *wire.Update) error {
 	health := s.config.Backend.Health()
 	if !health.GetReady() && len(update.Excerpts) == 0 {
 		return errNotReady()
 	}
 	update.Leader = health.GetLeader()
 	if s.config.NextBlock != nil {
-		if at, gap := s.config.NextBlock(); gap > 0 {
-			update.NextBlockUs, update.BlockGapUs = int32(max(time.Until(at), -gap).Microseconds()), uint32(gap.Microseconds())
-		}
+		at, gap := s.config.NextBlock()
+		sn.tellTimes(update, at, gap)
 	}
 	return stream.Send(update)
+}
+
+func (sn *session) tellTimes(update *wire.Update, nextBlock time.Time, gap time.Duration) {
+	if gap == 0 {
+		return
+	}
+	update.NextBlockUs, update.BlockGapUs = int32(max(time.Until(nextBlock), -gap).Microseconds()), uint32(gap.Microseconds())
+	if last := sn.taken.Swap(nil); last != nil {
+		update.TakenTag, update.TakenUsAgo = last.tag, uint32(time.Since(last.at).Microseconds())
+	}
 }
