@@ -108,7 +108,12 @@ require (
 	github.com/planetscale/vtprotobuf v0.6.1-0.20240319094008-0393e58bdf10
 )
 
-require golang.org/x/time v0.16.0
+require (
+	github.com/KimMachineGun/automemlimit v1.0.2
+	golang.org/x/time v0.16.0
+)
+
+require github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58 // indirect
 
 require (
 	github.com/bits-and-blooms/bitset v1.24.4 // indirect

@@ -17,6 +17,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/devnet"
 	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/internal/validator/process"
 	"harbourline.example/calltree/internal/validator/store"
 	"harbourline.example/calltree/wire"
 )
@@ -35,6 +36,7 @@ It exits with 0 when it is stopped or has handed its seat over, and with 1 when 
 			if err != nil {
 				return err
 			}
+			process.Tune(command.Context(), cfg.Log)
 			return validator.Run(command.Context(), cfg)
 		},
 	}
@@ -84,6 +86,7 @@ func (app App) childCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			process.Tune(ctx, cfg.Log)
 			return validator.Run(ctx, cfg)
 		},
 	}

@@ -44,7 +44,7 @@ func (p *process) start(crashed func(error)) error {
 	p.ended = make(chan struct{})
 	go func() {
 		defer close(p.ended)
-		// The child takes its scheduling from this thread and dies with it. The thread ends with the goroutine.
+		// The child takes its timer slack from this thread and dies with it. The thread ends with the goroutine.
 		runtime.LockOSThread()
 		err := shareMachine()
 		if err == nil {

@@ -1,7 +1,6 @@
 package devnet
 
 import (
-	"errors"
 	"syscall"
 	"time"
 
@@ -14,17 +13,10 @@ func childAttributes() *syscall.SysProcAttr {
 }
 
 // timerSlack lets the Go runtime's monitor, which sleeps for 20 µs at a time in every process, wake far less often.
-const timerSlack = 300 * time.Microsecond
+const timerSlack = time.Millisecond
 
-// shareMachine suits the calling thread, and so its children, to a machine with more validators than cores. As batch
-// tasks they do not preempt each other at every message.
+// shareMachine gives the calling thread, and so its children, the timer slack. A process cannot give that to threads that
+// it already has.
 func shareMachine() error {
-	running, err := unix.SchedGetAttr(0, 0)
-	if err != nil {
-		return err
-	}
-	return errors.Join(
-		unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: running.Nice}, 0),
-		unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0),
-	)
+	return unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
 }
