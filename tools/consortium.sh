@@ -8,9 +8,14 @@ usage() {
 usage: consortium.sh found FOLDER WORKLOAD ADDRESS...
          Makes FOLDER/driver for bench --network, and FOLDER/0, FOLDER/1... for the four or more hosts at these
          addresses. The first state and the regions are those of the WORKLOAD file, of which only the head is read.
-         Ports are 7000 and up, three for each validator. It heeds ENGINE, SCHEME and ARCHIVE_MIB (0).
+         Ports are 7000 and up, three for each validator. It heeds ENGINE, SCHEME, ARCHIVE_MIB (0) and
+         LIMITS, such as "trees = 80000, locks_per_root = 20000".
        consortium.sh start HOST-FOLDER
          Starts those of the host's validators that are not running. Each has a `log` and a `pid` in its folder.
+       consortium.sh rotate FOLDER LEDGER SEAT
+         Replaces the seat's validator by a new one on the same host, and returns once the ledger is healthy. Run it on
+         that host, in a copy of the whole FOLDER, and rotate only one seat of a ledger: the other founders approve.
+         Newcomers take ports from 12000 up. The data of leavers that have ended is deleted.
        consortium.sh sample HOST-FOLDER
          Prints a line for each running validator: Unix time, name, CPU seconds, resident MiB, then MiB of order, state and archive.
 END
@@ -26,6 +31,14 @@ first_state() { calltree workload --workload "$1/first.jsonl" --first-state "$2"
 
 toml_list() { printf '[%s]' "$(printf '"%s", ' "$@")"; }
 
+# init_validator HOST NAME PORT takes three ports.
+init_validator() {
+  local address=${addresses[$1]} ledger=${2%-v*}
+  calltree validator init "$1/$2" --name "$2" --ledger "$ledger" --state "../$ledger.jsonl" \
+    --peer-address "$address:$3" --api-address "$address:$(($3 + 1))" --admin-listen "127.0.0.1:$(($3 + 2))" >/dev/null
+  sed -i "s/^archive_mib = .*/archive_mib = ${ARCHIVE_MIB:-0}/" "$1/$2/validator.toml"
+}
+
 # found_ledger NAME CONTRACT FIRST takes the seven places from FIRST on, which go round the hosts. Seat 0 leads at
 # first, so it gets the place whose host has the fewest leaders.
 found_ledger() {
@@ -36,11 +49,8 @@ found_ledger() {
   ((++leaders[(first + lead) % hosts]))
   for ((seat = 0; seat < seats; seat++)); do
     local place=$((first + (lead + seat) % seats))
-    local host=$((place % hosts)) port=$((7000 + 3 * place)) name=$ledger-v$seat
-    calltree validator init "$host/$name" --name "$name" --ledger "$ledger" --state "../$ledger.jsonl" \
-      --peer-address "${addresses[host]}:$port" --api-address "${addresses[host]}:$((port + 1))" \
-      --admin-listen "127.0.0.1:$((port + 2))" >/dev/null
-    sed -i "s/^archive_mib = .*/archive_mib = ${ARCHIVE_MIB:-0}/" "$host/$name/validator.toml"
+    local host=$((place % hosts)) name=$ledger-v$seat
+    init_validator "$host" "$name" $((7000 + 3 * place))
     cp first.jsonl "$host"
     publics+=("$host/$name/public.json")
   done
@@ -52,6 +62,7 @@ name = "$ledger"
 engine = "${ENGINE:-}"
 scheme = "${SCHEME:-}"
 contracts = {$contract = 1}
+limits = {${LIMITS:-}}
 state_sha256 = "${hash%% *}"
 validators = $(toml_list "${publics[@]}")
 END
@@ -62,6 +73,7 @@ found() {
   mkdir "$folder"
   sed '/"at_ms"/Q' "$workload" >"$folder/first.jsonl"
   cd "$folder"
+  printf '%s\n' "${addresses[@]}" >addresses
   regions=$(sed -En '1s/.*"regions": *([1-9][0-9]*).*/\1/p' first.jsonl)
   for member in "${members[@]}" auditor; do calltree member init "$member" driver >/dev/null; done
   members=("${members[@]/%/.json}")
@@ -93,12 +105,38 @@ start() {
     fi
   done
   sync --file-system .
-  echo 300000 >/proc/self/timerslack_ns # This and chrt are what deploy/calltree@.service sets.
-  for validator in */; do
-    if running "$validator"; then continue; fi
-    chrt --batch 0 calltree validator "$validator" </dev/null >>"$validator/log" 2>&1 &
-    echo $! >"$validator/pid"
+  for validator in */; do running "$validator" || launch "$validator"; done
+}
+
+launch() {
+  echo 1000000 >/proc/self/timerslack_ns # As deploy/calltree@.service does.
+  calltree validator "$1" </dev/null >>"$1/log" 2>&1 &
+  echo $! >"$1/pid"
+}
+
+rotate() {
+  cd "$1"
+  local ledger=$2 seat=$3 addresses founder host number=0 name validator other
+  mapfile -t addresses <addresses
+  founder=$(echo */"$ledger-v$seat")
+  host=${founder%/*}
+  mkdir -p "$host/.newcomers"
+  until mkdir "$host/.newcomers/$number" 2>/dev/null; do ((++number)); done
+  name=$ledger-v$seat-$number
+  init_validator "$host" "$name" $((12000 + 3 * (number * ${#addresses[@]} + host)))
+  cp driver/genesis.pb "$host/$name"
+  local proposal=$host/$name/rotation.proposal
+  calltree propose rotation "$ledger" "$seat" "$host/$name/public.json" --network driver --out "$proposal" >/dev/null
+  for ((other = 1; other <= 5; other++)); do
+    calltree approve "$proposal" --validator */"$ledger-v$(((seat + other) % seats))" >/dev/null
   done
+  calltree enact "$proposal" --network driver >/dev/null
+  cd "$host"
+  for validator in "$ledger-v$seat"*/; do
+    if [[ -e $validator/data/retired ]] && ! running "$validator"; then rm -rf "$validator"/data/{order,state,archive}; fi
+  done
+  launch "$name"
+  calltree health "$ledger" --network ../driver --wait 5m >/dev/null
 }
 
 running() { [[ -s $1/pid && /proc/$(<"$1/pid")/cwd -ef . ]]; }
@@ -116,6 +154,7 @@ sample() {
 
 case ${1:-} in
 found) (($# >= 7)) || usage ;;
+rotate) (($# == 4)) || usage ;;
 start | sample) (($# == 2)) || usage ;;
 *) usage ;;
 esac
