@@ -4,6 +4,8 @@ package ledger
 type digestingStore struct {
 	Store
 	writes []byte
+	// last is the block before those writes, which may not be in the digest yet.
+	last   *Result
 	reads  uint
 	sample func(key string)
 }

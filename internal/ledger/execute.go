@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"math/rand/v2"
 
 	"harbourline.example/calltree/identity"
@@ -9,13 +10,11 @@ import (
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
-	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
-const saltBytes = 16
-
-// Result is what one block produced. It does not change afterwards.
+// Result is what one block produced. The header's hashes, HeaderBytes, Tree and the salts are missing until it
+// is sealed, and then nothing changes.
 type Result struct {
 	Header      *wire.Header
 	HeaderBytes []byte
@@ -31,6 +30,8 @@ type Result struct {
 	Skipped bool
 	// Started counts the block's calls that began a tree. The rest were repeats, or not their signers'.
 	Started int
+
+	seal *seal
 }
 
 // Leaf is one statement of a block, with its encoding.
@@ -47,9 +48,15 @@ func (r *Result) Proof(leaf int) *wire.Proof {
 	return &wire.Proof{Leaf: r.Leaves[leaf].Bytes, Salt: r.Leaves[leaf].Salt, Index: uint32(leaf), Path: r.Tree.Path(leaf)}
 }
 
-// Execute executes the next block. An error means that this validator lacks something that the others may have, and
-// must stop.
+// Execute is Run, with the result sealed.
 func (l *Ledger) Execute(block *Block) (*Result, error) {
+	result, err := l.Run(block)
+	result.Seal()
+	return result, err
+}
+
+// Run executes the next block. An error means that this validator lacks something that the others may have, and must stop.
+func (l *Ledger) Run(block *Block) (*Result, error) {
 	l.chain.Height++
 	seed := identity.Hash("calltree seed", l.chain.Seed, block.Hash[:])
 	l.chain.Seed, l.random = seed[:], rand.NewChaCha8(identity.Hash("calltree random", seed[:]))
@@ -67,8 +74,10 @@ func (l *Ledger) Execute(block *Block) (*Result, error) {
 	if l.broken != nil {
 		return nil, l.broken
 	}
-	l.closeBlock(result, next)
+	l.closeBlock(result)
+	l.beginSeal(result, next)
 	if next != nil {
+		l.sealAll()
 		l.beginEpoch(next, result.HeaderBytes)
 	}
 	result.Checkpoint = l.checkpoint(l.chain.Height == 1 || sealed || l.charter.Rotation != rotation)
@@ -104,7 +113,7 @@ func (l *Ledger) executeInputs(block *Block) (started int) {
 	return started
 }
 
-func (l *Ledger) closeBlock(result *Result, next *wire.ValidatorSet) {
+func (l *Ledger) closeBlock(result *Result) {
 	for _, p := range l.peers {
 		result.Batches = p.Seal(result.Batches, l.clock.Horizon, l.clock.ActiveMs)
 		if p.Used() {
@@ -112,37 +121,15 @@ func (l *Ledger) closeBlock(result *Result, next *wire.ValidatorSet) {
 		}
 	}
 	result.Leaves, l.leaves = l.leaves, make([]Leaf, 0, len(l.leaves))
-	salts := l.randomBytes(saltBytes * len(result.Leaves))
-	var listed uint32
-	hashes := make([][32]byte, len(result.Leaves))
-	for i := range result.Leaves {
-		leaf := &result.Leaves[i]
-		leaf.Salt = salts[i*saltBytes:][:saltBytes:saltBytes]
-		hashes[i] = merkle.LeafHash(leaf.Salt, leaf.Bytes)
-		if request.InHistory(leaf.Leaf, "", true) {
-			listed++
-		}
-	}
-	result.Tree = merkle.New(hashes)
-	root := result.Tree.Root()
-	digest := identity.Hash("calltree state", l.chain.StateDigest, l.chain.Seed, l.store.writes, root[:])
-	l.chain.BytesSinceCheckpoint += uint64(len(l.store.writes))
-	l.chain.StateDigest, l.store.writes = digest[:], l.store.writes[:0]
-	result.Header = &wire.Header{
-		Version: limits.Version, Consortium: l.config.Consortium, Ledger: l.name, Epoch: l.charter.Validators.Epoch,
-		Height: l.chain.Height, TimeMs: l.clock.TimeMs, StateDigest: digest[:], LeafRoot: root[:], Next: next,
-		Setbacks: l.clock.Setbacks, Listed: &listed,
-	}
-	l.anchor(result.Header)
-	result.HeaderBytes = encode(result.Header)
-	l.accumulate(result.HeaderBytes)
 }
 
+func (l *Ledger) randomBytes(size int) []byte { return randomBytes(l.random, size) }
+
 // randomBytes uses only the generator's words, whose sequence is specified. The size is a multiple of eight.
-func (l *Ledger) randomBytes(size int) []byte {
+func randomBytes(generator *rand.ChaCha8, size int) []byte {
 	random := make([]byte, 0, size)
 	for len(random) < size {
-		random = binary.LittleEndian.AppendUint64(random, l.random.Uint64())
+		random = binary.LittleEndian.AppendUint64(random, generator.Uint64())
 	}
 	return random
 }
@@ -159,7 +146,9 @@ func (l *Ledger) emit(leaf *wire.Leaf) []byte {
 // epoch's last block again, and can still certify it.
 func (l *Ledger) checkpoint(wanted bool) bool {
 	l.chain.BlocksSinceCheckpoint++
-	due := l.clock.TimeMs-l.chain.CheckpointMs >= limits.CheckpointEveryMs ||
+	// Each ledger has its own beat, since validators of several may share a machine.
+	offsetMs := int64(crc32.ChecksumIEEE([]byte(l.name)))
+	due := (l.clock.TimeMs+offsetMs)/limits.CheckpointEveryMs != (l.chain.CheckpointMs+offsetMs)/limits.CheckpointEveryMs ||
 		l.chain.BlocksSinceCheckpoint >= limits.CheckpointBlocks || l.chain.BytesSinceCheckpoint >= limits.CheckpointBytes
 	if l.charter.Unsealed != nil || !wanted && !due {
 		return false

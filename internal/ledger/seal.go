@@ -1,0 +1,75 @@
+package ledger
+
+import (
+	"math/rand/v2"
+	"sync"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
+)
+
+// Sealing is the hashing that ends a block. Nothing in the next block depends on it, so the two may run side by side. It
+// has the chain's StateDigest and EpochPeaks to itself, and whatever else needs those calls sealAll first.
+
+const saltBytes = 16
+
+// seal is what a block has handed over to be hashed.
+type seal struct {
+	once         sync.Once
+	ledger       *Ledger
+	previous     *Result
+	random       *rand.ChaCha8
+	seed, writes []byte
+}
+
+func (l *Ledger) beginSeal(result *Result, next *wire.ValidatorSet) {
+	result.Header = &wire.Header{
+		Version: limits.Version, Consortium: l.config.Consortium, Ledger: l.name, Epoch: l.charter.Validators.Epoch,
+		Height: l.chain.Height, TimeMs: l.clock.TimeMs, Next: next, Setbacks: l.clock.Setbacks,
+	}
+	writes := l.store.writes
+	result.seal = &seal{ledger: l, previous: l.store.last, random: l.random, seed: l.chain.Seed, writes: writes}
+	l.chain.BytesSinceCheckpoint += uint64(len(writes))
+	l.store.last, l.store.writes = result, make([]byte, 0, len(writes)+len(writes)/4)
+}
+
+func (l *Ledger) sealAll() { l.store.last.Seal() }
+
+// Seal completes a result that Run returned, and all before it. It may be called more than once, and on any goroutine.
+func (r *Result) Seal() {
+	if r == nil || r.seal == nil {
+		return
+	}
+	s := r.seal
+	s.once.Do(func() {
+		s.previous.Seal()
+		s.commitToLeaves(r)
+		l, header := s.ledger, r.Header
+		digest := identity.Hash("calltree state", l.chain.StateDigest, s.seed, s.writes, header.LeafRoot)
+		l.chain.StateDigest, header.StateDigest = digest[:], digest[:]
+		l.anchor(header)
+		r.HeaderBytes = encode(header)
+		l.accumulate(r.HeaderBytes)
+		s.ledger, s.previous, s.random, s.writes = nil, nil, nil, nil
+	})
+}
+
+func (s *seal) commitToLeaves(r *Result) {
+	salts := randomBytes(s.random, saltBytes*len(r.Leaves))
+	var listed uint32
+	hashes := make([][32]byte, len(r.Leaves))
+	for i := range r.Leaves {
+		leaf := &r.Leaves[i]
+		leaf.Salt = salts[i*saltBytes:][:saltBytes:saltBytes]
+		hashes[i] = merkle.LeafHash(leaf.Salt, leaf.Bytes)
+		if request.InHistory(leaf.Leaf, "", true) {
+			listed++
+		}
+	}
+	r.Tree = merkle.New(hashes)
+	root := r.Tree.Root()
+	r.Header.LeafRoot, r.Header.Listed = root[:], &listed
+}
