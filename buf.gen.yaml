@@ -10,4 +10,5 @@ plugins:
   - local: [go, tool, -modfile=tools/protoc/go.mod, protoc-gen-go-vtproto]
     out: .
     opt: [module=harbourline.example/calltree, features=marshal+size+unmarshal+unmarshal_unsafe]
+    strategy: all
     types: [calltree.v1, calltree.ledger.v1]

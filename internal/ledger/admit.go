@@ -6,7 +6,6 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
-	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -27,8 +26,10 @@ func (l *Ledger) admit(call *request.Call) (started bool) {
 	p := l.startTree(call, memo.Priority, memo.ExpiresMs)
 	fault := l.turnAway(call, stranger)
 	if fault == nil {
-		first := &ledgerpb.Call{Tree: p.Tree, Method: call.Method, Args: call.Args, ReplyTo: l.name, Token: p.Attempt.Token}
-		fault = l.startSegment(p, first, l.name)
+		first := l.records.calls.New()
+		l.records.calls.Retire(first)
+		first.Tree, first.Method, first.Args, first.ReplyTo, first.Token = p.Tree, call.Method, call.Args, l.name, p.Attempt.Token
+		fault = l.startSegment(p, &first.Call, l.name)
 	}
 	if fault != nil {
 		fault.Method = call.Method
@@ -70,26 +71,23 @@ func (l *Ledger) emitOutcome(outcome *wire.Outcome) []byte {
 }
 
 func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *presence {
-	id := tree.ID{Root: l.name, Serial: l.random.Uint64()}
-	for l.presences[id] != nil || l.committed[id.Serial] != nil {
-		id.Serial = l.random.Uint64()
+	p, deadline := l.newPresence(l.name), l.clock.TimeMs+int64(cmp.Or(call.DeadlineMs, limits.DefaultDeadlineMs))
+	t := p.Tree
+	t.Root, t.Id, t.Signers, t.Priority, t.DryRun, t.SealingKey = l.name, call.Id, call.Signers, priority, call.DryRun, call.SealingKey
+	t.StartedMs, t.LeaseEnd, t.Keys = l.clock.TimeMs, deadline+limits.LeaseGraceMs, p.room.keys[:0]
+	for t.Serial = l.random.Uint64(); l.rooted.bySerial[t.Serial] != nil; {
+		t.Serial = l.random.Uint64()
 	}
-	deadline := int64(cmp.Or(call.DeadlineMs, limits.DefaultDeadlineMs))
-	keys := make([]byte, 0, len(call.Signers)*limits.FingerprintBytes)
 	for _, signer := range call.Signers {
-		keys = append(keys, l.fingerprints[signer]...)
+		t.Keys = append(t.Keys, l.fingerprints[signer]...)
 	}
-	return l.join(&ledgerpb.Presence{
-		Payer: l.name,
-		Tree: &ledgerpb.Tree{
-			Root: id.Root, Serial: id.Serial, Id: call.Id, Signers: call.Signers, Priority: priority, DryRun: call.DryRun,
-			StartedMs: l.clock.TimeMs, LeaseEnd: l.clock.TimeMs + deadline + limits.LeaseGraceMs, Keys: keys, SealingKey: call.SealingKey,
-		},
-		Attempt: &ledgerpb.Attempt{
-			Number: call.Attempt, Intent: call.Intent[:], Method: call.Method,
-			DeadlineMs: l.clock.TimeMs + deadline, ExpiresMs: expiresMs, Token: l.randomBytes(limits.TokenBytes),
-		},
-	})
+	p.Trace = make([]byte, 0, usualTraceBytes) // It leaves the ledger in the outcome.
+	p.Attempt = &ledgerpb.Attempt{
+		Number: call.Attempt, Intent: call.Intent[:], Method: call.Method,
+		DeadlineMs: deadline, ExpiresMs: expiresMs, Token: l.randomBytes(limits.TokenBytes),
+	}
+	l.join(p)
+	return p
 }
 
 // turnAway returns the reason why a tree that has just been started may not run, if there is one. Once half of the
@@ -104,8 +102,8 @@ func (l *Ledger) turnAway(call *request.Call, stranger string) *wire.Fault {
 	case call.ExpiresMs > l.clock.TimeMs+limits.LifetimeMs:
 		// The ledger's time may be stale after a long idle spell, so this cannot be final.
 		return l.fault(contract.Deadline, reason.ExpiresTooLate, limits.LifetimeMs/3600_000)
-	case l.undecided > places, l.undecided > places/2 && l.bySubmitter[call.Signers[0]] > places/8:
-		return l.overloaded(reason.TooManyTrees, l.undecided-1)
+	case l.undecided() > places, l.undecided() > places/2 && l.bySubmitter[call.Signers[0]] > places/8:
+		return l.overloaded(reason.TooManyTrees, l.undecided()-1)
 	}
 	return l.checkTerms(call)
 }

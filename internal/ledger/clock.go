@@ -68,7 +68,8 @@ func (l *Ledger) setBack(now int64) {
 	c.TimeMs, c.ChangedAt = now, l.chain.Height
 	c.Setbacks++
 	l.chain.SweepMs, l.chain.CheckpointMs, l.chain.Priority = 0, 0, 0
-	l.eachPresence((*presence).isRoot, func(p *presence) { p.Attempt.DeadlineMs = 0 })
+	l.rooted.each(func(p *presence) { p.Attempt.DeadlineMs = 0 })
+	l.rooted.alarm = alarm{}
 }
 
 // latestStamp is the latest stamp that a batch may have, if it is to be consumed now.

@@ -5,7 +5,6 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
-	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
 )
@@ -16,15 +15,18 @@ type committed struct {
 	key string
 	// waiting counts those holders.
 	waiting int
+
+	room struct {
+		state     ledgerpb.Committed
+		holders   [usual]string
+		sequences [usual]uint64
+	}
 }
 
 type owedCommit struct {
 	*committed
-	holder int
-}
-
-func (l *Ledger) rootedHere(serial uint64) *presence {
-	return l.presences[tree.ID{Root: l.name, Serial: serial}]
+	holder   int
+	sequence uint64
 }
 
 // takeOwnResult takes the result of the call that began a tree.
@@ -47,10 +49,10 @@ func (l *Ledger) conclude(p *presence) {
 	if !p.Attempt.Returned || p.Tally != 0 || len(p.segments) > 0 {
 		return
 	}
-	absent := slices.IndexFunc(p.Peers, func(name string) bool { return l.streams[name].absent() })
+	absent := slices.IndexFunc(p.peers, (*peer).absent)
 	switch {
 	case absent >= 0:
-		l.abort(p, l.unavailable(l.streams[p.Peers[absent]]), nil)
+		l.abort(p, l.unavailable(p.peers[absent]), nil)
 	case l.overdue(p):
 		l.abort(p, l.deadlinePassed(), nil)
 	case p.Tree.DryRun:
@@ -59,7 +61,7 @@ func (l *Ledger) conclude(p *presence) {
 	default:
 		l.sendCommits(p)
 		l.decide(p, &wire.Outcome{
-			Status: wire.Status_STATUS_COMMITTED, Result: p.Attempt.Value, Trace: p.Trace, Applied: len(p.Peers) == 0,
+			Status: wire.Status_STATUS_COMMITTED, Result: p.Attempt.Value, Trace: p.Trace, Applied: len(p.peers) == 0,
 		})
 	}
 }
@@ -67,7 +69,7 @@ func (l *Ledger) conclude(p *presence) {
 // overdue reports whether it is too late to commit a tree or to reject it for good. Once the horizon has reached its lease,
 // what it read on other ledgers may have changed.
 func (l *Ledger) overdue(p *presence) bool {
-	return l.clock.TimeMs > p.Attempt.DeadlineMs || len(p.Peers) > 0 && l.clock.Horizon >= p.Tree.LeaseEnd
+	return l.clock.TimeMs > p.Attempt.DeadlineMs || len(p.peers) > 0 && l.clock.Horizon >= p.Tree.LeaseEnd
 }
 
 func (l *Ledger) deadlinePassed() *wire.Fault {
@@ -80,7 +82,7 @@ func (l *Ledger) abort(p *presence, fault *wire.Fault, trace []byte) {
 	if !contract.Retryable(fault.Code) && l.overdue(p) {
 		fault = l.deadlinePassed()
 	}
-	outcome := &wire.Outcome{Status: wire.Status_STATUS_REJECTED, Fault: fault, Trace: extendTrace(l.traceSoFar(p), trace)}
+	outcome := &wire.Outcome{Status: wire.Status_STATUS_REJECTED, Fault: ownFault(fault), Trace: extendTrace(l.traceSoFar(p), trace)}
 	if contract.Retryable(fault.Code) {
 		outcome.Status = wire.Status_STATUS_REFUSED
 	}
@@ -106,36 +108,36 @@ func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 }
 
 func (l *Ledger) sendAborts(p *presence) {
-	for _, name := range p.Peers {
-		sendAbort(l.streams[name], p.Tree.Serial)
+	for _, other := range p.peers {
+		sendAbort(other, p.Tree.Serial)
 	}
 }
 
 func (l *Ledger) sendCommits(p *presence) {
-	if len(p.Peers) == 0 {
+	if len(p.peers) == 0 {
 		return
 	}
 	t := p.Tree
-	sequences := make([]uint64, len(p.Peers))
-	for i, name := range p.Peers {
-		holder := l.streams[name]
+	c := &committed{key: p.key}
+	c.Committed = &c.room.state
+	c.Serial, c.Submitter, c.Id, c.Number = t.Serial, t.Signers[0], t.Id, l.chain.Commits
+	c.Holders, c.Sequences = appendNames(c.room.holders[:0], p.peers), c.room.sequences[:0]
+	for i, holder := range p.peers {
 		batch := holder.Open(serialBytes)
 		batch.Commits, batch.Counted = append(batch.Commits, t.Serial), append(batch.Counted, p.counted(i))
-		sequences[i] = holder.Filling()
+		c.Sequences = append(c.Sequences, holder.Filling())
 	}
-	l.awaitHolders(p.key, &ledgerpb.Committed{
-		Serial: t.Serial, Submitter: t.Signers[0], Id: t.Id, Holders: p.Peers, Sequences: sequences, Number: l.chain.Commits,
-	})
+	l.awaitHolders(c)
 	l.chain.Commits++
 }
 
-func (l *Ledger) awaitHolders(key string, state *ledgerpb.Committed) {
-	c := &committed{Committed: state, key: key}
-	l.committed[c.Serial], l.unapplied[key] = c, c
+func (l *Ledger) awaitHolders(c *committed) {
+	l.unapplied[c.key] = c
 	for i, name := range c.Holders {
 		if c.Sequences[i] != 0 {
+			holder := l.streams[name]
 			c.waiting++
-			l.streams[name].owed = append(l.streams[name].owed, owedCommit{c, i})
+			holder.owed = append(holder.owed, owedCommit{c, i, c.Sequences[i]})
 		}
 	}
 }
@@ -143,14 +145,13 @@ func (l *Ledger) awaitHolders(key string, state *ledgerpb.Committed) {
 // onAcknowledged reports the commits that every holder has now applied. A holder applies a commit in the block that
 // consumes it, so the stream's acknowledgement is the only one needed.
 func (l *Ledger) onAcknowledged(holder *peer) {
-	done := slices.IndexFunc(holder.owed, func(o owedCommit) bool { return o.Sequences[o.holder] > holder.Acknowledged() })
+	done := slices.IndexFunc(holder.owed, func(o owedCommit) bool { return o.sequence > holder.Acknowledged() })
 	if done < 0 {
 		done = len(holder.owed)
 	}
 	for _, c := range holder.owed[:done] {
 		c.Sequences[c.holder] = 0
 		if c.waiting--; c.waiting == 0 {
-			delete(l.committed, c.Serial)
 			delete(l.unapplied, c.key)
 			l.emit(&wire.Leaf{Statement: &wire.Leaf_Applied{Applied: &wire.Applied{Submitter: c.Submitter, Id: c.Id}}})
 		}

@@ -2,13 +2,13 @@ package ledger
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"slices"
 	"unicode/utf8"
 
 	"github.com/segmentio/encoding/json"
 
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
@@ -20,22 +20,24 @@ import (
 // token. Whoever waits for the result knows the first token, and repeats the hashing. A ledger further down the chain knows
 // none of the earlier tokens, so it can neither change nor drop what came before it.
 
-func nextToken(token []byte, hop *ledgerpb.Hop) []byte {
-	digest := identity.Hash("calltree hop", token, []byte(hop.Ledger), hop.Fields)
-	return digest[:limits.TokenBytes]
+func nextToken(token []byte, hop *ledgerpb.Hop) [limits.TokenBytes]byte {
+	const domain = "calltree hop"
+	digest := sha256.Sum256(append(appendField(appendField(append(make([]byte, 0, 256), domain...), token), hop.Ledger), hop.Fields...))
+	return [limits.TokenBytes]byte(digest[:])
 }
 
 // forward ends a segment with a call that answers in its place.
-func (l *Ledger) forward(ln *lane, s *segment, call *ledgerpb.Call, fields []byte) {
-	hop := &ledgerpb.Hop{Ledger: ledgerOf(call.Method), Fields: fields}
-	call.Hops, call.Token = append(slices.Clip(s.Call.Hops), hop), nextToken(s.Call.Token, hop)
+func (l *Ledger) forward(ln *lane, s *segment, call *callRecord, fields []byte) {
+	call.hop.Ledger, call.hop.Fields = ledgerOf(call.Method), fields
+	call.token = nextToken(s.Call.Token, &call.hop)
+	call.Hops, call.Token = append(append(call.hops[:0], s.Call.Hops...), &call.hop), call.token[:]
 	call.ReplyTo, call.Trail = s.Call.ReplyTo, s.Call.Trail
 	if fieldBytes(call.Hops) > limits.ArgsBytes {
 		l.failSegment(s, l.fault(contract.Failed, reason.ResultTooLarge, limits.ArgsBytes))
 		return
 	}
 	l.finish(s)
-	l.sendCall(ln, s, call)
+	l.sendCall(ln, s, &call.Call)
 }
 
 func fieldBytes(hops []*ledgerpb.Hop) (total int) {
@@ -48,18 +50,20 @@ func fieldBytes(hops []*ledgerpb.Hop) (total int) {
 // answers reports whether a result is from the ledger that a call was sent or forwarded to, with every forward as it was.
 func answers(from string, result *ledgerpb.Result, method string, token []byte) bool {
 	sender := ledgerOf(method)
+	var next [limits.TokenBytes]byte
 	for _, hop := range result.Hops {
-		sender, token = hop.Ledger, nextToken(token, hop)
+		next = nextToken(token, hop)
+		sender, token = hop.Ledger, next[:]
 	}
 	return from == sender && bytes.Equal(token, result.Token)
 }
 
-// resultValue returns a result's value, joined with the fields that were added on the way. A name that came twice would
-// let the last ledger overwrite what an earlier one said, for any reader that takes the last.
+// resultValue returns a copy of a result's value, joined with the fields that were added on the way. A name that came twice
+// would let the last ledger overwrite what an earlier one said, for any reader that takes the last.
 func (l *Ledger) resultValue(result *ledgerpb.Result) ([]byte, *wire.Fault) {
 	added := fieldBytes(result.Hops)
 	if added == 0 {
-		return result.Value, nil
+		return slices.Clone(result.Value), nil
 	}
 	if added+len(result.Value) > limits.ArgsBytes {
 		return nil, l.fault(contract.Failed, reason.ResultTooLarge, limits.ArgsBytes)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -37,8 +38,8 @@ type host struct {
 // ending is how a run ended, unless the segment returned or is waiting.
 type ending struct {
 	fault   *wire.Fault
-	calls   []*ledgerpb.Call
-	forward *ledgerpb.Call
+	calls   []*callRecord
+	forward *callRecord
 	fields  []byte
 	// suspended is set if the run has done a block's worth of work, and must go on at its next turn.
 	suspended bool
@@ -49,7 +50,7 @@ type unwinding struct{}
 
 func (l *Ledger) run(s *segment) ending {
 	h := &l.host
-	*h = host{ledger: l, segment: s, unread: s.Log, written: h.written[:0]}
+	*h = host{ledger: l, segment: s, unread: s.Log, written: h.written[:0], ending: ending{calls: h.calls[:0]}}
 	l.meter.spent += len(s.Call.Args)/bytesPerStep + len(s.Log)/replayedBytesPerStep
 	h.until = l.spent() + l.meter.budget
 	h.at.Path, h.at.Above = s.path, s.Call.Awaited
@@ -72,7 +73,7 @@ func (l *Ledger) run(s *segment) ending {
 	case len(value) > limits.ArgsBytes:
 		h.fault = l.fault(contract.Failed, reason.ResultTooLarge, limits.ArgsBytes)
 	case !l.keep(s.presence, len(value)):
-		h.fault = l.overloaded(reason.HoldsCapped, s.Call.Tree.Root)
+		h.fault = l.overloaded(reason.HoldsCapped, s.presence.Tree.Root)
 	default:
 		s.BytesKept += uint32(len(value))
 		s.Returned, s.Value, s.Log = true, value, nil
@@ -169,10 +170,10 @@ func (h *host) end(kind byte, subject string, answer []byte, kept int) {
 const operationBytes = 256
 
 func (h *host) Ledger() string    { return h.ledger.name }
-func (h *host) ID() string        { return h.segment.Call.Tree.Id }
-func (h *host) Signers() []string { return h.segment.Call.Tree.Signers }
+func (h *host) ID() string        { return h.segment.presence.Tree.Id }
+func (h *host) Signers() []string { return h.segment.presence.Tree.Signers }
 func (h *host) Caller() string    { return h.segment.Call.Caller }
-func (h *host) TimeMs() int64     { return h.segment.Call.Tree.StartedMs }
+func (h *host) TimeMs() int64     { return h.segment.presence.Tree.StartedMs }
 func (h *host) Replaying() bool   { return len(h.unread) > 0 }
 
 // Spend implements contract.Meter.
@@ -181,15 +182,17 @@ func (h *host) Spend(steps int) { h.ledger.meter.spent += max(steps, 0) }
 func (h *host) Start(method string, args []byte) int {
 	if _, replayed := h.begin('c', method); !replayed {
 		l, s := h.ledger, h.segment
-		child := &ledgerpb.Child{
-			Method: method, Token: l.randomBytes(limits.TokenBytes), Lineage: l.random.Uint64(), StartedMs: l.sinceStart(s.presence),
+		lineage := l.random.Uint64()
+		call := h.newCall(method, args, lineage)
+		child := s.addChild()
+		for i := 0; i < limits.TokenBytes; i += 8 {
+			binary.LittleEndian.PutUint64(child.token[i:], l.random.Uint64())
 		}
-		call := h.newCall(method, args, child.Lineage)
+		child.Method, child.Token, child.Lineage, child.StartedMs = method, child.token[:], lineage, l.sinceStart(s.presence)
 		call.ReplyTo, call.Token = l.name, child.Token
 		if s.path != "" {
 			call.Trail = l.appendSpan(slices.Clip(s.Call.Trail), s, false)
 		}
-		s.Children = append(s.Children, child)
 		s.Outstanding |= 1 << h.at.Started
 		h.calls = append(h.calls, call)
 		h.end('c', method, nil, len(args))
@@ -198,7 +201,7 @@ func (h *host) Start(method string, args []byte) int {
 	return h.at.Started - 1
 }
 
-func (h *host) newCall(method string, args []byte, lineage uint64) *ledgerpb.Call {
+func (h *host) newCall(method string, args []byte, lineage uint64) *callRecord {
 	s := h.segment
 	switch _, _, _, named := request.SplitMethod(method); {
 	case !named:
@@ -210,12 +213,12 @@ func (h *host) newCall(method string, args []byte, lineage uint64) *ledgerpb.Cal
 	case h.at.Started >= limits.FanOut:
 		h.reject(contract.Failed, reason.TooManyCalls, limits.FanOut)
 	}
-	return &ledgerpb.Call{
-		Tree: s.Call.Tree, Method: method, Args: args, Caller: s.Call.Method[:len(s.Call.Method)-len(s.method)-1],
-		Path:    append(slices.Clip(s.Call.Path), byte(h.at.Started)),
-		Awaited: append(slices.Clip(s.Call.Awaited), h.at.Awaited),
-		Lineage: append(slices.Clip(s.Call.Lineage), lineage),
-	}
+	call := h.ledger.records.newCall(s.Call)
+	h.ledger.records.calls.Retire(call) // By the end of the block it has been sent, or its segment has a copy.
+	call.Tree, call.Method, call.Args, call.Caller = s.presence.Tree, method, args, s.Call.Method[:len(s.Call.Method)-len(s.method)-1]
+	call.Path = append(call.Path, byte(h.at.Started))
+	call.Awaited, call.Lineage = append(call.Awaited, h.at.Awaited), append(call.Lineage, lineage)
+	return call
 }
 
 func (h *host) Wait(call int) []byte {
@@ -257,7 +260,9 @@ func (h *host) Emit(name string, data []byte) {
 	}
 	h.checkValue(data)
 	p := h.segment.presence
-	p.Events = append(p.Events, &ledgerpb.Emitted{Contract: h.segment.contract, Name: name, Data: data, Votes: p.Votes})
+	event := &ledgerpb.Emitted{Contract: h.segment.contract, Name: name, Data: data, Votes: p.Votes}
+	copyTogether([]*string{&event.Contract, &event.Name}, []*[]byte{&event.Data})
+	p.Events = append(p.Events, event)
 	h.end('e', name, nil, len(data))
 }
 

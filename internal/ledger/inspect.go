@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -16,7 +17,7 @@ func (l *Ledger) Inspect() *wire.Inspection {
 	inspection := &wire.Inspection{
 		Ledger: l.name, Height: l.chain.Height, TimeMs: l.clock.TimeMs, StateDigest: l.chain.StateDigest,
 		Validators: c.Validators, Rotation: c.Rotation, NextProposal: c.Enacted, Limits: c.Limits, Contracts: c.Contracts,
-		Undecided: uint32(l.undecided), Unacknowledged: uint32(len(l.committed)), Queued: uint32(l.meter.queued), Members: c.Members,
+		Undecided: uint32(l.undecided()), Unacknowledged: uint32(len(l.unapplied)), Queued: uint32(l.meter.queued), Members: c.Members,
 	}
 	for _, p := range l.peers {
 		inspection.Peers = append(inspection.Peers, &wire.PeerState{
@@ -26,7 +27,10 @@ func (l *Ledger) Inspect() *wire.Inspection {
 		})
 	}
 	roots := map[string]*wire.RootHolds{}
-	l.eachPresence(holding, func(p *presence) {
+	l.eachPresence(func(p *presence) {
+		if !holding(p) {
+			return
+		}
 		root := roots[p.Tree.Root]
 		if root == nil {
 			root = &wire.RootHolds{Root: p.Tree.Root, All: &wire.HoldCounts{}, Old: &wire.HoldCounts{}}
@@ -65,18 +69,24 @@ func count(counts *wire.HoldCounts, kind hold.Kind) {
 // of an expelled root that holds nothing is listed with no key, so that it too can be settled.
 func (l *Ledger) Holds(key, root string) []*wire.HoldDetail {
 	var details []*wire.HoldDetail
-	orphaned := func(p *presence) bool { return !p.isRoot() && l.streams[p.Tree.Root].Expelled }
-	l.eachPresence(func(p *presence) bool { return (holding(p) || orphaned(p)) && (root == "" || p.Tree.Root == root) }, func(p *presence) {
+	var listed []*presence
+	l.eachPresence(func(p *presence) {
+		if orphaned := !p.isRoot() && p.forest.root.Expelled; (holding(p) || orphaned) && (root == "" || p.Tree.Root == root) {
+			listed = append(listed, p)
+		}
+	})
+	slices.SortFunc(listed, func(a, b *presence) int { return cmp.Or(cmp.Compare(a.JoinedMs, b.JoinedMs), a.owner.Compare(b.owner.Age)) })
+	for _, p := range listed {
 		add := func(detail *wire.HoldDetail) {
 			if key == "" || detail.Key == key {
-				detail.Root, detail.Signers, detail.Id, detail.WaitingFor = p.Tree.Root, p.Tree.Signers, p.Tree.Id, waitingFor(p)
+				detail.Root, detail.Signers, detail.Id, detail.WaitingFor = p.Tree.Root, slices.Clone(p.Tree.Signers), p.Tree.Id, waitingFor(p)
 				detail.Serial = p.Tree.Serial
 				details = append(details, detail)
 			}
 		}
 		if !holding(p) {
 			add(&wire.HoldDetail{Mode: "none", AgeMs: l.clock.ActiveMs - p.JoinedMs})
-			return
+			continue
 		}
 		for _, h := range p.owner.Holds() {
 			add(&wire.HoldDetail{Key: h.Key(), Mode: h.Kind().String(), Amount: h.Net(), AgeMs: l.clock.TimeMs - h.SinceMs})
@@ -85,7 +95,7 @@ func (l *Ledger) Holds(key, root string) []*wire.HoldDetail {
 			waited := l.clock.ActiveMs - w.SinceMs
 			add(&wire.HoldDetail{Key: w.Key(), Mode: w.Kind().String(), Amount: w.Amount, AgeMs: waited, Queued: true})
 		}
-	})
+	}
 	return details
 }
 

@@ -23,14 +23,14 @@ func (in Invocation) IDKeys() (memo, stub string) {
 	return idKey(in.Submitter, in.ID), stubKey(in.Submitter, in.ID)
 }
 
-func invocationOf(call *ledgerpb.Call) Invocation {
-	return Invocation{Method: call.Method, Args: call.Args, Submitter: call.Tree.Signers[0], ID: call.Tree.Id}
+func invocationOf(call *ledgerpb.Call, t *ledgerpb.Tree) Invocation {
+	return Invocation{Method: call.Method, Args: call.Args, Submitter: t.Signers[0], ID: t.Id}
 }
 
 // EachInvocation yields what executing the block is likely to start. It may run ahead of that, on any goroutine.
 func (b *Block) EachInvocation(yield func(Invocation)) {
 	for _, parcel := range b.parcels {
-		parcel.EachCall(func(call *ledgerpb.Call) { yield(invocationOf(call)) })
+		parcel.EachCall(func(call *ledgerpb.Call) { yield(invocationOf(call, call.Tree)) })
 	}
 	for _, call := range b.Calls {
 		yield(Invocation{Submitter: call.Signers[0], ID: call.Id})
@@ -44,6 +44,6 @@ func (l *Ledger) sample(key string) {
 	case strings.HasPrefix(key, memoPrefix):
 		l.config.Sampled(key, Invocation{})
 	case l.host.inside:
-		l.config.Sampled(key, invocationOf(l.host.segment.Call))
+		l.config.Sampled(key, invocationOf(l.host.segment.Call, l.host.segment.presence.Tree))
 	}
 }

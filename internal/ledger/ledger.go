@@ -16,11 +16,10 @@
 //	decide.go    the root commits or aborts; participants apply that, and the root hears that they have
 //	sweep.go     deadlines, leases, wounds and suspicion end the trees that do not end by themselves
 //
-// docs/protocol.md gives the rules and the reasons for them.
+// memory.go says who owns the bytes and the records along the way. docs/protocol.md gives the rules and the reasons for them.
 package ledger
 
 import (
-	"container/list"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -30,7 +29,6 @@ import (
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/stream"
-	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
@@ -83,19 +81,14 @@ type Ledger struct {
 	peers   []*peer
 
 	holds *hold.Table
-	// quota is what the trees rooted here keep.
-	quota hold.Quota
 	meter meter
 	// requested has the keys of the requests that wait for their turn.
 	requested map[string]bool
-	// Undecided trees by id, and in the order in which they came here.
-	presences map[tree.ID]*presence
-	arrivals  list.List
+	records   records
 	// Trees rooted here. They are running, by id key, until they are decided. Commits then wait for their holders.
+	rooted      *forest
 	running     map[string]*presence
-	undecided   int
 	bySubmitter map[string]int
-	committed   map[uint64]*committed
 	unapplied   map[string]*committed
 
 	// The rest lasts for one block.
@@ -115,7 +108,8 @@ type Ledger struct {
 // peer is another registered ledger.
 type peer struct {
 	*stream.Stream
-	quota hold.Quota
+	// trees are those that are rooted there.
+	trees *forest
 	// The commits that it has not acknowledged, in the order in which they were sent.
 	owed []owedCommit
 }
@@ -152,7 +146,8 @@ func New(config Config) (*Ledger, error) {
 
 func (l *Ledger) addPeer(s *stream.Stream) {
 	s.Window = int(l.charter.Limits.StreamWindowBytes)
-	l.streams[s.Peer()] = &peer{Stream: s}
-	l.peers = append(l.peers, l.streams[s.Peer()])
+	added := &peer{Stream: s}
+	added.trees = newForest(added)
+	l.streams[s.Peer()], l.peers = added, append(l.peers, added)
 	slices.SortFunc(l.peers, func(a, b *peer) int { return strings.Compare(a.Peer(), b.Peer()) })
 }

@@ -57,6 +57,7 @@ type lane struct {
 	sourceServed *int64
 	jobs         jobs
 	bytes        int
+	ended        bool
 }
 
 // job is a segment or a request that waits for its turn.
@@ -119,11 +120,10 @@ func (m *meter) beginBlock(budget int) {
 		forgotten := min(ln.Served, ln.Served>>forgetShift+1)
 		ln.Served -= forgotten
 		*ln.sourceServed -= forgotten
-		ended := ln.Served == 0 && len(ln.jobs) == 0
-		if ended {
+		if ln.ended = ln.Served == 0 && len(ln.jobs) == 0; ln.ended {
 			delete(m.byName, hold.Payer{Ledger: ln.Source, Member: ln.Member})
 		}
-		return ended
+		return ln.ended
 	})
 }
 

@@ -47,10 +47,12 @@ func (l *Ledger) rootUnavailable(root *peer) *wire.Fault {
 
 // lose fails the trees that need a ledger which has just become absent.
 func (l *Ledger) lose(missing *peer) {
-	l.eachPresence(func(p *presence) bool { return !p.Failed && slices.Contains(p.Peers, missing.Peer()) }, func(p *presence) {
-		if p.Tree.Root == missing.Peer() {
+	l.eachPresence(func(p *presence) {
+		switch {
+		case p.Failed || !slices.Contains(p.peers, missing):
+		case p.forest.root == missing:
 			l.failTree(p, l.rootUnavailable(missing), nil)
-		} else {
+		default:
 			l.failTree(p, l.unavailable(missing), nil)
 		}
 	})

@@ -6,7 +6,6 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/stream"
-	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
@@ -50,7 +49,7 @@ func (l *Ledger) expel(name string) *wire.Fault {
 
 // settleTree stands in for the decision of an expelled root. A commit applies what this ledger has voted for.
 func (l *Ledger) settleTree(settlement *wire.Settlement) *wire.Fault {
-	root, p := l.streams[settlement.Root], l.presences[tree.ID{Root: settlement.Root, Serial: settlement.Serial}]
+	root, p := l.streams[settlement.Root], l.presenceOf(settlement.Root, settlement.Serial)
 	switch {
 	case root == nil || !root.Expelled:
 		return l.fault(contract.Invalid, reason.NotExpelled, settlement.Root)

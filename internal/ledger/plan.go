@@ -22,7 +22,7 @@ func (l *Ledger) planHolds(span *wire.Span, s *segment) {
 	l.meter.spent += sealSteps
 	ephemeral := sealed.Secret(l.randomBytes(limits.SealingKeyBytes))
 	var err error
-	if span.SealedHolds, err = sealed.Seal(s.Call.Tree.SealingKey, ephemeral, encode(plan)); err != nil {
+	if span.SealedHolds, err = sealed.Seal(s.presence.Tree.SealingKey, ephemeral, encode(plan)); err != nil {
 		span.HiddenHolds = plan.HiddenHolds + uint32(len(plan.Holds))
 	}
 }
@@ -39,7 +39,7 @@ func (l *Ledger) listHolds(s *segment) *wire.Span {
 		}
 		switch {
 		case !h.TouchedBy(s.path):
-		case !slices.ContainsFunc(s.Call.Tree.Signers, barred):
+		case !slices.ContainsFunc(s.presence.Tree.Signers, barred):
 			plan.Holds = append(plan.Holds, &wire.PlannedHold{Key: l.name + "/" + h.Key(), Mode: h.Kind().String(), Amount: h.Net()})
 		default:
 			plan.HiddenHolds++

@@ -1,28 +1,49 @@
 package ledger
 
 import (
-	"container/list"
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/tree"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 
 // presence is one undecided tree on this ledger: its segments, its holds, and at the root its attempt. Only the root's
 // decision ends it, unless it has failed here with nothing held and no vote cast.
 type presence struct {
-	// The message's own segments, holds and waits are filled only while it is being saved.
+	// The message's own segments, holds, waits and peers are filled only while it is being saved.
 	*ledgerpb.Presence
-	owner    hold.Owner
 	segments []*segment
-	arrival  *list.Element
+	peers    []*peer
 	account  *hold.Account
-	// touched is set while it is on the ledger's list of that name.
-	touched bool
+
+	forest         *forest
+	previous, next *presence
+	// touched is set while it is on the ledger's list of that name, and left once it has ended.
+	touched, left bool
 	// key is the id's key, at the root.
-	key string
+	key   string
+	owner hold.Owner
+
+	room struct {
+		state    ledgerpb.Presence
+		tree     ledgerpb.Tree
+		segments [2]*segment
+		peers    [usual]*peer
+		signers  [2]string
+		keys     [2 * limits.FingerprintBytes]byte
+		span     [48]byte
+	}
+}
+
+// newPresence returns a presence whose state and tree must be filled in before it joins.
+func (l *Ledger) newPresence(payer string) *presence {
+	p := l.records.presences.New()
+	p.Presence = &p.room.state
+	p.Tree, p.Trace, p.Payer, p.JoinedMs = &p.room.tree, p.room.span[:0], payer, l.clock.ActiveMs
+	return p
 }
 
 func (p *presence) isRoot() bool { return p.Attempt != nil }
@@ -37,25 +58,18 @@ func (p *presence) segmentAt(path []byte) *segment {
 }
 
 // join begins a presence.
-func (l *Ledger) join(state *ledgerpb.Presence) *presence {
-	t := state.Tree
-	p := &presence{Presence: state}
+func (l *Ledger) join(p *presence) {
+	t := p.Tree
+	p.segments, p.peers = p.room.segments[:0], p.room.peers[:0]
 	p.owner.Age = tree.Age{Priority: t.Priority, ID: tree.ID{Root: t.Root, Serial: t.Serial}}
-	p.owner.Private, p.owner.Votes = t.DryRun, p.Votes
-	l.presences[p.owner.ID], p.arrival = p, l.arrivals.PushBack(p)
-	for _, name := range p.Peers {
-		l.streams[name].Interest++
-	}
-	quota := &l.quota
-	if !p.isRoot() {
-		quota = &l.streams[t.Root].quota
-	}
-	p.account = quota.Open(hold.Payer{Ledger: p.Payer, Member: t.Signers[0]})
+	p.owner.Private, p.owner.Votes, p.owner.JoinedMs = t.DryRun, p.Votes, p.JoinedMs
+	l.forestOf(t.Root).add(p)
+	l.setAlarm(p)
+	p.account = p.forest.quota.Open(hold.Payer{Ledger: p.Payer, Member: t.Signers[0]})
 	p.account.Charge(hold.Bytes, presenceBytes+int(p.BytesKept))
 	switch {
 	case p.isRoot():
-		l.undecided++
-		l.bySubmitter[t.Signers[0]]++
+		l.countUndecided(t.Signers[0], 1)
 		if !t.DryRun {
 			p.key = idKey(t.Signers[0], t.Id)
 			l.running[p.key] = p
@@ -63,11 +77,10 @@ func (l *Ledger) join(state *ledgerpb.Presence) *presence {
 	case !t.DryRun:
 		p.owner.Account = p.account
 	}
-	return p
 }
 
 // presenceBytes is about what a presence takes in memory when it has nothing else.
-const presenceBytes = 384
+const presenceBytes = 768
 
 // keep charges a tree for memory, unless its root's trees have too much already.
 func (l *Ledger) keep(p *presence, bytes int) bool {
@@ -84,20 +97,24 @@ func (p *presence) charge(bytes int) {
 }
 
 // need notes that a tree cannot commit without another ledger, so that it fails if that one goes missing.
-func (l *Ledger) need(p *presence, other *peer) {
-	if !slices.Contains(p.Peers, other.Peer()) {
-		if p.Peers == nil {
-			p.Peers = make([]string, 0, 4)
-		}
-		p.Peers = append(p.Peers, other.Peer())
+func (p *presence) need(other *peer) {
+	if !slices.Contains(p.peers, other) {
+		p.peers = append(p.peers, other)
 		other.Interest++
 	}
+}
+
+func appendNames(names []string, peers []*peer) []string {
+	for _, other := range peers {
+		names = append(names, other.Peer())
+	}
+	return names
 }
 
 // halt stops a tree's segments. Its holds stay.
 func (l *Ledger) halt(p *presence) {
 	for _, s := range p.segments {
-		if p.charge(-int(s.BytesKept)); s.job != nil {
+		if l.endSegment(s); s.job != nil {
 			l.meter.remove(s.job)
 		}
 	}
@@ -113,41 +130,31 @@ func (l *Ledger) leave(p *presence, counted uint32) {
 		counted = 0
 	}
 	l.halt(p)
+	l.unpark(p)
 	l.holds.Release(&p.owner, counted)
 	for _, e := range p.Events {
 		if e.Votes < counted {
-			event := &wire.Event{Root: t.Root, Signers: t.Signers, Id: t.Id, Contract: e.Contract, Name: e.Name, Data: e.Data}
+			event := &wire.Event{Root: t.Root, Signers: slices.Clone(t.Signers), Id: t.Id, Contract: e.Contract, Name: e.Name, Data: e.Data}
 			l.emit(&wire.Leaf{Statement: &wire.Leaf_Event{Event: event}})
 		}
 	}
 	p.account.Charge(hold.Bytes, -presenceBytes-int(p.BytesKept))
 	p.account.Close()
-	delete(l.presences, p.owner.ID)
-	l.arrivals.Remove(p.arrival)
-	p.arrival = nil
-	for _, name := range p.Peers {
-		l.streams[name].Interest--
+	p.forest.remove(p)
+	for _, other := range p.peers {
+		other.Interest--
 	}
 	if p.isRoot() {
-		l.undecided--
-		l.bySubmitter[t.Signers[0]]--
+		l.countUndecided(t.Signers[0], -1)
 		delete(l.running, p.key)
 	}
+	l.records.presences.Retire(p)
 }
 
-// eachPresence visits the presences in the order in which they began. A visit may end any of them.
-func (l *Ledger) eachPresence(wanted func(*presence) bool, visit func(*presence)) {
-	var chosen []*presence
-	for e := l.arrivals.Front(); e != nil; e = e.Next() {
-		if p := e.Value.(*presence); wanted(p) {
-			chosen = append(chosen, p)
-		}
-	}
-	for _, p := range chosen {
-		if p.arrival != nil {
-			visit(p)
-		}
+func (l *Ledger) countUndecided(submitter string, change int) {
+	if l.bySubmitter[submitter] += change; l.bySubmitter[submitter] == 0 {
+		delete(l.bySubmitter, submitter)
 	}
 }
 
-func every(*presence) bool { return true }
+func (l *Ledger) undecided() int { return len(l.rooted.bySerial) }

@@ -6,7 +6,6 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
-	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
@@ -46,7 +45,7 @@ func (l *Ledger) receive(from *peer, batch *ledgerpb.Batch) {
 }
 
 func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32) {
-	if p := l.presences[tree.ID{Root: root.Peer(), Serial: serial}]; p != nil {
+	if p := root.trees.bySerial[serial]; p != nil {
 		l.leave(p, min(counted, p.Votes))
 	}
 }
@@ -55,7 +54,7 @@ func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32) {
 // it on. A faulty ledger therefore cannot use this one to flood a third.
 func (l *Ledger) onCall(from *peer, call *ledgerpb.Call) {
 	t := call.Tree
-	p := l.presences[tree.ID{Root: t.Root, Serial: t.Serial}]
+	p := l.presenceOf(t.Root, t.Serial)
 	if p == nil && t.Root == l.name || p != nil && p.Failed {
 		return
 	}
@@ -108,13 +107,12 @@ func sameTree(a, b *ledgerpb.Tree) bool {
 func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fault {
 	t := call.Tree
 	if p == nil {
-		p = l.join(&ledgerpb.Presence{
-			Tree: t, Payer: from.Peer(), JoinedMs: l.clock.ActiveMs,
-			AskAtMs: l.clock.ActiveMs + t.LeaseEnd - t.StartedMs + limits.AskEveryMs,
-		})
-		l.need(p, l.streams[t.Root])
+		p = l.newPresence(from.Peer())
+		p.AskAtMs, p.ParkAtMs = p.JoinedMs+t.LeaseEnd-t.StartedMs+limits.AskEveryMs, p.JoinedMs+limits.CheckpointEveryMs
+		l.ownTree(p, t)
+		l.join(p)
+		p.need(p.forest.root)
 	}
-	call.Tree = p.Tree
 	if fault := l.startSegment(p, call, from.Peer()); fault != nil {
 		if p.SegmentsRun == 0 {
 			l.leave(p, 0)
@@ -131,7 +129,7 @@ func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 }
 
 func (l *Ledger) onResult(from string, result *ledgerpb.Result) {
-	switch p := l.presences[tree.ID{Root: result.Root, Serial: result.Serial}]; {
+	switch p := l.presenceOf(result.Root, result.Serial); {
 	case p == nil || p.Failed:
 	case len(result.Path) > 0:
 		l.takeResult(from, p, result)
@@ -142,7 +140,7 @@ func (l *Ledger) onResult(from string, result *ledgerpb.Result) {
 
 // onFailure fails a tree in which this ledger takes part. Only those that take part know a tree's serial.
 func (l *Ledger) onFailure(failure *ledgerpb.Failure) {
-	if p := l.presences[tree.ID{Root: failure.Root, Serial: failure.Serial}]; p != nil && !p.Failed {
+	if p := l.presenceOf(failure.Root, failure.Serial); p != nil && !p.Failed {
 		l.blameIfSilent(l.streams[failure.Root], failure.Fault)
 		l.failTree(p, failure.Fault, failure.Trace)
 	}

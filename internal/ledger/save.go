@@ -11,7 +11,6 @@ import (
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/stream"
-	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -22,14 +21,19 @@ func (l *Ledger) Save() []byte {
 	for _, p := range l.peers {
 		saved.Streams = append(saved.Streams, p.Stream.Stream)
 	}
-	l.eachPresence(every, func(p *presence) {
-		p.Holds, p.Waits = p.owner.Save()
+	var peers []string
+	l.eachPresence(func(p *presence) {
+		if !p.Parked {
+			p.Holds, p.Waits = p.owner.Save()
+		}
+		peers = appendNames(peers, p.peers)
+		p.Peers = peers[len(peers)-len(p.peers):]
 		for _, s := range p.segments {
 			p.Segments = append(p.Segments, s.Segment)
 		}
 		saved.Presences = append(saved.Presences, p.Presence)
 	})
-	for _, c := range l.committed {
+	for _, c := range l.unapplied {
 		saved.Committed = append(saved.Committed, c.Committed)
 	}
 	slices.SortFunc(saved.Committed, func(a, b *ledgerpb.Committed) int { return cmp.Compare(a.Number, b.Number) })
@@ -38,10 +42,13 @@ func (l *Ledger) Save() []byte {
 	}
 	encoded := encode(saved)
 	for _, p := range saved.Presences {
-		p.Segments, p.Holds, p.Waits = nil, nil, nil
+		unfill(p)
 	}
 	return encoded
 }
+
+// unfill clears the fields that are filled only in a saved ledger.
+func unfill(p *ledgerpb.Presence) { p.Segments, p.Holds, p.Waits, p.Peers = nil, nil, nil, nil }
 
 // Restore returns the ledger that was saved. The store must be as it was then.
 func Restore(config Config, encoded []byte) (*Ledger, error) {
@@ -59,9 +66,9 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 	l := &Ledger{
 		config: config, name: config.Ledger.Validators.Ledger, store: &digestingStore{Store: config.Store},
 		chain: saved.Chain, clock: saved.Clock, charter: saved.Charter, retention: saved.Retention,
-		programs: map[programKey]contract.Program{}, streams: map[string]*peer{}, presences: map[tree.ID]*presence{},
+		programs: map[programKey]contract.Program{}, streams: map[string]*peer{}, rooted: newForest(nil),
 		running: map[string]*presence{}, bySubmitter: map[string]int{},
-		committed: map[uint64]*committed{}, unapplied: map[string]*committed{},
+		unapplied: map[string]*committed{},
 		meter: meter{byName: map[hold.Payer]*lane{}, served: map[string]*int64{}}, requested: map[string]bool{},
 	}
 	l.latecomer = !slices.ContainsFunc(config.Genesis.Ledgers, func(g *wire.LedgerGenesis) bool {
@@ -82,20 +89,32 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 		}
 	}
 	for _, state := range saved.Presences {
-		p := l.join(state)
-		l.holds.Restore(&p.owner, state.Holds, state.Waits)
-		for _, s := range state.Segments {
-			if added := p.addSegment(s); s.Queued {
-				l.queueSegment(l.meter.lane(s.Source, p.Tree.Signers[0]), added)
-			}
-		}
-		state.Segments, state.Holds, state.Waits = nil, nil, nil
+		l.restorePresence(state)
 	}
 	for _, c := range saved.Committed {
-		l.awaitHolders(idKey(c.Submitter, c.Id), c)
+		l.awaitHolders(&committed{Committed: c, key: idKey(c.Submitter, c.Id)})
 	}
 	if l.broken != nil {
 		return nil, l.broken
 	}
 	return l, nil
+}
+
+func (l *Ledger) restorePresence(state *ledgerpb.Presence) {
+	p := &presence{Presence: state}
+	l.join(p)
+	for _, name := range state.Peers {
+		p.need(l.streams[name])
+	}
+	if p.Parked {
+		state.Holds = l.parkedHolds(p)
+	}
+	l.holds.Restore(&p.owner, state.Holds, state.Waits)
+	for _, saved := range state.Segments {
+		s := &segment{Segment: saved}
+		if p.addSegment(s, saved.Call); s.Queued {
+			l.queueSegment(l.laneOf(s), s)
+		}
+	}
+	unfill(state)
 }

@@ -4,10 +4,10 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
-	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
@@ -19,22 +19,51 @@ type segment struct {
 	// From the call: its path, and the parts of its method.
 	path, contract, method string
 	// ready is set while it is on the ready list, and job while it waits in its lane.
-	ready bool
-	job   *job
+	ready, ended bool
+	job          *job
+	lane         *lane
+	// kept is its call, once it has outlived a block.
+	kept *callRecord
+
+	room struct {
+		state    ledgerpb.Segment
+		children [2]*ledgerpb.Child
+		child    [2]childRecord
+	}
 }
 
-func (p *presence) addSegment(state *ledgerpb.Segment) *segment {
-	s := &segment{Segment: state, presence: p, path: string(state.Call.Path)}
-	_, s.contract, s.method, _ = request.SplitMethod(state.Call.Method)
+type childRecord struct {
+	ledgerpb.Child
+	token [limits.TokenBytes]byte
+}
+
+func (p *presence) addSegment(s *segment, call *ledgerpb.Call) {
+	s.presence, s.path = p, string(call.Path)
+	s.setCall(call)
 	p.segments = append(p.segments, s)
-	return s
+}
+
+func (s *segment) setCall(call *ledgerpb.Call) {
+	s.Call = call
+	s.contract, s.method = partsOf(call.Method)
+}
+
+func (s *segment) addChild() *childRecord {
+	var child *childRecord
+	if n := len(s.Children); n < len(s.room.child) {
+		child = &s.room.child[n]
+	} else {
+		child = new(childRecord)
+	}
+	s.Children = append(s.Children, &child.Child)
+	return child
 }
 
 // startSegment takes a well-formed call for a tree that is present, or returns why it cannot. Its work is charged to the
 // source.
 func (l *Ledger) startSegment(p *presence, call *ledgerpb.Call, source string) *wire.Fault {
-	_, name, _, _ := request.SplitMethod(call.Method)
-	active, size := l.activeVersion(name), segmentBytes+callBytes(call)
+	name, _ := partsOf(call.Method)
+	active, size, ln := l.activeVersion(name), segmentBytes+callBytes(call), l.meter.lane(source, p.Tree.Signers[0])
 	switch {
 	case active == nil:
 		return l.fault(contract.NotFound, reason.NoContract, l.name, name)
@@ -42,16 +71,30 @@ func (l *Ledger) startSegment(p *presence, call *ledgerpb.Call, source string) *
 		return l.fault(contract.Failed, reason.TooManySegments, limits.Segments)
 	case !p.fits(call):
 		return l.fault(contract.Failed, reason.FalseCall, source)
-	case p.SegmentsRun == 0 && l.meter.lane(source, p.Tree.Signers[0]).full():
+	case p.SegmentsRun == 0 && ln.full():
 		return l.overloaded(reason.QueueFull, p.Tree.Signers[0])
 	case !l.keep(p, size):
 		return l.overloaded(reason.HoldsCapped, p.Tree.Root)
 	}
+	l.unpark(p)
 	p.SegmentsRun++
-	l.wake(p.addSegment(&ledgerpb.Segment{
-		Call: call, StartedMs: l.sinceStart(p), ContractVersion: active.Version, Source: source, BytesKept: uint32(size),
-	}))
+	s := l.records.segments.New()
+	s.Segment, s.lane = &s.room.state, ln
+	s.StartedMs, s.ContractVersion, s.Source, s.BytesKept = l.sinceStart(p), active.Version, source, uint32(size)
+	s.Children = s.room.children[:0]
+	p.addSegment(s, call)
+	l.records.borrowing = append(l.records.borrowing, s)
+	l.wake(s)
 	return nil
+}
+
+// endSegment frees what a segment has taken.
+func (l *Ledger) endSegment(s *segment) {
+	s.ended = true
+	s.presence.charge(-int(s.BytesKept))
+	if l.records.segments.Retire(s); s.kept != nil {
+		l.records.calls.Retire(s.kept)
+	}
 }
 
 // segmentBytes is about what a segment takes in memory, besides its call.
@@ -68,8 +111,7 @@ func (l *Ledger) wake(s *segment) {
 func (l *Ledger) settle() {
 	for next := 0; ; {
 		if waiter := l.holds.Next(); waiter != nil {
-			s := l.presences[waiter.Owner.ID].segmentAt([]byte(waiter.Path))
-			if !l.runOrQueue(s) {
+			if !l.runOrQueue(l.segmentOf(waiter)) {
 				l.holds.Keep(waiter)
 			}
 			continue
@@ -87,8 +129,19 @@ func (l *Ledger) settle() {
 	l.ready = l.ready[:0]
 }
 
+func (l *Ledger) segmentOf(waiter *hold.Waiter) *segment {
+	return l.presenceOf(waiter.Owner.Root, waiter.Owner.Serial).segmentAt([]byte(waiter.Path))
+}
+
+func (l *Ledger) laneOf(s *segment) *lane {
+	if s.lane == nil || s.lane.ended {
+		s.lane = l.meter.lane(s.Source, s.presence.Tree.Signers[0])
+	}
+	return s.lane
+}
+
 func (l *Ledger) runOrQueue(s *segment) (ran bool) {
-	ln := l.meter.lane(s.Source, s.presence.Tree.Signers[0])
+	ln := l.laneOf(s)
 	if ran = l.meter.prompt(ln); ran {
 		l.runSegment(ln, s)
 	} else {
@@ -114,7 +167,7 @@ func (l *Ledger) runSegment(ln *lane, s *segment) {
 			return
 		}
 		for _, call := range ended.calls {
-			if l.sendCall(ln, s, call); p.Failed {
+			if l.sendCall(ln, s, &call.Call); p.Failed {
 				return
 			}
 		}
@@ -167,14 +220,15 @@ func (l *Ledger) finish(s *segment) {
 	p.segments = slices.DeleteFunc(p.segments, func(other *segment) bool { return other == s })
 	before := len(p.Trace)
 	p.Trace = l.appendSpan(p.Trace, s, true)
-	p.charge(len(p.Trace) - before - int(s.BytesKept))
+	p.charge(len(p.Trace) - before)
+	l.endSegment(s)
 	l.touch(p)
 }
 
 func (l *Ledger) reply(ln *lane, s *segment) {
-	call := s.Call
+	call, t := s.Call, s.presence.Tree
 	l.sendResult(ln, s, &ledgerpb.Result{
-		Root: call.Tree.Root, Serial: call.Tree.Serial, Path: call.Path[:len(call.Path)-len(call.Hops)],
+		Root: t.Root, Serial: t.Serial, Path: call.Path[:len(call.Path)-len(call.Hops)],
 		Hops: call.Hops, Token: call.Token, Value: s.Value,
 	})
 }

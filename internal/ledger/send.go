@@ -27,6 +27,12 @@ func ledgerOf(name string) string {
 	return ledger
 }
 
+// partsOf returns the contract and the method of a full name that is known to be well formed.
+func partsOf(full string) (contract, method string) {
+	contract, method, _ = strings.Cut(full[strings.IndexByte(full, '/')+1:], ".")
+	return contract, method
+}
+
 // full reports whether a lane may add no more to a stream. A heavy one may fill only half of the window, so that the
 // others' calls still get through.
 func (l *Ledger) full(ln *lane, to *peer) bool {
@@ -54,11 +60,10 @@ func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 		l.failSegment(from, l.overloaded(reason.StreamFull, destination))
 		return
 	}
-	l.need(p, to)
+	p.need(to)
 	call.Share = l.random.Uint64()
 	p.Tally ^= call.Share
-	batch := l.open(to, callBytes(call))
-	batch.Calls = append(batch.Calls, call)
+	l.send(to, &ledgerpb.Batch{Calls: []*ledgerpb.Call{call}}, len(call.Hops))
 }
 
 // sendResult ends a segment with its result. A window holds back no result, unless a heavy lane sends it to a third ledger:
@@ -76,16 +81,14 @@ func (l *Ledger) sendResult(ln *lane, from *segment, result *ledgerpb.Result) {
 		l.failSegment(from, l.overloaded(reason.StreamFull, destination))
 	default:
 		l.finish(from)
-		l.need(from.presence, to)
-		batch := l.open(to, messageBytes+hopBytes*len(result.Hops)+result.SizeVT())
-		batch.Results = append(batch.Results, result)
+		from.presence.need(to)
+		l.send(to, &ledgerpb.Batch{Results: []*ledgerpb.Result{result}}, len(result.Hops))
 	}
 }
 
-// open returns the batch for a job's message, and charges for it.
-func (l *Ledger) open(to *peer, size int) *ledgerpb.Batch {
-	l.meter.spent += size / bytesPerStep
-	return to.Open(size)
+// send sends a job's message, and charges for it.
+func (l *Ledger) send(to *peer, message *ledgerpb.Batch, hops int) {
+	l.meter.spent += to.Send(message, messageBytes+hopBytes*hops) / bytesPerStep
 }
 
 // reach returns a ledger that a segment must send to. If that is unknown or absent, the segment fails instead.
@@ -122,7 +125,7 @@ func (l *Ledger) failTree(p *presence, fault *wire.Fault, trace []byte) {
 
 // tellRoot sends a failure to a foreign root, or through the ledger that called this one if the root is out of reach.
 func (l *Ledger) tellRoot(p *presence, fault *wire.Fault, trace []byte) {
-	to := l.streams[p.Tree.Root]
+	to := p.forest.root
 	if via := l.streams[p.Via]; via != nil && l.outOfReach(to) && !via.absent() {
 		to = via
 	} else if fault.Ledger == l.name {
@@ -137,8 +140,7 @@ func (l *Ledger) sendFailure(to *peer, failure *ledgerpb.Failure) {
 		failure.Trace = nil
 	}
 	if !to.Jammed() {
-		batch := l.open(to, messageBytes+failure.SizeVT())
-		batch.Failures = append(batch.Failures, failure)
+		l.send(to, &ledgerpb.Batch{Failures: []*ledgerpb.Failure{failure}}, 0)
 	}
 }
 

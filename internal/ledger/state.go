@@ -18,6 +18,7 @@ const (
 	expiryPrefix = "#x/"
 	decreePrefix = "#d/"
 	sourcePrefix = "#s/"
+	parkedPrefix = "#h/"
 	afterOwnKeys = "$"
 )
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	"harbourline.example/calltree/contract"
@@ -10,34 +11,76 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// sweep is every timer of the protocol. It looks at all undecided trees, which costs less than keeping them sorted.
+// sweep is every timer of the protocol.
 func (l *Ledger) sweep() {
 	if l.clock.TimeMs-l.chain.SweepMs < limits.SweepMs {
 		return
 	}
 	l.chain.SweepMs = l.clock.TimeMs
 	l.watchPeers()
-	var waiting []*presence
-	l.eachPresence(func(p *presence) bool { return l.timedOut(p) || l.asksAgain(p) || len(p.owner.Waiters()) > 0 }, func(p *presence) {
-		switch {
-		case l.timedOut(p):
-			l.timeOut(p)
-		case l.asksAgain(p):
-			p.AskAtMs = l.clock.ActiveMs + limits.AskEveryMs
-			l.sendNotice(p)
-		default:
-			waiting = append(waiting, p)
+	l.eachForest(func(f *forest) {
+		if l.rings(f) {
+			f.alarm = alarm{math.MaxInt64, math.MaxInt64, math.MaxInt64}
+			f.each(l.checkTimers)
 		}
 	})
-	l.reviewSome(waiting)
+	l.reviewSome(l.holds.Waiting())
 	l.settle()
 	l.forget()
 }
 
+// alarm is the earliest that a timer of any tree in a forest can be due. Nearly all trees end long before their timers, so
+// keeping those sorted would cost more than a walk every few seconds. An alarm may ring for nothing, and so it is not saved.
+type alarm struct {
+	// timeMs is by the ledger's time or its horizon. The others are by the active clock, and askMs waits for the root to be in touch.
+	timeMs, activeMs, askMs int64
+}
+
+func (l *Ledger) rings(f *forest) bool {
+	c := l.clock
+	return max(c.TimeMs, c.Horizon) >= f.alarm.timeMs || c.ActiveMs >= f.alarm.activeMs ||
+		f.root != nil && !f.root.Suspected && c.ActiveMs >= f.alarm.askMs
+}
+
+// setAlarm makes sure that checkTimers is called by the time that it has something to do for a tree.
+func (l *Ledger) setAlarm(p *presence) {
+	a, t := &p.forest.alarm, p.Tree
+	if p.isRoot() {
+		a.timeMs = min(a.timeMs, p.Attempt.DeadlineMs, t.LeaseEnd)
+		return
+	}
+	switch {
+	case p.LeaseOver:
+	case l.clock.TimeMs < t.LeaseEnd:
+		a.timeMs = min(a.timeMs, t.LeaseEnd)
+	default:
+		a.activeMs = min(a.activeMs, p.shortestLease())
+	}
+	if a.askMs = min(a.askMs, p.AskAtMs); !p.Parked {
+		a.activeMs = min(a.activeMs, p.ParkAtMs)
+	}
+}
+
+func (l *Ledger) checkTimers(p *presence) {
+	switch {
+	case l.timedOut(p):
+		l.timeOut(p)
+	case p.isRoot():
+	case l.clock.ActiveMs >= p.AskAtMs && !p.forest.root.Suspected: // The root is in touch, and the tree is long overdue.
+		p.AskAtMs = l.clock.ActiveMs + limits.AskEveryMs
+		l.sendNotice(p)
+	case l.clock.ActiveMs >= p.ParkAtMs && !p.Parked:
+		l.park(p)
+	}
+	if !p.left {
+		l.setAlarm(p)
+	}
+}
+
 // reviewSome reviews as many waiting trees as a budget covers. The oldest come first for half of it, and the rest goes to a
 // run that begins at random, so that none is passed over for good.
-func (l *Ledger) reviewSome(waiting []*presence) {
-	review := func(trees []*presence) (left []*presence) {
+func (l *Ledger) reviewSome(waiting []*hold.Owner) {
+	review := func(trees []*hold.Owner) (left []*hold.Owner) {
 		for end := l.spent() + l.meter.budget/2; len(trees) > 0 && l.spent() <= end; trees = trees[1:] {
 			l.reviewWaits(trees[0])
 		}
@@ -55,9 +98,9 @@ func (l *Ledger) wakeAt() int64 {
 	}
 	awaited := func(p *peer) bool {
 		soon := l.waitsUntil(p) != 0 && p.WaitsUntilMs < l.clock.TimeMs+limits.ClockLeadMs
-		return soon || !p.Suspected && p.Silence(l.clock.ActiveMs) >= 0
+		return soon || p.trees.first != nil || !p.Suspected && p.Silence(l.clock.ActiveMs) >= 0
 	}
-	if len(l.presences) == 0 && !slices.ContainsFunc(l.peers, awaited) {
+	if l.undecided() == 0 && !slices.ContainsFunc(l.peers, awaited) {
 		return 0
 	}
 	return l.clock.TimeMs + limits.TickMs
@@ -92,31 +135,38 @@ func (l *Ledger) timedOut(p *presence) bool {
 	if p.isRoot() {
 		return l.overdue(p)
 	}
-	t := p.Tree
-	return !p.LeaseOver && l.clock.TimeMs >= t.LeaseEnd && l.clock.ActiveMs-p.JoinedMs >= t.LeaseEnd-t.StartedMs-limits.LeaseGraceMs
+	return !p.LeaseOver && l.clock.TimeMs >= p.Tree.LeaseEnd && l.clock.ActiveMs >= p.shortestLease()
 }
 
-// asksAgain reports whether a participant should remind a root that is in touch of a tree that is long overdue.
-func (l *Ledger) asksAgain(p *presence) bool {
-	return !p.isRoot() && l.clock.ActiveMs >= p.AskAtMs && !l.streams[p.Tree.Root].Suspected
+// shortestLease is the active time before which a participant's lease does not lapse.
+func (p *presence) shortestLease() int64 {
+	return p.JoinedMs + p.Tree.LeaseEnd - p.Tree.StartedMs - limits.LeaseGraceMs
 }
 
 func (l *Ledger) timeOut(p *presence) {
 	if p.isRoot() || len(p.segments) > 0 {
 		l.failTree(p, l.deadlinePassed(), nil)
 	}
-	if !p.isRoot() && p.arrival != nil {
+	if !p.isRoot() && !p.left {
 		p.LeaseOver = true
 		if l.holds.EndLease(&p.owner) {
+			l.unpark(p)
 			l.clock.Horizon = max(l.clock.Horizon, p.Tree.LeaseEnd)
 		}
 	}
 }
 
-func (l *Ledger) reviewWaits(p *presence) {
-	for _, waiter := range slices.Clone(p.owner.Waiters()) {
+// reviewWaits also has a dry run look again, since nothing else wakes it.
+func (l *Ledger) reviewWaits(owner *hold.Owner) {
+	if owner.Private {
+		for _, waiter := range owner.Waiters() {
+			l.wake(l.segmentOf(waiter))
+		}
+		l.holds.Cancel(owner)
+	}
+	for _, waiter := range slices.Clone(owner.Waiters()) {
 		if fault := l.reviewWait(waiter); fault != nil {
-			l.failSegment(p.segmentAt([]byte(waiter.Path)), fault)
+			l.failSegment(l.segmentOf(waiter), fault)
 			return
 		}
 	}
@@ -139,7 +189,7 @@ func (l *Ledger) reviewWait(waiter *hold.Waiter) *wire.Fault {
 			fault.Cause, fault.Details = stranded.Cause, stranded.Details
 			return fault
 		}
-		if holder := l.presences[blocker.ID]; blocker.Compare(waiter.Owner.Age) > 0 && waited > l.patience(holder) {
+		if holder := l.presenceOf(blocker.Root, blocker.Serial); blocker.Compare(waiter.Owner.Age) > 0 && waited > l.patience(holder) {
 			l.wound(holder, waiter)
 		}
 	}
@@ -149,8 +199,8 @@ func (l *Ledger) reviewWait(waiter *hold.Waiter) *wire.Fault {
 // patience is how long a younger holder is given to finish by itself.
 func (l *Ledger) patience(holder *presence) int64 {
 	var slowest int64
-	for _, name := range holder.Peers {
-		slowest = max(slowest, l.streams[name].RoundTripMs)
+	for _, other := range holder.peers {
+		slowest = max(slowest, other.RoundTripMs)
 	}
 	return limits.WoundAfterMs + 2*slowest
 }

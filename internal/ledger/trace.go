@@ -10,6 +10,9 @@ import (
 
 // Traces travel encoded. Two encoded traces end to end are one trace, so no ledger decodes another's spans.
 
+// usualTraceBytes is room for the spans of five or six segments.
+const usualTraceBytes = 192
+
 // sinceStart is never negative, though this ledger's time may be a little behind the root's.
 func (l *Ledger) sinceStart(p *presence) int32 {
 	return int32(min(max(l.clock.TimeMs-p.Tree.StartedMs, 0), math.MaxInt32))
@@ -47,7 +50,7 @@ func (l *Ledger) appendSpan(trace []byte, s *segment, ended bool) []byte {
 	span := l.spans.begin(s.Call.Path, s.Call.Method, s.StartedMs)
 	if ended {
 		l.spans.endedMs, span.EndedMs = l.sinceStart(s.presence), &l.spans.endedMs
-		if s.Call.Tree.DryRun {
+		if s.presence.Tree.DryRun {
 			l.planHolds(span, s)
 		}
 	}

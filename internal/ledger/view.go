@@ -57,8 +57,10 @@ func (l *Ledger) View() *View {
 		Members: l.members, Limits: c.Limits, Peers: make(map[string]*Peer, len(l.peers)),
 		Undecided: maps.Clone(l.bySubmitter),
 	}
-	for _, p := range l.peers {
-		view.Peers[p.Peer()] = &Peer{
+	peers := make([]Peer, len(l.peers))
+	for i, p := range l.peers {
+		view.Peers[p.Peer()] = &peers[i]
+		peers[i] = Peer{
 			Validators: p.Validators, Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received,
 			Suspected: p.Suspected, RoundTripMs: p.RoundTripMs, Chain: p.ReceivedChain, Latest: p.Latest,
 			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p),

@@ -28,13 +28,13 @@ func (l *Ledger) touch(p *presence) {
 	}
 }
 
-// report casts the block's votes. A tree that must wait sends a notice instead, so that an abort can find it.
+// report casts the block's votes, and so ends its work on trees. A tree that must wait sends a notice instead, so that an abort can find it.
 func (l *Ledger) report() {
 	for _, p := range l.touched {
-		if p.touched = false; p.arrival == nil || p.isRoot() {
+		if p.touched = false; p.left || p.isRoot() {
 			continue
 		}
-		switch root := l.streams[p.Tree.Root]; {
+		switch root := p.forest.root; {
 		case p.Failed || len(p.segments) > 0:
 			if !p.Known {
 				l.sendNotice(p)
@@ -42,8 +42,7 @@ func (l *Ledger) report() {
 		case root.Jammed():
 			l.halt(p)
 		default:
-			batch := root.Open(messageBytes + len(p.Trace))
-			batch.Votes = append(batch.Votes, &ledgerpb.Vote{Serial: p.Tree.Serial, Tally: p.Tally, Trace: p.Trace})
+			root.Send(&ledgerpb.Batch{Votes: []*ledgerpb.Vote{{Serial: p.Tree.Serial, Tally: p.Tally, Trace: p.Trace}}}, messageBytes)
 			p.charge(-len(p.Trace))
 			p.Votes++
 			p.owner.Votes, p.Tally, p.Trace, p.Known = p.Votes, 0, nil, true
@@ -51,10 +50,11 @@ func (l *Ledger) report() {
 	}
 	clear(l.touched)
 	l.touched = l.touched[:0]
+	l.endBlock()
 }
 
 func (l *Ledger) sendNotice(p *presence) {
-	if root := l.streams[p.Tree.Root]; !root.Jammed() {
+	if root := p.forest.root; !root.Jammed() {
 		batch := root.Open(serialBytes)
 		batch.Notices, p.Known = append(batch.Notices, p.Tree.Serial), true
 	}
@@ -63,12 +63,12 @@ func (l *Ledger) sendNotice(p *presence) {
 // onNotice learns of a participant, and returns the tree if it is still undecided. A commit has been sent to all that it
 // concerns already, so any other participant is told to abort.
 func (l *Ledger) onNotice(from *peer, serial uint64) *presence {
-	p := l.rootedHere(serial)
+	p := l.rooted.bySerial[serial]
 	if p == nil {
 		sendAbort(from, serial)
 		return nil
 	}
-	if l.need(p, from); from.absent() {
+	if p.need(from); from.absent() {
 		l.abort(p, l.unavailable(from), nil)
 		return nil
 	}
@@ -81,8 +81,8 @@ func (l *Ledger) onVote(from *peer, vote *ledgerpb.Vote) {
 		return
 	}
 	attempt := p.Attempt
-	attempt.Votes = append(attempt.Votes, make([]uint32, len(p.Peers)-len(attempt.Votes))...)
-	attempt.Votes[slices.Index(p.Peers, from.Peer())]++
+	attempt.Votes = append(attempt.Votes, make([]uint32, len(p.peers)-len(attempt.Votes))...)
+	attempt.Votes[slices.Index(p.peers, from)]++
 	p.Tally ^= vote.Tally
 	if longer := extendTrace(p.Trace, vote.Trace); l.keep(p, len(longer)-len(p.Trace)) {
 		p.Trace = longer

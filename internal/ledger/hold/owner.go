@@ -13,14 +13,17 @@ type Owner struct {
 	Account *Account
 	// Votes counts the votes that this ledger has cast for the tree.
 	Votes uint32
-	// Private is for a dry run: it sees its own writes, but is in nobody's way, and never waits.
+	// Private is for a dry run: it sees its own writes, but is in nobody's way, and waits in no queue.
 	Private bool
+	// JoinedMs is when the tree came to this ledger, by the active clock.
+	JoinedMs int64
 
 	holds []*Hold
 	// index is built once there are too many holds to search.
-	index   map[Target]*Hold
-	scanned bool
-	waiters []*Waiter
+	index      map[Target]*Hold
+	scanned    bool
+	waiters    []*Waiter
+	firstHolds [6]*Hold
 }
 
 const searchLimit = 16
@@ -45,7 +48,7 @@ func (o *Owner) find(target Target) *Hold {
 
 func (o *Owner) add(h *Hold) {
 	if o.holds == nil {
-		o.holds = make([]*Hold, 0, 4)
+		o.holds = o.firstHolds[:0]
 	}
 	o.holds = append(o.holds, h)
 	o.scanned = o.scanned || h.entry.Prefix

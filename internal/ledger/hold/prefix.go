@@ -11,8 +11,6 @@ import (
 // obstacles. They are kept in order, so that a scan's cost does not depend on what is held elsewhere. A ledger whose
 // contracts never scan does not pay for that.
 
-const obstaclesDegree = 16
-
 func (e *entry) obstacle() bool {
 	return !e.Prefix && e.exclusive+e.reserved+len(e.queue)+len(e.uncertain) > 0
 }
@@ -48,7 +46,7 @@ func (t *Table) neighbours(e *entry) iter.Seq[*entry] {
 
 func (t *Table) beneath(prefix *entry, yield func(*entry) bool) {
 	if t.obstacles == nil {
-		t.obstacles = btree.NewG(obstaclesDegree, func(a, b *entry) bool { return a.Key < b.Key })
+		t.obstacles = btree.NewG(degree, func(a, b *entry) bool { return a.Key < b.Key })
 		for _, e := range t.keys {
 			t.index(e)
 		}

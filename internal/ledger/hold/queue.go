@@ -40,16 +40,26 @@ func (w *Waiter) place() int {
 }
 
 func (t *Table) enqueue(e *entry, w *Waiter) {
+	w.target, w.entry = e.Target, e
+	w.Owner.waiters = append(w.Owner.waiters, w)
+	if t.waiting.ReplaceOrInsert(w.Owner); w.Owner.Private {
+		return
+	}
 	if e.unused() {
 		t.entries(e.Target)[e.Key] = e
 	}
-	w.target, w.entry = e.Target, e
 	*w.line() = slices.Insert(*w.line(), w.place(), w)
-	w.Owner.waiters = append(w.Owner.waiters, w)
 	t.index(e)
 }
 
 func (t *Table) dequeue(w *Waiter) {
+	w.Owner.waiters = slices.DeleteFunc(w.Owner.waiters, func(other *Waiter) bool { return other == w })
+	if len(w.Owner.waiters) == 0 {
+		t.waiting.Delete(w.Owner)
+	}
+	if w.Owner.Private {
+		return
+	}
 	e, line := w.entry, w.line()
 	if place := w.place(); place == 0 {
 		(*line)[0] = nil
@@ -58,8 +68,16 @@ func (t *Table) dequeue(w *Waiter) {
 		*line = slices.Delete(*line, place, place+1)
 	}
 	w.entry = nil
-	w.Owner.waiters = slices.DeleteFunc(w.Owner.waiters, func(other *Waiter) bool { return other == w })
 	t.changed(e)
+}
+
+// Waiting returns the trees that wait for a hold, oldest first.
+func (t *Table) Waiting() (owners []*Owner) {
+	t.waiting.Ascend(func(owner *Owner) bool {
+		owners = append(owners, owner)
+		return true
+	})
+	return owners
 }
 
 // Cancel ends a tree's waits.
@@ -73,6 +91,7 @@ func (t *Table) Cancel(owner *Owner) {
 func (t *Table) changed(e *entry) {
 	if e.unused() {
 		delete(t.entries(e.Target), e.Key)
+		t.spareEntries.Retire(e)
 	}
 	t.index(e)
 	t.stir(e)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/google/btree"
 
+	"harbourline.example/calltree/internal/ledger/reuse"
 	"harbourline.example/calltree/internal/ledger/tree"
 )
 
@@ -72,7 +73,7 @@ const (
 	Missing              // no such balance
 	WrongKind            // a record where a balance is wanted, or the reverse
 	Unordered            // another branch of the same tree has touched the key
-	Undecided            // the answer to a dry run depends on how other trees end
+	Undecided            // the answer to a dry run has long depended on how other trees end
 	Capped               // the tree's root holds too much here
 	TooLarge             // a scan found more than the tree has room for
 )
@@ -89,6 +90,7 @@ type entry struct {
 	// Waiters for the hold and for funds, oldest first.
 	queue, uncertain []*Waiter
 	stirred, indexed bool
+	firstHolder      [1]*Hold
 }
 
 // Table is every hold on one ledger.
@@ -107,11 +109,25 @@ type Table struct {
 	// Entries whose waiters may be able to go on, and the waiters that are being looked at.
 	stirred    []*entry
 	candidates []*Waiter
+	// waiting has the trees that wait for a hold, by age.
+	waiting *btree.BTreeG[*Owner]
+
+	spareEntries reuse.Pool[entry]
+	spareHolds   reuse.Pool[Hold]
 }
 
 // NewTable returns an empty table.
 func NewTable(store Store) *Table {
-	return &Table{store: store, keys: map[string]*entry{}, prefixes: map[string]*entry{}}
+	older := func(a, b *Owner) bool { return a.Compare(b.Age) < 0 }
+	return &Table{store: store, keys: map[string]*entry{}, prefixes: map[string]*entry{}, waiting: btree.NewG(degree, older)}
+}
+
+const degree = 16 // of the table's B-trees
+
+// Recycle lets the holds that have ended be used again. Next must have returned nil since the last of them did.
+func (t *Table) Recycle() {
+	t.spareEntries.Recycle()
+	t.spareHolds.Recycle()
 }
 
 func (t *Table) entries(target Target) map[string]*entry {
@@ -130,7 +146,8 @@ func (t *Table) find(owner *Owner, target Target) (*entry, *Hold) {
 	if found := t.entries(target)[target.Key]; found != nil && !owner.Private {
 		return found, nil
 	}
-	fresh := &entry{Target: target}
+	fresh := t.spareEntries.New()
+	fresh.Target, fresh.holders = target, fresh.firstHolder[:0]
 	if !target.Prefix {
 		fresh.committed = t.store.Get(target.Key)
 	}
@@ -166,7 +183,7 @@ func (t *Table) acquire(owner *Owner, at tree.Position, e *entry, own *Hold, mod
 // judge says what other trees leave room for.
 func (t *Table) judge(owner *Owner, e *entry, own *Hold, mode Mode, amount int64) Verdict {
 	if owner.Private {
-		return t.rehearse(e, own, mode, amount)
+		return t.rehearse(owner, e, own, mode, amount)
 	}
 	if (own == nil || own.modes&mode == 0) && t.blocked(owner, e, own, mode) {
 		return Queued
@@ -237,8 +254,8 @@ func (t *Table) attach(owner *Owner, e *entry, sinceMs int64) *Hold {
 	if e.unused() && !owner.Private {
 		t.entries(e.Target)[e.Key] = e
 	}
-	h := &Hold{owner: owner, entry: e, slot: len(e.holders), SinceMs: sinceMs}
-	h.touches = h.firstTouch[:0]
+	h := t.spareHolds.New()
+	h.owner, h.entry, h.slot, h.SinceMs, h.touches = owner, e, len(e.holders), sinceMs, h.firstTouch[:0]
 	e.holders = append(e.holders, h)
 	owner.add(h)
 	return h
@@ -253,7 +270,7 @@ func (t *Table) detach(h *Hold) {
 	e.holders[h.slot], e.holders[last].slot = e.holders[last], h.slot
 	e.holders[last] = nil
 	e.holders = e.holders[:last]
-	if !h.owner.Private {
+	if t.spareHolds.Retire(h); !h.owner.Private {
 		t.changed(e)
 	}
 }
@@ -282,16 +299,19 @@ func (t *Table) apply(h *Hold) {
 
 // EndLease drops a tree's shared holds, and reports whether it had any. Its other holds wait for the decision, however late.
 func (t *Table) EndLease(owner *Owner) (lapsed bool) {
+	if owner.Private {
+		return false
+	}
 	holds := owner.holds
 	owner.holds, owner.index = nil, nil
 	for _, h := range holds {
-		lapsed = lapsed || h.modes&Shared != 0 && !owner.Private
+		lapsed = lapsed || h.modes&Shared != 0
 		if h.modes == Shared {
 			t.detach(h)
 			continue
 		}
 		owner.add(h)
-		if h.modes&Shared != 0 && !owner.Private {
+		if h.modes&Shared != 0 {
 			t.setModes(h, h.modes&^Shared)
 			t.changed(h.entry)
 		}

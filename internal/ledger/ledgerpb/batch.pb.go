@@ -303,7 +303,7 @@ type Call struct {
 	// For each level, the parent's calls that it had awaited when it started this one, one bit each.
 	Awaited []uint64 `protobuf:"varint,3,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
 	// For each level, the secret that the parent gave this branch, or zero if it forwarded and so waits for nothing.
-	Lineage []uint64 `protobuf:"varint,17,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage []uint64 `protobuf:"fixed64,17,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	Method  string   `protobuf:"bytes,4,opt,name=method,proto3" json:"method,omitempty"`
 	Args    []byte   `protobuf:"bytes,5,opt,name=args,proto3" json:"args,omitempty"`
 	Caller  string   `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
@@ -743,7 +743,7 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +
 	"\aawaited\x18\x03 \x03(\x04R\aawaited\x12\x18\n" +
-	"\alineage\x18\x11 \x03(\x04R\alineage\x12\x16\n" +
+	"\alineage\x18\x11 \x03(\x06R\alineage\x12\x16\n" +
 	"\x06method\x18\x04 \x01(\tR\x06method\x12\x12\n" +
 	"\x04args\x18\x05 \x01(\fR\x04args\x12\x16\n" +
 	"\x06caller\x18\x06 \x01(\tR\x06caller\x12\x19\n" +

@@ -721,8 +721,11 @@ type Presence struct {
 	// The root knows that this ledger takes part.
 	Known bool `protobuf:"varint,19,opt,name=known,proto3" json:"known,omitempty"`
 	// By the active clock: when the presence began, and when the root is next asked for the decision.
-	JoinedMs      int64 `protobuf:"varint,20,opt,name=joined_ms,json=joinedMs,proto3" json:"joined_ms,omitempty"`
-	AskAtMs       int64 `protobuf:"varint,21,opt,name=ask_at_ms,json=askAtMs,proto3" json:"ask_at_ms,omitempty"`
+	JoinedMs int64 `protobuf:"varint,20,opt,name=joined_ms,json=joinedMs,proto3" json:"joined_ms,omitempty"`
+	AskAtMs  int64 `protobuf:"varint,21,opt,name=ask_at_ms,json=askAtMs,proto3" json:"ask_at_ms,omitempty"`
+	// The holds are in the store instead of here. If not, this is when they are to be put there, by the active clock.
+	Parked        bool  `protobuf:"varint,22,opt,name=parked,proto3" json:"parked,omitempty"`
+	ParkAtMs      int64 `protobuf:"varint,23,opt,name=park_at_ms,json=parkAtMs,proto3" json:"park_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,6 +907,20 @@ func (x *Presence) GetAskAtMs() int64 {
 	return 0
 }
 
+func (x *Presence) GetParked() bool {
+	if x != nil {
+		return x.Parked
+	}
+	return false
+}
+
+func (x *Presence) GetParkAtMs() int64 {
+	if x != nil {
+		return x.ParkAtMs
+	}
+	return 0
+}
+
 type Attempt struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Number     uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1025,10 +1042,11 @@ func (x *Attempt) GetContractVersion() uint32 {
 
 // Segment is a method that has not sent its result.
 type Segment struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Call            *Call                  `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
-	ContractVersion uint32                 `protobuf:"varint,2,opt,name=contract_version,json=contractVersion,proto3" json:"contract_version,omitempty"`
-	StartedMs       int32                  `protobuf:"zigzag32,3,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has no tree and no share.
+	Call            *Call  `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	ContractVersion uint32 `protobuf:"varint,2,opt,name=contract_version,json=contractVersion,proto3" json:"contract_version,omitempty"`
+	StartedMs       int32  `protobuf:"zigzag32,3,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
 	// The operations of earlier runs, with their answers.
 	Log      []byte   `protobuf:"bytes,4,opt,name=log,proto3" json:"log,omitempty"`
 	Children []*Child `protobuf:"bytes,5,rep,name=children,proto3" json:"children,omitempty"`
@@ -1973,7 +1991,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
 	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
-	"\apatient\x18\x04 \x01(\bR\apatient\"\xbe\x05\n" +
+	"\apatient\x18\x04 \x01(\bR\apatient\"\xf4\x05\n" +
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SegmentR\bsegments\x12.\n" +
@@ -1999,7 +2017,10 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05trace\x18\x12 \x01(\fR\x05trace\x12\x14\n" +
 	"\x05known\x18\x13 \x01(\bR\x05known\x12\x1b\n" +
 	"\tjoined_ms\x18\x14 \x01(\x03R\bjoinedMs\x12\x1a\n" +
-	"\task_at_ms\x18\x15 \x01(\x03R\aaskAtMs\"\xa0\x02\n" +
+	"\task_at_ms\x18\x15 \x01(\x03R\aaskAtMs\x12\x16\n" +
+	"\x06parked\x18\x16 \x01(\bR\x06parked\x12\x1c\n" +
+	"\n" +
+	"park_at_ms\x18\x17 \x01(\x03R\bparkAtMs\"\xa0\x02\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +

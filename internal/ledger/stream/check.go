@@ -24,6 +24,9 @@ func screen(batch *ledgerpb.Batch, source, destination string) *ledgerpb.Batch {
 	batch.Failures = slices.DeleteFunc(batch.Failures, func(f *ledgerpb.Failure) bool {
 		return !soundFault(f.Fault) || !soundTrace(f.Trace)
 	})
+	for _, call := range batch.Calls {
+		call.Args = slices.Clip(call.Args) // A contract that appends to them must not write on the next message.
+	}
 	return batch
 }
 

@@ -22,7 +22,7 @@ type Parcel struct {
 	head   *wire.StreamHead
 	// The digests of the delivered batches and of the later ones.
 	digests [][]byte
-	// A batch that is too dense to decode on a carrier's word is nil.
+	// Their strings and bytes point into the delivery. A batch that is too dense to decode on a carrier's word is nil.
 	decoded []*ledgerpb.Batch
 }
 
@@ -46,7 +46,7 @@ const certifiedParts = limits.LargestBatch / 64
 
 func (p *Parcel) decode(encoded []byte, smallParts int) *ledgerpb.Batch {
 	batch := &ledgerpb.Batch{}
-	if (untrusted.Options{DiscardUnknown: true, SmallParts: smallParts}).Unmarshal(encoded, batch) != nil {
+	if (untrusted.Options{DiscardUnknown: true, SmallParts: smallParts, Borrow: true}).Unmarshal(encoded, batch) != nil {
 		return nil
 	}
 	return screen(batch, p.Header.Ledger, p.head.Destination)

@@ -3,7 +3,9 @@
 package stream
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"slices"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -29,12 +31,22 @@ type Stream struct {
 	Window int
 
 	// The batches that the current block is filling, and about how large the last is.
-	open      []*ledgerpb.Batch
+	open      []*draft
 	openBytes int
+	// messages are those of the open batches, encoded and end to end.
+	messages []byte
 	// backlog includes the estimated size of the open batches.
 	backlog, estimated int
 	// In this block, the peer has asked for an acknowledgement, or this ledger is to ask for one.
 	owesAck, probing bool
+}
+
+// draft is an open batch. It holds only serials, since any other message is encoded at once: two encoded batches end to end
+// are one batch.
+type draft struct {
+	ledgerpb.Batch
+	// Where its messages begin and end.
+	start, end int
 }
 
 // New returns a stream that has carried nothing.
@@ -69,15 +81,30 @@ func (s *Stream) Jammed() bool {
 // Used reports whether anything has ever been sent.
 func (s *Stream) Used() bool { return s.Sent > 0 }
 
-// Open returns the batch to which a message of about this size must be added. That batch will be number Filling.
-func (s *Stream) Open(size int) *ledgerpb.Batch {
+// Open returns the batch to which a serial of about this size must be added. That batch will be number Filling.
+func (s *Stream) Open(size int) *ledgerpb.Batch { return &s.draft(size).Batch }
+
+func (s *Stream) draft(size int) *draft {
 	if len(s.open) == 0 || s.openBytes > limits.BatchBytes {
-		s.open, s.openBytes = append(s.open, &ledgerpb.Batch{}), 0
+		s.open, s.openBytes = append(s.open, &draft{start: len(s.messages), end: len(s.messages)}), 0
 	}
 	s.openBytes += size
 	s.backlog += size
 	s.estimated += size
 	return s.open[len(s.open)-1]
+}
+
+// Send adds the one call, result, vote or failure that a batch has, and keeps nothing of it. It returns how large that counts
+// as, which is its size and an overhead.
+func (s *Stream) Send(message *ledgerpb.Batch, overhead int) int {
+	size := message.SizeVT()
+	open := s.draft(overhead + size)
+	s.messages = slices.Grow(s.messages, size)[:open.end+size]
+	if _, err := message.MarshalToSizedBufferVT(s.messages[open.end:]); err != nil {
+		panic(err)
+	}
+	open.end += size
+	return overhead + size
 }
 
 // Filling is the sequence number of the batch that Open last returned.
@@ -87,7 +114,7 @@ func (s *Stream) Filling() uint64 { return s.Sent + uint64(len(s.open)) }
 func (s *Stream) Seal(sealed []Batch, stamp, activeMs int64) []Batch {
 	asks := len(s.open) > 0 && s.asks(activeMs)
 	if len(s.open) == 0 && s.owesAck && s.mayAcknowledge() {
-		s.open = append(s.open, &ledgerpb.Batch{})
+		s.open = append(s.open, &draft{})
 	}
 	for i, batch := range s.open {
 		batch.Version, batch.Stamp = limits.Version, stamp
@@ -96,11 +123,12 @@ func (s *Stream) Seal(sealed []Batch, stamp, activeMs int64) []Batch {
 			batch.Acknowledged = s.Received
 		}
 		batch.WantsAcknowledgement = last && asks || len(batch.Commits) > 0
-		batch.Patient = len(batch.Commits)+len(batch.Calls)+len(batch.Results)+len(batch.Votes)+len(batch.Failures)+len(batch.Aborts) == 0
-		encoded, err := batch.MarshalVT()
+		batch.Patient = len(batch.Commits)+len(batch.Aborts) == 0 && batch.start == batch.end
+		fields, err := batch.MarshalVT()
 		if err != nil {
 			panic(err)
 		}
+		encoded := bytes.Join([][]byte{fields, s.messages[batch.start:batch.end]}, nil)
 		digest := sha256.Sum256(encoded)
 		s.Sent++
 		s.SentChain = Link(s.SentChain, digest[:])
@@ -112,6 +140,9 @@ func (s *Stream) Seal(sealed []Batch, stamp, activeMs int64) []Batch {
 	}
 	s.backlog -= s.estimated
 	s.open, s.estimated, s.owesAck, s.probing = nil, 0, false, false
+	if s.messages = s.messages[:0]; cap(s.messages) > limits.LargestBatch {
+		s.messages = nil
+	}
 	return sealed
 }
 

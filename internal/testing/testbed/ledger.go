@@ -67,8 +67,15 @@ func (l *Ledger) Replay(payload *wire.Payload) (*ledger.Result, error) {
 	began := time.Now()
 	block := ledger.Decode(Consortium, l.Name, encoded, l.Config.Verifier)
 	l.Decoding = time.Since(began)
-	defer func() { l.Executing = time.Since(began) - l.Decoding }()
-	return l.Ledger.Execute(block)
+	result, err := l.Ledger.Execute(block)
+	l.Executing = time.Since(began) - l.Decoding
+	// A ledger may keep nothing that points into a batch.
+	for _, delivery := range block.Deliveries {
+		for _, batch := range delivery.Batches {
+			clear(batch)
+		}
+	}
+	return result, err
 }
 
 func (l *Ledger) stream(destination string) *sent {

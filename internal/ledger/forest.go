@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"harbourline.example/calltree/internal/ledger/hold"
+)
+
+// forest is the undecided trees of one root that are present here.
+type forest struct {
+	// root is nil for the trees that are rooted here.
+	root     *peer
+	bySerial map[uint64]*presence
+	// The ends of a list in the order of arrival.
+	first, last *presence
+	quota       hold.Quota
+	alarm       alarm
+}
+
+func newForest(root *peer) *forest { return &forest{root: root, bySerial: map[uint64]*presence{}} }
+
+func (f *forest) add(p *presence) {
+	f.bySerial[p.Tree.Serial], p.forest, p.previous = p, f, f.last
+	if f.last == nil {
+		f.first = p
+	} else {
+		f.last.next = p
+	}
+	f.last = p
+}
+
+func (f *forest) remove(p *presence) {
+	delete(f.bySerial, p.Tree.Serial)
+	before, after := &f.first, &f.last
+	if p.previous != nil {
+		before = &p.previous.next
+	}
+	if p.next != nil {
+		after = &p.next.previous
+	}
+	*before, *after, p.left = p.next, p.previous, true
+}
+
+// each visits the presences in the order in which they began. A visit may end any of them, and one that has ended still
+// leads on to the rest.
+func (f *forest) each(visit func(*presence)) {
+	for p := f.first; p != nil; p = p.next {
+		if !p.left {
+			visit(p)
+		}
+	}
+}
+
+// forestOf returns nil if the root is not registered.
+func (l *Ledger) forestOf(root string) *forest {
+	if root == l.name {
+		return l.rooted
+	}
+	if other := l.streams[root]; other != nil {
+		return other.trees
+	}
+	return nil
+}
+
+// presenceOf returns nil if the tree is not present.
+func (l *Ledger) presenceOf(root string, serial uint64) *presence {
+	if f := l.forestOf(root); f != nil {
+		return f.bySerial[serial]
+	}
+	return nil
+}
+
+// eachForest begins with the trees that are rooted here, and goes on by the names of the roots.
+func (l *Ledger) eachForest(visit func(*forest)) {
+	visit(l.rooted)
+	for _, root := range l.peers {
+		visit(root.trees)
+	}
+}
+
+func (l *Ledger) eachPresence(visit func(*presence)) {
+	l.eachForest(func(f *forest) { f.each(visit) })
+}

@@ -1,0 +1,121 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/ledger/reuse"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// Most segments begin and end in one block, and most trees within a few. Two rules make that cheap.
+//
+// A block's messages are borrowed. Their strings and bytes point into the batch that brought them, and a contract's own may
+// point into its arguments. Whatever outlives the block is copied, since one borrowed byte would keep a whole batch in memory.
+//
+// Presences, segments, calls and holds are flat records, with room inside for the short lists that most of them have. One that
+// has ended is used again, but only in a later block. So nothing that leaves the ledger may point into one.
+//
+// The testbed wipes every batch after its block, and records are wiped too, so any test fails if it meets a breach of either rule.
+
+// usual is the length of list that a record has room for.
+const usual = 4
+
+type records struct {
+	presences reuse.Pool[presence]
+	segments  reuse.Pool[segment]
+	calls     reuse.Pool[callRecord]
+	// borrowing are the segments that have begun in this block.
+	borrowing []*segment
+}
+
+// callRecord is a call that this ledger has made, or has kept.
+type callRecord struct {
+	ledgerpb.Call
+	path             [usual]byte
+	awaited, lineage [usual]uint64
+	token            [limits.TokenBytes]byte
+	hops             [usual]*ledgerpb.Hop
+	hop              ledgerpb.Hop
+}
+
+// newCall returns a call at the same place in its tree as another.
+func (r *records) newCall(at *ledgerpb.Call) *callRecord {
+	c := r.calls.New()
+	c.Path, c.Awaited, c.Lineage = append(c.path[:0], at.Path...), append(c.awaited[:0], at.Awaited...), append(c.lineage[:0], at.Lineage...)
+	return c
+}
+
+// endBlock has the segments that must wait copy what they have borrowed, and frees the records that have ended.
+func (l *Ledger) endBlock() {
+	r := &l.records
+	for _, s := range r.borrowing {
+		if !s.ended {
+			r.own(s)
+		}
+	}
+	clear(r.borrowing)
+	r.borrowing = r.borrowing[:0]
+	r.presences.Recycle()
+	r.segments.Recycle()
+	r.calls.Recycle()
+	l.holds.Recycle()
+}
+
+// own needs to be called only once, since all that the segment gets later is a copy or comes from one.
+func (r *records) own(s *segment) {
+	lent := s.Call
+	c := r.newCall(lent)
+	c.Token = append(c.token[:0], lent.Token...)
+	c.Method, c.Caller, c.ReplyTo, c.Args, c.Trail = lent.Method, lent.Caller, lent.ReplyTo, lent.Args, lent.Trail
+	texts, runs := append(make([]*string, 0, 8), &c.Method, &c.Caller, &c.ReplyTo), append(make([]*[]byte, 0, 8), &c.Args, &c.Trail, &s.Value)
+	c.Hops = c.hops[:0]
+	for _, hop := range lent.Hops {
+		kept := &ledgerpb.Hop{Ledger: hop.Ledger, Fields: hop.Fields}
+		c.Hops, texts, runs = append(c.Hops, kept), append(texts, &kept.Ledger), append(runs, &kept.Fields)
+	}
+	for _, child := range s.Children {
+		texts = append(texts, &child.Method)
+	}
+	copyTogether(texts, runs)
+	s.kept = c
+	s.setCall(&c.Call)
+}
+
+// copyTogether replaces strings and runs of bytes with copies, in one allocation for each of the two kinds.
+func copyTogether(texts []*string, runs []*[]byte) {
+	joined := make([]byte, 0, 256)
+	for _, text := range texts {
+		joined = append(joined, *text...)
+	}
+	rest, size := string(joined), 0
+	for _, text := range texts {
+		*text, rest = rest[:len(*text)], rest[len(*text):]
+	}
+	for _, run := range runs {
+		size += len(*run)
+	}
+	room := make([]byte, size)
+	for _, run := range runs {
+		if n := copy(room, *run); n > 0 {
+			*run, room = room[:n:n], room[n:]
+		} else {
+			*run = nil
+		}
+	}
+}
+
+// ownTree copies into a presence a tree whose root and signers this ledger knows.
+func (l *Ledger) ownTree(p *presence, lent *ledgerpb.Tree) {
+	t := &p.room.tree
+	t.Root, t.Serial, t.Id, t.Priority = l.streams[lent.Root].Peer(), lent.Serial, strings.Clone(lent.Id), lent.Priority
+	t.StartedMs, t.LeaseEnd, t.DryRun = lent.StartedMs, lent.LeaseEnd, lent.DryRun
+	t.Signers, t.Keys, t.SealingKey = p.room.signers[:0], append(p.room.keys[:0], lent.Keys...), slices.Clone(lent.SealingKey)
+	for _, signer := range lent.Signers {
+		t.Signers = append(t.Signers, l.members[signer].Name)
+	}
+}
+
+func ownFault(lent *wire.Fault) *wire.Fault { return decodeStored(encode(lent), &wire.Fault{}) }

@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"fmt"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+)
+
+// A tree whose root is missing may keep thousands of holds for hours, and they would be most of every checkpoint. So the
+// holds of a participant that has nothing left to run are written to the store once, and checkpoints leave them out.
+// They stay in force meanwhile. Before they can change or end, the stored copy is deleted.
+
+func parkedKey(p *presence) string {
+	return fmt.Sprintf("%s%s/%016x", parkedPrefix, p.Tree.Root, p.Tree.Serial)
+}
+
+// park stores a tree's holds, or puts that off if it is still at work.
+func (l *Ledger) park(p *presence) {
+	if len(p.segments) > 0 {
+		p.ParkAtMs = l.clock.ActiveMs + limits.CheckpointEveryMs
+		return
+	}
+	holds, _ := p.owner.Save()
+	l.meter.spent += len(holds)
+	l.store.Set(parkedKey(p), encode(&ledgerpb.Presence{Holds: holds, Parked: true}))
+	p.Parked = true
+}
+
+func (l *Ledger) unpark(p *presence) {
+	if p.Parked {
+		l.store.Delete(parkedKey(p))
+		p.Parked, p.ParkAtMs = false, l.clock.ActiveMs+limits.CheckpointEveryMs
+		l.setAlarm(p)
+	}
+}
+
+func (l *Ledger) parkedHolds(p *presence) []*ledgerpb.Hold {
+	return decodeStored(l.store.Get(parkedKey(p)), &ledgerpb.Presence{}).Holds
+}
