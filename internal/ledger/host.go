@@ -214,7 +214,7 @@ func (h *host) newCall(method string, args []byte, lineage uint64) *callRecord {
 		h.reject(contract.Failed, reason.TooManyCalls, limits.FanOut)
 	}
 	call := h.ledger.records.newCall(s.Call)
-	h.ledger.records.calls.Retire(call) // By the end of the block it has been sent, or its segment has a copy.
+	h.ledger.records.calls.Retire(call) // By the next tidying it has been sent, or its segment has a copy.
 	call.Tree, call.Method, call.Args, call.Caller = s.presence.Tree, method, args, s.Call.Method[:len(s.Call.Method)-len(s.method)-1]
 	call.Path = append(call.Path, byte(h.at.Started))
 	call.Awaited, call.Lineage = append(call.Awaited, h.at.Awaited), append(call.Lineage, lineage)

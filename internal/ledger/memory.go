@@ -10,13 +10,13 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// Most segments begin and end in one block, and most trees within a few. Two rules make that cheap.
+// Most segments run to their end at once, and most trees end within a few blocks. Two rules make that cheap.
 //
 // A block's messages are borrowed. Their strings and bytes point into the batch that brought them, and a contract's own may
-// point into its arguments. Whatever outlives the block is copied, since one borrowed byte would keep a whole batch in memory.
+// point into its arguments. Whatever has to wait is copied, since one borrowed byte would keep a whole batch in memory.
 //
 // Presences, segments, calls and holds are flat records, with room inside for the short lists that most of them have. One that
-// has ended is used again, but only in a later block. So nothing that leaves the ledger may point into one.
+// has ended is used again, so nothing that leaves the ledger may point into one.
 //
 // The testbed wipes every batch after its block, and records are wiped too, so any test fails if it meets a breach of either rule.
 
@@ -27,7 +27,7 @@ type records struct {
 	presences reuse.Pool[presence]
 	segments  reuse.Pool[segment]
 	calls     reuse.Pool[callRecord]
-	// borrowing are the segments that have begun in this block.
+	// borrowing are the segments that have begun since the last tidying.
 	borrowing []*segment
 }
 
@@ -48,8 +48,9 @@ func (r *records) newCall(at *ledgerpb.Call) *callRecord {
 	return c
 }
 
-// endBlock has the segments that must wait copy what they have borrowed, and frees the records that have ended.
-func (l *Ledger) endBlock() {
+// tidy has the segments that must wait copy what they have borrowed, and frees the records that have ended. It is called
+// whenever nothing is left to run, so that the next segment gets records which are still in the processor's cache.
+func (l *Ledger) tidy() {
 	r := &l.records
 	for _, s := range r.borrowing {
 		if !s.ended {
@@ -58,7 +59,6 @@ func (l *Ledger) endBlock() {
 	}
 	clear(r.borrowing)
 	r.borrowing = r.borrowing[:0]
-	r.presences.Recycle()
 	r.segments.Recycle()
 	r.calls.Recycle()
 	l.holds.Recycle()

@@ -23,10 +23,12 @@ func (l *Ledger) receive(from *peer, batch *ledgerpb.Batch) {
 	}
 	for _, call := range batch.Calls {
 		l.onCall(from, call)
+		l.settle()
 	}
 	for _, result := range batch.Results {
 		if !from.Expelled {
 			l.onResult(from.Peer(), result)
+			l.settle()
 		}
 	}
 	for _, vote := range batch.Votes {

@@ -22,7 +22,7 @@ type segment struct {
 	ready, ended bool
 	job          *job
 	lane         *lane
-	// kept is its call, once it has outlived a block.
+	// kept is its call, once it has had to wait.
 	kept *callRecord
 
 	room struct {
@@ -127,6 +127,7 @@ func (l *Ledger) settle() {
 	}
 	clear(l.ready)
 	l.ready = l.ready[:0]
+	l.tidy()
 }
 
 func (l *Ledger) segmentOf(waiter *hold.Waiter) *segment {

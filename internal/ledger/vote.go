@@ -28,7 +28,7 @@ func (l *Ledger) touch(p *presence) {
 	}
 }
 
-// report casts the block's votes, and so ends its work on trees. A tree that must wait sends a notice instead, so that an abort can find it.
+// report casts the block's votes. A tree that must wait sends a notice instead, so that an abort can find it.
 func (l *Ledger) report() {
 	for _, p := range l.touched {
 		if p.touched = false; p.left || p.isRoot() {
@@ -50,7 +50,7 @@ func (l *Ledger) report() {
 	}
 	clear(l.touched)
 	l.touched = l.touched[:0]
-	l.endBlock()
+	l.records.presences.Recycle()
 }
 
 func (l *Ledger) sendNotice(p *presence) {
