@@ -7,6 +7,7 @@ import (
 	"github.com/segmentio/encoding/json"
 
 	"harbourline.example/calltree/contract/internal/fault"
+	"harbourline.example/calltree/contract/internal/verbatim"
 	"harbourline.example/calltree/internal/protocol/reason"
 )
 
@@ -23,6 +24,9 @@ func decode[T any](host Host, encoded []byte, from source) (value T, err *fault.
 }
 
 func encode[T any](ctx Context, value T) []byte {
+	if text, ok := any(value).(verbatim.JSON); ok {
+		return text
+	}
 	t := reflect.TypeFor[T]()
 	if t.Kind() == reflect.Interface {
 		t = reflect.TypeOf(value)

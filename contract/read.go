@@ -120,6 +120,10 @@ func (r *reader) value(s *shape, v reflect.Value) *fault.Fault {
 		return err
 	case (s.kind == listKind || s.kind == bytesKind && r.from == fromStore) && r.token[0] == '[':
 		return r.list(s, v)
+	case s.kind == mapKind && r.token[0] == '{' && v.Type() == reflect.TypeFor[map[string]any]():
+		object, err := r.anything()
+		v.Set(reflect.ValueOf(object))
+		return err
 	case s.kind == mapKind && r.token[0] == '{':
 		return r.mapping(s, v)
 	case s.kind == structKind && r.token[0] == '{':

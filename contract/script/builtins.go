@@ -11,8 +11,7 @@ import (
 
 // invocation is a call of a builtin function, or of a method of a builtin type.
 type invocation struct {
-	*meter
-	thread   *starlark.Thread
+	*machine
 	name     string
 	receiver starlark.Value
 	args     starlark.Tuple
@@ -51,27 +50,32 @@ var (
 	}
 )
 
-// builtins is every name that a file begins with, but for method.
-var builtins = func() starlark.StringDict {
-	all := starlark.StringDict{"None": starlark.None, "True": starlark.True, "False": starlark.False}
+// functions are the builtins that have no receiver.
+var functions = func() map[string]*native {
+	all := map[string]*native{}
 	for name, price := range functionPrices {
 		all[name] = priced(name, price)
 	}
 	all["$dict"] = all["dict"]
-	for name, hook := range hooks() {
-		all[name] = starlark.NewBuiltin(name,
-			func(thread *starlark.Thread, _ *starlark.Builtin, args starlark.Tuple, _ []starlark.Tuple) (starlark.Value, error) {
-				return hook(thread, meterOf(thread), args)
-			})
+	return all
+}()
+
+// predeclared is every name that a file begins with.
+var predeclared = func() starlark.StringDict {
+	all := interpreterHooks()
+	all["None"], all["True"], all["False"] = starlark.None, starlark.True, starlark.False
+	all["method"] = newNative("method", declare).value
+	for name, function := range functions {
+		all[name] = function.value
 	}
 	return all
 }()
 
 // methods is by type and name.
-var methods = func() map[string]map[string]*starlark.Builtin {
-	all := map[string]map[string]*starlark.Builtin{contextType: contextMethods(), pendingType: {"wait": builtin("wait", wait)}}
+var methods = func() map[string]map[string]*native {
+	all := map[string]map[string]*native{contextType: contextMethods(), pendingType: {"wait": newNative("wait", wait)}}
 	for kind, prices := range methodPrices {
-		all[kind] = map[string]*starlark.Builtin{}
+		all[kind] = map[string]*native{}
 		for name, price := range prices {
 			all[kind][name] = priced(name, price)
 		}
@@ -79,16 +83,38 @@ var methods = func() map[string]map[string]*starlark.Builtin {
 	return all
 }()
 
-func builtin(name string, run func(*invocation) (starlark.Value, error)) *starlark.Builtin {
-	return starlark.NewBuiltin(name,
+// native is a builtin function or method.
+type native struct {
+	run func(*invocation) (starlark.Value, error)
+	// value stands for it where the source does anything but call it by name.
+	value *starlark.Builtin
+}
+
+func newNative(name string, run func(*invocation) (starlark.Value, error)) *native {
+	n := &native{run: run}
+	n.value = starlark.NewBuiltin(name,
 		func(thread *starlark.Thread, b *starlark.Builtin, args starlark.Tuple, kwargs []starlark.Tuple) (starlark.Value, error) {
-			return run(&invocation{meterOf(thread), thread, name, b.Receiver(), args, kwargs})
+			return machineOf(thread).callNative(n, b.Receiver(), args, kwargs)
 		})
+	return n
+}
+
+func (m *machine) callNative(n *native, receiver starlark.Value, args starlark.Tuple, kwargs []starlark.Tuple) (starlark.Value, error) {
+	if m.nativeDepth == len(m.invocations) {
+		m.invocations = append(m.invocations, &invocation{machine: m})
+	}
+	call := m.invocations[m.nativeDepth]
+	call.name, call.receiver, call.args, call.kwargs = n.value.Name(), receiver, args, kwargs
+	m.nativeDepth++
+	result, err := n.run(call)
+	m.nativeDepth--
+	return result, err
 }
 
 // priced returns the library's function or method of that name, behind a charge.
-func priced(name string, price price) *starlark.Builtin {
-	return builtin(name, func(call *invocation) (starlark.Value, error) {
+func priced(name string, price price) *native {
+	function := starlark.Universe[name]
+	return newNative(name, func(call *invocation) (starlark.Value, error) {
 		steps, err := price(call)
 		if err == nil {
 			err = call.charge(steps)
@@ -96,7 +122,7 @@ func priced(name string, price price) *starlark.Builtin {
 		if err != nil {
 			return nil, err
 		}
-		original := starlark.Universe[name]
+		original := function
 		if call.receiver != nil {
 			original, _ = call.receiver.(starlark.HasAttrs).Attr(name) // Builtin types return no error.
 		}
@@ -203,7 +229,7 @@ func ordering(call *invocation) (int, error) {
 	}
 	for _, pair := range call.kwargs {
 		if function := pair[1]; pair[0] == starlark.String("key") {
-			pair[1] = builtin("key", func(call *invocation) (starlark.Value, error) { return sortKey(call, function) })
+			pair[1] = newNative("key", func(call *invocation) (starlark.Value, error) { return sortKey(call, function) }).value
 		}
 	}
 	return comparisons * call.weighArguments(call.args, call.kwargs), nil

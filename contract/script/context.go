@@ -7,6 +7,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/contract/internal/fault"
+	"harbourline.example/calltree/contract/internal/verbatim"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 )
@@ -16,6 +17,7 @@ const (
 	pendingType = "pending call"
 
 	records  = contract.Records[any]("")
+	written  = contract.Records[verbatim.JSON]("")
 	balances = contract.Balances("")
 
 	hostSteps   = 32 // for each use of the context
@@ -61,32 +63,38 @@ var properties = map[string]func(contract.Context) starlark.Value{
 // operation is a method of the context. Each takes a key, a name or a code first, which is its subject.
 type operation func(call *invocation, ctx contract.Context, subject string) (starlark.Value, error)
 
-func contextMethods() map[string]*starlark.Builtin {
-	all := map[string]*starlark.Builtin{}
+func contextMethods() map[string]*native {
+	all := map[string]*native{}
 	for name, operate := range map[string]operation{
 		"get": reading(records.Get), "get_for_update": reading(records.GetForUpdate), "peek": reading(records.Peek),
-		"put": writing(records.Put), "insert": writing(records.Insert), "delete": doing(records.Delete), "scan": scan,
+		"put": writing(written.Put), "insert": writing(written.Insert), "delete": doing(records.Delete), "scan": scan,
 		"open": asking(balances.Open), "credit": moving(balances.Credit), "debit": moving(balances.Debit), "balance": balance,
 		"start": start, "call": callAndWait, "forward": forward,
-		"emit": writing(contract.Context.Emit), "reject": reject,
+		"emit": writing(emit), "reject": reject,
 		"signed_by": asking(contract.Context.SignedBy), "require_signer": doing(contract.Context.RequireSigner),
 	} {
-		all[name] = builtin(name, func(call *invocation) (starlark.Value, error) {
-			var subject starlark.String
-			if err := starlark.UnpackPositionalArgs(name, call.args[:min(1, len(call.args))], nil, 1, &subject); err != nil {
-				return nil, err
-			}
-			if err := call.charge(hostSteps + call.weigh(subject)); err != nil {
-				return nil, err
-			}
-			if err := checkText(subject); err != nil {
+		all[name] = newNative(name, func(call *invocation) (starlark.Value, error) {
+			subject, err := call.subject()
+			if err != nil {
 				return nil, err
 			}
 			call.args = call.args[1:]
-			return operate(call, call.receiver.(*context).Context, string(subject))
+			return operate(call, call.receiver.(*context).Context, subject)
 		})
 	}
 	return all
+}
+
+// subject takes the first argument, and pays for the use of the context.
+func (call *invocation) subject() (string, error) {
+	var subject string
+	if err := starlark.UnpackPositionalArgs(call.name, call.args[:min(1, len(call.args))], nil, 1, &subject); err != nil {
+		return "", err
+	}
+	if err := call.charge(hostSteps + call.weigh(call.args[0])); err != nil {
+		return "", err
+	}
+	return subject, checkText(starlark.String(subject))
 }
 
 // unpack takes the arguments after the subject.
@@ -94,9 +102,16 @@ func (call *invocation) unpack(namesAndVariables ...any) error {
 	return starlark.UnpackArgs(call.name, call.args, call.kwargs, namesAndVariables...)
 }
 
+// noArguments is the default for the arguments of a call.
+var noArguments = func() starlark.Value {
+	empty := new(starlark.Dict)
+	empty.Freeze()
+	return empty
+}()
+
 // operand takes the one argument after the subject, as JSON.
-func (call *invocation) operand(name string) (any, error) {
-	var value starlark.Value = new(starlark.Dict)
+func (call *invocation) operand(name string) (verbatim.JSON, error) {
+	value := noArguments
 	if err := call.unpack(name, &value); err != nil {
 		return nil, err
 	}
@@ -132,7 +147,9 @@ func reading(read func(contract.Context, string) (any, bool)) operation {
 	}
 }
 
-func writing(write func(contract.Context, string, any)) operation {
+func emit(ctx contract.Context, name string, data verbatim.JSON) { ctx.Emit(name, data) }
+
+func writing(write func(contract.Context, string, verbatim.JSON)) operation {
 	return func(call *invocation, ctx contract.Context, subject string) (starlark.Value, error) {
 		data, err := call.operand("value")
 		if err != nil {
@@ -194,7 +211,7 @@ func start(call *invocation, ctx contract.Context, method string) (starlark.Valu
 	if err != nil {
 		return nil, err
 	}
-	return &pending{pendingType, contract.Remote[any, any](method).Start(ctx, args)}, nil
+	return &pending{pendingType, contract.Remote[verbatim.JSON, any](method).Start(ctx, args)}, nil
 }
 
 func wait(call *invocation) (starlark.Value, error) {
@@ -209,17 +226,17 @@ func callAndWait(call *invocation, ctx contract.Context, method string) (starlar
 	if err != nil {
 		return nil, err
 	}
-	return call.fromJSON(contract.Remote[any, any](method).Call(ctx, args))
+	return call.fromJSON(contract.Remote[verbatim.JSON, any](method).Call(ctx, args))
 }
 
 // forward does not return, unless its arguments are wrong.
 func forward(call *invocation, ctx contract.Context, method string) (starlark.Value, error) {
-	var args starlark.Value = new(starlark.Dict)
+	args := noArguments
 	var fields *starlark.Dict
 	if err := call.unpack("args?", &args, "fields?", &fields); err != nil {
 		return nil, err
 	}
-	remote := contract.Remote[any, any](method)
+	remote := contract.Remote[verbatim.JSON, any](method)
 	data, err := call.toJSON(args)
 	if err != nil {
 		return nil, err

@@ -2,7 +2,6 @@ package script
 
 import (
 	"fmt"
-	"maps"
 	"runtime"
 	"strings"
 	"testing"
@@ -121,25 +120,30 @@ func TestRangesThatTheLibraryGetsWrongAreRefused(t *testing.T) {
 
 // What a contract is charged decides which calls fail, so it must be the same in every release.
 func TestChargesArePinned(t *testing.T) {
-	program, err := compile("c", atTopLevel(`d = {k: len(k) for k in "the quick brown fox".split(" ")}
+	file, _, err := compile("c", atTopLevel(`d = {k: len(k) for k in "the quick brown fox".split(" ")}
 d["the"] += 2
-return "%s: %d" % (",".join(sorted(d, key = lambda k: -d[k])[1:]), max(d.values()) * 3)`)+"\n", withMethod(builtins))
+return "%s: %d" % (",".join(sorted(d, key = lambda k: -d[k])[1:]), max(d.values()) * 3)`)+"\n")
 	if err != nil {
 		t.Fatal(err)
 	}
-	thread, m := newThread(limits.ScriptSteps)
-	globals, err := program.Init(thread, withMethod(builtins))
-	if spent := m.budget - m.left; err != nil || globals["kept"] != starlark.String("quick,brown,fox: 15") || spent != 687 {
+	m := topLevelMachine()
+	globals, err := translated(m, file)
+	if spent := m.budget - m.left; err != nil || globals["kept"] != starlark.String("quick,brown,fox: 15") || spent != 687+declaring {
 		t.Errorf("got %v and %v in %d steps", globals["kept"], err, spent)
 	}
 }
 
-// withMethod adds a method builtin that declares nothing.
-func withMethod(names starlark.StringDict) starlark.StringDict {
-	all := starlark.StringDict{"method": starlark.Universe["bool"]}
-	maps.Copy(all, names)
-	return all
+// declaring is what the call of method in atTopLevel costs.
+const declaring = 3
+
+func topLevelMachine() *machine {
+	m := newMachine(limits.ScriptSteps)
+	m.declared = declarations{}
+	return m
 }
+
+// unguarded lets the plain interpreter run atTopLevel.
+var unguarded = starlark.StringDict{"method": starlark.Universe["bool"]}
 
 // FuzzGuard checks that any source ends within the memory of its budget, and that whatever the guard lets finish has
 // the value that the plain interpreter gives it.
@@ -157,20 +161,20 @@ func FuzzGuard(f *testing.F) {
 		if err := compileWithinMemory(t, source); err != nil && strings.Contains(err.Error(), "panicked") {
 			t.Error(err)
 		}
-		program, err := compile("c", source, withMethod(builtins))
+		file, _, err := compile("c", source)
 		if err != nil {
 			return
 		}
-		thread, m := newThread(limits.ScriptSteps)
-		guarded, err := program.Init(thread, withMethod(builtins))
+		m := topLevelMachine()
+		guarded, err := translated(m, file)
 		if err != nil || guarded["kept"] == nil || m.charge(m.weigh(guarded["kept"])) != nil {
 			return
 		}
-		_, plain, err := starlark.SourceProgramOptions(&syntax.FileOptions{}, "c", source, withMethod(nil).Has)
+		_, plain, err := starlark.SourceProgramOptions(&syntax.FileOptions{}, "c", source, unguarded.Has)
 		if err != nil {
 			t.Fatalf("only the guarded source compiles: %v", err)
 		}
-		want, err := plain.Init(new(starlark.Thread), withMethod(nil))
+		want, err := plain.Init(new(starlark.Thread), unguarded)
 		if err != nil || guarded["kept"].String() != want["kept"].String() {
 			t.Errorf("guarded: %v\nplain: %v, %v", guarded["kept"], want["kept"], err)
 		}

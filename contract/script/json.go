@@ -1,21 +1,29 @@
 package script
 
 import (
-	"encoding/json"
 	"errors"
-	"maps"
 	"math/big"
 	"slices"
+	"strconv"
+	"strings"
 	"unicode/utf8"
 
+	"github.com/segmentio/encoding/json"
 	"go.starlark.net/starlark"
 
 	"harbourline.example/calltree/contract/internal/fault"
+	"harbourline.example/calltree/contract/internal/verbatim"
 	"harbourline.example/calltree/internal/protocol/reason"
 )
 
+// Most objects have no more members, and most texts no more bytes, than these.
+const (
+	usualMembers = 8
+	usualBytes   = 64
+)
+
 // fromJSON converts what package contract has decoded. An object's keys are put in order.
-func (m *meter) fromJSON(data any) (starlark.Value, error) {
+func (m *machine) fromJSON(data any) (starlark.Value, error) {
 	if err := m.charge(1); err != nil {
 		return nil, err
 	}
@@ -56,12 +64,17 @@ func integer(number json.Number) (starlark.Value, error) {
 	return value, checkInt(value)
 }
 
-func (m *meter) fromObject(object map[string]any) (starlark.Value, error) {
+func (m *machine) fromObject(object map[string]any) (starlark.Value, error) {
 	if err := m.charge(fillSteps(len(object))); err != nil {
 		return nil, err
 	}
-	dict := starlark.NewDict(len(object))
-	for _, name := range slices.Sorted(maps.Keys(object)) {
+	names := make([]string, 0, usualMembers)
+	for name := range object {
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	dict := m.newDict()
+	for _, name := range names {
 		value, err := m.fromJSON(object[name])
 		if err == nil {
 			err = errors.Join(m.charge(len(name)/bytesPerStep), dict.SetKey(starlark.String(name), value))
@@ -73,47 +86,80 @@ func (m *meter) fromObject(object map[string]any) (starlark.Value, error) {
 	return dict, nil
 }
 
-// toJSON converts a value for package contract to encode.
-func (m *meter) toJSON(value starlark.Value) (any, error) {
+// toJSON writes a value as package contract writes Go's maps and slices.
+func (m *machine) toJSON(value starlark.Value) (verbatim.JSON, error) {
 	if err := m.charge(2 * m.weigh(value)); err != nil {
 		return nil, err
 	}
-	return plain(value)
+	if err := m.checkJSON(value); err != nil {
+		return nil, err
+	}
+	return m.appendJSON(make([]byte, 0, usualBytes), value), nil
 }
 
-func plain(value starlark.Value) (data any, err error) {
+// checkJSON finds the first part that cannot be written, in the order in which a dict was filled.
+func (m *meter) checkJSON(value starlark.Value) (err error) {
 	switch value := value.(type) {
-	case starlark.NoneType:
-		return nil, nil
-	case starlark.Bool:
-		return bool(value), nil
-	case starlark.Int:
-		return json.Number(value.String()), nil
+	case starlark.NoneType, starlark.Bool, starlark.Int:
 	case starlark.String:
-		return string(value), checkText(value)
-	case starlark.Indexable:
-		elements := make([]any, value.Len())
-		for i := 0; i < len(elements) && err == nil; i++ {
-			elements[i], err = plain(value.Index(i))
-		}
-		return elements, err
+		return checkText(value)
 	case *starlark.Dict:
-		object := make(map[string]any, value.Len())
-		for key, element := range value.Entries() {
-			name, ok := key.(starlark.String)
-			if !ok {
-				return nil, fault.New(reason.ScriptJSONKey, key.Type())
-			}
-			if err = checkText(name); err == nil {
-				object[string(name)], err = plain(element)
-			}
-			if err != nil {
-				return nil, err
+		members := m.membersOf(value)
+		for i := 0; i < len(members) && err == nil; i++ {
+			if name, ok := members[i].key.(starlark.String); !ok {
+				err = fault.New(reason.ScriptJSONKey, members[i].key.Type())
+			} else if err = checkText(name); err == nil {
+				err = m.checkJSON(members[i].value)
 			}
 		}
-		return object, nil
+		m.drop(members)
+	case starlark.Indexable:
+		for i := 0; i < value.Len() && err == nil; i++ {
+			err = m.checkJSON(value.Index(i))
+		}
+	default:
+		return fault.New(reason.ScriptUnwritable, value.Type())
 	}
-	return nil, fault.New(reason.ScriptUnwritable, value.Type())
+	return err
+}
+
+func (m *meter) appendJSON(text []byte, value starlark.Value) []byte {
+	switch value := value.(type) {
+	case starlark.Bool:
+		return strconv.AppendBool(text, bool(value))
+	case starlark.Int:
+		if small, fits := value.Int64(); fits {
+			return strconv.AppendInt(text, small, 10)
+		}
+		return append(text, value.String()...)
+	case starlark.String:
+		return json.AppendEscape(text, string(value), 0)
+	case *starlark.Dict:
+		members := m.membersOf(value)
+		slices.SortFunc(members, func(a, b member) int {
+			return strings.Compare(string(a.key.(starlark.String)), string(b.key.(starlark.String)))
+		})
+		text = append(text, '{')
+		for i, each := range members {
+			text = m.appendJSON(append(m.appendJSON(separated(text, i), each.key), ':'), each.value)
+		}
+		m.drop(members)
+		return append(text, '}')
+	case starlark.Indexable:
+		text = append(text, '[')
+		for i := range value.Len() {
+			text = m.appendJSON(separated(text, i), value.Index(i))
+		}
+		return append(text, ']')
+	}
+	return append(text, "null"...)
+}
+
+func separated(text []byte, earlier int) []byte {
+	if earlier == 0 {
+		return text
+	}
+	return append(text, ',')
 }
 
 // checkText catches a string that was sliced in the middle of a character, which JSON would silently alter.

@@ -24,27 +24,39 @@ type meter struct {
 	tooDeep      bool
 	// weighed counts the values that weigh has visited. A run can fail after weighing and before the charge.
 	weighed int
+
+	// members holds the entries of the dicts that are being walked. collect is addMember, bound once.
+	members []member
+	collect func(key, value starlark.Value) bool
 }
 
-const meterKey = "meter"
+type member struct{ key, value starlark.Value }
 
-func newThread(budget int) (*starlark.Thread, *meter) {
-	thread, m := new(starlark.Thread), &meter{budget: budget, left: budget}
-	thread.SetLocal(meterKey, m)
-	return thread, m
+func (m *meter) addMember(key, value starlark.Value) bool {
+	m.members = append(m.members, member{key, value})
+	return true
 }
 
-func meterOf(thread *starlark.Thread) *meter { return thread.Local(meterKey).(*meter) }
+// membersOf lists a dict's entries without allocating. The caller passes them to drop when it has done with them.
+func (m *meter) membersOf(dict *starlark.Dict) []member {
+	base := len(m.members)
+	dict.Entries()(m.collect)
+	return m.members[base:]
+}
+
+func (m *meter) drop(members []member) { m.members = m.members[:len(m.members)-len(members)] }
 
 func (m *meter) charge(steps int) error {
 	if m.tooDeep {
 		return errNesting
 	}
 	if m.left -= steps; m.left < 0 {
-		return fault.New(reason.ScriptSteps, m.budget)
+		return m.exhausted()
 	}
 	return nil
 }
+
+func (m *meter) exhausted() error { return fault.New(reason.ScriptSteps, m.budget) }
 
 // spent is the work that the run has done. A charge that was refused counts only up to the budget.
 func (m *meter) spent() int { return min(max(m.budget-m.left, m.weighed), m.budget) }
@@ -54,7 +66,10 @@ func (m *meter) spent() int { return min(max(m.budget-m.left, m.weighed), m.budg
 func (m *meter) weigh(value starlark.Value) int { return m.add(0, value, 0) }
 
 func (m *meter) weighArguments(args starlark.Tuple, kwargs []starlark.Tuple) int {
-	total := m.weigh(args)
+	total := m.weigh(nil) // This is weigh(args), which would allocate.
+	for i := 0; i < len(args) && total <= m.left; i++ {
+		total = m.add(total, args[i], 1)
+	}
 	for _, pair := range kwargs {
 		total = m.add(total, pair, 0)
 	}
@@ -68,6 +83,7 @@ func (m *meter) add(total int, value starlark.Value, depth int) int {
 	total++
 	m.weighed++
 	switch value := value.(type) {
+	case nil, starlark.Int, starlark.Bool:
 	case starlark.String:
 		total += len(value) / bytesPerStep
 	case starlark.Indexable: // a list, tuple or range
@@ -76,12 +92,14 @@ func (m *meter) add(total int, value starlark.Value, depth int) int {
 		}
 	case *starlark.Dict:
 		total += value.Len() * lookUpSteps(value)
-		for key, element := range value.Entries() {
-			total = m.add(m.add(total, key, depth+1), element, depth+1)
+		members := m.membersOf(value)
+		for _, each := range members {
+			total = m.add(m.add(total, each.key, depth+1), each.value, depth+1)
 		}
+		m.drop(members)
 	case *starlark.Builtin:
 		total = m.add(total, value.Receiver(), depth+1)
-	case *starlark.Function:
+	case callable:
 		for i := range value.NumParams() {
 			total = m.add(total, value.ParamDefault(i), depth+1)
 		}

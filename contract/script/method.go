@@ -10,6 +10,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/contract/internal/fault"
+	"harbourline.example/calltree/contract/internal/verbatim"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -17,44 +18,46 @@ import (
 
 // method is a function that calls may name. Its first parameter is the context, and the rest are the call's arguments.
 type method struct {
-	function   *starlark.Function
+	function   callable
 	parameters []parameter
-	rules      []contract.Rule
+	// rules is good only for Allows.
+	rules contract.Handler
 	// ruleSteps is the cost of searching the rules' lists.
 	ruleSteps int
+	// format1 returns the same method on the library's interpreter.
+	format1 func() *method
 }
 
 type parameter struct {
-	name     string
-	kind     string // as Value.Type gives it
-	optional bool
+	name      string
+	kind      string         // as Value.Type gives it
+	byDefault starlark.Value // nil if the argument is required
 }
 
 // kinds maps the builtins that stand for types in a declaration to those types.
 var kinds = map[starlark.Value]string{
-	builtins["str"]: "string", builtins["int"]: "int", builtins["bool"]: "bool", builtins["list"]: "list", builtins["dict"]: "dict",
+	functions["str"].value: "string", functions["int"].value: "int", functions["bool"].value: "bool",
+	functions["list"].value: "list", functions["dict"].value: "dict",
 }
 
 type declarations map[string]*method
 
 // declare is the builtin method(function, takes, any_member, signed_by, called_by).
-func (d declarations) declare(
-	thread *starlark.Thread, b *starlark.Builtin, args starlark.Tuple, kwargs []starlark.Tuple,
-) (starlark.Value, error) {
-	if thread.CallFrame(thread.CallStackDepth()-1).Name != "<toplevel>" {
+func declare(call *invocation) (starlark.Value, error) {
+	d := call.declared
+	if d == nil {
 		return nil, fault.New(reason.ScriptLateMethod)
 	}
-	m := meterOf(thread)
-	if err := m.charge(m.weighArguments(args, kwargs)); err != nil {
+	if err := call.charge(call.weighArguments(call.args, call.kwargs)); err != nil {
 		return nil, err
 	}
 	var (
-		function           *starlark.Function
+		function           functionArgument
 		takes              = new(starlark.Dict)
 		anyMember          bool
 		signedBy, calledBy stringList
 	)
-	err := starlark.UnpackArgs(b.Name(), args, kwargs,
+	err := call.unpack(
 		"function", &function, "takes?", &takes, "any_member?", &anyMember, "signed_by?", &signedBy, "called_by?", &calledBy)
 	if err != nil {
 		return nil, err
@@ -66,19 +69,22 @@ func (d declarations) declare(
 	if d[name] != nil {
 		return nil, fault.New(reason.ScriptMethodTwice, name)
 	}
-	parameters, err := parametersOf(function, takes)
+	parameters, err := parametersOf(function.callable, takes)
 	if err != nil {
 		return nil, fault.At(name, err)
 	}
 	rules := []contract.Rule{contract.SignedBy(signedBy...), contract.CalledBy(calledBy...)}
-	d[name] = &method{function, parameters, rules, len(signedBy) + len(calledBy)}
 	if anyMember {
-		d[name].rules = append(d[name].rules, contract.AnyMember)
+		rules = append(rules, contract.AnyMember)
+	}
+	d[name] = &method{
+		function: function.callable, parameters: parameters,
+		rules: contract.Func[struct{}, struct{}](nil, rules...), ruleSteps: len(signedBy) + len(calledBy),
 	}
 	return starlark.None, nil
 }
 
-func parametersOf(function *starlark.Function, takes *starlark.Dict) ([]parameter, error) {
+func parametersOf(function callable, takes *starlark.Dict) ([]parameter, error) {
 	if function.NumParams() == 0 {
 		return nil, fault.New(reason.ScriptNoContext)
 	}
@@ -90,12 +96,22 @@ func parametersOf(function *starlark.Function, takes *starlark.Dict) ([]paramete
 		if kinds[kind] == "" {
 			return nil, fault.New(reason.ScriptUntyped, fault.Quote(name))
 		}
-		parameters = append(parameters, parameter{name, kinds[kind], function.ParamDefault(i) != nil})
+		parameters = append(parameters, parameter{name, kinds[kind], function.ParamDefault(i)})
 	}
 	if takes.Len() > len(parameters) {
 		return nil, fault.New(reason.ScriptStrayType)
 	}
 	return parameters, nil
+}
+
+type functionArgument struct{ callable }
+
+// Unpack implements starlark.Unpacker.
+func (f *functionArgument) Unpack(value starlark.Value) error {
+	if f.callable, _ = value.(callable); f.callable == nil {
+		return fmt.Errorf("got %s, want function", value.Type())
+	}
+	return nil
 }
 
 type stringList []string
@@ -119,14 +135,21 @@ func (s *stringList) Unpack(value starlark.Value) error {
 // Allows implements contract.Handler.
 func (m *method) Allows(host contract.Host) bool {
 	spend(host, m.ruleSteps)
-	return m.on(host, nil).Allows(host)
+	return m.rules.Allows(host)
 }
 
 // Run implements contract.Handler.
 func (m *method) Run(host contract.Host, args []byte) []byte {
-	thread, meter := newThread(limits.ScriptSteps)
-	defer func() { spend(host, len(args)/decodedBytesPerStep+meter.spent()) }()
-	return m.on(host, thread).Run(host, args)
+	run := borrowMachine(limits.ScriptSteps)
+	defer func() {
+		spend(host, len(args)/decodedBytesPerStep+run.spent())
+		run.release()
+	}()
+	run.method, run.context = m, context{handle: contextType, host: host}
+	if fault.Format1(host) {
+		run.method = m.format1()
+	}
+	return run.handler.Run(host, args)
 }
 
 // decodedBytesPerStep prices the decoding of arguments, which comes before the method's own budget applies.
@@ -138,58 +161,56 @@ func spend(host contract.Host, steps int) {
 	}
 }
 
-// on returns the method as a Go function that runs on a thread.
-func (m *method) on(host contract.Host, thread *starlark.Thread) contract.Handler {
-	return contract.Func(func(ctx contract.Context, args map[string]any) (any, error) {
-		return m.run(thread, &context{contextType, ctx, host}, args)
-	}, m.rules...)
-}
-
-func (m *method) run(thread *starlark.Thread, ctx *context, args map[string]any) (any, error) {
-	meter := meterOf(thread)
-	kwargs, err := m.bind(meter, args)
-	if err != nil {
-		fault.At("arguments", err).Reject(ctx.host, contract.Invalid)
+// runMethod is the machine's method as a Go function.
+func (m *machine) runMethod(ctx contract.Context, args map[string]any) (verbatim.JSON, error) {
+	m.context.Context = ctx
+	if err := m.pushArguments(args); err != nil {
+		fault.At("arguments", err).Reject(m.context.host, contract.Invalid)
 	}
-	result, err := starlark.Call(thread, m.function, starlark.Tuple{ctx}, kwargs)
+	result, err := m.run(m.method.function, m.stack)
 	if err != nil {
-		return nil, located(m.function.Position().String(), err)
+		return nil, err
 	}
 	if result == starlark.None {
-		return struct{}{}, nil
+		return verbatim.JSON("{}"), nil
 	}
-	data, err := meter.toJSON(result)
+	text, err := m.toJSON(result)
 	if err != nil {
-		return nil, fault.At(m.function.Position().String(), fault.At("the result", err))
+		return nil, fault.At(m.method.function.Position().String(), fault.At("the result", err))
 	}
-	return data, nil
+	return text, nil
 }
 
-// bind checks a call's arguments as strictly as a Go method's.
-func (m *method) bind(meter *meter, args map[string]any) ([]starlark.Tuple, error) {
+// pushArguments checks a call's arguments as strictly as a Go method's.
+func (m *machine) pushArguments(args map[string]any) error {
 	if args == nil {
-		return nil, fault.New(reason.JSONNotObject)
+		return fault.New(reason.JSONNotObject)
 	}
-	kwargs := make([]starlark.Tuple, 0, len(m.parameters))
-	for _, p := range m.parameters {
+	m.stack = append(m.stack, &m.context)
+	unknown := len(args)
+	for _, p := range m.method.parameters {
 		data, given := args[p.name]
-		if !given && p.optional {
+		if !given && p.byDefault != nil {
+			m.stack = append(m.stack, p.byDefault)
 			continue
 		} else if !given {
-			return nil, fault.New(reason.JSONMissingField, fault.Quote(p.name))
+			return fault.New(reason.JSONMissingField, fault.Quote(p.name))
 		}
-		value, err := meter.fromJSON(data)
+		value, err := m.fromJSON(data)
 		if err != nil {
-			return nil, fault.At(fault.Quote(p.name), err)
+			return fault.At(fault.Quote(p.name), err)
 		}
 		if value.Type() != p.kind {
-			return nil, fault.At(fault.Quote(p.name), fault.New(reason.ScriptArgumentType, p.kind))
+			return fault.At(fault.Quote(p.name), fault.New(reason.ScriptArgumentType, p.kind))
 		}
-		kwargs = append(kwargs, starlark.Tuple{starlark.String(p.name), value})
+		m.stack = append(m.stack, value)
+		unknown--
+	}
+	if unknown == 0 {
+		return nil
+	}
+	for _, p := range m.method.parameters {
 		delete(args, p.name)
 	}
-	if len(args) > 0 {
-		return nil, fault.New(reason.JSONUnknownField, fault.Quote(slices.Min(slices.Collect(maps.Keys(args)))))
-	}
-	return kwargs, nil
+	return fault.New(reason.JSONUnknownField, fault.Quote(slices.Min(slices.Collect(maps.Keys(args)))))
 }

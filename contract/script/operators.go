@@ -4,16 +4,18 @@ import (
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
 
+	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/contract/internal/fault"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 )
 
-// hook is a builtin that the guard calls, always with the right arguments.
-type hook func(*starlark.Thread, *meter, starlark.Tuple) (starlark.Value, error)
+// hook is a builtin that the guard calls with one or two operands.
+type hook func(m *machine, x, y starlark.Value) (starlark.Value, error)
 
-func hooks() map[string]hook {
-	all := map[string]hook{"$step": step, "$key": key, "$container": container, "$copied": copied, "$attribute": attribute}
+// hooks has all but $step and $attribute, whose operands are partly constant.
+var hooks = func() map[string]hook {
+	all := map[string]hook{"$key": key, "$container": container, "$copied": copied}
 	for _, op := range []syntax.Token{syntax.EQL, syntax.NEQ, syntax.LT, syntax.LE, syntax.GT, syntax.GE} {
 		all["$"+op.String()] = comparison(op)
 	}
@@ -28,57 +30,47 @@ func hooks() map[string]hook {
 		all["$"+op.String()], all["$"+augmented.String()] = binary(op), inPlace(op)
 	}
 	return all
-}
+}()
 
-func step(thread *starlark.Thread, m *meter, args starlark.Tuple) (starlark.Value, error) {
-	if thread.CallStackDepth() > limits.ScriptCallDepth+1 {
-		return nil, fault.New(reason.ScriptCallDepth, limits.ScriptCallDepth)
-	}
-	steps, _ := args[0].(starlark.Int).Int64()
-	return starlark.None, m.charge(int(steps))
-}
-
-func key(_ *starlark.Thread, m *meter, args starlark.Tuple) (starlark.Value, error) {
-	if err := checkKey(args[0]); err != nil {
+func key(m *machine, x, _ starlark.Value) (starlark.Value, error) {
+	if err := checkKey(x); err != nil {
 		return nil, err
 	}
-	return args[0], m.charge(m.weigh(args[0]))
+	return x, m.charge(m.weigh(x))
 }
 
-func container(_ *starlark.Thread, m *meter, args starlark.Tuple) (starlark.Value, error) {
-	if dict, ok := args[0].(*starlark.Dict); ok {
+func container(m *machine, x, _ starlark.Value) (starlark.Value, error) {
+	if dict, ok := x.(*starlark.Dict); ok {
 		return dict, m.charge(lookUpSteps(dict))
 	}
-	return args[0], nil
+	return x, nil
 }
 
-func copied(_ *starlark.Thread, m *meter, args starlark.Tuple) (starlark.Value, error) {
-	return args[0], m.charge(m.weigh(args[0]))
-}
+func copied(m *machine, x, _ starlark.Value) (starlark.Value, error) { return x, m.charge(m.weigh(x)) }
 
 func comparison(op syntax.Token) hook {
-	return func(_ *starlark.Thread, m *meter, args starlark.Tuple) (starlark.Value, error) {
-		if args[0].Type() == args[1].Type() {
-			if err := m.charge(m.weigh(args[0]) + m.weigh(args[1])); err != nil {
+	return func(m *machine, x, y starlark.Value) (starlark.Value, error) {
+		if x.Type() == y.Type() {
+			if err := m.charge(m.weigh(x) + m.weigh(y)); err != nil {
 				return nil, err
 			}
 		}
-		holds, err := starlark.CompareDepth(op, args[0], args[1], limits.ScriptNesting+2)
+		holds, err := starlark.CompareDepth(op, x, y, limits.ScriptNesting+2)
 		return starlark.Bool(holds), err
 	}
 }
 
 func binary(op syntax.Token) hook {
-	return func(_ *starlark.Thread, m *meter, args starlark.Tuple) (starlark.Value, error) {
-		if err := m.charge(binarySteps(m, op, args[0], args[1])); err != nil {
+	return func(m *machine, x, y starlark.Value) (starlark.Value, error) {
+		if err := m.charge(binarySteps(&m.meter, op, x, y)); err != nil {
 			return nil, err
 		}
-		if n, ok := args[0].(starlark.Int); ok && (op == syntax.IN || op == syntax.NOT_IN) && args[1].Type() == "range" {
+		if n, ok := x.(starlark.Int); ok && (op == syntax.IN || op == syntax.NOT_IN) && y.Type() == "range" {
 			if _, err := starlark.AsInt32(n); err != nil { // The library would not find it.
 				return nil, fault.New(reason.ScriptRangeSearch)
 			}
 		}
-		result, err := starlark.Binary(op, args[0], args[1])
+		result, err := starlark.Binary(op, x, y)
 		if err != nil {
 			return nil, err
 		}
@@ -122,28 +114,57 @@ func repeatSteps(m *meter, sequence, times starlark.Value) int {
 // inPlace is an augmented assignment, which changes a list or a dict rather than making a new one.
 func inPlace(op syntax.Token) hook {
 	otherwise := binary(op)
-	return func(thread *starlark.Thread, m *meter, args starlark.Tuple) (starlark.Value, error) {
-		var name string
-		switch kind := args[0].Type(); {
-		case op == syntax.PLUS && kind == "list":
-			name = "extend"
-		case op == syntax.PIPE && kind == "dict":
-			name = "update"
-		default:
-			return otherwise(thread, m, args)
+	return func(m *machine, x, y starlark.Value) (starlark.Value, error) {
+		var method *native
+		if _, ok := x.(*starlark.List); ok && op == syntax.PLUS {
+			method = methods["list"]["extend"]
+		} else if _, ok := x.(*starlark.Dict); ok && op == syntax.PIPE {
+			method = methods["dict"]["update"]
+		} else {
+			return otherwise(m, x, y)
 		}
-		_, err := starlark.Call(thread, methods[args[0].Type()][name].BindReceiver(args[0]), args[1:], nil)
-		return args[0], err
+		_, err := m.callNative(method, x, starlark.Tuple{y}, nil)
+		return x, err
 	}
 }
 
-func attribute(_ *starlark.Thread, _ *meter, args starlark.Tuple) (starlark.Value, error) {
-	receiver, name := args[0], string(args[1].(starlark.String))
-	if method := methods[receiver.Type()][name]; method != nil {
-		return method.BindReceiver(receiver), nil
+// attribute is what a name after a dot can mean.
+type attribute struct {
+	name     string
+	methods  []methodOfType
+	property func(contract.Context) starlark.Value
+}
+
+type methodOfType struct {
+	kind   string
+	method *native
+}
+
+func attributeNamed(name string) *attribute {
+	a := &attribute{name: name, property: properties[name]}
+	for kind, all := range methods {
+		if all[name] != nil {
+			a.methods = append(a.methods, methodOfType{kind, all[name]})
+		}
 	}
-	if ctx, ok := receiver.(*context); ok && properties[name] != nil {
-		return properties[name](ctx.Context), nil
+	return a
+}
+
+func (a *attribute) methodOf(receiver starlark.Value) *native {
+	for _, each := range a.methods {
+		if each.kind == receiver.Type() {
+			return each.method
+		}
 	}
-	return nil, fault.New(reason.ScriptAttribute, receiver.Type(), name)
+	return nil
+}
+
+func (a *attribute) of(receiver starlark.Value) (starlark.Value, error) {
+	if method := a.methodOf(receiver); method != nil {
+		return method.value.BindReceiver(receiver), nil
+	}
+	if ctx, ok := receiver.(*context); ok && a.property != nil {
+		return a.property(ctx.Context), nil
+	}
+	return nil, fault.New(reason.ScriptAttribute, receiver.Type(), a.name)
 }

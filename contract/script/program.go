@@ -3,10 +3,12 @@
 package script
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"go.starlark.net/resolve"
 	"go.starlark.net/starlark"
@@ -33,17 +35,37 @@ func Compile(name, source string) (_ contract.Program, err error) {
 	if len(source) > limits.SourceBytes {
 		return nil, fault.New(reason.ScriptTooLarge, path, limits.SourceBytes)
 	}
-	declared := declarations{}
-	predeclared := maps.Clone(builtins)
-	predeclared["method"] = starlark.NewBuiltin("method", declared.declare)
-	compiled, err := compile(path, strings.TrimPrefix(source, "\ufeff"), predeclared)
+	source = strings.TrimPrefix(source, "\ufeff")
+	file, _, err := compile(path, source)
 	if err != nil {
 		return nil, err
 	}
-	thread, m := newThread(limits.ScriptSteps)
-	globals, err := compiled.Init(thread, predeclared)
+	// The top level has no effects, so it can run again for format 1.
+	format1 := sync.OnceValues(func() (*program, error) {
+		_, bytecode, _ := compile(path, source) // It has compiled once.
+		return load(path, func(m *machine) (starlark.StringDict, error) { return interpreted(m, bytecode) })
+	})
+	p, err := load(path, func(m *machine) (starlark.StringDict, error) { return translated(m, file) })
 	if err != nil {
-		return nil, located(path, err)
+		_, worded := format1() // No host says which format asks, and format 1 certified the words of a refusal.
+		return nil, cmp.Or(worded, err)
+	}
+	for name, m := range p.methods {
+		m.format1 = func() *method {
+			old, _ := format1() // Both ways of running a file accept the same ones.
+			return old.methods[name]
+		}
+	}
+	return p, nil
+}
+
+// load runs a file's top level, and gathers what it declares.
+func load(path string, topLevel func(*machine) (starlark.StringDict, error)) (*program, error) {
+	m, declared := newMachine(limits.ScriptSteps), declarations{}
+	m.declared, m.dictsUsed = declared, reusedDicts // A global dict should not keep the machine alive.
+	globals, err := topLevel(m)
+	if err != nil {
+		return nil, err
 	}
 	if len(declared) == 0 {
 		return nil, fault.New(reason.ScriptNoMethod, path)
@@ -64,17 +86,16 @@ func Compile(name, source string) (_ contract.Program, err error) {
 	reachable.Freeze()
 
 	if rule, defined := globals[readRule]; defined {
-		if function, ok := rule.(*starlark.Function); !ok || function.NumParams() != 2 {
+		if program.readRule, _ = rule.(callable); program.readRule == nil || program.readRule.NumParams() != 2 {
 			return nil, fault.At(path, fault.New(reason.ScriptReadRule))
 		}
-		program.readRule = rule
 	}
 	return program, nil
 }
 
 type program struct {
 	methods  declarations
-	readRule starlark.Value
+	readRule callable
 }
 
 // Method implements contract.Program.
@@ -96,25 +117,27 @@ func (p *program) MayReadMetered(member, key string) (allowed bool, steps int) {
 	if p.readRule == nil {
 		return false, 0
 	}
-	thread, m := newThread(limits.ScriptReadSteps)
-	verdict, err := starlark.Call(thread, p.readRule, starlark.Tuple{starlark.String(member), starlark.String(key)}, nil)
+	m := borrowMachine(limits.ScriptReadSteps)
+	defer m.release()
+	verdict, err := m.run(p.readRule, starlark.Tuple{starlark.String(member), starlark.String(key)})
 	return err == nil && verdict == starlark.True, m.spent()
 }
 
-func compile(path, source string, predeclared starlark.StringDict) (*starlark.Program, error) {
+// compile returns a source guarded and resolved, and as code for the library's interpreter.
+func compile(path, source string) (*syntax.File, *starlark.Program, error) {
 	if before, _, found := strings.Cut(source, "\x00"); found { // The parser would silently ignore the rest.
-		return nil, fault.At(fmt.Sprintf("%s:%d", path, 1+strings.Count(before, "\n")), fault.New(reason.ScriptNUL))
+		return nil, nil, fault.At(fmt.Sprintf("%s:%d", path, 1+strings.Count(before, "\n")), fault.New(reason.ScriptNUL))
 	}
 	file, err := (&syntax.FileOptions{}).Parse(path, source, 0)
 	if err != nil {
-		return nil, uncompilable(path, err)
+		return nil, nil, uncompilable(path, err)
 	}
 	if err := guard(file); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	program, err := starlark.FileProgram(file, predeclared.Has)
 	if err != nil {
-		return nil, uncompilable(path, err)
+		return nil, nil, uncompilable(path, err)
 	}
 	syntax.Walk(file, func(node syntax.Node) bool {
 		if name, ok := node.(*syntax.Ident); ok && err == nil {
@@ -124,5 +147,5 @@ func compile(path, source string, predeclared starlark.StringDict) (*starlark.Pr
 		}
 		return err == nil
 	})
-	return program, err
+	return file, program, err
 }
