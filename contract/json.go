@@ -1,8 +1,10 @@
 package contract
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
+	"unsafe"
 
 	"github.com/segmentio/encoding/json"
 
@@ -18,8 +20,23 @@ func decode[T any](host Host, encoded []byte, from source) (value T, err *fault.
 	if fault.Format1(host) {
 		return decodeFormat1[T](encoded, from)
 	}
+	layout := layoutOf(reflect.TypeFor[T]())
+	if layout.plain != nil {
+		if value, ok := decodePlain[T](layout.plain, encoded); ok {
+			return value, nil
+		}
+	}
+	return decodeAny[T](layout, encoded, from)
+}
+
+func decodePlain[T any](p *plain, encoded []byte) (value T, ok bool) {
+	size := p.read(view(encoded), unsafe.Pointer(&value))
+	return value, size > 0 && size == len(encoded)
+}
+
+func decodeAny[T any](layout *layout, encoded []byte, from source) (value T, err *fault.Fault) {
 	r := reader{tokens: tokens{text: encoded}, from: from}
-	err = r.read(layoutOf(reflect.TypeFor[T]()).shape, reflect.ValueOf(&value).Elem())
+	err = r.read(layout.shape, reflect.ValueOf(&value).Elem())
 	return value, err
 }
 
@@ -27,6 +44,13 @@ func encode[T any](ctx Context, value T) []byte {
 	if text, ok := any(value).(verbatim.JSON); ok {
 		return text
 	}
+	if p := layoutOf(reflect.TypeFor[T]()).plain; p != nil {
+		return bytes.Clone(p.write(make([]byte, 0, 4*usualBytes), unsafe.Pointer(&value)))
+	}
+	return encodeAny(ctx, value)
+}
+
+func encodeAny[T any](ctx Context, value T) []byte {
 	t := reflect.TypeFor[T]()
 	if t.Kind() == reflect.Interface {
 		t = reflect.TypeOf(value)

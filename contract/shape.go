@@ -59,6 +59,8 @@ type layout struct {
 	unfit string
 	// endless is set if it holds a map or a slice that is its own element, on which the encoder would overflow its stack.
 	endless bool
+	// plain is nil for a type that is not.
+	plain *plain
 }
 
 var layouts sync.Map // reflect.Type to *layout
@@ -67,7 +69,9 @@ func layoutOf(t reflect.Type) *layout {
 	known, ok := layouts.Load(t)
 	if !ok {
 		s := shaper{begun: map[reflect.Type]*shape{}}
-		s.shape = s.of(t)
+		if s.shape = s.of(t); s.unfit == "" {
+			s.plain = plainOf(t, s.shape, 0)
+		}
 		known, _ = layouts.LoadOrStore(t, &s.layout)
 	}
 	return known.(*layout)
