@@ -29,7 +29,8 @@ type (
 
 func (s *shout) MarshalText() ([]byte, error) { return []byte(strings.ToUpper(string(*s))), nil }
 
-const voyageText = `{"<é>":"é","name":"a b","count":-120,"Port":"","urgent":true,"insured":false,"leg":{"via":"x","days":999999999999999999}}`
+const voyageText = `{"<é>":"é","name":"a b","count":-120,"Port":"","urgent":true,"insured":false,` +
+	`"leg":{"via":"x","days":999999999999999999}}`
 
 // comparePlain reports whether the plain way took the text.
 func comparePlain(t *testing.T, text []byte) bool {
@@ -50,7 +51,8 @@ func comparePlain(t *testing.T, text []byte) bool {
 }
 
 func TestPlainStructsAreReadAndWrittenAsAnyOthers(t *testing.T) {
-	pieces := strings.Fields(`" , : { } [ \ \n \u0041 \ud800 - 0 9 .0 e1 null true false "count":1, "days":0 "via":null, "x":1, "Name":"b", ` +
+	pieces := strings.Fields(`" , : { } [ \ \n \u0041 \ud800 - 0 9 .0 e1 null true false ` +
+		`"count":1, "days":0 "via":null, "x":1, "Name":"b", ` +
 		"\xff \x01 \x7f é \"\" {} +")
 	pieces = append(pieces, "", "", "", " ", "\u2028")
 	random, taken := rand.New(rand.NewPCG(1, 2)), 0
@@ -85,7 +87,7 @@ func TestOnlyPlainStructsArePlain(t *testing.T) {
 			N int64 `json:",string"`
 		}{},
 		struct {
-			L leg `json:",omitempty"`
+			L leg `json:",omitempty"` //nolint:modernize // The tag is what is tested.
 		}{},
 	} {
 		if layoutOf(reflect.TypeOf(value)).plain != nil {

@@ -99,7 +99,9 @@ func newNative(name string, run func(*invocation) (starlark.Value, error)) *nati
 	return n
 }
 
-func (m *machine) callNative(n *native, receiver starlark.Value, args starlark.Tuple, kwargs []starlark.Tuple) (starlark.Value, error) {
+func (m *machine) callNative(
+	n *native, receiver starlark.Value, args starlark.Tuple, kwargs []starlark.Tuple,
+) (starlark.Value, error) {
 	if m.nativeDepth == len(m.invocations) {
 		m.invocations = append(m.invocations, &invocation{machine: m})
 	}

@@ -22,8 +22,11 @@ func (t *translator) call(e *syntax.CallExpr) expression {
 			return m.checked(&e.Lparen, starlark.None, m.step(len(m.callers)+m.nativeDepth, steps))
 		}
 	case name == "$attribute":
-		x, get := t.expression(e.Args[0]), attributeNamed(e.Args[1].(*syntax.Literal).Value.(string)).of
-		return applying(&e.Lparen, func(_ *machine, x, _ starlark.Value) (starlark.Value, error) { return get(x) }, x, t.expression(nil))
+		x, named := t.dot(e)
+		return func(m *machine) starlark.Value {
+			value, err := named.of(x(m))
+			return m.checked(&e.Lparen, value, err)
+		}
 	case hooks[name] != nil:
 		operands := append(t.expressions(e.Args), t.expression(nil))
 		return applying(&e.Lparen, hooks[name], operands[0], operands[1])
@@ -37,7 +40,7 @@ func (t *translator) call(e *syntax.CallExpr) expression {
 		callee := t.expression(e.Fn)
 		return func(m *machine) starlark.Value { return site.call(m, nil, callee(m)) }
 	}
-	x, named := t.expression(dot.Args[0]), attributeNamed(dot.Args[1].(*syntax.Literal).Value.(string))
+	x, named := t.dot(dot)
 	return func(m *machine) starlark.Value {
 		receiver := x(m)
 		if method := named.methodOf(receiver); method != nil {
@@ -46,6 +49,11 @@ func (t *translator) call(e *syntax.CallExpr) expression {
 		callee, err := named.of(receiver)
 		return site.call(m, nil, m.checked(&dot.Lparen, callee, err))
 	}
+}
+
+// dot takes apart a call of $attribute.
+func (t *translator) dot(e *syntax.CallExpr) (expression, *attribute) {
+	return t.expression(e.Args[0]), attributeNamed(e.Args[1].(*syntax.Literal).Value.(string))
 }
 
 func predeclaredName(e syntax.Expr) string {

@@ -128,7 +128,7 @@ return "%s: %d" % (",".join(sorted(d, key = lambda k: -d[k])[1:]), max(d.values(
 	}
 	m := topLevelMachine()
 	globals, err := translated(m, file)
-	if spent := m.budget - m.left; err != nil || globals["kept"] != starlark.String("quick,brown,fox: 15") || spent != 687+declaring {
+	if spent := m.spent(); err != nil || globals["kept"] != starlark.String("quick,brown,fox: 15") || spent != 687+declaring {
 		t.Errorf("got %v and %v in %d steps", globals["kept"], err, spent)
 	}
 }
