@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 )
 
 // encodable is a message with a generated encoder, whose output no library's release can change.
@@ -29,8 +27,8 @@ func appendEncoded(to []byte, message encodable) []byte {
 }
 
 // decodeStored decodes what the ledger itself has stored.
-func decodeStored[M proto.Message](encoded []byte, message M) M {
-	if err := proto.Unmarshal(encoded, message); err != nil {
+func decodeStored[M interface{ UnmarshalVT([]byte) error }](encoded []byte, message M) M {
+	if err := message.UnmarshalVT(encoded); err != nil {
 		panic(fmt.Errorf("decode stored %T: %w", message, err))
 	}
 	return message

@@ -13,6 +13,7 @@ import (
 
 // Inspect sums up what the ledger has in flight.
 func (l *Ledger) Inspect() *wire.Inspection {
+	l.sealAll()
 	c := l.charter
 	inspection := &wire.Inspection{
 		Ledger: l.name, Height: l.chain.Height, TimeMs: l.clock.TimeMs, StateDigest: l.chain.StateDigest,

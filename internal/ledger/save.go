@@ -17,6 +17,7 @@ import (
 
 // Save returns all that the ledger keeps outside its store. The bytes are the same on every validator.
 func (l *Ledger) Save() []byte {
+	l.sealAll()
 	saved := &ledgerpb.Saved{Version: limits.Version, Chain: l.chain, Clock: l.clock, Charter: l.charter, Retention: l.retention}
 	for _, p := range l.peers {
 		saved.Streams = append(saved.Streams, p.Stream.Stream)

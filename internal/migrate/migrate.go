@@ -43,11 +43,18 @@ func Open(config ledger.Config, saved []byte) (l *Ledger, err error) {
 	return l, err
 }
 
-// Execute executes the next payload, of which block is what ledger.Decode makes.
+// Execute is Run, with the result sealed.
 func (l *Ledger) Execute(payload []byte, block *ledger.Block) (*ledger.Result, error) {
+	result, err := l.Run(payload, block)
+	result.Seal()
+	return result, err
+}
+
+// Run executes the next payload, of which block is what ledger.Decode makes.
+func (l *Ledger) Run(payload []byte, block *ledger.Block) (*ledger.Result, error) {
 	switch {
 	case l.old == nil:
-		return l.core.Execute(block)
+		return l.core.Run(block)
 	case !upgraded(block, l.old.View().Validators):
 		return l.old.Execute(payload)
 	}
@@ -58,7 +65,7 @@ func (l *Ledger) Execute(payload []byte, block *ledger.Block) (*ledger.Result, e
 	before := l.old.View().Peers
 	resent := slices.DeleteFunc(core.Outbox(), func(b ledger.Batch) bool { return b.Sequence <= before[b.Destination].Sent })
 	l.old, l.core = nil, core
-	result, err := core.Execute(block)
+	result, err := core.Run(block)
 	if err == nil {
 		result.Batches = append(resent, result.Batches...)
 	}
