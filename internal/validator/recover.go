@@ -25,14 +25,16 @@ const quickImportBytes = 128 << 20
 
 // replicate keeps a replica running, and finds it a new state whenever the one on disk will not do.
 func (n *node) replicate(ctx context.Context) error {
-	var passed, missing ledger.MissingContract
+	var missing ledger.MissingContract
+	snapshots := map[ledger.MissingContract]int{}
 	for ctx.Err() == nil {
 		height, err := n.advance(ctx)
-		// A version that is still needed after a snapshot has been fetched to pass it is in use, and its lack is fatal.
-		if errors.As(err, &missing) && missing != passed && n.hasLater(missing) {
+		// The first snapshot may be from just before the version was replaced, but the next is made after that was fetched.
+		// A version that it still needs is in use, and its lack is fatal.
+		if errors.As(err, &missing) && snapshots[missing] < 2 && n.hasLater(missing) {
 			n.Log.Warn("cannot replay blocks with a version that this binary has dropped", "height", height, "reason", err)
 			if err = n.fetch(ctx, height+1); err == nil {
-				passed = missing
+				snapshots[missing]++
 			}
 		}
 		if err != nil && !errors.Is(err, snapshot.ErrUnavailable) {
