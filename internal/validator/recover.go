@@ -26,6 +26,7 @@ const quickImportBytes = 128 << 20
 // replicate keeps a replica running, and finds it a new state whenever the one on disk will not do.
 func (n *node) replicate(ctx context.Context) error {
 	var missing ledger.MissingContract
+	var fetched uint64
 	snapshots := map[ledger.MissingContract]int{}
 	for ctx.Err() == nil {
 		height, err := n.advance(ctx)
@@ -33,9 +34,14 @@ func (n *node) replicate(ctx context.Context) error {
 		// A version that it still needs is in use, and its lack is fatal.
 		if errors.As(err, &missing) && snapshots[missing] < 2 && n.hasLater(missing) {
 			n.Log.Warn("cannot replay blocks with a version that this binary has dropped", "height", height, "reason", err)
-			if err = n.fetch(ctx, height+1); err == nil {
-				snapshots[missing]++
-			}
+			err = n.install(func(state *store.Store) (*nodepb.Checkpoint, error) {
+				checkpoint, err := n.fetcher.Fetch(ctx, max(height, fetched)+1, state)
+				if err == nil {
+					fetched = checkpoint.GetHeight()
+					snapshots[missing]++
+				}
+				return checkpoint, err
+			})
 		}
 		if err != nil && !errors.Is(err, snapshot.ErrUnavailable) {
 			return err
