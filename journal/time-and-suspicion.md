@@ -2,6 +2,8 @@
 
 ## Logical time after a leap
 
+Format 2 has no logical time. [leases-and-the-horizon.md](leases-and-the-horizon.md) says what replaced the rule below, and why.
+
 Leases need a time that is at or past every stamp received. The brief adds that it must go on advancing after one ledger
 leaps ahead, without ledgers ratcheting each other upwards. Three rules were worked through on paper:
 
