@@ -87,14 +87,14 @@ func contextMethods() map[string]*native {
 
 // subject takes the first argument, and pays for the use of the context.
 func (call *invocation) subject() (string, error) {
-	var subject string
-	if err := starlark.UnpackPositionalArgs(call.name, call.args[:min(1, len(call.args))], nil, 1, &subject); err != nil {
-		return "", err
+	if len(call.args) == 0 || call.args[0].Type() != "string" { // The library words the error.
+		return "", starlark.UnpackPositionalArgs(call.name, call.args[:min(1, len(call.args))], nil, 1, new(string))
 	}
+	subject := call.args[0].(starlark.String)
 	if err := call.charge(hostSteps + call.weigh(call.args[0])); err != nil {
 		return "", err
 	}
-	return subject, checkText(starlark.String(subject))
+	return string(subject), checkText(subject)
 }
 
 // unpack takes the arguments after the subject.
@@ -109,11 +109,27 @@ var noArguments = func() starlark.Value {
 	return empty
 }()
 
+// only takes the one argument after the subject. It spares the usual call the allocations of unpack.
+func only[T starlark.Value](call *invocation, name string, byDefault T) (T, error) {
+	if len(call.args) == 1 && len(call.kwargs) == 0 {
+		if value, ok := call.args[0].(T); ok {
+			return value, nil
+		}
+	}
+	value := byDefault
+	err := call.unpack(name, &value)
+	return value, err
+}
+
 // operand takes the one argument after the subject, as JSON.
 func (call *invocation) operand(name string) (verbatim.JSON, error) {
-	value := noArguments
-	if err := call.unpack(name, &value); err != nil {
+	value, err := only(call, name, noArguments)
+	if err != nil {
 		return nil, err
+	}
+	// What an earlier run has written is only paid for. An insert is a read and a write, and may have done only the read.
+	if call.name != "insert" && call.context.host.Replaying() {
+		return nil, call.charge(writingSteps * call.weigh(value))
 	}
 	return call.toJSON(value)
 }
@@ -162,8 +178,8 @@ func writing(write func(contract.Context, string, verbatim.JSON)) operation {
 
 func moving(move func(contract.Context, string, int64)) operation {
 	return func(call *invocation, ctx contract.Context, key string) (starlark.Value, error) {
-		var amount starlark.Int
-		if err := call.unpack("amount", &amount); err != nil {
+		amount, err := only(call, "amount", starlark.Int{})
+		if err != nil {
 			return nil, err
 		}
 		small, fits := amount.Int64()

@@ -86,9 +86,12 @@ func (m *machine) fromObject(object map[string]any) (starlark.Value, error) {
 	return dict, nil
 }
 
+// writingSteps is the cost of writing a value, for each step of its weight.
+const writingSteps = 2
+
 // toJSON writes a value as package contract writes Go's maps and slices.
 func (m *machine) toJSON(value starlark.Value) (verbatim.JSON, error) {
-	if err := m.charge(2 * m.weigh(value)); err != nil {
+	if err := m.charge(writingSteps * m.weigh(value)); err != nil {
 		return nil, err
 	}
 	if err := m.checkJSON(value); err != nil {

@@ -58,3 +58,21 @@ func TestAReadRuleReportsItsSteps(t *testing.T) {
 		t.Errorf("got %v after %d steps", allowed, steps)
 	}
 }
+
+// rerun is a host on which every operation was done in an earlier run.
+type rerun struct{ *scribe }
+
+func (rerun) Replaying() bool { return true }
+
+func TestARerunTakesTheSameSteps(t *testing.T) {
+	program, err := script.Compile("c", methodOf("d = {'k': ['x' * 99]}\nctx.put('k', d)\nctx.emit('e', d)\nctx.call('a/b.c', d)"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	first, again := new(scribe), new(scribe)
+	program.Method("run").Run(first, []byte("{}"))
+	program.Method("run").Run(rerun{again}, []byte("{}"))
+	if first.steps != again.steps || first.steps == 0 {
+		t.Errorf("the first run took %d steps, and the second %d", first.steps, again.steps)
+	}
+}
