@@ -262,7 +262,7 @@ func (h *host) Emit(name string, data []byte) {
 	p := h.segment.presence
 	event := &ledgerpb.Emitted{Contract: h.segment.contract, Name: name, Data: data, Votes: p.Votes}
 	copyTogether([]*string{&event.Contract, &event.Name}, []*[]byte{&event.Data})
-	p.Events = append(p.Events, event)
+	p.events = append(p.events, event)
 	h.end('e', name, nil, len(data))
 }
 

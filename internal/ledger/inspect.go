@@ -76,7 +76,9 @@ func (l *Ledger) Holds(key, root string) []*wire.HoldDetail {
 			listed = append(listed, p)
 		}
 	})
-	slices.SortFunc(listed, func(a, b *presence) int { return cmp.Or(cmp.Compare(a.JoinedMs, b.JoinedMs), a.owner.Compare(b.owner.Age)) })
+	slices.SortFunc(listed, func(a, b *presence) int {
+		return cmp.Or(cmp.Compare(a.JoinedMs, b.JoinedMs), a.owner.Compare(b.owner.Age))
+	})
 	for _, p := range listed {
 		add := func(detail *wire.HoldDetail) {
 			if key == "" || detail.Key == key {

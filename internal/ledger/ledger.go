@@ -92,13 +92,14 @@ type Ledger struct {
 	unapplied   map[string]*committed
 
 	// The rest lasts for one block.
-	random  *rand.ChaCha8
-	ready   []*segment
-	touched []*presence
-	leaves  []Leaf
-	pages   pages
-	host    host
-	spans   spanWriter
+	random      *rand.ChaCha8
+	ready       []*segment
+	touched     []*presence
+	leaves      []Leaf
+	pages       pages
+	host        host
+	spans       spanWriter
+	parkedBytes int
 	// successors are the next epoch's validators, if this block has changed their scheme.
 	successors *wire.ValidatorSet
 	// broken is why this validator cannot go on.

@@ -59,6 +59,7 @@ func (l *Ledger) tidy() {
 	}
 	clear(r.borrowing)
 	r.borrowing = r.borrowing[:0]
+	r.presences.Recycle()
 	r.segments.Recycle()
 	r.calls.Recycle()
 	l.holds.Recycle()

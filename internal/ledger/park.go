@@ -8,23 +8,25 @@ import (
 )
 
 // A tree whose root is missing may keep thousands of holds for hours, and they would be most of every checkpoint. So the
-// holds of a participant that has nothing left to run are written to the store once, and checkpoints leave them out.
+// holds and events of a participant that has nothing left to run are written to the store once, and checkpoints leave them out.
 // They stay in force meanwhile. Before they can change or end, the stored copy is deleted.
 
 func parkedKey(p *presence) string {
 	return fmt.Sprintf("%s%s/%016x", parkedPrefix, p.Tree.Root, p.Tree.Serial)
 }
 
-// park stores a tree's holds, or puts that off if it is still at work.
+// park stores a tree's holds and events, unless it is still at work or this sweep has stored enough.
 func (l *Ledger) park(p *presence) {
-	if len(p.segments) > 0 {
+	switch {
+	case len(p.segments) > 0:
 		p.ParkAtMs = l.clock.ActiveMs + limits.CheckpointEveryMs
-		return
+	case l.parkedBytes < limits.ParkedBytes:
+		holds, _ := p.owner.Save()
+		key, stored := parkedKey(p), encode(&ledgerpb.Presence{Holds: holds, Events: p.events, Parked: true})
+		l.store.Set(key, stored)
+		l.parkedBytes += len(key) + len(stored)
+		p.Parked = true
 	}
-	holds, _ := p.owner.Save()
-	l.meter.spent += len(holds)
-	l.store.Set(parkedKey(p), encode(&ledgerpb.Presence{Holds: holds, Parked: true}))
-	p.Parked = true
 }
 
 func (l *Ledger) unpark(p *presence) {
@@ -35,6 +37,7 @@ func (l *Ledger) unpark(p *presence) {
 	}
 }
 
-func (l *Ledger) parkedHolds(p *presence) []*ledgerpb.Hold {
-	return decodeStored(l.store.Get(parkedKey(p)), &ledgerpb.Presence{}).Holds
+func (l *Ledger) fetchParked(p *presence) {
+	stored := decodeStored(l.store.Get(parkedKey(p)), &ledgerpb.Presence{})
+	p.Holds, p.Events = stored.Holds, stored.Events
 }

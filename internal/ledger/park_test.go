@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,7 +19,7 @@ func TestCheckpointsLeaveOutHoldsThatAreLongInDoubt(t *testing.T) {
 			fmt.Fprintf(&script, "put key-%d v ", n)
 		}
 		w.restarts = restarts
-		w.submit(w.call("big", "a", "call b [ get read "+script.String()+"]"))
+		w.submit(w.call("big", "a", "call b [ get read emit done "+script.String()+"]"))
 		w.deliver(a, b)
 		w.deliver(b, a)
 		w.cut["a>b"] = true
@@ -35,6 +36,9 @@ func TestCheckpointsLeaveOutHoldsThatAreLongInDoubt(t *testing.T) {
 		w.settle()
 		if state := b.State(); len(state) != keys+1 || len(w.holds()) > 0 {
 			t.Fatalf("the commit left %d keys and %d holds", len(state), len(w.holds()))
+		}
+		if !slices.Contains(w.log, "b: event done of big") {
+			t.Error("the event was lost")
 		}
 		b.Store.Scan("#h/", "", func(key string, _ []byte) bool {
 			t.Errorf("%s is still stored", key)

@@ -13,15 +13,16 @@ import (
 // presence is one undecided tree on this ledger: its segments, its holds, and at the root its attempt. Only the root's
 // decision ends it, unless it has failed here with nothing held and no vote cast.
 type presence struct {
-	// The message's own segments, holds, waits and peers are filled only while it is being saved.
+	// The message's own segments, holds, waits, events and peers are filled only while it is being saved.
 	*ledgerpb.Presence
 	segments []*segment
 	peers    []*peer
+	events   []*ledgerpb.Emitted
 	account  *hold.Account
 
 	forest         *forest
 	previous, next *presence
-	// touched is set while it is on the ledger's list of that name, and left once it has ended.
+	// touched is set while it is on the ledger's list of that name, which then retires it, and left once it has ended.
 	touched, left bool
 	// key is the id's key, at the root.
 	key   string
@@ -132,7 +133,7 @@ func (l *Ledger) leave(p *presence, counted uint32) {
 	l.halt(p)
 	l.unpark(p)
 	l.holds.Release(&p.owner, counted)
-	for _, e := range p.Events {
+	for _, e := range p.events {
 		if e.Votes < counted {
 			event := &wire.Event{Root: t.Root, Signers: slices.Clone(t.Signers), Id: t.Id, Contract: e.Contract, Name: e.Name, Data: e.Data}
 			l.emit(&wire.Leaf{Statement: &wire.Leaf_Event{Event: event}})
@@ -148,7 +149,9 @@ func (l *Ledger) leave(p *presence, counted uint32) {
 		l.countUndecided(t.Signers[0], -1)
 		delete(l.running, p.key)
 	}
-	l.records.presences.Retire(p)
+	if !p.touched {
+		l.records.presences.Retire(p)
+	}
 }
 
 func (l *Ledger) countUndecided(submitter string, change int) {

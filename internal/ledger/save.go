@@ -25,6 +25,7 @@ func (l *Ledger) Save() []byte {
 	var peers []string
 	l.eachPresence(func(p *presence) {
 		if !p.Parked {
+			p.Events = p.events
 			p.Holds, p.Waits = p.owner.Save()
 		}
 		peers = appendNames(peers, p.peers)
@@ -49,7 +50,9 @@ func (l *Ledger) Save() []byte {
 }
 
 // unfill clears the fields that are filled only in a saved ledger.
-func unfill(p *ledgerpb.Presence) { p.Segments, p.Holds, p.Waits, p.Peers = nil, nil, nil, nil }
+func unfill(p *ledgerpb.Presence) {
+	p.Segments, p.Holds, p.Waits, p.Events, p.Peers = nil, nil, nil, nil, nil
+}
 
 // Restore returns the ledger that was saved. The store must be as it was then.
 func Restore(config Config, encoded []byte) (*Ledger, error) {
@@ -70,7 +73,7 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 		programs: map[programKey]contract.Program{}, streams: map[string]*peer{}, rooted: newForest(nil),
 		running: map[string]*presence{}, bySubmitter: map[string]int{},
 		unapplied: map[string]*committed{},
-		meter: meter{byName: map[hold.Payer]*lane{}, served: map[string]*int64{}}, requested: map[string]bool{},
+		meter:     meter{byName: map[hold.Payer]*lane{}, served: map[string]*int64{}}, requested: map[string]bool{},
 	}
 	l.latecomer = !slices.ContainsFunc(config.Genesis.Ledgers, func(g *wire.LedgerGenesis) bool {
 		return g.Validators.Ledger == l.name
@@ -108,8 +111,9 @@ func (l *Ledger) restorePresence(state *ledgerpb.Presence) {
 		p.need(l.streams[name])
 	}
 	if p.Parked {
-		state.Holds = l.parkedHolds(p)
+		l.fetchParked(p)
 	}
+	p.events = state.Events
 	l.holds.Restore(&p.owner, state.Holds, state.Waits)
 	for _, saved := range state.Segments {
 		s := &segment{Segment: saved}

@@ -16,7 +16,7 @@ func (l *Ledger) sweep() {
 	if l.clock.TimeMs-l.chain.SweepMs < limits.SweepMs {
 		return
 	}
-	l.chain.SweepMs = l.clock.TimeMs
+	l.chain.SweepMs, l.parkedBytes = l.clock.TimeMs, 0
 	l.watchPeers()
 	l.eachForest(func(f *forest) {
 		if l.rings(f) {

@@ -22,7 +22,7 @@ import (
 
 // touch notes that a tree may have something to tell its root at the end of the block.
 func (l *Ledger) touch(p *presence) {
-	if !p.touched {
+	if !p.touched && !p.isRoot() {
 		p.touched = true
 		l.touched = append(l.touched, p)
 	}
@@ -31,10 +31,10 @@ func (l *Ledger) touch(p *presence) {
 // report casts the block's votes. A tree that must wait sends a notice instead, so that an abort can find it.
 func (l *Ledger) report() {
 	for _, p := range l.touched {
-		if p.touched = false; p.left || p.isRoot() {
-			continue
-		}
+		p.touched = false
 		switch root := p.forest.root; {
+		case p.left:
+			l.records.presences.Retire(p)
 		case p.Failed || len(p.segments) > 0:
 			if !p.Known {
 				l.sendNotice(p)
@@ -50,7 +50,6 @@ func (l *Ledger) report() {
 	}
 	clear(l.touched)
 	l.touched = l.touched[:0]
-	l.records.presences.Recycle()
 }
 
 func (l *Ledger) sendNotice(p *presence) {

@@ -12,7 +12,7 @@ import (
 // contracts never scan does not pay for that.
 
 func (e *entry) obstacle() bool {
-	return !e.Prefix && e.exclusive+e.reserved+len(e.queue)+len(e.uncertain) > 0
+	return !e.Prefix && int(e.exclusive+e.reserved)+len(e.queue)+len(e.uncertain) > 0
 }
 
 // index must follow every change to an entry's modes or waiters.

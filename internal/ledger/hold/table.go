@@ -13,6 +13,7 @@
 package hold
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/google/btree"
@@ -84,12 +85,12 @@ type entry struct {
 	committed Value
 	holders   []*Hold
 	// How many holders have each mode.
-	shared, exclusive, reserved int
+	shared, exclusive, reserved int32
+	stirred, indexed            bool
 	// The sums of the holders' lowest and highest running sums.
 	low, high int64
 	// Waiters for the hold and for funds, oldest first.
 	queue, uncertain []*Waiter
-	stirred, indexed bool
 	firstHolder      [1]*Hold
 }
 
@@ -243,7 +244,7 @@ func (e *entry) othersModes(own *Hold) Mode {
 	return others
 }
 
-func (m Mode) count(one Mode) int {
+func (m Mode) count(one Mode) int32 {
 	if m&one != 0 {
 		return 1
 	}
@@ -299,13 +300,12 @@ func (t *Table) apply(h *Hold) {
 
 // EndLease drops a tree's shared holds, and reports whether it had any. Its other holds wait for the decision, however late.
 func (t *Table) EndLease(owner *Owner) (lapsed bool) {
-	if owner.Private {
+	if owner.Private || !slices.ContainsFunc(owner.holds, func(h *Hold) bool { return h.modes&Shared != 0 }) {
 		return false
 	}
 	holds := owner.holds
 	owner.holds, owner.index = nil, nil
 	for _, h := range holds {
-		lapsed = lapsed || h.modes&Shared != 0
 		if h.modes == Shared {
 			t.detach(h)
 			continue
@@ -316,5 +316,5 @@ func (t *Table) EndLease(owner *Owner) (lapsed bool) {
 			t.changed(h.entry)
 		}
 	}
-	return lapsed
+	return true
 }

@@ -723,7 +723,7 @@ type Presence struct {
 	// By the active clock: when the presence began, and when the root is next asked for the decision.
 	JoinedMs int64 `protobuf:"varint,20,opt,name=joined_ms,json=joinedMs,proto3" json:"joined_ms,omitempty"`
 	AskAtMs  int64 `protobuf:"varint,21,opt,name=ask_at_ms,json=askAtMs,proto3" json:"ask_at_ms,omitempty"`
-	// The holds are in the store instead of here. If not, this is when they are to be put there, by the active clock.
+	// The holds and events are in the store instead of here. If not, this is when they are to be put there, by the active clock.
 	Parked        bool  `protobuf:"varint,22,opt,name=parked,proto3" json:"parked,omitempty"`
 	ParkAtMs      int64 `protobuf:"varint,23,opt,name=park_at_ms,json=parkAtMs,proto3" json:"park_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields

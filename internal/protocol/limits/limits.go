@@ -78,6 +78,7 @@ const (
 	QueueBytes       = 8 << 20              // of one member's work that came by way of one ledger and waits for a block
 	CheckpointBytes  = 64 << 20             // writes after which a block is a checkpoint
 	Forgotten        = 20_000               // ids forgotten in one block
+	ParkedBytes      = 128 << 10            // of holds long in doubt, after which one block stores no more
 	CheckpointBlocks = 2000                 // at most this many blocks lie between two checkpoints
 	BatchBytes       = 1 << 20              // a batch is closed once it passes this
 	LargestBatch     = BatchBytes + 256<<10 // so no batch is larger than this
