@@ -12,7 +12,8 @@ validator, on 42 processes that must never outlive their parent.
 | a plain TCP relay in front of each validator | it cannot tell who is calling, since TLS hides that, so it cannot cut one pair |
 | **SOCKS5, with the validator's name as the user** | chosen. Dialling through a proxy is an ordinary setting, and the handshake names both ends |
 
-The mesh sends only on connections that it dialled, so one direction of a partition is a set of whole connections.
+A link carries both directions, so the proxy cuts and delays each direction of a connection by itself. No handshake can
+finish across a cut of one direction, but the mesh [keeps a link that it doubts](mesh.md#coming-back-after-a-partition), so the other direction stays open.
 A partition could discard bytes, which hides a sender's unbounded queue, or hold them back, which loses nothing. The
 proxy does the worse half of each: it holds them back in silence, and breaks the connection on `heal`.
 
