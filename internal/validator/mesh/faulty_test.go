@@ -81,7 +81,8 @@ func TestHellosThatLeadNowhereAreCutShort(t *testing.T) {
 		hello, _ := proto.Marshal(&meshpb.Hello{Version: limits.Version, Consortium: consortium, Ledger: "cash", Epoch: 99})
 		dialled, accepted := net.Pipe()
 		near := newConn(dialled, tls.Client, pin.Client(honest.self[:]))
-		far := newConn(accepted, tls.Server, &tls.Config{Certificates: []tls.Certificate{honest.certificate}, SessionTicketsDisabled: true})
+		serving := &tls.Config{Certificates: []tls.Certificate{honest.certificate}, SessionTicketsDisabled: true}
+		far := newConn(accepted, tls.Server, serving)
 		go func() {
 			defer far.close()
 			_, _ = honest.admit(far, Key{})

@@ -24,7 +24,9 @@ func awaitRoom(t *testing.T, least, most uint64) {
 func TestASmallHeapGetsAFloorAndALargeOneARatio(t *testing.T) {
 	t.Setenv("GOGC", "")
 	paceCollector(t.Context())
-	for _, c := range []struct{ kept, room uint64 }{{0, leastGarbage}, {20 << 20, leastGarbage}, {400 << 20, 200 << 20}, {0, leastGarbage}} {
+	for _, c := range []struct{ kept, room uint64 }{
+		{0, leastGarbage}, {20 << 20, leastGarbage}, {400 << 20, 200 << 20}, {0, leastGarbage},
+	} {
 		kept := make([]byte, c.kept)
 		awaitRoom(t, c.room*9/10, c.room*11/10)
 		runtime.KeepAlive(kept)
