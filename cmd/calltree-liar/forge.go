@@ -240,11 +240,13 @@ func (f *forger) answer(message proto.Message) {
 		m.Handovers = append(m.Handovers, f.handover())
 	case interface{ GetExcerpts() []*wire.Excerpt }:
 		for _, excerpt := range m.GetExcerpts() {
-			for _, proof := range excerpt.Proofs {
-				proof.Leaf = rewrite(proof.Leaf, falsify)
+			excerpt.Proofs = slices.Clone(excerpt.Proofs) // Other clients' answers share them.
+			for i, proof := range excerpt.Proofs {
+				excerpt.Proofs[i] = proto.CloneOf(proof)
+				excerpt.Proofs[i].Leaf = rewrite(proof.Leaf, falsify)
 			}
 			if !oneIn(4) {
-				excerpt.Certificate = f.prove(excerpt.Certificate, excerpt.Proofs...)
+				excerpt.Certificate, excerpt.Shared = f.prove(excerpt.Certificate, excerpt.Proofs...), nil
 			}
 		}
 	}

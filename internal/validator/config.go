@@ -21,9 +21,6 @@ const (
 	DefaultBlockInterval = 14 * time.Millisecond
 )
 
-// gcPercent trades memory for CPU. A validator keeps little, and makes garbage fast.
-const gcPercent = 400
-
 // Config is all that one validator needs.
 type Config struct {
 	Name string

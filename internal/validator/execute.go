@@ -23,6 +23,7 @@ type executed struct {
 	*ledger.Result
 	at           time.Time
 	work         time.Duration
+	contention   float64
 	payloadBytes int
 	signed       bool
 	checkpoint   *checkpoint
@@ -34,7 +35,10 @@ func (r *replica) Propose() (payload []byte) {
 	return payload
 }
 
-// Gap is the least time that this validator would leave between two blocks.
+// RoundTrip implements order.Pace.
+func (r *replica) RoundTrip(peer order.NodeKey) time.Duration { return r.mesh.RoundTrip(peer) }
+
+// Gap implements order.Pace.
 func (r *replica) Gap() time.Duration { return time.Duration(r.path.gap.Load()) }
 
 // Preview implements order.Application.
@@ -61,7 +65,7 @@ func (r *replica) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	r.path.step(func(now time.Time) {
 		r.path.machine.Executed(now, blockpath.Block{
 			Payload: ordered.Payload, Decoded: decoded.block, Result: done.Result, Signed: signed,
-			Seen: decoded.seen, Began: began, Work: done.work, Effort: decoded.took,
+			Seen: decoded.seen, Began: began, Work: done.work, Effort: decoded.took + ordered.Sync, Contention: done.contention,
 		})
 	})
 	select {
@@ -83,6 +87,7 @@ func (r *replica) execute(payload []byte, block *ledger.Block) (done *executed, 
 		return nil, err
 	}
 	done = &executed{Result: result, at: time.Now(), work: work}
+	done.contention = r.contention.read(done.at)
 	if result.Checkpoint {
 		done.checkpoint = &checkpoint{
 			record: &nodepb.Checkpoint{
@@ -105,6 +110,9 @@ func (r *replica) decode(payload []byte) *ledger.Block {
 		r.path.step(func(now time.Time) { r.path.machine.Checked(now, own, verdicts) })
 	}
 	block.Forged = slices.Contains(verdicts[len(own):], false) || block.Forged
+	if !block.Forged {
+		r.ahead.Block(block)
+	}
 	return block
 }
 

@@ -13,8 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -93,9 +91,6 @@ func validate(ctx context.Context, config Config) error {
 
 func newNode(config Config) (*node, error) {
 	config.LogBytes = cmp.Or(config.LogBytes, DefaultLogBytes)
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
 	config.BlockInterval = cmp.Or(config.BlockInterval, DefaultBlockInterval)
 	if config.Clock == nil {
 		config.Clock = time.Now
@@ -133,7 +128,9 @@ func (n *node) run(ctx context.Context) error {
 	if err := n.link(peers); err != nil {
 		return err
 	}
-	n.api = api.New(api.Config{Consortium: n.consortium, Ledger: n.ledgerName, Verifier: n.verifier, Backend: backend{n}})
+	n.api = api.New(api.Config{
+		Consortium: n.consortium, Ledger: n.ledgerName, Verifier: n.verifier, Backend: backend{n}, NextBlock: n.nextBlock,
+	})
 
 	parts, ctx := errgroup.WithContext(ctx)
 	if n.AdminListen != "" {

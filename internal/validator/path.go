@@ -112,6 +112,14 @@ func (d *driver) arm(now, next time.Time) {
 	d.armed = next
 }
 
+// nextBlock tells clients when the leader will next gather a block's inputs, and its gap. A follower gives zeros.
+func (n *node) nextBlock() (at time.Time, gap time.Duration) {
+	if r := n.current.Load(); r != nil && r.engine.Leader() == r.view.Load().Validators.Seat(r.self[:]) {
+		return time.UnixMicro(r.path.nextBlock.Load()), r.Gap()
+	}
+	return at, 0
+}
+
 // look reads the machine.
 func (d *driver) look(read func(*blockpath.Machine)) {
 	d.mu.Lock()

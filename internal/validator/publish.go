@@ -3,8 +3,10 @@ package validator
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/store"
@@ -15,6 +17,9 @@ import (
 // enough that a log of tiny blocks does not have millions.
 const blockOverhead = 16 << 10
 
+// checkpointSpread is the longest that a checkpoint waits before it is written.
+const checkpointSpread = limits.CheckpointEveryMs * time.Millisecond / 2
+
 // checkpoint goes to disk only once its block is certified, so a state that has diverged is never saved.
 type checkpoint struct {
 	record      *nodepb.Checkpoint
@@ -22,11 +27,14 @@ type checkpoint struct {
 	syncArchive func() error
 	// logged is how much the engine's log has grown since the replica started.
 	logged int64
+	// overtaken is closed when the next checkpoint is waiting.
+	overtaken chan struct{}
 }
 
 // publish waits for each block's certificate, and hands the block to those who may now be told of it.
 func (r *replica) publish(ctx context.Context) error {
 	var logged int64
+	overtaken := make(chan struct{})
 	for {
 		var block *executed
 		select {
@@ -47,6 +55,9 @@ func (r *replica) publish(ctx context.Context) error {
 		logged += int64(block.payloadBytes) + blockOverhead
 		if block.checkpoint != nil {
 			block.checkpoint.logged, block.checkpoint.syncArchive = logged, r.archive.Seal()
+			close(overtaken)
+			overtaken = make(chan struct{})
+			block.checkpoint.overtaken = overtaken
 			select {
 			case <-ctx.Done():
 			case r.checkpoints <- block.checkpoint:
@@ -91,6 +102,14 @@ func (r *replica) persist(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case next = <-r.checkpoints:
+		}
+		// All the validators of a ledger would otherwise sort, write and sync at the same moment.
+		if r.engine.CaughtUp() {
+			select {
+			case <-ctx.Done():
+			case <-next.overtaken:
+			case <-time.After(rand.N(checkpointSpread)):
+			}
 		}
 		began := time.Now()
 		if err := next.syncArchive(); err != nil {

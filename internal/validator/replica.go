@@ -15,6 +15,7 @@ import (
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/prefetch"
 	"harbourline.example/calltree/internal/validator/snapshot"
 	"harbourline.example/calltree/internal/validator/store"
 	"harbourline.example/calltree/wire"
@@ -43,6 +44,7 @@ type replica struct {
 	snapshots *snapshot.Server
 	decoder   decoder
 	space     space
+	ahead     *prefetch.Reader
 
 	executed    chan *executed
 	checkpoints chan *checkpoint
@@ -50,9 +52,10 @@ type replica struct {
 	// signing is set once a header that this validator signed has been certified.
 	signing atomic.Bool
 
-	// executing guards the ledger and the store. The ledger is nil once the replica has stopped.
-	executing sync.Mutex
-	ledger    *replicated
+	// executing guards the ledger, the store and contention. The ledger is nil once the replica has stopped.
+	executing  sync.Mutex
+	ledger     *replicated
+	contention contention
 	// readers are the exports that still read the store.
 	readers sync.WaitGroup
 }
@@ -73,6 +76,7 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, r.store.Close()) }()
+	r.ahead = prefetch.New(r.store, time.Now)
 	last, err := r.restore()
 	if err != nil {
 		return 0, err
@@ -99,7 +103,7 @@ func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 	r.path = r.newDriver(stop)
 	r.engine, err = r.newEngine(order.Config{
 		Dir: r.folder.path(orderDir), Consortium: r.consortium, Height: view.Height, Validators: view.Validators,
-		Key: r.Keys.Node, Network: r.channel(mesh.Order), Application: r, Log: r.Log,
+		Key: r.Keys.Node, Network: r.channel(mesh.Order), Application: r, Pace: r, Log: r.Log,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the %s engine: %w", r.Ledger.GetEngine(), err)

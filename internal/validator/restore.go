@@ -30,7 +30,7 @@ func (r *replica) restore() (last *nodepb.Checkpoint, err error) {
 	}
 	config := ledger.Config{
 		Consortium: r.consortium, Genesis: r.Genesis.Genesis, Ledger: r.Ledger,
-		Store: r.store, Verifier: r.verifier, Contracts: r.Contracts, Compile: r.Compile,
+		Store: r.store, Verifier: r.verifier, Contracts: r.Contracts, Compile: r.Compile, Sampled: r.ahead.Sampled,
 	}
 	r.ledger, err = migrate.Open(config, last.GetSaved())
 	return last, err

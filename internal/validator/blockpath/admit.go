@@ -6,6 +6,9 @@ import (
 	"harbourline.example/calltree/internal/validator/throttle"
 )
 
+// crossingsPerTree is twice what a usual tree makes, each with a block.
+const crossingsPerTree = 16
+
 // admission holds clients back when this ledger is overloaded.
 type admission struct {
 	throttle *throttle.Throttle
@@ -31,12 +34,20 @@ func (m *Machine) Load() Load {
 	return Load{m.pool.Len(), m.admission.throttle.Limit(), m.admission.strain}
 }
 
-func (a *admission) executed(now time.Time, b Block, waiting map[string]int) {
+func (m *Machine) admit(b Block) {
+	a := &m.admission
 	a.gauge.Begin(b.Began)
-	a.gauge.End(now)
-	a.throttle.Count(len(b.Decoded.Calls), b.Result.View.Undecided, waiting)
-	if now.Sub(a.judgedAt) >= throttle.Period {
-		a.judgedAt, a.strain = now, a.gauge.Read(now)
-		a.throttle.Judge(now, a.strain)
+	a.gauge.End(m.now)
+	a.throttle.Count(len(b.Decoded.Calls), b.Result.View.Undecided, m.pool.Calls())
+	if m.now.Sub(a.judgedAt) < throttle.Period {
+		return
 	}
+	var farthest time.Duration
+	for _, p := range m.peers {
+		if p.out.leader >= 0 && len(b.Result.View.Undecided) > 0 {
+			farthest = max(farthest, m.RoundTrip(keyOf(m.Validators(p.name), p.out.leader)))
+		}
+	}
+	a.judgedAt, a.strain = m.now, a.gauge.Read(m.now)
+	a.throttle.Judge(m.now, a.strain, crossingsPerTree*((farthest+m.Gap())/2+2*m.pace.trip))
 }

@@ -103,7 +103,8 @@ func (m *Machine) Sign(result *ledger.Result, set *wire.ValidatorSet) (signed Si
 func (m *Machine) beginRound(b Block, set *wire.ValidatorSet) (lag time.Duration) {
 	c := &m.certifier
 	r := c.round(m.view.Height)
-	r.result, r.set, r.digest, r.at = b.Result, set, certify.HeaderDigest(b.Result.HeaderBytes), m.now
+	r.result, r.set, r.at = b.Result, set, m.now
+	r.header, r.digest = b.Result.HeaderBytes, certify.HeaderDigest(b.Result.HeaderBytes)
 	c.executed = append(c.executed, r)
 	if !r.quorumAt.IsZero() {
 		lag = m.now.Sub(r.quorumAt)
@@ -114,6 +115,7 @@ func (m *Machine) beginRound(b Block, set *wire.ValidatorSet) (lag time.Duration
 		m.clock.readAt = m.now
 		m.hear(mesh.Peer{Key: m.Self}, b.Signed.reading)
 		m.share(r, b.Signed.reading)
+		m.sendShortcuts(r)
 	}
 	return lag
 }
@@ -221,7 +223,7 @@ func (m *Machine) Checked(now time.Time, claims []certify.Claim, verdicts []bool
 		}
 		w.tried = true
 		theirs := w.certificate.GetHeader()
-		if verdicts[i] && bytes.Equal(theirs, r.result.HeaderBytes) {
+		if verdicts[i] && bytes.Equal(theirs, r.header) {
 			r.certificate, r.fromLeader = w.certificate, m.isLeader(w.from)
 		} else if header, err := certify.ParseHeader(m.Consortium, m.name, theirs); verdicts[i] && err == nil &&
 			header.GetHeight() == r.height && header.GetEpoch() == r.set.GetEpoch() {
@@ -261,7 +263,7 @@ func (m *Machine) ask(oldest *round) {
 	if oldest.gone() > limits.Faulty && m.now.Sub(oldest.at) >= stuckAfter {
 		m.fail(ErrGone)
 	}
-	c.askedAt, c.asked = m.now, oldest.height+Window-1
+	c.askedAt, c.asked, oldest.asked = m.now, oldest.height+Window-1, true
 	m.after(m.patience())
 	notice := &nodepb.Notice{Wanted: oldest.height}
 	for _, r := range c.executed {
@@ -324,7 +326,7 @@ func (m *Machine) publish(r *round) {
 			}
 			m.out.Sends = append(m.out.Sends, message)
 		}
-	} else if m.caughtUp && !r.fromLeader && c.askedAt.After(r.at) && m.judge.blocks > settledBlocks {
+	} else if m.caughtUp && r.asked && !r.fromLeader && !m.far() && m.judge.blocks > settledBlocks {
 		m.charge(m.patience(), withholding)
 	}
 }

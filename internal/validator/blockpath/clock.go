@@ -184,8 +184,10 @@ func (m *Machine) takePulse(from mesh.Peer, pulse *nodepb.Pulse) {
 		m.report([]mesh.Key{from.Key}, false)
 	}
 	reading := pulse.GetReading()
-	if m.view.Validators.Seat(from.Key[:]) >= 0 {
-		m.hear(from, reading)
+	if seat := m.view.Validators.Seat(from.Key[:]); seat >= 0 {
+		if m.hear(from, reading); pulse.Contention != nil {
+			m.takeContention(seat, pulse.GetContention())
+		}
 		// One that has yet to execute the last block may be content with it.
 		if pulse.GetWantsBlock() && m.leads() && reading.GetHeight() >= m.view.Height {
 			m.proposer.dueAt = m.now

@@ -51,8 +51,8 @@ const (
 )
 
 type judge struct {
-	// fedAt is when the last block with fresh inputs was executed.
-	fedAt time.Time
+	// executedAt is when the last block was executed, and fedAt the last with fresh inputs.
+	executedAt, fedAt time.Time
 	// lag is how long after a quorum this validator has lately executed blocks.
 	lag          time.Duration
 	complainedAt time.Time
@@ -62,14 +62,13 @@ type judge struct {
 	// A change of leader forgets these.
 	blocks int
 	debt   time.Duration
-	blamed bool
 }
 
 func (j *judge) newTerm() {
-	if j.blamed {
+	if j.debt > leastDebt<<j.doublings/2 {
 		j.doublings = min(j.doublings+1, mostDoublings)
 	}
-	j.fedAt, j.blocks, j.debt, j.blamed = time.Time{}, 0, 0, false
+	j.fedAt, j.blocks, j.debt = time.Time{}, 0, 0
 }
 
 // inputs is what a block brought.
@@ -108,12 +107,12 @@ func countInputs(b Block, before *ledger.View) (in inputs) {
 
 // lull is the longest that an honest leader leaves between two blocks while it has inputs.
 func (m *Machine) lull() time.Duration {
-	return leastPatience/4 + 2*(m.Gap()+m.pace.trip) + m.pace.waited + m.pace.effort
+	return leastPatience/4 + 2*(m.stretch()+m.pace.trip+m.pace.effort)
 }
 
 // Lag returns how long after the others this validator executes blocks, if that is too long, and otherwise zero.
 func (m *Machine) Lag() time.Duration {
-	if m.judge.lag < m.patience() {
+	if m.judge.lag < leastPatience+3*m.stretch() {
 		return 0
 	}
 	return m.judge.lag
@@ -125,8 +124,9 @@ func (m *Machine) review(b Block, in inputs, lag time.Duration) {
 	if !m.caughtUp {
 		return
 	}
-	lull, allowed := b.Began.Sub(j.fedAt), m.lull()
-	slow := m.learn(b, m.now.Sub(b.Seen)-lag)
+	// A block's ordering begins when it is seen, or when the block before it has been executed.
+	lull, slow := b.Began.Sub(j.fedAt), min(b.Began.Sub(b.Seen), b.Began.Sub(j.executedAt))-b.Effort-m.lull()
+	j.executedAt = m.now
 	if j.lag += (min(lag, longestLull) - j.lag) / 8; in.fresh > 0 {
 		j.fedAt = m.now
 	}
@@ -136,11 +136,11 @@ func (m *Machine) review(b Block, in inputs, lag time.Duration) {
 		replayed = m.now.Sub(b.Began) * time.Duration(in.stale-in.fresh) / time.Duration(in.stale+in.fresh)
 	}
 	if in.parties >= crowd && lull <= longestLull {
-		slow = max(slow, lull-allowed)
+		slow = max(slow, lull-m.lull())
 	}
 	switch {
 	case m.leads():
-		m.charge(lag-leastPatience/4-2*m.Gap(), resigning)
+		m.charge(lag-leastPatience/4-2*(m.stretch()+m.pace.work), resigning)
 	case b.Decoded.Forged && j.blocks > settledBlocks:
 		m.complain(forging)
 	case lag > 0:
@@ -163,7 +163,7 @@ func (m *Machine) charge(waste time.Duration, fault string) {
 		j.doublings, j.calmSince = max(j.doublings-1, 0), m.now
 	}
 	if allowed := leastDebt << j.doublings; waste > 0 && j.debt > allowed {
-		j.debt, j.blamed = allowed, true
+		j.debt = allowed
 		m.complain(fault)
 	}
 }

@@ -148,6 +148,7 @@ func (m *Machine) greetLeader() {
 	m.pool.NewLeader(m.now)
 	m.admission.throttle.NewLeader()
 	m.judge.newTerm()
+	m.pace.reported = false
 	m.clock.wait, m.rotation.wait, m.proposer.wokenAt = pool.Wait{}, pool.Wait{}, time.Time{}
 	m.forward(m.pool.Waiting(), m.toLeader())
 	m.shareAgain()
@@ -161,7 +162,8 @@ func (m *Machine) greetLeader() {
 
 // Connected reports a fresh link to a validator of this ledger, which may have missed earlier messages.
 func (m *Machine) Connected(now time.Time, peer mesh.Key) {
-	if m.now = now; slices.Contains(m.toLeader(), peer) {
+	m.now, m.pace.reported = now, false
+	if slices.Contains(m.toLeader(), peer) {
 		m.forward(m.pool.Waiting(), m.toLeader())
 		m.shareAgain()
 	}
@@ -178,6 +180,8 @@ type Block struct {
 	Seen, Began time.Time
 	// Work is the CPU time of executing it. Effort is the time on the clock that this validator took to sync and decode it.
 	Work, Effort time.Duration
+	// Contention is how long this validator has lately waited for a core, for each unit of time that it has run.
+	Contention float64
 }
 
 // Executed follows the ledger through its next block.
@@ -193,7 +197,8 @@ func (m *Machine) Executed(now time.Time, b Block) {
 	}
 	m.adopt(view, b.Result.Batches)
 	m.pool.Delivered(view.Height, executedRequests(b))
-	m.admission.executed(now, b, m.pool.Calls())
+	m.learn(b)
+	m.admit(b)
 	m.followClock(b)
 	m.followRotation()
 	in := countInputs(b, before)
@@ -291,12 +296,17 @@ func (m *Machine) others(validators []*wire.Validator) []mesh.Key {
 }
 
 func (m *Machine) send(to []mesh.Key, channel mesh.Channel, message proto.Message) {
+	m.sendWithin(0, to, channel, message)
+}
+
+// sendWithin lets a message wait for another to the same validator.
+func (m *Machine) sendWithin(within time.Duration, to []mesh.Key, channel mesh.Channel, message proto.Message) {
 	if len(to) == 0 {
 		return
 	}
 	encoded := encode(message)
 	for _, key := range to {
-		m.out.Sends = append(m.out.Sends, mesh.Message{To: key, Channel: channel, Bytes: encoded})
+		m.out.Sends = append(m.out.Sends, mesh.Message{To: key, Channel: channel, Bytes: encoded, Within: within})
 	}
 }
 

@@ -6,84 +6,97 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
 )
 
 // Every block has a fixed cost on every validator, so the best gap between blocks depends on how much CPU there is to
-// spare. Each validator learns that from how long blocks take, from proposal to execution. As the machines fill up, that
-// grows, so blocks become fewer and larger, and the machines have room again. With a gap of three times that wait, a
-// ledger spends two thirds of its time with no block under way.
+// spare. Contention shows that: the time for which a validator waits for a core, for each unit of time that it runs. As
+// the machines fill up it grows steeply, so blocks become fewer and larger, and the machines have room again. Neither
+// distance nor the size of a block is in it, and a leader cannot draw it out.
 //
-// Two things make a block slow without a shortage of CPU, and a wider gap would help with neither, so they do not count.
-// One is distance. The other is size: the CPU time of executing the block, and as much again for sending and decoding it.
+// Validators tell each other their contention when it has changed by much, and each takes the third highest. That is the
+// slowest seat that a quorum needs, and two liars cannot move it. So all seven agree on the gap, and so do ledgers that
+// share their machines.
 //
 // Every other wait in this package is a multiple of the gap and the round trip, so all of them stretch together.
 const (
-	gapPerWait  = 3
-	greatestGap = 150 * time.Millisecond
+	// gapPerContention is what the gap grows by, if a validator waits for as long as it runs.
+	gapPerContention = 25 * time.Millisecond
+	// Past greatestGap the fixed costs no longer matter. The waits go on stretching, up to greatestStretch.
+	greatestGap     = 120 * time.Millisecond
+	greatestStretch = time.Second
 	// farTrip is the round trip from which a hop through the leader costs more than the messages that it saves.
 	farTrip = 10 * time.Millisecond
 	// leastPatience covers the hiccups of a healthy machine.
 	leastPatience = 100 * time.Millisecond
-	// longestSample keeps one stall from teaching much.
-	longestSample = 300 * time.Millisecond
 )
 
-// pace is what a validator has learned of how fast its ledger is. The first three are moving averages over blocks.
+// pace is what a validator has learned of how fast its ledger is.
 type pace struct {
-	// waited is the part of a block's latency that neither distance nor size explains.
-	waited time.Duration
-	// effort is the time that this validator itself takes over a block, and work the CPU time of executing one.
+	// stretches are the gaps that the seats' contention calls for, and stretch is the third highest.
+	stretches [limits.Seats]time.Duration
+	stretch   time.Duration
+	// reported is unset when some validator may not have heard this one's contention.
+	reported bool
+	// These are moving averages of the time that this validator takes over a block, and of the CPU time of executing one.
 	effort, work time.Duration
 	// trip is the round trip within which a quorum can be reached.
 	trip time.Duration
 }
 
 // Gap is the least time that this validator would leave between two proposals.
-func (m *Machine) Gap() time.Duration {
-	return max(min(gapPerWait*m.pace.waited, greatestGap), m.LeastGap)
-}
+func (m *Machine) Gap() time.Duration { return max(min(m.stretch(), greatestGap), m.LeastGap) }
+
+func (m *Machine) stretch() time.Duration { return max(m.pace.stretch, m.LeastGap) }
 
 func (m *Machine) far() bool { return m.pace.trip >= farTrip }
 
 // patience is how long one step through an honest leader may take before the slow path begins.
 func (m *Machine) patience() time.Duration {
-	return leastPatience + 3*(m.Gap()+m.pace.trip) + 2*m.pace.work
+	return leastPatience + 3*(m.stretch()+m.pace.trip) + 2*m.pace.effort
 }
 
-// window is how many blocks a leader may have proposed that are not yet certified. Blocks that the ledger's own queue
-// fills go one at a time, since a new request would otherwise wait behind them all.
-func (m *Machine) window() int {
-	if m.backlogged() {
-		return 1
-	}
-	return 3 + int(min(2*m.pace.trip/m.Gap(), Window/8))
-}
+// window is how many blocks a leader may have proposed that are not yet certified.
+func (m *Machine) window() int { return 3 + int(min(2*m.pace.trip/m.Gap(), Window/8)) }
 
-// backlogged reports whether the last block has left work over. The next will then be full however soon it comes.
-func (m *Machine) backlogged() bool { return m.view.WakeAtMs != 0 && m.view.WakeAtMs == m.view.TimeMs }
-
-// learn takes a block's latency, and returns the part of it that nothing but the leader can explain. That part teaches
-// nothing, so a leader cannot win itself patience by being slow.
-func (m *Machine) learn(b Block, latency time.Duration) (unexplained time.Duration) {
-	const slack, effortsPerBlock = 50 * time.Millisecond, 6
+func (m *Machine) learn(b Block) {
 	p := &m.pace
+	p.effort, p.work = smooth(p.effort, b.Effort+m.now.Sub(b.Began)), smooth(p.work, b.Work)
 	var trips [limits.Seats]time.Duration
 	for seat, key := range m.otherSeats() {
 		trips[seat] = m.RoundTrip(key)
 	}
-	slices.Sort(trips[:])
-	p.trip = trips[limits.Quorum-1]
+	p.trip = thirdHighest(trips)
+	if m.seat < 0 {
+		return
+	}
+	contention := uint32(100 * b.Contention)
+	told, stretch := p.stretches[m.seat], m.stretchFor(contention)
+	if p.reported && 4*(stretch-told).Abs() < told {
+		return
+	}
+	p.reported = true
+	m.takeContention(m.seat, contention)
+	m.sendWithin(m.Gap(), m.audience(), mesh.Clock, &nodepb.Pulse{Contention: &contention})
+}
 
-	effort := b.Effort + m.now.Sub(b.Began)
-	p.effort, p.work = smooth(p.effort, effort), smooth(p.work, b.Work)
-	waited := max(latency-2*b.Work-2*p.trip, 0)
-	explained := min(waited, slack+effortsPerBlock*max(effort, p.effort)+p.trip)
-	p.waited = smooth(cmp.Or(p.waited, 1), explained)
-	return waited - explained
+func (m *Machine) stretchFor(contention uint32) time.Duration {
+	return min(m.LeastGap+gapPerContention*time.Duration(contention)/100, greatestStretch)
+}
+
+func (m *Machine) takeContention(seat int, contention uint32) {
+	m.pace.stretches[seat] = m.stretchFor(contention)
+	m.pace.stretch = thirdHighest(m.pace.stretches)
+}
+
+func thirdHighest(values [limits.Seats]time.Duration) time.Duration {
+	slices.Sort(values[:])
+	return values[limits.Quorum-1]
 }
 
 func smooth(usual, sample time.Duration) time.Duration {
-	sample = min(sample, longestSample)
+	sample = min(sample, greatestStretch) // One stall should not teach much.
 	usual = cmp.Or(usual, sample)
 	return usual + (sample-usual)/8
 }

@@ -71,8 +71,15 @@ func (m *Machine) mayPropose() bool {
 	if len(p.proposals) > 0 && m.due(p.proposals[len(p.proposals)-1].at.Add(overduePatiences*m.patience())) {
 		m.reoffer()
 	}
-	underWay := len(p.proposals) + len(m.certifier.executed)
-	return m.leads() && m.wantsBlock() && underWay < m.window() && (m.backlogged() || m.due(p.cutAt.Add(m.Gap())))
+	if !m.leads() || !m.wantsBlock() || len(p.proposals)+len(m.certifier.executed) >= m.window() {
+		return false
+	}
+	// Blocks that the ledger's own queue fills gain nothing from a gap. They go one at a time, since a new request would
+	// otherwise wait behind them all.
+	if m.view.WakeAtMs != 0 && m.view.WakeAtMs == m.view.TimeMs {
+		return len(p.proposals) == 0
+	}
+	return m.due(p.cutAt.Add(m.Gap()))
 }
 
 // prepare starts the checks that are due, and wakes the engine once a proposal is ready.
@@ -147,6 +154,9 @@ func (m *Machine) wake() {
 func (m *Machine) Propose(now time.Time) []byte {
 	m.now = now
 	p := &m.proposer
+	if !m.leads() {
+		return nil
+	}
 	if p.wokenAt = (time.Time{}); !m.mayPropose() || !m.prepared() {
 		return nil
 	}

@@ -25,13 +25,15 @@ type round struct {
 
 	result *ledger.Result
 	set    *wire.ValidatorSet
+	header []byte
 	digest identity.Digest
 	at     time.Time
 	own    *nodepb.Share
 
 	gathering   Gathering
 	certificate *wire.Certificate
-	fromLeader  bool
+	// asked says that it was overdue, and fromLeader that the leader sent the certificate.
+	asked, fromLeader bool
 }
 
 // word is what one peer has said. Each peer has one share and one certificate checked, at most.
@@ -135,7 +137,7 @@ func (r *round) join() (*join, error) {
 func (j *join) run(gather func(*wire.ValidatorSet, []byte) Gathering) {
 	r := j.round
 	if r.gathering == nil {
-		r.gathering = gather(r.set, r.result.HeaderBytes)
+		r.gathering = gather(r.set, r.header)
 	}
 	for seat, share := range j.shares {
 		if share != nil && j.certificate == nil {

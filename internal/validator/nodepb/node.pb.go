@@ -101,7 +101,9 @@ type Pulse struct {
 	// The sender is about to propose, and lacks fresh readings.
 	WantsReadings bool `protobuf:"varint,2,opt,name=wants_readings,json=wantsReadings,proto3" json:"wants_readings,omitempty"`
 	// The sender has just started, and has no certified block to show to other ledgers.
-	WantsBlock    bool `protobuf:"varint,3,opt,name=wants_block,json=wantsBlock,proto3" json:"wants_block,omitempty"`
+	WantsBlock bool `protobuf:"varint,3,opt,name=wants_block,json=wantsBlock,proto3" json:"wants_block,omitempty"`
+	// How long the sender has lately waited for a core, in hundredths of the time that it has run.
+	Contention    *uint32 `protobuf:"varint,4,opt,name=contention,proto3,oneof" json:"contention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +157,13 @@ func (x *Pulse) GetWantsBlock() bool {
 		return x.WantsBlock
 	}
 	return false
+}
+
+func (x *Pulse) GetContention() uint32 {
+	if x != nil && x.Contention != nil {
+		return *x.Contention
+	}
+	return 0
 }
 
 // Notice is a step towards certifying headers.
@@ -1056,12 +1065,16 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05calls\x18\x02 \x03(\fR\x05calls\x12\x18\n" +
 	"\aqueries\x18\x03 \x03(\fR\aqueries\x12\x18\n" +
-	"\adecrees\x18\x04 \x03(\fR\adecrees\"\x7f\n" +
+	"\adecrees\x18\x04 \x03(\fR\adecrees\"\xb3\x01\n" +
 	"\x05Pulse\x12.\n" +
 	"\areading\x18\x01 \x01(\v2\x14.calltree.v1.ReadingR\areading\x12%\n" +
 	"\x0ewants_readings\x18\x02 \x01(\bR\rwantsReadings\x12\x1f\n" +
 	"\vwants_block\x18\x03 \x01(\bR\n" +
-	"wantsBlock\"\xb3\x01\n" +
+	"wantsBlock\x12#\n" +
+	"\n" +
+	"contention\x18\x04 \x01(\rH\x00R\n" +
+	"contention\x88\x01\x01B\r\n" +
+	"\v_contention\"\xb3\x01\n" +
 	"\x06Notice\x12/\n" +
 	"\x06shares\x18\x01 \x03(\v2\x17.calltree.node.v1.ShareR\x06shares\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\x04R\x06wanted\x12.\n" +
@@ -1186,6 +1199,7 @@ func file_calltree_node_v1_node_proto_init() {
 	if File_calltree_node_v1_node_proto != nil {
 		return
 	}
+	file_calltree_node_v1_node_proto_msgTypes[1].OneofWrappers = []any{}
 	file_calltree_node_v1_node_proto_msgTypes[4].OneofWrappers = []any{
 		(*Transfer_List)(nil),
 		(*Transfer_Held)(nil),

@@ -1,9 +1,8 @@
 // Package throttle decides how many undecided calls a validator lets each submitter have.
 //
 // Past what the validators can execute, more calls only make blocks larger and slower, until trees miss their deadlines
-// and all the work is wasted. No fixed limit prevents that: the number in flight that drowns a small machine is needed
-// to fill a slow link. Latency cannot tell those two apart either. The time that blocks take to execute can, so the
-// limit shrinks while this ledger or one that it hears from is strained, and otherwise stays well ahead of demand.
+// and all the work is wasted. So a ledger has no more calls in flight than it decides in the time that a tree may take.
+// By Little's law trees then take about that long, wherever the bottleneck is.
 //
 // A flood must be stopped long before that, but a large customer must not. What tells them apart is that a load which
 // fits levels off, while a flood runs into any limit. So a dominant submitter is left alone until it is refused or trees
@@ -22,9 +21,12 @@ import (
 const Period = 200 * time.Millisecond
 
 const (
-	// The limit on everyone settles where blocks take fullStrain. They are then large enough for their fixed cost not to
-	// matter, and a deal takes two or three seconds. The limit on a dominant submitter settles at NoticeableStrain.
-	fullStrain       = 120 * time.Millisecond
+	// longestTree is how long trees take under overload, besides waiting. The limit assumes at least leastRate
+	// decisions a second, so that a ledger that has been idle takes a burst.
+	longestTree = 700 * time.Millisecond
+	leastRate   = 2500
+
+	// The limit on a dominant submitter settles where blocks take NoticeableStrain.
 	NoticeableStrain = 1500 * time.Microsecond
 
 	// Below its target, a limit grows each period by the ratio of target to strain, raised to gain. Calls take several
@@ -32,8 +34,8 @@ const (
 	gain       = 0.2
 	mostGrowth = 1.25
 
-	// An unstrained limit is at least restingCalls, and no strain takes it below leastCalls.
-	restingCalls = 8192
+	// Unstrained, that limit is at least restingCalls, and no strain takes it below leastCalls.
+	restingCalls = 2048
 	leastCalls   = 128
 
 	// A submitter dominates if it has this many times the calls of all the others together, and they have some.
@@ -53,9 +55,10 @@ const (
 
 // Throttle is one validator's limits. It is not safe for concurrent use.
 type Throttle struct {
-	// all holds back everyone when blocks are slow. dominant holds back a flood far sooner, as soon as the others
-	// would notice it.
-	all, dominant limit
+	// all holds back everyone when trees are slow, and follows the rate at which they are decided. dominant holds back a
+	// flood far sooner, as soon as the others would notice it.
+	all, quickRate, slowRate float64
+	dominant                 limit
 	// others is how many calls all but the largest submitter have lately had.
 	others float64
 	// accustomed is how many the largest submitter usually had when the load through this validator last fitted, and
@@ -71,19 +74,20 @@ type Throttle struct {
 
 	// calls are in flight, and fresh are those of them that were taken since the last block.
 	calls, fresh map[string]int
-	total        int
+	// total is their sum, and judgedTotal what that was at the last judgement.
+	total, judgedTotal int
 }
 
 // New returns a Throttle that has seen no strain.
 func New() *Throttle {
 	return &Throttle{
-		all: newLimit(fullStrain, restingCalls), dominant: newLimit(NoticeableStrain, restingCalls/4),
+		all: leastRate * longestTree.Seconds(), dominant: limit{calls: restingCalls},
 		calls: map[string]int{}, fresh: map[string]int{}, fits: true,
 	}
 }
 
 // Limit returns how many calls may be in flight before submitters are held to equal shares.
-func (t *Throttle) Limit() int { return int(t.all.calls) }
+func (t *Throttle) Limit() int { return int(t.all) }
 
 // Count follows a block of some calls, and replaces what is in flight by the sum of some counts by submitter.
 func (t *Throttle) Count(ordered int, counts ...map[string]int) {
@@ -112,11 +116,12 @@ func (t *Throttle) Take(submitter string) {
 // HasRoom reports whether a submitter may have one more call. One that has less than an equal share always may.
 func (t *Throttle) HasRoom(submitter string) bool {
 	own := float64(t.calls[submitter])
-	if t.others >= otherCalls && own >= dominance*max(t.others, t.accustomed) && t.floods(submitter) {
+	fits := float64(t.total) < t.all || own*float64(len(t.calls)) < t.all
+	if t.others >= otherCalls && own >= dominance*max(t.others, t.accustomed) && (!fits || t.floods(submitter)) {
 		t.pressed = true
 		return false
 	}
-	return float64(t.total) < t.all.calls || own*float64(len(t.calls)) < t.all.calls
+	return fits
 }
 
 // floods reports whether a dominant submitter has had what it may. A flood's calls are also spread over the blocks, or
@@ -126,8 +131,8 @@ func (t *Throttle) floods(submitter string) bool {
 	return float64(t.calls[submitter]) >= max(t.granted, t.dominant.calls) || !t.fits && float64(t.fresh[submitter]) >= perBlock
 }
 
-// Judge moves the limits, given the highest strain of this ledger and those that it sends work to.
-func (t *Throttle) Judge(now time.Time, strain time.Duration) {
+// Judge moves the limits, given this ledger's strain and the time that distance and gaps may add to a tree.
+func (t *Throttle) Judge(now time.Time, strain, waiting time.Duration) {
 	periods := float64(now.Sub(t.judgedAt)) / float64(Period)
 	t.judgedAt = now
 	largest := 0
@@ -135,7 +140,11 @@ func (t *Throttle) Judge(now time.Time, strain time.Duration) {
 		largest = max(largest, count)
 	}
 	t.others = max(float64(t.total-largest), t.others*math.Pow(peakFade, periods))
-	t.all.move(periods, float64(t.total), strain)
+	// The quick average follows a load that grows, and the slow one outlasts a stall.
+	decided := float64(max(t.ordered+t.judgedTotal-t.total, 0)) / (periods * Period.Seconds())
+	t.quickRate = decided + (t.quickRate-decided)*math.Pow(memory, periods)
+	t.slowRate, t.judgedTotal = decided+(t.slowRate-decided)*math.Pow(peakFade, periods), t.total
+	t.all = max(t.quickRate, t.slowRate, leastRate) * (longestTree + waiting).Seconds()
 	// Calls that came through other validators make trees seem slow, so a flood gains nothing by moving to this one.
 	if t.pressed || !t.brisk(t.taken, periods) {
 		t.unfitAt = now
@@ -148,7 +157,7 @@ func (t *Throttle) Judge(now time.Time, strain time.Duration) {
 	}
 	t.dominant.move(periods, float64(largest), strain)
 	if t.taken == 0 && !t.pressed && t.unfitAt.Equal(now) {
-		// A validator without clients hears of no other ledger's strain, so it keeps to what the others allow.
+		// A validator without clients cannot tell a flood from a load that fits, so it keeps to what the others allow.
 		t.granted = t.dominant.usual
 		t.dominant.calls = min(t.dominant.calls, max(t.granted, leastCalls))
 	}
@@ -164,20 +173,15 @@ func (t *Throttle) brisk(begun int, periods float64) bool {
 func (t *Throttle) NewLeader() { t.accustomed = max(t.accustomed, t.observed) }
 
 type limit struct {
-	target         time.Duration
-	resting, calls float64
+	calls float64
 	// usual is the calls in flight, averaged over the same time as strain is.
 	peak, usual float64
-}
-
-func newLimit(target time.Duration, resting float64) limit {
-	return limit{target: target, resting: resting, calls: resting}
 }
 
 func (l *limit) move(periods, used float64, strain time.Duration) {
 	l.peak = max(used, l.peak*math.Pow(peakFade, periods))
 	l.usual = used + (l.usual-used)*math.Pow(memory, periods)
-	ratio := float64(l.target) / float64(max(strain, 1))
+	ratio := float64(NoticeableStrain) / float64(max(strain, 1))
 	if ratio < 1 {
 		// The cut is from the calls that caused the strain. Cutting the limit itself each period would compound for as
 		// long as the strain takes to pass, and leave the ledger half idle after every stall.
@@ -185,5 +189,5 @@ func (l *limit) move(periods, used float64, strain time.Duration) {
 		return
 	}
 	growth := math.Pow(min(math.Pow(ratio, gain), mostGrowth), periods)
-	l.calls = min(l.calls*growth, max(l.resting, 2*l.peak))
+	l.calls = min(l.calls*growth, max(restingCalls, 2*l.peak))
 }

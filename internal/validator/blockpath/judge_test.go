@@ -1,0 +1,177 @@
+package blockpath
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/wire"
+)
+
+// replayer adds a ledger's earlier calls to each block.
+func replayer() func(*wire.Payload) {
+	var old [][]byte
+	return func(p *wire.Payload) {
+		p.Calls = append(p.Calls, old...)
+		old = slices.Clone(p.Calls[:min(len(p.Calls), 200)])
+	}
+}
+
+func TestWastefulLeadersGoWithinSeconds(t *testing.T) {
+	for name, c := range map[string]struct {
+		misbehave func(*toy)
+		fault     string
+		within    time.Duration
+	}{
+		"dawdles":                 {func(l *toy) { l.pause = 150 * ms }, dawdling, 1500 * ms},
+		"dawdles over slow links": {func(l *toy) { l.w.delay, l.pause = 40*ms, 400*ms }, dawdling, 1500 * ms},
+		"holds the votes back":    {func(l *toy) { l.ordering = 130 * ms }, dawdling, 1500 * ms},
+		"replays":                 {func(l *toy) { l.censor, l.work = replayer(), 45*ms }, replaying, 1500 * ms},
+		"forges":                  {func(l *toy) { l.censor = func(p *wire.Payload) { p.Calls = append(p.Calls, []byte{1}) } }, forging, 100 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			for leader, within := range []time.Duration{c.within, 2 * c.within} { // Its accomplice is next.
+				w.cash.load(time.Second, "put")
+				c.misbehave(w.cash)
+				for ; within > 0 && w.cash.leader == leader; within -= 5 * ms {
+					w.cash.load(5*ms, "put")
+				}
+				if w.cash.ordering, w.cash.work = ms, 0; w.cash.leader != leader+1 || !strings.Contains(w.log.String(), c.fault) {
+					t.Fatalf("seat %d leads\n%s", w.cash.leader, &w.log)
+				}
+			}
+		})
+	}
+}
+
+func TestHonestLeadersStay(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	about := func(mean time.Duration) time.Duration { return time.Duration(random.ExpFloat64() * float64(mean)) }
+	for name, step := range map[string]func(*toy){
+		"40 ms links":  func(l *toy) { l.w.delay = 40 * ms },
+		"400 ms links": func(l *toy) { l.w.delay = 400 * ms },
+		"slow disks":   func(l *toy) { l.each(func(v *validator) { v.slow = 130 * ms }) },
+		"starved machines": func(l *toy) {
+			l.ordering = 60 * ms
+			l.each(func(v *validator) { v.slow, v.contention = about(40*ms), 2 })
+		},
+		"a light load": func(l *toy) { l.seat(0).submit("alice", "put"); l.w.run(about(300 * ms)) },
+		"bursts":       func(l *toy) { l.w.run(1500 * ms) },
+		"many repeats": func(l *toy) {
+			l.work = 50 * ms
+			v, old := l.seat(l.leader), l.blocks[max(len(l.blocks)-10, 0)].Decoded.Calls
+			for _, call := range old[:min(len(old), 25)] {
+				v.step(func() { v.Submit(l.w.now, []pool.Request{{Submitter: call.Signers[0], Raw: call.Raw}}) })
+			}
+		},
+		"a stall every few seconds": func(l *toy) {
+			if l.pause = 0; random.IntN(30) == 0 {
+				l.pause = 900 * ms
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			for range 100 {
+				if step(w.cash); name != "a light load" {
+					w.cash.load(50*ms, "put")
+				}
+			}
+			if w.cash.changes > 0 {
+				t.Fatalf("%d changes of leader\n%s", w.cash.changes, &w.log)
+			}
+		})
+	}
+}
+
+func TestASlowLeaderResignsHoweverFewPartiesFeedIt(t *testing.T) {
+	w := newWorld(t)
+	w.cash.seat(0).slow = 130 * ms
+	for range 10 {
+		w.cash.await(w.cash.seat(w.cash.leader).submit("alice", "put"), time.Second)
+		w.run(140 * ms)
+	}
+	if w.cash.changes != 1 || !strings.Contains(w.log.String(), resigning) {
+		t.Fatalf("%d changes of leader\n%s", w.cash.changes, &w.log)
+	}
+}
+
+func TestSlowFollowersBlameThemselves(t *testing.T) {
+	w := newWorld(t)
+	w.cash.seat(3).slow, w.cash.seat(4).slow = 300*ms, 300*ms
+	for range 5 {
+		w.cash.seat(3).submit("bob", "put")
+		w.cash.load(time.Second, "put")
+	}
+	if w.wantNoComplaint(); w.cash.seat(3).Lag() == 0 || w.cash.seat(2).Lag() > 0 {
+		t.Fatalf("the slow one lags by %v, and another by %v", w.cash.seat(3).Lag(), w.cash.seat(2).Lag())
+	}
+}
+
+func TestANewLeaderIsNotBlamedForWhatItsPredecessorLeft(t *testing.T) {
+	for blocks, censor := range map[int]func(*wire.Payload){
+		settledBlocks - 1: func(p *wire.Payload) { p.Calls = append(p.Calls, []byte{1}) },
+		resendBlocks - 1:  replayer(),
+	} {
+		w := newWorld(t)
+		w.cash.elect(1)
+		w.cash.censor, w.cash.work = censor, 250*ms
+		for last := len(w.cash.blocks) + blocks; len(w.cash.blocks) < last; {
+			w.cash.load(5*ms, "put")
+		}
+		w.cash.censor = nil
+		if w.run(time.Second); w.cash.changes != 1 {
+			t.Fatal(&w.log)
+		}
+	}
+}
+
+func TestLeadersSeldomChangeIfAllSeemSlowAndPatienceReturns(t *testing.T) {
+	w := newWorld(t)
+	dawdle := func(length time.Duration) {
+		for range length / (50 * ms) {
+			w.cash.pause = 150 * ms
+			w.cash.load(5*ms, "put")
+			w.run(45 * ms)
+		}
+	}
+	if dawdle(time.Minute); w.cash.changes > 7 {
+		t.Errorf("%d leaders went in a minute", w.cash.changes)
+	}
+	w.cash.pause = 0
+	w.run(15 * time.Minute)
+	changes := w.cash.changes
+	if dawdle(1500 * ms); w.cash.changes == changes {
+		t.Error("after a long calm, a dawdler stays")
+	}
+}
+
+func TestAllSeatsTakeTheGapFromTheThirdHighestContention(t *testing.T) {
+	for name, c := range map[string]struct {
+		contention []float64
+		want       time.Duration
+	}{
+		"idle machines":    {nil, leastGap},
+		"two liars":        {[]float64{1e6, 1e6}, leastGap},
+		"crowded machines": {[]float64{0, 0, 0.5, 0.8, 1, 2, 1e6}, leastGap + gapPerContention},
+		"a standstill":     {[]float64{50, 50, 50}, greatestGap},
+	} {
+		w := newWorld(t)
+		for seat, contention := range c.contention {
+			w.cash.seat(seat).contention = contention
+		}
+		w.cash.load(time.Second, "put")
+		height := len(w.cash.blocks)
+		w.cash.load(10*c.want, "put")
+		w.cash.each(func(v *validator) {
+			if blocks := len(w.cash.blocks) - height; v.Gap() != c.want || blocks < 9 || blocks > 11 {
+				t.Errorf("%s: the gap of seat %d is %v, and there were %d blocks in ten times %v", name, v.seat, v.Gap(), blocks, c.want)
+			}
+		})
+		w.wantNoComplaint()
+	}
+}

@@ -1,0 +1,83 @@
+package blockpath
+
+import (
+	"bytes"
+	"slices"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/relay/relaypb"
+	"harbourline.example/calltree/wire"
+)
+
+// Distant validators save a hop between ledgers. Each sends its share straight to the destination's leader, and their own
+// leader adds the block's batches. The destination's leader then has the certificate as soon as the source has. Nothing
+// relies on this, since the certified batches follow as usual.
+
+// shortcuts is how many headers of one source are being joined at once.
+const shortcuts = 16
+
+// shortcut is a block of another ledger, whose shares this validator joins itself.
+type shortcut struct {
+	round
+	delivery *arrival
+	joining  bool
+}
+
+func (m *Machine) sendShortcuts(r *round) {
+	if !m.far() || !m.caughtUp || r.own == nil || m.restoration.holding {
+		return
+	}
+	for _, p := range m.peers {
+		batches := slices.DeleteFunc(slices.Clone(r.result.Batches), func(b ledger.Batch) bool { return b.Destination != p.name })
+		if p.out.leader < 0 || !slices.ContainsFunc(batches, func(b ledger.Batch) bool { return b.Urgent }) {
+			continue
+		}
+		message := &relaypb.Message{Share: &relaypb.Share{Digest: r.own.GetDigest(), Signature: r.own.GetSignature()}}
+		if m.leads() {
+			block := certified{r.result, &wire.Certificate{Header: r.header}}
+			message.Body = &relaypb.Message_Delivery{Delivery: block.delivery(p.name, &p.out, &seat{pushed: batches[0].Sequence - 1})}
+		}
+		m.send([]mesh.Key{keyOf(m.Validators(p.name), p.out.leader)}, mesh.Relay, message)
+	}
+}
+
+func (m *Machine) takeShortcut(p *peer, share *relaypb.Share, a *arrival) {
+	digest := share.GetDigest()
+	if len(digest) != len(identity.Digest{}) || p.in.validators.Seat(a.from.Key[:]) < 0 || a.size > 2*pushBytes {
+		return
+	}
+	i := slices.IndexFunc(p.shortcuts, func(s *shortcut) bool { return bytes.Equal(s.digest[:], digest) })
+	if i < 0 {
+		if len(p.shortcuts) == shortcuts {
+			p.shortcuts = slices.Delete(p.shortcuts, 0, 1)
+		}
+		i, p.shortcuts = len(p.shortcuts), append(p.shortcuts, &shortcut{round: round{set: p.in.validators, digest: identity.Digest(digest)}})
+	}
+	s := p.shortcuts[i]
+	s.keep(a.from.Key, &nodepb.Share{Digest: digest, Signature: share.GetSignature()}, m.now)
+	if s.header == nil && a.Delivery != nil {
+		s.delivery, s.header = a, a.GetCertificate().GetHeader()
+	}
+	m.joinShortcut(p, s)
+}
+
+func (m *Machine) joinShortcut(p *peer, s *shortcut) {
+	if s.joining || s.delivery == nil {
+		return
+	}
+	if j, _ := s.join(); j != nil { // All its shares are for one digest, so none can diverge.
+		s.joining = true
+		m.start(func() { j.run(m.Gather) }, func() {
+			if s.joining = false; j.certificate == nil {
+				m.joinShortcut(p, s)
+				return
+			}
+			s.delivery.Certificate, s.delivery.at = j.certificate, m.now
+			m.arrive(p, s.delivery)
+			s.delivery = nil
+		})
+	}
+}
