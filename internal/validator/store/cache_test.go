@@ -111,3 +111,16 @@ func TestManyKeysOfEveryShapeReachTheirTables(t *testing.T) {
 	must(t, s.Commit(s.Freeze(), []byte("r")))
 	wantSnapshot(t, s.Snapshot(), want)
 }
+
+func TestASmallStateIsInMemoryFromTheStart(t *testing.T) {
+	o := options("", vfs.NewMem())
+	s := open(t, o)
+	s.Set("contract/key", []byte("1"))
+	must(t, s.Commit(s.Freeze(), []byte("r")))
+	must(t, s.Close())
+	s = open(t, o)
+	defer s.Close()
+	if string(s.Get("contract/key")) != "1" || s.Waited() > 0 {
+		t.Error("the key was not in the cache")
+	}
+}

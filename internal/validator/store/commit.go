@@ -16,11 +16,16 @@ const (
 )
 
 // Commit puts a checkpoint's writes and its record on disk, all or nothing, and syncs them.
-func (s *Store) Commit(frozen *Frozen, record []byte) error {
-	if frozen.bytes+len(record) < tableCheckpointBytes {
-		return s.finish(frozen, s.writeBatch(frozen.layer, record, pebble.Sync))
+func (s *Store) Commit(frozen *Frozen, record []byte) (err error) {
+	if frozen.bytes < tableCheckpointBytes {
+		err = s.writeBatch(frozen.layer, record, pebble.Sync)
+	} else {
+		err = s.writeTables(frozen.layer, record)
 	}
-	return s.finish(frozen, s.writeTables(frozen.layer, record))
+	if err == nil {
+		err = s.dropRecordFiles()
+	}
+	return s.finish(frozen, err)
 }
 
 func (s *Store) finish(frozen *Frozen, err error) error {
@@ -34,7 +39,7 @@ func (s *Store) finish(frozen *Frozen, err error) error {
 }
 
 func (s *Store) writeBatch(l *layer, record []byte, sync *pebble.WriteOptions) error {
-	batch := s.db.NewBatchWithSize(l.bytes + len(record))
+	batch := s.db.NewBatchWithSize(l.bytes + min(len(record), recordFileBytes))
 	err := s.write(batch, l, record, func() error { return nil })
 	if err == nil {
 		err = batch.Commit(sync)
@@ -55,7 +60,7 @@ func (s *Store) writeTables(l *layer, record []byte) error {
 func (s *Store) write(to writer, l *layer, record []byte, between func() error) error {
 	err := s.addLink(to)
 	if record != nil {
-		err = errors.Join(err, to.Set([]byte(recordKey), record, nil))
+		err = errors.Join(err, s.addRecord(to, record))
 	}
 	var key, last []byte
 	for _, at := range l.sorted() {

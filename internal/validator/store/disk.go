@@ -48,6 +48,7 @@ type Options struct {
 // disk is Pebble, and the first thing that went wrong with it.
 type disk struct {
 	db       *pebble.DB
+	files    vfs.FS
 	dir      string
 	settings *pebble.Options
 	log      *slog.Logger
@@ -56,7 +57,8 @@ type disk struct {
 	// wedged is set when Pebble gave up while it may have held its own locks.
 	wedged atomic.Bool
 	// links counts the commits since the store was made.
-	links uint64
+	links   uint64
+	records recordFiles
 	// bottomFilters says whether the bottom level's Bloom filters are worth reading.
 	bottomFilters atomic.Bool
 }
@@ -65,7 +67,7 @@ func openDisk(options Options) (*disk, error) {
 	files := cmp.Or(options.FS, vfs.Default)
 	fitting := min(max(FolderBytes(files, options.Dir)/statePerCache, leastCacheBytes), mostCacheBytes)
 	cacheBytes := cmp.Or(options.CacheBytes, fitting)
-	d := &disk{dir: options.Dir, log: options.Log, failed: options.Failed}
+	d := &disk{files: files, dir: options.Dir, log: options.Log, failed: options.Failed}
 	settings := &pebble.Options{
 		FS:                         files,
 		FormatMajorVersion:         pebble.FormatWALSyncChunks,
@@ -92,7 +94,7 @@ func openDisk(options Options) (*disk, error) {
 		return nil, err
 	}
 	d.db, d.settings = db, settings
-	if err := d.followChain(); err != nil {
+	if err := errors.Join(d.followChain(), d.findRecordFiles()); err != nil {
 		return nil, errors.Join(err, d.close())
 	}
 	d.weighFilters()
@@ -143,22 +145,11 @@ func (d *disk) close() error {
 	return d.db.Close()
 }
 
-func (d *disk) record(reader pebble.Reader) ([]byte, error) {
-	value, closer, err := reader.Get([]byte(recordKey))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, d.fail(err)
-	}
-	return cloneValue(value), closer.Close()
-}
-
 // fail records a failure, and returns the first one.
 func (d *disk) fail(err error) error {
 	if pebble.IsCorruptionError(err) {
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
-	} else {
+	} else if !errors.Is(err, ErrDamaged) {
 		err = fmt.Errorf("the disk that holds the state failed: %w", err)
 	}
 	if d.failure.CompareAndSwap(nil, &err) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"hash/maphash"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,10 @@ const (
 	slowRead = 40 * time.Microsecond
 	// No read counts for more than longestRead, since on a crowded machine it may have waited for a core.
 	longestRead = time.Millisecond
+	// afterOwnKeys divides the ledger's own keys, which are mostly old ids, from those of contracts.
+	afterOwnKeys = "$"
+	// packing is about how much smaller keys and values are on disk than in the cache.
+	packing = 4
 )
 
 // finder reads keys through one long-lived iterator, which unlike Pebble's Get can use the bottom level's Bloom filters.
@@ -56,6 +61,28 @@ func (s *Store) find(f *finder, hash uint64, key string) (value []byte, err erro
 		s.cache.offer(f.version, hash, key, value)
 	}
 	return value, err
+}
+
+// warm fills the cache with the contracts' keys, if they are few enough to fit. Reading them in order costs a twentieth of
+// finding each when it is first needed.
+func (s *Store) warm() error {
+	from, to := diskKey(nil, afterOwnKeys), []byte{statePrefix + 1}
+	room := len(s.cache.ring)
+	size, err := s.db.EstimateDiskUsage(from, to)
+	if err != nil {
+		return s.fail(err)
+	}
+	if size*packing > uint64(room) {
+		return nil
+	}
+	snapshot := s.Snapshot()
+	defer snapshot.Close()
+	return snapshot.Walk([]byte(afterOwnKeys), func(key, value []byte) bool {
+		if room -= headBytes + len(key) + len(value); room > 0 && len(value) > 0 {
+			s.cache.offer(0, maphash.Bytes(seed, key), string(key), value)
+		}
+		return room > 0
+	})
 }
 
 func (f *finder) close() {

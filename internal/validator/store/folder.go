@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harbourline.example/calltree/internal/durable"
@@ -16,6 +18,14 @@ func FolderBytes(files vfs.FS, path string) (total int64) {
 		total += FolderBytes(files, files.PathJoin(path, name))
 	}
 	return total
+}
+
+func syncFolder(files vfs.FS, path string) error {
+	folder, err := files.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
 }
 
 // SyncDir makes the names in a folder durable.

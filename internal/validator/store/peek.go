@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // ErrInUse means that another process has the store open.
@@ -18,7 +19,7 @@ func ReadRecord(dir string) ([]byte, error) {
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	d := &disk{log: slog.New(slog.DiscardHandler), failed: func(error) {}}
+	d := &disk{files: vfs.Default, dir: dir, log: slog.New(slog.DiscardHandler), failed: func(error) {}}
 	db, err := OpenPebble(dir, &pebble.Options{ReadOnly: true, Logger: d})
 	if errors.Is(err, syscall.EAGAIN) {
 		return nil, ErrInUse

@@ -4,14 +4,16 @@ import "github.com/cockroachdb/pebble/v2"
 
 // Snapshot is the state as it was at one moment. It is safe for concurrent use.
 type Snapshot struct {
-	disk   *disk
-	stored *pebble.Snapshot
-	layers []*layer
+	disk    *disk
+	stored  *pebble.Snapshot
+	layers  []*layer
+	release func()
 }
 
 // Snapshot returns the last committed checkpoint.
 func (s *Store) Snapshot() *Snapshot {
-	return &Snapshot{disk: s.disk, stored: s.db.NewSnapshot()}
+	stored, release := s.hold()
+	return &Snapshot{disk: s.disk, stored: stored, release: release}
 }
 
 // Present returns the state with every write so far, committed or not.
@@ -55,4 +57,5 @@ func (s *Snapshot) Walk(after []byte, yield func(key, value []byte) bool) error 
 // Close lets Pebble drop the old values.
 func (s *Snapshot) Close() {
 	_ = s.stored.Close() // It never fails.
+	s.release()
 }

@@ -20,7 +20,6 @@ import (
 
 const (
 	statePrefix = 's'
-	recordKey   = "record"
 
 	// spillBytes is how much of a bulk load is held in memory.
 	spillBytes = 8 << 20
@@ -60,7 +59,11 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("making the cache: %w", err), disk.close())
 	}
-	return &Store{disk: disk, active: newLayer(0), cache: cache}, nil
+	s := &Store{disk: disk, active: newLayer(0), cache: cache}
+	if err := s.warm(); err != nil {
+		return nil, errors.Join(fmt.Errorf("reading the state in %s: %w", options.Dir, err), s.Close())
+	}
+	return s, nil
 }
 
 // Close drops whatever has not been committed. Snapshots must have been closed.

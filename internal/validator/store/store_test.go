@@ -113,8 +113,12 @@ func runModel(t *testing.T, random *rand.Rand) {
 				t.Fatalf("step %d: scan of %q after %q gave %q, want %q", step, prefix, after, got, want)
 			}
 		case dice < 92:
-			// A large record sends a checkpoint straight into tables.
-			record := fmt.Sprint(step) + strings.Repeat(" ", random.IntN(3)/2*(2<<20))
+			// A large record has a file of its own, and large writes go straight into tables.
+			record := fmt.Sprint(step) + strings.Repeat(" ", random.IntN(2)<<17)
+			if random.IntN(3) == 0 {
+				s.Set("gone", make([]byte, 2<<20))
+				s.Delete("gone")
+			}
 			frozen = append(frozen, checkpoint{s.Freeze(), maps.Clone(present), record})
 		case dice < 97 && len(frozen) > 0:
 			durable, frozen = frozen[0], frozen[1:]
@@ -199,13 +203,15 @@ func TestDamageIsReportedAndNeverReturnedAsData(t *testing.T) {
 		"flipped table":    {"*.sst", flip},
 		"missing table":    {"*.sst", os.Remove},
 		"short table":      {"*.sst", func(path string) error { return os.Truncate(path, 100) }},
+		"flipped record":   {"record-*", flip},
+		"missing record":   {"record-*", os.Remove},
 		"missing manifest": {"MANIFEST-*", os.Remove},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()
 			s := open(t, options(dir, nil))
 			keys := fill(t, s)
-			must(t, s.Commit(s.Freeze(), []byte("r")))
+			must(t, s.Commit(s.Freeze(), make([]byte, 1<<20)))
 			must(t, s.Close())
 			must(t, open(t, options(dir, nil)).Close()) // Opening moves the log into a table.
 			paths, _ := filepath.Glob(filepath.Join(dir, c.files))
@@ -230,6 +236,9 @@ func readAll(options store.Options, keys int) (err error) {
 			err = s.Err()
 		}
 	}()
+	if _, err := s.Record(); err != nil {
+		return err
+	}
 	for key := range keys {
 		if s.Get(fmt.Sprint(key)) == nil {
 			return fmt.Errorf("key %d has silently gone", key)
