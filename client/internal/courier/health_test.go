@@ -1,9 +1,14 @@
 package courier
 
 import (
+	"crypto/ed25519"
+	"fmt"
 	"testing"
 	"time"
 
+	"harbourline.example/calltree/internal/protocol/certify/certifytest"
+	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
 
@@ -21,5 +26,44 @@ func TestAValidatorThatTalksButReadsNothingIsLeft(t *testing.T) {
 		if kept := c.seats.records[0].session == s; kept != reads {
 			t.Errorf("it reads: %v; its session is kept: %v", reads, kept)
 		}
+	}
+}
+
+func TestAQuietLeaderIsLeftAsSoonAsAnotherIsNamed(t *testing.T) {
+	set := certifytest.New("cash", wire.Scheme_SCHEME_ED25519).Set
+	for seat, validator := range set.Validators {
+		validator.ApiAddress, validator.PeerAddress = fmt.Sprint("api.invalid:", seat+1), fmt.Sprint("peer.invalid:", seat+1)
+	}
+	members := []*wire.Member{{Name: "alice", PublicKey: certifytest.Key("alice").Public().(ed25519.PublicKey)}}
+	file, err := genesis.Assemble("test", members, []*wire.LedgerGenesis{{Validators: set, Engine: "simplex"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	trust, err := receipt.FromGenesis(file.Bytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	now, c := time.Unix(1000, 0), New(t.Context(), Config{Trust: trust, Ledger: "cash"})
+	c.seats.current, c.discoverAt = 0, now
+	for seat := range c.seats.records {
+		c.seats.records[seat].session = &session{seat: seat, validator: set.Validators[seat], greeted: true}
+	}
+	leader, scout := c.seats.records[0].session, c.seats.records[1].session
+	c.heard(now, leader, &wire.Update{Leader: 0}, nil)
+	errand := c.Send(now, new(wire.Item), nil)
+	if c.heard(now, scout, &wire.Update{Leader: 1}, nil); errand.holder != leader {
+		t.Fatal("one validator's word drew the client away from a leader that answers")
+	}
+	for range scoutSweeps + 1 {
+		c.Sweep(now)
+	}
+	if _, asked := scout.take(); !asked {
+		t.Fatal("nobody was asked who leads")
+	}
+	if c.heard(now, scout, &wire.Update{Leader: 0}, nil); errand.holder != leader {
+		t.Fatal("a leader that is only slow was left")
+	}
+	if c.heard(now, scout, &wire.Update{Leader: 1}, nil); errand.holder != scout {
+		t.Error("the errand is not with the new leader")
 	}
 }
