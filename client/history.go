@@ -28,7 +28,7 @@ const (
 	pagePause = 200 * time.Millisecond
 	// followGap is the least time between two stretches of a follower that has caught up. It lets a busy ledger be
 	// followed at a small part of the cost, and does not delay the entries of a quiet one.
-	followGap = 300 * time.Millisecond
+	followGap = 400 * time.Millisecond
 )
 
 // Range says which part of a ledger's history is wanted.
@@ -41,7 +41,7 @@ type Range struct {
 	// Everyone is for auditors: every call, and not only those that the signer signed.
 	Everyone bool
 	// Pace is a pause after each stretch. It makes following a busy ledger cheaper, and later. Without one, a follower
-	// that has caught up asks about three times a second.
+	// that has caught up asks at most every 400 ms.
 	Pace time.Duration
 }
 
@@ -63,6 +63,9 @@ func (e Entry) Next() Cursor {
 func (c *Client) History(ctx context.Context, signer Signer, ledger string, span Range) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		h := &history{client: c, signer: signer, ledger: ledger, Range: span, anywhere: span.From == Cursor{}}
+		if h.anywhere {
+			h.From.Height = 1 // No ledger has an earlier block.
+		}
 		if err := h.run(ctx, yield); err != nil {
 			yield(Entry{}, err)
 		}
@@ -178,6 +181,8 @@ type page struct {
 // tally is the pages of one round, by what they say.
 type tally struct {
 	covered []page
+	// senders are the validators that gave those pages.
+	senders []*Validator
 	pruned  []uint64
 	denied  []error
 	// unlike have another block than the cursor names, and behind have not executed the one before it.
@@ -198,12 +203,15 @@ func (h *history) advance(ctx context.Context) ([]Entry, error) {
 		}
 		h.signedAt = time.Now()
 	}
+	if h.panel.members == nil || h.panel.epoch != epoch {
+		h.panel.choose(validators, epoch)
+	}
 	if entries, ok := h.consult(ctx); ok {
 		return entries, nil
 	}
 	switch t := h.poll(ctx, validators); {
 	case len(t.covered) >= witnesses:
-		h.panel.choose(t.covered, epoch)
+		h.panel.choose(t.senders, epoch)
 		return h.merge(t.covered), nil
 	case len(t.denied) >= witnesses:
 		return nil, t.denied[0]
@@ -266,7 +274,7 @@ func (t *tally) add(p page, from Cursor) {
 	case p.err != nil:
 		t.trouble = p.err
 	case p.next.Compare(from) > 0:
-		t.covered = append(t.covered, p)
+		t.covered, t.senders = append(t.covered, p), append(t.senders, p.from)
 	case p.oldest > from.Height:
 		t.pruned = append(t.pruned, p.oldest)
 	}

@@ -23,20 +23,17 @@ type panel struct {
 	extra time.Duration
 }
 
-// choose draws the members from the validators that have just answered, so that followers spread over them.
-func (p *panel) choose(covered []page, epoch uint64) {
+// choose draws the members at random, so that followers spread over the validators.
+func (p *panel) choose(candidates []*Validator, epoch uint64) {
 	p.members, p.epoch = nil, epoch
-	for _, i := range rand.Perm(len(covered))[:witnesses] {
-		p.members = append(p.members, covered[i].from)
+	for _, i := range rand.Perm(len(candidates))[:witnesses] {
+		p.members = append(p.members, candidates[i])
 	}
 }
 
 // consult moves From past one stretch, if the panel agrees on it in time.
 func (h *history) consult(ctx context.Context) (entries []Entry, ok bool) {
 	p := &h.panel
-	if p.members == nil || p.epoch != h.epoch() {
-		return nil, false
-	}
 	ctx, cancel := context.WithTimeout(ctx, panelTime+p.extra)
 	defer cancel()
 	defer func() {
@@ -63,6 +60,6 @@ func (h *history) consult(ctx context.Context) (entries []Entry, ok bool) {
 			return nil, false
 		}
 	}
-	h.From, h.more = sent.next, sent.more
+	h.From, h.more, h.anywhere = sent.next, sent.more, false
 	return entries, true
 }

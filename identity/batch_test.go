@@ -63,3 +63,10 @@ func TestSiftChecksAClaimOnceAndLetsNoOtherRideOnIt(t *testing.T) {
 		t.Errorf("%d are genuine and %d forged, after %d checks", len(genuine), len(forged), checked)
 	}
 }
+
+func BenchmarkOneP256Signature(b *testing.B) {
+	c := claim(p256(), 1)
+	for b.Loop() {
+		c.Valid()
+	}
+}

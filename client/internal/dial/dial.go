@@ -25,6 +25,8 @@ const (
 	// A host that has lost power closes nothing, and TCP would go on trying its old connections for minutes.
 	pingAfter   = 2 * time.Second
 	pingTimeout = 3 * time.Second
+	// Those pings cost both sides, so a connection that is not in use is closed.
+	idleTimeout = 10 * time.Second
 )
 
 // Conn is an HTTP/2 connection of its own to one validator, made when it is first used.
@@ -50,6 +52,7 @@ func open(address string, config *tls.Config) *Conn {
 		},
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: handshakeTimeout,
+		IdleConnTimeout:     idleTimeout,
 		DisableCompression:  true,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
 		Protocols:           new(http.Protocols),

@@ -17,7 +17,7 @@ import (
 
 const (
 	// The newest blocks are kept in memory for this long, and up to this size, for as long as anyone follows the ledger.
-	recentTime  = 5 * time.Second
+	recentTime  = 30 * time.Second
 	recentBytes = 32 << 20
 	followedFor = 15 * time.Second
 	// What a block and each of its leaves take in memory, besides the leaves' own bytes.

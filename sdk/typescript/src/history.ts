@@ -19,7 +19,7 @@ const pageWaitMs = 5000;
 const graceMs = 30;
 const pauseMs = 200;
 /** The least time between two stretches of a follower that has caught up. It lets a busy ledger be followed cheaply. */
-const followGapMs = 300;
+const followGapMs = 400;
 const patienceMs = 10_000;
 
 /** A place in a ledger's history, as one number that sorts: the height, and then 32 bits of index. */
