@@ -48,9 +48,8 @@ finish has the value that the plain interpreter gives. Within seconds it found t
 end of the file, so that approvers could have read code that never ran. That is now refused. Another
 3.6 million inputs found nothing.
 
-Starlark runs on the typed Go API rather than on the raw host, so strict arguments, rules and scans are written once. The
-price is that JSON passes through Go maps, which are a third of what a Starlark booking allocates. docs/performance.md
-has the cost beside Go.
+Starlark runs on the typed Go API rather than on the raw host, so strict arguments, rules and scans are written once. [contract-speed.md](contract-speed.md)
+has what that cost, and how the rewritten tree is now run.
 
 ## Still open
 
