@@ -259,7 +259,7 @@ func TestLiarsCannotSkipSlotsForEver(t *testing.T) {
 			liar.retire()
 		}
 		for _, n := range distant {
-			n.gap = 30 * time.Millisecond
+			n.gap = 20 * time.Millisecond
 		}
 		w.every(w.delay, func() {
 			if vote := hasty.replica.signed[skip]; vote != nil {

@@ -54,6 +54,9 @@ func TestEachRuleWithstandsItsAttack(t *testing.T) {
 	}
 }
 
+// oneTimeout also allows for the wait for an input, and for the next leader's first block.
+const oneTimeout = leastTimeout + 55*time.Millisecond
+
 func adoptBlindly(n *node) {
 	for _, c := range n.replica.pending {
 		if c.kind == notarize {
@@ -203,7 +206,7 @@ func killLeaderMidBlock(w *world) {
 	w.run(w.delay / 2)
 	w.seats[0].kill()
 	w.load()
-	if pause := w.timeToBlock(w.seats[3]); pause > 250*time.Millisecond {
+	if pause := w.timeToBlock(w.seats[3]); pause > oneTimeout {
 		violate("pace: the ledger paused for %v", pause)
 	}
 }
@@ -247,7 +250,7 @@ func TestLeaderThatDiesAtAnyMomentCostsOneTimeout(t *testing.T) {
 				w.runOne()
 			}
 			w.seats[0].kill()
-			if pause := w.timeToBlock(w.seats[3]); pause > 250*time.Millisecond {
+			if pause := w.timeToBlock(w.seats[3]); pause > oneTimeout {
 				t.Errorf("killed after %d events, it paused the ledger for %v", events, pause)
 			}
 		})

@@ -9,13 +9,14 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 )
 
-// The timeout allows twice for what a block needs: the gap before it, a sync, and three round trips from an input to its
-// finalization. It doubles with each change of leader, and halves again with each finalization.
+// Half the timeout allows for what a block needs: the gap before it, three round trips and a sync. The gap also shows
+// how busy the machines are, so it and the sync count for more. The timeout doubles with each change of leader, and
+// halves again with each finalization.
 //
 // It is never learned from how long blocks take. A leader that gathers the votes could draw out any such wait, and so
 // win itself patience.
 const (
-	leastTimeout    = 180 * time.Millisecond
+	leastTimeout    = 120 * time.Millisecond
 	greatestTimeout = 5 * time.Second
 	// greatestSample keeps one stall of the disk from teaching much.
 	greatestSample  = time.Second
@@ -62,7 +63,7 @@ func (r *Replica) timeout() time.Duration {
 }
 
 func (r *Replica) usualTimeout() time.Duration {
-	return min(leastTimeout+2*r.config.Pace.Gap()+6*(r.roundTrip()+r.syncTime), greatestTimeout)
+	return min(leastTimeout+3*r.config.Pace.Gap()+6*(r.roundTrip()+r.syncTime), greatestTimeout)
 }
 
 // roundTrip returns the third-longest of the round trips to the other seats, which two liars cannot lengthen.
