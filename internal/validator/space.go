@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 )
@@ -41,7 +42,7 @@ func (s *space) warning() string {
 	case s.refusing.Load():
 		return "the disks of three other seats are nearly full, so it answers new calls with busy"
 	case s.filling.Load():
-		return "its disk is filling, and it will refuse new calls in the end: add space, or choose a retention with archive_mib"
+		return reason.DiskFilling
 	}
 	return ""
 }

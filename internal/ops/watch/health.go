@@ -13,6 +13,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
 )
 
@@ -170,7 +171,9 @@ func (h *Health) addWarnings(replies []reply[*wire.HealthResponse]) {
 	sayers, warners := map[string][]string{}, 0
 	for _, reply := range replies {
 		warnings := reply.value.GetWarnings()
-		warners += min(len(warnings), 1)
+		if slices.ContainsFunc(warnings, func(warning string) bool { return warning != reason.DiskFilling }) {
+			warners++
+		}
 		for _, warning := range warnings[:min(len(warnings), mostWarnings)] {
 			sayers[warning] = append(sayers[warning], reply.from.Name)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
 )
 
@@ -62,6 +63,19 @@ func TestAWarningIsShownOnceAsTextAndThreeMakeAProblem(t *testing.T) {
 	replies[2].value.Warnings, health = nil, Health{}
 	if health.judge(replies); len(health.Problems) != 0 || len(health.Warnings) != 1 {
 		t.Errorf("with two that warn, the problems are %q and the warnings %q", health.Problems, health.Warnings)
+	}
+}
+
+func TestAFillingDiskIsShownAndIsNoProblem(t *testing.T) {
+	var replies []reply[*wire.HealthResponse]
+	for seat := range 7 {
+		from := &client.Validator{Validator: &wire.Validator{Name: fmt.Sprint("v", seat)}}
+		value := &wire.HealthResponse{Ready: true, Warnings: []string{reason.DiskFilling}}
+		replies = append(replies, reply[*wire.HealthResponse]{from: from, value: value})
+	}
+	var health Health
+	if health.judge(replies); len(health.Problems) != 0 || len(health.Warnings) != 1 {
+		t.Errorf("the problems are %q and the warnings %q", health.Problems, health.Warnings)
 	}
 }
 
