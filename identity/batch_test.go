@@ -2,6 +2,8 @@ package identity_test
 
 import (
 	"crypto"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -68,5 +70,15 @@ func BenchmarkOneP256Signature(b *testing.B) {
 	c := claim(p256(), 1)
 	for b.Loop() {
 		c.Valid()
+	}
+}
+
+func TestHashIsTheSameForSmallInputsAndLarge(t *testing.T) {
+	for size := range 1000 {
+		part := make([]byte, size)
+		input := slices.Concat([]byte("\x00\x00\x00\x01d"), binary.BigEndian.AppendUint32(nil, uint32(size)), part)
+		if identity.Hash("d", part) != sha256.Sum256(input) {
+			t.Fatalf("a part of %d bytes has another hash", size)
+		}
 	}
 }

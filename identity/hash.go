@@ -11,22 +11,36 @@ import (
 // Digest is a SHA-256 hash.
 type Digest = [32]byte
 
+const (
+	lengthBytes   = 4
+	gatheredBytes = 384
+)
+
 // Hash is the SHA-256 of the domain and the parts, each preceded by its length as four big-endian bytes. A digest made
 // for one purpose therefore never stands for another.
 func Hash(domain string, parts ...[]byte) Digest {
-	// Small parts are gathered on the stack, since each write to a hash costs about as much as a block of input.
-	hash := sha256.New()
-	gathered := append(binary.BigEndian.AppendUint32(make([]byte, 0, 512), uint32(len(domain))), domain...)
+	size := lengthBytes + len(domain)
 	for _, part := range parts {
-		if gathered = binary.BigEndian.AppendUint32(gathered, uint32(len(part))); len(gathered)+len(part) <= cap(gathered) {
-			gathered = append(gathered, part...)
-			continue
-		}
-		hash.Write(gathered)
-		hash.Write(part)
-		gathered = gathered[:0]
+		size += lengthBytes + len(part)
 	}
-	hash.Write(gathered)
+	// Each write to a hash costs about as much as a block of input, so a small input is gathered on the stack.
+	if size <= gatheredBytes {
+		input := append(binary.BigEndian.AppendUint32(make([]byte, 0, gatheredBytes), uint32(len(domain))), domain...)
+		for _, part := range parts {
+			input = append(binary.BigEndian.AppendUint32(input, uint32(len(part))), part...)
+		}
+		return sha256.Sum256(input)
+	}
+	hash := sha256.New()
+	var length [lengthBytes]byte
+	write := func(part []byte) {
+		hash.Write(binary.BigEndian.AppendUint32(length[:0], uint32(len(part))))
+		hash.Write(part)
+	}
+	write([]byte(domain))
+	for _, part := range parts {
+		write(part)
+	}
 	var digest Digest
 	hash.Sum(digest[:0])
 	return digest

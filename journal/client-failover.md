@@ -39,9 +39,9 @@ calls are all signed: at 24,000 a second on a network carrying about 5,000, some
 ## History needs three witnesses
 
 A proof shows that an event happened, not that none was left out. Numbering each member's events inside the ledger would
-prove it, but costs state and work on every deal. Instead the SDK asks all seven for a page, moves its cursor to the
-third-highest point that they reach, and takes the union. That costs several times the bandwidth, and only when history
-is read.
+prove it, but costs state and work on every deal. Instead three validators vouch for each stretch. The first version asked all seven
+for a page, moved its cursor to the third-highest point that they reached, and took the union. That is now the fallback for
+[a cheaper way](api-and-sdk.md#followers-of-history).
 
 ## What went wrong
 

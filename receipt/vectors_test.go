@@ -44,6 +44,8 @@ func vectors() object {
 	proposal := &wire.Proposal{Version: 2, Consortium: id, Ledger: "cash", Change: removal}
 	permit := &wire.Permit{Version: 2, Consortium: id, Ledger: "cash", Signer: "alice", Method: "History", ExpiresMs: 1.8e12}
 	agreed := request.CallDigest(must(proto.Marshal(call)))
+	batch := []identity.Digest{request.SignerDigest(agreed, 0, 1), request.SignerDigest(agreed, 0, 2), agreed}
+	batchSignature, paths, err := identity.SignBatch(alice, batch)
 	example := w.saved("cash", 5)
 	asJSON := func(r *wire.Receipt) json.RawMessage { return must(receipt.Marshal(r)) }
 	return object{
@@ -56,6 +58,10 @@ func vectors() object {
 			"attempt2Digest": bytesOf(request.SignerDigest(agreed, 0, 2)),
 			"intent":         bytesOf(request.Intent(call)),
 			"signedAttempt2": must(request.SignCall(call, 2, alice, bob)),
+		},
+		"batch": object{
+			"digests": [][]byte{batch[0][:], batch[1][:], batch[2][:]}, "paths": paths,
+			"signature": must(batchSignature, err).Signature,
 		},
 		"query": object{
 			"encoded": must(proto.Marshal(query)),

@@ -13,7 +13,8 @@ func TestOnlyABusyClientWaitsAndOnlyUntilJustBeforeABlock(t *testing.T) {
 	at := func(ms int) time.Time { return now.Add(time.Duration(ms) * time.Millisecond) }
 	c := &Courier{errands: map[uint64]*Errand{}}
 	// A batch that left 14 ms ago was taken 5 ms ago, so with the spare millisecond one must leave 10 ms before a block.
-	c.timetable.read(now, &wire.Update{NextBlockUs: 30_000, BlockGapUs: 40_000, TakenUsAgo: 5000}, &Errand{leftAt: at(-14), sends: 1})
+	taken := &Errand{leftAt: at(-14), sends: 1}
+	c.timetable.read(now, &wire.Update{NextBlockUs: 30_000, BlockGapUs: 40_000, TakenUsAgo: 5000}, taken)
 	if c.Depart(now); c.Departure() != now.Add(loop.Linger) {
 		t.Errorf("an idle client waits until %v", c.Departure())
 	}

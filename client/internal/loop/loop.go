@@ -36,7 +36,8 @@ func New() *Loop {
 	return &Loop{timer: timer}
 }
 
-// Post queues a task for a pass that begins within Linger, or by the time given to LingerUntil. It reports false if the loop has ended.
+// Post queues a task for a pass that begins within Linger, or by the time given to LingerUntil. It reports false if the
+// loop has ended.
 func (l *Loop) Post(task Task) bool { return l.post(task, Linger) }
 
 // Rush is Post without lingering.

@@ -38,7 +38,8 @@ type generator struct {
 func newGenerator(m Mix) *generator {
 	random := rand.New(rand.NewPCG(m.Seed, 0))
 	g := &generator{
-		Mix: m, random: random, idRandom: rand.New(rand.NewPCG(m.Seed, 1)), endMs: m.Duration.Seconds() * 1000, balances: map[string]int64{},
+		Mix: m, random: random, endMs: m.Duration.Seconds() * 1000, balances: map[string]int64{},
+		idRandom:  rand.New(rand.NewPCG(m.Seed, 1)),
 		accounts:  newZipf(random, m.Accounts, m.Skew),
 		countries: newZipf(random, len(Countries), m.Skew),
 		insurers:  newZipf(random, len(Insurers), m.Skew),

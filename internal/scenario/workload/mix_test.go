@@ -224,7 +224,8 @@ func TestEveryGenesisKeyHasAValue(t *testing.T) {
 func TestUUIDsAreDatedWhenTheyAreDueAndChangeNothingElse(t *testing.T) {
 	const fromMs = 1_800_000_000_000
 	plain := lines(t, generate(t, "standard", func(m *workload.Mix) { m.Duration = time.Second }))
-	mixed := lines(t, generate(t, "standard", func(m *workload.Mix) { m.Duration, m.UUIDs, m.UUIDsFromMs = time.Second, 0.5, fromMs }))
+	halve := func(m *workload.Mix) { m.Duration, m.UUIDs, m.UUIDsFromMs = time.Second, 0.5, fromMs }
+	mixed := lines(t, generate(t, "standard", halve))
 	var calls, uuids float64
 	for i, line := range mixed {
 		if line.AtMs != plain[i].AtMs || string(line.Args) != string(plain[i].Args) {

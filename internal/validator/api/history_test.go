@@ -36,7 +36,8 @@ func TestHistoryThatIsStillBeingCopiedIsNotCalledPruned(t *testing.T) {
 		ExpiresMs: time.Now().Add(5 * time.Minute).UnixMilli(),
 	}, alice))
 	from := func(height uint64) (*connect.Response[wire.HistoryResponse], error) {
-		return server.History(t.Context(), connect.NewRequest(&wire.HistoryRequest{Permit: permit, From: &wire.Position{Height: height}}))
+		asked := &wire.HistoryRequest{Permit: permit, From: &wire.Position{Height: height}}
+		return server.History(t.Context(), connect.NewRequest(asked))
 	}
 	if _, err := from(1); connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Errorf("while it copies, it says %v", err)

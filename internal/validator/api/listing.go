@@ -37,7 +37,9 @@ type listing struct {
 }
 
 func newListing(header *wire.Header, certificate *wire.Certificate, tree func() merkle.Prover) *listing {
-	return &listing{header: header, certificate: certificate, tree: tree, byMember: map[string][]*wire.Proof{}, bytes: listingOverhead}
+	return &listing{
+		header: header, certificate: certificate, tree: tree, byMember: map[string][]*wire.Proof{}, bytes: listingOverhead,
+	}
 }
 
 func (l *listing) add(leaf ledger.Leaf, index uint32) {
