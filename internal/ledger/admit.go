@@ -86,6 +86,7 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 		Number: call.Attempt, Intent: call.Intent[:], Method: call.Method,
 		DeadlineMs: deadline, ExpiresMs: expiresMs, Token: l.randomBytes(limits.TokenBytes),
 	}
+	ownRequest(p)
 	l.join(p)
 	return p
 }

@@ -76,8 +76,8 @@ func (l *Ledger) Holds(key, root string) []*wire.HoldDetail {
 			listed = append(listed, p)
 		}
 	})
-	slices.SortFunc(listed, func(a, b *presence) int {
-		return cmp.Or(cmp.Compare(a.JoinedMs, b.JoinedMs), a.owner.Compare(b.owner.Age))
+	slices.SortStableFunc(listed, func(a, b *presence) int {
+		return cmp.Or(cmp.Compare(a.JoinedMs, b.JoinedMs), cmp.Compare(a.Tree.Priority, b.Tree.Priority))
 	})
 	for _, p := range listed {
 		add := func(detail *wire.HoldDetail) {

@@ -119,4 +119,15 @@ func (l *Ledger) ownTree(p *presence, lent *ledgerpb.Tree) {
 	}
 }
 
+// ownRequest copies what a root has taken from a signed call, whose arguments would otherwise stay as long as the tree.
+func ownRequest(p *presence) {
+	t := p.Tree
+	t.Signers = slices.Clone(t.Signers)
+	texts := append(make([]*string, 0, 8), &t.Id, &p.Attempt.Method)
+	for i := range t.Signers {
+		texts = append(texts, &t.Signers[i])
+	}
+	copyTogether(texts, []*[]byte{&p.Attempt.Intent, &t.SealingKey})
+}
+
 func ownFault(lent *wire.Fault) *wire.Fault { return decodeStored(encode(lent), &wire.Fault{}) }
