@@ -73,7 +73,8 @@ func (l *Ledger) emitOutcome(outcome *wire.Outcome) []byte {
 func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *presence {
 	p, deadline := l.newPresence(l.name), l.clock.TimeMs+int64(cmp.Or(call.DeadlineMs, limits.DefaultDeadlineMs))
 	t := p.Tree
-	t.Root, t.Id, t.Signers, t.Priority, t.DryRun, t.SealingKey = l.name, call.Id, call.Signers, priority, call.DryRun, call.SealingKey
+	t.Id, t.Signers, t.DryRun, t.SealingKey = call.Id, call.Signers, call.DryRun, call.SealingKey
+	t.Root, t.Priority = l.name, priority
 	t.StartedMs, t.LeaseEnd, t.Keys = l.clock.TimeMs, deadline+limits.LeaseGraceMs, p.room.keys[:0]
 	for t.Serial = l.random.Uint64(); l.rooted.bySerial[t.Serial] != nil; {
 		t.Serial = l.random.Uint64()

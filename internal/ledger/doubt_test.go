@@ -20,7 +20,8 @@ func BenchmarkBlockWithHoldsInDoubt(b *testing.B) {
 		var calls []*wire.Call
 		for n := range treesInBlock {
 			id := fmt.Sprint(block, "-", n)
-			calls = append(calls, w.call(id, "a", fmt.Sprintf("call b [ put a%[1]s v put b%[1]s v put c%[1]s v put d%[1]s v put e%[1]s v ]", id)))
+			script := fmt.Sprintf("call b [ put a%[1]s v put b%[1]s v put c%[1]s v put d%[1]s v put e%[1]s v ]", id)
+			calls = append(calls, w.call(id, "a", script))
 		}
 		w.submit(calls...)
 		w.deliver(root, holder)

@@ -22,7 +22,8 @@ import (
 
 func nextToken(token []byte, hop *ledgerpb.Hop) [limits.TokenBytes]byte {
 	const domain = "calltree hop"
-	digest := sha256.Sum256(append(appendField(appendField(append(make([]byte, 0, 256), domain...), token), hop.Ledger), hop.Fields...))
+	hashed := appendField(appendField(append(make([]byte, 0, 256), domain...), token), hop.Ledger)
+	digest := sha256.Sum256(append(hashed, hop.Fields...))
 	return [limits.TokenBytes]byte(digest[:])
 }
 

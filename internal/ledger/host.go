@@ -215,7 +215,8 @@ func (h *host) newCall(method string, args []byte, lineage uint64) *callRecord {
 	}
 	call := h.ledger.records.newCall(s.Call)
 	h.ledger.records.calls.Retire(call) // By the next tidying it has been sent, or its segment has a copy.
-	call.Tree, call.Method, call.Args, call.Caller = s.presence.Tree, method, args, s.Call.Method[:len(s.Call.Method)-len(s.method)-1]
+	call.Tree, call.Method, call.Args = s.presence.Tree, method, args
+	call.Caller = s.Call.Method[:len(s.Call.Method)-len(s.method)-1]
 	call.Path = append(call.Path, byte(h.at.Started))
 	call.Awaited, call.Lineage = append(call.Awaited, h.at.Awaited), append(call.Lineage, lineage)
 	return call

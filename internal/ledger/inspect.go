@@ -82,8 +82,8 @@ func (l *Ledger) Holds(key, root string) []*wire.HoldDetail {
 	for _, p := range listed {
 		add := func(detail *wire.HoldDetail) {
 			if key == "" || detail.Key == key {
-				detail.Root, detail.Signers, detail.Id, detail.WaitingFor = p.Tree.Root, slices.Clone(p.Tree.Signers), p.Tree.Id, waitingFor(p)
-				detail.Serial = p.Tree.Serial
+				detail.Root, detail.Signers, detail.Id = p.Tree.Root, slices.Clone(p.Tree.Signers), p.Tree.Id
+				detail.Serial, detail.WaitingFor = p.Tree.Serial, waitingFor(p)
 				details = append(details, detail)
 			}
 		}

@@ -18,7 +18,7 @@ import (
 // Presences, segments, calls and holds are flat records, with room inside for the short lists that most of them have. One that
 // has ended is used again, so nothing that leaves the ledger may point into one.
 //
-// The testbed wipes every batch after its block, and records are wiped too, so any test fails if it meets a breach of either rule.
+// The testbed wipes every batch after its block, and records are wiped too, so tests notice a breach of either rule.
 
 // usual is the length of list that a record has room for.
 const usual = 4
@@ -44,7 +44,8 @@ type callRecord struct {
 // newCall returns a call at the same place in its tree as another.
 func (r *records) newCall(at *ledgerpb.Call) *callRecord {
 	c := r.calls.New()
-	c.Path, c.Awaited, c.Lineage = append(c.path[:0], at.Path...), append(c.awaited[:0], at.Awaited...), append(c.lineage[:0], at.Lineage...)
+	c.Path = append(c.path[:0], at.Path...)
+	c.Awaited, c.Lineage = append(c.awaited[:0], at.Awaited...), append(c.lineage[:0], at.Lineage...)
 	return c
 }
 
@@ -71,7 +72,8 @@ func (r *records) own(s *segment) {
 	c := r.newCall(lent)
 	c.Token = append(c.token[:0], lent.Token...)
 	c.Method, c.Caller, c.ReplyTo, c.Args, c.Trail = lent.Method, lent.Caller, lent.ReplyTo, lent.Args, lent.Trail
-	texts, runs := append(make([]*string, 0, 8), &c.Method, &c.Caller, &c.ReplyTo), append(make([]*[]byte, 0, 8), &c.Args, &c.Trail, &s.Value)
+	texts := append(make([]*string, 0, 8), &c.Method, &c.Caller, &c.ReplyTo)
+	runs := append(make([]*[]byte, 0, 8), &c.Args, &c.Trail, &s.Value)
 	c.Hops = c.hops[:0]
 	for _, hop := range lent.Hops {
 		kept := &ledgerpb.Hop{Ledger: hop.Ledger, Fields: hop.Fields}

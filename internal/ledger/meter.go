@@ -15,7 +15,10 @@ import (
 //
 // Work is counted in steps, each of which takes about as long as a step of Starlark. It comes in jobs: a run of a segment,
 // a query, or the repeat of a large outcome. A job that has used a whole budget is suspended at its next operation. A
-// block starts no job once its budget is spent, so it takes little more than two budgets at worst.
+// block starts no job once its budget is spent, so it takes little more than two budgets of heavy work at worst.
+//
+// A budget that suits heavy jobs would hold a block to a thousand ordinary deals, and a busy ledger makes few blocks. So the
+// first steps of each job come on top of the budget, up to a few budgets in all. Heavy jobs gain next to nothing by that.
 //
 // Each job belongs to a lane, which is one member's work that came by way of one ledger. While a block has room, the jobs
 // of a lane that has had little run as they come. The others wait in the replicated state, oldest tree first. At the end
@@ -39,11 +42,14 @@ const (
 	forgetShift = 4
 	// turns is how many turns at least make up a block's budget.
 	turns = 64
+	// The first lightSteps of a job are extra, until a block has had extraBudgets of them.
+	lightSteps   = 1000
+	extraBudgets = 4
 )
 
 // meter counts a block's work, and keeps what must wait for another block.
 type meter struct {
-	budget, spent int
+	budget, extra, spent int
 	// lanes are in the order in which they began. One ends when it has no jobs and what it had has been forgotten.
 	lanes  []*lane
 	byName map[hold.Payer]*lane
@@ -115,7 +121,7 @@ func (m *meter) addLane(state *ledgerpb.Lane) *lane {
 }
 
 func (m *meter) beginBlock(budget int) {
-	m.budget, m.spent = budget, 0
+	m.budget, m.extra, m.spent = budget, 0, 0
 	m.lanes = slices.DeleteFunc(m.lanes, func(ln *lane) bool {
 		forgotten := min(ln.Served, ln.Served>>forgetShift+1)
 		ln.Served -= forgotten
@@ -132,7 +138,7 @@ func (m *meter) heavy(ln *lane) bool { return ln.Served > int64(m.budget) }
 
 // prompt reports whether a lane's next job may run as it comes.
 func (m *meter) prompt(ln *lane) bool {
-	return len(ln.jobs) == 0 && m.spent < m.budget/2 && !m.heavy(ln)
+	return len(ln.jobs) == 0 && m.spent < m.budget/2+m.extra && !m.heavy(ln)
 }
 
 func (ln *lane) full() bool { return ln.bytes >= limits.QueueBytes }
@@ -174,17 +180,18 @@ func (l *Ledger) spent() int {
 // charge adds to a lane the work that has been done since the block's count was at a number.
 func (l *Ledger) charge(ln *lane, since int) {
 	l.meter.spent += jobSteps
-	steps := int64(l.spent() - since)
-	ln.Served += steps
-	*ln.sourceServed += steps
+	steps := l.spent() - since
+	l.meter.extra = min(l.meter.extra+min(steps, lightSteps), extraBudgets*l.meter.budget)
+	ln.Served += int64(steps)
+	*ln.sourceServed += int64(steps)
 }
 
 // runQueued spends the rest of the block's budget on the jobs that wait. They get half of it however the block began, so
 // that a stream of new heavy jobs cannot starve them. No turn begins unless one as long as the last would fit.
 func (l *Ledger) runQueued() {
 	m := &l.meter
-	end := max(m.budget, l.spent()+m.budget/2+1)
-	for began := m.spent; m.queued > 0 && l.spent()+(m.spent-began) < end; {
+	end := max(m.budget, l.spent()-m.extra+m.budget/2+1)
+	for began := m.spent; m.queued > 0 && l.spent()+(m.spent-began) < end+m.extra; {
 		ln := m.neediest()
 		for began = m.spent; len(ln.jobs) > 0 && m.spent <= began+m.budget/turns; {
 			next := ln.jobs[0]

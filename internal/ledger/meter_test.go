@@ -84,18 +84,18 @@ func TestLegalCallsCannotMakeAnUndeliverableBatch(t *testing.T) {
 	}
 }
 
-func (w *world) query(member string, nonce int, keys []string, calls []*wire.CallRef) []byte {
+func (w *world) query(nonce int, keys []string, calls []*wire.CallRef) []byte {
 	return testbed.SignQuery(&wire.Query{
-		Ledger: "b", Signer: member, Nonce: fmt.Appendf(nil, "%016d", nonce), ExpiresMs: w.nowMs + 60_000, Keys: keys, Calls: calls,
+		Ledger: "b", Signer: "alice", Nonce: fmt.Appendf(nil, "%016d", nonce), ExpiresMs: w.nowMs + 60_000, Keys: keys, Calls: calls,
 	})
 }
 
 func TestABlocksAnswersAreBounded(t *testing.T) {
 	w := newWorld(t, `b k "`+strings.Repeat("x", limits.ValueBytes-2)+`"`, nil)
 	keys := slices.Repeat([]string{"s/k"}, 64)
-	payload := &wire.Payload{Queries: slices.Repeat([][]byte{w.query("alice", 0, keys, nil)}, 40)}
+	payload := &wire.Payload{Queries: slices.Repeat([][]byte{w.query(0, keys, nil)}, 40)}
 	for n := range 10 {
-		payload.Queries = append(payload.Queries, w.query("alice", n+1, keys, nil))
+		payload.Queries = append(payload.Queries, w.query(n+1, keys, nil))
 	}
 	answered := map[string]bool{}
 	for _, leaf := range w.drain(w.ledger("b"), payload) {
@@ -113,7 +113,7 @@ func TestABlocksStatusesAreBounded(t *testing.T) {
 	w.submit(call)
 	payload := &wire.Payload{}
 	for n := range 60 {
-		payload.Queries = append(payload.Queries, w.query("alice", n, nil, slices.Repeat([]*wire.CallRef{{Submitter: "alice", Id: "t"}}, 1000)))
+		payload.Queries = append(payload.Queries, w.query(n, nil, slices.Repeat([]*wire.CallRef{{Submitter: "alice", Id: "t"}}, 1000)))
 	}
 	if leaves := w.drain(w.ledger("b"), payload); len(leaves) != 60 {
 		t.Errorf("%d of 60 queries were answered", len(leaves))
@@ -147,13 +147,14 @@ func TestWhatDoesNotFitTheQueueIsRefusedAsRetryable(t *testing.T) {
 		payload.Calls = append(payload.Calls, testbed.SignCall(w.call(fmt.Sprint("t", n), "b", "say "+strings.Repeat("x", 60_000)), 1))
 	}
 	w.block(w.ledger("b"), payload)
-	payload = &wire.Payload{Queries: [][]byte{w.query("alice", 0, []string{"s/k"}, nil)}}
+	payload = &wire.Payload{Queries: [][]byte{w.query(0, []string{"s/k"}, nil)}}
 	for n := range 110 {
 		payload.Calls = append(payload.Calls, testbed.SignCall(w.call(fmt.Sprint("u", n), "b", "say "+strings.Repeat("x", 60_000)), 1))
 	}
 	refused := 0
 	for _, leaf := range w.drain(w.ledger("b"), payload) {
-		if leaf.GetOutcome().GetFault().GetCode() == contract.Overloaded || leaf.GetAnswer().GetFault().GetCode() == contract.Overloaded {
+		if leaf.GetOutcome().GetFault().GetCode() == contract.Overloaded ||
+			leaf.GetAnswer().GetFault().GetCode() == contract.Overloaded {
 			refused++
 		}
 	}
@@ -249,7 +250,8 @@ func TestAWaiterKeepsItsTurnWhileItsLaneIsBusy(t *testing.T) {
 	younger := w.call("younger", "b", "update k")
 	younger.Signers = []string{"bob"}
 	b := w.ledger("b")
-	w.drain(b, &wire.Payload{Deliveries: []*wire.Delivery{w.pending(w.ledger("a"), b)}, Calls: [][]byte{testbed.SignCall(younger, 1)}})
+	deliveries := []*wire.Delivery{w.pending(w.ledger("a"), b)}
+	w.drain(b, &wire.Payload{Deliveries: deliveries, Calls: [][]byte{testbed.SignCall(younger, 1)}})
 	if got := describe(w.outcomes["younger"]); !strings.Contains(got, `k="older"`) {
 		t.Error(got)
 	}
@@ -310,7 +312,8 @@ func TestOneCallCannotTakeAllOfItsRootsLocks(t *testing.T) {
 		w := newWorld(t, state.String()+"b own-bob \"x\"", &wire.Limits{LocksPerRoot: locks})
 		w.cut["a>c"] = true
 		for _, member := range order {
-			call := w.call(member, "a", "call b [ "+map[string]string{"alice": script.String(), "bob": "update own-bob"}[member]+" ] call c [ ]")
+			work := map[string]string{"alice": script.String(), "bob": "update own-bob"}[member]
+			call := w.call(member, "a", "call b [ "+work+" ] call c [ ]")
 			call.Signers = []string{member}
 			w.submit(call)
 			w.settle()
@@ -345,6 +348,19 @@ func TestNoSentenceOfTheLedgersIsCertified(t *testing.T) {
 	for id, want := range map[string]string{"t": "f is too low", "u": "the contract panicked"} {
 		if fault := w.outcomes[id].GetFault(); fault.GetReason() != "" || !strings.HasSuffix(describeFault(fault), want) {
 			t.Errorf("got %v, want the cause of %q", fault, want)
+		}
+	}
+}
+
+func TestABlockHasRoomForThousandsOfLightCallsButNotForAnyNumber(t *testing.T) {
+	for steps, fits := range map[int]bool{400: true, 900: false} {
+		w := newWorld(t, "", nil)
+		var calls []*wire.Call
+		for n := range 3000 {
+			calls = append(calls, w.call(fmt.Sprint("t", n), "a", fmt.Sprint("spend ", steps)))
+		}
+		if w.submit(calls...); len(w.outcomes) == len(calls) != fits {
+			t.Errorf("one block ran %d calls of %d steps", len(w.outcomes), steps)
 		}
 	}
 }

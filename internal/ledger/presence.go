@@ -135,7 +135,9 @@ func (l *Ledger) leave(p *presence, counted uint32) {
 	l.holds.Release(&p.owner, counted)
 	for _, e := range p.events {
 		if e.Votes < counted {
-			event := &wire.Event{Root: t.Root, Signers: slices.Clone(t.Signers), Id: t.Id, Contract: e.Contract, Name: e.Name, Data: e.Data}
+			event := &wire.Event{
+				Root: t.Root, Signers: slices.Clone(t.Signers), Id: t.Id, Contract: e.Contract, Name: e.Name, Data: e.Data,
+			}
 			l.emit(&wire.Leaf{Statement: &wire.Leaf_Event{Event: event}})
 		}
 	}

@@ -86,8 +86,8 @@ func resultFor(call *ledgerpb.Call, value string) *ledgerpb.Result {
 }
 
 // answer returns a value and votes for a call, and for those calls of d's own that it admits to.
-func (r *rogue) answer(call *ledgerpb.Call, value string, admitted ...*ledgerpb.Call) {
-	r.send(call.ReplyTo, &ledgerpb.Batch{Results: []*ledgerpb.Result{resultFor(call, value)}})
+func (r *rogue) answer(call *ledgerpb.Call, admitted ...*ledgerpb.Call) {
+	r.send(call.ReplyTo, &ledgerpb.Batch{Results: []*ledgerpb.Result{resultFor(call, "{}")}})
 	r.vote(call, admitted...)
 }
 

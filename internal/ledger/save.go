@@ -40,7 +40,9 @@ func (l *Ledger) Save() []byte {
 	}
 	slices.SortFunc(saved.Committed, func(a, b *ledgerpb.Committed) int { return cmp.Compare(a.Number, b.Number) })
 	for _, ln := range l.meter.lanes {
-		saved.Lanes = append(saved.Lanes, &ledgerpb.Lane{Source: ln.Source, Member: ln.Member, Served: ln.Served, Requests: ln.savedRequests()})
+		saved.Lanes = append(saved.Lanes, &ledgerpb.Lane{
+			Source: ln.Source, Member: ln.Member, Served: ln.Served, Requests: ln.savedRequests(),
+		})
 	}
 	encoded := encode(saved)
 	for _, p := range saved.Presences {

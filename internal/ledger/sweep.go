@@ -32,7 +32,7 @@ func (l *Ledger) sweep() {
 // alarm is the earliest that a timer of any tree in a forest can be due. Nearly all trees end long before their timers, so
 // keeping those sorted would cost more than a walk every few seconds. An alarm may ring for nothing, and so it is not saved.
 type alarm struct {
-	// timeMs is by the ledger's time or its horizon. The others are by the active clock, and askMs waits for the root to be in touch.
+	// timeMs is by the ledger's time or its horizon. The others are by the active clock, and askMs needs a root in touch.
 	timeMs, activeMs, askMs int64
 }
 

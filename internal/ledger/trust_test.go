@@ -26,7 +26,7 @@ func TestAForwardsTargetCannotDropAParticipant(t *testing.T) {
 			w.cut["c>a"] = true
 			w.submit(w.call("t", "a", "add f 100 call b [ call c [ add f -100 forward d [ ] ] ]"))
 			w.settle()
-			d.answer(d.calls("c")[0], "{}")
+			d.answer(d.calls("c")[0])
 			if w.settle(); w.outcomes["t"] != nil {
 				t.Fatalf("without c's vote: %s", describe(w.outcomes["t"]))
 			}
@@ -56,9 +56,9 @@ func TestACallerCannotSplitTwoLedgersBeneathIt(t *testing.T) {
 		d.start(own)
 		w.settle()
 		if admits {
-			d.answer(call, "{}", own)
+			d.answer(call, own)
 		} else {
-			d.answer(call, "{}")
+			d.answer(call)
 		}
 		w.settle()
 		w.cut["b>a"], w.cut["c>a"] = false, false
@@ -110,7 +110,7 @@ func TestAResultNeedsItsSenderAndItsToken(t *testing.T) {
 			if called == "d" {
 				call.Token[0]++
 			}
-			if d.answer(call, "{}"); w.outcomes["t"] != nil {
+			if d.answer(call); w.outcomes["t"] != nil {
 				t.Errorf("%s: %s", fmt.Sprintf(script, called), describe(w.outcomes["t"]))
 			}
 		}
@@ -127,7 +127,7 @@ func TestACalleeCannotSwitchOffAnotherLedgersLocks(t *testing.T) {
 		own := d.call(call.Tree, "b/s.run", "", 0, 0)
 		own.Tree.DryRun = true
 		d.start(own)
-		d.answer(call, "{}", own)
+		d.answer(call, own)
 	}
 	w.settle()
 	if sum := w.balance("a", "got") + w.balance("b", "f"); sum != 100 || len(w.outcomes) != 2 {
@@ -177,7 +177,7 @@ func TestAHalfRunMethodIsNeverCommitted(t *testing.T) {
 		own := d.call(call.Tree, "b/s.run", payment, 1, 0)
 		own.Awaited[0] = 1
 		d.start(own)
-		d.answer(call, "{}")
+		d.answer(call)
 		w.settle()
 		w.wantCommitted("t")
 		check(t, w)
@@ -223,7 +223,7 @@ func TestAnEarlyResultFailsItsTree(t *testing.T) {
 	own := d.call(call.Tree, "b/s.run", "get k call c [ ] put k inner", 0, 0)
 	own.Lineage[0] = call.Lineage[0]
 	d.start(own)
-	if d.answer(call, "{}", own); w.outcomes["t"].GetFault().GetCode() != contract.Failed {
+	if d.answer(call, own); w.outcomes["t"].GetFault().GetCode() != contract.Failed {
 		t.Errorf("got %v", w.outcomes["t"])
 	}
 }
@@ -390,7 +390,8 @@ func TestExpulsionDecidesNothing(t *testing.T) {
 		}
 	}
 	settlement := func(serial uint64, commit bool) *wire.Proposal {
-		return &wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: &wire.Settlement{Root: "d", Serial: serial, Commit: commit}}}
+		settlement := &wire.Settlement{Root: "d", Serial: serial, Commit: commit}
+		return &wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}}
 	}
 	for serial, amount := range []int{1, 2, 4, 8} {
 		d.start(d.call(d.tree(uint64(serial)), "b/s.run", fmt.Sprint("add f ", -amount), 0))

@@ -71,7 +71,8 @@ func Prove(delivery *wire.Delivery, consortium []byte, destination string) (*Par
 		return nil, errors.New("the head is not that of a stream to this ledger")
 	case delivery.First == 0 || count > p.head.Sequence || delivery.First != p.head.Sequence-count+1:
 		return nil, errors.New("the batches do not lead up to the head")
-	case count > limits.Backlog || slices.ContainsFunc(delivery.Batches, func(b []byte) bool { return len(b) > limits.LargestBatch }):
+	case count > limits.Backlog,
+		slices.ContainsFunc(delivery.Batches, func(b []byte) bool { return len(b) > limits.LargestBatch }):
 		return nil, errors.New("more batches, or a larger one, than any sound ledger sends")
 	case slices.ContainsFunc(delivery.Later, func(digest []byte) bool { return len(digest) != sha256.Size }):
 		return nil, errors.New("a digest of the wrong size")

@@ -72,7 +72,8 @@ func BenchmarkExecuteDeal(b *testing.B) {
 		}
 	}
 	for unit, total := range map[string]float64{
-		"stream-B/op": float64(sent), "leaf-B/op": float64(stated), "decode-ns/op": float64(decoding), "execute-ns/op": float64(executing),
+		"stream-B/op": float64(sent), "leaf-B/op": float64(stated),
+		"decode-ns/op": float64(decoding), "execute-ns/op": float64(executing),
 		"cash-ns/op": float64(byLedger["cash"]), "title-ns/op": float64(byLedger["title"]),
 	} {
 		b.ReportMetric(total/float64(b.N), unit)
