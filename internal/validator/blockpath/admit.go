@@ -49,5 +49,5 @@ func (m *Machine) admit(b Block) {
 		}
 	}
 	a.judgedAt, a.strain = m.now, a.gauge.Read(m.now)
-	a.throttle.Judge(m.now, a.strain, crossingsPerTree*((farthest+m.Gap())/2+2*m.pace.trip))
+	a.throttle.Judge(m.now, a.strain, crossingsPerTree*(farthest/2+2*m.pace.trip), crossingsPerTree*m.Gap()/2)
 }

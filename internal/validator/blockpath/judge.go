@@ -140,7 +140,8 @@ func (m *Machine) review(b Block, in inputs, lag time.Duration) {
 	}
 	switch {
 	case m.leads():
-		m.charge(lag-leastPatience/4-2*(m.stretch()+m.pace.work), resigning)
+		others := m.now.Sub(b.Seen) - lag
+		m.charge(lag-leastPatience/4-2*(m.stretch()+others), resigning)
 	case b.Decoded.Forged && j.blocks > settledBlocks:
 		m.complain(forging)
 	case lag > 0:

@@ -131,8 +131,8 @@ func (t *Throttle) floods(submitter string) bool {
 	return float64(t.calls[submitter]) >= max(t.granted, t.dominant.calls) || !t.fits && float64(t.fresh[submitter]) >= perBlock
 }
 
-// Judge moves the limits, given this ledger's strain and the time that distance and gaps may add to a tree.
-func (t *Throttle) Judge(now time.Time, strain, waiting time.Duration) {
+// Judge moves the limits, given this ledger's strain and the time that distance and the gaps between blocks may add to a tree.
+func (t *Throttle) Judge(now time.Time, strain, distance, gaps time.Duration) {
 	periods := float64(now.Sub(t.judgedAt)) / float64(Period)
 	t.judgedAt = now
 	largest := 0
@@ -144,7 +144,7 @@ func (t *Throttle) Judge(now time.Time, strain, waiting time.Duration) {
 	decided := float64(max(t.ordered+t.judgedTotal-t.total, 0)) / (periods * Period.Seconds())
 	t.quickRate = decided + (t.quickRate-decided)*math.Pow(memory, periods)
 	t.slowRate, t.judgedTotal = decided+(t.slowRate-decided)*math.Pow(peakFade, periods), t.total
-	t.all = max(t.quickRate, t.slowRate, leastRate) * (longestTree + waiting).Seconds()
+	t.all = max(max(t.quickRate, t.slowRate)*(longestTree+distance+gaps).Seconds(), leastRate*(longestTree+distance).Seconds())
 	// Calls that came through other validators make trees seem slow, so a flood gains nothing by moving to this one.
 	if t.pressed || !t.brisk(t.taken, periods) {
 		t.unfitAt = now

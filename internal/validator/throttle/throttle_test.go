@@ -94,8 +94,8 @@ func (n *network) decide(ordered int) {
 	n.follower.Count(ordered, n.flying)
 	if n.now.Sub(n.judgedAt) >= throttle.Period {
 		n.judgedAt = n.now
-		n.throttle.Judge(n.now, n.gauge.Read(n.now), 2*n.wire)
-		n.follower.Judge(n.now, 0, 2*n.wire)
+		n.throttle.Judge(n.now, n.gauge.Read(n.now), 2*n.wire, 0)
+		n.follower.Judge(n.now, 0, 2*n.wire, 0)
 	}
 }
 
