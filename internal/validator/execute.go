@@ -18,6 +18,9 @@ import (
 // previews is how many payloads are kept decoded ahead of their delivery.
 const previews = 8
 
+// sealBehind is the work from which a block is sealed beside the next one. A shorter one is not worth waking a thread for.
+const sealBehind = 5 * time.Millisecond
+
 // executed is a block on its way to being certified.
 type executed struct {
 	*ledger.Result
@@ -58,21 +61,41 @@ func (r *replica) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	done.payloadBytes, done.signed = len(ordered.Payload), signers.Seat(r.self[:]) >= 0
 	r.view.Store(done.View)
 	r.follow(done.View)
-	signed, err := r.path.machine.Sign(done.Result, signers)
-	if err != nil {
-		return nil, err
+	if done.checkpoint != nil {
+		select {
+		case r.unwritten <- struct{}{}:
+		case <-r.ctx.Done():
+			return nil, context.Cause(r.ctx)
+		}
 	}
-	r.path.step(func(now time.Time) {
-		r.path.machine.Executed(now, blockpath.Block{
-			Payload: ordered.Payload, Decoded: decoded.block, Result: done.Result, Signed: signed,
-			Seen: decoded.seen, Began: began, Work: done.work, Effort: decoded.took + ordered.Sync, Contention: done.contention,
-		})
+	seen := blockpath.Block{
+		Payload: ordered.Payload, Decoded: decoded.block, Result: done.Result,
+		Seen: decoded.seen, Began: began, Work: done.work, Effort: decoded.took + ordered.Sync, Contention: done.contention,
+	}
+	next := done.Header.GetNext()
+	if r.sealing.Wait(); done.work < sealBehind || next != nil {
+		return next, r.seal(done, seen, signers)
+	}
+	r.sealing.Go(func() {
+		if err := r.seal(done, seen, signers); err != nil {
+			r.path.stop(err)
+		}
 	})
+	return nil, nil
+}
+
+// seal hashes and signs a block, and passes it on.
+func (r *replica) seal(done *executed, seen blockpath.Block, signers *wire.ValidatorSet) (err error) {
+	done.Seal()
+	if seen.Signed, err = r.path.machine.Sign(done.Result, signers); err != nil {
+		return err
+	}
+	r.path.step(func(now time.Time) { r.path.machine.Executed(now, seen) })
 	select {
 	case r.executed <- done:
-		return done.Header.GetNext(), nil
+		return nil
 	case <-r.ctx.Done():
-		return nil, context.Cause(r.ctx)
+		return context.Cause(r.ctx)
 	}
 }
 
@@ -82,7 +105,7 @@ func (r *replica) execute(payload []byte, block *ledger.Block) (done *executed, 
 	defer r.survive(&err)
 	defer r.metrics.observe(phaseExecute, time.Now())
 	var result *ledger.Result
-	work := cpuTime(func() { result, err = r.ledger.Execute(payload, block) })
+	work := cpuTime(func() { result, err = r.ledger.Run(payload, block) })
 	if err != nil {
 		return nil, err
 	}

@@ -118,6 +118,7 @@ func (r *replica) persist(ctx context.Context) error {
 		if err := commit(r.store, next.writes, next.record); err != nil {
 			return err
 		}
+		<-r.unwritten
 		r.metrics.observe(phaseCheckpoint, began)
 
 		offered := r.snapshots.Add(next.record.GetHeight(), r.store.Snapshot())

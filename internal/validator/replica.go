@@ -24,6 +24,8 @@ import (
 const (
 	// uncertifiedBlocks is how far execution may run ahead of certification.
 	uncertifiedBlocks = blockpath.Window / 2
+	// unwrittenCheckpoints is how far it may run ahead of the disk, which bounds the memory of a validator that is replaying.
+	unwrittenCheckpoints = 2
 	// outdatedAfter is how long a replica may make no progress while its ledger is known to be in a later epoch.
 	outdatedAfter = 3 * time.Second
 )
@@ -48,7 +50,11 @@ type replica struct {
 
 	executed    chan *executed
 	checkpoints chan *checkpoint
-	view        atomic.Pointer[ledger.View]
+	// unwritten has a token for each checkpoint that is not on disk yet.
+	unwritten chan struct{}
+	// sealing is the one block that may be being sealed behind the executor.
+	sealing sync.WaitGroup
+	view    atomic.Pointer[ledger.View]
 	// signing is set once a header that this validator signed has been certified.
 	signing atomic.Bool
 
@@ -65,6 +71,7 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	r := &replica{node: n, ctx: ctx, executed: make(chan *executed, uncertifiedBlocks), checkpoints: make(chan *checkpoint, 1)}
+	r.unwritten = make(chan struct{}, unwrittenCheckpoints)
 	r.store, err = store.Open(store.Options{Dir: n.folder.path(stateDir), CacheBytes: n.CacheBytes, Log: n.Log,
 		Failed: func(err error) {
 			if stop(err); !errors.Is(err, store.ErrDamaged) {
@@ -141,6 +148,7 @@ func (r *replica) run(stop context.CancelCauseFunc) {
 	<-r.ctx.Done()
 	r.current.Store(nil)
 	_ = parts.Wait()
+	r.sealing.Wait()
 
 	r.executing.Lock()
 	r.ledger = nil

@@ -99,16 +99,13 @@ func (m *Machine) Sign(result *ledger.Result, set *wire.ValidatorSet) (signed Si
 	return signed, err
 }
 
-// beginRound shares an executed block's header, and returns how long ago a quorum is known to have executed it.
-func (m *Machine) beginRound(b Block, set *wire.ValidatorSet) (lag time.Duration) {
+// beginRound shares an executed block's header.
+func (m *Machine) beginRound(b Block, set *wire.ValidatorSet) {
 	c := &m.certifier
 	r := c.round(m.view.Height)
 	r.result, r.set, r.at = b.Result, set, m.now
 	r.header, r.digest = b.Result.HeaderBytes, certify.HeaderDigest(b.Result.HeaderBytes)
 	c.executed = append(c.executed, r)
-	if !r.quorumAt.IsZero() {
-		lag = m.now.Sub(r.quorumAt)
-	}
 	if b.Signed.share != nil {
 		m.holdIfRestored()
 		r.own = &nodepb.Share{Height: r.height, Digest: r.digest[:], Signature: b.Signed.share}
@@ -117,7 +114,6 @@ func (m *Machine) beginRound(b Block, set *wire.ValidatorSet) (lag time.Duration
 		m.share(r, b.Signed.reading)
 		m.sendShortcuts(r)
 	}
-	return lag
 }
 
 func (m *Machine) share(r *round, reading *wire.Reading) {
@@ -161,7 +157,7 @@ func (m *Machine) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
 		if height := share.GetHeight(); c.height < height && height <= c.height+Window && proto.Size(share) <= shareBytes {
 			r := c.round(height)
 			r.keep(from.Key, share, m.now)
-			if r.quorumAt.IsZero() && (len(r.words) >= limits.Quorum || share.GetCertificate() != nil && m.isLeader(from.Key)) {
+			if r.quorumAt.IsZero() && len(r.words) >= limits.Quorum {
 				r.quorumAt = m.now
 			}
 		}
@@ -224,7 +220,9 @@ func (m *Machine) Checked(now time.Time, claims []certify.Claim, verdicts []bool
 		w.tried = true
 		theirs := w.certificate.GetHeader()
 		if verdicts[i] && bytes.Equal(theirs, r.header) {
-			r.certificate, r.fromLeader = w.certificate, m.isLeader(w.from)
+			if r.certificate, r.fromLeader = w.certificate, m.isLeader(w.from); r.quorumAt.IsZero() {
+				r.quorumAt = w.at
+			}
 		} else if header, err := certify.ParseHeader(m.Consortium, m.name, theirs); verdicts[i] && err == nil &&
 			header.GetHeight() == r.height && header.GetEpoch() == r.set.GetEpoch() {
 			digest := certify.HeaderDigest(theirs)
@@ -312,6 +310,9 @@ func (m *Machine) publish(r *round) {
 	c := &m.certifier
 	delete(c.rounds, r.height)
 	c.height, c.recent[r.height%recentCertificates] = r.height, r.certificate
+	if m.judge.lastLag = 0; !r.quorumAt.IsZero() {
+		m.judge.lastLag = max(r.at.Sub(r.quorumAt), 0)
+	}
 	m.out.Certified = append(m.out.Certified, r.certificate)
 	if r.result.Header.GetNext() != nil {
 		m.rotation.handover = r.certificate

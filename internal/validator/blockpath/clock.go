@@ -38,7 +38,8 @@ var errFalseReading = errors.New("the signature of its clock reading is false")
 // or three honest validators complain. One whose own clock is wrong is still content with an honest leader.
 type clock struct {
 	heard [limits.Seats]*heard
-	// counted is the height of each seat's last reading in a block. The ledger passes over any that is lower.
+	// counted is the height of each seat's last reading in a block or a proposal. The ledger passes over any that is lower,
+	// or that is not below its block, and a block with only three readings cannot spare one.
 	counted                    [limits.Seats]uint64
 	askedAt, readAt, contentAt time.Time
 	// wait began with the first block that did not content this validator.
@@ -68,7 +69,7 @@ func (m *Machine) fresh(h *heard) bool { return h != nil && m.now.Sub(h.at) < m.
 func (m *Machine) choose() []*heard {
 	var fresh []*heard
 	for seat, h := range m.clock.heard {
-		if m.fresh(h) && h.GetHeight() >= m.clock.counted[seat] {
+		if m.fresh(h) && m.clock.counted[seat] <= h.GetHeight() && h.GetHeight() <= m.view.Height+uint64(len(m.proposer.proposals)) {
 			fresh = append(fresh, h)
 		}
 	}
@@ -173,7 +174,8 @@ func (m *Machine) claimOf(reading *wire.Reading) identity.Claim {
 // hear keeps a seat's reading. Its signature is checked only if it is chosen for a block.
 func (m *Machine) hear(from mesh.Peer, reading *wire.Reading) {
 	seat := m.view.Validators.Seat(from.Key[:])
-	if seat >= 0 && bytes.Equal(reading.GetSignature().GetPublicKey(), from.Key[:]) && !m.shuns(from.Key) {
+	if seat >= 0 && bytes.Equal(reading.GetSignature().GetPublicKey(), from.Key[:]) && !m.shuns(from.Key) &&
+		(!m.fresh(m.clock.heard[seat]) || reading.GetHeight() >= m.clock.heard[seat].GetHeight()) {
 		m.clock.heard[seat] = &heard{reading, from, m.now, from.Key == m.Self}
 	}
 }

@@ -53,8 +53,9 @@ const (
 type judge struct {
 	// executedAt is when the last block was executed, and fedAt the last with fresh inputs.
 	executedAt, fedAt time.Time
-	// lag is how long after a quorum this validator has lately executed blocks.
-	lag          time.Duration
+	// lag is how long after a quorum this validator has lately executed blocks, and lastLag how long for the last that was
+	// certified. A certificate counts only once it is checked, or a leader could make its followers blame themselves.
+	lag, lastLag time.Duration
 	complainedAt time.Time
 
 	doublings            int
@@ -118,9 +119,9 @@ func (m *Machine) Lag() time.Duration {
 	return m.judge.lag
 }
 
-// review learns from a block that a quorum had executed some time before this validator, and judges its leader.
-func (m *Machine) review(b Block, in inputs, lag time.Duration) {
-	j := &m.judge
+// review judges a block's leader.
+func (m *Machine) review(b Block, in inputs) {
+	j, lag := &m.judge, m.judge.lastLag
 	if !m.caughtUp {
 		return
 	}
@@ -140,7 +141,7 @@ func (m *Machine) review(b Block, in inputs, lag time.Duration) {
 	}
 	switch {
 	case m.leads():
-		others := m.now.Sub(b.Seen) - lag
+		others := max(m.now.Sub(b.Seen)-lag, 0)
 		m.charge(lag-leastPatience/4-2*(m.stretch()+others), resigning)
 	case b.Decoded.Forged && j.blocks > settledBlocks:
 		m.complain(forging)

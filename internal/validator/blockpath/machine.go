@@ -202,7 +202,8 @@ func (m *Machine) Executed(now time.Time, b Block) {
 	m.followClock(b)
 	m.followRotation()
 	in := countInputs(b, before)
-	m.review(b, in, m.beginRound(b, before.Validators))
+	m.beginRound(b, before.Validators)
+	m.review(b, in)
 	m.settle(b, in)
 	if before.Validators.GetEpoch() != view.Validators.GetEpoch() {
 		m.greetLeader()
@@ -224,6 +225,9 @@ func (m *Machine) Finished(now time.Time, task Task) {
 // Advance does whatever is due, and returns all that the inputs since its last call have led to.
 func (m *Machine) Advance(now time.Time) Output {
 	m.now = now
+	if !m.caughtUp {
+		m.after(retryEvery) // An engine can catch up without a block, and then no input would bring the news.
+	}
 	m.confirmRestore()
 	m.certify()
 	m.pulse()

@@ -22,9 +22,9 @@ import (
 // Every other wait in this package is a multiple of the gap and the round trip, so all of them stretch together.
 const (
 	// gapPerContention is what the gap grows by, if a validator waits for as long as it runs.
-	gapPerContention = 25 * time.Millisecond
+	gapPerContention = 20 * time.Millisecond
 	// Past greatestGap the fixed costs no longer matter. The waits go on stretching, up to greatestStretch.
-	greatestGap     = 120 * time.Millisecond
+	greatestGap     = 100 * time.Millisecond
 	greatestStretch = time.Second
 	// farTrip is the round trip from which a hop through the leader costs more than the messages that it saves.
 	farTrip = 10 * time.Millisecond

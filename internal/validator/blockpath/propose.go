@@ -163,6 +163,9 @@ func (m *Machine) Propose(now time.Time) []byte {
 	payload := &wire.Payload{Version: limits.Version, Handover: m.rotation.handover}
 	for _, h := range p.readings {
 		payload.Readings = append(payload.Readings, h.Reading)
+		if seat := m.view.Validators.Seat(h.from.Key[:]); seat >= 0 {
+			m.clock.counted[seat] = max(m.clock.counted[seat], h.GetHeight())
+		}
 	}
 	if m.rotation.newcomer != nil {
 		payload.Readings = append(payload.Readings, m.rotation.newcomer)
