@@ -175,4 +175,5 @@ func (r *Replica) adopt(c certificate) {
 		}
 	}
 	r.storeCertifiedOffers()
+	r.takeUpEarly()
 }

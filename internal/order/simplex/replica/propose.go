@@ -37,7 +37,11 @@ func (r *Replica) propose() {
 	r.forceAt = 0
 	slot := r.slot()
 	spoken := max(r.proposal.GetProposal().GetSlot(), r.voted, r.skippedSlot)
-	if r.Leader() != r.seat || !r.inStep() || spoken >= slot {
+	if r.Leader() != r.seat || !r.inStep() {
+		return
+	}
+	if spoken >= slot {
+		r.proposeEarly()
 		return
 	}
 	block := &simplexpb.Block{Epoch: r.number, Slot: slot, Height: r.base + 1}

@@ -32,9 +32,13 @@ func (r *Replica) standing() standing {
 	return standing{r.wish, !r.maySign(r.slot())}
 }
 
+func (r *Replica) far() bool {
+	return r.roundTrip() >= farRoundTrip
+}
+
 // route sends this replica's votes to those who count them. Everyone counts skips, since the leader is then in doubt.
 func (r *Replica) route(m *simplexpb.Message) {
-	if m.Skip != nil || r.roundTrip() >= farRoundTrip {
+	if m.Skip != nil || r.far() {
 		r.broadcast(m)
 		return
 	}

@@ -40,7 +40,12 @@ func TestEachRuleWithstandsItsAttack(t *testing.T) {
 		},
 		"a dead leader gets no credit for its last block": {nil, killLeaderMidBlock, "pace", func(n *node) { n.replica.headStart = 0 }},
 		"the timeout follows the gap":                     {nil, starveEveryone, "pace", func(n *node) { n.replica.config.Pace = unmeasured{} }},
-		"distant validators vote to everyone":             {nil, spreadOut, "pace", func(n *node) { n.replica.config.Pace = unmeasured{} }},
+		"an early proposal waits for its parent": {[]int{0}, proposeOnAnUnnotarizedParent, "agreement", func(n *node) {
+			if o := n.replica.early[0]; o.GetSlot() == n.replica.slot() {
+				n.replica.offers[0] = o
+			}
+		}},
+		"distant validators vote to everyone": {nil, spreadOut, "pace", func(n *node) { n.replica.config.Pace = unmeasured{} }},
 	}
 	for name, rule := range rules {
 		t.Run(name, func(t *testing.T) {
@@ -230,6 +235,34 @@ func spreadOut(w *world) {
 	if w.order(); w.now-start != 3*w.delay {
 		violate("pace: a block took %v", w.now-start)
 	}
+}
+
+// proposeOnAnUnnotarizedParent has the leader propose early on a block that it shows nobody, whose slot is then skipped.
+func proposeOnAnUnnotarizedParent(w *world) {
+	w.seats[0].retire()
+	r := w.seats[1].replica
+	hidden := &simplexpb.Block{Slot: r.slot(), Height: r.notarized.height + 1, Parent: r.notarized.hash[:], Payload: w.junk()}
+	hash := hashBlock(hidden)
+	w.blocks[hash] = hidden
+	child := &simplexpb.Block{Slot: hidden.Slot + 1, Height: hidden.Height + 1, Parent: hash[:], Payload: w.junk()}
+	for _, n := range w.seats[1:] {
+		w.tell(w.seats[0], n, &simplexpb.Message{Proposal: child})
+		n.take(func(r *Replica) { r.skipWanted = r.slot() })
+	}
+	w.order()
+}
+
+func TestDistantLeaderMakesABlockInEveryDelay(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		w.delay = 40 * time.Millisecond
+		w.load()
+		w.run(time.Second)
+		n := w.seats[3]
+		height := n.state.height
+		if w.run(100 * w.delay); n.state.height-height < 99 || n.replica.term != 0 {
+			t.Errorf("100 delays brought %d blocks and %d changes of leader", n.state.height-height, n.replica.term)
+		}
+	})
 }
 
 func TestTwoLiarsCannotLengthenTheTimeoutByTheirPings(t *testing.T) {

@@ -75,6 +75,10 @@ func (s *schemer) propose(r *Replica) *simplexpb.Message {
 		since := m.Notarized.GetStatement().GetSlot()
 		m.Skipped = s.certify(said{r.number, statement{kind: skip, slot: block.Slot - 1, since: since}})
 	}
+	if parent := r.offers[r.Leader()]; parent.Block != nil && s.chance(4) { // An early proposal has no evidence.
+		block.Slot, block.Height, block.Parent = parent.Slot+1, parent.Height+1, parent.hash[:]
+		m.Notarized, m.Skipped = nil, nil
+	}
 	hash := hashBlock(block)
 	m.Notarize = &simplexpb.Vote{Statement: wireOf(said{r.number, statement{notarize, block.Slot, block.Height, 0, hash}})}
 	return m

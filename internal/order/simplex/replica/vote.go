@@ -26,6 +26,8 @@ type voter struct {
 	inherited uint64
 	// offers holds each seat's latest justified proposal, since a seat may lead before this replica knows it.
 	offers [limits.Seats]offer
+	// early holds each seat's latest proposal whose parent was not yet notarized.
+	early [limits.Seats]offer
 	// intended are the statements that it will sign once its pledge is durable, and signed the latest that it has.
 	intended []*simplexpb.Statement
 	signed   [kinds]*simplexpb.Vote
@@ -51,6 +53,11 @@ func (r *Replica) recall(pledge *simplexpb.Pledge) {
 // receiveProposal keeps a seat's first proposal for a slot. It returns false if the proposal turns out to be unjustified.
 func (r *Replica) receiveProposal(seat int, m *Message) bool {
 	if block := m.Proposal; block.GetSlot() <= r.offers[seat].GetSlot() || block.Epoch != r.number || block.Height <= r.tip {
+		return true
+	}
+	if isEarly(m) {
+		r.early[seat] = offer{Block: m.Proposal, hash: m.hash}
+		r.takeUpEarly()
 		return true
 	}
 	parent, justified := r.justify(m)
