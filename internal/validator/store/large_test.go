@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 	"time"
 
@@ -69,4 +70,10 @@ func BenchmarkSale(b *testing.B) {
 	b.ReportMetric(loaded.Sub(began).Seconds(), "s/load")
 	b.ReportMetric(opened.Sub(loaded).Seconds(), "s/open")
 	b.ReportMetric(float64(s.DiskBytes()>>20), "MiB")
+}
+
+func cpuTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
