@@ -73,7 +73,7 @@ func openDisk(options Options) (*disk, error) {
 		FormatMajorVersion:         pebble.FormatWALSyncChunks,
 		CacheSize:                  cacheBytes,
 		MemTableSize:               uint64(staggered(max(min(cacheBytes/cachePerTable, 8<<20), 256<<10))),
-		L0CompactionThreshold:      int(staggered(9)),
+		L0CompactionThreshold:      int(staggered(16)),
 		LBaseMaxBytes:              topLevelBytes,
 		L0StopWritesThreshold:      32,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
@@ -86,6 +86,8 @@ func openDisk(options Options) (*disk, error) {
 	settings.Experimental.L0CompactionConcurrency = 20
 	settings.Experimental.ReadSamplingMultiplier = -1 // Point reads gain nothing from compactions of their own.
 	settings.Experimental.IngestSplit = func() bool { return true }
+	// Old ids are deleted in runs that are never scanned again. Compacting each run early more than doubled all compaction.
+	settings.Experimental.TombstoneDenseCompactionThreshold = -1
 	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	settings.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	settings.EnsureDefaults()
