@@ -37,7 +37,7 @@ func mixFlags(mix *workload.Mix) *pflag.FlagSet {
 	flags.DurationVar(&mix.Deadline, "deadline", mix.Deadline, "how long one attempt may take")
 	flags.DurationVar(&mix.Patience, "patience", mix.Patience, "how long refusals are retried; 0 for one attempt")
 	flags.Float64Var(&mix.UUIDs, "uuids", mix.UUIDs, "the share of calls whose id is a UUIDv7, which a ledger can forget")
-	flags.Int64Var(&mix.UUIDsFromMs, "uuids-from-ms", mix.UUIDsFromMs, "the Unix `time` of the run's start in those ids (default now)")
+	flags.Int64Var(&mix.UUIDsFromMs, "uuids-from-ms", mix.UUIDsFromMs, "the Unix `time` at which those ids begin (default now)")
 	return flags
 }
 
