@@ -1,5 +1,7 @@
 # The second engine: Simplex with a leader that stays
 
+Its syncs, its timeout and the route of its votes have [changed since](votes-and-syncs.md).
+
 ## The problem
 
 A deal waits for about eight blocks in a row, so what a block costs in time and CPU is paid eight times. The design study

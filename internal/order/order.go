@@ -50,7 +50,8 @@ type Network interface {
 // Pace is what a validator has measured for itself of how fast its ledger can be. An engine takes its timeouts from
 // it, so a leader must not be able to draw any of it out. Its methods are safe for concurrent use.
 type Pace interface {
-	// Gap is the time that this validator would leave between blocks, if it led. It grows when machines are busy.
+	// Gap is no less than the time that this validator would leave between blocks, if it led. It grows when machines
+	// are busy.
 	Gap() time.Duration
 	// RoundTrip is the least time of the recent pings to a peer, or 0. It shows how far away the peer is.
 	RoundTrip(peer NodeKey) time.Duration
