@@ -163,6 +163,7 @@ func (n *node) link(listener net.Listener) (err error) {
 		Proxy:      n.Proxy,
 		Verifier:   n.verifier,
 		Roster:     mesh.Roster{Validators: founders},
+		Lost:       n.lost,
 		Log:        n.Log,
 	})
 	if err != nil {
@@ -201,6 +202,12 @@ func (n *node) Connected(peer mesh.Key) {
 	if r := n.current.Load(); r != nil {
 		r.engine.Connected(peer)
 		r.path.step(func(now time.Time) { r.path.machine.Connected(now, peer) })
+	}
+}
+
+func (n *node) lost(peer mesh.Key) {
+	if r := n.current.Load(); r != nil {
+		r.path.step(func(now time.Time) { r.path.machine.Lost(now, peer) })
 	}
 }
 

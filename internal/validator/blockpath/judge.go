@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/pool"
 )
 
@@ -48,6 +49,7 @@ const (
 	replaying   = "it fills blocks with old inputs"
 	withholding = "it withholds certificates"
 	resigning   = "it is much slower than its followers"
+	unlinked    = "its link has broken"
 )
 
 type judge struct {
@@ -167,6 +169,13 @@ func (m *Machine) charge(waste time.Duration, fault string) {
 	if allowed := leastDebt << j.doublings; waste > 0 && j.debt > allowed {
 		j.debt = allowed
 		m.complain(fault)
+	}
+}
+
+// Lost reports that the link to a validator of this ledger has broken. That shows a crashed leader at once.
+func (m *Machine) Lost(now time.Time, peer mesh.Key) {
+	if m.now = now; m.caughtUp && m.isLeader(peer) {
+		m.complain(unlinked)
 	}
 }
 

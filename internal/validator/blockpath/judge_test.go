@@ -175,3 +175,19 @@ func TestAllSeatsTakeTheGapFromTheThirdHighestContention(t *testing.T) {
 		w.wantNoComplaint()
 	}
 }
+
+func TestALeaderGoesAtOnceWhenThreeLoseTheirLinksToIt(t *testing.T) {
+	w := newWorld(t)
+	for _, lost := range []int{6, 0} {
+		for seat := 1; seat <= 3; seat++ {
+			if v := w.cash.seat(seat); w.cash.changes == 0 {
+				v.step(func() { v.Lost(w.now, w.cash.seat(lost).peer.Key) })
+			} else {
+				t.Fatalf("it went before seat %d lost its link to seat %d", seat, lost)
+			}
+		}
+	}
+	if w.cash.changes != 1 {
+		t.Fatal("it stays")
+	}
+}
