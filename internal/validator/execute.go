@@ -26,7 +26,7 @@ type executed struct {
 	*ledger.Result
 	at           time.Time
 	work         time.Duration
-	contention   float64
+	contention   time.Duration
 	payloadBytes int
 	signed       bool
 	checkpoint   *checkpoint

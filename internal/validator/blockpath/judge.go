@@ -144,7 +144,7 @@ func (m *Machine) review(b Block, in inputs) {
 	switch {
 	case m.leads():
 		others := max(m.now.Sub(b.Seen)-lag, 0)
-		m.charge(lag-leastPatience/4-2*(m.stretch()+others), resigning)
+		m.charge(lag-leastPatience/4-m.stretch()-others, resigning)
 	case b.Decoded.Forged && j.blocks > settledBlocks:
 		m.complain(forging)
 	case lag > 0:

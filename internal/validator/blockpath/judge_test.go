@@ -57,7 +57,7 @@ func TestHonestLeadersStay(t *testing.T) {
 		"slow disks":   func(l *toy) { l.each(func(v *validator) { v.slow = 130 * ms }) },
 		"starved machines": func(l *toy) {
 			l.ordering = 60 * ms
-			l.each(func(v *validator) { v.slow, v.contention = about(40*ms), 2 })
+			l.each(func(v *validator) { v.slow, v.contention = about(40*ms), ms })
 		},
 		"a light load": func(l *toy) { l.seat(0).submit("alice", "put"); l.w.run(about(300 * ms)) },
 		"bursts":       func(l *toy) { l.w.run(1500 * ms) },
@@ -152,13 +152,13 @@ func TestLeadersSeldomChangeIfAllSeemSlowAndPatienceReturns(t *testing.T) {
 
 func TestAllSeatsTakeTheGapFromTheThirdHighestContention(t *testing.T) {
 	for name, c := range map[string]struct {
-		contention []float64
+		contention []time.Duration
 		want       time.Duration
 	}{
 		"idle machines":    {nil, leastGap},
-		"two liars":        {[]float64{1e6, 1e6}, leastGap},
-		"crowded machines": {[]float64{0, 0, 0.5, 0.8, 1, 2, 1e6}, leastGap + gapPerContention},
-		"a standstill":     {[]float64{50, 50, 50}, greatestGap},
+		"two liars":        {[]time.Duration{time.Second, time.Second}, leastGap},
+		"crowded machines": {[]time.Duration{0, 0, ms / 4, ms / 3, ms / 2, ms, time.Second}, 60 * ms},
+		"a standstill":     {[]time.Duration{50 * ms, 50 * ms, 50 * ms}, greatestGap},
 	} {
 		w := newWorld(t)
 		for seat, contention := range c.contention {

@@ -180,8 +180,8 @@ type Block struct {
 	Seen, Began time.Time
 	// Work is the CPU time of executing it. Effort is the time on the clock that this validator took to sync and decode it.
 	Work, Effort time.Duration
-	// Contention is how long this validator has lately waited for a core, for each unit of time that it has run.
-	Contention float64
+	// Contention is how long this validator's threads have lately had to wait for a core, each time that they needed one.
+	Contention time.Duration
 }
 
 // Executed follows the ledger through its next block.

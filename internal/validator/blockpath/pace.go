@@ -11,7 +11,7 @@ import (
 )
 
 // Every block has a fixed cost on every validator, so the best gap between blocks depends on how much CPU there is to
-// spare. Contention shows that: the time for which a validator waits for a core, for each unit of time that it runs. As
+// spare. Contention shows that: the time for which a thread that is ready to run usually waits for a core. As
 // the machines fill up it grows steeply, so blocks become fewer and larger, and the machines have room again. Neither
 // distance nor the size of a block is in it, and a leader cannot draw it out.
 //
@@ -21,8 +21,8 @@ import (
 //
 // Every other wait in this package is a multiple of the gap and the round trip, so all of them stretch together.
 const (
-	// gapPerContention is what the gap grows by, if a validator waits for as long as it runs.
-	gapPerContention = 20 * time.Millisecond
+	// gapPerContention settles small machines at about a third idle.
+	gapPerContention = 100
 	// Past greatestGap the fixed costs no longer matter. The waits go on stretching, up to greatestStretch.
 	greatestGap     = 100 * time.Millisecond
 	greatestStretch = time.Second
@@ -71,7 +71,7 @@ func (m *Machine) learn(b Block) {
 	if m.seat < 0 {
 		return
 	}
-	contention := uint32(100 * b.Contention)
+	contention := uint32(b.Contention.Microseconds())
 	told, stretch := p.stretches[m.seat], m.stretchFor(contention)
 	if p.reported && 4*(stretch-told).Abs() < told {
 		return
@@ -82,7 +82,7 @@ func (m *Machine) learn(b Block) {
 }
 
 func (m *Machine) stretchFor(contention uint32) time.Duration {
-	return min(m.LeastGap+gapPerContention*time.Duration(contention)/100, greatestStretch)
+	return min(m.LeastGap+gapPerContention*time.Duration(contention)*time.Microsecond, greatestStretch)
 }
 
 func (m *Machine) takeContention(seat int, contention uint32) {

@@ -84,7 +84,7 @@ type validator struct {
 	err        error
 	confirmed  bool
 	skew, slow time.Duration
-	contention float64
+	contention time.Duration
 	armed      time.Time
 	// next is the index of the next block to execute.
 	next      int

@@ -102,7 +102,7 @@ type Pulse struct {
 	WantsReadings bool `protobuf:"varint,2,opt,name=wants_readings,json=wantsReadings,proto3" json:"wants_readings,omitempty"`
 	// The sender has just started, and has no certified block to show to other ledgers.
 	WantsBlock bool `protobuf:"varint,3,opt,name=wants_block,json=wantsBlock,proto3" json:"wants_block,omitempty"`
-	// How long the sender has lately waited for a core, in hundredths of the time that it has run.
+	// How many microseconds the sender's threads usually wait for a core.
 	Contention    *uint32 `protobuf:"varint,4,opt,name=contention,proto3,oneof" json:"contention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
