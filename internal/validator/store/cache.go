@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -17,6 +18,8 @@ const (
 	positionBits = 48
 	ringPerIndex = 4
 	leastRing    = 16 << 10
+	// commitSlots is how much of a layer is committed under one lock.
+	commitSlots = 64
 	// cachedBytes is the largest key and value that the cache takes.
 	cachedBytes = 4 << 10
 )
@@ -33,6 +36,8 @@ type cache struct {
 	memory, index, ring []byte
 	// end is the position of the next entry. It begins one lap in, so that an empty slot counts as overwritten.
 	end uint64
+	// touched keeps the compiler from dropping reads that only fetch memory.
+	touched byte
 }
 
 func newCache(ringBytes int) (*cache, error) {
@@ -53,9 +58,13 @@ func (c *cache) close() error {
 	return unix.Munmap(memory)
 }
 
+func (c *cache) bucket(hash uint64) []byte {
+	return c.index[uint64(uint32(hash))*uint64(len(c.index)/bucketBytes)>>32*bucketBytes:][:bucketBytes]
+}
+
 // lookUp returns the slot of a key and its value, or else the oldest slot of its bucket.
 func lookUp[Key string | []byte](c *cache, hash uint64, key Key) (slot, value []byte, found bool) {
-	bucket := c.index[uint64(uint32(hash))*uint64(len(c.index)/bucketBytes)>>32*bucketBytes:][:bucketBytes]
+	bucket := c.bucket(hash)
 	var greatestAge uint64
 	for ; len(bucket) > 0; bucket = bucket[slotBytes:] {
 		word := binary.LittleEndian.Uint64(bucket)
@@ -113,22 +122,39 @@ func (c *cache) offer(version, hash uint64, key string, value []byte) {
 // ids, never will be.
 func (c *cache) commit(l *layer) {
 	c.version.Add(1)
-	for _, written := range l.slots {
-		if written != 0 {
-			c.update(l.entry(place(written)))
-		}
+	for slots := range slices.Chunk(l.slots, commitSlots) {
+		c.update(l, slots)
 	}
 }
 
-func (c *cache) update(key, value []byte) {
-	hash := maphash.Bytes(seed, key)
+// update goes over a few keys several times, so that the processor can wait for the memory of all of them at once.
+func (c *cache) update(l *layer, slots []uint64) {
+	var writes [commitSlots]struct {
+		key, value []byte
+		hash       uint64
+	}
+	var count int
+	for _, slot := range slots {
+		if slot != 0 {
+			writes[count].key, writes[count].value = l.entry(place(slot))
+			count++
+		}
+	}
+	for i, w := range writes[:count] {
+		writes[i].hash = maphash.Bytes(seed, w.key)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch slot, old, found := lookUp(c, hash, key); {
-	case !found, overwrite(old, value):
-	case len(key)+len(value) <= cachedBytes:
-		put(c, slot, hash, key, value)
-	default:
-		clear(slot[:slotBytes])
+	for _, w := range writes[:count] {
+		c.touched += c.bucket(w.hash)[0]
+	}
+	for _, w := range writes[:count] {
+		switch slot, old, found := lookUp(c, w.hash, w.key); {
+		case !found, overwrite(old, w.value):
+		case len(w.key)+len(w.value) <= cachedBytes:
+			put(c, slot, w.hash, w.key, w.value)
+		default:
+			clear(slot[:slotBytes])
+		}
 	}
 }
