@@ -14,6 +14,8 @@ const slackMs = 1000
 
 // audit checks what must happen in time, and comes round again for as long as anything is in flight.
 func (w *world) audit() {
+	w.auditing = false
+	w.excuseStalls()
 	for _, n := range w.nodes {
 		if w.wildClocks && n.readingMs > n.clockMs() {
 			n.stoodMs = w.nowMs
@@ -44,13 +46,21 @@ func (w *world) audit() {
 		}
 		busy = busy || len(holds) > 0 || n.View().WakeAtMs != 0 || w.faulty && (!w.rogue.silent || n.expelledAt == nil)
 	}
+	if w.fleet != nil {
+		busy = busy || w.nowMs < w.calmMs || !w.fleet.Settled()
+	}
 	if busy && w.nowMs > w.calmMs+recoveryMs {
 		w.checkEnd()
 		w.violate(Liveness, "a ledger still wants blocks, though every call has ended")
 	}
 	if busy {
-		w.after(auditMs, w.audit)
+		w.scheduleAudit()
 	}
+}
+
+func (w *world) scheduleAudit() {
+	w.auditing = true
+	w.after(auditMs, w.audit)
 }
 
 // holder returns the call that a hold belongs to. In a tree that the rogue can name, the hold's own id may be false.

@@ -16,14 +16,16 @@ import (
 
 // checkBlock holds what one block certified against the promises.
 func (n *node) checkBlock(payload *wire.Payload, result *ledger.Result) {
-	n.checkUnforgeable(result)
+	if n.world.fleet == nil { // A fleet has rules of its own for these.
+		n.checkUnforgeable(result)
+		n.expectAnswers(payload)
+	}
 	n.checkGuards(result.View)
 	n.checkUnpadded(result)
 	w := n.world
 	var applied []string
 	var events []*wire.Event
 	commitsBefore, anyEvents := len(w.committed), false
-	n.expectAnswers(payload)
 	for _, leaf := range result.Leaves {
 		if answer := leaf.GetAnswer(); answer != nil {
 			n.onAnswer(answer)
@@ -118,7 +120,10 @@ func (n *node) expectAnswers(payload *wire.Payload) {
 }
 
 func (n *node) onAnswer(answer *wire.Answer) {
-	delete(n.unanswered, string(answer.Digest))
+	repeated := !n.unanswered[string(answer.Digest)]
+	if delete(n.unanswered, string(answer.Digest)); repeated && answer.Fault != nil && n.world.fleet != nil {
+		return // Validators may order a decree twice.
+	}
 	// A settlement may come after the decision, or commit what never voted.
 	if cause := reason.Cause(answer.Fault.GetCause()); cause == reason.NoTree || cause == reason.NeverVoted {
 		return

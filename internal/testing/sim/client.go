@@ -61,18 +61,24 @@ func (w *world) scheduleCalls() {
 				Method: c.top.method(), Args: c.top.args(), Signers: []string{pick(w, members...)}, Id: c.id,
 				ExpiresMs:  pick(w, c.root.clockMs(), c.root.clockMs(), w.nowMs) + pick[int64](w, 3000, dayMs, dayMs, dayMs, dayMs),
 				DeadlineMs: pick[uint32](w, 200, 1500, 4000, limits.DefaultDeadlineMs),
-				DryRun:     w.chance(4) && c.root.committee == nil, // An engine may order it twice.
+				DryRun:     w.chance(4) && w.fleet == nil, // An engine may order it twice.
 			}
 			if w.chance(20) && c.root != w.nodes[0] { // A root gives no outcome to a call under a wrong key.
 				c.signed.Signers = append(c.signed.Signers, dismissed)
 			}
 			w.submit(c)
 		})
-		w.after(w.Int64N(w.loadMs+longestFaultMs/4), func() { w.read(pick(w, w.nodes...)) })
+		w.after(w.Int64N(w.loadMs+w.longestMs/4), func() { w.read(pick(w, w.nodes...)) })
 	}
 }
 
 func (w *world) submit(c *call) {
+	// The checks tell attempts apart by their times, and a lying leader can hold the time still.
+	if last := len(c.outcomes) - 1; w.fleet != nil && last >= 0 && c.root.View().TimeMs <= c.outcomes[last].DecidedMs {
+		w.read(c.root)
+		w.after(2*limits.TickMs, func() { w.submit(c) })
+		return
+	}
 	if w.nowMs > w.calmMs {
 		c.signed.DeadlineMs = patientDeadlineMs
 	}
@@ -84,7 +90,7 @@ func (w *world) submit(c *call) {
 	c.root.offer(&wire.Payload{Calls: [][]byte{signed}})
 	// Any validator that has seen an attempt can submit it again. A dry run would simply run again.
 	if w.chance(15) && !c.signed.DryRun {
-		w.after(w.between(0, 5000), func() { c.root.offer(&wire.Payload{Calls: [][]byte{signed}}) })
+		w.after(w.between(0, min(5000, w.longestMs)), func() { c.root.offer(&wire.Payload{Calls: [][]byte{signed}}) })
 	}
 }
 
@@ -115,7 +121,7 @@ func (w *world) probe() {
 		w.after(max(w.calmMs-w.nowMs, 0)+1, func() { w.submit(c) })
 	}
 	w.calls = append(w.calls, probes...)
-	w.after(auditMs, w.audit)
+	w.scheduleAudit()
 	w.runUntilIdle()
 	for _, c := range probes {
 		if !c.applied {
@@ -130,7 +136,8 @@ func (w *world) replayForgottenCalls() {
 	if w.violation != nil {
 		return
 	}
-	w.nowMs += 2 * dayMs
+	w.after(2*dayMs, func() {})
+	w.runUntilIdle()
 	for range 2 { // The first round wakes the ledgers, which prune as they make blocks.
 		for _, c := range w.calls {
 			if !c.signed.DryRun && len(c.outcomes) == len(c.sent) {

@@ -31,7 +31,7 @@ func (w *world) scheduleFaults() {
 }
 
 func (w *world) faultMs() int64 {
-	return w.between(1, pick[int64](w, 300, 3000, longestFaultMs, longestFaultMs))
+	return w.between(1, pick[int64](w, 300, min(3000, w.longestMs), w.longestMs, w.longestMs))
 }
 
 func (w *world) pair() (a, b *node) {
@@ -85,6 +85,9 @@ func (w *world) rotate() {
 	for _, seat := range w.Perm(limits.Seats)[:pick(w, 1, 1, 3, limits.Seats)] {
 		w.tally["newcomers"]++
 		newcomer := testbed.Validator(fmt.Sprintf("newcomer-%d", w.tally["newcomers"]))
+		if w.fleet != nil {
+			newcomer, _ = w.keys.Member(newcomer.Name)
+		}
 		n.decree(&wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: uint32(seat), Newcomer: newcomer}}})
 	}
 }
@@ -112,6 +115,9 @@ func (w *world) upgrade() {
 }
 
 func (n *node) decree(proposal *wire.Proposal) {
-	n.decrees = append(n.decrees, proposal)
-	n.wakeAfter(0)
+	if n.decrees = append(n.decrees, proposal); n.world.fleet != nil {
+		n.submitDecree()
+	} else {
+		n.wakeAfter(0)
+	}
 }

@@ -24,14 +24,12 @@ type link struct {
 	changedMs int64
 }
 
-// worstDelayMs bounds how long a working link takes to get a batch executed. A real engine may take two
-// reminders longer before that counts as a stall.
-func (p plan) worstDelayMs() int64 {
-	delayMs := (lossRun+2)*(p.latencyMs+p.blockMs+resendMs) + p.blockMs
-	if p.simplex {
-		delayMs += 2 * remindMs
+// worstDelayMs bounds how long a working link takes to get a batch executed.
+func (w *world) worstDelayMs() int64 {
+	if w.fleet != nil {
+		return w.fleet.Usual().Milliseconds()
 	}
-	return delayMs
+	return (lossRun+2)*(w.latencyMs+w.blockMs+resendMs) + w.blockMs
 }
 
 func (l *link) sent() uint64 {
@@ -107,6 +105,9 @@ func (l *link) carry(first, last uint64, delayMs int64) {
 
 func (l *link) cutFor(durationMs int64) {
 	w := l.from.world
+	if w.fleet != nil {
+		w.fleet.Cut(l.from.Name, l.to.Name, milliseconds(durationMs))
+	}
 	if l.cuts++; l.cuts == 1 {
 		l.changedMs = w.nowMs
 	}

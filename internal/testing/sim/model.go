@@ -72,7 +72,7 @@ func (s state) apply(done answered) {
 // long after its readings, let a lease lapse on one ledger before its root's time gets there. Then it is by horizon first.
 func (w *world) checkSerializable() {
 	order := slices.Clone(w.committed)
-	if w.wildClocks || w.jumps || w.simplex {
+	if w.wildClocks || w.jumps || w.fleet != nil {
 		slices.SortStableFunc(order, func(a, b *attempt) int { return cmp.Compare(a.horizonMs, b.horizonMs) })
 	}
 	models := map[*node]state{}

@@ -20,8 +20,8 @@ import (
 // staleMs is how old a block's clock readings may be.
 const staleMs = 200
 
-// node is one ledger, with stand-ins for its seven validators. It makes a block only when it has input or has asked
-// to be woken. The first two seats lie.
+// node is one ledger. Unless its validators are whole, it stands in for them: it makes a block only when it has input or
+// has asked to be woken, and the first two seats lie.
 type node struct {
 	*testbed.Ledger
 	world  *world
@@ -31,9 +31,7 @@ type node struct {
 	readingMs, timeMs int64
 	// stoodMs is when its time was last seen to stand still, because wild clocks had gone back.
 	stoodMs int64
-	// committee is nil unless a real engine orders this ledger's blocks.
-	committee *committee
-	links     map[*node]*link // outgoing
+	links   map[*node]*link // outgoing
 
 	inbox *wire.Payload
 	// dueMs is when the next block is scheduled, or zero. No block is made before stalledUntilMs.
@@ -47,7 +45,7 @@ type node struct {
 	epochs []*wire.ValidatorSet
 	// decrees wait their turn, since each must carry the next number.
 	decrees              []*wire.Proposal
-	enacted              uint64
+	submitted, enacted   uint64
 	upgraded, dismissing bool
 	// dismissedMs is the real time at which it enacted the dismissal, or zero.
 	dismissedMs int64
@@ -98,10 +96,7 @@ func (w *world) startNodes() {
 		for key, value := range n.first {
 			described.State[contractName+"/"+key] = []byte(value)
 		}
-		for _, version := range []uint32{1, 2} {
-			described.Contracts = append(described.Contracts,
-				contract.Definition{Name: contractName, Version: version, Program: program{n, version}})
-		}
+		described.Contracts = n.contracts(false)
 		w.ledgers, config.Ledgers = append(w.ledgers, n), append(config.Ledgers, described)
 	}
 	ledgers, err := testbed.New(config)
@@ -117,9 +112,13 @@ func (w *world) startNodes() {
 	if w.faulty {
 		w.rogue = newRogue(w.ledgers[w.healthyCount])
 	}
-	if w.simplex {
-		w.nodes[0].committee = newCommittee(w.nodes[0])
+}
+
+func (n *node) contracts(mute bool) (definitions []contract.Definition) {
+	for _, version := range []uint32{1, 2} {
+		definitions = append(definitions, contract.Definition{Name: contractName, Version: version, Program: program{n, version, mute}})
 	}
+	return definitions
 }
 
 func (w *world) nodeNamed(name string) *node {
@@ -143,6 +142,11 @@ func (n *node) state() state {
 
 // offer adds inputs to the next block.
 func (n *node) offer(inputs *wire.Payload) {
+	if fleet := n.world.fleet; fleet != nil {
+		n.expectAnswers(inputs)
+		fleet.Submit(n.Name, inputs)
+		return
+	}
 	n.inbox.Deliveries = append(n.inbox.Deliveries, inputs.Deliveries...)
 	n.inbox.Calls = append(n.inbox.Calls, inputs.Calls...)
 	n.inbox.Queries = append(n.inbox.Queries, inputs.Queries...)
@@ -164,21 +168,39 @@ func (n *node) wakeAfter(delayMs int64) {
 			n.wakeAfter(0)
 			return
 		}
-		if n.committee != nil {
-			n.committee.want()
-		} else {
-			n.execute(n.propose())
-		}
+		n.execute(n.propose())
 	})
 }
 
-func (n *node) execute(payload *wire.Payload) *ledger.Result {
-	n.before, n.begun, n.debited = n.View(), nil, nil
+func (n *node) execute(payload *wire.Payload) {
 	w := n.world
+	n.beginBlock()
 	result, err := n.Execute(payload)
 	must(err)
-	w.tally["blocks"]++
 	n.log = append(n.log, logged{payload, result.HeaderBytes})
+	if !result.Skipped && len(payload.Readings) > 0 {
+		n.timeMs = payload.Readings[0].TimeMs
+	}
+	if n.endBlock(payload, result); result.Skipped {
+		w.tally["blocks without their handover"]++
+		n.offer(payload)
+		return
+	}
+	if w.nowMs < w.calmMs && (result.Checkpoint || w.chance(3)) {
+		n.checkpoints[len(n.log)] = n.Checkpoint()
+	}
+	for _, peer := range w.ledgers {
+		n.links[peer].push()
+	}
+	n.scheduleNextBlock(result.View)
+}
+
+func (n *node) beginBlock() { n.before, n.begun, n.debited = n.View(), nil, nil }
+
+// endBlock checks a block, and notes what it has changed.
+func (n *node) endBlock(payload *wire.Payload, result *ledger.Result) {
+	w := n.world
+	w.tally["blocks"]++
 	if result.View.WakeAtMs == result.View.TimeMs {
 		w.tally["blocks that left work waiting"]++
 	}
@@ -186,12 +208,7 @@ func (n *node) execute(payload *wire.Payload) *ledger.Result {
 		w.flaws.block(n, result)
 	}
 	if result.Skipped {
-		w.tally["blocks without their handover"]++
-		n.offer(payload)
-		return result
-	}
-	if len(payload.Readings) > 0 {
-		n.timeMs = payload.Readings[0].TimeMs
+		return
 	}
 	if n.healthy() {
 		n.checkBlock(payload, result)
@@ -209,9 +226,6 @@ func (n *node) execute(payload *wire.Payload) *ledger.Result {
 		}
 		n.decrees, n.enacted = n.decrees[1:], n.enacted+1
 	}
-	if w.nowMs < w.calmMs && (result.Checkpoint || w.chance(3)) {
-		n.checkpoints[len(n.log)] = n.Checkpoint()
-	}
 	for _, peer := range w.ledgers {
 		if peer != n && n.links[peer].tape == nil &&
 			result.View.Peers[peer.Name].Acknowledged > n.before.Peers[peer.Name].Acknowledged {
@@ -220,10 +234,7 @@ func (n *node) execute(payload *wire.Payload) *ledger.Result {
 		if w.wildClocks && peer != n && result.View.Peers[peer.Name].WaitsUntilMs != 0 {
 			peer.links[n].changedMs = w.nowMs // To a ledger whose clocks are behind, the link is as good as cut.
 		}
-		n.links[peer].push()
 	}
-	n.scheduleNextBlock(result.View)
-	return result
 }
 
 func (n *node) scheduleNextBlock(view *ledger.View) {
@@ -246,7 +257,7 @@ func (n *node) propose() *wire.Payload {
 		return room < 0 && size >= paddedBytes
 	})
 	n.readingMs = max(n.readingMs+1, n.clockMs()-pick(w, 0, 0, w.between(0, staleMs)))
-	if behindMs := view.TimeMs - n.readingMs; behindMs >= 0 && behindMs <= limits.SetBackMs && n.committee == nil {
+	if behindMs := view.TimeMs - n.readingMs; behindMs >= 0 && behindMs <= limits.SetBackMs {
 		n.readingMs = view.TimeMs + 1 // The time would stand still, and the checks tell attempts apart by it.
 	}
 	seats := limits.Quorum
@@ -264,7 +275,7 @@ func (n *node) propose() *wire.Payload {
 	switch {
 	case view.Unsealed != nil && w.chance(20):
 		payload.Handover = testbed.Certify(view.Previous, testbed.Quorum>>1, view.Unsealed)
-	case view.Rotation != nil && w.chance(40) && (n.committee == nil || n.committee.ready(view.Rotation.Newcomer)):
+	case view.Rotation != nil && w.chance(40):
 		payload.Readings = append(payload.Readings, n.Reading(view.Rotation.Newcomer, n.clockMs()))
 	case view.Rotation == nil && len(n.decrees) > 0:
 		payload.Decrees = [][]byte{n.Decree(proto.CloneOf(n.decrees[0]))}

@@ -17,8 +17,8 @@ type plan struct {
 	depth, transfers, stepCount int
 	// refundPercent of transfers go back to the balance that they came from.
 	refundPercent int
-	// Calls arrive and faults begin during loadMs. Every fault has ended at calmMs.
-	loadMs, calmMs int64
+	// Calls arrive and faults begin during loadMs. None lasts more than longestMs, so all have ended at calmMs.
+	loadMs, longestMs, calmMs int64
 	// The longest that a block, and a message, usually takes.
 	blockMs, latencyMs int64
 	// Of deliveries.
@@ -27,8 +27,8 @@ type plan struct {
 	wildClocks bool
 	// jumps sends the clocks of one ledger far ahead and back.
 	jumps bool
-	// simplex gives the first ledger a real engine.
-	simplex bool
+	// lies lets whole validators lie.
+	lies bool
 	// faulty adds a wholly faulty ledger.
 	faulty     bool
 	faults     []func()
@@ -41,9 +41,8 @@ type plan struct {
 const (
 	longestFaultMs = 14_000
 	// largestAmount is the most that one step of a script moves.
-	largestAmount  = 40
-	simplexPercent = 15
-	faultyPercent  = 50
+	largestAmount = 40
+	faultyPercent = 50
 )
 
 // dismissed co-signs some calls. The first ledger may stop taking its key.
@@ -59,7 +58,7 @@ func (w *world) drawPlan() plan {
 		loadMs:        pick[int64](w, 100, 1000, 4000, 10_000),
 		blockMs:       pick[int64](w, 3, 20, 80), latencyMs: pick[int64](w, 1, 10, 60, 400),
 	}
-	p.calmMs = testbed.StartMs + p.loadMs + longestFaultMs
+	p.longestMs, p.calmMs = longestFaultMs, testbed.StartMs+p.loadMs+longestFaultMs
 	for kind := range plainOperations {
 		if w.chance(70) {
 			p.operations = append(p.operations, kind)
@@ -83,9 +82,6 @@ func (w *world) drawPlan() plan {
 			p.faults = append(p.faults, fault)
 		}
 	}
-	if p.simplex = w.chance(simplexPercent); p.simplex {
-		p.faults = append(p.faults, w.crash)
-	}
 	if p.wildClocks {
 		p.faults = append(p.faults, w.leap, w.freeze)
 	} else if p.jumps = !p.faulty && w.chance(40); p.jumps {
@@ -95,7 +91,7 @@ func (w *world) drawPlan() plan {
 }
 
 // quiet reports whether nothing goes wrong in this world, though its links may be slow.
-func (p plan) quiet() bool { return len(p.faults) == 0 && p.lossPercent == 0 }
+func (p plan) quiet() bool { return len(p.faults) == 0 && p.lossPercent == 0 && !p.lies }
 
 func recordKey(n int) string  { return fmt.Sprintf("record/%02d", n) }
 func balanceKey(n int) string { return fmt.Sprintf("balance/%02d", n) }

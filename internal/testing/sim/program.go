@@ -25,6 +25,8 @@ const (
 type program struct {
 	node    *node
 	version uint32
+	// mute is set on a whole validator's copy.
+	mute bool
 }
 
 func (p program) Method(string) contract.Handler { return p }
@@ -99,7 +101,7 @@ func (p program) Run(host contract.Host, args []byte) []byte {
 		host.Reject(scriptedCode, "there is no such script")
 	}
 	r := &execution{Host: host, node: n, script: s}
-	if !n.replaying && n.healthy() {
+	if !p.mute && !n.replaying && n.healthy() {
 		if s.graft != nil {
 			r.attempt = s.graft.attempt
 		} else {

@@ -1,21 +1,23 @@
 // Package sim runs the real ledger code of a whole consortium from one seed, and checks every promise throughout.
 //
 // A seed chooses the ledgers, their limits and clocks, random call trees over a few hot keys, and the faults: lost,
-// repeated, late and forged batches, cut links, stalls, restarts, leaps in time and handovers. In some seeds one
-// ledger's blocks come from real Simplex replicas, which lose power and disks. Then the faults stop, and every call must
-// end and every ledger fall idle. The same seed always gives the same run.
+// repeated, late and forged batches, cut links, stalls, restarts, leaps in time and handovers. Then the faults stop, and every
+// call must end and every ledger fall idle. The same seed always gives the same run.
+//
+// Run gives each ledger stand-ins for its validators, which is quick and allows the wildest clocks and a wholly faulty
+// ledger. RunWhole gives it seven whole validators from package fleet, with their own faults and lies.
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"runtime/debug"
-	"slices"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/tree"
+	"harbourline.example/calltree/internal/testing/agenda"
+	"harbourline.example/calltree/internal/testing/fleet"
 	"harbourline.example/calltree/internal/testing/testbed"
 )
 
@@ -31,7 +33,7 @@ const (
 type Tally map[string]int
 
 // Run simulates one seed. The error is a *ViolationError.
-func Run(seed uint64) (Tally, error) { return run(seed, flaws{}) }
+func Run(seed uint64) (Tally, error) { return run(seed, nil, flaws{}) }
 
 // flaws are where tests plant bugs for the checks to catch. Any may be nil.
 type flaws struct {
@@ -48,7 +50,12 @@ type world struct {
 	nowMs int64
 	// aheadMs is the largest skew at the start, plus every leap since.
 	aheadMs int64
-	agenda  []event // latest first
+	agenda  agenda.Agenda
+	// auditing is set while another audit is due.
+	auditing bool
+	// keys and fleet are nil unless the validators are whole.
+	keys  fleet.Keys
+	fleet *fleet.Fleet
 
 	// nodes are the healthy ledgers. ledgers adds the rogue's, if there is a rogue.
 	nodes, ledgers []*node
@@ -67,13 +74,8 @@ type world struct {
 	violation *ViolationError
 }
 
-type event struct {
-	atMs int64
-	do   func()
-}
-
-func run(seed uint64, flaws flaws) (tally Tally, err error) {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), flaws: flaws, nowMs: testbed.StartMs, tally: Tally{}}
+func run(seed uint64, keys fleet.Keys, flaws flaws) (tally Tally, err error) {
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), keys: keys, flaws: flaws, nowMs: testbed.StartMs, tally: Tally{}}
 	w.byID, w.scripts, w.trees = map[string]*call{}, map[string]*script{}, map[tree.ID]*attempt{}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -83,37 +85,44 @@ func run(seed uint64, flaws flaws) (tally Tally, err error) {
 			w.violation.Seed, err = seed, w.violation
 		}
 	}()
-	w.plan = w.drawPlan()
-	w.startNodes()
+	if keys == nil {
+		w.plan = w.drawPlan()
+		w.startNodes()
+	} else {
+		w.plan = w.drawWholePlan()
+		w.startNodes()
+		w.startFleet()
+	}
 	w.scheduleCalls()
 	w.scheduleFaults()
-	w.after(auditMs, w.audit)
+	w.scheduleAudit()
 	w.runUntilIdle()
 	w.checkEnd()
 	w.probe()
-	w.replayForgottenCalls()
+	if keys == nil {
+		w.replayForgottenCalls()
+	} else {
+		w.tally["trace"] = int(w.fleet.Trace())
+	}
 	w.checkEnd()
 	return w.tally, nil
 }
 
+// runUntilIdle returns when nothing is left to do. Whole validators never stop, so the audits say when that is.
 func (w *world) runUntilIdle() {
-	for events := 0; len(w.agenda) > 0 && w.violation == nil; events++ {
-		next := w.agenda[len(w.agenda)-1]
-		w.agenda = w.agenda[:len(w.agenda)-1]
-		w.nowMs = next.atMs
-		next.do()
-		if events > eventLimit {
-			w.violate(Liveness, "the ledgers or their engines are still busy, after %d blocks", w.tally["blocks"])
+	for events := 0; w.violation == nil && (w.fleet == nil || w.auditing); events++ {
+		do := w.agenda.Next()
+		if do == nil {
+			return
+		}
+		w.nowMs = testbed.StartMs + w.agenda.Now().Milliseconds()
+		if do(); events > eventLimit && w.fleet == nil || events > 10*eventLimit {
+			w.violate(Liveness, "the ledgers or their validators are still busy, after %d blocks", w.tally["blocks"])
 		}
 	}
 }
 
-// after schedules something. Things that fall due together happen in the order that they were scheduled.
-func (w *world) after(delayMs int64, do func()) {
-	atMs := w.nowMs + max(delayMs, 0)
-	i, _ := slices.BinarySearchFunc(w.agenda, atMs, func(e event, atMs int64) int { return cmp.Compare(atMs, e.atMs) })
-	w.agenda = slices.Insert(w.agenda, i, event{atMs, do})
-}
+func (w *world) after(delayMs int64, do func()) { w.agenda.After(milliseconds(delayMs), do) }
 
 func (w *world) violate(promise Promise, format string, args ...any) {
 	if w.violation == nil {

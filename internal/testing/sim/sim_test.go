@@ -30,7 +30,7 @@ var cases = []string{
 	"STATUS_COMMITTED ", "STATUS_REHEARSED ", "STATUS_REFUSED conflict", "STATUS_REFUSED deadline", "STATUS_REFUSED unavailable",
 	"STATUS_REFUSED overloaded", "STATUS_REJECTED insufficient", "STATUS_REJECTED invalid", "STATUS_REJECTED not_found",
 	"STATUS_REJECTED failed", "STATUS_REJECTED expired", "too old", "repeated outcomes", "restarts", "forged deliveries",
-	"handovers", "blocks without their handover", "blocks ordered by Simplex", "power cuts", "lost disks", "snapshots",
+	"handovers", "blocks without their handover",
 	"STATUS_REJECTED unauthorized", "blocks that left work waiting", "clock jumps", "tricks", "commits by the rogue",
 	"commits through the rogue", "calls of the rogue's that were applied", "settlements",
 }
@@ -47,6 +47,11 @@ func mutations(message protoreflect.MessageDescriptor) (names []string) {
 }
 
 func TestSeeds(t *testing.T) {
+	runSeeds(t, *seedCount, 500, Run, slices.Concat(cases, mutations((&ledgerpb.Batch{}).ProtoReflect().Descriptor())))
+}
+
+// runSeeds runs some seeds on all cores. If there are enough of them, they must reach every case.
+func runSeeds(t *testing.T, count uint64, enough int, run func(seed uint64) (Tally, error), cases []string) {
 	var (
 		next, failures atomic.Uint64
 		mutex          sync.Mutex
@@ -55,14 +60,14 @@ func TestSeeds(t *testing.T) {
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := next.Add(1); n <= *seedCount && failures.Load() < reportLimit; n = next.Add(1) {
+			for n := next.Add(1); n <= count && failures.Load() < reportLimit; n = next.Add(1) {
 				seed := *firstSeed + n - 1
-				tally, err := Run(seed)
+				tally, err := run(seed)
 				if err != nil && strings.Contains(err.Error(), *until) {
 					if failures.Add(1); *until != "" {
 						failures.Add(reportLimit)
 					}
-					t.Errorf("%v\nrepeat it with: make soak FIRST=%d SEEDS=1", err, seed)
+					t.Errorf("%v\nrepeat it with: go test ./internal/testing/sim -run %s$ -first %d -seeds 1 -whole 1 -bls 1", err, t.Name(), seed)
 				}
 				mutex.Lock()
 				for name, count := range tally {
@@ -77,8 +82,8 @@ func TestSeeds(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(total)) {
 		t.Logf("%10d %s", total[name], name)
 	}
-	for _, name := range slices.Concat(cases, mutations((&ledgerpb.Batch{}).ProtoReflect().Descriptor())) {
-		if total[name] == 0 && total["seeds"] >= 500 {
+	for _, name := range cases {
+		if total[name] == 0 && total["seeds"] >= enough {
 			t.Errorf("no seed reached %q", name)
 		}
 	}

@@ -1,0 +1,84 @@
+package fleet
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/wire"
+)
+
+// errand is a client's request that is not in a block yet. A real client would send it again after a while. This one does
+// so only if the validator that took it stops, so the validators alone must get it past every other fault.
+type errand struct {
+	pool.Request
+	since  time.Duration
+	holder *replica
+}
+
+// Submit gives each of a payload's requests to some honest validator of a ledger.
+func (f *Fleet) Submit(name string, requests *wire.Payload) {
+	g := f.named(name)
+	add := func(kind pool.Kind, submitter string, raw []byte) {
+		e := &errand{Request: pool.Request{Kind: kind, Submitter: submitter, Raw: raw}, since: f.Now()}
+		if !g.ordered[string(raw)] { // A validator that is behind takes an earlier block for the answer to a repeat.
+			g.requests = append(g.requests, e)
+		}
+		f.After(0, func() { g.submit(e) })
+	}
+	for _, raw := range requests.Calls {
+		add(pool.Call, must(request.ParseCall(testbed.Consortium, raw)).Signers[0], raw)
+	}
+	for _, raw := range requests.Queries {
+		add(pool.Query, must(request.ParseQuery(testbed.Consortium, raw)).Signer, raw)
+	}
+	for _, raw := range requests.Decrees {
+		add(pool.Decree, "", raw)
+	}
+}
+
+func (g *group) submit(e *errand) {
+	m := pick(g.Fleet, g.seated()...)
+	for !m.honest() {
+		m = pick(g.Fleet, g.seated()...)
+	}
+	if r := m.replica; r != nil && m.pauses == 0 && r.engine.caughtUp && r.view.Validators.Seat(m.key[:]) >= 0 {
+		r.step(func(now time.Time) {
+			if r.path.Submit(now, []pool.Request{e.Request})[0] {
+				e.holder = r
+			}
+		})
+	}
+}
+
+func (g *group) resubmit() {
+	for _, e := range g.requests {
+		if e.holder == nil || !e.holder.running() {
+			g.submit(e)
+		}
+	}
+}
+
+func (g *group) noteOrdered(block *ledger.Block, result *ledger.Result) {
+	if result.Skipped {
+		g.Tally["skipped blocks"]++
+		return
+	}
+	ordered := func(raw []byte) {
+		g.ordered[string(raw)] = true
+		g.requests = slices.DeleteFunc(g.requests, func(e *errand) bool { return bytes.Equal(e.Raw, raw) })
+	}
+	for _, call := range block.Calls {
+		ordered(call.Raw)
+	}
+	for _, query := range block.Queries {
+		ordered(query.Raw)
+	}
+	for _, decree := range block.Decrees {
+		ordered(decree.Raw)
+	}
+}

@@ -1,0 +1,46 @@
+package fleet
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// disk is what outlasts a process. The block log is really on it. The state and the archive are only heights in the
+// ledger's history.
+type disk struct {
+	files      *vfs.MemFS
+	checkpoint uint64
+	// archivedAfter is the height after which the archive has every certificate.
+	archivedAfter uint64
+	// restoredMs is when it was restored from a backup, until the other ledgers confirm that.
+	restoredMs int64
+}
+
+func newDisk() *disk { return &disk{files: vfs.NewCrashableMem()} }
+
+// synced returns what a power cut would leave.
+func (d *disk) synced() *disk {
+	left := *d
+	left.files = d.files.CrashClone(vfs.CrashCloneCfg{})
+	return &left
+}
+
+// watchedFS calls a function before each sync of a file.
+type watchedFS struct {
+	vfs.FS
+	beforeSync func()
+}
+
+type watchedFile struct {
+	vfs.File
+	beforeSync func()
+}
+
+func (w watchedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := w.FS.OpenReadWrite(name, category, options...)
+	return watchedFile{file, w.beforeSync}, err
+}
+
+func (w watchedFile) SyncData() error {
+	w.beforeSync()
+	return w.File.SyncData()
+}

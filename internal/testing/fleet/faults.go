@@ -1,0 +1,199 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// Fault goes wrong in one ledger for a while.
+type Fault func(f *Fleet, name string, lasts time.Duration)
+
+// Faults are all that machines and their links can suffer.
+var Faults = []Fault{
+	within((*group).crash), within((*group).cutPowerAtSync), within((*group).loseDisk), within((*group).restore),
+	within((*group).pause), within((*group).starve), within((*group).split), within((*group).resetLinks),
+	within((*group).cutLinks), within((*group).holdUpLinks),
+}
+
+func within(fault func(*group, time.Duration)) Fault {
+	return func(f *Fleet, name string, lasts time.Duration) {
+		f.disturb(lasts)
+		fault(f.named(name), lasts)
+	}
+}
+
+func (f *Fleet) disturb(lasts time.Duration) { f.calmAt = max(f.calmAt, f.Now()+lasts) }
+
+// some returns one, a few or all of the seated machines. The leader is often among them.
+func (g *group) some() []*machine {
+	machines := g.seated()
+	leader := machines[0]
+	if r := pick(g.Fleet, machines...).replica; r != nil {
+		leader = machines[r.engine.leader]
+	}
+	g.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
+	if i := slices.Index(machines, leader); g.chance(50) {
+		machines[0], machines[i] = leader, machines[0]
+	}
+	return machines[:pick(g.Fleet, 1, 1, 2, 2, 3, 4, limits.Seats)]
+}
+
+func (m *machine) cutPower(lasts time.Duration) {
+	m.Tally["power cuts"]++
+	m.kill()
+	m.disk = m.disk.synced()
+	m.After(m.upTo(lasts), m.boot)
+}
+
+// crash kills processes, or cuts their machines' power.
+func (g *group) crash(lasts time.Duration) {
+	for _, m := range g.some() {
+		if g.chance(70) {
+			m.cutPower(lasts)
+		} else {
+			m.kill()
+			g.After(g.upTo(lasts), m.boot)
+		}
+	}
+}
+
+// cutPowerAtSync strikes just before a sync, when the most has been said that is not on the disk.
+func (g *group) cutPowerAtSync(lasts time.Duration) {
+	until := g.Now() + lasts
+	for _, m := range g.some() {
+		if m.replica != nil {
+			m.replica.engine.beforeSync = func() {
+				if g.Now() < until {
+					g.Tally["power cuts at a sync"]++
+					m.cutPower(until - g.Now())
+				}
+			}
+		}
+	}
+}
+
+// loseDisk brings a validator back with an empty disk, or with the one that it has now.
+func (g *group) loseDisk(lasts time.Duration) {
+	m := g.some()[0]
+	if !g.mayFail(m.member) {
+		return
+	}
+	replacement, name := newDisk(), "wiped disks"
+	if g.chance(50) {
+		replacement, name = m.disk.synced(), "rewound disks"
+	}
+	g.After(g.upTo(lasts/2), func() {
+		g.Tally[name]++
+		m.cutPower(lasts / 2)
+		m.disk = replacement
+	})
+}
+
+// mayFail counts a validator among the two that may lie or lose a disk, if there is room.
+func (g *group) mayFail(member *wire.Validator) bool {
+	if !slices.Contains(g.faulty, member) && len(g.faulty) < limits.Faulty {
+		g.faulty = append(g.faulty, member)
+	}
+	return slices.Contains(g.faulty, member)
+}
+
+// restore starts a whole ledger from backups that have lost nothing, which the other ledgers must confirm.
+func (g *group) restore(lasts time.Duration) {
+	for _, m := range g.seated() {
+		m.cutPower(lasts)
+		m.disk.restoredMs = m.clock().UnixMilli()
+	}
+}
+
+func (g *group) pause(lasts time.Duration) {
+	for _, m := range g.some() {
+		g.Tally["pauses"]++
+		m.pauses++
+		g.After(g.upTo(lasts), func() {
+			m.pauses--
+			stalled := m.stalled
+			m.stalled = nil
+			for _, do := range stalled {
+				m.whenAwake(do)
+			}
+		})
+	}
+}
+
+func (g *group) starve(lasts time.Duration) {
+	for _, m := range g.some() {
+		m.slowness = max(pick(g.Fleet, 2*time.Millisecond, 10*time.Millisecond)/g.unit, 2)
+		g.After(lasts, func() { m.slowness = 1 })
+	}
+}
+
+// sever loses all that some machines send to others. The two ends notice once it heals.
+func (f *Fleet) sever(from, to []*machine, lasts time.Duration) {
+	change := func(by int) {
+		for _, a := range from {
+			for _, b := range to {
+				a.cuts[b] += by
+			}
+		}
+	}
+	from, to = slices.Clone(from), slices.Clone(to)
+	change(1)
+	f.After(lasts, func() { change(-1) })
+}
+
+// split parts some machines from all the others, in one direction or in both.
+func (g *group) split(lasts time.Duration) {
+	g.Tally["partitions"]++
+	side := g.some()
+	rest := slices.DeleteFunc(slices.Clone(g.machines), func(m *machine) bool { return slices.Contains(side, m) })
+	const in, out, both = 0, 1, 2
+	direction := pick(g.Fleet, in, out, both, both)
+	if direction != in {
+		g.sever(side, rest, lasts)
+	}
+	if direction != out {
+		g.sever(rest, side, lasts)
+	}
+}
+
+// Cut loses all that one ledger's validators send to another's.
+func (f *Fleet) Cut(from, to string, lasts time.Duration) {
+	f.disturb(lasts)
+	of := func(name string) []*machine {
+		return slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool { return m.name != name })
+	}
+	f.sever(of(from), of(to), lasts)
+}
+
+// atRandomLinks does something to the links of some machines, at random times.
+func (g *group) atRandomLinks(lasts time.Duration, do func(a, b *machine, left time.Duration)) {
+	ends := g.some()
+	for range pick(g.Fleet, 3, 20, 100) {
+		a, b, at := pick(g.Fleet, ends...), pick(g.Fleet, g.machines...), g.upTo(lasts)
+		if g.chance(50) {
+			a, b = b, a
+		}
+		g.After(at, func() { do(a, b, lasts-at) })
+	}
+}
+
+// resetLinks loses the messages that are under way.
+func (g *group) resetLinks(lasts time.Duration) {
+	g.atRandomLinks(lasts, func(a, b *machine, _ time.Duration) { a.disconnect(b) })
+}
+
+func (g *group) cutLinks(lasts time.Duration) {
+	g.atRandomLinks(lasts, func(a, b *machine, left time.Duration) { g.sever([]*machine{a}, []*machine{b}, g.upTo(left)) })
+}
+
+// holdUpLinks lets the messages on other links overtake.
+func (g *group) holdUpLinks(lasts time.Duration) {
+	g.atRandomLinks(lasts, func(a, b *machine, left time.Duration) {
+		if l := a.links[b.index]; l != nil {
+			l.lastAt = max(l.lastAt, g.Now()+g.upTo(left))
+		}
+	})
+}

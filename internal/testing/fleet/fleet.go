@@ -1,0 +1,230 @@
+// Package fleet simulates whole validators: the real engine with its log, the real block path and the real ledger, on
+// machines, disks and links that one seed controls.
+//
+// Only the shell is written again here: the goroutines of packages validator and simplex become events on an agenda, and
+// the mesh, the store, the archive and snapshots become models. The fleet checks the rules of validators (rules.go). Its user
+// supplies the contracts and the clients, and is shown each block once, so that it can check the promises of ledgers.
+package fleet
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/testing/agenda"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+// tick is how often links are dialled, clients look for another validator, and progress is checked.
+const tick = 100 * time.Millisecond
+
+// Config describes a fleet.
+type Config struct {
+	*rand.Rand
+	*agenda.Agenda
+	// Keys made the validators of the ledgers' genesis.
+	Keys Keys
+	// Ledgers are at height 0, each with a testbed.Store, which every validator copies.
+	Ledgers []ledger.Config
+	// Lies allows liars and twins.
+	Lies bool
+	// Execute runs each block on the user's own copy of its ledger, just before the first validator does.
+	Execute func(name string, payload []byte, block *ledger.Block) *ledger.Result
+	// Violate reports a broken rule, and Tally counts the cases that were reached.
+	Violate func(rule Rule, format string, args ...any)
+	Tally   map[string]int
+}
+
+// Fleet is the validators of a consortium.
+type Fleet struct {
+	Config
+	climate
+	groups   []*group
+	machines []*machine
+	// calmAt is when the faults that have begun so far will all have ended. It is zero if there has been none.
+	calmAt time.Duration
+	// trace is a checksum of every message and its time.
+	trace uint32
+}
+
+// climate is what holds for all machines throughout a run.
+type climate struct {
+	// near is the delay of a message within a ledger, and across the delay between two.
+	near, across time.Duration
+	// unit is how long a machine takes to notice something. All its work takes a multiple of that.
+	unit time.Duration
+	// skew is the most by which an honest clock is wrong.
+	skew     time.Duration
+	leastGap time.Duration
+	// keptCheckpoints is how many checkpoints' worth of blocks a log keeps.
+	keptCheckpoints int
+}
+
+// leastUnit is the unit of a machine that never waits for a CPU.
+const leastUnit = 50 * time.Microsecond
+
+// The work of a machine, in units.
+const (
+	executeUnits = 6
+	decodeUnits  = 10
+	taskUnits    = 14
+	syncUnits    = 10
+)
+
+// group is one ledger's validators, and its one true history.
+type group struct {
+	*Fleet
+	name   string
+	config ledger.Config
+	// chain[h] is block h, and sets[e] the validators of epoch e.
+	chain       []*block
+	sets        []*wire.ValidatorSet
+	checkpoints map[uint64]testbed.Checkpoint
+	// faulty has the validators that lie or have lost a disk.
+	faulty []*wire.Validator
+	lied   bool
+	// honest has the hashes of the payloads that honest leaders have proposed.
+	honest map[[sha256.Size]byte]bool
+	// requests are those that are not in a block yet, and ordered has the rest.
+	requests []*errand
+	ordered  map[string]bool
+}
+
+type block struct {
+	*ledger.Result
+	at time.Duration
+	// certificate is the first that an honest validator had.
+	certificate *wire.Certificate
+}
+
+// New starts seven validators for each ledger.
+func New(config Config) *Fleet {
+	f := &Fleet{Config: config}
+	const µs, ms = time.Microsecond, time.Millisecond
+	f.near = pick(f, 50*µs, 50*µs, ms, 3*ms, 12*ms, 40*ms)
+	f.across = max(f.near, pick(f, 0, 0, 10*ms, 60*ms))
+	f.unit = pick(f, 20*µs, 50*µs, 50*µs, 300*µs, ms, 3*ms)
+	f.skew, f.leastGap, f.keptCheckpoints = pick(f, 0, 5*ms, 100*ms), pick(f, 5*ms, 25*ms, 50*ms), pick(f, 1, 2, 1000)
+	for _, config := range f.Ledgers {
+		g := &group{
+			Fleet: f, name: config.Ledger.Validators.Ledger, config: config, sets: []*wire.ValidatorSet{config.Ledger.Validators},
+			checkpoints: map[uint64]testbed.Checkpoint{0: {Store: maps.Clone(config.Store.(testbed.Store))}},
+			honest:      map[[sha256.Size]byte]bool{}, ordered: map[string]bool{},
+		}
+		first, _ := g.open(0)
+		g.chain = []*block{{Result: &ledger.Result{View: first.View()}}}
+		f.groups = append(f.groups, g)
+		for _, member := range g.sets[0].Validators {
+			g.add(member)
+		}
+		if f.Lies {
+			g.corrupt()
+		}
+	}
+	for _, m := range f.machines {
+		m.boot()
+	}
+	f.watch()
+	return f
+}
+
+// open returns a copy of the ledger as it was at a checkpoint.
+func (g *group) open(height uint64) (opened *ledger.Ledger, store testbed.Store) {
+	config, from := g.config, g.checkpoints[height]
+	store = maps.Clone(from.Store)
+	config.Store = store
+	if height == 0 {
+		return must(ledger.New(config)), store
+	}
+	return must(ledger.Restore(config, from.Saved)), store
+}
+
+// record extends the history with the block that a validator is about to execute, unless it has it already.
+func (g *group) record(height uint64, payload []byte, decoded *ledger.Block) {
+	if height < uint64(len(g.chain)) {
+		return
+	}
+	result := g.Execute(g.name, payload, decoded)
+	g.chain = append(g.chain, &block{Result: result, at: g.Now()})
+	g.checkBlock(decoded, result)
+	g.noteOrdered(decoded, result)
+	if next := result.Header.Next; next != nil {
+		g.sets = append(g.sets, next)
+	}
+	if newcomer := result.View.Rotation.GetNewcomer(); newcomer != nil && g.find(newcomer) == nil {
+		g.After(g.upTo(time.Second), g.add(newcomer).boot)
+	}
+}
+
+func (g *group) tip() *block { return g.chain[len(g.chain)-1] }
+
+func (g *group) find(member *wire.Validator) *machine {
+	if i := slices.IndexFunc(g.machines, func(m *machine) bool { return m.member.Name == member.Name }); i >= 0 {
+		return g.machines[i]
+	}
+	return nil
+}
+
+// seated returns the machine of each seat. Of twins, it returns the first.
+func (g *group) seated() (machines []*machine) {
+	for _, member := range g.tip().View.Validators.Validators {
+		machines = append(machines, g.find(member))
+	}
+	return machines
+}
+
+func (f *Fleet) named(name string) *group {
+	return f.groups[slices.IndexFunc(f.groups, func(g *group) bool { return g.name == name })]
+}
+
+func (f *Fleet) watch() {
+	f.dial()
+	for _, g := range f.groups {
+		g.resubmit()
+		g.checkProgress()
+	}
+	f.After(tick, f.watch)
+}
+
+// Trace is a checksum of every message so far, with its time.
+func (f *Fleet) Trace() uint32 { return f.trace }
+
+func (f *Fleet) note(message []byte) {
+	f.trace = crc32.Update(f.trace+uint32(f.Now()), crc32.IEEETable, message)
+}
+
+// String describes the machines, for the report of a broken rule.
+func (f *Fleet) String() string {
+	text := fmt.Sprintf("near %v, across %v, unit %v, skew %v, gap %v, calm at %v", f.near, f.across, f.unit, f.skew, f.leastGap, f.calmAt)
+	for _, m := range f.machines {
+		text += "\n\t" + m.String()
+	}
+	return text
+}
+
+// wall is the true time.
+func (f *Fleet) wall() time.Time { return time.UnixMilli(testbed.StartMs).Add(f.Now()) }
+
+func (f *Fleet) chance(percent int) bool { return f.IntN(100) < percent }
+
+func (f *Fleet) upTo(most time.Duration) time.Duration {
+	return time.Duration(f.Int64N(int64(most) + 1))
+}
+
+// about returns between a half and one and a half times a duration.
+func (f *Fleet) about(usual time.Duration) time.Duration { return usual/2 + f.upTo(usual) }
+
+func pick[T any](f *Fleet, choices ...T) T { return choices[f.IntN(len(choices))] }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -1,0 +1,264 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/relay/relaypb"
+	"harbourline.example/calltree/wire"
+)
+
+type lie string
+
+const (
+	hasTwin           lie = "has a twin"
+	garbles           lie = "garbles messages"
+	withholdsVotes    lie = "withholds votes"
+	answersPingsLate  lie = "answers pings late"
+	complains         lie = "complains of every leader"
+	misreadsClock     lie = "has a wrong clock"
+	forgesReadings    lie = "forges readings"
+	withholdsShares   lie = "withholds shares"
+	forgesShares      lie = "forges shares"
+	signsOtherHeaders lie = "signs other headers"
+	hidesCertificates lie = "withholds certificates"
+	forgesCertificate lie = "forges certificates"
+	deniesHistory     lie = "says that certificates are gone"
+	forgesRequests    lie = "forwards forged requests"
+	carriesNothing    lie = "carries nothing"
+	forgesDeliveries  lie = "forges deliveries"
+	misstatesPosition lie = "misstates its position"
+	showsRollback     lie = "shows a false rollback"
+	censorsRequests   lie = "censors requests"
+	censorsStreams    lie = "censors streams"
+	censorsRotations  lie = "censors rotations"
+	hoardsReadings    lie = "hoards readings"
+	proposesForgeries lie = "proposes forgeries"
+	replaysBlocks     lie = "proposes old inputs again"
+	dawdles           lie = "dawdles"
+)
+
+var lies = []lie{
+	hasTwin, garbles, withholdsVotes, answersPingsLate, complains, misreadsClock, forgesReadings, withholdsShares, forgesShares,
+	signsOtherHeaders, hidesCertificates, forgesCertificate, deniesHistory, forgesRequests, carriesNothing, forgesDeliveries,
+	misstatesPosition, showsRollback, censorsRequests, censorsStreams, censorsRotations, hoardsReadings, proposesForgeries,
+	replaysBlocks, dawdles,
+}
+
+// liar runs the honest code, and changes what that sends and proposes. Lies made from nothing would mostly fail the first check.
+type liar struct {
+	*machine
+	lies []lie
+	// victims has a bit for each machine to which it lies, and audience for each that hears this twin and not the other.
+	victims, audience uint64
+	// hoard is an old payload.
+	hoard      *wire.Payload
+	proposedAt time.Duration
+}
+
+// corrupt makes liars of up to two validators. They are often the first to lead, and often tell the same lies.
+func (g *group) corrupt() {
+	seats := pick(g.Fleet, []int{0, 1}, []int{1, 0}, g.Perm(limits.Seats))[:pick(g.Fleet, 0, 1, 2, 2)]
+	var chosen []lie
+	for _, seat := range seats {
+		if chosen == nil || g.chance(30) {
+			chosen = nil
+			for _, i := range g.Perm(len(lies))[:pick(g.Fleet, 1, 1, 2, 4)] {
+				chosen = append(chosen, lies[i])
+			}
+		}
+		m := g.seated()[seat]
+		g.lied = g.mayFail(m.member)
+		m.liar = &liar{machine: m, lies: chosen, victims: pick(g.Fleet, all, all, g.Uint64()), audience: all}
+		for _, told := range chosen {
+			g.Tally["a liar "+string(told)]++
+		}
+		if m.liar.does(misreadsClock) {
+			m.offset = pick(g.Fleet, -1, time.Duration(1)) * pick(g.Fleet, time.Second, 5*time.Second, 24*time.Hour)
+		}
+		if m.liar.does(hasTwin) {
+			twin := g.add(m.member)
+			m.liar.audience = g.Uint64()
+			twin.liar = &liar{machine: twin, lies: chosen, victims: m.liar.victims, audience: ^m.liar.audience}
+		}
+	}
+}
+
+const all = ^uint64(0)
+
+func (l *liar) does(told lie) bool { return l != nil && slices.Contains(l.lies, told) }
+
+func (l *liar) speaksTo(peer *machine) bool { return l == nil || l.audience>>(peer.index%64)&1 == 1 }
+
+// rewrite returns what is sent in place of a message, or nil.
+func (l *liar) rewrite(message mesh.Message) []byte {
+	encoded := message.Bytes
+	if l.victims>>(l.linkTo(message.To).to.index%64)&1 == 0 {
+		return encoded
+	}
+	switch message.Channel {
+	case mesh.Order:
+		if l.does(withholdsVotes) {
+			return nil
+		}
+	case mesh.Clock:
+		encoded = edit(encoded, func(pulse *nodepb.Pulse) { l.forgeReading(pulse.Reading) })
+	case mesh.Shares:
+		encoded = edit(encoded, l.rewriteNotice)
+	case mesh.Pool:
+		encoded = edit(encoded, func(offer *nodepb.Offer) {
+			if l.does(forgesRequests) {
+				offer.Calls = l.withForgeries(offer.Calls)
+			}
+		})
+	case mesh.Relay:
+		if l.does(carriesNothing) {
+			return nil
+		}
+		encoded = edit(encoded, l.rewriteRelayed)
+	default:
+	}
+	if l.does(garbles) && l.chance(30) {
+		return l.flip(encoded)
+	}
+	return encoded
+}
+
+func edit[M any, P interface {
+	*M
+	proto.Message
+}](encoded []byte, change func(P)) []byte {
+	message := P(new(M))
+	if err := proto.Unmarshal(encoded, message); err != nil {
+		panic(err)
+	}
+	change(message)
+	return testbed.Encode(message)
+}
+
+// flip returns a copy with one wrong bit.
+func (l *liar) flip(data []byte) []byte {
+	if data = slices.Clone(data); len(data) > 0 {
+		data[l.IntN(len(data))] ^= 1 << l.IntN(8)
+	}
+	return data
+}
+
+// withForgeries adds a copy of each call with a wrong bit near its end, where the signature is.
+func (l *liar) withForgeries(calls [][]byte) [][]byte {
+	for _, call := range calls {
+		const signatureBytes = 32
+		cut := len(call) - signatureBytes
+		calls = append(calls, slices.Concat(call[:cut], l.flip(call[cut:])))
+	}
+	return calls
+}
+
+func (l *liar) forgeReading(reading *wire.Reading) {
+	if reading != nil && l.does(forgesReadings) {
+		reading.TimeMs += time.Hour.Milliseconds()
+	}
+}
+
+// forgeCertificate spoils a certificate, or gives it a later header that nobody has signed.
+func (l *liar) forgeCertificate(certificate *wire.Certificate) {
+	switch l.IntN(3) {
+	case 0:
+		certificate.Signature = l.flip(certificate.Signature)
+	case 1:
+		certificate.Signers ^= 1 << l.IntN(limits.Seats)
+	default:
+		certificate.Header = edit(certificate.Header, func(header *wire.Header) { header.TimeMs++ })
+	}
+}
+
+func (l *liar) rewriteNotice(notice *nodepb.Notice) {
+	l.forgeReading(notice.Reading)
+	notice.Resigns = notice.Resigns || l.does(complains)
+	for _, share := range notice.Shares {
+		switch {
+		case l.does(deniesHistory):
+			*share = nodepb.Share{Height: share.Height, Gone: true}
+		case share.Certificate != nil && l.does(hidesCertificates), share.Signature != nil && l.does(withholdsShares):
+			*share = nodepb.Share{}
+		case share.Certificate != nil && l.does(forgesCertificate):
+			l.forgeCertificate(share.Certificate)
+		case share.Signature != nil && l.does(signsOtherHeaders):
+			share.Digest = make([]byte, len(share.Digest)) // Two liars agree on it.
+		case share.Signature != nil && l.does(forgesShares):
+			share.Signature = must(l.keys.Sign(l.Keys.Scheme(), nil))
+		}
+	}
+}
+
+func (l *liar) rewriteRelayed(message *relaypb.Message) {
+	if d := message.GetDelivery(); d != nil && l.does(forgesDeliveries) {
+		switch {
+		case len(d.Handovers) > 0 && l.chance(50):
+			l.forgeCertificate(d.Handovers[0])
+		case len(d.Batches) > 0 && l.chance(30):
+			d.Batches[0] = l.flip(d.Batches[0])
+		case d.Certificate != nil:
+			l.forgeCertificate(d.Certificate)
+		}
+	}
+	position := message.GetPosition()
+	if position != nil && l.does(misstatesPosition) {
+		const far = 1 << 40
+		position.Received = &relaypb.Progress{Sequence: far, Epoch: far}
+		position.Leader = uint32(l.sets[0].Seat(l.key[:]))
+		position.WantsAfter = pick(l.Fleet, nil, new(uint64(0)), new(uint64(far)))
+		position.Offer = pick(l.Fleet, position.Offer, position.Offer, position.Offer, position.Received)
+	}
+	if latest := position.GetLatest(); latest != nil && l.does(showsRollback) {
+		latest.Header = edit(latest.Header, func(header *wire.Header) { header.Height, header.TimeMs = header.Height+1000, 1 })
+	}
+}
+
+// tamper returns what is proposed in place of a payload.
+func (l *liar) tamper(encoded []byte) []byte {
+	return edit(encoded, func(payload *wire.Payload) {
+		if l.hoard == nil || l.chance(2) {
+			l.hoard = proto.CloneOf(payload)
+		}
+		if l.does(hoardsReadings) {
+			payload.Readings = l.hoard.Readings
+		}
+		if l.does(replaysBlocks) {
+			payload.Calls = append(payload.Calls, l.hoard.Calls...)
+			payload.Deliveries = slices.Concat(l.hoard.Deliveries, payload.Deliveries)
+		}
+		if l.does(proposesForgeries) {
+			payload.Calls = l.withForgeries(payload.Calls)
+		}
+		if l.does(censorsRequests) {
+			payload.Calls, payload.Queries, payload.Decrees = nil, nil, nil
+		}
+		if l.does(censorsStreams) {
+			payload.Deliveries = nil
+		}
+		if l.does(censorsRotations) {
+			payload.Handover = nil
+			payload.Readings = slices.DeleteFunc(payload.Readings, func(r *wire.Reading) bool {
+				return l.replica.view.Validators.Seat(r.GetSignature().GetPublicKey()) < 0
+			})
+		}
+	})
+}
+
+// mayPropose lets a dawdler make a block only now and then.
+func (l *liar) mayPropose() bool {
+	const every = 150 * time.Millisecond
+	if e := l.replica.engine; l.Now() < l.proposedAt+every {
+		l.replica.later(l.proposedAt+every-l.Now(), func() { e.take(e.core.Wake) })
+		return false
+	}
+	l.proposedAt = l.Now()
+	return true
+}

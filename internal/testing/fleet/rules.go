@@ -1,0 +1,217 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/wire"
+)
+
+// Rule is something that validators must do, whatever their contracts.
+type Rule string
+
+// The rules. Those about time are checked only while no fault is under way, but liars and twins never stop.
+const (
+	OneHeader Rule = "all validators sign one header for each height, however often they restart"
+	Certified Rule = "a validator publishes each block once, in order, with a true certificate"
+	Genuine   Rule = "an honest validator proposes no forgery, and blames no honest one for any"
+	Running   Rule = "nothing that others send stops an honest validator"
+	TrueTime  Rule = "a ledger's time follows its honest clocks"
+	Tenure    Rule = "an honest leader stays unless a machine or a link fails"
+	Ordered   Rule = "a request is in a block in time"
+	Carried   Rule = "a batch or a handover reaches its destination in time"
+	InStep    Rule = "every honest validator has each block's certificate in time"
+	Seated    Rule = "a newcomer has its seat in time"
+)
+
+// Usual bounds each step of a healthy ledger: a request into a block, a block to its certificate, or a batch into its
+// destination's block.
+func (f *Fleet) Usual() time.Duration {
+	return 250*time.Millisecond + 2*f.leastGap + 20*f.near + 2*f.across + 300*f.unit
+}
+
+// Calm reports whether nothing has gone wrong so far, and nobody lies.
+func (f *Fleet) Calm() bool {
+	return f.calmAt == 0 && !slices.ContainsFunc(f.groups, func(g *group) bool { return g.lied })
+}
+
+// overdue reports whether something that has been owed since a time should be done by now.
+func (f *Fleet) overdue(since time.Duration) bool {
+	const (
+		// Two leaders in a row may each censor for as long as they can, and so may the two of another ledger.
+		lyingSteps = 30
+		// A validator may wait out the longest timeout twice, and give up on an epoch and then on a snapshot.
+		recovery = 20 * time.Second
+	)
+	allowed := f.Usual()
+	if !f.Calm() {
+		allowed *= lyingSteps
+	}
+	if f.calmAt != 0 {
+		since, allowed = max(since, f.calmAt), max(allowed, recovery)
+	}
+	return f.Now() > max(since, f.Usual())+allowed
+}
+
+func (f *Fleet) violate(rule Rule, format string, args ...any) {
+	f.Violate(rule, "%s\n%v", fmt.Sprintf(format, args...), f)
+}
+
+// checkHeader comes before the validator signs.
+func (r *replica) checkHeader(height uint64, result *ledger.Result) bool {
+	same := bytes.Equal(result.HeaderBytes, r.chain[height].HeaderBytes)
+	if !same {
+		r.violate(OneHeader, "%s has another header for block %d", r.member.Name, height)
+	}
+	return same
+}
+
+func (r *replica) checkCertificate(height uint64, certificate *wire.Certificate) {
+	b := r.chain[height]
+	claim := certify.Claim{Set: r.sets[b.Header.Epoch], Certificate: certificate}
+	if !bytes.Equal(certificate.GetHeader(), b.HeaderBytes) || !r.Keys.Certificates([]certify.Claim{claim})[0] {
+		r.violate(Certified, "%s published block %d with a false certificate", r.member.Name, height)
+	}
+	if b.certificate == nil {
+		b.certificate = certificate
+	}
+}
+
+func (g *group) checkForgery(block *ledger.Block) {
+	if g.Tally["forged blocks"]++; g.honest[block.Hash] {
+		g.violate(Genuine, "an honest leader of %s has proposed a forgery", g.name)
+	}
+}
+
+// checkBlock demands that the time is never ahead, and that a calm ledger starts its trees on fresh readings.
+func (g *group) checkBlock(block *ledger.Block, result *ledger.Result) {
+	behind := g.wall().Sub(time.UnixMilli(result.View.TimeMs))
+	if behind < -g.skew || g.Calm() && result.Started > 0 && behind > g.Usual()+g.skew {
+		g.violate(TrueTime, "block %d of %s is %v behind the true time", result.View.Height, g.name, behind)
+	}
+	if g.Calm() && result.Skipped && len(block.Calls) > 0 && len(g.sets) == 1 {
+		g.violate(TrueTime, "block %d of %s has too few readings for its calls", result.View.Height, g.name)
+	}
+}
+
+func (r *replica) checkDeposed(seat int) {
+	if !r.honest() {
+		return
+	}
+	r.Tally["changes of leader"]++
+	leader := r.find(r.view.Validators.Validators[seat])
+	if r.calmAt == 0 && leader.honest() && len(r.sets) == 1 && r.tip().View.Rotation == nil {
+		r.violate(Tenure, "%s no longer follows %s", r.member.Name, leader.member.Name)
+	}
+}
+
+func (g *group) checkProgress() {
+	view := g.tip().View
+	if len(g.requests) > 0 && g.overdue(g.requests[0].since) {
+		g.violate(Ordered, "a request has waited for a block of %s since %v", g.name, g.requests[0].since)
+	}
+	if at := g.Now() - g.wall().Sub(time.UnixMilli(view.TimeMs)); g.overdue(max(at, 0) + heartbeat + g.skew) {
+		g.violate(TrueTime, "the time of %s has stood since %v", g.name, at)
+	}
+	// The history from here on is recent, and what came before it must have had its effects.
+	recent, _ := slices.BinarySearchFunc(g.chain, false, func(b *block, _ bool) int {
+		if g.overdue(b.at) {
+			return -1
+		}
+		return 0
+	})
+	if recent > 1 {
+		g.checkEffects(g.chain[recent-1])
+	}
+}
+
+// checkEffects demands all that an old block should have led to.
+func (g *group) checkEffects(old *block) {
+	was, view := old.View, g.tip().View
+	for _, m := range g.seated() {
+		if m.honest() && (m.replica == nil || m.replica.certified < was.Height) {
+			g.violate(InStep, "%s lacks the certificate of block %d, from %v", m.member.Name, was.Height, old.at)
+		}
+	}
+	if len(view.Handovers) < int(was.Validators.Epoch) {
+		g.violate(Seated, "the handover of %s from %v is not sealed", g.name, old.at)
+	}
+	if was.Rotation != nil && view.Validators.Epoch == was.Validators.Epoch && g.overdue(old.at+joining) {
+		g.violate(Seated, "the newcomer of %s has waited since %v", g.name, old.at)
+	}
+	for _, other := range g.groups {
+		if other == g {
+			continue
+		}
+		sent, got := was.Peers[other.name].Sent, other.tip().View.Peers[g.name]
+		// A batch that only acknowledges waits for the destination's next heartbeat, and is carried by then at the latest.
+		if got.Received < sent && (g.urgent(other, got.Received, was.Height) || g.overdue(old.at+2*heartbeat)) {
+			g.violate(Carried, "%s lacks batch %d of %s, which was made by %v", other.name, got.Received+1, g.name, old.at)
+		}
+		if got.Validators.Epoch < uint64(len(was.Handovers)) && g.overdue(old.at+2*heartbeat) {
+			g.violate(Carried, "%s has not heard of epoch %d of %s, from %v", other.name, len(was.Handovers), g.name, old.at)
+		}
+	}
+}
+
+// joining is how long a newcomer may take to start and to find a snapshot.
+const joining = time.Second + snapshotPatience
+
+// heartbeat is the longest that an idle ledger goes without a block.
+const heartbeat = 2500 * time.Millisecond
+
+// urgent reports whether a tree waits for any of the batches after a sequence number that were made up to a height.
+func (g *group) urgent(destination *group, after, height uint64) bool {
+	for ; g.chain[height].View.Peers[destination.name].Sent > after; height-- {
+		if slices.ContainsFunc(g.chain[height].Batches, func(b ledger.Batch) bool {
+			return b.Destination == destination.name && b.Urgent
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// Settled reports whether every request is in a block, every rotation has ended, and every honest validator has the
+// certificate of a block from after the last fault.
+func (f *Fleet) Settled() bool {
+	return f.Now() >= f.calmAt && !slices.ContainsFunc(f.groups, func(g *group) bool {
+		behind := func(m *machine) bool {
+			return m.honest() && (m.replica == nil || g.chain[m.replica.certified].at < f.calmAt)
+		}
+		view := g.tip().View
+		return len(g.requests) > 0 || view.Rotation != nil || view.Unsealed != nil || slices.ContainsFunc(g.seated(), behind)
+	})
+}
+
+// diary reads a block path's log, which is where it says whom it blames.
+type diary struct{ *replica }
+
+func (diary) Enabled(context.Context, slog.Level) bool { return true }
+func (d diary) WithAttrs([]slog.Attr) slog.Handler     { return d }
+func (d diary) WithGroup(string) slog.Handler          { return d }
+
+func (d diary) Handle(_ context.Context, record slog.Record) error {
+	if !d.honest() {
+		return nil
+	}
+	record.Attrs(func(attr slog.Attr) bool {
+		switch said := attr.Value.String(); attr.Key {
+		case "because":
+			d.Tally["complaints: "+said]++
+			d.complaint = fmt.Sprintf(", complained at %v that %s", d.Now(), said)
+		case "from":
+			if d.Tally["shunnings"]++; d.find(&wire.Validator{Name: said}).honest() {
+				d.violate(Genuine, "%s shuns %s: %v", d.member.Name, said, record)
+			}
+		}
+		return true
+	})
+	return nil
+}

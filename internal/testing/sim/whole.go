@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"maps"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/testing/fleet"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+// In a whole world, a fleet of validators makes the blocks and carries the batches. Each node is then one more copy of its
+// ledger, which executes every block as the first validator does, and is the only one that reports to the checks.
+
+// honestSkewMs is the most by which a fleet's honest clocks are wrong.
+const honestSkewMs = 100
+
+// RunWhole simulates one seed with whole validators. The error is a *ViolationError.
+func RunWhole(seed uint64, keys fleet.Keys) (Tally, error) { return run(seed, keys, flaws{}) }
+
+// drawWholePlan keeps most worlds short, since each block now costs as much as a hundred.
+func (w *world) drawWholePlan() plan {
+	p := w.drawPlan()
+	p.healthyCount, p.limits, p.faults = pick(w, 2, 2, 3), nil, nil
+	p.faulty, p.wildClocks, p.jumps, p.lossPercent = false, false, false, 0
+	p.callCount, p.loadMs = 3+w.IntN(10), pick[int64](w, 300, 1000, 3000)
+	if w.chance(8) { // A leader is judged over many blocks.
+		p.callCount, p.depth, p.stepCount, p.blockSteps = 100, 1, 0, 0
+	}
+	p.longestMs = pick[int64](w, 500, 3000, 3000, 3000, 8000)
+	p.calmMs = testbed.StartMs + p.loadMs + p.longestMs
+	p.lies = w.chance(55)
+	if w.chance(35) {
+		return p
+	}
+	faults := []func(){w.cut, w.isolate, w.rotate, w.rotate, w.upgrade, w.dismiss}
+	for _, fault := range fleet.Faults {
+		faults = append(faults, func() { fault(w.fleet, pick(w, w.nodes...).Name, milliseconds(w.faultMs())) })
+	}
+	for _, i := range w.Perm(len(faults))[:pick(w, 1, 1, 2, 3, 6)] {
+		p.faults = append(p.faults, faults[i])
+	}
+	return p
+}
+
+func (w *world) startFleet() {
+	for _, described := range w.nodes[0].Config.Genesis.Ledgers {
+		described.Validators.Scheme = w.keys.Scheme()
+		for seat, validator := range described.Validators.Validators {
+			described.Validators.Validators[seat], _ = w.keys.Member(validator.Name)
+		}
+	}
+	var configs []ledger.Config
+	for i, n := range w.nodes {
+		n.skewMs, n.Config.Ledger, n.Config.Verifier = 0, n.Config.Genesis.Ledgers[i], w.keys
+		config := n.Config
+		config.Store, config.Contracts = maps.Clone(n.Store), n.contracts(true)
+		configs = append(configs, config)
+		var err error
+		n.Ledger.Ledger, err = ledger.New(n.Config)
+		must(err)
+	}
+	w.aheadMs = honestSkewMs
+	w.fleet = fleet.New(fleet.Config{
+		Rand: w.Rand, Agenda: &w.agenda, Keys: w.keys, Ledgers: configs, Lies: w.lies, Tally: w.tally,
+		Execute: func(name string, payload []byte, block *ledger.Block) *ledger.Result {
+			return w.nodeNamed(name).follow(payload, block)
+		},
+		Violate: func(rule fleet.Rule, format string, args ...any) { w.violate(Promise(rule), format, args...) },
+	})
+}
+
+// follow executes a block that the validators have ordered.
+func (n *node) follow(encoded []byte, block *ledger.Block) *ledger.Result {
+	payload := &wire.Payload{}
+	_ = proto.Unmarshal(encoded, payload) // A liar's may be malformed, and then has nothing in it.
+	n.beginBlock()
+	result, err := n.Ledger.Ledger.Execute(block)
+	must(err)
+	n.endBlock(payload, result)
+	n.submitDecree()
+	return result
+}
+
+// submitDecree sends the next decree once the set that must approve it is known.
+func (n *node) submitDecree() {
+	if view := n.View(); len(n.decrees) > 0 && n.submitted == n.enacted && view.Rotation == nil && view.Unsealed == nil {
+		n.submitted++
+		n.offer(&wire.Payload{Decrees: [][]byte{n.Decree(proto.CloneOf(n.decrees[0]))}})
+	}
+}
+
+// excuseStalls leaves the timing of a fleet that is not calm to the fleet's own rules.
+func (w *world) excuseStalls() {
+	if w.fleet != nil && !w.fleet.Calm() {
+		for _, n := range w.nodes {
+			n.stalledUntilMs = w.nowMs
+		}
+	}
+}
+
+func milliseconds(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"errors"
+	"flag"
+	"maps"
+	"testing"
+
+	"harbourline.example/calltree/internal/testing/fleet"
+)
+
+var (
+	wholeCount = flag.Uint64("whole", 60, "how many seeds to simulate with whole validators")
+	blsCount   = flag.Uint64("bls", 4, "how many seeds to simulate with whole validators that sign with BLS")
+)
+
+// A large run of whole validators must reach each of these cases.
+var wholeCases = []string{
+	"STATUS_COMMITTED ", "STATUS_REFUSED conflict", "STATUS_REFUSED deadline", "STATUS_REFUSED unavailable", "handovers",
+	"power cuts", "power cuts at a sync", "wiped disks", "rewound disks", "snapshots", "confirmed restores", "pauses",
+	"partitions", "changes of leader", "shunnings", "forged blocks", "skipped blocks", "a liar has a twin",
+}
+
+func runCheap(seed uint64) (Tally, error) { return RunWhole(seed, fleet.Cheap()) }
+func runBLS(seed uint64) (Tally, error)   { return RunWhole(seed, fleet.BLS()) }
+
+func TestWholeValidators(t *testing.T) { runSeeds(t, *wholeCount, 1000, runCheap, wholeCases) }
+
+func TestWholeValidatorsWithBLS(t *testing.T) { runSeeds(t, *blsCount, 1000, runBLS, wholeCases) }
+
+// The tally has a checksum of every message with its time.
+func TestWholeSeedRepeatsEveryMessage(t *testing.T) {
+	for seed := range *wholeCount / 6 {
+		run := runCheap
+		if seed == 0 {
+			run = runBLS
+		}
+		first, firstErr := run(seed)
+		second, secondErr := run(seed)
+		if err := errors.Join(firstErr, secondErr); err != nil || !maps.Equal(first, second) {
+			t.Errorf("seed %d gave %v and then %v: %v", seed, first, second, err)
+		}
+	}
+}
