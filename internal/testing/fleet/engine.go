@@ -23,6 +23,8 @@ type engine struct {
 	// leader and caughtUp are as of the last step.
 	leader   int
 	caughtUp bool
+	// ledFrom is the height at which that leader took over.
+	ledFrom uint64
 
 	inbox    []func()
 	stepping bool
@@ -105,8 +107,9 @@ func (e *engine) step() {
 
 func (e *engine) publishLeader() {
 	if leader := e.core.Leader(); leader != e.leader {
+		e.replica.tell("%s follows seat %d", e.replica.member.Name, leader)
 		e.replica.checkDeposed(e.leader)
-		e.leader = leader
+		e.leader, e.ledFrom = leader, e.replica.view.Height
 	}
 }
 

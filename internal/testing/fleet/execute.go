@@ -86,7 +86,9 @@ func (r *replica) execute() {
 		}
 		r.step(func(now time.Time) { r.path.Executed(now, executed) })
 		r.engine.take(func() { r.engine.core.Delivered(result.Header.Next) })
-		r.busy = false
+		if r.busy = false; r.liar != nil {
+			r.liar.forward(d.block)
+		}
 		r.execute()
 	})
 }

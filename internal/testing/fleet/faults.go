@@ -111,6 +111,7 @@ func (g *group) restore(lasts time.Duration) {
 func (g *group) pause(lasts time.Duration) {
 	for _, m := range g.some() {
 		g.Tally["pauses"]++
+		g.tell("%s is paused", m.member.Name)
 		m.pauses++
 		g.After(g.upTo(lasts), func() {
 			m.pauses--
@@ -125,6 +126,7 @@ func (g *group) pause(lasts time.Duration) {
 
 func (g *group) starve(lasts time.Duration) {
 	for _, m := range g.some() {
+		g.tell("%s is starved for %v", m.member.Name, lasts)
 		m.slowness = max(pick(g.Fleet, 2*time.Millisecond, 10*time.Millisecond)/g.unit, 2)
 		g.After(lasts, func() { m.slowness = 1 })
 	}

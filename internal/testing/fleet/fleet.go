@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -39,6 +40,8 @@ type Config struct {
 	// Violate reports a broken rule, and Tally counts the cases that were reached.
 	Violate func(rule Rule, format string, args ...any)
 	Tally   map[string]int
+	// Story, if it is set, is told of every block, fault, complaint and change of leader.
+	Story io.Writer
 }
 
 // Fleet is the validators of a consortium.
@@ -152,6 +155,8 @@ func (g *group) record(height uint64, payload []byte, decoded *ledger.Block) {
 	}
 	result := g.Execute(g.name, payload, decoded)
 	g.chain = append(g.chain, &block{Result: result, at: g.Now()})
+	g.tell("%s orders block %d: %d readings, %d calls, %d deliveries, skipped %t",
+		g.name, height, len(decoded.Readings), len(decoded.Calls), len(decoded.Deliveries), result.Skipped)
 	g.checkBlock(decoded, result)
 	g.noteOrdered(decoded, result)
 	if next := result.Header.Next; next != nil {
@@ -197,6 +202,12 @@ func (f *Fleet) Trace() uint32 { return f.trace }
 
 func (f *Fleet) note(message []byte) {
 	f.trace = crc32.Update(f.trace+uint32(f.Now()), crc32.IEEETable, message)
+}
+
+func (f *Fleet) tell(format string, args ...any) {
+	if f.Story != nil {
+		fmt.Fprintf(f.Story, "%9.3f %s\n", f.Now().Seconds(), fmt.Sprintf(format, args...))
+	}
 }
 
 // String describes the machines, for the report of a broken rule.

@@ -6,7 +6,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -24,6 +27,9 @@ const (
 	complains         lie = "complains of every leader"
 	misreadsClock     lie = "has a wrong clock"
 	forgesReadings    lie = "forges readings"
+	misdatesReadings  lie = "signs readings for other heights"
+	announcesEarly    lie = "announces certificates that do not exist yet"
+	forwardsOld       lie = "forwards old requests"
 	withholdsShares   lie = "withholds shares"
 	forgesShares      lie = "forges shares"
 	signsOtherHeaders lie = "signs other headers"
@@ -48,7 +54,7 @@ var lies = []lie{
 	hasTwin, garbles, withholdsVotes, answersPingsLate, complains, misreadsClock, forgesReadings, withholdsShares, forgesShares,
 	signsOtherHeaders, hidesCertificates, forgesCertificate, deniesHistory, forgesRequests, carriesNothing, forgesDeliveries,
 	misstatesPosition, showsRollback, censorsRequests, censorsStreams, censorsRotations, hoardsReadings, proposesForgeries,
-	replaysBlocks, dawdles,
+	replaysBlocks, dawdles, misdatesReadings, announcesEarly, forwardsOld,
 }
 
 // liar runs the honest code, and changes what that sends and proposes. Lies made from nothing would mostly fail the first check.
@@ -71,6 +77,9 @@ func (g *group) corrupt() {
 			chosen = nil
 			for _, i := range g.Perm(len(lies))[:pick(g.Fleet, 1, 1, 2, 4)] {
 				chosen = append(chosen, lies[i])
+			}
+			if g.chance(15) { // The other lies may help it to stay.
+				chosen = append(chosen, censorsRequests)
 			}
 		}
 		m := g.seated()[seat]
@@ -111,12 +120,6 @@ func (l *liar) rewrite(message mesh.Message) []byte {
 		encoded = edit(encoded, func(pulse *nodepb.Pulse) { l.forgeReading(pulse.Reading) })
 	case mesh.Shares:
 		encoded = edit(encoded, l.rewriteNotice)
-	case mesh.Pool:
-		encoded = edit(encoded, func(offer *nodepb.Offer) {
-			if l.does(forgesRequests) {
-				offer.Calls = l.withForgeries(offer.Calls)
-			}
-		})
 	case mesh.Relay:
 		if l.does(carriesNothing) {
 			return nil
@@ -161,8 +164,14 @@ func (l *liar) withForgeries(calls [][]byte) [][]byte {
 }
 
 func (l *liar) forgeReading(reading *wire.Reading) {
-	if reading != nil && l.does(forgesReadings) {
+	switch {
+	case reading == nil:
+	case l.does(forgesReadings):
 		reading.TimeMs += time.Hour.Milliseconds()
+	case l.does(misdatesReadings): // The time is high, so that the leader chooses it.
+		reading.Height, reading.TimeMs = pick(l.Fleet, reading.Height+1000, reading.Height, reading.Height/2), reading.TimeMs+200
+		digest := request.ReadingDigest(testbed.Consortium, l.name, reading.Height, reading.TimeMs)
+		reading.Signature = must(identity.Sign(l.keys.Node, digest))
 	}
 }
 
@@ -195,6 +204,11 @@ func (l *liar) rewriteNotice(notice *nodepb.Notice) {
 			share.Signature = must(l.keys.Sign(l.Keys.Scheme(), nil))
 		}
 	}
+	if l.does(announcesEarly) {
+		for ahead := range uint64(12) {
+			notice.Shares = append(notice.Shares, &nodepb.Share{Height: l.tip().View.Height + 1 + ahead, Certificate: &wire.Certificate{}})
+		}
+	}
 }
 
 func (l *liar) rewriteRelayed(message *relaypb.Message) {
@@ -218,6 +232,26 @@ func (l *liar) rewriteRelayed(message *relaypb.Message) {
 	}
 	if latest := position.GetLatest(); latest != nil && l.does(showsRollback) {
 		latest.Header = edit(latest.Header, func(header *wire.Header) { header.Height, header.TimeMs = header.Height+1000, 1 })
+	}
+}
+
+// forward offers the validators the calls of a block that they have just ordered, as they are or forged.
+func (l *liar) forward(block *ledger.Block) {
+	offer := &nodepb.Offer{Height: l.tip().View.Height}
+	for _, call := range block.Calls {
+		offer.Calls = append(offer.Calls, call.Raw)
+	}
+	count := len(offer.Calls)
+	switch {
+	case count == 0:
+		return
+	case l.does(forgesRequests):
+		offer.Calls = l.withForgeries(offer.Calls)[count:]
+	case !l.does(forwardsOld) || l.chance(50): // So that it ends.
+		return
+	}
+	for _, peer := range l.seated() {
+		l.send(mesh.Message{To: peer.key, Channel: mesh.Pool, Bytes: testbed.Encode(offer)})
 	}
 }
 

@@ -89,6 +89,7 @@ func (m *machine) boot() {
 	if m.session != nil || m.retired {
 		return
 	}
+	m.tell("%s starts", m.member.Name)
 	m.session = &session{known: map[string]*wire.ValidatorSet{m.name: m.sets[0]}}
 	m.advance()
 }
@@ -104,6 +105,7 @@ func (m *machine) advance() {
 
 // kill ends the process, and leaves the disk as it is.
 func (m *machine) kill() {
+	m.tell("%v, and stops", m)
 	m.session, m.replica = nil, nil
 	for _, peer := range m.machines {
 		m.disconnect(peer)
@@ -112,6 +114,7 @@ func (m *machine) kill() {
 
 // rebuild gives up the replica for a snapshot.
 func (m *machine) rebuild() {
+	m.tell("%v, and wants a snapshot", m)
 	m.fetch(max(m.replica.view.Height, 1), m.Now())
 }
 
@@ -215,6 +218,6 @@ func (m *machine) String() string {
 	default:
 		return text + fmt.Sprintf(" is at %d, certified %d, epoch %d, seat %d, leader %d, caught up %t, gap %v, waiting %d",
 			r.view.Height, r.certified, r.view.Validators.Epoch, r.view.Validators.Seat(m.key[:]), r.engine.leader,
-			r.engine.caughtUp, r.path.Gap(), r.path.Load().Waiting) + r.complaint
+			r.engine.caughtUp, r.path.Gap(), r.path.Load().Waiting)
 	}
 }

@@ -28,10 +28,8 @@ type replica struct {
 	path   *blockpath.Machine
 	executor
 
-	// complaint describes its last one.
-	complaint string
-	armed     time.Time
-	spins     int
+	armed time.Time
+	spins int
 	// certified is the last height that has been published, and saved are those of the checkpoints since the start.
 	certified uint64
 	saved     []uint64

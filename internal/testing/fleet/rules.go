@@ -100,13 +100,15 @@ func (g *group) checkBlock(block *ledger.Block, result *ledger.Result) {
 	}
 }
 
+// checkDeposed allows an election to pass over a seat, which then has made no block.
 func (r *replica) checkDeposed(seat int) {
 	if !r.honest() {
 		return
 	}
 	r.Tally["changes of leader"]++
 	leader := r.find(r.view.Validators.Validators[seat])
-	if r.calmAt == 0 && leader.honest() && len(r.sets) == 1 && r.tip().View.Rotation == nil {
+	if r.calmAt == 0 && leader.honest() && (r.view.Height > r.engine.ledFrom || r.Calm()) &&
+		len(r.sets) == 1 && r.tip().View.Rotation == nil {
 		r.violate(Tenure, "%s no longer follows %s", r.member.Name, leader.member.Name)
 	}
 }
@@ -205,7 +207,7 @@ func (d diary) Handle(_ context.Context, record slog.Record) error {
 		switch said := attr.Value.String(); attr.Key {
 		case "because":
 			d.Tally["complaints: "+said]++
-			d.complaint = fmt.Sprintf(", complained at %v that %s", d.Now(), said)
+			d.tell("%s complains of seat %d: %s", d.member.Name, d.engine.leader, said)
 		case "from":
 			if d.Tally["shunnings"]++; d.find(&wire.Validator{Name: said}).honest() {
 				d.violate(Genuine, "%s shuns %s: %v", d.member.Name, said, record)

@@ -32,7 +32,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(plantedSeeds) {
-				_, err := run(seed, nil, planted.flaws)
+				_, err := run(seed, &world{flaws: planted.flaws})
 				if violation, ok := errors.AsType[*ViolationError](err); ok && violation.Promise == planted.breaks {
 					t.Log(violation)
 					return

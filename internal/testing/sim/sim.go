@@ -10,6 +10,7 @@ package sim
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"runtime/debug"
 
@@ -33,7 +34,7 @@ const (
 type Tally map[string]int
 
 // Run simulates one seed. The error is a *ViolationError.
-func Run(seed uint64) (Tally, error) { return run(seed, nil, flaws{}) }
+func Run(seed uint64) (Tally, error) { return run(seed, &world{}) }
 
 // flaws are where tests plant bugs for the checks to catch. Any may be nil.
 type flaws struct {
@@ -56,6 +57,7 @@ type world struct {
 	// keys and fleet are nil unless the validators are whole.
 	keys  fleet.Keys
 	fleet *fleet.Fleet
+	story io.Writer
 
 	// nodes are the healthy ledgers. ledgers adds the rogue's, if there is a rogue.
 	nodes, ledgers []*node
@@ -74,8 +76,8 @@ type world struct {
 	violation *ViolationError
 }
 
-func run(seed uint64, keys fleet.Keys, flaws flaws) (tally Tally, err error) {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), keys: keys, flaws: flaws, nowMs: testbed.StartMs, tally: Tally{}}
+func run(seed uint64, w *world) (tally Tally, err error) {
+	w.Rand, w.nowMs, w.tally = rand.New(rand.NewPCG(seed, 0)), testbed.StartMs, Tally{}
 	w.byID, w.scripts, w.trees = map[string]*call{}, map[string]*script{}, map[tree.ID]*attempt{}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -85,7 +87,7 @@ func run(seed uint64, keys fleet.Keys, flaws flaws) (tally Tally, err error) {
 			w.violation.Seed, err = seed, w.violation
 		}
 	}()
-	if keys == nil {
+	if w.keys == nil {
 		w.plan = w.drawPlan()
 		w.startNodes()
 	} else {
@@ -99,7 +101,7 @@ func run(seed uint64, keys fleet.Keys, flaws flaws) (tally Tally, err error) {
 	w.runUntilIdle()
 	w.checkEnd()
 	w.probe()
-	if keys == nil {
+	if w.keys == nil {
 		w.replayForgottenCalls()
 	} else {
 		w.tally["trace"] = int(w.fleet.Trace())

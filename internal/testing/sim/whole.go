@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"io"
 	"maps"
 	"time"
 
@@ -18,8 +19,10 @@ import (
 // honestSkewMs is the most by which a fleet's honest clocks are wrong.
 const honestSkewMs = 100
 
-// RunWhole simulates one seed with whole validators. The error is a *ViolationError.
-func RunWhole(seed uint64, keys fleet.Keys) (Tally, error) { return run(seed, keys, flaws{}) }
+// RunWhole simulates one seed with whole validators. The story may be nil. The error is a *ViolationError.
+func RunWhole(seed uint64, keys fleet.Keys, story io.Writer) (Tally, error) {
+	return run(seed, &world{keys: keys, story: story})
+}
 
 // drawWholePlan keeps most worlds short, since each block now costs as much as a hundred.
 func (w *world) drawWholePlan() plan {
@@ -65,7 +68,7 @@ func (w *world) startFleet() {
 	}
 	w.aheadMs = honestSkewMs
 	w.fleet = fleet.New(fleet.Config{
-		Rand: w.Rand, Agenda: &w.agenda, Keys: w.keys, Ledgers: configs, Lies: w.lies, Tally: w.tally,
+		Rand: w.Rand, Agenda: &w.agenda, Keys: w.keys, Ledgers: configs, Lies: w.lies, Tally: w.tally, Story: w.story,
 		Execute: func(name string, payload []byte, block *ledger.Block) *ledger.Result {
 			return w.nodeNamed(name).follow(payload, block)
 		},

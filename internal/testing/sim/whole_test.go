@@ -3,7 +3,9 @@ package sim
 import (
 	"errors"
 	"flag"
+	"io"
 	"maps"
+	"os"
 	"testing"
 
 	"harbourline.example/calltree/internal/testing/fleet"
@@ -12,6 +14,7 @@ import (
 var (
 	wholeCount = flag.Uint64("whole", 60, "how many seeds to simulate with whole validators")
 	blsCount   = flag.Uint64("bls", 4, "how many seeds to simulate with whole validators that sign with BLS")
+	tellStory  = flag.Bool("story", false, "print the blocks, faults and changes of leader of whole validators")
 )
 
 // A large run of whole validators must reach each of these cases.
@@ -21,8 +24,15 @@ var wholeCases = []string{
 	"partitions", "changes of leader", "shunnings", "forged blocks", "skipped blocks", "a liar has a twin",
 }
 
-func runCheap(seed uint64) (Tally, error) { return RunWhole(seed, fleet.Cheap()) }
-func runBLS(seed uint64) (Tally, error)   { return RunWhole(seed, fleet.BLS()) }
+func runCheap(seed uint64) (Tally, error) { return RunWhole(seed, fleet.Cheap(), story()) }
+func runBLS(seed uint64) (Tally, error)   { return RunWhole(seed, fleet.BLS(), story()) }
+
+func story() io.Writer {
+	if *tellStory {
+		return os.Stdout
+	}
+	return nil
+}
 
 func TestWholeValidators(t *testing.T) { runSeeds(t, *wholeCount, 1000, runCheap, wholeCases) }
 
