@@ -33,7 +33,8 @@ const (
 // Usual bounds each step of a healthy ledger: a request into a block, a block to its certificate, or a batch into its
 // destination's block.
 func (f *Fleet) Usual() time.Duration {
-	return 250*time.Millisecond + 2*f.leastGap + 20*f.near + 2*f.across + 300*f.unit
+	gap := max(f.leastGap, min(500*f.unit, 120*time.Millisecond))
+	return 200*time.Millisecond + 3*gap + 20*f.near + 2*f.across + 300*f.unit
 }
 
 // Calm reports whether nothing has gone wrong so far, and nobody lies.

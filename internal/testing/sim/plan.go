@@ -19,6 +19,8 @@ type plan struct {
 	refundPercent int
 	// Calls arrive and faults begin during loadMs. None lasts more than longestMs, so all have ended at calmMs.
 	loadMs, longestMs, calmMs int64
+	// Once the faults stop, every call must end within recoveryMs.
+	recoveryMs int64
 	// The longest that a block, and a message, usually takes.
 	blockMs, latencyMs int64
 	// Of deliveries.
@@ -54,9 +56,9 @@ func (w *world) drawPlan() plan {
 	p := plan{
 		healthyCount: pick(w, 2, 2, 3, 3, 4, 5), records: pick(w, 1, 2, 4, 12), balances: 1 + w.IntN(3), callCount: 5 + w.IntN(30),
 		depth: pick(w, 1, 2, 3, 3), transfers: pick(w, 0, 2, 4), stepCount: pick(w, 0, 1, 2, 3),
-		refundPercent: pick(w, 10, 25, 70),
-		loadMs:        pick[int64](w, 100, 1000, 4000, 10_000),
-		blockMs:       pick[int64](w, 3, 20, 80), latencyMs: pick[int64](w, 1, 10, 60, 400),
+		refundPercent: pick(w, 10, 25, 70), recoveryMs: 15 * 60_000,
+		loadMs:  pick[int64](w, 100, 1000, 4000, 10_000),
+		blockMs: pick[int64](w, 3, 20, 80), latencyMs: pick[int64](w, 1, 10, 60, 400),
 	}
 	p.longestMs, p.calmMs = longestFaultMs, testbed.StartMs+p.loadMs+longestFaultMs
 	for kind := range plainOperations {

@@ -23,8 +23,6 @@ import (
 )
 
 const (
-	// Once the faults stop, every call must end within this time.
-	recoveryMs = 15 * 60_000
 	// A run in which this many things happen is not going to fall idle.
 	eventLimit = 2_000_000
 	auditMs    = 500

@@ -35,7 +35,7 @@ func (w *world) drawWholePlan() plan {
 	}
 	p.longestMs = pick[int64](w, 500, 3000, 3000, 3000, 8000)
 	p.calmMs = testbed.StartMs + p.loadMs + p.longestMs
-	p.lies = w.chance(55)
+	p.lies, p.recoveryMs = w.chance(55), 3*60_000
 	if w.chance(35) {
 		return p
 	}
