@@ -28,8 +28,10 @@ type replica struct {
 	path   *blockpath.Machine
 	executor
 
-	armed time.Time
-	spins int
+	// deposed counts the honest leaders that it has seen replaced for no fault.
+	deposed int
+	armed   time.Time
+	spins   int
 	// certified is the last height that has been published, and saved are those of the checkpoints since the start.
 	certified uint64
 	saved     []uint64

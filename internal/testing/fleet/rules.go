@@ -47,12 +47,16 @@ func (f *Fleet) overdue(since time.Duration) bool {
 	const (
 		// Two leaders in a row may each censor for as long as they can, and so may the two of another ledger.
 		lyingSteps = 30
+		// A newcomer that leads at once has no links to the other ledgers yet, so the slow path carries its batches.
+		rotatingSteps = 4
 		// A validator may wait out the longest timeout twice, and give up on an epoch and then on a snapshot.
 		recovery = 20 * time.Second
 	)
 	allowed := f.Usual()
 	if !f.Calm() {
 		allowed *= lyingSteps
+	} else if slices.ContainsFunc(f.groups, (*group).rotates) {
+		allowed *= rotatingSteps
 	}
 	if f.calmAt != 0 {
 		since, allowed = max(since, f.calmAt), max(allowed, recovery)
@@ -101,18 +105,24 @@ func (g *group) checkBlock(block *ledger.Block, result *ledger.Result) {
 	}
 }
 
-// checkDeposed allows an election to pass over a seat, which then has made no block.
+// checkDeposed allows for two things in a ledger with liars. An election may pass over a seat, which then has made no block.
+// And one honest validator's wish, left over from a liar's term, is enough for two liars to replace one more leader.
 func (r *replica) checkDeposed(seat int) {
 	if !r.honest() {
 		return
 	}
 	r.Tally["changes of leader"]++
 	leader := r.find(r.view.Validators.Validators[seat])
-	if r.calmAt == 0 && leader.honest() && (r.view.Height > r.engine.ledFrom || r.Calm()) &&
-		len(r.sets) == 1 && r.tip().View.Rotation == nil {
+	if r.calmAt != 0 || r.rotates() || !leader.honest() || r.lied && r.view.Height == r.engine.ledFrom {
+		return
+	}
+	if r.deposed++; r.deposed > 1 || !r.lied {
 		r.violate(Tenure, "%s no longer follows %s", r.member.Name, leader.member.Name)
 	}
 }
+
+// rotates reports whether a rotation has ever been approved.
+func (g *group) rotates() bool { return len(g.sets) > 1 || g.tip().View.Rotation != nil }
 
 func (g *group) checkProgress() {
 	view := g.tip().View

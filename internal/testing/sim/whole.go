@@ -98,7 +98,7 @@ func (n *node) submitDecree() {
 
 // excuseStalls leaves the timing of a fleet that is not calm to the fleet's own rules.
 func (w *world) excuseStalls() {
-	if w.fleet != nil && !w.fleet.Calm() {
+	if w.fleet != nil && (!w.fleet.Calm() || w.tally["newcomers"] > 0) {
 		for _, n := range w.nodes {
 			n.stalledUntilMs = w.nowMs
 		}
