@@ -23,8 +23,9 @@ type engine struct {
 	// leader and caughtUp are as of the last step.
 	leader   int
 	caughtUp bool
-	// ledFrom is the height at which that leader took over.
-	ledFrom uint64
+	// ledFrom is the height at which that leader took over, and offences counts its bad blocks since.
+	ledFrom  uint64
+	offences int
 
 	inbox    []func()
 	stepping bool
@@ -109,7 +110,7 @@ func (e *engine) publishLeader() {
 	if leader := e.core.Leader(); leader != e.leader {
 		e.replica.tell("%s follows seat %d", e.replica.member.Name, leader)
 		e.replica.checkDeposed(e.leader)
-		e.leader, e.ledFrom = leader, e.replica.view.Height
+		e.leader, e.ledFrom, e.offences = leader, e.replica.view.Height, 0
 	}
 }
 

@@ -78,6 +78,7 @@ func (r *replica) execute() {
 		if _, saved := r.checkpoints[next.Height]; result.Checkpoint && !saved {
 			r.checkpoints[next.Height] = testbed.Checkpoint{Store: maps.Clone(r.store), Saved: r.ledger.Save()}
 		}
+		r.checkOffence(d.block)
 		r.view = result.View
 		r.follow(r.view)
 		executed := blockpath.Block{

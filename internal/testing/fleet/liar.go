@@ -48,13 +48,14 @@ const (
 	proposesForgeries lie = "proposes forgeries"
 	replaysBlocks     lie = "proposes old inputs again"
 	dawdles           lie = "dawdles"
+	crawls            lie = "is far slower than the others"
 )
 
 var lies = []lie{
 	hasTwin, garbles, withholdsVotes, answersPingsLate, complains, misreadsClock, forgesReadings, withholdsShares, forgesShares,
 	signsOtherHeaders, hidesCertificates, forgesCertificate, deniesHistory, forgesRequests, carriesNothing, forgesDeliveries,
 	misstatesPosition, showsRollback, censorsRequests, censorsStreams, censorsRotations, hoardsReadings, proposesForgeries,
-	replaysBlocks, dawdles, misdatesReadings, announcesEarly, forwardsOld,
+	replaysBlocks, dawdles, misdatesReadings, announcesEarly, forwardsOld, crawls,
 }
 
 // liar runs the honest code, and changes what that sends and proposes. Lies made from nothing would mostly fail the first check.
@@ -90,6 +91,9 @@ func (g *group) corrupt() {
 		}
 		if m.liar.does(misreadsClock) {
 			m.offset = pick(g.Fleet, -1, time.Duration(1)) * pick(g.Fleet, time.Second, 5*time.Second, 24*time.Hour)
+		}
+		if m.liar.does(crawls) {
+			m.slowness = max(10*time.Millisecond/g.unit, 1)
 		}
 		if m.liar.does(hasTwin) {
 			twin := g.add(m.member)
@@ -196,6 +200,8 @@ func (l *liar) rewriteNotice(notice *nodepb.Notice) {
 			*share = nodepb.Share{Height: share.Height, Gone: true}
 		case share.Certificate != nil && l.does(hidesCertificates), share.Signature != nil && l.does(withholdsShares):
 			*share = nodepb.Share{}
+		case share.Certificate != nil && l.does(forgesCertificate) && l.chance(25):
+			share.Certificate = l.chain[share.Height-1].certificate
 		case share.Certificate != nil && l.does(forgesCertificate):
 			l.forgeCertificate(share.Certificate)
 		case share.Signature != nil && l.does(signsOtherHeaders):
@@ -286,9 +292,25 @@ func (l *liar) tamper(encoded []byte) []byte {
 	})
 }
 
+// offends reports whether a block shows beyond doubt that its leader should go. Waste is certain only where all else is quick.
+func (l *liar) offends(block *ledger.Block) bool {
+	if l == nil || l.does(hasTwin) {
+		return false
+	}
+	var submitters []string
+	for _, call := range block.Calls {
+		submitters = append(submitters, call.Signers[0])
+	}
+	const crowd = 3
+	crowded := len(slices.Compact(slices.Sorted(slices.Values(submitters)))) >= crowd
+	quick := l.unit <= leastUnit && l.near < time.Millisecond && l.leastGap < 50*time.Millisecond
+	return block.Forged || quick && len(l.lies) == 1 &&
+		(l.does(hidesCertificates) && l.victims == all || l.does(dawdles) && crowded || l.does(crawls) && len(block.Calls) > 0)
+}
+
 // mayPropose lets a dawdler make a block only now and then.
 func (l *liar) mayPropose() bool {
-	const every = 150 * time.Millisecond
+	const every = 200 * time.Millisecond
 	if e := l.replica.engine; l.Now() < l.proposedAt+every {
 		l.replica.later(l.proposedAt+every-l.Now(), func() { e.take(e.core.Wake) })
 		return false

@@ -24,6 +24,8 @@ const (
 	Running   Rule = "nothing that others send stops an honest validator"
 	TrueTime  Rule = "a ledger's time follows its honest clocks"
 	Tenure    Rule = "an honest leader stays unless a machine or a link fails"
+	Ousted    Rule = "a leader that forges, dawdles, crawls or withholds certificates is replaced"
+	Restored  Rule = "a restored ledger certifies nothing new until the others have confirmed it"
 	Ordered   Rule = "a request is in a block in time"
 	Carried   Rule = "a batch or a handover reaches its destination in time"
 	InStep    Rule = "every honest validator has each block's certificate in time"
@@ -83,8 +85,15 @@ func (r *replica) checkCertificate(height uint64, certificate *wire.Certificate)
 	if !bytes.Equal(certificate.GetHeader(), b.HeaderBytes) || !r.Keys.Certificates([]certify.Claim{claim})[0] {
 		r.violate(Certified, "%s published block %d with a false certificate", r.member.Name, height)
 	}
-	if b.certificate == nil {
-		b.certificate = certificate
+	if b.certificate != nil {
+		return
+	}
+	b.certificate = certificate
+	for _, seat := range certify.Seats(certificate.Signers) {
+		signer := r.find(claim.Set.Validators[seat])
+		if restoredMs := signer.disk.restoredMs; signer.honest() && restoredMs != 0 && b.View.TimeMs >= restoredMs+r.skew.Milliseconds()*2 {
+			r.violate(Restored, "%s has signed block %d", signer.member.Name, height)
+		}
 	}
 }
 
@@ -118,6 +127,17 @@ func (r *replica) checkDeposed(seat int) {
 	}
 	if r.deposed++; r.deposed > 1 || !r.lied {
 		r.violate(Tenure, "%s no longer follows %s", r.member.Name, leader.member.Name)
+	}
+}
+
+// checkOffence allows a new leader the blocks that may be its predecessor's, and then the second liar's doubled debt.
+func (r *replica) checkOffence(block *ledger.Block) {
+	const allowed = 20
+	e := r.engine
+	if leader := r.find(r.view.Validators.Validators[e.leader]); r.honest() && r.calmAt == 0 && leader.liar.offends(block) {
+		if e.offences++; e.offences > allowed {
+			r.violate(Ousted, "%s still follows %s", r.member.Name, leader.member.Name)
+		}
 	}
 }
 

@@ -49,9 +49,14 @@ func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
 	if *seedCount >= rareSeeds {
 		mutants = slices.Concat(mutants, rareMutants)
 	}
+	plant(t, mutants, "ledger", "-run", "^TestSeeds$", "-seeds", strconv.FormatUint(*seedCount, 10))
+}
+
+// plant runs a test with each mutant of a folder under internal, until a seed breaks the mutant's promise.
+func plant(t *testing.T, mutants []mutant, folder string, test ...string) {
 	for _, mutant := range mutants {
 		t.Run(mutant.name, func(t *testing.T) {
-			original, err := filepath.Abs(filepath.Join("..", "..", "ledger", mutant.file))
+			original, err := filepath.Abs(filepath.Join("..", "..", folder, mutant.file))
 			must(err)
 			source, err := os.ReadFile(original)
 			must(err)
@@ -64,8 +69,8 @@ func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
 			must(err)
 			must(os.WriteFile(overlay, replacements, 0o600))
 
-			args := []string{"test", "-overlay", overlay, "-vet", "off", "-run", "^TestSeeds$", "-until", string(mutant.breaks)}
-			args = append(args, "-timeout", "0", "-seeds", strconv.FormatUint(*seedCount, 10))
+			args := []string{"test", "-overlay", overlay, "-vet", "off", "-timeout", "0", "-until", string(mutant.breaks)}
+			args = append(args, test...)
 			output, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
 			for line := range strings.Lines(string(output)) {
 				if strings.Contains(line, string(mutant.breaks)) {

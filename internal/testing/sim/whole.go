@@ -31,7 +31,7 @@ func (w *world) drawWholePlan() plan {
 	p.faulty, p.wildClocks, p.jumps, p.lossPercent = false, false, false, 0
 	p.callCount, p.loadMs = 3+w.IntN(10), pick[int64](w, 300, 1000, 3000)
 	if w.chance(8) { // A leader is judged over many blocks.
-		p.callCount, p.depth, p.stepCount, p.blockSteps = 100, 1, 0, 0
+		p.callCount, p.loadMs, p.depth, p.stepCount, p.blockSteps = 200, pick[int64](w, 1000, 5000), w.IntN(2), 0, 0
 	}
 	p.longestMs = pick[int64](w, 500, 3000, 3000, 3000, 8000)
 	p.calmMs = testbed.StartMs + p.loadMs + p.longestMs

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+
+	"harbourline.example/calltree/internal/testing/fleet"
+)
+
+func breaking(rule fleet.Rule, name, file, text, wrong string) mutant {
+	return mutant{name, Promise(rule), file, text, wrong}
+}
+
+// The default seeds must catch these.
+var commonPathMutants = []mutant{
+	breaking(fleet.Ordered, "nobody complains of censorship", "judge.go", "m.complain(censoring)", ""),
+	breaking(fleet.InStep, "nobody asks for a missing certificate", "certify.go", "m.ask(oldest)", ""),
+}
+
+// rareWholeSeeds is enough for the rest. `make mutants` has that many.
+const rareWholeSeeds = 5000
+
+var rarePathMutants = []mutant{
+	breaking(fleet.Certified, "a certificate is not checked", "certify.go", "verdicts[i] && bytes.Equal(theirs", "bytes.Equal(theirs"),
+	breaking(fleet.Certified, "any block's certificate will do", "certify.go",
+		"verdicts[i] && bytes.Equal(theirs, r.header)", "verdicts[i] && (true || bytes.Equal(theirs, r.header))"),
+	breaking(fleet.Running, "a forged certificate shows divergence", "certify.go", "verdicts[i] && err == nil", "err == nil"),
+	breaking(fleet.Running, "two seats show divergence", "round.go", "len(seats) >= limits.Quorum", "len(seats) >= limits.Faulty"),
+	breaking(fleet.InStep, "a question gets no shares", "certify.go", "if notice.GetWanted() > 0 && m.now", "if false && m.now"),
+
+	breaking(fleet.Genuine, "readings are not checked", "propose.go", "return h.verified })", "return true })"),
+	breaking(fleet.TrueTime, "old readings are proposed", "clock.go", "freshFor = 36 * time.Millisecond", "freshFor = time.Hour"),
+	breaking(fleet.TrueTime, "there is no heartbeat", "clock.go", "heartbeatEvery = 2 * time.Second", "heartbeatEvery = time.Hour"),
+	breaking(fleet.TrueTime, "any block contents a validator", "clock.go", "content := recent(", "content := true || recent("),
+	breaking(fleet.Tenure, "a reading may name any height", "clock.go", "h.GetHeight() <= m.view.Height", "h.GetHeight()/1e6 <= m.view.Height"),
+	breaking(fleet.TrueTime, "nothing notices that the engine has caught up", "machine.go", "if !m.caughtUp {", "if false {"),
+	breaking(fleet.Seated, "a rotation is not owed a block", "judge.go", ", &m.rotation.wait}", "}"),
+
+	breaking(fleet.Genuine, "forwarded requests are not checked", "requests.go", "offered, _ = identity.Sift(", "_, _ = identity.Sift("),
+	breaking(fleet.Ordered, "a late request is shown to nobody", "requests.go", "m.forward(late, m.otherSeats())", ""),
+	breaking(fleet.Ordered, "requests wait for the slow path", "requests.go", "if !m.leads() {", "if false {"),
+
+	breaking(fleet.Genuine, "a delivery's certificate is not checked", "check.go", "if !holds {", "if false && !holds {"),
+	breaking(fleet.Genuine, "a forgery is blamed on every carrier", "check.go", "f.from.Key == a.from.Key", "true"),
+	breaking(fleet.Genuine, "a handover is not checked", "check.go",
+		"certify.Follow(m.Verifier, m.Consortium, found.validators, []*wire.Certificate{handover})", "header.GetNext(), error(nil)"),
+	breaking(fleet.Carried, "an overdue batch is not offered", "machine.go", "m.watchStream(p)", "_ = p"),
+	breaking(fleet.Carried, "one seat's word shows that a batch has arrived", "outbox.go", "count >= witnesses", "count >= 1"),
+	breaking(fleet.Carried, "a batch is not owed a block", "judge.go", "waits = append(waits, m.awaitStream(&p.in))", "_ = p"),
+	breaking(fleet.Carried, "batches wait for the slow path", "send.go", "!m.carries(p) ||", "true ||"),
+	breaking(fleet.Carried, "an idle peer is not told of a handover", "outbox.go", "&& p.epoch >= other.epoch", ""),
+
+	breaking(fleet.Running, "a rollback is believed unchecked", "rollback.go", "if err != nil {\n\t\t\tm.shun", "if false {\n\t\t\tm.shun"),
+	breaking(fleet.Restored, "a restored validator signs at once", "certify.go", "m.holdIfRestored()", ""),
+	breaking(fleet.InStep, "a restore waits for every seat", "rollback.go", "unheard > limits.Faulty", "unheard > 0*limits.Faulty"),
+
+	breaking(fleet.Tenure, "anyone may resign for the leader", "certify.go", "notice.GetResigns() && m.isLeader(from.Key)", "notice.GetResigns()"),
+	breaking(fleet.Tenure, "an unchecked certificate shows that a validator lags", "certify.go",
+		"len(r.words) >= limits.Quorum {", "(len(r.words) >= limits.Quorum || share.GetCertificate() != nil) {"),
+	breaking(fleet.Tenure, "distance and slowness excuse no lull", "judge.go", "leastPatience/4 + 2*(", "leastPatience/4 + 0*("),
+	breaking(fleet.Ousted, "a forger stays", "judge.go", "m.complain(forging)", ""),
+	breaking(fleet.Ousted, "a dawdler stays", "judge.go", "m.charge(slow, dawdling)", ""),
+	breaking(fleet.Ousted, "a leader may withhold certificates", "certify.go", "m.charge(m.patience(), withholding)", ""),
+	breaking(fleet.Ousted, "a slow leader does not resign", "judge.go", "m.resign()", ""),
+}
+
+func TestBugsInTheBlockPathAreCaught(t *testing.T) {
+	mutants := commonPathMutants
+	if *wholeCount >= rareWholeSeeds {
+		mutants = slices.Concat(mutants, rarePathMutants)
+	}
+	plant(t, mutants, "validator/blockpath", "-run", "^TestWholeValidators$", "-whole", strconv.FormatUint(*wholeCount, 10))
+}
