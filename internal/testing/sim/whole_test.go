@@ -40,7 +40,7 @@ func TestWholeValidatorsWithBLS(t *testing.T) { runSeeds(t, *blsCount, 1000, run
 
 // The tally has a checksum of every message with its time.
 func TestWholeSeedRepeatsEveryMessage(t *testing.T) {
-	for seed := range *wholeCount / 6 {
+	for seed := range uint64(8) {
 		run := runCheap
 		if seed == 0 {
 			run = runBLS
