@@ -43,7 +43,7 @@ func (g *group) some() []*machine {
 
 func (m *machine) cutPower(lasts time.Duration) {
 	m.Tally["power cuts"]++
-	m.kill()
+	m.kill(false)
 	m.disk = m.disk.synced()
 	m.After(m.upTo(lasts), m.boot)
 }
@@ -54,7 +54,7 @@ func (g *group) crash(lasts time.Duration) {
 		if g.chance(70) {
 			m.cutPower(lasts)
 		} else {
-			m.kill()
+			m.kill(true)
 			g.After(g.upTo(lasts), m.boot)
 		}
 	}
@@ -185,7 +185,7 @@ func (g *group) atRandomLinks(lasts time.Duration, do func(a, b *machine, left t
 
 // resetLinks loses the messages that are under way.
 func (g *group) resetLinks(lasts time.Duration) {
-	g.atRandomLinks(lasts, func(a, b *machine, _ time.Duration) { a.disconnect(b) })
+	g.atRandomLinks(lasts, func(a, b *machine, _ time.Duration) { a.disconnect(b, true) })
 }
 
 func (g *group) cutLinks(lasts time.Duration) {

@@ -104,11 +104,11 @@ func (m *machine) advance() {
 }
 
 // kill ends the process, and leaves the disk as it is.
-func (m *machine) kill() {
+func (m *machine) kill(noticed bool) {
 	m.tell("%v, and stops", m)
 	m.session, m.replica = nil, nil
 	for _, peer := range m.machines {
-		m.disconnect(peer)
+		m.disconnect(peer, noticed)
 	}
 }
 
@@ -190,7 +190,7 @@ func (m *machine) lists(peer *machine) bool {
 func (m *machine) reconcile() {
 	for _, peer := range m.machines {
 		if m.links[peer.index] != nil && !m.lists(peer) {
-			m.disconnect(peer)
+			m.disconnect(peer, true)
 		}
 	}
 	newest := m.session.known[m.name]
@@ -198,7 +198,7 @@ func (m *machine) reconcile() {
 	if !seatedIn(newest) && slices.ContainsFunc(m.sets[:newest.Epoch], seatedIn) {
 		m.After(m.upTo(retireAfter), func() {
 			m.retired = true
-			m.kill()
+			m.kill(true)
 		})
 	}
 }

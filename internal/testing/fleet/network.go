@@ -37,7 +37,7 @@ func (f *Fleet) dial() {
 				!a.reaches(b) || !b.reaches(a) || !a.lists(b) && !b.lists(a) {
 				continue
 			}
-			a.disconnect(b)
+			a.disconnect(b, true)
 			if a.greet(b) && b.greet(a) && a.lists(b) && b.lists(a) {
 				a.links[b.index], b.links[a.index] = &link{from: a, to: b}, &link{from: b, to: a}
 				a.connected(b)
@@ -64,7 +64,20 @@ func (m *machine) connected(peer *machine) {
 	}
 }
 
-func (m *machine) disconnect(peer *machine) { m.links[peer.index], peer.links[m.index] = nil, nil }
+// disconnect ends a connection. If that is noticed, each end hears of it after a message's delay.
+func (m *machine) disconnect(peer *machine, noticed bool) {
+	if noticed && m.links[peer.index] != nil && peer.group == m.group {
+		m.lost(peer)
+		peer.lost(m)
+	}
+	m.links[peer.index], peer.links[m.index] = nil, nil
+}
+
+func (m *machine) lost(peer *machine) {
+	if r := m.replica; r != nil {
+		r.later(m.near, func() { r.step(func(now time.Time) { r.path.Lost(now, peer.key) }) })
+	}
+}
 
 func (m *machine) linkTo(key mesh.Key) *link {
 	for _, l := range m.links {

@@ -35,7 +35,7 @@ const (
 // Usual bounds each step of a healthy ledger: a request into a block, a block to its certificate, or a batch into its
 // destination's block.
 func (f *Fleet) Usual() time.Duration {
-	gap := max(f.leastGap, min(500*f.unit, 120*time.Millisecond))
+	gap := max(f.leastGap, min(100*f.unit, 100*time.Millisecond))
 	return 200*time.Millisecond + 3*gap + 20*f.near + 2*f.across + 300*f.unit
 }
 
