@@ -42,7 +42,7 @@ func (r *replica) Propose() (payload []byte) {
 func (r *replica) RoundTrip(peer order.NodeKey) time.Duration { return r.mesh.RoundTrip(peer) }
 
 // Gap implements order.Pace.
-func (r *replica) Gap() time.Duration { return time.Duration(r.path.gap.Load()) }
+func (r *replica) Gap() time.Duration { return time.Duration(r.path.stretch.Load()) }
 
 // Preview implements order.Application.
 func (r *replica) Preview(payload []byte) { r.decoder.begin(payload, r.decode) }

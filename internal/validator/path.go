@@ -22,8 +22,8 @@ type driver struct {
 	stop      func(error)
 	// certified has room for a certificate for every block that may be executed without one.
 	certified chan *wire.Certificate
-	// gap and nextBlock are the machine's, as of its last step.
-	gap, nextBlock atomic.Int64
+	// These are the machine's, as of its last step.
+	gap, stretch, nextBlock atomic.Int64
 
 	mu      sync.Mutex
 	machine *blockpath.Machine
@@ -81,6 +81,7 @@ func (d *driver) advance(input func(now time.Time)) []blockpath.Task {
 	}
 	d.arm(now, out.Next)
 	d.gap.Store(int64(d.machine.Gap()))
+	d.stretch.Store(int64(d.machine.Stretch()))
 	d.nextBlock.Store(max(d.machine.NextBlock().UnixMicro(), 0))
 	d.tasks.Add(len(out.Tasks))
 	d.mu.Unlock()
@@ -115,7 +116,7 @@ func (d *driver) arm(now, next time.Time) {
 // nextBlock tells clients when the leader will next gather a block's inputs, and its gap. A follower gives zeros.
 func (n *node) nextBlock() (at time.Time, gap time.Duration) {
 	if r := n.current.Load(); r != nil && r.engine.Leader() == r.view.Load().Validators.Seat(r.self[:]) {
-		return time.UnixMicro(r.path.nextBlock.Load()), r.Gap()
+		return time.UnixMicro(r.path.nextBlock.Load()), time.Duration(r.path.gap.Load())
 	}
 	return at, 0
 }

@@ -116,7 +116,7 @@ func (e *engine) publishLeader() {
 
 func (e *engine) Now() time.Duration { return max(e.replica.Now(), e.busyUntil) + 1 }
 
-func (e *engine) Gap() time.Duration { return e.replica.path.Gap() }
+func (e *engine) Gap() time.Duration { return e.replica.path.Stretch() }
 
 func (e *engine) RoundTrip(peer order.NodeKey) time.Duration { return e.replica.RoundTrip(peer) }
 

@@ -218,6 +218,6 @@ func (m *machine) String() string {
 	default:
 		return text + fmt.Sprintf(" is at %d, certified %d, epoch %d, seat %d, leader %d, caught up %t, gap %v, waiting %d",
 			r.view.Height, r.certified, r.view.Validators.Epoch, r.view.Validators.Seat(m.key[:]), r.engine.leader,
-			r.engine.caughtUp, r.path.Gap(), r.path.Load().Waiting)
+			r.engine.caughtUp, r.path.Stretch(), r.path.Load().Waiting)
 	}
 }

@@ -3,6 +3,7 @@ package blockpath
 import (
 	"time"
 
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/throttle"
 )
 
@@ -48,6 +49,7 @@ func (m *Machine) admit(b Block) {
 			farthest = max(farthest, m.RoundTrip(keyOf(m.Validators(p.name), p.out.leader)))
 		}
 	}
+	farthest = min(farthest, limits.SlowestRoundTrip*time.Millisecond)
 	a.judgedAt, a.strain = m.now, a.gauge.Read(m.now)
 	a.throttle.Judge(m.now, a.strain, crossingsPerTree*(farthest/2+2*m.pace.trip), crossingsPerTree*m.Gap()/2)
 }

@@ -22,7 +22,8 @@ import (
 // the foreign certificates in that proposal, which costs less than half as much as checking it alone.
 //
 // Distant validators send their shares to everyone, and each joins five for itself. So do all of them at the end of an
-// epoch, when it is unclear who leads.
+// epoch, when it is unclear who leads. They share that last header only once they have every earlier certificate, since
+// without the leaver the honest ones could not make those any more.
 //
 // A validator that has waited too long asks everyone, and is answered with certificates where they exist and with shares
 // where they do not. That one request covers lost messages, a dead or lying leader, a validator that replays old blocks,
@@ -106,9 +107,21 @@ func (m *Machine) beginRound(b Block, set *wire.ValidatorSet) {
 	r.result, r.set, r.at = b.Result, set, m.now
 	r.header, r.digest = b.Result.HeaderBytes, certify.HeaderDigest(b.Result.HeaderBytes)
 	c.executed = append(c.executed, r)
+	if handovers := m.view.Handovers; len(handovers) > 0 {
+		// The leaver may be gone before it has signed, so the log's certificate may be the only one.
+		last := handovers[len(handovers)-1]
+		for _, sealed := range c.executed {
+			if sealed.certificate == nil && bytes.Equal(sealed.header, last.GetHeader()) {
+				sealed.certificate, sealed.fromLeader = last, true
+			}
+		}
+	}
 	if b.Signed.share != nil {
 		m.holdIfRestored()
 		r.own = &nodepb.Share{Height: r.height, Digest: r.digest[:], Signature: b.Signed.share}
+		if b.Result.Header.GetNext() != nil && len(c.executed) > 1 {
+			r.own, r.deferred = nil, r.own
+		}
 		m.clock.readAt = m.now
 		m.hear(mesh.Peer{Key: m.Self}, b.Signed.reading)
 		m.share(r, b.Signed.reading)
@@ -244,6 +257,10 @@ func (m *Machine) certify() {
 	}
 	if len(c.executed) == 0 {
 		return
+	}
+	if r := c.executed[0]; r.deferred != nil {
+		r.own, r.deferred = r.deferred, nil
+		m.share(r, nil)
 	}
 	if !c.checking {
 		m.checkRounds()

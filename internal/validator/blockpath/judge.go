@@ -110,12 +110,12 @@ func countInputs(b Block, before *ledger.View) (in inputs) {
 
 // lull is the longest that an honest leader leaves between two blocks while it has inputs.
 func (m *Machine) lull() time.Duration {
-	return leastPatience/4 + 2*(m.stretch()+m.pace.trip+m.pace.effort)
+	return leastPatience/4 + 2*(m.Stretch()+m.pace.trip+m.pace.effort)
 }
 
 // Lag returns how long after the others this validator executes blocks, if that is too long, and otherwise zero.
 func (m *Machine) Lag() time.Duration {
-	if m.judge.lag < leastPatience+3*m.stretch() {
+	if m.judge.lag < leastPatience+3*m.Stretch() {
 		return 0
 	}
 	return m.judge.lag
@@ -136,7 +136,7 @@ func (m *Machine) review(b Block, in inputs) {
 	j.blocks++
 	var replayed time.Duration
 	if in.stale > in.fresh && j.blocks > resendBlocks {
-		replayed = m.now.Sub(b.Began) * time.Duration(in.stale-in.fresh) / time.Duration(in.stale+in.fresh)
+		replayed = b.Work * time.Duration(in.stale-in.fresh) / time.Duration(in.stale+in.fresh)
 	}
 	if in.parties >= crowd && lull <= longestLull {
 		slow = max(slow, lull-m.lull())
@@ -144,7 +144,7 @@ func (m *Machine) review(b Block, in inputs) {
 	switch {
 	case m.leads():
 		others := max(m.now.Sub(b.Seen)-lag, 0)
-		m.charge(lag-leastPatience/4-m.stretch()-others, resigning)
+		m.charge(lag-leastPatience/4-m.Stretch()-others, resigning)
 	case b.Decoded.Forged && j.blocks > settledBlocks:
 		m.complain(forging)
 	case lag > 0:

@@ -125,6 +125,7 @@ func New(config Config, view *ledger.View, unacknowledged []ledger.Batch) *Machi
 	m := &Machine{
 		Config: config, name: view.Validators.GetLedger(), leader: -1, shunned: map[mesh.Key]time.Time{},
 		pool: pool.New(view.Height), admission: newAdmission(), certifier: newCertifier(view.Height), skews: map[string]skew{},
+		pace: pace{stretch: greatestGap}, // Until it has executed a block, it knows nothing of its machines.
 	}
 	m.Log = cmp.Or(m.Log, slog.Default())
 	m.adopt(view, unacknowledged)

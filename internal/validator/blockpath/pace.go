@@ -46,15 +46,16 @@ type pace struct {
 }
 
 // Gap is the least time that this validator would leave between two proposals.
-func (m *Machine) Gap() time.Duration { return max(min(m.stretch(), greatestGap), m.LeastGap) }
+func (m *Machine) Gap() time.Duration { return max(min(m.Stretch(), greatestGap), m.LeastGap) }
 
-func (m *Machine) stretch() time.Duration { return max(m.pace.stretch, m.LeastGap) }
+// Stretch is the gap without its upper limit. Timeouts follow it.
+func (m *Machine) Stretch() time.Duration { return max(m.pace.stretch, m.LeastGap) }
 
 func (m *Machine) far() bool { return m.pace.trip >= farTrip }
 
 // patience is how long one step through an honest leader may take before the slow path begins.
 func (m *Machine) patience() time.Duration {
-	return leastPatience + 3*(m.stretch()+m.pace.trip) + 2*m.pace.effort
+	return leastPatience + 3*(m.Stretch()+m.pace.trip) + 2*m.pace.effort
 }
 
 // window is how many blocks a leader may have proposed that are not yet certified.

@@ -28,7 +28,8 @@ type round struct {
 	header []byte
 	digest identity.Digest
 	at     time.Time
-	own    *nodepb.Share
+	// own is this validator's share. That of a handover is deferred until the earlier rounds have ended.
+	own, deferred *nodepb.Share
 
 	gathering   Gathering
 	certificate *wire.Certificate

@@ -424,7 +424,7 @@ func (v *validator) execute() {
 			v.step(func() { v.Checked(w.now, claims, testbed.Verifier{}.Certificates(claims)) })
 		}
 		var err error
-		b.Began, b.Effort, b.Contention = w.now.Add(-l.work), v.slow, v.contention
+		b.Began, b.Work, b.Effort, b.Contention = w.now.Add(-l.work), l.work, v.slow, v.contention
 		b.Signed, err = v.Sign(b.Result, v.view.Validators)
 		w.must(err)
 		v.step(func() { v.Executed(w.now, b) })
