@@ -221,7 +221,12 @@ type process struct {
 
 func startProcess(t *testing.T, stdout io.Writer, args ...string) *process {
 	t.Helper()
-	p := &process{Cmd: exec.Command(os.Args[0], args...), ended: make(chan struct{})}
+	return startProgram(t, os.Args[0], stdout, args...)
+}
+
+func startProgram(t *testing.T, program string, stdout io.Writer, args ...string) *process {
+	t.Helper()
+	p := &process{Cmd: exec.Command(program, args...), ended: make(chan struct{})}
 	p.Stdout, p.Stderr, p.Env = stdout, &p.log, append(os.Environ(), "GOMAXPROCS=2")
 	_, err := p.StdinPipe()
 	must(t, err)

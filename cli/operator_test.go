@@ -74,7 +74,8 @@ func (c *consortium) planLedger(ledger, engine, flags string) string {
 		ledger, engine, ledger+".jsonl", files)
 }
 
-func found(t *testing.T, engine string) *consortium {
+// found adds any settings to the plan of its ledger, east.
+func found(t *testing.T, engine string, settings ...string) *consortium {
 	c := &consortium{user: user{T: t}, root: t.TempDir(), running: map[string]*process{}}
 	t.Cleanup(c.ports.Release)
 	c.auditor, c.alice = user{t, "-n " + c.path("auditor")}, user{t, "-n " + c.path("alice")}
@@ -84,6 +85,7 @@ func found(t *testing.T, engine string) *consortium {
 		c.pass(name+"/members/"+name+".json", "shared/"+name+".json")
 	}
 	plan := "name = 'wallets'\nmembers = ['alice.json']\nauditors = ['auditor.json']\n" + c.planLedger("east", engine, "")
+	plan += strings.Join(settings, "\n")
 	c.run("genesis assemble %s %s", write(t, c.path("shared/plan.toml"), plan), c.path("shared/genesis.pb"))
 	for _, name := range append(seats("east"), members...) {
 		c.pass("shared/genesis.pb", name+"/genesis.pb")

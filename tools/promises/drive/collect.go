@@ -48,6 +48,7 @@ func (r *run) collect(ctx context.Context) error {
 	}
 	r.verifyOffline()
 	r.renew(ctx)
+	r.tryCursors(ctx)
 	return errors.Join(r.catchUp(ctx), r.askStatuses(ctx), r.inspectFolders(ctx))
 }
 

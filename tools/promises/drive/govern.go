@@ -31,7 +31,7 @@ type governor struct {
 
 func (r *run) govern(ctx context.Context, ledger string) error {
 	g := &governor{run: r, ledger: ledger, own: newAuthor(r.Seed, "g")}
-	for _, change := range []func(context.Context){g.membership, g.upgrade, g.retention} {
+	for _, change := range []func(context.Context){g.membership, g.keysAcrossLedgers, g.expulsion, g.upgrade, g.retention} {
 		change(ctx)
 	}
 	return g.err
@@ -137,10 +137,16 @@ func (g *governor) membership(ctx context.Context) {
 // upgrade changes the contract under the trees in flight, and then lets few of them be.
 func (g *governor) upgrade(ctx context.Context) {
 	for version := 2; version <= 4 && g.err == nil; version++ {
+		drafts := g.drafts(version - 1)
 		g.err = g.deploy(ctx, version)
+		for _, draft := range drafts {
+			_, err := g.spare.Do(ctx, draft)
+			g.expect(record.Governed, "a draft from before an upgrade", answer(err), "invalid")
+		}
 		call := g.own.call(&segment{g.ledger, []step{{Op: "version"}}})
 		call.Plan.Doom, call.Plan.Calm = "version"+strconv.Itoa(version), true
-		g.send(ctx, g.spare, call, client.DefaultPatience)
+		ran := g.send(ctx, g.spare, call, client.DefaultPatience).Outcome.GetContractVersion()
+		g.expect(record.Governed, "the version that an outcome names", fmt.Sprint(ran), strconv.Itoa(version))
 	}
 	g.limit(ctx, "--trees", "4", "--locks-per-root", "1", "--holds-per-root", "8")
 	time.Sleep(2 * time.Second)

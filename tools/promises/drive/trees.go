@@ -169,8 +169,12 @@ func (a *author) census() *record.Call {
 func (a *author) call(root *segment) *record.Call {
 	submitter := member(a.IntN(members))
 	a.ids[submitter]++
+	id := a.prefix + strconv.Itoa(a.ids[submitter])
+	if a.ids[submitter]%2 == 0 {
+		id = "INV/2027/" + id + ".1"
+	}
 	call := &record.Call{
-		ID: a.prefix + strconv.Itoa(a.ids[submitter]), Method: root.Ledger + "/probe.run", Signers: []string{submitter},
+		ID: id, Method: root.Ledger + "/probe.run", Signers: []string{submitter},
 		Args: encode(map[string]any{"steps": root.Steps}), Deadline: longDeadline,
 		Plan: record.Plan{Moves: map[string]int64{}, Writes: record.State{}, Events: map[string]string{}},
 	}

@@ -27,7 +27,9 @@ func first(signers []string) string {
 func (j *judge) checkHistory() {
 	listed := map[callKey][]*wire.Outcome{}
 	for _, entry := range j.History {
-		if isDecision(entry.Outcome) && !entry.Outcome.Repeated {
+		if entry.Outcome.GetRepeated() || entry.Outcome == nil && entry.Event == nil {
+			j.fail(record.Durable, "the history lists what is neither a decision nor an event: %v", entry.Outcome)
+		} else if isDecision(entry.Outcome) {
 			listed[keyOf(entry.Outcome)] = append(listed[keyOf(entry.Outcome)], entry.Outcome)
 		}
 	}

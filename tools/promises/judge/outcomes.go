@@ -90,7 +90,7 @@ func (j *judge) checkAccepted(call *record.Call, send *record.Send) {
 func (j *judge) justified(call *record.Call, send *record.Send) bool {
 	switch send.Code {
 	case call.Plan.Doom:
-		return true
+		return !call.Plan.Impostor || send.Outcome.GetStanding().GetStatus() == wire.Status_STATUS_COMMITTED
 	case "expired":
 		return j.expired(call, send)
 	case "insufficient":

@@ -1,0 +1,30 @@
+package cli_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"harbourline.example/calltree/internal/protocol/genesis"
+)
+
+// The ledger is founded with a short retention, since one that is shortened later takes many minutes to catch up.
+func TestAnInvoiceIsPaidOnceLongAfterItsRetention(t *testing.T) {
+	const invoice = `east/wallet.pay {"ledger":"east","amount":100} --id INV/2027/0001.1`
+	c, east := found(t, genesis.DefaultEngine, `limits = {id_retention = "1s"}`), seats("east")
+	c.start(east...)
+	c.alice.await("", "read east/wallet/of/alice")
+	draft := filepath.Join(t.TempDir(), "draft")
+	c.alice.run("prepare %s --signers alice --valid-for 10s --out %s", invoice, draft)
+	var paid, again struct{ Height uint64 }
+	c.alice.run("submit %s --json", draft).decode(&paid)
+	c.alice.await(`"brief":true`, "status east INV/2027/0001.1 --json")
+
+	c.kill(east...)
+	c.loseDisks(east[:2]...)
+	c.start(east...)
+	c.alice.run("call %s --json --timeout %v", invoice, patience).says(`"outcome":"committed"`, `"brief":true`).decode(&again)
+	c.alice.try(`call east/wallet.pay {"ledger":"east","amount":7} --id INV/2027/0001.1`).exits(6)
+	if left := c.alice.balance("east", "alice"); left != firstBalance-101 || again != paid || paid.Height == 0 {
+		t.Errorf("alice has %d, and the payment of block %d is now said to be in block %d", left, paid.Height, again.Height)
+	}
+}

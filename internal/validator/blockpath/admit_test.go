@@ -1,0 +1,37 @@
+package blockpath
+
+import (
+	"encoding/binary"
+	"math"
+	"testing"
+
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/relay/relaypb"
+	"harbourline.example/calltree/internal/validator/throttle"
+)
+
+// All of fx's validators say, on every channel, that they are a minute behind and that they have received nothing.
+func TestAnotherLedgersWordCannotLowerTheLimitOnCalls(t *testing.T) {
+	claims := [][]byte{
+		binary.BigEndian.AppendUint32(nil, 60e6),
+		encode(&relaypb.Message{Body: &relaypb.Message_Position{Position: &relaypb.Position{
+			Received: &relaypb.Progress{}, Offer: &relaypb.Progress{Sequence: math.MaxUint64}, Leader: math.MaxUint32,
+		}}}),
+	}
+	limitAfter := func(claims [][]byte) int {
+		w := newWorld(t)
+		door := w.cash.seat(w.cash.leader)
+		for range 10 {
+			for channel := range mesh.Channel(math.MaxUint8) {
+				for _, claim := range claims {
+					w.fx.each(func(liar *validator) { door.hearFrom(liar, channel, claim) })
+				}
+			}
+			w.cash.load(throttle.Period, "put")
+		}
+		return door.Load().Limit
+	}
+	if alone, told := limitAfter(nil), limitAfter(claims); told < alone {
+		t.Errorf("the limit on calls in flight fell from %d to %d", alone, told)
+	}
+}
