@@ -28,7 +28,7 @@ func TestAnExpelledLedgerCannotCallInAHealthyRootsTree(t *testing.T) {
 		call := d.calls("a")[0]
 		own := d.call(call.Tree, "b/s.run", "add f -100", 1, 0)
 		d.start(own)
-		d.answer(call, "{}", own)
+		d.answer(call, own)
 		if w.settle(); (w.balance("b", "f") == 100) != expelled {
 			t.Errorf("expelled: %t; b has %d", expelled, w.balance("b", "f"))
 		}
@@ -45,7 +45,7 @@ func TestAnExpelledLedgerCannotAnswerAForwardedCall(t *testing.T) {
 		}
 		w.submit(w.call("t", "a", "call b [ call c [ forward d [ ] ] put k x ]"))
 		w.settle()
-		d.answer(d.calls("c")[0], "{}")
+		d.answer(d.calls("c")[0])
 		if w.pass(15_000); w.outcomes["t"] == nil || w.committed("t") == expelled || len(w.holds()) > 0 {
 			t.Errorf("expelled: %t; %v, with the holds %q", expelled, w.outcomes["t"], w.holds())
 		}
@@ -57,7 +57,8 @@ func TestAResultPastTheLimitIsDropped(t *testing.T) {
 	d := newRogue(w)
 	w.submit(w.call("t", "a", "call d [ ]"))
 	call := d.calls("a")[0]
-	if d.answer(call, "{}"+strings.Repeat(" ", limits.ArgsBytes-1)); w.outcomes["t"] != nil {
+	d.send("a", &ledgerpb.Batch{Results: []*ledgerpb.Result{resultFor(call, "{}"+strings.Repeat(" ", limits.ArgsBytes-1))}})
+	if d.vote(call); w.outcomes["t"] != nil {
 		t.Fatalf("a took it: %.200s", describe(w.outcomes["t"]))
 	}
 	d.send("a", &ledgerpb.Batch{Results: []*ledgerpb.Result{resultFor(call, "{}")}})

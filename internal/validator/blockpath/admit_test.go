@@ -18,7 +18,7 @@ func TestAnotherLedgersWordCannotLowerTheLimitOnCalls(t *testing.T) {
 			Received: &relaypb.Progress{}, Offer: &relaypb.Progress{Sequence: math.MaxUint64}, Leader: math.MaxUint32,
 		}}}),
 	}
-	limitAfter := func(claims [][]byte) int {
+	loadAfter := func(claims [][]byte) Load {
 		w := newWorld(t)
 		door := w.cash.seat(w.cash.leader)
 		for range 10 {
@@ -29,9 +29,9 @@ func TestAnotherLedgersWordCannotLowerTheLimitOnCalls(t *testing.T) {
 			}
 			w.cash.load(throttle.Period, "put")
 		}
-		return door.Load().Limit
+		return door.Load()
 	}
-	if alone, told := limitAfter(nil), limitAfter(claims); told < alone {
-		t.Errorf("the limit on calls in flight fell from %d to %d", alone, told)
+	if alone, told := loadAfter(nil), loadAfter(claims); told.Limit < alone.Limit || told.Strain > alone.Strain {
+		t.Errorf("the load went from %+v to %+v", alone, told)
 	}
 }

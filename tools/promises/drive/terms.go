@@ -83,7 +83,8 @@ func (g *governor) drafts(version int) (drafts []client.Call) {
 func (r *run) tryCursors(ctx context.Context) {
 	for i, f := range r.followers {
 		for what, cursor := range map[string]client.Cursor{
-			"ahead of its ledger": {Height: f.cursor.Height + 1_000_000}, "from another ledger": r.followers[(i+1)%len(r.followers)].cursor,
+			"ahead of its ledger": {Height: f.cursor.Height + 1_000_000},
+			"from another ledger": r.followers[(i+1)%len(r.followers)].cursor,
 		} {
 			got := succeeded
 			for _, err := range r.spare.History(ctx, r.signers[auditor], f.ledger, client.Range{From: cursor, Everyone: true}) {

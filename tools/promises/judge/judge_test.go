@@ -76,6 +76,9 @@ var misdeeds = []plant{
 
 	{"a groundless insufficient", record.Grounded, func(w *world) { w.rejected.Plan.Moves[east] = -40 }},
 	{"a rejection out of the blue", record.Grounded, func(w *world) { w.rejected.Sends[0].Code = "not_owner" }},
+	{"a reused id with no standing outcome", record.Grounded, func(w *world) {
+		w.rejected.Plan.Doom, w.rejected.Plan.Impostor, w.rejected.Sends[0].Code = "id_reused", true, "id_reused"
+	}},
 	{"a wrong result", record.Grounded, func(w *world) { w.third.Plan.Result = `{"cost":1}` }},
 
 	{"a commit past its deadline", record.Timely, func(w *world) { w.first.Deadline = time.Millisecond }},
@@ -107,6 +110,10 @@ var misdeeds = []plant{
 
 	{"a fork", record.Durable, func(w *world) { w.edit = func(h *wire.Header) { h.Height = 1 } }},
 	{"a forgotten commit", record.Durable, func(w *world) { w.Statuses[0].Status = wire.Status_STATUS_UNKNOWN }},
+	{"a repeat in the history", record.Durable, func(w *world) {
+		w.resend(w.refused, record.Refused, wire.Status_STATUS_REFUSED, 1)
+		w.refused.Sends[1].Outcome.Repeated = true
+	}},
 	{"a crash", record.Durable, func(w *world) { w.Stops = []string{"panic:"} }},
 	{"a kept key", record.Certified, func(w *world) { w.KeptKeys = []string{"node.key"} }},
 	{"a forbidden read", record.Private, func(w *world) { w.Reads[0].Forbidden = true }},
