@@ -67,9 +67,10 @@ so each ledger seals them to a key that the client makes for the call.
 
 ## What remembering costs
 
-These figures are for memos, and were measured under format 1, with
+These figures are for memos, and were measured under format 1, at 84d74fa, with
 `go test ./internal/validator/store -run '^$' -bench IDs -benchtime 1500000x -remembered 4000000 -cpu 3`, once, on a busy 32-core AMD
-EPYC. Writing stubs, and looking among millions of them, has not been measured.
+EPYC. Memos now lie on [pages](pipeline.md#memos-on-pages), where the cost of stubs is measured too. Looking among
+millions of stubs has not been measured.
 
 | ids | time on the executor, a call | CPU with compactions, a call |
 | --- | --- | --- |

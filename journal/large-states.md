@@ -44,8 +44,8 @@ shared AMD EPYC. It was slower than our usual machine. Each history passed the a
 We expected the store to halve the rate, from its 60 µs against 22. But those were taken on an overloaded machine, and a
 deal costs over 1,000 µs in all. Side by side, on the real tables, 600,000 sales took 38 µs each against 28. The difference is
 one block read from the operating system's cache, which holds all 1.7 GB; the seven validators also shared their first
-tables. Reads are made one at a time as a block executes, so a state larger than memory would be limited by the disk's latency.
-That has not been measured.
+tables. Reads were then made one at a time as a block executed, so a state larger than memory was limited by the disk's latency.
+They are now [made ahead](pipeline.md#reading-ahead).
 
 At 10,000 deals a second, a killed validator was ready again in 1.8 s. An emptied one took 221 s, of which the load lasted for
 the first 125 or so. That run's audit was cut short.

@@ -88,7 +88,9 @@ func (l *Ledger) Run(block *Block) (*Result, error) {
 func (l *Ledger) executeInputs(block *Block) (started int) {
 	l.holds.TimeMs, l.holds.ActiveMs = l.clock.TimeMs, l.clock.ActiveMs
 	set := l.charter.Limits
-	l.holds.Caps = hold.Amounts{hold.Locks: int(set.LocksPerRoot), hold.Others: int(set.HoldsPerRoot), hold.Bytes: int(set.BytesPerRoot)}
+	l.holds.Caps = hold.Amounts{
+		hold.Locks: int(set.LocksPerRoot), hold.Others: int(set.HoldsPerRoot), hold.Bytes: int(set.BytesPerRoot),
+	}
 	l.holds.Work = 0
 	l.meter.beginBlock(int(set.BlockSteps))
 	l.activateContracts()

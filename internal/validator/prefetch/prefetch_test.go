@@ -117,7 +117,9 @@ func TestAQuickDiskIsLeftAlone(t *testing.T) {
 func TestBadArgumentsDoNotSpoilTheGuessesForOthers(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	d := shop(t, 200*time.Microsecond, func(args string) string {
-		bad := []string{args[:random.IntN(len(args))], `"`, `"":""`, strings.Repeat(`"buyer":1,`, 900), `{"buyer":"` + strings.Repeat("x", 3000)}
+		bad := []string{
+			args[:random.IntN(len(args))], `"`, `"":""`, strings.Repeat(`"buyer":1,`, 900), `{"buyer":"` + strings.Repeat("x", 3000),
+		}
 		if random.IntN(5) == 0 {
 			return bad[random.IntN(len(bad))]
 		}

@@ -15,7 +15,7 @@ func (s *Store) Load() *Loader { return &Loader{tables: tables{disk: s.disk}} }
 // Add takes a key above all earlier ones. It keeps neither slice.
 func (l *Loader) Add(key, value []byte) error {
 	l.key = diskKey(l.key, key)
-	if err := l.tables.Set(l.key, value, nil); err != nil || l.bytes < tableBytes {
+	if err := l.Set(l.key, value, nil); err != nil || l.bytes < tableBytes {
 		return err
 	}
 	return l.ingest()
