@@ -78,16 +78,16 @@ func (r *rogue) heard(from string) *ledgerpb.Batch {
 
 func (r *rogue) calls(from string) []*ledgerpb.Call { return r.heard(from).Calls }
 
-func resultFor(call *ledgerpb.Call) *ledgerpb.Result {
+func resultFor(call *ledgerpb.Call, value string) *ledgerpb.Result {
 	return &ledgerpb.Result{
 		Root: call.Tree.Root, Serial: call.Tree.Serial, Path: call.Path[:len(call.Path)-len(call.Hops)],
-		Hops: call.Hops, Token: call.Token, Value: []byte("{}"),
+		Hops: call.Hops, Token: call.Token, Value: []byte(value),
 	}
 }
 
 // answer returns a value and votes for a call, and for those calls of d's own that it admits to.
 func (r *rogue) answer(call *ledgerpb.Call, admitted ...*ledgerpb.Call) {
-	r.send(call.ReplyTo, &ledgerpb.Batch{Results: []*ledgerpb.Result{resultFor(call)}})
+	r.send(call.ReplyTo, &ledgerpb.Batch{Results: []*ledgerpb.Result{resultFor(call, "{}")}})
 	r.vote(call, admitted...)
 }
 

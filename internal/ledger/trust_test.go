@@ -87,7 +87,7 @@ func TestAForwardsTargetCannotRewriteFields(t *testing.T) {
 			w.submit(w.call("t", "a", script))
 			w.settle()
 			call := append(d.calls("a"), d.calls("b")...)[0]
-			result := resultFor(call)
+			result := resultFor(call, "{}")
 			spoil(result)
 			d.send("a", &ledgerpb.Batch{Results: []*ledgerpb.Result{result}})
 			if d.vote(call); w.committed("t") != (name == "nothing") {
@@ -317,7 +317,7 @@ func TestAResultWithManyHopsIsDropped(t *testing.T) {
 	d := newRogue(w)
 	w.submit(w.call("t", "a", "call d [ ]"))
 	call := d.calls("a")[0]
-	result := resultFor(call)
+	result := resultFor(call, "{}")
 	for range 10_000 {
 		result.Hops = append(result.Hops, &ledgerpb.Hop{Ledger: "d"})
 	}
@@ -325,7 +325,7 @@ func TestAResultWithManyHopsIsDropped(t *testing.T) {
 	if d.vote(call); w.outcomes["t"] != nil {
 		t.Fatal(describe(w.outcomes["t"]))
 	}
-	d.send("a", &ledgerpb.Batch{Results: []*ledgerpb.Result{resultFor(call)}})
+	d.send("a", &ledgerpb.Batch{Results: []*ledgerpb.Result{resultFor(call, "{}")}})
 	w.wantCommitted("t")
 }
 
