@@ -160,7 +160,8 @@ func TestReusedFileShowsNothingOfItsPast(t *testing.T) {
 			t.Fatalf("%d files were made for %d numbers", len(handles), l.newest().number)
 		}
 		l.FS = l.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
-		if l = must(Open(l.Config)); l.Pledge().GetVoted() != last || !l.Has(hashAt(last)) || l.Has(hashAt(last-40)) || l.Damaged() != 0 {
+		l = must(Open(l.Config))
+		if l.Pledge().GetVoted() != last || !l.Has(hashAt(last)) || l.Has(hashAt(last-40)) || l.Damaged() != 0 {
 			t.Fatalf("after %d blocks: pledge %v, %d blocks and %d damaged parts", last, l.Pledge(), len(l.blocks), l.Damaged())
 		}
 	}
@@ -196,7 +197,8 @@ func TestUnsaltedFileIsRead(t *testing.T) {
 
 func TestNewerFormatIsRefused(t *testing.T) {
 	preface := &simplexpb.Preface{Version: limits.OrderVersion + 1}
-	file := must(encodeFrame(nil, parseName(path.Base(firstFile)), &simplexpb.Record{Entry: &simplexpb.Record_Preface{Preface: preface}}))
+	record := &simplexpb.Record{Entry: &simplexpb.Record_Preface{Preface: preface}}
+	file := must(encodeFrame(nil, parseName(path.Base(firstFile)), record))
 	if _, err := openWith(file); err == nil || !strings.Contains(err.Error(), "its format is version 2") {
 		t.Errorf("got %v", err)
 	}

@@ -22,7 +22,9 @@ func (r *Replica) proposeEarly() {
 	if r.mayHaveInput = payload != nil; payload == nil {
 		return
 	}
-	block := &simplexpb.Block{Epoch: r.number, Slot: parent.Slot + 1, Height: parent.Height + 1, Parent: parent.hash[:], Payload: payload}
+	block := &simplexpb.Block{
+		Epoch: r.number, Slot: parent.Slot + 1, Height: parent.Height + 1, Parent: parent.hash[:], Payload: payload,
+	}
 	m := r.unspread()
 	m.Proposal = block
 	r.broadcast(m)

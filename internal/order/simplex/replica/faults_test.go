@@ -42,8 +42,8 @@ func simulate(w *world) {
 	})
 	// Each seed leaves out some kinds of fault, so that the others strike more often.
 	faults := slices.DeleteFunc([]func(){
-		s.crash, s.crashAtWrite, s.crashMany, s.blackOut, s.loseDisk, s.loseDisk, s.pause, s.leapClock, s.leapClock, s.slowDown, s.complain,
-		s.partition, s.partition, s.loseVotes, s.loseVotes, s.loseVotes, w.heal, s.rotate,
+		s.crash, s.crashAtWrite, s.crashMany, s.blackOut, s.loseDisk, s.loseDisk, s.pause, s.leapClock, s.leapClock,
+		s.slowDown, s.complain, s.partition, s.partition, s.loseVotes, s.loseVotes, s.loseVotes, w.heal, s.rotate,
 	}, func(func()) bool { return w.chance(3) })
 	faults = append(faults, w.heal)
 	for range 5 + w.random.IntN(30) {

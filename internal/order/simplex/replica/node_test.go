@@ -85,7 +85,9 @@ func (n *node) start() {
 	if n.running() || n.retired {
 		return
 	}
-	log, err := blocklog.Open(blocklog.Config{FS: n.disk, FileBytes: n.fileBytes, Checkpoint: n.checkpoint.height, Seed: n.random.Uint64()})
+	log, err := blocklog.Open(blocklog.Config{
+		FS: n.disk, FileBytes: n.fileBytes, Checkpoint: n.checkpoint.height, Seed: n.random.Uint64(),
+	})
 	if err != nil {
 		n.stopWith(err)
 		return

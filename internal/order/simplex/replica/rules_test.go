@@ -39,13 +39,13 @@ func TestEachRuleWithstandsItsAttack(t *testing.T) {
 			},
 		},
 		"a dead leader gets no credit for its last block": {nil, killLeaderMidBlock, "pace", func(n *node) { n.replica.headStart = 0 }},
-		"the timeout follows the gap":                     {nil, starveEveryone, "pace", func(n *node) { n.replica.config.Pace = unmeasured{} }},
+		"the timeout follows the gap":                     {nil, starveEveryone, "pace", ignorePace},
 		"an early proposal waits for its parent": {[]int{0}, proposeOnAnUnnotarizedParent, "agreement", func(n *node) {
 			if o := n.replica.early[0]; o.GetSlot() == n.replica.slot() {
 				n.replica.offers[0] = o
 			}
 		}},
-		"distant validators vote to everyone": {nil, spreadOut, "pace", func(n *node) { n.replica.config.Pace = unmeasured{} }},
+		"distant validators vote to everyone": {nil, spreadOut, "pace", ignorePace},
 	}
 	for name, rule := range rules {
 		t.Run(name, func(t *testing.T) {
@@ -61,6 +61,8 @@ func TestEachRuleWithstandsItsAttack(t *testing.T) {
 
 // oneTimeout also allows for the wait for an input, and for the next leader's first block.
 const oneTimeout = leastTimeout + 55*time.Millisecond
+
+func ignorePace(n *node) { n.replica.config.Pace = unmeasured{} }
 
 func adoptBlindly(n *node) {
 	for _, c := range n.replica.pending {

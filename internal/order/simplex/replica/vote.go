@@ -102,7 +102,8 @@ func (r *Replica) storeCertifiedOffers() {
 		if offer.Block == nil {
 			continue
 		}
-		if final, _ := r.log.Final(r.at(offer.Height)); offer.hash == final.Hash || offer.hash == r.notarized.hash || slices.Contains(r.wantedBlocks(), offer.hash) {
+		final, _ := r.log.Final(r.at(offer.Height))
+		if offer.hash == final.Hash || offer.hash == r.notarized.hash || slices.Contains(r.wantedBlocks(), offer.hash) {
 			r.store(offer)
 		}
 	}
