@@ -109,10 +109,11 @@ times as many tables as stop writes.
 
 ## Is one thread still the limit?
 
-For a single set of ledgers with cores to spare, yes. In memory `cash` does 34% of all execution and `title` 27%, so the thread of `cash` fills first. Live, it is
-now about 85% trees, holds and contracts, 7% reads of the store, and 7% saving what is in flight, which grows with the latency. So moving all
+Not yet. At 12,000 deals a second on 32 cores, the thread of `cash` took 26 µs a deal, or 0.31 of a core, while half of the machine was idle.
+At that cost it fills at about 38,000. It would be the first to fill, since in memory `cash` does 34% of all execution and `title` 27%. Live, the
+thread is about 85% trees, holds and contracts, 7% reads of the store, and 7% saving what is in flight, which grows with the latency. So moving all
 remaining storage away could gain at most a sixth.
 
 Parallel execution was not built. Decoding arguments and running contracts could be spread, but streams, the random generator, the meter and
-hot balances are shared by most calls. If half of the thread could be spread over four cores, the peak would rise 1.6 times, and every small machine would
+hot balances are shared by most calls. If half of the thread could be spread over four cores, that limit would rise 1.6 times, and every small machine would
 pay for the bookkeeping. That half is a guess, not a measurement.
