@@ -15,7 +15,7 @@ import (
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator"
-	"harbourline.example/calltree/internal/validator/relay"
+	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -292,7 +292,7 @@ func TestRestoredLedgerCertifiesNothingUntilItsPeersHaveAnswered(t *testing.T) {
 	}
 	n.start(n.of("a")...)
 	for _, v := range restored {
-		if <-v.ended; !errors.Is(v.err, relay.ErrRolledBack) {
+		if <-v.ended; !errors.Is(v.err, blockpath.ErrRolledBack) {
 			t.Errorf("%s ended with %v", v.Name, v.err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/relay/relaypb"
@@ -58,8 +59,8 @@ func (m *Machine) takeShortcut(p *peer, share *relaypb.Share, a *arrival) {
 	}
 	s := p.shortcuts[i]
 	s.keep(a.from.Key, &nodepb.Share{Digest: digest, Signature: share.GetSignature()}, m.now)
-	if s.header == nil && a.Delivery != nil {
-		s.delivery, s.header = a, a.GetCertificate().GetHeader()
+	if header := a.GetCertificate().GetHeader(); s.header == nil && header != nil && certify.HeaderDigest(header) == s.digest {
+		s.delivery, s.header = a, header
 	}
 	m.joinShortcut(p, s)
 }

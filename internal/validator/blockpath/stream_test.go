@@ -73,9 +73,16 @@ func TestSlowLinksBetweenLedgersAreNoReasonForTheSlowPathOrAComplaint(t *testing
 	w.wantNoComplaint()
 }
 
-func TestDistantValidatorsTakeFourDelaysForABlockAndItsCrossing(t *testing.T) {
+func TestDistantValidatorsTakeFourDelaysForABlockAndItsCrossingBesideALiar(t *testing.T) {
 	w := newWorld(t)
 	w.delay = 40 * ms
+	w.tamper = func(from, to *validator, message proto.Message) bool {
+		if relayed, _ := message.(*relaypb.Message); relayed.GetShare() != nil {
+			delivery := &relaypb.Message_Delivery{Delivery: &wire.Delivery{Certificate: &wire.Certificate{Header: []byte("false")}}}
+			to.hearFrom(from.l.seat(6), mesh.Relay, encode(&relaypb.Message{Share: relayed.GetShare(), Body: delivery}))
+		}
+		return true
+	}
 	w.cash.load(3*time.Second, "fx put")
 	var id string
 	w.after(0, func() { id = w.cash.seat(0).submit("alice", "fx put") })
