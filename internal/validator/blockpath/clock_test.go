@@ -146,7 +146,7 @@ func TestNewcomerGivesNoReadingToOneWhoAsks(t *testing.T) {
 	}
 }
 
-func TestTheLedgersTimerBringsBlocksWhileATreeWaits(t *testing.T) {
+func TestLedgersTimerBringsABlock(t *testing.T) {
 	w := newWorld(t)
 	w.tamper = partition
 	w.cash.seat(0).submit("alice", "fx put")

@@ -34,7 +34,7 @@ func TestTheFollowersOfABusyLedgerSoonMissADeadLeader(t *testing.T) {
 	w.until("another leads", 200*ms, func() bool { return w.cash.changes > 0 })
 }
 
-func TestALeaderThatLeavesOutOneCallIsReplaced(t *testing.T) {
+func TestEveryoneComplainsOfCensorshipAndOfNothingElse(t *testing.T) {
 	for name, censor := range map[string]func(*wire.Payload){
 		"no calls":    func(p *wire.Payload) { p.Calls = nil },
 		"no readings": func(p *wire.Payload) { p.Readings = nil },
