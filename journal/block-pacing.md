@@ -2,63 +2,65 @@
 
 ## The problem
 
-With the Simplex engine in place, 3,000 deals a second took 22 of 32 cores, and 100 deals a second took 16. The cost was
-not the deals. We fixed the gap between blocks by hand and measured again, on a quiet 32-core AMD EPYC, standard mix, 5 s
-runs, Ed25519 certificates:
+A block has a fixed cost on every validator, whatever is in it: about 3.5 ms of CPU on a small machine
+([the roofline](block-path.md#the-roofline-of-a-block)). A ledger that makes blocks as fast as it can therefore fills any
+machine, and a full machine makes every deal slow. The best gap between blocks is about 15 ms on 32 idle cores and about 85 ms on
+six 2-core machines, so no fixed number will do, and an operator would not know which to set.
 
-| least gap | cores given | cores used | p50 | p99 |
-| --- | --- | --- | --- | --- |
-| 8 ms | 32 | 19.8 | 488 ms | 846 ms |
-| 15 ms | 32 | 22.1 | 271 ms | 434 ms |
-| 25 ms | 32 | 14.1 | 182 ms | 231 ms |
-| 15 ms | 12 | 10.2 | 470 ms | 752 ms |
-| 50 ms | 12 | 8.1 | 304 ms | 401 ms |
-| 60 ms | 8 | 6.5 | 488 ms | 742 ms |
+## What to measure
 
-A line through these gives about 6 ms of CPU for each block on each validator, and about 1 ms for each deal on all of
-them. More frequent blocks made deals slower, since the machine filled up. And the best gap depends on the machine: no
-fixed number suits 32 cores and 8.
+The runs below are on six 2-core virtual machines with 42 validators and BLS, with the driver elsewhere. Each is one run of 20 to
+40 s. The machines differed in speed by up to a factor of two, and that changed from minute to minute, so runs of one build differ
+by a fifth in p50 and by half in p99. Other work on the cost of a deal landed between the rows. Only the large differences mean much.
 
-## Options
+| the gap follows | deals a second | result |
+| --- | --- | --- |
+| three times the leader's wait from proposal to execution, up to 50 ms (84d74fa) | 1,000 | p50 4.1 s. The gap stood at 50 ms until queues existed, so it settled at a full CPU. |
+| the same wait less distance and size, up to 150 ms | 1,500 | p50 1.1 s, p99 2.2 s. Ledgers with a lucky leader made 27 to 35 blocks a second and took the CPU, and the others sat at 10. |
+| the time spent waiting for a core, divided by the time spent running | 3,000 | p50 732 to 865 ms, p99 1.1 to 1.7 s. Cheap ledgers wake often and run briefly, so they had the widest gaps. |
+| the same with half the gain | 3,000 | p50 1,003 ms, p99 1.9 s. The slowest machine was 2% idle. |
+| **the wait for a core at each turn, times 100** | 3,000 | **p50 720 ms, p99 1,116 ms**, 25 to 44% idle. All ledgers made 12 to 14 blocks a second. |
+| the same, in an earlier and shorter run | 3,000 | p50 1,188 ms, p99 4.4 s. The busiest ledger's leader was on a machine that was very slow just then. |
+| the same, times 60 | 3,000 | p50 726 ms, p99 1,273 ms, 9 to 43% idle, 17 to 20 blocks a second. |
+| the same, times 100 | 500 | p50 453 ms, p99 600 ms, 39 to 56% idle, with a gap of 50 ms. |
 
-| rule | result |
-| --- | --- |
-| a fixed 15 ms | above |
-| wait until the block before is executed, 50 ms at most | p99 371 against 449 ms, and 20.5 cores against 22.0. We had expected this to be enough. But a closed loop runs as fast as the CPU allows, so it still fills the machine |
-| a multiple of the leader's own execution time | not built. That time grows with the gap, so the loop has two stable points and jumps between them |
-| three times the usual wait from proposal to execution, up to 50 ms | chosen. At the best fixed gap on 32 cores, a block took about a third of the gap |
+We first expected the latency of a block to be the right signal, since it is what a client feels. It has three faults. It depends
+on where the leader happens to run, so ledgers that share machines do not share them fairly. A leader that gathers the votes can
+draw it out, and so win itself longer timeouts. And distance and the size of the block must be guessed and subtracted.
 
-With the last rule and no tuning for the machine, p99 was 491 ms on 12 cores and 864 ms on 8. That is 15 to 20% worse
-than the best fixed gap for each, which nobody would know to set.
+The kernel's count of each thread's wait on the run queue has none of those faults. Unlike the machine's idle time, it is also right
+for a validator that is confined to some cores or to a quota. The validators tell each other when theirs has changed by a quarter,
+and each takes the third highest. That is the slowest seat that a quorum needs, and two liars cannot move it. The gap is a plain
+function of an average over about a second, so there is no integrator that could swing.
 
-A wait over 100 ms raises the gap again, to half of it. That is for slow links and for machines that are far too small,
-where three blocks under way only queue behind each other.
+The optimum is flat: gains of 60 and 100 gave the same median. We took the one that leaves more idle, since a slow minute on one
+machine then hurts less. After the bad run we also let a leader resign when it takes twice as long as its followers, where it had
+been three times. We have not seen that minute again, so we do not know that this cures it.
+
+## What follows from the gap
+
+Every wait in the block path, the allowances by which a leader is judged, and the engine's timeout are multiples of the gap and the
+round trip. They use the gap without its upper limit of 100 ms. Machines that are all equally starved therefore slow down together,
+and find no fault with each other. Before this, a fixed gap of 100 ms changed leaders 1.7 times a second.
 
 ## The floor
 
-The gap never falls below the validator's `BlockInterval`. With 20 ms, p99 at 3,000 deals a second was 217 to 239 ms in
-three runs, and 587 ms in a fourth that met a burst of disk writes. With 14 ms it was 215 and 234 ms, for about one more
-core. We took 14 ms. The price is that a lightly loaded ledger makes up to 70 blocks a second.
+The gap never falls below 14 ms. With 20 ms, p99 at 3,000 deals a second on 32 cores was 217 to 239 ms in three runs of an earlier
+design. With 14 ms it was 215 and 234 ms, for about one more core.
 
 ## Large blocks are not a busy machine
 
-On 42 machines of 4 cores, at 21,000 deals a second, every ledger sat at the 50 ms gap with half its cores idle. A block of
-`cash` took 33 ms to execute because it held 50 ms of deals, and the rule read that as a shortage of CPU.
+On 42 machines of 4 cores, at 21,000 deals a second, the first rule held every ledger at 50 ms with half its cores idle. A block of
+`cash` took 33 ms to execute because it held 50 ms of deals, and the rule read that as a shortage of CPU. The present rule does not
+look at how long a block takes, so it cannot make that mistake. We also once widened the gap by the leader's wait for its peers'
+shares ([patch](paths/gap-from-certificates.patch)), which made no difference that we could tell from noise.
 
-| rule | deals a second | p50 | p99 |
-| --- | --- | --- | --- |
-| as above | 21,000 for 55 s | 841 ms | 1,176 ms |
-| a gap of at most 25 ms, and a [profile-guided build](speed.md#9-a-profile-for-the-compiler) | 21,000 for 35 s | 427 ms | 628 ms |
-| leave out twice the block's CPU time, but keep the gap above half the whole latency | 22,000 for 60 s | not kept | `title` fell to 8 blocks a second, and 38,000 calls were in flight at the end |
-| leave it out of both terms | 22,000 for 60 s | 635 ms | 2,002 ms |
+A ledger whose own queue has work left over is a different case. Its next block will be full however soon it comes, so a gap would
+only lower its rate. Those blocks go with no gap, but one at a time. With three under way, a bystander's call waited behind them all.
 
-A fixed 25 ms would swamp small machines. The third rule could run away: a leader near its limit took two gaps over each
-block, so half of that was the gap again. The last is in use. It measures the thread's own CPU time, because on a crowded
-machine the time on the clock includes the very waiting that should widen the gap. At 3,000 deals a second on 8 cores, the third
-rule gave a p99 of 526 ms, where the old one had 556.
+## Still weak
 
-Not built: reading the kernel's figures of pressure or idle time. They are for the whole machine, and wrong for a validator that
-is confined to a few cores.
-
-On six machines that were far too small, we also tried widening the gap by the leader's wait for its peers' shares
-([patch](paths/gap-from-certificates.patch)). See [separate machines](separate-machines.md): it made no difference that we could tell from noise.
+- Only Linux reports the wait. Elsewhere the gap stays at 14 ms, and only the window of three blocks slows a ledger down.
+- The gain of 100 was chosen on one kind of machine, with validators that run as batch tasks.
+- On small machines a step of a deal takes about one gap, and only half of that is the gap's own wait. The rest is execution that waits
+  for a core, so the next gain must come from the cost of a deal.

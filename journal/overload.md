@@ -99,3 +99,8 @@ which are refused once while suspicion clears.
 - A bottleneck that is not execution, such as a disk's bandwidth, shows only as far as it makes blocks large.
 - A strained ledger holds back all the calls of those that feed it, also calls that do not need it.
 - A lying leader can fill its blocks with replays, and so strain its own ledger.
+
+## Since then
+
+The limit on everyone now follows the rate of decisions, and strain is no longer reported between ledgers.
+[One block path](block-path.md#overload) says why. The rule for floods is as above, on the ledger's own strain.

@@ -76,3 +76,7 @@ That is one run each, beside other work. A censoring leader is now noticed one r
 
 Not built: offering only when acknowledgements stop coming at all. A leader could then keep a stream ever further behind by
 taking one old batch at a time.
+
+## Since then
+
+The leader is now the only carrier on the fast path, and checks deliveries in one batch. [One block path](block-path.md) says why.
