@@ -37,6 +37,11 @@ The optimum is flat: gains of 60 and 100 gave the same median. We took the one t
 machine then hurts less. After the bad run we also let a leader resign when it takes twice as long as its followers, where it had
 been three times. We have not seen that minute again, so we do not know that this cures it.
 
+We had assumed that the wait is near zero where cores are idle. It is not. On a 32-core virtual machine with 26 cores idle, a thread
+still waited 0.23 ms at each turn, so 100 deals a second ran at a gap of 37 ms with a p99 of 308 ms. Below 0.8 ms, which is where the
+small machines settle, the wait therefore counts in proportion to its cube. That gives 16 ms there and leaves the small machines as they
+were. The price is CPU: a lightly loaded ledger on a large machine makes about twice as many blocks as it did with the plain rule.
+
 ## What follows from the gap
 
 Every wait in the block path, the allowances by which a leader is judged, and the engine's timeout are multiples of the gap and the

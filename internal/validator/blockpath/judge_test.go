@@ -157,7 +157,8 @@ func TestAllSeatsTakeTheGapFromTheThirdHighestContention(t *testing.T) {
 	}{
 		"idle machines":    {nil, leastGap},
 		"two liars":        {[]time.Duration{time.Second, time.Second}, leastGap},
-		"crowded machines": {[]time.Duration{0, 0, ms / 4, ms / 3, ms / 2, ms, time.Second}, 60 * ms},
+		"crowded machines": {[]time.Duration{0, 0, ms / 4, ms / 3, crowdedWait, ms, time.Second}, 90 * ms},
+		"slow wake-ups":    {[]time.Duration{ms / 5, ms / 5, ms / 5}, leastGap + 5*ms/4},
 		"a standstill":     {[]time.Duration{50 * ms, 50 * ms, 50 * ms}, greatestGap},
 	} {
 		w := newWorld(t)

@@ -21,8 +21,10 @@ import (
 //
 // Every other wait in this package is a multiple of the gap and the round trip, so all of them stretch together.
 const (
-	// gapPerContention settles small machines at about a third idle.
+	// gapPerContention settles small machines at about a third idle, where a thread waits for about crowdedWait. Waking a
+	// thread takes a quarter of that even with cores to spare, so shorter waits count for much less.
 	gapPerContention = 100
+	crowdedWait      = 800 * time.Microsecond
 	// Past greatestGap the fixed costs no longer matter. The waits go on stretching, up to greatestStretch.
 	greatestGap     = 100 * time.Millisecond
 	greatestStretch = time.Second
@@ -83,7 +85,11 @@ func (m *Machine) learn(b Block) {
 }
 
 func (m *Machine) stretchFor(contention uint32) time.Duration {
-	return min(m.LeastGap+gapPerContention*time.Duration(contention)*time.Microsecond, greatestStretch)
+	wait := time.Duration(contention) * time.Microsecond
+	if wait < crowdedWait {
+		wait = wait * wait / crowdedWait * wait / crowdedWait
+	}
+	return min(m.LeastGap+gapPerContention*wait, greatestStretch)
 }
 
 func (m *Machine) takeContention(seat int, contention uint32) {
