@@ -30,9 +30,9 @@ func (n *node) replicate(ctx context.Context) error {
 	snapshots := map[ledger.MissingContract]int{}
 	for ctx.Err() == nil {
 		height, err := n.advance(ctx)
-		// The first snapshot may be from just before the version was replaced, but the next is made after that was fetched.
+		// The first snapshots may have been made before the version was replaced, but a later one is made after they were fetched.
 		// A version that it still needs is in use, and its lack is fatal.
-		if errors.As(err, &missing) && snapshots[missing] < 2 && n.hasLater(missing) {
+		if errors.As(err, &missing) && snapshots[missing] < 2+unwrittenCheckpoints && n.hasLater(missing) {
 			n.Log.Warn("cannot replay blocks with a version that this binary has dropped", "height", height, "reason", err)
 			err = n.install(func(state *store.Store) (*nodepb.Checkpoint, error) {
 				checkpoint, err := n.fetcher.Fetch(ctx, max(height, fetched)+1, state)
