@@ -158,7 +158,7 @@ func TestAllSeatsTakeTheGapFromTheThirdHighestContention(t *testing.T) {
 		"idle machines":    {nil, leastGap},
 		"two liars":        {[]time.Duration{time.Second, time.Second}, leastGap},
 		"crowded machines": {[]time.Duration{0, 0, ms / 4, ms / 3, crowdedWait, ms, time.Second}, 90 * ms},
-		"slow wake-ups":    {[]time.Duration{ms / 5, ms / 5, ms / 5}, leastGap + 5*ms/4},
+		"slow wake-ups":    {[]time.Duration{ms / 5, ms / 5, ms / 5}, leastGap},
 		"a standstill":     {[]time.Duration{50 * ms, 50 * ms, 50 * ms}, greatestGap},
 	} {
 		w := newWorld(t)
