@@ -116,7 +116,8 @@ func (w *world) receipt(ledger string, epoch int, height uint64) *wire.Receipt {
 func (w *world) forged(ledger string, epoch int, version uint32, height uint64) *wire.Receipt {
 	forged := w.saved(ledger, uint64(10*epoch+1))
 	forged.Certificate = w.chains[ledger].Committees[epoch].Certify(must(proto.Marshal(&wire.Header{
-		Version: version, Consortium: w.genesis.ID, Ledger: ledger, Epoch: uint64(epoch), Height: height, TimeMs: 1, LeafRoot: w.root[:],
+		Version: version, Consortium: w.genesis.ID, Ledger: ledger, Epoch: uint64(epoch), Height: height,
+		TimeMs: 1, LeafRoot: w.root[:],
 	})))
 	return forged
 }

@@ -81,7 +81,8 @@ func (w idWorld) wantPaid(times int) {
 // idBytes is what ids take in the store.
 func (w idWorld) idBytes() (size int) {
 	for key, value := range w.ledger("a").Store {
-		if strings.HasPrefix(key, "#i/") || strings.HasPrefix(key, "#x/") || strings.HasPrefix(key, "#p/") || strings.HasPrefix(key, "#o/") {
+		if strings.HasPrefix(key, "#i/") || strings.HasPrefix(key, "#x/") ||
+			strings.HasPrefix(key, "#p/") || strings.HasPrefix(key, "#o/") {
 			size += len(key) + len(value)
 		}
 	}
