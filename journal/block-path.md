@@ -41,7 +41,8 @@ landed together, and the noise of the machines that we had was larger than most 
 | The leader alone carries batches. | 3 copies | 1 |
 | Clock readings ride on shares. | 6 messages every 40 ms | none on a busy ledger |
 | A block carries only the three highest readings, unless clocks disagree. The ledger takes the third highest, so its time is the same. | 5 to 7 signatures to check | 3 |
-| A batch that no tree waits for does not cause a block for two gaps. | 1 block | usually none |
+| A batch that no tree waits for does not cause a block for a few gaps. | 1 block | usually none |
+| Nor does it ride with other blocks meanwhile, so a later certificate often covers it. These are 500 calls between two simulated ledgers, 20 ms apart. | 1,361 certificates in 1,447 blocks | 1,141 in 1,412 |
 | Distant validators send shares straight to the destination's leader. | 5 delays for a block and its crossing | 4 |
 
 With these, [the new pacing](block-pacing.md) and the other work of the same days, the six machines carry 3,000 deals a second at a p50
@@ -76,6 +77,13 @@ One carrier was rejected [before](relay.md), because a dead one cost 300 ms on e
 that objection is gone. A lying one is not, so a follower whose offer finds that the other leader lacked a batch carries that stream
 itself for a minute. A leader that withholds certificates runs up a debt and is replaced. A leader that carries everything just inside
 the overdue time is not noticed, and can add a few hundred milliseconds to each crossing.
+
+## Distant validators
+
+A block and its crossing now take four delays, and `TestDistantValidatorsTakeFourDelaysForABlockAndItsCrossingBesideALiar` holds that.
+With 40 ms between all validators, a step still took about 210 ms on a busy machine, and a deal's p50 was 1.8 s, against 2.0 s before. The
+other 50 ms are the wait for the engine's next slot, the gap, and the work. A deal takes eight or nine steps, so 1.4 s needs fewer delays in
+ordering. When a link suddenly becomes slow, its least round trip lags by a few seconds, and one honest leader may be replaced meanwhile.
 
 ## Overload
 

@@ -101,7 +101,8 @@ func (m *Machine) prepare() {
 			m.askForReadings()
 		}
 	}
-	if !p.checking && (!ready && readings != nil || m.mustCheck(open)) {
+	arrived := func(source *peer) bool { return m.mustCheck(source, open) }
+	if !p.checking && (!ready && readings != nil || slices.ContainsFunc(m.peers, arrived)) {
 		m.check(readings, open)
 	}
 }
@@ -112,12 +113,12 @@ func (m *Machine) prepared() bool {
 	return p.checked && len(p.readings) > 0 && !slices.ContainsFunc(p.readings, stale)
 }
 
-// check verifies some readings, and all the deliveries that have arrived.
+// check verifies some readings, and the deliveries that are due.
 func (m *Machine) check(readings []*heard, open bool) {
 	p := &m.proposer
 	p.checking = true
 	unverified := slices.DeleteFunc(slices.Clone(readings), func(h *heard) bool { return h.verified })
-	streams := m.takeArrivals()
+	streams := m.takeArrivals(open)
 	var verdicts []bool
 	m.start(func() {
 		claims := make([]identity.Claim, len(unverified))

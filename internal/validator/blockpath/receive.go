@@ -24,7 +24,7 @@ type arrival struct {
 	from mesh.Peer
 	at   time.Time
 	size int
-	// patient says that it should ride with a block and not cause one.
+	// patient says that no tree waits for it.
 	patient bool
 
 	found findings
@@ -67,20 +67,25 @@ func (m *Machine) arrive(p *peer, a *arrival) {
 
 // deliverable reports whether a source has given a reason for a block.
 func (p *peer) deliverable() bool {
-	return p.in.unproposed() || !p.in.early() && slices.ContainsFunc(p.arrivals, func(a *arrival) bool { return !a.patient })
+	return p.in.unproposed() || !p.in.early() && p.urgent()
 }
 
-// mustCheck reports whether any delivery should be checked now. A leader leaves them until it is about to propose, when
-// it can check them all in one batch, but for no longer than two gaps.
-func (m *Machine) mustCheck(proposing bool) bool {
-	return slices.ContainsFunc(m.peers, func(p *peer) bool {
-		return len(p.arrivals) > 0 && (proposing || !m.leads() || m.due(p.arrivals[0].at.Add(min(2*m.Gap(), limits.PatienceMs*time.Millisecond))))
-	})
+func (p *peer) urgent() bool {
+	return slices.ContainsFunc(p.arrivals, func(a *arrival) bool { return !a.patient })
 }
 
-func (m *Machine) takeArrivals() (streams []*streamCheck) {
+// mustCheck reports whether a source's deliveries should be checked now. A leader leaves them until it is about to
+// propose, when it can check them all in one batch. It leaves patient ones for a few gaps even then, since each costs every
+// validator a pairing, unless a later delivery's certificate covers it.
+func (m *Machine) mustCheck(p *peer, proposing bool) bool {
+	const patientGaps = 4
+	return len(p.arrivals) > 0 && (!m.leads() || proposing && p.urgent() ||
+		m.due(p.arrivals[0].at.Add(min(patientGaps*m.Gap(), limits.PatienceMs*time.Millisecond))))
+}
+
+func (m *Machine) takeArrivals(proposing bool) (streams []*streamCheck) {
 	for _, p := range m.peers {
-		if in := &p.in; len(p.arrivals) > 0 {
+		if in := &p.in; m.mustCheck(p, proposing) {
 			streams = append(streams, &streamCheck{
 				peer: p, arrivals: p.arrivals, validators: in.validators,
 				executed: standing{in.executed.Received, in.executed.Chain}, held: standing{in.held().sequence, in.chain()},

@@ -47,7 +47,7 @@ func TestTheFastPathTakesFewMessagesAndChecks(t *testing.T) {
 	w.wantNoComplaint()
 }
 
-func TestAnAcknowledgementRidesWithTheNextBlock(t *testing.T) {
+func TestAnAcknowledgementWaitsForALaterDeliveryButNotForLong(t *testing.T) {
 	w := newWorld(t)
 	w.cross(crossing)
 	acknowledged := func() bool { return w.fx.View().Peers["cash"].Received == w.cash.View().Peers["fx"].Sent }
@@ -55,6 +55,9 @@ func TestAnAcknowledgementRidesWithTheNextBlock(t *testing.T) {
 	height := len(w.cash.blocks)
 	if w.run(3 * leastGap / 2); len(w.cash.blocks) != height {
 		t.Fatal("the acknowledgement caused a block at once")
+	}
+	if w.cash.block(); len(w.cash.blocks[height].Decoded.Deliveries) > 0 {
+		t.Fatal("it has cost a certificate of its own")
 	}
 	w.until("cash has it", limits.PatienceMs*ms, func() bool { return w.cash.Received("fx") == w.fx.View().Peers["cash"].Sent })
 }
