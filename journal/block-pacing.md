@@ -61,7 +61,8 @@ look at how long a block takes, so it cannot make that mistake. We also once wid
 shares ([patch](paths/gap-from-certificates.patch)), which made no difference that we could tell from noise.
 
 A ledger whose own queue has work left over is a different case. Its next block will be full however soon it comes, so a gap would
-only lower its rate. Those blocks go with no gap, but one at a time. With three under way, a bystander's call waited behind them all.
+only lower its rate. Those blocks go with no gap, but one at a time. With three under way, a bystander's call waited behind them all,
+and its p99 passed 1 s. With one, it was 275 to 324 ms beside three kinds of heavy neighbour, and no leader changed.
 
 ## Still weak
 

@@ -152,7 +152,8 @@ func otherNumbers(json []byte) []byte {
 }
 
 func (f *forger) relay(to mesh.Key, message *relaypb.Message) {
-	if position := message.GetPosition(); position != nil {
+	switch position := message.GetPosition(); {
+	case position != nil:
 		position.Received = &relaypb.Progress{Sequence: math.MaxUint64, Epoch: math.MaxUint64}
 		if position.Offer != nil || f.mayOffer(to) {
 			position.Offer = &relaypb.Progress{Sequence: math.MaxUint64}
@@ -162,11 +163,11 @@ func (f *forger) relay(to mesh.Key, message *relaypb.Message) {
 			// This would show that the receiver's ledger has been rolled back.
 			position.Latest = f.certify(rewrite(position.Latest.Header, func(h *wire.Header) { h.Height, h.TimeMs = h.Height+1000, 1 }))
 		}
-	} else if message.GetDelivery() == nil {
+	case message.GetDelivery() == nil:
 		message.GetShare().Signature, _ = f.Keys.Sign(f.validators.Load().GetScheme(), f.header(func(*wire.Header) {}))
-	} else if oneIn(8) {
+	case oneIn(8):
 		message.GetDelivery().Handovers = []*wire.Certificate{f.handover()}
-	} else {
+	default:
 		f.delivery(message.GetDelivery())
 	}
 }

@@ -118,7 +118,8 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		var load blockpath.Load
 		r.path.look(func(m *blockpath.Machine) { load = m.Load() })
 		s.put("contention_seconds", "How long a thread that is ready to run usually waits for a core.", r.contention.wait().Seconds())
-		s.put("block_gap_seconds", "The least time that this validator would leave between two blocks.", time.Duration(r.path.gap.Load()).Seconds())
+		s.put("block_gap_seconds", "The least time that this validator would leave between two blocks.",
+			time.Duration(r.path.gap.Load()).Seconds())
 		s.put("waiting_requests", "Requests that are not in a block yet.", float64(load.Waiting))
 		s.put("call_limit", "Undecided calls past which submitters are held to equal shares.", float64(load.Limit))
 		s.put("strain_seconds", "How long a block takes to execute.", load.Strain.Seconds())

@@ -267,8 +267,9 @@ func (m *Machine) certify() {
 	}
 	oldest := c.executed[0]
 	waited := max(c.askedAt.Sub(oldest.at), 0)
+	askAt := oldest.at.Add(waited + min(waited, stuckAfter/2) + m.patience())
 	replaying := (len(c.executed) >= replayBacklog || !m.caughtUp) && oldest.height > c.asked
-	if oldest.candidate() == nil && !c.checking && (replaying || m.due(oldest.at.Add(waited+min(waited, stuckAfter/2)+m.patience()))) {
+	if oldest.candidate() == nil && !c.checking && (replaying || m.due(askAt)) {
 		m.ask(oldest)
 	}
 }

@@ -122,8 +122,9 @@ func TestASplitIsDescribedByEverySeatUntilItEnds(t *testing.T) {
 	height := l.View().Height
 	w.run(3 * time.Second)
 	good := certify.HeaderDigest(l.blocks[height-1].Result.HeaderBytes)
+	wants := []string{fmt.Sprint("height ", height), fmt.Sprintf("seats [0 1 2 3] signed %x", good[:8]), "seats [4 5] signed"}
 	for seat := range 6 {
-		for _, want := range []string{fmt.Sprint("height ", height), fmt.Sprintf("seats [0 1 2 3] signed %x", good[:8]), "seats [4 5] signed"} {
+		for _, want := range wants {
 			if said := l.seat(seat).Split(w.now); !strings.Contains(said, want) {
 				t.Errorf("seat %d says %q, without %q", seat, said, want)
 			}

@@ -11,6 +11,8 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
+func addForgery(p *wire.Payload) { p.Calls = append(p.Calls, []byte{1}) }
+
 // replayer adds a ledger's earlier calls to each block.
 func replayer() func(*wire.Payload) {
 	var old [][]byte
@@ -30,7 +32,7 @@ func TestWastefulLeadersGoWithinSeconds(t *testing.T) {
 		"dawdles over slow links": {func(l *toy) { l.w.delay, l.pause = 40*ms, 400*ms }, dawdling, 1500 * ms},
 		"holds the votes back":    {func(l *toy) { l.ordering = 130 * ms }, dawdling, 1500 * ms},
 		"replays":                 {func(l *toy) { l.censor, l.work = replayer(), 45*ms }, replaying, 1500 * ms},
-		"forges":                  {func(l *toy) { l.censor = func(p *wire.Payload) { p.Calls = append(p.Calls, []byte{1}) } }, forging, 100 * ms},
+		"forges":                  {func(l *toy) { l.censor = addForgery }, forging, 100 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -114,7 +116,7 @@ func TestSlowFollowersBlameThemselves(t *testing.T) {
 
 func TestANewLeaderIsNotBlamedForWhatItsPredecessorLeft(t *testing.T) {
 	for blocks, censor := range map[int]func(*wire.Payload){
-		settledBlocks - 1: func(p *wire.Payload) { p.Calls = append(p.Calls, []byte{1}) },
+		settledBlocks - 1: addForgery,
 		resendBlocks - 1:  replayer(),
 	} {
 		w := newWorld(t)

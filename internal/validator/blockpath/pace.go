@@ -86,9 +86,8 @@ func (m *Machine) learn(b Block) {
 
 func (m *Machine) stretchFor(contention uint32) time.Duration {
 	wait := time.Duration(contention) * time.Microsecond
-	if wait < crowdedWait {
-		wait = wait * wait / crowdedWait * wait / crowdedWait
-	}
+	crowding := min(float64(wait)/float64(crowdedWait), 1)
+	wait = time.Duration(float64(wait) * crowding * crowding)
 	return min(m.LeastGap+gapPerContention*wait, greatestStretch)
 }
 

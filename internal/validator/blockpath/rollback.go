@@ -20,9 +20,9 @@ const timelineMoments = 1024
 
 // timeline is the newest block, and those on either side of the latest few pauses.
 //
-// A ledger's time goes back only with a setback, and those are counted. So a certified header is not in our history if a block of ours is no higher but
-// later, or no lower but earlier. A restored ledger pauses, and a header that was lost has a time within that pause, so
-// one of the two blocks around it is such a block. A validator that is merely behind has none.
+// A ledger's time goes back only with a setback, and those are counted. So a certified header is not in our history if a
+// block of ours is no higher but later, or no lower but earlier. A restored ledger pauses, and a header that was lost has a
+// time within that pause, so one of the two blocks around it is such a block. A validator that is merely behind has none.
 type timeline []moment
 
 type moment struct {

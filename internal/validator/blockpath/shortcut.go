@@ -55,7 +55,8 @@ func (m *Machine) takeShortcut(p *peer, share *relaypb.Share, a *arrival) {
 		if len(p.shortcuts) == shortcuts {
 			p.shortcuts = slices.Delete(p.shortcuts, 0, 1)
 		}
-		i, p.shortcuts = len(p.shortcuts), append(p.shortcuts, &shortcut{round: round{set: p.in.validators, digest: identity.Digest(digest)}})
+		added := &shortcut{round: round{set: p.in.validators, digest: identity.Digest(digest)}}
+		i, p.shortcuts = len(p.shortcuts), append(p.shortcuts, added)
 	}
 	s := p.shortcuts[i]
 	s.keep(a.from.Key, &nodepb.Share{Digest: digest, Signature: share.GetSignature()}, m.now)

@@ -386,7 +386,8 @@ func TestEverythingArrivesThroughRandomFaults(t *testing.T) {
 		w.settle()
 		for _, v := range slices.Concat(w.cash.all, w.fx.all) {
 			if w.must(v.err); !v.dead && (v.Load().Waiting > 0 || v.certified+1 < v.l.View().Height) {
-				t.Fatalf("%s has %d requests waiting, and has certified %d of %d", v.peer.Name, v.Load().Waiting, v.certified, v.l.View().Height)
+				t.Fatalf("%s has %d requests waiting, and has certified %d of %d",
+					v.peer.Name, v.Load().Waiting, v.certified, v.l.View().Height)
 			}
 		}
 	}
@@ -395,7 +396,8 @@ func TestEverythingArrivesThroughRandomFaults(t *testing.T) {
 func FuzzALiarInEachLedger(f *testing.F) {
 	f.Add([]byte{}, uint16(0), false)
 	f.Add([]byte{1}, uint16(200), false)
-	f.Add(positioned(&relaypb.Position{WantsAfter: new(uint64(1 << 63)), Offer: &relaypb.Progress{Sequence: 9}, Leader: 6}), uint16(0), true)
+	wild := &relaypb.Position{WantsAfter: new(uint64(1 << 63)), Offer: &relaypb.Progress{Sequence: 9}, Leader: 6}
+	f.Add(positioned(wild), uint16(0), true)
 	f.Add([]byte("\x10\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\x0a\x04\x08\x01\x28\x01"), uint16(0), true)
 	f.Fuzz(func(t *testing.T, noise []byte, offset uint16, alone bool) {
 		w := newWorld(t)

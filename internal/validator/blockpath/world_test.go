@@ -192,9 +192,9 @@ func (l *toy) await(id string, within time.Duration) time.Duration {
 }
 
 // cross has cash call fx.
-func (w *world) cross(within time.Duration) time.Duration {
+func (w *world) cross(within time.Duration) {
 	w.t.Helper()
-	return w.cash.await(w.cash.seat(w.cash.leader).submit("alice", "fx put"), within)
+	w.cash.await(w.cash.seat(w.cash.leader).submit("alice", "fx put"), within)
 }
 
 // load gives a ledger's leader a call of each member's every few milliseconds.
@@ -233,7 +233,7 @@ func (l *toy) restart(restoredMs int64) {
 }
 
 // start gives a validator a new machine, at the ledger's last block.
-func (l *toy) start(name string, restoredMs int64) *validator {
+func (l *toy) start(name string, restoredMs int64) {
 	w, key := l.w, testbed.KeyOf(name)
 	v := &validator{l: l, peer: mesh.Peer{Key: mesh.Key(key), Ledger: l.Name, Name: name}, next: len(l.blocks)}
 	v.certified = l.View().Height
@@ -260,7 +260,6 @@ func (l *toy) start(name string, restoredMs int64) *validator {
 	}
 	w.byKey[v.peer.Key], l.all = v, append(l.all, v)
 	w.after(0, func() { v.step(func() {}) })
-	return v
 }
 
 func (v *validator) step(input func()) {
