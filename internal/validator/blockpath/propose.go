@@ -55,8 +55,10 @@ func (m *Machine) wantsBlock() bool {
 	if m.view.Unsealed != nil {
 		return m.rotation.handover != nil && len(p.proposals) == 0
 	}
+	// Anyone can make the engine order empty blocks. Followers count those against the leader once the time is old.
+	wantsTime := !m.clock.wait.Since.IsZero() || m.wantsTime(0)
 	return m.pool.Unproposed() || slices.ContainsFunc(m.peers, (*peer).deliverable) ||
-		len(p.proposals) == 0 && (m.rotation.pending() || !p.dueAt.IsZero() && m.due(p.dueAt) || m.wantsTime(0))
+		len(p.proposals) == 0 && (m.rotation.pending() || !p.dueAt.IsZero() && m.due(p.dueAt) || wantsTime)
 }
 
 // expectsBlock reports whether a follower should by now have seen a block for which it holds no input.
