@@ -67,7 +67,7 @@ for distant validators and the judging of slow leaders. What shrank is the numbe
 | There were three gaps, and a dozen fixed timeouts. | There is one gap, and one patience that follows from it. |
 | Strain was gossiped between ledgers, with a throttle for each neighbour. | One limit follows the rate of decisions. The rule for floods is unchanged. |
 
-Running whole validators in the simulator found five faults in the first half hour. The worst let two liars stop a ledger for good:
+Running whole validators in the simulator found seven faults in its first hour. The worst let two liars stop a ledger for good:
 they kept the certificates of an epoch's last blocks to themselves until the leaver had retired. That was possible only because shares now
 go to the leader alone. A handover is now shared only once every earlier block is certified.
 

@@ -104,7 +104,7 @@ func countInputs(b Block, before *ledger.View) (in inputs) {
 			submitters = append(submitters, call.Signers[0])
 		}
 	}
-	in.parties += len(submitters)
+	in.parties += min(len(submitters), b.Result.Started) // Anyone can send others' old calls again.
 	return in
 }
 

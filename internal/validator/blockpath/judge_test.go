@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
 )
@@ -193,4 +195,22 @@ func TestALeaderGoesAtOnceWhenThreeLoseTheirLinksToIt(t *testing.T) {
 	if w.cash.changes != 1 {
 		t.Fatal("it stays")
 	}
+}
+
+func TestOldCallsThatALiarForwardsAreNoCrowdKeptWaiting(t *testing.T) {
+	w := newWorld(t)
+	w.cash.load(5*ms, "put")
+	w.run(crossing)
+	offer := &nodepb.Offer{Height: 1 << 40}
+	for _, call := range w.cash.blocks[len(w.cash.blocks)-1].Decoded.Calls {
+		offer.Calls = append(offer.Calls, call.Raw)
+	}
+	if len(offer.Calls) < crowd {
+		t.Fatalf("the block has %d calls", len(offer.Calls))
+	}
+	for range 40 {
+		w.cash.seat(0).hearFrom(w.cash.seat(6), mesh.Pool, encode(offer))
+		w.run(2 * leastGap)
+	}
+	w.wantNoComplaint()
 }
