@@ -7,6 +7,7 @@ package pool
 
 import (
 	"hash/maphash"
+	"math"
 	"slices"
 	"time"
 
@@ -20,6 +21,9 @@ const (
 	// A query costs little to send and much to answer, so one submitter has less room for them, in a queue and in a block.
 	queryQueueBytes = 256 << 10
 	queryBlockBytes = 64 << 10
+	// Large calls slow every block that carries them, here and on the ledgers that they go on to. So they too get only a part.
+	largeCall       = 4 << 10
+	largeBlockBytes = 256 << 10
 	// itemOverhead is charged for each request on top of its bytes.
 	itemOverhead = 256
 	// rememberedRequests is how many delivered requests are recognised, at least, when a peer forwards one late.
@@ -68,6 +72,17 @@ type item struct {
 }
 
 func (i *item) cost() int { return len(i.Raw) + itemOverhead }
+
+// ration is how many bytes of such requests one submitter may have in a block.
+func (i *item) ration() int {
+	switch {
+	case i.Kind == Query:
+		return queryBlockBytes
+	case i.Kind == Call && len(i.Raw) > largeCall:
+		return largeBlockBytes
+	}
+	return math.MaxInt
+}
 
 type lane struct {
 	kind      Kind
@@ -175,20 +190,20 @@ func (p *Pool) Unproposed() bool {
 // Propose takes requests from the queues in turn, up to a count and a size. They are not proposed again until Reoffer.
 func (p *Pool) Propose(count, bytes int) []Request {
 	var requests []Request
-	queried := map[*queue]int{}
+	rationed := map[*queue]int{}
 	for empty := 0; empty < len(p.queues) && len(requests) < count; p.turn++ {
 		p.turn %= len(p.queues)
 		q := p.queues[p.turn]
 		next := q.peek()
-		if next == nil || q.kind == Query && queried[q] >= queryBlockBytes {
+		if next == nil || rationed[q] >= next.ration() {
 			empty++
 			continue
 		}
 		if bytes -= next.cost(); bytes < 0 {
 			break
 		}
-		if q.kind == Query {
-			queried[q] += next.cost()
+		if next.ration() < math.MaxInt {
+			rationed[q] += next.cost()
 		}
 		requests = append(requests, next.Request)
 		q.next++

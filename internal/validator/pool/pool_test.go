@@ -113,6 +113,18 @@ func TestOneSubmittersQueriesFillOnlyPartOfABlock(t *testing.T) {
 	}
 }
 
+func TestOneSubmittersLargeCallsFillOnlyPartOfABlock(t *testing.T) {
+	p := pool.New(0)
+	for n := range 20 {
+		p.Add(start, pool.Client, pool.Request{Kind: pool.Call, Submitter: "a", Raw: fmt.Append(make([]byte, 64<<10), n)})
+	}
+	for block := range 5 {
+		if taken := len(p.Propose(plenty, plenty)); taken != 4 {
+			t.Fatalf("block %d took %d large calls", block, taken)
+		}
+	}
+}
+
 func TestMemoryIsBoundedHoweverManySubmit(t *testing.T) {
 	p, total := pool.New(0), 0
 	for n := range 2000 {
