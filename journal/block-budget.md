@@ -47,4 +47,9 @@ Bystander's p99 beside each heavy case, on a machine that was busy with other wo
 
 We had expected the budget alone to be enough. It was not, for two reasons. Two jobs just under the budget both ran in one block, so a turn now
 begins only if one as long as the last would fit. And the leader kept three full blocks in flight, so a new request waited behind them all. It now
-keeps one while work is queued. [performance.md](../docs/performance.md) has today's figures.
+keeps one while work is queued.
+
+On an 8-core machine, 2,000 calls with 64 KiB of arguments still gave a p99 of 1.04 to 1.31 s, in three runs, with stalls of 0.7 s and more. All
+seven validators were writing a checkpoint of 64 MiB at once. With 16 MiB it was 0.52 to 1.15 s, in four runs. Giving one member's large calls only
+256 KiB of a block made that 0.37 to 0.78 s, in thirteen. That ration first made a validator complain of its leader in three runs, for calls that
+had only waited behind their own kind, so their wait now starts again whenever a block takes a whole ration.

@@ -197,7 +197,7 @@ func (m *Machine) Executed(now time.Time, b Block) {
 		}
 	}
 	m.adopt(view, b.Result.Batches)
-	m.pool.Delivered(view.Height, executedRequests(b))
+	m.pool.Delivered(m.now, view.Height, executedRequests(b))
 	m.learn(b)
 	m.admit(b)
 	m.followClock(b)

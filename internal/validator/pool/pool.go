@@ -229,9 +229,11 @@ func (p *Pool) Reoffer() {
 	}
 }
 
-// Delivered removes the requests of a block.
-func (p *Pool) Delivered(height uint64, raws [][]byte) {
+// Delivered removes the requests of a block. A queue that has had its whole ration is owed nothing more, so the waits of
+// its other requests start again.
+func (p *Pool) Delivered(now time.Time, height uint64, raws [][]byte) {
 	p.height = height
+	rationed := map[*queue]int{}
 	if len(p.recent) >= rememberedRequests {
 		p.older, p.recent = p.recent, make(map[uint64]uint64, rememberedRequests)
 	}
@@ -240,6 +242,11 @@ func (p *Pool) Delivered(height uint64, raws [][]byte) {
 		p.recent[key] = height
 		if done := p.items[key]; done != nil {
 			p.remove(key, done)
+			if ration := done.ration(); ration < math.MaxInt && rationed[done.queue] < ration {
+				if rationed[done.queue] += done.cost(); rationed[done.queue] >= ration {
+					done.queue.restartWaits(Wait{Since: now, Height: height})
+				}
+			}
 		}
 	}
 	p.compact()
@@ -303,8 +310,14 @@ func (p *Pool) Oldest(yield func(Request, *Wait) bool) {
 
 // NewLeader starts every request's wait again.
 func (p *Pool) NewLeader(now time.Time) {
-	for _, waiting := range p.items {
-		waiting.wait = Wait{Since: now, Height: p.height}
+	for _, q := range p.queues {
+		q.restartWaits(Wait{Since: now, Height: p.height})
+	}
+}
+
+func (q *queue) restartWaits(wait Wait) {
+	for _, waiting := range q.items {
+		waiting.wait = wait
 	}
 }
 

@@ -61,7 +61,7 @@ func TestOnlyDeliveryRemovesARequest(t *testing.T) {
 		p.Add(start, pool.Client, call("a", n))
 	}
 	want(t, p.Propose(3, plenty), "a0 a1 a2")
-	p.Delivered(1, raws(call("a", 1), call("a", 3), call("stranger", 0)))
+	p.Delivered(start, 1, raws(call("a", 1), call("a", 3), call("stranger", 0)))
 	want(t, p.Propose(1, plenty), "a4")
 	p.Reoffer()
 	want(t, p.Propose(plenty, plenty), "a0 a2 a4 a5")
@@ -71,7 +71,7 @@ func TestOnlyDeliveryRemovesARequest(t *testing.T) {
 func TestLateForwardIsToldFromAResend(t *testing.T) {
 	p := pool.New(0)
 	raw := call("a", 0).Raw
-	p.Delivered(5, [][]byte{raw})
+	p.Delivered(start, 5, [][]byte{raw})
 	if !p.DeliveredAfter(raw, 4) || p.DeliveredAfter(raw, 5) || p.DeliveredAfter(call("a", 1).Raw, 0) {
 		t.Fatal("only a peer below height 5 can have missed the block")
 	}
@@ -87,7 +87,7 @@ func TestFloodsLeaveRoomForOthers(t *testing.T) {
 	if !p.Add(start, pool.Client, pool.Request{Kind: pool.Query, Submitter: "flooder", Raw: []byte("q")}) {
 		t.Fatal("calls crowded out a query")
 	}
-	p.Delivered(1, raws(p.Waiting()...))
+	p.Delivered(start, 1, raws(p.Waiting()...))
 	if again := flood(p, pool.Client, "flooder"); again != taken {
 		t.Fatalf("room for %d after delivery, and %d at first", again, taken)
 	}
@@ -119,8 +119,15 @@ func TestOneSubmittersLargeCallsFillOnlyPartOfABlock(t *testing.T) {
 		p.Add(start, pool.Client, pool.Request{Kind: pool.Call, Submitter: "a", Raw: fmt.Append(make([]byte, 64<<10), n)})
 	}
 	for block := range 5 {
-		if taken := len(p.Propose(plenty, plenty)); taken != 4 {
-			t.Fatalf("block %d took %d large calls", block, taken)
+		taken, now := p.Propose(plenty, plenty), start.Add(time.Duration(block+1)*time.Second)
+		if len(taken) != 4 {
+			t.Fatalf("block %d took %d large calls", block, len(taken))
+		}
+		p.Delivered(now, uint64(block+1), raws(taken...))
+		for _, wait := range p.Oldest {
+			if !wait.Since.Equal(now) {
+				t.Fatalf("after block %d, the leader is blamed for the calls that had no room", block)
+			}
 		}
 	}
 }
