@@ -84,7 +84,7 @@ func (r *replica) execute() {
 		executed := blockpath.Block{
 			Payload: next.Payload, Decoded: d.block, Result: result, Signed: must(r.path.Sign(result, signers)),
 			Seen: d.seen, Began: began, Work: min(work, executeUnits*leastUnit), Effort: d.took + next.Sync,
-			Contention: max(r.unit*r.slowness-leastUnit, 0),
+			Contention: max(r.unit+r.starved-leastUnit, 0),
 		}
 		r.step(func(now time.Time) { r.path.Executed(now, executed) })
 		r.engine.take(func() { r.engine.core.Delivered(result.Header.Next) })

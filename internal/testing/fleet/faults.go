@@ -127,9 +127,9 @@ func (g *group) pause(lasts time.Duration) {
 func (g *group) starve(lasts time.Duration) {
 	for _, m := range g.some() {
 		g.tell("%s is starved for %v", m.member.Name, lasts)
-		added := max(pick(g.Fleet, 2*time.Millisecond, 10*time.Millisecond)/g.unit, 1)
-		m.slowness += added
-		g.After(lasts, func() { m.slowness -= added })
+		added := pick(g.Fleet, 2*time.Millisecond, 10*time.Millisecond)
+		m.starved += added
+		g.After(lasts, func() { m.starved -= added })
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
@@ -94,6 +95,8 @@ type group struct {
 	lied   bool
 	// honest has the hashes of the payloads that honest leaders have proposed.
 	honest map[[sha256.Size]byte]bool
+	// wasted counts those that were skipped.
+	wasted int
 	// requests are those that are not in a block yet, and ordered has the rest.
 	requests []*errand
 	ordered  map[string]bool
@@ -212,11 +215,12 @@ func (f *Fleet) tell(format string, args ...any) {
 
 // String describes the machines, for the report of a broken rule.
 func (f *Fleet) String() string {
-	text := fmt.Sprintf("near %v, across %v, unit %v, skew %v, gap %v, calm at %v", f.near, f.across, f.unit, f.skew, f.leastGap, f.calmAt)
+	lines := []string{fmt.Sprintf("near %v, across %v, unit %v, skew %v, gap %v, calm at %v",
+		f.near, f.across, f.unit, f.skew, f.leastGap, f.calmAt)}
 	for _, m := range f.machines {
-		text += "\n\t" + m.String()
+		lines = append(lines, m.String())
 	}
-	return text
+	return strings.Join(lines, "\n\t")
 }
 
 // wall is the true time.

@@ -79,8 +79,8 @@ func (g *group) corrupt() {
 			for _, i := range g.Perm(len(lies))[:pick(g.Fleet, 1, 1, 2, 4)] {
 				chosen = append(chosen, lies[i])
 			}
-			if g.chance(15) { // The other lies may help it to stay.
-				chosen = append(chosen, censorsRequests)
+			if g.chance(30) { // The other lies may help it to get away with these.
+				chosen = append(chosen, pick(g.Fleet, censorsRequests, censorsRotations, deniesHistory))
 			}
 		}
 		m := g.seated()[seat]
@@ -90,10 +90,10 @@ func (g *group) corrupt() {
 			g.Tally["a liar "+string(told)]++
 		}
 		if m.liar.does(misreadsClock) {
-			m.offset = pick(g.Fleet, -1, time.Duration(1)) * pick(g.Fleet, time.Second, 5*time.Second, 24*time.Hour)
+			m.offset = pick(g.Fleet, time.Second, -time.Second, 5*time.Second, -5*time.Second, 24*time.Hour, -24*time.Hour)
 		}
 		if m.liar.does(crawls) {
-			m.slowness = max(10*time.Millisecond/g.unit, 1)
+			m.starved = 10 * time.Millisecond
 		}
 		if m.liar.does(hasTwin) {
 			twin := g.add(m.member)

@@ -27,11 +27,10 @@ type machine struct {
 	keys   certify.Keys
 	// liar is nil for an honest machine.
 	liar *liar
-	// offset is the error of its clock, and slowness how many times longer than usual it takes over its work.
-	offset   time.Duration
-	slowness time.Duration
-	disk     *disk
-	retired  bool
+	// offset is the error of its clock, and starved is added to the unit of its work.
+	offset, starved time.Duration
+	disk            *disk
+	retired         bool
 	// While it is paused, what falls due waits in stalled.
 	pauses  int
 	stalled []func()
@@ -56,7 +55,7 @@ type session struct {
 
 func (g *group) add(member *wire.Validator) *machine {
 	m := &machine{
-		group: g, index: len(g.machines), member: member, key: mesh.Key(member.NodeKey), slowness: 1,
+		group: g, index: len(g.machines), member: member, key: mesh.Key(member.NodeKey),
 		offset: g.upTo(2*g.skew) - g.skew, disk: newDisk(), cuts: map[*machine]int{},
 	}
 	_, m.keys = g.Keys.Member(member.Name)
@@ -70,8 +69,8 @@ func (g *group) add(member *wire.Validator) *machine {
 func (m *machine) honest() bool { return m.liar == nil }
 
 // takes returns how long some units of work take this time.
-func (m *machine) takes(units time.Duration) time.Duration {
-	return m.about(units * m.unit * m.slowness)
+func (m *machine) takes(units int) time.Duration {
+	return m.about(time.Duration(units) * (m.unit + m.starved))
 }
 
 func (m *machine) clock() time.Time { return m.wall().Add(m.offset) }

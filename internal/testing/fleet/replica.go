@@ -60,7 +60,7 @@ func (m *machine) startReplica() {
 	r.watchEpoch(nil)
 }
 
-func (r *replica) running() bool { return r.machine.replica == r }
+func (r *replica) running() bool { return r.replica == r }
 
 // later schedules something that lapses if the replica stops first.
 func (r *replica) later(delay time.Duration, do func()) {

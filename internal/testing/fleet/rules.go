@@ -10,6 +10,8 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
@@ -91,7 +93,7 @@ func (r *replica) checkCertificate(height uint64, certificate *wire.Certificate)
 	b.certificate = certificate
 	for _, seat := range certify.Seats(certificate.Signers) {
 		signer := r.find(claim.Set.Validators[seat])
-		if restoredMs := signer.disk.restoredMs; signer.honest() && restoredMs != 0 && b.View.TimeMs >= restoredMs+r.skew.Milliseconds()*2 {
+		if restoredMs := signer.disk.restoredMs; signer.honest() && restoredMs != 0 && b.View.TimeMs >= restoredMs {
 			r.violate(Restored, "%s has signed block %d", signer.member.Name, height)
 		}
 	}
@@ -109,9 +111,26 @@ func (g *group) checkBlock(block *ledger.Block, result *ledger.Result) {
 	if behind < -g.skew || g.Calm() && result.Started > 0 && behind > g.Usual()+g.skew {
 		g.violate(TrueTime, "block %d of %s is %v behind the true time", result.View.Height, g.name, behind)
 	}
-	if g.Calm() && result.Skipped && len(block.Calls) > 0 && len(g.sets) == 1 {
-		g.violate(TrueTime, "block %d of %s has too few readings for its calls", result.View.Height, g.name)
+	if g.honest[block.Hash] && slices.ContainsFunc(block.Deliveries, g.hasFalseHandover) {
+		g.violate(Genuine, "an honest leader of %s has proposed a false handover", g.name)
 	}
+	if g.calmAt != 0 || g.rotates() || !result.Skipped || len(block.Readings) == 0 || !g.honest[block.Hash] {
+		return
+	}
+	// A new leader does not know the readings in the blocks that a liar has left under way.
+	if g.wasted++; g.wasted > limits.Faulty || !g.lied {
+		g.violate(TrueTime, "the honest leader of %s has too few good readings in block %d", g.name, result.View.Height)
+	}
+}
+
+func (f *Fleet) hasFalseHandover(delivery *wire.Delivery) bool {
+	return slices.ContainsFunc(delivery.Handovers, func(handover *wire.Certificate) bool {
+		return !slices.ContainsFunc(f.groups, func(g *group) bool {
+			header, err := certify.ParseHeader(testbed.Consortium, g.name, handover.Header)
+			return err == nil && header.Epoch < uint64(len(g.sets)) &&
+				f.Keys.Certificates([]certify.Claim{{Set: g.sets[header.Epoch], Certificate: handover}})[0]
+		})
+	})
 }
 
 // checkDeposed allows for two things in a ledger with liars. An election may pass over a seat, which then has made no block.

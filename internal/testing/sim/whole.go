@@ -34,9 +34,15 @@ func (w *world) drawWholePlan() plan {
 		p.callCount, p.loadMs, p.depth, p.stepCount, p.blockSteps = 200, pick[int64](w, 1000, 5000), w.IntN(2), 0, 0
 	}
 	p.longestMs = pick[int64](w, 500, 3000, 3000, 3000, 8000)
+	if w.chance(5) { // Idle ledgers too must keep time, and hear of rotations.
+		p.callCount, p.longestMs = 0, 12_000
+	}
 	p.calmMs = testbed.StartMs + p.loadMs + p.longestMs
 	p.lies, p.recoveryMs = w.chance(55), 3*60_000
-	if w.chance(35) {
+	if w.chance(45) {
+		if w.chance(30) {
+			p.faults = []func(){w.rotate}
+		}
 		return p
 	}
 	faults := []func(){w.cut, w.isolate, w.rotate, w.rotate, w.upgrade, w.dismiss}

@@ -22,22 +22,26 @@ var commonPathMutants = []mutant{
 const rareWholeSeeds = 5000
 
 var rarePathMutants = []mutant{
-	breaking(fleet.Certified, "a certificate is not checked", "certify.go", "verdicts[i] && bytes.Equal(theirs", "bytes.Equal(theirs"),
+	breaking(fleet.Certified, "a certificate is not checked", "certify.go",
+		"verdicts[i] && bytes.Equal(theirs", "bytes.Equal(theirs"),
 	breaking(fleet.Certified, "any block's certificate will do", "certify.go",
 		"verdicts[i] && bytes.Equal(theirs, r.header)", "verdicts[i] && (true || bytes.Equal(theirs, r.header))"),
 	breaking(fleet.Running, "a forged certificate shows divergence", "certify.go", "verdicts[i] && err == nil", "err == nil"),
 	breaking(fleet.Running, "two seats show divergence", "round.go", "len(seats) >= limits.Quorum", "len(seats) >= limits.Faulty"),
 	breaking(fleet.InStep, "a question gets no shares", "certify.go", "if notice.GetWanted() > 0 && m.now", "if false && m.now"),
+	breaking(fleet.InStep, "a handover is shared before its epoch is certified", "certify.go", "len(c.executed) > 1 {", "false {"),
 
 	breaking(fleet.Genuine, "readings are not checked", "propose.go", "return h.verified })", "return true })"),
 	breaking(fleet.TrueTime, "old readings are proposed", "clock.go", "freshFor = 36 * time.Millisecond", "freshFor = time.Hour"),
 	breaking(fleet.TrueTime, "there is no heartbeat", "clock.go", "heartbeatEvery = 2 * time.Second", "heartbeatEvery = time.Hour"),
 	breaking(fleet.TrueTime, "any block contents a validator", "clock.go", "content := recent(", "content := true || recent("),
-	breaking(fleet.Tenure, "a reading may name any height", "clock.go", "h.GetHeight() <= m.view.Height", "h.GetHeight()/1e6 <= m.view.Height"),
+	breaking(fleet.TrueTime, "a reading may name any height", "clock.go",
+		"h.GetHeight() <= m.view.Height", "h.GetHeight()/1e6 <= m.view.Height"),
 	breaking(fleet.TrueTime, "nothing notices that the engine has caught up", "machine.go", "if !m.caughtUp {", "if false {"),
 	breaking(fleet.Seated, "a rotation is not owed a block", "judge.go", ", &m.rotation.wait}", "}"),
 
-	breaking(fleet.Genuine, "forwarded requests are not checked", "requests.go", "offered, _ = identity.Sift(", "_, _ = identity.Sift("),
+	breaking(fleet.Genuine, "forwarded requests are not checked", "requests.go",
+		"offered, _ = identity.Sift(", "_, _ = identity.Sift("),
 	breaking(fleet.Ordered, "a late request is shown to nobody", "requests.go", "m.forward(late, m.otherSeats())", ""),
 	breaking(fleet.Ordered, "requests wait for the slow path", "requests.go", "if !m.leads() {", "if false {"),
 
@@ -51,11 +55,13 @@ var rarePathMutants = []mutant{
 	breaking(fleet.Carried, "batches wait for the slow path", "send.go", "!m.carries(p) ||", "true ||"),
 	breaking(fleet.Carried, "an idle peer is not told of a handover", "outbox.go", "&& p.epoch >= other.epoch", ""),
 
-	breaking(fleet.Running, "a rollback is believed unchecked", "rollback.go", "if err != nil {\n\t\t\tm.shun", "if false {\n\t\t\tm.shun"),
+	breaking(fleet.Running, "a rollback is believed unchecked", "rollback.go",
+		"if err != nil {\n\t\t\tm.shun", "if false {\n\t\t\tm.shun"),
 	breaking(fleet.Restored, "a restored validator signs at once", "certify.go", "m.holdIfRestored()", ""),
 	breaking(fleet.InStep, "a restore waits for every seat", "rollback.go", "unheard > limits.Faulty", "unheard > 0*limits.Faulty"),
 
-	breaking(fleet.Tenure, "anyone may resign for the leader", "certify.go", "notice.GetResigns() && m.isLeader(from.Key)", "notice.GetResigns()"),
+	breaking(fleet.Tenure, "anyone may resign for the leader", "certify.go",
+		"notice.GetResigns() && m.isLeader(from.Key)", "notice.GetResigns()"),
 	breaking(fleet.Tenure, "an unchecked certificate shows that a validator lags", "certify.go",
 		"len(r.words) >= limits.Quorum {", "(len(r.words) >= limits.Quorum || share.GetCertificate() != nil) {"),
 	breaking(fleet.Tenure, "distance and slowness excuse no lull", "judge.go", "leastPatience/4 + 2*(", "leastPatience/4 + 0*("),
