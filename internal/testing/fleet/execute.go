@@ -67,6 +67,9 @@ func (r *replica) execute() {
 		return
 	}
 	next, began, work := r.finals[0], r.wall(), r.takes(executeUnits)
+	if r.liar.does(crawls) {
+		work += 100 * time.Millisecond
+	}
 	d := r.preview(next.Payload)
 	r.busy, r.finals, r.previews = true, r.finals[1:], r.previews[slices.Index(r.previews, d)+1:]
 	r.later(max(d.seen.Add(d.took).Sub(began), 0)+work, func() {

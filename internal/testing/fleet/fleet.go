@@ -34,8 +34,8 @@ type Config struct {
 	Keys Keys
 	// Ledgers are at height 0, each with a testbed.Store, which every validator copies.
 	Ledgers []ledger.Config
-	// Lies allows liars and twins.
-	Lies bool
+	// Lies allows liars and twins. Trial instead makes everything quick, and has the first two leaders waste time in one way.
+	Lies, Trial bool
 	// Execute runs each block on the user's own copy of its ledger, just before the first validator does.
 	Execute func(name string, payload []byte, block *ledger.Block) *ledger.Result
 	// Violate reports a broken rule, and Tally counts the cases that were reached.
@@ -117,6 +117,9 @@ func New(config Config) *Fleet {
 	f.across = max(f.near, pick(f, 0, 0, 10*ms, 60*ms))
 	f.unit = pick(f, 20*µs, 50*µs, 50*µs, 300*µs, ms, 3*ms)
 	f.skew, f.leastGap, f.keptCheckpoints = pick(f, 0, 5*ms, 100*ms), pick(f, 5*ms, 25*ms, 50*ms), pick(f, 1, 2, 1000)
+	if f.Trial {
+		f.near, f.unit, f.leastGap = 50*µs, leastUnit, 5*ms
+	}
 	for _, config := range f.Ledgers {
 		g := &group{
 			Fleet: f, name: config.Ledger.Validators.Ledger, config: config, sets: []*wire.ValidatorSet{config.Ledger.Validators},
@@ -129,7 +132,7 @@ func New(config Config) *Fleet {
 		for _, member := range g.sets[0].Validators {
 			g.add(member)
 		}
-		if f.Lies {
+		if f.Lies || f.Trial {
 			g.corrupt()
 		}
 	}

@@ -48,7 +48,7 @@ const (
 	proposesForgeries lie = "proposes forgeries"
 	replaysBlocks     lie = "proposes old inputs again"
 	dawdles           lie = "dawdles"
-	crawls            lie = "is far slower than the others"
+	crawls            lie = "executes blocks slowly"
 )
 
 var lies = []lie{
@@ -73,8 +73,11 @@ type liar struct {
 func (g *group) corrupt() {
 	seats := pick(g.Fleet, []int{0, 1}, []int{1, 0}, g.Perm(limits.Seats))[:pick(g.Fleet, 0, 1, 2, 2)]
 	var chosen []lie
+	if g.Trial {
+		seats, chosen = []int{0, 1}, []lie{pick(g.Fleet, hidesCertificates, dawdles, crawls)}
+	}
 	for _, seat := range seats {
-		if chosen == nil || g.chance(30) {
+		if chosen == nil || !g.Trial && g.chance(30) {
 			chosen = nil
 			for _, i := range g.Perm(len(lies))[:pick(g.Fleet, 1, 1, 2, 4)] {
 				chosen = append(chosen, lies[i])
@@ -91,9 +94,6 @@ func (g *group) corrupt() {
 		}
 		if m.liar.does(misreadsClock) {
 			m.offset = pick(g.Fleet, time.Second, -time.Second, 5*time.Second, -5*time.Second, 24*time.Hour, -24*time.Hour)
-		}
-		if m.liar.does(crawls) {
-			m.starved = 10 * time.Millisecond
 		}
 		if m.liar.does(hasTwin) {
 			twin := g.add(m.member)
@@ -220,7 +220,7 @@ func (l *liar) rewriteNotice(notice *nodepb.Notice) {
 func (l *liar) rewriteRelayed(message *relaypb.Message) {
 	if d := message.GetDelivery(); d != nil && l.does(forgesDeliveries) {
 		switch {
-		case len(d.Handovers) > 0 && l.chance(50):
+		case len(d.Handovers) > 0:
 			l.forgeCertificate(d.Handovers[0])
 		case len(d.Batches) > 0 && l.chance(30):
 			d.Batches[0] = l.flip(d.Batches[0])
@@ -292,25 +292,14 @@ func (l *liar) tamper(encoded []byte) []byte {
 	})
 }
 
-// offends reports whether a block shows beyond doubt that its leader should go. Waste is certain only where all else is quick.
+// offends reports whether a block shows beyond doubt that its leader should go. Waste is certain only in a trial.
 func (l *liar) offends(block *ledger.Block) bool {
-	if l == nil || l.does(hasTwin) {
-		return false
-	}
-	var submitters []string
-	for _, call := range block.Calls {
-		submitters = append(submitters, call.Signers[0])
-	}
-	const crowd = 3
-	crowded := len(slices.Compact(slices.Sorted(slices.Values(submitters)))) >= crowd
-	quick := l.unit <= leastUnit && l.near < time.Millisecond && l.leastGap < 50*time.Millisecond
-	return block.Forged || quick && len(l.lies) == 1 &&
-		(l.does(hidesCertificates) && l.victims == all || l.does(dawdles) && crowded || l.does(crawls) && len(block.Calls) > 0)
+	return l != nil && !l.does(hasTwin) && (block.Forged || l.Trial && l.victims == all && len(block.Calls) > 0)
 }
 
 // mayPropose lets a dawdler make a block only now and then.
 func (l *liar) mayPropose() bool {
-	const every = 200 * time.Millisecond
+	const every = 150 * time.Millisecond
 	if e := l.replica.engine; l.Now() < l.proposedAt+every {
 		l.replica.later(l.proposedAt+every-l.Now(), func() { e.take(e.core.Wake) })
 		return false

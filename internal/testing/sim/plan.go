@@ -29,8 +29,8 @@ type plan struct {
 	wildClocks bool
 	// jumps sends the clocks of one ledger far ahead and back.
 	jumps bool
-	// lies lets whole validators lie.
-	lies bool
+	// lies lets whole validators lie, and trial gives them wasteful leaders.
+	lies, trial bool
 	// faulty adds a wholly faulty ledger.
 	faulty     bool
 	faults     []func()

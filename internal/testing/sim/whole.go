@@ -30,17 +30,20 @@ func (w *world) drawWholePlan() plan {
 	p.healthyCount, p.limits, p.faults = pick(w, 2, 2, 3), nil, nil
 	p.faulty, p.wildClocks, p.jumps, p.lossPercent = false, false, false, 0
 	p.callCount, p.loadMs = 3+w.IntN(10), pick[int64](w, 300, 1000, 3000)
-	if w.chance(8) { // A leader is judged over many blocks.
+	if p.trial = w.chance(1); p.trial || w.chance(6) { // A leader is judged over many blocks.
 		p.callCount, p.loadMs, p.depth, p.stepCount, p.blockSteps = 200, pick[int64](w, 1000, 5000), w.IntN(2), 0, 0
 	}
+	if p.trial {
+		p.healthyCount, p.callCount, p.loadMs, p.depth, p.transfers = 2, 1000, 5000, 0, 0
+	}
 	p.longestMs = pick[int64](w, 500, 3000, 3000, 3000, 8000)
-	if w.chance(5) { // Idle ledgers too must keep time, and hear of rotations.
+	if !p.trial && w.chance(5) { // Idle ledgers too must keep time, and hear of rotations.
 		p.callCount, p.longestMs = 0, 12_000
 	}
 	p.calmMs = testbed.StartMs + p.loadMs + p.longestMs
-	p.lies, p.recoveryMs = w.chance(55), 3*60_000
-	if w.chance(45) {
-		if w.chance(30) {
+	p.lies, p.recoveryMs = p.trial || w.chance(55), 3*60_000
+	if p.trial || w.chance(45) {
+		if !p.trial && w.chance(30) {
 			p.faults = []func(){w.rotate}
 		}
 		return p
@@ -74,7 +77,8 @@ func (w *world) startFleet() {
 	}
 	w.aheadMs = honestSkewMs
 	w.fleet = fleet.New(fleet.Config{
-		Rand: w.Rand, Agenda: &w.agenda, Keys: w.keys, Ledgers: configs, Lies: w.lies, Tally: w.tally, Story: w.story,
+		Rand: w.Rand, Agenda: &w.agenda, Keys: w.keys, Ledgers: configs, Lies: w.lies, Trial: w.trial,
+		Tally: w.tally, Story: w.story,
 		Execute: func(name string, payload []byte, block *ledger.Block) *ledger.Result {
 			return w.nodeNamed(name).follow(payload, block)
 		},
