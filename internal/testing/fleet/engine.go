@@ -24,8 +24,9 @@ type engine struct {
 	leader   int
 	caughtUp bool
 	// ledFrom is the height at which that leader took over, and offences counts its bad blocks since.
-	ledFrom  uint64
-	offences int
+	ledFrom    uint64
+	offences   int
+	offendedAt time.Duration
 
 	inbox    []func()
 	stepping bool

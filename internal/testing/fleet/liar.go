@@ -220,6 +220,10 @@ func (l *liar) rewriteNotice(notice *nodepb.Notice) {
 func (l *liar) rewriteRelayed(message *relaypb.Message) {
 	if d := message.GetDelivery(); d != nil && l.does(forgesDeliveries) {
 		switch {
+		case d.Certificate != nil && l.chance(25): // It hands its ledger over to itself.
+			d.Handovers = []*wire.Certificate{{Header: edit(d.Certificate.Header, func(header *wire.Header) {
+				header.Next = l.sets[0].Successors(l.Keys.Scheme())
+			})}}
 		case len(d.Handovers) > 0:
 			l.forgeCertificate(d.Handovers[0])
 		case len(d.Batches) > 0 && l.chance(30):

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sort"
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
@@ -151,10 +152,12 @@ func (r *replica) checkDeposed(seat int) {
 
 // checkOffence allows a new leader the blocks that may be its predecessor's, and then the second liar's doubled debt.
 func (r *replica) checkOffence(block *ledger.Block) {
-	const allowed = 20
+	const blocks, lasting = 20, 2500 * time.Millisecond
 	e := r.engine
 	if leader := r.find(r.view.Validators.Validators[e.leader]); r.honest() && r.calmAt == 0 && leader.liar.offends(block) {
-		if e.offences++; e.offences > allowed {
+		if e.offences++; e.offences == 1 {
+			e.offendedAt = r.Now()
+		} else if e.offences > blocks && (block.Forged || r.Now() > e.offendedAt+lasting) {
 			r.violate(Ousted, "%s still follows %s", r.member.Name, leader.member.Name)
 		}
 	}
@@ -171,43 +174,40 @@ func (g *group) checkProgress() {
 	if at := g.Now() - g.wall().Sub(time.UnixMilli(view.TimeMs)); g.overdue(max(at, 0) + heartbeat + g.skew) {
 		g.violate(TrueTime, "the time of %s has stood since %v", g.name, at)
 	}
-	// The history from here on is recent, and what came before it must have had its effects.
-	recent, _ := slices.BinarySearchFunc(g.chain, false, func(b *block, _ bool) int {
-		if g.overdue(b.at) {
-			return -1
-		}
-		return 0
-	})
-	if recent > 1 {
-		g.checkEffects(g.chain[recent-1])
-	}
+	g.checkEffects(g.lastOverdue(0), g.lastOverdue(joining), g.lastOverdue(2*heartbeat))
 }
 
-// checkEffects demands all that an old block should have led to.
-func (g *group) checkEffects(old *block) {
-	was, view := old.View, g.tip().View
+// lastOverdue returns the last block whose effects are overdue, even if they may take some time longer than usual.
+func (g *group) lastOverdue(longer time.Duration) *block {
+	recent := sort.Search(len(g.chain), func(height int) bool { return !g.overdue(g.chain[height].at + longer) })
+	return g.chain[max(recent-1, 0)]
+}
+
+// checkEffects demands all that old blocks should have led to. A handover, or a batch that only acknowledges, may wait for its
+// destination's heartbeat.
+func (g *group) checkEffects(old, joined, oldest *block) {
+	view := g.tip().View
 	for _, m := range g.seated() {
-		if m.honest() && (m.replica == nil || m.replica.certified < was.Height) {
-			g.violate(InStep, "%s lacks the certificate of block %d, from %v", m.member.Name, was.Height, old.at)
+		if m.honest() && old.View.Height > 0 && (m.replica == nil || m.replica.certified < old.View.Height) {
+			g.violate(InStep, "%s lacks the certificate of block %d, from %v", m.member.Name, old.View.Height, old.at)
 		}
 	}
-	if len(view.Handovers) < int(was.Validators.Epoch) {
+	if len(view.Handovers) < int(old.View.Validators.Epoch) {
 		g.violate(Seated, "the handover of %s from %v is not sealed", g.name, old.at)
 	}
-	if was.Rotation != nil && view.Validators.Epoch == was.Validators.Epoch && g.overdue(old.at+joining) {
-		g.violate(Seated, "the newcomer of %s has waited since %v", g.name, old.at)
+	if joined.View.Rotation != nil && view.Validators.Epoch == joined.View.Validators.Epoch {
+		g.violate(Seated, "the newcomer of %s has waited since %v", g.name, joined.at)
 	}
 	for _, other := range g.groups {
 		if other == g {
 			continue
 		}
-		sent, got := was.Peers[other.name].Sent, other.tip().View.Peers[g.name]
-		// A batch that only acknowledges waits for the destination's next heartbeat, and is carried by then at the latest.
-		if got.Received < sent && (g.urgent(other, got.Received, was.Height) || g.overdue(old.at+2*heartbeat)) {
+		got := other.tip().View.Peers[g.name]
+		if g.urgent(other, got.Received, old.View.Height) || got.Received < oldest.View.Peers[other.name].Sent {
 			g.violate(Carried, "%s lacks batch %d of %s, which was made by %v", other.name, got.Received+1, g.name, old.at)
 		}
-		if got.Validators.Epoch < uint64(len(was.Handovers)) && g.overdue(old.at+2*heartbeat) {
-			g.violate(Carried, "%s has not heard of epoch %d of %s, from %v", other.name, len(was.Handovers), g.name, old.at)
+		if epoch := len(oldest.View.Handovers); got.Validators.Epoch < uint64(epoch) {
+			g.violate(Carried, "%s has not heard of epoch %d of %s, from %v", other.name, epoch, g.name, oldest.at)
 		}
 	}
 }
