@@ -1,7 +1,8 @@
 # The consortium simulator
 
 `internal/testing/sim` runs two to five real ledgers from one seed, and in half of the seeds a wholly faulty one beside
-them. `make soak` runs 100,000 seeds, and `make test` the first 500.
+them. `make soak` runs 100,000 seeds, and `make test` the first 500. The same checks also run over
+[whole validators](#whole-validators): 10,000 seeds and 200 with BLS in `make soak`, and 60 and 4 in `make test`.
 
 ## How it judges a run
 
@@ -18,9 +19,71 @@ answer that it gets, and the checks work from those.
   three deliveries in a row, so that its delay has a bound.
 
 Signatures are stand-ins that fail for a wrong key, digest or quorum, and cost almost nothing. Each ledger is one copy that
-restarts from random checkpoints and must give the same headers again. In about one seed in nine, seven real Simplex
-replicas order the first ledger's blocks, through power cuts, lost disks and the ledger's own handovers. Crashes at every
-write and twins are in the engine's own simulator.
+restarts from random checkpoints and must give the same headers again.
+
+## Whole validators
+
+The stand-ins hid all the code between the engine and the ledger, where most rules about liars and time are. Package `fleet`
+runs seven validators for each of two or three ledgers, each with the real engine, block log, block path and ledger. It
+replaced a committee of bare replicas that ordered one ledger's blocks in one seed of nine. The stand-ins stay for the
+rest, because a seed with them is about ten times cheaper, and they allow wild clocks and a wholly faulty ledger.
+
+The checks assume one copy of each ledger. Teaching them about seven copies that replay and fall behind would have changed
+all of them. So an eighth copy executes each block as the first validator does, and only it reports. Every validator must
+then compute that copy's header before it signs, which also shows that none signs two headers for one height.
+
+| a seed chooses | from |
+| --- | --- |
+| distance | 50 µs to 40 ms one way within a ledger, and up to 60 ms between ledgers |
+| speed | every machine alike, with a sync of 0.2 to 30 ms and other work in proportion |
+| faults | crashes, power cuts (also just before a sync), wiped and rewound disks, restores, pauses, starvation, partitions in one or both directions, reset, cut and delayed links, rotations |
+| up to two liars a ledger | 29 lies, told to everyone or to some. A liar runs the honest code, and its messages and proposals are rewritten. A twin is two machines with one key |
+
+Liars never stop, and a client sends a request again only if its validator has stopped. So the validators alone must get
+every request, batch, handover and certificate through. In a calm world each such step has 0.2 s plus a few gaps and round
+trips. With liars it has thirty times that, and after a fault at least 20 s. `fleet/rules.go` lists the rules. A checksum of
+every message and its time shows that a seed replays exactly, and `-story` prints a seed's blocks and changes of leader.
+
+### What it found in the new block path
+
+The block path's scripted tests passed throughout. They have one liar's trick at a time, and a stand-in for the engine.
+
+| fault | seen in | mended by |
+| --- | --- | --- |
+| Two liars keep the certificates from before a handover, and seal it. The leaver retires, four honest signers are left, and **the ledger stops for good** | 1 seed of 1,500 | sharing a handover only after every earlier certificate, and taking its own certificate from the log |
+| A leader announces certificates that do not exist yet. Its followers think that they lag, so it censors for ever, and honest successors resign | about 1 of 100 | counting only checked certificates |
+| One follower signs a reading for a future height, and the honest leader's blocks are skipped | found by reading, then planted | bounding the height |
+| With no liar, a slow reading overtakes a later one, and a block is skipped | about 1 of 200 | counting the readings in proposals |
+| A ledger that catches up without a block, and has no client, never makes one | 1 of 3,000 | looking again until the engine has caught up |
+| Equally slow machines depose their first leader before they know their pace | about 1 of 100 | starting from the widest gap |
+
+Two alarms were false. An election may pass over a live seat, and one honest validator's stale wish lets two liars replace
+one more leader, so a ledger with liars is allowed one such change. A newcomer that leads at once has no links to other
+ledgers yet, so a world with rotations has four times the usual bound.
+
+### Bugs planted in the block path
+
+`whole_mutants_test.go` has 42, and `make mutants` runs them. Whole validators catch 34. For the other eight another rule
+makes up, or the case is too rare, so a scripted test must fail. A slow leader that does not resign, for one, is replaced
+anyway because its certificates are late.
+
+Eight of the 34 survived the first 400 seeds. One check could never fire: it asked whether the newest overdue block was
+four seconds more overdue, and heartbeats always supply a newer one. Nothing checked the readings or the handovers that an
+honest leader proposes. No world was idle, and none was both quick and busy enough to show a wasteful leader.
+
+### The long run
+
+LONGRUN
+
+### What it leaves out
+
+The shell is written a second time, as events, so a race between the real goroutines cannot show here. The mesh, the store,
+the archive and snapshots are models, and work takes a time that does not depend on a block's size. A power cut loses all
+that was not synced; torn writes and false votes are in the engine's own simulator. CometBFT is not run.
+
+One case is reasoned and not mended. Certificates reach the disk only with a checkpoint. If every honest validator loses
+power after a leaver has retired, but before the checkpoint that seals its handover, the old epoch's last blocks need
+shares again, and two liars can then withhold theirs.
 
 ## The faulty ledger
 
@@ -148,5 +211,4 @@ e3a882a, in 862 s, with these totals:
 | ledger restarts; handovers; forged deliveries | 89,737; 269,699; 274,677 |
 | validators' power cuts; lost disks | 72,960; 11,710 |
 
-It does not run the node, the relay, the store, real signatures or CometBFT. Those meet faults only on real processes and
-in their own tests. [Its false alarms](bugs/simulator.md) are listed separately.
+[Its false alarms](bugs/simulator.md) are listed separately.

@@ -49,11 +49,13 @@ func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
 	if *seedCount >= rareSeeds {
 		mutants = slices.Concat(mutants, rareMutants)
 	}
-	plant(t, mutants, "ledger", "-run", "^TestSeeds$", "-seeds", strconv.FormatUint(*seedCount, 10))
+	plant(t, mutants, "ledger", func(breaks string) []string {
+		return []string{"-run", "^TestSeeds$", "-until", breaks, "-seeds", strconv.FormatUint(*seedCount, 10)}
+	})
 }
 
-// plant runs a test with each mutant of a folder under internal, until a seed breaks the mutant's promise.
-func plant(t *testing.T, mutants []mutant, folder string, test ...string) {
+// plant runs a test with each mutant of a folder under internal, and demands that its output names what the mutant breaks.
+func plant(t *testing.T, mutants []mutant, folder string, test func(breaks string) []string) {
 	for _, mutant := range mutants {
 		t.Run(mutant.name, func(t *testing.T) {
 			original, err := filepath.Abs(filepath.Join("..", "..", folder, mutant.file))
@@ -69,8 +71,8 @@ func plant(t *testing.T, mutants []mutant, folder string, test ...string) {
 			must(err)
 			must(os.WriteFile(overlay, replacements, 0o600))
 
-			args := []string{"test", "-overlay", overlay, "-vet", "off", "-timeout", "0", "-until", string(mutant.breaks)}
-			args = append(args, test...)
+			args := []string{"test", "-overlay", overlay, "-vet", "off", "-timeout", "0"}
+			args = append(args, test(string(mutant.breaks))...)
 			output, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
 			for line := range strings.Lines(string(output)) {
 				if strings.Contains(line, string(mutant.breaks)) {

@@ -8,6 +8,8 @@ import (
 	"harbourline.example/calltree/internal/testing/fleet"
 )
 
+const blockPath = "validator/blockpath"
+
 func breaking(rule fleet.Rule, name, file, text, wrong string) mutant {
 	return mutant{name, Promise(rule), file, text, wrong}
 }
@@ -29,7 +31,6 @@ var rarePathMutants = []mutant{
 	breaking(fleet.Running, "a forged certificate shows divergence", "certify.go", "verdicts[i] && err == nil", "err == nil"),
 	breaking(fleet.Running, "two seats show divergence", "round.go", "len(seats) >= limits.Quorum", "len(seats) >= limits.Faulty"),
 	breaking(fleet.InStep, "a question gets no shares", "certify.go", "if notice.GetWanted() > 0 && m.now", "if false && m.now"),
-	breaking(fleet.InStep, "a handover is shared before its epoch is certified", "certify.go", "len(c.executed) > 1 {", "false {"),
 
 	breaking(fleet.Genuine, "readings are not checked", "propose.go", "return h.verified })", "return true })"),
 	breaking(fleet.TrueTime, "old readings are proposed", "clock.go", "freshFor = 36 * time.Millisecond", "freshFor = time.Hour"),
@@ -68,13 +69,28 @@ var rarePathMutants = []mutant{
 	breaking(fleet.Ousted, "a forger stays", "judge.go", "m.complain(forging)", ""),
 	breaking(fleet.Ousted, "a dawdler stays", "judge.go", "m.charge(slow, dawdling)", ""),
 	breaking(fleet.Ousted, "a leader may withhold certificates", "certify.go", "m.charge(m.patience(), withholding)", ""),
-	breaking(fleet.Ousted, "a slow leader does not resign", "judge.go", "m.resign()", ""),
+}
+
+// Among whole validators another rule makes up for each of these, or it costs only time. Each breaks a scripted test.
+var scriptedPathMutants = []mutant{
+	{"a slow leader does not resign", "TestASlowLeaderResigns", "judge.go", "m.resign()", ""},
+	{"a leader may fill blocks with old inputs", "TestWastefulLeadersGo", "judge.go", "m.charge(replayed, replaying)", ""},
+	{"one seat's word shows that a certificate is gone", "TestThreeMustSay", "certify.go", "gone() > limits.Faulty", "gone() > 0"},
+	{"every question is answered", "TestLiarGetsFewAnswers", "certify.go", ">= answerEvery", ">= 0"},
+	{"a handover is shared before its epoch is certified", "TestLiarsWhoKeep", "certify.go", "len(c.executed) > 1 {", "false {"},
+	{"a handover's certificate is not taken from the log", "TestLiarsWhoKeep", "certify.go", "len(handovers) > 0 {", "false {"},
+	{"a rollback goes unnoticed", "TestALedgerThatWasRolledBack", "rollback.go", "!m.timeline.excludes(header)", "true"},
+	{"followers do not stand in for a leader", "TestALeaderThatCarriesNothing", "send.go", "< standInFor", "< 0"},
 }
 
 func TestBugsInTheBlockPathAreCaught(t *testing.T) {
 	mutants := commonPathMutants
 	if *wholeCount >= rareWholeSeeds {
 		mutants = slices.Concat(mutants, rarePathMutants)
+		// Without -v, only a test that fails is named.
+		plant(t, scriptedPathMutants, blockPath, func(test string) []string { return []string{"-run", test, "../../" + blockPath} })
 	}
-	plant(t, mutants, "validator/blockpath", "-run", "^TestWholeValidators$", "-whole", strconv.FormatUint(*wholeCount, 10))
+	plant(t, mutants, blockPath, func(breaks string) []string {
+		return []string{"-run", "^TestWholeValidators$", "-until", breaks, "-whole", strconv.FormatUint(*wholeCount, 10)}
+	})
 }
