@@ -92,7 +92,8 @@ func TestCensorshipNeedsTimeAndBlocks(t *testing.T) {
 		v.view = &view
 		now := w.now.Add(c.waited)
 		spreads := func(out Output) bool {
-			return slices.ContainsFunc(out.Sends, func(m mesh.Message) bool { return m.Channel == mesh.Pool && m.To == w.cash.seat(6).Self })
+			follower := w.cash.seat(6).Self
+			return slices.ContainsFunc(out.Sends, func(m mesh.Message) bool { return m.Channel == mesh.Pool && m.To == follower })
 		}
 		if out := v.Advance(now); spreads(out) != c.spread || out.Complain != c.censored {
 			t.Errorf("%s: spread %v, censored %v", name, spreads(out), out.Complain)
