@@ -48,6 +48,7 @@ const (
 	proposesForgeries lie = "proposes forgeries"
 	replaysBlocks     lie = "proposes old inputs again"
 	dawdles           lie = "dawdles"
+	forcesBlocks      lie = "asks for empty blocks"
 	crawls            lie = "executes blocks slowly"
 )
 
@@ -55,7 +56,7 @@ var lies = []lie{
 	hasTwin, garbles, withholdsVotes, answersPingsLate, complains, misreadsClock, forgesReadings, withholdsShares, forgesShares,
 	signsOtherHeaders, hidesCertificates, forgesCertificate, deniesHistory, forgesRequests, carriesNothing, forgesDeliveries,
 	misstatesPosition, showsRollback, censorsRequests, censorsStreams, censorsRotations, hoardsReadings, proposesForgeries,
-	replaysBlocks, dawdles, misdatesReadings, announcesEarly, forwardsOld, crawls,
+	replaysBlocks, dawdles, misdatesReadings, announcesEarly, forwardsOld, crawls, forcesBlocks,
 }
 
 // liar runs the honest code, and changes what that sends and proposes. Lies made from nothing would mostly fail the first check.

@@ -104,7 +104,7 @@ func (r *replica) step(input func(now time.Time)) {
 			r.step(func(now time.Time) { r.path.Finished(now, task) })
 		})
 	}
-	if out.Wake {
+	if out.Wake || r.liar.does(forcesBlocks) && r.engine.leader != r.view.Validators.Seat(r.key[:]) {
 		e.take(e.core.Wake)
 	}
 	if out.Complain || r.liar.does(complains) && r.chance(10) {
