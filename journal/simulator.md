@@ -37,7 +37,7 @@ then compute that copy's header before it signs, which also shows that none sign
 | distance | 50 µs to 40 ms one way within a ledger, and up to 60 ms between ledgers |
 | speed | every machine alike, with a sync of 0.2 to 30 ms and other work in proportion |
 | faults | crashes, power cuts (also just before a sync), wiped and rewound disks, restores, pauses, starvation, partitions in one or both directions, reset, cut and delayed links, rotations |
-| up to two liars a ledger | 29 lies, told to everyone or to some. A liar runs the honest code, and its messages and proposals are rewritten. A twin is two machines with one key |
+| up to two liars a ledger | 30 lies, told to everyone or to some. A liar runs the honest code, and its messages and proposals are rewritten. A twin is two machines with one key |
 
 Liars never stop, and a client sends a request again only if its validator has stopped. So the validators alone must get
 every request, batch, handover and certificate through. In a calm world each such step has 0.2 s plus a few gaps and round
@@ -52,6 +52,7 @@ The block path's scripted tests passed throughout. They have one liar's trick at
 | --- | --- | --- |
 | Two liars keep the certificates from before a handover, and seal it. The leaver retires, four honest signers are left, and **the ledger stops for good** | 1 seed of 1,500 | sharing a handover only after every earlier certificate, and taking its own certificate from the log |
 | A leader announces certificates that do not exist yet. Its followers think that they lag, so it censors for ever, and honest successors resign | about 1 of 100 | counting only checked certificates |
+| One liar has the engine order empty blocks, each of which puts the leader's timer off. The time stands, and every honest leader is deposed | 1 of 10,000 by accident, then planted | a leader that is not content with the time wants a block |
 | One follower signs a reading for a future height, and the honest leader's blocks are skipped | found by reading, then planted | bounding the height |
 | With no liar, a slow reading overtakes a later one, and a block is skipped | about 1 of 200 | counting the readings in proposals |
 | A ledger that catches up without a block, and has no client, never makes one | 1 of 3,000 | looking again until the engine has caught up |
@@ -63,11 +64,11 @@ ledgers yet, so a world with rotations has four times the usual bound.
 
 ### Bugs planted in the block path
 
-`whole_mutants_test.go` has 42, and `make mutants` runs them. Whole validators catch 34. For the other eight another rule
+`whole_mutants_test.go` has 43, and `make mutants` runs them. Whole validators catch 35. For the other eight another rule
 makes up, or the case is too rare, so a scripted test must fail. A slow leader that does not resign, for one, is replaced
 anyway because its certificates are late.
 
-Eight of the 34 survived the first 400 seeds. One check could never fire: it asked whether the newest overdue block was
+Eight of the 35 survived the first 400 seeds. One check could never fire: it asked whether the newest overdue block was
 four seconds more overdue, and heartbeats always supply a newer one. Nothing checked the readings or the handovers that an
 honest leader proposes. No world was idle, and none was both quick and busy enough to show a wasteful leader.
 

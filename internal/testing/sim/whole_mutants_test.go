@@ -66,6 +66,8 @@ var rarePathMutants = []mutant{
 	breaking(fleet.Tenure, "an unchecked certificate shows that a validator lags", "certify.go",
 		"len(r.words) >= limits.Quorum {", "(len(r.words) >= limits.Quorum || share.GetCertificate() != nil) {"),
 	breaking(fleet.Tenure, "distance and slowness excuse no lull", "judge.go", "leastPatience/4 + 2*(", "leastPatience/4 + 0*("),
+	breaking(fleet.Tenure, "empty blocks give a leader no reason to move the time", "propose.go",
+		"!m.clock.wait.Since.IsZero() ||", ""),
 	breaking(fleet.Ousted, "a forger stays", "judge.go", "m.complain(forging)", ""),
 	breaking(fleet.Ousted, "a dawdler stays", "judge.go", "m.charge(slow, dawdling)", ""),
 	breaking(fleet.Ousted, "a leader may withhold certificates", "certify.go", "m.charge(m.patience(), withholding)", ""),
