@@ -58,9 +58,10 @@ The block path's scripted tests passed throughout. They have one liar's trick at
 | A ledger that catches up without a block, and has no client, never makes one | 1 of 3,000 | looking again until the engine has caught up |
 | Equally slow machines depose their first leader before they know their pace | about 1 of 100 | starting from the widest gap |
 
-Two alarms were false. An election may pass over a live seat, and one honest validator's stale wish lets two liars replace
+Three alarms were false. An election may pass over a live seat, and one honest validator's stale wish lets two liars replace
 one more leader, so a ledger with liars is allowed one such change. A newcomer that leads at once has no links to other
-ledgers yet, so a world with rotations has four times the usual bound.
+ledgers yet, so a world with rotations has four times the usual bound. And a validator that had a block's certificate was
+said to lack it for the moment in which it fetched a snapshot.
 
 ### Bugs planted in the block path
 

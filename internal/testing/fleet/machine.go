@@ -30,7 +30,9 @@ type machine struct {
 	// offset is the error of its clock, and starved is added to the unit of its work.
 	offset, starved time.Duration
 	disk            *disk
-	retired         bool
+	// published is the last height that its latest replica had the certificate of, or a snapshot for.
+	published uint64
+	retired   bool
 	// While it is paused, what falls due waits in stalled.
 	pauses  int
 	stalled []func()

@@ -39,7 +39,7 @@ type replica struct {
 
 func (m *machine) startReplica() {
 	r := &replica{machine: m, certified: m.disk.checkpoint}
-	m.replica = r
+	m.replica, m.published = r, r.certified
 	r.ledger, r.store = m.open(m.disk.checkpoint)
 	r.view = r.ledger.View()
 	m.follow(r.view)
@@ -180,6 +180,7 @@ func (r *replica) propose() (payload []byte) {
 func (r *replica) publish(certificate *wire.Certificate) {
 	r.certified++
 	height := r.certified
+	r.published = height
 	if r.checkCertificate(height, certificate); r.chain[height].Checkpoint {
 		r.later(r.takes(20*syncUnits), func() { r.save(height) })
 	}

@@ -188,7 +188,7 @@ func (g *group) lastOverdue(longer time.Duration) *block {
 func (g *group) checkEffects(old, joined, oldest *block) {
 	view := g.tip().View
 	for _, m := range g.seated() {
-		if m.honest() && old.View.Height > 0 && (m.replica == nil || m.replica.certified < old.View.Height) {
+		if m.honest() && m.published < old.View.Height {
 			g.violate(InStep, "%s lacks the certificate of block %d, from %v", m.member.Name, old.View.Height, old.at)
 		}
 	}
