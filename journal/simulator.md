@@ -75,7 +75,8 @@ honest leader proposes. No world was idle, and none was both quick and busy enou
 
 ### The long run
 
-LONGRUN
+At e8ab9d0, 10,000 seeds took 336 s on eight cores of a busy machine. They had 1,183,713 blocks, 145 million messages,
+18,633 handovers and 20,417 power cuts. One seed showed the liar that asks for empty blocks, and three the last false alarm.
 
 ### What it leaves out
 
