@@ -137,11 +137,13 @@ func (g *governor) membership(ctx context.Context) {
 // upgrade changes the contract under the trees in flight, and then lets few of them be.
 func (g *governor) upgrade(ctx context.Context) {
 	for version := 2; version <= 4 && g.err == nil; version++ {
-		drafts := g.drafts(version - 1)
+		dated := g.draft(0)
+		time.Sleep(soon) // A ledger's time may be this far behind, and an upgrade is dated by it.
+		drafts := map[string]client.Call{"its date": dated, "a version": g.draft(version - 1)}
 		g.err = g.deploy(ctx, version)
-		for _, draft := range drafts {
+		for binding, draft := range drafts {
 			_, err := g.spare.Do(ctx, draft)
-			g.expect(record.Governed, "a draft from before an upgrade", answer(err), "invalid")
+			g.expect(record.Governed, "a draft from before an upgrade that names "+binding, answer(err), "invalid")
 		}
 		call := g.own.call(&segment{g.ledger, []step{{Op: "version"}}})
 		call.Plan.Doom, call.Plan.Calm = "version"+strconv.Itoa(version), true

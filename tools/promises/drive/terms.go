@@ -69,14 +69,11 @@ func (g *governor) expulsion(ctx context.Context) {
 	try("a call from a ledger that was let back", out, g.ledger, record.Accepted)
 }
 
-// drafts returns one trial that binds the probe's version by its number, and one that binds it by the time.
-func (g *governor) drafts(version int) (drafts []client.Call) {
-	for _, number := range []uint32{uint32(version), 0} {
-		call := g.doomed(g.other(0), g.signers[member(1)], g.signers[member(2)])
-		call.ContractVersion = number
-		drafts = append(drafts, drafted(g.main.Trust().Consortium(), call))
-	}
-	return drafts
+// draft returns a trial that binds the probe's version by its number, or by the time if that is zero.
+func (g *governor) draft(version int) client.Call {
+	call := g.doomed(g.other(0), g.signers[member(1)], g.signers[member(2)])
+	call.ContractVersion = uint32(version)
+	return drafted(g.main.Trust().Consortium(), call)
 }
 
 // tryCursors gives each ledger a cursor from its own future, and one from another ledger.
