@@ -77,6 +77,8 @@ honest leader proposes. No world was idle, and none was both quick and busy enou
 
 At e8ab9d0, 10,000 seeds took 336 s on eight cores of a busy machine. They had 1,183,713 blocks, 145 million messages,
 18,633 handovers and 20,417 power cuts. One seed showed the liar that asks for empty blocks, and three the last false alarm.
+At 359a398 with that fault mended and that lie added, the first 10,000 seeds passed in 303 s on seven cores, and 200 with
+BLS in 24 s.
 
 ### What it leaves out
 
