@@ -86,8 +86,6 @@ const (
 	JamBatches = 8192
 	JamBytes   = 16 << 20
 	Backlog    = 2 * JamBatches // so no stream has more unconsumed batches than this
-	// ArchivedBlockBytes is the most statements of one block that a validator copies from another's archive.
-	ArchivedBlockBytes = 64 << 20
 )
 
 // Secrets and keys in messages between ledgers.

@@ -66,7 +66,7 @@ type Key = [ed25519.PublicKeySize]byte
 // Channel says which part of a validator a message is for.
 type Channel byte
 
-// Validators of another ledger are heard, and spoken to, only on Relay and Strain.
+// Validators of another ledger are heard, and spoken to, only on Relay.
 const (
 	ping Channel = iota
 	Order
@@ -76,14 +76,13 @@ const (
 	Snapshot
 	Archive
 	Relay
-	Strain
 	channels
 
 	choice Channel = 254
 	pong   Channel = 255
 )
 
-func (c Channel) crossesLedgers() bool { return c == Relay || c == Strain }
+func (c Channel) crossesLedgers() bool { return c == Relay }
 
 // Peer is the authenticated sender of a message. It may be lying.
 type Peer struct {
