@@ -86,9 +86,9 @@ The shell is written a second time, as events, so a race between the real gorout
 the archive and snapshots are models, and work takes a time that does not depend on a block's size. A power cut loses all
 that was not synced; torn writes and false votes are in the engine's own simulator. CometBFT is not run.
 
-One case is reasoned and not mended. Certificates reach the disk only with a checkpoint. If every honest validator loses
-power after a leaver has retired, but before the checkpoint that seals its handover, the old epoch's last blocks need
-shares again, and two liars can then withhold theirs.
+One more case was found by reasoning. Certificates reach the disk only with a checkpoint. If every honest validator lost
+power after a leaver had retired, but before the checkpoint that seals its handover, the old epoch's last blocks would need
+shares again, and two liars could withhold theirs. So a leaver now waits until three seats have written that checkpoint.
 
 ## The faulty ledger
 

@@ -55,5 +55,6 @@ The standard mix at 3,000 deals a second for 60 s, alternating with 84d74fa on o
 CPU-ms a deal at 5e23451, against 6.36 and 5.79. That is 11% more in the mean, and follows the number of blocks, which pacing raised from 55
 and 43 a second to 62 and 67. p99 was 230 and 202 ms against 308 and 362. No deal was refused.
 
-A third run of *each* commit failed its audit with half a million violations. The pattern fits a step of that machine's wall clock, which the
-audit compares with the driver's monotonic one. See [audit.md](audit.md).
+A third run of *each* commit failed its audit with half a million violations. We suspected a step of that machine's wall clock, since the
+audit compares the ledgers' times with the driver's monotonic one. Stepping a machine's clock by 20 s during a run gave the same kinds of violation
+in like proportions. We did not observe the step itself. `bench` now watches for one, and says so first.

@@ -82,7 +82,9 @@ type HealthResponse struct {
 	// It is copying older ones from the other validators, or has yet to ask them all.
 	HistoryCopying bool `protobuf:"varint,13,opt,name=history_copying,json=historyCopying,proto3" json:"history_copying,omitempty"`
 	// It answers new calls with busy, since its own disk is nearly full, or those of three seats are.
-	DiskFull      bool `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	DiskFull bool `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// The newest epoch whose handover it has on disk, with the certificates of all the blocks before.
+	SavedEpoch    uint64 `protobuf:"varint,14,opt,name=saved_epoch,json=savedEpoch,proto3" json:"saved_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +208,13 @@ func (x *HealthResponse) GetDiskFull() bool {
 		return x.DiskFull
 	}
 	return false
+}
+
+func (x *HealthResponse) GetSavedEpoch() uint64 {
+	if x != nil {
+		return x.SavedEpoch
+	}
+	return 0
 }
 
 type HandoversRequest struct {
@@ -1467,7 +1476,7 @@ var File_calltree_v1_api_proto protoreflect.FileDescriptor
 const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"\x0f\n" +
-	"\rHealthRequest\"\xf9\x02\n" +
+	"\rHealthRequest\"\x9a\x03\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -1482,7 +1491,9 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	" \x01(\x04R\vhistoryFrom\x12#\n" +
 	"\rhistory_whole\x18\v \x01(\bR\fhistoryWhole\x12'\n" +
 	"\x0fhistory_copying\x18\r \x01(\bR\x0ehistoryCopying\x12\x1b\n" +
-	"\tdisk_full\x18\f \x01(\bR\bdiskFull\"(\n" +
+	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12\x1f\n" +
+	"\vsaved_epoch\x18\x0e \x01(\x04R\n" +
+	"savedEpoch\"(\n" +
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"K\n" +
 	"\x11HandoversResponse\x126\n" +

@@ -82,6 +82,11 @@ func (m *HealthResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SavedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedEpoch))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.HistoryCopying {
 		i--
 		if m.HistoryCopying {
@@ -1372,6 +1377,9 @@ func (m *HealthResponse) SizeVT() (n int) {
 	if m.HistoryCopying {
 		n += 2
 	}
+	if m.SavedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavedEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2194,6 +2202,25 @@ func (m *HealthResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HistoryCopying = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedEpoch", wireType)
+			}
+			m.SavedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5274,6 +5301,25 @@ func (m *HealthResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HistoryCopying = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedEpoch", wireType)
+			}
+			m.SavedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

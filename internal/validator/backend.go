@@ -26,7 +26,7 @@ func (b backend) Health() *wire.HealthResponse {
 	if r := b.current.Load(); r != nil {
 		holding := r.backfill.Holding()
 		reply.HistoryFrom, reply.HistoryWhole, reply.HistoryCopying = holding.From, holding.Whole, holding.Copying
-		reply.DiskFull = r.space.refusing.Load()
+		reply.DiskFull, reply.SavedEpoch = r.space.refusing.Load(), r.savedEpoch.Load()
 	}
 	return reply
 }

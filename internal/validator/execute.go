@@ -116,7 +116,7 @@ func (r *replica) execute(payload []byte, block *ledger.Block) (done *executed, 
 			record: &nodepb.Checkpoint{
 				Consortium: r.consortium, Ledger: r.ledgerName, Height: result.View.Height, Saved: r.ledger.Save(),
 			},
-			writes: r.store.Freeze(),
+			writes: r.store.Freeze(), handovers: len(result.View.Handovers),
 		}
 	}
 	return done, nil

@@ -25,6 +25,7 @@ type checkpoint struct {
 	record      *nodepb.Checkpoint
 	writes      *store.Frozen
 	syncArchive func() error
+	handovers   int
 	// logged is how much the engine's log has grown since the replica started.
 	logged int64
 	// overtaken is closed when the next checkpoint is waiting.
@@ -119,6 +120,7 @@ func (r *replica) persist(ctx context.Context) error {
 			return err
 		}
 		<-r.unwritten
+		r.savedEpoch.Store(uint64(next.handovers))
 		r.metrics.observe(phaseCheckpoint, began)
 
 		offered := r.snapshots.Add(next.record.GetHeight(), r.store.Snapshot())

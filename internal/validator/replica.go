@@ -57,6 +57,8 @@ type replica struct {
 	view    atomic.Pointer[ledger.View]
 	// signing is set once a header that this validator signed has been certified.
 	signing atomic.Bool
+	// savedEpoch counts the handovers in the last checkpoint that is on disk.
+	savedEpoch atomic.Uint64
 
 	// executing guards the ledger, the store and contention. The ledger is nil once the replica has stopped.
 	executing  sync.Mutex
@@ -102,6 +104,7 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 	view := r.ledger.View()
 	r.view.Store(view)
+	r.savedEpoch.Store(uint64(len(view.Handovers)))
 	r.follow(view)
 	r.space.fullAt = map[mesh.Key]time.Time{}
 	if err := r.measureSpace(); err != nil {

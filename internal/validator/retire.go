@@ -88,7 +88,8 @@ func keep(ctx context.Context, config Config) error {
 		return err
 	}
 	return keeper.Run(ctx, keeper.Config{
-		Consortium: config.Genesis.ID, Retirement: &retirement, Archive: past, Listener: listener, Dialer: config.dialer(), Log: config.Log,
+		Consortium: config.Genesis.ID, Retirement: &retirement, Archive: past, Listener: listener,
+		Dialer: config.dialer(), Log: config.Log,
 	})
 }
 

@@ -4,10 +4,14 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/client"
@@ -95,7 +99,9 @@ func TestLiarsCannotRetireALeaverBeforeItHasSigned(t *testing.T) {
 				greeter, err := mesh.New(mesh.Config{
 					Consortium: leaver.Genesis.ID, Name: "liar", Key: liars[0].Keys.Node, Listener: listener,
 					Verifier: certify.NewVerifier(), Log: quiet,
-					Roster: mesh.Roster{Validators: next, Guests: []*wire.Validator{leaver.public}, Handovers: []*wire.Certificate{handover.Load()}},
+					Roster: mesh.Roster{
+						Validators: next, Guests: []*wire.Validator{leaver.public}, Handovers: []*wire.Certificate{handover.Load()},
+					},
 				})
 				c.must(err)
 				go func() { _ = greeter.Run(c.ctx, deaf{}) }()
@@ -111,4 +117,37 @@ func TestLiarsCannotRetireALeaverBeforeItHasSigned(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Until a checkpoint has the old epoch's last certificates, a power cut would make the ledger need the leaver's shares again.
+func TestALeaverKeepsItsKeysUntilItsHandoverIsOnDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	unblocked := make(chan struct{})
+	unblock := sync.OnceFunc(func() { close(unblocked) })
+	defer unblock()
+	slow := func(v *seated) {
+		v.LogBytes, v.Files = 0, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+			if syncs && strings.Contains(op.Path, "/archive/") && v.health().Epoch > 0 {
+				<-unblocked
+			}
+			return nil
+		}))
+	}
+	for _, v := range c.seats {
+		slow(v)
+	}
+	c.start(c.seats...)
+	c.ready(c.seats...)
+	leaver, newcomer := c.seats[3], c.approve(3)
+	slow(newcomer)
+	c.start(newcomer)
+	c.until("the epoch has changed", func() bool { return c.seats[0].health().Epoch > 0 })
+	c.add(0)
+	if time.Sleep(1500 * time.Millisecond); leaver.erased.Load() {
+		t.Error("the leaver erased its keys while no seat had the handover on disk")
+	}
+	unblock()
+	c.until("the leaver has erased its keys", leaver.erased.Load)
 }

@@ -40,7 +40,8 @@ func TestTheFastPathTakesFewMessagesAndChecks(t *testing.T) {
 	w.cash.load(time.Second, "fx put")
 	blocks := len(w.cash.blocks) + len(w.fx.blocks) - before + 2 // One of each ledger may have been under way.
 	// Each block has one delivery, six shares and six certificates. Its leader checks deliveries once, and shares once.
-	if m := w.messages; m[mesh.Relay] > blocks || m[mesh.Shares] > 12*blocks || m[mesh.Clock]+m[mesh.Pool] > 0 || w.checks > 2*blocks {
+	m := w.messages
+	if m[mesh.Relay] > blocks || m[mesh.Shares] > 12*blocks || m[mesh.Clock]+m[mesh.Pool] > 0 || w.checks > 2*blocks {
 		t.Errorf("%d blocks took %d checks, and these messages: %v", blocks, w.checks, m)
 	}
 	w.settle()
@@ -235,7 +236,8 @@ func TestABacklogArrivesInPartsAfterAPartition(t *testing.T) {
 	const silence = 10 * time.Second
 	w.run(silence)
 	// The ledger's own probes are pushed too.
-	if messages := w.messages[mesh.Relay]; w.bytes[mesh.Relay] > 300*messages || messages > (limits.Seats+1)*int(silence/silentEvery) {
+	messages := w.messages[mesh.Relay]
+	if w.bytes[mesh.Relay] > 300*messages || messages > (limits.Seats+1)*int(silence/silentEvery) {
 		t.Errorf("a silent ledger was sent %d messages, of %d bytes", messages, w.bytes[mesh.Relay])
 	}
 	sent := w.cash.View().Peers["fx"].Sent

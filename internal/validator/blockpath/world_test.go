@@ -147,7 +147,8 @@ func (w *world) forget() {
 
 func (w *world) after(wait time.Duration, run func()) {
 	at := w.now.Add(wait)
-	w.events = slices.Insert(w.events, sort.Search(len(w.events), func(i int) bool { return !w.events[i].at.After(at) }), event{at, run})
+	place := sort.Search(len(w.events), func(i int) bool { return !w.events[i].at.After(at) })
+	w.events = slices.Insert(w.events, place, event{at, run})
 }
 
 func (w *world) run(length time.Duration) {

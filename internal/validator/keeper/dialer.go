@@ -45,11 +45,13 @@ func (d Dialer) client(config *tls.Config) *http.Client {
 	}
 }
 
-// Sealed reports whether the handover to a set is in the ledger's log. Its certificate does not show that, since liars
-// can make one with shares that they keep from the others. Three seats' word does.
+// Sealed reports whether the handover to a set will outlast any power cut. Its certificate does not show that, since liars
+// can make one with shares that they keep from the others. Nor does its place in the log, since certificates reach the disk
+// only with a checkpoint. Three seats' word that they have written that checkpoint does.
 func (d Dialer) Sealed(ctx context.Context, set *wire.ValidatorSet) bool {
 	return len(d.poll(ctx, set, func(ctx context.Context, seat wireconnect.ValidatorServiceClient) bool {
-		return len(handoversAfter(ctx, seat, set.GetEpoch()-1)) > 0
+		health, err := seat.Health(ctx, connect.NewRequest(&wire.HealthRequest{}))
+		return err == nil && health.Msg.GetSavedEpoch() >= set.GetEpoch()
 	})) > limits.Faulty
 }
 
