@@ -162,16 +162,21 @@ func (r *Replica) intend(s *simplexpb.Statement) {
 // sync makes the log durable, and reports whether it could. A replica that takes part adds its pledge first. The pledge
 // reserves the vote for a block in the present slot, so that vote will need no sync of its own.
 func (r *Replica) sync() bool {
+	reserved := r.reserved
 	if r.inStep() {
-		r.reserved = max(r.reserved, r.slot())
+		reserved = max(reserved, r.slot())
 		r.log.SetPledge(&simplexpb.Pledge{
-			Epoch: r.number, Voted: r.reserved, Skipped: r.skippedSlot, Notarization: r.notarized.proof, Skip: r.skipCertificate(),
+			Epoch: r.number, Voted: reserved, Skipped: r.skippedSlot, Notarization: r.notarized.proof, Skip: r.skipCertificate(),
 		})
 	}
 	began := r.host.Now()
 	err := r.log.Sync()
 	r.noteSync(r.host.Now() - began)
-	return !r.fail(err)
+	if r.fail(err) {
+		return false
+	}
+	r.reserved = reserved
+	return true
 }
 
 func (r *Replica) needsSync(s *simplexpb.Statement) bool {
