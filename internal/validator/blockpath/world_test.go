@@ -438,7 +438,8 @@ func (l *toy) rotate(seat int) {
 	l.w.t.Helper()
 	l.w.calls++
 	newcomer, leaver := testbed.Validator(fmt.Sprint("newcomer", l.w.calls)), l.seat(seat)
-	decree := l.Decree(&wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: uint32(seat), Newcomer: newcomer}}})
+	rotation := &wire.Rotation{Seat: uint32(seat), Newcomer: newcomer}
+	decree := l.Decree(&wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: rotation}})
 	l.start(newcomer.GetName(), 0)
 	v := l.seat((seat + 1) % limits.Seats)
 	v.step(func() { v.Submit(l.w.now, []pool.Request{{Kind: pool.Decree, Raw: decree}}) })
