@@ -25,8 +25,7 @@ None forks a ledger while at most two validators are faulty. Each has a test tha
 | A deposed leader left its last slot with split votes. Ending that took a doubled timeout, which also deposed the honest successor | two pauses of 766 ms in `lying-leaders:garbage` | the slot is skipped at once |
 | A starter that had lost its disk could abstain too little. It counted the answer of a validator that was replaying an earlier epoch, and as a guest took four answers of seven | reading the argument against restarts and handovers | such a validator does not echo, and a guest needs five |
 | With only five up, leaders kept timing out while one of them replayed, and the timeout doubled to 5 s. The first block then took up to 10 s more | the independent check's runs with four disks lost, then a scripted test | a validator that is catching up shares no wish. Not backing off for a seat that had never spoken was tried first, and did not help |
-
-Seeds 1 to 100,000 passed before the last of these, and 1 to 75,000 after it.
+| A replica signed a vote that its disk did not cover. A sync for delivery failed after the slot had been reserved in memory, so the vote seemed to need no sync. The earlier error then kept the signature from being sent | seed 20,622 | a slot is reserved only once the sync has succeeded |
 
 ## Tests that were wrong
 
@@ -35,5 +34,6 @@ Seeds 1 to 100,000 passed before the last of these, and 1 to 75,000 after it.
 | the simulator's message filter | it stripped certificates from an answer and left its nonce, which no network can do, and so showed a starter a false tip (seed 271) | an answer that loses a part loses its nonce |
 | the simulator's calm | it went on pruning 60 ms behind the tip, so that no snapshot was of use by the time that it was installed (seed 2807) | pruning lags by 5 s once the faults stop |
 | the simulator's check of abstaining | it compared slots across epochs, so it objected to a first vote in a late slot of an old epoch by a validator that had forgotten a vote in the next one (seed 184,359) | it objects to any vote at or before a forgotten slot of the same epoch |
+| the simulator's disk | it took a file's unsynced range to begin at the first write since the last sync. A sealed file ends with an unsynced record, so when it was reused from offset 0, the first sync kept nothing and a synced pledge was lost (seed 53,950). I first suspected the log's salts and file numbers | the range begins at the lowest offset written |
 | `TestSlowExecutionDeposesNobody` | it gave single blocks up to 400 ms where the mean was 78, and passed a 250 ms timeout by luck. A leader that alone stalls for a whole timeout is meant to be replaced | every block takes 400 to 800 ms on every validator. A review found that weaker, and noted that the least timeout fell to 180 ms in the same commit. So it also has uneven validators, and a leader that alone stalls, for up to nine tenths of the timeout |
 | `TestSlowLinksSettleOnOneLeader` | its application complained of censorship after 3 s, which is less than a block takes on its slowest links | it complains after 3 s plus ten delays |

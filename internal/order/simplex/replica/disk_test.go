@@ -127,7 +127,7 @@ func (h handle) WriteAt(data []byte, offset int64) (int, error) {
 		data = data[:h.disk.writes%(len(data)+1)]
 	}
 	f := h.file
-	if f.dirtyFrom == f.dirtyTo {
+	if f.dirtyFrom == f.dirtyTo || int(offset) < f.dirtyFrom {
 		f.dirtyFrom = int(offset)
 	}
 	f.data, f.dirtyTo = overwrite(f.data, int(offset), data), max(f.dirtyTo, int(offset)+len(data))

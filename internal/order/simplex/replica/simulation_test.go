@@ -59,6 +59,14 @@ func play(t *testing.T, w *world, script func(*world)) {
 	}
 }
 
+// In the first world a sync fails just before a vote. In the second, a reused file is written from its start while its
+// end is unsynced, and then the power is cut.
+func TestWorldsWithRareDiskFaults(t *testing.T) {
+	for _, seed := range []uint64{20622, 53950} {
+		play(t, newWorld(seed), simulate)
+	}
+}
+
 func TestSeedReplaysItsWorld(t *testing.T) {
 	for seed := range uint64(10) {
 		first, second := newWorld(seed), newWorld(seed)
