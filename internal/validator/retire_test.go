@@ -135,12 +135,15 @@ func TestALeaverKeepsItsKeysUntilItsHandoverIsOnDisk(t *testing.T) {
 			return nil
 		}))
 	}
+	leaver := c.seats[3]
 	for _, v := range c.seats {
-		slow(v)
+		if v != leaver {
+			slow(v)
+		}
 	}
 	c.start(c.seats...)
 	c.ready(c.seats...)
-	leaver, newcomer := c.seats[3], c.approve(3)
+	newcomer := c.approve(3)
 	slow(newcomer)
 	c.start(newcomer)
 	c.until("the epoch has changed", func() bool { return c.seats[0].health().Epoch > 0 })
