@@ -1,13 +1,14 @@
 # An independent check
 
-`promises/` checks calltree from the outside. Its authors read the starting design, the scenario, the manual, the `.proto`
+`tools/promises` checks calltree from the outside. Its authors read the starting design, the scenario, the manual, the `.proto`
 files and the public packages' documentation, and none of the system's code. It imports only public packages, and reaches
-validators only through the SDK, the API and the command line.
+validators only through the SDK, the API and the command line. The trials of [format 2](#format-2) were added by a checker
+that had read the code, and had written none of it.
 
 ```sh
 make build && go build -o bin/ ./tools/promises
 bin/promises --seed 2                  # six devnets; --only N runs one
-sudo ENGINE=comet SCHEME=bls tools/machines.sh with /tmp/machines 7 2 2G promises/hosts.sh /tmp/results 2
+sudo ENGINE=comet SCHEME=bls tools/machines.sh with /tmp/machines 7 2 2G tools/promises/hosts.sh /tmp/results 2
 go test ./tools/promises/...                 # plants violations in a record, and expects each to be caught
 ```
 
@@ -34,7 +35,7 @@ so that the released binary and the liar can both run it.
 | --- | --- |
 | crashes | every leader killed, then paused; one ledger killed, and one paused, whole; all four killed at once; two disks wiped and two rewound, the leader's among them; a bit flipped in every file of one validator's state and archive, and of another's log; `isolate`, `cut` and `split`, and one `isolate` that outlasts every deadline and lease; two rotations, one of a leader during a cut; two clocks an hour ahead, two an hour behind, and three ahead in turn |
 | liars | two on each of the four ledgers, of each of the seven kinds in turn, placed so as to take the lead, with a partition or a rotation in each round |
-| changes | a member with a P-256 key admitted, re-keyed, made an auditor, demoted and removed; decrees that are short, rival or replayed; three upgrades of the contract; tight limits; a retention of one second; then all seven seats of a busy ledger and of an idle one replaced |
+| changes | a member with a P-256 key admitted, re-keyed, made an auditor, demoted and removed; one name under two keys on two ledgers; a healthy ledger expelled and let back; decrees that are short, rival or replayed; three upgrades of the contract, with drafts waiting; tight limits; a retention of one second; then all seven seats of a busy ledger and of an idle one replaced |
 
 **On stand-in machines**, `hosts.sh` founds a consortium with the commands of [operating.md](../docs/operating.md). Each of
 seven has its own address, user, two cores and file system, and one validator of every ledger. They share a kernel, a clock
@@ -45,7 +46,7 @@ seven seats of a ledger replaced, each followed by a power loss. Block logs are 
 A wrong clock there is an offset in what the validator reports, since one kernel has one time.
 
 **On real machines** the same mode only loads, records and judges, while something else applies the faults. Found the
-consortium with `tools/consortium.sh`, with 200 accounts and a cargo for every five calls, and deploy `promises/drive/probe.star`
+consortium with `tools/consortium.sh`, with 200 accounts and a cargo for every five calls, and deploy `tools/promises/drive/probe.star`
 as `probe` on `cash`, `title`, `customs` and `fx`. Every fault must have been undone when the command ends:
 
 ```sh
@@ -81,14 +82,17 @@ leavers' keys and disks were searched afterwards on each machine. Full disks, ba
 | `released` | Holds are released soon after the root is reachable, with or without the client: here, 2 s after a long partition heals under load, and 2 s past the longest deadline at the end. Whatever the faults, none outlasts its deadline by two round trips from its root | design 4 |
 | `contained` | Calls that need a missing ledger are refused in its name within 6 s, and the others carry on | README, limits |
 | `answered` | No call is dropped, a refusal has a retryable code, calls commit once the faults end, and five validators are enough | design 5, guarantees |
-| `once` | An attempt has one outcome, at most one attempt of an id commits, a resend repeats the outcome, and ids belong to their submitter. A forgotten id is "too old to tell", even after the retention is raised | design 5, protocol |
+| `once` | An attempt has one outcome, at most one attempt of an id commits, a resend repeats the outcome, and ids belong to their submitter. A UUIDv7 of a month ago is "too old to tell" | design 5, protocol |
 | `durable` | No two blocks at one height. What was saved stays in `History` and `Status`. All seven validators end with one state, and none crashes | design 6 |
 | | History followed live, by cursor, is the history read afterwards: in order, each entry once, even with no founder left | sdk, validator |
 | | A damaged, full, lost or restored disk needs only what the manual says, and the runbook loses nothing | validator, operating |
+| | History lists no read and no repeat. A cursor from the future or from another ledger is refused | sdk |
 | `private` | A member sees only the calls that it signed, all of them, and only the keys that the contract allows. Validators send no more than that | contracts, sdk |
 | | Only auditors get exports, holds and everyone's history. A permit is good only for its signer, method, ledger and time | api |
 | | A dry run shows no hidden key, a refusal names no rival, leaves are salted, metrics show no business, and a ledger stores no payment that it has no part in | sdk, protocol, validator |
 | `governed` | A change needs five approvals and is enacted at most once. Admission, a new key, demotion and removal hold at once, and after a restart | operating |
+| | Each ledger applies its own membership, by key. An expulsion refuses calls both ways, splits no tree, and can be undone | design 7, operating |
+| | A draft is rejected once its contract has been upgraded, and an outcome names the version that ran | sdk |
 | `guarded` | A call that is malformed, past a limit or not signed as the API says is turned away, and changes nothing | api, limits |
 
 Certificates are checked with the standard library's Ed25519 and CIRCL's pairing, which the validators do not use.
@@ -99,6 +103,9 @@ Certificates are checked with the standard library's Ed25519 and CIRCL's pairing
 - That a returning validator does not *vote* before it has caught up. Only the consequences would show.
 - Freedom from starvation, fair shares under overload, and how soon a bad leader goes.
 - Whole ledgers whose clocks disagree, pruned history, five or more lost disks, and a ledger that is rolled back.
+- A wholly faulty ledger, which only the simulator has, and settlements, which `TestExpulsionRunbook` makes on real processes.
+- Ids past their retention. A retention that is shortened takes a quarter of an hour to catch up, which outlasts a run, so
+  `TestAnInvoiceIsPaidOnceLongAfterItsRetention` founds a ledger with a short one.
 - Ledgers that join later; upgrades of the binary and of Go contracts; HSMs; most limits of the API; other SDKs; speed.
 
 ## The record
@@ -213,3 +220,88 @@ second runs in simulated time, so what a flood of offers costs in CPU is still u
 it. Across a 200 ms link the old payers could send at most about 30 a second, and could fall into step and leave no tree in
 flight at the switch; the new load cannot. `await` is stricter: it needs a payment sent after it began, and has a time limit.
 
+
+## Format 2
+
+### Runs
+
+All were on one shared machine, with BLS, at 100 calls a second unless stated. Each `bench` run lasted 20 or 45 s, at 100
+deals a second on Simplex and 50 on CometBFT, and was judged by its audit and by the scenario's checker. The fourteen
+workloads are `random`, `kill-ledgers`, `wipe`, `rewind`, `skew`, `isolate:pool`, `rotate-all` and the seven `lying-leaders`.
+
+| commit | seeds | runs | faults | calls | reads | trials | receipts | violations | `bench` runs that passed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2d2041b | 700 to 709 | 8 | 540 | 41,577 | 40,740 | 2,306 | 279,363 | 2, both crashes of the forging liar | |
+| e8ab9d0, at 300 calls a second, two runs with Ed25519 | 710 to 713 | 6 | 466 | 106,253 | 104,472 | 1,683 | 675,821 | 0 | 9 of 9, on Simplex with 40 ms between validators |
+| **c83f6ca, the final repeat** | 800, 801 | 6 | 404 | 32,530 | 32,080 | 1,770 | 219,216 | 0 | 28 of 28 |
+
+The final repeat met each of the three troubles, and each workload, on both engines, with its data on a disk. The earlier
+judged runs of `promises` kept theirs in memory.
+
+The first pass was on 663a5f9, with seeds 700 and 701. Two of its six scenarios were clean, and the other four met the faults below.
+Of its 28 `bench` runs, one failed its audit because the forging liar crashed. The scenario's checker passed all of them.
+
+### Faults found
+
+**Two liars and a rotation stopped a ledger for good** (663a5f9, seed 701, scenario 4). The liars signed no header for the
+others, and made certificates only for themselves. Four honest seats signed the handover at height 475 while they still
+lacked the certificates of 473 and 474. The leaver retired without having shared those two, and the honest seats stopped
+64 blocks later. No answer was wrong. e087ab4 had fixed this by the time that it was understood. The seed has passed since,
+and so have 36 rotations under such liars.
+
+**The forging liar crashed** on the relay message that carries only a share, so forging runs went on without their liars
+whenever the links were slow. It now forges those too.
+
+**A draft that was bound by its date ran on the next version** (663a5f9, seed 700, scenario 6). An upgrade is dated by the
+ledger's time, which lags the preparer's clock. Slack in that comparison would reject drafts that are made just after a
+deployment, so the window stays. The check now leaves two seconds between such a draft and the upgrade, which is a
+relaxation. It leaves none for a draft that names a version.
+
+**`health --wait` failed on any disk that was nine tenths full**, though 23 GB were free, and three runs could not be
+judged for that. A filling disk no longer makes a ledger unhealthy.
+
+Once, at a load average of 180 on 32 cores, no money crossed ledgers on CometBFT in the second half of a partition (seed 700,
+scenario 2). Four-second deadlines were being missed before the partition too, and the seed passed on a quieter machine.
+
+### Whether the tests guard the fixes
+
+Some fifty fixes were removed one at a time, through a compiler overlay. The archive's sync, the lease before a commit,
+escrow's lowest running sum and both checks of a result's token are now each caught by a test. These were not caught by their
+own package's tests. The simulator was not run against them.
+
+| removed | now caught by |
+| --- | --- |
+| refusing a call whose lease is over | `TestACallAfterItsLeaseHoldsNothing` |
+| the limit on a result's size | `TestAResultPastTheLimitIsDropped` |
+| the limit on hops | `TestACallWithOversizedHopsIsDropped` |
+| ignoring an expelled ledger's result | `TestAnExpelledLedgerCannotAnswerAForwardedCall` |
+| the API server's limit on strangers' bytes | `TestStrangersStalledUploadsAreCutOff` |
+| taking a time out of a zone other than UTC | `TestATimeIsNotInTheZoneOfAMachineEastOfGreenwich` |
+| refusing an expelled ledger's call on arrival | nothing. Its tree commits nothing even so, which `TestAnExpelledLedgerCannotCallInAHealthyRootsTree` checks |
+
+Reruns are metered, but still quadratic. Ten methods that each wait for 250, 500 or 1,000 keys in turn cost 1.0, 3.5 and
+13.9 s of execution.
+
+### Changed tests
+
+Each was compared with its version at 84d74fa, or with the failing test that reported its fault.
+
+| test | verdict |
+| --- | --- |
+| those of trust, clocks and the meter | As strict or stricter: most now demand a commit or exact balances, where they demanded only a sum. `TestOneStampCannotBreakSerializability` also passes if any stamp is believed, and `TestAResultWithManyHopsIsDropped` without the limit on hops. Other tests catch both |
+| the `leases` transcript | Weaker by itself. It showed a root refusing because of a stamp, and its root is now refused as `unavailable` first. `TestWhatDependsOnALapseWaitsForTheRootsDeadline` and `TestARootCommitsOnlyWithinTheLease` cover that rule, and fail without it |
+| the `tree` transcript | Stricter, since the root waits for each vote. Its forwards now add constant fields, so it no longer shows a field that was read from the state. The outside check does that |
+| the other transcripts | As strict. They differ in votes, in the order of holds, and in an id that now answers for good |
+| `TestLogicalTimeAdvancesAfterALeapWithoutRatcheting` | Rightly gone, with logical time. The test of a jump of a year demands more |
+| `TestIdleLedgerIsSilent` | Rightly gone, for heartbeats. Its successor bounds blocks and messages |
+| `TestNewcomerTakesNoSeatWithoutTheArchive` | Rightly gone: the rule is now the opposite. `TestHistoryOutlastsRotationsThatAreQuickerThanCopying` guards what it protected |
+| the two tests of when a newcomer stops copying | As strict. It never gives up now, and one test has both cases |
+| two of the operators' tests | Stricter. They admit a member to the second ledger, and one first shows that her call is rejected without that |
+| old receipts | A promise was narrowed, and the changelog says so: a verifier that has seen a handover needs the receipt renewed. The tests are as strict on that, and add forgeries at every height |
+| the kinds of error for bad calls | As strict. Only the expected kind changed, and the codes and causes are still checked |
+| `TestChargesArePinned` | As strict. The 687 steps stand, and 3 more are for `method`, which was a stand-in |
+| the simulator's floor for coverage | It applies from 500 seeds, which is the default, and no longer from 100. It asks for far more cases |
+| the simulator's three allowances | The first two follow from the design. So no world has both dated ids and a clock jump, which only two tests of the ledger cover. The third is a real exception to promise 4: a ledger whose clocks are seconds behind can leave decisions unconsumed |
+| Simplex's check of durability | It follows the new rule, and demands a sync before a vote to finalize where it demanded one before a vote to notarize. It now also covers ancestors, and its planted bug is still caught |
+| the two tests of strain between ledgers | Gone with that message. No successor was found that shows a root slowing down for an overloaded participant |
+| the throttle against another ledger's word | It had gone with its package, and is back as `TestAnotherLedgersWordCannotLowerTheLimitOnCalls` |
