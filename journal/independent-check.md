@@ -234,6 +234,7 @@ workloads are `random`, `kill-ledgers`, `wipe`, `rewind`, `skew`, `isolate:pool`
 | 2d2041b | 700 to 709 | 8 | 540 | 41,577 | 40,740 | 2,306 | 279,363 | 2, both crashes of the forging liar | |
 | e8ab9d0, at 300 calls a second, two runs with Ed25519 | 710 to 713 | 6 | 466 | 106,253 | 104,472 | 1,683 | 675,821 | 0 | 9 of 9, on Simplex with 40 ms between validators |
 | **c83f6ca, the final repeat** | 800, 801 | 6 | 404 | 32,530 | 32,080 | 1,770 | 219,216 | 0 | 28 of 28 |
+| 8ff7056, after two late fixes: Simplex's three troubles, and liars on CometBFT | 900, 901 | 4 | 300 | 22,681 | 22,306 | 1,155 | 154,210 | 0 | |
 
 The final repeat met each of the three troubles, and each workload, on both engines, with its data on a disk. The earlier
 judged runs of `promises` kept theirs in memory.
