@@ -35,5 +35,6 @@ None forks a ledger while at most two validators are faulty. Each has a test tha
 | the simulator's calm | it went on pruning 60 ms behind the tip, so that no snapshot was of use by the time that it was installed (seed 2807) | pruning lags by 5 s once the faults stop |
 | the simulator's check of abstaining | it compared slots across epochs, so it objected to a first vote in a late slot of an old epoch by a validator that had forgotten a vote in the next one (seed 184,359) | it objects to any vote at or before a forgotten slot of the same epoch |
 | the simulator's disk | it took a file's unsynced range to begin at the first write since the last sync. A sealed file ends with an unsynced record, so when it was reused from offset 0, the first sync kept nothing and a synced pledge was lost (seed 53,950). I first suspected the log's salts and file numbers | the range begins at the lowest offset written |
+| the simulator's wait for an input | it was over at once if no honest validator was running. A late power cut let three inputs share one block, which begins only one epoch, and the check then waited for an epoch that nobody had asked for (seed 85,399) | some honest validator must have executed the input |
 | `TestSlowExecutionDeposesNobody` | it gave single blocks up to 400 ms where the mean was 78, and passed a 250 ms timeout by luck. A leader that alone stalls for a whole timeout is meant to be replaced | every block takes 400 to 800 ms on every validator. A review found that weaker, and noted that the least timeout fell to 180 ms in the same commit. So it also has uneven validators, and a leader that alone stalls, for up to nine tenths of the timeout |
 | `TestSlowLinksSettleOnOneLeader` | its application complained of censorship after 3 s, which is less than a block takes on its slowest links | it complains after 3 s plus ten delays |

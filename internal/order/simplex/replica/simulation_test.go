@@ -60,9 +60,9 @@ func play(t *testing.T, w *world, script func(*world)) {
 }
 
 // In the first world a sync fails just before a vote. In the second, a reused file is written from its start while its
-// end is unsynced, and then the power is cut.
+// end is unsynced, and then the power is cut. In the third, a cut stops everyone just as the calm begins.
 func TestWorldsWithRareDiskFaults(t *testing.T) {
-	for _, seed := range []uint64{20622, 53950} {
+	for _, seed := range []uint64{20622, 53950, 85399} {
 		play(t, newWorld(seed), simulate)
 	}
 }

@@ -108,11 +108,13 @@ func (w *world) submit(first ...*node) {
 	}
 }
 
-// order submits an input, and waits until every honest validator that is running has executed it.
+// order submits an input, and waits until some honest validator is running, and every one that is has executed it.
 func (w *world) order() {
 	w.submit(w.nodes...)
 	w.await("an input to be executed everywhere", func() bool {
-		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.running() && !n.liar && n.state.input < w.input })
+		counts := func(n *node) bool { return n.running() && !n.liar }
+		return slices.ContainsFunc(w.nodes, counts) &&
+			!slices.ContainsFunc(w.nodes, func(n *node) bool { return counts(n) && n.state.input < w.input })
 	})
 }
 
