@@ -58,7 +58,7 @@ var rarePathMutants = []mutant{
 
 	breaking(fleet.Running, "a rollback is believed unchecked", "rollback.go",
 		"if err != nil {\n\t\t\tm.shun", "if false {\n\t\t\tm.shun"),
-	breaking(fleet.Restored, "a restored validator signs at once", "certify.go", "m.holdIfRestored()", ""),
+	breaking(fleet.Restored, "a restored validator signs at once", "certify.go", "m.holdIfRestored(r)", ""),
 	breaking(fleet.InStep, "a restore waits for every seat", "rollback.go", "unheard > limits.Faulty", "unheard > 0*limits.Faulty"),
 
 	breaking(fleet.Tenure, "anyone may resign for the leader", "certify.go",

@@ -117,7 +117,7 @@ func (m *Machine) beginRound(b Block, set *wire.ValidatorSet) {
 		}
 	}
 	if b.Signed.share != nil {
-		m.holdIfRestored()
+		m.holdIfRestored(r)
 		r.own = &nodepb.Share{Height: r.height, Digest: r.digest[:], Signature: b.Signed.share}
 		if b.Result.Header.GetNext() != nil && len(c.executed) > 1 {
 			r.own, r.deferred = nil, r.own

@@ -64,7 +64,9 @@ type Config struct {
 	// LeastGap is the least time between two proposals.
 	LeastGap time.Duration
 	// RestoredMs is when this validator was restored from a backup, if other ledgers have yet to confirm that.
+	// FirstNew is then the first height that the backup did not hold.
 	RestoredMs int64
+	FirstNew   uint64
 	Log        *slog.Logger
 }
 

@@ -44,6 +44,8 @@ type seat struct {
 
 	heard    bool
 	received progress
+	// confirms says that it has seen nothing of this ledger that a restore has lost.
+	confirms bool
 	// backs is the leader that it names, if that is news.
 	backs   int
 	backing bool

@@ -1,6 +1,7 @@
 package blockpath
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -73,10 +74,12 @@ func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn f
 	})
 }
 
-// restoration holds back the shares of a validator that was restored from a backup, from the first block that was made
-// after that. Only such a block shows which of the ledger's certificates are not in its history. The wait ends when a quorum
-// of every other ledger that is not expelled has said how far it has followed this one, since any quorum has an honest
-// validator that knows the last position that its ledger certified.
+// restoration holds back the shares of a validator that was restored from a backup, from the first height that the backup
+// did not hold. The lost history may have used those heights. It goes by height because a lying leader can keep the time
+// where the backup left it.
+//
+// The wait ends when a quorum of every other ledger that is not expelled has shown a position that is in this history, since
+// any quorum has an honest validator that knows the last position that its ledger certified.
 type restoration struct {
 	holding         bool
 	askAt, warnedAt time.Time
@@ -84,16 +87,29 @@ type restoration struct {
 
 const warnEvery = 10 * time.Second
 
-func (m *Machine) holdIfRestored() {
-	if m.RestoredMs == 0 || m.view.TimeMs < m.RestoredMs || m.restoration.holding {
+func (m *Machine) holdIfRestored(r *round) {
+	if m.RestoredMs == 0 || m.restoration.holding {
 		return
 	}
-	m.restoration = restoration{holding: true, warnedAt: m.now}
-	for _, p := range m.peers {
-		for n := range p.out.seats {
-			p.out.seats[n].heard = false
-		}
+	if m.FirstNew > 0 && r.height >= m.FirstNew || m.view.TimeMs >= m.RestoredMs {
+		m.FirstNew, m.restoration = r.height, restoration{holding: true, warnedAt: m.now}
+	} else if r.result.Header.GetNext() != nil {
+		m.FirstNew = r.height + 1 // The old epoch may have ordered blocks past its end, which the backup's log counted.
 	}
+}
+
+// inHistory reports whether a peer's latest certificate of this ledger is known to be of no block that a restore has lost.
+func (m *Machine) inHistory(latest *wire.Certificate) bool {
+	if latest == nil {
+		return true
+	}
+	header, err := certify.ParseHeader(m.Consortium, m.name, latest.GetHeader())
+	if err != nil {
+		return false
+	}
+	r := m.certifier.rounds[header.GetHeight()]
+	return header.GetHeight() < m.FirstNew || header.GetHeight() <= m.certifier.height ||
+		r != nil && bytes.Equal(r.header, latest.GetHeader())
 }
 
 func (m *Machine) confirmRestore() {
@@ -109,7 +125,7 @@ func (m *Machine) confirmRestore() {
 		}
 		unheard := 0
 		for n, s := range p.out.seats {
-			if !s.heard {
+			if !s.confirms {
 				unheard++
 				m.offer(p, n)
 			}

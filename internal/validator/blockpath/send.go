@@ -169,7 +169,7 @@ func (m *Machine) takePosition(from mesh.Peer, p *peer, position *relaypb.Positi
 	o := &p.out
 	s := o.seat(destination, n)
 	s.heard, s.received = true, progress{position.GetReceived().GetSequence(), position.GetReceived().GetEpoch()}
-	o.unanswered = 0
+	o.unanswered, s.confirms = 0, m.restoration.holding && m.inHistory(position.GetLatest())
 	if position.WantsAfter != nil {
 		if n == o.leader && n == int(position.GetLeader()) && position.GetWantsAfter() < o.awaited.sequence {
 			o.neglectedAt = m.now

@@ -254,7 +254,8 @@ func (l *toy) start(name string, restoredMs int64) {
 		},
 		RoundTrip: func(mesh.Key) time.Duration { return 2 * w.delay },
 		Clock:     func() time.Time { return w.now.Add(v.skew) },
-		LeastGap:  leastGap, RestoredMs: restoredMs, Log: slog.New(slog.NewTextHandler(&w.log, nil)).With("name", name),
+		LeastGap:  leastGap, RestoredMs: restoredMs, FirstNew: l.View().Height + 1,
+		Log: slog.New(slog.NewTextHandler(&w.log, nil)).With("name", name),
 	}, l.View(), l.Outbox())
 	if old := w.byKey[v.peer.Key]; old != nil {
 		old.dead = true
