@@ -70,7 +70,7 @@ func vectors() object {
 		},
 		"decree":        must(request.SignDecree(proposal, alice)),
 		"signedPermit":  must(proto.Marshal(must(request.SignPermit(permit, alice)))),
-		"readingDigest": bytesOf(request.ReadingDigest(id, "cash", 7, 1.8e12)),
+		"readingDigest": bytesOf(request.ReadingDigestIn(2, id, "cash", 7, 1.8e12)),
 		"header": object{
 			"encoded": example.Certificate.Header, "digest": bytesOf(certify.HeaderDigest(example.Certificate.Header)),
 		},

@@ -14,7 +14,9 @@ import (
 // Block is the part of an ordered payload that is well formed and well signed. Whose keys signed it, and whether its
 // certificates hold, depends on state, and is judged when it is executed.
 type Block struct {
-	Hash       [32]byte
+	Hash [32]byte
+	// Format is the one in which the payload was written and has been read, or 0 if it could not be read.
+	Format     uint32
 	Readings   []*wire.Reading
 	Handover   *wire.Certificate
 	Deliveries []*wire.Delivery
@@ -29,10 +31,11 @@ type Block struct {
 }
 
 // Decode does all the work on a payload that needs no state, so it may run ahead of execution, on any goroutine.
+// Where formats differ it goes by the payload's own, and the ledger executes only payloads of the format that it is in.
 func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier) *Block {
 	block := &Block{Hash: sha256.Sum256(payload)}
 	in := &wire.Payload{}
-	if untrusted.Unmarshal(payload, in) != nil || in.Version != limits.Version {
+	if untrusted.Unmarshal(payload, in) != nil || in.Version < oldestFormat || in.Version > limits.Format {
 		block.Forged = len(payload) > 0
 		return block
 	}
@@ -40,14 +43,14 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 		block.Forged = true
 		return block
 	}
-	block.Handover = in.Handover
+	block.Format, block.Handover = in.Version, in.Handover
 	block.unpack(in.Deliveries, consortium, ledger)
 
 	// Signatures of all kinds are verified as one batch.
 	items := make([]any, 0, 2*limits.Seats+len(in.Calls))
 	for _, reading := range in.Readings[:min(len(in.Readings), 2*limits.Seats)] {
 		if reading.Signature != nil {
-			digest := request.ReadingDigest(consortium, ledger, reading.Height, reading.TimeMs)
+			digest := request.ReadingDigestIn(in.Version, consortium, ledger, reading.Height, reading.TimeMs)
 			items = append(items, claimedReading{reading, identity.Claim{Digest: digest, Signature: reading.Signature}})
 		}
 	}

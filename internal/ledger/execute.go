@@ -25,8 +25,8 @@ type Result struct {
 	View    *View
 	// Checkpoint marks the blocks after which every validator saves its ledger.
 	Checkpoint bool
-	// Skipped is set if the block's deliveries and requests were ignored, because too few seats vouch for its time
-	// or the ledger awaits the certificate of a handover.
+	// Skipped is set if the block's deliveries and requests were ignored, because too few seats vouch for its time,
+	// it is of another format, or the ledger awaits the certificate of a handover.
 	Skipped bool
 	// Started counts the block's calls that began a tree. The rest were repeats, or not their signers'.
 	Started int
@@ -57,6 +57,7 @@ func (l *Ledger) Execute(block *Block) (*Result, error) {
 
 // Run executes the next block. An error means that this validator lacks something that the others may have, and must stop.
 func (l *Ledger) Run(block *Block) (*Result, error) {
+	block, foreign := l.followFormat(block)
 	l.chain.Height++
 	seed := identity.Hash("calltree seed", l.chain.Seed, block.Hash[:])
 	l.chain.Seed, l.random = seed[:], rand.NewChaCha8(identity.Hash("calltree random", seed[:]))
@@ -67,7 +68,7 @@ func (l *Ledger) Run(block *Block) (*Result, error) {
 	var next *wire.ValidatorSet
 	if l.charter.Unsealed == nil {
 		if timed := l.readClocks(block.Readings); l.clock.TimeMs > 0 && (timed || !block.hasInputs()) {
-			result.Skipped, result.Started = false, l.executeInputs(block)
+			result.Skipped, result.Started = foreign, l.executeInputs(block)
 			next = l.nextValidators(block.Readings)
 		}
 	}

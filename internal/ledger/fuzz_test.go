@@ -26,7 +26,7 @@ func FuzzPayload(f *testing.F) {
 	w := busyWorld(f)
 	b := w.ledger("b")
 	f.Add(testbed.Encode(&wire.Payload{
-		Version: limits.Version, Readings: b.Readings(w.nowMs), Deliveries: []*wire.Delivery{w.pending(w.ledger("a"), b)},
+		Version: limits.Format, Readings: b.Readings(w.nowMs), Deliveries: []*wire.Delivery{w.pending(w.ledger("a"), b)},
 		Calls:   [][]byte{testbed.SignCall(w.call("t3", "b", "put k x"), 1)},
 		Decrees: [][]byte{b.Decree(&wire.Proposal{Change: &wire.Proposal_Member{Member: &wire.Member{Name: "bob"}}})},
 	}))

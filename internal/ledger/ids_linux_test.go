@@ -30,7 +30,7 @@ func BenchmarkIDs(b *testing.B) {
 	block := func() {
 		began := threadTime()
 		w.nowMs += blockMs
-		payload := &wire.Payload{Version: limits.Version, Readings: w.ledger("a").Readings(w.nowMs)}
+		payload := &wire.Payload{Version: limits.Format, Readings: w.ledger("a").Readings(w.nowMs)}
 		for range calls {
 			serial++
 			id := []string{fmt.Sprint("d", serial), uuidAt(w.nowMs-limits.IDGraceMs, serial)}[serial%2]

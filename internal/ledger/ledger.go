@@ -5,6 +5,7 @@
 // A deal passes through the files in this order:
 //
 //	block.go     a payload is parsed, and its signatures are checked
+//	format.go    it is executed by the rules of its time
 //	execute.go   the steps of one block, and its header
 //	admit.go     the root checks a signed call against what it remembers of the id, and starts a tree
 //	segment.go   a method runs, through host.go, until it returns or must wait
@@ -67,6 +68,7 @@ type Ledger struct {
 	// latecomer is set if the ledger is not in the genesis.
 	latecomer bool
 
+	version   uint32
 	chain     *ledgerpb.Chain
 	clock     *ledgerpb.Clock
 	charter   *ledgerpb.Charter
@@ -126,8 +128,9 @@ func (c Config) firstMembers() []*wire.Member {
 func New(config Config) (*Ledger, error) {
 	founded := identity.Hash("calltree ledger", config.Consortium, []byte(config.Ledger.GetValidators().GetLedger()))
 	saved := &ledgerpb.Saved{
-		Chain: &ledgerpb.Chain{StateDigest: config.Ledger.StateHash, Seed: founded[:]},
-		Clock: &ledgerpb.Clock{Readings: make([]int64, limits.Seats), Heights: make([]uint64, limits.Seats)},
+		Version: oldestFormat,
+		Chain:   &ledgerpb.Chain{StateDigest: config.Ledger.StateHash, Seed: founded[:]},
+		Clock:   &ledgerpb.Clock{Readings: make([]int64, limits.Seats), Heights: make([]uint64, limits.Seats)},
 		Charter: &ledgerpb.Charter{
 			Validators: config.Ledger.Validators,
 			Members:    slices.Clone(config.firstMembers()),

@@ -399,7 +399,7 @@ func TestAForwardedResultMayNotRepeatAField(t *testing.T) {
 func TestADeliveryWithNoBatchesHidesNoForgery(t *testing.T) {
 	w := newWorld(t, "", nil)
 	w.submit(w.call("t", "a", "call b [ ]"))
-	payload := &wire.Payload{Version: limits.Version, Deliveries: []*wire.Delivery{w.ledger("a").Delivery(w.ledger("b"), 1, 0)}}
+	payload := &wire.Payload{Version: limits.Format, Deliveries: []*wire.Delivery{w.ledger("a").Delivery(w.ledger("b"), 1, 0)}}
 	for _, want := range []bool{false, true} {
 		if got := ledger.Decode(testbed.Consortium, "b", testbed.Encode(payload), testbed.Verifier{}).Forged; got != want {
 			t.Errorf("with the calls %q, Forged is %t", payload.Calls, got)

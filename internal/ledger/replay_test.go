@@ -10,14 +10,18 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/store"
 	"harbourline.example/calltree/wire"
 )
 
 // playDeals has ledger b write, delete, scan, wait, forward, fail, forget ids and change a validator.
-func playDeals(t *testing.T) *world {
+func playDeals(t *testing.T) *world { return playDealsIn(t, limits.Format) }
+
+func playDealsIn(t *testing.T, format uint32) *world {
 	w := newWorld(t, "", &wire.Limits{IdRetentionMs: 1000})
+	w.upgrade(format)
 	w.submit(w.call("first", "b", "open f add f 100 put row/0 x"))
 	for n := range 12 {
 		write := fmt.Sprintf("put row/%d x delete row/%d add f -9 emit e", n+1, n/2)
@@ -30,10 +34,10 @@ func playDeals(t *testing.T) *world {
 	return w
 }
 
-// Validators sign these bytes and hashes of them, so a release that changes them cannot run beside the one before.
+// Validators sign these bytes and hashes of them, so those of a released format never change.
 func TestHeadersAndCheckpointsArePinned(t *testing.T) {
 	datadriven.RunTest(t, "testdata/pinned", func(t *testing.T, _ *datadriven.TestData) string {
-		w := playDeals(t)
+		w := playDealsIn(t, 2)
 		last := w.executed[len(w.executed)-1].result
 		return fmt.Sprintf("header %x\nsaved %x", last.HeaderBytes, sha256.Sum256(w.ledger("b").Save()))
 	})

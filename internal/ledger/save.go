@@ -18,7 +18,7 @@ import (
 // Save returns all that the ledger keeps outside its store. The bytes are the same on every validator.
 func (l *Ledger) Save() []byte {
 	l.sealAll()
-	saved := &ledgerpb.Saved{Version: limits.Version, Chain: l.chain, Clock: l.clock, Charter: l.charter, Retention: l.retention}
+	saved := &ledgerpb.Saved{Version: l.version, Chain: l.chain, Clock: l.clock, Charter: l.charter, Retention: l.retention}
 	for _, p := range l.peers {
 		saved.Streams = append(saved.Streams, p.Stream.Stream)
 	}
@@ -62,8 +62,8 @@ func Restore(config Config, encoded []byte) (*Ledger, error) {
 	if err := proto.Unmarshal(encoded, saved); err != nil {
 		return nil, fmt.Errorf("the saved ledger is damaged: %w", err)
 	}
-	if saved.Version != limits.Version {
-		return nil, fmt.Errorf("the saved ledger has format %d, and this binary reads format %d", saved.Version, limits.Version)
+	if saved.Version < oldestFormat || saved.Version > limits.Format {
+		return nil, fmt.Errorf("the saved ledger has format %d, and this binary reads up to %d", saved.Version, limits.Format)
 	}
 	return load(config, saved)
 }
@@ -71,7 +71,7 @@ func Restore(config Config, encoded []byte) (*Ledger, error) {
 func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 	l := &Ledger{
 		config: config, name: config.Ledger.Validators.Ledger, store: &digestingStore{Store: config.Store},
-		chain: saved.Chain, clock: saved.Clock, charter: saved.Charter, retention: saved.Retention,
+		version: saved.Version, chain: saved.Chain, clock: saved.Clock, charter: saved.Charter, retention: saved.Retention,
 		programs: map[programKey]contract.Program{}, streams: map[string]*peer{}, rooted: newForest(nil),
 		running: map[string]*presence{}, bySubmitter: map[string]int{},
 		unapplied: map[string]*committed{},

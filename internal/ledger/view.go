@@ -8,6 +8,8 @@ import (
 
 // View is what the rest of a validator needs to know of its ledger after a block. It never changes, and may be shared.
 type View struct {
+	// Format is the edition of the rules that the ledger follows.
+	Format uint32
 	Height uint64
 	TimeMs int64
 	// Setbacks counts how often the time has been set back.
@@ -52,7 +54,8 @@ type Peer struct {
 func (l *Ledger) View() *View {
 	c := l.charter
 	view := &View{
-		Height: l.chain.Height, TimeMs: l.clock.TimeMs, Setbacks: l.clock.Setbacks, HorizonMs: l.clock.Horizon, WakeAtMs: l.wakeAt(),
+		Format: l.format(), Height: l.chain.Height, WakeAtMs: l.wakeAt(),
+		TimeMs: l.clock.TimeMs, Setbacks: l.clock.Setbacks, HorizonMs: l.clock.Horizon,
 		Validators: c.Validators, Rotation: c.Rotation, Unsealed: c.Unsealed, Previous: c.Previous, Handovers: c.Handovers,
 		Members: l.members, Limits: c.Limits, Peers: make(map[string]*Peer, len(l.peers)),
 		Undecided: maps.Clone(l.bySubmitter),

@@ -21,7 +21,7 @@ func convert(old []byte) (*ledgerpb.Saved, error) {
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(old, saved); err != nil {
 		return nil, err
 	}
-	saved.Version = limits.Version
+	saved.Version = 2
 	saved.Chain.BlocksSinceCheckpoint = limits.CheckpointBlocks
 	saved.Charter.Limits = limits.WithDefaults(saved.Charter.Limits)
 	for _, p := range saved.Presences {

@@ -1,13 +1,12 @@
-// Package migrate carries a ledger from format 1 to format 2.
+// Package migrate carries a ledger out of format 1.
 //
 // A folder of format 1 ends with blocks that are in its log and not in its checkpoint, and its validators stopped at
 // different heights. So format 1 is replayed, by package format1, for as long as the log is of that format. The first
-// payload of format 2 is one height for all seven. There each converts its state, and the core takes over for good.
+// payload of a later one is one height for all seven. There each converts its state, and the core takes over for good.
 package migrate
 
 import (
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -26,7 +25,7 @@ type Ledger struct {
 	core *ledger.Ledger
 }
 
-// Open returns the ledger that was saved, in either format. With nothing saved, it returns the ledger at height 0, in
+// Open returns the ledger that was saved, in any format. With nothing saved, it returns the ledger at height 0, in
 // the format of its genesis.
 func Open(config ledger.Config, saved []byte) (l *Ledger, err error) {
 	l = &Ledger{config: config}
@@ -55,7 +54,7 @@ func (l *Ledger) Run(payload []byte, block *ledger.Block) (*ledger.Result, error
 	switch {
 	case l.old == nil:
 		return l.core.Run(block)
-	case !upgraded(block, l.old.View().Validators):
+	case !block.Vouched(l.old.View().Validators):
 		return l.old.Execute(payload)
 	}
 	core, err := l.converted()
@@ -72,22 +71,10 @@ func (l *Ledger) Run(payload []byte, block *ledger.Block) (*ledger.Result, error
 	return result, err
 }
 
-// upgraded reports whether an honest validator has read its clock for a block in format 2. The payload's version is no
-// proof: a lying leader could write any, and format 1 certified such a block as an empty one.
-func upgraded(block *ledger.Block, validators *wire.ValidatorSet) bool {
-	var seats uint
-	for _, reading := range block.Readings {
-		if seat := validators.Seat(reading.Signature.GetPublicKey()); seat >= 0 {
-			seats |= 1 << seat
-		}
-	}
-	return bits.OnesCount(seats) > limits.Faulty
-}
-
 func (l *Ledger) converted() (*ledger.Ledger, error) {
 	saved, err := convert(l.old.Save())
 	if err != nil {
-		return nil, fmt.Errorf("converting the ledger to format %d: %w", limits.Version, err)
+		return nil, fmt.Errorf("converting the ledger from format 1: %w", err)
 	}
 	encoded, err := proto.Marshal(saved)
 	if err != nil {

@@ -95,7 +95,7 @@ func TestOldPayloadThatClaimsTheNewFormatIsNoSwitch(t *testing.T) {
 		must(t, proto.Unmarshal(r.next(), payload))
 		r.next()
 	}
-	payload.Version = limits.Version
+	payload.Version = limits.Format
 	if header := r.execute(t, testbed.Encode(payload)).Header; header.Version != limits.FirstVersion {
 		t.Fatalf("the header has version %d", header.Version)
 	}

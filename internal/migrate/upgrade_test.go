@@ -161,7 +161,7 @@ func TestFoldersWithTreesInFlightAreUpgradedWhole(t *testing.T) {
 		n.repeat(c, kept, paid)
 
 		n.stop(n.of("")...)
-		if _, err := os.Stat(filepath.Join(n.nodes["a-v1"].Dir, "format-2")); err != nil {
+		if _, err := os.Stat(filepath.Join(n.nodes["a-v1"].Dir, "format-3")); err != nil {
 			n.t.Error("the old binary would open the folder:", err)
 		}
 		// A founder replays both formats from the genesis.

@@ -188,7 +188,7 @@ func load(config core.Config, saved *format1pb.Saved) (*Ledger, error) {
 func (l *Ledger) View() *core.View {
 	c := l.charter
 	view := &core.View{
-		Height: l.chain.Height, TimeMs: l.clock.TimeMs,
+		Format: 1, Height: l.chain.Height, TimeMs: l.clock.TimeMs,
 		Validators: c.Validators, Rotation: c.Rotation, Unsealed: c.Unsealed, Previous: c.Previous, Handovers: c.Handovers,
 		Members: l.members, Limits: limits.WithDefaults(c.Limits), Peers: make(map[string]*core.Peer, len(l.peers)),
 		Undecided: maps.Clone(l.bySubmitter),

@@ -7,8 +7,12 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// Version is the version of every signed and stored protocol message. What was signed or stored under an earlier one, back
-// to FirstVersion, is still read.
+// Format is the newest edition of a ledger's rules, and the version of what only validators read: payloads, saved
+// ledgers, snapshots and links. A ledger follows the rules of the format that it is in until its validators raise that.
+const Format = 3
+
+// Version is the version of the messages that clients and other ledgers read: genesis files, requests, headers, batches
+// and receipts. What was signed under an earlier one, back to FirstVersion, is still read.
 const (
 	Version      = 2
 	FirstVersion = 1
@@ -17,7 +21,7 @@ const (
 // OrderVersion is the version of the ordering engines' votes and logs, which are as they were in format 1.
 const OrderVersion = 1
 
-// Readable reports whether this program reads a format.
+// Readable reports whether this program reads a version of a message.
 func Readable(version uint32) bool { return FirstVersion <= version && version <= Version }
 
 // A ledger's validators.

@@ -56,10 +56,19 @@ func SplitMethod(full string) (ledger, contract, method string, ok bool) {
 }
 
 // ReadingDigest is what a validator signs to report its clock.
-// Its domain is new in format 2, so readings also show that a payload was made after the upgrade.
 func ReadingDigest(consortium []byte, ledger string, height uint64, timeMs int64) identity.Digest {
+	return ReadingDigestIn(limits.Format, consortium, ledger, height, timeMs)
+}
+
+// ReadingDigestIn is ReadingDigest in format 2 or 3. Each has its own domain, so readings also show which rules their
+// signers follow.
+func ReadingDigestIn(format uint32, consortium []byte, ledger string, height uint64, timeMs int64) identity.Digest {
+	domain := "calltree/v3/reading"
+	if format == 2 {
+		domain = "calltree/v2/reading"
+	}
 	numbers := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, height), uint64(timeMs))
-	return identity.Hash("calltree/v2/reading", consortium, []byte(ledger), numbers)
+	return identity.Hash(domain, consortium, []byte(ledger), numbers)
 }
 
 // Addressed is the signed part of a request, which says what it is meant for.

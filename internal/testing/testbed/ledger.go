@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/sha256"
 	"maps"
@@ -23,6 +24,8 @@ type Ledger struct {
 	Name   string
 	Store  Store
 	Config ledger.Config
+	// Format is that of the validators' program. It is the newest unless it is set.
+	Format uint32
 	// Decoding and Executing are how long the latest block took, for benchmarks.
 	Decoding, Executing time.Duration
 
@@ -39,10 +42,12 @@ type sent struct {
 	chains [][]byte
 }
 
+func (l *Ledger) format() uint32 { return cmp.Or(l.Format, limits.Format) }
+
 // Execute orders, executes and certifies one block. It adds the handover's certificate if that is due.
 func (l *Ledger) Execute(payload *wire.Payload) (*ledger.Result, error) {
 	view := l.View()
-	payload.Version = limits.Version
+	payload.Version = l.format()
 	if view.Unsealed != nil && payload.Handover == nil {
 		payload.Handover = Certify(view.Previous, Quorum, view.Unsealed)
 	}
@@ -140,7 +145,7 @@ func (l *Ledger) Delivery(destination *Ledger, first, last uint64) *wire.Deliver
 // Reading returns a validator's signed clock.
 func (l *Ledger) Reading(validator *wire.Validator, timeMs int64) *wire.Reading {
 	height := l.View().Height
-	digest := request.ReadingDigest(Consortium, l.Name, height, timeMs)
+	digest := request.ReadingDigestIn(l.format(), Consortium, l.Name, height, timeMs)
 	signature := &wire.Signature{PublicKey: validator.NodeKey, Signature: Key(validator.NodeKey).sign(digest[:])}
 	return &wire.Reading{TimeMs: timeMs, Height: height, Signature: signature}
 }

@@ -163,7 +163,7 @@ func (m *Machine) Propose(now time.Time) []byte {
 	if p.wokenAt = (time.Time{}); !m.mayPropose() || !m.prepared() {
 		return nil
 	}
-	payload := &wire.Payload{Version: limits.Version, Handover: m.rotation.handover}
+	payload := &wire.Payload{Version: limits.Format, Handover: m.rotation.handover}
 	for _, h := range p.readings {
 		payload.Readings = append(payload.Readings, h.Reading)
 		if seat := m.view.Validators.Seat(h.from.Key[:]); seat >= 0 {

@@ -78,7 +78,7 @@ func TestHellosThatLeadNowhereAreCutShort(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		cash := newHistory("cash", 2)
 		honest := n.start(cash.seat(2, 3))
-		hello, _ := proto.Marshal(&meshpb.Hello{Version: limits.Version, Consortium: consortium, Ledger: "cash", Epoch: 99})
+		hello, _ := proto.Marshal(&meshpb.Hello{Version: limits.Format, Consortium: consortium, Ledger: "cash", Epoch: 99})
 		dialled, accepted := net.Pipe()
 		near := newConn(dialled, tls.Client, pin.Client(honest.self[:]))
 		serving := &tls.Config{Certificates: []tls.Certificate{honest.certificate}, SessionTicketsDisabled: true}

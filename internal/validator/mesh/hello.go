@@ -97,7 +97,7 @@ func (g *greeting) finished() bool {
 func (g *greeting) say(admitted bool) error {
 	handovers := g.mesh.directory.handovers()
 	g.said = &meshpb.Hello{
-		Version:    limits.Version,
+		Version:    limits.Format,
 		Consortium: g.mesh.config.Consortium,
 		Ledger:     g.mesh.ledger,
 		Epoch:      uint64(len(handovers)),
@@ -146,8 +146,8 @@ func (g *greeting) take(message []byte) error {
 		g.theirs = g.mesh.directory.newest(g.heard.GetLedger())
 	}
 	switch {
-	case g.heard.GetVersion() != limits.Version:
-		return fmt.Errorf("it speaks version %d of the protocol, not %d", g.heard.GetVersion(), limits.Version)
+	case g.heard.GetVersion() != limits.Format:
+		return fmt.Errorf("it speaks version %d of the protocol, not %d", g.heard.GetVersion(), limits.Format)
 	case !bytes.Equal(g.heard.GetConsortium(), g.mesh.config.Consortium):
 		return errOtherGenesis
 	case g.theirs == nil:

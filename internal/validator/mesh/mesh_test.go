@@ -282,7 +282,7 @@ func FuzzFrame(f *testing.F) {
 func FuzzHello(f *testing.F) {
 	cash := newHistory("cash", 2)
 	seed, err := proto.Marshal(&meshpb.Hello{
-		Version: limits.Version, Consortium: consortium, Ledger: "cash", Epoch: 2, Handovers: cash.handovers,
+		Version: limits.Format, Consortium: consortium, Ledger: "cash", Epoch: 2, Handovers: cash.handovers,
 	})
 	if err != nil {
 		f.Fatal(err)

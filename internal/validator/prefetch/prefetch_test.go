@@ -81,7 +81,7 @@ func shop(t *testing.T, latency time.Duration, spoil func(args string) string) *
 		if now, d.guessed = now.Add(100*time.Millisecond), map[string]bool{}; height == 20 {
 			d.hits, d.misses, d.asks = 0, 0, 0
 		}
-		payload := &wire.Payload{Version: limits.Version, Readings: ledgers[0].Readings(now.UnixMilli())}
+		payload := &wire.Payload{Version: limits.Format, Readings: ledgers[0].Readings(now.UnixMilli())}
 		for range 60 {
 			args := fmt.Sprintf(`{"buyer": "b:%d", "currency":%q,"shelf":%d,"items":["i%d","i%d"]}`,
 				random.Uint32(), []string{"USD", "EUR"}[random.IntN(2)], random.IntN(1e6), random.Uint32(), random.Uint32())

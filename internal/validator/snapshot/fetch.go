@@ -167,7 +167,7 @@ func (f *Fetcher) match(vouches map[order.NodeKey]*nodepb.Vouch, latest *nodepb.
 	if len(o.sources) < vouchers || proto.Unmarshal(latest.GetManifest(), o.Manifest) != nil || o.GetHeight() != height {
 		return nil, nil
 	}
-	if o.GetVersion() > limits.Version {
+	if o.GetVersion() > limits.Format {
 		return nil, fmt.Errorf("the ledger's snapshots are of version %d: this validator needs a newer binary", o.GetVersion())
 	}
 	// The order is random, so that two who fetch at once seldom burden the same source.

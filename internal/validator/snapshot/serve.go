@@ -176,7 +176,7 @@ func (s *Server) describe(c *checkpoint) (*description, error) {
 		return nil, err
 	}
 	d := &description{saved: slices.Collect(slices.Chunk(record.GetSaved(), partBytes))}
-	manifest := &nodepb.Manifest{Version: limits.Version, Height: c.height, RecordParts: uint32(len(d.saved))}
+	manifest := &nodepb.Manifest{Version: limits.Format, Height: c.height, RecordParts: uint32(len(d.saved))}
 	for _, part := range d.saved {
 		manifest.Parts = append(manifest.Parts, hashPart(part)...)
 	}

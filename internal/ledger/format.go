@@ -1,0 +1,42 @@
+package ledger
+
+import (
+	"math/bits"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// A log must replay to the headers that were certified, so every rule whose result has ever changed asks which format the
+// ledger is in. That is one number in its state. It rises at the first block that three seats vouch for in a newer format,
+// before anything in that block runs. A new ledger does nothing until three seats have read their clocks, so it is in its
+// validators' format from its first real block.
+
+// oldestFormat is the first whose rules this package has. Package migrate has those of format 1.
+const oldestFormat = 2
+
+func (l *Ledger) format() uint32 { return l.version }
+
+// followFormat raises the format if a block shows that it is time to, and returns what is to be executed. A payload of
+// any other format than the ledger's is foreign, and runs as an empty one.
+func (l *Ledger) followFormat(block *Block) (_ *Block, foreign bool) {
+	if block.Format > l.version && block.Vouched(l.charter.Validators) {
+		l.version = block.Format
+	}
+	if block.Format == l.version {
+		return block, false
+	}
+	return &Block{Hash: block.Hash}, block.Format != 0
+}
+
+// Vouched reports whether an honest validator has read its clock in the block's format. The payload's version alone is
+// no proof: a lying leader could write any, and an older program certified such a block as an empty one.
+func (b *Block) Vouched(validators *wire.ValidatorSet) bool {
+	var seats uint
+	for _, reading := range b.Readings {
+		if seat := validators.Seat(reading.Signature.GetPublicKey()); seat >= 0 {
+			seats |= 1 << seat
+		}
+	}
+	return bits.OnesCount(seats) > limits.Faulty
+}

@@ -1,0 +1,48 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// upgrade gives every validator a program of a format.
+func (w *world) upgrade(format uint32) {
+	for _, l := range w.ledgers {
+		l.Format = format
+	}
+}
+
+func TestFormatRisesOnceOnThreeSeatsReadings(t *testing.T) {
+	w := newWorld(t, "", nil)
+	a, seats := w.ledger("a"), w.ledger("a").View().Validators.Validators
+	for _, step := range []struct {
+		what            string
+		written, signed uint32
+		seats           []int
+		want            uint32
+		runs            bool
+	}{
+		{"an old payload", 2, 2, []int{0, 1, 2}, 2, true},
+		{"a new payload with old readings", 3, 2, []int{0, 1, 2}, 2, false},
+		{"an old payload with new readings", 2, 3, []int{0, 1, 2}, 2, false},
+		{"the new readings of two seats", 3, 3, []int{0, 1, 1}, 2, false},
+		{"the new readings of three seats", 3, 3, []int{0, 1, 2}, 3, true},
+		{"an old payload afterwards", 2, 2, []int{0, 1, 2}, 3, false},
+		{"a payload of a later format", limits.Format + 1, 3, []int{0, 1, 2}, 3, false},
+	} {
+		w.nowMs += 100
+		payload := &wire.Payload{}
+		a.Format = step.signed
+		for _, seat := range step.seats {
+			payload.Readings = append(payload.Readings, a.Reading(seats[seat], w.nowMs))
+		}
+		a.Format = step.written
+		must(a.Execute(payload))
+		must(0, a.Restart(a.Checkpoint()))
+		if view := a.View(); view.Format != step.want || (view.TimeMs == w.nowMs) != step.runs {
+			t.Errorf("after %s the ledger is in format %d, and %d ms behind", step.what, view.Format, w.nowMs-view.TimeMs)
+		}
+	}
+}
