@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"time"
 
+	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/wire"
 )
 
@@ -72,7 +73,9 @@ type Config struct {
 	Application Application
 	// Pace may be nil, which stands for idle machines side by side.
 	Pace Pace
-	Log  *slog.Logger
+	// Runtime is for an engine that can be simulated.
+	Runtime thread.Runtime
+	Log     *slog.Logger
 }
 
 // ErrBehind ends Run when the blocks that the validator lacks can be had neither from its disk nor from its peers.

@@ -45,16 +45,16 @@ type Health struct {
 func (n *node) health() Health {
 	health := Health{Ledger: n.ledgerName, Name: n.Name, Seat: -1, Leader: -1, Warnings: n.warnings()}
 	if r := n.current.Load(); r != nil {
-		view := r.view.Load()
+		view := r.driver.View()
 		health.Height, health.Epoch, health.Seat = view.Height, view.Validators.GetEpoch(), view.Validators.Seat(n.self[:])
-		health.Leader, health.TimeMs = r.engine.Leader(), view.TimeMs
-		health.Ready, health.Signing = r.ready(), r.signing.Load()
+		health.Leader, health.TimeMs = r.driver.Leader(), view.TimeMs
+		health.Ready, health.Signing = r.ready(), r.driver.Signing()
 	}
 	return health
 }
 
 func (r *replica) ready() bool {
-	return r.view.Load().Validators.Seat(r.self[:]) >= 0 && r.engine.CaughtUp()
+	return r.driver.Seat() >= 0 && r.driver.CaughtUp()
 }
 
 func (n *node) serveAdmin(ctx context.Context) error {

@@ -3,7 +3,6 @@ package validator
 import (
 	"context"
 	"errors"
-	"time"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/validator/archive"
@@ -33,7 +32,7 @@ func (b backend) Health() *wire.HealthResponse {
 
 func (b backend) View() *ledger.View {
 	if r := b.current.Load(); r != nil {
-		return r.view.Load()
+		return r.driver.View()
 	}
 	return nil
 }
@@ -50,27 +49,12 @@ func (b backend) Submit(requests []pool.Request) []bool {
 	if r == nil {
 		return make([]bool, len(requests))
 	}
-	taken := r.submit(requests)
+	taken := r.driver.Submit(requests, !r.space.refusing.Load())
 	for _, took := range taken {
 		if !took {
 			b.metrics.declined.Inc()
 		}
 	}
-	return taken
-}
-
-// submit leaves out the calls while there is no room on the disk.
-func (r *replica) submit(requests []pool.Request) []bool {
-	taken := make([]bool, len(requests))
-	r.path.step(func(now time.Time) {
-		if !r.space.refusing.Load() {
-			taken = r.path.machine.Submit(now, requests)
-			return
-		}
-		for i, request := range requests {
-			taken[i] = request.Kind != pool.Call && r.path.machine.Submit(now, requests[i:i+1])[0]
-		}
-	})
 	return taken
 }
 

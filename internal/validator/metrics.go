@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"harbourline.example/calltree/internal/validator/blockpath"
+	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/store"
 	"harbourline.example/calltree/wire"
 )
@@ -74,8 +75,8 @@ func (m *metrics) observe(phase string, since time.Time) {
 	m.phases.WithLabelValues(phase).Observe(time.Since(since).Seconds())
 }
 
-func (m *metrics) count(block *executed) {
-	m.payloads.Add(float64(block.payloadBytes))
+func (m *metrics) count(block *driver.Executed) {
+	m.payloads.Add(float64(block.PayloadBytes))
 	for _, leaf := range block.Leaves {
 		if outcome := leaf.GetOutcome(); outcome != nil && !outcome.GetRepeated() {
 			m.counter(outcomeKind{outcome.GetStatus(), outcome.GetFault().GetCode()}).Inc()
@@ -116,14 +117,14 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 
 	_ = g.inspect(func(r *replica) { // Without a replica there is nothing more to report.
 		var load blockpath.Load
-		r.path.look(func(m *blockpath.Machine) { load = m.Load() })
+		var gap time.Duration
+		r.driver.Look(func(m *blockpath.Machine) { load, gap = m.Load(), m.Gap() })
 		s.put("contention_seconds", "How long a thread that is ready to run usually waits for a core.", r.contention.wait().Seconds())
-		s.put("block_gap_seconds", "The least time that this validator would leave between two blocks.",
-			time.Duration(r.path.gap.Load()).Seconds())
+		s.put("block_gap_seconds", "The least time that this validator would leave between two blocks.", gap.Seconds())
 		s.put("waiting_requests", "Requests that are not in a block yet.", float64(load.Waiting))
 		s.put("call_limit", "Undecided calls past which submitters are held to equal shares.", float64(load.Limit))
 		s.put("strain_seconds", "How long a block takes to execute.", load.Strain.Seconds())
-		s.put("uncertified_blocks", "Blocks executed and not yet certified.", float64(len(r.executed)))
+		s.put("uncertified_blocks", "Blocks executed and not yet certified.", float64(r.driver.Uncertified()))
 		s.put("disk_filling", "1 if the disk has little space left.", flag(r.space.filling.Load()))
 		s.put("disk_refusing", "1 if new calls are refused for want of disk space.", flag(r.space.refusing.Load()))
 		holding := r.backfill.Holding()

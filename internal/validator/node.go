@@ -2,6 +2,7 @@
 //
 // A block takes one path. The engine orders it and syncs it, the ledger executes it, the block path certifies its
 // header, and then other ledgers, the clients and the archive hear of it. A certified checkpoint goes to disk behind that.
+// Package driver takes it along that path, and this package is the driver's host.
 //
 // The links and the listeners last as long as the process. Everything that depends on the ledger's state is a replica,
 // which is built again when that state is found damaged, or is too old to be brought up to date.
@@ -200,15 +201,21 @@ func (n *node) Receive(from mesh.Peer, channel mesh.Channel, message []byte) {
 // Connected implements mesh.Handler.
 func (n *node) Connected(peer mesh.Key) {
 	if r := n.current.Load(); r != nil {
-		r.engine.Connected(peer)
-		r.path.step(func(now time.Time) { r.path.machine.Connected(now, peer) })
+		r.driver.Connected(peer)
 	}
 }
 
 func (n *node) lost(peer mesh.Key) {
 	if r := n.current.Load(); r != nil {
-		r.path.step(func(now time.Time) { r.path.machine.Lost(now, peer) })
+		r.driver.Lost(peer)
 	}
+}
+
+func (n *node) nextBlock() (at time.Time, gap time.Duration) {
+	if r := n.current.Load(); r != nil {
+		return r.driver.NextBlock()
+	}
+	return at, 0
 }
 
 // channel is the mesh as one of its users sees it.

@@ -12,9 +12,8 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
-	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/firststate"
-	"harbourline.example/calltree/internal/validator/blockpath"
+	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/snapshot"
 	"harbourline.example/calltree/internal/validator/store"
@@ -32,7 +31,7 @@ func (n *node) replicate(ctx context.Context) error {
 		height, err := n.advance(ctx)
 		// The first snapshots may have been made before the version was replaced, but a later one is made after they were fetched.
 		// A version that it still needs is in use, and its lack is fatal.
-		if errors.As(err, &missing) && snapshots[missing] < 2+unwrittenCheckpoints && n.hasLater(missing) {
+		if errors.As(err, &missing) && snapshots[missing] < 2+driver.UnwrittenCheckpoints && n.hasLater(missing) {
 			n.Log.Warn("cannot replay blocks with a version that this binary has dropped", "height", height, "reason", err)
 			err = n.install(func(state *store.Store) (*nodepb.Checkpoint, error) {
 				checkpoint, err := n.fetcher.Fetch(ctx, max(height, fetched)+1, state)
@@ -71,7 +70,7 @@ func (n *node) advance(ctx context.Context) (uint64, error) {
 	case errors.Is(err, store.ErrDamaged):
 		n.Log.Error("discarding the state, to rebuild it", "error", err)
 		err = n.folder.discardState()
-	case errors.Is(err, order.ErrBehind), errors.Is(err, blockpath.ErrGone), errors.Is(err, errOutdated):
+	case driver.Behind(err):
 		n.Log.Info("too far behind to replay blocks", "height", height, "reason", err)
 		err = n.fetch(ctx, height)
 	}

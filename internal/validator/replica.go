@@ -8,12 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/blockpath"
+	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/prefetch"
 	"harbourline.example/calltree/internal/validator/snapshot"
@@ -21,42 +19,20 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-const (
-	// uncertifiedBlocks is how far execution may run ahead of certification.
-	uncertifiedBlocks = blockpath.Window / 2
-	// unwrittenCheckpoints is how far it may run ahead of the disk, which bounds the memory of a validator that is replaying.
-	unwrittenCheckpoints = 2
-	// outdatedAfter is how long a replica may make no progress while its ledger is known to be in a later epoch.
-	outdatedAfter = 3 * time.Second
-)
-
-var errOutdated = errors.New("the validators that it knows have been replaced")
-
 // replica is the ledger from one checkpoint on, with everything that feeds it and is fed by it.
 type replica struct {
 	*node
-	// ctx ends when any part fails. Deliver needs it, and is given none.
+	// ctx ends when any part fails.
 	ctx context.Context
 
 	store     *store.Store
 	archive   *archive.Archive
 	backfill  *archive.Backfill
-	engine    order.Engine
-	path      *driver
+	driver    *driver.Driver
 	snapshots *snapshot.Server
-	decoder   decoder
 	space     space
 	ahead     *prefetch.Reader
 
-	executed    chan *executed
-	checkpoints chan *checkpoint
-	// unwritten has a token for each checkpoint that is not on disk yet.
-	unwritten chan struct{}
-	// sealing is the one block that may be being sealed behind the executor.
-	sealing sync.WaitGroup
-	view    atomic.Pointer[ledger.View]
-	// signing is set once a header that this validator signed has been certified.
-	signing atomic.Bool
 	// savedEpoch counts the handovers in the last checkpoint that is on disk.
 	savedEpoch atomic.Uint64
 
@@ -72,8 +48,7 @@ type replica struct {
 func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	r := &replica{node: n, ctx: ctx, executed: make(chan *executed, uncertifiedBlocks), checkpoints: make(chan *checkpoint, 1)}
-	r.unwritten = make(chan struct{}, unwrittenCheckpoints)
+	r := &replica{node: n, ctx: ctx}
 	r.store, err = store.Open(store.Options{Dir: n.folder.path(stateDir), CacheBytes: n.CacheBytes, Log: n.Log,
 		Failed: func(err error) {
 			if stop(err); !errors.Is(err, store.ErrDamaged) {
@@ -97,61 +72,53 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 	if err := r.assemble(stop); err != nil {
 		return 0, err
 	}
-	r.run(stop)
-	return r.view.Load().Height, context.Cause(ctx)
+	r.run()
+	return r.driver.View().Height, context.Cause(ctx)
 }
 
 func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 	view := r.ledger.View()
-	r.view.Store(view)
 	r.savedEpoch.Store(uint64(len(view.Handovers)))
-	r.follow(view)
 	r.space.fullAt = map[mesh.Key]time.Time{}
-	if err := r.measureSpace(); err != nil {
-		return err
-	}
-	r.path = r.newDriver(stop)
-	r.engine, err = r.newEngine(order.Config{
-		Dir: r.folder.path(orderDir), Consortium: r.consortium, Height: view.Height, Validators: view.Validators,
-		Key: r.Keys.Node, Network: r.channel(mesh.Order), Application: r, Pace: r, Log: r.Log,
+	r.driver, err = driver.New(r.ctx, stop, driver.Config{
+		Host: r, View: view, Outbox: r.ledger.Outbox(),
+		Path: blockpath.Config{
+			Consortium: r.consortium, Self: r.self, Keys: r.Keys, Verifier: r.verifier,
+			Gather:   func(set *wire.ValidatorSet, header []byte) blockpath.Gathering { return r.verifier.Gather(set, header) },
+			Archived: r.archivedCertificates, Validators: r.mesh.Validators, RoundTrip: r.mesh.RoundTrip, Clock: r.Clock,
+			LeastGap: r.BlockInterval, RestoredMs: r.folder.restoredMs.Load(), Log: r.Log,
+		},
+		NewEngine: r.newEngine, Order: order.Config{Dir: r.folder.path(orderDir), Network: r.channel(mesh.Order), Log: r.Log},
 	})
 	if err != nil {
 		return fmt.Errorf("opening the %s engine: %w", r.Ledger.GetEngine(), err)
 	}
-	r.path.engine = r.engine
 	r.backfill = archive.NewBackfill(archive.BackfillConfig{
 		Archive: r.archive, Consortium: r.consortium, Verifier: r.verifier, Network: r.channel(mesh.Archive),
 		Peers: r.otherSeats, Keepers: r.keepers, AskKeeper: r.askKeeper, Full: r.space.full.Load, Filled: r.space.noteFull,
-		Validators: r.validatorsOf, Handovers: func() []*wire.Certificate { return r.view.Load().Handovers }, Log: r.Log,
+		Validators: r.validatorsOf, Handovers: func() []*wire.Certificate { return r.driver.View().Handovers }, Log: r.Log,
 	})
 	r.snapshots = snapshot.NewServer(r.snapshotConfig())
 	if view.Height > 0 {
 		r.snapshots.Add(view.Height, r.store.Snapshot())
 	}
+	// An engine's folder is closed only by running it, so a failure here must not skip that.
+	if err := r.measureSpace(); err != nil {
+		stop(err)
+	}
 	return nil
 }
 
 // run returns when every part has stopped, which all do when one does.
-func (r *replica) run(stop context.CancelCauseFunc) {
-	view := r.view.Load()
+func (r *replica) run() {
+	view := r.driver.View()
 	r.Log.Info("starting", "height", view.Height, "epoch", view.Validators.GetEpoch(), "seat", view.Validators.Seat(r.self[:]))
-	var parts errgroup.Group
-	for _, part := range []func(context.Context) error{
-		r.engine.Run, r.path.run, r.publish, r.persist, r.watchEpoch, r.watchSpace, r.backfill.Run,
-	} {
-		parts.Go(func() error {
-			stop(part(r.ctx))
-			return nil
-		})
-	}
 	r.current.Store(r)
-	for _, peer := range r.audience() {
-		r.engine.Connected(peer) // What it sent until now was dropped.
-	}
-	<-r.ctx.Done()
-	r.current.Store(nil)
-	_ = parts.Wait()
-	r.sealing.Wait()
+	r.driver.Run(r.watchSpace, r.backfill.Run, func(ctx context.Context) error {
+		<-ctx.Done()
+		r.current.Store(nil)
+		return nil
+	})
 
 	r.executing.Lock()
 	r.ledger = nil
@@ -162,37 +129,11 @@ func (r *replica) run(stop context.CancelCauseFunc) {
 
 func (r *replica) receive(from mesh.Peer, channel mesh.Channel, message []byte) {
 	switch channel {
-	case mesh.Order:
-		r.engine.Receive(from.Key, message)
 	case mesh.Snapshot:
 		r.snapshots.Receive(from.Key, message)
 	case mesh.Archive:
 		r.backfill.Receive(from.Key, message)
 	default:
-		if decoded := blockpath.Decode(channel, message); decoded != nil {
-			r.path.stepAndWait(func(now time.Time) { r.path.machine.Receive(now, from, decoded) })
-		}
-	}
-}
-
-// watchEpoch gives up on replaying blocks if the validators who could serve them are gone.
-func (r *replica) watchEpoch(ctx context.Context) error {
-	ticker := time.NewTicker(outdatedAfter)
-	defer ticker.Stop()
-	var stuckAt *ledger.View
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
-		switch view := r.view.Load(); {
-		case r.newestValidators().GetEpoch() <= view.Validators.GetEpoch():
-			stuckAt = nil
-		case view == stuckAt:
-			return errOutdated
-		default:
-			stuckAt = view
-		}
+		r.driver.Receive(from, channel, message)
 	}
 }

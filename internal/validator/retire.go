@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/keeper"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -96,7 +97,7 @@ func keep(ctx context.Context, config Config) error {
 // leavers returns the validator that each handover replaced, in order.
 func (r *replica) leavers() (left []*wire.Validator) {
 	before := r.validatorsOf(0)
-	for epoch := range uint64(len(r.view.Load().Handovers)) {
+	for epoch := range uint64(len(r.driver.View().Handovers)) {
 		after := r.validatorsOf(epoch + 1)
 		seat := slices.IndexFunc(before.GetValidators(), func(v *wire.Validator) bool { return after.Seat(v.GetNodeKey()) < 0 })
 		left, before = append(left, before.GetValidators()[max(seat, 0)]), after
@@ -107,13 +108,13 @@ func (r *replica) leavers() (left []*wire.Validator) {
 func (r *replica) keepers() []mesh.Key {
 	left := r.leavers()
 	slices.Reverse(left)
-	return r.othersAmong(left)
+	return driver.Others(r.self, left)
 }
 
 func (r *replica) askKeeper(ctx context.Context, key mesh.Key, asked *nodepb.Past) *nodepb.Run {
 	for epoch, v := range slices.Backward(r.leavers()) {
 		if mesh.Key(v.GetNodeKey()) == key {
-			return r.dialer().Ask(ctx, r.Keys.Node, v.GetPeerAddress(), r.view.Load().Handovers[epoch:], asked)
+			return r.dialer().Ask(ctx, r.Keys.Node, v.GetPeerAddress(), r.driver.View().Handovers[epoch:], asked)
 		}
 	}
 	return nil

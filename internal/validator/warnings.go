@@ -25,7 +25,7 @@ func (n *node) warnings() []string {
 		return warnings
 	}
 	var ahead map[string]time.Duration
-	r.path.look(func(m *blockpath.Machine) {
+	r.driver.Look(func(m *blockpath.Machine) {
 		now := time.Now()
 		if split := m.Split(now); split != "" {
 			warnings = append(warnings, split)
@@ -39,8 +39,8 @@ func (n *node) warnings() []string {
 	if cramped := r.space.warning(); cramped != "" {
 		warnings = append(warnings, cramped)
 	}
-	if r.engine.CaughtUp() {
-		warnings = append(warnings, clockWarnings(r.view.Load(), n.Clock(), ahead)...)
+	if r.driver.CaughtUp() {
+		warnings = append(warnings, clockWarnings(r.driver.View(), n.Clock(), ahead)...)
 	}
 	return warnings
 }

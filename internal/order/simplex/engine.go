@@ -1,7 +1,7 @@
 // Package simplex orders a ledger's blocks with the Simplex protocol and a stable leader.
 //
 // The protocol is in package replica, and the disk in package blocklog. This package is the shell around them: one
-// goroutine steps the replica, and another executes the blocks that it finalizes.
+// thread steps the replica, and another executes the blocks that it finalizes. The simulator runs this shell too.
 package simplex
 
 import (
@@ -9,28 +9,32 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/replica"
+	"harbourline.example/calltree/internal/thread"
 )
 
-// fileBytes is the size at which the log starts a new file, and so the grain of pruning.
-const fileBytes = 16 << 20
+// Machine is the disk and the cryptography that an engine runs on.
+type Machine struct {
+	Files vfs.FS
+	// FileBytes is the size at which the log starts a new file, and so the grain of pruning.
+	FileBytes int64
+	Verify    func([]identity.Claim) []bool
+}
 
 type engine struct {
 	config order.Config
 	host   *host
 	inbox  *inbox
 
-	// Only the ordering goroutine touches the replica and its log.
+	// Only the ordering thread touches the replica and its log.
 	replica *replica.Replica
 	log     *blocklog.Log
 
@@ -42,6 +46,11 @@ type engine struct {
 
 // New opens an engine on its folder, which stays open until Run returns.
 func New(config order.Config) (order.Engine, error) {
+	return Machine{Files: vfs.Default, FileBytes: 16 << 20, Verify: identity.Verify}.New(config)
+}
+
+// New opens an engine on another machine than the real one.
+func (m Machine) New(config order.Config) (order.Engine, error) {
 	self, err := identity.PublicKey(config.Key)
 	if err != nil {
 		return nil, err
@@ -50,7 +59,7 @@ func New(config order.Config) (order.Engine, error) {
 		return nil, errors.New("a validator's node key must be Ed25519")
 	}
 	log, err := blocklog.Open(blocklog.Config{
-		FS: vfs.Default, Dir: config.Dir, FileBytes: fileBytes, Checkpoint: config.Height, Seed: rand.Uint64(),
+		FS: m.Files, Dir: config.Dir, FileBytes: m.FileBytes, Checkpoint: config.Height, Seed: config.Runtime.Uint64(),
 	})
 	if err != nil {
 		return nil, err
@@ -58,10 +67,10 @@ func New(config order.Config) (order.Engine, error) {
 	if log.Damaged() > 0 {
 		config.Log.Warn("parts of the block log are damaged, and will be fetched again if needed", "parts", log.Damaged())
 	}
-	e := &engine{config: config, host: newHost(config), inbox: newInbox(), log: log}
+	e := &engine{config: config, host: newHost(config, m.Verify), inbox: newInbox(), log: log}
 	e.replica, err = replica.New(replica.Config{
 		Consortium: config.Consortium, Height: config.Height, Validators: config.Validators,
-		Self: order.NodeKey(self), Nonce: rand.Uint64() | 1, Log: log, Host: e.host, Pace: config.Pace,
+		Self: order.NodeKey(self), Nonce: config.Runtime.Uint64() | 1, Log: log, Host: e.host, Pace: config.Pace,
 	})
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
@@ -70,22 +79,22 @@ func New(config order.Config) (order.Engine, error) {
 }
 
 func (e *engine) Run(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return e.order(ctx) })
-	group.Go(func() error { return e.execute(ctx) })
-	return cmp.Or(group.Wait(), e.log.Close())
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var ordering, executing error
+	e.config.Runtime.All(running, stop,
+		func(ctx context.Context) error { ordering = e.order(ctx); return ordering },
+		func(ctx context.Context) error { executing = e.execute(ctx); return executing })
+	return cmp.Or(ordering, executing, e.log.Close())
 }
 
 // order steps the replica whenever it has input or its time has come.
 func (e *engine) order(ctx context.Context) error {
-	alarm := time.NewTimer(0)
+	alarm := e.config.Runtime.AfterFunc(0, e.inbox.filled.Raise)
 	defer alarm.Stop()
 	for {
-		select {
-		case <-ctx.Done():
+		if _, running := thread.Receive(ctx, e.config.Runtime, e.inbox.filled); !running {
 			return nil
-		case <-e.inbox.filled:
-		case <-alarm.C:
 		}
 		next, err := e.step()
 		if err != nil {
@@ -118,22 +127,21 @@ func (e *engine) publishLeader() {
 // execute gives final blocks to the application, which may take its time without holding up votes.
 func (e *engine) execute(ctx context.Context) error {
 	for epoch := e.config.Validators.Epoch; ; {
-		select {
-		case <-ctx.Done():
+		final, running := thread.Receive(ctx, e.config.Runtime, e.host.finals)
+		if !running {
 			return nil
-		case final := <-e.host.finals:
-			if final.epoch != epoch {
-				continue
-			}
-			next, err := e.config.Application.Deliver(final.Block)
-			if err != nil {
-				return err
-			}
-			if next != nil {
-				epoch = next.Epoch
-			}
-			e.inbox.delivered(next)
 		}
+		if final.epoch != epoch {
+			continue
+		}
+		next, err := e.config.Application.Deliver(final.Block)
+		if err != nil {
+			return err
+		}
+		if next != nil {
+			epoch = next.Epoch
+		}
+		e.inbox.delivered(next)
 	}
 }
 
@@ -158,5 +166,5 @@ func (e *engine) CaughtUp() bool { return e.caughtUp.Load() }
 
 func (e *engine) Prune(below uint64) {
 	e.floor.Store(below)
-	e.inbox.signal()
+	e.inbox.filled.Raise()
 }

@@ -12,6 +12,7 @@ import (
 type host struct {
 	order.Network
 	config order.Config
+	verify func([]identity.Claim) []bool
 	origin time.Time
 	finals chan final
 }
@@ -22,24 +23,25 @@ type final struct {
 	epoch uint64
 }
 
-func newHost(config order.Config) *host {
+func newHost(config order.Config, verify func([]identity.Claim) []bool) *host {
 	return &host{
 		Network: config.Network,
 		config:  config,
-		origin:  time.Now().Add(-time.Nanosecond),
+		verify:  verify,
+		origin:  config.Runtime.Now().Add(-time.Nanosecond),
 		// The blocks that an epoch ordered past its end may still be queued when the next one's arrive.
 		finals: make(chan final, 2*replica.Deliveries),
 	}
 }
 
-func (h *host) Now() time.Duration { return time.Since(h.origin) }
+func (h *host) Now() time.Duration { return h.config.Runtime.Since(h.origin) }
 
 func (h *host) Sign(digest identity.Digest) ([]byte, error) {
 	signature, err := identity.Sign(h.config.Key, digest)
 	return signature.GetSignature(), err
 }
 
-func (h *host) Verify(claims []identity.Claim) []bool { return identity.Verify(claims) }
+func (h *host) Verify(claims []identity.Claim) []bool { return h.verify(claims) }
 
 func (h *host) Propose() []byte { return h.config.Application.Propose() }
 

@@ -7,6 +7,7 @@ import (
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/replica"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/wire"
 )
 
@@ -19,7 +20,7 @@ const (
 
 // inbox gathers inputs from any goroutine, for the replica to take all at once.
 type inbox struct {
-	filled            chan struct{}
+	filled            thread.Signal
 	woken, complained atomic.Bool
 
 	mu     sync.Mutex
@@ -28,7 +29,7 @@ type inbox struct {
 }
 
 func newInbox() *inbox {
-	return &inbox{filled: make(chan struct{}, 1), queued: map[order.NodeKey]int{}}
+	return &inbox{filled: thread.NewSignal(), queued: map[order.NodeKey]int{}}
 }
 
 func (i *inbox) receive(from order.NodeKey, message *replica.Message, bytes int) {
@@ -46,7 +47,7 @@ func (i *inbox) putFrom(peer order.NodeKey, bytes int, input func(*replica.Repli
 		i.inputs = append(i.inputs, input)
 	}
 	i.mu.Unlock()
-	i.signal()
+	i.filled.Raise()
 }
 
 // delivered needs no limit, because the replica has only so many blocks outstanding.
@@ -54,19 +55,12 @@ func (i *inbox) delivered(next *wire.ValidatorSet) {
 	i.mu.Lock()
 	i.inputs = append(i.inputs, func(r *replica.Replica) { r.Delivered(next) })
 	i.mu.Unlock()
-	i.signal()
+	i.filled.Raise()
 }
 
 func (i *inbox) raise(flag *atomic.Bool) {
 	if !flag.Swap(true) {
-		i.signal()
-	}
-}
-
-func (i *inbox) signal() {
-	select {
-	case i.filled <- struct{}{}:
-	default:
+		i.filled.Raise()
 	}
 }
 

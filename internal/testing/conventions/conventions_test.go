@@ -22,6 +22,9 @@ var pure = []string{
 	"internal/migrate", "internal/validator/blockpath", "internal/validator/pool", "internal/validator/throttle",
 }
 
+// The packages that start threads and read the time only through a thread.Runtime, so that the simulator can run them.
+var simulated = []string{"internal/order/simplex", "internal/validator/driver"}
+
 var (
 	impureImports = []string{"crypto/rand", "math/rand", "net", "net/http", "os", "os/exec", "runtime", "syscall"}
 	clockCalls    = []string{"After", "AfterFunc", "NewTicker", "NewTimer", "Now", "Since", "Sleep", "Tick", "Until"}
@@ -56,7 +59,7 @@ func breaches(pkg string, file *ast.File) (found []string) {
 			found = append(found, "the core imports "+imported)
 		}
 	}
-	if within(pkg, pure...) {
+	if within(pkg, pure...) || slices.Contains(simulated, pkg) {
 		found = append(found, impurities(file)...)
 	}
 	return found
@@ -101,10 +104,11 @@ func TestConventions(t *testing.T) {
 
 func TestEachBreachIsFound(t *testing.T) {
 	for source, pkg := range map[string]string{
-		`import "os"`:          "internal/ledger/hold",
-		`var now = time.Now()`: "contract",
-		`var n = rand.IntN(2)`: "internal/ledger",
-		`func f() { go f() }`:  "harbourline",
+		`import "os"`:                                         "internal/ledger/hold",
+		`var now = time.Now()`:                                "contract",
+		`var n = rand.IntN(2)`:                                "internal/ledger",
+		`func f() { select {} }`:                              "internal/validator/driver",
+		`func f() { go f() }`:                                 "harbourline",
 		`import "` + module + `internal/protocol/limits"`:     "harbourline",
 		`import "` + module + `internal/scenario/workload"`:   "internal/validator",
 		`import "` + module + `internal/validator/mesh/peer"`: "internal/ledger",

@@ -46,9 +46,9 @@ func (g *group) submit(e *errand) {
 	for !m.honest() {
 		m = pick(g.Fleet, g.seated()...)
 	}
-	if r := m.replica; r != nil && m.pauses == 0 && r.engine.caughtUp && r.view.Validators.Seat(m.key[:]) >= 0 {
-		r.step(func(now time.Time) {
-			if r.path.Submit(now, []pool.Request{e.Request})[0] {
+	if r := m.replica; r != nil && m.pauses == 0 && r.driver.CaughtUp() && r.driver.Seat() >= 0 {
+		r.threads.start(func() {
+			if r.driver.Submit([]pool.Request{e.Request}, true)[0] {
 				e.holder = r
 			}
 		})

@@ -32,7 +32,7 @@ func (g *group) some() []*machine {
 	machines := g.seated()
 	leader := machines[0]
 	if r := pick(g.Fleet, machines...).replica; r != nil {
-		leader = machines[r.engine.leader]
+		leader = machines[r.leader]
 	}
 	g.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
 	if i := slices.Index(machines, leader); g.chance(50) {
@@ -65,7 +65,7 @@ func (g *group) cutPowerAtSync(lasts time.Duration) {
 	until := g.Now() + lasts
 	for _, m := range g.some() {
 		if m.replica != nil {
-			m.replica.engine.beforeSync = func() {
+			m.replica.beforeSync = func() {
 				if g.Now() < until {
 					g.Tally["power cuts at a sync"]++
 					m.cutPower(until - g.Now())
@@ -118,7 +118,7 @@ func (g *group) pause(lasts time.Duration) {
 			stalled := m.stalled
 			m.stalled = nil
 			for _, do := range stalled {
-				m.whenAwake(do)
+				do()
 			}
 		})
 	}

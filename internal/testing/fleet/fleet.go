@@ -1,9 +1,9 @@
-// Package fleet simulates whole validators: the real engine with its log, the real block path and the real ledger, on
-// machines, disks and links that one seed controls.
+// Package fleet simulates whole validators: the real driver, with the real engine and its log, the real block path and the
+// real ledger, on machines, disks and links that one seed controls.
 //
-// Only the shell is written again here: the goroutines of packages validator and simplex become events on an agenda, and
-// the mesh, the store, the archive and snapshots become models. The fleet checks the rules of validators (rules.go). Its user
-// supplies the contracts and the clients, and is shown each block once, so that it can check the promises of ledgers.
+// The driver's threads run as coroutines (scheduler.go). Only what is outside the driver is a model: sockets, the store,
+// the archive and snapshots. The fleet checks the rules of validators (rules.go). Its user supplies the contracts and the
+// clients, and is shown each block once, so that it can check the promises of ledgers.
 package fleet
 
 import (
@@ -55,6 +55,8 @@ type Fleet struct {
 	calmAt time.Duration
 	// trace is a checksum of every message and its time.
 	trace uint32
+	// coroutines are all that there are, and idle those that have no thread.
+	coroutines, idle []*coroutine
 }
 
 // climate is what holds for all machines throughout a run.
@@ -68,6 +70,8 @@ type climate struct {
 	leastGap time.Duration
 	// keptCheckpoints is how many checkpoints' worth of blocks a log keeps.
 	keptCheckpoints int
+	// heavyBlocks counts all the time of executing a block as CPU time, and none as waiting for a core.
+	heavyBlocks bool
 }
 
 // leastUnit is the unit of a machine that never waits for a CPU.
@@ -76,8 +80,8 @@ const leastUnit = 50 * time.Microsecond
 // The work of a machine, in units.
 const (
 	executeUnits = 6
-	decodeUnits  = 10
-	taskUnits    = 14
+	decodeUnits  = 4
+	checkUnits   = 6
 	syncUnits    = 10
 )
 
@@ -109,7 +113,7 @@ type block struct {
 	certificate *wire.Certificate
 }
 
-// New starts seven validators for each ledger.
+// New starts seven validators for each ledger. The fleet must be closed.
 func New(config Config) *Fleet {
 	f := &Fleet{Config: config}
 	const µs, ms = time.Microsecond, time.Millisecond
@@ -117,6 +121,7 @@ func New(config Config) *Fleet {
 	f.across = max(f.near, pick(f, 0, 0, 10*ms, 60*ms))
 	f.unit = pick(f, 20*µs, 50*µs, 50*µs, 300*µs, ms, 3*ms)
 	f.skew, f.leastGap, f.keptCheckpoints = pick(f, 0, 5*ms, 100*ms), pick(f, 5*ms, 25*ms, 50*ms), pick(f, 1, 2, 1000)
+	f.heavyBlocks = f.chance(50)
 	if f.Trial {
 		f.near, f.unit, f.leastGap = 50*µs, leastUnit, 5*ms
 	}

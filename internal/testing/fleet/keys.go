@@ -76,3 +76,28 @@ func (t threshold) Gather(set *wire.ValidatorSet, header []byte) blockpath.Gathe
 func (threshold) Signatures(claims []identity.Claim) []bool {
 	return testbed.Verifier{}.Signatures(claims)
 }
+
+// costly is keys whose checks take a thread's time.
+type costly struct {
+	Keys
+	threads *scheduler
+}
+
+func (c costly) Signatures(claims []identity.Claim) []bool {
+	if len(claims) > 0 {
+		c.threads.work(checkUnits)
+	}
+	return c.Keys.Signatures(claims)
+}
+
+func (c costly) Certificates(claims []certify.Claim) []bool {
+	if len(claims) > 0 {
+		c.threads.work(checkUnits)
+	}
+	return c.Keys.Certificates(claims)
+}
+
+func (c costly) Gather(set *wire.ValidatorSet, header []byte) blockpath.Gathering {
+	c.threads.work(checkUnits)
+	return c.Keys.Gather(set, header)
+}

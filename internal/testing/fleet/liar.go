@@ -267,7 +267,7 @@ func (l *liar) forward(block *ledger.Block) {
 }
 
 // tamper returns what is proposed in place of a payload.
-func (l *liar) tamper(encoded []byte) []byte {
+func (l *liar) tamper(encoded []byte, view *ledger.View) []byte {
 	return edit(encoded, func(payload *wire.Payload) {
 		if l.hoard == nil || l.chance(2) {
 			l.hoard = proto.CloneOf(payload)
@@ -291,7 +291,7 @@ func (l *liar) tamper(encoded []byte) []byte {
 		if l.does(censorsRotations) {
 			payload.Handover = nil
 			payload.Readings = slices.DeleteFunc(payload.Readings, func(r *wire.Reading) bool {
-				return l.replica.view.Validators.Seat(r.GetSignature().GetPublicKey()) < 0
+				return view.Validators.Seat(r.GetSignature().GetPublicKey()) < 0
 			})
 		}
 	})
@@ -303,10 +303,10 @@ func (l *liar) offends(block *ledger.Block) bool {
 }
 
 // mayPropose lets a dawdler make a block only now and then.
-func (l *liar) mayPropose() bool {
+func (l *liar) mayPropose(r *replica) bool {
 	const every = 150 * time.Millisecond
-	if e := l.replica.engine; l.Now() < l.proposedAt+every {
-		l.replica.later(l.proposedAt+every-l.Now(), func() { e.take(e.core.Wake) })
+	if l.Now() < l.proposedAt+every {
+		r.threads.AfterFunc(l.proposedAt+every-l.Now(), r.engine.Wake)
 		return false
 	}
 	l.proposedAt = l.Now()

@@ -2,20 +2,11 @@ package fleet
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
-	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
-)
-
-// A validator looks for a snapshot for this long, and gives up on an epoch after the same.
-const (
-	snapshotPatience = 3 * time.Second
-	retireAfter      = 500 * time.Millisecond
 )
 
 // machine is where one validator runs.
@@ -41,18 +32,12 @@ type machine struct {
 	// cuts counts the faults that stop its messages to each machine.
 	cuts map[*machine]int
 
-	// session is nil while no process runs, and replica is also nil while the process looks for a snapshot.
-	session *session
-	replica *replica
-}
+	// decodable is the last message of its own that is known to be well formed.
+	decodable []byte
 
-// session is what lasts as long as a process: whom its mesh knows.
-type session struct {
-	known map[string]*wire.ValidatorSet
-	// guests are the others that follow its ledger.
-	guests []*wire.Validator
-	// sealed is how many handovers it can show.
-	sealed int
+	// process is nil while none runs, and replica is also nil while the process looks for a snapshot.
+	process *process
+	replica *replica
 }
 
 func (g *group) add(member *wire.Validator) *machine {
@@ -77,132 +62,7 @@ func (m *machine) takes(units int) time.Duration {
 
 func (m *machine) clock() time.Time { return m.wall().Add(m.offset) }
 
-// whenAwake does something now, or when the machine's pause ends.
-func (m *machine) whenAwake(do func()) {
-	if m.pauses > 0 {
-		m.stalled = append(m.stalled, do)
-	} else {
-		do()
-	}
-}
-
-func (m *machine) boot() {
-	if m.session != nil || m.retired {
-		return
-	}
-	m.tell("%s starts", m.member.Name)
-	m.session = &session{known: map[string]*wire.ValidatorSet{m.name: m.sets[0]}}
-	m.advance()
-}
-
-// advance starts a replica. Only a founder can do that without a checkpoint.
-func (m *machine) advance() {
-	if m.disk.checkpoint == 0 && m.sets[0].Seat(m.key[:]) < 0 {
-		m.fetch(1, m.Now())
-	} else {
-		m.startReplica()
-	}
-}
-
-// kill ends the process, and leaves the disk as it is.
-func (m *machine) kill(noticed bool) {
-	m.tell("%v, and stops", m)
-	m.session, m.replica = nil, nil
-	for _, peer := range m.machines {
-		m.disconnect(peer, noticed)
-	}
-}
-
-// rebuild gives up the replica for a snapshot.
-func (m *machine) rebuild() {
-	m.tell("%v, and wants a snapshot", m)
-	m.fetch(max(m.replica.view.Height, 1), m.Now())
-}
-
-// fetch takes the newest checkpoint that three of the validators that it can reach have passed.
-func (m *machine) fetch(atLeast uint64, began time.Duration) {
-	session := m.session
-	m.replica = nil
-	m.After(tick, func() {
-		m.whenAwake(func() {
-			if m.session != session {
-				return
-			}
-			var held []uint64
-			for _, peer := range m.machines {
-				if m.links[peer.index] != nil && peer.replica != nil && peer.honest() && peer.disk.checkpoint >= atLeast &&
-					session.known[m.name].Seat(peer.key[:]) >= 0 {
-					held = append(held, peer.disk.checkpoint)
-				}
-			}
-			switch slices.Sort(held); {
-			case len(held) > limits.Faulty:
-				m.Tally["snapshots"]++
-				m.disk.checkpoint = held[len(held)-1-limits.Faulty]
-				m.disk.archivedAfter = m.disk.checkpoint
-				m.advance()
-			case m.Now()-began > snapshotPatience:
-				m.advance()
-			default:
-				m.fetch(atLeast, began)
-			}
-		})
-	})
-}
-
-// follow tells the mesh who is who. Until a handover is sealed, the old set is still needed.
-func (m *machine) follow(view *ledger.View) {
-	s, own := m.session, view.Validators
-	before := len(s.guests)
-	if s.guests, s.sealed = nil, len(view.Handovers); view.Unsealed != nil {
-		own, s.guests = view.Previous, view.Validators.Validators
-	} else if view.Rotation != nil {
-		s.guests = []*wire.Validator{view.Rotation.Newcomer}
-	}
-	changed := s.learn(own) || len(s.guests) != before
-	if own.Epoch < s.known[m.name].Epoch {
-		s.guests = slices.Concat(s.guests, own.Validators)
-	}
-	for _, g := range m.groups {
-		if peer := view.Peers[g.name]; peer != nil {
-			changed = s.learn(peer.Validators) || changed
-		}
-	}
-	if changed {
-		m.reconcile()
-	}
-}
-
-func (s *session) learn(set *wire.ValidatorSet) bool {
-	known := s.known[set.Ledger]
-	if known != nil && set.Epoch <= known.Epoch {
-		return false
-	}
-	s.known[set.Ledger] = set
-	return true
-}
-
-func (m *machine) lists(peer *machine) bool {
-	isPeer := func(v *wire.Validator) bool { return v.Name == peer.member.Name }
-	return slices.ContainsFunc(m.session.known[peer.name].GetValidators(), isPeer) || slices.ContainsFunc(m.session.guests, isPeer)
-}
-
-// reconcile drops the links to strangers, and stops a validator that has learned that it was replaced.
-func (m *machine) reconcile() {
-	for _, peer := range m.machines {
-		if m.links[peer.index] != nil && !m.lists(peer) {
-			m.disconnect(peer, true)
-		}
-	}
-	newest := m.session.known[m.name]
-	seatedIn := func(set *wire.ValidatorSet) bool { return set.Seat(m.key[:]) >= 0 }
-	if !seatedIn(newest) && slices.ContainsFunc(m.sets[:newest.Epoch], seatedIn) {
-		m.After(m.upTo(retireAfter), func() {
-			m.retired = true
-			m.kill(true)
-		})
-	}
-}
+func (m *machine) peer() mesh.Peer { return mesh.Peer{Key: m.key, Ledger: m.name, Name: m.member.Name} }
 
 func (m *machine) String() string {
 	text := m.member.Name
@@ -212,13 +72,13 @@ func (m *machine) String() string {
 	switch r := m.replica; {
 	case m.retired:
 		return text + " has retired"
-	case m.session == nil:
+	case m.process == nil:
 		return text + " is down"
 	case r == nil:
 		return text + " looks for a snapshot"
 	default:
-		return text + fmt.Sprintf(" is at %d, certified %d, epoch %d, seat %d, leader %d, caught up %t, gap %v, waiting %d",
-			r.view.Height, r.certified, r.view.Validators.Epoch, r.view.Validators.Seat(m.key[:]), r.engine.leader,
-			r.engine.caughtUp, r.path.Stretch(), r.path.Load().Waiting)
+		view := r.driver.View()
+		return text + fmt.Sprintf(" is at %d, certified %d, epoch %d, seat %d, leader %d, caught up %t, gap %v",
+			view.Height, r.certified, view.Validators.Epoch, r.driver.Seat(), r.driver.Leader(), r.driver.CaughtUp(), r.driver.Gap())
 	}
 }

@@ -3,6 +3,7 @@ package fleet
 import (
 	"time"
 
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/validator/mesh"
 )
 
@@ -15,6 +16,8 @@ type link struct {
 	waiting []mesh.Message
 	// broken is set once a message has been lost, after which no other arrives.
 	broken bool
+	// unread have arrived. They are handled one at a time, by a thread that runs while there are any.
+	unread []mesh.Message
 }
 
 func (m *machine) delayTo(peer *machine) time.Duration {
@@ -33,7 +36,7 @@ func (f *Fleet) dial() {
 	for i, a := range f.machines {
 		for _, b := range f.machines[:i] {
 			there, back := a.links[b.index], b.links[a.index]
-			if there != nil && !there.broken && !back.broken || a.session == nil || b.session == nil || a.pauses+b.pauses > 0 ||
+			if there != nil && !there.broken && !back.broken || a.process == nil || b.process == nil || a.pauses+b.pauses > 0 ||
 				!a.reaches(b) || !b.reaches(a) || !a.lists(b) && !b.lists(a) {
 				continue
 			}
@@ -49,18 +52,28 @@ func (f *Fleet) dial() {
 
 // greet reports whether the peer's ledger is registered here.
 func (m *machine) greet(peer *machine) bool {
-	if m.session.known[peer.name] == nil {
+	if m.process.directory.Validators(peer.name) == nil {
 		return false
 	}
-	if m.session.learn(peer.sets[peer.session.sealed]) {
-		m.reconcile()
+	if m.process.directory.Learn(peer.sets[len(peer.process.directory.Handovers())]) {
+		m.dropStrangers()
 	}
 	return true
 }
 
+func (m *machine) lists(peer *machine) bool { return m.process.directory.Lists(peer.peer()) }
+
+func (m *machine) dropStrangers() {
+	for _, peer := range m.machines {
+		if m.links[peer.index] != nil && !m.lists(peer) {
+			m.disconnect(peer, true)
+		}
+	}
+}
+
 func (m *machine) connected(peer *machine) {
-	if m.replica != nil && peer.group == m.group {
-		m.replica.connected(peer.key)
+	if r := m.replica; r != nil && peer.group == m.group {
+		r.threads.start(func() { r.driver.Connected(peer.key) })
 	}
 }
 
@@ -75,7 +88,7 @@ func (m *machine) disconnect(peer *machine, noticed bool) {
 
 func (m *machine) lost(peer *machine) {
 	if r := m.replica; r != nil {
-		r.later(m.near, func() { r.step(func(now time.Time) { r.path.Lost(now, peer.key) }) })
+		r.threads.AfterFunc(m.near, func() { r.driver.Lost(peer.key) })
 	}
 }
 
@@ -100,20 +113,27 @@ func (m *machine) RoundTrip(key mesh.Key) time.Duration {
 	}
 }
 
+// orderNetwork is a machine's links as its engine sees them.
+type orderNetwork struct{ *machine }
+
+func (n orderNetwork) Send(to order.NodeKey, message []byte) {
+	n.send(mesh.Message{To: to, Channel: mesh.Order, Bytes: message})
+}
+
 func (m *machine) send(message mesh.Message) {
 	l := m.linkTo(message.To)
 	if l == nil {
 		return
 	}
-	if m.liar != nil {
-		if message.Bytes = m.liar.rewrite(message); message.Bytes == nil {
-			return
-		}
+	if m.honest() {
+		m.checkForm(message)
+	} else if message.Bytes = m.liar.rewrite(message); message.Bytes == nil {
+		return
 	}
 	if l.waiting = append(l.waiting, message); message.Within == 0 {
 		l.flush()
 	} else {
-		m.After(message.Within, func() { m.whenAwake(l.flush) })
+		m.process.threads.later(message.Within, l.flush)
 	}
 }
 
@@ -125,20 +145,25 @@ func (l *link) flush() {
 	delay := from.delayTo(to)
 	l.lastAt = max(l.lastAt, from.Now()+delay+from.upTo(delay/8)+to.takes(1))
 	from.After(l.lastAt-from.Now(), func() {
-		l.broken = l.broken || from.cuts[to] > 0
-		if !l.broken {
-			to.whenAwake(func() { l.arrive(messages) })
+		if l.broken = l.broken || from.cuts[to] > 0; !l.broken && l.open() {
+			reading := len(l.unread) > 0
+			if l.unread = append(l.unread, messages...); !reading {
+				threads := to.process.threads
+				threads.awake(func() { threads.start(l.read) })
+			}
 		}
 	})
 }
 
-func (l *link) arrive(messages []mesh.Message) {
+func (l *link) open() bool { return l.from.links[l.to.index] == l }
+
+func (l *link) read() {
 	from, to := l.from, l.to
-	for _, message := range messages {
-		if from.links[to.index] == l && to.replica != nil {
+	for ; len(l.unread) > 0 && l.open(); l.unread = l.unread[1:] {
+		if message := l.unread[0]; to.replica != nil {
 			from.Tally["messages"]++
 			from.note(message.Bytes)
-			to.replica.receive(from, message)
+			to.replica.driver.Receive(from.peer(), message.Channel, message.Bytes)
 		}
 	}
 }

@@ -1,216 +1,227 @@
 package fleet
 
 import (
+	"context"
 	"crypto/sha256"
-	"errors"
 	"log/slog"
+	"maps"
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
-	simplex "harbourline.example/calltree/internal/order/simplex/replica"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/simplex"
 	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/internal/validator/blockpath"
+	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
 )
 
-// spinLimit is how often in a row a block path may ask to be advanced with no time passing.
-const spinLimit = 1000
+// logFileBytes is small, so that logs are really pruned.
+const logFileBytes = 16 << 10
 
-// replica stands for the type of that name in package validator: a ledger from one checkpoint on, with its engine and its
-// block path.
+// replica is the host of a driver: a ledger from one checkpoint on.
 type replica struct {
 	*machine
-	ledger *ledger.Ledger
-	store  testbed.Store
-	view   *ledger.View
-	engine *engine
-	path   *blockpath.Machine
-	executor
+	threads *scheduler
+	runtime thread.Runtime
+	driver  *driver.Driver
+	engine  order.Engine
+	ledger  *ledger.Ledger
+	store   testbed.Store
 
-	// deposed counts the honest leaders that it has seen replaced for no fault.
-	deposed int
-	armed   time.Time
-	spins   int
+	// unsealed are the results whose headers have yet to be checked.
+	unsealed []*ledger.Result
 	// certified is the last height that has been published, and saved are those of the checkpoints since the start.
 	certified uint64
 	saved     []uint64
+	// beforeSync is a fault that waits for the next sync of the log.
+	beforeSync func()
+	term
+	// deposed counts the honest leaders that it has seen replaced for no fault.
+	deposed int
 }
 
-func (m *machine) startReplica() {
-	r := &replica{machine: m, certified: m.disk.checkpoint}
-	m.replica, m.published = r, r.certified
+// term is what a replica has seen of its leader.
+type term struct {
+	leader int
+	// ledFrom is the height at which that leader took over, and offences counts its bad blocks since.
+	ledFrom    uint64
+	offences   int
+	offendedAt time.Duration
+}
+
+func (m *machine) newReplica(ctx context.Context, stop context.CancelCauseFunc) *replica {
+	r := &replica{machine: m, threads: m.process.threads, certified: m.disk.checkpoint}
+	r.runtime.Simulator, m.published = r.threads, r.certified
 	r.ledger, r.store = m.open(m.disk.checkpoint)
-	r.view = r.ledger.View()
-	m.follow(r.view)
-	session := m.session
-	r.path = blockpath.New(blockpath.Config{
-		Consortium: testbed.Consortium, Self: m.key, Keys: m.keys, Verifier: m.Keys, Gather: m.Keys.Gather,
-		Archived: r.archived, Validators: func(name string) *wire.ValidatorSet { return session.known[name] },
-		RoundTrip: m.RoundTrip, Clock: m.clock, LeastGap: m.leastGap, RestoredMs: m.disk.restoredMs,
-		Log: slog.New(diary{r}),
-	}, r.view, r.ledger.Outbox())
-	r.startEngine()
-	r.step(func(time.Time) {})
-	for _, l := range m.links {
-		if l != nil && l.to.group == m.group {
-			r.engine.take(func() { r.engine.core.Connected(l.to.key) })
-		}
+	keys, log := costly{m.Keys, r.threads}, slog.New(diary{r})
+	r.driver = must(driver.New(ctx, stop, driver.Config{
+		Host: r, Runtime: r.runtime, View: r.ledger.View(), Outbox: r.ledger.Outbox(),
+		Path: blockpath.Config{
+			Consortium: testbed.Consortium, Self: m.key, Keys: m.keys, Verifier: keys, Gather: keys.Gather,
+			Archived: r.archived, Validators: m.process.directory.Validators, RoundTrip: m.RoundTrip, Clock: m.clock,
+			LeastGap: m.leastGap, RestoredMs: m.disk.restoredMs, Log: log,
+		},
+		NewEngine: r.newEngine, Order: order.Config{Network: orderNetwork{m}, Log: log},
+	}))
+	return r
+}
+
+func (r *replica) newEngine(config order.Config) (engine order.Engine, err error) {
+	config.Application = proposer{config.Application, r}
+	on := simplex.Machine{Files: watchedFS{r.disk.files, r.sync}, FileBytes: logFileBytes, Verify: r.Keys.Signatures}
+	r.engine, err = on.New(config)
+	return r.engine, err
+}
+
+func (r *replica) sync() {
+	if fault := r.beforeSync; fault != nil {
+		r.beforeSync = nil
+		fault()
 	}
-	r.watchEpoch(nil)
+	r.threads.work(syncUnits)
 }
 
 func (r *replica) running() bool { return r.replica == r }
 
-// later schedules something that lapses if the replica stops first.
-func (r *replica) later(delay time.Duration, do func()) {
-	r.After(delay, func() {
-		if r.pauses > 0 {
-			r.stalled = append(r.stalled, func() { r.ifRunning(do) })
-		} else {
-			r.ifRunning(do)
-		}
-	})
-}
-
-func (r *replica) ifRunning(do func()) {
-	if r.running() {
-		do()
+// observe checks what a process has just done.
+func (m *machine) observe() {
+	r := m.replica
+	if r == nil {
+		return
+	}
+	for ; len(r.unsealed) > 0 && r.unsealed[0].HeaderBytes != nil; r.unsealed = r.unsealed[1:] {
+		r.checkHeader(r.unsealed[0])
+	}
+	if leader := r.driver.Leader(); leader != r.leader {
+		r.tell("%s follows seat %d", r.member.Name, leader)
+		r.checkDeposed(r.leader)
+		r.term = term{leader: leader, ledFrom: r.driver.View().Height}
 	}
 }
 
-func (r *replica) send(message mesh.Message) {
-	if r.running() {
-		r.machine.send(message)
-	}
-}
-
-// step gives the block path an input, and does what it then asks.
-func (r *replica) step(input func(now time.Time)) {
-	now, e := r.wall(), r.engine
-	r.path.Follow(now, e.leader, e.caughtUp)
-	input(now)
-	out := r.path.Advance(now)
-	for _, certificate := range out.Certified {
-		r.publish(certificate)
-	}
-	r.arm(now, out.Next)
-	for _, message := range out.Sends {
+// Send implements driver.Host. It follows every step of the block path, so this is where a liar meddles with its engine.
+func (r *replica) Send(messages ...mesh.Message) {
+	for _, message := range messages {
 		r.send(message)
 	}
-	for _, task := range out.Tasks {
-		r.later(r.takes(taskUnits), func() {
-			task.Run()
-			r.step(func(now time.Time) { r.path.Finished(now, task) })
-		})
+	if r.liar.does(forcesBlocks) && r.driver.Leader() != r.driver.Seat() {
+		r.engine.Wake()
 	}
-	if out.Wake || r.liar.does(forcesBlocks) && r.engine.leader != r.view.Validators.Seat(r.key[:]) {
-		e.take(e.core.Wake)
-	}
-	if out.Complain || r.liar.does(complains) && r.chance(10) {
-		e.take(e.core.Complain)
-	}
-	if out.Confirmed {
-		r.Tally["confirmed restores"]++
-		r.disk.restoredMs = 0
-	}
-	if errors.Is(out.Err, blockpath.ErrGone) {
-		r.later(0, r.rebuild)
-	} else if out.Err != nil {
-		r.stopWith(out.Err)
+	if r.liar.does(complains) && r.chance(10) {
+		r.engine.Complain()
 	}
 }
 
-func (r *replica) arm(now, next time.Time) {
-	if next.Equal(r.armed) {
-		return
+// Follow implements driver.Host.
+func (r *replica) Follow(roster mesh.Roster) {
+	if r.noteSeat(roster.Validators); r.process.directory.Update(roster) {
+		r.dropStrangers()
 	}
-	if r.armed = next; next.IsZero() {
-		return
+}
+
+// Confirmed implements driver.Host.
+func (r *replica) Confirmed() error {
+	r.Tally["confirmed restores"]++
+	r.disk.restoredMs = 0
+	return nil
+}
+
+// Decode implements driver.Host.
+func (r *replica) Decode(payload []byte) *ledger.Block {
+	r.threads.work(decodeUnits)
+	return ledger.Decode(testbed.Consortium, r.name, payload, r.Keys)
+}
+
+// Prepare implements driver.Host.
+func (r *replica) Prepare(block *ledger.Block) {
+	if block.Forged {
+		r.checkForgery(block)
 	}
-	if r.spins++; next.After(now) {
-		r.spins = 0
-	} else if r.spins > spinLimit {
-		r.violate(Running, "the block path of %s spins", r.member.Name)
+}
+
+// Execute implements driver.Host. The ledger runs at some moment of the work, so the last block may not be sealed yet.
+func (r *replica) Execute(payload []byte, block *ledger.Block, _ time.Time) (*driver.Executed, error) {
+	work := r.takes(executeUnits)
+	if r.liar.does(crawls) {
+		work += 100 * time.Millisecond
 	}
-	r.later(next.Sub(now), func() {
-		if r.armed.Equal(next) {
-			r.step(func(time.Time) { r.armed = time.Time{} })
+	before := r.upTo(work)
+	r.threads.sleep(before)
+	height := r.driver.View().Height + 1
+	r.record(height, payload, block)
+	result := must(r.ledger.Run(block))
+	r.unsealed = append(r.unsealed, result)
+	done := &driver.Executed{Result: result, Work: work, Contention: max(r.unit+r.starved-leastUnit, 0)}
+	if !r.heavyBlocks {
+		done.Work = min(work, executeUnits*leastUnit)
+	} else if result.HeaderBytes == nil && len(r.unsealed) > 1 {
+		r.Tally["blocks run while the last was being sealed"]++
+	}
+	if result.Checkpoint {
+		done.State = checkpoint{r, height}
+		if _, saved := r.checkpoints[height]; !saved {
+			r.checkpoints[height] = testbed.Checkpoint{Store: maps.Clone(r.store), Saved: r.ledger.Save()}
 		}
-	})
+	}
+	r.checkOffence(block)
+	r.threads.sleep(work - before)
+	if done.At = r.wall(); r.liar != nil {
+		r.liar.forward(block)
+	}
+	return done, nil
 }
 
-func (r *replica) stopWith(err error) { r.violate(Running, "%s stopped: %v", r.member.Name, err) }
-
-func (r *replica) receive(from *machine, message mesh.Message) {
-	if message.Channel == mesh.Order {
-		if decoded, err := simplex.Decode(message.Bytes); err == nil {
-			r.engine.take(func() { r.engine.core.Receive(from.key, decoded) })
-			return
-		}
-	} else if decoded := blockpath.Decode(message.Channel, message.Bytes); decoded != nil {
-		r.step(func(now time.Time) {
-			r.path.Receive(now, mesh.Peer{Key: from.key, Ledger: from.name, Name: from.member.Name}, decoded)
-		})
-		return
+// Publish implements driver.Host.
+func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate) error {
+	if r.certified++; block.View.Height != r.certified {
+		r.violate(Certified, "%s published block %d in place of %d", r.member.Name, block.View.Height, r.certified)
 	}
-	if from.honest() {
-		r.violate(Genuine, "%s sent a message on channel %d that cannot be decoded", from.member.Name, message.Channel)
-	}
-}
-
-func (r *replica) connected(peer mesh.Key) {
-	r.engine.take(func() { r.engine.core.Connected(peer) })
-	r.step(func(now time.Time) { r.path.Connected(now, peer) })
-}
-
-func (r *replica) propose() (payload []byte) {
-	if r.liar.does(dawdles) && !r.liar.mayPropose() {
-		return nil
-	}
-	r.step(func(now time.Time) { payload = r.path.Propose(now) })
-	if payload != nil && r.liar != nil {
-		return r.liar.tamper(payload)
-	}
-	r.group.honest[sha256.Sum256(payload)] = true
-	return payload
-}
-
-// publish takes the next block's certificate. A checkpoint goes to disk some time after that.
-func (r *replica) publish(certificate *wire.Certificate) {
-	r.certified++
-	height := r.certified
-	r.published = height
-	if r.checkCertificate(height, certificate); r.chain[height].Checkpoint {
-		r.later(r.takes(20*syncUnits), func() { r.save(height) })
-	}
-	r.later(0, r.execute)
-}
-
-func (r *replica) save(height uint64) {
-	r.disk.checkpoint, r.saved = max(r.disk.checkpoint, height), append(r.saved, height)
-	if old := len(r.saved) - 1 - r.keptCheckpoints; old >= 0 {
-		r.engine.take(func() { r.engine.log.Prune(min(r.saved[old], r.disk.checkpoint)) })
-	}
+	r.published = r.certified
+	r.checkCertificate(r.certified, certificate)
+	return nil
 }
 
 func (r *replica) archived(from uint64, count int) (certificates []*wire.Certificate) {
+	r.threads.work(syncUnits)
 	for height := from; from > r.disk.archivedAfter && height <= r.certified && len(certificates) < count; height++ {
 		certificates = append(certificates, r.chain[height].certificate)
 	}
 	return certificates
 }
 
-// watchEpoch gives up on replaying blocks if the validators who could serve them are gone.
-func (r *replica) watchEpoch(stuckAt *ledger.View) {
-	r.later(snapshotPatience, func() {
-		switch {
-		case r.session.known[r.name].Epoch <= r.view.Validators.Epoch:
-			r.watchEpoch(nil)
-		case r.view == stuckAt:
-			r.rebuild()
-		default:
-			r.watchEpoch(r.view)
-		}
-	})
+// checkpoint is a driver.State.
+type checkpoint struct {
+	*replica
+	height uint64
+}
+
+func (c checkpoint) Save() (driver.Retention, error) {
+	if c.height > c.certified {
+		c.violate(Certified, "%s saves block %d, which it has not published", c.member.Name, c.height)
+	}
+	c.threads.work(20 * syncUnits)
+	c.disk.checkpoint, c.saved = c.height, append(c.saved, c.height)
+	return driver.Retention{Offered: c.saved[max(len(c.saved)-c.keptCheckpoints, 0)]}, nil
+}
+
+// proposer stands between an engine and its driver, where it sees what is proposed.
+type proposer struct {
+	order.Application
+	replica *replica
+}
+
+func (p proposer) Propose() []byte {
+	r := p.replica
+	if r.liar.does(dawdles) && !r.liar.mayPropose(r) {
+		return nil
+	}
+	payload := p.Application.Propose()
+	if payload != nil && r.liar != nil {
+		return r.liar.tamper(payload, r.driver.View())
+	}
+	r.group.honest[sha256.Sum256(payload)] = true
+	return payload
 }

@@ -10,9 +10,12 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
+	simplex "harbourline.example/calltree/internal/order/simplex/replica"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/internal/validator/blockpath"
+	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
 )
 
@@ -73,13 +76,10 @@ func (f *Fleet) violate(rule Rule, format string, args ...any) {
 	f.Violate(rule, "%s\n%v", fmt.Sprintf(format, args...), f)
 }
 
-// checkHeader comes before the validator signs.
-func (r *replica) checkHeader(height uint64, result *ledger.Result) bool {
-	same := bytes.Equal(result.HeaderBytes, r.chain[height].HeaderBytes)
-	if !same {
+func (r *replica) checkHeader(result *ledger.Result) {
+	if height := result.View.Height; !bytes.Equal(result.HeaderBytes, r.chain[height].HeaderBytes) {
 		r.violate(OneHeader, "%s has another header for block %d", r.member.Name, height)
 	}
-	return same
 }
 
 func (r *replica) checkCertificate(height uint64, certificate *wire.Certificate) {
@@ -97,6 +97,22 @@ func (r *replica) checkCertificate(height uint64, certificate *wire.Certificate)
 		if restoredMs := signer.disk.restoredMs; signer.honest() && restoredMs != 0 && b.View.TimeMs >= restoredMs {
 			r.violate(Restored, "%s has signed block %d", signer.member.Name, height)
 		}
+	}
+}
+
+func (m *machine) checkForm(message mesh.Message) {
+	if bytes.Equal(message.Bytes, m.decodable) {
+		return
+	}
+	var wellFormed bool
+	if m.decodable = message.Bytes; message.Channel == mesh.Order {
+		_, err := simplex.Decode(message.Bytes)
+		wellFormed = err == nil
+	} else {
+		wellFormed = blockpath.Decode(message.Channel, message.Bytes) != nil
+	}
+	if !wellFormed {
+		m.violate(Genuine, "%s sent a message on channel %d that cannot be decoded", m.member.Name, message.Channel)
 	}
 }
 
@@ -141,8 +157,8 @@ func (r *replica) checkDeposed(seat int) {
 		return
 	}
 	r.Tally["changes of leader"]++
-	leader := r.find(r.view.Validators.Validators[seat])
-	if r.calmAt != 0 || r.rotates() || !leader.honest() || r.lied && r.view.Height == r.engine.ledFrom {
+	leader := r.find(r.driver.View().Validators.Validators[seat])
+	if r.calmAt != 0 || r.rotates() || !leader.honest() || r.lied && r.driver.View().Height == r.ledFrom {
 		return
 	}
 	if r.deposed++; r.deposed > 1 || !r.lied {
@@ -153,11 +169,10 @@ func (r *replica) checkDeposed(seat int) {
 // checkOffence allows a new leader the blocks that may be its predecessor's, and then the second liar's doubled debt.
 func (r *replica) checkOffence(block *ledger.Block) {
 	const blocks, lasting = 20, 2500 * time.Millisecond
-	e := r.engine
-	if leader := r.find(r.view.Validators.Validators[e.leader]); r.honest() && r.calmAt == 0 && leader.liar.offends(block) {
-		if e.offences++; e.offences == 1 {
-			e.offendedAt = r.Now()
-		} else if e.offences > blocks && (block.Forged || r.Now() > e.offendedAt+lasting) {
+	if leader := r.find(r.driver.View().Validators.Validators[r.leader]); r.honest() && r.calmAt == 0 && leader.liar.offends(block) {
+		if r.offences++; r.offences == 1 {
+			r.offendedAt = r.Now()
+		} else if r.offences > blocks && (block.Forged || r.Now() > r.offendedAt+lasting) {
 			r.violate(Ousted, "%s still follows %s", r.member.Name, leader.member.Name)
 		}
 	}
@@ -257,7 +272,7 @@ func (d diary) Handle(_ context.Context, record slog.Record) error {
 		switch said := attr.Value.String(); attr.Key {
 		case "because":
 			d.Tally["complaints: "+said]++
-			d.tell("%s complains of seat %d: %s", d.member.Name, d.engine.leader, said)
+			d.tell("%s complains of seat %d: %s", d.member.Name, d.leader, said)
 		case "from":
 			if d.Tally["shunnings"]++; d.find(&wire.Validator{Name: said}).honest() {
 				d.violate(Genuine, "%s shuns %s: %v", d.member.Name, said, record)

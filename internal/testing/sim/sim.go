@@ -92,6 +92,7 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 		w.plan = w.drawWholePlan()
 		w.startNodes()
 		w.startFleet()
+		defer w.fleet.Close()
 	}
 	w.scheduleCalls()
 	w.scheduleFaults()

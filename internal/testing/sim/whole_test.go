@@ -22,6 +22,7 @@ var wholeCases = []string{
 	"STATUS_COMMITTED ", "STATUS_REFUSED conflict", "STATUS_REFUSED deadline", "STATUS_REFUSED unavailable", "handovers",
 	"power cuts", "power cuts at a sync", "wiped disks", "rewound disks", "snapshots", "confirmed restores", "pauses",
 	"partitions", "changes of leader", "shunnings", "forged blocks", "skipped blocks", "a liar has a twin",
+	"blocks run while the last was being sealed",
 }
 
 func runCheap(seed uint64) (Tally, error) { return RunWhole(seed, fleet.Cheap(), story()) }

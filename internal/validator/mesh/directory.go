@@ -145,3 +145,31 @@ func (d *directory) handovers() []*wire.Certificate {
 	defer d.mu.RUnlock()
 	return d.roster.Handovers
 }
+
+// Directory is what a Mesh knows of who is who. A simulation, whose links are not sockets, uses it by itself.
+type Directory struct{ known *directory }
+
+// NewDirectory returns a Directory that starts from a roster.
+func NewDirectory(roster Roster) Directory {
+	d := Directory{newDirectory()}
+	d.Update(roster)
+	return d
+}
+
+// Update takes a new roster, and reports whether those who are listed may have changed.
+func (d Directory) Update(roster Roster) bool { return d.known.update(roster) }
+
+// Learn takes a set that handovers have led to, and reports whether it is newer than what was known.
+func (d Directory) Learn(set *wire.ValidatorSet) bool { return d.known.learn(set) }
+
+// Validators returns the newest proven set of a ledger, or nil for a stranger.
+func (d Directory) Validators(ledger string) *wire.ValidatorSet { return d.known.newest(ledger) }
+
+// Handovers are those that this validator can show.
+func (d Directory) Handovers() []*wire.Certificate { return d.known.handovers() }
+
+// Lists reports whether there may be a link to a validator.
+func (d Directory) Lists(peer Peer) bool {
+	_, listed := d.known.find(peer.id())
+	return listed
+}

@@ -1,0 +1,87 @@
+package driver
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/thread"
+	"harbourline.example/calltree/internal/validator/blockpath"
+)
+
+// previews is how many payloads are kept decoded ahead of their delivery.
+const previews = 8
+
+// decoder has the payloads that are decoded while the engine is still ordering them.
+type decoder struct {
+	mu      sync.Mutex
+	pending []*decoding // oldest first
+}
+
+type decoding struct {
+	payload []byte
+	seen    time.Time
+	done    thread.Signal
+	// These are set once it is done.
+	block *ledger.Block
+	took  time.Duration
+}
+
+func (d *decoder) find(payload []byte) int {
+	return slices.IndexFunc(d.pending, func(p *decoding) bool { return bytes.Equal(p.payload, payload) })
+}
+
+func (d *Driver) newDecoding(payload []byte) *decoding {
+	return &decoding{payload: payload, seen: d.runtime.Now(), done: thread.NewSignal()}
+}
+
+// Preview implements order.Application.
+func (d *Driver) Preview(payload []byte) {
+	ahead := &d.decoder
+	ahead.mu.Lock()
+	defer ahead.mu.Unlock()
+	if len(ahead.pending) == previews && len(ahead.pending[0].done) > 0 {
+		ahead.pending = slices.Delete(ahead.pending, 0, 1)
+	}
+	if len(ahead.pending) < previews && ahead.find(payload) < 0 {
+		begun := d.newDecoding(payload)
+		ahead.pending = append(ahead.pending, begun)
+		d.runtime.Go(func() { d.decode(begun) })
+	}
+}
+
+func (d *Driver) finishDecoding(payload []byte) (begun *decoding) {
+	ahead := &d.decoder
+	ahead.mu.Lock()
+	if i := ahead.find(payload); i >= 0 {
+		begun = ahead.pending[i]
+		ahead.pending = slices.Delete(ahead.pending, 0, i+1)
+	}
+	ahead.mu.Unlock()
+	if begun == nil {
+		begun = d.newDecoding(payload)
+		d.decode(begun)
+	}
+	thread.Receive(context.Background(), d.runtime, begun.done)
+	return begun
+}
+
+// decode makes the checks that need no state. It also checks the deliveries' certificates against the keys that are
+// known now, so that the verifier remembers the verdicts when the ledger asks. This ledger's own join that batch.
+func (d *Driver) decode(job *decoding) {
+	block := d.host.Decode(job.payload)
+	var own []certify.Claim
+	d.Look(func(m *blockpath.Machine) { own = m.Unchecked() })
+	verdicts := d.config.Verifier.Certificates(slices.Concat(own, block.Claims(d.View())))
+	if len(own) > 0 {
+		d.step(func(now time.Time) { d.path.machine.Checked(now, own, verdicts) })
+	}
+	block.Forged = slices.Contains(verdicts[len(own):], false) || block.Forged
+	d.host.Prepare(block)
+	job.block, job.took = block, d.runtime.Since(job.seen)
+	job.done.Raise()
+}

@@ -1,0 +1,158 @@
+// Package driver joins a validator's three state machines: the ordering engine, the ledger and the block path.
+//
+// It makes every decision about what happens to a block, in which order and on which thread. Sockets and disks are behind
+// its Host, and threads and time behind a thread.Runtime, so the simulator runs this very code.
+//
+// The engine's thread executes each block (execute.go), which was decoded while it was being ordered (decode.go). The block
+// path has no thread of its own (path.go). One thread publishes the blocks as they are certified, and another writes
+// their checkpoints (publish.go).
+package driver
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/thread"
+	"harbourline.example/calltree/internal/validator/blockpath"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	// uncertifiedBlocks is how far execution may run ahead of certification.
+	uncertifiedBlocks = blockpath.Window / 2
+	// UnwrittenCheckpoints is how far it may run ahead of the disk, which bounds the memory of a validator that is replaying.
+	UnwrittenCheckpoints = 2
+	// outdatedAfter is how long a driver may make no progress while its ledger is known to be in a later epoch.
+	outdatedAfter = 3 * time.Second
+)
+
+var errOutdated = errors.New("the validators that it knows have been replaced")
+
+// Behind reports whether a driver stopped because replaying blocks cannot bring it up to date, so that it needs a snapshot.
+func Behind(err error) bool {
+	return errors.Is(err, order.ErrBehind) || errors.Is(err, blockpath.ErrGone) || errors.Is(err, errOutdated)
+}
+
+// Host is a validator's links, its state and its files. Its methods may be called on several threads at once.
+type Host interface {
+	// Send does not block.
+	Send(messages ...mesh.Message)
+	// Follow says whom to link to.
+	Follow(mesh.Roster)
+	// Decode makes the checks of a payload that need no state.
+	Decode(payload []byte) *ledger.Block
+	// Prepare is shown a block when its checks have ended, usually before it is final.
+	Prepare(*ledger.Block)
+	// Execute runs the next block, which was delivered at a time. It leaves the result unsealed.
+	Execute(payload []byte, block *ledger.Block, delivered time.Time) (*Executed, error)
+	// Publish hands the next block to those who may be told of it, now that it is certified.
+	Publish(*Executed, *wire.Certificate) error
+	// Confirmed is called when a restored ledger may sign again.
+	Confirmed() error
+}
+
+// Config sets up a Driver.
+type Config struct {
+	Host    Host
+	Runtime thread.Runtime
+	Path    blockpath.Config
+	// View and Outbox are those of the ledger, which has just been created or restored.
+	View   *ledger.View
+	Outbox []ledger.Batch
+	// NewEngine is given Order, once the driver has filled in what it knows itself.
+	NewEngine order.Factory
+	Order     order.Config
+}
+
+// Driver runs a ledger from one checkpoint on. Its methods are safe for concurrent use.
+type Driver struct {
+	host    Host
+	runtime thread.Runtime
+	config  blockpath.Config
+	// ctx ends when any part fails. Deliver needs it, and is given none.
+	ctx  context.Context
+	stop context.CancelCauseFunc
+
+	engine  order.Engine
+	path    path
+	decoder decoder
+	view    atomic.Pointer[ledger.View]
+
+	// sealing is the one block that may be being sealed behind the executor.
+	sealing  thread.Group
+	executed chan *Executed
+	// certified has room for a certificate for every block that may be executed without one.
+	certified   chan *wire.Certificate
+	checkpoints chan checkpoint
+	// unwritten has a token for each checkpoint that is not on disk yet.
+	unwritten chan struct{}
+	// signing is set once a header that this validator signed has been certified.
+	signing atomic.Bool
+}
+
+// New opens the engine. The driver gives stop the reason why it cannot go on, and stop must end the context.
+func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *Driver, err error) {
+	d = &Driver{
+		host: config.Host, runtime: config.Runtime, config: config.Path, ctx: ctx, stop: stop,
+		executed: make(chan *Executed, uncertifiedBlocks), certified: make(chan *wire.Certificate, blockpath.Window),
+		checkpoints: make(chan checkpoint, 1), unwritten: make(chan struct{}, UnwrittenCheckpoints),
+	}
+	d.sealing.Runtime, d.path.tasks.Runtime = d.runtime, d.runtime
+	d.follow(config.View)
+	d.path.machine = blockpath.New(config.Path, config.View, config.Outbox)
+	d.path.timer = d.runtime.AfterFunc(time.Hour, func() { d.stepAndWait(func(time.Time) { d.path.armed = time.Time{} }) })
+
+	engine := config.Order
+	engine.Consortium, engine.Key, engine.Runtime = d.config.Consortium, d.config.Keys.Node, d.runtime
+	engine.Height, engine.Validators, engine.Application, engine.Pace = config.View.Height, config.View.Validators, d, d
+	if d.engine, err = config.NewEngine(engine); err != nil {
+		d.path.timer.Stop()
+		return nil, err
+	}
+	return d, nil
+}
+
+// Run returns when the driver and some parts of the host's own have all stopped, which all do when one does.
+func (d *Driver) Run(hosts ...func(context.Context) error) {
+	d.runtime.All(d.ctx, d.stop, append(hosts, d.engine.Run, d.runPath, d.publish, d.persist, d.watchEpoch)...)
+	d.sealing.Wait()
+}
+
+// View is the ledger as of the last block that was executed.
+func (d *Driver) View() *ledger.View { return d.view.Load() }
+
+// Seat is this validator's seat as of that block, or -1.
+func (d *Driver) Seat() int { return d.View().Validators.Seat(d.config.Self[:]) }
+
+// Leader is the seat that proposes blocks.
+func (d *Driver) Leader() int { return d.engine.Leader() }
+
+// CaughtUp reports whether the engine has delivered up to a tip that its peers proved.
+func (d *Driver) CaughtUp() bool { return d.engine.CaughtUp() }
+
+// Signing reports whether a header that this validator signed has been certified.
+func (d *Driver) Signing() bool { return d.signing.Load() }
+
+// Uncertified counts the blocks that wait for their certificates.
+func (d *Driver) Uncertified() int { return len(d.executed) }
+
+// watchEpoch gives up on replaying blocks if the validators who could serve them are gone.
+func (d *Driver) watchEpoch(ctx context.Context) error {
+	var stuckAt *ledger.View
+	for d.runtime.Sleep(ctx, outdatedAfter, nil) {
+		switch view := d.View(); {
+		case d.newestValidators().GetEpoch() <= view.Validators.GetEpoch():
+			stuckAt = nil
+		case view == stuckAt:
+			return errOutdated
+		default:
+			stuckAt = view
+		}
+	}
+	return nil
+}

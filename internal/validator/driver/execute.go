@@ -1,0 +1,83 @@
+package driver
+
+import (
+	"time"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/thread"
+	"harbourline.example/calltree/internal/validator/blockpath"
+	"harbourline.example/calltree/wire"
+)
+
+// sealBehind is the work from which a block is sealed beside the next one. A shorter one is not worth waking a thread for.
+const sealBehind = 5 * time.Millisecond
+
+// Executed is a block on its way to being certified.
+type Executed struct {
+	*ledger.Result
+	// At is when it was executed. Work and Contention are as in blockpath.Block.
+	At               time.Time
+	Work, Contention time.Duration
+	// State is set if the result calls for a checkpoint.
+	State State
+
+	// The driver sets these.
+	PayloadBytes int
+	signed       bool
+}
+
+// Propose implements order.Application.
+func (d *Driver) Propose() (payload []byte) {
+	d.step(func(now time.Time) { payload = d.path.machine.Propose(now) })
+	return payload
+}
+
+// RoundTrip implements order.Pace.
+func (d *Driver) RoundTrip(peer order.NodeKey) time.Duration { return d.config.RoundTrip(peer) }
+
+// Gap implements order.Pace.
+func (d *Driver) Gap() time.Duration { return time.Duration(d.path.stretch.Load()) }
+
+// Deliver implements order.Application.
+func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
+	began := d.runtime.Now()
+	decoded := d.finishDecoding(ordered.Payload)
+
+	signers := d.View().Validators
+	done, err := d.host.Execute(ordered.Payload, decoded.block, began)
+	if err != nil {
+		return nil, err
+	}
+	done.PayloadBytes, done.signed = len(ordered.Payload), d.Seat() >= 0
+	d.follow(done.View)
+	if done.State != nil {
+		if err := thread.Send(d.ctx, d.runtime, d.unwritten, struct{}{}); err != nil {
+			return nil, err
+		}
+	}
+	seen := blockpath.Block{
+		Payload: ordered.Payload, Decoded: decoded.block, Result: done.Result,
+		Seen: decoded.seen, Began: began, Work: done.Work, Effort: decoded.took + ordered.Sync, Contention: done.Contention,
+	}
+	next := done.Header.GetNext()
+	if d.sealing.Wait(); done.Work < sealBehind || next != nil {
+		return next, d.seal(done, seen, signers)
+	}
+	d.sealing.Go(func() {
+		if err := d.seal(done, seen, signers); err != nil {
+			d.stop(err)
+		}
+	})
+	return nil, nil
+}
+
+// seal hashes and signs a block, and passes it on.
+func (d *Driver) seal(done *Executed, seen blockpath.Block, signers *wire.ValidatorSet) (err error) {
+	done.Seal()
+	if seen.Signed, err = d.path.machine.Sign(done.Result, signers); err != nil {
+		return err
+	}
+	d.step(func(now time.Time) { d.path.machine.Executed(now, seen) })
+	return thread.Send(d.ctx, d.runtime, d.executed, done)
+}

@@ -1,0 +1,99 @@
+package driver
+
+import (
+	"context"
+	"time"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/thread"
+)
+
+// blockOverhead is what a block counts for besides its payload. An engine indexes its blocks in memory, so this is high
+// enough that a log of tiny blocks does not have millions.
+const blockOverhead = 16 << 10
+
+// checkpointSpread is the longest that a checkpoint waits before it is written.
+const checkpointSpread = limits.CheckpointEveryMs * time.Millisecond / 2
+
+// State is a ledger's state as of one block. It goes to disk only once that block has been published, so a state that has
+// diverged is never saved.
+type State interface {
+	Save() (Retention, error)
+}
+
+// Retention says which blocks the engine must keep.
+type Retention struct {
+	// Offered is the height of the oldest snapshot that peers may fetch. They need the blocks from there on.
+	Offered uint64
+	// Bytes is how much of the newest blocks is kept in any case.
+	Bytes int64
+}
+
+// mark is a checkpoint's place in the engine's log.
+type mark struct {
+	height uint64
+	// logged is how much the log has grown since the driver started.
+	logged int64
+}
+
+type checkpoint struct {
+	State
+	mark
+	// overtaken is raised when the next checkpoint is waiting.
+	overtaken thread.Signal
+}
+
+// publish waits for each block's certificate, and hands the block to those who may now be told of it.
+func (d *Driver) publish(ctx context.Context) error {
+	var logged int64
+	overtaken := thread.NewSignal()
+	for {
+		block, running := thread.Receive(ctx, d.runtime, d.executed)
+		if !running {
+			return nil
+		}
+		certificate, running := thread.Receive(ctx, d.runtime, d.certified)
+		if !running {
+			return nil
+		}
+		if block.signed {
+			d.signing.Store(true)
+		}
+		if err := d.host.Publish(block, certificate); err != nil {
+			return err
+		}
+		logged += int64(block.PayloadBytes) + blockOverhead
+		if block.State != nil {
+			overtaken.Raise()
+			overtaken = thread.NewSignal()
+			next := checkpoint{block.State, mark{block.View.Height, logged}, overtaken}
+			if err := thread.Send(ctx, d.runtime, d.checkpoints, next); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// persist writes checkpoints, and lets the engine drop the blocks that neither a restart nor a peer is likely to need.
+func (d *Driver) persist(ctx context.Context) error {
+	var marks []mark
+	for {
+		next, running := thread.Receive(ctx, d.runtime, d.checkpoints)
+		if !running {
+			return nil
+		}
+		// All the validators of a ledger would otherwise sort, write and sync at the same moment.
+		if d.engine.CaughtUp() {
+			d.runtime.Sleep(ctx, time.Duration(d.runtime.Uint64()%uint64(checkpointSpread)), next.overtaken)
+		}
+		keep, err := next.Save()
+		if err != nil {
+			return err
+		}
+		<-d.unwritten
+		marks = append(marks, next.mark)
+		for ; marks[0].height < keep.Offered && next.logged-marks[0].logged >= keep.Bytes; marks = marks[1:] {
+			d.engine.Prune(marks[0].height)
+		}
+	}
+}

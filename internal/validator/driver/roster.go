@@ -1,0 +1,54 @@
+package driver
+
+import (
+	"slices"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/wire"
+)
+
+// rosterOf says whom the mesh links to. Until a handover's certificate is in the log, the old set is still needed to
+// make it, so the roster stays at the old epoch and has the new set as guests.
+func rosterOf(view *ledger.View) mesh.Roster {
+	roster := mesh.Roster{Validators: view.Validators, Handovers: view.Handovers}
+	if view.Unsealed != nil {
+		roster.Validators, roster.Guests = view.Previous, view.Validators.GetValidators()
+	} else if newcomer := view.Rotation.GetNewcomer(); newcomer != nil {
+		roster.Guests = []*wire.Validator{newcomer}
+	}
+	for _, peer := range view.Peers {
+		roster.Peers = append(roster.Peers, peer.Validators)
+	}
+	return roster
+}
+
+func (d *Driver) follow(view *ledger.View) {
+	d.view.Store(view)
+	d.host.Follow(rosterOf(view))
+}
+
+// newestValidators may be ahead of this validator's state, since peers show their handovers when they connect.
+func (d *Driver) newestValidators() *wire.ValidatorSet {
+	return d.config.Validators(d.View().Validators.GetLedger())
+}
+
+// audience returns everyone else who follows the ledger.
+func (d *Driver) audience() []mesh.Key {
+	view := d.View()
+	validators := slices.Concat(view.Validators.GetValidators(), d.newestValidators().GetValidators())
+	if newcomer := view.Rotation.GetNewcomer(); newcomer != nil {
+		validators = append(validators, newcomer)
+	}
+	return Others(d.config.Self, validators)
+}
+
+// Others returns the keys of some validators, each once, and without one's own.
+func Others(self mesh.Key, validators []*wire.Validator) (keys []mesh.Key) {
+	for _, validator := range validators {
+		if key := mesh.Key(validator.GetNodeKey()); key != self && !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}

@@ -1,0 +1,112 @@
+package validator
+
+import (
+	"fmt"
+	"time"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/internal/validator/driver"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/store"
+	"harbourline.example/calltree/wire"
+)
+
+// Send implements driver.Host.
+func (r *replica) Send(messages ...mesh.Message) { r.sendAll(messages...) }
+
+// Follow implements driver.Host.
+func (r *replica) Follow(roster mesh.Roster) {
+	r.mesh.Update(roster)
+	r.noteSeat(roster.Validators)
+}
+
+// Confirmed implements driver.Host.
+func (r *replica) Confirmed() error { return r.folder.noteConfirmed() }
+
+// Decode implements driver.Host.
+func (r *replica) Decode(payload []byte) *ledger.Block {
+	return ledger.Decode(r.consortium, r.ledgerName, payload, r.verifier)
+}
+
+// Prepare implements driver.Host.
+func (r *replica) Prepare(block *ledger.Block) {
+	if !block.Forged {
+		r.ahead.Block(block)
+	}
+}
+
+// Execute implements driver.Host.
+func (r *replica) Execute(payload []byte, block *ledger.Block, delivered time.Time) (done *driver.Executed, err error) {
+	r.metrics.observe(phaseDecode, delivered)
+	r.executing.Lock()
+	defer r.executing.Unlock()
+	defer r.survive(&err)
+	defer r.metrics.observe(phaseExecute, time.Now())
+	var result *ledger.Result
+	work := cpuTime(func() { result, err = r.ledger.Run(payload, block) })
+	if err != nil {
+		return nil, err
+	}
+	done = &driver.Executed{Result: result, At: time.Now(), Work: work}
+	done.Contention = r.contention.read(done.At)
+	if result.Checkpoint {
+		done.State = &checkpoint{
+			replica: r, writes: r.store.Freeze(), handovers: len(result.View.Handovers),
+			record: &nodepb.Checkpoint{
+				Consortium: r.consortium, Ledger: r.ledgerName, Height: result.View.Height, Saved: r.ledger.Save(),
+			},
+		}
+	}
+	return done, nil
+}
+
+// Publish implements driver.Host.
+func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate) error {
+	r.metrics.observe(phaseCertify, block.At)
+	defer r.metrics.observe(phasePublish, time.Now())
+	if err := r.archive.Append(archive.Block(block.Result, certificate)); err != nil {
+		return fmt.Errorf("writing the archive: %w", err)
+	}
+	r.api.Publish(block.Result, certificate)
+	r.metrics.count(block)
+	if state, due := block.State.(*checkpoint); due {
+		state.syncArchive = r.archive.Seal()
+	}
+	return nil
+}
+
+func (r *replica) archivedCertificates(from uint64, count int) (certificates []*wire.Certificate) {
+	// Whatever is missing, another validator may have.
+	_ = r.archive.Read(from, func(block *nodepb.Archived) bool {
+		certificates = append(certificates, block.GetCertificate())
+		return len(certificates) < count
+	})
+	return certificates
+}
+
+// checkpoint is a driver.State.
+type checkpoint struct {
+	*replica
+	record      *nodepb.Checkpoint
+	writes      *store.Frozen
+	syncArchive func() error
+	handovers   int
+}
+
+// Save keeps as many blocks as the state weighs, because replaying them is the cheaper way to catch up until then.
+func (c *checkpoint) Save() (keep driver.Retention, err error) {
+	began := time.Now()
+	if err := c.syncArchive(); err != nil {
+		return keep, fmt.Errorf("syncing the archive: %w", err)
+	}
+	if err := commit(c.store, c.writes, c.record); err != nil {
+		return keep, err
+	}
+	c.savedEpoch.Store(uint64(c.handovers))
+	c.metrics.observe(phaseCheckpoint, began)
+	return driver.Retention{
+		Offered: c.snapshots.Add(c.record.GetHeight(), c.store.Snapshot()), Bytes: max(c.LogBytes, int64(c.store.DiskBytes())),
+	}, nil
+}
