@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"math/bits"
 	"slices"
 	"strconv"
 
@@ -25,7 +24,7 @@ func (l *Ledger) govern(decree *request.Decree) {
 			return
 		}
 	}
-	if !l.approved(decree) {
+	if decree.Approvals(l.charter.Validators) < limits.Quorum {
 		return
 	}
 	answer := &wire.Answer{Digest: decree.Digest[:]}
@@ -40,16 +39,6 @@ func (l *Ledger) govern(decree *request.Decree) {
 		l.store.Set(key, encode(answer))
 	}
 	l.emitAnswer(answer)
-}
-
-func (l *Ledger) approved(decree *request.Decree) bool {
-	var seats uint
-	for _, claim := range decree.Claims {
-		if seat := l.charter.Validators.Seat(claim.Signature.GetPublicKey()); seat >= 0 {
-			seats |= 1 << seat
-		}
-	}
-	return bits.OnesCount(seats) >= limits.Quorum
 }
 
 func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"maps"
 
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 
@@ -12,6 +13,10 @@ type View struct {
 	Format uint32
 	Height uint64
 	TimeMs int64
+	// ReadAt is the height of each seat's last clock reading. The ledger passes over a reading for a lower one.
+	ReadAt [limits.Seats]uint64
+	// Enacted counts the governance transactions that have taken their numbers.
+	Enacted uint64
 	// Setbacks counts how often the time has been set back.
 	Setbacks uint64
 	// HorizonMs is the latest end of a lease that is known to have lapsed, here or elsewhere.
@@ -58,7 +63,7 @@ func (l *Ledger) View() *View {
 		TimeMs: l.clock.TimeMs, Setbacks: l.clock.Setbacks, HorizonMs: l.clock.Horizon,
 		Validators: c.Validators, Rotation: c.Rotation, Unsealed: c.Unsealed, Previous: c.Previous, Handovers: c.Handovers,
 		Members: l.members, Limits: c.Limits, Peers: make(map[string]*Peer, len(l.peers)),
-		Undecided: maps.Clone(l.bySubmitter),
+		Undecided: maps.Clone(l.bySubmitter), ReadAt: [limits.Seats]uint64(l.clock.Heights), Enacted: c.Enacted,
 	}
 	peers := make([]Peer, len(l.peers))
 	for i, p := range l.peers {

@@ -49,6 +49,16 @@ func ParseDecree(consortium, raw []byte) (*Decree, error) {
 	return decree, nil
 }
 
+// Approvals counts the seats of a set that claim to approve the decree.
+func (d *Decree) Approvals(set *wire.ValidatorSet) (seats int) {
+	for _, claim := range d.Claims {
+		if set.Seat(claim.Signature.GetPublicKey()) >= 0 {
+			seats++
+		}
+	}
+	return seats
+}
+
 // OpenProposal reads and checks an encoded Proposal that may not be approved yet.
 func OpenProposal(consortium, encoded []byte) (*wire.Proposal, error) {
 	proposal := new(wire.Proposal)

@@ -38,9 +38,8 @@ var errFalseReading = errors.New("the signature of its clock reading is false")
 // or three honest validators complain. One whose own clock is wrong is still content with an honest leader.
 type clock struct {
 	heard [limits.Seats]*heard
-	// counted is the height of each seat's last reading in a block or a proposal. The ledger passes over any that is lower,
-	// or that is not below its block, and a block with only three readings cannot spare one.
-	counted                    [limits.Seats]uint64
+	// proposed is the height of each seat's last reading in this validator's proposals, which the view may not show yet.
+	proposed                   [limits.Seats]uint64
 	askedAt, readAt, contentAt time.Time
 	// wait began with the first block that did not content this validator.
 	wait pool.Wait
@@ -69,7 +68,9 @@ func (m *Machine) fresh(h *heard) bool { return h != nil && m.now.Sub(h.at) < m.
 func (m *Machine) choose() []*heard {
 	var fresh []*heard
 	for seat, h := range m.clock.heard {
-		if m.fresh(h) && m.clock.counted[seat] <= h.GetHeight() && h.GetHeight() <= m.view.Height+uint64(len(m.proposer.proposals)) {
+		// A block with only three readings cannot spare one that the ledger passes over for its height.
+		lowest, highest := max(m.view.ReadAt[seat], m.clock.proposed[seat]), m.view.Height+uint64(len(m.proposer.proposals))
+		if m.fresh(h) && lowest <= h.GetHeight() && h.GetHeight() <= highest {
 			fresh = append(fresh, h)
 		}
 	}
@@ -105,7 +106,6 @@ func (m *Machine) followClock(b Block) {
 	for _, reading := range b.Decoded.Readings {
 		seat := m.view.Validators.Seat(reading.GetSignature().GetPublicKey())
 		if seat >= 0 && !b.Result.Skipped && reading.GetHeight() < m.view.Height {
-			c.counted[seat] = max(c.counted[seat], reading.GetHeight())
 			content = content || seat == m.seat && recent(reading.GetTimeMs())
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/pool"
 )
@@ -76,8 +78,8 @@ func (j *judge) newTerm() {
 
 // inputs is what a block brought.
 type inputs struct {
-	// fresh counts the calls that started a tree, the batches that came next in their streams, and the queries and
-	// decrees. stale counts the other calls and batches.
+	// fresh counts the calls that started a tree, the batches that came next in their streams, the decrees that took their
+	// numbers, and the queries. stale counts the other calls, batches and decrees.
 	fresh, stale int
 	// parties counts the submitters and the other ledgers, but no further than matters.
 	parties int
@@ -87,7 +89,7 @@ func countInputs(b Block, before *ledger.View) (in inputs) {
 	if b.Result.Skipped {
 		return in
 	}
-	offered, taken := len(b.Decoded.Calls), b.Result.Started
+	offered, taken := len(b.Decoded.Calls)+len(b.Decoded.Decrees), b.Result.Started+int(b.Result.View.Enacted-before.Enacted)
 	for _, delivery := range b.Decoded.Deliveries {
 		offered += len(delivery.GetBatches())
 	}
@@ -97,7 +99,7 @@ func countInputs(b Block, before *ledger.View) (in inputs) {
 			in.parties++
 		}
 	}
-	in.fresh, in.stale = taken+len(b.Decoded.Queries)+len(b.Decoded.Decrees), offered-taken
+	in.fresh, in.stale = taken+len(b.Decoded.Queries), offered-taken
 	submitters := make([]string, 0, crowd)
 	for _, call := range b.Decoded.Calls {
 		if len(submitters) < crowd && !slices.Contains(submitters, call.Signers[0]) {
@@ -145,7 +147,7 @@ func (m *Machine) review(b Block, in inputs) {
 	case m.leads():
 		others := max(m.now.Sub(b.Seen)-lag, 0)
 		m.charge(lag-leastPatience/4-m.Stretch()-others, resigning)
-	case b.Decoded.Forged && j.blocks > settledBlocks:
+	case m.isForged(b.Decoded) && j.blocks > settledBlocks:
 		m.complain(forging)
 	case lag > 0:
 		// The others were served sooner, so the delay was this validator's own.
@@ -154,6 +156,14 @@ func (m *Machine) review(b Block, in inputs) {
 	default:
 		m.charge(slow, dawdling)
 	}
+}
+
+// isForged reports whether a block has something that no honest leader would have proposed. A decree may have been approved
+// just before a handover.
+func (m *Machine) isForged(block *ledger.Block) bool {
+	return block.Forged || slices.ContainsFunc(block.Decrees, func(decree *request.Decree) bool {
+		return max(decree.Approvals(m.view.Validators), decree.Approvals(m.view.Previous)) < limits.Quorum
+	})
 }
 
 // charge adds waste to the leader's debt, and complains if that is more than is allowed.

@@ -167,7 +167,7 @@ func (m *Machine) Propose(now time.Time) []byte {
 	for _, h := range p.readings {
 		payload.Readings = append(payload.Readings, h.Reading)
 		if seat := m.view.Validators.Seat(h.from.Key[:]); seat >= 0 {
-			m.clock.counted[seat] = max(m.clock.counted[seat], h.GetHeight())
+			m.clock.proposed[seat] = h.GetHeight()
 		}
 	}
 	if m.rotation.newcomer != nil {

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/pool"
-	"harbourline.example/calltree/wire"
 )
 
 const (
@@ -52,23 +53,24 @@ func (m *Machine) forward(requests []pool.Request, to []mesh.Key) {
 	}
 }
 
-// spread shows every validator the requests that are late, since a leader is replaced only if several want that. No leader
-// takes a request whose key has been replaced since it came, so those are dropped instead.
+// spread shows every validator the front of each queue that is late, since a leader is replaced only if several want that.
+// One request would not do, because the leader could take each as it is shown. No leader takes a request whose keys have been
+// replaced since it came, so those are dropped instead.
 func (m *Machine) spread() {
 	var late []pool.Request
-	for r, wait := range m.pool.Oldest {
+	for q, wait := range m.pool.Oldest {
 		waited := max(wait.ShownAt.Sub(wait.Since), 0)
 		if next := 2*waited + m.patience(); m.due(wait.Since.Add(next)) {
-			wait.ShownAt, late = m.now, append(late, r)
+			late = append(late, q.Show(m.now, offerBytes)...)
 			m.due(wait.Since.Add(2*m.now.Sub(wait.Since) + m.patience()))
 		}
 	}
 	outdated := func(r pool.Request) bool {
-		_, ok := m.parse(r.Kind, r.Raw, m.view.Members)
+		_, ok := m.parse(r.Kind, r.Raw, m.view)
 		return !ok
 	}
 	if slices.ContainsFunc(late, outdated) {
-		m.pool.Drop(outdated)
+		m.pool.Drop(m.now, outdated)
 	}
 	if late = slices.DeleteFunc(late, outdated); len(late) > 0 {
 		m.forward(late, m.otherSeats())
@@ -92,12 +94,12 @@ func (m *Machine) takeOffer(from mesh.Key, offer *nodepb.Offer) {
 		pool.Query:  slices.DeleteFunc(offer.Queries, known),
 		pool.Decree: slices.DeleteFunc(offer.Decrees, known),
 	}
-	members := m.view.Members
+	view := m.view
 	var offered []claimed
 	m.start(func() {
 		for kind, raws := range kinds {
 			for _, raw := range raws {
-				if c, ok := m.parse(pool.Kind(kind), raw, members); ok {
+				if c, ok := m.parse(pool.Kind(kind), raw, view); ok {
 					offered = append(offered, c)
 				}
 			}
@@ -115,25 +117,25 @@ func (m *Machine) takeOffer(from mesh.Key, offer *nodepb.Offer) {
 	})
 }
 
-// parse accepts a request that is for this ledger, and under its submitter's key.
-func (m *Machine) parse(kind pool.Kind, raw []byte, members map[string]*wire.Member) (claimed, bool) {
-	c, ledger := claimed{Request: pool.Request{Kind: kind, Raw: raw}}, ""
+// parse accepts a request that is for this ledger, and under its submitter's key or those of a quorum.
+func (m *Machine) parse(kind pool.Kind, raw []byte, view *ledger.View) (claimed, bool) {
+	c, name := claimed{Request: pool.Request{Kind: kind, Raw: raw}}, ""
 	switch kind {
 	case pool.Call:
 		if call, err := request.ParseCall(m.Consortium, raw); err == nil {
-			ledger, c.Submitter, c.claims = call.Ledger, call.Signers[0], call.Claims
+			name, c.Submitter, c.claims = call.Ledger, call.Signers[0], call.Claims
 		}
 	case pool.Query:
 		if query, err := request.ParseQuery(m.Consortium, raw); err == nil {
-			ledger, c.Submitter, c.claims = query.Ledger, query.Signer, []identity.Claim{query.Claim}
+			name, c.Submitter, c.claims = query.Ledger, query.Signer, []identity.Claim{query.Claim}
 		}
 	case pool.Decree:
-		if decree, err := request.ParseDecree(m.Consortium, raw); err == nil {
-			ledger, c.claims = decree.Ledger, decree.Claims
+		if decree, err := request.ParseDecree(m.Consortium, raw); err == nil && decree.Approvals(view.Validators) >= limits.Quorum {
+			name, c.claims = decree.Ledger, decree.Claims
 		}
 	}
-	return c, ledger == m.name &&
-		(kind == pool.Decree || bytes.Equal(members[c.Submitter].GetPublicKey(), c.claims[0].Signature.PublicKey))
+	return c, name == m.name &&
+		(kind == pool.Decree || bytes.Equal(view.Members[c.Submitter].GetPublicKey(), c.claims[0].Signature.PublicKey))
 }
 
 func byKind(requests []pool.Request) (calls, queries, decrees [][]byte) {

@@ -1,8 +1,9 @@
 // Package pool holds clients' requests until a block has them.
 //
-// Each submitter has a queue of its own for each kind of request, and a proposal takes from the queues in turn. A request
-// stays in the pool of every validator that has it until it is seen in a delivered block, so that it survives a lost
-// proposal, and so that a leader that leaves it out is noticed. The pool has no clock and does no I/O.
+// Each submitter has a queue of its own for each kind of request and each way in, and a proposal takes from the queues in
+// turn, in about equal bytes. A request stays in the pool of every validator that has it until it is seen in a delivered
+// block, so that it survives a lost proposal, and so that a leader that leaves it out is noticed. The pool has no clock and
+// does no I/O.
 package pool
 
 import (
@@ -21,14 +22,24 @@ const (
 	// A query costs little to send and much to answer, so one submitter has less room for them, in a queue and in a block.
 	queryQueueBytes = 256 << 10
 	queryBlockBytes = 64 << 10
-	// Large calls slow every block that carries them, here and on the ledgers that they go on to. So they too get only a part.
+	// Large calls slow every block that carries them, here and on the ledgers that they go on to. So they too get only a
+	// part, as do decrees.
 	largeCall       = 4 << 10
 	largeBlockBytes = 256 << 10
+	// turnBytes is how much of a request one turn pays for. A larger one needs several.
+	turnBytes = 1 << 10
 	// itemOverhead is charged for each request on top of its bytes.
 	itemOverhead = 256
 	// rememberedRequests is how many delivered requests are recognised, at least, when a peer forwards one late.
 	rememberedRequests = 16 << 10
 )
+
+// LeastRoom is how many bytes of requests a leader puts in a block before it leaves any out, however slow its links are.
+const LeastRoom = 32 << 10
+
+// Grace is how much longer inputs may wait because some bytes ahead of them in their queue have gone into a full block. So a
+// leader is not blamed for a backlog of which it takes 64 kB a second, which is a thirtieth of what a link of 100 Mbit/s allows.
+func Grace(bytes int) time.Duration { return time.Duration(bytes) * 16 * time.Microsecond }
 
 // Kind says what a request's bytes are.
 type Kind uint8
@@ -48,7 +59,7 @@ type Request struct {
 	Raw       []byte
 }
 
-// Origin is the seat that forwarded a request, or Client. Each has its own allowance, so that a lying validator that
+// Origin is the seat that forwarded a request, or Client. Each has its own allowance and queues, so that a lying validator that
 // replays a member's old requests cannot crowd out the new ones.
 type Origin int
 
@@ -63,12 +74,18 @@ type Wait struct {
 	ShownAt time.Time
 }
 
+// Excuse takes some time off a wait.
+func (w *Wait) Excuse(now time.Time, grace time.Duration) {
+	w.Since = w.Since.Add(min(grace, now.Sub(w.Since)))
+}
+
 type item struct {
 	Request
-	origin  Origin
-	queue   *queue
+	queue   *Queue
 	removed bool
-	wait    Wait
+	// earns is the grace that its delivery has given to those behind it.
+	earns time.Duration
+	wait  Wait
 }
 
 func (i *item) cost() int { return len(i.Raw) + itemOverhead }
@@ -78,7 +95,7 @@ func (i *item) ration() int {
 	switch {
 	case i.Kind == Query:
 		return queryBlockBytes
-	case i.Kind == Call && len(i.Raw) > largeCall:
+	case i.Kind == Decree || len(i.Raw) > largeCall:
 		return largeBlockBytes
 	}
 	return math.MaxInt
@@ -87,23 +104,25 @@ func (i *item) ration() int {
 type lane struct {
 	kind      Kind
 	submitter string
+	origin    Origin
 }
 
-// queue is one lane's requests in order of arrival. Those before next have been proposed.
-type queue struct {
+// Queue is one lane's requests in order of arrival. Those before next have been proposed.
+type Queue struct {
 	lane
-	items []*item
-	next  int
-	bytes [Client + 1]int
+	items       []*item
+	next, bytes int
+	// paid is how much of the next request its turns have paid for, and rationed what it has in the present proposal.
+	paid, rationed int
 }
 
 // Pool is one validator's waiting requests. It is not safe for concurrent use.
 type Pool struct {
 	seed  maphash.Seed
 	items map[uint64]*item
-	lanes map[lane]*queue
+	lanes map[lane]*Queue
 	// queues is in the order of service. It holds no empty queue.
-	queues []*queue
+	queues []*Queue
 	turn   int
 	bytes  [Client + 1]int
 
@@ -115,7 +134,7 @@ type Pool struct {
 // New returns an empty pool for a ledger at a height.
 func New(height uint64) *Pool {
 	return &Pool{
-		seed: maphash.MakeSeed(), items: map[uint64]*item{}, lanes: map[lane]*queue{}, height: height, recent: map[uint64]uint64{},
+		seed: maphash.MakeSeed(), items: map[uint64]*item{}, lanes: map[lane]*Queue{}, height: height, recent: map[uint64]uint64{},
 	}
 }
 
@@ -126,10 +145,8 @@ func (p *Pool) Len() int { return len(p.items) }
 func (p *Pool) Calls() map[string]int {
 	calls := make(map[string]int, len(p.queues))
 	for _, q := range p.queues {
-		for _, waiting := range q.items {
-			if q.kind == Call && waiting.origin == Client {
-				calls[q.submitter]++
-			}
+		if q.kind == Call && q.origin == Client {
+			calls[q.submitter] = len(q.items)
 		}
 	}
 	return calls
@@ -151,13 +168,13 @@ func (p *Pool) Add(now time.Time, origin Origin, request Request) bool {
 	if p.items[key] != nil {
 		return true
 	}
-	added := &item{Request: request, origin: origin, wait: Wait{Since: now, Height: p.height}}
-	lane := lane{request.Kind, request.Submitter}
+	added := &item{Request: request, wait: Wait{Since: now, Height: p.height}}
+	lane := lane{request.Kind, request.Submitter, origin}
 	q := p.lanes[lane]
 	if q == nil {
-		q = &queue{lane: lane}
+		q = &Queue{lane: lane}
 	}
-	if q.bytes[origin]+added.cost() > p.share(origin, request.Kind) {
+	if q.bytes+added.cost() > p.share(origin, request.Kind) {
 		return false
 	}
 	if len(q.items) == 0 {
@@ -166,7 +183,7 @@ func (p *Pool) Add(now time.Time, origin Origin, request Request) bool {
 	}
 	added.queue = q
 	q.items = append(q.items, added)
-	q.bytes[origin] += added.cost()
+	q.bytes += added.cost()
 	p.bytes[origin] += added.cost()
 	p.items[key] = added
 	return true
@@ -184,36 +201,38 @@ func (p *Pool) share(origin Origin, kind Kind) int {
 
 // Unproposed reports whether Propose would return anything, given room.
 func (p *Pool) Unproposed() bool {
-	return slices.ContainsFunc(p.queues, func(q *queue) bool { return q.peek() != nil })
+	return slices.ContainsFunc(p.queues, func(q *Queue) bool { return q.peek() != nil })
 }
 
-// Propose takes requests from the queues in turn, up to a count and a size. They are not proposed again until Reoffer.
+// Propose takes requests from the queues in turn, until it has reached a count or a size. They are not proposed again until
+// Reoffer.
 func (p *Pool) Propose(count, bytes int) []Request {
 	var requests []Request
-	rationed := map[*queue]int{}
-	for empty := 0; empty < len(p.queues) && len(requests) < count; p.turn++ {
+	for _, q := range p.queues {
+		q.rationed = 0
+	}
+	for empty := 0; empty < len(p.queues) && len(requests) < count && bytes > 0; p.turn++ {
 		p.turn %= len(p.queues)
 		q := p.queues[p.turn]
 		next := q.peek()
-		if next == nil || rationed[q] >= next.ration() {
+		if next == nil || q.rationed >= next.ration() {
 			empty++
 			continue
 		}
-		if bytes -= next.cost(); bytes < 0 {
-			break
+		if empty, q.paid = 0, q.paid+turnBytes; q.paid < len(next.Raw) {
+			continue
 		}
 		if next.ration() < math.MaxInt {
-			rationed[q] += next.cost()
+			q.rationed += next.cost()
 		}
-		requests = append(requests, next.Request)
-		q.next++
-		empty = 0
+		requests, bytes = append(requests, next.Request), bytes-len(next.Raw)
+		q.next, q.paid = q.next+1, 0
 	}
 	return requests
 }
 
 // peek returns the first request that has been neither proposed nor delivered.
-func (q *queue) peek() *item {
+func (q *Queue) peek() *item {
 	for ; q.next < len(q.items); q.next++ {
 		if !q.items[q.next].removed {
 			return q.items[q.next]
@@ -229,49 +248,49 @@ func (p *Pool) Reoffer() {
 	}
 }
 
-// Delivered removes the requests of a block. A queue that has had its whole ration is owed nothing more, so the waits of
-// its other requests start again.
+// Delivered removes the requests of a block. If the block was full, those behind them are given grace. A request that has
+// been delivered before earns none, since anyone can send it again.
 func (p *Pool) Delivered(now time.Time, height uint64, raws [][]byte) {
 	p.height = height
-	rationed := map[*queue]int{}
 	if len(p.recent) >= rememberedRequests {
 		p.older, p.recent = p.recent, make(map[uint64]uint64, rememberedRequests)
 	}
+	bytes := 0
+	for _, raw := range raws {
+		bytes += len(raw) + itemOverhead
+	}
 	for _, raw := range raws {
 		key := p.key(raw)
-		p.recent[key] = height
 		if done := p.items[key]; done != nil {
-			p.remove(key, done)
-			if ration := done.ration(); ration < math.MaxInt && rationed[done.queue] < ration {
-				if rationed[done.queue] += done.cost(); rationed[done.queue] >= ration {
-					done.queue.restartWaits(Wait{Since: now, Height: height})
-				}
+			if p.remove(key, done); bytes >= LeastRoom && p.recent[key] == 0 && p.older[key] == 0 {
+				done.earns = Grace(len(raw))
 			}
 		}
+		p.recent[key] = height
 	}
-	p.compact()
+	p.compact(now)
 }
 
 // Drop removes the requests that no block will have.
-func (p *Pool) Drop(hopeless func(Request) bool) {
+func (p *Pool) Drop(now time.Time, hopeless func(Request) bool) {
 	for key, waiting := range p.items {
 		if hopeless(waiting.Request) {
 			p.remove(key, waiting)
 		}
 	}
-	p.compact()
+	p.compact(now)
 }
 
 func (p *Pool) remove(key uint64, i *item) {
 	delete(p.items, key)
 	i.removed = true
-	i.queue.bytes[i.origin] -= i.cost()
-	p.bytes[i.origin] -= i.cost()
+	i.queue.bytes -= i.cost()
+	p.bytes[i.queue.origin] -= i.cost()
 }
 
-func (p *Pool) compact() {
-	p.queues = slices.DeleteFunc(p.queues, func(q *queue) bool {
-		q.compact()
+func (p *Pool) compact(now time.Time) {
+	p.queues = slices.DeleteFunc(p.queues, func(q *Queue) bool {
+		q.compact(now)
 		if len(q.items) == 0 {
 			delete(p.lanes, q.lane)
 		}
@@ -279,10 +298,13 @@ func (p *Pool) compact() {
 	})
 }
 
-func (q *queue) compact() {
-	for _, proposed := range q.items[:q.next] {
-		if proposed.removed {
+func (q *Queue) compact(now time.Time) {
+	proposed, grace := q.next, time.Duration(0)
+	for n, i := range q.items {
+		if grace += i.earns; i.removed && n < proposed {
 			q.next--
+		} else if !i.removed && grace > 0 {
+			i.wait.Excuse(now, grace)
 		}
 	}
 	q.items = slices.DeleteFunc(q.items, func(i *item) bool { return i.removed })
@@ -299,25 +321,29 @@ func (p *Pool) Waiting() []Request {
 	return requests
 }
 
-// Oldest yields the oldest request of each queue. It is a witness for the rest, which the leader must take after it.
-func (p *Pool) Oldest(yield func(Request, *Wait) bool) {
+// Oldest yields each queue, with the wait of its oldest request. That is a witness for the rest, which the leader must take
+// after it.
+func (p *Pool) Oldest(yield func(*Queue, *Wait) bool) {
 	for _, q := range p.queues {
-		if !yield(q.items[0].Request, &q.items[0].wait) {
+		if !yield(q, &q.items[0].wait) {
 			return
 		}
 	}
 }
 
-// NewLeader starts every request's wait again.
-func (p *Pool) NewLeader(now time.Time) {
-	for _, q := range p.queues {
-		q.restartWaits(Wait{Since: now, Height: p.height})
+// Show returns a queue's oldest requests until they reach a size, and notes that the other validators have been shown them.
+func (q *Queue) Show(now time.Time, bytes int) (requests []Request) {
+	for n := 0; n < len(q.items) && bytes > 0; n++ {
+		shown := q.items[n]
+		shown.wait.ShownAt, bytes, requests = now, bytes-len(shown.Raw), append(requests, shown.Request)
 	}
+	return requests
 }
 
-func (q *queue) restartWaits(wait Wait) {
-	for _, waiting := range q.items {
-		waiting.wait = wait
+// NewLeader starts every request's wait again.
+func (p *Pool) NewLeader(now time.Time) {
+	for _, waiting := range p.items {
+		waiting.wait = Wait{Since: now, Height: p.height}
 	}
 }
 

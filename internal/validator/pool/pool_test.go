@@ -48,8 +48,9 @@ func TestSubmittersTakeTurnsAcrossProposals(t *testing.T) {
 	p.Add(start, pool.Client, call("a", 0))
 	want(t, p.Propose(2, plenty), "a0 b0")
 	want(t, p.Propose(3, plenty), "c0 a1 a2")
-	want(t, p.Propose(plenty, 1), "")
-	want(t, p.Propose(plenty, plenty), "a3 a4")
+	want(t, p.Propose(plenty, 0), "")
+	want(t, p.Propose(plenty, 1), "a3")
+	want(t, p.Propose(plenty, plenty), "a4")
 	if p.Unproposed() || p.Len() != 7 {
 		t.Fatalf("unproposed %v, waiting %d", p.Unproposed(), p.Len())
 	}
@@ -127,6 +128,53 @@ func TestOneSubmittersLargeCallsFillOnlyPartOfABlock(t *testing.T) {
 		for _, wait := range p.Oldest {
 			if !wait.Since.Equal(now) {
 				t.Fatalf("after block %d, the leader is blamed for the calls that had no room", block)
+			}
+		}
+	}
+}
+
+func TestQueuesShareABlockByBytes(t *testing.T) {
+	p, bytes := pool.New(0), map[string]int{}
+	for n := range 500 {
+		p.Add(start, pool.Client, pool.Request{Submitter: "large", Raw: fmt.Appendf(nil, "%60000d", n)})
+		p.Add(start, pool.Client, pool.Request{Submitter: "small", Raw: fmt.Appendf(nil, "%1000d", n)})
+	}
+	for range 8 {
+		for _, request := range p.Propose(plenty, pool.LeastRoom) {
+			bytes[request.Submitter] += len(request.Raw)
+		}
+	}
+	if bytes["small"] < bytes["large"]/2 || bytes["large"] < bytes["small"]/2 {
+		t.Fatal(bytes)
+	}
+}
+
+func TestOnlyNewRequestsAheadInAFullBlockExcuseAWait(t *testing.T) {
+	large := pool.Request{Submitter: "a", Raw: make([]byte, pool.LeastRoom)}
+	for name, c := range map[string]struct {
+		served                 pool.Request
+		origin                 pool.Origin
+		behind, old, isExcused bool
+	}{
+		"ahead":             {served: large, origin: pool.Client, isExcused: true},
+		"behind":            {served: large, origin: pool.Client, behind: true},
+		"delivered before":  {served: large, origin: pool.Client, old: true},
+		"from another seat": {served: large, origin: 3},
+		"with room left":    {served: call("a", 1), origin: pool.Client},
+	} {
+		p := pool.New(0)
+		if c.old {
+			p.Delivered(start, 1, raws(c.served))
+		}
+		if c.behind {
+			p.Add(start, pool.Client, call("a", 0))
+		}
+		p.Add(start, c.origin, c.served)
+		p.Add(start, pool.Client, call("a", 0))
+		p.Delivered(start.Add(time.Second), 2, raws(c.served))
+		for _, wait := range p.Oldest {
+			if wait.Since.After(start) != c.isExcused {
+				t.Errorf("%s: the wait is shorter by %v", name, wait.Since.Sub(start))
 			}
 		}
 	}
