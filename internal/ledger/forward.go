@@ -37,7 +37,7 @@ func (l *Ledger) forward(ln *lane, s *segment, call *callRecord, fields []byte) 
 		l.failSegment(s, l.fault(contract.Failed, reason.ResultTooLarge, limits.ArgsBytes))
 		return
 	}
-	l.finish(s)
+	l.finish(s, &call.Call)
 	l.sendCall(ln, s, &call.Call)
 }
 

@@ -189,6 +189,7 @@ func (h *host) Start(method string, args []byte) int {
 			binary.LittleEndian.PutUint64(child.token[i:], l.random.Uint64())
 		}
 		child.Method, child.Token, child.Lineage, child.StartedMs = method, child.token[:], lineage, l.sinceStart(s.presence)
+		child.Awaited = h.at.Awaited
 		call.ReplyTo, call.Token = l.name, child.Token
 		if s.path != "" {
 			call.Trail = l.appendSpan(slices.Clip(s.Call.Trail), s, false)
@@ -219,6 +220,9 @@ func (h *host) newCall(method string, args []byte, lineage uint64) *callRecord {
 	call.Caller = s.Call.Method[:len(s.Call.Method)-len(s.method)-1]
 	call.Path = append(call.Path, byte(h.at.Started))
 	call.Awaited, call.Lineage = append(call.Awaited, h.at.Awaited), append(call.Lineage, lineage)
+	if h.ledger.format() >= 3 {
+		call.Marks = s.appendMarks(call.Marks, h.at.Awaited)
+	}
 	return call
 }
 
@@ -248,7 +252,11 @@ func (h *host) Forward(method string, args, fields []byte) {
 	if h.Replaying() {
 		h.reject(contract.Failed, reason.NotDeterministic)
 	}
-	h.forward, h.fields = h.newCall(method, args, 0), fields
+	var lineage uint64
+	if h.ledger.format() >= 3 {
+		lineage = h.ledger.random.Uint64()
+	}
+	h.forward, h.fields = h.newCall(method, args, lineage), fields
 	h.unwind()
 }
 

@@ -136,6 +136,18 @@ func TestAForgottenUUIDIsTooOldWhateverTheClockOrRetention(t *testing.T) {
 	}
 }
 
+func TestAnUnusedUUIDThatWasTooOldStaysSo(t *testing.T) {
+	w := newIDWorld(t)
+	id := w.ripeID(1)
+	w.idle(10_000)
+	w.send(w.payment(id), 1, wire.Status_STATUS_TOO_OLD)
+	w.decree(w.ledger("a"), &wire.Proposal{Change: &wire.Proposal_Limits{Limits: &wire.Limits{IdRetentionMs: idYearMs}}})
+	w.idle(2000)
+	w.send(w.payment(id), 1, wire.Status_STATUS_TOO_OLD)
+	w.send(w.payment(w.ripeID(2)), 1, wire.Status_STATUS_COMMITTED)
+	w.wantPaid(1)
+}
+
 func TestAUUIDKeepsItsWholeOutcomeDuringItsGrace(t *testing.T) {
 	w := newIDWorld(t)
 	id, late := uuidAt(w.nowMs, 1), uuidAt(w.nowMs, 2)

@@ -34,11 +34,11 @@ type records struct {
 // callRecord is a call that this ledger has made, or has kept.
 type callRecord struct {
 	ledgerpb.Call
-	path             [usual]byte
-	awaited, lineage [usual]uint64
-	token            [limits.TokenBytes]byte
-	hops             [usual]*ledgerpb.Hop
-	hop              ledgerpb.Hop
+	path                    [usual]byte
+	awaited, lineage, marks [usual]uint64
+	token                   [limits.TokenBytes]byte
+	hops                    [usual]*ledgerpb.Hop
+	hop                     ledgerpb.Hop
 }
 
 // newCall returns a call at the same place in its tree as another.
@@ -46,6 +46,7 @@ func (r *records) newCall(at *ledgerpb.Call) *callRecord {
 	c := r.calls.New()
 	c.Path = append(c.path[:0], at.Path...)
 	c.Awaited, c.Lineage = append(c.awaited[:0], at.Awaited...), append(c.lineage[:0], at.Lineage...)
+	c.Marks = append(c.marks[:0], at.Marks...)
 	return c
 }
 

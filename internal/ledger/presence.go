@@ -36,6 +36,7 @@ type presence struct {
 		signers  [2]string
 		keys     [2 * limits.FingerprintBytes]byte
 		span     [48]byte
+		finished [2 + usual*levelBytes]byte
 	}
 }
 
@@ -44,6 +45,7 @@ func (l *Ledger) newPresence(payer string) *presence {
 	p := l.records.presences.New()
 	p.Presence = &p.room.state
 	p.Tree, p.Trace, p.Payer, p.JoinedMs = &p.room.tree, p.room.span[:0], payer, l.clock.ActiveMs
+	p.Finished = p.room.finished[:0]
 	return p
 }
 

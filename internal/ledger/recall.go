@@ -3,9 +3,11 @@ package ledger
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
@@ -66,6 +68,11 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 	used := l.lookUp(call.Signers[0], call.Id)
 	switch {
 	case used == nil && l.tooOld(call):
+		// The id counts as forgotten from now on, so that it stays too old if the horizon goes back.
+		if dateMs, ok := l.forgettable(call.Id); ok && l.format() >= 3 && dateMs+limits.IDGraceMs <= l.retention.HorizonMs {
+			party := l.enrolParty(strings.Clone(call.Signers[0]))
+			party.ForgottenMs = max(party.ForgottenMs, dateMs)
+		}
 		l.emitOutcome(unstarted(call, wire.Status_STATUS_TOO_OLD))
 		return false
 	case used == nil:

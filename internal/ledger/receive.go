@@ -35,7 +35,7 @@ func (l *Ledger) receive(from *peer, batch *ledgerpb.Batch) {
 		l.onVote(from, vote)
 	}
 	for _, failure := range batch.Failures {
-		l.onFailure(failure)
+		l.onFailure(from, failure)
 	}
 	for _, serial := range batch.Aborts {
 		l.onDecision(from, serial, 0)
@@ -141,8 +141,11 @@ func (l *Ledger) onResult(from string, result *ledgerpb.Result) {
 }
 
 // onFailure fails a tree in which this ledger takes part. Only those that take part know a tree's serial.
-func (l *Ledger) onFailure(failure *ledgerpb.Failure) {
+func (l *Ledger) onFailure(from *peer, failure *ledgerpb.Failure) {
 	if p := l.presenceOf(failure.Root, failure.Serial); p != nil && !p.Failed {
+		if l.format() >= 3 {
+			failure.Fault = l.believe(from.Peer(), failure.Fault, p.isRoot())
+		}
 		l.blameIfSilent(l.streams[failure.Root], failure.Fault)
 		l.failTree(p, failure.Fault, failure.Trace)
 	}

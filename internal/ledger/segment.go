@@ -64,13 +64,13 @@ func (s *segment) addChild() *childRecord {
 func (l *Ledger) startSegment(p *presence, call *ledgerpb.Call, source string) *wire.Fault {
 	name, _ := partsOf(call.Method)
 	active, size, ln := l.activeVersion(name), segmentBytes+callBytes(call), l.meter.lane(source, p.Tree.Signers[0])
-	switch {
+	switch misplaced := l.checkPlace(p, call, source); {
 	case active == nil:
 		return l.fault(contract.NotFound, reason.NoContract, l.name, name)
 	case p.SegmentsRun >= limits.Segments:
 		return l.fault(contract.Failed, reason.TooManySegments, limits.Segments)
-	case !p.fits(call):
-		return l.fault(contract.Failed, reason.FalseCall, source)
+	case misplaced != nil:
+		return misplaced
 	case p.SegmentsRun == 0 && ln.full():
 		return l.overloaded(reason.QueueFull, p.Tree.Signers[0])
 	case !l.keep(p, size):
@@ -152,7 +152,10 @@ func (l *Ledger) runOrQueue(s *segment) (ran bool) {
 }
 
 func (l *Ledger) queueSegment(ln *lane, s *segment) {
-	s.Queued, s.job = true, &job{age: s.presence.owner.Age, path: s.path, segment: s, bytes: int(s.BytesKept)}
+	if !s.Queued { // One that is being restored keeps the size that it had.
+		s.Queued, s.BytesSinceQueued = true, 0
+	}
+	s.job = &job{age: s.presence.owner.Age, path: s.path, segment: s, bytes: int(s.BytesKept - s.BytesSinceQueued)}
 	l.meter.push(ln, s.job)
 }
 
@@ -207,7 +210,9 @@ func (l *Ledger) takeResult(from string, p *presence, result *ledgerpb.Result) {
 		return
 	}
 	s.Children[child].Value = value
-	s.BytesKept += uint32(len(value))
+	if s.BytesKept += uint32(len(value)); s.Queued {
+		s.BytesSinceQueued += uint32(len(value))
+	}
 	s.Outstanding &^= 1 << child
 	if s.Needed != 0 && s.Needed&s.Outstanding == 0 {
 		s.Needed = 0 // Another result must not wake it again while it waits for its turn.
@@ -215,9 +220,12 @@ func (l *Ledger) takeResult(from string, p *presence, result *ledgerpb.Result) {
 	}
 }
 
-// finish ends a segment that has nothing outstanding.
-func (l *Ledger) finish(s *segment) {
+// finish ends a segment that has nothing outstanding, or only the call that it forwards to.
+func (l *Ledger) finish(s *segment, forward *ledgerpb.Call) {
 	p := s.presence
+	if l.format() >= 3 {
+		p.noteFinished(s, forward)
+	}
 	p.segments = slices.DeleteFunc(p.segments, func(other *segment) bool { return other == s })
 	before := len(p.Trace)
 	p.Trace = l.appendSpan(p.Trace, s, true)

@@ -71,7 +71,7 @@ func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 func (l *Ledger) sendResult(ln *lane, from *segment, result *ledgerpb.Result) {
 	destination := from.Call.ReplyTo
 	if destination == l.name {
-		l.finish(from)
+		l.finish(from, nil)
 		l.onResult(l.name, result)
 		return
 	}
@@ -80,7 +80,7 @@ func (l *Ledger) sendResult(ln *lane, from *segment, result *ledgerpb.Result) {
 	case destination != from.Source && l.meter.heavy(ln) && l.full(ln, to):
 		l.failSegment(from, l.overloaded(reason.StreamFull, destination))
 	default:
-		l.finish(from)
+		l.finish(from, nil)
 		from.presence.need(to)
 		l.send(to, &ledgerpb.Batch{Results: []*ledgerpb.Result{result}}, len(result.Hops))
 	}
@@ -127,6 +127,11 @@ func (l *Ledger) failTree(p *presence, fault *wire.Fault, trace []byte) {
 func (l *Ledger) tellRoot(p *presence, fault *wire.Fault, trace []byte) {
 	to := p.forest.root
 	if via := l.streams[p.Via]; via != nil && l.outOfReach(to) && !via.absent() {
+		if l.format() >= 3 && !mayBePassedOn(fault) { // The tree could not have been decided anyway, and a retry finds the fault again.
+			missing := l.rootUnavailable(to)
+			missing.Method, missing.Path = fault.Method, fault.Path
+			fault = missing
+		}
 		to = via
 	} else if fault.Ledger == l.name {
 		l.blameIfSilent(to, fault)

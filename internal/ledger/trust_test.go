@@ -2,6 +2,8 @@ package ledger_test
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -159,8 +161,11 @@ func TestACommittedDryRunCannotSplitReplicas(t *testing.T) {
 
 func TestAHalfRunMethodIsNeverCommitted(t *testing.T) {
 	const payment = "put k spoilt emit paid add payee 1000 add payer -1000"
-	check := func(t *testing.T, w *world) {
+	check := func(t *testing.T, w *world, heard *ledgerpb.Batch) {
 		t.Helper()
+		if !slices.ContainsFunc(heard.Failures, func(f *ledgerpb.Failure) bool { return f.Fault.Code == contract.Insufficient }) {
+			t.Errorf("the payment did not run: %v", heard)
+		}
 		state := w.ledger("b").State()
 		paid := slices.ContainsFunc(w.log, func(line string) bool { return strings.Contains(line, "event paid") })
 		if state["s/payee"] != "7" || state["s/k"] != `"kept"` || paid || len(w.holds()) > 0 {
@@ -175,12 +180,16 @@ func TestAHalfRunMethodIsNeverCommitted(t *testing.T) {
 		w.settle()
 		call := d.calls("a")[0]
 		own := d.call(call.Tree, "b/s.run", payment, 1, 0)
-		own.Awaited[0] = 1
+		own.Awaited[0], own.Marks = 1, call.Marks
 		d.start(own)
 		d.answer(call)
 		w.settle()
 		w.wantCommitted("t")
-		check(t, w)
+		heard := &ledgerpb.Batch{}
+		for _, batch := range w.ledger("b").Sent("a") {
+			must(0, proto.UnmarshalOptions{Merge: true}.Unmarshal(batch.Bytes, heard))
+		}
+		check(t, w, heard)
 	})
 	t.Run("under a faulty root", func(t *testing.T) {
 		w := newWorld(t, "b payee 0\nb payer 0", nil)
@@ -188,10 +197,11 @@ func TestAHalfRunMethodIsNeverCommitted(t *testing.T) {
 		tree := d.tree(1)
 		d.start(d.call(tree, "b/s.run", "put k kept add payee 7", 0))
 		own := d.call(tree, "b/s.run", payment, 1)
-		own.Awaited[0] = 1
+		first := sha256.Sum256(make([]byte, 1+8+8)) // The place of the first call has only zeros.
+		own.Awaited[0], own.Marks = 1, []uint64{binary.LittleEndian.Uint64(first[:])}
 		d.start(own)
 		d.send("b", &ledgerpb.Batch{Commits: []uint64{1}, Counted: []uint32{math.MaxUint32}})
-		check(t, w)
+		check(t, w, d.heard("b"))
 	})
 }
 

@@ -302,11 +302,13 @@ type Call struct {
 	Path []byte `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	// For each level, the parent's calls that it had awaited when it started this one, one bit each.
 	Awaited []uint64 `protobuf:"varint,3,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
-	// For each level, the secret that the parent gave this branch, or zero if it forwarded and so waits for nothing.
+	// For each level, the secret that the parent gave this branch.
 	Lineage []uint64 `protobuf:"fixed64,17,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
-	Method  string   `protobuf:"bytes,4,opt,name=method,proto3" json:"method,omitempty"`
-	Args    []byte   `protobuf:"bytes,5,opt,name=args,proto3" json:"args,omitempty"`
-	Caller  string   `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
+	// For each bit of awaited, level by level and lowest first, a hash of that branch's place and secrets.
+	Marks  []uint64 `protobuf:"fixed64,18,rep,packed,name=marks,proto3" json:"marks,omitempty"`
+	Method string   `protobuf:"bytes,4,opt,name=method,proto3" json:"method,omitempty"`
+	Args   []byte   `protobuf:"bytes,5,opt,name=args,proto3" json:"args,omitempty"`
+	Caller string   `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
 	// The ledger that waits for the result.
 	ReplyTo string `protobuf:"bytes,7,opt,name=reply_to,json=replyTo,proto3" json:"reply_to,omitempty"`
 	// The forwards that led here from the call that it waits for, and that call's secret with each of them hashed in.
@@ -374,6 +376,13 @@ func (x *Call) GetAwaited() []uint64 {
 func (x *Call) GetLineage() []uint64 {
 	if x != nil {
 		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Call) GetMarks() []uint64 {
+	if x != nil {
+		return x.Marks
 	}
 	return nil
 }
@@ -738,12 +747,13 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x04keys\x18\t \x01(\fR\x04keys\x12\x1f\n" +
 	"\vsealing_key\x18\n" +
 	" \x01(\fR\n" +
-	"sealingKey\"\xdc\x02\n" +
+	"sealingKey\"\xf2\x02\n" +
 	"\x04Call\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +
 	"\aawaited\x18\x03 \x03(\x04R\aawaited\x12\x18\n" +
-	"\alineage\x18\x11 \x03(\x06R\alineage\x12\x16\n" +
+	"\alineage\x18\x11 \x03(\x06R\alineage\x12\x14\n" +
+	"\x05marks\x18\x12 \x03(\x06R\x05marks\x12\x16\n" +
 	"\x06method\x18\x04 \x01(\tR\x06method\x12\x12\n" +
 	"\x04args\x18\x05 \x01(\fR\x04args\x12\x16\n" +
 	"\x06caller\x18\x06 \x01(\tR\x06caller\x12\x19\n" +

@@ -724,8 +724,10 @@ type Presence struct {
 	JoinedMs int64 `protobuf:"varint,20,opt,name=joined_ms,json=joinedMs,proto3" json:"joined_ms,omitempty"`
 	AskAtMs  int64 `protobuf:"varint,21,opt,name=ask_at_ms,json=askAtMs,proto3" json:"ask_at_ms,omitempty"`
 	// The holds and events are in the store instead of here. If not, this is when they are to be put there, by the active clock.
-	Parked        bool  `protobuf:"varint,22,opt,name=parked,proto3" json:"parked,omitempty"`
-	ParkAtMs      int64 `protobuf:"varint,23,opt,name=park_at_ms,json=parkAtMs,proto3" json:"park_at_ms,omitempty"`
+	Parked   bool  `protobuf:"varint,22,opt,name=parked,proto3" json:"parked,omitempty"`
+	ParkAtMs int64 `protobuf:"varint,23,opt,name=park_at_ms,json=parkAtMs,proto3" json:"park_at_ms,omitempty"`
+	// The places in the tree of the segments that have finished here, as lineage.go writes them.
+	Finished      []byte `protobuf:"bytes,24,opt,name=finished,proto3" json:"finished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,6 +923,13 @@ func (x *Presence) GetParkAtMs() int64 {
 	return 0
 }
 
+func (x *Presence) GetFinished() []byte {
+	if x != nil {
+		return x.Finished
+	}
+	return nil
+}
+
 type Attempt struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Number     uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1060,9 +1069,11 @@ type Segment struct {
 	Source string `protobuf:"bytes,12,opt,name=source,proto3" json:"source,omitempty"`
 	Queued bool   `protobuf:"varint,13,opt,name=queued,proto3" json:"queued,omitempty"`
 	// Its part of the presence's bytes_kept.
-	BytesKept     uint32 `protobuf:"varint,14,opt,name=bytes_kept,json=bytesKept,proto3" json:"bytes_kept,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BytesKept uint32 `protobuf:"varint,14,opt,name=bytes_kept,json=bytesKept,proto3" json:"bytes_kept,omitempty"`
+	// How much more than when it was queued, which is what it counts for in its lane.
+	BytesSinceQueued uint32 `protobuf:"varint,15,opt,name=bytes_since_queued,json=bytesSinceQueued,proto3" json:"bytes_since_queued,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -1179,14 +1190,23 @@ func (x *Segment) GetBytesKept() uint32 {
 	return 0
 }
 
+func (x *Segment) GetBytesSinceQueued() uint32 {
+	if x != nil {
+		return x.BytesSinceQueued
+	}
+	return 0
+}
+
 type Child struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Method    string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
 	Value     []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	StartedMs int32                  `protobuf:"zigzag32,4,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
 	// The secrets that its result must show, and that any call beneath it must show.
-	Token         []byte `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
-	Lineage       uint64 `protobuf:"varint,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Token   []byte `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
+	Lineage uint64 `protobuf:"varint,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The segment's calls that it had awaited when it started this one.
+	Awaited       uint64 `protobuf:"varint,7,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,6 +1272,13 @@ func (x *Child) GetToken() []byte {
 func (x *Child) GetLineage() uint64 {
 	if x != nil {
 		return x.Lineage
+	}
+	return 0
+}
+
+func (x *Child) GetAwaited() uint64 {
+	if x != nil {
+		return x.Awaited
 	}
 	return 0
 }
@@ -1991,7 +2018,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
 	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
-	"\apatient\x18\x04 \x01(\bR\apatient\"\xf4\x05\n" +
+	"\apatient\x18\x04 \x01(\bR\apatient\"\x90\x06\n" +
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SegmentR\bsegments\x12.\n" +
@@ -2020,7 +2047,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\task_at_ms\x18\x15 \x01(\x03R\aaskAtMs\x12\x16\n" +
 	"\x06parked\x18\x16 \x01(\bR\x06parked\x12\x1c\n" +
 	"\n" +
-	"park_at_ms\x18\x17 \x01(\x03R\bparkAtMs\"\xa0\x02\n" +
+	"park_at_ms\x18\x17 \x01(\x03R\bparkAtMs\x12\x1a\n" +
+	"\bfinished\x18\x18 \x01(\fR\bfinished\"\xa0\x02\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +
@@ -2034,7 +2062,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05value\x18\t \x01(\fR\x05value\x12\x14\n" +
 	"\x05votes\x18\n" +
 	" \x03(\rR\x05votes\x12)\n" +
-	"\x10contract_version\x18\v \x01(\rR\x0fcontractVersionJ\x04\b\x06\x10\a\"\x91\x03\n" +
+	"\x10contract_version\x18\v \x01(\rR\x0fcontractVersionJ\x04\b\x06\x10\a\"\xbf\x03\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +
@@ -2049,15 +2077,17 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x06source\x18\f \x01(\tR\x06source\x12\x16\n" +
 	"\x06queued\x18\r \x01(\bR\x06queued\x12\x1d\n" +
 	"\n" +
-	"bytes_kept\x18\x0e \x01(\rR\tbytesKeptJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\x8a\x01\n" +
+	"bytes_kept\x18\x0e \x01(\rR\tbytesKept\x12,\n" +
+	"\x12bytes_since_queued\x18\x0f \x01(\rR\x10bytesSinceQueuedJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xa4\x01\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
 	"started_ms\x18\x04 \x01(\x11R\tstartedMs\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\fR\x05token\x12\x18\n" +
-	"\alineage\x18\x06 \x01(\x04R\alineageJ\x04\b\x02\x10\x03\"c\n" +
+	"\alineage\x18\x06 \x01(\x04R\alineage\x12\x18\n" +
+	"\aawaited\x18\a \x01(\x04R\aawaitedJ\x04\b\x02\x10\x03\"c\n" +
 	"\aEmitted\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

@@ -41,7 +41,7 @@ func soundCall(c *ledgerpb.Call, source, destination string) bool {
 	return named && called == destination && callerNamed && caller == source && request.ValidName(c.ReplyTo) &&
 		depth > 0 && soundPath(c.Path) && len(c.Awaited) == depth && len(c.Lineage) == depth && len(c.Hops) <= depth &&
 		soundHops(c.Hops) && len(c.Token) == limits.TokenBytes && len(c.Args) <= limits.ArgsBytes &&
-		soundTree(c.Tree) && soundTrace(c.Trail)
+		len(c.Marks) <= depth*limits.FanOut && soundTree(c.Tree) && soundTrace(c.Trail)
 }
 
 func soundTree(t *ledgerpb.Tree) bool {

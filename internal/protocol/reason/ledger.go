@@ -14,6 +14,8 @@ var (
 	ClocksDiffer   = define("clocks_differ", "the time of ledger %s is far ahead of that of ledger %s")
 	CallTooLate    = define("call_too_late", "the call came after the tree's deadline")
 	FalseCall      = define("false_call", "ledger %s sent a call that does not fit what is known of its tree")
+	Misplaced      = define("misplaced", "two calls to ledger %s disagree about their order in the tree")
+	FalseFailure   = define("false_failure", "ledger %s reported a failure that it cannot know of")
 	EarlyResult    = define("early_result", "ledger %s answered while a call beneath it was still running")
 )
 

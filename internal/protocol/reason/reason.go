@@ -24,6 +24,9 @@ func define(name, sentence string) Cause {
 	return Cause(name)
 }
 
+// Details is how many details a cause has. A fault that has been passed on has more: the ledgers that passed it on, in order.
+func (c Cause) Details() int { return strings.Count(sentences[c], "%s") }
+
 // Sentences returns the sentence of every cause.
 func Sentences() map[Cause]string { return maps.Clone(sentences) }
 
@@ -39,14 +42,14 @@ func Text(fault *wire.Fault) string {
 		return fault.GetReason()
 	}
 	sentence, known := sentences[Cause(fault.Cause)]
-	if !known || strings.Count(sentence, "%s") != len(fault.Details) {
+	details := make([]any, Cause(fault.Cause).Details())
+	if !known || len(fault.Details) < len(details) {
 		return strings.Join(append([]string{fault.Cause}, fault.Details...), ": ")
 	}
-	details := make([]any, len(fault.Details))
-	for i, detail := range fault.Details {
-		details[i] = detail
+	for i := range details {
+		details[i] = fault.Details[i]
 	}
-	return fmt.Sprintf(sentence, details...)
+	return strings.Join(append([]string{fmt.Sprintf(sentence, details...)}, fault.Details[len(details):]...), ", says ledger ")
 }
 
 // Explain fills in the reason of every fault in a decoded leaf.
