@@ -11,91 +11,145 @@ import (
 	"harbourline.example/calltree/internal/validator/nodepb"
 )
 
+// A download cannot tell a slow link from a source that dawdles, so it does not try to. Each source is asked for another
+// part whenever it has delivered one, which gives the quick ones most of the work. A part is asked of a second source only
+// when that one has nothing else to do. So a slow link carries each part about once, and a liar holds nothing up.
 const (
-	renewEvery = pinIdle / 10
-	// A source is left when the next part is slower than this. It doubles whenever all of them in a row have been.
-	firstPatience = 500 * time.Millisecond
-	lastPatience  = 8 * time.Second
-	// patiencesPerTurn ends the turn of a source that is never quite too slow, so an honest one gets its share of the time.
-	patiencesPerTurn = 10
+	renewEvery = 500 * time.Millisecond
+	// partsPerSource is the most parts that one source owes at a time, and partsAhead the most that wait for an earlier one.
+	partsPerSource = 4
+	partsAhead     = 32
+	// firstSilence is how long a source may send nothing before what it owes counts as lost. It doubles each time.
+	firstSilence = 8 * time.Second
+	// firstPatience is how long a download may get no part at all. It doubles for each download that ends that way.
+	firstPatience = 45 * time.Second
+	lastPatience  = 15 * time.Minute
+	reportEvery   = 30 * time.Second
 )
 
-// turns says whom to ask for parts.
-type turns struct {
-	sources  []order.NodeKey
-	turn     int
-	began    time.Time
-	patience time.Duration
-	// stalls counts the turns that have ended since the last part came.
-	stalls int
+// source is a validator that has vouched for the checkpoint.
+type source struct {
+	key       order.NodeKey
+	owes      []uint32
+	delivered int
+	heardAt   time.Time
+	silence   time.Duration
 }
 
-func (t *turns) source() order.NodeKey { return t.sources[t.turn%len(t.sources)] }
-
-func (t *turns) pass() { t.turn, t.began = t.turn+1, time.Now() }
-
-// stalled passes the turn on, and reports whether there is still hope.
-func (t *turns) stalled() bool {
-	t.pass()
-	if t.stalls++; t.stalls%len(t.sources) == 0 {
-		t.patience *= 2
-	}
-	return t.patience <= lastPatience
-}
-
-// progressed reports whether the turn has passed on even so.
-func (t *turns) progressed() (passed bool) {
-	t.stalls = 0
-	if passed = time.Since(t.began) > patiencesPerTurn*t.patience; passed {
-		t.pass()
-	}
-	return passed
+type download struct {
+	*Fetcher
+	*offer
+	hashes  [][]byte
+	sources []*source
+	// The parts below next have been used, and those from asked on have never been asked for.
+	next, asked uint32
+	arrived     map[uint32][]byte
 }
 
 // download hands over the parts in order.
 func (f *Fetcher) download(ctx context.Context, o *offer, use func(index uint32, part []byte) error) error {
-	hashes := slices.Collect(slices.Chunk(o.GetParts(), sha256.Size))
-	arrived := map[uint32][]byte{}
-	var next, asked uint32
-	t := &turns{sources: o.sources, began: time.Now(), patience: firstPatience}
-	slow, renew := time.NewTimer(t.patience), time.NewTicker(renewEvery)
-	defer slow.Stop()
+	d := &download{Fetcher: f, offer: o, hashes: slices.Collect(slices.Chunk(o.GetParts(), sha256.Size)), arrived: map[uint32][]byte{}}
+	for _, key := range o.vouchers {
+		d.addSource(key)
+	}
+	stalled, renew, report := time.NewTimer(f.patience), time.NewTicker(renewEvery), time.NewTicker(reportEvery)
+	defer stalled.Stop()
 	defer renew.Stop()
-	for int(next) < len(hashes) {
-		for ; int(asked) < len(hashes) && asked < next+partsInFlight; asked++ {
-			wanted := &nodepb.Part{Height: o.GetHeight(), Index: asked}
-			f.send(t.source(), &nodepb.Transfer{Step: &nodepb.Transfer_Fetch{Fetch: wanted}})
+	defer report.Stop()
+	for int(d.next) < len(d.hashes) {
+		for _, s := range d.sources {
+			d.employ(s)
 		}
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-renew.C:
-			f.ask(f.seats(), &nodepb.Transfer{Step: &nodepb.Transfer_Pin{Pin: o.GetHeight()}})
-		case <-slow.C:
-			if !t.stalled() {
-				return ErrUnavailable
-			}
-			asked = next
-			slow.Reset(t.patience)
+			d.renew()
+		case <-report.C:
+			f.Log.Info("still fetching the snapshot", "height", o.GetHeight(), "has", d.next, "parts", len(d.hashes))
+		case <-stalled.C:
+			f.Log.Warn("giving up a snapshot, because no part of it has arrived for too long", "height", o.GetHeight(),
+				"waited", f.patience, "has", d.next, "parts", len(d.hashes))
+			f.patience = min(2*f.patience, lastPatience)
+			return ErrUnavailable
 		case m := <-f.inbox:
-			index := m.GetPart().GetIndex()
-			if m.GetPart().GetHeight() != o.GetHeight() || index < next || index >= asked {
+			if !d.take(m) {
 				continue
 			}
-			if part := expand(m.GetPart().GetData()); bytes.Equal(hashPart(part), hashes[index]) {
-				arrived[index] = part
-			}
-			for ; arrived[next] != nil; next++ {
-				if err := use(next, arrived[next]); err != nil {
+			for ; d.arrived[d.next] != nil; d.next++ {
+				if err := use(d.next, d.arrived[d.next]); err != nil {
 					return err
 				}
-				delete(arrived, next)
-				slow.Reset(t.patience)
+				delete(d.arrived, d.next)
 			}
-			if next > index && t.progressed() {
-				asked = next
-			}
+			stalled.Reset(f.patience)
 		}
 	}
 	return nil
+}
+
+func (d *download) addSource(key order.NodeKey) {
+	d.sources = append(d.sources, &source{key: key, silence: firstSilence})
+}
+
+func (d *download) source(key order.NodeKey) *source {
+	if i := slices.IndexFunc(d.sources, func(s *source) bool { return s.key == key }); i >= 0 {
+		return d.sources[i]
+	}
+	return nil
+}
+
+func (d *download) lacks(index uint32) bool { return index >= d.next && d.arrived[index] == nil }
+
+// employ asks a source for new parts, or if there are none and it is idle, for the first one that is still missing.
+func (d *download) employ(s *source) {
+	for ; len(s.owes) < min(1+s.delivered, partsPerSource) && int(d.asked) < len(d.hashes) && d.asked < d.next+partsAhead; d.asked++ {
+		d.request(s, d.asked)
+	}
+	if len(s.owes) == 0 {
+		d.request(s, d.next)
+	}
+}
+
+func (d *download) request(s *source, index uint32) {
+	if len(s.owes) == 0 {
+		s.heardAt = time.Now()
+	}
+	s.owes = append(s.owes, index)
+	d.send(s.key, &nodepb.Transfer{Step: &nodepb.Transfer_Fetch{Fetch: &nodepb.Part{Height: d.GetHeight(), Index: index}}})
+}
+
+// renew keeps the pins, looks for more sources, and forgets the requests that a broken link may have lost.
+func (d *download) renew() {
+	for _, seat := range d.seats() {
+		if d.source(seat) == nil {
+			d.send(seat, pinOf(d.GetHeight()))
+		}
+	}
+	for _, s := range d.sources {
+		if d.send(s.key, listing); time.Since(s.heardAt) > s.silence {
+			s.owes, s.delivered, s.silence = nil, 0, 2*s.silence
+		}
+	}
+}
+
+// take reports whether a message has brought a part that was missing.
+func (d *download) take(m message) bool {
+	s, index := d.source(m.from), m.GetPart().GetIndex()
+	if s == nil && bytes.Equal(m.GetVouch().GetManifest(), d.encoded) {
+		d.addSource(m.from)
+	}
+	if s == nil || m.GetPart().GetHeight() != d.GetHeight() || index >= d.asked {
+		return false
+	}
+	part := expand(m.GetPart().GetData())
+	if !bytes.Equal(hashPart(part), d.hashes[index]) {
+		return false
+	}
+	s.owes, s.delivered, s.heardAt = slices.DeleteFunc(s.owes, func(owed uint32) bool { return owed == index }), s.delivered+1, time.Now()
+	if !d.lacks(index) {
+		return false
+	}
+	d.arrived[index] = part
+	return true
 }

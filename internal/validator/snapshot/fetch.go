@@ -7,12 +7,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
+	"golang.org/x/time/rate"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/order"
@@ -29,6 +28,9 @@ const (
 	// vouchPatience lets the others read a very large state. It counts only while three of them hold the checkpoint.
 	vouchPatience = time.Hour
 	listedHeights = heldCheckpoints + 1
+	// aloneAfter is how long after it starts a validator counts its own seat among the five that must answer. It knows no
+	// better than a kept key whether its set is the present one, but by then any later set has had time to dial it.
+	aloneAfter = 5 * time.Second
 )
 
 // ErrUnavailable means that no checkpoint could be had this time.
@@ -42,11 +44,13 @@ type Fetcher struct {
 	// finished is closed while no fetch is under way.
 	finished   atomic.Pointer[chan struct{}]
 	validators func() *wire.ValidatorSet
+	began      time.Time
+	patience   time.Duration
 }
 
 // NewFetcher returns a Fetcher that believes three of the newest validators that it knows.
 func NewFetcher(config Config, validators func() *wire.ValidatorSet) *Fetcher {
-	return &Fetcher{Config: config, inbox: make(chan message), validators: validators}
+	return &Fetcher{Config: config, inbox: make(chan message), validators: validators, began: time.Now(), patience: firstPatience}
 }
 
 type message struct {
@@ -57,7 +61,14 @@ type message struct {
 // Receive takes a message from a validator of this ledger, which may be lying. During a fetch it waits to be heard.
 func (f *Fetcher) Receive(from order.NodeKey, encoded []byte) {
 	finished, transfer := f.finished.Load(), &nodepb.Transfer{}
-	if finished == nil || untrusted.Unmarshal(encoded, transfer) != nil {
+	if untrusted.Unmarshal(encoded, transfer) != nil {
+		return
+	}
+	if transfer.GetList() { // It has nothing to offer, but the asker may need its seat to make five.
+		f.send(from, &nodepb.Transfer{Step: &nodepb.Transfer_Held{Held: &nodepb.Held{}}})
+		return
+	}
+	if finished == nil {
 		return
 	}
 	select {
@@ -69,7 +80,8 @@ func (f *Fetcher) Receive(from order.NodeKey, encoded []byte) {
 // offer is a checkpoint that enough validators have vouched for.
 type offer struct {
 	*nodepb.Manifest
-	sources []order.NodeKey
+	encoded  []byte
+	vouchers []order.NodeKey
 }
 
 // Fetch fills an empty store with a checkpoint at or above a height, and returns the record to commit with it.
@@ -98,8 +110,9 @@ func (f *Fetcher) Fetch(ctx context.Context, atLeast uint64, state *store.Store)
 func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 	ticker := time.NewTicker(askEvery)
 	defer ticker.Stop()
-	held, vouches := map[order.NodeKey][]uint64{}, map[order.NodeKey]*nodepb.Vouch{}
+	held, vouches := map[order.NodeKey][]uint64{}, map[order.NodeKey][]byte{}
 	var height uint64
+	warning := rate.Sometimes{Interval: reportEvery}
 	for began := time.Now(); ; {
 		select {
 		case <-ctx.Done():
@@ -108,24 +121,50 @@ func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 			if heights := m.GetHeld().GetHeights(); m.GetHeld() != nil && len(heights) <= listedHeights {
 				held[m.from] = heights
 			}
-			if f.signed(m.from, m.GetVouch()) {
-				vouches[m.from] = m.GetVouch()
-				if o, err := f.match(vouches, m.GetVouch(), height); o != nil || err != nil {
-					return o, err
+			if o := f.open(m.from, m.GetVouch()); o != nil && o.GetHeight() == height && height > 0 {
+				if vouches[m.from] = o.encoded; f.match(vouches, o) {
+					return o, o.check()
 				}
 			}
 		case <-ticker.C:
 			seats := f.seats()
-			if common := commonHeights(held, seats, atLeast); !slices.Contains(common, height) {
-				height = slices.Max(append(common, 0))
-			}
-			if waited := time.Since(began); height == 0 && waited > listPatience || waited > vouchPatience {
+			common := commonHeights(held, seats, atLeast)
+			if waited := time.Since(began); len(common) == 0 && waited > listPatience || waited > vouchPatience {
 				return nil, ErrUnavailable
 			}
-			f.ask(seats, &nodepb.Transfer{Step: &nodepb.Transfer_List{List: true}})
-			f.ask(seats, &nodepb.Transfer{Step: &nodepb.Transfer_Pin{Pin: height}})
+			if len(common) > 0 && !f.confirmed(held, seats) {
+				common = nil
+				warning.Do(func() {
+					f.Log.Info("waiting for five of the ledger's validators to answer, before it trusts a snapshot", "answered", len(held))
+				})
+			}
+			if !slices.Contains(common, height) {
+				height = slices.Max(append(common, 0))
+				clear(vouches)
+			}
+			for _, seat := range seats {
+				if f.send(seat, listing); height > 0 && vouches[seat] == nil {
+					f.send(seat, pinOf(height))
+				}
+			}
 		}
 	}
+}
+
+// confirmed reports whether enough seats have answered to show that they are the present ones.
+func (f *Fetcher) confirmed(held map[order.NodeKey][]uint64, seats []order.NodeKey) bool {
+	self, _ := identity.PublicKey(f.Key) // The node has checked its key.
+	answered := 0
+	for _, seat := range seats {
+		_, counts := held[seat]
+		if bytes.Equal(seat[:], self) {
+			counts = time.Since(f.began) >= aloneAfter
+		}
+		if counts {
+			answered++
+		}
+	}
+	return answered >= limits.Quorum
 }
 
 func (f *Fetcher) seats() (keys []order.NodeKey) {
@@ -133,12 +172,6 @@ func (f *Fetcher) seats() (keys []order.NodeKey) {
 		keys = append(keys, order.NodeKey(validator.GetNodeKey()))
 	}
 	return keys
-}
-
-func (f *Fetcher) ask(peers []order.NodeKey, transfer *nodepb.Transfer) {
-	for _, peer := range peers {
-		f.send(peer, transfer)
-	}
 }
 
 func commonHeights(held map[order.NodeKey][]uint64, seats []order.NodeKey, atLeast uint64) (common []uint64) {
@@ -153,24 +186,26 @@ func commonHeights(held map[order.NodeKey][]uint64, seats []order.NodeKey, atLea
 	return common
 }
 
-func (f *Fetcher) signed(by order.NodeKey, vouch *nodepb.Vouch) bool {
+// open returns what a vouch offers, or nil unless its sender has signed it.
+func (f *Fetcher) open(by order.NodeKey, vouch *nodepb.Vouch) *offer {
+	o := &offer{Manifest: &nodepb.Manifest{}, encoded: vouch.GetManifest()}
 	signature := &wire.Signature{PublicKey: by[:], Signature: vouch.GetSignature()}
-	return vouch != nil && identity.Claim{Digest: Digest(f.Consortium, f.Ledger, vouch.GetManifest()), Signature: signature}.Valid()
+	if vouch == nil || !(identity.Claim{Digest: Digest(f.Consortium, f.Ledger, o.encoded), Signature: signature}).Valid() ||
+		untrusted.Unmarshal(o.encoded, o.Manifest) != nil {
+		return nil
+	}
+	return o
 }
 
-// match returns an offer if enough seats have signed the same manifest as the latest vouch, for the wanted height.
-func (f *Fetcher) match(vouches map[order.NodeKey]*nodepb.Vouch, latest *nodepb.Vouch, height uint64) (*offer, error) {
-	o := &offer{Manifest: &nodepb.Manifest{}}
-	o.sources = slices.DeleteFunc(f.seats(), func(seat order.NodeKey) bool {
-		return vouches[seat] == nil || !bytes.Equal(vouches[seat].GetManifest(), latest.GetManifest())
-	})
-	if len(o.sources) < vouchers || proto.Unmarshal(latest.GetManifest(), o.Manifest) != nil || o.GetHeight() != height {
-		return nil, nil
-	}
+// match finds the seats that have vouched for an offer, and reports whether they are enough.
+func (f *Fetcher) match(vouches map[order.NodeKey][]byte, o *offer) bool {
+	o.vouchers = slices.DeleteFunc(f.seats(), func(seat order.NodeKey) bool { return !bytes.Equal(vouches[seat], o.encoded) })
+	return len(o.vouchers) >= vouchers
+}
+
+func (o *offer) check() error {
 	if o.GetVersion() > limits.Format {
-		return nil, fmt.Errorf("the ledger's snapshots are of version %d: this validator needs a newer binary", o.GetVersion())
+		return fmt.Errorf("the ledger's snapshots are of version %d: this validator needs a newer binary", o.GetVersion())
 	}
-	// The order is random, so that two who fetch at once seldom burden the same source.
-	rand.Shuffle(len(o.sources), func(i, j int) { o.sources[i], o.sources[j] = o.sources[j], o.sources[i] })
-	return o, nil
+	return nil
 }

@@ -17,12 +17,16 @@ import (
 )
 
 // A pin keeps old state and old blocks on disk, and makes this validator read its whole state. So a peer has one pin at
-// a time, and both its rest between pins and the life of a pin grow with the time that the reading took.
+// a time, and both its rest between pins and the life of a pin grow with the time that the reading took. An asker on
+// a slow link keeps its pin beyond that life for as long as it makes progress, unless this validator's disk is filling.
 const (
 	pinIdle     = 30 * time.Second
 	pinLife     = time.Minute
 	lifePerRead = 100
 	restPerRead = 2
+	pinStall    = 5 * time.Minute
+	// A vouch may be large and still on its way, so it is repeated less and less often.
+	firstRepeat = time.Second
 )
 
 const requestBytes = 64
@@ -59,6 +63,16 @@ type description struct {
 type pin struct {
 	*checkpoint
 	began, used time.Time
+	// reached is one more than the highest part that has been asked for, and reachedAt when that was.
+	reached   int
+	reachedAt time.Time
+	vouchAt   time.Time
+	repeat    time.Duration
+}
+
+func (s *Server) lapsed(p *pin) bool {
+	old := p.description != nil && time.Since(p.began) > pinLife+lifePerRead*p.took
+	return time.Since(p.used) > pinIdle || old && (time.Since(p.reachedAt) > pinStall || s.Cramped != nil && s.Cramped())
 }
 
 // NewServer returns a server with no checkpoint.
@@ -74,7 +88,7 @@ func (s *Server) Add(height uint64, state *store.Snapshot) (oldest uint64) {
 	s.held = append(s.held, &checkpoint{height: height, state: state})
 	wanted := slices.Clone(s.pinnable())
 	for peer, p := range s.pins {
-		if p.description != nil && time.Since(p.began) > pinLife+lifePerRead*p.took || time.Since(p.used) > pinIdle {
+		if s.lapsed(p) {
 			delete(s.pins, peer)
 		} else {
 			wanted = append(wanted, p.checkpoint)
@@ -131,7 +145,7 @@ func (s *Server) list(to order.NodeKey) {
 		held.Heights = append(held.Heights, c.height)
 	}
 	if p := s.pins[to]; p != nil {
-		held.Heights = append(held.Heights, p.height)
+		held.Heights, p.used = append(held.Heights, p.height), time.Now()
 	}
 	s.send(to, &nodepb.Transfer{Step: &nodepb.Transfer_Held{Held: held}})
 }
@@ -145,13 +159,14 @@ func (s *Server) pin(peer order.NodeKey, height uint64) {
 		if i < 0 || resting {
 			return
 		}
-		p = &pin{checkpoint: newest[i], began: time.Now()}
+		p = &pin{checkpoint: newest[i], began: time.Now(), repeat: firstRepeat}
 		s.pins[peer] = p
 	}
 	p.used = time.Now()
-	if p.description != nil {
+	if p.description != nil && p.used.After(p.vouchAt) {
+		p.vouchAt, p.repeat = p.used.Add(p.repeat), min(2*p.repeat, pinIdle)
 		s.send(peer, &nodepb.Transfer{Step: &nodepb.Transfer_Vouch{Vouch: p.vouch}})
-	} else if !p.describing {
+	} else if p.description == nil && !p.describing {
 		p.describing = true
 		s.workers.Go(func() {
 			described, err := s.describe(p.checkpoint)
@@ -210,8 +225,12 @@ func (s *Server) fetch(peer order.NodeKey, wanted *nodepb.Part) {
 	if p == nil || p.height != wanted.GetHeight() || p.description == nil {
 		return
 	}
+	index := int(wanted.GetIndex())
+	if p.reached <= index && index < len(p.saved)+len(p.after) {
+		p.reached, p.reachedAt = index+1, time.Now()
+	}
 	var data []byte
-	switch index := int(wanted.GetIndex()); {
+	switch {
 	case index < len(p.saved):
 		data = p.saved[index]
 	case index < len(p.saved)+len(p.after):

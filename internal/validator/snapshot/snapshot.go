@@ -3,6 +3,10 @@
 // Every validator keeps its last few checkpoints readable, at no cost until one is asked for. The asker picks a height
 // that several hold, and pins it. Each of them then cuts that checkpoint into parts and signs the list of their hashes.
 // Three equal lists include an honest one, so each part can be checked as it arrives, whoever sends it.
+//
+// That holds only if the signers are the ledger's present validators, and an asker with an old or empty disk may know only
+// a past set, of which four keys may have been kept. So it first waits until five seats of its set have answered. One of
+// them is then honest, and would have shown the handovers to a later set when its link was made.
 package snapshot
 
 import (
@@ -27,8 +31,6 @@ const (
 	vouchers = limits.Faulty + 1
 	// partBytes is the size past which a part is closed.
 	partBytes = 1 << 20
-	// partsInFlight is how many parts are asked for at once.
-	partsInFlight = 8
 	// heldCheckpoints is how many of the newest checkpoints can be pinned.
 	heldCheckpoints = 3
 )
@@ -39,12 +41,21 @@ type Config struct {
 	Ledger     string
 	Key        crypto.Signer
 	Network    order.Network
-	Log        *slog.Logger
+	// Cramped reports whether the disk is filling. It is only for a Server, and may be nil.
+	Cramped func() bool
+	Log     *slog.Logger
 }
 
 // Digest is what a validator signs to vouch for an encoded manifest.
 func Digest(consortium []byte, ledger string, manifest []byte) identity.Digest {
 	return identity.Hash("calltree/snapshot", consortium, []byte(ledger), manifest)
+}
+
+// listing asks which checkpoints a validator holds. It also keeps the asker's pin there.
+var listing = &nodepb.Transfer{Step: &nodepb.Transfer_List{List: true}}
+
+func pinOf(height uint64) *nodepb.Transfer {
+	return &nodepb.Transfer{Step: &nodepb.Transfer_Pin{Pin: height}}
 }
 
 func (c *Config) send(to order.NodeKey, transfer *nodepb.Transfer) {

@@ -118,7 +118,14 @@ func (l *ledger) fetcher() *snapshot.Fetcher {
 	return fetcher
 }
 
+// attend starts a seat that has no checkpoint.
+func (l *ledger) attend(seat int) {
+	l.nodes.LoadOrStore(key(seat), snapshot.NewFetcher(l.config(seat, nil), nil))
+}
+
 func (l *ledger) wantGoodState() {
+	l.attend(5)
+	l.attend(6)
 	s := l.store()
 	record, err := l.fetcher().Fetch(l.t.Context(), 0, s)
 	must(l.t, err)
