@@ -21,6 +21,7 @@ const saltBytes = 16
 
 // Execute replays the next block. Anything but a payload of format 1 counts as an empty one.
 func (l *Ledger) Execute(payload []byte) (*core.Result, error) {
+	defer inHostZone()()
 	block, hash := &wire.Payload{}, sha256.Sum256(payload)
 	if untrusted.Unmarshal(payload, block) != nil || block.Version != version {
 		block.Reset()
