@@ -1,8 +1,9 @@
 // Package archive keeps every block's certificate, outcomes and events, from which receipts and history are served.
 //
 // It is a folder of append-only segments, each named for its first height. It is synced only before a checkpoint,
-// since whatever comes after the last checkpoint is computed again at a restart. For the same reason a restart begins
-// a new segment, and never serves the torn end of an old one. An empty segment marks a gap, which a snapshot has left.
+// since whatever comes after the last checkpoint is computed again at a restart. What has survived of that is kept, so
+// that the replay can be compared with it. A restart begins a new segment, and never serves the torn end of an old
+// one. An empty segment marks a gap, which a snapshot has left.
 //
 // Nothing is deleted unless the archive is opened with a limit.
 package archive
@@ -67,8 +68,9 @@ func Open(dir string, height uint64, limit int64) (*Archive, error) {
 	return OpenOn(vfs.Default, dir, height, limit)
 }
 
-// OpenOn opens the archive in a folder, to go on after a checkpoint's height. With a limit, it keeps the newest limit bytes
-// or a little more. At height 0 the state may have been lost, so it goes on after whatever it has.
+// OpenOn opens the archive in a folder, to go on after a checkpoint's height and the blocks that follow it without a gap.
+// With a limit, it keeps the newest limit bytes or a little more. At height 0 the state may have been lost, so it goes on
+// after whatever it has.
 func OpenOn(files vfs.FS, dir string, height uint64, limit int64) (*Archive, error) {
 	a := &Archive{files: files, dir: dir, limit: limit, next: height + 1, buffer: bufio.NewWriterSize(nil, bufferBytes)}
 	a.indexes, _ = lru.New[uint64, index](indexedSegments) // The size is valid.
@@ -77,6 +79,9 @@ func OpenOn(files vfs.FS, dir string, height uint64, limit int64) (*Archive, err
 	}
 	if height == 0 && len(a.segments) > 0 {
 		_, a.next = a.scan(a.last().first)
+	}
+	if err := a.keepTail(); err != nil {
+		return nil, err
 	}
 	for ; len(a.segments) > 0 && a.last().first >= a.next; a.segments = a.segments[:len(a.segments)-1] {
 		if err := files.Remove(a.path(a.last().first)); err != nil {
@@ -105,6 +110,23 @@ func (a *Archive) list() error {
 			return err
 		}
 		a.segments = append(a.segments, segment{first: first, bytes: info.Size()})
+	}
+	return nil
+}
+
+// keepTail moves past the blocks that can be read from the next height on. They may not have been synced yet.
+func (a *Archive) keepTail() error {
+	for _, s := range a.segments[max(a.after(a.next), 1)-1:] {
+		if s.first > a.next {
+			break
+		}
+		if _, end := a.scan(s.first); end > a.next {
+			file, err := a.files.Open(a.path(s.first))
+			if err != nil {
+				return err
+			}
+			a.next, a.unsynced = end, append(a.unsynced, file)
+		}
 	}
 	return nil
 }
@@ -171,7 +193,7 @@ func (a *Archive) fills(segments []segment) bool {
 	return a.limit > 0 && total >= a.limit
 }
 
-// Append adds the next block. One that the archive has already, since the state is being rebuilt, is only compared.
+// Append adds the next block. One that the archive has already, since it is being replayed, is only compared.
 func (a *Archive) Append(block *nodepb.Archived) (err error) {
 	if block.GetHeight() < a.next {
 		if held, err := a.Header(block.GetHeight()); err == nil && !bytes.Equal(held, block.GetCertificate().GetHeader()) {

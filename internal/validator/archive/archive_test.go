@@ -175,3 +175,26 @@ func TestFlippedBitIsAnError(t *testing.T) {
 		t.Fatalf("stopped at %d: %v", next, err)
 	}
 }
+
+func TestBlocksPastTheCheckpointOutlastRestartsThatReplayNothing(t *testing.T) {
+	dir := t.TempDir()
+	grow(t, dir, 0, 35)
+	for range 3 {
+		if next, err := read(t, grow(t, dir, 5, 5), 1); next != 36 || err != nil {
+			t.Fatalf("stopped at %d: %v", next, err)
+		}
+	}
+}
+
+func TestWhatFollowsATornBlockPastTheCheckpointIsWrittenAgain(t *testing.T) {
+	dir := t.TempDir()
+	grow(t, dir, 0, 35)
+	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+	must(t, os.Truncate(paths[0], 8*leafBytes))
+	if _, next := grow(t, dir, 5, 5).Span(); next != 8 {
+		t.Fatalf("it goes on at %d", next)
+	}
+	if next, err := read(t, grow(t, dir, 5, 40), 1); next != 41 || err != nil {
+		t.Fatalf("stopped at %d: %v", next, err)
+	}
+}
