@@ -118,14 +118,12 @@ func (m *Machine) beginRound(b Block, set *wire.ValidatorSet) {
 	}
 	if b.Signed.share != nil {
 		m.holdIfRestored(r)
-		r.own = &nodepb.Share{Height: r.height, Digest: r.digest[:], Signature: b.Signed.share}
-		if b.Result.Header.GetNext() != nil && len(c.executed) > 1 {
-			r.own, r.deferred = nil, r.own
-		}
 		m.clock.readAt = m.now
 		m.hear(mesh.Peer{Key: m.Self}, b.Signed.reading)
-		m.share(r, b.Signed.reading)
-		m.sendShortcuts(r)
+		share := &nodepb.Share{Height: r.height, Digest: r.digest[:], Signature: b.Signed.share}
+		if !m.withhold(r, b.Record, share) {
+			m.release(r, share, b.Signed.reading)
+		}
 	}
 }
 
@@ -175,6 +173,7 @@ func (m *Machine) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
 			}
 		}
 	}
+	m.replay.noteAnswer(from.Key, min(notice.GetAnswered(), c.height+Window+1))
 	if notice.GetWanted() > 0 && m.now.Sub(c.answeredAt[from.Key]) >= answerEvery {
 		c.answeredAt[from.Key] = m.now
 		m.answer(from.Key, notice.GetWanted())
@@ -184,7 +183,7 @@ func (m *Machine) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
 func (m *Machine) answer(to mesh.Key, from uint64) {
 	c := &m.certifier
 	inMemory := max(c.first, c.height-min(c.height, recentCertificates)) + 1
-	var shares []*nodepb.Share
+	shares, replaying, again := m.replay.recorded(from), m.replay.underWay(), max(from, c.height+1)
 	for height := max(from, inMemory); height <= m.view.Height && height-from < Window; height++ {
 		if height <= c.height {
 			shares = append(shares, &nodepb.Share{Height: height, Certificate: c.recent[height%recentCertificates]})
@@ -193,21 +192,30 @@ func (m *Machine) answer(to mesh.Key, from uint64) {
 		}
 	}
 	m.start(func() {
+		if replaying && again-from < Window {
+			shares = append(shares, m.archivedShares(again, Window-(again-from))...)
+		}
 		if from >= inMemory {
 			return
 		}
-		certificates := m.Archived(from, int(min(inMemory-from, Window)))
-		for i, certificate := range certificates {
-			shares = append(shares, &nodepb.Share{Height: from + uint64(i), Certificate: certificate})
-		}
-		if len(certificates) == 0 {
+		archived := m.archivedShares(from, min(inMemory-from, Window))
+		if shares = append(shares, archived...); len(archived) == 0 {
 			shares = append(shares, &nodepb.Share{Height: from, Gone: true})
 		}
 	}, func() {
-		for some := range slices.Chunk(shares, noticeBytes/shareBytes-1) {
-			m.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: some})
+		const each = noticeBytes/shareBytes - 1
+		for ; len(shares) > each; shares = shares[each:] {
+			m.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares[:each]})
 		}
+		m.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares, Answered: from + Window})
 	})
+}
+
+func (m *Machine) archivedShares(from, count uint64) (shares []*nodepb.Share) {
+	for i, certificate := range m.Archived(from, int(count)) {
+		shares = append(shares, &nodepb.Share{Height: from + uint64(i), Certificate: certificate})
+	}
+	return shares
 }
 
 // Unchecked returns the certificates of this ledger that wait to be checked. A driver that is about to check others

@@ -27,6 +27,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -76,6 +77,8 @@ type Output struct {
 	Tasks []Task
 	// Certified has the certificates of executed blocks, one for each, in order.
 	Certified []*wire.Certificate
+	// Signed must be given to the engine to record before anything is sent.
+	Signed []order.Signed
 	// Wake and Complain are for the engine.
 	Wake, Complain bool
 	// Confirmed says that no other ledger has seen more of this one than its backup held.
@@ -113,6 +116,7 @@ type Machine struct {
 	proposer  proposer
 	judge     judge
 	certifier certifier
+	replay    replay
 
 	peers []*peer // turned at each proposal, so that no source always comes last
 	// tip is the newest certified block that other ledgers may be shown, or nil.
@@ -129,7 +133,7 @@ func New(config Config, view *ledger.View, unacknowledged []ledger.Batch) *Machi
 		pool: pool.New(view.Height), admission: newAdmission(), certifier: newCertifier(view.Height), skews: map[string]skew{},
 		pace: pace{stretch: greatestGap}, // Until it has executed a block, it knows nothing of its machines.
 	}
-	m.Log = cmp.Or(m.Log, slog.Default())
+	m.Log, m.replay.answered = cmp.Or(m.Log, slog.Default()), map[mesh.Key]uint64{}
 	m.adopt(view, unacknowledged)
 	return m
 }
@@ -179,6 +183,7 @@ type Block struct {
 	Result  *ledger.Result
 	// Signed is from Sign.
 	Signed Signed
+	Record Record
 	// Seen is when the block was proposed or first shown to this validator, and Began when it was delivered.
 	Seen, Began time.Time
 	// Work is the CPU time of executing it. Effort is the time on the clock that this validator took to sync and decode it.
@@ -232,6 +237,7 @@ func (m *Machine) Advance(now time.Time) Output {
 		m.after(retryEvery) // An engine can catch up without a block, and then no input would bring the news.
 	}
 	m.confirmRestore()
+	m.checkReplay()
 	m.certify()
 	m.pulse()
 	m.prepare()
@@ -240,7 +246,7 @@ func (m *Machine) Advance(now time.Time) Output {
 		m.watchStream(p)
 	}
 	out := m.out
-	m.out = Output{}
+	m.out = Output{Err: out.Err}
 	return out
 }
 

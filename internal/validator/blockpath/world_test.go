@@ -83,6 +83,7 @@ type validator struct {
 	dead       bool
 	err        error
 	confirmed  bool
+	behind     bool
 	skew, slow time.Duration
 	contention time.Duration
 	armed      time.Time
@@ -269,7 +270,7 @@ func (v *validator) step(input func()) {
 		return
 	}
 	l, w := v.l, v.l.w
-	v.Follow(w.now, l.leader, true)
+	v.Follow(w.now, l.leader, !v.behind)
 	input()
 	out := v.Advance(w.now)
 	for _, message := range out.Sends {

@@ -1,8 +1,9 @@
 // Package blocklog is a Simplex validator's disk: the blocks that it holds, which of them are final, and its pledge.
 //
-// The log is append-only, and every record stands alone: a block under its hash, a finalization, or a whole pledge.
-// Whatever subset of them survives is therefore true, and recovery only has to leave out what fails its checksum. A lost
-// block is fetched again. A lost pledge is a rewound disk, which the replica expects after any restart.
+// The log is append-only, and every record stands alone: a block under its hash, a finalization, a whole pledge, or
+// the digest of a header that the validator signed. Whatever subset of them survives is therefore true, and recovery only
+// has to leave out what fails its checksum. A lost block is fetched again. A lost pledge is a rewound disk, which the
+// replica expects after any restart.
 package blocklog
 
 import (
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 )
 
@@ -79,6 +81,8 @@ type Log struct {
 	finals map[Position]Final
 	// gaps are the positions whose final block is known only by its hash.
 	gaps map[Position]struct{}
+	// signed has the digests that were recorded before the log was opened, for the heights above the checkpoint.
+	signed map[uint64][]byte
 	// floor is the lowest height that has not been pruned.
 	floor  uint64
 	recent []*simplexpb.StoredBlock
@@ -87,6 +91,7 @@ type Log struct {
 // Open reads the log in a folder, or begins one.
 func Open(config Config) (*Log, error) {
 	l := &Log{Config: config, blocks: map[Hash]stored{}, finals: map[Position]Final{}, gaps: map[Position]struct{}{}}
+	l.signed = map[uint64][]byte{}
 	l.err = l.recover()
 	if l.startFile(); l.err != nil {
 		return nil, fmt.Errorf("opening the block log: %w", l.Close())
@@ -107,6 +112,18 @@ func (l *Log) Pledge() *simplexpb.Pledge {
 // SetPledge replaces the pledge.
 func (l *Log) SetPledge(pledge *simplexpb.Pledge) {
 	l.append(&simplexpb.Record{Entry: &simplexpb.Record_Pledge{Pledge: pledge}})
+}
+
+// AddSigned records the headers that the application has signed. They become durable with the next Sync.
+func (l *Log) AddSigned(signed []order.Signed) {
+	for _, s := range signed {
+		l.append(&simplexpb.Record{Entry: &simplexpb.Record_Signed{Signed: &simplexpb.SignedHeader{Height: s.Height, Digest: s.Digest}}})
+	}
+}
+
+// Signed returns the digest that had been recorded for a height when the log was opened, or nil.
+func (l *Log) Signed(height uint64) []byte {
+	return l.signed[height]
 }
 
 // Add stores a block, unless it is there already or has been pruned.
@@ -232,6 +249,8 @@ func (l *Log) index(record *simplexpb.Record, f *file, offset int64) {
 	switch entry := record.Entry.(type) {
 	case *simplexpb.Record_Pledge:
 		l.pledge = entry.Pledge
+	case *simplexpb.Record_Signed:
+		f.top = max(f.top, entry.Signed.GetHeight())
 	case *simplexpb.Record_Block:
 		block := entry.Block.GetBlock()
 		at := Position{block.GetEpoch(), block.GetHeight()}

@@ -136,6 +136,9 @@ func (l *Log) restore(record *simplexpb.Record, f *file, offset int64) error {
 	if version := record.GetPreface().GetVersion(); version > limits.OrderVersion {
 		return fmt.Errorf("its format is version %d, and this program reads up to %d", version, limits.OrderVersion)
 	}
+	if signed := record.GetSigned(); signed.GetHeight() > l.Checkpoint {
+		l.signed[signed.Height] = signed.Digest
+	}
 	l.index(record, f, offset)
 	return nil
 }

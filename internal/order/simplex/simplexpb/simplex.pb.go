@@ -805,6 +805,7 @@ type Record struct {
 	//	*Record_Block
 	//	*Record_Finalization
 	//	*Record_Pledge
+	//	*Record_Signed
 	Entry         isRecord_Entry `protobuf_oneof:"entry"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -883,6 +884,15 @@ func (x *Record) GetPledge() *Pledge {
 	return nil
 }
 
+func (x *Record) GetSigned() *SignedHeader {
+	if x != nil {
+		if x, ok := x.Entry.(*Record_Signed); ok {
+			return x.Signed
+		}
+	}
+	return nil
+}
+
 type isRecord_Entry interface {
 	isRecord_Entry()
 }
@@ -903,6 +913,10 @@ type Record_Pledge struct {
 	Pledge *Pledge `protobuf:"bytes,4,opt,name=pledge,proto3,oneof"`
 }
 
+type Record_Signed struct {
+	Signed *SignedHeader `protobuf:"bytes,5,opt,name=signed,proto3,oneof"`
+}
+
 func (*Record_Preface) isRecord_Entry() {}
 
 func (*Record_Block) isRecord_Entry() {}
@@ -910,6 +924,61 @@ func (*Record_Block) isRecord_Entry() {}
 func (*Record_Finalization) isRecord_Entry() {}
 
 func (*Record_Pledge) isRecord_Entry() {}
+
+func (*Record_Signed) isRecord_Entry() {}
+
+// SignedHeader is the digest of the header that the application signed when it had executed a height.
+type SignedHeader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedHeader) Reset() {
+	*x = SignedHeader{}
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedHeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedHeader) ProtoMessage() {}
+
+func (x *SignedHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedHeader.ProtoReflect.Descriptor instead.
+func (*SignedHeader) Descriptor() ([]byte, []int) {
+	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SignedHeader) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *SignedHeader) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
 
 // Preface is the first record of every file.
 type Preface struct {
@@ -923,7 +992,7 @@ type Preface struct {
 
 func (x *Preface) Reset() {
 	*x = Preface{}
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[10]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1004,7 @@ func (x *Preface) String() string {
 func (*Preface) ProtoMessage() {}
 
 func (x *Preface) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[10]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1017,7 @@ func (x *Preface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preface.ProtoReflect.Descriptor instead.
 func (*Preface) Descriptor() ([]byte, []int) {
-	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{10}
+	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Preface) GetVersion() uint32 {
@@ -975,7 +1044,7 @@ type StoredBlock struct {
 
 func (x *StoredBlock) Reset() {
 	*x = StoredBlock{}
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[11]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1056,7 @@ func (x *StoredBlock) String() string {
 func (*StoredBlock) ProtoMessage() {}
 
 func (x *StoredBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[11]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1069,7 @@ func (x *StoredBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredBlock.ProtoReflect.Descriptor instead.
 func (*StoredBlock) Descriptor() ([]byte, []int) {
-	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{11}
+	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredBlock) GetHash() []byte {
@@ -1082,13 +1151,17 @@ const file_calltree_simplex_v1_simplex_proto_rawDesc = "" +
 	"\x05voted\x18\x02 \x01(\x04R\x05voted\x12\x18\n" +
 	"\askipped\x18\x03 \x01(\x04R\askipped\x12D\n" +
 	"\fnotarization\x18\x04 \x01(\v2 .calltree.simplex.v1.CertificateR\fnotarization\x124\n" +
-	"\x04skip\x18\x05 \x01(\v2 .calltree.simplex.v1.CertificateR\x04skip\"\x84\x02\n" +
+	"\x04skip\x18\x05 \x01(\v2 .calltree.simplex.v1.CertificateR\x04skip\"\xc1\x02\n" +
 	"\x06Record\x128\n" +
 	"\apreface\x18\x01 \x01(\v2\x1c.calltree.simplex.v1.PrefaceH\x00R\apreface\x128\n" +
 	"\x05block\x18\x02 \x01(\v2 .calltree.simplex.v1.StoredBlockH\x00R\x05block\x12F\n" +
 	"\ffinalization\x18\x03 \x01(\v2 .calltree.simplex.v1.CertificateH\x00R\ffinalization\x125\n" +
-	"\x06pledge\x18\x04 \x01(\v2\x1b.calltree.simplex.v1.PledgeH\x00R\x06pledgeB\a\n" +
-	"\x05entry\"D\n" +
+	"\x06pledge\x18\x04 \x01(\v2\x1b.calltree.simplex.v1.PledgeH\x00R\x06pledge\x12;\n" +
+	"\x06signed\x18\x05 \x01(\v2!.calltree.simplex.v1.SignedHeaderH\x00R\x06signedB\a\n" +
+	"\x05entry\">\n" +
+	"\fSignedHeader\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"D\n" +
 	"\aPreface\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vearlier_top\x18\x02 \x01(\x04R\n" +
@@ -1115,21 +1188,22 @@ func file_calltree_simplex_v1_simplex_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_simplex_v1_simplex_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_calltree_simplex_v1_simplex_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_calltree_simplex_v1_simplex_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_calltree_simplex_v1_simplex_proto_goTypes = []any{
-	(Kind)(0),           // 0: calltree.simplex.v1.Kind
-	(*Block)(nil),       // 1: calltree.simplex.v1.Block
-	(*Statement)(nil),   // 2: calltree.simplex.v1.Statement
-	(*Vote)(nil),        // 3: calltree.simplex.v1.Vote
-	(*Certificate)(nil), // 4: calltree.simplex.v1.Certificate
-	(*Message)(nil),     // 5: calltree.simplex.v1.Message
-	(*Nudge)(nil),       // 6: calltree.simplex.v1.Nudge
-	(*Fetch)(nil),       // 7: calltree.simplex.v1.Fetch
-	(*FetchEnd)(nil),    // 8: calltree.simplex.v1.FetchEnd
-	(*Pledge)(nil),      // 9: calltree.simplex.v1.Pledge
-	(*Record)(nil),      // 10: calltree.simplex.v1.Record
-	(*Preface)(nil),     // 11: calltree.simplex.v1.Preface
-	(*StoredBlock)(nil), // 12: calltree.simplex.v1.StoredBlock
+	(Kind)(0),            // 0: calltree.simplex.v1.Kind
+	(*Block)(nil),        // 1: calltree.simplex.v1.Block
+	(*Statement)(nil),    // 2: calltree.simplex.v1.Statement
+	(*Vote)(nil),         // 3: calltree.simplex.v1.Vote
+	(*Certificate)(nil),  // 4: calltree.simplex.v1.Certificate
+	(*Message)(nil),      // 5: calltree.simplex.v1.Message
+	(*Nudge)(nil),        // 6: calltree.simplex.v1.Nudge
+	(*Fetch)(nil),        // 7: calltree.simplex.v1.Fetch
+	(*FetchEnd)(nil),     // 8: calltree.simplex.v1.FetchEnd
+	(*Pledge)(nil),       // 9: calltree.simplex.v1.Pledge
+	(*Record)(nil),       // 10: calltree.simplex.v1.Record
+	(*SignedHeader)(nil), // 11: calltree.simplex.v1.SignedHeader
+	(*Preface)(nil),      // 12: calltree.simplex.v1.Preface
+	(*StoredBlock)(nil),  // 13: calltree.simplex.v1.StoredBlock
 }
 var file_calltree_simplex_v1_simplex_proto_depIdxs = []int32{
 	0,  // 0: calltree.simplex.v1.Statement.kind:type_name -> calltree.simplex.v1.Kind
@@ -1148,16 +1222,17 @@ var file_calltree_simplex_v1_simplex_proto_depIdxs = []int32{
 	8,  // 13: calltree.simplex.v1.Message.fetch_end:type_name -> calltree.simplex.v1.FetchEnd
 	4,  // 14: calltree.simplex.v1.Pledge.notarization:type_name -> calltree.simplex.v1.Certificate
 	4,  // 15: calltree.simplex.v1.Pledge.skip:type_name -> calltree.simplex.v1.Certificate
-	11, // 16: calltree.simplex.v1.Record.preface:type_name -> calltree.simplex.v1.Preface
-	12, // 17: calltree.simplex.v1.Record.block:type_name -> calltree.simplex.v1.StoredBlock
+	12, // 16: calltree.simplex.v1.Record.preface:type_name -> calltree.simplex.v1.Preface
+	13, // 17: calltree.simplex.v1.Record.block:type_name -> calltree.simplex.v1.StoredBlock
 	4,  // 18: calltree.simplex.v1.Record.finalization:type_name -> calltree.simplex.v1.Certificate
 	9,  // 19: calltree.simplex.v1.Record.pledge:type_name -> calltree.simplex.v1.Pledge
-	1,  // 20: calltree.simplex.v1.StoredBlock.block:type_name -> calltree.simplex.v1.Block
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	11, // 20: calltree.simplex.v1.Record.signed:type_name -> calltree.simplex.v1.SignedHeader
+	1,  // 21: calltree.simplex.v1.StoredBlock.block:type_name -> calltree.simplex.v1.Block
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_calltree_simplex_v1_simplex_proto_init() }
@@ -1170,6 +1245,7 @@ func file_calltree_simplex_v1_simplex_proto_init() {
 		(*Record_Block)(nil),
 		(*Record_Finalization)(nil),
 		(*Record_Pledge)(nil),
+		(*Record_Signed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1177,7 +1253,7 @@ func file_calltree_simplex_v1_simplex_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_simplex_v1_simplex_proto_rawDesc), len(file_calltree_simplex_v1_simplex_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,173 @@
+package blockpath
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/wire"
+)
+
+// A validator may come back with another binary, other contracts or another time zone, and then compute another header
+// for a block that has been certified. If five did, they would certify that height twice. So the share of a replayed
+// block is withheld until the header has been compared with everything that is known of that height:
+//
+//   - If the validator's own archive or a peer has a certificate of the same header, that is adopted and nothing is
+//     signed. This is also how a validator that once signed a wrong header carries on after it has been repaired.
+//   - If either has a certificate of another header, the validator stops.
+//   - If a quorum has answered with no certificate, it signs, unless its own log says that it signed another header.
+//   - In that case it stops, because a client may hold a certificate that no validator does. The exception is a ledger
+//     that was split: once three other seats have shown that they did not sign that header, it cannot have had five.
+//
+// Each header commits to all those before it, so shares are released in the order of their heights.
+
+// stragglersFor is how long a validator that has heard from a quorum waits for the other seats' certificates.
+const stragglersFor = 500 * time.Millisecond
+
+// Record is what a validator's own disk says of a height. It is empty for a block that is executed for the first time.
+type Record struct {
+	// Signed is the digest of the header that it signed.
+	Signed      []byte
+	Certificate *wire.Certificate
+}
+
+// replay is the state of that comparison.
+type replay struct {
+	// behind is set from when the engine is found catching up until the first block after that.
+	behind bool
+	// withheld are the rounds whose shares have not been released, oldest first.
+	withheld []*withheld
+	// answered is the height below which each peer has sent all the certificates that it had.
+	answered map[mesh.Key]uint64
+	// quorumAt is when a quorum had first answered, and askAt when to ask again.
+	quorumAt, askAt time.Time
+}
+
+type withheld struct {
+	*round
+	Record
+	share *nodepb.Share
+}
+
+// withhold takes charge of a round's share if the block may have been executed before, and reports whether it has.
+func (m *Machine) withhold(r *round, record Record, share *nodepb.Share) bool {
+	p := &m.replay
+	replayed := p.behind || len(p.withheld) > 0 || record.Signed != nil || record.Certificate != nil
+	if p.behind = !m.caughtUp; !replayed {
+		return false
+	}
+	if bytes.Equal(record.Certificate.GetHeader(), r.header) {
+		r.certificate = record.Certificate
+	} else {
+		p.withheld = append(p.withheld, &withheld{r, record, share})
+	}
+	return true
+}
+
+// release lets a round's share go, and has it recorded.
+func (m *Machine) release(r *round, share *nodepb.Share, reading *wire.Reading) {
+	m.out.Signed = append(m.out.Signed, order.Signed{Height: r.height, Digest: r.digest[:]})
+	if r.own = share; r.result.Header.GetNext() != nil && r != m.certifier.executed[0] {
+		r.own, r.deferred = nil, share
+	}
+	m.share(r, reading)
+	m.sendShortcuts(r)
+}
+
+// checkReplay releases the shares that may go, and stops the validator if it has computed something else than before.
+func (m *Machine) checkReplay() {
+	p := &m.replay
+	p.behind = p.behind || !m.caughtUp
+	released := false
+	for ; len(p.withheld) > 0 && m.out.Err == nil; p.withheld = p.withheld[1:] {
+		w := p.withheld[0]
+		if w.certificate != nil {
+			continue
+		}
+		heard, contradiction := m.heardPeers(w.round), m.contradiction(w)
+		if heard && contradiction == nil {
+			m.release(w.round, w.share, nil)
+			released = true
+			continue
+		}
+		// It stays for a while even if it is sure, so that the others can get its certificates.
+		if contradiction != nil && (heard || w.Certificate != nil) && m.due(w.at.Add(stuckAfter)) {
+			m.fail(contradiction)
+		}
+		if w.candidate() == nil && m.due(p.askAt) {
+			p.askAt = m.after(retryEvery)
+			m.ask(w.round)
+		}
+		break
+	}
+	if released {
+		m.ask(m.certifier.executed[0]) // That shows the shares to everyone, since the leader may not be known yet.
+	}
+}
+
+// heardPeers reports whether the peers have had their chance to show a certificate of a round.
+func (m *Machine) heardPeers(r *round) bool {
+	p := &m.replay
+	seats := 1
+	for _, key := range m.others(r.set.GetValidators()) {
+		if p.answered[key] > r.height {
+			seats++
+		}
+	}
+	if seats >= limits.Quorum && p.quorumAt.IsZero() {
+		p.quorumAt = m.now
+	}
+	return r.candidate() == nil && !m.certifier.checking &&
+		(seats == limits.Seats || seats >= limits.Quorum && m.due(p.quorumAt.Add(stragglersFor)))
+}
+
+// contradiction returns why the validator's own record forbids it to sign a header, or nil.
+func (m *Machine) contradiction(w *withheld) error {
+	if w.Certificate != nil {
+		digest := certify.HeaderDigest(w.Certificate.GetHeader())
+		return w.replayedOtherwise("was certified", digest[:])
+	}
+	if w.Signed == nil || bytes.Equal(w.Signed, w.digest[:]) {
+		return nil
+	}
+	dissenters := 0
+	for digest, seats := range w.camps() {
+		if digest != string(w.Signed) {
+			dissenters += len(seats)
+		}
+	}
+	if dissenters > limits.Faulty {
+		return nil
+	}
+	return w.replayedOtherwise("was signed by this validator", w.Signed)
+}
+
+func (r *round) replayedOtherwise(fate string, digest []byte) error {
+	return fmt.Errorf("%w: replaying height %d of %s gave header %x, but header %x %s before the restart; "+
+		"start it with the binary, the contracts and the time zone that it had then",
+		ErrDiverged, r.height, r.set.GetLedger(), r.digest, digest, fate)
+}
+
+// recorded returns what this validator had signed at the heights whose shares it withholds, without the signatures.
+func (p *replay) recorded(from uint64) (shares []*nodepb.Share) {
+	for _, w := range p.withheld {
+		if w.Signed != nil && w.height >= from && w.height-from < Window {
+			shares = append(shares, &nodepb.Share{Height: w.height, Digest: w.Signed})
+		}
+	}
+	return shares
+}
+
+// underWay reports whether the archive may have certificates of heights that have not been certified again.
+func (p *replay) underWay() bool { return p.behind || len(p.withheld) > 0 }
+
+func (p *replay) noteAnswer(from mesh.Key, below uint64) {
+	if p.underWay() && below > 0 {
+		p.answered[from] = max(p.answered[from], below)
+	}
+}

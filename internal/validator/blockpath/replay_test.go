@@ -1,0 +1,164 @@
+package blockpath
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+// replayed is a ledger whose validators have all restarted, and are about to replay one block.
+type replayed struct {
+	*toy
+	block Block
+	// other is a header of that height which they do not compute now.
+	other []byte
+	// shared has the seats that have let a signature of that height out.
+	shared map[int]bool
+}
+
+func newReplayed(t *testing.T) *replayed {
+	w := newWorld(t)
+	l := w.cash
+	l.each(func(v *validator) { v.dead = true })
+	w.run(crossing)
+	l.restart(0)
+	l.pause = time.Hour
+	l.order(nil)
+	r := &replayed{toy: l, block: *l.blocks[len(l.blocks)-1], shared: map[int]bool{}}
+	header := proto.CloneOf(r.block.Result.Header)
+	header.StateDigest[0]++
+	r.other = encode(header)
+	l.each(func(v *validator) { v.behind, v.busy = true, true })
+	w.tamper = func(from, _ *validator, message proto.Message) bool {
+		for _, share := range sharesIn(message) {
+			if from.l == l && share.GetHeight() == header.GetHeight() && share.GetSignature() != nil {
+				r.shared[from.seat] = true
+			}
+		}
+		return true
+	}
+	w.run(ms)
+	return r
+}
+
+func (r *replayed) replay(record Record, seats ...int) {
+	for _, seat := range seats {
+		v, b := r.seat(seat), r.block
+		v.Archived = func(from uint64, _ int) []*wire.Certificate {
+			if record.Certificate == nil || from != b.Result.View.Height {
+				return nil
+			}
+			return []*wire.Certificate{record.Certificate}
+		}
+		b.Record, b.Began = record, r.w.now
+		b.Signed, _ = v.Sign(b.Result, v.view.Validators)
+		v.step(func() { v.Executed(r.w.now, b) })
+	}
+}
+
+func signedRecord(header []byte) Record {
+	digest := certify.HeaderDigest(header)
+	return Record{Signed: digest[:]}
+}
+
+func (r *replayed) certifiedRecord(header []byte) Record {
+	return Record{Certificate: testbed.Certify(r.View().Validators, testbed.Quorum, header)}
+}
+
+func (r *replayed) wantStopped(seats ...int) {
+	r.w.t.Helper()
+	r.w.run(3 * stuckAfter)
+	for seat := range limits.Seats {
+		if err := r.seat(seat).err; errors.Is(err, ErrDiverged) != slices.Contains(seats, seat) {
+			r.w.t.Errorf("seat %d ended with %v", seat, err)
+		}
+		if r.shared[seat] && slices.Contains(seats, seat) {
+			r.w.t.Errorf("seat %d has signed", seat)
+		}
+	}
+}
+
+var allSeats = []int{0, 1, 2, 3, 4, 5, 6}
+
+func TestAReplayThatGivesWhatWasSignedIsCertifiedWhileTwoAreDown(t *testing.T) {
+	r := newReplayed(t)
+	r.seat(0).dead, r.seat(1).dead = true, true
+	r.replay(signedRecord(r.block.Result.HeaderBytes), 2, 3, 4)
+	r.replay(Record{}, 5, 6)
+	r.awaitCertificate(time.Second, 2, 3, 4, 5, 6)
+}
+
+func TestAReplayTakesItsOwnArchivesCertificateAndSignsNothing(t *testing.T) {
+	r := newReplayed(t)
+	r.replay(r.certifiedRecord(r.block.Result.HeaderBytes), 3)
+	r.awaitCertificate(0, 3)
+	if r.wantStopped(); len(r.shared) > 0 {
+		t.Errorf("these have signed: %v", r.shared)
+	}
+}
+
+func TestValidatorsThatAllReplayAnotherHeaderThanTheySignedStop(t *testing.T) {
+	r := newReplayed(t)
+	r.replay(signedRecord(r.other), 0, 1, 2, 3, 4)
+	r.replay(Record{}, 5, 6)
+	r.w.run(3 * stuckAfter)
+	for seat := range limits.Quorum {
+		if err := r.seat(seat).err; !errors.Is(err, ErrDiverged) || r.shared[seat] {
+			t.Errorf("seat %d ended with %v; it has signed: %v", seat, err, r.shared[seat])
+		}
+	}
+}
+
+func TestOneValidatorsCertificateStopsSixThatHaveNoRecord(t *testing.T) {
+	r := newReplayed(t)
+	r.replay(r.certifiedRecord(r.other), 6)
+	r.replay(Record{}, 0, 1, 2, 3, 4, 5)
+	r.wantStopped(allSeats...)
+}
+
+func TestASlowPeersCertificateIsWaitedFor(t *testing.T) {
+	r := newReplayed(t)
+	r.seat(6).dead = true
+	r.replay(Record{}, 0, 1, 2, 3, 4, 5)
+	r.w.run(stragglersFor / 2)
+	r.seat(6).dead = false
+	r.replay(r.certifiedRecord(r.other), 6)
+	r.wantStopped(allSeats...)
+}
+
+func TestARepairedValidatorAdoptsTheCertifiedHeaderWithoutSigningIt(t *testing.T) {
+	r := newReplayed(t)
+	r.replay(r.certifiedRecord(r.block.Result.HeaderBytes), 0)
+	r.replay(signedRecord(r.other), 6)
+	r.awaitCertificate(time.Second, 6)
+	if r.wantStopped(); r.shared[6] {
+		t.Error("it has signed a second header for one height")
+	}
+}
+
+func TestALedgerThatWasSplitCarriesOnWhenItIsRepaired(t *testing.T) {
+	for name, wrong := range map[string]func(other []byte, seat int) Record{
+		"four had another binary": func(other []byte, seat int) Record {
+			return map[bool]Record{true: signedRecord(other)}[seat < 4]
+		},
+		"a contract was not deterministic": func(other []byte, seat int) Record {
+			return signedRecord(append([]byte{byte(seat)}, other...))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newReplayed(t)
+			for seat := range limits.Seats {
+				r.replay(wrong(r.other, seat), seat)
+			}
+			r.awaitCertificate(stuckAfter, allSeats...)
+		})
+	}
+}
