@@ -1,0 +1,165 @@
+package ledger_test
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"maps"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/contract"
+	starlark "harbourline.example/calltree/contract/script"
+	"harbourline.example/calltree/harbourline"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/fixture"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+// releasedLog is one ledger's life under 93253d6, as testdata/format2/record.sh wrote it down.
+type releasedLog struct {
+	Genesis, Ledger []byte
+	State           testbed.Store
+	Scripts         simulated
+	Payloads        [][]byte
+	// Headers has the checksum of each block's header.
+	Headers []uint32
+}
+
+// A failure means that a rule has changed for a format that is released. The logs are never recorded again: the change
+// belongs behind l.format().
+func TestFormat2LogsReplayToTheirHeaders(t *testing.T) {
+	t.Parallel()
+	logs := os.DirFS(fixture.Unpack(t, "testdata/format2/logs.tar.zst"))
+	names := must(fs.Glob(logs, "*"))
+	if len(names) == 0 {
+		t.Fatal("there are no logs")
+	}
+	for _, name := range names {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			file, log := must(logs.Open(name)), &releasedLog{State: testbed.Store{}}
+			must(0, errors.Join(gob.NewDecoder(file).Decode(log), file.Close()))
+			log.replay(t, len(log.Payloads))
+			log.replay(t, 7)
+		})
+	}
+}
+
+func (log *releasedLog) replay(t *testing.T, restartEvery int) {
+	config := ledger.Config{
+		Consortium: testbed.Consortium, Genesis: &wire.Genesis{}, Ledger: &wire.LedgerGenesis{}, Store: maps.Clone(log.State),
+		Verifier: testbed.Verifier{}, Contracts: harbourline.Contracts(),
+		Compile: func(name, source string) (contract.Program, error) { return starlark.Compile(name, source) },
+	}
+	must(0, errors.Join(proto.Unmarshal(log.Genesis, config.Genesis), proto.Unmarshal(log.Ledger, config.Ledger)))
+	if log.Scripts != nil {
+		config.Verifier = simulatedVerifier{}
+	}
+	for version := 1; version <= 2; version++ {
+		config.Contracts = append(config.Contracts,
+			contract.Definition{Name: "s", Version: uint32(version), Program: script{version}},
+			contract.Definition{Name: "script", Version: uint32(version), Program: log.Scripts})
+	}
+	l := must(ledger.New(config))
+	for i, payload := range log.Payloads {
+		result, err := l.Execute(ledger.Decode(testbed.Consortium, config.Ledger.Validators.Ledger, payload, config.Verifier))
+		if err != nil {
+			t.Fatalf("block %d: %v", i+1, err)
+		}
+		if crc32.ChecksumIEEE(result.HeaderBytes) != log.Headers[i] {
+			var leaves []string
+			for _, leaf := range result.Leaves {
+				leaves = append(leaves, fmt.Sprintf("%.300v", leaf.Leaf))
+			}
+			t.Fatalf("with a restart every %d blocks, block %d has another header than it had. Its leaves are now:\n%.3000s",
+				restartEvery, i+1, strings.Join(leaves, "\n"))
+		}
+		if (i+1)%restartEvery == 0 {
+			l = must(ledger.Restore(config, l.Save()))
+		}
+	}
+}
+
+// simulatedVerifier is the verifier that the simulator of 93253d6 had.
+type simulatedVerifier struct{ testbed.Verifier }
+
+func (simulatedVerifier) Validator(v *wire.Validator) error {
+	if len(v.GetBlsKey())+len(v.GetBlsPossession()) > 0 || len(v.GetNodeKey()) != 32 {
+		return errors.New("these are not stand-in keys")
+	}
+	return request.CheckName("validator", v.Name)
+}
+
+// simulated is the contract that the simulator of 93253d6 had. A call's argument names the steps that it takes.
+type simulated map[string][]struct {
+	Operation  uint8
+	Key, Child string
+	Amount     int64
+	Index      int
+}
+
+func (s simulated) Method(string) contract.Handler { return s }
+func (simulated) MayRead(_, _ string) bool         { return true }
+func (simulated) Allows(contract.Host) bool        { return true }
+
+var simulatedVerbs = strings.Fields("get update peek put delete scan open balance - add emit start wait forward reject panic")
+
+func (s simulated) Run(host contract.Host, args []byte) []byte {
+	path, digest := strings.Trim(string(args), `"`), uint32(0)
+	result := func() []byte { return fmt.Appendf(nil, `{"%s":"%x"}`, path, digest) }
+	steps, found := s[path]
+	if !found {
+		host.Reject("scripted", "there is no such script")
+	}
+	for _, step := range steps {
+		var answer string
+		switch verb := simulatedVerbs[step.Operation]; verb {
+		case "get":
+			answer = string(host.Get(step.Key, contract.Shared))
+		case "update":
+			answer = string(host.Get(step.Key, contract.ForUpdate))
+		case "peek":
+			answer = string(host.Get(step.Key, contract.Unlocked))
+		case "put":
+			answer = fmt.Sprintf(`"%s@%d/%x"`, path, host.TimeMs(), digest)
+			host.Put(step.Key, []byte(answer))
+		case "delete":
+			host.Delete(step.Key)
+		case "scan":
+			for _, entry := range host.Scan(step.Key, "", 3) {
+				answer += entry.Key + "=" + string(entry.Value) + " "
+			}
+		case "open":
+			answer = strconv.FormatBool(host.Open(step.Key))
+		case "balance":
+			if amount, found := host.Balance(step.Key); found {
+				answer = strconv.FormatInt(amount, 10)
+			}
+		case "add":
+			host.Add(step.Key, step.Amount)
+		case "emit":
+			host.Emit("ran", fmt.Appendf(nil, `"%d %s"`, host.TimeMs(), path))
+		case "start":
+			host.Start(step.Key, []byte(`"`+step.Child+`"`))
+		case "wait":
+			answer = string(host.Wait(step.Index))
+		case "forward":
+			host.Forward(step.Key, []byte(`"`+step.Child+`"`), result())
+		case "reject":
+			host.Reject("scripted", "the script says so")
+		default:
+			panic("the script says so")
+		}
+		digest = crc32.Update(digest, crc32.IEEETable, []byte(answer+";"))
+	}
+	return result()
+}
