@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -15,8 +16,16 @@ type Context struct{ host Host }
 // Ledger is the name of the ledger that runs this segment.
 func (c Context) Ledger() string { return c.host.Ledger() }
 
-// ID is the id that the submitter gave the tree's call. Two submitters may choose the same one.
+// ID is the id that the submitter gave the tree's call, escaped by [KeyPart] so that it is safe anywhere in a key. Two
+// submitters may choose the same one.
 func (c Context) ID() string { return c.host.ID() }
+
+// RawID is the id exactly as the submitter wrote it. It may hold slashes and other marks, so a submitter can make it look
+// like several parts of a key.
+func (c Context) RawID() string {
+	id, _ := url.PathUnescape(c.host.ID()) // No id holds a % of its own.
+	return id
+}
 
 // Submitter is the member that submitted the tree's call.
 func (c Context) Submitter() string { return c.host.Signers()[0] }

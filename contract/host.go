@@ -9,7 +9,7 @@ package contract
 type Host interface {
 	// Ledger is the name of the ledger that runs this segment.
 	Ledger() string
-	// ID is the id that the submitter gave the tree's call.
+	// ID is the id that the submitter gave the tree's call, escaped by [KeyPart].
 	ID() string
 	// Signers are the members that signed the tree's call, the submitter first.
 	Signers() []string

@@ -2,6 +2,7 @@ package contract
 
 import (
 	"bytes"
+	standard "encoding/json"
 	"fmt"
 	"reflect"
 	"unsafe"
@@ -25,6 +26,9 @@ func decode[T any](host Host, encoded []byte, from source) (value T, err *fault.
 		if value, ok := decodePlain[T](layout.plain, encoded); ok {
 			return value, nil
 		}
+	}
+	if layout.rivals && fault.BeforeFormat3(host) {
+		layout = layout.format2
 	}
 	return decodeAny[T](layout, encoded, from)
 }
@@ -55,7 +59,13 @@ func encodeAny[T any](ctx Context, value T) []byte {
 	if t.Kind() == reflect.Interface {
 		t = reflect.TypeOf(value)
 	}
-	if t == nil || !layoutOf(t).endless {
+	switch {
+	case t != nil && layoutOf(t).endless:
+	case t != nil && layoutOf(t).rivals && !fault.BeforeFormat3(ctx.host):
+		if encoded, err := standard.Marshal(&value); err == nil {
+			return encoded
+		}
+	default:
 		if encoded, err := json.Append(make([]byte, 0, usualBytes), &value, json.SortMapKeys); err == nil {
 			return encoded
 		}

@@ -49,7 +49,9 @@ type field struct {
 	name     string
 	index    []int
 	optional bool
-	shape    *shape
+	// tagged is set if its name comes from a tag.
+	tagged bool
+	shape  *shape
 }
 
 // layout is what is known of a whole type.
@@ -61,6 +63,11 @@ type layout struct {
 	endless bool
 	// plain is nil for a type that is not.
 	plain *plain
+	// rivals is set if some struct in it has two fields of one name. Such a type is written by encoding/json, because the
+	// quicker library does not always choose between them as Go does.
+	rivals bool
+	// format2 is the layout by which format 2 read a type that has rivals. It took the first of the least deeply embedded.
+	format2 *layout
 }
 
 var layouts sync.Map // reflect.Type to *layout
@@ -71,6 +78,9 @@ func layoutOf(t reflect.Type) *layout {
 		s := shaper{begun: map[reflect.Type]*shape{}}
 		if s.shape = s.of(t); s.unfit == "" {
 			s.plain = plainOf(t, s.shape, 0)
+		}
+		if s.rivals {
+			s.format2 = &layout{shape: (&shaper{begun: map[reflect.Type]*shape{}, takesFirst: true}).of(t)}
 		}
 		known, _ = layouts.LoadOrStore(t, &s.layout)
 	}
@@ -88,6 +98,8 @@ type shaper struct {
 	layout
 	// begun is needed because a type may contain itself.
 	begun map[reflect.Type]*shape
+	// takesFirst makes the shape of format 2.
+	takesFirst bool
 }
 
 func (b *shaper) refuse(format string, args ...any) {
@@ -195,7 +207,7 @@ func (b *shaper) fields(t reflect.Type, outer []reflect.Type) (fields []field) {
 			if slices.Contains(options, "omitzero") {
 				b.refuse("%v.%s is tagged omitzero; an optional field is tagged omitempty", t, f.Name)
 			}
-			each := field{name: name, index: f.Index, optional: slices.Contains(options, "omitempty")}
+			each := field{name: name, index: f.Index, optional: slices.Contains(options, "omitempty"), tagged: name == tag[0]}
 			if slices.Contains(options, "string") && (inner.Kind() <= reflect.Float64 || inner.Kind() == reflect.String) {
 				each.shape = &shape{kind: quotedKind, element: b.inString(f.Type)}
 			} else {
@@ -207,8 +219,10 @@ func (b *shaper) fields(t reflect.Type, outer []reflect.Type) (fields []field) {
 	return fields
 }
 
-// distinct drops the fields that a less deeply embedded one hides.
+// distinct keeps at most one field of each name, by Go's rule. The least deeply embedded wins, and among those the one that
+// is tagged. If that leaves several, none does.
 func (b *shaper) distinct(t reflect.Type, fields []field) (visible []field) {
+	tied := map[string]bool{}
 	for i, f := range fields {
 		rival := slices.IndexFunc(visible, func(earlier field) bool { return earlier.name == f.name })
 		if rival >= 0 || i == maxFields {
@@ -216,9 +230,22 @@ func (b *shaper) distinct(t reflect.Type, fields []field) (visible []field) {
 		}
 		if rival < 0 {
 			visible = append(visible, f)
-		} else if len(f.index) < len(visible[rival].index) {
-			visible[rival] = f
+			continue
+		}
+		b.rivals = true
+		if order := cmp.Compare(b.rank(f), b.rank(visible[rival])); order < 0 {
+			visible[rival], tied[f.name] = f, false
+		} else if order == 0 {
+			tied[f.name] = !b.takesFirst
 		}
 	}
-	return visible
+	return slices.DeleteFunc(visible, func(f field) bool { return tied[f.name] })
+}
+
+// rank is lower for a field that has a better claim to its name.
+func (b *shaper) rank(f field) int {
+	if f.tagged && !b.takesFirst {
+		return 2*len(f.index) - 1
+	}
+	return 2 * len(f.index)
 }

@@ -71,22 +71,50 @@ func (t *tokens) scalar(text []byte) int {
 			return i
 		}
 	}
-	// A tokenizer first looks through all that it is given, so it is given no more than the token can need.
-	enders := `",:[]{} `
-	if text[0] == '"' {
-		enders = `"`
-	}
-	for i < len(text) && strings.IndexByte(enders, text[i]) < 0 {
-		if i++; text[i-1] == '\\' {
-			i++
-		}
-	}
+	// A tokenizer first looks through all that it is given, so it is given the token and one more byte.
 	var library json.Tokenizer
-	if library.Reset(text[:min(i+1, len(text))]); !library.Next() {
+	if library.Reset(text[:min(reach(text)+1, len(text))]); !library.Next() {
 		return 0
 	}
 	if library.Value.String() {
 		t.content, t.escaped = library.String(), true
 	}
 	return len(library.Value)
+}
+
+// reach returns where the token with which a text begins must end at the latest. It goes by the token's own grammar, since
+// nothing need separate it from the next one.
+func reach(text []byte) int {
+	i := 1
+	switch text[0] {
+	case 't', 'f', 'n':
+		return len("false")
+	case '"':
+		for ; i < len(text) && text[i] != '"'; i++ {
+			if text[i] == '\\' {
+				i++
+			}
+		}
+		return i + 1
+	}
+	skip := func(marks string) bool {
+		if i < len(text) && strings.IndexByte(marks, text[i]) >= 0 {
+			i++
+			return true
+		}
+		return false
+	}
+	digits := func() {
+		for i < len(text) && '0' <= text[i] && text[i] <= '9' {
+			i++
+		}
+	}
+	if digits(); skip(".") {
+		digits()
+	}
+	if skip("eE") {
+		skip("+-")
+		digits()
+	}
+	return i
 }

@@ -39,7 +39,7 @@ func insure(ctx contract.Context, policy Policy) underwriting {
 	premium := up(ctx, policy.Value, premiumBps, basisPoints)
 	capacities.Debit(ctx, policy.Insurer, policy.Value)
 	premiums.Credit(ctx, policy.Insurer, premium)
-	policies.Insert(ctx, ctx.ID(), policy)
+	policies.Insert(ctx, ctx.RawID(), policy)
 	return underwriting{premium}
 }
 

@@ -88,7 +88,7 @@ func levy(ctx contract.Context, g goods) assessment {
 	tariff := tradingTariff(ctx, g.Country)
 	duty := up(ctx, g.Value, tariff.Bps, basisPoints)
 	duties.Credit(ctx, g.Country, duty)
-	declarations.Insert(ctx, ctx.ID(), Declaration{Country: g.Country, Value: g.Value, Duty: duty})
+	declarations.Insert(ctx, ctx.RawID(), Declaration{Country: g.Country, Value: g.Value, Duty: duty})
 	return assessment{Duty: duty, Edition: tariff.Edition}
 }
 
@@ -116,7 +116,7 @@ func clearShipment(ctx contract.Context, s shipment) (cleared, error) {
 
 func screen(ctx contract.Context, s shipment) (Remitted, error) {
 	tariff := tradingTariff(ctx, s.Country)
-	declarations.Insert(ctx, ctx.ID(), Declaration{Country: s.Country, Value: s.Value})
+	declarations.Insert(ctx, ctx.RawID(), Declaration{Country: s.Country, Value: s.Value})
 	settle := routed(bankSettle, callerLedger(ctx), Route{})
 	return contract.ForwardWith[Remitted](ctx, settle, s.settlement(s.Value), edition{tariff.Edition})
 }

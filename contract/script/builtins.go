@@ -1,10 +1,13 @@
 package script
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
 
 	"go.starlark.net/starlark"
 
+	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/contract/internal/fault"
 	"harbourline.example/calltree/internal/protocol/reason"
 )
@@ -57,6 +60,9 @@ var functions = func() map[string]*native {
 		all[name] = priced(name, price)
 	}
 	all["$dict"] = all["dict"]
+	for name, convert := range conversions {
+		all[name] = converting(name, convert)
+	}
 	return all
 }()
 
@@ -133,6 +139,34 @@ func priced(name string, price price) *native {
 			return nil, err
 		}
 		return result, checkInt(result)
+	})
+}
+
+// conversions are the dialect's own functions, each from one string to another.
+var conversions = map[string]func(string) string{
+	"key_part": contract.KeyPart,
+	"sha256": func(text string) string {
+		digest := sha256.Sum256([]byte(text))
+		return hex.EncodeToString(digest[:])
+	},
+}
+
+// A conversion costs conversionSteps, and one step for each convertedBytesPerStep bytes that it is given.
+const (
+	conversionSteps       = 8
+	convertedBytesPerStep = 4
+)
+
+func converting(name string, convert func(string) string) *native {
+	return newNative(name, func(call *invocation) (starlark.Value, error) {
+		var text string
+		if err := starlark.UnpackPositionalArgs(name, call.args, call.kwargs, 1, &text); err != nil {
+			return nil, err
+		}
+		if err := call.charge(conversionSteps + len(text)/convertedBytesPerStep); err != nil {
+			return nil, err
+		}
+		return starlark.String(convert(text)), nil
 	})
 }
 

@@ -24,7 +24,7 @@ func (t *translator) call(e *syntax.CallExpr) expression {
 	case name == "$attribute":
 		x, named := t.dot(e)
 		return func(m *machine) starlark.Value {
-			value, err := named.of(x(m))
+			value, err := named.of(m, x(m))
 			return m.checked(&e.Lparen, value, err)
 		}
 	case hooks[name] != nil:
@@ -46,7 +46,7 @@ func (t *translator) call(e *syntax.CallExpr) expression {
 		if method := named.methodOf(receiver); method != nil {
 			return site.call(m, method, receiver)
 		}
-		callee, err := named.of(receiver)
+		callee, err := named.of(m, receiver)
 		return site.call(m, nil, m.checked(&dot.Lparen, callee, err))
 	}
 }

@@ -48,6 +48,7 @@ type pending struct {
 var properties = map[string]func(contract.Context) starlark.Value{
 	"ledger":    func(ctx contract.Context) starlark.Value { return starlark.String(ctx.Ledger()) },
 	"id":        func(ctx contract.Context) starlark.Value { return starlark.String(ctx.ID()) },
+	"raw_id":    func(ctx contract.Context) starlark.Value { return starlark.String(ctx.RawID()) },
 	"submitter": func(ctx contract.Context) starlark.Value { return starlark.String(ctx.Submitter()) },
 	"caller":    func(ctx contract.Context) starlark.Value { return starlark.String(ctx.Caller()) },
 	"time_ms":   func(ctx contract.Context) starlark.Value { return starlark.MakeInt64(ctx.Time().UnixMilli()) },

@@ -172,6 +172,7 @@ var libraryOperations = func() starlark.StringDict {
 	functions, err := starlark.ExecFileOptions(&syntax.FileOptions{}, new(starlark.Thread), "", `
 def get(x, i): return x[i]
 def set(x, i, value): x[i] = value
+def unite(x, y): x |= y
 def slice(x, low, high, step): return x[low:high:step]`, nil)
 	if err != nil {
 		panic(err)

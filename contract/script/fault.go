@@ -31,7 +31,7 @@ var interpreterFaults = []struct {
 	{reason.ScriptNotIterable, regexp.MustCompile(`^(\w+) value is not iterable$`)},
 	{reason.ScriptNotCallable, regexp.MustCompile(`^invalid call of non-function \((\w+)\)$`)},
 	{reason.ScriptUnassigned, regexp.MustCompile(`^(?:local|global) variable (\S+) referenced before assignment$`)},
-	{reason.ScriptFrozen, regexp.MustCompile(`^(?:\w+: )?cannot [a-z ]+ frozen (?:list|hash table)$`)},
+	{reason.ScriptFrozen, regexp.MustCompile(`^(?:\w+: )?cannot [a-z |=]+ frozen (?:list|hash table)$`)},
 	{reason.ScriptRecursion, regexp.MustCompile(`^function (\S+) called recursively$`)},
 	{reason.ScriptMissingArgument, regexp.MustCompile(`^(\w+): missing argument for (\w+)$`)},
 	{reason.ScriptParameterType, regexp.MustCompile(`^(\w+): for parameter ("?\w+"?): got (\w+), want (\w+)$`)},

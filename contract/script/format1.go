@@ -29,8 +29,8 @@ func interpreterHooks() starlark.StringDict {
 		steps, _ := toll.(starlark.Int).Int64()
 		return starlark.None, m.step(m.thread.CallStackDepth()-1, int(steps))
 	})
-	add("$attribute", func(_ *machine, x, name starlark.Value) (starlark.Value, error) {
-		return attributeNamed(string(name.(starlark.String))).of(x)
+	add("$attribute", func(m *machine, x, name starlark.Value) (starlark.Value, error) {
+		return attributeNamed(string(name.(starlark.String))).of(m, x)
 	})
 	return all
 }

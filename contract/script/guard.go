@@ -18,14 +18,15 @@ import (
 // or comparing a list that shares its parts. So every body begins by paying for its own syntax, which covers whatever
 // takes constant time, and everything else becomes a call of a builtin that weighs its operands first. Those builtins
 // have names that no source can spell. A construct that the guard does not know is refused.
-func guard(file *syntax.File) error {
-	g := new(rewriter)
+func guard(file *syntax.File, rules dialect) error {
+	g := &rewriter{dialect: rules}
 	toll := g.toll(syntax.MakePosition(&file.Path, 1, 1), func() { file.Stmts = g.statements(file.Stmts) })
 	file.Stmts = paid(toll, file.Stmts)
 	return g.err
 }
 
 type rewriter struct {
+	dialect
 	steps       int // of the body so far
 	depth       int
 	temporaries int
@@ -126,9 +127,17 @@ func (g *rewriter) augmented(s *syntax.AssignStmt) (statements []syntax.Stmt) {
 }
 
 func (g *rewriter) target(target syntax.Expr) syntax.Expr {
-	switch t := target.(type) {
+	switch target.(type) {
 	case *syntax.Ident, *syntax.IndexExpr:
-		return g.expression(t)
+		return g.expression(target)
+	}
+	if !g.format2 {
+		if !g.enter(target) {
+			return target
+		}
+		defer g.leave()
+	}
+	switch t := target.(type) {
 	case *syntax.ParenExpr:
 		t.X = g.target(t.X)
 	case *syntax.ListExpr:

@@ -120,7 +120,7 @@ func TestRangesThatTheLibraryGetsWrongAreRefused(t *testing.T) {
 
 // What a contract is charged decides which calls fail, so it must be the same in every release.
 func TestChargesArePinned(t *testing.T) {
-	file, _, err := compile("c", atTopLevel(`d = {k: len(k) for k in "the quick brown fox".split(" ")}
+	file, _, err := dialect{}.compile("c", atTopLevel(`d = {k: len(k) for k in "the quick brown fox".split(" ")}
 d["the"] += 2
 return "%s: %d" % (",".join(sorted(d, key = lambda k: -d[k])[1:]), max(d.values()) * 3)`)+"\n")
 	if err != nil {
@@ -161,7 +161,7 @@ func FuzzGuard(f *testing.F) {
 		if err := compileWithinMemory(t, source); err != nil && strings.Contains(err.Error(), "panicked") {
 			t.Error(err)
 		}
-		file, _, err := compile("c", source)
+		file, _, err := dialect{}.compile("c", source)
 		if err != nil {
 			return
 		}

@@ -14,6 +14,7 @@ import (
 // run takes over the machine and its memory. Nothing that a run can observe depends on what the machine ran before.
 type machine struct {
 	meter
+	dialect
 	// thread is what the library's functions run on.
 	thread *starlark.Thread
 
@@ -60,13 +61,14 @@ func machineOf(thread *starlark.Thread) *machine { return thread.Local(machineKe
 var idleMachines sync.Pool
 
 // borrowMachine returns a machine whose values may be used only until it is released.
-func borrowMachine(budget int) *machine {
+func borrowMachine(budget int, rules dialect) *machine {
 	m, ok := idleMachines.Get().(*machine)
 	if !ok {
 		m = newMachine(budget)
 		m.handler = contract.Func(m.runMethod)
 	}
 	m.meter = meter{budget: budget, left: budget, members: m.members[:0], collect: m.collect}
+	m.dialect = rules
 	return m
 }
 

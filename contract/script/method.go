@@ -18,6 +18,7 @@ import (
 
 // method is a function that calls may name. Its first parameter is the context, and the rest are the call's arguments.
 type method struct {
+	dialect
 	function   callable
 	parameters []parameter
 	// rules is good only for Allows.
@@ -78,7 +79,7 @@ func declare(call *invocation) (starlark.Value, error) {
 		rules = append(rules, contract.AnyMember)
 	}
 	d[name] = &method{
-		function: function.callable, parameters: parameters,
+		dialect: call.dialect, function: function.callable, parameters: parameters,
 		rules: contract.Func[struct{}, struct{}](nil, rules...), ruleSteps: len(signedBy) + len(calledBy),
 	}
 	return starlark.None, nil
@@ -140,7 +141,7 @@ func (m *method) Allows(host contract.Host) bool {
 
 // Run implements contract.Handler.
 func (m *method) Run(host contract.Host, args []byte) []byte {
-	run := borrowMachine(limits.ScriptSteps)
+	run := borrowMachine(limits.ScriptSteps, m.dialect)
 	defer func() {
 		spend(host, len(args)/decodedBytesPerStep+run.spent())
 		run.release()

@@ -1,6 +1,9 @@
 package script
 
 import (
+	"cmp"
+	"errors"
+
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
 
@@ -119,6 +122,9 @@ func inPlace(op syntax.Token) hook {
 		if _, ok := x.(*starlark.List); ok && op == syntax.PLUS {
 			method = methods["list"]["extend"]
 		} else if _, ok := x.(*starlark.Dict); ok && op == syntax.PIPE {
+			if !m.format2 {
+				return m.unite(x, y, otherwise)
+			}
 			method = methods["dict"]["update"]
 		} else {
 			return otherwise(m, x, y)
@@ -126,6 +132,20 @@ func inPlace(op syntax.Token) hook {
 		_, err := m.callNative(method, x, starlark.Tuple{y}, nil)
 		return x, err
 	}
+}
+
+// unite is |= on a dict. Unlike update it takes only another dict, and it fails on a dict that may not change even if there
+// is nothing to add.
+func (m *machine) unite(dict, other starlark.Value, otherwise hook) (starlark.Value, error) {
+	if _, ok := other.(*starlark.Dict); !ok {
+		return otherwise(m, dict, other)
+	}
+	steps, err := filling(&invocation{machine: m, receiver: dict, args: starlark.Tuple{other}})
+	if err = cmp.Or(err, m.charge(steps)); err != nil {
+		return nil, err
+	}
+	_, err = m.askLibrary("unite", dict, other)
+	return dict, errors.Unwrap(err) // The error is placed in the contract's source, not in the library's.
 }
 
 // attribute is what a name after a dot can mean.
@@ -159,11 +179,11 @@ func (a *attribute) methodOf(receiver starlark.Value) *native {
 	return nil
 }
 
-func (a *attribute) of(receiver starlark.Value) (starlark.Value, error) {
+func (a *attribute) of(m *machine, receiver starlark.Value) (starlark.Value, error) {
 	if method := a.methodOf(receiver); method != nil {
 		return method.value.BindReceiver(receiver), nil
 	}
-	if ctx, ok := receiver.(*context); ok && a.property != nil {
+	if ctx, ok := receiver.(*context); ok && a.property != nil && (!m.format2 || a.name != "raw_id") {
 		return a.property(ctx.Context), nil
 	}
 	return nil, fault.New(reason.ScriptAttribute, receiver.Type(), a.name)

@@ -25,7 +25,9 @@ const readRule = "may_read"
 
 // Compile checks a contract's source and runs its top level. Errors name the line, in a file called name.star.
 // Their text is for the developer. A ledger certifies only what their method Because returns.
-func Compile(name, source string) (_ contract.Program, err error) {
+func Compile(name, source string) (contract.Program, error) { return dialect{}.build(name, source) }
+
+func (rules dialect) build(name, source string) (_ contract.Program, err error) {
 	path := name + ".star"
 	defer func() { // A ledger survives a panic in a method, but calls this unprotected.
 		if cause := recover(); cause != nil {
@@ -36,16 +38,16 @@ func Compile(name, source string) (_ contract.Program, err error) {
 		return nil, fault.New(reason.ScriptTooLarge, path, limits.SourceBytes)
 	}
 	source = strings.TrimPrefix(source, "\ufeff")
-	file, _, err := compile(path, source)
+	file, _, err := rules.compile(path, source)
 	if err != nil {
 		return nil, err
 	}
 	// The top level has no effects, so it can run again for format 1.
 	format1 := sync.OnceValues(func() (*program, error) {
-		_, bytecode, _ := compile(path, source) // It has compiled once.
-		return load(path, func(m *machine) (starlark.StringDict, error) { return interpreted(m, bytecode) })
+		_, bytecode, _ := rules.compile(path, source) // It has compiled once.
+		return rules.load(path, func(m *machine) (starlark.StringDict, error) { return interpreted(m, bytecode) })
 	})
-	p, err := load(path, func(m *machine) (starlark.StringDict, error) { return translated(m, file) })
+	p, err := rules.load(path, func(m *machine) (starlark.StringDict, error) { return translated(m, file) })
 	if err != nil {
 		_, worded := format1() // No host says which format asks, and format 1 certified the words of a refusal.
 		return nil, cmp.Or(worded, err)
@@ -60,9 +62,10 @@ func Compile(name, source string) (_ contract.Program, err error) {
 }
 
 // load runs a file's top level, and gathers what it declares.
-func load(path string, topLevel func(*machine) (starlark.StringDict, error)) (*program, error) {
+func (rules dialect) load(path string, topLevel func(*machine) (starlark.StringDict, error)) (*program, error) {
 	m, declared := newMachine(limits.ScriptSteps), declarations{}
 	m.declared, m.dictsUsed = declared, reusedDicts // A global dict should not keep the machine alive.
+	m.dialect = rules
 	globals, err := topLevel(m)
 	if err != nil {
 		return nil, err
@@ -76,7 +79,7 @@ func load(path string, topLevel func(*machine) (starlark.StringDict, error)) (*p
 	for _, name := range globals.Keys() {
 		reachable = append(reachable, globals[name])
 	}
-	program := &program{methods: declared}
+	program := &program{dialect: rules, methods: declared}
 	for _, name := range slices.Sorted(maps.Keys(declared)) {
 		reachable = append(reachable, declared[name].function)
 	}
@@ -94,6 +97,7 @@ func load(path string, topLevel func(*machine) (starlark.StringDict, error)) (*p
 }
 
 type program struct {
+	dialect
 	methods  declarations
 	readRule callable
 }
@@ -117,14 +121,14 @@ func (p *program) MayReadMetered(member, key string) (allowed bool, steps int) {
 	if p.readRule == nil {
 		return false, 0
 	}
-	m := borrowMachine(limits.ScriptReadSteps)
+	m := borrowMachine(limits.ScriptReadSteps, p.dialect)
 	defer m.release()
 	verdict, err := m.run(p.readRule, starlark.Tuple{starlark.String(member), starlark.String(key)})
 	return err == nil && verdict == starlark.True, m.spent()
 }
 
 // compile returns a source guarded and resolved, and as code for the library's interpreter.
-func compile(path, source string) (*syntax.File, *starlark.Program, error) {
+func (rules dialect) compile(path, source string) (*syntax.File, *starlark.Program, error) {
 	if before, _, found := strings.Cut(source, "\x00"); found { // The parser would silently ignore the rest.
 		return nil, nil, fault.At(fmt.Sprintf("%s:%d", path, 1+strings.Count(before, "\n")), fault.New(reason.ScriptNUL))
 	}
@@ -132,10 +136,10 @@ func compile(path, source string) (*syntax.File, *starlark.Program, error) {
 	if err != nil {
 		return nil, nil, uncompilable(path, err)
 	}
-	if err := guard(file); err != nil {
+	if err := guard(file, rules); err != nil {
 		return nil, nil, err
 	}
-	program, err := starlark.FileProgram(file, predeclared.Has)
+	program, err := starlark.FileProgram(file, rules.predeclares)
 	if err != nil {
 		return nil, nil, uncompilable(path, err)
 	}

@@ -162,8 +162,11 @@ func TestBothWaysOfRunningDoWhatFormat1Did(t *testing.T) {
 	for range 5000 {
 		bodies = append(bodies, generate(random, 'B', 4)+"\n"+generate(random, 'B', 3))
 	}
-	for _, body := range bodies {
-		program, err := script.Compile("c", sourceOf(body))
+	for i, body := range bodies {
+		if program, err := script.Compile("c", sourceOf(body)); err == nil && i%5 == 0 {
+			compareRuns(t, sourceOf(body), program)
+		}
+		program, err := script.CompileFormat2("c", sourceOf(body))
 		if err != nil {
 			continue
 		}

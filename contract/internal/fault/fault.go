@@ -113,3 +113,9 @@ func Format1(host Host) bool {
 	_, replaying := host.(interface{ Format1() })
 	return replaying
 }
+
+// BeforeFormat3 reports whether the host runs a tree by the rules of format 1 or 2, as it must to replay their blocks.
+func BeforeFormat3(host Host) bool {
+	versioned, ok := host.(interface{ BeforeFormat3() bool })
+	return ok && versioned.BeforeFormat3() || Format1(host)
+}
