@@ -18,6 +18,16 @@ type fieldShape struct {
 	message           *shape
 }
 
+func (s *shape) field(number protowire.Number) fieldShape {
+	if int(number) < len(s.fields) {
+		return s.fields[number]
+	}
+	return fieldShape{}
+}
+
+// packable reports whether the field is a list of numbers.
+func (f fieldShape) packable() bool { return f.list && f.kind != protowire.BytesType }
+
 var shapes sync.Map // descriptor to *shape
 
 func shapeOf(message proto.Message) *shape {
@@ -53,6 +63,8 @@ type survey struct {
 	words int
 	// unknown is set if there is a field that the message lacks, or has with another wire type.
 	unknown bool
+	// The runs of packed lists, and the numbers in all lists, packed or not.
+	packedRuns, listedNumbers int
 }
 
 // walk reports whether the library's decoder would accept an encoding.
@@ -64,10 +76,7 @@ func (v *survey) walk(encoded []byte, s *shape, depth int) bool {
 			return false
 		}
 		encoded = encoded[size:]
-		var field fieldShape
-		if int(number) < len(s.fields) {
-			field = s.fields[number]
-		}
+		field := s.field(number)
 		if kind == protowire.BytesType {
 			length, prefix := varint(encoded)
 			if prefix < 0 || length > uint64(len(encoded)-prefix) {
@@ -81,6 +90,9 @@ func (v *survey) walk(encoded []byte, s *shape, depth int) bool {
 				return false
 			}
 			v.unknown = v.unknown || !field.known || kind != field.kind
+			if field.list {
+				v.listedNumbers++
+			}
 		}
 		encoded = encoded[size:]
 	}
@@ -99,7 +111,7 @@ func (v *survey) run(value []byte, field fieldShape, depth int) bool {
 		}
 		return !field.text || utf8.Valid(value)
 	case field.list:
-		for len(value) > 0 {
+		for v.packedRuns++; len(value) > 0; v.listedNumbers++ {
 			size := protowire.ConsumeFieldValue(0, field.kind, value)
 			if size < 0 {
 				return false

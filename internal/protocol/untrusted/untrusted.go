@@ -58,6 +58,9 @@ func (o Options) Unmarshal(encoded []byte, message proto.Message) error {
 	case !wellFormed:
 		return ErrMalformed
 	case found.unknown || !isGenerated:
+		if found.copiesMuch(encoded) {
+			encoded = appendUnpacked(make([]byte, 0, len(encoded)), encoded, shapeOf(message))
+		}
 		return proto.UnmarshalOptions{DiscardUnknown: o.DiscardUnknown, RecursionLimit: depth}.Unmarshal(encoded, message)
 	}
 	if proto.Reset(message); o.Borrow {
