@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -49,38 +50,117 @@ func (l *layer) seek(prefix, from string) (key string, found bool) {
 	return key, found
 }
 
-// scan merges layers, newest first, with what is on disk beneath them.
-func scan(disk pebble.Reader, layers []*layer, prefix, after string, yield func(string, []byte) bool) error {
-	from := prefix
-	if after != "" {
-		from = max(from, successor(after))
-	}
-	stored, err := disk.NewIter(&pebble.IterOptions{UpperBound: prefixEnd(diskKey(nil, prefix))})
+// scan merges layers, newest first, with what is on disk beneath them. It jumps over the gaps that are known, and adds those
+// that it finds. It returns how many deleted keys it walked over.
+func scan(
+	disk pebble.Reader, layers []*layer, known *gaps, prefix, after string, yield func(string, []byte) bool,
+) (skipped int, err error) {
+	upper := prefixEnd(diskKey(nil, prefix))
+	stored, err := disk.NewIter(&pebble.IterOptions{UpperBound: upper})
 	if err != nil {
-		return err
+		return 0, err
 	}
-	stored.SeekGE(diskKey(nil, from))
-	for stored.Error() == nil {
-		key, value, written := firstWrite(layers, from, prefix)
-		if stored.Valid() && (!written || string(stored.Key()[1:]) <= key) {
-			if onDisk := string(stored.Key()[1:]); !written || onDisk < key {
-				key, value = onDisk, cloneValue(stored.Value())
-			}
-			if stored.Error() != nil {
-				break
-			}
-			stored.Next()
-		} else if !written {
+	if family(prefix) == "" {
+		known = nil
+	}
+	c := cursor{stored: stored, layers: layers, known: known, prefix: prefix, from: prefix}
+	if after != "" {
+		c.from = max(c.from, successor(after))
+	}
+	for {
+		from, before := c.from, c.skipped()
+		key, value := c.next()
+		if stored.Error() != nil {
 			break
 		}
-		if value != nil && !yield(key, value) {
+		if value == nil {
+			key = string(upper[1:])
+		}
+		if c.skipped()-before >= leastGap {
+			known.add(gap{strings.Clone(from), key})
+		}
+		if value == nil || !yield(key, value) {
 			break
 		}
-		if len(layers) > 0 {
-			from = successor(key)
+	}
+	return c.skipped(), stored.Close()
+}
+
+// cursor is a scan's place. It never lets Pebble look past the next write in a layer or the next known gap, since what it
+// walked over there would not be part of any gap that the scan finds.
+type cursor struct {
+	stored       *pebble.Iterator
+	layers       []*layer
+	known        *gaps
+	prefix, from string
+	// adjacent is set if the iterator is at the key just before from.
+	adjacent bool
+	// passed counts the deletions in layers and the gaps that it has passed, and found the keys that it has found on disk.
+	passed, found int
+	buffers       [2][]byte
+}
+
+func (c *cursor) skipped() int {
+	if c.known == nil {
+		return 0
+	}
+	return c.passed + max(c.stored.Stats().ForwardStepCount[pebble.InternalIterCall]-c.found, 0)
+}
+
+// next returns the first key at or after from and moves past it. The value is nil if there is none.
+func (c *cursor) next() (key string, value []byte) {
+	for strings.HasPrefix(c.from, c.prefix) && c.stored.Error() == nil {
+		ahead, gapAhead := c.known.next(c.from)
+		if gapAhead && ahead.from <= c.from {
+			c.from, c.adjacent = ahead.to, false
+			c.passed++
+			continue
+		}
+		key, value, written := firstWrite(c.layers, c.from, c.prefix)
+		if gapAhead = gapAhead && (!written || ahead.from <= key); gapAhead {
+			key = ahead.from
+		}
+		switch {
+		case c.storedBefore(key, written || gapAhead):
+			key, value = string(c.stored.Key()[1:]), cloneValue(c.stored.Value())
+			c.from, c.adjacent = successor(key), true
+			c.found++
+			return key, value
+		case gapAhead:
+			c.from = key
+		case !written:
+			return "", nil
+		default:
+			if c.from = successor(key); value != nil {
+				return key, value
+			}
+			c.passed++
 		}
 	}
-	return stored.Close()
+	return "", nil
+}
+
+// storedBefore moves to the first key on disk that is at or after from, and reports whether it comes before the limit, if
+// there is one.
+func (c *cursor) storedBefore(key string, limited bool) bool {
+	var limit []byte
+	if limited {
+		if key == c.from {
+			c.adjacent = false
+			return false
+		}
+		c.buffers[0] = diskKey(c.buffers[0], key)
+		limit = c.buffers[0]
+	}
+	var state pebble.IterValidityState
+	if c.adjacent {
+		state = c.stored.NextWithLimit(limit)
+	} else {
+		c.buffers[1] = diskKey(c.buffers[1], c.from)
+		state = c.stored.SeekGEWithLimit(c.buffers[1], limit)
+	}
+	c.adjacent = false
+	return state == pebble.IterValid && (!limited || bytes.Compare(c.stored.Key(), limit) < 0)
 }
 
 // firstWrite returns the newest write to the lowest key that has the prefix and is at or after from.

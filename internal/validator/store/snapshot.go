@@ -30,7 +30,7 @@ func (s *Snapshot) Record() ([]byte, error) {
 
 // Scan is Store.Scan, except that it returns a failure.
 func (s *Snapshot) Scan(prefix, after string, yield func(key string, value []byte) bool) error {
-	if err := scan(s.stored, s.layers, prefix, after, yield); err != nil {
+	if _, err := scan(s.stored, s.layers, nil, prefix, after, yield); err != nil {
 		return s.disk.fail(err)
 	}
 	return nil

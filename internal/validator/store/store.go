@@ -41,6 +41,8 @@ type Store struct {
 	cache   *cache
 	finder  finder
 	readers readers
+	gaps    gaps
+	skipped int
 }
 
 // Frozen is the writes between two checkpoints, on their way to disk.
@@ -104,6 +106,7 @@ func (s *Store) Set(key string, value []byte) {
 		value = []byte{}
 	}
 	s.active.set(key, value)
+	s.gaps.fill(key)
 }
 
 // Delete removes a key.
@@ -114,8 +117,13 @@ func (s *Store) Delete(key string) {
 // Scan yields, in order, the keys that begin with prefix and sort after the key after. Yield may write to the store.
 func (s *Store) Scan(prefix, after string, yield func(key string, value []byte) bool) {
 	s.dropCommitted()
-	s.must(scan(s.db, s.layers(s.active), prefix, after, yield))
+	skipped, err := scan(s.db, s.layers(s.active), &s.gaps, prefix, after, yield)
+	s.skipped += skipped
+	s.must(err)
 }
+
+// Skipped returns how many deleted keys all scans so far have walked over.
+func (s *Store) Skipped() int { return s.skipped }
 
 // Freeze ends a checkpoint's writes. Every Frozen must be committed, in order.
 func (s *Store) Freeze() *Frozen {
