@@ -30,6 +30,8 @@ type Result struct {
 	Skipped bool
 	// Started counts the block's calls that began a tree. The rest were repeats, or not their signers'.
 	Started int
+	// Steps is the work that the meter counted.
+	Steps int
 
 	seal *seal
 }
@@ -69,7 +71,7 @@ func (l *Ledger) Run(block *Block) (*Result, error) {
 	if l.charter.Unsealed == nil {
 		if timed := l.readClocks(block.Readings); l.clock.TimeMs > 0 && (timed || !block.hasInputs()) {
 			result.Skipped, result.Started = foreign, l.executeInputs(block)
-			next = l.nextValidators(block.Readings)
+			result.Steps, next = l.spent(), l.nextValidators(block.Readings)
 		}
 	}
 	if l.broken != nil {
@@ -86,13 +88,16 @@ func (l *Ledger) Run(block *Block) (*Result, error) {
 	return result, nil
 }
 
+// searchPart divides a block's budget, and gives what it may spend on searching for waiters that can go on.
+const searchPart = 4
+
 func (l *Ledger) executeInputs(block *Block) (started int) {
 	l.holds.TimeMs, l.holds.ActiveMs = l.clock.TimeMs, l.clock.ActiveMs
 	set := l.charter.Limits
 	l.holds.Caps = hold.Amounts{
 		hold.Locks: int(set.LocksPerRoot), hold.Others: int(set.HoldsPerRoot), hold.Bytes: int(set.BytesPerRoot),
 	}
-	l.holds.Work = 0
+	l.holds.Work, l.holds.Allowance, l.holds.Format = 0, int(set.BlockSteps)/searchPart, l.format()
 	l.meter.beginBlock(int(set.BlockSteps))
 	l.activateContracts()
 	l.deliver(block)

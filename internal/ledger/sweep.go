@@ -175,6 +175,9 @@ func (l *Ledger) reviewWaits(owner *hold.Owner) {
 // reviewWait wounds the younger trees that have kept a waiter too long, or returns why it should wait no longer.
 // Nothing waits behind a tree whose root is suspected, since one waiting writer would then block every reader.
 func (l *Ledger) reviewWait(waiter *hold.Waiter) *wire.Fault {
+	if l.holds.Recheck(waiter) {
+		return nil
+	}
 	waited := l.clock.ActiveMs - waiter.SinceMs
 	if waiter.ForFunds {
 		if waited > limits.FundsWaitMs {
@@ -208,11 +211,13 @@ func (l *Ledger) patience(holder *presence) int64 {
 // wound asks a tree's root to abort it. The root may have committed it already, so it goes on running here.
 // The reason names the tree's own hold. Where either is a prefix, the waiter's key is the other tree's business.
 func (l *Ledger) wound(p *presence, waiter *hold.Waiter) {
+	if !p.isRoot() && (p.Wounded || p.Failed) {
+		return
+	}
 	fault := l.fault(contract.Conflict, reason.Wounded, p.owner.InTheWayOf(waiter).Key())
-	switch {
-	case p.isRoot():
+	if p.isRoot() {
 		l.abort(p, fault, nil)
-	case !p.Wounded && !p.Failed:
+	} else {
 		p.Wounded = true
 		l.tellRoot(p, fault, nil)
 	}

@@ -12,7 +12,7 @@ import (
 // contracts never scan does not pay for that.
 
 func (e *entry) obstacle() bool {
-	return !e.Prefix && int(e.exclusive+e.reserved)+len(e.queue)+len(e.uncertain) > 0
+	return !e.Prefix && (e.exclusive+e.reserved > 0 || e.lines != nil)
 }
 
 // index must follow every change to an entry's modes or waiters.
@@ -36,12 +36,26 @@ func (t *Table) neighbours(e *entry) iter.Seq[*entry] {
 			t.beneath(e, yield)
 		case len(t.prefixes) > 0:
 			for end := range len(e.Key) {
+				if t.prefixLengths[end+1] == 0 {
+					continue
+				}
+				t.count(1 + end/hashedBytes)
 				if other := t.prefixes[e.Key[:end+1]]; other != nil && !yield(other) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// hashedBytes is how much of a key can be hashed for one step.
+const hashedBytes = 256
+
+func (t *Table) underPrefix(e *entry) bool {
+	for range t.neighbours(e) {
+		return true
+	}
+	return false
 }
 
 func (t *Table) beneath(prefix *entry, yield func(*entry) bool) {

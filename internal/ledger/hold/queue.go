@@ -1,9 +1,6 @@
 package hold
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 // Waiter is one segment's wait for a hold.
 type Waiter struct {
@@ -17,6 +14,8 @@ type Waiter struct {
 
 	target Target
 	entry  *entry // nil once the wait is over
+	// outdated is set if the key has become a balance, so that the same operation would ask for another mode.
+	outdated bool
 }
 
 // Key is the key or prefix that is wanted.
@@ -25,20 +24,6 @@ func (w *Waiter) Key() string { return w.target.Key }
 // Kind is the kind of hold that is wanted.
 func (w *Waiter) Kind() Kind { return w.entry.kind(w.Mode) }
 
-func (w *Waiter) line() *[]*Waiter {
-	if w.ForFunds {
-		return &w.entry.uncertain
-	}
-	return &w.entry.queue
-}
-
-func (w *Waiter) place() int {
-	place, _ := slices.BinarySearchFunc(*w.line(), w, func(a, b *Waiter) int {
-		return cmp.Or(a.Owner.Compare(b.Owner.Age), cmp.Compare(a.Path, b.Path))
-	})
-	return place
-}
-
 func (t *Table) enqueue(e *entry, w *Waiter) {
 	w.target, w.entry = e.Target, e
 	w.Owner.waiters = append(w.Owner.waiters, w)
@@ -46,9 +31,9 @@ func (t *Table) enqueue(e *entry, w *Waiter) {
 		return
 	}
 	if e.unused() {
-		t.entries(e.Target)[e.Key] = e
+		t.insert(e)
 	}
-	*w.line() = slices.Insert(*w.line(), w.place(), w)
+	t.join(e, w)
 	t.index(e)
 }
 
@@ -60,13 +45,8 @@ func (t *Table) dequeue(w *Waiter) {
 	if w.Owner.Private {
 		return
 	}
-	e, line := w.entry, w.line()
-	if place := w.place(); place == 0 {
-		(*line)[0] = nil
-		*line = (*line)[1:]
-	} else {
-		*line = slices.Delete(*line, place, place+1)
-	}
+	e := w.entry
+	e.leave(w)
 	w.entry = nil
 	t.changed(e)
 }
@@ -77,6 +57,7 @@ func (t *Table) Waiting() (owners []*Owner) {
 		owners = append(owners, owner)
 		return true
 	})
+	t.count(len(owners) / 2)
 	return owners
 }
 
@@ -87,54 +68,10 @@ func (t *Table) Cancel(owner *Owner) {
 	}
 }
 
-// changed notes that a holder or a waiter has left an entry.
-func (t *Table) changed(e *entry) {
-	if e.unused() {
-		delete(t.entries(e.Target), e.Key)
-		t.spareEntries.Retire(e)
-	}
-	t.index(e)
-	t.stir(e)
-	for other := range t.neighbours(e) {
-		t.stir(other)
-	}
-}
-
-func (t *Table) stir(e *entry) {
-	if !e.stirred && len(e.queue)+len(e.uncertain) > 0 {
-		e.stirred = true
-		t.stirred = append(t.stirred, e)
-	}
-}
-
-// Next ends and returns a wait whose request would now get another verdict, or nil if there is none. Before the
-// caller does anything else with the table, it must repeat that request or call Keep.
-func (t *Table) Next() *Waiter {
-	for len(t.candidates)+len(t.stirred) > 0 {
-		if len(t.candidates) == 0 {
-			e := t.stirred[0]
-			t.stirred, e.stirred = t.stirred[1:], false
-			t.candidates = slices.Concat(e.uncertain, e.queue)
-			continue
-		}
-		w := t.candidates[0]
-		t.candidates = t.candidates[1:]
-		if w.entry == nil {
-			continue
-		}
-		verdict := t.judge(w.Owner, w.entry, w.Owner.find(w.entry.Target), w.Mode, w.Amount)
-		if w.ForFunds && verdict != Uncertain || !w.ForFunds && verdict != Queued {
-			t.dequeue(w)
-			return w
-		}
-	}
-	return nil
-}
-
 // Keep gives a waiter its lock ahead of its request, so that it keeps its turn though its segment cannot run yet.
 func (t *Table) Keep(w *Waiter) {
 	e, own := t.find(w.Owner, w.target)
-	if w.ForFunds || w.Mode == Exclusive && e.committed.IsBalance() || t.capped(w.Owner, e, own, w.Mode) {
+	if w.ForFunds || w.outdated || w.Mode == Exclusive && e.committed.IsBalance() || t.capped(w.Owner, e, own, w.Mode) {
 		return
 	}
 	if own == nil {

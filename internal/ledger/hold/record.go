@@ -10,24 +10,52 @@ import (
 
 // Read returns a record as the tree sees it, under a shared or exclusive lock.
 func (t *Table) Read(owner *Owner, at tree.Position, key string, mode Mode) (Value, Verdict) {
-	h, verdict := t.lockRecord(owner, at, key, mode)
+	e, own := t.findWhole(owner, Target{Key: key})
+	h, verdict := t.lockRecord(owner, at, e, own, mode)
 	if verdict != Granted {
+		t.shed(owner, e)
 		return nil, verdict
 	}
-	return h.value(), Granted
+	value := h.value()
+	if value.isShed() {
+		value = t.store.Get(key)
+	}
+	if !owner.Private { // A dry run has no lock, so it keeps what it has read. It pays for that as for any answer.
+		t.shed(owner, e)
+	}
+	return value, Granted
+}
+
+// A tree pays for the records that it reads and writes, and not for those that it replaces, deletes or only waits for. So
+// an entry keeps a record only if it is as small as what any operation pays for. Loading a larger one counts as work.
+const (
+	keptBytes   = 256
+	loadedBytes = 32
+)
+
+// largeRecord stands for a record that an entry has not kept. No real one is empty.
+var largeRecord = Record(nil)
+
+func (v Value) isShed() bool { return len(v) == len(largeRecord) }
+
+// shed lets go of an entry's record if it is large. Format 2 stored a dry run's records when it parked its holds.
+func (t *Table) shed(owner *Owner, e *entry) {
+	if len(e.committed) > keptBytes && (!owner.Private || t.paying()) {
+		e.committed = largeRecord
+	}
 }
 
 // Write changes a record provisionally. A nil value deletes it.
 func (t *Table) Write(owner *Owner, at tree.Position, key string, value Value) Verdict {
-	h, verdict := t.lockRecord(owner, at, key, Exclusive)
+	e, own := t.find(owner, Target{Key: key})
+	h, verdict := t.lockRecord(owner, at, e, own, Exclusive)
 	if verdict == Granted {
 		h.write(value)
 	}
 	return verdict
 }
 
-func (t *Table) lockRecord(owner *Owner, at tree.Position, key string, mode Mode) (*Hold, Verdict) {
-	e, own := t.find(owner, Target{Key: key})
+func (t *Table) lockRecord(owner *Owner, at tree.Position, e *entry, own *Hold, mode Mode) (*Hold, Verdict) {
 	if e.base(own).IsBalance() {
 		return nil, WrongKind
 	}
@@ -59,6 +87,7 @@ func (t *Table) Scan(owner *Owner, at tree.Position, prefix, after string, limit
 			seen[h.Key()] = h.value()
 		}
 	}
+	t.count(scannedWork / 4 * len(seen))
 	wanted := limit
 	t.store.Scan(prefix, after, func(key string, value []byte) bool {
 		if _, changed := seen[key]; !changed {

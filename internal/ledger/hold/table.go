@@ -20,6 +20,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger/reuse"
 	"harbourline.example/calltree/internal/ledger/tree"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // Store is committed state.
@@ -82,6 +83,7 @@ const (
 // entry is a target that some tree holds or waits for.
 type entry struct {
 	Target
+	// committed is the key's value, or largeRecord.
 	committed Value
 	holders   []*Hold
 	// How many holders have each mode.
@@ -89,9 +91,9 @@ type entry struct {
 	stirred, indexed            bool
 	// The sums of the holders' lowest and highest running sums.
 	low, high int64
-	// Waiters for the hold and for funds, oldest first.
-	queue, uncertain []*Waiter
-	firstHolder      [1]*Hold
+	// lines is nil if nobody waits.
+	lines       *lines
+	firstHolder [1]*Hold
 }
 
 // Table is every hold on one ledger.
@@ -100,6 +102,10 @@ type Table struct {
 	Caps Amounts
 	// Work counts the holds that have been walked over, for the ledger's meter. It is the same on every validator.
 	Work int
+	// Allowance is how much of the block's work may still go on searching for waiters that can go on.
+	Allowance int
+	// Format is the ledger's.
+	Format uint32
 	// TimeMs dates new holds, and ActiveMs new waits.
 	TimeMs, ActiveMs int64
 
@@ -107,20 +113,24 @@ type Table struct {
 	keys, prefixes map[string]*entry
 	// obstacles is built by the first scan.
 	obstacles *btree.BTreeG[*entry]
-	// Entries whose waiters may be able to go on, and the waiters that are being looked at.
-	stirred    []*entry
-	candidates []*Waiter
+	// prefixLengths counts the prefixes of each length.
+	prefixLengths [limits.KeyBytes + 1]int32
+	wakeState
 	// waiting has the trees that wait for a hold, by age.
 	waiting *btree.BTreeG[*Owner]
 
 	spareEntries reuse.Pool[entry]
 	spareHolds   reuse.Pool[Hold]
+	spareNodes   *btree.FreeListG[*Waiter]
 }
 
 // NewTable returns an empty table.
 func NewTable(store Store) *Table {
 	older := func(a, b *Owner) bool { return a.Compare(b.Age) < 0 }
-	return &Table{store: store, keys: map[string]*entry{}, prefixes: map[string]*entry{}, waiting: btree.NewG(degree, older)}
+	return &Table{
+		store: store, keys: map[string]*entry{}, prefixes: map[string]*entry{}, waiting: btree.NewG(degree, older),
+		spareNodes: btree.NewFreeListG[*Waiter](btree.DefaultFreeListSize),
+	}
 }
 
 const degree = 16 // of the table's B-trees
@@ -138,9 +148,31 @@ func (t *Table) entries(target Target) map[string]*entry {
 	return t.keys
 }
 
+func (t *Table) insert(e *entry) {
+	if t.entries(e.Target)[e.Key] = e; e.Prefix {
+		t.prefixLengths[len(e.Key)]++
+	}
+}
+
+func (t *Table) remove(e *entry) {
+	if delete(t.entries(e.Target), e.Key); e.Prefix {
+		t.prefixLengths[len(e.Key)]--
+	}
+	t.spareEntries.Retire(e)
+}
+
 // find returns the target's entry, and the owner's hold on it if it has one. A new entry is not in the table until it
 // is held or waited for. A private owner's never is.
 func (t *Table) find(owner *Owner, target Target) (*entry, *Hold) {
+	e, own := t.findWhole(owner, target)
+	if own == nil {
+		t.shed(owner, e)
+	}
+	return e, own
+}
+
+// findWhole is find, but a new entry has the whole of its record.
+func (t *Table) findWhole(owner *Owner, target Target) (*entry, *Hold) {
 	if own := owner.find(target); own != nil {
 		return own.entry, own
 	}
@@ -150,12 +182,14 @@ func (t *Table) find(owner *Owner, target Target) (*entry, *Hold) {
 	fresh := t.spareEntries.New()
 	fresh.Target, fresh.holders = target, fresh.firstHolder[:0]
 	if !target.Prefix {
-		fresh.committed = t.store.Get(target.Key)
+		if fresh.committed = t.store.Get(target.Key); len(fresh.committed) > keptBytes {
+			t.count(len(fresh.committed) / loadedBytes)
+		}
 	}
 	return fresh, nil
 }
 
-func (e *entry) unused() bool { return len(e.holders)+len(e.queue)+len(e.uncertain) == 0 }
+func (e *entry) unused() bool { return len(e.holders) == 0 && e.lines == nil }
 
 // acquire grants a mode, or queues the request.
 func (t *Table) acquire(owner *Owner, at tree.Position, e *entry, own *Hold, mode Mode, amount int64) (*Hold, Verdict) {
@@ -178,8 +212,12 @@ func (t *Table) acquire(owner *Owner, at tree.Position, e *entry, own *Hold, mod
 	}
 	t.setModes(own, own.modes|mode)
 	own.touch(at.Step, mode)
+	t.count(len(own.touches) / touchesPerWork)
 	return own, Granted
 }
+
+// touchesPerWork is how many touches of a hold can be looked over for one step.
+const touchesPerWork = 8
 
 // judge says what other trees leave room for.
 func (t *Table) judge(owner *Owner, e *entry, own *Hold, mode Mode, amount int64) Verdict {
@@ -213,18 +251,7 @@ func (e *entry) blocks(owner *Owner, own *Hold, mode Mode) bool {
 	if e.othersModes(own)&mode.conflicts() != 0 {
 		return true
 	}
-	if own != nil {
-		return false
-	}
-	for _, waiter := range e.queue {
-		if waiter.Owner.Compare(owner.Age) >= 0 {
-			break
-		}
-		if waiter.Mode&mode.conflicts() != 0 {
-			return true
-		}
-	}
-	return false
+	return own == nil && e.lines != nil && e.lines.hasOlder(owner, mode.conflicts())
 }
 
 func (e *entry) othersModes(own *Hold) Mode {
@@ -253,7 +280,7 @@ func (m Mode) count(one Mode) int32 {
 
 func (t *Table) attach(owner *Owner, e *entry, sinceMs int64) *Hold {
 	if e.unused() && !owner.Private {
-		t.entries(e.Target)[e.Key] = e
+		t.insert(e)
 	}
 	h := t.spareHolds.New()
 	h.owner, h.entry, h.slot, h.SinceMs, h.touches = owner, e, len(e.holders), sinceMs, h.firstTouch[:0]
@@ -290,12 +317,17 @@ func (t *Table) Release(owner *Owner, counted uint32) {
 }
 
 func (t *Table) apply(h *Hold) {
-	h.entry.committed = h.value()
-	if h.entry.committed == nil {
-		t.store.Delete(h.entry.Key)
+	e, value := h.entry, h.value()
+	if value == nil {
+		t.store.Delete(e.Key)
 	} else {
-		t.store.Set(h.entry.Key, h.entry.committed)
+		t.store.Set(e.Key, value)
 	}
+	if value.IsBalance() && !e.committed.IsBalance() {
+		t.opened(e)
+	}
+	e.committed = value
+	t.shed(h.owner, e)
 }
 
 // EndLease drops a tree's shared holds, and reports whether it had any. Its other holds wait for the decision, however late.

@@ -1,0 +1,105 @@
+package hold
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/google/btree"
+)
+
+// lines has the waiters for one entry. There is a line for each mode, and one for funds. Each is ordered by age, so that
+// joining one, leaving it and asking who is first all take logarithmic time however long it is.
+type lines struct {
+	byMode  [3]*line
+	funds   *line
+	waiters int
+}
+
+type line = btree.BTreeG[*Waiter]
+
+func (w *Waiter) compare(other *Waiter) int {
+	return cmp.Or(w.Owner.Compare(other.Owner.Age), cmp.Compare(w.Path, other.Path))
+}
+
+func (ls *lines) lineOf(w *Waiter) **line {
+	if w.ForFunds {
+		return &ls.funds
+	}
+	return &ls.byMode[bits.TrailingZeros8(uint8(w.Mode))]
+}
+
+func (t *Table) join(e *entry, w *Waiter) {
+	if e.lines == nil {
+		e.lines = new(lines)
+	}
+	place := e.lines.lineOf(w)
+	if *place == nil {
+		*place = btree.NewWithFreeListG(degree, func(a, b *Waiter) bool { return a.compare(b) < 0 }, t.spareNodes)
+	}
+	(*place).ReplaceOrInsert(w)
+	e.lines.waiters++
+}
+
+func (e *entry) leave(w *Waiter) {
+	place := e.lines.lineOf(w)
+	if (*place).Delete(w); (*place).Len() == 0 {
+		(*place).Clear(true)
+		*place = nil
+	}
+	if e.lines.waiters--; e.lines.waiters == 0 {
+		e.lines = nil
+	}
+}
+
+// hasOlder reports whether a tree that is older than the owner waits in one of these modes.
+func (ls *lines) hasOlder(owner *Owner, modes Mode) bool {
+	for i, each := range ls.byMode {
+		if each != nil && modes&(1<<i) != 0 {
+			if first, _ := each.Min(); first.Owner.Compare(owner.Age) < 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// all returns the waiters for funds, and then the others. Each part is in order of age.
+func (ls *lines) all() []*Waiter {
+	all := make([]*Waiter, 0, ls.waiters)
+	take := func(each *line) {
+		if each != nil {
+			each.Ascend(func(w *Waiter) bool { all = append(all, w); return true })
+		}
+	}
+	take(ls.funds)
+	forFunds := len(all)
+	for _, each := range ls.byMode {
+		take(each)
+	}
+	slices.SortFunc(all[forFunds:], (*Waiter).compare)
+	return all
+}
+
+// foremost returns, in order of age, the first of each mode's line, and the first in it that belongs to the entry's only
+// holder, if it has just one.
+func (e *entry) foremost() (foremost []*Waiter) {
+	for _, each := range e.lines.byMode {
+		if each == nil {
+			continue
+		}
+		first, _ := each.Min()
+		foremost = append(foremost, first)
+		if len(e.holders) == 1 && e.holders[0].owner != first.Owner {
+			holder := e.holders[0].owner
+			each.AscendGreaterOrEqual(&Waiter{Owner: holder}, func(w *Waiter) bool {
+				if w.Owner == holder {
+					foremost = append(foremost, w)
+				}
+				return false
+			})
+		}
+	}
+	slices.SortFunc(foremost, (*Waiter).compare)
+	return foremost
+}
