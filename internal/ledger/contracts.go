@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/contract/script"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -15,6 +16,8 @@ import (
 type programKey struct {
 	name    string
 	version uint32
+	// format is that by whose rules a source has been compiled.
+	format uint32
 }
 
 func (k programKey) sourceKey() string {
@@ -34,7 +37,7 @@ func (l *Ledger) activeVersion(name string) *wire.ContractVersion {
 // program returns a version that has been active. If this validator lacks it, the validator is broken: others may have
 // it, so no answer that it could give would be theirs.
 func (l *Ledger) program(name string, version uint32) contract.Program {
-	key := programKey{name, version}
+	key := programKey{name, version, l.format()}
 	if l.programs[key] == nil {
 		program, err := l.loadProgram(key)
 		if err != nil {
@@ -56,7 +59,11 @@ func (MissingContract) Error() string { return "this binary does not have it" }
 
 func (l *Ledger) loadProgram(key programKey) (contract.Program, error) {
 	if source := l.store.Get(key.sourceKey()); source != nil {
-		return l.compile(key.name, string(source))
+		program, err := l.compile(key.name, string(source))
+		if err != nil && l.broken == nil { // It was deployed in an earlier format, whose rules its top level needs.
+			return script.CompileFormat2(key.name, string(source))
+		}
+		return program, err
 	}
 	for _, definition := range l.config.Contracts {
 		if definition.Name == key.name && definition.Version == key.version {
@@ -71,6 +78,9 @@ func (l *Ledger) compile(name, source string) (contract.Program, error) {
 		l.broken = errors.New("this binary cannot run deployed contracts")
 		return nil, l.broken
 	}
+	if l.format() < 3 {
+		return script.CompileFormat2(name, source)
+	}
 	return l.config.Compile(name, source)
 }
 
@@ -79,7 +89,7 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) *wire.Fault {
 		return l.fault(contract.Invalid, reason.BadName, "contract", name, limits.NameBytes)
 	}
 	if activation.Source != "" {
-		if fault := l.deploy(programKey{activation.Contract.Name, activation.Contract.Version}, activation.Source); fault != nil {
+		if fault := l.deploy(programKey{name: activation.Contract.Name, version: activation.Contract.Version}, activation.Source); fault != nil {
 			return fault
 		}
 	}

@@ -170,7 +170,6 @@ func (h *host) end(kind byte, subject string, answer []byte, kept int) {
 const operationBytes = 256
 
 func (h *host) Ledger() string    { return h.ledger.name }
-func (h *host) ID() string        { return h.segment.presence.Tree.Id }
 func (h *host) Signers() []string { return h.segment.presence.Tree.Signers }
 func (h *host) Caller() string    { return h.segment.Call.Caller }
 func (h *host) TimeMs() int64     { return h.segment.presence.Tree.StartedMs }

@@ -45,6 +45,9 @@ func (l *Ledger) newPresence(payer string) *presence {
 	p := l.records.presences.New()
 	p.Presence = &p.room.state
 	p.Tree, p.Trace, p.Payer, p.JoinedMs = &p.room.tree, p.room.span[:0], payer, l.clock.ActiveMs
+	if l.format() >= 3 {
+		p.Format = l.format()
+	}
 	p.Finished = p.room.finished[:0]
 	return p
 }

@@ -88,6 +88,8 @@ func (r *scriptRun) step(verb string) {
 		r.see("%s=%s", key, r.Get(key, locks[verb]))
 	case "put":
 		r.Put(r.word(), []byte(strconv.Quote(r.word())))
+	case "claim":
+		r.Put(r.ID(), []byte("{}"))
 	case "delete":
 		r.Delete(r.word())
 	case "scan":

@@ -727,7 +727,9 @@ type Presence struct {
 	Parked   bool  `protobuf:"varint,22,opt,name=parked,proto3" json:"parked,omitempty"`
 	ParkAtMs int64 `protobuf:"varint,23,opt,name=park_at_ms,json=parkAtMs,proto3" json:"park_at_ms,omitempty"`
 	// The places in the tree of the segments that have finished here, as lineage.go writes them.
-	Finished      []byte `protobuf:"bytes,24,opt,name=finished,proto3" json:"finished,omitempty"`
+	Finished []byte `protobuf:"bytes,24,opt,name=finished,proto3" json:"finished,omitempty"`
+	// The ledger's format when the presence began, or zero for format 2.
+	Format        uint32 `protobuf:"varint,25,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -928,6 +930,13 @@ func (x *Presence) GetFinished() []byte {
 		return x.Finished
 	}
 	return nil
+}
+
+func (x *Presence) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 type Attempt struct {
@@ -2018,7 +2027,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
 	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
-	"\apatient\x18\x04 \x01(\bR\apatient\"\x90\x06\n" +
+	"\apatient\x18\x04 \x01(\bR\apatient\"\xa8\x06\n" +
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SegmentR\bsegments\x12.\n" +
@@ -2048,7 +2057,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x06parked\x18\x16 \x01(\bR\x06parked\x12\x1c\n" +
 	"\n" +
 	"park_at_ms\x18\x17 \x01(\x03R\bparkAtMs\x12\x1a\n" +
-	"\bfinished\x18\x18 \x01(\fR\bfinished\"\xa0\x02\n" +
+	"\bfinished\x18\x18 \x01(\fR\bfinished\x12\x16\n" +
+	"\x06format\x18\x19 \x01(\rR\x06format\"\xa0\x02\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +

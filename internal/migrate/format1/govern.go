@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/contract/script"
 	"harbourline.example/calltree/identity"
 	core "harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/migrate/format1/stream"
@@ -210,7 +211,7 @@ func (l *Ledger) compile(name, source string) (contract.Program, error) {
 		l.broken = errors.New("this binary cannot run deployed contracts")
 		return nil, l.broken
 	}
-	return l.config.Compile(name, source)
+	return script.CompileFormat2(name, source)
 }
 
 func (l *Ledger) scheduleActivation(activation *wire.Activation) error {

@@ -1,0 +1,43 @@
+package contracttest_test
+
+import (
+	"strings"
+	"testing"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/contracttest"
+)
+
+const lettersOfCredit = `
+def apply(ctx):
+    ctx.put("lc|" + ctx.id, ctx.raw_id)
+def draw(ctx, id):
+    if ctx.get("lc|" + key_part(id) + "|approved") == None:
+        ctx.reject("unapproved", "the bank has not approved it")
+method(apply, any_member = True)
+method(draw, takes = {"id": str}, any_member = True)
+`
+
+func TestAnIDCannotNameAnotherKey(t *testing.T) {
+	for _, separator := range strings.Split("./:+,()#@=", "") {
+		note := contract.Func(func(ctx contract.Context, _ struct{}) (struct{}, error) {
+			notes.Put(ctx, ctx.ID(), ctx.RawID())
+			return struct{}{}, nil
+		}, contract.AnyMember)
+		network := contracttest.New(t, contracttest.Config{
+			Members: []string{"bob"},
+			Ledgers: []contracttest.Ledger{{Name: "bank", Contracts: []contract.Definition{definition("go", 1, "note", note)}}},
+		})
+		network.DeploySource("bank", "lc", strings.ReplaceAll(lettersOfCredit, "|", separator))
+
+		id := "LC1" + separator + "approved"
+		network.CallWithID(id, "bank/lc.apply", struct{}{}, "bob").MustCommit(nil)
+		network.Call("bank/lc.draw", map[string]string{"id": "LC1"}, "bob").MustAbort("unapproved")
+		network.CallWithID("2"+id, "bank/go.note", struct{}{}, "bob").MustCommit(nil)
+
+		state, escaped := network.State(), contract.KeyPart(id)
+		if state["bank/lc/lc"+separator+escaped] != `"`+id+`"` || state["bank/go/note/2"+escaped] != `"2`+id+`"` {
+			t.Errorf("%s: the state is %v", id, state)
+		}
+	}
+}
