@@ -58,6 +58,8 @@ type Config struct {
 	Panicked func(method string, value any)
 	// Sampled, if it is set, is shown some of the keys that are read, and by which call. It must keep neither.
 	Sampled func(key string, by Invocation)
+	// QueueBytes, if it is set, replaces limits.QueueBytes. All replicas must agree on it, so only the simulator sets it.
+	QueueBytes int
 }
 
 // Ledger is one replica of one ledger. It is not safe for concurrent use.

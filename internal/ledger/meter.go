@@ -141,7 +141,9 @@ func (m *meter) prompt(ln *lane) bool {
 	return len(ln.jobs) == 0 && m.spent < m.budget/2+m.extra && !m.heavy(ln)
 }
 
-func (ln *lane) full() bool { return ln.bytes >= limits.QueueBytes }
+func (l *Ledger) queueFull(ln *lane) bool {
+	return ln.bytes >= cmp.Or(l.config.QueueBytes, limits.QueueBytes)
+}
 
 func (m *meter) push(ln *lane, j *job) {
 	j.lane = ln

@@ -36,7 +36,7 @@ func (l *Ledger) schedule(member string, r *pendingRequest) bool {
 	case l.requested[r.key(member)]:
 	case l.meter.prompt(ln):
 		l.runRequest(ln, r)
-	case ln.full():
+	case l.queueFull(ln):
 		return false
 	default:
 		l.queueRequest(ln, r)

@@ -71,7 +71,7 @@ func (l *Ledger) startSegment(p *presence, call *ledgerpb.Call, source string) *
 		return l.fault(contract.Failed, reason.TooManySegments, limits.Segments)
 	case misplaced != nil:
 		return misplaced
-	case p.SegmentsRun == 0 && ln.full():
+	case p.SegmentsRun == 0 && l.queueFull(ln):
 		return l.overloaded(reason.QueueFull, p.Tree.Signers[0])
 	case !l.keep(p, size):
 		return l.overloaded(reason.HoldsCapped, p.Tree.Root)

@@ -128,6 +128,9 @@ func (n *node) onAnswer(answer *wire.Answer) {
 	if cause := reason.Cause(answer.Fault.GetCause()); cause == reason.NoTree || cause == reason.NeverVoted {
 		return
 	}
+	if answer.Fault.GetCause() == string(reason.QueueFull) && n.world.queueBytes != 0 {
+		return
+	}
 	if answer.Fault != nil && !n.world.wildClocks && !n.world.jumps { // A leap may expire a query.
 		n.world.violate(Answered, "%s turned down a sound request: %v", n.Name, answer.Fault)
 	}

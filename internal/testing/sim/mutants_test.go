@@ -40,6 +40,7 @@ const rareSeeds = 50_000
 var rareMutants = []mutant{
 	{"a call may differ from its tree", Trust, "receive.go", "p != nil && !sameTree(p.Tree, t)", "false"},
 	{"a call may claim any place in its tree", Trust, "segment.go", "misplaced != nil", "misplaced != nil && false"},
+	{"a queued segment counts for more after a restart", Durable, "segment.go", " - s.BytesSinceQueued", ""},
 	{"a lapse does not move the horizon", Serializable, "sweep.go", "l.clock.Horizon = max(l.clock.Horizon, p.Tree.LeaseEnd)", ""},
 }
 

@@ -41,6 +41,8 @@ type node struct {
 	log         []logged
 	checkpoints map[int]testbed.Checkpoint
 	replaying   bool
+	// restarter is nil, or a second replica that restarts before every block.
+	restarter *testbed.Ledger
 	// epochs has every validator set so far.
 	epochs []*wire.ValidatorSet
 	// decrees wait their turn, since each must carry the next number.
@@ -77,6 +79,7 @@ type read struct{ key, value string }
 func (w *world) startNodes() {
 	config := testbed.Config{
 		Members: append([]string{dismissed}, members...), Verifier: cmp.Or[ledger.Verifier](w.flaws.verifier, verifier{}),
+		QueueBytes: w.queueBytes,
 	}
 	count := w.healthyCount
 	if w.faulty {
@@ -107,6 +110,9 @@ func (w *world) startNodes() {
 		n.epochs, n.checkpoints = []*wire.ValidatorSet{n.View().Validators}, map[int]testbed.Checkpoint{0: n.Checkpoint()}
 		for _, other := range w.ledgers {
 			n.links[other] = &link{from: n, to: other}
+		}
+		if w.restarters && i < w.healthyCount {
+			n.startRestarter()
 		}
 	}
 	if w.faulty {
@@ -178,6 +184,9 @@ func (n *node) execute(payload *wire.Payload) {
 	result, err := n.Execute(payload)
 	must(err)
 	n.log = append(n.log, logged{payload, result.HeaderBytes})
+	if n.restarter != nil {
+		n.checkRestarter(payload, result)
+	}
 	if !result.Skipped && len(payload.Readings) > 0 {
 		n.timeMs = payload.Readings[0].TimeMs
 	}

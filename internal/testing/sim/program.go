@@ -222,7 +222,7 @@ func (r *execution) finish() []byte {
 	if r.segment != nil {
 		r.segment.field = field
 	}
-	return fmt.Appendf(nil, `{"%s":"%s"}`, r.script.path, field)
+	return fmt.Appendf(nil, `{"%s":"%s"%*s}`, r.script.path, field, r.node.world.resultPadding, "")
 }
 
 // checkResult demands that a call's result is what its segment returned, joined with what that forwarded to, and that

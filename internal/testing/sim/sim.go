@@ -44,6 +44,7 @@ type flaws struct {
 type world struct {
 	*rand.Rand
 	plan
+	replicaPlan
 	flaws flaws
 	// nowMs is real time. The ledgers' clocks differ from it.
 	nowMs int64
@@ -87,6 +88,7 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 	}()
 	if w.keys == nil {
 		w.plan = w.drawPlan()
+		w.drawReplicaPlan(seed)
 		w.startNodes()
 	} else {
 		w.plan = w.drawWholePlan()

@@ -32,7 +32,7 @@ var cases = []string{
 	"STATUS_REJECTED failed", "STATUS_REJECTED expired", "too old", "repeated outcomes", "restarts", "forged deliveries",
 	"handovers", "blocks without their handover",
 	"STATUS_REJECTED unauthorized", "blocks that left work waiting", "clock jumps", "tricks", "commits by the rogue",
-	"commits through the rogue", "calls of the rogue's that were applied", "settlements",
+	"commits through the rogue", "calls of the rogue's that were applied", "settlements", "blocks after a restart",
 }
 
 // mutations names a case for every field of a message, and of the messages within it.

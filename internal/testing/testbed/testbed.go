@@ -34,6 +34,8 @@ type Config struct {
 	// Verifier is the package's own unless it is set.
 	Verifier ledger.Verifier
 	Compile  func(name, source string) (contract.Program, error)
+	// QueueBytes is as in ledger.Config.
+	QueueBytes int
 }
 
 // LedgerConfig describes one ledger.
@@ -72,7 +74,7 @@ func New(config Config) ([]*Ledger, error) {
 		}
 		l.Config = ledger.Config{
 			Consortium: Consortium, Genesis: genesis, Ledger: each.genesis(), Store: l.Store,
-			Verifier: config.Verifier, Contracts: each.Contracts, Compile: config.Compile,
+			Verifier: config.Verifier, Contracts: each.Contracts, Compile: config.Compile, QueueBytes: config.QueueBytes,
 		}
 		var err error
 		if l.Ledger, err = ledger.New(l.Config); err != nil {
