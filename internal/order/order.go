@@ -24,6 +24,10 @@ type Block struct {
 	Payload []byte
 	// Sync is how long a sync of this validator's own log has lately taken, or 0 if the engine does not know.
 	Sync time.Duration
+	// Signed is the digest that was recorded for this height before the engine was opened, or nil.
+	Signed []byte
+	// Behind is how many later blocks are known to be final.
+	Behind uint64
 }
 
 // Application is what an engine orders blocks for. Its methods are safe for concurrent use.
@@ -71,6 +75,8 @@ type Config struct {
 	Key         crypto.Signer
 	Network     Network
 	Application Application
+	// Signed is what the engine must record. It may be nil.
+	Signed *SignedQueue
 	// Pace may be nil, which stands for idle machines side by side.
 	Pace Pace
 	// Runtime is for an engine that can be simulated.

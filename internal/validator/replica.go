@@ -98,7 +98,9 @@ func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 		Peers: r.otherSeats, Keepers: r.keepers, AskKeeper: r.askKeeper, Full: r.space.full.Load, Filled: r.space.noteFull,
 		Validators: r.validatorsOf, Handovers: func() []*wire.Certificate { return r.driver.View().Handovers }, Log: r.Log,
 	})
-	r.snapshots = snapshot.NewServer(r.snapshotConfig())
+	serving := r.snapshotConfig()
+	serving.Cramped = r.space.filling.Load
+	r.snapshots = snapshot.NewServer(serving)
 	if view.Height > 0 {
 		r.snapshots.Add(view.Height, r.store.Snapshot())
 	}

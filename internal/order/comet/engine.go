@@ -88,6 +88,7 @@ func (e *engine) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	log.signed = e.Signed
 	defer func() { err = errors.Join(err, log.close()) }()
 
 	var server sync.WaitGroup

@@ -2,6 +2,7 @@ package comet
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"harbourline.example/calltree/internal/order"
@@ -112,4 +113,19 @@ func (e *engine) serveFetch(log *blockLog, to order.NodeKey, height uint64) (byt
 		decision = following
 	}
 	return bytes
+}
+
+// behind returns how many blocks after the next one are decided, by the word of at least one honest seat.
+func (r *replica) behind() uint64 {
+	var heights []uint64
+	for _, p := range r.peers {
+		if r.seated(p) && r.isAhead(p) {
+			heights = append(heights, p.height)
+		}
+	}
+	if len(heights) <= limits.Faulty {
+		return 0
+	}
+	slices.Sort(heights)
+	return heights[len(heights)-1-limits.Faulty] - 1 - r.chain.height
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/store"
@@ -22,6 +23,7 @@ const (
 	payloadEntry  = iota // of the decision, or before it of the lock
 	recordEntry          // until the decision
 	decisionEntry        // without its payload
+	signedEntry          // the digest of the header that the application signed
 )
 
 // headerKey sorts before every height. Its value is the format's version and the base.
@@ -36,6 +38,9 @@ type blockLog struct {
 	db     *pebble.DB
 	logger *slog.Logger
 	base   atomic.Uint64 // the lowest height that has not been pruned
+
+	// signed is written with whatever is synced next.
+	signed *order.SignedQueue
 
 	// The payload last written, so that a block is not written once as a lock and again as a decision.
 	payloadHeight uint64
@@ -98,7 +103,16 @@ func (l *blockLog) readHeader() error {
 	return nil
 }
 
-func (l *blockLog) close() error { return l.db.Close() }
+func (l *blockLog) close() error {
+	l.signed.Close()
+	return errors.Join(l.sync(l.db.NewBatch()), l.db.Close())
+}
+
+// signedAt returns nil if no digest has been recorded for a height, or it cannot be read.
+func (l *blockLog) signedAt(height uint64) []byte {
+	digest, _ := l.get(entryKey(height, signedEntry))
+	return digest
+}
 
 // get returns nil if there is no such key.
 func (l *blockLog) get(key []byte) ([]byte, error) {
@@ -198,6 +212,9 @@ func (l *blockLog) drop(from, below uint64) error {
 func (l *blockLog) sync(batch *pebble.Batch, filling ...error) error {
 	defer batch.Close()
 	err := errors.Join(filling...)
+	for _, s := range l.signed.Take() {
+		err = errors.Join(err, batch.Set(entryKey(s.Height, signedEntry), s.Digest, nil))
+	}
 	if err == nil {
 		err = l.db.ApplyNoSyncWait(batch, pebble.Sync)
 	}

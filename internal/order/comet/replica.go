@@ -146,7 +146,9 @@ func (r *replica) deliver(decision *cometpb.Decision) error {
 		r.deposedTill.Store(nil)
 	}
 	r.proposer.Store(int32(leader))
-	set, err := r.Application.Deliver(order.Block{Height: decision.Height, Payload: decision.Payload})
+	set, err := r.Application.Deliver(order.Block{
+		Height: decision.Height, Payload: decision.Payload, Signed: r.log.signedAt(decision.Height), Behind: r.behind(),
+	})
 	if err != nil {
 		return err
 	}

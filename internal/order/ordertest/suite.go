@@ -143,6 +143,11 @@ func replaysOwnLog(l *ledger) {
 	if v.engine().CaughtUp() {
 		l.t.Fatal("a validator that has heard from nobody claims to have caught up")
 	}
+	v.mu.Lock()
+	if v.recalled != reached-3 {
+		l.t.Errorf("it replayed %d blocks, and %d came with what it had signed", reached-3, v.recalled)
+	}
+	v.mu.Unlock()
 	l.partition(nil)
 	l.order(3)
 	l.await("it to catch up", v.engine().CaughtUp)

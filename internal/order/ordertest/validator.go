@@ -1,8 +1,10 @@
 package ordertest
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"log/slog"
@@ -47,6 +49,9 @@ type validator struct {
 	state     state
 	offered   uint64
 	offeredAt time.Time
+	// signed takes a digest for each block, and recalled counts those that the present engine has given back.
+	signed   *order.SignedQueue
+	recalled uint64
 }
 
 // process is one run of an engine.
@@ -95,6 +100,13 @@ func (v *validator) Deliver(block order.Block) (*wire.ValidatorSet, error) {
 		v.t.Errorf("block %d was delivered after block %d", block.Height, before.Height)
 	}
 	v.witness(block, v.state)
+	digest := sha256.Sum256(block.Payload)
+	if bytes.Equal(block.Signed, digest[:]) {
+		v.recalled++
+	} else if block.Signed != nil {
+		v.t.Errorf("block %d came with another block's digest", block.Height)
+	}
+	v.signed.Add([]order.Signed{{Height: block.Height, Digest: digest[:]}})
 	if v.state.Epoch == before.Epoch {
 		return nil, nil
 	}
@@ -111,7 +123,8 @@ func (v *validator) current() state {
 func (v *validator) start(height uint64) {
 	v.t.Helper()
 	v.mu.Lock()
-	v.state, v.offered = v.stateAt(height), 0
+	signed := new(order.SignedQueue)
+	v.state, v.offered, v.signed, v.recalled = v.stateAt(height), 0, signed, 0
 	v.mu.Unlock()
 	engine, err := v.factory(order.Config{
 		Dir:         v.dir,
@@ -121,6 +134,7 @@ func (v *validator) start(height uint64) {
 		Key:         v.private,
 		Network:     v,
 		Application: v,
+		Signed:      signed,
 		Log:         slog.New(slog.NewTextHandler(v.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})
 	v.must(err)

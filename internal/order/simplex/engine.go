@@ -85,6 +85,8 @@ func (e *engine) Run(ctx context.Context) error {
 	e.config.Runtime.All(running, stop,
 		func(ctx context.Context) error { ordering = e.order(ctx); return ordering },
 		func(ctx context.Context) error { executing = e.execute(ctx); return executing })
+	e.config.Signed.Close()
+	e.log.AddSigned(e.config.Signed.Take())
 	return cmp.Or(ordering, executing, e.log.Close())
 }
 
@@ -109,6 +111,7 @@ func (e *engine) order(ctx context.Context) error {
 }
 
 func (e *engine) step() (next time.Duration, err error) {
+	e.log.AddSigned(e.config.Signed.Take())
 	e.inbox.drain(e.replica)
 	e.log.Prune(e.floor.Load())
 	e.publishLeader()

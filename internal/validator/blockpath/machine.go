@@ -295,6 +295,9 @@ func (m *Machine) audience() []mesh.Key {
 	if newcomer := m.view.Rotation.GetNewcomer(); newcomer != nil {
 		validators = append(validators, newcomer)
 	}
+	if waiting := m.certifier.executed; len(waiting) > 0 && waiting[0].set.GetEpoch() != m.view.Validators.GetEpoch() {
+		validators = append(validators, waiting[0].set.GetValidators()...) // A replay may need a leaver's share again.
+	}
 	return m.others(validators)
 }
 

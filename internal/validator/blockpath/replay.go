@@ -26,8 +26,14 @@ import (
 //
 // Each header commits to all those before it, so shares are released in the order of their heights.
 
-// stragglersFor is how long a validator that has heard from a quorum waits for the other seats' certificates.
-const stragglersFor = 500 * time.Millisecond
+const (
+	// stragglersFor is how long a validator that has heard from a quorum waits for the other seats' certificates.
+	stragglersFor = 500 * time.Millisecond
+	// unheardFor is how long one that contradicts its own signature waits for a quorum to answer, before it stops.
+	unheardFor = 10 * time.Second
+)
+
+const remedy = "start it with the binary, the contracts and the time zone with which that header was made"
 
 // Record is what a validator's own disk says of a height. It is empty for a block that is executed for the first time.
 type Record struct {
@@ -95,8 +101,12 @@ func (m *Machine) checkReplay() {
 			released = true
 			continue
 		}
-		// It stays for a while even if it is sure, so that the others can get its certificates.
-		if contradiction != nil && (heard || w.Certificate != nil) && m.due(w.at.Add(stuckAfter)) {
+		stay := unheardFor
+		if heard || w.Certificate != nil {
+			stay = stuckAfter // It is sure, but the others may still need its certificates.
+		}
+		// If the others have dropped the certificate, asking again leads to a snapshot.
+		if contradiction != nil && (w.Certificate != nil || w.gone() <= limits.Faulty) && m.due(w.at.Add(stay)) {
 			m.fail(contradiction)
 		}
 		if w.candidate() == nil && m.due(p.askAt) {
@@ -148,9 +158,8 @@ func (m *Machine) contradiction(w *withheld) error {
 }
 
 func (r *round) replayedOtherwise(fate string, digest []byte) error {
-	return fmt.Errorf("%w: replaying height %d of %s gave header %x, but header %x %s before the restart; "+
-		"start it with the binary, the contracts and the time zone that it had then",
-		ErrDiverged, r.height, r.set.GetLedger(), r.digest, digest, fate)
+	return fmt.Errorf("%w: replaying height %d of %s gave header %x, but header %x %s before the restart; %s",
+		ErrDiverged, r.height, r.set.GetLedger(), r.digest, digest, fate, remedy)
 }
 
 // recorded returns what this validator had signed at the heights whose shares it withholds, without the signatures.
@@ -171,3 +180,6 @@ func (p *replay) noteAnswer(from mesh.Key, below uint64) {
 		p.answered[from] = max(p.answered[from], below)
 	}
 }
+
+// Withholds reports whether the validator is keeping its shares back, after a restart or a restore.
+func (m *Machine) Withholds() bool { return len(m.replay.withheld) > 0 || m.restoration.holding }

@@ -162,3 +162,12 @@ func TestALedgerThatWasSplitCarriesOnWhenItIsRepaired(t *testing.T) {
 		})
 	}
 }
+
+func TestARepairedValidatorTakesASnapshotIfTheCertificateIsGone(t *testing.T) {
+	w := newWorld(t)
+	v := w.cash.fallBehind(3)
+	clear(w.cash.certificates)
+	w.cash.blocks[v.next].Record = signedRecord(nil)
+	v.execute()
+	w.until("it has given up", 2*stuckAfter, func() bool { return errors.Is(v.err, ErrGone) })
+}

@@ -169,6 +169,6 @@ func (r *round) split() string {
 }
 
 func (r *round) diverged(theirs []byte) error {
-	return fmt.Errorf("%w: at height %d of %s it computed header %x, and five others signed %x",
-		ErrDiverged, r.height, r.set.GetLedger(), r.digest, theirs)
+	return fmt.Errorf("%w: at height %d of %s it computed header %x, and five validators signed %x; %s",
+		ErrDiverged, r.height, r.set.GetLedger(), r.digest, theirs, remedy)
 }

@@ -83,6 +83,12 @@ type Driver struct {
 	decoder decoder
 	view    atomic.Pointer[ledger.View]
 
+	// signed takes the digests of what it signs to the engine's log.
+	signed order.SignedQueue
+	// Only the engine's thread touches these.
+	replay replay
+	ended  []endedEpoch
+
 	// sealing is the one block that may be being sealed behind the executor.
 	sealing  thread.Group
 	executed chan *Executed
@@ -92,7 +98,8 @@ type Driver struct {
 	// unwritten has a token for each checkpoint that is not on disk yet.
 	unwritten chan struct{}
 	// signing is set once a header that this validator signed has been certified.
-	signing atomic.Bool
+	signing  atomic.Bool
+	progress progress
 }
 
 // New opens the engine. The driver gives stop the reason why it cannot go on, and stop must end the context.
@@ -110,6 +117,7 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 	engine := config.Order
 	engine.Consortium, engine.Key, engine.Runtime = d.config.Consortium, d.config.Keys.Node, d.runtime
 	engine.Height, engine.Validators, engine.Application, engine.Pace = config.View.Height, config.View.Validators, d, d
+	engine.Signed = &d.signed
 	if d.engine, err = config.NewEngine(engine); err != nil {
 		d.path.timer.Stop()
 		return nil, err

@@ -25,6 +25,8 @@ type Executed struct {
 	// The driver sets these.
 	PayloadBytes int
 	signed       bool
+	// current says that the ledger was not far past this block when it was executed.
+	current bool
 }
 
 // Propose implements order.Application.
@@ -50,6 +52,10 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 		return nil, err
 	}
 	done.PayloadBytes, done.signed = len(ordered.Payload), d.Seat() >= 0
+	done.current = ordered.Behind <= behindBlocks && d.engine.CaughtUp()
+	if done.Header.GetNext() != nil {
+		d.ended = append(d.ended, endedEpoch{signers, done.View.Height})
+	}
 	d.follow(done.View)
 	if done.State != nil {
 		if err := thread.Send(d.ctx, d.runtime, d.unwritten, struct{}{}); err != nil {
@@ -57,7 +63,7 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 		}
 	}
 	seen := blockpath.Block{
-		Payload: ordered.Payload, Decoded: decoded.block, Result: done.Result,
+		Payload: ordered.Payload, Decoded: decoded.block, Result: done.Result, Record: d.recordOf(ordered),
 		Seen: decoded.seen, Began: began, Work: done.Work, Effort: decoded.took + ordered.Sync, Contention: done.Contention,
 	}
 	next := done.Header.GetNext()

@@ -124,6 +124,10 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 	p.machine.Follow(now, d.engine.Leader(), d.engine.CaughtUp())
 	input(now)
 	out := p.machine.Advance(now)
+	if p.stopped = !d.signed.Add(out.Signed); p.stopped {
+		p.mu.Unlock()
+		return nil
+	}
 	for _, certificate := range out.Certified {
 		d.certified <- certificate
 	}

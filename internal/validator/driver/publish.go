@@ -62,6 +62,7 @@ func (d *Driver) publish(ctx context.Context) error {
 		if err := d.host.Publish(block, certificate); err != nil {
 			return err
 		}
+		d.progress.note(block)
 		logged += int64(block.PayloadBytes) + blockOverhead
 		if block.State != nil {
 			overtaken.Raise()

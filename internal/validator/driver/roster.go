@@ -25,7 +25,21 @@ func rosterOf(view *ledger.View) mesh.Roster {
 
 func (d *Driver) follow(view *ledger.View) {
 	d.view.Store(view)
-	d.host.Follow(rosterOf(view))
+	roster := rosterOf(view)
+	published := d.progress.height.Load()
+	d.ended = slices.DeleteFunc(d.ended, func(e endedEpoch) bool { return e.last <= published })
+	for _, e := range d.ended {
+		roster.Guests = slices.Concat(roster.Guests, e.validators.GetValidators())
+	}
+	d.host.Follow(roster)
+}
+
+// endedEpoch is one whose last block has been executed and not yet published. A replay can get past the block that seals
+// the handover while earlier blocks still lack their certificates. Only the old set can make those again, so its leaver
+// stays a guest until then.
+type endedEpoch struct {
+	validators *wire.ValidatorSet
+	last       uint64
 }
 
 // newestValidators may be ahead of this validator's state, since peers show their handovers when they connect.

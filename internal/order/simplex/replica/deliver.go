@@ -24,6 +24,9 @@ func (r *Replica) deliver() {
 			return
 		}
 		r.handed++
-		r.host.Deliver(r.number, order.Block{Height: block.Height, Payload: block.Payload, Sync: r.syncTime})
+		r.host.Deliver(r.number, order.Block{
+			Height: block.Height, Payload: block.Payload, Sync: r.syncTime,
+			Signed: r.log.Signed(r.handed), Behind: max(r.finalized.height, r.tip) - r.handed,
+		})
 	}
 }

@@ -1,0 +1,67 @@
+package validator_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/blockpath"
+)
+
+// forgetCertificates leaves validators as a power cut may, without what they archived since their checkpoints.
+func (c *cluster) forgetCertificates(validators ...*seated) {
+	for _, v := range validators {
+		c.must(os.RemoveAll(filepath.Join(v.Dir, "archive")))
+	}
+}
+
+func TestALedgerThatComesBackWithAnotherContractStopsUntilItIsRepaired(t *testing.T) {
+	for name, forget := range map[string]int{"by the archives": 0, "by the engines' logs": limits.Seats} {
+		t.Run(name, func(t *testing.T) {
+			eachEngine(t, func(c *cluster) {
+				up := c.seats[:limits.Quorum]
+				c.start(up...)
+				c.addAfterTheLastCheckpoint(up)
+				c.forgetCertificates(c.seats[:forget]...)
+				for range 2 { // A start that fails must leave the evidence for the next.
+					for _, v := range up {
+						v.Contracts = counter(2)
+					}
+					c.start(up...)
+					for _, v := range up {
+						if err := v.wait(); !errors.Is(err, blockpath.ErrDiverged) || !strings.Contains(err.Error(), "the contracts") {
+							c.t.Fatalf("%s ended with %v", v.Name, err)
+						}
+					}
+				}
+				for _, v := range up {
+					v.Contracts = counter(1)
+				}
+				c.start(up...)
+				c.add(0)
+			})
+		})
+	}
+}
+
+// addAfterTheLastCheckpoint commits a call and stops some validators, none of which has a checkpoint with that call.
+func (c *cluster) addAfterTheLastCheckpoint(validators []*seated) {
+	c.ready(validators...)
+	c.stop(validators...)
+	saved := c.t.TempDir()
+	for _, v := range validators {
+		c.must(os.CopyFS(filepath.Join(saved, v.Name), os.DirFS(filepath.Join(v.Dir, "state"))))
+		v.LogBytes = 0
+	}
+	c.start(validators...)
+	c.add(0)
+	c.add(0) // Whoever certified the first has since had time to archive it.
+	c.stop(validators...)
+	for _, v := range validators {
+		state := filepath.Join(v.Dir, "state")
+		c.must(errors.Join(os.RemoveAll(state), os.Rename(filepath.Join(saved, v.Name), state)))
+	}
+}
