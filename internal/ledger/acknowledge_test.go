@@ -33,7 +33,7 @@ func TestOnlyCommitsAreAcknowledgedAtOnceWhileAPeerIsInTouch(t *testing.T) {
 
 	sent := b.Sent("a")
 	for n, want := range map[int]bool{len(sent) - 1: true, len(sent): false} {
-		parcel, err := stream.Unpack(b.Delivery(a, uint64(n), uint64(n)), testbed.Consortium, "a")
+		parcel, err := stream.Unpack(limits.Format, b.Delivery(a, uint64(n), uint64(n)), testbed.Consortium, "a")
 		if err != nil || parcel.Urgent() != want || sent[n-1].Urgent != want {
 			t.Errorf("batch %d of %d should have urgency %v (%v)", n, len(sent), want, err)
 		}

@@ -54,7 +54,11 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 			items = append(items, claimedReading{reading, identity.Claim{Digest: digest, Signature: reading.Signature}})
 		}
 	}
-	items = parseAll(items, consortium, in.Calls, request.ParseCall, func(c *request.Call) bool { return c.Ledger == ledger })
+	parseCall := request.ParseCall
+	if in.Version < 3 {
+		parseCall = request.ParseLoggedCall
+	}
+	items = parseAll(items, consortium, in.Calls, parseCall, func(c *request.Call) bool { return c.Ledger == ledger })
 	items = parseAll(items, consortium, in.Queries, request.ParseQuery, func(q *request.Query) bool { return q.Ledger == ledger })
 	items = parseAll(items, consortium, in.Decrees, request.ParseDecree, func(d *request.Decree) bool { return d.Ledger == ledger })
 	genuine, _ := identity.Sift(verifier.Signatures, items, claimsOf)
@@ -73,7 +77,7 @@ func (b *Block) hasInputs() bool {
 func (b *Block) unpack(deliveries []*wire.Delivery, consortium []byte, ledger string) {
 	b.Deliveries, b.Forged = deliveries[:min(len(deliveries), limits.Deliveries)], len(deliveries) > limits.Deliveries
 	for _, delivery := range b.Deliveries {
-		if parcel, err := stream.Unpack(delivery, consortium, ledger); err == nil {
+		if parcel, err := stream.Unpack(b.Format, delivery, consortium, ledger); err == nil {
 			b.parcels = append(b.parcels, parcel)
 		} else if len(delivery.Batches) > 0 {
 			b.Forged = true

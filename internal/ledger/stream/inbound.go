@@ -29,9 +29,9 @@ type Parcel struct {
 // Hashes are a batch's own digest, and the chain hash of its stream up to it.
 type Hashes struct{ Digest, Chain []byte }
 
-// Unpack does the checks and the decoding that need no state.
-func Unpack(delivery *wire.Delivery, consortium []byte, destination string) (*Parcel, error) {
-	p, err := Prove(delivery, consortium, destination)
+// Unpack does the checks and the decoding that need no state, for a payload of a format.
+func Unpack(format uint32, delivery *wire.Delivery, consortium []byte, destination string) (*Parcel, error) {
+	p, err := prove(format, delivery, consortium, destination)
 	if err != nil {
 		return nil, err
 	}
@@ -45,6 +45,9 @@ func Unpack(delivery *wire.Delivery, consortium []byte, destination string) (*Pa
 const certifiedParts = limits.LargestBatch / 64
 
 func (p *Parcel) decode(encoded []byte, smallParts int) *ledgerpb.Batch {
+	if len(encoded) > limits.LargestBatch {
+		return ignored() // It is of format 1.
+	}
 	batch := &ledgerpb.Batch{}
 	if (untrusted.Options{DiscardUnknown: true, SmallParts: smallParts, Borrow: true}).Unmarshal(encoded, batch) != nil {
 		return nil
@@ -52,8 +55,13 @@ func (p *Parcel) decode(encoded []byte, smallParts int) *ledgerpb.Batch {
 	return screen(batch, p.Header.Ledger, p.head.Destination)
 }
 
-// Prove does only the checks, which is all that a carrier needs.
+// Prove does only the checks, which is all that a carrier needs. They bound every part of a delivery, so that whatever
+// a carrier has accepted fits in a block.
 func Prove(delivery *wire.Delivery, consortium []byte, destination string) (*Parcel, error) {
+	return prove(limits.Format, delivery, consortium, destination)
+}
+
+func prove(format uint32, delivery *wire.Delivery, consortium []byte, destination string) (*Parcel, error) {
 	p := &Parcel{Delivery: delivery, Header: &wire.Header{}}
 	leaf := &wire.Leaf{}
 	if untrusted.Unmarshal(delivery.GetCertificate().GetHeader(), p.Header) != nil ||
@@ -65,15 +73,16 @@ func Prove(delivery *wire.Delivery, consortium []byte, destination string) (*Par
 	switch {
 	case !limits.Readable(p.Header.Version) || !bytes.Equal(p.Header.Consortium, consortium):
 		return nil, errors.New("header of another version or consortium")
-	case len(delivery.Certificate.Header) > limits.HeaderBytes:
-		return nil, errors.New("a larger header than any sound ledger signs")
+	case len(delivery.Certificate.Header) > limits.HeaderBytes, format >= 3 && len(delivery.Head.GetLeaf()) > limits.HeadBytes:
+		return nil, errors.New("a larger header or head than any sound ledger signs")
 	case p.head == nil || p.head.Destination != destination || !merkle.Verify(p.Header.LeafRoot, delivery.Head):
 		return nil, errors.New("the head is not that of a stream to this ledger")
 	case delivery.First == 0 || count > p.head.Sequence || delivery.First != p.head.Sequence-count+1:
 		return nil, errors.New("the batches do not lead up to the head")
-	case count > limits.Backlog,
-		slices.ContainsFunc(delivery.Batches, func(b []byte) bool { return len(b) > limits.LargestBatch }):
-		return nil, errors.New("more batches, or a larger one, than any sound ledger sends")
+	case count > limits.Backlog:
+		return nil, errors.New("more batches than any sound ledger sends")
+	case slices.ContainsFunc(delivery.Batches, func(batch []byte) bool { return !soundSize(format, batch) }):
+		return nil, errors.New("a batch of a size that no sound ledger sends")
 	case slices.ContainsFunc(delivery.Later, func(digest []byte) bool { return len(digest) != sha256.Size }):
 		return nil, errors.New("a digest of the wrong size")
 	}
@@ -83,6 +92,20 @@ func Prove(delivery *wire.Delivery, consortium []byte, destination string) (*Par
 	}
 	p.digests = append(p.digests, delivery.Later...)
 	return p, nil
+}
+
+// oldBatchStart is how every batch of format 1 begins: with its version.
+var oldBatchStart = []byte{1 << 3, limits.FirstVersion}
+
+// soundSize refuses an empty batch because thousands of them would make the whole payload too dense to decode.
+func soundSize(format uint32, batch []byte) bool {
+	switch {
+	case format < 3:
+		return len(batch) <= limits.LargestBatch
+	case bytes.HasPrefix(batch, oldBatchStart):
+		return len(batch) <= limits.LargestOldBatch
+	}
+	return len(batch) > 0 && len(batch) <= limits.LargestBatch
 }
 
 // Urgent reports whether any batch of an unpacked parcel is. That is only its sender's word.

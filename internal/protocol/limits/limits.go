@@ -86,6 +86,8 @@ const (
 	CheckpointBlocks = 2000                 // at most this many blocks lie between two checkpoints
 	BatchBytes       = 1 << 20              // a batch is closed once it passes this
 	LargestBatch     = BatchBytes + 256<<10 // so no batch is larger than this
+	LargestOldBatch  = 3 << 20              // format 1 did not count all of a batch, and delivered up to this
+	HeadBytes        = 256                  // the leaf that names a stream's last batch
 	// A stream is jammed when this many batches, or this much beyond its window, are unacknowledged. Next to nothing is added then.
 	JamBatches = 8192
 	JamBytes   = 16 << 20

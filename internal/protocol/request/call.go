@@ -37,6 +37,28 @@ type Call struct {
 
 // ParseCall reads an encoded SignedCall, and keeps the slice. Arguments are left to the contract to judge.
 func ParseCall(consortium, raw []byte) (*Call, error) {
+	call, err := ParseLoggedCall(consortium, raw)
+	if err == nil {
+		err = CheckCurrent(call.Call)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return call, nil
+}
+
+// CheckCurrent refuses a call of format 1. The program that made it cannot read today's outcomes, so it would take a
+// commit for a failure.
+func CheckCurrent(call *wire.Call) error {
+	if call.Version > limits.FirstVersion {
+		return nil
+	}
+	return fmt.Errorf("the call is of format 1, which is no longer accepted: with an upgraded program, check the status of id %s, "+
+		"and unless it has an outcome, prepare the call again with the same id", call.Id)
+}
+
+// ParseLoggedCall is ParseCall for a block from before format 3, which may have run a call of format 1.
+func ParseLoggedCall(consortium, raw []byte) (*Call, error) {
 	var signed wire.SignedCall
 	if err := OpenEnvelope("call", raw, limits.RequestBytes, &signed); err != nil {
 		return nil, err

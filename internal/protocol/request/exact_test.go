@@ -58,7 +58,7 @@ func TestNothingHidesInAnyBody(t *testing.T) {
 }
 
 func TestOtherEncodersMayReorderFieldsAndWriteZeros(t *testing.T) {
-	versionLast := slices.Concat([]byte{0x48, 0, 0x40, 0}, encoded(call())[2:], []byte{0x08, 1})
+	versionLast := slices.Concat([]byte{0x48, 0, 0x40, 0}, encoded(call())[2:], []byte{0x08, 2})
 	if got, err := request.OpenCall(consortium, versionLast); err != nil || !proto.Equal(got, call()) {
 		t.Errorf("got %v, %v", got, err)
 	}

@@ -31,7 +31,7 @@ func must[T any](value T, err error) T {
 
 func call() *wire.Call {
 	return &wire.Call{
-		Version: 1, Consortium: consortium, Method: "cash/bank.pay", Args: []byte("{}"),
+		Version: limits.Version, Consortium: consortium, Method: "cash/bank.pay", Args: []byte("{}"),
 		Signers: []string{"alice", "bob"}, Id: "d1", ExpiresMs: 1,
 	}
 }

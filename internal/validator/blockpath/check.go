@@ -1,6 +1,7 @@
 package blockpath
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -84,6 +85,9 @@ func (m *Machine) checkStream(s streamCheck, wary bool) (last *arrival) {
 func (m *Machine) checkDelivery(d *wire.Delivery, s streamCheck) (findings, error) {
 	found, validators, executed, held := findings{validators: s.validators}, s.validators, s.executed, s.held
 	for _, handover := range d.GetHandovers()[:min(len(d.GetHandovers()), deliveryHandovers)] {
+		if len(handover.GetHeader()) > limits.HeaderBytes {
+			return found, errors.New("a larger handover than any sound ledger signs")
+		}
 		header, err := certify.ParseHeader(m.Consortium, validators.GetLedger(), handover.GetHeader())
 		if err != nil {
 			return found, err

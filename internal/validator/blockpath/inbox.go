@@ -116,7 +116,9 @@ func (in *inbox) extend(after uint64, batches []batch, proof evidence) {
 func (in *inbox) delivery(after progress, budget int) (*wire.Delivery, progress) {
 	end := progress{max(after.sequence, in.executed.Received), in.validators.GetEpoch()}
 	d := &wire.Delivery{Handovers: slices.Clone(in.handovers)}
-	if end.sequence < in.held().sequence && !in.early() {
+	if len(d.Handovers) > deliveryHandovers { // The rest might not fit, and the batches wait for them.
+		d.Handovers, end.epoch = d.Handovers[:deliveryHandovers], in.received().epoch+deliveryHandovers
+	} else if end.sequence < in.held().sequence && !in.early() {
 		d.Certificate, d.Head, d.First = in.evidence.certificate, in.evidence.head, end.sequence+1
 		for _, b := range in.batches[end.sequence-in.executed.Received:] {
 			if budget -= len(b.bytes); budget >= 0 {
