@@ -112,6 +112,9 @@ func (d *Draft) Missing() []string {
 
 // Sign adds one party's signature. Once all have signed, whoever has the draft can submit its first attempt.
 func (d *Draft) Sign(signer Signer) error {
+	if err := request.CheckCurrent(d.call); err != nil {
+		return err
+	}
 	i, err := d.place(signer)
 	if err != nil {
 		return err

@@ -260,9 +260,8 @@ func TestIDsOfFormatOneAreKept(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for range 2 {
-		w.sendSigned(drafted, signed, wire.Status_STATUS_COMMITTED)
-		w.idle(10_000)
+	if w.block(w.ledger("a"), &wire.Payload{Calls: [][]byte{signed}}); w.outcomes[drafted] != nil {
+		t.Errorf("a call of format 1 got %v", w.outcomes[drafted])
 	}
-	w.wantPaid(3)
+	w.wantPaid(2)
 }

@@ -27,10 +27,16 @@ func splitIDKey(key string) (submitter, id string) {
 }
 
 // forgettable returns the date of an id that may be forgotten. One from the time of format 1 is kept, because a draft of
-// that time may still be waiting for signatures under a UUIDv7 that is days old.
+// that time may be prepared again under a UUIDv7 that is days old.
 func (l *Ledger) forgettable(id string) (dateMs int64, ok bool) {
 	dateMs, ok = request.IDDate(id)
 	return dateMs, ok && dateMs > max(l.retention.LostMs, l.retention.UpgradedMs)
+}
+
+// mayBeForgotten reports whether the submitter has had an id of this date or a later one forgotten.
+func (l *Ledger) mayBeForgotten(submitter, id string) bool {
+	dateMs, ok := l.forgettable(id)
+	return ok && dateMs <= l.party(submitter).GetForgottenMs()
 }
 
 // tooOld reports whether an id of which nothing is remembered may have run all the same.
@@ -40,9 +46,10 @@ func (l *Ledger) tooOld(call *request.Call) bool {
 		return true
 	}
 	if dateMs, ok := l.forgettable(call.Id); ok {
-		return dateMs <= l.party(call.Signers[0]).GetForgottenMs() || dateMs+limits.IDGraceMs <= r.HorizonMs
+		return l.mayBeForgotten(call.Signers[0], call.Id) || dateMs+limits.IDGraceMs <= r.HorizonMs
 	}
 	dateMs, dated := request.IDDate(call.Id)
+	// Only a block of format 2 has calls of format 1.
 	oldDraft := call.Version == limits.FirstVersion && call.ExpiresMs <= dateMs+limits.LifetimeMs
 	return dated && dateMs <= r.LostMs && !oldDraft
 }

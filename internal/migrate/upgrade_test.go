@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -206,7 +207,7 @@ func TestOldSnapshotAndOldBackupGiveAValidatorItsState(t *testing.T) {
 	})
 }
 
-func TestOldDraftsAndProposalsStillWork(t *testing.T) {
+func TestDraftsOfFormatOneAreRefusedAndItsProposalsStillWork(t *testing.T) {
 	n := open(t, "simplex")
 	consortium := n.folder.Genesis.ID
 	unsigned, err := client.ParseDraft(consortium, read(t, n.dir, "papers", "unsigned.call"))
@@ -215,6 +216,9 @@ func TestOldDraftsAndProposalsStillWork(t *testing.T) {
 	must(t, err)
 	if got := fmt.Sprint(unsigned.Missing(), signed.Missing()); got != "[alice bob] [alice]" {
 		t.Errorf("the drafts lack the signatures of %s", got)
+	}
+	if err := unsigned.Sign(n.signer("bob")); err == nil {
+		t.Error("a draft that can never run has been signed")
 	}
 	// The ledgers' clocks are never past the draft's last day.
 	late := max(time.Since(time.UnixMilli(signed.Call().ExpiresMs).Add(-24*time.Hour)), 0)
@@ -225,6 +229,10 @@ func TestOldDraftsAndProposalsStillWork(t *testing.T) {
 	n.signing(n.of("")...)
 	c := n.connect()
 	_, err = c.Do(n.ctx, client.Call{Draft: signed, Signers: []client.Signer{n.signer("alice")}, Patience: patience})
+	if err == nil || !strings.Contains(err.Error(), "same id") {
+		t.Errorf("the draft got %v", err)
+	}
+	_, err = c.Do(n.ctx, n.call(payment{"a", "b", signed.Call().Id, 4}))
 	must(t, err)
 
 	for file, approvals := range map[string]int{"unapproved.proposal": 0, "approved.proposal": limits.Seats} {

@@ -176,6 +176,10 @@ export class Draft implements Required<Terms> {
 
   /** Adds one party's signature. Once all have signed, whoever has the draft can submit its first attempt. */
   async sign(signer: Signer): Promise<void> {
+    if (this.#call.version < limits.version) {
+      const advice = `check the status of id ${this.id}, and unless it has an outcome, prepare the call again with the same id`;
+      throw noVerdict(invalid(`the call is of format 1, which is no longer accepted: ${advice}`));
+    }
     return this.signBy(signAlone, signer);
   }
 
