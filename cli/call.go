@@ -127,8 +127,9 @@ func (d *delivery) submit(ctx context.Context, s *session, call client.Call) err
 	outcome, err := pending.Saved(ctx)
 	view := viewOutcome(pending.ID(), outcome, err)
 	if err == nil && !d.saved && !view.Applied && view.Outcome == committed {
-		if _, appliedErr := pending.Applied(ctx); appliedErr == nil {
-			view.Applied = true
+		_, appliedErr := pending.Applied(ctx)
+		if view.Applied = appliedErr == nil; !view.Applied {
+			fmt.Fprintf(s.notes, "The call has committed, but is not known to be applied: %v\n", appliedErr)
 		}
 	}
 	switch {

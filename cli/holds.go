@@ -96,6 +96,9 @@ The root releases these holds by itself when it can be reached again. If it has 
 		var all []*watch.Doubt
 		var unanswered []error
 		for _, ledger := range ledgers {
+			if ledger == root {
+				continue // A root is never in doubt about its own trees, and it may well be gone.
+			}
 			doubts, err := watch.InDoubt(ctx, s.Client, asker, ledger, root, age)
 			all, unanswered = append(all, doubts...), append(unanswered, err)
 		}

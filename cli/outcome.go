@@ -39,6 +39,8 @@ type outcomeView struct {
 	// Brief is set if the ledger gave only the status and the height.
 	Brief           bool   `json:"brief,omitempty"`
 	ContractVersion uint32 `json:"contract_version,omitempty"`
+	// DroppedBy names the ledgers that will never apply this commit, because they have settled it as an abort.
+	DroppedBy []string `json:"dropped_by,omitempty"`
 	// Standing is the other call that has the id, with the code id_reused.
 	Standing *standingView `json:"standing,omitempty"`
 
@@ -91,7 +93,7 @@ func viewOutcome(id string, outcome *client.Outcome, err error) outcomeView {
 		return view
 	}
 	view.Call, view.Signers, view.Attempts = outcome.Method, outcome.Signers, int(outcome.Attempt)
-	view.Result, view.Applied = outcome.Result, outcome.Applied
+	view.Result, view.Applied, view.DroppedBy = outcome.Result, outcome.Applied, outcome.DroppedBy
 	view.Height, view.StartedMs, view.DecidedMs = outcome.Height, outcome.StartedMs, outcome.DecidedMs
 	view.Brief, view.ContractVersion = outcome.Brief, outcome.ContractVersion
 	if standing := outcome.Standing; standing != nil {
@@ -129,6 +131,8 @@ func (v outcomeView) show(out io.Writer) error {
 	switch {
 	case v.Outcome == rehearsed:
 		table.row("Outcome", "would commit; this was a dry run, and nothing changed")
+	case len(v.DroppedBy) > 0:
+		table.row("Outcome", "committed, but SPLIT: it was settled as an abort on "+strings.Join(v.DroppedBy, ", "))
 	case v.Outcome == committed && v.Applied:
 		table.row("Outcome", "committed, and applied on every ledger")
 	case v.Outcome == committed:

@@ -34,6 +34,7 @@ var errNoChange = errors.New("there is nothing to change")
 type standing struct {
 	*wire.Inspection
 	session *session
+	ctx     context.Context
 }
 
 func (now standing) member(name string) *wire.Member {
@@ -251,29 +252,6 @@ func (app App) proposeExpulsion() *cobra.Command {
 			}
 			proposal.Change = &wire.Proposal_Expulsion{Expulsion: args[0]}
 			return err
-		})
-}
-
-func (app App) proposeSettlement() *cobra.Command {
-	return app.proposal("settle LEDGER ROOT SERIAL commit|abort",
-		"Decide one tree of an expelled root, by the serial that holds shows",
-		"settle cash freight 7265a1c09be4f3bd abort --out settle.proposal", 3,
-		func(proposal *wire.Proposal, args []string, now standing) error {
-			root, err := now.peer(args[0])
-			serial, serialErr := strconv.ParseUint(args[1], 16, 64)
-			switch {
-			case err != nil:
-				return err
-			case serialErr != nil || len(args[1]) != len(serialText(serial)):
-				return usageError("the serial is %.80q, not the 16 hexadecimal digits that holds shows", args[1])
-			case args[2] != "commit" && args[2] != "abort":
-				return usageError("the decision is %.80q, not commit or abort", args[2])
-			case !root.Expelled:
-				return fmt.Errorf("%s has not expelled %s, so only %[2]s can decide its trees", now.Ledger, args[0])
-			}
-			settlement := &wire.Settlement{Root: args[0], Serial: serial, Commit: args[2] == "commit"}
-			proposal.Change = &wire.Proposal_Settlement{Settlement: settlement}
-			return nil
 		})
 }
 

@@ -85,13 +85,14 @@ func (app App) verifyCommand() *cobra.Command {
 	var trustFile string
 	command := &cobra.Command{
 		Use:   "verify FILE",
-		Short: "Check receipts with no connection, and show what they prove",
-		Long: `Check receipts with no connection, and show what they prove. FILE has one receipt on each line.
+		Short: "Check receipts, and show what they prove",
+		Long: `Check receipts, and show what they prove. FILE has one receipt on each line.
 
 The exit code is 0 if every receipt is genuine, even one that proves a rejection.
 
 A checkpoint knows which validators have retired, and a network folder keeps one. It accepts a receipt that was saved
-before they did only once that has been renewed. The genesis accepts it as it is, on the word of those validators.`,
+before they did only with its anchor. That is fetched from the ledger, unless the receipt has been renewed. No other
+receipt needs a connection. The genesis accepts any receipt as it is, on the word of the validators that signed it.`,
 		Example: app.examples("verify sale-17.json", "verify outcomes.jsonl --trust genesis.pb"),
 		Args:    cobra.ExactArgs(1),
 	}
@@ -99,23 +100,25 @@ before they did only once that has been renewed. The genesis accepts it as it is
 	asJSON, target := jsonFlag(command), app.targetFlags(command)
 	command.MarkFlagsMutuallyExclusive("trust", "network", "profile")
 	command.RunE = func(command *cobra.Command, args []string) error {
-		verify := func(trust *receipt.Trust) error {
-			check := &fileCheck{given: trust.Clone(), learning: trust, out: command.OutOrStdout(), asJSON: *asJSON}
-			err := readReceipts(args[0], check.verify)
-			if check.unanchored > 0 {
+		show := func(view statementView) error { return view.print(command.OutOrStdout(), *asJSON) }
+		verify := func(ctx context.Context, c *client.Client) error {
+			unanchored, err := verifyFile(ctx, c, args[0], show)
+			if unanchored > 0 {
 				fmt.Fprintf(command.ErrOrStderr(), "%d of these receipts rest on keys that others in the file show to have retired. "+
-					"To rule out that they were signed since, use `%s renew`.\n", check.unanchored, app.Name)
+					"To rule out that they were signed since, use `%s renew`.\n", unanchored, app.Name)
 			}
 			return err
 		}
 		if trustFile == "" {
-			return target.run(func(_ context.Context, s *session, _ []string) error { return verify(s.Trust()) })(command, args)
+			return target.run(func(ctx context.Context, s *session, _ []string) error { return verify(ctx, s.Client) })(command, args)
 		}
 		trust, err := receipt.Load(trustFile)
 		if err != nil {
 			return err
 		}
-		return verify(trust)
+		c := client.New(client.Config{Trust: trust})
+		defer c.Close()
+		return verify(command.Context(), c)
 	}
 	return command
 }
@@ -148,35 +151,41 @@ func readReceipts(path string, each func(*wire.Receipt) error) error {
 	}
 }
 
-// fileCheck verifies the receipts of one file. It learns handovers from them, but demands an anchor only where the trust
-// that it was given does, so that genuine receipts pass in any order.
-type fileCheck struct {
-	given, learning *receipt.Trust
-	out             io.Writer
-	asJSON          bool
-	unanchored      int
-}
-
-func (c *fileCheck) verify(evidence *wire.Receipt) error {
-	statement, err := c.learning.Verify(evidence)
-	if errors.Is(err, receipt.ErrUnanchored) {
-		if statement, err = c.given.Clone().Verify(evidence); err == nil {
-			c.unanchored++
+// verifyFile shows what the receipts of a file prove. It learns handovers from them, but demands an anchor only where the
+// trust that it began with does, so that genuine receipts pass in any order. It counts those that pass only for that reason.
+func verifyFile(ctx context.Context, c *client.Client, path string, show func(statementView) error) (unanchored int, _ error) {
+	given, renewer := c.Trust().Clone(), c.NewRenewer()
+	verify := func(evidence *wire.Receipt) (receipt.Statement, error) {
+		statement, err := c.Trust().Verify(evidence)
+		if !errors.Is(err, receipt.ErrUnanchored) {
+			return statement, err
 		}
+		if statement, err = given.Clone().Verify(evidence); err == nil {
+			unanchored++
+			return statement, nil
+		}
+		if failure := renewer.Renew(ctx, evidence); failure != nil {
+			return statement, fmt.Errorf("%w\nThe anchor could not be fetched: %v", err, failure) //nolint:errorlint // It is no call's outcome.
+		}
+		return c.Trust().Verify(evidence)
 	}
-	if err != nil {
-		return err
-	}
-	views := viewStatement(statement)
-	if len(views) == 0 {
-		return errors.New("the receipt is genuine, but is of no outcome or event")
-	}
-	for _, view := range views {
-		if err := view.print(c.out, c.asJSON); err != nil {
+	err := readReceipts(path, func(evidence *wire.Receipt) error {
+		statement, err := verify(evidence)
+		if err != nil {
 			return err
 		}
-	}
-	return nil
+		views := viewStatement(statement)
+		if len(views) == 0 {
+			return errors.New("the receipt is genuine, but is of no outcome or event")
+		}
+		for _, view := range views {
+			if err := show(view); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return unanchored, err
 }
 
 func (app App) checkpointCommand() *cobra.Command {

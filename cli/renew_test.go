@@ -10,7 +10,8 @@ func testRenewal(u user, file, genesis string) {
 	lines := strings.SplitAfter(read(u.T, file), "\n")
 	backwards := write(u.T, file+".backwards", lines[1]+lines[0])
 	u.run("verify %s --trust %s", backwards, genesis).says("call early of bob", "1 of these receipts", "wallets renew")
-	u.try("verify %s", file).exits(1).says("line 1", "has no anchor", "calltree renew")
+	u.run("verify %s", file).says("call early of bob", "call late of bob").omits("renew")
+	testVerifyingWithNoValidators(u, file)
 
 	u.run("renew %s %s.new", file, file).says("1 of 2 receipts gained an anchor")
 	u.run("verify %s.new", file).says("call early of bob", "call late of bob")
@@ -24,4 +25,12 @@ func testRenewal(u user, file, genesis string) {
 	if got := strings.SplitAfter(read(u.T, mixed+".new"), "\n"); !slices.Equal(got, want) {
 		u.Errorf("got %q, want %q", got, want)
 	}
+}
+
+// testVerifyingWithNoValidators takes a file whose first receipt needs an anchor.
+func testVerifyingWithNoValidators(u user, file string) {
+	u.run("devnet kill east all")
+	u.try("verify %s", file).exits(1).says("line 1", "has no anchor", "could not be fetched")
+	u.run("devnet recover east")
+	u.awaitHealth()
 }

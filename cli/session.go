@@ -160,7 +160,7 @@ func (s *session) standing(ctx context.Context, ledger string) (standing, error)
 	}
 	s.Refresh(ctx)
 	charter, err := watch.Charter(ctx, s.Client, asker, ledger)
-	return standing{charter, s}, err
+	return standing{charter, s, ctx}, err
 }
 
 // inspect finds an up-to-date validator of the ledger that a name begins with, and returns who asked it.

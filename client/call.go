@@ -131,6 +131,9 @@ func (c *Client) newFlight(call Call) (*flight, error) {
 		}
 	}
 	f.current = f.draft.call.DryRun || call.Draft == nil && call.ID == ""
+	if f.draft.call.DryRun {
+		f.dryNonce = newNonce()
+	}
 	f.keys, f.paths = make([]crypto.Signer, len(f.draft.call.Signers)), make([][]byte, len(f.draft.call.Signers))
 	for _, signer := range call.Signers {
 		seat, err := f.draft.place(signer)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -16,6 +17,8 @@ const (
 	flightsPerLedger = 500_000
 	// signedTogether is how many calls one goroutine signs.
 	signedTogether = 4096
+	// A call whose signer has taken stallAfter makes way for its submitter's others.
+	stallAfter = time.Second
 	// overloadPause is the time to retry in a refusal of the client's own.
 	overloadPause = 500 * time.Millisecond
 )
@@ -25,6 +28,8 @@ type calls struct {
 	route   *route
 	flights map[flightKey]*flight
 	resting map[*flight]struct{}
+	// slow has the flights that wait for a key which is not in memory, and since when.
+	slow    map[*flight]time.Time
 	lanes   map[string]*lane
 	outages outages
 	toSign  []*flight
@@ -35,6 +40,7 @@ func newCalls(r *route) calls {
 		route:   r,
 		flights: map[flightKey]*flight{},
 		resting: map[*flight]struct{}{},
+		slow:    map[*flight]time.Time{},
 		lanes:   map[string]*lane{},
 		outages: outages{},
 	}
@@ -98,27 +104,36 @@ func (c *calls) overloaded() *Error {
 }
 
 // sign works off the loop, since a key may be in an HSM.
-func (c *calls) sign() {
+func (c *calls) sign(now time.Time) {
+	for _, f := range c.toSign {
+		if slices.ContainsFunc(f.keys, mayBeSlow) {
+			c.slow[f] = now
+		}
+	}
 	for batch := range slices.Chunk(c.toSign, signedTogether) {
-		go func() {
-			envelopes := signAttempts(batch)
+		go signAttempts(batch, func(done []*envelope) {
 			c.route.loop.Rush(func(now time.Time) {
-				for i, f := range batch {
-					c.send(now, f, envelopes[i].signed, cmp.Or(envelopes[i].errs...))
+				for _, e := range done {
+					c.send(now, e.flight, e.signed, cmp.Or(e.errs...))
 				}
 			})
-		}()
+		})
 	}
 	c.toSign = nil
 }
 
 func (c *calls) send(now time.Time, f *flight, signed []byte, err error) {
-	if err != nil {
-		f.end(nil, refused(CodeSigner, "", err))
-		return
+	switch {
+	case f.stage == ended:
+	case err != nil:
+		f.abandon(CodeSigner, err)
+	default:
+		if f.dryNonce != nil {
+			signed = request.WithNonce(signed, f.dryNonce)
+		}
+		f.attempt, f.signed = f.attempt+1, signed
+		f.send(now, signed)
 	}
-	f.attempt, f.signed = f.attempt+1, signed
-	f.send(now, signed)
 }
 
 func (c *calls) decided(now time.Time, statement receipt.Statement) {
@@ -126,17 +141,19 @@ func (c *calls) decided(now time.Time, statement receipt.Statement) {
 	if len(outcome.Signers) == 0 {
 		return
 	}
-	for _, dryRun := range []bool{false, true} {
-		if f := c.flights[flightKey{outcome.Signers[0], outcome.Id, dryRun}]; f != nil {
-			f.decided(now, &Outcome{Outcome: outcome, Statement: statement, openingKey: f.draft.openingKey})
-			c.release(now, f.lane)
-		}
+	f := c.flights[flightKey{outcome.Signers[0], outcome.Id, string(outcome.Nonce)}]
+	if f == nil {
+		f = c.flights[flightKey{outcome.Signers[0], outcome.Id, ""}]
+	}
+	if f != nil {
+		f.decided(now, &Outcome{Outcome: outcome, Statement: statement, openingKey: f.draft.openingKey})
+		c.release(now, f.lane)
 	}
 }
 
 func (c *calls) applied(applied *wire.Applied) {
-	if f := c.flights[flightKey{applied.Submitter, applied.Id, false}]; f != nil && f.stage == applying {
-		f.end(f.outcome, nil)
+	if f := c.flights[flightKey{applied.Submitter, applied.Id, ""}]; f != nil && f.stage == applying {
+		f.finish(applied.DroppedBy)
 	}
 }
 
@@ -165,6 +182,14 @@ func (c *calls) sweep(now time.Time) {
 			c.admit(now, f)
 		}
 	}
+	for f, since := range c.slow {
+		switch waited := now.Sub(since); {
+		case waited > DefaultPatience && !f.patientAt(now):
+			f.abandon(CodeSigner, errSignerSilent)
+		case waited > stallAfter:
+			f.enter(stalled)
+		}
+	}
 	for _, l := range c.lanes {
 		c.release(now, l)
 	}
@@ -172,8 +197,8 @@ func (c *calls) sweep(now time.Time) {
 
 func (c *calls) close() {
 	for _, f := range c.flights {
-		if f.stage == deciding || f.stage == applying || f.outcome != nil && !f.current {
-			f.end(nil, unknown(CodePending, c.route.ledger, c.route.explain(errClosed)))
+		if f.mayHaveCommitted() {
+			f.abandon(contract.Unavailable, errClosed)
 		} else {
 			f.giveUp(time.Now(), refused(contract.Unavailable, c.route.ledger, errClosed))
 		}

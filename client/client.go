@@ -157,6 +157,6 @@ func (r *route) sign(now time.Time) {
 		return
 	}
 	r.courier.Depart(now)
-	r.calls.sign()
+	r.calls.sign(now)
 	r.queries.sign(now)
 }

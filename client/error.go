@@ -36,6 +36,9 @@ const (
 	CodeTooOld = "too_old"
 	// CodeIDReused means that the submitter has used the id for another call. See Outcome.Standing for what became of that.
 	CodeIDReused = request.IDReused
+	// CodeSplit ends the wait for a commit that some ledger will never apply, because it has expelled the root and settled
+	// the tree as an abort. The commit stands on the other ledgers.
+	CodeSplit = "split"
 	// CodeNoDetail is the code of a rejection or a refusal so old that its ledger keeps only its status and height.
 	CodeNoDetail = "no_detail"
 	// CodePruned rejects a cursor that is older than what the validators keep.

@@ -45,7 +45,7 @@ func (l liar) Session(_ context.Context, stream *connect.BidiStream[wire.SubmitR
 }
 
 func (d *door) lie(answer func(*wire.Item) *wire.Update) {
-	d.ValidatorServiceHandler = liar{d.server, answer}
+	d.become(liar{d.server, answer})
 }
 
 // forgery is a rejection of a call, under a certificate that is given.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"harbourline.example/calltree/client/internal/courier"
@@ -22,11 +23,8 @@ const (
 	backoffCap   = time.Second
 )
 
-// flightKey keeps a dry run, which the ledger does not remember, apart from the real call.
-type flightKey struct {
-	submitter, id string
-	dryRun        bool
-}
+// flightKey keeps each dry run, by its nonce, apart from the real call and from other dry runs of it.
+type flightKey struct{ submitter, id, nonce string }
 
 // stage is where a flight is. A refusal takes it from deciding back to resting.
 type stage uint8
@@ -35,6 +33,7 @@ const (
 	resting  stage = iota // until retryAt, and until the ledger that it missed is back
 	held                  // until its submitter's window has room
 	signing               // on another goroutine
+	stalled               // still signing, but no longer in its submitter's window
 	deciding              // with the courier
 	applying              // committed, and still with the courier
 	ended
@@ -49,6 +48,9 @@ const (
 // A refusal is the one outcome that a later one replaces. If the id may have been used before, by a program that has
 // since restarted, a liar can show a true refusal although a later attempt committed. So before such a flight ends as
 // refused, it sends its attempt once more with a nonce, which only a fresh repeat of the refusal can show.
+//
+// The ledger does not remember a dry run, so any outcome of one may be that of an earlier run. All its attempts therefore
+// carry a nonce, and only an outcome that shows it counts.
 type flight struct {
 	calls   *calls
 	lane    *lane
@@ -65,16 +67,18 @@ type flight struct {
 	// refusal must show, if anything.
 	current bool
 	nonce   []byte
-	errand  *courier.Errand
-	outcome *Outcome // the last refusal, or the commit
-	retryAt time.Time
+	// dryNonce is only in a dry run.
+	dryNonce []byte
+	errand   *courier.Errand
+	outcome  *Outcome // the last refusal, or the commit
+	retryAt  time.Time
 	// missing is the ledger that the last attempt found unavailable.
 	missing  string
 	missedAt time.Time
 }
 
 func (f *flight) key() flightKey {
-	return flightKey{f.draft.call.Signers[0], f.draft.call.Id, f.draft.call.DryRun}
+	return flightKey{f.draft.call.Signers[0], f.draft.call.Id, string(f.dryNonce)}
 }
 
 // patientAt reports whether any submission would still have an attempt begun at a time.
@@ -96,9 +100,9 @@ func (f *flight) decided(now time.Time, outcome *Outcome) {
 	if string(outcome.Intent) != string(f.intent[:]) || outcome.ExpiresMs < f.draft.call.ExpiresMs {
 		return
 	}
-	if f.stage == applying && outcome.Applied {
+	if f.stage == applying && f.finishedBy(outcome) {
 		f.calls.route.courier.Progress(now, f.errand, 0)
-		f.end(f.outcome, nil)
+		f.finish(outcome.DroppedBy)
 	}
 	stale := outcome.Attempt < f.attempt || f.nonce != nil && !bytes.Equal(outcome.Nonce, f.nonce)
 	if f.stage != deciding || outcome.Status == wire.Status_STATUS_REFUSED && stale {
@@ -132,9 +136,25 @@ func (f *flight) save() {
 	for _, waiter := range f.waiters {
 		waiter.saved(f.outcome, nil)
 	}
-	if f.outcome.Applied || f.outcome.Status == wire.Status_STATUS_REHEARSED {
-		f.end(f.outcome, nil)
+	if f.finishedBy(f.outcome) || f.outcome.Status == wire.Status_STATUS_REHEARSED {
+		f.finish(f.outcome.DroppedBy)
 	}
+}
+
+// finishedBy reports whether an outcome shows that there is nothing more to wait for after the commit. A ledger forgets an
+// id only once every participant has acknowledged its commit.
+func (f *flight) finishedBy(outcome *Outcome) bool {
+	forgotten := outcome.Status == wire.Status_STATUS_TOO_OLD && outcome.Statement.Header().Height > f.outcome.Statement.Header().Height
+	return outcome.Applied || forgotten || len(outcome.DroppedBy) > 0
+}
+
+func (f *flight) finish(droppedBy []string) {
+	var split *Error
+	if len(droppedBy) > 0 {
+		cause := fmt.Errorf("the call committed, but was settled as an abort on %s", strings.Join(droppedBy, ", "))
+		split = unknown(CodeSplit, droppedBy[0], cause)
+	}
+	f.end(f.outcome, split)
 }
 
 func (f *flight) retry(now time.Time, refusal *Error) {
@@ -165,11 +185,29 @@ func (f *flight) giveUp(now time.Time, unsent *Error) {
 	case f.current:
 		f.end(f.outcome, f.outcome.failure())
 	default:
-		f.nonce = make([]byte, limits.CallNonceBytes)
-		cryptorand.Read(f.nonce)
+		f.nonce = newNonce()
 		f.enter(resting)
 		f.send(now, request.WithNonce(f.signed, f.nonce))
 	}
+}
+
+// abandon ends a flight that can go no further. It is refused only if no attempt can have committed.
+func (f *flight) abandon(code string, cause error) {
+	if f.mayHaveCommitted() {
+		f.end(nil, unknown(CodePending, f.calls.route.ledger, f.calls.route.explain(cause)))
+	} else {
+		f.end(nil, refused(code, "", cause))
+	}
+}
+
+func (f *flight) mayHaveCommitted() bool {
+	return f.stage == deciding || f.stage == applying || f.outcome != nil && !f.current
+}
+
+func newNonce() []byte {
+	nonce := make([]byte, limits.CallNonceBytes)
+	cryptorand.Read(nonce)
+	return nonce
 }
 
 func (f *flight) send(now time.Time, signed []byte) {
@@ -191,6 +229,9 @@ func (f *flight) enter(next stage) {
 	}
 	if f.stage == resting {
 		delete(f.calls.resting, f)
+	}
+	if next != stalled {
+		delete(f.calls.slow, f)
 	}
 	if f.stage = next; next == resting {
 		f.calls.resting[f] = struct{}{}

@@ -49,7 +49,7 @@ func TestHistoryResumesWithoutGapsOrRepeatsDespiteLiars(t *testing.T) {
 	t.Parallel()
 	s := newScript(t)
 	for _, d := range s.doors[:2] {
-		d.ValidatorServiceHandler = censor{d.server}
+		d.become(censor{d.server})
 	}
 	c := s.client()
 	for _, call := range []client.Call{pay("a", alice), pay("b", bob), pay("a", alice), pay("ba", bob, alice)} {
@@ -151,7 +151,7 @@ func TestACursorThatIsNotOfThisHistoryIsRejected(t *testing.T) {
 	t.Parallel()
 	s, other := newScript(t), newScript(t)
 	for _, d := range s.doors[:2] {
-		d.ValidatorServiceHandler = censor{d.server}
+		d.become(censor{d.server})
 	}
 	c, elsewhere := s.client(), other.client()
 	for _, id := range []string{"a", "b"} {
@@ -207,7 +207,7 @@ func TestAFollowerIsSentEachEntryOnceAndStillMissesNoneToLiars(t *testing.T) {
 	var armed, never atomic.Bool
 	var pages, counts atomic.Int64
 	for seat, d := range s.doors {
-		d.ValidatorServiceHandler = skimmer{d.server, map[bool]*atomic.Bool{true: &armed, false: &never}[seat < 2], &pages, &counts}
+		d.become(skimmer{d.server, map[bool]*atomic.Bool{true: &armed, false: &never}[seat < 2], &pages, &counts})
 	}
 	seen := 0
 	publish := func() {

@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
@@ -67,7 +69,7 @@ func newQueries(r *route) queries {
 	return queries{route: r, signing: map[*batch]struct{}{}, inquiries: map[identity.Digest]*inquiry{}}
 }
 
-func (qs *queries) busy() bool     { return len(qs.resting) > 0 }
+func (qs *queries) busy() bool     { return len(qs.resting)+len(qs.signing) > 0 }
 func (qs *queries) unsigned() bool { return len(qs.toSign) > 0 }
 
 // add never lets a question travel under another's key, even one that goes by the same name. A call's status travels
@@ -96,6 +98,9 @@ func (qs *queries) sign(now time.Time) {
 		go func() {
 			digest, item, err := b.sign(qs.route.consortium, qs.route.ledger, now)
 			qs.route.loop.Rush(func(now time.Time) {
+				if _, wanted := qs.signing[&b]; !wanted {
+					return
+				}
 				delete(qs.signing, &b)
 				if err != nil {
 					failAll(b.questions, refused(CodeSigner, "", err))
@@ -160,6 +165,12 @@ func (qs *queries) answered(now time.Time, statement receipt.Statement) {
 		in.postpone(now, faultError(answer.Fault))
 		return
 	}
+	if answer.Fault.GetCause() == string(reason.ProposalEarly) {
+		// It is the one answer that a later one replaces, so a liar may be showing it although the decree has been enacted since.
+		cause := fmt.Errorf("as of block %d, %s; submit it again after that", statement.Header().Height, answer.Fault.Reason)
+		in.fail(unknown(answer.Fault.Code, qs.route.ledger, cause))
+		return
+	}
 	if answer.Fault != nil {
 		in.fail(faultError(answer.Fault))
 		return
@@ -208,11 +219,21 @@ func (qs *queries) sweep(now time.Time) {
 		}
 		return due
 	})
+	for b := range qs.signing {
+		if !awaited(b.questions, now) {
+			delete(qs.signing, b)
+			failAll(b.questions, refused(CodeSigner, "", errSignerSilent))
+		}
+	}
 	for _, in := range qs.inquiries {
-		if !slices.ContainsFunc(in.questions, func(q *question) bool { return now.Before(q.until) }) {
+		if !awaited(in.questions, now) {
 			in.abandon(errNoAnswer)
 		}
 	}
+}
+
+func awaited(questions []*question, now time.Time) bool {
+	return slices.ContainsFunc(questions, func(q *question) bool { return now.Before(q.until) })
 }
 
 func (qs *queries) close() {

@@ -22,7 +22,7 @@ const anchorPatience = 10 * time.Second
 //
 // A receipt that cannot be renewed is left as it was, and the others are still tried. The error is then that of the first.
 func (c *Client) Renew(ctx context.Context, receipts ...*wire.Receipt) error {
-	r := renewal{client: c, reached: map[string]*Error{}, anchors: map[string][]byte{}}
+	r := c.NewRenewer()
 	var first *Error
 	var place, failures int
 	for i, saved := range receipts {
@@ -42,14 +42,28 @@ func (c *Client) Renew(ctx context.Context, receipts ...*wire.Receipt) error {
 	return first
 }
 
-// renewal asks once for each ledger's handovers, and once for each block's anchor.
-type renewal struct {
+// Renewer renews receipts one by one. It asks once for each ledger's handovers, and once for each block's anchor, so it is
+// for one task and not for the life of a program. It is not safe for concurrent use.
+type Renewer struct {
 	client  *Client
 	reached map[string]*Error
 	anchors map[string][]byte // by header
 }
 
-func (r *renewal) renew(ctx context.Context, saved *wire.Receipt) *Error {
+// NewRenewer returns a Renewer that has asked nothing yet.
+func (c *Client) NewRenewer() *Renewer {
+	return &Renewer{client: c, reached: map[string]*Error{}, anchors: map[string][]byte{}}
+}
+
+// Renew is Client.Renew for one receipt.
+func (r *Renewer) Renew(ctx context.Context, saved *wire.Receipt) error {
+	if err := r.renew(ctx, saved); err != nil {
+		return err
+	}
+	return nil
+}
+
+func (r *Renewer) renew(ctx context.Context, saved *wire.Receipt) *Error {
 	ledger, header, trust := saved.GetLedger(), saved.GetCertificate().GetHeader(), r.client.Trust()
 	if err := r.reach(ctx, ledger); err != nil {
 		return err
@@ -95,7 +109,7 @@ func (r *renewal) renew(ctx context.Context, saved *wire.Receipt) *Error {
 }
 
 // reach follows a ledger's handovers. It fails if no validator answers, since the epoch may then have ended unseen.
-func (r *renewal) reach(ctx context.Context, ledger string) *Error {
+func (r *Renewer) reach(ctx context.Context, ledger string) *Error {
 	err, tried := r.reached[ledger]
 	if tried {
 		return err

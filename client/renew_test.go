@@ -28,7 +28,7 @@ func TestRenewAnchorsWhatIsGenuineDespiteLiars(t *testing.T) {
 	t.Parallel()
 	s := newScript(t)
 	for _, d := range s.doors[:2] {
-		d.ValidatorServiceHandler = falseAnchors{d.server}
+		d.become(falseAnchors{d.server})
 	}
 	c, retired := s.client(), s.committee
 	var saved []*wire.Receipt

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/client"
@@ -67,13 +68,29 @@ type script struct {
 	overloadedQueries int
 }
 
-// door is one validator. What it does with requests, and what it says, can be changed before it is used.
+// door is one validator. What it does with requests can be changed before it is used, and what it says at any time.
 type door struct {
 	*script
 	server *api.Server
 	stop   func()
 	take   func([]pool.Request) (taken bool)
+	// The honest server answers whatever the role has no say in.
 	wireconnect.ValidatorServiceHandler
+	role atomic.Pointer[wireconnect.ValidatorServiceHandler]
+}
+
+func (d *door) become(role wireconnect.ValidatorServiceHandler) { d.role.Store(&role) }
+
+func (d *door) Session(ctx context.Context, stream *connect.BidiStream[wire.SubmitRequest, wire.Update]) error {
+	return (*d.role.Load()).Session(ctx, stream)
+}
+
+func (d *door) History(ctx context.Context, req *connect.Request[wire.HistoryRequest]) (*connect.Response[wire.HistoryResponse], error) {
+	return (*d.role.Load()).History(ctx, req)
+}
+
+func (d *door) Anchor(ctx context.Context, req *connect.Request[wire.AnchorRequest]) (*connect.Response[wire.AnchorResponse], error) {
+	return (*d.role.Load()).Anchor(ctx, req)
 }
 
 func newScript(t testing.TB) *script {
@@ -123,6 +140,7 @@ func (s *script) open(seat int, listener net.Listener) {
 	d := &door{script: s, take: s.order}
 	d.server = api.New(api.Config{Consortium: s.genesis.ID, Ledger: "cash", Verifier: certify.NewVerifier(), Backend: backend{d}})
 	d.ValidatorServiceHandler = d.server
+	d.become(d.server)
 	ctx, cancel := context.WithCancel(s.t.Context())
 	done, key := make(chan struct{}), s.committee.Keys[seat].Node
 	d.stop = func() { cancel(); <-done }
@@ -194,9 +212,17 @@ func (s *script) execute(r pool.Request) []*wire.Leaf {
 	s.attempts++
 	outcome := &wire.Outcome{Signers: call.Signers, Id: call.Id, Intent: call.Intent[:], Attempt: call.Attempt}
 	outcome.Fault, outcome.ExpiresMs = s.decide(call), call.ExpiresMs
-	s.outcomes[key] = outcome
+	if call.DryRun {
+		outcome.Nonce = call.Nonce
+	} else {
+		s.outcomes[key] = outcome
+	}
 	switch code := outcome.Fault.GetCode(); code {
 	case "":
+		if call.DryRun {
+			outcome.Status = wire.Status_STATUS_REHEARSED
+			break
+		}
 		outcome.Status, outcome.Result, outcome.Applied = wire.Status_STATUS_COMMITTED, call.Args, !s.slowApply
 		event := &wire.Event{Signers: call.Signers, Id: call.Id, Name: "paid"}
 		return []*wire.Leaf{outcomeLeaf(outcome), {Statement: &wire.Leaf_Event{Event: event}}}

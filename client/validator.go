@@ -111,6 +111,11 @@ func (v *Validator) Holds(ctx context.Context, signer Signer, key, root string) 
 	return all, nil
 }
 
+// Fate asks what became of a tree, named by its root and its serial. It needs no key, since only the ledgers in a tree know that.
+func (v *Validator) Fate(ctx context.Context, root string, serial uint64) (*wire.FateResponse, error) {
+	return unary(ctx, v, v.conn.Fate, &wire.FateRequest{Root: root, Serial: serial})
+}
+
 // Export yields every committed key, as contract/rest, in order and as of one height. It stops at yield's first error.
 // Only auditors and validators may ask.
 func (v *Validator) Export(ctx context.Context, signer Signer, yield func(key string, json []byte) error) error {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 
 	"harbourline.example/calltree/internal/durable"
 )
@@ -80,7 +81,8 @@ func ReadSecret(path, label string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if info.Mode().Perm()&0o077 != 0 {
+	// On Windows the mode says nothing about who may read a file.
+	if info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
 		return nil, fmt.Errorf("%s is open to other users; run: chmod 600 %[1]s", path)
 	}
 	return block.Bytes, nil

@@ -1475,7 +1475,7 @@ var File_calltree_v1_api_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"\x0f\n" +
+	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"\x0f\n" +
 	"\rHealthRequest\"\x9a\x03\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
@@ -1582,11 +1582,12 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"StateEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
-	"\x04json\x18\x02 \x01(\fR\x04json2\xfc\x04\n" +
+	"\x04json\x18\x02 \x01(\fR\x04json2\xbe\x05\n" +
 	"\x10ValidatorService\x12F\n" +
 	"\x06Health\x12\x1a.calltree.v1.HealthRequest\x1a\x1b.calltree.v1.HealthResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\tHandovers\x12\x1d.calltree.v1.HandoversRequest\x1a\x1e.calltree.v1.HandoversResponse\"\x03\x90\x02\x01\x12F\n" +
-	"\x06Anchor\x12\x1a.calltree.v1.AnchorRequest\x1a\x1b.calltree.v1.AnchorResponse\"\x03\x90\x02\x01\x129\n" +
+	"\x06Anchor\x12\x1a.calltree.v1.AnchorRequest\x1a\x1b.calltree.v1.AnchorResponse\"\x03\x90\x02\x01\x12@\n" +
+	"\x04Fate\x12\x18.calltree.v1.FateRequest\x1a\x19.calltree.v1.FateResponse\"\x03\x90\x02\x01\x129\n" +
 	"\x06Submit\x12\x1a.calltree.v1.SubmitRequest\x1a\x13.calltree.v1.Update\x12>\n" +
 	"\aSession\x12\x1a.calltree.v1.SubmitRequest\x1a\x13.calltree.v1.Update(\x010\x01\x12D\n" +
 	"\aHistory\x12\x1b.calltree.v1.HistoryRequest\x1a\x1c.calltree.v1.HistoryResponse\x12?\n" +
@@ -1634,8 +1635,10 @@ var file_calltree_v1_api_proto_goTypes = []any{
 	(*Signature)(nil),         // 23: calltree.v1.Signature
 	(*HoldDetail)(nil),        // 24: calltree.v1.HoldDetail
 	(*AnchorRequest)(nil),     // 25: calltree.v1.AnchorRequest
-	(*AnchorResponse)(nil),    // 26: calltree.v1.AnchorResponse
-	(*Inspection)(nil),        // 27: calltree.v1.Inspection
+	(*FateRequest)(nil),       // 26: calltree.v1.FateRequest
+	(*AnchorResponse)(nil),    // 27: calltree.v1.AnchorResponse
+	(*FateResponse)(nil),      // 28: calltree.v1.FateResponse
+	(*Inspection)(nil),        // 29: calltree.v1.Inspection
 }
 var file_calltree_v1_api_proto_depIdxs = []int32{
 	21, // 0: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
@@ -1660,23 +1663,25 @@ var file_calltree_v1_api_proto_depIdxs = []int32{
 	0,  // 19: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
 	2,  // 20: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
 	25, // 21: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
-	4,  // 22: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
-	4,  // 23: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
-	12, // 24: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
-	15, // 25: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
-	16, // 26: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
-	18, // 27: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
-	1,  // 28: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
-	3,  // 29: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
-	26, // 30: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
-	6,  // 31: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
-	6,  // 32: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
-	14, // 33: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
-	27, // 34: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
-	17, // 35: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
-	19, // 36: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
-	28, // [28:37] is the sub-list for method output_type
-	19, // [19:28] is the sub-list for method input_type
+	26, // 22: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
+	4,  // 23: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
+	4,  // 24: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
+	12, // 25: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
+	15, // 26: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
+	16, // 27: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
+	18, // 28: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
+	1,  // 29: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
+	3,  // 30: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
+	27, // 31: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
+	28, // 32: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
+	6,  // 33: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
+	6,  // 34: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
+	14, // 35: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
+	29, // 36: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
+	17, // 37: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
+	19, // 38: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
+	29, // [29:39] is the sub-list for method output_type
+	19, // [19:29] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -1689,6 +1694,7 @@ func file_calltree_v1_api_proto_init() {
 	}
 	file_calltree_v1_block_proto_init()
 	file_calltree_v1_consortium_proto_init()
+	file_calltree_v1_fate_proto_init()
 	file_calltree_v1_inspect_proto_init()
 	file_calltree_v1_receipt_proto_init()
 	file_calltree_v1_api_proto_msgTypes[5].OneofWrappers = []any{

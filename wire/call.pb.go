@@ -246,7 +246,8 @@ type SignedCall struct {
 	// Empty, unless a signer has signed a batch that this call is in. Then there is a path for each signer: up to six
 	// sibling hashes end to end, lowest first, that lead from what the signer would have signed to what it did sign.
 	Paths [][]byte `protobuf:"bytes,4,rep,name=paths,proto3" json:"paths,omitempty"`
-	// Empty, or 16 random bytes, which nobody signs. A repeated refusal shows them, and is thereby known to be fresh.
+	// Empty, or 16 random bytes, which nobody signs. A repeated refusal and any outcome of a dry run show them, and are
+	// thereby known to be fresh.
 	Nonce []byte `protobuf:"bytes,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Only in the file of a dry run's draft: the private half of its sealing key. A validator declines a call that has it.
 	OpeningKey    []byte `protobuf:"bytes,6,opt,name=opening_key,json=openingKey,proto3" json:"opening_key,omitempty"`
@@ -568,8 +569,10 @@ type Outcome struct {
 	Brief bool `protobuf:"varint,17,opt,name=brief,proto3" json:"brief,omitempty"`
 	// With the code id_reused: what became of the call that has the id, in brief, if all these signers may see that.
 	Standing *Outcome `protobuf:"bytes,18,opt,name=standing,proto3" json:"standing,omitempty"`
-	// In a repeated refusal: the nonce of the attempt that it answers.
-	Nonce         []byte `protobuf:"bytes,19,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// In a repeated refusal or a dry run: the nonce of the attempt that it answers.
+	Nonce []byte `protobuf:"bytes,19,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// For a commit: the ledgers that will never apply it, because they have expelled the root and settled the tree as an abort.
+	DroppedBy     []string `protobuf:"bytes,24,rep,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,6 +736,13 @@ func (x *Outcome) GetStanding() *Outcome {
 func (x *Outcome) GetNonce() []byte {
 	if x != nil {
 		return x.Nonce
+	}
+	return nil
+}
+
+func (x *Outcome) GetDroppedBy() []string {
+	if x != nil {
+		return x.DroppedBy
 	}
 	return nil
 }
@@ -1050,9 +1060,11 @@ func (x *PlannedHold) GetAmount() int64 {
 
 // Applied says that every ledger in a committed tree has applied it.
 type Applied struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Submitter     string                 `protobuf:"bytes,1,opt,name=submitter,proto3" json:"submitter,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Submitter string                 `protobuf:"bytes,1,opt,name=submitter,proto3" json:"submitter,omitempty"`
+	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// As in Outcome. If there are any, only the other ledgers have applied it.
+	DroppedBy     []string `protobuf:"bytes,6,rep,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1099,6 +1111,13 @@ func (x *Applied) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *Applied) GetDroppedBy() []string {
+	if x != nil {
+		return x.DroppedBy
+	}
+	return nil
 }
 
 // Event is something that a contract emitted in a tree that committed. It appears on that contract's ledger.
@@ -1366,7 +1385,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"7\n" +
 	"\aCallRef\x12\x1c\n" +
 	"\tsubmitter\x18\x01 \x01(\tR\tsubmitter\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xb6\x04\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xd5\x04\n" +
 	"\aOutcome\x12\x18\n" +
 	"\asigners\x18\x01 \x03(\tR\asigners\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1390,7 +1409,9 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\x10contract_version\x18\x10 \x01(\rR\x0fcontractVersion\x12\x14\n" +
 	"\x05brief\x18\x11 \x01(\bR\x05brief\x120\n" +
 	"\bstanding\x18\x12 \x01(\v2\x14.calltree.v1.OutcomeR\bstanding\x12\x14\n" +
-	"\x05nonce\x18\x13 \x01(\fR\x05nonce\"\xcd\x01\n" +
+	"\x05nonce\x18\x13 \x01(\fR\x05nonce\x12\x1d\n" +
+	"\n" +
+	"dropped_by\x18\x18 \x03(\tR\tdroppedBy\"\xcd\x01\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\tR\x06ledger\x12\x16\n" +
@@ -1415,10 +1436,12 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\vPlannedHold\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x12R\x06amount\"7\n" +
+	"\x06amount\x18\x03 \x01(\x12R\x06amount\"V\n" +
 	"\aApplied\x12\x1c\n" +
 	"\tsubmitter\x18\x01 \x01(\tR\tsubmitter\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\x89\x01\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"dropped_by\x18\x06 \x03(\tR\tdroppedBy\"\x89\x01\n" +
 	"\x05Event\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x18\n" +
 	"\asigners\x18\x02 \x03(\tR\asigners\x12\x0e\n" +

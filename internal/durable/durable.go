@@ -7,15 +7,19 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 
-	"github.com/google/renameio/v2"
+	"github.com/google/renameio/v2/maybe"
 )
 
 // syncFile is replaced by the tests, which cannot cut the power.
 var syncFile = (*os.File).Sync
 
-// SyncDir makes the names in a folder durable.
+// SyncDir makes the names in a folder durable. Windows has no call for that.
 func SyncDir(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
 	dir, err := os.Open(path)
 	if err != nil {
 		return err
@@ -38,7 +42,7 @@ func WriteNew(path string, data []byte, mode fs.FileMode) error {
 
 // Replace writes a file all at once, whether it exists or not.
 func Replace(path string, data []byte, mode fs.FileMode) error {
-	if err := renameio.WriteFile(path, data, mode); err != nil {
+	if err := maybe.WriteFile(path, data, mode); err != nil {
 		return err
 	}
 	return SyncDir(filepath.Dir(path))

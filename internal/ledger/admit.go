@@ -87,6 +87,9 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 		Number: call.Attempt, Intent: call.Intent[:], Method: call.Method,
 		DeadlineMs: deadline, ExpiresMs: expiresMs, Token: l.randomBytes(limits.TokenBytes),
 	}
+	if call.DryRun && l.format() >= 3 {
+		p.Attempt.Nonce = bytes.Clone(call.Nonce)
+	}
 	ownRequest(p)
 	l.join(p)
 	return p

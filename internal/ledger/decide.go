@@ -96,6 +96,7 @@ func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 	outcome.Signers, outcome.Id, outcome.Intent, outcome.Method = t.Signers, t.Id, attempt.Intent, attempt.Method
 	outcome.Attempt, outcome.StartedMs, outcome.ExpiresMs = attempt.Number, t.StartedMs, attempt.ExpiresMs
 	outcome.DecidedMs, outcome.Height, outcome.ContractVersion = l.clock.TimeMs, l.chain.Height, attempt.ContractVersion
+	outcome.Nonce = attempt.Nonce
 	leaf := l.emitOutcome(outcome)
 	if !t.DryRun {
 		l.remember(p.key, &ledgerpb.Memo{Leaf: leaf, Priority: t.Priority, ExpiresMs: attempt.ExpiresMs})
@@ -144,16 +145,19 @@ func (l *Ledger) awaitHolders(c *committed) {
 
 // onAcknowledged reports the commits that every holder has now applied. A holder applies a commit in the block that
 // consumes it, so the stream's acknowledgement is the only one needed.
-func (l *Ledger) onAcknowledged(holder *peer) {
+func (l *Ledger) onAcknowledged(holder *peer, dropped []uint64) {
+	dropped = slices.Sorted(slices.Values(dropped))
 	done := slices.IndexFunc(holder.owed, func(o owedCommit) bool { return o.sequence > holder.Acknowledged() })
 	if done < 0 {
 		done = len(holder.owed)
 	}
 	for _, c := range holder.owed[:done] {
 		c.Sequences[c.holder] = 0
+		if _, found := slices.BinarySearch(dropped, c.Serial); found && l.format() >= 3 {
+			c.DroppedBy = append(c.DroppedBy, holder.Peer())
+		}
 		if c.waiting--; c.waiting == 0 {
-			delete(l.unapplied, c.key)
-			l.emit(&wire.Leaf{Statement: &wire.Leaf_Applied{Applied: &wire.Applied{Submitter: c.Submitter, Id: c.Id}}})
+			l.finishCommit(c.committed)
 		}
 	}
 	holder.owed = slices.Delete(holder.owed, 0, done)

@@ -15,6 +15,7 @@
 //	receive.go   and runs segments of its own
 //	vote.go      each participant tells the root when it has finished
 //	decide.go    the root commits or aborts; participants apply that, and the root hears that they have
+//	fate.go      participants remember a commit until then, in case the root goes for good
 //	sweep.go     deadlines, leases, wounds and suspicion end the trees that do not end by themselves
 //
 // memory.go says who owns the bytes and the records along the way. docs/protocol.md gives the rules and the reasons for them.
@@ -116,7 +117,8 @@ type peer struct {
 	// trees are those that are rooted there.
 	trees *forest
 	// The commits that it has not acknowledged, in the order in which they were sent.
-	owed []owedCommit
+	owed  []owedCommit
+	fates fates
 }
 
 func (c Config) firstMembers() []*wire.Member {
@@ -152,7 +154,7 @@ func New(config Config) (*Ledger, error) {
 
 func (l *Ledger) addPeer(s *stream.Stream) {
 	s.Window = int(l.charter.Limits.StreamWindowBytes)
-	added := &peer{Stream: s}
+	added := &peer{Stream: s, fates: restoreFates(s.Fates)}
 	added.trees = newForest(added)
 	l.streams[s.Peer()], l.peers = added, append(l.peers, added)
 	slices.SortFunc(l.peers, func(a, b *peer) int { return strings.Compare(a.Peer(), b.Peer()) })

@@ -57,9 +57,11 @@ func (l *Ledger) settleTree(settlement *wire.Settlement) *wire.Fault {
 		return l.fault(contract.Invalid, reason.NoTree, settlement.Root, fmt.Sprintf("%016x", settlement.Serial))
 	case settlement.Commit && p.Votes == 0:
 		return l.fault(contract.Invalid, reason.NeverVoted)
-	case settlement.Commit:
+	}
+	l.rememberSettlement(p, settlement.Commit)
+	if settlement.Commit {
 		l.leave(p, p.Votes)
-	default:
+	} else {
 		l.leave(p, 0)
 	}
 	return nil

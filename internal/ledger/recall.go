@@ -46,7 +46,9 @@ func (l *Ledger) lookUp(submitter, id string) *usedID {
 		return nil
 	}
 	used.outcome.Repeated = true
-	used.outcome.Applied = used.outcome.Status == wire.Status_STATUS_COMMITTED && l.unapplied[key] == nil
+	if used.outcome.Status == wire.Status_STATUS_COMMITTED {
+		l.noteApplied(key, used.outcome)
+	}
 	return used
 }
 
@@ -129,6 +131,7 @@ func brief(o *wire.Outcome) *wire.Outcome {
 		Applied: o.Applied, Repeated: o.Repeated, ExpiresMs: o.ExpiresMs, ContractVersion: o.ContractVersion, Nonce: o.Nonce,
 		Brief: true,
 	}
+	short.DroppedBy = o.DroppedBy
 	if o.Fault != nil {
 		short.Fault = &wire.Fault{Code: o.Fault.Code, Ledger: o.Fault.Ledger, RetryAfterMs: o.Fault.RetryAfterMs}
 	}

@@ -18,6 +18,7 @@ func (l *Ledger) receive(from *peer, batch *ledgerpb.Batch) {
 	for i, serial := range batch.Commits {
 		l.onDecision(from, serial, batch.Counted[i])
 	}
+	from.fates.forget(batch.Finished)
 	for _, serial := range batch.Notices {
 		l.onNotice(from, serial)
 	}
@@ -41,15 +42,9 @@ func (l *Ledger) receive(from *peer, batch *ledgerpb.Batch) {
 		l.onDecision(from, serial, 0)
 	}
 	if acknowledged {
-		l.onAcknowledged(from)
+		l.onAcknowledged(from, batch.Dropped)
 	}
 	l.settle()
-}
-
-func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32) {
-	if p := root.trees.bySerial[serial]; p != nil {
-		l.leave(p, min(counted, p.Votes))
-	}
 }
 
 // onCall starts a segment, or refuses the call. A refusal leaves nothing behind, and goes back to the sender, which passes
@@ -87,6 +82,8 @@ func (l *Ledger) checkCall(from *peer, p *presence, t *ledgerpb.Tree) *wire.Faul
 		return l.fault(contract.Unauthorized, reason.Unregistered, l.name, t.Root)
 	case l.outOfReach(root):
 		return l.rootUnavailable(root)
+	case root.fates.full():
+		return l.overloaded(reason.HoldsCapped, t.Root)
 	case l.clock.Horizon >= t.LeaseEnd || p != nil && p.LeaseOver:
 		return l.fault(contract.Deadline, reason.CallTooLate)
 	case t.StartedMs > l.clock.TimeMs+limits.ClockLeadMs:
@@ -111,6 +108,7 @@ func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 	if p == nil {
 		p = l.newPresence(from.Peer())
 		p.AskAtMs, p.ParkAtMs = p.JoinedMs+t.LeaseEnd-t.StartedMs+limits.AskEveryMs, p.JoinedMs+limits.CheckpointEveryMs
+		p.Recorded = l.format() >= 3
 		l.ownTree(p, t)
 		l.join(p)
 		p.need(p.forest.root)

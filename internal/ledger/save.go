@@ -20,6 +20,7 @@ func (l *Ledger) Save() []byte {
 	l.sealAll()
 	saved := &ledgerpb.Saved{Version: l.version, Chain: l.chain, Clock: l.clock, Charter: l.charter, Retention: l.retention}
 	for _, p := range l.peers {
+		p.Fates = p.fates.saved()
 		saved.Streams = append(saved.Streams, p.Stream.Stream)
 	}
 	var peers []string

@@ -53,6 +53,7 @@ type Peer struct {
 	Chain []byte
 	// Latest is the peer's certificate for the last batch received.
 	Latest *wire.Certificate
+	Clash  Clash
 }
 
 // View returns the ledger as of its last block.
@@ -71,7 +72,7 @@ func (l *Ledger) View() *View {
 		peers[i] = Peer{
 			Validators: p.Validators, Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received,
 			Suspected: p.Suspected, RoundTripMs: p.RoundTripMs, Chain: p.ReceivedChain, Latest: p.Latest,
-			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p),
+			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), Clash: p.fates.clash(),
 		}
 	}
 	return view

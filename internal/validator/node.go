@@ -131,6 +131,7 @@ func (n *node) run(ctx context.Context) error {
 	}
 	n.api = api.New(api.Config{
 		Consortium: n.consortium, Ledger: n.ledgerName, Verifier: n.verifier, Backend: backend{n}, NextBlock: n.nextBlock,
+		Fate: n.fate,
 	})
 
 	parts, ctx := errgroup.WithContext(ctx)

@@ -42,6 +42,8 @@ const (
 	ValidatorServiceHandoversProcedure = "/calltree.v1.ValidatorService/Handovers"
 	// ValidatorServiceAnchorProcedure is the fully-qualified name of the ValidatorService's Anchor RPC.
 	ValidatorServiceAnchorProcedure = "/calltree.v1.ValidatorService/Anchor"
+	// ValidatorServiceFateProcedure is the fully-qualified name of the ValidatorService's Fate RPC.
+	ValidatorServiceFateProcedure = "/calltree.v1.ValidatorService/Fate"
 	// ValidatorServiceSubmitProcedure is the fully-qualified name of the ValidatorService's Submit RPC.
 	ValidatorServiceSubmitProcedure = "/calltree.v1.ValidatorService/Submit"
 	// ValidatorServiceSessionProcedure is the fully-qualified name of the ValidatorService's Session
@@ -66,6 +68,8 @@ type ValidatorServiceClient interface {
 	Handovers(context.Context, *connect.Request[wire.HandoversRequest]) (*connect.Response[wire.HandoversResponse], error)
 	// Anchor renews a receipt whose epoch has ended. It needs no signature, since it answers only for a genuine header.
 	Anchor(context.Context, *connect.Request[wire.AnchorRequest]) (*connect.Response[wire.AnchorResponse], error)
+	// Fate says what became of a tree on this ledger. It needs no signature, since only a tree's ledgers know its serial.
+	Fate(context.Context, *connect.Request[wire.FateRequest]) (*connect.Response[wire.FateResponse], error)
 	// Submit sends a batch, and waits for the certified leaves that answer it.
 	Submit(context.Context, *connect.Request[wire.SubmitRequest]) (*connect.Response[wire.Update], error)
 	// Session is Submit without end. It replies at once to the first request and to any empty one, and at least every
@@ -113,6 +117,13 @@ func NewValidatorServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		fate: connect.NewClient[wire.FateRequest, wire.FateResponse](
+			httpClient,
+			baseURL+ValidatorServiceFateProcedure,
+			connect.WithSchema(validatorServiceMethods.ByName("Fate")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		submit: connect.NewClient[wire.SubmitRequest, wire.Update](
 			httpClient,
 			baseURL+ValidatorServiceSubmitProcedure,
@@ -157,6 +168,7 @@ type validatorServiceClient struct {
 	health    *connect.Client[wire.HealthRequest, wire.HealthResponse]
 	handovers *connect.Client[wire.HandoversRequest, wire.HandoversResponse]
 	anchor    *connect.Client[wire.AnchorRequest, wire.AnchorResponse]
+	fate      *connect.Client[wire.FateRequest, wire.FateResponse]
 	submit    *connect.Client[wire.SubmitRequest, wire.Update]
 	session   *connect.Client[wire.SubmitRequest, wire.Update]
 	history   *connect.Client[wire.HistoryRequest, wire.HistoryResponse]
@@ -178,6 +190,11 @@ func (c *validatorServiceClient) Handovers(ctx context.Context, req *connect.Req
 // Anchor calls calltree.v1.ValidatorService.Anchor.
 func (c *validatorServiceClient) Anchor(ctx context.Context, req *connect.Request[wire.AnchorRequest]) (*connect.Response[wire.AnchorResponse], error) {
 	return c.anchor.CallUnary(ctx, req)
+}
+
+// Fate calls calltree.v1.ValidatorService.Fate.
+func (c *validatorServiceClient) Fate(ctx context.Context, req *connect.Request[wire.FateRequest]) (*connect.Response[wire.FateResponse], error) {
+	return c.fate.CallUnary(ctx, req)
 }
 
 // Submit calls calltree.v1.ValidatorService.Submit.
@@ -217,6 +234,8 @@ type ValidatorServiceHandler interface {
 	Handovers(context.Context, *connect.Request[wire.HandoversRequest]) (*connect.Response[wire.HandoversResponse], error)
 	// Anchor renews a receipt whose epoch has ended. It needs no signature, since it answers only for a genuine header.
 	Anchor(context.Context, *connect.Request[wire.AnchorRequest]) (*connect.Response[wire.AnchorResponse], error)
+	// Fate says what became of a tree on this ledger. It needs no signature, since only a tree's ledgers know its serial.
+	Fate(context.Context, *connect.Request[wire.FateRequest]) (*connect.Response[wire.FateResponse], error)
 	// Submit sends a batch, and waits for the certified leaves that answer it.
 	Submit(context.Context, *connect.Request[wire.SubmitRequest]) (*connect.Response[wire.Update], error)
 	// Session is Submit without end. It replies at once to the first request and to any empty one, and at least every
@@ -257,6 +276,13 @@ func NewValidatorServiceHandler(svc ValidatorServiceHandler, opts ...connect.Han
 		ValidatorServiceAnchorProcedure,
 		svc.Anchor,
 		connect.WithSchema(validatorServiceMethods.ByName("Anchor")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	validatorServiceFateHandler := connect.NewUnaryHandler(
+		ValidatorServiceFateProcedure,
+		svc.Fate,
+		connect.WithSchema(validatorServiceMethods.ByName("Fate")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -304,6 +330,8 @@ func NewValidatorServiceHandler(svc ValidatorServiceHandler, opts ...connect.Han
 			validatorServiceHandoversHandler.ServeHTTP(w, r)
 		case ValidatorServiceAnchorProcedure:
 			validatorServiceAnchorHandler.ServeHTTP(w, r)
+		case ValidatorServiceFateProcedure:
+			validatorServiceFateHandler.ServeHTTP(w, r)
 		case ValidatorServiceSubmitProcedure:
 			validatorServiceSubmitHandler.ServeHTTP(w, r)
 		case ValidatorServiceSessionProcedure:
@@ -335,6 +363,10 @@ func (UnimplementedValidatorServiceHandler) Handovers(context.Context, *connect.
 
 func (UnimplementedValidatorServiceHandler) Anchor(context.Context, *connect.Request[wire.AnchorRequest]) (*connect.Response[wire.AnchorResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Anchor is not implemented"))
+}
+
+func (UnimplementedValidatorServiceHandler) Fate(context.Context, *connect.Request[wire.FateRequest]) (*connect.Response[wire.FateResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Fate is not implemented"))
 }
 
 func (UnimplementedValidatorServiceHandler) Submit(context.Context, *connect.Request[wire.SubmitRequest]) (*connect.Response[wire.Update], error) {

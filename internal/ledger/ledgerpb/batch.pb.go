@@ -46,7 +46,11 @@ type Batch struct {
 	// The receiver is to acknowledge it at once, and not only when it has something else to send. With no messages, it is a probe.
 	WantsAcknowledgement bool `protobuf:"varint,10,opt,name=wants_acknowledgement,json=wantsAcknowledgement,proto3" json:"wants_acknowledgement,omitempty"`
 	// No tree waits for anything in it, so its carriers may hold it back for a moment.
-	Patient       bool `protobuf:"varint,13,opt,name=patient,proto3" json:"patient,omitempty"`
+	Patient bool `protobuf:"varint,13,opt,name=patient,proto3" json:"patient,omitempty"`
+	// Serials of committed trees rooted at the sender that every participant has applied.
+	Finished []uint64 `protobuf:"fixed64,15,rep,packed,name=finished,proto3" json:"finished,omitempty"`
+	// Serials of commits that this batch acknowledges, but that the sender has not applied, having settled them as aborts.
+	Dropped       []uint64 `protobuf:"fixed64,20,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +174,20 @@ func (x *Batch) GetPatient() bool {
 		return x.Patient
 	}
 	return false
+}
+
+func (x *Batch) GetFinished() []uint64 {
+	if x != nil {
+		return x.Finished
+	}
+	return nil
+}
+
+func (x *Batch) GetDropped() []uint64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
 }
 
 // Tree is what every segment knows of its tree.
@@ -718,7 +736,7 @@ var File_calltree_ledger_v1_batch_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\xdf\x03\n" +
+	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\x95\x04\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +
@@ -733,7 +751,9 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\facknowledged\x18\t \x01(\x04R\facknowledged\x123\n" +
 	"\x15wants_acknowledgement\x18\n" +
 	" \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
-	"\apatient\x18\r \x01(\bR\apatient\"\x82\x02\n" +
+	"\apatient\x18\r \x01(\bR\apatient\x12\x1a\n" +
+	"\bfinished\x18\x0f \x03(\x06R\bfinished\x12\x18\n" +
+	"\adropped\x18\x14 \x03(\x06R\adropped\"\x82\x02\n" +
 	"\x04Tree\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x0e\n" +

@@ -495,7 +495,9 @@ type Stream struct {
 	// The stamp of the next batch, if that has been left unconsumed for being too far ahead.
 	WaitsUntilMs int64 `protobuf:"varint,12,opt,name=waits_until_ms,json=waitsUntilMs,proto3" json:"waits_until_ms,omitempty"`
 	// One more than what the peer had acknowledged when it was last acknowledged over a jammed stream.
-	AnsweredAt    uint64 `protobuf:"varint,13,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`
+	AnsweredAt uint64 `protobuf:"varint,13,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`
+	// It is filled only in a saved ledger.
+	Fates         *Fates `protobuf:"bytes,20,opt,name=fates,proto3" json:"fates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +623,13 @@ func (x *Stream) GetAnsweredAt() uint64 {
 	return 0
 }
 
+func (x *Stream) GetFates() *Fates {
+	if x != nil {
+		return x.Fates
+	}
+	return nil
+}
+
 type SentBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch []byte                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -729,7 +738,9 @@ type Presence struct {
 	// The places in the tree of the segments that have finished here, as lineage.go writes them.
 	Finished []byte `protobuf:"bytes,24,opt,name=finished,proto3" json:"finished,omitempty"`
 	// The ledger's format when the presence began, or zero for format 2.
-	Format        uint32 `protobuf:"varint,25,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,25,opt,name=format,proto3" json:"format,omitempty"`
+	// It began here in format 3 or later, so any other participant that commits the tree remembers that.
+	Recorded      bool `protobuf:"varint,30,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,6 +950,13 @@ func (x *Presence) GetFormat() uint32 {
 	return 0
 }
 
+func (x *Presence) GetRecorded() bool {
+	if x != nil {
+		return x.Recorded
+	}
+	return false
+}
+
 type Attempt struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Number     uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -954,8 +972,10 @@ type Attempt struct {
 	// How many votes each of the peers has cast. It may be shorter than they are.
 	Votes           []uint32 `protobuf:"varint,10,rep,packed,name=votes,proto3" json:"votes,omitempty"`
 	ContractVersion uint32   `protobuf:"varint,11,opt,name=contract_version,json=contractVersion,proto3" json:"contract_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only in a dry run, whose outcome shows it.
+	Nonce         []byte `protobuf:"bytes,15,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -1056,6 +1076,13 @@ func (x *Attempt) GetContractVersion() uint32 {
 		return x.ContractVersion
 	}
 	return 0
+}
+
+func (x *Attempt) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
 }
 
 // Segment is a method that has not sent its result.
@@ -1734,7 +1761,9 @@ type Committed struct {
 	// The batch that carries the commit to each holder, or zero once it is acknowledged.
 	Sequences []uint64 `protobuf:"varint,5,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	// Its place among the ledger's commits.
-	Number        uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
+	// The holders that have acknowledged it without applying it.
+	DroppedBy     []string `protobuf:"bytes,10,rep,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1809,6 +1838,13 @@ func (x *Committed) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *Committed) GetDroppedBy() []string {
+	if x != nil {
+		return x.DroppedBy
+	}
+	return nil
 }
 
 // Lane is the work of one member that comes by way of one ledger. Its segments are saved with their trees.
@@ -1956,7 +1992,7 @@ var File_calltree_ledger_v1_state_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ecalltree/ledger/v1/state.proto\x12\x12calltree.ledger.v1\x1a\x1ecalltree/ledger/v1/batch.proto\x1a\x1ccalltree/ledger/v1/ids.proto\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\"\xd6\x03\n" +
+	"\x1ecalltree/ledger/v1/state.proto\x12\x12calltree.ledger.v1\x1a\x1ecalltree/ledger/v1/batch.proto\x1a\x1dcalltree/ledger/v1/fate.proto\x1a\x1ccalltree/ledger/v1/ids.proto\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\"\xd6\x03\n" +
 	"\x05Saved\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12/\n" +
 	"\x05chain\x18\x02 \x01(\v2\x19.calltree.ledger.v1.ChainR\x05chain\x12/\n" +
@@ -2003,7 +2039,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\vactivations\x18\t \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12\x18\n" +
 	"\aenacted\x18\n" +
 	" \x01(\x04R\aenacted\x122\n" +
-	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\"\xf2\x03\n" +
+	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\"\xa3\x04\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2022,12 +2058,13 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\bexpelled\x18\v \x01(\bR\bexpelled\x12$\n" +
 	"\x0ewaits_until_ms\x18\f \x01(\x03R\fwaitsUntilMs\x12\x1f\n" +
 	"\vanswered_at\x18\r \x01(\x04R\n" +
-	"answeredAt\"\x89\x01\n" +
+	"answeredAt\x12/\n" +
+	"\x05fates\x18\x14 \x01(\v2\x19.calltree.ledger.v1.FatesR\x05fates\"\x89\x01\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
 	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
-	"\apatient\x18\x04 \x01(\bR\apatient\"\xa8\x06\n" +
+	"\apatient\x18\x04 \x01(\bR\apatient\"\xc4\x06\n" +
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SegmentR\bsegments\x12.\n" +
@@ -2058,7 +2095,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"park_at_ms\x18\x17 \x01(\x03R\bparkAtMs\x12\x1a\n" +
 	"\bfinished\x18\x18 \x01(\fR\bfinished\x12\x16\n" +
-	"\x06format\x18\x19 \x01(\rR\x06format\"\xa0\x02\n" +
+	"\x06format\x18\x19 \x01(\rR\x06format\x12\x1a\n" +
+	"\brecorded\x18\x1e \x01(\bR\brecorded\"\xb6\x02\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +
@@ -2072,7 +2110,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05value\x18\t \x01(\fR\x05value\x12\x14\n" +
 	"\x05votes\x18\n" +
 	" \x03(\rR\x05votes\x12)\n" +
-	"\x10contract_version\x18\v \x01(\rR\x0fcontractVersionJ\x04\b\x06\x10\a\"\xbf\x03\n" +
+	"\x10contract_version\x18\v \x01(\rR\x0fcontractVersion\x12\x14\n" +
+	"\x05nonce\x18\x0f \x01(\fR\x05nonceJ\x04\b\x06\x10\a\"\xbf\x03\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +
@@ -2134,14 +2173,17 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\rR\x04mode\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x12R\x06amount\x12\x1b\n" +
 	"\tfor_funds\x18\x06 \x01(\bR\bforFunds\x12\x19\n" +
-	"\bsince_ms\x18\a \x01(\x03R\asinceMs\"\xa1\x01\n" +
+	"\bsince_ms\x18\a \x01(\x03R\asinceMs\"\xc0\x01\n" +
 	"\tCommitted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x1c\n" +
 	"\tsubmitter\x18\x02 \x01(\tR\tsubmitter\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x18\n" +
 	"\aholders\x18\x04 \x03(\tR\aholders\x12\x1c\n" +
 	"\tsequences\x18\x05 \x03(\x04R\tsequences\x12\x16\n" +
-	"\x06number\x18\x06 \x01(\x04R\x06number\"\x87\x01\n" +
+	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x1d\n" +
+	"\n" +
+	"dropped_by\x18\n" +
+	" \x03(\tR\tdroppedBy\"\x87\x01\n" +
 	"\x04Lane\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x16\n" +
@@ -2193,8 +2235,9 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*wire.Limits)(nil),          // 23: calltree.v1.Limits
 	(*wire.ContractVersion)(nil), // 24: calltree.v1.ContractVersion
 	(*wire.Activation)(nil),      // 25: calltree.v1.Activation
-	(*Tree)(nil),                 // 26: calltree.ledger.v1.Tree
-	(*Call)(nil),                 // 27: calltree.ledger.v1.Call
+	(*Fates)(nil),                // 26: calltree.ledger.v1.Fates
+	(*Tree)(nil),                 // 27: calltree.ledger.v1.Tree
+	(*Call)(nil),                 // 28: calltree.ledger.v1.Call
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	1,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
@@ -2217,22 +2260,23 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	19, // 17: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
 	21, // 18: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
 	5,  // 19: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	26, // 20: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	8,  // 21: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	11, // 22: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	14, // 23: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	10, // 24: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	7,  // 25: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	27, // 26: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	9,  // 27: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	13, // 28: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	12, // 29: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	17, // 30: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	26, // 20: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
+	27, // 21: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	8,  // 22: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	11, // 23: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	14, // 24: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	10, // 25: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	7,  // 26: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	28, // 27: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	9,  // 28: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	13, // 29: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	12, // 30: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	17, // 31: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }
@@ -2241,6 +2285,7 @@ func file_calltree_ledger_v1_state_proto_init() {
 		return
 	}
 	file_calltree_ledger_v1_batch_proto_init()
+	file_calltree_ledger_v1_fate_proto_init()
 	file_calltree_ledger_v1_ids_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

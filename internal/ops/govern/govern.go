@@ -125,6 +125,9 @@ func (m *Motion) Enact(ctx context.Context, c *client.Client) error {
 	if err != nil {
 		return err
 	}
+	if err := m.recheckSettlement(ctx, c); err != nil {
+		return err
+	}
 	return c.Enact(ctx, encoded)
 }
 

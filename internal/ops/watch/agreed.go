@@ -3,6 +3,7 @@ package watch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -21,12 +22,7 @@ func Charter(ctx context.Context, c *client.Client, signer client.Signer, ledger
 		replies, err := askAll(ctx, c, ledger, limits.Quorum, func(v *client.Validator, ctx context.Context) (*wire.Inspection, error) {
 			return v.Inspect(ctx, signer)
 		})
-		var reports []*wire.Inspection
-		for _, reply := range replies {
-			if err = cmp.Or(err, reply.err); reply.err == nil {
-				reports = append(reports, reply.value)
-			}
-		}
+		reports, err := answers(replies, err)
 		if charter := agreedCharter(reports); charter != nil {
 			return charter, nil
 		}
@@ -50,15 +46,35 @@ func agreedCharter(reports []*wire.Inspection) *wire.Inspection {
 		for _, peer := range r.Peers {
 			charters[i].Peers = append(charters[i].Peers, &wire.PeerState{Ledger: peer.Ledger, Expelled: peer.Expelled})
 		}
+	}
+	return agreed(charters)
+}
+
+var errDisagreement = errors.New("their answers differ")
+
+// answers returns what the validators that answered have said, and the first error.
+func answers[T any](replies []reply[T], err error) ([]T, error) {
+	var values []T
+	for _, reply := range replies {
+		if err = cmp.Or(err, reply.err); reply.err == nil {
+			values = append(values, reply.value)
+		}
+	}
+	return values, err
+}
+
+// agreed returns the first report that so many validators give alike that an honest one does, or else nil.
+func agreed[T proto.Message](reports []T) (none T) {
+	for i, report := range reports {
 		alike := 0
-		for _, other := range charters[:i+1] {
-			if proto.Equal(other, charters[i]) {
+		for _, other := range reports[:i+1] {
+			if proto.Equal(other, report) {
 				alike++
 			}
 		}
 		if alike > limits.Faulty {
-			return charters[i]
+			return report
 		}
 	}
-	return nil
+	return none
 }

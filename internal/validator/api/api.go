@@ -48,6 +48,8 @@ type Config struct {
 	// NextBlock, if set, says when this validator will next close a block, and the time between its blocks. The gap is
 	// zero unless it leads. It is asked for every update, and must be cheap.
 	NextBlock func() (at time.Time, gap time.Duration)
+	// Fate says what became of a tree on this ledger.
+	Fate func(root string, serial uint64) (*wire.FateResponse, error)
 }
 
 // Server implements wireconnect.ValidatorServiceHandler.

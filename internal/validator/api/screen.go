@@ -121,6 +121,7 @@ func (s *Server) screenCall(view *ledger.View, now time.Time, raw []byte) (*entr
 		claims:  call.Claims,
 		watch: watch{
 			subject: subject{call.Signers[0], call.Id, call.Intent}, attempt: call.Attempt, expiresMs: call.ExpiresMs, nonce: call.Nonce,
+			dryRun: call.DryRun,
 		},
 	}, nil
 }

@@ -42,14 +42,19 @@ type watch struct {
 	attempt uint32
 	// expiresMs is the call's. An outcome from before the ledger saw that does not answer it.
 	expiresMs int64
-	// nonce is the attempt's. If there is one, a repeated refusal answers it only by showing it.
-	nonce []byte
+	// nonce is the attempt's. If there is one, a repeated refusal answers it only by showing it, and so does any
+	// outcome of a dry run.
+	nonce  []byte
+	dryRun bool
 }
 
 // answeredBy takes the outcome in a leaf about the watch's subject, or nil for any other leaf.
 func (w *watch) answeredBy(outcome *wire.Outcome) bool {
 	if outcome.GetStatus() == wire.Status_STATUS_REFUSED &&
 		(outcome.Attempt < w.attempt || len(w.nonce) > 0 && outcome.Repeated && !bytes.Equal(outcome.Nonce, w.nonce)) {
+		return false
+	}
+	if w.dryRun && !bytes.Equal(outcome.GetNonce(), w.nonce) {
 		return false
 	}
 	return outcome == nil || outcome.ExpiresMs >= w.expiresMs
@@ -111,7 +116,7 @@ func (ws *watchers) watch(sn *session, entrants []*entrant, submit func([]pool.R
 
 func (ws *watchers) add(w *watch) {
 	for _, same := range ws.bySubject[w.subject] {
-		if same.session == w.session {
+		if same.session == w.session && (!w.dryRun || bytes.Equal(same.nonce, w.nonce)) {
 			same.attempt, same.expiresMs, same.nonce = w.attempt, w.expiresMs, w.nonce
 			return
 		}
@@ -167,7 +172,8 @@ func (ws *watchers) publish(result *ledger.Result, certificate *wire.Certificate
 				return false
 			}
 			shown[w.session] = append(shown[w.session], i)
-			if outcome.GetStatus() == wire.Status_STATUS_COMMITTED && !outcome.Applied && w.session.untilApplied {
+			if outcome.GetStatus() == wire.Status_STATUS_COMMITTED && !outcome.Applied && len(outcome.DroppedBy) == 0 &&
+				w.session.untilApplied {
 				ws.add(&watch{subject: subject{submitter: w.submitter, id: w.id}, session: w.session, member: w.member})
 			}
 			return true

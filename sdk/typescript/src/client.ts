@@ -74,7 +74,7 @@ export interface HistoryOptions {
 export class Client {
   readonly trust: Trust;
   readonly #seeds: Map<string, readonly string[]>;
-  readonly #routes = new Map<string, { courier: Courier; window: LimitFunction; sign: Sign }>();
+  readonly #routes = new Map<string, { courier: Courier; windows: Map<string, LimitFunction>; sign: Sign }>();
   readonly #waits = new Set<AbortController>();
   #closed = false;
 
@@ -103,10 +103,14 @@ export class Client {
     const retryUntil = performance.now() + patienceMs;
     try {
       if (!draft.isFor(this.trust)) throw invalid("the call was prepared for another consortium");
-      const { courier, window, sign } = this.#route(ledgerOf(draft.method));
-      return await this.#within({ ...options, timeoutMs }, (signal) =>
-        admit(window, signal, () => fly({ courier, draft: draft.clone(), signers, sign, until, retryUntil, signal, newId })),
-      );
+      const { courier, windows, sign } = this.#route(ledgerOf(draft.method));
+      const [submitter = ""] = draft.signers;
+      const window = windows.get(submitter) ?? pLimit(limits.openCalls);
+      windows.set(submitter, window);
+      return await this.#within({ ...options, timeoutMs }, (signal) => {
+        const admit = (run: () => Promise<Outcome>) => admitTo(window, signal, run);
+        return fly({ courier, draft: draft.clone(), signers, sign, admit, until, retryUntil, signal, newId });
+      });
     } catch (cause) {
       const error = noVerdict(cause);
       if (error instanceof CalltreeError) [error.id, error.expires] = [draft.id, draft.expires];
@@ -147,7 +151,7 @@ export class Client {
           throw new CalltreeError("unknown", "pending", reason, { ledger: call.ledger, outcome, cause });
         }
         const { applied, error } = outcome;
-        if (applied) return outcome;
+        if (applied || outcome.droppedBy.length > 0) return outcome;
         if (error?.kind === "rejected") throw error;
         await sleep(pollMs);
       }
@@ -192,7 +196,7 @@ export class Client {
         throw new CalltreeError("rejected", "not_found", `there is no ledger ${quote(ledger)}, only ${ledgers.join(", ")}`);
       }
       const courier = new Courier(this.trust, ledger, this.#seeds.get(ledger) ?? []);
-      route = { courier, window: pLimit(limits.openCalls), sign: signTogether() };
+      route = { courier, windows: new Map(), sign: signTogether() };
       this.#routes.set(ledger, route);
     }
     return route;
@@ -230,8 +234,8 @@ export class Client {
   }
 }
 
-/** Runs a call when its ledger's window has room. Until then it is unsigned, so giving up on it is a plain refusal. */
-function admit(window: LimitFunction, signal: AbortSignal, run: () => Promise<Outcome>): Promise<Outcome> {
+/** Runs a call when its submitter's window has room. Until then it is unsent, so giving up on it is a plain refusal. */
+function admitTo(window: LimitFunction, signal: AbortSignal, run: () => Promise<Outcome>): Promise<Outcome> {
   return new Promise((resolve, reject) => {
     const giveUp = () => reject(new CalltreeError("refused", "overloaded", `${describe(signal.reason)}; the call was not sent`));
     signal.addEventListener("abort", giveUp);

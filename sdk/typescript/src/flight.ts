@@ -9,7 +9,7 @@ import { decode, hex, same } from "./format.js";
 import { type Outcome as Certified, SignedCallSchema, Status } from "./gen/calltree/v1/call_pb.js";
 import * as limits from "./limits.js";
 import { Outcome } from "./outcome.js";
-import type { Signer } from "./signer.js";
+import { signedInTime, type Signer } from "./signer.js";
 import type { Statement } from "./statement.js";
 
 const firstBackoffMs = 20;
@@ -20,6 +20,8 @@ export interface Flight {
   draft: Draft;
   signers: readonly Signer[];
   sign?: Sign;
+  /** Lets the call be sent when there is room. It is signed by then, so a key that hangs takes no room from others. */
+  admit?: (run: () => Promise<Outcome>) => Promise<Outcome>;
   until: "saved" | "applied";
   /** No attempt is begun after this, by `performance.now()`. */
   retryUntil: number;
@@ -40,19 +42,28 @@ interface Decision {
  *
  * If the id may have been used before, a liar can show a true refusal although a later attempt committed. So before such a
  * flight ends as refused, it sends its attempt once more with a nonce, which only a fresh repeat of the refusal can show.
+ *
+ * The ledger does not remember a dry run, so any outcome of one may be that of an earlier run. All its attempts therefore
+ * carry a nonce, and only an outcome that shows it counts.
  */
 export async function fly(flight: Flight): Promise<Outcome> {
-  const { draft, signers, sign = signAlone, retryUntil, signal } = flight;
-  await Promise.all(signers.map((signer) => draft.signBy(sign, signer)));
+  const { draft, signers, sign = signAlone, admit, signal } = flight;
+  await signedInTime(Promise.all(signers.map((signer) => draft.signBy(sign, signer))), signal);
   if (draft.missing.length > 0) {
     throw new CalltreeError("refused", "unsigned", `the call is not signed by ${draft.missing.join(", ")}`);
   }
+  return admit ? admit(() => follow(flight)) : follow(flight);
+}
+
+async function follow(flight: Flight): Promise<Outcome> {
+  const { draft, signers, sign = signAlone, retryUntil, signal } = flight;
   const submitter = signers.find((signer) => signer.name === draft.signers[0]);
 
   let current = Boolean(flight.newId) || draft.dryRun;
   let nonce: Uint8Array | undefined;
+  const dryNonce = draft.dryRun ? randomBytes(limits.nonceBytes) : undefined;
   for (let attempt = 1, signed = draft.firstAttempt(); ;) {
-    const { certified, statement, applied } = await decide(flight, attempt, signed, nonce);
+    const { certified, statement, applied } = await decide(flight, attempt, signed, nonce ?? dryNonce);
     const outcome = new Outcome(certified, statement, applied, draft.openingKey);
     const { error } = outcome;
     if (!error) return outcome;
@@ -64,14 +75,21 @@ export async function fly(flight: Flight): Promise<Outcome> {
     const patient = !nonce && performance.now() + pauseMs <= retryUntil;
     current ||= Boolean(nonce);
     nonce = undefined;
+    const doubt = (cause: unknown) => {
+      const reason = `${describe(cause)}; the last attempt that was seen was ${error.message}`;
+      return new CalltreeError("unknown", "pending", reason, { ledger: statement.ledger, cause });
+    };
     if (submitter && (ofEarlierSubmission || (patient && (await setTimeout(pauseMs, true, { signal }).catch(() => false))))) {
       attempt = outcome.attempt + 1;
-      signed = await draft.retry(attempt, submitter, sign);
+      try {
+        signed = await signedInTime(draft.retry(attempt, submitter, sign), signal);
+      } catch (cause) {
+        throw current ? cause : doubt(cause);
+      }
     } else if (current) {
       throw error;
     } else if (signal.aborted) {
-      const reason = `${describe(signal.reason)}; the last attempt that was seen was ${error.message}`;
-      throw new CalltreeError("unknown", "pending", reason, { ledger: statement.ledger, cause: signal.reason });
+      throw doubt(signal.reason);
     } else {
       nonce = randomBytes(limits.nonceBytes);
     }
@@ -90,15 +108,22 @@ async function decide(
   let saved: Decision | undefined;
   const settle = (statement: Statement): Decision | undefined => {
     const { leaf } = statement;
-    if (leaf.case === "applied") return saved && { ...saved, applied: true };
+    if (leaf.case === "applied") return saved && finish(saved, leaf.value.droppedBy);
     if (leaf.case !== "outcome" || hex(leaf.value.intent) !== intent) return undefined;
     const certified = leaf.value;
     if (certified.expiresMs < expiresMs) return undefined;
-    const stale = certified.attempt < attempt || (nonce && !same(certified.nonce, nonce));
-    if (certified.status === Status.REFUSED && stale) return undefined;
+    const fresh = !nonce || same(certified.nonce, nonce);
+    if (draft.dryRun && !fresh) return undefined;
+    if (certified.status === Status.REFUSED && (certified.attempt < attempt || !fresh)) return undefined;
+    const finished = certified.applied || certified.droppedBy.length > 0;
+    if (saved) {
+      // A ledger forgets an id only once every participant has acknowledged its commit.
+      const forgotten = certified.status === Status.TOO_OLD && statement.height > saved.statement.height;
+      return finished || forgotten ? finish(saved, certified.droppedBy) : undefined;
+    }
     const decision = { certified, statement, applied: certified.applied };
-    if (certified.status !== Status.COMMITTED || certified.applied || until === "saved") return decision;
-    saved ??= decision;
+    if (certified.status !== Status.COMMITTED || finished || until === "saved") return decision;
+    saved = decision;
     return undefined;
   };
   try {
@@ -109,4 +134,8 @@ async function decide(
     if (saved) return saved;
     throw error;
   }
+}
+
+function finish(saved: Decision, droppedBy: string[]): Decision {
+  return { ...saved, certified: { ...saved.certified, droppedBy }, applied: droppedBy.length === 0 };
 }

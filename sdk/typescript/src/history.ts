@@ -10,7 +10,7 @@ import { HeaderSchema } from "./gen/calltree/v1/block_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
 import * as limits from "./limits.js";
 import { ask, type Asker } from "./query.js";
-import { signatureOf } from "./signer.js";
+import { signatureOf, signedInTime } from "./signer.js";
 import type { Statement } from "./statement.js";
 
 const permitLifeMs = 5 * 60_000;
@@ -170,13 +170,13 @@ export class History {
   }
 
   async #request(): Promise<HistoryRequest> {
-    const { courier, signer } = this.asker;
+    const { courier, signer, signal } = this.asker;
     const { trust, ledger } = courier;
     const expiresMs = BigInt(Date.now() + permitLifeMs);
     const terms = { version: limits.version, consortium: trust.consortium, ledger, signer: signer.name, expiresMs };
     const permit = toBinary(PermitSchema, create(PermitSchema, { ...terms, method: "History" }));
     return create(HistoryRequestSchema, {
-      permit: { permit, signature: await signatureOf(signer, digest("permit", permit)) },
+      permit: { permit, signature: await signedInTime(signatureOf(signer, digest("permit", permit)), signal) },
       from: { height: heightOf(this.#place), index: Number(BigInt.asUintN(32, this.#place)) },
       epoch: trust.validators(ledger).epoch,
       waitMs: pageWaitMs,

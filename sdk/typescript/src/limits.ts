@@ -22,5 +22,5 @@ export const requestBytes = 512 << 10;
 export const replyBytes = 8 << 20;
 /** So many of the largest values fit in one answer. */
 export const keysTogether = 60;
-/** A client's unfinished calls to one ledger. More wait unsigned. */
+/** One submitter's unfinished calls to one ledger. More wait unsent. */
 export const openCalls = 2000;

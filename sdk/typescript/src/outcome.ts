@@ -50,6 +50,8 @@ export class Outcome {
   readonly attempt: number;
   /** Every ledger in the tree is known to have applied the commit, so that reads there show it. */
   readonly applied: boolean;
+  /** The ledgers that will never apply the commit, because they have expelled its root and settled it as an abort. */
+  readonly droppedBy: readonly string[];
   readonly decidedAt?: Date;
   /** The block that decided it, or 0. */
   readonly height: bigint;
@@ -72,6 +74,7 @@ export class Outcome {
     this.intent = hex(certified.intent);
     this.attempt = certified.attempt;
     this.applied = applied && this.status === "committed";
+    this.droppedBy = certified.droppedBy;
     this.decidedAt = certified.decidedMs ? new Date(Number(certified.decidedMs)) : undefined;
   }
 

@@ -10,7 +10,7 @@ import { checkId } from "./id.js";
 import { decodeJson, type Json } from "./json.js";
 import * as limits from "./limits.js";
 import { Outcome } from "./outcome.js";
-import { signatureOf, type Signer } from "./signer.js";
+import { signatureOf, signedInTime, type Signer } from "./signer.js";
 import type { Statement } from "./statement.js";
 
 /** It has to cover the difference between the client's clock and the ledger's. */
@@ -55,7 +55,8 @@ async function askOnce({ courier, signer, signal }: Asker, questions: Questions)
     }),
   );
   const asked = digest("query", query);
-  const value = toBinary(SignedQuerySchema, create(SignedQuerySchema, { query, signature: await signatureOf(signer, asked) }));
+  const signature = await signedInTime(signatureOf(signer, asked), signal);
+  const value = toBinary(SignedQuerySchema, create(SignedQuerySchema, { query, signature }));
   const settle = (statement: Statement) =>
     statement.leaf.case === "answer" ? { ...statement.leaf.value, statement } : undefined;
   return courier.deliver({ signed: { case: "query", value }, subject: aboutQuery(asked), settle }, signal);

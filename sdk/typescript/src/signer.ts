@@ -68,6 +68,16 @@ export async function signatureOf(signer: Signer, digest: Uint8Array): Promise<S
   return create(SignatureSchema, { publicKey: signer.publicKey, signature });
 }
 
+/** Stops waiting for keys when the signal ends the wait. A signature that comes later is dropped. */
+export function signedInTime<T>(signing: Promise<T>, signal: AbortSignal): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const giveUp = () => reject(signerError(`${describe(signal.reason)}; a key has not signed`, signal.reason));
+    signal.addEventListener("abort", giveUp);
+    void signing.then(resolve, reject).finally(() => signal.removeEventListener("abort", giveUp));
+    if (signal.aborted) giveUp();
+  });
+}
+
 function signerError(reason: string, cause?: unknown): CalltreeError {
   return new CalltreeError("refused", "signer", reason, { cause });
 }

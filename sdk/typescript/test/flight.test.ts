@@ -29,8 +29,8 @@ test("an old outcome does not answer a call that expires later", async (t) => {
 type Shown = MessageInitShape<typeof OutcomeSchema>;
 
 /** Flies a signed draft with no key and no patience, to a ledger that shows some outcomes for each request. */
-async function flyAgainst(show: (nonce: Uint8Array) => Shown[], signal: AbortSignal) {
-  const draft = Draft.prepare(foundingTrust(), { method: "cash/bank.transfer", signers: ["alice"] });
+async function flyAgainst(show: (nonce: Uint8Array) => Shown[], signal: AbortSignal, dryRun = false) {
+  const draft = Draft.prepare(foundingTrust(), { method: "cash/bank.transfer", signers: ["alice"], dryRun });
   await draft.sign(seededSigner("alice"));
   const about: { intent: Uint8Array; expiresMs: bigint } = {
     intent: Buffer.from(draft.intent, "hex"),
@@ -39,22 +39,54 @@ async function flyAgainst(show: (nonce: Uint8Array) => Shown[], signal: AbortSig
   const deliver: Courier["deliver"] = ({ signed, settle }) => {
     const { nonce } = fromBinary(SignedCallSchema, signed.value);
     const values = show(nonce).map((shown) => ({ ...create(OutcomeSchema, shown), ...about }));
-    const settled = values.map((value) => settle({ leaf: { case: "outcome", value } } as Statement));
+    const settled = values.map((value, n) => settle({ leaf: { case: "outcome", value }, height: BigInt(n) } as Statement));
     return Promise.resolve(settled.find(Boolean) ?? assert.fail());
   };
-  return fly({ courier: { deliver } as Courier, draft, signers: [], until: "saved", retryUntil: 0, signal });
+  return fly({ courier: { deliver } as Courier, draft, signers: [], until: "applied", retryUntil: 0, signal });
 }
 
 const refusal = { status: Status.REFUSED, attempt: 1, fault: { code: "conflict" } };
 
 test("an old refusal is not final for a call that has committed since", async (t) => {
-  const outcome = await flyAgainst(() => [refusal, { status: Status.COMMITTED, attempt: 2 }], t.signal);
+  const outcome = await flyAgainst(() => [refusal, { status: Status.COMMITTED, attempt: 2, applied: true }], t.signal);
   assert.equal(outcome.status, "committed");
 });
 
 test("a refusal that shows the nonce stands", async (t) => {
   const flying = flyAgainst((nonce) => [{ ...refusal, nonce }], t.signal);
   await assert.rejects(flying, { kind: "refused", code: "conflict" });
+});
+
+test("an old dry run does not answer a new one", async (t) => {
+  const old = { status: Status.REHEARSED, attempt: 1, nonce: new Uint8Array(16) };
+  const fresh = { status: Status.REJECTED, attempt: 1, fault: { code: "insufficient" } };
+  const flying = flyAgainst((nonce) => [old, { ...fresh, nonce }], t.signal, true);
+  await assert.rejects(flying, { kind: "rejected", code: "insufficient" });
+});
+
+const commit = { status: Status.COMMITTED, attempt: 1 };
+
+test("a commit whose id has been forgotten since has been applied", async (t) => {
+  const { status, applied } = await flyAgainst(() => [commit, { status: Status.TOO_OLD, attempt: 1 }], t.signal);
+  assert.deepEqual({ status, applied }, { status: "committed", applied: true });
+});
+
+test("a commit that a ledger has dropped is not applied, and is not waited for", async (t) => {
+  const { applied, droppedBy } = await flyAgainst(() => [commit, { ...commit, droppedBy: ["tax"] }], t.signal);
+  assert.deepEqual({ applied, droppedBy }, { applied: false, droppedBy: ["tax"] });
+});
+
+test("a key that hangs takes no room from other calls, and its own call ends with its wait", async () => {
+  const draft = Draft.prepare(foundingTrust(), { method: "cash/bank.transfer", signers: ["alice"] });
+  const signer = { ...seededSigner("alice"), sign: () => new Promise<Uint8Array>(() => undefined) };
+  const courier = { trust: foundingTrust(), ledger: "cash" } as Courier;
+  const wait = new AbortController();
+  const { signal } = wait;
+  const admit = () => assert.fail("an unsigned call was given room");
+  const flying = fly({ courier, draft, signers: [signer], admit, until: "saved", retryUntil: 0, signal });
+  const asking = ask({ courier, signer, signal }, {});
+  wait.abort();
+  await Promise.all([flying, asking].map((each) => assert.rejects(each, { kind: "refused", code: "signer" })));
 });
 
 test("a brief rejection is not taken for a commit", async (t) => {

@@ -1,0 +1,107 @@
+package cli_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// Neither contract emits an event.
+const (
+	shopSource = `
+def sell(ctx, ledgers):
+    for leg in [ctx.start(ledger + "/leg.pay") for ledger in ledgers]:
+        leg.wait()
+method(sell, takes = {"ledgers": list}, any_member = True)
+`
+	legSource = `
+def pay(ctx):
+    ctx.insert("paid/" + ctx.id, {})
+    ctx.open("takings")
+    ctx.credit("takings", 5)
+def may_read(member, key):
+    return True
+method(pay, takes = {}, called_by = ["shop/shop"])
+`
+)
+
+// strandTwo commits two trees of shop's, and cuts tax off before it hears of either. Bank has applied the shared one, and has no
+// part in the other. It returns their ids and their serials.
+func strandTwo(u user, receipts string) (shared, lone heldTree) {
+	u.run("devnet delay 700 ledgers")
+	for round, deadline := 0, time.Now().Add(patience); time.Now().Before(deadline); round++ {
+		shared.ID, lone.ID = fmt.Sprint("shared", round), fmt.Sprint("lone", round)
+		var selling sync.WaitGroup
+		var codes [2]int
+		for i, sale := range [][2]string{{shared.ID, `"bank","tax"`}, {lone.ID, `"tax"`}} {
+			selling.Go(func() {
+				const call = `call shop/shop.sell {"ledgers":[%s]} --as bob --id %s --saved --receipt %s/%[2]s`
+				codes[i] = u.try(call, sale[1], sale[0], receipts).code
+			})
+		}
+		selling.Wait()
+		u.run("devnet cut shop tax")
+		u.await("None.", "holds bank")
+		serials := map[string]string{}
+		for line := range strings.Lines(u.run("holds tax --json").stdout) {
+			var tree heldTree
+			must(u.T, json.Unmarshal([]byte(line), &tree))
+			serials[tree.ID] = tree.Serial
+		}
+		if shared.Serial, lone.Serial = serials[shared.ID], serials[lone.ID]; len(serials) == 2 && codes == [2]int{} {
+			return shared, lone
+		}
+		u.run("devnet heal")
+		u.await("None.", "holds tax")
+		u.awaitHealth()
+	}
+	u.Fatal("no trees were left in doubt")
+	return shared, lone
+}
+
+func TestSettlingTheTreesOfARootThatIsGone(t *testing.T) {
+	_, dir := startDevnet(t, "--ledgers", "shop,bank,tax", "--members", "bob")
+	u, files := user{t, "-n " + dir}, t.TempDir()
+	u.run("devnet deploy shop %s", write(t, filepath.Join(files, "shop.star"), shopSource))
+	leg := write(t, filepath.Join(files, "leg.star"), legSource)
+	u.run("devnet deploy bank %s", leg)
+	u.run("devnet deploy tax %s", leg)
+	u.run(`call shop/shop.sell {"ledgers":["bank","tax"]} --as bob`)
+	shared, lone := strandTwo(u, files)
+	u.run("devnet kill shop all")
+	u.run("devnet delay 0")
+	u.run("in-doubt shop --older-than 0").says("tax/leg/takings")
+	u.decree("expel bank,tax shop")
+
+	propose := func(tree heldTree, decision string) result {
+		return u.try("propose settle tax shop %s %s --out %s", tree.Serial, decision, filepath.Join(t.TempDir(), "p"))
+	}
+	propose(heldTree{Serial: "0123456789abcdef"}, "abort").exits(1).says("no tree of shop")
+	propose(shared, "abort").exits(1).says(shared.ID, "reservation of +5 on tax/leg/takings", "it has been applied on bank")
+	propose(lone, "commit").exits(1).says("no ledger has applied it")
+	propose(lone, "commit --receipt "+filepath.Join(files, shared.ID)).exits(1).says("has no receipt that")
+	propose(lone, "abort --receipt "+filepath.Join(files, lone.ID)).exits(1).says("its root has committed it")
+	propose(lone, "commit --receipt "+filepath.Join(files, lone.ID)).exits(0)
+	u.decree("settle bank,tax shop %s commit", shared.Serial).says("of ledger tax").omits("of ledger bank")
+	u.run("read tax/leg/paid/%s", shared.ID).says("{}")
+
+	// Nobody brings the receipt of the other tree. It is not aborted while a ledger that may have applied it is away.
+	abort := filepath.Join(files, "abort")
+	u.run("propose settle tax shop %s abort --out %s", lone.Serial, abort)
+	u.run("devnet approve %s", abort)
+	u.run("devnet kill bank all")
+	u.try("enact %s", abort).exits(4).says("may have ended the tree")
+	u.run("devnet recover bank")
+	u.await("has enacted", "enact "+abort)
+	u.run("enact %s", abort)
+
+	u.run("devnet heal")
+	u.run("devnet recover shop")
+	u.await("SPLIT: it was settled as an abort on tax", "status shop "+lone.ID+" --as bob").omits("applied on every ledger")
+	u.await("applied on every ledger", "status shop "+shared.ID+" --as bob")
+	u.await("shop has decided its tree "+lone.Serial+" otherwise", "health tax").exits(1)
+}

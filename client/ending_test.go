@@ -1,0 +1,75 @@
+package client_test
+
+import (
+	"crypto"
+	"encoding/json"
+	"errors"
+	"io"
+	"sync/atomic"
+	"testing"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
+)
+
+// The notice that the commit is applied never comes, and the client learns the rest by sending its call again.
+func TestTheWaitAfterACommitEndsWithoutTheNotice(t *testing.T) {
+	t.Parallel()
+	for code, change := range map[string]func(*wire.Outcome){
+		"":               func(o *wire.Outcome) { o.Status = wire.Status_STATUS_TOO_OLD },
+		client.CodeSplit: func(o *wire.Outcome) { o.DroppedBy = []string{"tax"} },
+	} {
+		s := newScript(t)
+		s.with(func() { s.slowApply = true })
+		pending := s.client().Submit(pay("d", alice))
+		must(pending.Saved(patient(t)))
+		s.with(func() { change(s.outcomes["alice/d"]) })
+		outcome, err := pending.Applied(patient(t))
+		if outcome.Status != wire.Status_STATUS_COMMITTED || code == "" && err != nil {
+			t.Errorf("got %v, %v", outcome, err)
+		}
+		if code != "" {
+			wantError(t, err, client.ErrUnknown, code)
+		}
+	}
+}
+
+// failing is a key that signs a number of times, and then hangs until the test ends or fails at once.
+type failing struct {
+	crypto.Signer
+	left  atomic.Int32
+	ended <-chan struct{}
+}
+
+func (f *failing) Sign(random io.Reader, digest []byte, options crypto.SignerOpts) ([]byte, error) {
+	if f.left.Add(-1) >= 0 {
+		return f.Signer.Sign(random, digest, options)
+	}
+	if f.ended != nil {
+		<-f.ended
+	}
+	return nil, errors.New("the module is off")
+}
+
+func TestACallAndAReadWhoseKeyHangsAreRefused(t *testing.T) {
+	t.Parallel()
+	c, hung := newScript(t).client(), client.Signer{Name: bob.Name, Key: &failing{Signer: bob.Key, ended: t.Context().Done()}}
+	pending := c.Submit(pay("hung", hung))
+	read := make(chan error, 1)
+	c.GoRead(hung, "cash/bank/k", func(_ json.RawMessage, err error) { read <- err })
+	must(c.Do(patient(t), pay("sound", alice)))
+	_, err := pending.Saved(patient(t))
+	wantError(t, err, client.ErrRefused, client.CodeSigner)
+	wantError(t, <-read, client.ErrRefused, client.CodeSigner)
+}
+
+// The refusal could be an old one, so a client that cannot go on must not say that nothing has changed.
+func TestARefusalThatIsNotConfirmedDoesNotStandWhenTheKeyFails(t *testing.T) {
+	t.Parallel()
+	s, key := newScript(t), &failing{Signer: alice.Key}
+	key.left.Store(1)
+	s.with(func() { s.decide = func(*request.Call) *wire.Fault { return &wire.Fault{Code: "conflict"} } })
+	_, err := s.client().Do(patient(t), pay("d", client.Signer{Name: alice.Name, Key: key}))
+	wantError(t, err, client.ErrUnknown, client.CodePending)
+}

@@ -1,0 +1,208 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// A root may go for good when its commit has reached only some participants. The others can then end the tree the same way
+// only if they can learn of that. So a participant remembers the serial of each tree that it has committed, until the root says
+// that the tree is finished, which means that every participant has applied it. That word travels in a batch that the root was
+// sending anyway. What is remembered is therefore little more than what is in flight, however long any ledger is away.
+//
+// A root may also have committed and told nobody. If the tree is settled as an abort and the root returns, the tree is split,
+// and no protocol can prevent that. So settlements are remembered for good. A participant that is sent a decision which
+// contradicts one warns its operators, and tells the root of a commit that it has dropped, so that the root never
+// certifies the tree as applied.
+
+// droppedPrefix is followed by an id's key. The value is an Applied message that names the ledgers which dropped the commit.
+const droppedPrefix = "#k/"
+
+// fates is what is remembered of the trees that this ledger has shared with one peer.
+type fates struct {
+	// The message's own Applied is filled only while it is being saved.
+	*ledgerpb.Fates
+	applied map[uint64]struct{}
+	// dropped are the peer's commits that the present block has not applied, because they had been settled as aborts.
+	dropped []uint64
+}
+
+func restoreFates(saved *ledgerpb.Fates) fates {
+	f := fates{Fates: cmp.Or(saved, &ledgerpb.Fates{}), applied: map[uint64]struct{}{}}
+	for _, serial := range f.Applied {
+		f.applied[serial] = struct{}{}
+	}
+	f.Applied = nil
+	return f
+}
+
+// saved returns nil if there is nothing to keep.
+func (f *fates) saved() *ledgerpb.Fates {
+	saved := &ledgerpb.Fates{
+		Applied: slices.Sorted(maps.Keys(f.applied)), Settled: f.Settled, Finished: f.Finished,
+		Clashes: f.Clashes, ClashSerial: f.ClashSerial, ClashMs: f.ClashMs,
+	}
+	if saved.SizeVT() == 0 {
+		return nil
+	}
+	return saved
+}
+
+// full reports whether the peer has left so many commits unfinished that its trees may start nothing more here.
+func (f *fates) full() bool { return len(f.applied) >= limits.Unfinished }
+
+func (f *fates) findSettled(serial uint64) (place int, found bool) {
+	return slices.BinarySearchFunc(f.Settled, serial, func(s *ledgerpb.Settled, serial uint64) int { return cmp.Compare(s.Serial, serial) })
+}
+
+// onDecision applies a root's decision. Counting no votes is an abort.
+func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32) {
+	p := root.trees.bySerial[serial]
+	if p == nil {
+		l.compareWithSettlement(root, serial, counted > 0)
+		return
+	}
+	if counted = min(counted, p.Votes); counted > 0 && l.format() >= 3 {
+		root.fates.applied[serial] = struct{}{}
+	}
+	l.leave(p, counted)
+}
+
+// compareWithSettlement heeds only a root's first decision. It answers any later question about the tree with an abort,
+// since it has forgotten it.
+func (l *Ledger) compareWithSettlement(root *peer, serial uint64, commit bool) {
+	f := &root.fates
+	place, found := f.findSettled(serial)
+	if !found || f.Settled[place].Answered {
+		return
+	}
+	settled := f.Settled[place]
+	if settled.Answered = true; settled.Commit == commit {
+		return
+	}
+	f.Clashes, f.ClashSerial, f.ClashMs = f.Clashes+1, serial, l.clock.TimeMs
+	if commit {
+		f.dropped = append(f.dropped, serial)
+	}
+}
+
+// rememberSettlement passes over a tree that has not voted here, since no commit can count on this ledger then.
+func (l *Ledger) rememberSettlement(p *presence, commit bool) {
+	f := &p.forest.root.fates
+	if place, found := f.findSettled(p.Tree.Serial); !found && p.Votes > 0 && l.format() >= 3 {
+		f.Settled = slices.Insert(f.Settled, place, &ledgerpb.Settled{Serial: p.Tree.Serial, Commit: commit})
+	}
+}
+
+func (f *fates) forget(finished []uint64) {
+	for _, serial := range finished {
+		delete(f.applied, serial)
+	}
+}
+
+// tellFates ends the block's batches for a peer. The dropped commits come last, so that they are in the very batch that
+// acknowledges them.
+func (p *peer) tellFates() {
+	f := &p.fates
+	if p.Filling() == p.Sent && len(f.dropped) == 0 {
+		return
+	}
+	for serials := range slices.Chunk(f.Finished, finishedTogether) {
+		batch := p.Open(serialBytes * len(serials))
+		batch.Finished = append(batch.Finished, serials...)
+	}
+	if len(f.dropped) > 0 {
+		p.Open(serialBytes * len(f.dropped)).Dropped = f.dropped
+	}
+	f.Finished, f.dropped = f.Finished[:0], nil
+}
+
+// finishedTogether is far less than what a batch may pass its usual size by.
+const finishedTogether = 1024
+
+// finishCommit states that every participant has taken a commit, and has them forget it.
+func (l *Ledger) finishCommit(c *committed) {
+	delete(l.unapplied, c.key)
+	applied := &wire.Applied{Submitter: c.Submitter, Id: c.Id, DroppedBy: c.DroppedBy}
+	l.emit(&wire.Leaf{Statement: &wire.Leaf_Applied{Applied: applied}})
+	if l.format() < 3 {
+		return
+	}
+	if len(c.DroppedBy) > 0 {
+		l.store.Set(droppedPrefix+c.key, encode(applied))
+	}
+	for _, name := range c.Holders {
+		f := &l.streams[name].fates
+		f.Finished = append(f.Finished, c.Serial)
+	}
+}
+
+// noteApplied tells, in the outcome of a commit, how far that has been applied.
+func (l *Ledger) noteApplied(key string, outcome *wire.Outcome) {
+	if c := l.unapplied[key]; c != nil {
+		outcome.Applied, outcome.DroppedBy = false, slices.Clone(c.DroppedBy)
+		return
+	}
+	if l.format() >= 3 {
+		outcome.DroppedBy = decodeStored(l.store.Get(droppedPrefix+key), &wire.Applied{}).DroppedBy
+	}
+	outcome.Applied = len(outcome.DroppedBy) == 0
+}
+
+// Fate says what became of a tree here.
+func (l *Ledger) Fate(root string, serial uint64) *wire.FateResponse {
+	if p := l.presenceOf(root, serial); p != nil {
+		return l.describeDoubt(p)
+	}
+	if root == l.name {
+		for _, c := range l.unapplied {
+			if c.Serial == serial {
+				return &wire.FateResponse{Fate: wire.Fate_FATE_COMMITTED}
+			}
+		}
+	}
+	if other := l.streams[root]; other != nil {
+		return &wire.FateResponse{Fate: other.fates.of(serial)}
+	}
+	return &wire.FateResponse{}
+}
+
+func (f *fates) of(serial uint64) wire.Fate {
+	_, applied := f.applied[serial]
+	switch place, settled := f.findSettled(serial); {
+	case applied, settled && f.Settled[place].Commit:
+		return wire.Fate_FATE_COMMITTED
+	case settled:
+		return wire.Fate_FATE_ABORTED
+	}
+	return wire.Fate_FATE_UNSPECIFIED
+}
+
+func (l *Ledger) describeDoubt(p *presence) *wire.FateResponse {
+	doubt := &wire.FateResponse{Fate: wire.Fate_FATE_IN_DOUBT}
+	if p.isRoot() || !p.forest.root.Expelled {
+		return doubt
+	}
+	doubt.Voted, doubt.Unrecorded, doubt.StartedMs = p.Votes > 0, !p.Recorded, p.Tree.StartedMs
+	for _, other := range l.peers {
+		if !other.Expelled {
+			doubt.Peers = append(doubt.Peers, other.Peer())
+		}
+	}
+	return doubt
+}
+
+// Clash is a root's latest decision that contradicts a settlement.
+type Clash struct {
+	// Count includes the earlier ones.
+	Count  uint32
+	Serial uint64
+	TimeMs int64
+}
+
+func (f *fates) clash() Clash { return Clash{f.Clashes, f.ClashSerial, f.ClashMs} }

@@ -1,0 +1,149 @@
+package ledger_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+// strand commits a tree of a's on b and c, and cuts c off before it hears of that. It returns the tree's serial.
+func (w *world) strand(id string) uint64 {
+	w.submit(w.fresh(id, "a", "call b [ add f 1 ] call c [ add f 1 ]"))
+	for !w.committed(id) {
+		for _, link := range []string{"ab", "ba", "ac", "ca"} {
+			w.deliver(w.ledger(link), w.ledger(link[1:]))
+		}
+	}
+	w.cut["a>c"] = true
+	w.settle()
+	return w.ledger("c").Holds("", "a")[0].Serial
+}
+
+func (w *world) wantFates(serial uint64, want string) {
+	w.t.Helper()
+	var got []string
+	for _, l := range w.ledgers[:3] {
+		got = append(got, strings.TrimPrefix(l.Fate("a", serial).Fate.String(), "FATE_"))
+	}
+	if strings.Join(got, " ") != want {
+		w.t.Fatalf("a, b and c say %v, want %s", got, want)
+	}
+}
+
+func (w *world) expelAndSettle(at, root string, serial uint64, commit bool) {
+	w.decree(w.ledger(at), &wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: root}})
+	settlement := &wire.Settlement{Root: root, Serial: serial, Commit: commit}
+	w.decree(w.ledger(at), &wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}})
+}
+
+func TestACommitIsRememberedForJustAsLongAsItIsInDoubtElsewhere(t *testing.T) {
+	w := newWorld(t, "b f 0\nc f 0", nil)
+	w.restarts = true
+	serial := w.strand("t")
+	trade := func(deals int) (saved int) {
+		for range deals {
+			id := fmt.Sprint("u", len(w.outcomes))
+			w.submit(w.fresh(id, "a", "call b [ add f 1 ]"))
+			w.pass(100)
+			w.wantCommitted(id)
+		}
+		return len(w.ledger("b").Save())
+	}
+	if before, after := trade(50), trade(100); after > before+100 {
+		t.Errorf("what b keeps grew from %d to %d bytes in 100 deals", before, after)
+	}
+	w.wantFates(serial, "COMMITTED COMMITTED IN_DOUBT")
+	w.cut["a>c"] = false
+	w.settle()
+	trade(1)
+	w.wantFates(serial, "UNSPECIFIED UNSPECIFIED COMMITTED")
+}
+
+func TestACommitThatWasSettledAsAnAbortIsNeverCalledApplied(t *testing.T) {
+	for _, commit := range []bool{false, true} {
+		w := newWorld(t, "b f 0\nc f 0", nil)
+		w.restarts = true
+		serial := w.strand("t")
+		w.pass(60_000)
+		w.expelAndSettle("c", "a", serial, commit)
+		w.wantFates(serial, map[bool]string{false: "COMMITTED COMMITTED ABORTED", true: "COMMITTED COMMITTED COMMITTED"}[commit])
+		w.cut["a>c"] = false
+		w.pass(10_000)
+		w.submit(w.fresh("t", "a", "call b [ add f 1 ] call c [ add f 1 ]"))
+		outcome, clash := w.outcomes["t"], w.ledger("c").View().Peers["a"].Clash
+		if outcome.Applied != commit || slices.Equal(outcome.DroppedBy, []string{"c"}) == commit || (clash.Serial == serial) == commit {
+			t.Errorf("settled as a commit: %t; the root says %v, and c says %+v", commit, outcome, clash)
+		}
+	}
+}
+
+func TestOnlyARootsFirstDecisionCanClashWithASettlement(t *testing.T) {
+	w := newWorld(t, "b f 100", nil)
+	d := newRogue(w)
+	for serial := range uint64(2) {
+		d.start(d.call(d.tree(serial), "b/s.run", "add f -1", 0))
+		w.expelAndSettle("b", "d", serial, true)
+		w.decree(w.ledger("b"), &wire.Proposal{Change: &wire.Proposal_Peer{Peer: w.ledger("d").View().Validators}})
+	}
+	d.send("b", &ledgerpb.Batch{Commits: []uint64{0}, Counted: []uint32{1}, Aborts: []uint64{0, 1, 1, 7}})
+	if clash := w.ledger("b").View().Peers["d"].Clash; clash.Count != 1 || clash.Serial != 1 {
+		t.Errorf("got %+v", clash)
+	}
+}
+
+func TestATreeFromBeforeFormatThreeIsKnownToBeUnrecorded(t *testing.T) {
+	for _, format := range []uint32{2, limits.Format} {
+		w := newWorld(t, "b f 0\nc f 0", nil)
+		w.upgrade(format)
+		serial := w.strand("t")
+		w.upgrade(limits.Format)
+		w.decree(w.ledger("c"), &wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: "a"}})
+		if fate := w.ledger("c").Fate("a", serial); !fate.Voted || fate.Unrecorded != (format == 2) || slices.Contains(fate.Peers, "a") {
+			t.Errorf("format %d: %v", format, fate)
+		}
+	}
+}
+
+func TestARootThatFinishesNothingIsRefusedInTheEnd(t *testing.T) {
+	w := newWorld(t, "b f 100", nil)
+	d, b := newRogue(w), w.ledger("b")
+	w.block(b, &wire.Payload{})
+	checkpoint, saved := b.Checkpoint(), &ledgerpb.Saved{}
+	must(0, saved.UnmarshalVT(checkpoint.Saved))
+	fates := &ledgerpb.Fates{}
+	for serial := range uint64(limits.Unfinished) {
+		fates.Applied = append(fates.Applied, 100+serial)
+	}
+	saved.Streams[slices.IndexFunc(saved.Streams, func(s *ledgerpb.Stream) bool { return s.Validators.Ledger == "d" })].Fates = fates
+	checkpoint.Saved = testbed.Encode(saved)
+	must(0, b.Restart(checkpoint))
+	if d.start(d.call(d.tree(1), "b/s.run", "add f -1", 0)); len(w.holds()) > 0 {
+		t.Errorf("b took the call: %q", w.holds())
+	}
+	d.send("b", &ledgerpb.Batch{Finished: []uint64{100}, Calls: []*ledgerpb.Call{d.call(d.tree(2), "b/s.run", "add f -1", 0)}})
+	if len(w.holds()) != 1 {
+		t.Errorf("once a tree is finished, b holds %q", w.holds())
+	}
+}
+
+func TestEveryOutcomeOfADryRunShowsItsNonce(t *testing.T) {
+	nonce := bytes.Repeat([]byte{7}, limits.CallNonceBytes)
+	for _, script := range []string{"add f 1", "add f -1", "call b [ add f 1 ]", "call b [ add f -1 ]"} {
+		w := newWorld(t, "a f 0\nb f 0", nil)
+		w.restarts = true
+		call := w.call("t", "a", script)
+		call.DryRun = true
+		w.block(w.ledger("a"), &wire.Payload{Calls: [][]byte{request.WithNonce(testbed.SignCall(call, 1), nonce)}})
+		if w.settle(); !bytes.Equal(w.outcomes["t"].GetNonce(), nonce) {
+			t.Errorf("%s: %v", script, w.outcomes["t"])
+		}
+	}
+}

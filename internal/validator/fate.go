@@ -1,0 +1,29 @@
+package validator
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/wire"
+)
+
+// clashWarnedFor is long enough for every operator to hear of a split tree, which only people can put right.
+const clashWarnedFor = 7 * 24 * time.Hour
+
+func (n *node) fate(root string, serial uint64) (fate *wire.FateResponse, err error) {
+	err = n.inspect(func(r *replica) { fate = r.ledger.Fate(root, serial) })
+	return fate, err
+}
+
+func clashWarnings(view *ledger.View) (warnings []string) {
+	for _, name := range slices.Sorted(maps.Keys(view.Peers)) {
+		if clash := view.Peers[name].Clash; clash.Count > 0 && view.TimeMs-clash.TimeMs < clashWarnedFor.Milliseconds() {
+			warnings = append(warnings, fmt.Sprintf("a tree is split: %s has decided its tree %016x otherwise than it was "+
+				"settled here, so its parties must put it right; such trees so far: %d", name, clash.Serial, clash.Count))
+		}
+	}
+	return warnings
+}
