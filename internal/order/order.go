@@ -77,6 +77,9 @@ type Config struct {
 	Application Application
 	// Signed is what the engine must record. It may be nil.
 	Signed *SignedQueue
+	// Opened, if set, is told the highest height that is final in the engine's log, or Height if that is higher. It is
+	// called once, before the engine votes or delivers, and its error stops the engine.
+	Opened func(final uint64) error
 	// Pace may be nil, which stands for idle machines side by side.
 	Pace Pace
 	// Runtime is for an engine that can be simulated.

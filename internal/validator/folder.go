@@ -38,6 +38,8 @@ type folder struct {
 	lock io.Closer
 	// restoredMs is when a backup was restored here, until the other ledgers have confirmed it. Otherwise it is zero.
 	restoredMs atomic.Int64
+	// firstNew is then the first height that the backup did not hold, or zero before the first start.
+	firstNew uint64
 }
 
 func openFolder(dir string) (*folder, error) {

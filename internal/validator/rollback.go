@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"strconv"
 	"time"
 
 	"github.com/google/renameio/v2"
 
+	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/validator/blockpath"
 )
 
@@ -35,8 +35,9 @@ func (f *folder) refuseRollback() error {
 	return fmt.Errorf("%s cannot be used again: %s", f.dir, cause)
 }
 
-// restoredFile holds the time at which a backup was restored. The ledger may then be behind what it has told the others,
-// so the validator signs no block from after that time until they have all confirmed that it is not.
+// restoredFile holds the time at which a backup was restored, and from the first start on also the first height that the
+// backup did not hold. The ledger may be behind what it has told the others, so the validator signs no block from there on
+// until they have all confirmed that it is not.
 const restoredFile = "restored"
 
 func (f *folder) noteRestored(clock func() time.Time) error {
@@ -53,13 +54,21 @@ func (f *folder) readRestored() error {
 	}
 	if err == nil {
 		var restoredMs int64
-		restoredMs, err = strconv.ParseInt(string(text), 10, 64)
+		_, err = fmt.Sscan(string(text)+" 0", &restoredMs, &f.firstNew)
 		f.restoredMs.Store(restoredMs)
 	}
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", f.path(restoredFile), err)
 	}
 	return nil
+}
+
+func (f *folder) fixFirstNew(height uint64) (uint64, error) {
+	if f.firstNew != 0 {
+		return f.firstNew, nil
+	}
+	f.firstNew = height
+	return height, durable.Replace(f.path(restoredFile), fmt.Append(nil, f.restoredMs.Load(), height), 0o600)
 }
 
 func (f *folder) noteConfirmed() error {

@@ -90,6 +90,11 @@ func (e *engine) Run(ctx context.Context) (err error) {
 	}
 	log.signed = e.Signed
 	defer func() { err = errors.Join(err, log.close()) }()
+	if e.Opened != nil {
+		if err := e.Opened(log.top(e.Height)); err != nil {
+			return err
+		}
+	}
 
 	var server sync.WaitGroup
 	defer server.Wait()

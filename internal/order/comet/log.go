@@ -153,6 +153,15 @@ func (l *blockLog) decision(height uint64) *cometpb.Decision {
 	return decision
 }
 
+// top returns the last of the heights that are decided, without a gap, from one on.
+func (l *blockLog) top(height uint64) uint64 {
+	for ; ; height++ {
+		if decided, _ := l.get(entryKey(height+1, decisionEntry)); decided == nil {
+			return height
+		}
+	}
+}
+
 // record returns the vote record of an undecided height, or nil if there is none or it is damaged.
 func (l *blockLog) record(height uint64) (record *cometpb.Record, locked []byte, err error) {
 	record = new(cometpb.Record)

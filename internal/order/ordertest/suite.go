@@ -143,6 +143,9 @@ func replaysOwnLog(l *ledger) {
 	if v.engine().CaughtUp() {
 		l.t.Fatal("a validator that has heard from nobody claims to have caught up")
 	}
+	if final := v.opened.Load(); final < reached {
+		l.t.Errorf("it had delivered %d blocks, and found %d in its log", reached, final)
+	}
 	v.mu.Lock()
 	if v.recalled != reached-3 {
 		l.t.Errorf("it replayed %d blocks, and %d came with what it had signed", reached-3, v.recalled)

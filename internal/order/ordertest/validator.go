@@ -44,6 +44,7 @@ type validator struct {
 	censors atomic.Bool // it proposes blocks that get nothing done
 	failing atomic.Bool // its deliveries fail
 	process atomic.Pointer[process]
+	opened  atomic.Uint64 // the final height that its engine last found in its log
 
 	mu        sync.Mutex
 	state     state
@@ -135,6 +136,7 @@ func (v *validator) start(height uint64) {
 		Network:     v,
 		Application: v,
 		Signed:      signed,
+		Opened:      func(final uint64) error { v.opened.Store(final); return nil },
 		Log:         slog.New(slog.NewTextHandler(v.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})
 	v.must(err)

@@ -72,6 +72,9 @@ func (m Machine) New(config order.Config) (order.Engine, error) {
 		Consortium: config.Consortium, Height: config.Height, Validators: config.Validators,
 		Self: order.NodeKey(self), Nonce: config.Runtime.Uint64() | 1, Log: log, Host: e.host, Pace: config.Pace,
 	})
+	if err == nil && config.Opened != nil {
+		err = config.Opened(max(log.Top(), config.Height))
+	}
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}

@@ -91,7 +91,7 @@ func (m *Machine) holdIfRestored(r *round) {
 	if m.RestoredMs == 0 || m.restoration.holding {
 		return
 	}
-	if m.FirstNew > 0 && r.height >= m.FirstNew || m.view.TimeMs >= m.RestoredMs {
+	if r.height >= m.FirstNew || m.view.TimeMs >= m.RestoredMs {
 		m.FirstNew, m.restoration = r.height, restoration{holding: true, warnedAt: m.now}
 	} else if r.result.Header.GetNext() != nil {
 		m.FirstNew = r.height + 1 // The old epoch may have ordered blocks past its end, which the backup's log counted.

@@ -67,6 +67,9 @@ type Config struct {
 	// NewEngine is given Order, once the driver has filled in what it knows itself.
 	NewEngine order.Factory
 	Order     order.Config
+	// FixFirstNew is called after a restore with the first height that the engine's log lacks. It saves that durably if no
+	// earlier start has saved one, and returns the saved one, which becomes Path.FirstNew.
+	FixFirstNew func(uint64) (uint64, error)
 }
 
 // Driver runs a ledger from one checkpoint on. Its methods are safe for concurrent use.
@@ -118,6 +121,16 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 	engine.Consortium, engine.Key, engine.Runtime = d.config.Consortium, d.config.Keys.Node, d.runtime
 	engine.Height, engine.Validators, engine.Application, engine.Pace = config.View.Height, config.View.Validators, d, d
 	engine.Signed = &d.signed
+	if config.Path.RestoredMs != 0 {
+		engine.Opened = func(final uint64) (err error) {
+			first := final + 1
+			if config.FixFirstNew != nil {
+				first, err = config.FixFirstNew(first)
+			}
+			d.Look(func(m *blockpath.Machine) { m.FirstNew = first })
+			return err
+		}
+	}
 	if d.engine, err = config.NewEngine(engine); err != nil {
 		d.path.timer.Stop()
 		return nil, err

@@ -213,6 +213,14 @@ func (l *Log) Latest(epoch uint64) *simplexpb.Certificate {
 	return l.Finalization(l.finals[latest])
 }
 
+// Top returns the highest height that is final in any epoch, or 0.
+func (l *Log) Top() (height uint64) {
+	for at := range l.finals {
+		height = max(height, at.Height)
+	}
+	return height
+}
+
 // Gap returns the top of the lowest run of heights, from a position upwards, whose final blocks are known only by their
 // hashes, or else 0.
 func (l *Log) Gap(from Position) (height uint64, hash Hash) {
