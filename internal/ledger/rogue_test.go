@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"crypto/sha256"
 	"slices"
 	"strconv"
 
@@ -9,9 +8,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
-	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -43,21 +40,9 @@ func (r *rogue) offer(to string, batch *ledgerpb.Batch) bool {
 func (r *rogue) offerBytes(to string, batch []byte) bool {
 	w := r.w
 	r.batches[to] = append(r.batches[to], batch)
-	received, head := w.ledger(to).Received("d"), &wire.StreamHead{Destination: to, Sequence: uint64(len(r.batches[to]))}
-	head.Chain = w.ledger(to).View().Peers["d"].Chain
-	for _, each := range r.batches[to][received:] {
-		digest := sha256.Sum256(each)
-		head.Chain = stream.Link(head.Chain, digest[:])
-	}
-	proof := &wire.Proof{Leaf: testbed.Encode(&wire.Leaf{Statement: &wire.Leaf_StreamHead{StreamHead: head}})}
-	leaves := merkle.New([][32]byte{merkle.LeafHash(nil, proof.Leaf)})
-	root := leaves.Root()
-	proof.Path = leaves.Path(0)
-	header := &wire.Header{Version: limits.Version, Consortium: testbed.Consortium, Ledger: "d", LeafRoot: root[:]}
-	certificate := testbed.Certify(w.ledger("d").View().Validators, testbed.Quorum, testbed.Encode(header))
-	delivery := &wire.Delivery{Certificate: certificate, Head: proof, First: received + 1, Batches: r.batches[to][received:]}
-	w.block(w.ledger(to), &wire.Payload{Deliveries: []*wire.Delivery{delivery}})
-	return w.ledger(to).Received("d") == head.Sequence
+	l := w.ledger(to)
+	w.block(l, &wire.Payload{Deliveries: []*wire.Delivery{l.Forged("d", r.batches[to][l.Received("d"):])}})
+	return l.Received("d") == uint64(len(r.batches[to]))
 }
 
 func (r *rogue) send(to string, batch *ledgerpb.Batch) {
