@@ -201,22 +201,31 @@ const (
 	signaturesField = 3
 	pathsField      = 4
 	nonceField      = 5
+	openingKeyField = 6
 )
 
-var nonceHead = protowire.AppendVarint(protowire.AppendTag(nil, nonceField, protowire.BytesType), limits.CallNonceBytes)
+var (
+	nonceHead    = fieldHead(nonceField, limits.CallNonceBytes)
+	noNonce      = fieldHead(nonceField, 0)
+	noOpeningKey = fieldHead(openingKeyField, 0)
+)
+
+func fieldHead(field protowire.Number, size uint64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(nil, field, protowire.BytesType), size)
+}
 
 // WithNonce adds a nonce to an encoded SignedCall that has none.
 func WithNonce(signed, nonce []byte) []byte {
 	return slices.Concat(signed, nonceHead, nonce)
 }
 
-// WithoutNonce cuts a well-formed nonce off an encoded SignedCall, and returns anything else whole. What it is given is
-// therefore a valid request exactly if what it returns is.
+// WithoutNonce cuts off an encoded SignedCall what nobody has signed and anyone may vary: a well-formed nonce, and the
+// empty fields that an encoder may write out. It returns anything else whole. What it is given is therefore a valid request
+// exactly if what it returns is.
 func WithoutNonce(signed []byte) []byte {
 	var last protowire.Number
 	for rest := signed; len(rest) > 0; {
-		signedSoFar := last == signaturesField || last == pathsField
-		if signedSoFar && len(rest) == len(nonceHead)+limits.CallNonceBytes && bytes.HasPrefix(rest, nonceHead) {
+		if (last == signaturesField || last == pathsField) && unsigned(rest) {
 			return signed[:len(signed)-len(rest)]
 		}
 		number, _, size := protowire.ConsumeField(rest)
@@ -226,4 +235,14 @@ func WithoutNonce(signed []byte) []byte {
 		last, rest = number, rest[size:]
 	}
 	return signed
+}
+
+// unsigned reports whether the end of a SignedCall is no more than a nonce and an empty opening key.
+func unsigned(end []byte) bool {
+	if size := len(nonceHead) + limits.CallNonceBytes; len(end) >= size && bytes.HasPrefix(end, nonceHead) {
+		end = end[size:]
+	} else {
+		end = bytes.TrimPrefix(end, noNonce)
+	}
+	return len(bytes.TrimPrefix(end, noOpeningKey)) == 0
 }
