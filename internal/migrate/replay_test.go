@@ -3,6 +3,7 @@ package migrate_test
 import (
 	"bytes"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -98,5 +99,24 @@ func TestOldPayloadThatClaimsTheNewFormatIsNoSwitch(t *testing.T) {
 	payload.Version = limits.Format
 	if header := r.execute(t, testbed.Encode(payload)).Header; header.Version != limits.FirstVersion {
 		t.Fatalf("the header has version %d", header.Version)
+	}
+}
+
+// Two liars could sign readings of a later format, long before anyone else has upgraded.
+func TestOnlyThreeSeatsTakeALedgerOutOfFormatOne(t *testing.T) {
+	t.Parallel()
+	ledgers, err := testbed.New(testbed.Config{Ledgers: []testbed.LedgerConfig{{Name: "a"}}})
+	must(t, err)
+	a := ledgers[0]
+	a.Config.Genesis.Version = limits.FirstVersion
+	r := &recording{config: a.Config}
+	r.Ledger, err = migrate.Open(r.config, nil)
+	must(t, err)
+	readings := a.Readings(testbed.StartMs)
+	for seats, want := range []uint32{1, 1, 1, limits.Format} {
+		payload := &wire.Payload{Version: limits.Format, Readings: slices.Concat(readings[:seats], readings[:seats])}
+		if got := r.execute(t, testbed.Encode(payload)).View.Format; got != want {
+			t.Fatalf("after the readings of %d seats, the ledger is in format %d", seats, got)
+		}
 	}
 }
