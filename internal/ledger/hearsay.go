@@ -22,7 +22,7 @@ var passable = map[reason.Cause]string{
 	reason.Stranded: contract.Unavailable, reason.FalseFailure: contract.Unavailable,
 	reason.Unregistered: contract.Unauthorized, reason.OtherKey: contract.Unauthorized, reason.NoContract: contract.NotFound,
 	reason.CallTooLate: contract.Deadline, reason.ClocksDiffer: contract.Deadline,
-	reason.QueueFull: contract.Overloaded, reason.HoldsCapped: contract.Overloaded,
+	reason.QueueFull: contract.Overloaded, reason.HoldsCapped: contract.Overloaded, reason.StreamFull: contract.Overloaded,
 	reason.FalseCall: contract.Failed, reason.TooManySegments: contract.Failed, reason.Misplaced: contract.Conflict,
 }
 

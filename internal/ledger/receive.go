@@ -13,7 +13,11 @@ import (
 
 // receive acts on one certified batch, whose every field is within its limits. Its sender may be lying about all the rest.
 func (l *Ledger) receive(from *peer, batch *ledgerpb.Batch) {
-	l.clock.Horizon = max(l.clock.Horizon, batch.Stamp)
+	// An expelled ledger's stamp matters only if something here is about to depend on it. It could delay others' batches.
+	inDoubt := func(serial uint64) bool { return from.trees.bySerial[serial] != nil }
+	if !from.Expelled || l.format() < 3 || slices.ContainsFunc(batch.Commits, inDoubt) {
+		l.clock.Horizon = max(l.clock.Horizon, batch.Stamp)
+	}
 	acknowledged := from.Acknowledge(batch.Acknowledged, l.clock.ActiveMs)
 	for i, serial := range batch.Commits {
 		l.onDecision(from, serial, batch.Counted[i])

@@ -163,7 +163,10 @@ func (l *Ledger) queueSegment(ln *lane, s *segment) {
 func (l *Ledger) runSegment(ln *lane, s *segment) {
 	defer l.charge(ln, l.spent())
 	p := s.presence
-	s.Needed = 0
+	if s.Needed = 0; l.crowdsRoot(p) {
+		l.failSegment(s, l.overloaded(reason.StreamFull, p.Tree.Root))
+		return
+	}
 	if !s.Returned {
 		ended := l.run(s)
 		if ended.fault != nil {

@@ -42,6 +42,16 @@ func (l *Ledger) full(ln *lane, to *peer) bool {
 	return to.Backlog() > to.Window
 }
 
+// crowdsRoot is full for the votes and failures of a tree that a third ledger has called. That ledger named the root, and
+// may have made the tree up only to fill the stream to it.
+func (l *Ledger) crowdsRoot(p *presence) bool {
+	if root := p.forest.root; root == nil || root.Backlog() <= root.Window/2 || l.format() < 3 {
+		return false
+	}
+	served := l.meter.served[p.Via]
+	return served != nil && *served > int64(l.meter.budget)
+}
+
 // sendCall starts a call of a segment's, or fails the segment.
 func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 	p, destination := from.presence, ledgerOf(call.Method)
@@ -123,10 +133,18 @@ func (l *Ledger) failTree(p *presence, fault *wire.Fault, trace []byte) {
 	}
 }
 
-// tellRoot sends a failure to a foreign root, or through the ledger that called this one if the root is out of reach.
+// tellRoot sends a failure to a foreign root, or through the ledger that called this one if the root is out of reach
+// or crowded.
 func (l *Ledger) tellRoot(p *presence, fault *wire.Fault, trace []byte) {
 	to := p.forest.root
-	if via := l.streams[p.Via]; via != nil && l.outOfReach(to) && !via.absent() {
+	if via := l.streams[p.Via]; l.crowdsRoot(p) {
+		if !mayBePassedOn(fault) {
+			full := l.overloaded(reason.StreamFull, to.Peer())
+			full.Method, full.Path = fault.Method, fault.Path
+			fault = full
+		}
+		to = via
+	} else if via != nil && l.outOfReach(to) && !via.absent() {
 		if l.format() >= 3 && !mayBePassedOn(fault) { // The tree could not have been decided anyway, and a retry finds the fault again.
 			missing := l.rootUnavailable(to)
 			missing.Method, missing.Path = fault.Method, fault.Path
