@@ -194,7 +194,7 @@ func (app App) readCommand() *cobra.Command {
 		Example: app.examples("read title/registry/cargo/c7", "read cash/bank/balance/inst01:0/USD --as inst01 --json"),
 		Args:    cobra.MinimumNArgs(1),
 	}
-	command.Flags().BoolVar(&asJSON, "json", false, `print a line of {"key", "value"} for each key`)
+	command.Flags().BoolVar(&asJSON, "json", false, `print a line of {"key", "value", "height", "cursor"} for each key`)
 	target := app.signerFlags(command, askerUsage).waits(command)
 	command.RunE = target.run(func(ctx context.Context, s *session, keys []string) error {
 		for _, key := range keys {
@@ -206,27 +206,25 @@ func (app App) readCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		values, err := s.Read(ctx, asker, keys...)
+		values, err := s.ReadValues(ctx, asker, keys...)
 		if err != nil {
 			return err
 		}
 		table := newTable(s.out)
 		for i, key := range keys {
-			switch value := cmp.Or(string(values[i]), "null"); {
+			switch value := cmp.Or(string(values[i].JSON), "null"); {
 			case asJSON:
-				err = cmp.Or(err, printJSON(s.out, stateLine{key, values[i]}))
+				err = cmp.Or(err, printJSON(s.out, viewValue(values[i])))
 			case len(keys) == 1:
 				table.row(value)
 			default:
 				table.row(key, value)
 			}
 		}
-		return errors.Join(err, table.Flush())
+		if err = errors.Join(err, table.Flush()); !asJSON {
+			s.noteHeights(values)
+		}
+		return err
 	})
 	return command
-}
-
-type stateLine struct {
-	Key   string          `json:"key"`
-	Value json.RawMessage `json:"value"`
 }

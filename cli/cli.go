@@ -150,7 +150,8 @@ func (app App) rootCommand() *cobra.Command {
 			app.callCommand(), app.statusCommand(), app.readCommand(),
 			app.prepareCommand(), app.showCommand(), app.signCommand(), app.submitCommand(),
 			app.traceCommand(), app.explorerCommand(),
-			app.eventsCommand(), app.verifyCommand(), app.renewCommand(), app.checkpointCommand(), app.profileCommand(),
+			app.listCommand(), app.statementCommand(), app.eventsCommand(),
+			app.verifyCommand(), app.renewCommand(), app.checkpointCommand(), app.profileCommand(),
 		}},
 		{"For operators:", []*cobra.Command{
 			app.validatorCommand(), app.childCommand(), app.memberCommand(), app.genesisCommand(),

@@ -20,7 +20,8 @@ func (app App) eventsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "events LEDGER",
 		Short: "Print or export the outcomes and events of a member's calls",
-		Long: `Print or export the outcomes and events of a member's calls, in order, with no gap or repeat.
+		Long: `Print or export the outcomes and events of a member's calls, in order, with no gap or repeat. The events
+that name the member are shown too, such as a payment to it. Of their calls, it sees only the root, the submitter and the id.
 
 An outcome is on its call's root ledger, and an event on the ledger of the contract that emitted it. Each line has the
 cursor that resumes after it. A cursor that is not of this ledger's history is refused.

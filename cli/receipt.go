@@ -41,6 +41,8 @@ type eventView struct {
 	Root     string          `json:"root"`
 	Signers  []string        `json:"signers"`
 	ID       string          `json:"id"`
+	// Parties is set if the reader did not sign. Signers then has only the submitter.
+	Parties []string `json:"parties,omitempty"`
 }
 
 // viewStatement returns a view of each outcome or event in a statement.
@@ -48,7 +50,7 @@ func viewStatement(statement receipt.Statement) (views []statementView) {
 	header := statement.Header()
 	block := statementView{Ledger: header.Ledger, Epoch: header.Epoch, Height: header.Height, TimeMs: header.TimeMs}
 	if e := statement.GetEvent(); e != nil {
-		block.Event = &eventView{e.Contract, e.Name, e.Data, e.Root, e.Signers, e.Id}
+		block.Event = &eventView{e.Contract, e.Name, e.Data, e.Root, e.Signers, e.Id, e.Parties}
 		return []statementView{block}
 	}
 	outcomes := statement.GetAnswer().GetOutcomes()

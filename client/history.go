@@ -57,9 +57,9 @@ func (e Entry) Next() Cursor {
 	return Cursor{Height: e.Header().Height, Index: e.Index() + 1, Mark: markOf(e.Header().LeafRoot)}
 }
 
-// History yields, in order and each once, the outcomes and events of the calls that a member signed. It ends at the
-// first error. A certificate cannot show that nothing was left out, so at least three validators vouch that
-// each stretch holds nothing more.
+// History yields, in order and each once, the outcomes and events of the calls that a member signed, and the events that
+// name it as a party. It ends at the first error. A certificate cannot show that nothing was left out, so at least three
+// validators vouch that each stretch holds nothing more.
 func (c *Client) History(ctx context.Context, signer Signer, ledger string, span Range) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		h := &history{client: c, signer: signer, ledger: ledger, Range: span, anywhere: span.From == Cursor{}}
@@ -150,9 +150,10 @@ func (h *history) present(ctx context.Context) (height uint64, err error) {
 	}
 }
 
-func (h *history) foreign(why string) error {
-	err := fmt.Errorf("cursor %v is from another ledger, or from before a restore: %s", h.From, why)
-	return rejected(CodeForeignCursor, h.ledger, err)
+func (h *history) foreign(why string) error { return foreign(h.ledger, h.From, why) }
+
+func foreign(ledger string, cursor Cursor, why string) error {
+	return rejected(CodeForeignCursor, ledger, fmt.Errorf("cursor %v is from another ledger, or from before a restore: %s", cursor, why))
 }
 
 func (h *history) pause(ctx context.Context, length time.Duration, trouble error) error {
@@ -227,9 +228,7 @@ func (h *history) advance(ctx context.Context) ([]Entry, error) {
 }
 
 func (h *history) skipPruned(t tally) error {
-	// Two more say as much or more, so this is no higher than an honest validator's.
-	slices.Sort(t.pruned)
-	oldest := t.pruned[min(limits.Faulty, len(t.pruned)-witnesses)]
+	oldest := prunedBelow(t.pruned)
 	if h.anywhere {
 		h.From = Cursor{Height: oldest}
 		return nil
@@ -286,12 +285,13 @@ func (h *history) request(wait time.Duration) *wire.HistoryRequest {
 	mark, _ := hex.DecodeString(h.From.Mark) // run has checked it.
 	return &wire.HistoryRequest{
 		Permit:      h.permit,
-		From:        &wire.Position{Height: h.From.Height, Index: h.From.Index},
+		From:        h.From.position(),
 		Epoch:       h.epoch(),
 		WaitMs:      uint32(wait.Milliseconds()),
 		Everyone:    h.Everyone,
 		Mark:        mark,
 		SharedPaths: true,
+		AsParty:     true,
 	}
 }
 

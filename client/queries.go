@@ -28,10 +28,10 @@ const (
 
 var errNoAnswer = errors.New("the ledger has not answered")
 
-// question is one key, one call's status, or else a decree.
+// question is one key, a query that travels alone, or else a decree.
 type question struct {
 	key    string
-	call   *wire.CallRef
+	alone  *wire.Query
 	signer Signer
 	until  time.Time
 	// retryAt is when it is asked again, after the ledger has said that it is overloaded.
@@ -72,8 +72,8 @@ func newQueries(r *route) queries {
 func (qs *queries) busy() bool     { return len(qs.resting)+len(qs.signing) > 0 }
 func (qs *queries) unsigned() bool { return len(qs.toSign) > 0 }
 
-// add never lets a question travel under another's key, even one that goes by the same name. A call's status travels
-// alone, since its receipt shows the whole answer to whoever is given it.
+// add never lets a question travel under another's key, even one that goes by the same name. Only keys travel
+// together, since a receipt shows the whole answer to whoever is given it.
 func (qs *queries) add(q *question) {
 	signer := q.signer
 	public, err := identity.PublicKey(signer.Key)
@@ -83,7 +83,7 @@ func (qs *queries) add(q *question) {
 	}
 	for i := range slices.Backward(qs.toSign) {
 		b := &qs.toSign[i]
-		joins := q.call == nil && b.questions[0].call == nil && len(b.questions) < questionsTogether
+		joins := q.alone == nil && b.questions[0].alone == nil && len(b.questions) < questionsTogether
 		if joins && b.signer.Name == signer.Name && b.public == string(public) {
 			b.questions = append(b.questions, q)
 			return
@@ -124,8 +124,8 @@ func (b *batch) sign(consortium []byte, ledger string, now time.Time) (identity.
 	}
 	rand.Read(query.Nonce)
 	for _, q := range b.questions {
-		if q.call != nil {
-			query.Calls = append(query.Calls, q.call)
+		if q.alone != nil {
+			query.Calls, query.Head, query.List = q.alone.Calls, q.alone.Head, q.alone.List
 		} else {
 			query.Keys = append(query.Keys, q.key)
 		}
@@ -188,8 +188,8 @@ func (qs *queries) answered(now time.Time, statement receipt.Statement) {
 func (in *inquiry) fits(answer *wire.Answer) bool {
 	values, outcomes := len(answer.Values), len(answer.Outcomes)
 	for _, q := range in.questions {
-		if q.call != nil {
-			outcomes--
+		if q.alone != nil {
+			outcomes -= len(q.alone.Calls)
 		} else if q.key != "" {
 			values--
 		}
@@ -258,7 +258,7 @@ func (in *inquiry) Denied(decline *wire.Decline, taken bool) {
 	in.fail(declineError(in.queries.route.ledger, decline, taken && in.isDecree()))
 }
 
-func (in *inquiry) isDecree() bool { return in.questions[0].key == "" && in.questions[0].call == nil }
+func (in *inquiry) isDecree() bool { return in.questions[0].key == "" && in.questions[0].alone == nil }
 
 // abandon stops waiting. A query changes nothing, but a decree may yet be enacted.
 func (in *inquiry) abandon(cause error) {

@@ -17,19 +17,34 @@ import (
 // nil if there is no such key. Reads are ordered and certified, so they are fresh; those made close together travel as
 // one query. With no answer within DefaultPatience, the read is refused as unavailable.
 func (c *Client) GoRead(signer Signer, key string, done func(value json.RawMessage, err error)) {
-	c.read(signer, key, time.Now().Add(DefaultPatience), done)
+	c.read(signer, key, time.Now().Add(DefaultPatience), func(_ receipt.Statement, value json.RawMessage, err error) { done(value, err) })
 }
 
 // Read is GoRead for several keys, which may be on different ledgers. It returns their values in order, or the first
 // error. It waits until the context's deadline, if it has one.
-func (c *Client) Read(ctx context.Context, signer Signer, keys ...string) ([]json.RawMessage, error) {
-	futures, until := make([]*future[json.RawMessage], len(keys)), deadline(ctx)
+func (c *Client) Read(ctx context.Context, signer Signer, keys ...string) (texts []json.RawMessage, err error) {
+	values, err := c.ReadValues(ctx, signer, keys...)
+	for _, value := range values {
+		texts = append(texts, value.JSON)
+	}
+	return texts, err
+}
+
+// ReadValues is Read with the place in its ledger's history at which each value was read.
+func (c *Client) ReadValues(ctx context.Context, signer Signer, keys ...string) ([]Value, error) {
+	futures, until := make([]*future[Value], len(keys)), deadline(ctx)
 	for i, key := range keys {
 		ledger, _, _ := strings.Cut(key, "/")
-		futures[i] = newFuture[json.RawMessage](c, ledger)
-		c.read(signer, key, until, futures[i].resolve)
+		futures[i] = newFuture[Value](c, ledger)
+		c.read(signer, key, until, func(answer receipt.Statement, text json.RawMessage, err error) {
+			value := Value{Key: key, JSON: text}
+			if err == nil {
+				value.At = momentAfter(answer)
+			}
+			futures[i].resolve(value, err)
+		})
 	}
-	values := make([]json.RawMessage, len(keys))
+	values := make([]Value, len(keys))
 	for i, result := range futures {
 		var err error
 		if values[i], err = result.wait(ctx); err != nil {
@@ -46,24 +61,32 @@ func deadline(ctx context.Context) time.Time {
 	return time.Now().Add(DefaultPatience)
 }
 
-func (c *Client) read(signer Signer, key string, until time.Time, done func(json.RawMessage, error)) {
-	ledger, rest, _ := strings.Cut(key, "/")
+func splitKey(key string) (ledger, rest string, _ error) {
+	ledger, rest, _ = strings.Cut(key, "/")
 	if err := request.CheckKey(rest); err != nil {
-		done(nil, rejected(contract.Invalid, "", fmt.Errorf("%.200q is not ledger/contract/rest: %w", key, err)))
+		return "", "", rejected(contract.Invalid, "", fmt.Errorf("%.200q is not ledger/contract/rest: %w", key, err))
+	}
+	return ledger, rest, nil
+}
+
+func (c *Client) read(signer Signer, key string, until time.Time, done func(receipt.Statement, json.RawMessage, error)) {
+	ledger, rest, err := splitKey(key)
+	if err != nil {
+		done(receipt.Statement{}, nil, err)
 		return
 	}
 	c.ask(ledger, signer, &question{key: rest, until: until, done: func(answer receipt.Statement, n int, err error) {
 		if err != nil {
-			done(nil, err)
+			done(answer, nil, err)
 			return
 		}
 		switch value := answer.GetAnswer().Values[n]; {
 		case value.GetFault() != nil:
-			done(nil, faultError(value.Fault))
+			done(answer, nil, faultError(value.Fault))
 		case len(value.GetJson()) == 0:
-			done(nil, nil)
+			done(answer, nil, nil)
 		default:
-			done(value.Json, nil)
+			done(answer, value.Json, nil)
 		}
 	}})
 }
@@ -75,14 +98,18 @@ func (c *Client) Status(ctx context.Context, signer Signer, ledger, submitter, i
 	if err := request.CheckCallRef(call); err != nil {
 		return nil, rejected(contract.Invalid, "", err)
 	}
-	result := newFuture[*Outcome](c, ledger)
-	c.ask(ledger, signer, &question{call: call, until: deadline(ctx), done: func(answer receipt.Statement, n int, err error) {
-		if err != nil {
-			result.resolve(nil, err)
-			return
-		}
-		result.resolve(&Outcome{Outcome: answer.GetAnswer().Outcomes[n], Statement: answer}, nil)
-	}})
+	answer, err := c.query(ctx, ledger, signer, &wire.Query{Calls: []*wire.CallRef{call}})
+	if err != nil {
+		return nil, err
+	}
+	return &Outcome{Outcome: answer.GetAnswer().Outcomes[0], Statement: answer}, nil
+}
+
+// query asks a question that travels alone, and waits for its answer.
+func (c *Client) query(ctx context.Context, ledger string, signer Signer, alone *wire.Query) (receipt.Statement, error) {
+	result := newFuture[receipt.Statement](c, ledger)
+	done := func(answer receipt.Statement, _ int, err error) { result.resolve(answer, err) }
+	c.ask(ledger, signer, &question{alone: alone, until: deadline(ctx), done: done})
 	return result.wait(ctx)
 }
 

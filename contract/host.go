@@ -93,9 +93,3 @@ type Meter interface {
 	// Spend reports the steps of one run, however that ended. It always returns.
 	Spend(steps int)
 }
-
-// MeteredReader is a Program whose read rule is interpreted, so that a ledger can charge for its steps.
-type MeteredReader interface {
-	// MayReadMetered is MayRead, with the steps that it took.
-	MayReadMetered(member, key string) (allowed bool, steps int)
-}

@@ -10,8 +10,13 @@ import (
 // Native is a program written in Go.
 type Native struct {
 	Methods map[string]Handler
-	// Readable reports whether a member may read a committed key. Without it, only auditors read anything.
+	// Readable reports whether a member may read a committed key. Without a rule, only auditors read anything.
 	Readable func(member, key string) bool
+	// RecordRules let members read more, by what a record holds. It is enough that one of them allows it.
+	RecordRules []RecordRule
+	// Statements reports whether a member may see every change to a balance, with the deals that made them. Without it,
+	// only auditors see statements, whoever may read the balance.
+	Statements func(member, key string) bool
 }
 
 // Method implements Program.

@@ -157,7 +157,9 @@ func (n *Network) execute(l *testbed.Ledger, payload *wire.Payload) *ledger.Resu
 		if outcome := leaf.GetOutcome(); outcome != nil {
 			n.record(outcome)
 		}
-		if e := leaf.GetEvent(); e != nil {
+		if e := leaf.GetEvent(); request.ForParties(leaf.Leaf) {
+			n.events[len(n.events)-1].Parties = e.Parties // The copy comes just after the event.
+		} else if e != nil {
 			n.events = append(n.events, Event{Contract: l.Name + "/" + e.Contract, Name: e.Name, ID: e.Id, Data: e.Data})
 		}
 	}

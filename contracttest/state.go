@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
@@ -16,6 +17,8 @@ type Event struct {
 	// Contract is ledger/contract, and ID is the id of the tree's call.
 	Contract, Name, ID string
 	Data               json.RawMessage
+	// Parties are the members that see it although they did not sign the call.
+	Parties []string
 }
 
 // Events returns the events so far, oldest first.
@@ -49,19 +52,41 @@ func (n *Network) MayRead(member, key string) bool {
 	return n.query(member, key).Fault == nil
 }
 
+// MaySeeStatement reports whether the ledger shows a member every change to a balance, which must exist.
+func (n *Network) MaySeeStatement(member, key string) bool {
+	n.t.Helper()
+	name, rest := n.splitKey(key)
+	answer := n.answer(&wire.Query{Ledger: name, Signer: member, Head: rest})
+	if answer.Fault != nil && answer.Fault.Code != contract.Unauthorized {
+		n.t.Fatalf("contracttest: statement of %s: %s", key, reason.Text(answer.Fault))
+	}
+	return answer.Fault == nil
+}
+
 func (n *Network) query(member, key string) *wire.Value {
 	n.t.Helper()
-	n.requireMember(member)
-	name, rest, _ := strings.Cut(key, "/")
-	if err := request.CheckKey(rest); err != nil {
-		n.t.Fatalf("contracttest: on ledger %s, %v", name, err)
-	}
-	query := testbed.SignQuery(&wire.Query{Ledger: name, Signer: member, ExpiresMs: n.expiryMs(), Keys: []string{rest}})
-	answer := n.ask(n.ledger(name), &wire.Payload{Queries: [][]byte{query}})
+	name, rest := n.splitKey(key)
+	answer := n.answer(&wire.Query{Ledger: name, Signer: member, Keys: []string{rest}})
 	if answer.Fault != nil {
 		n.t.Fatalf("contracttest: read %s: %s", key, reason.Text(answer.Fault))
 	}
 	return answer.Values[0]
+}
+
+func (n *Network) splitKey(key string) (ledger, rest string) {
+	n.t.Helper()
+	ledger, rest, _ = strings.Cut(key, "/")
+	if err := request.CheckKey(rest); err != nil {
+		n.t.Fatalf("contracttest: on ledger %s, %v", ledger, err)
+	}
+	return ledger, rest
+}
+
+func (n *Network) answer(query *wire.Query) *wire.Answer {
+	n.t.Helper()
+	n.requireMember(query.Signer)
+	query.ExpiresMs = n.expiryMs()
+	return n.ask(n.ledger(query.Ledger), &wire.Payload{Queries: [][]byte{testbed.SignQuery(query)}})
 }
 
 // State returns the JSON of every committed key on every ledger, by ledger/contract/rest.

@@ -121,6 +121,10 @@ func (t *tape) Emit(name string, data []byte) {
 	t.do(func() { t.Host.Emit(name, data) }, "emit %s %s", name, data)
 }
 
+func (t *tape) EmitTo(members []string, name string, data []byte) {
+	t.do(func() { t.Host.(contract.Announcer).EmitTo(members, name, data) }, "emit %s %s to %q", name, data, members)
+}
+
 func (t *tape) Reject(code, words string) {
 	t.do(func() { t.Host.Reject(code, words) }, "reject as %s: %s", code, words)
 }

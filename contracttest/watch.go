@@ -37,11 +37,12 @@ func (w watched) Method(name string) contract.Handler {
 	return watchedHandler{handler, w.network, w.name + "." + name}
 }
 
-func (w watched) MayReadMetered(member, key string) (allowed bool, steps int) {
-	if reader, ok := w.Program.(contract.MeteredReader); ok {
-		return reader.MayReadMetered(member, key)
-	}
-	return w.MayRead(member, key), 0
+func (w watched) MayReadValue(member, key string, value func() []byte) (allowed bool, steps int) {
+	return contract.GuardOf(w.Program).MayReadValue(member, key, value)
+}
+
+func (w watched) MaySeeStatement(member, key string) (allowed bool, steps int) {
+	return contract.GuardOf(w.Program).MaySeeStatement(member, key)
 }
 
 type watchedHandler struct {

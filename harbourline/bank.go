@@ -23,9 +23,22 @@ func bank() contract.Program {
 			"settle":       contract.Func(settle, anyRegion(Customs), ownRegion(Title)),
 			"charge":       contract.Func(collect, anyRegion(Insurance)),
 		},
-		Readable: func(member, key string) bool { return strings.HasPrefix(key, string(balances)+member+":") },
+		Readable:   ownAccount,
+		Statements: ownAccount,
 	}
 }
+
+func ownAccount(member, key string) bool { return strings.HasPrefix(key, string(balances)+member+":") }
+
+// Paid is the event "paid", which the payee's institution sees as well as those who signed.
+type Paid struct {
+	Payer    string `json:"payer"`
+	Payee    string `json:"payee"`
+	Amount   int64  `json:"amount"`
+	Currency string `json:"currency"`
+}
+
+func (p Paid) announce(ctx contract.Context) { ctx.EmitTo([]string{institutionOf(p.Payee)}, "paid", p) }
 
 func balanceKey(account, currency string) string { return account + "/" + currency }
 
@@ -71,6 +84,7 @@ func finance(ctx contract.Context, deal Financing) (Financed, error) {
 
 	balances.Debit(ctx, balanceKey(deal.Buyer, USD), sum(ctx, deal.Price-deal.Advance, pledged.Premium, assessed.Duty))
 	balances.Credit(ctx, balanceKey(deal.Seller, USD), deal.Price)
+	Paid{deal.Buyer, deal.Seller, deal.Price, USD}.announce(ctx)
 	return Financed{pledged.Version, assessed.Duty, assessed.Edition, pledged.Premium}, nil
 }
 
@@ -86,6 +100,7 @@ func transfer(ctx contract.Context, t Transfer) (none, error) {
 	requirePayment(ctx, t.Payer, t.Payee, "amount", t.Amount)
 	balances.Debit(ctx, balanceKey(t.Payer, t.Currency), t.Amount)
 	balances.Credit(ctx, balanceKey(t.Payee, t.Currency), t.Amount)
+	Paid(t).announce(ctx)
 	return none{}, nil
 }
 
@@ -145,6 +160,9 @@ func settle(ctx contract.Context, s settlement) (conversion, error) {
 		paid = routed(deskConvert, ctx.Ledger(), s.Route).Call(ctx, exchange{Due: s.Due, Currency: s.Currency})
 	}
 	balances.Debit(ctx, balanceKey(s.Payer, s.Currency), paid.Cost)
+	if s.Amount != 0 {
+		Paid{s.Payer, s.Payee, s.Amount, USD}.announce(ctx)
+	}
 	return paid, nil
 }
 

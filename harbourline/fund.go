@@ -32,10 +32,14 @@ func fund() contract.Program {
 		},
 		Readable: func(member, key string) bool {
 			return strings.HasPrefix(key, string(loans)) || strings.HasPrefix(key, string(funds)) ||
-				key == string(lines)+member
+				ownLine(member, key)
 		},
+		// A statement of a pool's funds would show everyone's loans.
+		Statements: ownLine,
 	}
 }
+
+func ownLine(member, key string) bool { return key == string(lines)+member }
 
 // Repayment is the arguments of pool/fund.repay.
 type Repayment struct {

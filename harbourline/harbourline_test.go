@@ -329,7 +329,7 @@ func TestTradeAfterGenesis(t *testing.T) {
 
 	tea := harbourline.Sale{Cargo: "tea", Seller: "a:0", Buyer: "b:new", Price: 1000, Currency: "USD", Country: "NL"}
 	network.Call("title/registry.sell", tea, "b", "a").MustCommit(nil)
-	if got := network.Balance("cash/bank/balance/b:new/USD"); got != 975 || len(network.Events()) != 3 {
+	if got := network.Balance("cash/bank/balance/b:new/USD"); got != 975 || len(network.Events()) != 5 {
 		t.Errorf("the buyer has %d, after the events %v", got, network.Events())
 	}
 }

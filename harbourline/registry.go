@@ -1,6 +1,7 @@
 package harbourline
 
 import (
+	"cmp"
 	"strings"
 
 	"harbourline.example/calltree/contract"
@@ -31,6 +32,20 @@ func registry() contract.Program {
 		},
 		Readable: func(_, key string) bool { return strings.HasPrefix(key, string(cargoes)) },
 	}
+}
+
+// TitleChange is the events "sold", "pledged" (a sale that leaves a lien) and "released", which the institutions of the
+// cargo's owners see.
+type TitleChange struct {
+	Cargo string `json:"cargo"`
+	// Seller is empty in a release.
+	Seller  string `json:"seller"`
+	Owner   string `json:"owner"`
+	Version int64  `json:"version"`
+}
+
+func (c TitleChange) announce(ctx contract.Context, name string) {
+	ctx.EmitTo([]string{institutionOf(c.Owner), institutionOf(cmp.Or(c.Seller, c.Owner))}, name, c)
 }
 
 // convey passes a cargo from its owner to a buyer, and returns its new version.
@@ -82,6 +97,7 @@ func sell(ctx contract.Context, sale Sale) (Sold, error) {
 	sale.check(ctx)
 	requireTrade(ctx, sale.Seller, sale.Buyer, sale.Price)
 	version := convey(ctx, sale.Cargo, sale.Seller, sale.Buyer, false)
+	TitleChange{sale.Cargo, sale.Seller, sale.Buyer, version}.announce(ctx, "sold")
 
 	clearance, shipped := routed(officeClear, ctx.Ledger(), sale.Route), shipment{
 		goods:   goods{Country: sale.Country, Value: sale.Price},
@@ -151,6 +167,7 @@ type pledged struct {
 func takePledge(ctx contract.Context, p pledge) (pledged, error) {
 	insured := routed(fundDraw, ctx.Ledger(), Route{}).Call(ctx, p.Drawing)
 	version := convey(ctx, p.Drawing.Cover.Cargo, p.Seller, p.Drawing.Loan.Borrower, true)
+	TitleChange{p.Drawing.Cover.Cargo, p.Seller, p.Drawing.Loan.Borrower, version}.announce(ctx, "pledged")
 	return pledged{revision{version}, insured}, nil
 }
 
@@ -171,6 +188,7 @@ func liftLien(ctx contract.Context, r release) (released, error) {
 	title.Lien = false
 	title.Version++
 	cargoes.Put(ctx, r.Cargo, title)
+	TitleChange{Cargo: r.Cargo, Owner: title.Owner, Version: title.Version}.announce(ctx, "released")
 	settle := routed(bankSettle, ctx.Ledger(), Route{})
 	return contract.ForwardWith[released](ctx, settle, settlement{payment: r.payment, Due: r.Due}, revision{title.Version})
 }

@@ -144,6 +144,18 @@ func (t *Trust) Open(ledger string, excerpt *wire.Excerpt) ([]Statement, error) 
 	return statements, nil
 }
 
+// OpenHeader is Open for the header of an excerpt's block, which needs no proofs.
+func (t *Trust) OpenHeader(ledger string, excerpt *wire.Excerpt) (*wire.Header, error) {
+	if err := t.Follow(ledger, excerpt.GetHandovers()); err != nil {
+		return nil, err
+	}
+	certified, err := t.openBlock(ledger, excerpt)
+	if err != nil {
+		return nil, err
+	}
+	return certified.header, nil
+}
+
 // openBlock checks the anchor last, so that ErrUnanchored means that nothing else is wrong.
 func (t *Trust) openBlock(ledger string, excerpt *wire.Excerpt) (*block, error) {
 	certificate, path := excerpt.GetCertificate(), excerpt.GetAnchor()

@@ -954,7 +954,9 @@ type HistoryRequest struct {
 	// The client can check a SharedPath.
 	SharedPaths bool `protobuf:"varint,7,opt,name=shared_paths,json=sharedPaths,proto3" json:"shared_paths,omitempty"`
 	// If set, the validator only counts the entries before this position, and waits until it has every block before it.
-	CountUntil    *Position `protobuf:"bytes,8,opt,name=count_until,json=countUntil,proto3" json:"count_until,omitempty"`
+	CountUntil *Position `protobuf:"bytes,8,opt,name=count_until,json=countUntil,proto3" json:"count_until,omitempty"`
+	// Also the events that name the signer as a party to a call that it did not sign.
+	AsParty       bool `protobuf:"varint,9,opt,name=as_party,json=asParty,proto3" json:"as_party,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1043,6 +1045,13 @@ func (x *HistoryRequest) GetCountUntil() *Position {
 		return x.CountUntil
 	}
 	return nil
+}
+
+func (x *HistoryRequest) GetAsParty() bool {
+	if x != nil {
+		return x.AsParty
+	}
+	return false
 }
 
 // Position is a leaf's place in its ledger, which is the same on every validator.
@@ -1178,6 +1187,280 @@ func (x *HistoryResponse) GetMore() bool {
 	return false
 }
 
+type PostingsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Permit *SignedPermit          `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
+	// An Answer that gave the signer a BalanceHead at most ten minutes ago, and the height of its block.
+	Head       *Proof    `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
+	HeadHeight uint64    `protobuf:"varint,3,opt,name=head_height,json=headHeight,proto3" json:"head_height,omitempty"`
+	From       *Position `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	Until      *Position `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
+	// The newest epoch that the client knows.
+	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The client can check a SharedPath.
+	SharedPaths   bool `protobuf:"varint,7,opt,name=shared_paths,json=sharedPaths,proto3" json:"shared_paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostingsRequest) Reset() {
+	*x = PostingsRequest{}
+	mi := &file_calltree_v1_api_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostingsRequest) ProtoMessage() {}
+
+func (x *PostingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_api_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostingsRequest.ProtoReflect.Descriptor instead.
+func (*PostingsRequest) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *PostingsRequest) GetPermit() *SignedPermit {
+	if x != nil {
+		return x.Permit
+	}
+	return nil
+}
+
+func (x *PostingsRequest) GetHead() *Proof {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *PostingsRequest) GetHeadHeight() uint64 {
+	if x != nil {
+		return x.HeadHeight
+	}
+	return 0
+}
+
+func (x *PostingsRequest) GetFrom() *Position {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *PostingsRequest) GetUntil() *Position {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *PostingsRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *PostingsRequest) GetSharedPaths() bool {
+	if x != nil {
+		return x.SharedPaths
+	}
+	return false
+}
+
+type PostingsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The postings from the position on, as many as fit, and no further than the head or the first that is not before until.
+	Excerpts []*Excerpt `protobuf:"bytes,1,rep,name=excerpts,proto3" json:"excerpts,omitempty"`
+	// The oldest height that this validator has kept. If the request was for an older one, nothing else is set.
+	Oldest        uint64 `protobuf:"varint,2,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostingsResponse) Reset() {
+	*x = PostingsResponse{}
+	mi := &file_calltree_v1_api_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostingsResponse) ProtoMessage() {}
+
+func (x *PostingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_api_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostingsResponse.ProtoReflect.Descriptor instead.
+func (*PostingsResponse) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PostingsResponse) GetExcerpts() []*Excerpt {
+	if x != nil {
+		return x.Excerpts
+	}
+	return nil
+}
+
+func (x *PostingsResponse) GetOldest() uint64 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
+type LocateRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Permit *SignedPermit          `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
+	// The block that is wanted. With a time, it is a block that has reached that time.
+	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// If set, the first block that has reached this time is wanted instead, and the one before it.
+	TimeMs *int64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3,oneof" json:"time_ms,omitempty"`
+	// The newest epoch that the client knows.
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateRequest) Reset() {
+	*x = LocateRequest{}
+	mi := &file_calltree_v1_api_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateRequest) ProtoMessage() {}
+
+func (x *LocateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_api_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
+func (*LocateRequest) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LocateRequest) GetPermit() *SignedPermit {
+	if x != nil {
+		return x.Permit
+	}
+	return nil
+}
+
+func (x *LocateRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *LocateRequest) GetTimeMs() int64 {
+	if x != nil && x.TimeMs != nil {
+		return *x.TimeMs
+	}
+	return 0
+}
+
+func (x *LocateRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type LocateResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They have no proofs.
+	Excerpts []*Excerpt `protobuf:"bytes,1,rep,name=excerpts,proto3" json:"excerpts,omitempty"`
+	// As in PostingsResponse.
+	Oldest        uint64 `protobuf:"varint,2,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateResponse) Reset() {
+	*x = LocateResponse{}
+	mi := &file_calltree_v1_api_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateResponse) ProtoMessage() {}
+
+func (x *LocateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_api_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
+func (*LocateResponse) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LocateResponse) GetExcerpts() []*Excerpt {
+	if x != nil {
+		return x.Excerpts
+	}
+	return nil
+}
+
+func (x *LocateResponse) GetOldest() uint64 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
 type InspectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Permit        *SignedPermit          `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
@@ -1187,7 +1470,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[15]
+	mi := &file_calltree_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1482,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[15]
+	mi := &file_calltree_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1495,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InspectRequest) GetPermit() *SignedPermit {
@@ -1235,7 +1518,7 @@ type HoldsRequest struct {
 
 func (x *HoldsRequest) Reset() {
 	*x = HoldsRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[16]
+	mi := &file_calltree_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1530,7 @@ func (x *HoldsRequest) String() string {
 func (*HoldsRequest) ProtoMessage() {}
 
 func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[16]
+	mi := &file_calltree_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1543,7 @@ func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
 func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HoldsRequest) GetPermit() *SignedPermit {
@@ -1294,7 +1577,7 @@ type HoldsResponse struct {
 
 func (x *HoldsResponse) Reset() {
 	*x = HoldsResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[17]
+	mi := &file_calltree_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1589,7 @@ func (x *HoldsResponse) String() string {
 func (*HoldsResponse) ProtoMessage() {}
 
 func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[17]
+	mi := &file_calltree_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1602,7 @@ func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsResponse.ProtoReflect.Descriptor instead.
 func (*HoldsResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HoldsResponse) GetHolds() []*HoldDetail {
@@ -1338,7 +1621,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[18]
+	mi := &file_calltree_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1633,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[18]
+	mi := &file_calltree_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1646,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExportRequest) GetPermit() *SignedPermit {
@@ -1383,7 +1666,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[19]
+	mi := &file_calltree_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1678,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[19]
+	mi := &file_calltree_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1691,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExportResponse) GetEntries() []*StateEntry {
@@ -1418,64 +1701,11 @@ func (x *ExportResponse) GetEntries() []*StateEntry {
 	return nil
 }
 
-type StateEntry struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// contract/rest.
-	Key           string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Json          []byte `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StateEntry) Reset() {
-	*x = StateEntry{}
-	mi := &file_calltree_v1_api_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StateEntry) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StateEntry) ProtoMessage() {}
-
-func (x *StateEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StateEntry.ProtoReflect.Descriptor instead.
-func (*StateEntry) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *StateEntry) GetKey() string {
-	if x != nil {
-		return x.Key
-	}
-	return ""
-}
-
-func (x *StateEntry) GetJson() []byte {
-	if x != nil {
-		return x.Json
-	}
-	return nil
-}
-
 var File_calltree_v1_api_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"\x0f\n" +
+	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"\x0f\n" +
 	"\rHealthRequest\"\x9a\x03\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
@@ -1547,7 +1777,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\"\\\n" +
 	"\fSignedPermit\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\fR\x06permit\x124\n" +
-	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xa8\x02\n" +
+	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xc3\x02\n" +
 	"\x0eHistoryRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12)\n" +
 	"\x04from\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04from\x12\x14\n" +
@@ -1557,7 +1787,8 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x04mark\x18\x06 \x01(\fR\x04mark\x12!\n" +
 	"\fshared_paths\x18\a \x01(\bR\vsharedPaths\x126\n" +
 	"\vcount_until\x18\b \x01(\v2\x15.calltree.v1.PositionR\n" +
-	"countUntil\"8\n" +
+	"countUntil\x12\x19\n" +
+	"\bas_party\x18\t \x01(\bR\aasParty\"8\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"\xb0\x01\n" +
@@ -1566,7 +1797,29 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04next\x12\x16\n" +
 	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\x04R\x05count\x12\x12\n" +
-	"\x04more\x18\x05 \x01(\bR\x04more\"C\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\"\x9e\x02\n" +
+	"\x0fPostingsRequest\x121\n" +
+	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12&\n" +
+	"\x04head\x18\x02 \x01(\v2\x12.calltree.v1.ProofR\x04head\x12\x1f\n" +
+	"\vhead_height\x18\x03 \x01(\x04R\n" +
+	"headHeight\x12)\n" +
+	"\x04from\x18\x04 \x01(\v2\x15.calltree.v1.PositionR\x04from\x12+\n" +
+	"\x05until\x18\x05 \x01(\v2\x15.calltree.v1.PositionR\x05until\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12!\n" +
+	"\fshared_paths\x18\a \x01(\bR\vsharedPaths\"\\\n" +
+	"\x10PostingsResponse\x120\n" +
+	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x12\x16\n" +
+	"\x06oldest\x18\x02 \x01(\x04R\x06oldest\"\x9a\x01\n" +
+	"\rLocateRequest\x121\n" +
+	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1c\n" +
+	"\atime_ms\x18\x03 \x01(\x03H\x00R\x06timeMs\x88\x01\x01\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epochB\n" +
+	"\n" +
+	"\b_time_ms\"Z\n" +
+	"\x0eLocateResponse\x120\n" +
+	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x12\x16\n" +
+	"\x06oldest\x18\x02 \x01(\x04R\x06oldest\"C\n" +
 	"\x0eInspectRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\"g\n" +
 	"\fHoldsRequest\x121\n" +
@@ -1578,11 +1831,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\rExportRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\"C\n" +
 	"\x0eExportResponse\x121\n" +
-	"\aentries\x18\x01 \x03(\v2\x17.calltree.v1.StateEntryR\aentries\"2\n" +
-	"\n" +
-	"StateEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
-	"\x04json\x18\x02 \x01(\fR\x04json2\xbe\x05\n" +
+	"\aentries\x18\x01 \x03(\v2\x17.calltree.v1.StateEntryR\aentries2\xca\x06\n" +
 	"\x10ValidatorService\x12F\n" +
 	"\x06Health\x12\x1a.calltree.v1.HealthRequest\x1a\x1b.calltree.v1.HealthResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\tHandovers\x12\x1d.calltree.v1.HandoversRequest\x1a\x1e.calltree.v1.HandoversResponse\"\x03\x90\x02\x01\x12F\n" +
@@ -1590,7 +1839,9 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x04Fate\x12\x18.calltree.v1.FateRequest\x1a\x19.calltree.v1.FateResponse\"\x03\x90\x02\x01\x129\n" +
 	"\x06Submit\x12\x1a.calltree.v1.SubmitRequest\x1a\x13.calltree.v1.Update\x12>\n" +
 	"\aSession\x12\x1a.calltree.v1.SubmitRequest\x1a\x13.calltree.v1.Update(\x010\x01\x12D\n" +
-	"\aHistory\x12\x1b.calltree.v1.HistoryRequest\x1a\x1c.calltree.v1.HistoryResponse\x12?\n" +
+	"\aHistory\x12\x1b.calltree.v1.HistoryRequest\x1a\x1c.calltree.v1.HistoryResponse\x12G\n" +
+	"\bPostings\x12\x1c.calltree.v1.PostingsRequest\x1a\x1d.calltree.v1.PostingsResponse\x12A\n" +
+	"\x06Locate\x12\x1a.calltree.v1.LocateRequest\x1a\x1b.calltree.v1.LocateResponse\x12?\n" +
 	"\aInspect\x12\x1b.calltree.v1.InspectRequest\x1a\x17.calltree.v1.Inspection\x12@\n" +
 	"\x05Holds\x12\x19.calltree.v1.HoldsRequest\x1a\x1a.calltree.v1.HoldsResponse0\x01\x12C\n" +
 	"\x06Export\x12\x1a.calltree.v1.ExportRequest\x1a\x1b.calltree.v1.ExportResponse0\x01B#Z!harbourline.example/calltree/wireb\x06proto3"
@@ -1607,7 +1858,7 @@ func file_calltree_v1_api_proto_rawDescGZIP() []byte {
 	return file_calltree_v1_api_proto_rawDescData
 }
 
-var file_calltree_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_calltree_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_calltree_v1_api_proto_goTypes = []any{
 	(*HealthRequest)(nil),     // 0: calltree.v1.HealthRequest
 	(*HealthResponse)(nil),    // 1: calltree.v1.HealthResponse
@@ -1624,67 +1875,82 @@ var file_calltree_v1_api_proto_goTypes = []any{
 	(*HistoryRequest)(nil),    // 12: calltree.v1.HistoryRequest
 	(*Position)(nil),          // 13: calltree.v1.Position
 	(*HistoryResponse)(nil),   // 14: calltree.v1.HistoryResponse
-	(*InspectRequest)(nil),    // 15: calltree.v1.InspectRequest
-	(*HoldsRequest)(nil),      // 16: calltree.v1.HoldsRequest
-	(*HoldsResponse)(nil),     // 17: calltree.v1.HoldsResponse
-	(*ExportRequest)(nil),     // 18: calltree.v1.ExportRequest
-	(*ExportResponse)(nil),    // 19: calltree.v1.ExportResponse
-	(*StateEntry)(nil),        // 20: calltree.v1.StateEntry
-	(*Certificate)(nil),       // 21: calltree.v1.Certificate
-	(*Proof)(nil),             // 22: calltree.v1.Proof
-	(*Signature)(nil),         // 23: calltree.v1.Signature
-	(*HoldDetail)(nil),        // 24: calltree.v1.HoldDetail
-	(*AnchorRequest)(nil),     // 25: calltree.v1.AnchorRequest
-	(*FateRequest)(nil),       // 26: calltree.v1.FateRequest
-	(*AnchorResponse)(nil),    // 27: calltree.v1.AnchorResponse
-	(*FateResponse)(nil),      // 28: calltree.v1.FateResponse
-	(*Inspection)(nil),        // 29: calltree.v1.Inspection
+	(*PostingsRequest)(nil),   // 15: calltree.v1.PostingsRequest
+	(*PostingsResponse)(nil),  // 16: calltree.v1.PostingsResponse
+	(*LocateRequest)(nil),     // 17: calltree.v1.LocateRequest
+	(*LocateResponse)(nil),    // 18: calltree.v1.LocateResponse
+	(*InspectRequest)(nil),    // 19: calltree.v1.InspectRequest
+	(*HoldsRequest)(nil),      // 20: calltree.v1.HoldsRequest
+	(*HoldsResponse)(nil),     // 21: calltree.v1.HoldsResponse
+	(*ExportRequest)(nil),     // 22: calltree.v1.ExportRequest
+	(*ExportResponse)(nil),    // 23: calltree.v1.ExportResponse
+	(*Certificate)(nil),       // 24: calltree.v1.Certificate
+	(*Proof)(nil),             // 25: calltree.v1.Proof
+	(*Signature)(nil),         // 26: calltree.v1.Signature
+	(*HoldDetail)(nil),        // 27: calltree.v1.HoldDetail
+	(*StateEntry)(nil),        // 28: calltree.v1.StateEntry
+	(*AnchorRequest)(nil),     // 29: calltree.v1.AnchorRequest
+	(*FateRequest)(nil),       // 30: calltree.v1.FateRequest
+	(*AnchorResponse)(nil),    // 31: calltree.v1.AnchorResponse
+	(*FateResponse)(nil),      // 32: calltree.v1.FateResponse
+	(*Inspection)(nil),        // 33: calltree.v1.Inspection
 }
 var file_calltree_v1_api_proto_depIdxs = []int32{
-	21, // 0: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
+	24, // 0: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
 	5,  // 1: calltree.v1.SubmitRequest.items:type_name -> calltree.v1.Item
 	7,  // 2: calltree.v1.Update.excerpts:type_name -> calltree.v1.Excerpt
 	9,  // 3: calltree.v1.Update.declines:type_name -> calltree.v1.Decline
-	21, // 4: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
-	21, // 5: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
-	22, // 6: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
+	24, // 4: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
+	24, // 5: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
+	25, // 6: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
 	8,  // 7: calltree.v1.Excerpt.shared:type_name -> calltree.v1.SharedPath
-	23, // 8: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
+	26, // 8: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
 	11, // 9: calltree.v1.HistoryRequest.permit:type_name -> calltree.v1.SignedPermit
 	13, // 10: calltree.v1.HistoryRequest.from:type_name -> calltree.v1.Position
 	13, // 11: calltree.v1.HistoryRequest.count_until:type_name -> calltree.v1.Position
 	7,  // 12: calltree.v1.HistoryResponse.excerpts:type_name -> calltree.v1.Excerpt
 	13, // 13: calltree.v1.HistoryResponse.next:type_name -> calltree.v1.Position
-	11, // 14: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
-	11, // 15: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
-	24, // 16: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
-	11, // 17: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
-	20, // 18: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
-	0,  // 19: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
-	2,  // 20: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
-	25, // 21: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
-	26, // 22: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
-	4,  // 23: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
-	4,  // 24: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
-	12, // 25: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
-	15, // 26: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
-	16, // 27: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
-	18, // 28: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
-	1,  // 29: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
-	3,  // 30: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
-	27, // 31: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
-	28, // 32: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
-	6,  // 33: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
-	6,  // 34: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
-	14, // 35: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
-	29, // 36: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
-	17, // 37: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
-	19, // 38: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
-	29, // [29:39] is the sub-list for method output_type
-	19, // [19:29] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	11, // 14: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
+	25, // 15: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
+	13, // 16: calltree.v1.PostingsRequest.from:type_name -> calltree.v1.Position
+	13, // 17: calltree.v1.PostingsRequest.until:type_name -> calltree.v1.Position
+	7,  // 18: calltree.v1.PostingsResponse.excerpts:type_name -> calltree.v1.Excerpt
+	11, // 19: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
+	7,  // 20: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
+	11, // 21: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
+	11, // 22: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
+	27, // 23: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
+	11, // 24: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
+	28, // 25: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
+	0,  // 26: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
+	2,  // 27: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
+	29, // 28: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
+	30, // 29: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
+	4,  // 30: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
+	4,  // 31: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
+	12, // 32: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
+	15, // 33: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
+	17, // 34: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
+	19, // 35: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
+	20, // 36: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
+	22, // 37: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
+	1,  // 38: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
+	3,  // 39: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
+	31, // 40: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
+	32, // 41: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
+	6,  // 42: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
+	6,  // 43: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
+	14, // 44: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
+	16, // 45: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
+	18, // 46: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
+	33, // 47: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
+	21, // 48: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
+	23, // 49: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
+	38, // [38:50] is the sub-list for method output_type
+	26, // [26:38] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_api_proto_init() }
@@ -1693,6 +1959,7 @@ func file_calltree_v1_api_proto_init() {
 		return
 	}
 	file_calltree_v1_block_proto_init()
+	file_calltree_v1_books_proto_init()
 	file_calltree_v1_consortium_proto_init()
 	file_calltree_v1_fate_proto_init()
 	file_calltree_v1_inspect_proto_init()
@@ -1702,13 +1969,14 @@ func file_calltree_v1_api_proto_init() {
 		(*Item_Query)(nil),
 		(*Item_Decree)(nil),
 	}
+	file_calltree_v1_api_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_api_proto_rawDesc), len(file_calltree_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -204,7 +204,7 @@ type Header struct {
 	// How often the ledger has set its time back, after clocks that ran ahead were put right. Time never goes back
 	// between two headers that have the same number.
 	Setbacks uint64 `protobuf:"varint,12,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
-	// How many of the block's leaves history lists. With it, a copy of only those leaves can be shown to be whole.
+	// How many of the block's leaves are kept, for history and for statements. With it, a copy of only those leaves can be shown to be whole.
 	Listed        *uint32 `protobuf:"varint,15,opt,name=listed,proto3,oneof" json:"listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -468,6 +468,7 @@ type Leaf struct {
 	//	*Leaf_Event
 	//	*Leaf_Answer
 	//	*Leaf_StreamHead
+	//	*Leaf_Posting
 	Statement     isLeaf_Statement `protobuf_oneof:"statement"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -555,6 +556,15 @@ func (x *Leaf) GetStreamHead() *StreamHead {
 	return nil
 }
 
+func (x *Leaf) GetPosting() *Posting {
+	if x != nil {
+		if x, ok := x.Statement.(*Leaf_Posting); ok {
+			return x.Posting
+		}
+	}
+	return nil
+}
+
 type isLeaf_Statement interface {
 	isLeaf_Statement()
 }
@@ -579,6 +589,10 @@ type Leaf_StreamHead struct {
 	StreamHead *StreamHead `protobuf:"bytes,5,opt,name=stream_head,json=streamHead,proto3,oneof"`
 }
 
+type Leaf_Posting struct {
+	Posting *Posting `protobuf:"bytes,6,opt,name=posting,proto3,oneof"`
+}
+
 func (*Leaf_Outcome) isLeaf_Statement() {}
 
 func (*Leaf_Applied) isLeaf_Statement() {}
@@ -588,6 +602,8 @@ func (*Leaf_Event) isLeaf_Statement() {}
 func (*Leaf_Answer) isLeaf_Statement() {}
 
 func (*Leaf_StreamHead) isLeaf_Statement() {}
+
+func (*Leaf_Posting) isLeaf_Statement() {}
 
 // Proof places a leaf under a header's Merkle root.
 type Proof struct {
@@ -814,7 +830,7 @@ var File_calltree_v1_block_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_block_proto_rawDesc = "" +
 	"\n" +
-	"\x17calltree/v1/block.proto\x12\vcalltree.v1\x1a\x16calltree/v1/call.proto\x1a\x1ccalltree/v1/consortium.proto\"\x8c\x02\n" +
+	"\x17calltree/v1/block.proto\x12\vcalltree.v1\x1a\x17calltree/v1/books.proto\x1a\x16calltree/v1/call.proto\x1a\x1ccalltree/v1/consortium.proto\"\x8c\x02\n" +
 	"\aPayload\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\breadings\x18\x02 \x03(\v2\x14.calltree.v1.ReadingR\breadings\x124\n" +
@@ -854,14 +870,15 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\vCertificate\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x18\n" +
 	"\asigners\x18\x02 \x01(\rR\asigners\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x8e\x02\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xc0\x02\n" +
 	"\x04Leaf\x120\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x14.calltree.v1.OutcomeH\x00R\aoutcome\x120\n" +
 	"\aapplied\x18\x02 \x01(\v2\x14.calltree.v1.AppliedH\x00R\aapplied\x12*\n" +
 	"\x05event\x18\x03 \x01(\v2\x12.calltree.v1.EventH\x00R\x05event\x12-\n" +
 	"\x06answer\x18\x04 \x01(\v2\x13.calltree.v1.AnswerH\x00R\x06answer\x12:\n" +
 	"\vstream_head\x18\x05 \x01(\v2\x17.calltree.v1.StreamHeadH\x00R\n" +
-	"streamHeadB\v\n" +
+	"streamHead\x120\n" +
+	"\aposting\x18\x06 \x01(\v2\x14.calltree.v1.PostingH\x00R\apostingB\v\n" +
 	"\tstatement\"Y\n" +
 	"\x05Proof\x12\x12\n" +
 	"\x04leaf\x18\x01 \x01(\fR\x04leaf\x12\x12\n" +
@@ -910,6 +927,7 @@ var file_calltree_v1_block_proto_goTypes = []any{
 	(*Applied)(nil),      // 12: calltree.v1.Applied
 	(*Event)(nil),        // 13: calltree.v1.Event
 	(*Answer)(nil),       // 14: calltree.v1.Answer
+	(*Posting)(nil),      // 15: calltree.v1.Posting
 }
 var file_calltree_v1_block_proto_depIdxs = []int32{
 	1,  // 0: calltree.v1.Payload.readings:type_name -> calltree.v1.Reading
@@ -923,14 +941,15 @@ var file_calltree_v1_block_proto_depIdxs = []int32{
 	13, // 8: calltree.v1.Leaf.event:type_name -> calltree.v1.Event
 	14, // 9: calltree.v1.Leaf.answer:type_name -> calltree.v1.Answer
 	7,  // 10: calltree.v1.Leaf.stream_head:type_name -> calltree.v1.StreamHead
-	4,  // 11: calltree.v1.Delivery.handovers:type_name -> calltree.v1.Certificate
-	4,  // 12: calltree.v1.Delivery.certificate:type_name -> calltree.v1.Certificate
-	6,  // 13: calltree.v1.Delivery.head:type_name -> calltree.v1.Proof
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 11: calltree.v1.Leaf.posting:type_name -> calltree.v1.Posting
+	4,  // 12: calltree.v1.Delivery.handovers:type_name -> calltree.v1.Certificate
+	4,  // 13: calltree.v1.Delivery.certificate:type_name -> calltree.v1.Certificate
+	6,  // 14: calltree.v1.Delivery.head:type_name -> calltree.v1.Proof
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_block_proto_init() }
@@ -938,6 +957,7 @@ func file_calltree_v1_block_proto_init() {
 	if File_calltree_v1_block_proto != nil {
 		return
 	}
+	file_calltree_v1_books_proto_init()
 	file_calltree_v1_call_proto_init()
 	file_calltree_v1_consortium_proto_init()
 	file_calltree_v1_block_proto_msgTypes[2].OneofWrappers = []any{}
@@ -947,6 +967,7 @@ func file_calltree_v1_block_proto_init() {
 		(*Leaf_Event)(nil),
 		(*Leaf_Answer)(nil),
 		(*Leaf_StreamHead)(nil),
+		(*Leaf_Posting)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -338,8 +338,11 @@ type Query struct {
 	Nonce     []byte `protobuf:"bytes,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	ExpiresMs int64  `protobuf:"varint,6,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	// Each is contract/rest.
-	Keys          []string   `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
-	Calls         []*CallRef `protobuf:"bytes,8,rep,name=calls,proto3" json:"calls,omitempty"`
+	Keys  []string   `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
+	Calls []*CallRef `protobuf:"bytes,8,rep,name=calls,proto3" json:"calls,omitempty"`
+	// Instead of keys and calls, either the head of the balance contract/rest, with which a statement begins, or a listing.
+	Head          string     `protobuf:"bytes,9,opt,name=head,proto3" json:"head,omitempty"`
+	List          *ListQuery `protobuf:"bytes,10,opt,name=list,proto3" json:"list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +429,20 @@ func (x *Query) GetKeys() []string {
 func (x *Query) GetCalls() []*CallRef {
 	if x != nil {
 		return x.Calls
+	}
+	return nil
+}
+
+func (x *Query) GetHead() string {
+	if x != nil {
+		return x.Head
+	}
+	return ""
+}
+
+func (x *Query) GetList() *ListQuery {
+	if x != nil {
+		return x.List
 	}
 	return nil
 }
@@ -1129,7 +1146,9 @@ type Event struct {
 	Contract string                 `protobuf:"bytes,4,opt,name=contract,proto3" json:"contract,omitempty"`
 	Name     string                 `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
 	// JSON.
-	Data          []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	Data []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	// Only in the copy for members that the contract named and that did not sign. Its signers are then the submitter alone.
+	Parties       []string `protobuf:"bytes,7,rep,name=parties,proto3" json:"parties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1206,7 +1225,14 @@ func (x *Event) GetData() []byte {
 	return nil
 }
 
-// Answer answers a query or a decree.
+func (x *Event) GetParties() []string {
+	if x != nil {
+		return x.Parties
+	}
+	return nil
+}
+
+// Answer answers a query or a decree. Its values are those that its block ended with.
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The digest that the query's signer or the decree's approvers signed.
@@ -1214,8 +1240,10 @@ type Answer struct {
 	// Set if the whole request was turned down.
 	Fault *Fault `protobuf:"bytes,2,opt,name=fault,proto3" json:"fault,omitempty"`
 	// One for each key, and one for each call, in the query's order.
-	Values        []*Value   `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
-	Outcomes      []*Outcome `protobuf:"bytes,4,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Values        []*Value     `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
+	Outcomes      []*Outcome   `protobuf:"bytes,4,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Head          *BalanceHead `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
+	Page          *ListPage    `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1278,6 +1306,20 @@ func (x *Answer) GetOutcomes() []*Outcome {
 	return nil
 }
 
+func (x *Answer) GetHead() *BalanceHead {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *Answer) GetPage() *ListPage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
 type Value struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// JSON, or empty if there is no such key. A balance is a number.
@@ -1336,7 +1378,7 @@ var File_calltree_v1_call_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x16calltree/v1/call.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xdc\x02\n" +
+	"\x16calltree/v1/call.proto\x12\vcalltree.v1\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\"\xdc\x02\n" +
 	"\x04Call\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1367,7 +1409,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\x05paths\x18\x04 \x03(\fR\x05paths\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12\x1f\n" +
 	"\vopening_key\x18\x06 \x01(\fR\n" +
-	"openingKey\"\xe6\x01\n" +
+	"openingKey\"\xa6\x02\n" +
 	"\x05Query\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1379,7 +1421,10 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\x12\x12\n" +
 	"\x04keys\x18\a \x03(\tR\x04keys\x12*\n" +
-	"\x05calls\x18\b \x03(\v2\x14.calltree.v1.CallRefR\x05calls\"Y\n" +
+	"\x05calls\x18\b \x03(\v2\x14.calltree.v1.CallRefR\x05calls\x12\x12\n" +
+	"\x04head\x18\t \x01(\tR\x04head\x12*\n" +
+	"\x04list\x18\n" +
+	" \x01(\v2\x16.calltree.v1.ListQueryR\x04list\"Y\n" +
 	"\vSignedQuery\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\fR\x05query\x124\n" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"7\n" +
@@ -1441,19 +1486,22 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\tsubmitter\x18\x01 \x01(\tR\tsubmitter\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
-	"dropped_by\x18\x06 \x03(\tR\tdroppedBy\"\x89\x01\n" +
+	"dropped_by\x18\x06 \x03(\tR\tdroppedBy\"\xa3\x01\n" +
 	"\x05Event\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x18\n" +
 	"\asigners\x18\x02 \x03(\tR\asigners\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcontract\x18\x04 \x01(\tR\bcontract\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04data\"\xa8\x01\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\x12\x18\n" +
+	"\aparties\x18\a \x03(\tR\aparties\"\x81\x02\n" +
 	"\x06Answer\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12(\n" +
 	"\x05fault\x18\x02 \x01(\v2\x12.calltree.v1.FaultR\x05fault\x12*\n" +
 	"\x06values\x18\x03 \x03(\v2\x12.calltree.v1.ValueR\x06values\x120\n" +
-	"\boutcomes\x18\x04 \x03(\v2\x14.calltree.v1.OutcomeR\boutcomes\"E\n" +
+	"\boutcomes\x18\x04 \x03(\v2\x14.calltree.v1.OutcomeR\boutcomes\x12,\n" +
+	"\x04head\x18\x05 \x01(\v2\x18.calltree.v1.BalanceHeadR\x04head\x12)\n" +
+	"\x04page\x18\x06 \x01(\v2\x15.calltree.v1.ListPageR\x04page\"E\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12(\n" +
 	"\x05fault\x18\x02 \x01(\v2\x12.calltree.v1.FaultR\x05fault*\xb1\x01\n" +
@@ -1498,25 +1546,31 @@ var file_calltree_v1_call_proto_goTypes = []any{
 	(*Answer)(nil),      // 13: calltree.v1.Answer
 	(*Value)(nil),       // 14: calltree.v1.Value
 	(*Signature)(nil),   // 15: calltree.v1.Signature
+	(*ListQuery)(nil),   // 16: calltree.v1.ListQuery
+	(*BalanceHead)(nil), // 17: calltree.v1.BalanceHead
+	(*ListPage)(nil),    // 18: calltree.v1.ListPage
 }
 var file_calltree_v1_call_proto_depIdxs = []int32{
 	15, // 0: calltree.v1.SignedCall.signatures:type_name -> calltree.v1.Signature
 	5,  // 1: calltree.v1.Query.calls:type_name -> calltree.v1.CallRef
-	15, // 2: calltree.v1.SignedQuery.signature:type_name -> calltree.v1.Signature
-	0,  // 3: calltree.v1.Outcome.status:type_name -> calltree.v1.Status
-	7,  // 4: calltree.v1.Outcome.fault:type_name -> calltree.v1.Fault
-	6,  // 5: calltree.v1.Outcome.standing:type_name -> calltree.v1.Outcome
-	9,  // 6: calltree.v1.Trace.spans:type_name -> calltree.v1.Span
-	10, // 7: calltree.v1.Span.holds:type_name -> calltree.v1.PlannedHold
-	7,  // 8: calltree.v1.Answer.fault:type_name -> calltree.v1.Fault
-	14, // 9: calltree.v1.Answer.values:type_name -> calltree.v1.Value
-	6,  // 10: calltree.v1.Answer.outcomes:type_name -> calltree.v1.Outcome
-	7,  // 11: calltree.v1.Value.fault:type_name -> calltree.v1.Fault
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 2: calltree.v1.Query.list:type_name -> calltree.v1.ListQuery
+	15, // 3: calltree.v1.SignedQuery.signature:type_name -> calltree.v1.Signature
+	0,  // 4: calltree.v1.Outcome.status:type_name -> calltree.v1.Status
+	7,  // 5: calltree.v1.Outcome.fault:type_name -> calltree.v1.Fault
+	6,  // 6: calltree.v1.Outcome.standing:type_name -> calltree.v1.Outcome
+	9,  // 7: calltree.v1.Trace.spans:type_name -> calltree.v1.Span
+	10, // 8: calltree.v1.Span.holds:type_name -> calltree.v1.PlannedHold
+	7,  // 9: calltree.v1.Answer.fault:type_name -> calltree.v1.Fault
+	14, // 10: calltree.v1.Answer.values:type_name -> calltree.v1.Value
+	6,  // 11: calltree.v1.Answer.outcomes:type_name -> calltree.v1.Outcome
+	17, // 12: calltree.v1.Answer.head:type_name -> calltree.v1.BalanceHead
+	18, // 13: calltree.v1.Answer.page:type_name -> calltree.v1.ListPage
+	7,  // 14: calltree.v1.Value.fault:type_name -> calltree.v1.Fault
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_call_proto_init() }
@@ -1524,6 +1578,7 @@ func file_calltree_v1_call_proto_init() {
 	if File_calltree_v1_call_proto != nil {
 		return
 	}
+	file_calltree_v1_books_proto_init()
 	file_calltree_v1_consortium_proto_init()
 	file_calltree_v1_call_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}

@@ -2,6 +2,7 @@ package script
 
 import (
 	"fmt"
+	"slices"
 
 	"go.starlark.net/starlark"
 
@@ -71,7 +72,7 @@ func contextMethods() map[string]*native {
 		"put": writing(written.Put), "insert": writing(written.Insert), "delete": doing(records.Delete), "scan": scan,
 		"open": asking(balances.Open), "credit": moving(balances.Credit), "debit": moving(balances.Debit), "balance": balance,
 		"start": start, "call": callAndWait, "forward": forward,
-		"emit": writing(emit), "reject": reject,
+		"emit": emit, "reject": reject,
 		"signed_by": asking(contract.Context.SignedBy), "require_signer": doing(contract.Context.RequireSigner),
 	} {
 		all[name] = newNative(name, func(call *invocation) (starlark.Value, error) {
@@ -164,7 +165,22 @@ func reading(read func(contract.Context, string) (any, bool)) operation {
 	}
 }
 
-func emit(ctx contract.Context, name string, data verbatim.JSON) { ctx.Emit(name, data) }
+// emit takes the members that it names by the keyword to.
+func emit(call *invocation, ctx contract.Context, name string) (starlark.Value, error) {
+	n := slices.IndexFunc(call.kwargs, func(keyword starlark.Tuple) bool { return keyword[0] == starlark.String("to") })
+	if n < 0 || fault.BeforeFormat3(call.context.host) {
+		return writing(func(ctx contract.Context, name string, data verbatim.JSON) { ctx.Emit(name, data) })(call, ctx, name)
+	}
+	var members stringList
+	if err := call.charge(call.weigh(call.kwargs[n][1])); err != nil {
+		return nil, err
+	}
+	if err := starlark.UnpackArgs(call.name, nil, call.kwargs[n:n+1], "to", &members); err != nil {
+		return nil, err
+	}
+	call.kwargs = slices.Concat(call.kwargs[:n], call.kwargs[n+1:])
+	return writing(func(ctx contract.Context, name string, data verbatim.JSON) { ctx.EmitTo(members, name, data) })(call, ctx, name)
+}
 
 func writing(write func(contract.Context, string, verbatim.JSON)) operation {
 	return func(call *invocation, ctx contract.Context, subject string) (starlark.Value, error) {

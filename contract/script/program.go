@@ -20,9 +20,6 @@ import (
 	"harbourline.example/calltree/internal/protocol/reason"
 )
 
-// readRule is the function with which a contract says who may read its keys.
-const readRule = "may_read"
-
 // Compile checks a contract's source and runs its top level. Errors name the line, in a file called name.star.
 // Their text is for the developer. A ledger certifies only what their method Because returns.
 func Compile(name, source string) (contract.Program, error) { return dialect{}.build(name, source) }
@@ -88,18 +85,16 @@ func (rules dialect) load(path string, topLevel func(*machine) (starlark.StringD
 	}
 	reachable.Freeze()
 
-	if rule, defined := globals[readRule]; defined {
-		if program.readRule, _ = rule.(callable); program.readRule == nil || program.readRule.NumParams() != 2 {
-			return nil, fault.At(path, fault.New(reason.ScriptReadRule))
-		}
+	if err := program.takeRules(globals); err != nil {
+		return nil, fault.At(path, err)
 	}
 	return program, nil
 }
 
 type program struct {
 	dialect
-	methods  declarations
-	readRule callable
+	methods                 declarations
+	readRule, statementRule callable
 }
 
 // Method implements contract.Program.
@@ -108,23 +103,6 @@ func (p *program) Method(name string) contract.Handler {
 		return m
 	}
 	return nil
-}
-
-// MayRead implements contract.Program.
-func (p *program) MayRead(member, key string) bool {
-	allowed, _ := p.MayReadMetered(member, key)
-	return allowed
-}
-
-// MayReadMetered implements contract.MeteredReader.
-func (p *program) MayReadMetered(member, key string) (allowed bool, steps int) {
-	if p.readRule == nil {
-		return false, 0
-	}
-	m := borrowMachine(limits.ScriptReadSteps, p.dialect)
-	defer m.release()
-	verdict, err := m.run(p.readRule, starlark.Tuple{starlark.String(member), starlark.String(key)})
-	return err == nil && verdict == starlark.True, m.spent()
 }
 
 // compile returns a source guarded and resolved, and as code for the library's interpreter.

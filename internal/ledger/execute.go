@@ -117,6 +117,8 @@ func (l *Ledger) executeInputs(block *Block) (started int) {
 	l.settle()
 	l.runQueued()
 	l.report()
+	l.reviseAnswers()
+	l.emitPostings()
 	l.writePages()
 	return started
 }

@@ -21,6 +21,9 @@ func (l *Ledger) format() uint32 { return l.version }
 // any other format than the ledger's is foreign, and runs as an empty one.
 func (l *Ledger) followFormat(block *Block) (_ *Block, foreign bool) {
 	if block.Format > l.version && block.Vouched(l.charter.Validators) {
+		if l.version < 3 && l.clock.TimeMs > 0 {
+			l.chain.PostingsFrom = l.chain.Height + 1
+		}
 		l.version = block.Format
 	}
 	if block.Format == l.version {

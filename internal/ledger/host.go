@@ -7,7 +7,6 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/hold"
-	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
@@ -257,21 +256,6 @@ func (h *host) Forward(method string, args, fields []byte) {
 	}
 	h.forward, h.fields = h.newCall(method, args, lineage), fields
 	h.unwind()
-}
-
-func (h *host) Emit(name string, data []byte) {
-	if _, replayed := h.begin('e', name); replayed {
-		return
-	}
-	if !request.ValidName(name) {
-		h.reject(contract.Failed, reason.BadName, "event", name, limits.NameBytes)
-	}
-	h.checkValue(data)
-	p := h.segment.presence
-	event := &ledgerpb.Emitted{Contract: h.segment.contract, Name: name, Data: data, Votes: p.Votes}
-	copyTogether([]*string{&event.Contract, &event.Name}, []*[]byte{&event.Data})
-	p.events = append(p.events, event)
-	h.end('e', name, nil, len(data))
 }
 
 func (h *host) Reject(code, words string) {

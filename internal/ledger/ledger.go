@@ -102,6 +102,9 @@ type Ledger struct {
 	touched     []*presence
 	leaves      []Leaf
 	pages       pages
+	postings    postings
+	answered    []answered
+	commits     uint64
 	host        host
 	spans       spanWriter
 	parkedBytes int

@@ -7,7 +7,6 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/wire"
 )
 
 // presence is one undecided tree on this ledger: its segments, its holds, and at the root its attempt. Only the root's
@@ -137,13 +136,11 @@ func (l *Ledger) leave(p *presence, counted uint32) {
 	}
 	l.halt(p)
 	l.unpark(p)
+	l.postings.deal, l.commits = t, l.commits+uint64(min(counted, 1))
 	l.holds.Release(&p.owner, counted)
 	for _, e := range p.events {
 		if e.Votes < counted {
-			event := &wire.Event{
-				Root: t.Root, Signers: slices.Clone(t.Signers), Id: t.Id, Contract: e.Contract, Name: e.Name, Data: e.Data,
-			}
-			l.emit(&wire.Leaf{Statement: &wire.Leaf_Event{Event: event}})
+			l.emitEvent(t, e)
 		}
 	}
 	p.account.Charge(hold.Bytes, -presenceBytes-int(p.BytesKept))

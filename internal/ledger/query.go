@@ -1,7 +1,8 @@
 package ledger
 
 import (
-	"strings"
+	"crypto/sha256"
+	"slices"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/hold"
@@ -39,69 +40,111 @@ func (l *Ledger) answer(r *pendingRequest) (done bool) {
 		if l.meter.spent > end {
 			return false
 		}
-		r.Allowed = append(r.Allowed, l.mayRead(query.Signer, query.Keys[len(r.Allowed)]))
+		l.judge(r)
 	}
-	if answer := l.readAll(query, r.Allowed); answer != nil {
-		l.emitAnswer(answer)
-	} else {
-		l.turnDown(query, l.fault(contract.Invalid, reason.AnswerTooLarge, limits.AnswerBytes))
+	if l.format() >= 3 && (len(query.Keys) > 0 || query.AsksForBooks()) {
+		l.answered = append(l.answered, answered{r, len(l.leaves), l.commits})
 	}
+	l.emitAnswer(l.compose(r))
 	return true
+}
+
+// judge asks the read rule about a query's next key. If the rule looks at the value, its verdict is good for that value alone.
+func (l *Ledger) judge(r *pendingRequest) {
+	n := len(r.Allowed)
+	r.Allowed = append(r.Allowed, l.allows(r.query.Signer, r.query.Keys[n], func() hold.Value {
+		value := l.store.Get(r.query.Keys[n])
+		digest := sha256.Sum256(value)
+		r.Judged = append(append(r.Judged, make([][]byte, n-len(r.Judged))...), digest[:])
+		return value
+	}))
+}
+
+// outdated reports whether the verdict on a key was about a value that has since changed.
+func (l *Ledger) outdated(r *pendingRequest, n int) bool {
+	if n >= len(r.Judged) || len(r.Judged[n]) == 0 {
+		return false
+	}
+	return sha256.Sum256(l.store.Get(r.query.Keys[n])) != [sha256.Size]byte(r.Judged[n])
+}
+
+func (l *Ledger) compose(r *pendingRequest) (answer *wire.Answer) {
+	switch query := r.query; {
+	case query.Head != "":
+		answer = l.readHead(query.Signer, query.Head)
+	case query.List != nil:
+		answer = l.list(query.Signer, query.List)
+	default:
+		answer = l.readAll(r)
+	}
+	answer.Digest = r.query.Claim.Digest[:]
+	return answer
+}
+
+// answered is a query whose answer in this block shows some of the state.
+type answered struct {
+	*pendingRequest
+	// leaf is the answer's place among the leaves, and commits how many trees had been committed here before it.
+	leaf    int
+	commits uint64
+}
+
+// reviseAnswers makes every answer show the state that its block ends with, so that a height says exactly what has been read.
+// Queries come after a block's calls, so there is something to do only if a tree that had to wait its turn has committed since.
+func (l *Ledger) reviseAnswers() {
+	end := l.spent() + l.meter.budget/2
+	for _, given := range l.answered {
+		if given.commits == l.commits {
+			break
+		}
+		began := l.spent()
+		answer := &wire.Answer{Digest: given.query.Claim.Digest[:], Fault: l.overloaded(reason.StateMoved)}
+		if began <= end {
+			answer = l.compose(given.pendingRequest)
+		}
+		l.emitAnswer(answer)
+		last := len(l.leaves) - 1
+		l.leaves[given.leaf], l.leaves = l.leaves[last], l.leaves[:last]
+		l.charge(l.meter.lane(l.name, given.query.Signer), began)
+	}
+	l.answered = slices.Delete(l.answered, 0, len(l.answered))
 }
 
 func (l *Ledger) emitAnswer(answer *wire.Answer) {
 	l.emit(&wire.Leaf{Statement: &wire.Leaf_Answer{Answer: answer}})
 }
 
-// readAll returns nil if the answer is too large.
-func (l *Ledger) readAll(query *request.Query, allowed []bool) *wire.Answer {
-	answer, room := &wire.Answer{Digest: query.Claim.Digest[:]}, limits.AnswerBytes
+func (l *Ledger) readAll(r *pendingRequest) *wire.Answer {
+	query, answer, room, end := r.query, new(wire.Answer), limits.AnswerBytes, l.meter.spent+l.meter.budget
 	fits := func(size int) bool {
 		l.meter.spent += operationSteps + size/replayedBytesPerStep
 		room -= size
 		return room >= 0
 	}
+	tooLarge := func() *wire.Answer {
+		return &wire.Answer{Fault: l.fault(contract.Invalid, reason.AnswerTooLarge, limits.AnswerBytes)}
+	}
 	for i, key := range query.Keys {
-		value := l.read(query.Signer, key, allowed[i])
+		allowed := r.Allowed[i]
+		if l.outdated(r, i) {
+			if l.meter.spent > end {
+				return &wire.Answer{Fault: l.overloaded(reason.StateMoved)}
+			}
+			allowed = l.mayRead(query.Signer, key)
+		}
+		value := &wire.Value{Fault: l.withheld(query.Signer, key, allowed, reason.ReadBarred)}
+		if value.Fault == nil {
+			value.Json = hold.Value(l.store.Get(key)).JSON()
+		}
 		if answer.Values = append(answer.Values, value); !fits(len(value.Json)) {
-			return nil
+			return tooLarge()
 		}
 	}
 	for _, call := range query.Calls {
 		outcome := l.status(query.Signer, call)
 		if answer.Outcomes = append(answer.Outcomes, outcome); !fits(outcome.SizeVT()) {
-			return nil
+			return tooLarge()
 		}
 	}
 	return answer
-}
-
-func (l *Ledger) read(member, key string, allowed bool) *wire.Value {
-	name, _, _ := strings.Cut(key, "/")
-	switch {
-	case l.activeVersion(name) == nil:
-		return &wire.Value{Fault: l.fault(contract.NotFound, reason.NoContract, l.name, name)}
-	case !allowed:
-		return &wire.Value{Fault: l.fault(contract.Unauthorized, reason.ReadBarred, member, key)}
-	}
-	return &wire.Value{Json: hold.Value(l.store.Get(key)).JSON()}
-}
-
-// mayRead asks the key's contract. A rule that panics allows nothing.
-func (l *Ledger) mayRead(member, key string) (allowed bool) {
-	l.meter.spent += replaySteps
-	name, rest, _ := strings.Cut(key, "/")
-	active := l.activeVersion(name)
-	if auditor := l.members[member].GetAuditor(); auditor || active == nil {
-		return auditor
-	}
-	program := l.program(name, active.Version)
-	defer func() { _ = recover() }()
-	metered, isMetered := program.(contract.MeteredReader)
-	if !isMetered {
-		return program.MayRead(member, rest)
-	}
-	allowed, steps := metered.MayReadMetered(member, rest)
-	l.meter.spent += steps
-	return allowed
 }

@@ -83,6 +83,7 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 	})
 	l.store.sample = l.sample
 	l.holds = hold.NewTable(l.store)
+	l.holds.Post = l.post
 	l.setMembers(l.charter.Members)
 	for _, active := range l.charter.Contracts {
 		l.program(active.Name, active.Version)

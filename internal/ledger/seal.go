@@ -65,7 +65,7 @@ func (s *seal) commitToLeaves(r *Result) {
 		leaf := &r.Leaves[i]
 		leaf.Salt = salts[i*saltBytes:][:saltBytes:saltBytes]
 		hashes[i] = merkle.LeafHash(leaf.Salt, leaf.Bytes)
-		if request.InHistory(leaf.Leaf, "", true) {
+		if request.Kept(leaf.Leaf) {
 			listed++
 		}
 	}

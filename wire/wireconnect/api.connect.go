@@ -52,6 +52,11 @@ const (
 	// ValidatorServiceHistoryProcedure is the fully-qualified name of the ValidatorService's History
 	// RPC.
 	ValidatorServiceHistoryProcedure = "/calltree.v1.ValidatorService/History"
+	// ValidatorServicePostingsProcedure is the fully-qualified name of the ValidatorService's Postings
+	// RPC.
+	ValidatorServicePostingsProcedure = "/calltree.v1.ValidatorService/Postings"
+	// ValidatorServiceLocateProcedure is the fully-qualified name of the ValidatorService's Locate RPC.
+	ValidatorServiceLocateProcedure = "/calltree.v1.ValidatorService/Locate"
 	// ValidatorServiceInspectProcedure is the fully-qualified name of the ValidatorService's Inspect
 	// RPC.
 	ValidatorServiceInspectProcedure = "/calltree.v1.ValidatorService/Inspect"
@@ -78,6 +83,10 @@ type ValidatorServiceClient interface {
 	// History waits for, and returns, the outcomes and events of the calls that the signer signed. If the position is
 	// still ahead of the validator after the wait, the error is out_of_range.
 	History(context.Context, *connect.Request[wire.HistoryRequest]) (*connect.Response[wire.HistoryResponse], error)
+	// Postings returns the changes to a balance, for a signer to whom the ledger has lately given its head.
+	Postings(context.Context, *connect.Request[wire.PostingsRequest]) (*connect.Response[wire.PostingsResponse], error)
+	// Locate returns the certificates that show where a time or a cursor lies in the ledger.
+	Locate(context.Context, *connect.Request[wire.LocateRequest]) (*connect.Response[wire.LocateResponse], error)
 	// Inspect is for members and validators.
 	Inspect(context.Context, *connect.Request[wire.InspectRequest]) (*connect.Response[wire.Inspection], error)
 	// Holds and Export are for auditors and validators.
@@ -142,6 +151,18 @@ func NewValidatorServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(validatorServiceMethods.ByName("History")),
 			connect.WithClientOptions(opts...),
 		),
+		postings: connect.NewClient[wire.PostingsRequest, wire.PostingsResponse](
+			httpClient,
+			baseURL+ValidatorServicePostingsProcedure,
+			connect.WithSchema(validatorServiceMethods.ByName("Postings")),
+			connect.WithClientOptions(opts...),
+		),
+		locate: connect.NewClient[wire.LocateRequest, wire.LocateResponse](
+			httpClient,
+			baseURL+ValidatorServiceLocateProcedure,
+			connect.WithSchema(validatorServiceMethods.ByName("Locate")),
+			connect.WithClientOptions(opts...),
+		),
 		inspect: connect.NewClient[wire.InspectRequest, wire.Inspection](
 			httpClient,
 			baseURL+ValidatorServiceInspectProcedure,
@@ -172,6 +193,8 @@ type validatorServiceClient struct {
 	submit    *connect.Client[wire.SubmitRequest, wire.Update]
 	session   *connect.Client[wire.SubmitRequest, wire.Update]
 	history   *connect.Client[wire.HistoryRequest, wire.HistoryResponse]
+	postings  *connect.Client[wire.PostingsRequest, wire.PostingsResponse]
+	locate    *connect.Client[wire.LocateRequest, wire.LocateResponse]
 	inspect   *connect.Client[wire.InspectRequest, wire.Inspection]
 	holds     *connect.Client[wire.HoldsRequest, wire.HoldsResponse]
 	export    *connect.Client[wire.ExportRequest, wire.ExportResponse]
@@ -212,6 +235,16 @@ func (c *validatorServiceClient) History(ctx context.Context, req *connect.Reque
 	return c.history.CallUnary(ctx, req)
 }
 
+// Postings calls calltree.v1.ValidatorService.Postings.
+func (c *validatorServiceClient) Postings(ctx context.Context, req *connect.Request[wire.PostingsRequest]) (*connect.Response[wire.PostingsResponse], error) {
+	return c.postings.CallUnary(ctx, req)
+}
+
+// Locate calls calltree.v1.ValidatorService.Locate.
+func (c *validatorServiceClient) Locate(ctx context.Context, req *connect.Request[wire.LocateRequest]) (*connect.Response[wire.LocateResponse], error) {
+	return c.locate.CallUnary(ctx, req)
+}
+
 // Inspect calls calltree.v1.ValidatorService.Inspect.
 func (c *validatorServiceClient) Inspect(ctx context.Context, req *connect.Request[wire.InspectRequest]) (*connect.Response[wire.Inspection], error) {
 	return c.inspect.CallUnary(ctx, req)
@@ -244,6 +277,10 @@ type ValidatorServiceHandler interface {
 	// History waits for, and returns, the outcomes and events of the calls that the signer signed. If the position is
 	// still ahead of the validator after the wait, the error is out_of_range.
 	History(context.Context, *connect.Request[wire.HistoryRequest]) (*connect.Response[wire.HistoryResponse], error)
+	// Postings returns the changes to a balance, for a signer to whom the ledger has lately given its head.
+	Postings(context.Context, *connect.Request[wire.PostingsRequest]) (*connect.Response[wire.PostingsResponse], error)
+	// Locate returns the certificates that show where a time or a cursor lies in the ledger.
+	Locate(context.Context, *connect.Request[wire.LocateRequest]) (*connect.Response[wire.LocateResponse], error)
 	// Inspect is for members and validators.
 	Inspect(context.Context, *connect.Request[wire.InspectRequest]) (*connect.Response[wire.Inspection], error)
 	// Holds and Export are for auditors and validators.
@@ -304,6 +341,18 @@ func NewValidatorServiceHandler(svc ValidatorServiceHandler, opts ...connect.Han
 		connect.WithSchema(validatorServiceMethods.ByName("History")),
 		connect.WithHandlerOptions(opts...),
 	)
+	validatorServicePostingsHandler := connect.NewUnaryHandler(
+		ValidatorServicePostingsProcedure,
+		svc.Postings,
+		connect.WithSchema(validatorServiceMethods.ByName("Postings")),
+		connect.WithHandlerOptions(opts...),
+	)
+	validatorServiceLocateHandler := connect.NewUnaryHandler(
+		ValidatorServiceLocateProcedure,
+		svc.Locate,
+		connect.WithSchema(validatorServiceMethods.ByName("Locate")),
+		connect.WithHandlerOptions(opts...),
+	)
 	validatorServiceInspectHandler := connect.NewUnaryHandler(
 		ValidatorServiceInspectProcedure,
 		svc.Inspect,
@@ -338,6 +387,10 @@ func NewValidatorServiceHandler(svc ValidatorServiceHandler, opts ...connect.Han
 			validatorServiceSessionHandler.ServeHTTP(w, r)
 		case ValidatorServiceHistoryProcedure:
 			validatorServiceHistoryHandler.ServeHTTP(w, r)
+		case ValidatorServicePostingsProcedure:
+			validatorServicePostingsHandler.ServeHTTP(w, r)
+		case ValidatorServiceLocateProcedure:
+			validatorServiceLocateHandler.ServeHTTP(w, r)
 		case ValidatorServiceInspectProcedure:
 			validatorServiceInspectHandler.ServeHTTP(w, r)
 		case ValidatorServiceHoldsProcedure:
@@ -379,6 +432,14 @@ func (UnimplementedValidatorServiceHandler) Session(context.Context, *connect.Bi
 
 func (UnimplementedValidatorServiceHandler) History(context.Context, *connect.Request[wire.HistoryRequest]) (*connect.Response[wire.HistoryResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.History is not implemented"))
+}
+
+func (UnimplementedValidatorServiceHandler) Postings(context.Context, *connect.Request[wire.PostingsRequest]) (*connect.Response[wire.PostingsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Postings is not implemented"))
+}
+
+func (UnimplementedValidatorServiceHandler) Locate(context.Context, *connect.Request[wire.LocateRequest]) (*connect.Response[wire.LocateResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Locate is not implemented"))
 }
 
 func (UnimplementedValidatorServiceHandler) Inspect(context.Context, *connect.Request[wire.InspectRequest]) (*connect.Response[wire.Inspection], error) {

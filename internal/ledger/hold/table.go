@@ -108,6 +108,8 @@ type Table struct {
 	Format uint32
 	// TimeMs dates new holds, and ActiveMs new waits.
 	TimeMs, ActiveMs int64
+	// Post, if it is set, is told of each change that is committed to a balance, and returns the value to store.
+	Post func(key string, before Value, amount int64) Value
 
 	store          Store
 	keys, prefixes map[string]*entry
@@ -317,7 +319,12 @@ func (t *Table) Release(owner *Owner, counted uint32) {
 }
 
 func (t *Table) apply(h *Hold) {
-	e, value := h.entry, h.value()
+	e, value := h.entry, h.entry.base(h)
+	if h.net != 0 && t.Post != nil {
+		value = t.Post(e.Key, value, h.net)
+	} else {
+		value = h.value()
+	}
 	if value == nil {
 		t.store.Delete(e.Key)
 	} else {

@@ -11,6 +11,8 @@ type Value []byte
 const (
 	recordTag  = 'r'
 	balanceTag = 'b'
+	// balanceBytes is the size of the tag and the amount.
+	balanceBytes = 9
 )
 
 // Record returns the value of a record.
@@ -19,9 +21,16 @@ func Record(json []byte) Value {
 }
 
 // Balance returns the value of a balance.
-func Balance(amount int64) Value {
-	return binary.BigEndian.AppendUint64(append(make(Value, 0, 9), balanceTag), uint64(amount))
+func Balance(amount int64) Value { return LinkedBalance(amount, nil) }
+
+// LinkedBalance returns the value of a balance that ends with the ledger's links to its past changes.
+func LinkedBalance(amount int64, links []byte) Value {
+	value := append(make(Value, 0, balanceBytes+len(links)), balanceTag)
+	return append(binary.BigEndian.AppendUint64(value, uint64(amount)), links...)
 }
+
+// Links are those of a balance.
+func (v Value) Links() []byte { return v[balanceBytes:] }
 
 // IsRecord reports whether the key holds a record.
 func (v Value) IsRecord() bool { return len(v) > 0 && v[0] == recordTag }

@@ -149,8 +149,10 @@ type Chain struct {
 	// The peaks of the Merkle tree of this epoch's headers so far.
 	EpochPeaks           [][]byte `protobuf:"bytes,9,rep,name=epoch_peaks,json=epochPeaks,proto3" json:"epoch_peaks,omitempty"`
 	BytesSinceCheckpoint uint64   `protobuf:"varint,10,opt,name=bytes_since_checkpoint,json=bytesSinceCheckpoint,proto3" json:"bytes_since_checkpoint,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The first block that could make postings, if the ledger ran before it made any.
+	PostingsFrom  uint64 `protobuf:"varint,15,opt,name=postings_from,json=postingsFrom,proto3" json:"postings_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chain) Reset() {
@@ -249,6 +251,13 @@ func (x *Chain) GetEpochPeaks() [][]byte {
 func (x *Chain) GetBytesSinceCheckpoint() uint64 {
 	if x != nil {
 		return x.BytesSinceCheckpoint
+	}
+	return 0
+}
+
+func (x *Chain) GetPostingsFrom() uint64 {
+	if x != nil {
+		return x.PostingsFrom
 	}
 	return 0
 }
@@ -1325,7 +1334,9 @@ type Emitted struct {
 	Name     string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Data     []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// The votes that had been cast before it.
-	Votes         uint32 `protobuf:"varint,4,opt,name=votes,proto3" json:"votes,omitempty"`
+	Votes uint32 `protobuf:"varint,4,opt,name=votes,proto3" json:"votes,omitempty"`
+	// The members that are shown it although they did not sign.
+	Parties       []string `protobuf:"bytes,5,rep,name=parties,proto3" json:"parties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1386,6 +1397,13 @@ func (x *Emitted) GetVotes() uint32 {
 		return x.Votes
 	}
 	return 0
+}
+
+func (x *Emitted) GetParties() []string {
+	if x != nil {
+		return x.Parties
+	}
+	return nil
 }
 
 type Hold struct {
@@ -1925,7 +1943,9 @@ type Request struct {
 	Query   []byte `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
 	Allowed []bool `protobuf:"varint,3,rep,packed,name=allowed,proto3" json:"allowed,omitempty"`
 	// Instead, the id whose outcome is to be repeated.
-	Id            string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	Id string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	// For each of those keys, the SHA-256 of the value if the read rule looked at it, and otherwise nothing.
+	Judged        [][]byte `protobuf:"bytes,5,rep,name=judged,proto3" json:"judged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1988,6 +2008,13 @@ func (x *Request) GetId() string {
 	return ""
 }
 
+func (x *Request) GetJudged() [][]byte {
+	if x != nil {
+		return x.Judged
+	}
+	return nil
+}
+
 var File_calltree_ledger_v1_state_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_state_proto_rawDesc = "" +
@@ -2002,7 +2029,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\astreams\x18\x06 \x03(\v2\x1a.calltree.ledger.v1.StreamR\astreams\x12:\n" +
 	"\tpresences\x18\a \x03(\v2\x1c.calltree.ledger.v1.PresenceR\tpresences\x12;\n" +
 	"\tcommitted\x18\b \x03(\v2\x1d.calltree.ledger.v1.CommittedR\tcommitted\x12.\n" +
-	"\x05lanes\x18\t \x03(\v2\x18.calltree.ledger.v1.LaneR\x05lanes\"\xdb\x02\n" +
+	"\x05lanes\x18\t \x03(\v2\x18.calltree.ledger.v1.LaneR\x05lanes\"\x80\x03\n" +
 	"\x05Chain\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12!\n" +
 	"\fstate_digest\x18\x02 \x01(\fR\vstateDigest\x12\x12\n" +
@@ -2015,7 +2042,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\vepoch_peaks\x18\t \x03(\fR\n" +
 	"epochPeaks\x124\n" +
 	"\x16bytes_since_checkpoint\x18\n" +
-	" \x01(\x04R\x14bytesSinceCheckpoint\"\xd4\x01\n" +
+	" \x01(\x04R\x14bytesSinceCheckpoint\x12#\n" +
+	"\rpostings_from\x18\x0f \x01(\x04R\fpostingsFrom\"\xd4\x01\n" +
 	"\x05Clock\x12\x1a\n" +
 	"\breadings\x18\x01 \x03(\x03R\breadings\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
@@ -2136,12 +2164,13 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"started_ms\x18\x04 \x01(\x11R\tstartedMs\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\fR\x05token\x12\x18\n" +
 	"\alineage\x18\x06 \x01(\x04R\alineage\x12\x18\n" +
-	"\aawaited\x18\a \x01(\x04R\aawaitedJ\x04\b\x02\x10\x03\"c\n" +
+	"\aawaited\x18\a \x01(\x04R\aawaitedJ\x04\b\x02\x10\x03\"}\n" +
 	"\aEmitted\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
-	"\x05votes\x18\x04 \x01(\rR\x05votes\"\xde\x02\n" +
+	"\x05votes\x18\x04 \x01(\rR\x05votes\x12\x18\n" +
+	"\aparties\x18\x05 \x03(\tR\aparties\"\xde\x02\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\bR\x06prefix\x12\x14\n" +
@@ -2188,12 +2217,13 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x16\n" +
 	"\x06served\x18\x03 \x01(\x03R\x06served\x127\n" +
-	"\brequests\x18\x04 \x03(\v2\x1b.calltree.ledger.v1.RequestR\brequests\"e\n" +
+	"\brequests\x18\x04 \x03(\v2\x1b.calltree.ledger.v1.RequestR\brequests\"}\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x03R\bpriority\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\fR\x05query\x12\x18\n" +
 	"\aallowed\x18\x03 \x03(\bR\aallowed\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\tR\x02idB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\x02id\x18\x04 \x01(\tR\x02id\x12\x16\n" +
+	"\x06judged\x18\x05 \x03(\fR\x06judgedB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_state_proto_rawDescOnce sync.Once

@@ -62,7 +62,35 @@ func checkQuery(query *wire.Query) error {
 			return err
 		}
 	}
-	return errors.Join(CheckName("ledger", query.Ledger), CheckName("signer", query.Signer))
+	return errors.Join(checkBooks(query), CheckName("ledger", query.Ledger), CheckName("signer", query.Signer))
+}
+
+// AsksForBooks reports whether a query is for a balance's head or for a listing.
+func (q *Query) AsksForBooks() bool { return q.Head != "" || q.List != nil }
+
+func checkBooks(query *wire.Query) error {
+	switch others := len(query.Keys)+len(query.Calls) > 0; {
+	case query.Head != "" && (others || query.List != nil), query.List != nil && others:
+		return errors.New("a query for a head or a listing can ask for nothing else")
+	case query.Head != "":
+		return CheckKey(query.Head)
+	case query.List != nil:
+		return CheckList(query.List)
+	}
+	return nil
+}
+
+// CheckList refuses a listing that is past a limit.
+func CheckList(list *wire.ListQuery) error {
+	switch {
+	case len(list.Prefix) > limits.NameBytes+len("/")+limits.KeyBytes || !utf8.ValidString(list.Prefix):
+		return fmt.Errorf("prefix %.80q is longer than any key, or is not UTF-8 text", list.Prefix)
+	case len(list.Cursor) > limits.ListCursorBytes:
+		return fmt.Errorf("the listing's cursor has %d bytes, and the limit is %d", len(list.Cursor), limits.ListCursorBytes)
+	case list.Limit > limits.ListPageKeys:
+		return fmt.Errorf("the listing asks for a page of %d keys, and the limit is %d", list.Limit, limits.ListPageKeys)
+	}
+	return nil
 }
 
 // CheckKey refuses a key that is not contract/rest.

@@ -49,12 +49,11 @@ func (s *Server) History(
 		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf("height %d is ahead of this validator's %d", from, view.Height))
 	}
 	p := &page{
-		view: view, anchors: anchor.NewProver(view.Handovers, past.Header),
-		member: who.name, asked: req.Msg, epoch: req.Msg.Epoch, mark: req.Msg.Mark,
+		excerpter: newExcerpter(view, past, req.Msg.Epoch), member: who.name, asked: req.Msg, mark: req.Msg.Mark,
 	}
 	copying := s.config.Backend.Health().GetHistoryCopying()
 	if p.reply.Oldest, _ = past.Span(); from < p.reply.Oldest && copying {
-		return nil, unavailable(errors.New("this validator is still copying that part of history; ask another"))
+		return nil, errCopying()
 	}
 	if from >= p.reply.Oldest {
 		p.reply.Next = &wire.Position{Height: from, Index: req.Msg.From.GetIndex()}
@@ -66,6 +65,10 @@ func (s *Server) History(
 		}
 	}
 	return connect.NewResponse(&p.reply), nil
+}
+
+func errCopying() error {
+	return unavailable(errors.New("this validator is still copying that part of history; ask another"))
 }
 
 func lastBlockBefore(position *wire.Position) uint64 {
@@ -118,13 +121,11 @@ func (s *Server) awaitBlock(ctx context.Context, past *archive.Archive, height u
 
 // page gathers one reply.
 type page struct {
-	view    *ledger.View
-	anchors *anchor.Prover
+	excerpter
 	// mark is what the first block's leaf root must begin with.
 	mark           []byte
 	member         string
 	asked          *wire.HistoryRequest
-	epoch          uint64
 	reply          wire.HistoryResponse
 	shown, scanned int
 	err            error
@@ -136,10 +137,7 @@ func (p *page) add(block *listing) (more bool) {
 		return false
 	}
 	p.mark = nil
-	next, entries := p.reply.Next, block.byMember[p.member]
-	if p.asked.Everyone {
-		entries = block.everyone
-	}
+	next, entries := p.reply.Next, block.entries(p.member, p.asked)
 	entries = entries[before(entries, next.Index):]
 	if until := p.asked.CountUntil; until != nil {
 		return p.count(block.header.Height, entries, until)
@@ -183,18 +181,34 @@ func (p *page) count(height uint64, entries []*wire.Proof, until *wire.Position)
 	return height < lastBlockBefore(until) && p.scanned < 2*scannedBytes
 }
 
-// show leaves out the anchor, and the handover that calls for one, if the archive has yet to reach the end of the epoch.
 func (p *page) show(block *listing, entries []*wire.Proof) {
-	epoch := block.header.Epoch
-	excerpt := &wire.Excerpt{Certificate: block.certificate}
-	if path, err := p.anchors.Anchor(block.certificate.GetHeader()); err == nil {
-		excerpt.Anchor, epoch = path, epoch+1
-	}
-	excerpt.Handovers = handovers(p.view, p.epoch, epoch)
+	excerpt := p.excerpt(block.header, block.certificate)
 	prove(excerpt, block.tree(), entries, p.asked.SharedPaths)
-	p.epoch += uint64(len(excerpt.Handovers))
 	p.shown += block.certificate.SizeVT() + len(excerpt.Anchor)
 	p.reply.Excerpts = append(p.reply.Excerpts, excerpt)
+}
+
+// excerpter begins the excerpts of one reply, in order of height.
+type excerpter struct {
+	view    *ledger.View
+	anchors *anchor.Prover
+	// epoch is the newest that the client will know, once it has read the excerpts so far.
+	epoch uint64
+}
+
+func newExcerpter(view *ledger.View, past *archive.Archive, epoch uint64) excerpter {
+	return excerpter{view, anchor.NewProver(view.Handovers, past.Header), epoch}
+}
+
+// excerpt leaves out the anchor, and the handover that calls for one, if the archive has yet to reach the end of the epoch.
+func (e *excerpter) excerpt(header *wire.Header, certificate *wire.Certificate) *wire.Excerpt {
+	excerpt, epoch := &wire.Excerpt{Certificate: certificate}, header.Epoch
+	if path, err := e.anchors.Anchor(certificate.GetHeader()); err == nil {
+		excerpt.Anchor, epoch = path, epoch+1
+	}
+	excerpt.Handovers = handovers(e.view, e.epoch, epoch)
+	e.epoch += uint64(len(excerpt.Handovers))
+	return excerpt
 }
 
 // prove puts some leaves of a tree in an excerpt, with one path for all or one for each. It leaves the entries as they are.

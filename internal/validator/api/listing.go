@@ -49,12 +49,28 @@ func (l *listing) add(leaf ledger.Leaf, index uint32) {
 		return
 	}
 	entry := &wire.Proof{Leaf: leaf.Bytes, Salt: leaf.Salt, Index: index}
-	l.everyone, l.bytes = append(l.everyone, entry), l.bytes+len(leaf.Bytes)
+	if l.bytes += len(leaf.Bytes); !request.ForParties(leaf.Leaf) {
+		l.everyone = append(l.everyone, entry)
+	}
 	for i, signer := range signers {
 		if !slices.Contains(signers[:i], signer) {
 			l.byMember[signer] = append(l.byMember[signer], entry)
 		}
 	}
+}
+
+// entries leaves out the copies of events for their parties unless those are asked for, since not every client can read one.
+func (l *listing) entries(member string, asked *wire.HistoryRequest) []*wire.Proof {
+	switch {
+	case asked.Everyone:
+		return l.everyone
+	case asked.AsParty:
+		return l.byMember[member]
+	}
+	return slices.DeleteFunc(slices.Clone(l.byMember[member]), func(entry *wire.Proof) bool {
+		n := before(l.everyone, entry.Index)
+		return n == len(l.everyone) || l.everyone[n] != entry
+	})
 }
 
 func listResult(result *ledger.Result, certificate *wire.Certificate) *listing {
@@ -73,6 +89,10 @@ func listArchived(block *nodepb.Archived) (*listing, error) {
 	}
 	l := newListing(header, block.Certificate, sync.OnceValue(func() merkle.Prover { return archive.Tree(block) }))
 	for n, encoded := range block.Leaves {
+		if request.IsPosting(encoded) {
+			l.bytes += leafOverhead
+			continue
+		}
 		leaf := ledger.Leaf{Leaf: new(wire.Leaf), Bytes: encoded, Salt: block.Salts[n]}
 		if err := leaf.UnmarshalVTUnsafe(encoded); err != nil {
 			return nil, err

@@ -14,7 +14,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// Block returns what is kept of an executed block: the leaves that history lists, and hashes in place of the others. So a
+// Block returns what is kept of an executed block: the leaves of history and statements, and hashes in place of the others. So a
 // block of nothing but reads leaves only its certificate.
 //
 // A hash does not show what it stands for, and a liar could pass an outcome off as a read. A copy is known to be whole
@@ -34,7 +34,7 @@ func Block(result *ledger.Result, certificate *wire.Certificate) *nodepb.Archive
 	return proven(block, result.Tree)
 }
 
-func listed(leaf *wire.Leaf) bool { return request.InHistory(leaf, "", true) }
+func listed(leaf *wire.Leaf) bool { return request.Kept(leaf) }
 
 // proven adds the hashes that lead from a block's leaves to the root.
 func proven(block *nodepb.Archived, tree merkle.Prover) *nodepb.Archived {

@@ -8,6 +8,8 @@ import type { GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegen
 import { fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
 import type { Certificate, Proof } from "./block_pb.js";
 import { file_calltree_v1_block } from "./block_pb.js";
+import type { StateEntry } from "./books_pb.js";
+import { file_calltree_v1_books } from "./books_pb.js";
 import type { Signature } from "./consortium_pb.js";
 import { file_calltree_v1_consortium } from "./consortium_pb.js";
 import type { FateRequestSchema, FateResponseSchema } from "./fate_pb.js";
@@ -22,7 +24,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/api.proto.
  */
 export const file_calltree_v1_api: GenFile = /*@__PURE__*/
-  fileDesc("ChVjYWxsdHJlZS92MS9hcGkucHJvdG8SC2NhbGx0cmVlLnYxIg8KDUhlYWx0aFJlcXVlc3QikAIKDkhlYWx0aFJlc3BvbnNlEg4KBmxlZGdlchgBIAEoCRIRCgl2YWxpZGF0b3IYAiABKAkSDQoFcmVhZHkYAyABKAgSDgoGaGVpZ2h0GAQgASgEEg0KBWVwb2NoGAUgASgEEgwKBHNlYXQYBiABKAUSDgoGbGVhZGVyGAcgASgFEhAKCHdhcm5pbmdzGAggAygJEg8KB3RpbWVfbXMYCSABKAMSFAoMaGlzdG9yeV9mcm9tGAogASgEEhUKDWhpc3Rvcnlfd2hvbGUYCyABKAgSFwoPaGlzdG9yeV9jb3B5aW5nGA0gASgIEhEKCWRpc2tfZnVsbBgMIAEoCBITCgtzYXZlZF9lcG9jaBgOIAEoBCIhChBIYW5kb3ZlcnNSZXF1ZXN0Eg0KBWVwb2NoGAEgASgEIkAKEUhhbmRvdmVyc1Jlc3BvbnNlEisKCWhhbmRvdmVycxgBIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlIn4KDVN1Ym1pdFJlcXVlc3QSIAoFaXRlbXMYASADKAsyES5jYWxsdHJlZS52MS5JdGVtEg0KBWVwb2NoGAIgASgEEhUKDXVudGlsX2FwcGxpZWQYAyABKAgSDwoHd2FpdF9tcxgEIAEoDRIUCgxzaGFyZWRfcGF0aHMYBSABKAgiUAoESXRlbRILCgN0YWcYASABKAQSDgoEY2FsbBgCIAEoDEgAEg8KBXF1ZXJ5GAMgASgMSAASEAoGZGVjcmVlGAQgASgMSABCCAoGc2lnbmVkIr4BCgZVcGRhdGUSJgoIZXhjZXJwdHMYASADKAsyFC5jYWxsdHJlZS52MS5FeGNlcnB0EiYKCGRlY2xpbmVzGAIgAygLMhQuY2FsbHRyZWUudjEuRGVjbGluZRIOCgZsZWFkZXIYAyABKAUSFQoNbmV4dF9ibG9ja191cxgEIAEoERIUCgxibG9ja19nYXBfdXMYBSABKA0SEQoJdGFrZW5fdGFnGAYgASgEEhQKDHRha2VuX3VzX2FnbxgHIAEoDSLCAQoHRXhjZXJwdBIrCgloYW5kb3ZlcnMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgCIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiIKBnByb29mcxgDIAMoCzISLmNhbGx0cmVlLnYxLlByb29mEg4KBmFuY2hvchgEIAEoDBInCgZzaGFyZWQYBSABKAsyFy5jYWxsdHJlZS52MS5TaGFyZWRQYXRoIi0KClNoYXJlZFBhdGgSDQoFZGVwdGgYASABKA0SEAoIc2libGluZ3MYAiABKAwiTAoHRGVjbGluZRILCgN0YWcYASABKAQSDAoEY29kZRgCIAEoCRIOCgZyZWFzb24YAyABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBCABKA0icQoGUGVybWl0Eg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIOCgZsZWRnZXIYAyABKAkSDgoGc2lnbmVyGAQgASgJEg4KBm1ldGhvZBgFIAEoCRISCgpleHBpcmVzX21zGAYgASgDIkkKDFNpZ25lZFBlcm1pdBIOCgZwZXJtaXQYASABKAwSKQoJc2lnbmF0dXJlGAIgASgLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlIuIBCg5IaXN0b3J5UmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQSIwoEZnJvbRgCIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEg0KBWVwb2NoGAMgASgEEg8KB3dhaXRfbXMYBCABKA0SEAoIZXZlcnlvbmUYBSABKAgSDAoEbWFyaxgGIAEoDBIUCgxzaGFyZWRfcGF0aHMYByABKAgSKgoLY291bnRfdW50aWwYCCABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbiIpCghQb3NpdGlvbhIOCgZoZWlnaHQYASABKAQSDQoFaW5kZXgYAiABKA0iiwEKD0hpc3RvcnlSZXNwb25zZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSIwoEbmV4dBgCIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEg4KBm9sZGVzdBgDIAEoBBINCgVjb3VudBgEIAEoBBIMCgRtb3JlGAUgASgIIjsKDkluc3BlY3RSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdCJUCgxIb2xkc1JlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EgsKA2tleRgCIAEoCRIMCgRyb290GAMgASgJIjcKDUhvbGRzUmVzcG9uc2USJgoFaG9sZHMYASADKAsyFy5jYWxsdHJlZS52MS5Ib2xkRGV0YWlsIjoKDUV4cG9ydFJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0IjoKDkV4cG9ydFJlc3BvbnNlEigKB2VudHJpZXMYASADKAsyFy5jYWxsdHJlZS52MS5TdGF0ZUVudHJ5IicKClN0YXRlRW50cnkSCwoDa2V5GAEgASgJEgwKBGpzb24YAiABKAwyvgUKEFZhbGlkYXRvclNlcnZpY2USRgoGSGVhbHRoEhouY2FsbHRyZWUudjEuSGVhbHRoUmVxdWVzdBobLmNhbGx0cmVlLnYxLkhlYWx0aFJlc3BvbnNlIgOQAgESTwoJSGFuZG92ZXJzEh0uY2FsbHRyZWUudjEuSGFuZG92ZXJzUmVxdWVzdBoeLmNhbGx0cmVlLnYxLkhhbmRvdmVyc1Jlc3BvbnNlIgOQAgESRgoGQW5jaG9yEhouY2FsbHRyZWUudjEuQW5jaG9yUmVxdWVzdBobLmNhbGx0cmVlLnYxLkFuY2hvclJlc3BvbnNlIgOQAgESQAoERmF0ZRIYLmNhbGx0cmVlLnYxLkZhdGVSZXF1ZXN0GhkuY2FsbHRyZWUudjEuRmF0ZVJlc3BvbnNlIgOQAgESOQoGU3VibWl0EhouY2FsbHRyZWUudjEuU3VibWl0UmVxdWVzdBoTLmNhbGx0cmVlLnYxLlVwZGF0ZRI+CgdTZXNzaW9uEhouY2FsbHRyZWUudjEuU3VibWl0UmVxdWVzdBoTLmNhbGx0cmVlLnYxLlVwZGF0ZSgBMAESRAoHSGlzdG9yeRIbLmNhbGx0cmVlLnYxLkhpc3RvcnlSZXF1ZXN0GhwuY2FsbHRyZWUudjEuSGlzdG9yeVJlc3BvbnNlEj8KB0luc3BlY3QSGy5jYWxsdHJlZS52MS5JbnNwZWN0UmVxdWVzdBoXLmNhbGx0cmVlLnYxLkluc3BlY3Rpb24SQAoFSG9sZHMSGS5jYWxsdHJlZS52MS5Ib2xkc1JlcXVlc3QaGi5jYWxsdHJlZS52MS5Ib2xkc1Jlc3BvbnNlMAESQwoGRXhwb3J0EhouY2FsbHRyZWUudjEuRXhwb3J0UmVxdWVzdBobLmNhbGx0cmVlLnYxLkV4cG9ydFJlc3BvbnNlMAFCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_block, file_calltree_v1_consortium, file_calltree_v1_fate, file_calltree_v1_inspect, file_calltree_v1_receipt]);
+  fileDesc("ChVjYWxsdHJlZS92MS9hcGkucHJvdG8SC2NhbGx0cmVlLnYxIg8KDUhlYWx0aFJlcXVlc3QikAIKDkhlYWx0aFJlc3BvbnNlEg4KBmxlZGdlchgBIAEoCRIRCgl2YWxpZGF0b3IYAiABKAkSDQoFcmVhZHkYAyABKAgSDgoGaGVpZ2h0GAQgASgEEg0KBWVwb2NoGAUgASgEEgwKBHNlYXQYBiABKAUSDgoGbGVhZGVyGAcgASgFEhAKCHdhcm5pbmdzGAggAygJEg8KB3RpbWVfbXMYCSABKAMSFAoMaGlzdG9yeV9mcm9tGAogASgEEhUKDWhpc3Rvcnlfd2hvbGUYCyABKAgSFwoPaGlzdG9yeV9jb3B5aW5nGA0gASgIEhEKCWRpc2tfZnVsbBgMIAEoCBITCgtzYXZlZF9lcG9jaBgOIAEoBCIhChBIYW5kb3ZlcnNSZXF1ZXN0Eg0KBWVwb2NoGAEgASgEIkAKEUhhbmRvdmVyc1Jlc3BvbnNlEisKCWhhbmRvdmVycxgBIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlIn4KDVN1Ym1pdFJlcXVlc3QSIAoFaXRlbXMYASADKAsyES5jYWxsdHJlZS52MS5JdGVtEg0KBWVwb2NoGAIgASgEEhUKDXVudGlsX2FwcGxpZWQYAyABKAgSDwoHd2FpdF9tcxgEIAEoDRIUCgxzaGFyZWRfcGF0aHMYBSABKAgiUAoESXRlbRILCgN0YWcYASABKAQSDgoEY2FsbBgCIAEoDEgAEg8KBXF1ZXJ5GAMgASgMSAASEAoGZGVjcmVlGAQgASgMSABCCAoGc2lnbmVkIr4BCgZVcGRhdGUSJgoIZXhjZXJwdHMYASADKAsyFC5jYWxsdHJlZS52MS5FeGNlcnB0EiYKCGRlY2xpbmVzGAIgAygLMhQuY2FsbHRyZWUudjEuRGVjbGluZRIOCgZsZWFkZXIYAyABKAUSFQoNbmV4dF9ibG9ja191cxgEIAEoERIUCgxibG9ja19nYXBfdXMYBSABKA0SEQoJdGFrZW5fdGFnGAYgASgEEhQKDHRha2VuX3VzX2FnbxgHIAEoDSLCAQoHRXhjZXJwdBIrCgloYW5kb3ZlcnMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgCIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiIKBnByb29mcxgDIAMoCzISLmNhbGx0cmVlLnYxLlByb29mEg4KBmFuY2hvchgEIAEoDBInCgZzaGFyZWQYBSABKAsyFy5jYWxsdHJlZS52MS5TaGFyZWRQYXRoIi0KClNoYXJlZFBhdGgSDQoFZGVwdGgYASABKA0SEAoIc2libGluZ3MYAiABKAwiTAoHRGVjbGluZRILCgN0YWcYASABKAQSDAoEY29kZRgCIAEoCRIOCgZyZWFzb24YAyABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBCABKA0icQoGUGVybWl0Eg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIOCgZsZWRnZXIYAyABKAkSDgoGc2lnbmVyGAQgASgJEg4KBm1ldGhvZBgFIAEoCRISCgpleHBpcmVzX21zGAYgASgDIkkKDFNpZ25lZFBlcm1pdBIOCgZwZXJtaXQYASABKAwSKQoJc2lnbmF0dXJlGAIgASgLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlIvQBCg5IaXN0b3J5UmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQSIwoEZnJvbRgCIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEg0KBWVwb2NoGAMgASgEEg8KB3dhaXRfbXMYBCABKA0SEAoIZXZlcnlvbmUYBSABKAgSDAoEbWFyaxgGIAEoDBIUCgxzaGFyZWRfcGF0aHMYByABKAgSKgoLY291bnRfdW50aWwYCCABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhIQCghhc19wYXJ0eRgJIAEoCCIpCghQb3NpdGlvbhIOCgZoZWlnaHQYASABKAQSDQoFaW5kZXgYAiABKA0iiwEKD0hpc3RvcnlSZXNwb25zZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSIwoEbmV4dBgCIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEg4KBm9sZGVzdBgDIAEoBBINCgVjb3VudBgEIAEoBBIMCgRtb3JlGAUgASgIIuMBCg9Qb3N0aW5nc1JlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EiAKBGhlYWQYAiABKAsyEi5jYWxsdHJlZS52MS5Qcm9vZhITCgtoZWFkX2hlaWdodBgDIAEoBBIjCgRmcm9tGAQgASgLMhUuY2FsbHRyZWUudjEuUG9zaXRpb24SJAoFdW50aWwYBSABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhINCgVlcG9jaBgGIAEoBBIUCgxzaGFyZWRfcGF0aHMYByABKAgiSgoQUG9zdGluZ3NSZXNwb25zZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSDgoGb2xkZXN0GAIgASgEInsKDUxvY2F0ZVJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0Eg4KBmhlaWdodBgCIAEoBBIUCgd0aW1lX21zGAMgASgDSACIAQESDQoFZXBvY2gYBCABKARCCgoIX3RpbWVfbXMiSAoOTG9jYXRlUmVzcG9uc2USJgoIZXhjZXJwdHMYASADKAsyFC5jYWxsdHJlZS52MS5FeGNlcnB0Eg4KBm9sZGVzdBgCIAEoBCI7Cg5JbnNwZWN0UmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQiVAoMSG9sZHNSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdBILCgNrZXkYAiABKAkSDAoEcm9vdBgDIAEoCSI3Cg1Ib2xkc1Jlc3BvbnNlEiYKBWhvbGRzGAEgAygLMhcuY2FsbHRyZWUudjEuSG9sZERldGFpbCI6Cg1FeHBvcnRSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdCI6Cg5FeHBvcnRSZXNwb25zZRIoCgdlbnRyaWVzGAEgAygLMhcuY2FsbHRyZWUudjEuU3RhdGVFbnRyeTLKBgoQVmFsaWRhdG9yU2VydmljZRJGCgZIZWFsdGgSGi5jYWxsdHJlZS52MS5IZWFsdGhSZXF1ZXN0GhsuY2FsbHRyZWUudjEuSGVhbHRoUmVzcG9uc2UiA5ACARJPCglIYW5kb3ZlcnMSHS5jYWxsdHJlZS52MS5IYW5kb3ZlcnNSZXF1ZXN0Gh4uY2FsbHRyZWUudjEuSGFuZG92ZXJzUmVzcG9uc2UiA5ACARJGCgZBbmNob3ISGi5jYWxsdHJlZS52MS5BbmNob3JSZXF1ZXN0GhsuY2FsbHRyZWUudjEuQW5jaG9yUmVzcG9uc2UiA5ACARJACgRGYXRlEhguY2FsbHRyZWUudjEuRmF0ZVJlcXVlc3QaGS5jYWxsdHJlZS52MS5GYXRlUmVzcG9uc2UiA5ACARI5CgZTdWJtaXQSGi5jYWxsdHJlZS52MS5TdWJtaXRSZXF1ZXN0GhMuY2FsbHRyZWUudjEuVXBkYXRlEj4KB1Nlc3Npb24SGi5jYWxsdHJlZS52MS5TdWJtaXRSZXF1ZXN0GhMuY2FsbHRyZWUudjEuVXBkYXRlKAEwARJECgdIaXN0b3J5EhsuY2FsbHRyZWUudjEuSGlzdG9yeVJlcXVlc3QaHC5jYWxsdHJlZS52MS5IaXN0b3J5UmVzcG9uc2USRwoIUG9zdGluZ3MSHC5jYWxsdHJlZS52MS5Qb3N0aW5nc1JlcXVlc3QaHS5jYWxsdHJlZS52MS5Qb3N0aW5nc1Jlc3BvbnNlEkEKBkxvY2F0ZRIaLmNhbGx0cmVlLnYxLkxvY2F0ZVJlcXVlc3QaGy5jYWxsdHJlZS52MS5Mb2NhdGVSZXNwb25zZRI/CgdJbnNwZWN0EhsuY2FsbHRyZWUudjEuSW5zcGVjdFJlcXVlc3QaFy5jYWxsdHJlZS52MS5JbnNwZWN0aW9uEkAKBUhvbGRzEhkuY2FsbHRyZWUudjEuSG9sZHNSZXF1ZXN0GhouY2FsbHRyZWUudjEuSG9sZHNSZXNwb25zZTABEkMKBkV4cG9ydBIaLmNhbGx0cmVlLnYxLkV4cG9ydFJlcXVlc3QaGy5jYWxsdHJlZS52MS5FeHBvcnRSZXNwb25zZTABQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_block, file_calltree_v1_books, file_calltree_v1_consortium, file_calltree_v1_fate, file_calltree_v1_inspect, file_calltree_v1_receipt]);
 
 /**
  * @generated from message calltree.v1.HealthRequest
@@ -561,6 +563,13 @@ export type HistoryRequest = Message<"calltree.v1.HistoryRequest"> & {
    * @generated from field: calltree.v1.Position count_until = 8;
    */
   countUntil?: Position | undefined;
+
+  /**
+   * Also the events that name the signer as a party to a call that it did not sign.
+   *
+   * @generated from field: bool as_party = 9;
+   */
+  asParty: boolean;
 };
 
 /**
@@ -640,6 +649,149 @@ export const HistoryResponseSchema: GenMessage<HistoryResponse> = /*@__PURE__*/
   messageDesc(file_calltree_v1_api, 14);
 
 /**
+ * @generated from message calltree.v1.PostingsRequest
+ */
+export type PostingsRequest = Message<"calltree.v1.PostingsRequest"> & {
+  /**
+   * @generated from field: calltree.v1.SignedPermit permit = 1;
+   */
+  permit?: SignedPermit | undefined;
+
+  /**
+   * An Answer that gave the signer a BalanceHead at most ten minutes ago, and the height of its block.
+   *
+   * @generated from field: calltree.v1.Proof head = 2;
+   */
+  head?: Proof | undefined;
+
+  /**
+   * @generated from field: uint64 head_height = 3;
+   */
+  headHeight: bigint;
+
+  /**
+   * @generated from field: calltree.v1.Position from = 4;
+   */
+  from?: Position | undefined;
+
+  /**
+   * @generated from field: calltree.v1.Position until = 5;
+   */
+  until?: Position | undefined;
+
+  /**
+   * The newest epoch that the client knows.
+   *
+   * @generated from field: uint64 epoch = 6;
+   */
+  epoch: bigint;
+
+  /**
+   * The client can check a SharedPath.
+   *
+   * @generated from field: bool shared_paths = 7;
+   */
+  sharedPaths: boolean;
+};
+
+/**
+ * Describes the message calltree.v1.PostingsRequest.
+ * Use `create(PostingsRequestSchema)` to create a new message.
+ */
+export const PostingsRequestSchema: GenMessage<PostingsRequest> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 15);
+
+/**
+ * @generated from message calltree.v1.PostingsResponse
+ */
+export type PostingsResponse = Message<"calltree.v1.PostingsResponse"> & {
+  /**
+   * The postings from the position on, as many as fit, and no further than the head or the first that is not before until.
+   *
+   * @generated from field: repeated calltree.v1.Excerpt excerpts = 1;
+   */
+  excerpts: Excerpt[];
+
+  /**
+   * The oldest height that this validator has kept. If the request was for an older one, nothing else is set.
+   *
+   * @generated from field: uint64 oldest = 2;
+   */
+  oldest: bigint;
+};
+
+/**
+ * Describes the message calltree.v1.PostingsResponse.
+ * Use `create(PostingsResponseSchema)` to create a new message.
+ */
+export const PostingsResponseSchema: GenMessage<PostingsResponse> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 16);
+
+/**
+ * @generated from message calltree.v1.LocateRequest
+ */
+export type LocateRequest = Message<"calltree.v1.LocateRequest"> & {
+  /**
+   * @generated from field: calltree.v1.SignedPermit permit = 1;
+   */
+  permit?: SignedPermit | undefined;
+
+  /**
+   * The block that is wanted. With a time, it is a block that has reached that time.
+   *
+   * @generated from field: uint64 height = 2;
+   */
+  height: bigint;
+
+  /**
+   * If set, the first block that has reached this time is wanted instead, and the one before it.
+   *
+   * @generated from field: optional int64 time_ms = 3;
+   */
+  timeMs?: bigint | undefined;
+
+  /**
+   * The newest epoch that the client knows.
+   *
+   * @generated from field: uint64 epoch = 4;
+   */
+  epoch: bigint;
+};
+
+/**
+ * Describes the message calltree.v1.LocateRequest.
+ * Use `create(LocateRequestSchema)` to create a new message.
+ */
+export const LocateRequestSchema: GenMessage<LocateRequest> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 17);
+
+/**
+ * @generated from message calltree.v1.LocateResponse
+ */
+export type LocateResponse = Message<"calltree.v1.LocateResponse"> & {
+  /**
+   * They have no proofs.
+   *
+   * @generated from field: repeated calltree.v1.Excerpt excerpts = 1;
+   */
+  excerpts: Excerpt[];
+
+  /**
+   * As in PostingsResponse.
+   *
+   * @generated from field: uint64 oldest = 2;
+   */
+  oldest: bigint;
+};
+
+/**
+ * Describes the message calltree.v1.LocateResponse.
+ * Use `create(LocateResponseSchema)` to create a new message.
+ */
+export const LocateResponseSchema: GenMessage<LocateResponse> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 18);
+
+/**
  * @generated from message calltree.v1.InspectRequest
  */
 export type InspectRequest = Message<"calltree.v1.InspectRequest"> & {
@@ -654,7 +806,7 @@ export type InspectRequest = Message<"calltree.v1.InspectRequest"> & {
  * Use `create(InspectRequestSchema)` to create a new message.
  */
 export const InspectRequestSchema: GenMessage<InspectRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 15);
+  messageDesc(file_calltree_v1_api, 19);
 
 /**
  * @generated from message calltree.v1.HoldsRequest
@@ -685,7 +837,7 @@ export type HoldsRequest = Message<"calltree.v1.HoldsRequest"> & {
  * Use `create(HoldsRequestSchema)` to create a new message.
  */
 export const HoldsRequestSchema: GenMessage<HoldsRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 16);
+  messageDesc(file_calltree_v1_api, 20);
 
 /**
  * HoldsResponse is the next part of a list that is as of one height.
@@ -704,7 +856,7 @@ export type HoldsResponse = Message<"calltree.v1.HoldsResponse"> & {
  * Use `create(HoldsResponseSchema)` to create a new message.
  */
 export const HoldsResponseSchema: GenMessage<HoldsResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 17);
+  messageDesc(file_calltree_v1_api, 21);
 
 /**
  * @generated from message calltree.v1.ExportRequest
@@ -721,7 +873,7 @@ export type ExportRequest = Message<"calltree.v1.ExportRequest"> & {
  * Use `create(ExportRequestSchema)` to create a new message.
  */
 export const ExportRequestSchema: GenMessage<ExportRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 18);
+  messageDesc(file_calltree_v1_api, 22);
 
 /**
  * ExportResponse is the next committed keys, in order, as of one height.
@@ -740,31 +892,7 @@ export type ExportResponse = Message<"calltree.v1.ExportResponse"> & {
  * Use `create(ExportResponseSchema)` to create a new message.
  */
 export const ExportResponseSchema: GenMessage<ExportResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 19);
-
-/**
- * @generated from message calltree.v1.StateEntry
- */
-export type StateEntry = Message<"calltree.v1.StateEntry"> & {
-  /**
-   * contract/rest.
-   *
-   * @generated from field: string key = 1;
-   */
-  key: string;
-
-  /**
-   * @generated from field: bytes json = 2;
-   */
-  json: Uint8Array;
-};
-
-/**
- * Describes the message calltree.v1.StateEntry.
- * Use `create(StateEntrySchema)` to create a new message.
- */
-export const StateEntrySchema: GenMessage<StateEntry> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 20);
+  messageDesc(file_calltree_v1_api, 23);
 
 /**
  * @generated from service calltree.v1.ValidatorService
@@ -839,6 +967,26 @@ export const ValidatorService: GenService<{
     methodKind: "unary";
     input: typeof HistoryRequestSchema;
     output: typeof HistoryResponseSchema;
+  },
+  /**
+   * Postings returns the changes to a balance, for a signer to whom the ledger has lately given its head.
+   *
+   * @generated from rpc calltree.v1.ValidatorService.Postings
+   */
+  postings: {
+    methodKind: "unary";
+    input: typeof PostingsRequestSchema;
+    output: typeof PostingsResponseSchema;
+  },
+  /**
+   * Locate returns the certificates that show where a time or a cursor lies in the ledger.
+   *
+   * @generated from rpc calltree.v1.ValidatorService.Locate
+   */
+  locate: {
+    methodKind: "unary";
+    input: typeof LocateRequestSchema;
+    output: typeof LocateResponseSchema;
   },
   /**
    * Inspect is for members and validators.

@@ -6,6 +6,8 @@
 
 import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { Posting } from "./books_pb.js";
+import { file_calltree_v1_books } from "./books_pb.js";
 import type { Answer, Applied, Event, Outcome } from "./call_pb.js";
 import { file_calltree_v1_call } from "./call_pb.js";
 import type { Signature, ValidatorSet } from "./consortium_pb.js";
@@ -16,7 +18,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/block.proto.
  */
 export const file_calltree_v1_block: GenFile = /*@__PURE__*/
-  fileDesc("ChdjYWxsdHJlZS92MS9ibG9jay5wcm90bxILY2FsbHRyZWUudjEiygEKB1BheWxvYWQSDwoHdmVyc2lvbhgBIAEoDRImCghyZWFkaW5ncxgCIAMoCzIULmNhbGx0cmVlLnYxLlJlYWRpbmcSKgoIaGFuZG92ZXIYAyABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIpCgpkZWxpdmVyaWVzGAQgAygLMhUuY2FsbHRyZWUudjEuRGVsaXZlcnkSDQoFY2FsbHMYBSADKAwSDwoHcXVlcmllcxgGIAMoDBIPCgdkZWNyZWVzGAcgAygMIlUKB1JlYWRpbmcSDwoHdGltZV9tcxgBIAEoAxIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUSDgoGaGVpZ2h0GAMgASgEIqwCCgZIZWFkZXISDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRINCgVlcG9jaBgEIAEoBBIOCgZoZWlnaHQYBSABKAQSDwoHdGltZV9tcxgGIAEoAxIUCgxzdGF0ZV9kaWdlc3QYByABKAwSEQoJbGVhZl9yb290GAggASgMEicKBG5leHQYCSABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDQoFam9pbnMYCiABKAwSKgoHZWFybGllchgLIAEoCzIZLmNhbGx0cmVlLnYxLkVwb2NoSGVhZGVycxIQCghzZXRiYWNrcxgMIAEoBBITCgZsaXN0ZWQYDyABKA1IAIgBAUIJCgdfbGlzdGVkIj0KDEVwb2NoSGVhZGVycxINCgVjb3VudBgBIAEoBBINCgVwZWFrcxgCIAEoDBIPCgdwYXJ0aWFsGAMgASgIIkEKC0NlcnRpZmljYXRlEg4KBmhlYWRlchgBIAEoDBIPCgdzaWduZXJzGAIgASgNEhEKCXNpZ25hdHVyZRgDIAEoDCLhAQoETGVhZhInCgdvdXRjb21lGAEgASgLMhQuY2FsbHRyZWUudjEuT3V0Y29tZUgAEicKB2FwcGxpZWQYAiABKAsyFC5jYWxsdHJlZS52MS5BcHBsaWVkSAASIwoFZXZlbnQYAyABKAsyEi5jYWxsdHJlZS52MS5FdmVudEgAEiUKBmFuc3dlchgEIAEoCzITLmNhbGx0cmVlLnYxLkFuc3dlckgAEi4KC3N0cmVhbV9oZWFkGAUgASgLMhcuY2FsbHRyZWUudjEuU3RyZWFtSGVhZEgAQgsKCXN0YXRlbWVudCJACgVQcm9vZhIMCgRsZWFmGAEgASgMEgwKBHNhbHQYAiABKAwSDQoFaW5kZXgYAyABKA0SDAoEcGF0aBgEIAEoDCJCCgpTdHJlYW1IZWFkEhMKC2Rlc3RpbmF0aW9uGAEgASgJEhAKCHNlcXVlbmNlGAIgASgEEg0KBWNoYWluGAMgASgMIrcBCghEZWxpdmVyeRIrCgloYW5kb3ZlcnMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgCIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiAKBGhlYWQYAyABKAsyEi5jYWxsdHJlZS52MS5Qcm9vZhINCgVmaXJzdBgEIAEoBBIPCgdiYXRjaGVzGAUgAygMEg0KBWxhdGVyGAYgAygMQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_call, file_calltree_v1_consortium]);
+  fileDesc("ChdjYWxsdHJlZS92MS9ibG9jay5wcm90bxILY2FsbHRyZWUudjEiygEKB1BheWxvYWQSDwoHdmVyc2lvbhgBIAEoDRImCghyZWFkaW5ncxgCIAMoCzIULmNhbGx0cmVlLnYxLlJlYWRpbmcSKgoIaGFuZG92ZXIYAyABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIpCgpkZWxpdmVyaWVzGAQgAygLMhUuY2FsbHRyZWUudjEuRGVsaXZlcnkSDQoFY2FsbHMYBSADKAwSDwoHcXVlcmllcxgGIAMoDBIPCgdkZWNyZWVzGAcgAygMIlUKB1JlYWRpbmcSDwoHdGltZV9tcxgBIAEoAxIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUSDgoGaGVpZ2h0GAMgASgEIqwCCgZIZWFkZXISDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRINCgVlcG9jaBgEIAEoBBIOCgZoZWlnaHQYBSABKAQSDwoHdGltZV9tcxgGIAEoAxIUCgxzdGF0ZV9kaWdlc3QYByABKAwSEQoJbGVhZl9yb290GAggASgMEicKBG5leHQYCSABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDQoFam9pbnMYCiABKAwSKgoHZWFybGllchgLIAEoCzIZLmNhbGx0cmVlLnYxLkVwb2NoSGVhZGVycxIQCghzZXRiYWNrcxgMIAEoBBITCgZsaXN0ZWQYDyABKA1IAIgBAUIJCgdfbGlzdGVkIj0KDEVwb2NoSGVhZGVycxINCgVjb3VudBgBIAEoBBINCgVwZWFrcxgCIAEoDBIPCgdwYXJ0aWFsGAMgASgIIkEKC0NlcnRpZmljYXRlEg4KBmhlYWRlchgBIAEoDBIPCgdzaWduZXJzGAIgASgNEhEKCXNpZ25hdHVyZRgDIAEoDCKKAgoETGVhZhInCgdvdXRjb21lGAEgASgLMhQuY2FsbHRyZWUudjEuT3V0Y29tZUgAEicKB2FwcGxpZWQYAiABKAsyFC5jYWxsdHJlZS52MS5BcHBsaWVkSAASIwoFZXZlbnQYAyABKAsyEi5jYWxsdHJlZS52MS5FdmVudEgAEiUKBmFuc3dlchgEIAEoCzITLmNhbGx0cmVlLnYxLkFuc3dlckgAEi4KC3N0cmVhbV9oZWFkGAUgASgLMhcuY2FsbHRyZWUudjEuU3RyZWFtSGVhZEgAEicKB3Bvc3RpbmcYBiABKAsyFC5jYWxsdHJlZS52MS5Qb3N0aW5nSABCCwoJc3RhdGVtZW50IkAKBVByb29mEgwKBGxlYWYYASABKAwSDAoEc2FsdBgCIAEoDBINCgVpbmRleBgDIAEoDRIMCgRwYXRoGAQgASgMIkIKClN0cmVhbUhlYWQSEwoLZGVzdGluYXRpb24YASABKAkSEAoIc2VxdWVuY2UYAiABKAQSDQoFY2hhaW4YAyABKAwitwEKCERlbGl2ZXJ5EisKCWhhbmRvdmVycxgBIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEi0KC2NlcnRpZmljYXRlGAIgASgLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSIAoEaGVhZBgDIAEoCzISLmNhbGx0cmVlLnYxLlByb29mEg0KBWZpcnN0GAQgASgEEg8KB2JhdGNoZXMYBSADKAwSDQoFbGF0ZXIYBiADKAxCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_books, file_calltree_v1_call, file_calltree_v1_consortium]);
 
 /**
  * Payload is what an ordering engine orders. Anything in it that does not check out is passed over when it is executed.
@@ -184,7 +186,7 @@ export type Header = Message<"calltree.v1.Header"> & {
   setbacks: bigint;
 
   /**
-   * How many of the block's leaves history lists. With it, a copy of only those leaves can be shown to be whole.
+   * How many of the block's leaves are kept, for history and for statements. With it, a copy of only those leaves can be shown to be whole.
    *
    * @generated from field: optional uint32 listed = 15;
    */
@@ -305,6 +307,12 @@ export type Leaf = Message<"calltree.v1.Leaf"> & {
      */
     value: StreamHead;
     case: "streamHead";
+  } | {
+    /**
+     * @generated from field: calltree.v1.Posting posting = 6;
+     */
+    value: Posting;
+    case: "posting";
   } | { case: undefined; value?: undefined };
 };
 

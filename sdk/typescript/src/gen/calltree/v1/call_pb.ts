@@ -6,6 +6,8 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { BalanceHead, ListPage, ListQuery } from "./books_pb.js";
+import { file_calltree_v1_books } from "./books_pb.js";
 import type { Signature } from "./consortium_pb.js";
 import { file_calltree_v1_consortium } from "./consortium_pb.js";
 import type { Message } from "@bufbuild/protobuf";
@@ -14,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/call.proto.
  */
 export const file_calltree_v1_call: GenFile = /*@__PURE__*/
-  fileDesc("ChZjYWxsdHJlZS92MS9jYWxsLnByb3RvEgtjYWxsdHJlZS52MSLkAQoEQ2FsbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbWV0aG9kGAMgASgJEgwKBGFyZ3MYBCABKAwSDwoHc2lnbmVycxgFIAMoCRIKCgJpZBgGIAEoCRISCgpleHBpcmVzX21zGAcgASgDEhMKC2RlYWRsaW5lX21zGAggASgNEg8KB2RyeV9ydW4YCSABKAgSGAoQY29udHJhY3RfdmVyc2lvbhgKIAEoDRITCgtzZWFsaW5nX2tleRgLIAEoDBITCgtwcmVwYXJlZF9tcxgMIAEoAyKKAQoKU2lnbmVkQ2FsbBIMCgRjYWxsGAEgASgMEg8KB2F0dGVtcHQYAiABKA0SKgoKc2lnbmF0dXJlcxgDIAMoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZRINCgVwYXRocxgEIAMoDBINCgVub25jZRgFIAEoDBITCgtvcGVuaW5nX2tleRgGIAEoDCKiAQoFUXVlcnkSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZzaWduZXIYBCABKAkSDQoFbm9uY2UYBSABKAwSEgoKZXhwaXJlc19tcxgGIAEoAxIMCgRrZXlzGAcgAygJEiMKBWNhbGxzGAggAygLMhQuY2FsbHRyZWUudjEuQ2FsbFJlZiJHCgtTaWduZWRRdWVyeRINCgVxdWVyeRgBIAEoDBIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUiKAoHQ2FsbFJlZhIRCglzdWJtaXR0ZXIYASABKAkSCgoCaWQYAiABKAkioQMKB091dGNvbWUSDwoHc2lnbmVycxgBIAMoCRIKCgJpZBgCIAEoCRIOCgZpbnRlbnQYAyABKAwSDgoGbWV0aG9kGAQgASgJEg8KB2F0dGVtcHQYBSABKA0SIwoGc3RhdHVzGAYgASgOMhMuY2FsbHRyZWUudjEuU3RhdHVzEg4KBnJlc3VsdBgHIAEoDBIhCgVmYXVsdBgIIAEoCzISLmNhbGx0cmVlLnYxLkZhdWx0EhIKCnN0YXJ0ZWRfbXMYCSABKAMSEgoKZGVjaWRlZF9tcxgKIAEoAxIOCgZoZWlnaHQYCyABKAQSDQoFdHJhY2UYDCABKAwSDwoHYXBwbGllZBgNIAEoCBIQCghyZXBlYXRlZBgOIAEoCBISCgpleHBpcmVzX21zGA8gASgDEhgKEGNvbnRyYWN0X3ZlcnNpb24YECABKA0SDQoFYnJpZWYYESABKAgSJgoIc3RhbmRpbmcYEiABKAsyFC5jYWxsdHJlZS52MS5PdXRjb21lEg0KBW5vbmNlGBMgASgMEhIKCmRyb3BwZWRfYnkYGCADKAkiiwEKBUZhdWx0EgwKBGNvZGUYASABKAkSDgoGbGVkZ2VyGAIgASgJEg4KBm1ldGhvZBgDIAEoCRIOCgZyZWFzb24YBCABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKAMSDAoEcGF0aBgGIAEoDBINCgVjYXVzZRgHIAEoCRIPCgdkZXRhaWxzGAggAygJIikKBVRyYWNlEiAKBXNwYW5zGAEgAygLMhEuY2FsbHRyZWUudjEuU3BhbiKxAQoEU3BhbhIMCgRwYXRoGAEgASgMEg4KBm1ldGhvZBgCIAEoCRISCgpzdGFydGVkX21zGAMgASgREhUKCGVuZGVkX21zGAQgASgRSACIAQESJwoFaG9sZHMYBSADKAsyGC5jYWxsdHJlZS52MS5QbGFubmVkSG9sZBIUCgxoaWRkZW5faG9sZHMYBiABKA0SFAoMc2VhbGVkX2hvbGRzGAcgASgMQgsKCV9lbmRlZF9tcyI4CgtQbGFubmVkSG9sZBILCgNrZXkYASABKAkSDAoEbW9kZRgCIAEoCRIOCgZhbW91bnQYAyABKBIiPAoHQXBwbGllZBIRCglzdWJtaXR0ZXIYASABKAkSCgoCaWQYAiABKAkSEgoKZHJvcHBlZF9ieRgGIAMoCSJgCgVFdmVudBIMCgRyb290GAEgASgJEg8KB3NpZ25lcnMYAiADKAkSCgoCaWQYAyABKAkSEAoIY29udHJhY3QYBCABKAkSDAoEbmFtZRgFIAEoCRIMCgRkYXRhGAYgASgMIocBCgZBbnN3ZXISDgoGZGlnZXN0GAEgASgMEiEKBWZhdWx0GAIgASgLMhIuY2FsbHRyZWUudjEuRmF1bHQSIgoGdmFsdWVzGAMgAygLMhIuY2FsbHRyZWUudjEuVmFsdWUSJgoIb3V0Y29tZXMYBCADKAsyFC5jYWxsdHJlZS52MS5PdXRjb21lIjgKBVZhbHVlEgwKBGpzb24YASABKAwSIQoFZmF1bHQYAiABKAsyEi5jYWxsdHJlZS52MS5GYXVsdCqxAQoGU3RhdHVzEhYKElNUQVRVU19VTlNQRUNJRklFRBAAEhQKEFNUQVRVU19DT01NSVRURUQQARITCg9TVEFUVVNfUkVKRUNURUQQAhISCg5TVEFUVVNfUkVGVVNFRBADEhQKEFNUQVRVU19SRUhFQVJTRUQQBBISCg5TVEFUVVNfVE9PX09MRBAFEhIKDlNUQVRVU19SVU5OSU5HEAYSEgoOU1RBVFVTX1VOS05PV04QB0IjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_consortium]);
+  fileDesc("ChZjYWxsdHJlZS92MS9jYWxsLnByb3RvEgtjYWxsdHJlZS52MSLkAQoEQ2FsbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbWV0aG9kGAMgASgJEgwKBGFyZ3MYBCABKAwSDwoHc2lnbmVycxgFIAMoCRIKCgJpZBgGIAEoCRISCgpleHBpcmVzX21zGAcgASgDEhMKC2RlYWRsaW5lX21zGAggASgNEg8KB2RyeV9ydW4YCSABKAgSGAoQY29udHJhY3RfdmVyc2lvbhgKIAEoDRITCgtzZWFsaW5nX2tleRgLIAEoDBITCgtwcmVwYXJlZF9tcxgMIAEoAyKKAQoKU2lnbmVkQ2FsbBIMCgRjYWxsGAEgASgMEg8KB2F0dGVtcHQYAiABKA0SKgoKc2lnbmF0dXJlcxgDIAMoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZRINCgVwYXRocxgEIAMoDBINCgVub25jZRgFIAEoDBITCgtvcGVuaW5nX2tleRgGIAEoDCLWAQoFUXVlcnkSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZzaWduZXIYBCABKAkSDQoFbm9uY2UYBSABKAwSEgoKZXhwaXJlc19tcxgGIAEoAxIMCgRrZXlzGAcgAygJEiMKBWNhbGxzGAggAygLMhQuY2FsbHRyZWUudjEuQ2FsbFJlZhIMCgRoZWFkGAkgASgJEiQKBGxpc3QYCiABKAsyFi5jYWxsdHJlZS52MS5MaXN0UXVlcnkiRwoLU2lnbmVkUXVlcnkSDQoFcXVlcnkYASABKAwSKQoJc2lnbmF0dXJlGAIgASgLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlIigKB0NhbGxSZWYSEQoJc3VibWl0dGVyGAEgASgJEgoKAmlkGAIgASgJIqEDCgdPdXRjb21lEg8KB3NpZ25lcnMYASADKAkSCgoCaWQYAiABKAkSDgoGaW50ZW50GAMgASgMEg4KBm1ldGhvZBgEIAEoCRIPCgdhdHRlbXB0GAUgASgNEiMKBnN0YXR1cxgGIAEoDjITLmNhbGx0cmVlLnYxLlN0YXR1cxIOCgZyZXN1bHQYByABKAwSIQoFZmF1bHQYCCABKAsyEi5jYWxsdHJlZS52MS5GYXVsdBISCgpzdGFydGVkX21zGAkgASgDEhIKCmRlY2lkZWRfbXMYCiABKAMSDgoGaGVpZ2h0GAsgASgEEg0KBXRyYWNlGAwgASgMEg8KB2FwcGxpZWQYDSABKAgSEAoIcmVwZWF0ZWQYDiABKAgSEgoKZXhwaXJlc19tcxgPIAEoAxIYChBjb250cmFjdF92ZXJzaW9uGBAgASgNEg0KBWJyaWVmGBEgASgIEiYKCHN0YW5kaW5nGBIgASgLMhQuY2FsbHRyZWUudjEuT3V0Y29tZRINCgVub25jZRgTIAEoDBISCgpkcm9wcGVkX2J5GBggAygJIosBCgVGYXVsdBIMCgRjb2RlGAEgASgJEg4KBmxlZGdlchgCIAEoCRIOCgZtZXRob2QYAyABKAkSDgoGcmVhc29uGAQgASgJEhYKDnJldHJ5X2FmdGVyX21zGAUgASgDEgwKBHBhdGgYBiABKAwSDQoFY2F1c2UYByABKAkSDwoHZGV0YWlscxgIIAMoCSIpCgVUcmFjZRIgCgVzcGFucxgBIAMoCzIRLmNhbGx0cmVlLnYxLlNwYW4isQEKBFNwYW4SDAoEcGF0aBgBIAEoDBIOCgZtZXRob2QYAiABKAkSEgoKc3RhcnRlZF9tcxgDIAEoERIVCghlbmRlZF9tcxgEIAEoEUgAiAEBEicKBWhvbGRzGAUgAygLMhguY2FsbHRyZWUudjEuUGxhbm5lZEhvbGQSFAoMaGlkZGVuX2hvbGRzGAYgASgNEhQKDHNlYWxlZF9ob2xkcxgHIAEoDEILCglfZW5kZWRfbXMiOAoLUGxhbm5lZEhvbGQSCwoDa2V5GAEgASgJEgwKBG1vZGUYAiABKAkSDgoGYW1vdW50GAMgASgSIjwKB0FwcGxpZWQSEQoJc3VibWl0dGVyGAEgASgJEgoKAmlkGAIgASgJEhIKCmRyb3BwZWRfYnkYBiADKAkicQoFRXZlbnQSDAoEcm9vdBgBIAEoCRIPCgdzaWduZXJzGAIgAygJEgoKAmlkGAMgASgJEhAKCGNvbnRyYWN0GAQgASgJEgwKBG5hbWUYBSABKAkSDAoEZGF0YRgGIAEoDBIPCgdwYXJ0aWVzGAcgAygJItQBCgZBbnN3ZXISDgoGZGlnZXN0GAEgASgMEiEKBWZhdWx0GAIgASgLMhIuY2FsbHRyZWUudjEuRmF1bHQSIgoGdmFsdWVzGAMgAygLMhIuY2FsbHRyZWUudjEuVmFsdWUSJgoIb3V0Y29tZXMYBCADKAsyFC5jYWxsdHJlZS52MS5PdXRjb21lEiYKBGhlYWQYBSABKAsyGC5jYWxsdHJlZS52MS5CYWxhbmNlSGVhZBIjCgRwYWdlGAYgASgLMhUuY2FsbHRyZWUudjEuTGlzdFBhZ2UiOAoFVmFsdWUSDAoEanNvbhgBIAEoDBIhCgVmYXVsdBgCIAEoCzISLmNhbGx0cmVlLnYxLkZhdWx0KrEBCgZTdGF0dXMSFgoSU1RBVFVTX1VOU1BFQ0lGSUVEEAASFAoQU1RBVFVTX0NPTU1JVFRFRBABEhMKD1NUQVRVU19SRUpFQ1RFRBACEhIKDlNUQVRVU19SRUZVU0VEEAMSFAoQU1RBVFVTX1JFSEVBUlNFRBAEEhIKDlNUQVRVU19UT09fT0xEEAUSEgoOU1RBVFVTX1JVTk5JTkcQBhISCg5TVEFUVVNfVU5LTk9XThAHQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_books, file_calltree_v1_consortium]);
 
 /**
  * Call is what the parties to a deal agree on. Times are Unix milliseconds.
@@ -212,6 +214,18 @@ export type Query = Message<"calltree.v1.Query"> & {
    * @generated from field: repeated calltree.v1.CallRef calls = 8;
    */
   calls: CallRef[];
+
+  /**
+   * Instead of keys and calls, either the head of the balance contract/rest, with which a statement begins, or a listing.
+   *
+   * @generated from field: string head = 9;
+   */
+  head: string;
+
+  /**
+   * @generated from field: calltree.v1.ListQuery list = 10;
+   */
+  list?: ListQuery | undefined;
 };
 
 /**
@@ -649,6 +663,13 @@ export type Event = Message<"calltree.v1.Event"> & {
    * @generated from field: bytes data = 6;
    */
   data: Uint8Array;
+
+  /**
+   * Only in the copy for members that the contract named and that did not sign. Its signers are then the submitter alone.
+   *
+   * @generated from field: repeated string parties = 7;
+   */
+  parties: string[];
 };
 
 /**
@@ -659,7 +680,7 @@ export const EventSchema: GenMessage<Event> = /*@__PURE__*/
   messageDesc(file_calltree_v1_call, 11);
 
 /**
- * Answer answers a query or a decree.
+ * Answer answers a query or a decree. Its values are those that its block ended with.
  *
  * @generated from message calltree.v1.Answer
  */
@@ -689,6 +710,16 @@ export type Answer = Message<"calltree.v1.Answer"> & {
    * @generated from field: repeated calltree.v1.Outcome outcomes = 4;
    */
   outcomes: Outcome[];
+
+  /**
+   * @generated from field: calltree.v1.BalanceHead head = 5;
+   */
+  head?: BalanceHead | undefined;
+
+  /**
+   * @generated from field: calltree.v1.ListPage page = 6;
+   */
+  page?: ListPage | undefined;
 };
 
 /**

@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/client"
+)
+
+func (app App) listCommand() *cobra.Command {
+	var listing client.Listing
+	command := &cobra.Command{
+		Use:   "list PREFIX",
+		Short: "List the keys that a member may read, with their values",
+		Long: `List the keys that a member may read, with their committed values, in order. PREFIX is a ledger's name, a slash,
+and the beginning of contract/rest. A longer prefix is quicker, since hidden keys take time too.
+
+The keys come in certified pages, and each page is of its own height. A balance and its statement from that height, or
+from that cursor, miss nothing and count nothing twice.`,
+		Example: app.examples(
+			"list cash/bank/balance/inst02: --as inst02",
+			"list title/registry/cargo/ --limit 100 --json"),
+		Args: cobra.ExactArgs(1),
+	}
+	command.Flags().IntVar(&listing.Limit, "limit", 0, "stop after this many keys, and say how to go on (default no limit)")
+	command.Flags().StringVar(&listing.Cursor, "cursor", "", "go on from the `cursor` at which a listing stopped")
+	asJSON, target := jsonFlag(command), app.signerFlags(command, askerUsage)
+	command.ValidArgsFunction = completeWith(target.ledgerNames)
+	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
+		_, err := s.ledgerOf(args[0])
+		asker, askerErr := s.asker()
+		if err := cmp.Or(err, askerErr); err != nil {
+			return err
+		}
+		listing.Prefix = args[0]
+		var next string
+		defer func() {
+			if next != "" {
+				fmt.Fprintf(s.notes, "Go on with --cursor=%s\n", next)
+			}
+		}()
+		for page, err := range s.List(ctx, asker, listing) {
+			if err == nil {
+				err = s.printPage(page, *asJSON)
+			}
+			if err != nil {
+				return err
+			}
+			next = page.Next
+		}
+		return nil
+	})
+	return command
+}
+
+// valueView is the JSON form of a value that has been read or listed.
+type valueView struct {
+	Key    string          `json:"key"`
+	Value  json.RawMessage `json:"value"`
+	Height uint64          `json:"height"`
+	Cursor string          `json:"cursor"`
+}
+
+func viewValue(value client.Value) valueView {
+	return valueView{value.Key, value.JSON, value.At.Height, value.At.Cursor.String()}
+}
+
+// pageView is the JSON form of a page of a listing.
+type pageView struct {
+	Height uint64      `json:"height"`
+	TimeMs int64       `json:"time_ms"`
+	Values []valueView `json:"values"`
+	Next   string      `json:"next,omitempty"`
+}
+
+func (s *session) printPage(page *client.Page, asJSON bool) error {
+	if asJSON {
+		view := pageView{page.At.Height, page.At.Time.UnixMilli(), []valueView{}, page.Next}
+		for _, value := range page.Values {
+			view.Values = append(view.Values, viewValue(value))
+		}
+		return printJSON(s.out, view)
+	}
+	if len(page.Values) == 0 && page.Next != "" {
+		return nil
+	}
+	table := newTable(s.out)
+	for _, value := range page.Values {
+		table.row(value.Key, string(value.JSON))
+	}
+	err := table.Flush()
+	fmt.Fprintf(s.notes, "%d keys at height %d, cursor %v.\n", len(page.Values), page.At.Height, page.At.Cursor)
+	return err
+}
+
+// noteHeights says where in its ledger's history each run of values was read.
+func (s *session) noteHeights(values []client.Value) {
+	for i, value := range values {
+		if i == 0 || value.At.Cursor != values[i-1].At.Cursor {
+			ledger, _, _ := strings.Cut(value.Key, "/")
+			fmt.Fprintf(s.notes, "Read %s at height %d, cursor %v.\n", ledger, value.At.Height, value.At.Cursor)
+		}
+	}
+}

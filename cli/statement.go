@@ -1,0 +1,185 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/client"
+)
+
+func (app App) statementCommand() *cobra.Command {
+	var from, to, csvFile string
+	command := &cobra.Command{
+		Use:   "statement KEY",
+		Short: "Show every change to a balance, certified to be complete",
+		Long: `Show every change to a balance, with the deal that made it, between the opening and the closing balance. KEY is
+ledger/contract/rest. Its contract must let the member see the statement, unless the member is an auditor.
+
+A PLACE is a cursor from read, list, events or an earlier statement; a height, which means the end of that block; or a
+date or a time by the ledger's clock. A date begins at midnight UTC. A statement that begins where another closed misses
+nothing and repeats nothing.`,
+		Example: app.examples(
+			"statement cash/bank/balance/inst02:1/USD --as inst02",
+			"statement cash/bank/balance/inst02:1/USD --as inst02 --from 2027-03-01 --to 2027-04-01 --csv march.csv",
+			"statement cash/bank/balance/inst02:1/USD --as inst02 --from 1042.7.9f3c01d27be4a650 --json"),
+		Args: cobra.ExactArgs(1),
+	}
+	flags := command.Flags()
+	flags.StringVar(&from, "from", "", "the `place` of the opening balance (default the oldest that is kept)")
+	flags.StringVar(&to, "to", "", "the `place` of the closing balance (default the present)")
+	flags.StringVar(&csvFile, "csv", "", "write a `file` for a spreadsheet, or - for standard output")
+	asJSON, target := jsonFlag(command), app.signerFlags(command, askerUsage)
+	command.MarkFlagsMutuallyExclusive("json", "csv")
+	command.RunE = target.run(func(ctx context.Context, s *session, args []string) (err error) {
+		var period client.Period
+		if period.From, err = client.ParseBound(from); err != nil {
+			return usageError("--from: %w", err)
+		}
+		if period.To, err = client.ParseBound(to); err != nil {
+			return usageError("--to: %w", err)
+		}
+		write := func(out io.Writer) error {
+			buffered := bufio.NewWriter(out)
+			printer := textStatement(buffered)
+			if csvFile != "" {
+				printer = csvStatement(buffered)
+			} else if *asJSON {
+				printer = func(line statementLine) error { return printJSON(buffered, line) }
+			}
+			return errors.Join(s.statement(ctx, args[0], period, printer), buffered.Flush())
+		}
+		if csvFile == "" || csvFile == "-" {
+			return write(s.out)
+		}
+		return writeWhole(csvFile, write)
+	})
+	return command
+}
+
+// statementLine is the opening balance, a change, or the closing balance.
+type statementLine struct {
+	Kind   string `json:"kind"`
+	Key    string `json:"key"`
+	Height uint64 `json:"height"`
+	TimeMs int64  `json:"time_ms,omitempty"`
+	// Only a change has these.
+	Root      string `json:"root,omitempty"`
+	Submitter string `json:"submitter,omitempty"`
+	ID        string `json:"id,omitempty"`
+	Amount    int64  `json:"amount,omitempty"`
+	Balance   int64  `json:"balance"`
+	// Only the opening and the closing have a cursor.
+	Cursor string `json:"cursor,omitempty"`
+}
+
+// statement prints the closing line only if all before it is complete.
+func (s *session) statement(ctx context.Context, key string, period client.Period, printer func(statementLine) error) error {
+	_, err := s.ledgerOf(key)
+	asker, askerErr := s.asker()
+	if err := cmp.Or(err, askerErr); err != nil {
+		return err
+	}
+	end := func(kind string, at client.Moment, balance int64) statementLine {
+		return statementLine{
+			Kind: kind, Key: key, Height: at.Height, TimeMs: max(at.Time.UnixMilli(), 0), Balance: balance, Cursor: at.Cursor.String(),
+		}
+	}
+	opened := false
+	for sheet, err := range s.Statement(ctx, asker, key, period) {
+		if err != nil {
+			return err
+		}
+		for _, lie := range sheet.Refuted {
+			fmt.Fprintf(s.notes, "An answer was set aside, and another validator gave the right one: %s\n", plain(errors.Unwrap(lie).Error()))
+		}
+		if !opened {
+			err, opened = printer(end("opening", sheet.From, sheet.Opening)), true
+		}
+		for _, c := range sheet.Changes {
+			err = cmp.Or(err, printer(statementLine{"change", key, c.Height, c.Time.UnixMilli(), c.Root, c.Submitter, c.ID, c.Amount, c.Balance, ""}))
+		}
+		if !sheet.More {
+			err = cmp.Or(err, printer(end("closing", sheet.To, sheet.Closing)))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// textStatement has columns of fixed widths, so that a long statement is shown as it comes.
+func textStatement(out io.Writer) func(statementLine) error {
+	const row = "%-27s  %8v  %16v  %19v  %s\n"
+	return func(line statementLine) error {
+		when, amount, what := "", "", line.Kind+" balance, at cursor "+line.Cursor
+		if line.TimeMs != 0 {
+			when = timestamp(line.TimeMs)
+		}
+		if line.Kind == "opening" {
+			fmt.Fprintf(out, row, "TIME", "HEIGHT", "AMOUNT", "BALANCE", "DEAL")
+		} else if line.Kind == "change" {
+			amount, what = fmt.Sprintf("%+d", line.Amount), plain(fmt.Sprintf("%s of %s on %s", line.ID, line.Submitter, line.Root))
+		}
+		_, err := fmt.Fprintf(out, row, when, line.Height, amount, line.Balance, what)
+		return err
+	}
+}
+
+func csvStatement(out io.Writer) func(statementLine) error {
+	writer := csv.NewWriter(out)
+	writer.UseCRLF = true
+	return func(line statementLine) error {
+		var rows [][]string
+		var when, amount string
+		if line.TimeMs != 0 {
+			when = time.UnixMilli(line.TimeMs).UTC().Format("2006-01-02T15:04:05.000Z")
+		}
+		if line.Kind == "opening" {
+			rows = [][]string{{"kind", "key", "height", "time", "root", "submitter", "id", "amount", "balance", "cursor"}}
+		} else if line.Kind == "change" {
+			amount = strconv.FormatInt(line.Amount, 10)
+		}
+		return writer.WriteAll(append(rows, []string{
+			line.Kind, inert(line.Key), strconv.FormatUint(line.Height, 10), when, inert(line.Root), inert(line.Submitter), inert(line.ID),
+			amount, strconv.FormatInt(line.Balance, 10), line.Cursor,
+		}))
+	}
+}
+
+// inert keeps a spreadsheet from taking text that another member chose for a formula, by putting an apostrophe before it. Text that
+// begins with an apostrophe gets one too, so taking one away always gives the text back.
+func inert(text string) string {
+	if text = plain(text); strings.ContainsAny(text[:min(1, len(text))], "=+-@' ") {
+		return "'" + text
+	}
+	return text
+}
+
+// writeWhole makes a file appear only once all of it has been written, so that part of a statement is never taken for the whole.
+func writeWhole(path string, write func(io.Writer) error) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return usageError("--csv: %s is not an ordinary file; use - for standard output", path)
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return fmt.Errorf("writing %s: %w", path, err)
+	}
+	if err := write(file); err != nil {
+		return errors.Join(err, file.Cleanup())
+	}
+	return errors.Join(file.CloseAtomicallyReplace(), file.Cleanup())
+}

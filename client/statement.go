@@ -1,0 +1,341 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+	"time"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+// Bound is one end of a period: a cursor or a time, or neither.
+type Bound struct {
+	// Cursor is that of a read, a listing, an event or an earlier statement, or else AfterHeight's.
+	Cursor Cursor
+	// Time is by the ledger's clock. The bound lies just before the first block that has reached it.
+	Time time.Time
+}
+
+// AfterHeight is the cursor at the end of a block. The values that a read or a listing gives are those of that place.
+func AfterHeight(height uint64) Cursor { return Cursor{Height: height + 1} }
+
+// ParseBound reads a time in RFC 3339, a date (which begins at midnight UTC), a cursor, or a height, which means the end of that
+// block. An empty text is no bound.
+func ParseBound(text string) (Bound, error) {
+	if text == "" {
+		return Bound{}, nil
+	}
+	for _, layout := range []string{time.RFC3339Nano, time.DateOnly} {
+		if at, err := time.Parse(layout, text); err == nil && !at.IsZero() {
+			return Bound{Time: at}, nil
+		}
+	}
+	cursor, err := ParseCursor(text)
+	if !strings.Contains(text, ".") {
+		cursor = AfterHeight(cursor.Height)
+	}
+	if err != nil || cursor.Height == 0 {
+		return Bound{}, fmt.Errorf("%.80q is not a cursor, a height, a date such as 2027-03-01, or a time such as 2027-03-01T09:00:00Z", text)
+	}
+	return Bound{Cursor: cursor}, nil
+}
+
+// Period says which changes to a balance are wanted.
+type Period struct {
+	// From is by default the oldest that the validators keep, and To the present.
+	From, To Bound
+}
+
+// Change is one committed deal's net effect on a balance.
+type Change struct {
+	// Root, Submitter and ID name the deal.
+	Root, Submitter, ID string
+	// Amount is negative for a debit. Balance is what the deal left.
+	Amount, Balance int64
+	// Height and Time are those of the block that applied the deal to this balance.
+	Height uint64
+	Time   time.Time
+}
+
+// Sheet is one part of a statement. It is whole by itself, and the next one opens where it closes.
+type Sheet struct {
+	From, To         Moment
+	Opening, Closing int64
+	Changes          []Change
+	// More is set unless this is the last sheet.
+	More bool
+	// Refuted has an error for each validator whose account of this sheet was shown to be false, and was set aside.
+	Refuted []error
+}
+
+// ErrOmitted is the cause when a validator has left a change out of a statement.
+var ErrOmitted = errors.New("it left out part of the statement")
+
+// Statement yields every change to the balance ledger/contract/rest in a period, in at least one sheet. It ends at the first
+// error. The contract must let the signer see the balance's statement, unless the signer is an auditor.
+//
+// Every change is certified, and so is the fact that there are no others: the balance's postings are numbered, and the first
+// and the last link to what lies outside the period. So one honest validator is enough.
+func (c *Client) Statement(ctx context.Context, signer Signer, key string, period Period) iter.Seq2[*Sheet, error] {
+	return func(yield func(*Sheet, error) bool) {
+		ledger, rest, err := splitKey(key)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		s := &statement{sources: sources{client: c, signer: signer, ledger: ledger}, key: rest}
+		if err := s.begin(ctx, period); err != nil {
+			yield(nil, err)
+			return
+		}
+		for {
+			if sheet, err := s.next(ctx); !yield(sheet, err) || err != nil || !sheet.More {
+				return
+			}
+		}
+	}
+}
+
+// statement is one that is being fetched.
+type statement struct {
+	sources
+	key string
+	// answer holds the balance's head. It is the signer's right to the postings, and shows where they end.
+	answer     receipt.Statement
+	answeredAt time.Time
+	from, to   Moment
+	// anywhere is set while from may still move up to what the validators keep.
+	anywhere bool
+	// last is the latest posting that has been checked.
+	last receipt.Statement
+}
+
+func (s *statement) head() *wire.BalanceHead { return s.answer.GetAnswer().GetHead() }
+
+func (s *statement) renewHead(ctx context.Context) (err error) {
+	if time.Since(s.answeredAt) > limits.PermitLife/10 {
+		s.answer, err = s.client.query(ctx, s.ledger, s.signer, &wire.Query{Head: s.key})
+		s.answeredAt = time.Now()
+	}
+	return err
+}
+
+func (s *statement) begin(ctx context.Context, period Period) (err error) {
+	if err := s.renewHead(ctx); err != nil {
+		return err
+	}
+	kept := max(s.head().GetKeptFrom(), 1)
+	s.anywhere = period.From.Cursor == Cursor{} && period.From.Time.IsZero()
+	if s.from, err = s.locate(ctx, period.From, momentBefore(kept)); err != nil {
+		return err
+	}
+	if s.to, err = s.locate(ctx, period.To, momentAfter(s.answer)); err != nil {
+		return err
+	}
+	if min(s.from.Cursor.Height, s.to.Cursor.Height) < kept {
+		const early = "the ledger has kept statements only since it was upgraded, so none can begin before height %d"
+		return rejected(CodePruned, s.ledger, fmt.Errorf(early, kept-1))
+	}
+	// A height may lie beyond the cursor of an answer in the same block, but no posting lies between the two.
+	if s.from.Height > s.to.Height || !period.To.Time.IsZero() && period.To.Time.Before(period.From.Time) {
+		return rejected(contract.Invalid, s.ledger, errors.New("the period ends before it begins"))
+	}
+	if s.to.Cursor.Compare(s.from.Cursor) < 0 {
+		s.to = s.from
+	}
+	return nil
+}
+
+func momentBefore(height uint64) Moment {
+	return Moment{Height: height - 1, Cursor: Cursor{Height: height}}
+}
+
+// next fetches postings until it has a sheet.
+func (s *statement) next(ctx context.Context) (*Sheet, error) {
+	for {
+		if err := s.renewHead(ctx); err != nil {
+			return nil, err
+		}
+		postings, err := s.fetch(ctx)
+		if gone, ok := errors.AsType[prunedError](err); ok && s.anywhere && gone.oldest <= s.to.Height {
+			s.from = momentBefore(gone.oldest)
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		if sheet := s.sheet(postings); !sheet.More || len(sheet.Changes) > 0 {
+			sheet.Refuted, s.refuted, s.from, s.anywhere = s.refuted, nil, sheet.To, false
+			return sheet, nil
+		}
+	}
+}
+
+// fetch returns the next postings, or none if the head shows that the balance has not changed since the period began.
+func (s *statement) fetch(ctx context.Context) ([]receipt.Statement, error) {
+	from := Cursor{Height: s.from.Cursor.Height}
+	if s.last.Leaf != nil {
+		from = Entry{s.last}.Next()
+	} else if latest(s.head().GetEarlier()) < from.Height {
+		return nil, nil
+	}
+	head, height, until, last := s.answer.Receipt().Proof, s.answer.Header().Height, s.to.Cursor, s.last
+	return consult(ctx, &s.sources, "Postings", func(ctx context.Context, v *Validator, permit *wire.SignedPermit) ([]receipt.Statement, error) {
+		reply, err := unary(ctx, v, v.conn.Wary.Postings, &wire.PostingsRequest{
+			Permit: permit, Head: head, HeadHeight: height, From: from.position(), Until: until.position(), Epoch: s.epoch(),
+			SharedPaths: true,
+		})
+		if err != nil {
+			return nil, err
+		}
+		if len(reply.Excerpts) == 0 && reply.Oldest > from.Height {
+			return nil, prunedError{reply.Oldest}
+		}
+		postings, err := s.client.Trust().OpenAll(s.ledger, reply.Excerpts)
+		if err != nil {
+			return nil, v.failure(err)
+		}
+		if !follows(postings, s.key, last, from.Height, height) {
+			return nil, v.failure(ErrOmitted)
+		}
+		return postings, nil
+	})
+}
+
+func (c Cursor) position() *wire.Position { return &wire.Position{Height: c.Height, Index: c.Index} }
+
+func latest(heights []uint64) uint64 {
+	if len(heights) == 0 {
+		return 0
+	}
+	return heights[len(heights)-1]
+}
+
+// follows reports whether some leaves are the very next postings of a key, and none is newer than its head. If there is no last
+// one, they must begin with the first at or above a height.
+func follows(postings []receipt.Statement, key string, last receipt.Statement, from, headHeight uint64) bool {
+	for _, leaf := range postings {
+		switch posting, height := leaf.GetPosting(), leaf.Header().Height; {
+		case posting.GetKey() != key || height < from || height > headHeight:
+			return false
+		case last.Leaf == nil && latest(posting.Earlier) >= from:
+			return false
+		case last.Leaf != nil && posting.Number != last.GetPosting().Number+1:
+			return false
+		}
+		last = leaf
+	}
+	return len(postings) > 0
+}
+
+// sheet takes the next postings. The period ends at one that lies beyond it, or with the last that the head counts.
+func (s *statement) sheet(postings []receipt.Statement) *Sheet {
+	balance := int64(s.head().GetBalance())
+	if len(postings) > 0 {
+		balance = int64(postings[0].GetPosting().Opening)
+	}
+	sheet := &Sheet{From: s.from, To: s.to, Opening: balance}
+	for _, leaf := range postings {
+		posting, at := leaf.GetPosting(), Entry{leaf}.cursor()
+		if sheet.More = at.Compare(s.to.Cursor) < 0; !sheet.More {
+			break
+		}
+		for _, m := range posting.Movements {
+			if balance += m.Amount; at.Compare(s.from.Cursor) < 0 {
+				sheet.Opening = balance
+				continue
+			}
+			sheet.Changes = append(sheet.Changes, Change{m.Root, m.Submitter, m.Id, m.Amount, balance, at.Height, timeOf(leaf.Header())})
+		}
+		s.last, sheet.More = leaf, posting.Number+1 < s.head().GetPostings()
+	}
+	if sheet.Closing = balance; sheet.More {
+		sheet.To = momentAfter(s.last)
+	}
+	return sheet
+}
+
+// locate turns a bound into a moment that is no later than the present. A time or a mark is checked against certified headers.
+func (s *statement) locate(ctx context.Context, bound Bound, byDefault Moment) (Moment, error) {
+	present, cursor := momentAfter(s.answer), bound.Cursor
+	_, malformed := ParseCursor(cursor.String())
+	switch {
+	case malformed != nil:
+		return Moment{}, rejected(contract.Invalid, s.ledger, malformed)
+	case cursor != Cursor{} && !bound.Time.IsZero():
+		return Moment{}, rejected(contract.Invalid, s.ledger, errors.New("a bound is a cursor or a time, and not both"))
+	case bound.Time.After(present.Time):
+		return present, nil
+	case !bound.Time.IsZero():
+		return s.locateTime(ctx, bound.Time)
+	case cursor == Cursor{}:
+		return byDefault, nil
+	case cursor.Height == 0:
+		return momentBefore(1), nil
+	case cursor.Compare(AfterHeight(present.Height)) > 0 || cursor.Mark != "" && cursor.Height > present.Height:
+		return Moment{}, foreign(s.ledger, cursor, fmt.Sprintf("it is ahead of the ledger, which is at height %d", present.Height))
+	}
+	moment := Moment{Height: cursor.Height, Cursor: cursor}
+	if cursor.Index == 0 {
+		moment.Height--
+	}
+	if cursor.Mark == "" {
+		return moment, nil
+	}
+	headers, err := s.headers(ctx, cursor.Height, nil, func(h []*wire.Header) bool { return len(h) == 1 && h[0].Height == cursor.Height })
+	switch {
+	case err != nil:
+		return Moment{}, err
+	case markOf(headers[0].LeafRoot) != cursor.Mark:
+		return Moment{}, foreign(s.ledger, cursor, "the ledger has another block at that height")
+	case cursor.Index > 0:
+		moment.Time = timeOf(headers[0])
+	}
+	return moment, nil
+}
+
+func (s *statement) locateTime(ctx context.Context, at time.Time) (Moment, error) {
+	timeMs, present := at.Add(time.Millisecond-1).UnixMilli(), s.answer.Header().Height
+	headers, err := s.headers(ctx, present, &timeMs, func(h []*wire.Header) bool {
+		return len(h) == 1 && h[0].Height == 1 && h[0].TimeMs >= timeMs ||
+			len(h) == 2 && h[0].Height+1 == h[1].Height && h[1].Height <= present && h[0].TimeMs < timeMs && h[1].TimeMs >= timeMs
+	})
+	if err != nil {
+		return Moment{}, err
+	}
+	first := headers[len(headers)-1]
+	moment := momentBefore(first.Height)
+	if moment.Cursor.Mark = markOf(first.LeafRoot); len(headers) == 2 {
+		moment.Time = timeOf(headers[0])
+	}
+	return moment, nil
+}
+
+// headers returns the certified headers that a validator locates, if they are the ones that are wanted.
+func (s *statement) headers(ctx context.Context, height uint64, timeMs *int64, wanted func([]*wire.Header) bool) ([]*wire.Header, error) {
+	return consult(ctx, &s.sources, "Locate", func(ctx context.Context, v *Validator, permit *wire.SignedPermit) ([]*wire.Header, error) {
+		reply, err := unary(ctx, v, v.conn.Wary.Locate, &wire.LocateRequest{Permit: permit, Height: height, TimeMs: timeMs, Epoch: s.epoch()})
+		if err != nil {
+			return nil, err
+		}
+		if len(reply.Excerpts) == 0 && reply.Oldest > 1 {
+			return nil, prunedError{reply.Oldest}
+		}
+		headers := make([]*wire.Header, min(len(reply.Excerpts), 2))
+		for i := range headers {
+			if headers[i], err = s.client.Trust().OpenHeader(s.ledger, reply.Excerpts[i]); err != nil {
+				return nil, v.failure(err)
+			}
+		}
+		if !wanted(headers) {
+			return nil, v.failure(ErrOmitted)
+		}
+		return headers, nil
+	})
+}

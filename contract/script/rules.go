@@ -1,0 +1,76 @@
+package script
+
+import (
+	"go.starlark.net/starlark"
+
+	"harbourline.example/calltree/contract/internal/fault"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
+)
+
+// The functions with which a contract says who may read its keys, and who may see the statements of its balances.
+const (
+	readRule      = "may_read"
+	statementRule = "may_see_statement"
+)
+
+// A rule takes a member and a key, and the read rule may take the record as well.
+const (
+	byKey    = 2
+	byRecord = 3
+)
+
+func (p *program) takeRules(globals starlark.StringDict) error {
+	if rule, defined := globals[readRule]; defined {
+		p.readRule, _ = rule.(callable)
+		if !takes(p.readRule, byKey) && (p.format2 || !takes(p.readRule, byRecord)) {
+			return fault.New(reason.ScriptReadRule)
+		}
+	}
+	if rule, defined := globals[statementRule]; defined && !p.format2 {
+		if p.statementRule, _ = rule.(callable); !takes(p.statementRule, byKey) {
+			return fault.New(reason.ScriptStatementRule)
+		}
+	}
+	return nil
+}
+
+func takes(rule callable, parameters int) bool { return rule != nil && rule.NumParams() == parameters }
+
+// MayRead implements contract.Program, for a key that has no value.
+func (p *program) MayRead(member, key string) bool {
+	allowed, _ := p.MayReadValue(member, key, func() []byte { return nil })
+	return allowed
+}
+
+// MayReadValue implements contract.Guard.
+func (p *program) MayReadValue(member, key string, value func() []byte) (allowed bool, steps int) {
+	return p.judge(p.readRule, member, key, value)
+}
+
+// MaySeeStatement implements contract.Guard.
+func (p *program) MaySeeStatement(member, key string) (allowed bool, steps int) {
+	return p.judge(p.statementRule, member, key, nil)
+}
+
+// judge runs a rule. Reading the record does not count against the rule's own budget, so that a large one can be judged too.
+func (p *program) judge(rule callable, member, key string, value func() []byte) (allowed bool, steps int) {
+	if rule == nil {
+		return false, 0
+	}
+	m := borrowMachine(limits.ScriptSteps, p.dialect)
+	defer m.release()
+	args := starlark.Tuple{starlark.String(member), starlark.String(key)}
+	if takes(rule, byRecord) {
+		var decoded any
+		keep := records.ReadableBy(func(_, _ string, record any) bool { decoded = record; return true })
+		readable := keep(member, key, value) || value() == nil
+		record, err := m.fromJSON(decoded)
+		if args, steps = append(args, record), len(value())/decodedBytesPerStep+m.spent(); !readable || err != nil {
+			return false, steps
+		}
+	}
+	m.budget, m.left = limits.ScriptReadSteps, limits.ScriptReadSteps
+	verdict, err := m.run(rule, args)
+	return err == nil && verdict == starlark.True, steps + m.spent()
+}

@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
+)
+
+func (h *host) Emit(name string, data []byte) { h.EmitTo(nil, name, data) }
+
+// EmitTo implements contract.Announcer.
+func (h *host) EmitTo(members []string, name string, data []byte) {
+	if _, replayed := h.begin('e', name); replayed {
+		return
+	}
+	if !request.ValidName(name) {
+		h.reject(contract.Failed, reason.BadName, "event", name, limits.NameBytes)
+	}
+	if len(members) > limits.Parties {
+		h.reject(contract.Failed, reason.TooManyParties, name, limits.Parties)
+	}
+	h.checkValue(data)
+	p, kept := h.segment.presence, len(data)
+	event := &ledgerpb.Emitted{Contract: h.segment.contract, Name: name, Data: data, Votes: p.Votes}
+	for _, member := range members {
+		switch {
+		case slices.Contains(p.Tree.Signers, member) || slices.Contains(event.Parties, member):
+		case !request.ValidName(member):
+			h.reject(contract.Failed, reason.BadName, "member", member, limits.NameBytes)
+		default:
+			event.Parties, kept = append(event.Parties, strings.Clone(member)), kept+len(member)
+		}
+	}
+	if len(event.Parties) > 0 {
+		kept += len(data) // It will be stated twice.
+	}
+	h.ledger.meter.spent += len(members) * replaySteps
+	copyTogether([]*string{&event.Contract, &event.Name}, []*[]byte{&event.Data})
+	p.events = append(p.events, event)
+	h.end('e', name, nil, kept)
+}
+
+// emitEvent states an event of a tree that has committed. Parties who did not sign get a copy of their own, since they may
+// not learn who signed besides the submitter, whose name is part of the call's id.
+func (l *Ledger) emitEvent(t *ledgerpb.Tree, e *ledgerpb.Emitted) {
+	signers := slices.Clone(t.Signers)
+	l.emit(eventLeaf(t, e, signers, nil))
+	if len(e.Parties) > 0 {
+		l.emit(eventLeaf(t, e, signers[:1:1], e.Parties))
+	}
+}
+
+// eventLeaf takes one allocation, since most deals have events.
+func eventLeaf(t *ledgerpb.Tree, e *ledgerpb.Emitted, signers, parties []string) *wire.Leaf {
+	room := &struct {
+		leaf      wire.Leaf
+		statement wire.Leaf_Event
+		event     wire.Event
+	}{event: wire.Event{Root: t.Root, Signers: signers, Id: t.Id, Contract: e.Contract, Name: e.Name, Data: e.Data, Parties: parties}}
+	room.leaf.Statement, room.statement.Event = &room.statement, &room.event
+	return &room.leaf
+}

@@ -1,0 +1,216 @@
+import { setImmediate } from "node:timers/promises";
+import { foreignCursor, heightOf, markOf, type Moment, momentAfter, parseCursor, placeOf, positionOf } from "./cursor.js";
+import { CalltreeError, invalid, ProofError } from "./errors.js";
+import { hex } from "./format.js";
+import type { Header } from "./gen/calltree/v1/block_pb.js";
+import type { BalanceHead, Posting } from "./gen/calltree/v1/books_pb.js";
+import { ask, type Asker } from "./query.js";
+import { Omitted, Pruned, Sources } from "./sources.js";
+import type { Statement } from "./statement.js";
+
+/** A head is good for ten minutes. */
+const headLifeMs = 60_000;
+const headWaitMs = 30_000;
+
+/**
+ * One end of a period: the cursor of a read, a listing, an event or an earlier statement; a height, which means the end of
+ * that block; or a time by the ledger's clock, which lies just before the first block that has reached it.
+ */
+export type Bound = string | bigint | Date;
+
+/** One committed deal's net effect on a balance. */
+export interface Change {
+  /** The deal: its root ledger, its submitter and its id. */
+  root: string;
+  submitter: string;
+  id: string;
+  /** It is negative for a debit. */
+  amount: bigint;
+  /** What the deal left. */
+  balance: bigint;
+  /** The block that applied the deal to this balance. */
+  height: bigint;
+  time: Date;
+}
+
+/** One part of a statement. It is whole by itself, and the next one opens where it closes. */
+export interface Sheet {
+  from: Moment;
+  to: Moment;
+  opening: bigint;
+  closing: bigint;
+  changes: Change[];
+  /** It is true unless this is the last sheet. */
+  more: boolean;
+  /** Says which validators' accounts of this sheet were shown to be false, and were set aside. */
+  refuted: string[];
+}
+
+interface Posted {
+  posting: Posting;
+  leaf: Statement;
+}
+
+interface Head extends BalanceHead {
+  leaf: Statement;
+  readAt: number;
+}
+
+const momentBefore = (height: bigint): Moment => ({ height: height - 1n, cursor: `${height}.0` });
+const placeAt = ({ cursor }: Moment) => parseCursor(cursor)[0];
+const latest = (heights: bigint[]) => heights.at(-1) ?? 0n;
+
+/**
+ * Fetches the statement of one balance. Every change is certified, and so is the fact that there are no others: the balance's
+ * postings are numbered, and the first and the last link to what lies outside the period. So one honest validator is enough.
+ */
+export class Books {
+  readonly #sources: Sources;
+  readonly #ledger: string;
+  /** The latest posting that has been checked. */
+  #last?: Posted;
+
+  /** @param key The balance, as contract/rest. */
+  constructor(
+    private readonly asker: Asker,
+    private readonly key: string,
+  ) {
+    this.#sources = new Sources(asker);
+    this.#ledger = asker.courier.ledger;
+  }
+
+  async *read(period: { from?: Bound; to?: Bound }): AsyncGenerator<Sheet, void> {
+    try {
+      let head = await this.#head();
+      const [start, to] = await this.#resolve(head, period);
+      let [from, anywhere] = [start, period.from === undefined];
+      for (let more = true; more;) {
+        if (performance.now() - head.readAt > headLifeMs) head = await this.#head();
+        const postings = await this.#fetch(head, from, to).catch((error: unknown) => {
+          if (!(error instanceof Pruned) || !anywhere || error.oldest > to.height) throw error;
+          from = momentBefore(error.oldest);
+        });
+        const sheet = postings && this.#sheet(head, postings, from, to);
+        if (!sheet || (sheet.more && sheet.changes.length === 0)) continue;
+        [from, more, anywhere] = [sheet.to, sheet.more, false];
+        yield { ...sheet, refuted: this.#sources.refuted.splice(0) };
+      }
+    } finally {
+      this.#sources.close();
+    }
+  }
+
+  /** The head is the signer's right to the postings, and shows where they end. */
+  async #head(): Promise<Head> {
+    const signal = AbortSignal.any([this.asker.signal, AbortSignal.timeout(headWaitMs)]);
+    const { head, statement } = await ask({ ...this.asker, signal }, { head: this.key });
+    if (!head) throw new ProofError("the ledger's answer holds no head");
+    return { ...head, leaf: statement, readAt: performance.now() };
+  }
+
+  async #resolve(head: Head, period: { from?: Bound; to?: Bound }): Promise<[Moment, Moment]> {
+    const kept = head.keptFrom || 1n;
+    const from = period.from === undefined ? momentBefore(kept) : await this.#locate(head, period.from);
+    const to = period.to === undefined ? momentAfter(head.leaf) : await this.#locate(head, period.to);
+    if (heightOf(placeAt(from)) < kept || heightOf(placeAt(to)) < kept) {
+      const reason = `the ledger has kept statements only since it was upgraded, so none can begin before height ${kept - 1n}`;
+      throw new CalltreeError("rejected", "pruned", reason, { ledger: this.#ledger });
+    }
+    if (from.height > to.height || (period.from instanceof Date && period.to instanceof Date && period.to < period.from)) {
+      throw invalid("the period ends before it begins");
+    }
+    // A height may lie beyond the cursor of an answer in the same block, but no posting lies between the two.
+    return [from, placeAt(to) < placeAt(from) ? from : to];
+  }
+
+  /** Turns a bound into a moment that is no later than the present. A time or a mark is checked against certified headers. */
+  async #locate({ leaf: present }: Head, bound: Bound): Promise<Moment> {
+    if (bound instanceof Date) return this.#locateTime(present, bound);
+    const cursor = /^\d+$/.test(String(bound)) ? momentBefore(BigInt(bound) + 1n).cursor : String(bound);
+    const [place, mark] = parseCursor(cursor);
+    const { height, index } = positionOf(place);
+    if (height === 0n) return momentBefore(1n);
+    if (height > present.height && (mark.length > 0 || place > placeOf({ height: present.height + 1n, index: 0 }))) {
+      throw foreignCursor(this.#ledger, `it is ahead of the ledger, which is at height ${present.height}`);
+    }
+    const moment = { height: index > 0 ? height : height - 1n, cursor };
+    if (mark.length === 0) return moment;
+    const header = await this.#headers({ height }, ([only]) => (only?.height === height ? only : undefined));
+    if (markOf(header) !== hex(mark)) throw foreignCursor(this.#ledger, "the ledger has another block at that height");
+    return index > 0 ? { ...moment, time: new Date(Number(header.timeMs)) } : moment;
+  }
+
+  async #locateTime(present: Statement, time: Date): Promise<Moment> {
+    if (Number.isNaN(time.getTime())) throw invalid("a bound of the period is an invalid Date");
+    if (time > present.time) return momentAfter(present);
+    const timeMs = BigInt(time.getTime());
+    return this.#headers({ height: present.height, timeMs }, (headers) => {
+      const [first, before] = headers.reverse();
+      if (!first || first.timeMs < timeMs || first.height > present.height) return undefined;
+      if (first.height !== (before?.height ?? 0n) + 1n || (before && before.timeMs >= timeMs)) return undefined;
+      return { height: first.height - 1n, time: before && new Date(Number(before.timeMs)), cursor: `${first.height}.0.${markOf(first)}` };
+    });
+  }
+
+  /** Has a validator locate some headers, which `take` must accept once they are known to be certified. */
+  #headers<T>(wanted: { height: bigint; timeMs?: bigint }, take: (headers: Header[]) => T | undefined): Promise<T> {
+    const { trust } = this.asker.courier;
+    return this.#sources.consult({
+      method: "Locate",
+      fetch: (service, permit, signal) => service.locate({ permit, ...wanted, epoch: trust.validators(this.#ledger).epoch }, { signal }),
+      check: ({ excerpts, oldest }) => {
+        if (excerpts.length === 0 && oldest > 1n) throw new Pruned(oldest, this.#ledger);
+        const taken = take(excerpts.slice(0, 2).map((excerpt) => trust.openHeader(this.#ledger, excerpt)));
+        if (taken === undefined) throw new Omitted();
+        return taken;
+      },
+    });
+  }
+
+  /** Returns the next postings, or none if the head shows that the balance has not changed since the period began. */
+  async #fetch(head: Head, start: Moment, to: Moment): Promise<Posted[]> {
+    const { trust } = this.asker.courier;
+    const from = this.#last ? positionOf(placeOf(this.#last.leaf) + 1n) : { height: heightOf(placeAt(start)), index: 0 };
+    if (!this.#last && latest(head.earlier) < from.height) return [];
+    const asked = { head: head.leaf.proof, headHeight: head.leaf.height, from, until: positionOf(placeAt(to)) };
+    return this.#sources.consult({
+      method: "Postings",
+      fetch: (service, permit, signal) => service.postings({ permit, ...asked, epoch: trust.validators(this.#ledger).epoch }, { signal }),
+      check: async ({ excerpts, oldest }) => {
+        if (excerpts.length === 0 && oldest > from.height) throw new Pruned(oldest, this.#ledger);
+        const postings: Posted[] = [];
+        for (const excerpt of excerpts) {
+          for (const leaf of trust.open(this.#ledger, excerpt)) {
+            const posting = leaf.leaf.case === "posting" ? leaf.leaf.value : undefined;
+            const last = (postings.at(-1) ?? this.#last)?.posting;
+            if (posting?.key !== this.key || leaf.height < from.height || leaf.height > head.leaf.height) throw new Omitted();
+            if (last ? posting.number !== last.number + 1n : latest(posting.earlier) >= from.height) throw new Omitted();
+            postings.push({ posting, leaf });
+          }
+          await setImmediate(); // A page may hold hundreds of certificates. The program goes on meanwhile.
+          this.asker.signal.throwIfAborted();
+        }
+        if (postings.length === 0) throw new Omitted();
+        return postings;
+      },
+    });
+  }
+
+  /** Takes the next postings. The period ends at one that lies beyond it, or with the last that the head counts. */
+  #sheet(head: Head, postings: Posted[], from: Moment, to: Moment): Omit<Sheet, "refuted"> {
+    let opening = postings[0]?.posting.opening ?? head.balance;
+    let [balance, more] = [opening, false];
+    const [changes, first, until]: [Change[], bigint, bigint] = [[], placeAt(from), placeAt(to)];
+    for (const { posting, leaf } of postings) {
+      more = placeOf(leaf) < until;
+      if (!more) break;
+      for (const { root, submitter, id, amount } of posting.movements) {
+        balance += amount;
+        if (placeOf(leaf) < first) opening = balance;
+        else changes.push({ root, submitter, id, amount, balance, height: leaf.height, time: leaf.time });
+      }
+      [this.#last, more] = [{ posting, leaf }, posting.number + 1n < head.postings];
+    }
+    return { from, to: more && this.#last ? momentAfter(this.#last.leaf) : to, opening, closing: balance, changes, more };
+  }
+}

@@ -1,0 +1,39 @@
+import { CalltreeError, invalid, quote } from "./errors.js";
+import { hex } from "./format.js";
+import type { Header } from "./gen/calltree/v1/block_pb.js";
+import type { Statement } from "./statement.js";
+
+/** A place in a ledger's history, as one number that sorts: the height, and then 32 bits of index. */
+export type Place = bigint;
+
+export const placeOf = ({ height, index }: { height: bigint; index: number }): Place => (height << 32n) + BigInt(index);
+export const heightOf = (place: Place) => place >> 32n;
+export const positionOf = (place: Place) => ({ height: heightOf(place), index: Number(BigInt.asUintN(32, place)) });
+export const ascending = (a: bigint, b: bigint) => Number(a > b) - Number(a < b);
+export const markOf = ({ leafRoot }: Header) => hex(leafRoot.subarray(0, 8));
+
+/** A cursor's mark is the start of its block's leaf root. It ties the cursor to one history, and may be left out. */
+export function parseCursor(cursor: string): [Place, mark: Uint8Array] {
+  const [, height, index = "0", mark = ""] = /^(\d{1,19})(?:\.(\d{1,9})(?:\.([0-9a-f]{16}))?)?$/.exec(cursor) ?? [];
+  if (height === undefined) throw invalid(`cursor ${quote(cursor)} is not HEIGHT.INDEX.MARK or HEIGHT.INDEX`);
+  return [placeOf({ height: BigInt(height), index: Number(index) }), Buffer.from(mark, "hex")];
+}
+
+export function foreignCursor(ledger: string, why: string): CalltreeError {
+  const reason = `the cursor is from another ledger, or from before a restore: ${why}`;
+  return new CalltreeError("rejected", "foreign_cursor", reason, { ledger });
+}
+
+/** A certified place in a ledger's history. */
+export interface Moment {
+  /** The last block that the moment includes. */
+  height: bigint;
+  /** That block's time. A statement that begins at a height with no mark does not learn it. */
+  time?: Date;
+  /** Begins a statement there, with nothing missed or counted twice. */
+  cursor: string;
+}
+
+export function momentAfter({ height, time, next }: Statement): Moment {
+  return { height, time, cursor: next };
+}

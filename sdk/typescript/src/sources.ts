@@ -1,0 +1,136 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { Code, ConnectError } from "@connectrpc/connect";
+import { Connection } from "./connection.js";
+import { ascending } from "./cursor.js";
+import { CalltreeError, describe } from "./errors.js";
+import { hex } from "./format.js";
+import type { SignedPermit } from "./gen/calltree/v1/api_pb.js";
+import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
+import * as limits from "./limits.js";
+import { signPermit } from "./permit.js";
+import type { Asker } from "./query.js";
+
+/** How long one validator is waited for before another is asked as well. */
+const hedgeMs = 1000;
+const replyMs = 30_000;
+const pauseMs = 200;
+const patienceMs = 10_000;
+
+/** A validator has left something out. */
+export class Omitted extends Error {
+  constructor() {
+    super("it left out part of the statement");
+  }
+}
+
+/** Blocks below a height are no longer kept. */
+export class Pruned extends CalltreeError {
+  constructor(
+    readonly oldest: bigint,
+    ledger: string,
+  ) {
+    super("rejected", "pruned", `that part of the ledger is no longer kept; it now begins after height ${oldest - 1n}`, { ledger });
+  }
+}
+
+interface Source<Reply, T> {
+  method: string;
+  fetch(service: Connection["service"], permit: SignedPermit, signal: AbortSignal): Promise<Reply>;
+  /** Checks a reply. It may take long, and no other validator is asked meanwhile. */
+  check(reply: Reply): T | Promise<T>;
+}
+
+/** A ledger's validators, for answers that prove themselves, so that any one of them will do. */
+export class Sources {
+  /** Says which validators' answers were shown to be false. */
+  readonly refuted: string[] = [];
+  readonly #connections = new Map<string, Connection>();
+  /** The names of those that have failed or been outrun. They are asked last. */
+  #failed: string[] = [];
+
+  constructor(private readonly asker: Asker) {}
+
+  /** Returns the first good answer. It goes on through outages, for as long as a call's refusals are retried. */
+  async consult<Reply, T>(source: Source<Reply, T>): Promise<T> {
+    for (const until = performance.now() + patienceMs; ;) {
+      try {
+        return await this.#consultEach(source);
+      } catch (error) {
+        const passing = error instanceof CalltreeError && error.code === "unavailable";
+        if (!passing || this.asker.signal.aborted || performance.now() > until) throw error;
+      }
+      this.asker.courier.discovery.prompt();
+      await sleep(pauseMs);
+    }
+  }
+
+  close(): void {
+    for (const connection of this.#connections.values()) connection.close();
+  }
+
+  /**
+   * Asks one validator after another. The order is drawn each time, so that one who answers slowly or briefly is seldom first.
+   * A refusal counts only if an honest validator is among those who give it.
+   */
+  async #consultEach<Reply, T>(source: Source<Reply, T>): Promise<T> {
+    const { trust, ledger } = this.asker.courier;
+    const permit = await signPermit(this.asker, source.method);
+    const unasked = trust
+      .validators(ledger)
+      .validators.map((validator) => ({ validator, rank: this.#failed.indexOf(validator.name) + Math.random() }))
+      .sort((a, b) => b.rank - a.rank)
+      .map(({ validator }) => validator);
+    const over = new AbortController();
+    const signal = AbortSignal.any([this.asker.signal, over.signal, AbortSignal.timeout(replyMs)]);
+    const asked = new Map<Validator, Promise<Validator>>();
+    const replies = new Map<Validator, Promise<Reply>>();
+    const [pruned, denials]: [bigint[], string[]] = [[], []];
+    let trouble = "the ledger has not answered";
+    try {
+      while (unasked.length > 0 || (asked.size > 0 && Math.max(pruned.length, denials.length) < limits.quorum)) {
+        const next = unasked.pop();
+        if (next) {
+          const reply = source.fetch(this.#connection(next).service, permit, signal);
+          replies.set(next, reply);
+          asked.set(
+            next,
+            Promise.allSettled([reply]).then(() => next),
+          );
+        }
+        const hedge = sleep(hedgeMs, undefined, { signal: over.signal }).catch(() => undefined);
+        const heard = await Promise.race([...asked.values(), hedge]);
+        const failing = heard ?? next;
+        try {
+          const reply = heard && asked.delete(heard) && replies.get(heard);
+          if (reply) return await source.check(await reply);
+        } catch (error) {
+          trouble = `validator ${heard?.name} at ${heard?.apiAddress}: ${describe(error)}`;
+          if (error instanceof Omitted) this.refuted.push(trouble);
+          else if (error instanceof Pruned) pruned.push(error.oldest);
+          else if ([Code.Unauthenticated, Code.PermissionDenied].includes(ConnectError.from(error).code)) denials.push(trouble);
+          else if (heard) this.#hangUp(heard);
+        }
+        if (failing) this.#failed = [...this.#failed.filter((name) => name !== failing.name), failing.name];
+      }
+    } finally {
+      over.abort();
+    }
+    const denial = denials.at(limits.witnesses - 1);
+    if (denial !== undefined) throw new CalltreeError("rejected", "unauthorized", denial, { ledger });
+    // Two more say as much or more, and two more as little or less, so this lies between honest validators' words.
+    const oldest = pruned.length >= limits.quorum ? pruned.sort(ascending)[limits.witnesses - 1] : undefined;
+    if (oldest !== undefined) throw new Pruned(oldest, ledger);
+    throw new CalltreeError("refused", "unavailable", trouble, { ledger });
+  }
+
+  #connection({ nodeKey, apiAddress }: Validator): Connection {
+    const connection = this.#connections.get(hex(nodeKey)) ?? new Connection(apiAddress, nodeKey);
+    this.#connections.set(hex(nodeKey), connection);
+    return connection;
+  }
+
+  #hangUp(validator: Validator): void {
+    this.#connection(validator).close();
+    this.#connections.delete(hex(validator.nodeKey));
+  }
+}
