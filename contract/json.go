@@ -30,7 +30,12 @@ func decode[T any](host Host, encoded []byte, from source) (value T, err *fault.
 	if layout.rivals && fault.BeforeFormat3(host) {
 		layout = layout.format2
 	}
-	return decodeAny[T](layout, encoded, from)
+	r := reader{tokens: tokens{text: encoded}, from: from}
+	value, err = readAs[T](&r, layout)
+	if meter, ok := host.(Meter); ok && r.steps > 0 && !fault.BeforeFormat3(host) {
+		meter.Spend(r.steps)
+	}
+	return value, err
 }
 
 func decodePlain[T any](p *plain, encoded []byte) (value T, ok bool) {
@@ -38,8 +43,7 @@ func decodePlain[T any](p *plain, encoded []byte) (value T, ok bool) {
 	return value, size > 0 && size == len(encoded)
 }
 
-func decodeAny[T any](layout *layout, encoded []byte, from source) (value T, err *fault.Fault) {
-	r := reader{tokens: tokens{text: encoded}, from: from}
+func readAs[T any](r *reader, layout *layout) (value T, err *fault.Fault) {
 	err = r.read(layout.shape, reflect.ValueOf(&value).Elem())
 	return value, err
 }

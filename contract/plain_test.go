@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"harbourline.example/calltree/contract/internal/fault"
 )
 
 type (
@@ -129,4 +131,8 @@ func BenchmarkRecord(b *testing.B) {
 			}
 		})
 	}
+}
+
+func decodeAny[T any](layout *layout, encoded []byte, from source) (T, *fault.Fault) {
+	return readAs[T](&reader{tokens: tokens{text: encoded}, from: from}, layout)
 }

@@ -16,6 +16,9 @@ import (
 // maxNesting bounds how deep arrays and objects may lie within each other.
 const maxNesting = 32
 
+// mapSteps is the charge for making a map, which takes a few hundred bytes however little is in it.
+const mapSteps = 8
+
 // source is who wrote a text, which decides how closely it must fit its type.
 type source uint8
 
@@ -40,6 +43,9 @@ type reader struct {
 	depth int
 	// lax lets a value pass that has the right form but does not mean exactly one thing.
 	lax bool
+	// steps is what a block is charged for the lists and maps that have been read, besides the bytes of their text. Each
+	// element is one step, since it may take far more memory than its two bytes.
+	steps int
 }
 
 var (
@@ -180,6 +186,7 @@ func (r *reader) anything() (any, *fault.Fault) {
 		return list, err
 	case r.token[0] == '{':
 		object := map[string]any{}
+		r.steps += mapSteps
 		err = r.members(func(name []byte) (err *fault.Fault) {
 			if _, seen := object[string(name)]; seen {
 				return repeated(name)
@@ -207,6 +214,7 @@ func (r *reader) elements(read func() *fault.Fault) *fault.Fault {
 			r.depth--
 			return nil
 		}
+		r.steps++
 		if err := read(); err != nil {
 			return fault.At("element "+strconv.Itoa(n), err)
 		}
@@ -271,6 +279,7 @@ func (r *reader) list(s *shape, v reflect.Value) *fault.Fault {
 func (r *reader) mapping(s *shape, v reflect.Value) *fault.Fault {
 	v.Set(reflect.MakeMap(v.Type()))
 	seen := map[string]bool{}
+	r.steps += mapSteps
 	return r.members(func(name []byte) *fault.Fault {
 		if seen[string(name)] {
 			return repeated(name)

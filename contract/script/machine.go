@@ -14,7 +14,6 @@ import (
 // run takes over the machine and its memory. Nothing that a run can observe depends on what the machine ran before.
 type machine struct {
 	meter
-	dialect
 	// thread is what the library's functions run on.
 	thread *starlark.Thread
 
@@ -67,8 +66,7 @@ func borrowMachine(budget int, rules dialect) *machine {
 		m = newMachine(budget)
 		m.handler = contract.Func(m.runMethod)
 	}
-	m.meter = meter{budget: budget, left: budget, members: m.members[:0], collect: m.collect}
-	m.dialect = rules
+	m.meter = meter{dialect: rules, budget: budget, left: budget, members: m.members[:0], collect: m.collect}
 	return m
 }
 

@@ -14,16 +14,22 @@ const (
 	dictSteps    = 16 // even an empty dict is about 500 bytes
 	// Keys can be chosen to collide, so a look-up is charged as a search of the whole dict.
 	entriesPerStep = 8
+	// largeIntSteps is the surcharge for printing or comparing an int of over 64 bits.
+	largeIntSteps = 4
 )
 
 var errNesting = fault.New(reason.ScriptNesting, limits.ScriptNesting)
 
 // meter is the budget of one run. It counts nothing of the interpreter's own, whose steps change between releases.
 type meter struct {
+	dialect
 	budget, left int
 	tooDeep      bool
 	// weighed counts the values that weigh has visited. A run can fail after weighing and before the charge.
 	weighed int
+	// surcharge is for work that takes more than its steps say. The block pays for it, but it does not count against the
+	// run's budget, so pricing such work better never makes a method fail.
+	surcharge int
 
 	// members holds the entries of the dicts that are being walked. collect is addMember, bound once.
 	members []member
@@ -59,7 +65,13 @@ func (m *meter) charge(steps int) error {
 func (m *meter) exhausted() error { return fault.New(reason.ScriptSteps, m.budget) }
 
 // spent is the work that the run has done. A charge that was refused counts only up to the budget.
-func (m *meter) spent() int { return min(max(m.budget-m.left, m.weighed), m.budget) }
+func (m *meter) spent() int {
+	steps := min(max(m.budget-m.left, m.weighed), m.budget)
+	if m.format2 {
+		return steps
+	}
+	return steps + m.surcharge
+}
 
 // weigh returns the steps that it takes to compare, print or copy a value, counting shared parts each time they appear.
 // It stops once that is more than is left, so the caller must charge at least the result.
@@ -83,7 +95,11 @@ func (m *meter) add(total int, value starlark.Value, depth int) int {
 	total++
 	m.weighed++
 	switch value := value.(type) {
-	case nil, starlark.Int, starlark.Bool:
+	case nil, starlark.Bool:
+	case starlark.Int:
+		if _, small := value.Int64(); !small {
+			m.surcharge += largeIntSteps
+		}
 	case starlark.String:
 		total += len(value) / bytesPerStep
 	case starlark.Indexable: // a list, tuple or range
