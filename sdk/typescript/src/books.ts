@@ -148,7 +148,11 @@ export class Books {
       const [first, before] = headers.reverse();
       if (!first || first.timeMs < timeMs || first.height > present.height) return undefined;
       if (first.height !== (before?.height ?? 0n) + 1n || (before && before.timeMs >= timeMs)) return undefined;
-      return { height: first.height - 1n, time: before && new Date(Number(before.timeMs)), cursor: `${first.height}.0.${markOf(first)}` };
+      return {
+        height: first.height - 1n,
+        time: before && new Date(Number(before.timeMs)),
+        cursor: `${first.height}.0.${markOf(first)}`,
+      };
     });
   }
 
@@ -157,7 +161,8 @@ export class Books {
     const { trust } = this.asker.courier;
     return this.#sources.consult({
       method: "Locate",
-      fetch: (service, permit, signal) => service.locate({ permit, ...wanted, epoch: trust.validators(this.#ledger).epoch }, { signal }),
+      fetch: (service, permit, signal) =>
+        service.locate({ permit, ...wanted, epoch: trust.validators(this.#ledger).epoch }, { signal }),
       check: ({ excerpts, oldest }) => {
         if (excerpts.length === 0 && oldest > 1n) throw new Pruned(oldest, this.#ledger);
         const taken = take(excerpts.slice(0, 2).map((excerpt) => trust.openHeader(this.#ledger, excerpt)));
@@ -175,7 +180,8 @@ export class Books {
     const asked = { head: head.leaf.proof, headHeight: head.leaf.height, from, until: positionOf(placeAt(to)) };
     return this.#sources.consult({
       method: "Postings",
-      fetch: (service, permit, signal) => service.postings({ permit, ...asked, epoch: trust.validators(this.#ledger).epoch }, { signal }),
+      fetch: (service, permit, signal) =>
+        service.postings({ permit, ...asked, epoch: trust.validators(this.#ledger).epoch }, { signal }),
       check: async ({ excerpts, oldest }) => {
         if (excerpts.length === 0 && oldest > from.height) throw new Pruned(oldest, this.#ledger);
         const postings: Posted[] = [];

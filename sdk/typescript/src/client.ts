@@ -1,6 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import pLimit, { type LimitFunction } from "p-limit";
 import { type Sign, signTogether } from "./batch.js";
+import { Books, type Bound, type Sheet } from "./books.js";
 import { Courier } from "./courier.js";
 import { Draft, type Terms } from "./draft.js";
 import { CalltreeError, describe, invalid, noVerdict, quote } from "./errors.js";
@@ -9,8 +10,9 @@ import { ledgerOf } from "./format.js";
 import { History } from "./history.js";
 import type { Json } from "./json.js";
 import * as limits from "./limits.js";
+import { type Page, readPage } from "./listing.js";
 import type { Outcome } from "./outcome.js";
-import { ask, type Asker, checkKey, readStatus, readValues } from "./query.js";
+import { ask, type Asker, checkKey, readStatus, readValues, type Value, withinLedger } from "./query.js";
 import { renew } from "./renew.js";
 import type { Signer } from "./signer.js";
 import type { Statement } from "./statement.js";
@@ -55,6 +57,21 @@ export interface CallRef {
   ledger: string;
   id: string;
   submitter?: string;
+}
+
+export interface ListOptions extends WaitOptions {
+  /** A page's `next`, to go on after it. It is good only for the same signer and prefix. */
+  cursor?: string;
+  /** The most keys in all. The timeout is for each page. */
+  limit?: number;
+}
+
+export interface StatementOptions {
+  /** The default is the oldest that the validators keep. */
+  from?: Bound;
+  /** The default is the present. */
+  to?: Bound;
+  signal?: AbortSignal;
 }
 
 export interface HistoryOptions {
@@ -120,17 +137,47 @@ export class Client {
 
   /** Returns the committed values of keys, each ledger/contract/rest, fresh and certified. A missing one is undefined. */
   async read(signer: Signer, keys: readonly string[], options: WaitOptions = {}): Promise<(Json | undefined)[]> {
+    return (await this.readValues(signer, keys, options)).map(({ value }) => value);
+  }
+
+  /** Is `read` with the place in its ledger's history at which each value was read. */
+  async readValues(signer: Signer, keys: readonly string[], options: WaitOptions = {}): Promise<Value[]> {
     keys.forEach(checkKey);
-    const values = new Map<string, Json | undefined>();
+    const values = new Map<string, Value>();
     const readTogether = async (ledger: string, some: string[]) => {
-      const read = await this.#asking(signer, ledger, options, (asker) => readValues(asker, some));
-      some.forEach((key, n) => values.set(key, read[n]));
+      for (const value of await this.#asking(signer, ledger, options, (asker) => readValues(asker, some)))
+        values.set(value.key, value);
     };
     const reading = [...new Set(keys.map(ledgerOf))].flatMap((ledger) =>
       chunks(keys.filter((key) => ledgerOf(key) === ledger)).map((some) => readTogether(ledger, some)),
     );
     await Promise.all(reading);
-    return keys.map((key) => values.get(key));
+    return keys.flatMap((key) => values.get(key) ?? []);
+  }
+
+  /** Yields the keys that the signer may read, in pages. The prefix is a ledger's name, a slash, and the start of contract/rest. */
+  async *list(signer: Signer, prefix: string, options: ListOptions = {}): AsyncGenerator<Page, void> {
+    let { cursor, limit = Infinity } = options;
+    do {
+      const page = await this.#asking(signer, ledgerOf(`${prefix}/`), options, (asker) => readPage(asker, prefix, cursor, limit));
+      [cursor, limit] = [page.next, limit - page.values.length];
+      yield page;
+    } while (cursor !== undefined && limit > 0);
+  }
+
+  /**
+   * Yields every change to the balance ledger/contract/rest in a period, in at least one sheet. It is certified that there are
+   * no others. The contract must let the signer see the balance's statement, unless the signer is an auditor.
+   */
+  async *statement(signer: Signer, key: string, options: StatementOptions = {}): AsyncGenerator<Sheet, void> {
+    checkKey(key);
+    const { courier } = this.#route(ledgerOf(key));
+    const { signal, end } = this.#begin({ signal: options.signal, timeoutMs: Infinity });
+    try {
+      yield* new Books({ courier, signer, signal }, withinLedger(key)).read(options);
+    } finally {
+      end();
+    }
   }
 
   /** Returns what a root ledger knows now of a call, which may be running or unknown. It is for signers and auditors. */
@@ -158,7 +205,7 @@ export class Client {
     });
   }
 
-  /** Yields, in order and each once, a ledger's outcomes and events of the calls that a member signed. */
+  /** Yields, in order and each once, a ledger's outcomes and events of the calls that a member signed, and the events that name it. */
   async *history(signer: Signer, ledger: string, options: HistoryOptions = {}): AsyncGenerator<Statement, void> {
     const { courier } = this.#route(ledger);
     const { signal, end } = this.#begin({ signal: options.signal, timeoutMs: Infinity });

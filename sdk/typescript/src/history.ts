@@ -1,19 +1,18 @@
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
-import { create, toBinary } from "@bufbuild/protobuf";
+import { create } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import { Connection } from "./connection.js";
-import { digest } from "./digest.js";
-import { CalltreeError, describe, invalid, quote } from "./errors.js";
+import { ascending, foreignCursor, heightOf, parseCursor, type Place, placeOf, positionOf } from "./cursor.js";
+import { CalltreeError, describe } from "./errors.js";
 import { decode, hex } from "./format.js";
-import { type Excerpt, type HistoryRequest, HistoryRequestSchema, PermitSchema } from "./gen/calltree/v1/api_pb.js";
+import { type Excerpt, type HistoryRequest, HistoryRequestSchema } from "./gen/calltree/v1/api_pb.js";
 import { HeaderSchema } from "./gen/calltree/v1/block_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
 import * as limits from "./limits.js";
+import { signPermit } from "./permit.js";
 import { ask, type Asker } from "./query.js";
-import { signatureOf, signedInTime } from "./signer.js";
 import type { Statement } from "./statement.js";
 
-const permitLifeMs = 5 * 60_000;
 const pageWaitMs = 5000;
 /** How long more pages are awaited once there are enough, in case a liar's is short. */
 const graceMs = 30;
@@ -21,20 +20,6 @@ const pauseMs = 200;
 /** The least time between two stretches of a follower that has caught up. It lets a busy ledger be followed cheaply. */
 const followGapMs = 400;
 const patienceMs = 10_000;
-
-/** A place in a ledger's history, as one number that sorts: the height, and then 32 bits of index. */
-type Place = bigint;
-
-const placeOf = ({ height, index }: { height: bigint; index: number }): Place => (height << 32n) + BigInt(index);
-const heightOf = (place: Place) => place >> 32n;
-const ascending = (a: bigint, b: bigint) => Number(a > b) - Number(a < b);
-
-/** A cursor's mark is the start of its block's leaf root. It ties the cursor to one history, and may be left out. */
-function parseCursor(cursor: string): [Place, mark: Uint8Array] {
-  const [, height, index = "0", mark = ""] = /^(\d{1,19})(?:\.(\d{1,9})(?:\.([0-9a-f]{16}))?)?$/.exec(cursor) ?? [];
-  if (height === undefined) throw invalid(`cursor ${quote(cursor)} is not HEIGHT.INDEX.MARK or HEIGHT.INDEX`);
-  return [placeOf({ height: BigInt(height), index: Number(index) }), Buffer.from(mark, "hex")];
-}
 
 /** What the validators said of the stretch that begins at one place. */
 interface Round {
@@ -117,8 +102,7 @@ export class History {
   }
 
   #foreign(why: string): CalltreeError {
-    const reason = `the cursor is from another ledger, or from before a restore: ${why}`;
-    return new CalltreeError("rejected", "foreign_cursor", reason, { ledger: this.asker.courier.ledger });
+    return foreignCursor(this.asker.courier.ledger, why);
   }
 
   #advance({ entries, ends, pruned, denials, unlike, behind }: Round): Statement[] {
@@ -170,18 +154,15 @@ export class History {
   }
 
   async #request(): Promise<HistoryRequest> {
-    const { courier, signer, signal } = this.asker;
-    const { trust, ledger } = courier;
-    const expiresMs = BigInt(Date.now() + permitLifeMs);
-    const terms = { version: limits.version, consortium: trust.consortium, ledger, signer: signer.name, expiresMs };
-    const permit = toBinary(PermitSchema, create(PermitSchema, { ...terms, method: "History" }));
+    const { trust, ledger } = this.asker.courier;
     return create(HistoryRequestSchema, {
-      permit: { permit, signature: await signedInTime(signatureOf(signer, digest("permit", permit)), signal) },
-      from: { height: heightOf(this.#place), index: Number(BigInt.asUintN(32, this.#place)) },
+      permit: await signPermit(this.asker, "History"),
+      from: positionOf(this.#place),
       epoch: trust.validators(ledger).epoch,
       waitMs: pageWaitMs,
       everyone: this.everyone,
       mark: this.#mark,
+      asParty: true,
     });
   }
 
@@ -229,6 +210,8 @@ export class History {
 
   #belongs({ leaf }: Statement): boolean {
     if (leaf.case !== "event" && (leaf.case !== "outcome" || leaf.value.repeated)) return false;
+    const parties = leaf.case === "event" ? leaf.value.parties : [];
+    if (parties.length > 0) return !this.everyone && parties.includes(this.asker.signer.name);
     return this.everyone || leaf.value.signers.includes(this.asker.signer.name);
   }
 }

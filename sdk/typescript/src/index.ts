@@ -1,10 +1,14 @@
 export { UnanchoredError } from "./anchor.js";
+export type { Bound, Change, Sheet } from "./books.js";
 export { type Call, type CallOptions, type CallRef, Client, type ClientOptions } from "./client.js";
-export type { HistoryOptions, WaitOptions } from "./client.js";
+export type { HistoryOptions, ListOptions, StatementOptions, WaitOptions } from "./client.js";
+export type { Moment } from "./cursor.js";
 export { Draft, type Terms } from "./draft.js";
 export { CalltreeError, type Kind, ProofError } from "./errors.js";
 export type { Json } from "./json.js";
+export type { Page } from "./listing.js";
 export type { Outcome, Segment } from "./outcome.js";
+export type { Value } from "./query.js";
 export { createSigner, loadSigner, type Signer } from "./signer.js";
 export type { ContractEvent, Statement } from "./statement.js";
 export { Trust } from "./trust.js";

@@ -11,6 +11,8 @@ export const signers = 16;
 /** One signature covers at most so many calls. */
 export const signedTogether = 64;
 export const argsBytes = 64 << 10;
+export const nameBytes = 64;
+export const listPageKeys = 10_000;
 export const keyBytes = 512;
 export const signedBytes = 80 << 10;
 export const deadlineMs = 10 * 60_000;

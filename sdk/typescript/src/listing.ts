@@ -1,17 +1,8 @@
 import { type Moment, momentAfter } from "./cursor.js";
 import { invalid, quote } from "./errors.js";
-import { decodeJson, type Json } from "./json.js";
+import { decodeJson } from "./json.js";
 import * as limits from "./limits.js";
-import { ask, type Asker } from "./query.js";
-
-/** A committed key as one block left it. */
-export interface Value {
-  /** ledger/contract/rest. */
-  key: string;
-  /** It is undefined if there is no such key. A balance is a bigint. */
-  value: Json | undefined;
-  at: Moment;
-}
+import { ask, type Asker, type Value } from "./query.js";
 
 /** One certified part of a listing. Each is read afresh, so pages have different heights. */
 export interface Page {
@@ -26,7 +17,8 @@ export interface Page {
 export async function readPage(asker: Asker, prefix: string, cursor = "", limit = Infinity): Promise<Page> {
   const { ledger } = asker.courier;
   const rest = prefix.slice(ledger.length + 1);
-  if (Buffer.byteLength(rest) > limits.nameBytes + 1 + limits.keyBytes) throw invalid(`prefix ${quote(prefix)} is longer than any key`);
+  if (Buffer.byteLength(rest) > limits.nameBytes + 1 + limits.keyBytes)
+    throw invalid(`prefix ${quote(prefix)} is longer than any key`);
   if (!/^[\w-]{0,1300}$/.test(cursor)) throw invalid(`${quote(cursor)} is not the cursor of a listing`);
   if (!(limit >= 1 && limit === Math.floor(limit))) throw invalid(`the limit of a listing is at least 1, not ${quote(limit)}`);
   const list = { prefix: rest, cursor: Buffer.from(cursor, "base64url"), limit: Math.min(limit, limits.listPageKeys) };

@@ -13,5 +13,8 @@ export async function signPermit({ courier, signer, signal }: Asker, method: str
   const expiresMs = BigInt(Date.now() + lifeMs);
   const terms = { version: limits.version, consortium: trust.consortium, ledger, signer: signer.name, expiresMs, method };
   const permit = toBinary(PermitSchema, create(PermitSchema, terms));
-  return create(SignedPermitSchema, { permit, signature: await signedInTime(signatureOf(signer, digest("permit", permit)), signal) });
+  return create(SignedPermitSchema, {
+    permit,
+    signature: await signedInTime(signatureOf(signer, digest("permit", permit)), signal),
+  });
 }

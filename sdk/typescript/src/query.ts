@@ -2,6 +2,7 @@ import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { aboutQuery, type Courier } from "./courier.js";
+import { type Moment, momentAfter } from "./cursor.js";
 import { digest } from "./digest.js";
 import { faultError, invalid, ProofError, quote } from "./errors.js";
 import { checkName } from "./format.js";
@@ -26,6 +27,8 @@ export interface Asker {
 interface Questions {
   keys?: string[];
   calls?: { submitter: string; id: string }[];
+  head?: string;
+  list?: { prefix: string; cursor: Uint8Array; limit: number };
 }
 
 /** Has a ledger order a query and certify its answer. While it is overloaded, it is asked again until the wait ends. */
@@ -69,12 +72,27 @@ export function checkKey(key: string): void {
   if (bytes > limits.keyBytes) throw invalid(`key ${quote(key)} has ${bytes} bytes, and the limit is ${limits.keyBytes}`);
 }
 
+/** Returns contract/rest of ledger/contract/rest. */
+export const withinLedger = (key: string) => key.slice(key.indexOf("/") + 1);
+
+/** A committed key as one block left it. */
+export interface Value {
+  /** ledger/contract/rest. */
+  key: string;
+  /** It is undefined if there is no such key. A balance is a bigint. */
+  value: Json | undefined;
+  at: Moment;
+}
+
 /** Reads some of one ledger's keys, few enough for one answer. */
-export async function readValues(asker: Asker, keys: string[]): Promise<(Json | undefined)[]> {
-  const { values } = await ask(asker, { keys: keys.map((key) => key.slice(key.indexOf("/") + 1)) });
-  return values.map(({ json, fault }) => {
-    if (fault) throw faultError(fault);
-    return json.length > 0 ? decodeJson(json) : undefined;
+export async function readValues(asker: Asker, keys: string[]): Promise<Value[]> {
+  const { values, statement } = await ask(asker, { keys: keys.map(withinLedger) });
+  const at = momentAfter(statement);
+  return keys.map((key, n) => {
+    const read = values[n];
+    if (!read) throw new ProofError("the ledger's answer does not fit the query");
+    if (read.fault) throw faultError(read.fault);
+    return { key, value: read.json.length > 0 ? decodeJson(read.json) : undefined, at };
   });
 }
 

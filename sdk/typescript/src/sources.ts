@@ -29,7 +29,9 @@ export class Pruned extends CalltreeError {
     readonly oldest: bigint,
     ledger: string,
   ) {
-    super("rejected", "pruned", `that part of the ledger is no longer kept; it now begins after height ${oldest - 1n}`, { ledger });
+    super("rejected", "pruned", `that part of the ledger is no longer kept; it now begins after height ${oldest - 1n}`, {
+      ledger,
+    });
   }
 }
 

@@ -102,6 +102,12 @@ export class Trust {
     return excerpt.proofs.map((proof) => new Statement(block, proof));
   }
 
+  /** Is `open` for the header of an excerpt's block, which needs no proofs. */
+  openHeader(ledger: string, excerpt: Excerpt): Header {
+    this.follow(ledger, excerpt.handovers);
+    return this.#open(ledger, excerpt).header;
+  }
+
   /** Is `open` for the answer to a request, which retired validators could forge if they had kept their keys. */
   openFresh(ledger: string, excerpt: Excerpt): Statement[] {
     const statements = this.open(ledger, excerpt);
