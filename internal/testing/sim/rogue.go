@@ -10,9 +10,12 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/mutator"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
+
+const paddedBytes = mutator.PaddedBytes
 
 // rogue is a ledger whose validators are all faulty. A real ledger runs inside it, so that most of what it says is
 // nearly right and gets past the first checks. Each batch that this ledger seals is rewritten before it is signed, and
@@ -21,7 +24,8 @@ import (
 // In the end every healthy ledger expels it and settles its trees, and it falls silent.
 type rogue struct {
 	*node
-	*mutator
+	*world
+	*mutator.Mutator
 	// Of batches.
 	mutatedPercent, trickPercent int
 	tricks                       []trick
@@ -32,7 +36,8 @@ type rogue struct {
 
 func newRogue(n *node) *rogue {
 	w := n.world
-	r := &rogue{node: n, mutator: newMutator(w), mutatedPercent: pick(w, 0, 3, 10, 40), trickPercent: pick(w, 0, 10, 40, 90)}
+	r := &rogue{node: n, world: w, mutatedPercent: pick(w, 0, 3, 10, 40), trickPercent: pick(w, 0, 10, 40, 90)}
+	r.Mutator = mutator.New(w.Rand, w.tally, func() []string { return []string{n.Name, pick(w, w.nodes...).Name} })
 	for _, each := range tricks {
 		if w.chance(50) {
 			r.tricks = append(r.tricks, each)
@@ -54,7 +59,7 @@ func (r *rogue) transcribe(l *link) {
 		batch := &ledgerpb.Batch{}
 		must(proto.Unmarshal(sealed.Bytes, batch))
 		if l.from == r.node {
-			r.remember(batch)
+			r.Remember(batch)
 			r.say(l, batch, sealed.Sequence)
 			continue
 		}
@@ -66,7 +71,7 @@ func (r *rogue) transcribe(l *link) {
 
 func (r *rogue) hear(batch *ledgerpb.Batch) {
 	w := r.node.world
-	r.remember(batch)
+	r.Remember(batch)
 	for _, call := range batch.Calls {
 		w.learnTree(call)
 		r.heard = append(r.heard, call)
@@ -84,7 +89,7 @@ func (r *rogue) say(l *link, batch *ledgerpb.Batch, copied uint64) {
 	}
 	mutated := w.chance(r.mutatedPercent)
 	for more := mutated; more; more = w.chance(40) {
-		r.mutate(batch)
+		r.Mutate(batch)
 	}
 	w.noteLies(l, batch)
 	encoded := testbed.Encode(batch)
@@ -117,7 +122,7 @@ func (r *rogue) speakUnasked() {
 		r.playTrick(pick(w, r.heard...))
 	default:
 		for range 1 + w.IntN(6) {
-			r.mutate(batch)
+			r.Mutate(batch)
 		}
 		r.send(to, batch)
 	}
@@ -138,7 +143,7 @@ func (r *rogue) certifyAnything(l *link) {
 	if w.chance(3) {
 		header.StateDigest = make([]byte, paddedBytes)
 	}
-	if r.mutate(pick[proto.Message](w, header, header, delivery)); header.Next != nil {
+	if r.Mutate(pick[proto.Message](w, header, header, delivery)); header.Next != nil {
 		delivery.Handovers = []*wire.Certificate{testbed.Certify(l.trusted(), testbed.Quorum, testbed.Encode(header))}
 	}
 	if w.chance(70) {

@@ -94,7 +94,7 @@ func (r *rogue) callUnderAnotherTree(call *ledgerpb.Call) {
 	if r.chance(50) {
 		call.Tree.DryRun = !call.Tree.DryRun
 	} else {
-		r.mutate(call.Tree)
+		r.Mutate(call.Tree)
 	}
 	r.callOnTheSide(call)
 }

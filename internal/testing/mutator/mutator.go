@@ -1,29 +1,47 @@
-package sim
+// Package mutator changes messages by reflection alone, so it covers the fields that are added to a protocol later.
+package mutator
 
 import (
 	"bytes"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// paddedBytes is larger than any field may be, and than all that healthy ledgers say to each other in one block.
-const paddedBytes = 600 << 10
+// PaddedBytes is larger than any field may be, and than all that healthy ledgers say to each other in one block.
+const PaddedBytes = 600 << 10
 
-// mutator changes messages by reflection alone, so it covers the fields that are added to the protocol later.
-type mutator struct {
-	*world
+const (
+	dayMs  = 24 * 3600_000
+	yearMs = 365 * dayMs
+)
+
+// Mutator draws its changes from one source of random numbers.
+type Mutator struct {
+	random *rand.Rand
+	// tally counts the changes to each field.
+	tally map[string]int
+	// names returns some that mean something to the receiver.
+	names func() []string
 	// The values that it has seen, by field and by type. A secret that is used in the wrong place does more harm than
 	// a random number.
 	byField map[protoreflect.FieldDescriptor][]protoreflect.Value
 	byType  map[any][]protoreflect.Value
 }
 
-func newMutator(w *world) *mutator {
-	return &mutator{w, map[protoreflect.FieldDescriptor][]protoreflect.Value{}, map[any][]protoreflect.Value{}}
+// New returns a Mutator that has seen nothing.
+func New(random *rand.Rand, tally map[string]int, names func() []string) *Mutator {
+	return &Mutator{random, tally, names, map[protoreflect.FieldDescriptor][]protoreflect.Value{}, map[any][]protoreflect.Value{}}
 }
+
+func (m *Mutator) chance(percent int) bool { return m.random.IntN(100) < percent }
+
+func (m *Mutator) around(most int64) int64 { return m.random.Int64N(2*most+1) - most }
+
+func pick[T any](m *Mutator, choices ...T) T { return choices[m.random.IntN(len(choices))] }
 
 func typeOf(field protoreflect.FieldDescriptor) any {
 	if field.Message() != nil {
@@ -64,7 +82,8 @@ func slots(message protoreflect.Message) (all []slot) {
 	return all
 }
 
-func (m *mutator) remember(message proto.Message) {
+// Remember keeps the values in a message, for use in others.
+func (m *Mutator) Remember(message proto.Message) {
 	for _, s := range slots(proto.Clone(message).ProtoReflect()) {
 		values := s.values()
 		m.byField[s.field] = append(m.byField[s.field], values...)
@@ -73,17 +92,20 @@ func (m *mutator) remember(message proto.Message) {
 }
 
 // recall returns a value that has been seen, and most often a recent one.
-func (m *mutator) recall(field protoreflect.FieldDescriptor, seen []protoreflect.Value) protoreflect.Value {
-	value := seen[len(seen)-1-m.IntN(min(len(seen), pick(m.world, 2, 8, len(seen))))]
+func (m *Mutator) recall(field protoreflect.FieldDescriptor, seen []protoreflect.Value) protoreflect.Value {
+	value := seen[len(seen)-1-m.random.IntN(min(len(seen), pick(m, 2, 8, len(seen))))]
 	if field.Message() != nil {
 		return protoreflect.ValueOfMessage(proto.Clone(value.Message().Interface()).ProtoReflect())
 	}
 	return value
 }
 
-// mutate changes one field, at any depth.
-func (m *mutator) mutate(message proto.Message) {
-	s := pick(m.world, slots(message.ProtoReflect())...)
+// Mutate changes one field, at any depth.
+func (m *Mutator) Mutate(message proto.Message) {
+	m.change(pick(m, slots(message.ProtoReflect())...))
+}
+
+func (m *Mutator) change(s slot) {
 	m.tally["mutated "+string(s.field.FullName())]++
 	switch {
 	case s.field.IsList():
@@ -96,23 +118,23 @@ func (m *mutator) mutate(message proto.Message) {
 }
 
 // mutateList adds, drops, repeats, moves or changes an element. In a batch, the elements are the protocol's messages.
-func (m *mutator) mutateList(field protoreflect.FieldDescriptor, list protoreflect.List) {
+func (m *Mutator) mutateList(field protoreflect.FieldDescriptor, list protoreflect.List) {
 	const add, drop, repeat, swap, change = 0, 1, 2, 3, 4
 	last := list.Len() - 1
 	if last < 0 {
 		list.Append(m.vary(field, list.NewElement()))
 		return
 	}
-	chosen := m.IntN(last + 1)
+	chosen := m.random.IntN(last + 1)
 	element := m.recall(field, []protoreflect.Value{list.Get(chosen)})
-	switch pick(m.world, add, drop, drop, repeat, swap, change) {
+	switch pick(m, add, drop, drop, repeat, swap, change) {
 	case add:
 		list.Append(m.vary(field, list.NewElement()))
 	case drop:
 		list.Set(chosen, list.Get(last))
 		list.Truncate(last)
 	case repeat:
-		for range pick(m.world, 1, 1, 1, 2, 20) {
+		for range pick(m, 1, 1, 1, 2, 20) {
 			list.Append(m.recall(field, []protoreflect.Value{element}))
 		}
 	case swap:
@@ -124,8 +146,8 @@ func (m *mutator) mutateList(field protoreflect.FieldDescriptor, list protorefle
 }
 
 // vary returns another value for a field: one that has been seen, one near the old one, or an extreme.
-func (m *mutator) vary(field protoreflect.FieldDescriptor, old protoreflect.Value) protoreflect.Value {
-	if seen := pick(m.world, m.byField[field], m.byField[field], m.byType[typeOf(field)], nil, nil); len(seen) > 0 {
+func (m *Mutator) vary(field protoreflect.FieldDescriptor, old protoreflect.Value) protoreflect.Value {
+	if seen := pick(m, m.byField[field], m.byField[field], m.byType[typeOf(field)], nil, nil); len(seen) > 0 {
 		return m.recall(field, seen)
 	}
 	switch value := old.Interface().(type) {
@@ -138,20 +160,20 @@ func (m *mutator) vary(field protoreflect.FieldDescriptor, old protoreflect.Valu
 	case []byte:
 		return protoreflect.ValueOf(m.varyBytes(value))
 	case protoreflect.EnumNumber:
-		return protoreflect.ValueOf(varyNumber(m.world, value))
+		return protoreflect.ValueOf(varyNumber(m, value))
 	case int32:
-		return protoreflect.ValueOf(varyNumber(m.world, value))
+		return protoreflect.ValueOf(varyNumber(m, value))
 	case uint32:
-		return protoreflect.ValueOf(varyNumber(m.world, value))
+		return protoreflect.ValueOf(varyNumber(m, value))
 	case int64:
-		return protoreflect.ValueOf(varyNumber(m.world, value))
+		return protoreflect.ValueOf(varyNumber(m, value))
 	default:
-		return protoreflect.ValueOf(varyNumber(m.world, old.Uint()))
+		return protoreflect.ValueOf(varyNumber(m, old.Uint()))
 	}
 }
 
 // invent fills most fields of an empty message.
-func (m *mutator) invent(message protoreflect.Message) protoreflect.Message {
+func (m *Mutator) invent(message protoreflect.Message) protoreflect.Message {
 	for _, s := range slots(message) {
 		switch seen := m.byField[s.field]; {
 		case m.chance(10):
@@ -166,22 +188,22 @@ func (m *mutator) invent(message protoreflect.Message) protoreflect.Message {
 	return message
 }
 
-func varyNumber[N ~int32 | ~uint32 | ~int64 | ~uint64](w *world, old N) N {
-	if w.chance(60) {
-		return old + N(pick(w, -1, 1, w.between(-3000, 3000), w.between(-20_000, 20_000), dayMs, yearMs))
+func varyNumber[N ~int32 | ~uint32 | ~int64 | ~uint64](m *Mutator, old N) N {
+	if m.chance(60) {
+		return old + N(pick(m, -1, 1, m.around(3000), m.around(20_000), dayMs, yearMs))
 	}
-	return N(pick(w, 0, 1, 2, 64, -1, math.MaxInt32, math.MinInt32, math.MaxInt64, math.MinInt64, w.Int64()))
+	return N(pick(m, 0, 1, 2, 64, -1, math.MaxInt32, math.MinInt32, math.MaxInt64, math.MinInt64, m.random.Int64()))
 }
 
-func (m *mutator) varyBytes(old []byte) []byte {
-	if m.IntN(200) == 0 {
-		return append(slices.Clone(old), bytes.Repeat([]byte(" "), paddedBytes)...)
+func (m *Mutator) varyBytes(old []byte) []byte {
+	if m.random.IntN(200) == 0 {
+		return append(slices.Clone(old), bytes.Repeat([]byte(" "), PaddedBytes)...)
 	}
 	changed := slices.Clone(old)
 	if len(old) > 0 {
-		changed[m.IntN(len(old))] ^= pick[byte](m.world, 1, 2, 0xff)
+		changed[m.random.IntN(len(old))] ^= pick[byte](m, 1, 2, 0xff)
 	}
-	return pick(m.world, changed, changed, old[:len(old)/2], slices.Concat(old, old),
+	return pick(m, changed, changed, old[:len(old)/2], slices.Concat(old, old),
 		slices.Concat(old, []byte{0}), slices.Concat(old, []byte{1}),
-		[]byte(pick(m.world, "{}", "null", `{"`, `{"a":1},{"b":2}`, `{"a":{}`, m.rogue.Name, pick(m.world, m.nodes...).Name)))
+		[]byte(pick(m, append([]string{"{}", "null", `{"`, `{"a":1},{"b":2}`, `{"a":{}`}, m.names()...)...)))
 }
