@@ -13,7 +13,8 @@ import (
 )
 
 // errand is a client's request that is not in a block yet. A real client would send it again after a while. This one does
-// so only if the validator that took it stops, so the validators alone must get it past every other fault.
+// so only if the validator that took it stops or loses its seat, either of which ends a client's session. So the validators
+// alone must get it past every other fault.
 type errand struct {
 	pool.Request
 	since  time.Duration
@@ -46,7 +47,7 @@ func (g *group) submit(e *errand) {
 	for !m.honest() {
 		m = pick(g.Fleet, g.seated()...)
 	}
-	if r := m.replica; r != nil && m.pauses == 0 && r.driver.CaughtUp() && r.driver.Seat() >= 0 {
+	if r := m.replica; r != nil && r.admits(e) {
 		r.threads.start(func() {
 			if r.driver.Submit([]pool.Request{e.Request}, true)[0] {
 				e.holder = r
@@ -55,9 +56,15 @@ func (g *group) submit(e *errand) {
 	}
 }
 
+// admits stands for the API, which judges the approvals of a decree by the validators that it knows.
+func (r *replica) admits(e *errand) bool {
+	return r.pauses == 0 && r.driver.CaughtUp() && r.driver.Seat() >= 0 &&
+		(e.Kind != pool.Decree || r.driver.View().Validators.Epoch == r.tip().View.Validators.Epoch)
+}
+
 func (g *group) resubmit() {
 	for _, e := range g.requests {
-		if e.holder == nil || !e.holder.running() {
+		if e.holder == nil || !e.holder.running() || e.holder.driver.Seat() < 0 {
 			g.submit(e)
 		}
 	}

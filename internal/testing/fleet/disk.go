@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"cmp"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -9,13 +11,20 @@ import (
 type disk struct {
 	files      *vfs.MemFS
 	checkpoint uint64
-	// archivedAfter is the height after which the archive has every certificate.
-	archivedAfter uint64
-	// restoredMs is when it was restored from a backup, until the other ledgers confirm that.
+	// The archive has the certificates after one height and through another.
+	archivedAfter, archivedThrough uint64
+	// restoredMs is when it was restored from a backup, until the other ledgers confirm that. firstNew is the first height
+	// that the backup lacked, or zero before the first start.
 	restoredMs int64
+	firstNew   uint64
 }
 
 func newDisk() *disk { return &disk{files: vfs.NewCrashableMem()} }
+
+func (d *disk) fixFirstNew(height uint64) (uint64, error) {
+	d.firstNew = cmp.Or(d.firstNew, height)
+	return d.firstNew, nil
+}
 
 // synced returns what a power cut would leave.
 func (d *disk) synced() *disk {

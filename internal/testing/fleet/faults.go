@@ -45,6 +45,9 @@ func (m *machine) cutPower(lasts time.Duration) {
 	m.Tally["power cuts"]++
 	m.kill(false)
 	m.disk = m.disk.synced()
+	if d := m.disk; d.archivedThrough > d.checkpoint { // The archive is synced only with a checkpoint.
+		d.archivedThrough -= m.Uint64N(d.archivedThrough - d.checkpoint + 1)
+	}
 	m.After(m.upTo(lasts), m.boot)
 }
 
@@ -104,7 +107,7 @@ func (g *group) mayFail(member *wire.Validator) bool {
 func (g *group) restore(lasts time.Duration) {
 	for _, m := range g.seated() {
 		m.cutPower(lasts)
-		m.disk.restoredMs = m.clock().UnixMilli()
+		m.disk.restoredMs, m.disk.firstNew = m.clock().UnixMilli(), 0
 	}
 }
 

@@ -164,7 +164,7 @@ func (g *group) record(height uint64, payload []byte, decoded *ledger.Block) {
 	if height < uint64(len(g.chain)) {
 		return
 	}
-	result := g.Execute(g.name, payload, decoded)
+	result := g.Execute(g.name, payload, ledger.Decode(testbed.Consortium, g.name, payload, g.Keys))
 	g.chain = append(g.chain, &block{Result: result, at: g.Now()})
 	g.tell("%s orders block %d: %d readings, %d calls, %d deliveries, skipped %t",
 		g.name, height, len(decoded.Readings), len(decoded.Calls), len(decoded.Deliveries), result.Skipped)

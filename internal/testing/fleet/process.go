@@ -70,7 +70,7 @@ func (m *machine) replicate() {
 			return nil
 		})
 		if err := context.Cause(ctx); !driver.Behind(err) {
-			m.violate(Running, "%s stopped: %v", m.member.Name, err)
+			m.Violate(Running, "%s stopped: %v", m.member.Name, err)
 		}
 		m.fetch(max(r.driver.View().Height, 1))
 	}

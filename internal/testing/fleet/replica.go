@@ -39,8 +39,6 @@ type replica struct {
 	// beforeSync is a fault that waits for the next sync of the log.
 	beforeSync func()
 	term
-	// deposed counts the honest leaders that it has seen replaced for no fault.
-	deposed int
 }
 
 // term is what a replica has seen of its leader.
@@ -64,7 +62,8 @@ func (m *machine) newReplica(ctx context.Context, stop context.CancelCauseFunc) 
 			Archived: r.archived, Validators: m.process.directory.Validators, RoundTrip: m.RoundTrip, Clock: m.clock,
 			LeastGap: m.leastGap, RestoredMs: m.disk.restoredMs, Log: log,
 		},
-		NewEngine: r.newEngine, Order: order.Config{Network: orderNetwork{m}, Log: log},
+		FixFirstNew: m.disk.fixFirstNew,
+		NewEngine:   r.newEngine, Order: order.Config{Network: orderNetwork{m}, Log: log},
 	}))
 	return r
 }
@@ -177,16 +176,16 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, _ time.Time) (*dr
 // Publish implements driver.Host.
 func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate) error {
 	if r.certified++; block.View.Height != r.certified {
-		r.violate(Certified, "%s published block %d in place of %d", r.member.Name, block.View.Height, r.certified)
+		r.Violate(Certified, "%s published block %d in place of %d", r.member.Name, block.View.Height, r.certified)
 	}
-	r.published = r.certified
+	r.published, r.disk.archivedThrough = r.certified, max(r.disk.archivedThrough, r.certified)
 	r.checkCertificate(r.certified, certificate)
 	return nil
 }
 
 func (r *replica) archived(from uint64, count int) (certificates []*wire.Certificate) {
 	r.threads.work(syncUnits)
-	for height := from; from > r.disk.archivedAfter && height <= r.certified && len(certificates) < count; height++ {
+	for height := from; from > r.disk.archivedAfter && height <= r.disk.archivedThrough && len(certificates) < count; height++ {
 		certificates = append(certificates, r.chain[height].certificate)
 	}
 	return certificates
@@ -200,9 +199,9 @@ type checkpoint struct {
 
 func (c checkpoint) Save() (driver.Retention, error) {
 	if c.height > c.certified {
-		c.violate(Certified, "%s saves block %d, which it has not published", c.member.Name, c.height)
+		c.Violate(Certified, "%s saves block %d, which it has not published", c.member.Name, c.height)
 	}
-	c.threads.work(20 * syncUnits)
+	c.threads.work(4 * syncUnits)
 	c.disk.checkpoint, c.saved = c.height, append(c.saved, c.height)
 	return driver.Retention{Offered: c.saved[max(len(c.saved)-c.keptCheckpoints, 0)]}, nil
 }

@@ -3,7 +3,6 @@ package fleet
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sort"
@@ -55,16 +54,12 @@ func (f *Fleet) overdue(since time.Duration) bool {
 	const (
 		// Two leaders in a row may each censor for as long as they can, and so may the two of another ledger.
 		lyingSteps = 30
-		// A newcomer that leads at once has no links to the other ledgers yet, so the slow path carries its batches.
-		rotatingSteps = 4
 		// A validator may wait out the longest timeout twice, and give up on an epoch and then on a snapshot.
 		recovery = 20 * time.Second
 	)
 	allowed := f.Usual()
 	if !f.Calm() {
 		allowed *= lyingSteps
-	} else if slices.ContainsFunc(f.groups, (*group).rotates) {
-		allowed *= rotatingSteps
 	}
 	if f.calmAt != 0 {
 		since, allowed = max(since, f.calmAt), max(allowed, recovery)
@@ -72,13 +67,9 @@ func (f *Fleet) overdue(since time.Duration) bool {
 	return f.Now() > max(since, f.Usual())+allowed
 }
 
-func (f *Fleet) violate(rule Rule, format string, args ...any) {
-	f.Violate(rule, "%s\n%v", fmt.Sprintf(format, args...), f)
-}
-
 func (r *replica) checkHeader(result *ledger.Result) {
 	if height := result.View.Height; !bytes.Equal(result.HeaderBytes, r.chain[height].HeaderBytes) {
-		r.violate(OneHeader, "%s has another header for block %d", r.member.Name, height)
+		r.Violate(OneHeader, "%s has another header for block %d", r.member.Name, height)
 	}
 }
 
@@ -86,7 +77,7 @@ func (r *replica) checkCertificate(height uint64, certificate *wire.Certificate)
 	b := r.chain[height]
 	claim := certify.Claim{Set: r.sets[b.Header.Epoch], Certificate: certificate}
 	if !bytes.Equal(certificate.GetHeader(), b.HeaderBytes) || !r.Keys.Certificates([]certify.Claim{claim})[0] {
-		r.violate(Certified, "%s published block %d with a false certificate", r.member.Name, height)
+		r.Violate(Certified, "%s published block %d with a false certificate", r.member.Name, height)
 	}
 	if b.certificate != nil {
 		return
@@ -94,8 +85,9 @@ func (r *replica) checkCertificate(height uint64, certificate *wire.Certificate)
 	b.certificate = certificate
 	for _, seat := range certify.Seats(certificate.Signers) {
 		signer := r.find(claim.Set.Validators[seat])
-		if restoredMs := signer.disk.restoredMs; signer.honest() && restoredMs != 0 && b.View.TimeMs >= restoredMs {
-			r.violate(Restored, "%s has signed block %d", signer.member.Name, height)
+		d := signer.disk
+		if signer.honest() && d.restoredMs != 0 && (b.View.TimeMs >= d.restoredMs || d.firstNew != 0 && height >= d.firstNew) {
+			r.Violate(Restored, "%s has signed block %d", signer.member.Name, height)
 		}
 	}
 }
@@ -112,13 +104,13 @@ func (m *machine) checkForm(message mesh.Message) {
 		wellFormed = blockpath.Decode(message.Channel, message.Bytes) != nil
 	}
 	if !wellFormed {
-		m.violate(Genuine, "%s sent a message on channel %d that cannot be decoded", m.member.Name, message.Channel)
+		m.Violate(Genuine, "%s sent a message on channel %d that cannot be decoded", m.member.Name, message.Channel)
 	}
 }
 
 func (g *group) checkForgery(block *ledger.Block) {
 	if g.Tally["forged blocks"]++; g.honest[block.Hash] {
-		g.violate(Genuine, "an honest leader of %s has proposed a forgery", g.name)
+		g.Violate(Genuine, "an honest leader of %s has proposed a forgery", g.name)
 	}
 }
 
@@ -126,17 +118,17 @@ func (g *group) checkForgery(block *ledger.Block) {
 func (g *group) checkBlock(block *ledger.Block, result *ledger.Result) {
 	behind := g.wall().Sub(time.UnixMilli(result.View.TimeMs))
 	if behind < -g.skew || g.Calm() && result.Started > 0 && behind > g.Usual()+g.skew {
-		g.violate(TrueTime, "block %d of %s is %v behind the true time", result.View.Height, g.name, behind)
+		g.Violate(TrueTime, "block %d of %s is %v behind the true time", result.View.Height, g.name, behind)
 	}
 	if g.honest[block.Hash] && slices.ContainsFunc(block.Deliveries, g.hasFalseHandover) {
-		g.violate(Genuine, "an honest leader of %s has proposed a false handover", g.name)
+		g.Violate(Genuine, "an honest leader of %s has proposed a false handover", g.name)
 	}
 	if g.calmAt != 0 || g.rotates() || !result.Skipped || len(block.Readings) == 0 || !g.honest[block.Hash] {
 		return
 	}
 	// A new leader does not know the readings in the blocks that a liar has left under way.
 	if g.wasted++; g.wasted > limits.Faulty || !g.lied {
-		g.violate(TrueTime, "the honest leader of %s has too few good readings in block %d", g.name, result.View.Height)
+		g.Violate(TrueTime, "the honest leader of %s has too few good readings in block %d", g.name, result.View.Height)
 	}
 }
 
@@ -150,20 +142,24 @@ func (f *Fleet) hasFalseHandover(delivery *wire.Delivery) bool {
 	})
 }
 
-// checkDeposed allows for two things in a ledger with liars. An election may pass over a seat, which then has made no block.
-// And one honest validator's wish, left over from a liar's term, is enough for two liars to replace one more leader.
+// checkDeposed allows an election to pass over a seat, which then has made no block.
 func (r *replica) checkDeposed(seat int) {
-	if !r.honest() {
+	view := r.driver.View()
+	if !r.honest() || !r.driver.CaughtUp() || r.driver.Seat() < 0 {
 		return
 	}
 	r.Tally["changes of leader"]++
-	leader := r.find(r.driver.View().Validators.Validators[seat])
-	if r.calmAt != 0 || r.rotates() || !leader.honest() || r.lied && r.driver.View().Height == r.ledFrom {
-		return
+	leader := r.find(view.Validators.Validators[seat])
+	if r.calmAt == 0 && leader.honest() && (view.Height > r.ledFrom || r.Calm()) && !r.endsWithEpoch(seat) {
+		r.Violate(Tenure, "%s no longer follows %s", r.member.Name, leader.member.Name)
 	}
-	if r.deposed++; r.deposed > 1 || !r.lied {
-		r.violate(Tenure, "%s no longer follows %s", r.member.Name, leader.member.Name)
-	}
+}
+
+// endsWithEpoch reports whether a handover explains the end of a term. Either the leader's own seat has changed hands, or
+// two liars have left the ledger without a quorum while its newcomer abstained, as every validator does after it starts.
+func (r *replica) endsWithEpoch(seat int) bool {
+	then, now := r.chain[r.ledFrom].View.Validators, r.tip().View.Validators
+	return then.Validators[seat].Name != now.Validators[seat].Name || then.Epoch != now.Epoch && len(r.faulty) == limits.Faulty
 }
 
 // checkOffence allows a new leader the blocks that may be its predecessor's, and then the second liar's doubled debt.
@@ -173,7 +169,7 @@ func (r *replica) checkOffence(block *ledger.Block) {
 		if r.offences++; r.offences == 1 {
 			r.offendedAt = r.Now()
 		} else if r.offences > blocks && (block.Forged || r.Now() > r.offendedAt+lasting) {
-			r.violate(Ousted, "%s still follows %s", r.member.Name, leader.member.Name)
+			r.Violate(Ousted, "%s still follows %s", r.member.Name, leader.member.Name)
 		}
 	}
 }
@@ -184,10 +180,10 @@ func (g *group) rotates() bool { return len(g.sets) > 1 || g.tip().View.Rotation
 func (g *group) checkProgress() {
 	view := g.tip().View
 	if len(g.requests) > 0 && g.overdue(g.requests[0].since) {
-		g.violate(Ordered, "a request has waited for a block of %s since %v", g.name, g.requests[0].since)
+		g.Violate(Ordered, "a request has waited for a block of %s since %v", g.name, g.requests[0].since)
 	}
 	if at := g.Now() - g.wall().Sub(time.UnixMilli(view.TimeMs)); g.overdue(max(at, 0) + heartbeat + g.skew) {
-		g.violate(TrueTime, "the time of %s has stood since %v", g.name, at)
+		g.Violate(TrueTime, "the time of %s has stood since %v", g.name, at)
 	}
 	g.checkEffects(g.lastOverdue(0), g.lastOverdue(joining), g.lastOverdue(2*heartbeat))
 }
@@ -204,14 +200,14 @@ func (g *group) checkEffects(old, joined, oldest *block) {
 	view := g.tip().View
 	for _, m := range g.seated() {
 		if m.honest() && m.published < old.View.Height {
-			g.violate(InStep, "%s lacks the certificate of block %d, from %v", m.member.Name, old.View.Height, old.at)
+			g.Violate(InStep, "%s lacks the certificate of block %d, from %v", m.member.Name, old.View.Height, old.at)
 		}
 	}
 	if len(view.Handovers) < int(old.View.Validators.Epoch) {
-		g.violate(Seated, "the handover of %s from %v is not sealed", g.name, old.at)
+		g.Violate(Seated, "the handover of %s from %v is not sealed", g.name, old.at)
 	}
 	if joined.View.Rotation != nil && view.Validators.Epoch == joined.View.Validators.Epoch {
-		g.violate(Seated, "the newcomer of %s has waited since %v", g.name, joined.at)
+		g.Violate(Seated, "the newcomer of %s has waited since %v", g.name, joined.at)
 	}
 	for _, other := range g.groups {
 		if other == g {
@@ -219,10 +215,10 @@ func (g *group) checkEffects(old, joined, oldest *block) {
 		}
 		got := other.tip().View.Peers[g.name]
 		if g.urgent(other, got.Received, old.View.Height) || got.Received < oldest.View.Peers[other.name].Sent {
-			g.violate(Carried, "%s lacks batch %d of %s, which was made by %v", other.name, got.Received+1, g.name, old.at)
+			g.Violate(Carried, "%s lacks batch %d of %s, which was made by %v", other.name, got.Received+1, g.name, old.at)
 		}
 		if epoch := len(oldest.View.Handovers); got.Validators.Epoch < uint64(epoch) {
-			g.violate(Carried, "%s has not heard of epoch %d of %s, from %v", other.name, epoch, g.name, oldest.at)
+			g.Violate(Carried, "%s has not heard of epoch %d of %s, from %v", other.name, epoch, g.name, oldest.at)
 		}
 	}
 }
@@ -275,7 +271,7 @@ func (d diary) Handle(_ context.Context, record slog.Record) error {
 			d.tell("%s complains of seat %d: %s", d.member.Name, d.leader, said)
 		case "from":
 			if d.Tally["shunnings"]++; d.find(&wire.Validator{Name: said}).honest() {
-				d.violate(Genuine, "%s shuns %s: %v", d.member.Name, said, record)
+				d.Violate(Genuine, "%s shuns %s: %v", d.member.Name, said, record)
 			}
 		}
 		return true

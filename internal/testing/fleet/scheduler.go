@@ -155,7 +155,7 @@ func (t *timer) Reset(delay time.Duration) (wasSet bool) {
 	if t.spins++; delay > 0 {
 		t.spins = 0
 	} else if t.spins > spinLimit {
-		t.violate(Running, "a timer of %s spins", t.member.Name)
+		t.Violate(Running, "a timer of %s spins", t.member.Name)
 	}
 	wasSet, t.set, t.dueAt = t.set, true, t.Agenda.Now()+max(delay, 0)
 	if !t.listed || t.dueAt < t.lookAt {

@@ -130,6 +130,9 @@ func (w *world) after(delayMs int64, do func()) { w.agenda.After(milliseconds(de
 func (w *world) violate(promise Promise, format string, args ...any) {
 	if w.violation == nil {
 		w.violation = &ViolationError{Promise: promise, AtMs: w.nowMs - testbed.StartMs, Detail: fmt.Sprintf(format, args...)}
+		if w.fleet != nil {
+			w.violation.Detail += "\n" + w.fleet.String()
+		}
 	}
 }
 

@@ -108,7 +108,7 @@ func (n *node) submitDecree() {
 
 // excuseStalls leaves the timing of a fleet that is not calm to the fleet's own rules.
 func (w *world) excuseStalls() {
-	if w.fleet != nil && (!w.fleet.Calm() || w.tally["newcomers"] > 0) {
+	if w.fleet != nil && !w.fleet.Calm() {
 		for _, n := range w.nodes {
 			n.stalledUntilMs = w.nowMs
 		}

@@ -52,6 +52,7 @@ const (
 	withholding = "it withholds certificates"
 	resigning   = "it is much slower than its followers"
 	unlinked    = "its link has broken"
+	replaced    = "its seat has gone to a newcomer"
 )
 
 type judge struct {
@@ -144,6 +145,9 @@ func (m *Machine) review(b Block, in inputs) {
 		slow = max(slow, lull-m.lull())
 	}
 	switch {
+	case b.Result.Header.GetNext() != nil && keyOf(m.view.Previous, m.leader) != keyOf(m.view.Validators, m.leader):
+		// Other ledgers link to a newcomer only once they have heard of it, so its streams would all take the slow path.
+		m.complain(replaced)
 	case m.leads():
 		others := max(m.now.Sub(b.Seen)-lag, 0)
 		m.charge(lag-leastPatience/4-m.Stretch()-others, resigning)

@@ -274,12 +274,17 @@ func TestARotationOnEitherSideCostsLittleTime(t *testing.T) {
 	w := newWorld(t)
 	for seat := range limits.Seats {
 		for _, l := range []*toy{w.cash, w.fx} {
-			l.rotate(seat)
+			l.rotate(limits.Seats - 1 - seat)
 			w.cross(2 * crossing)
 		}
+		if seat < limits.Seats-1 { // The leader's seat is the last.
+			w.wantNoComplaint()
+		}
 	}
-	w.settle()
-	w.wantNoComplaint()
+	// Other ledgers have no links to a newcomer yet, so it does not inherit the lead.
+	if w.settle(); w.cash.changes != 1 || w.fx.changes != 1 {
+		t.Fatalf("the leaders changed %d and %d times, want once each\n%s", w.cash.changes, w.fx.changes, &w.log)
+	}
 }
 
 // rollBack returns a function that puts a ledger back to where it is now.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"harbourline.example/calltree/internal/protocol/limits"
 )
@@ -15,8 +14,6 @@ import (
 // up, as happens when most of a ledger restarts.
 type election struct {
 	term, wish uint64
-	// calledAt is when the replica last nudged everyone.
-	calledAt time.Duration
 }
 
 // Leader returns the seat that leads, as far as this replica knows.
@@ -41,11 +38,11 @@ func (r *Replica) wishForNextLeader() {
 	r.elect()
 }
 
-// stepsToLiveSeat returns how far after the leader the next seat is that is not silent. It passes over at
+// stepsToLiveSeat returns how far after the leader the next seat is that is not absent. It passes over at
 // most two, so that two liars cannot hand the lead back and forth.
 func (r *Replica) stepsToLiveSeat() int {
 	for steps := 1; steps <= limits.Faulty; steps++ {
-		if !r.isSilent((r.Leader() + steps) % limits.Seats) {
+		if !r.isAbsent((r.Leader() + steps) % limits.Seats) {
 			return steps
 		}
 	}
@@ -54,15 +51,21 @@ func (r *Replica) stepsToLiveSeat() int {
 
 // isSilent reports whether a seat has said nothing since it was last nudged. Followers do not otherwise hear each other.
 func (r *Replica) isSilent(seat int) bool {
-	heard := r.peers[seat].heard
-	return seat != r.seat && (heard == 0 || heard < r.calledAt)
+	return seat != r.seat && (r.peers[seat].heard == 0 || r.peers[seat].calledAt != 0)
+}
+
+// isAbsent reports whether a silent seat has had time to answer. A wish to pass over one that is alive would outlast the
+// election, and two liars could then join it whenever they liked, to replace that seat while it led.
+func (r *Replica) isAbsent(seat int) bool {
+	calledAt := r.peers[seat].calledAt
+	return seat != r.seat && calledAt != 0 && r.now-calledAt >= r.usualTimeout()/3
 }
 
 func (r *Replica) hear(seat int, m *Message) {
 	p := &r.peers[seat]
 	p.epoch, p.wish, p.abstaining = m.Epoch, m.Wish, m.Abstaining
 	if !m.Abstaining {
-		p.heard = r.now
+		p.heard, p.calledAt = r.now, 0
 	}
 	if seat == r.Leader() {
 		r.headStart = 0

@@ -92,8 +92,8 @@ type Replica struct {
 type peer struct {
 	epoch, wish uint64
 	abstaining  bool
-	// heard is when it last spoke without abstaining.
-	heard time.Duration
+	// heard is when it last spoke without abstaining, and calledAt when it was first nudged since, or 0.
+	heard, calledAt time.Duration
 	// copyUntil is how long it is sent the votes that would otherwise go only to the leader.
 	copyUntil time.Duration
 	// restUntil is when it may next be sent blocks that it asks for.

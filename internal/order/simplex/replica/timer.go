@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -124,7 +125,9 @@ func (r *Replica) watch() {
 }
 
 func (r *Replica) nudgeEveryone() {
-	r.calledAt = r.now
+	for seat := range r.keys {
+		r.peers[seat].calledAt = cmp.Or(r.peers[seat].calledAt, r.now)
+	}
 	r.broadcast(r.nudge())
 }
 
