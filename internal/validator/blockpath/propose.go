@@ -184,14 +184,17 @@ func (m *Machine) Propose(now time.Time) []byte {
 	return made.payload
 }
 
-// settle matches an executed block with its proposal, and notes when the next one is needed.
+// settle matches an executed block with its proposal, and notes when the next one is needed. A proposal is lost if a later one
+// has passed it, or if a block that was seen after it has taken its place. An older block that matches none proves nothing: it
+// is an earlier leader's, or its inputs have been offered again already.
 func (m *Machine) settle(b Block, in inputs) {
 	p, lost := &m.proposer, b.Result.Skipped
-	if len(p.proposals) > 0 && len(b.Payload) > 0 {
-		oldest := p.proposals[0]
-		p.proposals = p.proposals[1:]
-		lost = lost || !bytes.Equal(oldest.payload, b.Payload)
-		for source, end := range oldest.ends {
+	if i := slices.IndexFunc(p.proposals, func(made proposal) bool { return bytes.Equal(made.payload, b.Payload) }); i < 0 {
+		lost = lost || len(p.proposals) > 0 && len(b.Payload) > 0 && !b.Seen.Before(p.proposals[0].at)
+	} else {
+		settled := p.proposals[i]
+		p.proposals, lost = p.proposals[i+1:], lost || i > 0
+		for source, end := range settled.ends {
 			if !source.in.received().covers(end) {
 				source.in.proposed = progress{}
 			}
