@@ -33,6 +33,9 @@ func (h *scribe) Start(method string, args []byte) int { h.note("start", method,
 func (*scribe) Wait(int) []byte                        { return []byte(document) }
 func (h *scribe) Reject(code, words string)            { h.rejected = code + ": " + words; panic(h) }
 
+// BeforeFormat3 leaves out the charge for reading JSON, which a host of format 1 has never had and no evaluator makes.
+func (*scribe) BeforeFormat3() bool { return true }
+
 type format1Scribe struct{ *scribe }
 
 func (format1Scribe) Format1() {}
