@@ -24,7 +24,12 @@ func (l *Ledger) admit(call *request.Call) (started bool) {
 		return false
 	}
 	p := l.startTree(call, memo.Priority, memo.ExpiresMs)
+	rerun := call.DryRun && l.format() >= 3 && l.noteDryRun(call)
+	p.Attempt.Rerun = rerun
 	fault := l.turnAway(call, stranger)
+	if fault == nil && rerun {
+		fault = l.rationRerun(call.Signers[0])
+	}
 	if fault == nil {
 		first := l.records.calls.New()
 		l.records.calls.Retire(first)
@@ -37,7 +42,7 @@ func (l *Ledger) admit(call *request.Call) (started bool) {
 	} else {
 		p.Attempt.ContractVersion = p.segments[0].ContractVersion
 	}
-	return true
+	return !rerun
 }
 
 // nextPriority makes each call younger than the last, though many start within one tick of the clock. Otherwise a call

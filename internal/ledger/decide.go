@@ -90,13 +90,13 @@ func (l *Ledger) abort(p *presence, fault *wire.Fault, trace []byte) {
 	l.decide(p, outcome)
 }
 
-// decide applies a decision here, states it, and remembers it. A dry run leaves no memory.
+// decide applies a decision here, states it, and remembers it. A dry run leaves no memo.
 func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 	t, attempt := p.Tree, p.Attempt
 	outcome.Signers, outcome.Id, outcome.Intent, outcome.Method = t.Signers, t.Id, attempt.Intent, attempt.Method
 	outcome.Attempt, outcome.StartedMs, outcome.ExpiresMs = attempt.Number, t.StartedMs, attempt.ExpiresMs
 	outcome.DecidedMs, outcome.Height, outcome.ContractVersion = l.clock.TimeMs, l.chain.Height, attempt.ContractVersion
-	outcome.Nonce = attempt.Nonce
+	outcome.Nonce, outcome.Repeated = attempt.Nonce, attempt.Rerun
 	leaf := l.emitOutcome(outcome)
 	if !t.DryRun {
 		l.remember(p.key, &ledgerpb.Memo{Leaf: leaf, Priority: t.Priority, ExpiresMs: attempt.ExpiresMs})

@@ -27,6 +27,7 @@ func (l *Ledger) sweep() {
 	l.reviewSome(l.holds.Waiting())
 	l.settle()
 	l.forget()
+	l.forgetDryRuns()
 }
 
 // alarm is the earliest that a timer of any tree in a forest can be due. Nearly all trees end long before their timers, so

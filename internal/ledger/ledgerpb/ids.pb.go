@@ -42,7 +42,9 @@ type Retention struct {
 	// The last number given to a party.
 	Numbered uint64 `protobuf:"varint,8,opt,name=numbered,proto3" json:"numbered,omitempty"`
 	// The contracts that have been deployed or upgraded since the ledger has had format 2.
-	Activated     []*Activated `protobuf:"bytes,9,rep,name=activated,proto3" json:"activated,omitempty"`
+	Activated []*Activated `protobuf:"bytes,9,rep,name=activated,proto3" json:"activated,omitempty"`
+	// The earliest expiry of a dry run that is noted, or zero if none is.
+	DryRunMs      int64 `protobuf:"varint,10,opt,name=dry_run_ms,json=dryRunMs,proto3" json:"dry_run_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +142,13 @@ func (x *Retention) GetActivated() []*Activated {
 	return nil
 }
 
+func (x *Retention) GetDryRunMs() int64 {
+	if x != nil {
+		return x.DryRunMs
+	}
+	return 0
+}
+
 // Activated says when a contract's present version became active.
 type Activated struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -204,7 +213,9 @@ type Party struct {
 	// The latest date of a UUIDv7 of its own that has been forgotten.
 	ForgottenMs int64 `protobuf:"varint,4,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	// Stands for it as a co-signer in a stub, or is zero if it has never been one.
-	Number        uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	// The active time by which its ration of reruns is whole again.
+	RerunsMs      int64 `protobuf:"varint,6,opt,name=reruns_ms,json=rerunsMs,proto3" json:"reruns_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +281,13 @@ func (x *Party) GetForgottenMs() int64 {
 func (x *Party) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *Party) GetRerunsMs() int64 {
+	if x != nil {
+		return x.RerunsMs
 	}
 	return 0
 }
@@ -385,7 +403,7 @@ var File_calltree_ledger_v1_ids_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccalltree/ledger/v1/ids.proto\x12\x12calltree.ledger.v1\"\xbe\x02\n" +
+	"\x1ccalltree/ledger/v1/ids.proto\x12\x12calltree.ledger.v1\"\xdc\x02\n" +
 	"\tRetention\x12\x17\n" +
 	"\alost_ms\x18\x01 \x01(\x03R\x06lostMs\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x17\n" +
@@ -397,16 +415,20 @@ const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\vupgraded_ms\x18\a \x01(\x03R\n" +
 	"upgradedMs\x12\x1a\n" +
 	"\bnumbered\x18\b \x01(\x04R\bnumbered\x12;\n" +
-	"\tactivated\x18\t \x03(\v2\x1d.calltree.ledger.v1.ActivatedR\tactivated\"@\n" +
+	"\tactivated\x18\t \x03(\v2\x1d.calltree.ledger.v1.ActivatedR\tactivated\x12\x1c\n" +
+	"\n" +
+	"dry_run_ms\x18\n" +
+	" \x01(\x03R\bdryRunMs\"@\n" +
 	"\tActivated\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x95\x01\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xb2\x01\n" +
 	"\x05Party\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\tR\ahighest\x12#\n" +
 	"\rhighest_dated\x18\x03 \x01(\tR\fhighestDated\x12!\n" +
 	"\fforgotten_ms\x18\x04 \x01(\x03R\vforgottenMs\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06number\"U\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1b\n" +
+	"\treruns_ms\x18\x06 \x01(\x03R\brerunsMs\"U\n" +
 	"\x04Memo\x12\x12\n" +
 	"\x04leaf\x18\x01 \x01(\fR\x04leaf\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1d\n" +

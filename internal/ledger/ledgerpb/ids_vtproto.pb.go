@@ -49,6 +49,11 @@ func (m *Retention) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DryRunMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DryRunMs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Activated) > 0 {
 		for iNdEx := len(m.Activated) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Activated[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -187,6 +192,11 @@ func (m *Party) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RerunsMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RerunsMs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Number != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
@@ -354,6 +364,9 @@ func (m *Retention) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.DryRunMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DryRunMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -398,6 +411,9 @@ func (m *Party) SizeVT() (n int) {
 	}
 	if m.Number != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
+	}
+	if m.RerunsMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RerunsMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -682,6 +698,25 @@ func (m *Retention) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DryRunMs", wireType)
+			}
+			m.DryRunMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DryRunMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -965,6 +1000,25 @@ func (m *Party) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Number |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RerunsMs", wireType)
+			}
+			m.RerunsMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RerunsMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1444,6 +1498,25 @@ func (m *Retention) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DryRunMs", wireType)
+			}
+			m.DryRunMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DryRunMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1743,6 +1816,25 @@ func (m *Party) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Number |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RerunsMs", wireType)
+			}
+			m.RerunsMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RerunsMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

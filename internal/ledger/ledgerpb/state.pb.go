@@ -982,7 +982,9 @@ type Attempt struct {
 	Votes           []uint32 `protobuf:"varint,10,rep,packed,name=votes,proto3" json:"votes,omitempty"`
 	ContractVersion uint32   `protobuf:"varint,11,opt,name=contract_version,json=contractVersion,proto3" json:"contract_version,omitempty"`
 	// Only in a dry run, whose outcome shows it.
-	Nonce         []byte `protobuf:"bytes,15,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce []byte `protobuf:"bytes,15,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The same attempt of a dry run has been seen before.
+	Rerun         bool `protobuf:"varint,16,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1092,6 +1094,13 @@ func (x *Attempt) GetNonce() []byte {
 		return x.Nonce
 	}
 	return nil
+}
+
+func (x *Attempt) GetRerun() bool {
+	if x != nil {
+		return x.Rerun
+	}
+	return false
 }
 
 // Segment is a method that has not sent its result.
@@ -2124,7 +2133,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"park_at_ms\x18\x17 \x01(\x03R\bparkAtMs\x12\x1a\n" +
 	"\bfinished\x18\x18 \x01(\fR\bfinished\x12\x16\n" +
 	"\x06format\x18\x19 \x01(\rR\x06format\x12\x1a\n" +
-	"\brecorded\x18\x1e \x01(\bR\brecorded\"\xb6\x02\n" +
+	"\brecorded\x18\x1e \x01(\bR\brecorded\"\xcc\x02\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +
@@ -2139,7 +2148,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05votes\x18\n" +
 	" \x03(\rR\x05votes\x12)\n" +
 	"\x10contract_version\x18\v \x01(\rR\x0fcontractVersion\x12\x14\n" +
-	"\x05nonce\x18\x0f \x01(\fR\x05nonceJ\x04\b\x06\x10\a\"\xbf\x03\n" +
+	"\x05nonce\x18\x0f \x01(\fR\x05nonce\x12\x14\n" +
+	"\x05rerun\x18\x10 \x01(\bR\x05rerunJ\x04\b\x06\x10\a\"\xbf\x03\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +

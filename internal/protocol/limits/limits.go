@@ -44,6 +44,8 @@ const (
 	LifetimeMs        = 7 * 24 * 3600_000 // how far ahead a call may expire
 	SourceBytes       = 256 << 10         // a deployed contract
 	DecreeBytes       = SourceBytes + 16<<10
+	Reruns            = 16  // of one submitter's dry runs, at once
+	RerunEveryMs      = 250 // and after that
 )
 
 // What a tree may do.
