@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -34,25 +33,34 @@ var commonMutants = []mutant{
 	{"time is never set back", Unforgeable, "clock.go", "l.seatsFarBehind() >= limits.Quorum", "false"},
 }
 
+// About one seed in 300 catches these. The search ends at the first, and seldom needs as many as uncommonSeeds.
+const uncommonSeeds = 3000
+
+var uncommonMutants = []mutant{
+	{"a call may claim any place in its tree", Trust, "segment.go", "misplaced != nil", "misplaced != nil && false"},
+}
+
 // rareSeeds is enough for the mutants that show in only one seed of thousands. `make mutants` has that many.
 const rareSeeds = 50_000
 
 var rareMutants = []mutant{
 	{"a call may differ from its tree", Trust, "receive.go", "p != nil && !sameTree(p.Tree, t)", "false"},
-	{"a call may claim any place in its tree", Trust, "segment.go", "misplaced != nil", "misplaced != nil && false"},
 	{"a queued segment counts for more after a restart", Durable, "segment.go", " - s.BytesSinceQueued", ""},
 	{"a lapse does not move the horizon", Serializable, "sweep.go", "l.clock.Horizon = max(l.clock.Horizon, p.Tree.LeaseEnd)", ""},
 }
 
 // TestBugsInTheLedgersSourceAreCaught compiles each mutant in through an overlay, and runs seeds until one catches it.
 func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
-	mutants := commonMutants
-	if *seedCount >= rareSeeds {
-		mutants = slices.Concat(mutants, rareMutants)
+	search := func(mutants []mutant, seeds uint64) {
+		plant(t, mutants, "ledger", func(breaks string) []string {
+			return []string{"-run", "^TestSeeds$", "-until", breaks, "-seeds", strconv.FormatUint(seeds, 10)}
+		})
 	}
-	plant(t, mutants, "ledger", func(breaks string) []string {
-		return []string{"-run", "^TestSeeds$", "-until", breaks, "-seeds", strconv.FormatUint(*seedCount, 10)}
-	})
+	search(commonMutants, *seedCount)
+	search(uncommonMutants, max(*seedCount, uncommonSeeds))
+	if *seedCount >= rareSeeds {
+		search(rareMutants, *seedCount)
+	}
 }
 
 // plant runs a test with each mutant of a folder under internal, and demands that its output names what the mutant breaks.

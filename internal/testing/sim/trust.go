@@ -77,11 +77,10 @@ func (w *world) checkTrust() {
 }
 
 // noteIntrusion finds the methods that wait on this ledger with a key that a later call of the rogue's now writes.
-// A call that came first may write, and the other then counts as wholly before it. Queues hide which one came first.
+// A call that came first may write, and the other then counts as wholly before it.
 func (r *execution) noteIntrusion(written step) {
 	for _, s := range r.attempt.segments {
-		if s.node != r.node || s.field != "" || s.graft == r.script.graft ||
-			s.number > r.segment.number || r.node.world.blockSteps != 0 {
+		if s.node != r.node || s.field != "" || s.graft == r.script.graft || s.number > r.segment.number {
 			continue
 		}
 		exposed := true
