@@ -47,7 +47,8 @@ func (m *Machine) sendShortcuts(r *round) {
 
 func (m *Machine) takeShortcut(p *peer, share *relaypb.Share, a *arrival) {
 	digest := share.GetDigest()
-	if len(digest) != len(identity.Digest{}) || p.in.validators.Seat(a.from.Key[:]) < 0 || a.size > 2*pushBytes {
+	if len(digest) != len(identity.Digest{}) || p.in.validators.Seat(a.from.Key[:]) < 0 || a.size > noticeBytes ||
+		len(share.GetSignature()) > pulseBytes || len(a.GetBatches())+len(a.GetLater())+len(a.GetHandovers()) > shortcuts {
 		return
 	}
 	i := slices.IndexFunc(p.shortcuts, func(s *shortcut) bool { return bytes.Equal(s.digest[:], digest) })
