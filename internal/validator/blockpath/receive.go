@@ -41,8 +41,6 @@ func (m *Machine) takeRelayed(from mesh.Peer, message *relaypb.Message, size int
 	case position != nil:
 		m.checkRollback(from, position.GetLatest(), func() { m.takePosition(from, p, position) })
 	case m.shuns(from.Key):
-	case message.GetShare() != nil:
-		m.takeShortcut(p, message.GetShare(), &arrival{Delivery: message.GetDelivery(), from: from, size: size})
 	case message.GetDelivery() != nil:
 		m.arrive(p, &arrival{Delivery: message.GetDelivery(), from: from, at: m.now, size: size, patient: message.GetPatient()})
 	}

@@ -82,7 +82,6 @@ func (m *Machine) release(r *round, share *nodepb.Share, reading *wire.Reading) 
 		r.own, r.deferred = nil, share
 	}
 	m.share(r, reading)
-	m.sendShortcuts(r)
 }
 
 // checkReplay releases the shares that may go, and stops the validator if it has computed something else than before.

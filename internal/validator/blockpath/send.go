@@ -36,11 +36,10 @@ const (
 
 // peer is the two streams between this ledger and another.
 type peer struct {
-	name      string
-	in        inbox
-	arrivals  []*arrival
-	shortcuts []*shortcut
-	out       outbox
+	name     string
+	in       inbox
+	arrivals []*arrival
+	out      outbox
 }
 
 func (m *Machine) peer(name string) *peer {
