@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -14,7 +13,7 @@ func (l *Ledger) deliver(block *Block) {
 	l.followHandovers(block.Deliveries)
 	for _, parcel := range stream.Certify(l.config.Verifier, block.parcels, l.validatorsOf) {
 		from := l.streams[parcel.Source()]
-		from.Consume(parcel, l.latestStamp(), func(batch *ledgerpb.Batch) { l.receive(from, batch) })
+		from.Consume(parcel, l.latestStamp(), func(batch *stream.Inbound) { l.receive(from, batch) })
 	}
 }
 

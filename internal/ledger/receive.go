@@ -6,13 +6,14 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
 )
 
 // receive acts on one certified batch, whose every field is within its limits. Its sender may be lying about all the rest.
-func (l *Ledger) receive(from *peer, batch *ledgerpb.Batch) {
+func (l *Ledger) receive(from *peer, batch *stream.Inbound) {
 	// An expelled ledger's stamp matters only if something here is about to depend on it. It could delay others' batches.
 	inDoubt := func(serial uint64) bool { return from.trees.bySerial[serial] != nil }
 	if !from.Expelled || l.format() < 3 || slices.ContainsFunc(batch.Commits, inDoubt) {
@@ -26,7 +27,7 @@ func (l *Ledger) receive(from *peer, batch *ledgerpb.Batch) {
 	for _, serial := range batch.Notices {
 		l.onNotice(from, serial)
 	}
-	for _, call := range batch.Calls {
+	for call := range batch.EachCall() {
 		l.onCall(from, call)
 		l.settle()
 	}

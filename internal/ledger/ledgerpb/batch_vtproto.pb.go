@@ -11,6 +11,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	wirepb "harbourline.example/calltree/wire"
 	io "io"
+	sync "sync"
 	unsafe "unsafe"
 )
 
@@ -700,6 +701,45 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_Call = sync.Pool{
+	New: func() interface{} {
+		return &Call{}
+	},
+}
+
+func (m *Call) ResetVT() {
+	if m != nil {
+		f0 := m.Path[:0]
+		f1 := m.Awaited[:0]
+		f2 := m.Args[:0]
+		f3 := m.Trail[:0]
+		f4 := m.Token[:0]
+		for _, mm := range m.Hops {
+			mm.Reset()
+		}
+		f5 := m.Hops[:0]
+		f6 := m.Lineage[:0]
+		f7 := m.Marks[:0]
+		m.Reset()
+		m.Path = f0
+		m.Awaited = f1
+		m.Args = f2
+		m.Trail = f3
+		m.Token = f4
+		m.Hops = f5
+		m.Lineage = f6
+		m.Marks = f7
+	}
+}
+func (m *Call) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Call.Put(m)
+	}
+}
+func CallFromVTPool() *Call {
+	return vtprotoPool_Call.Get().(*Call)
+}
 func (m *Batch) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2053,7 +2093,7 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Awaited) == 0 {
+				if elementCount != 0 && len(m.Awaited) == 0 && cap(m.Awaited) < elementCount {
 					m.Awaited = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -2304,7 +2344,14 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hops = append(m.Hops, &Hop{})
+			if len(m.Hops) == cap(m.Hops) {
+				m.Hops = append(m.Hops, &Hop{})
+			} else {
+				m.Hops = m.Hops[:len(m.Hops)+1]
+				if m.Hops[len(m.Hops)-1] == nil {
+					m.Hops[len(m.Hops)-1] = &Hop{}
+				}
+			}
 			if err := m.Hops[len(m.Hops)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2356,7 +2403,7 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Lineage) == 0 {
+				if elementCount != 0 && len(m.Lineage) == 0 && cap(m.Lineage) < elementCount {
 					m.Lineage = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -2408,7 +2455,7 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Marks) == 0 {
+				if elementCount != 0 && len(m.Marks) == 0 && cap(m.Marks) < elementCount {
 					m.Marks = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -4135,7 +4182,7 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Awaited) == 0 {
+				if elementCount != 0 && len(m.Awaited) == 0 && cap(m.Awaited) < elementCount {
 					m.Awaited = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -4389,7 +4436,14 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hops = append(m.Hops, &Hop{})
+			if len(m.Hops) == cap(m.Hops) {
+				m.Hops = append(m.Hops, &Hop{})
+			} else {
+				m.Hops = m.Hops[:len(m.Hops)+1]
+				if m.Hops[len(m.Hops)-1] == nil {
+					m.Hops[len(m.Hops)-1] = &Hop{}
+				}
+			}
 			if err := m.Hops[len(m.Hops)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4441,7 +4495,7 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Lineage) == 0 {
+				if elementCount != 0 && len(m.Lineage) == 0 && cap(m.Lineage) < elementCount {
 					m.Lineage = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -4493,7 +4547,7 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Marks) == 0 {
+				if elementCount != 0 && len(m.Marks) == 0 && cap(m.Marks) < elementCount {
 					m.Marks = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {

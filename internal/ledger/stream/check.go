@@ -2,6 +2,7 @@ package stream
 
 import (
 	"slices"
+	"strings"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -13,39 +14,36 @@ import (
 // Every field that another ledger sends is bounded here, before the ledger sees it. A sound ledger sends nothing that
 // fails, so whatever does is dropped without an answer.
 
-// screen drops the messages of a batch that are malformed. A batch of another version loses them all.
-func screen(batch *ledgerpb.Batch, source, destination string) *ledgerpb.Batch {
+// screen drops the messages of a batch that are malformed, apart from its calls, which are judged as they are decoded. A batch of
+// another version loses them all.
+func screen(batch *Inbound) *Inbound {
 	if batch.Version != limits.Version || len(batch.Counted) != len(batch.Commits) {
 		return ignored()
 	}
-	batch.Calls = slices.DeleteFunc(batch.Calls, func(c *ledgerpb.Call) bool { return !soundCall(c, source, destination) })
 	batch.Results = slices.DeleteFunc(batch.Results, func(r *ledgerpb.Result) bool { return !soundResult(r) })
 	batch.Votes = slices.DeleteFunc(batch.Votes, func(v *ledgerpb.Vote) bool { return !soundTrace(v.Trace) })
 	batch.Failures = slices.DeleteFunc(batch.Failures, func(f *ledgerpb.Failure) bool {
 		return !soundFault(f.Fault) || !soundTrace(f.Trace)
 	})
-	for _, call := range batch.Calls {
-		call.Args = slices.Clip(call.Args) // A contract that appends to them must not write on the next message.
-	}
 	return batch
 }
 
 // ignored stands for a batch that cannot be understood.
-func ignored() *ledgerpb.Batch { return &ledgerpb.Batch{WantsAcknowledgement: true} }
+func ignored() *Inbound { return &Inbound{Batch: &ledgerpb.Batch{WantsAcknowledgement: true}} }
 
 // soundCall also makes sure that a ledger speaks only for its own contracts.
 func soundCall(c *ledgerpb.Call, source, destination string) bool {
 	called, _, _, named := request.SplitMethod(c.Method)
-	caller, _, _, callerNamed := request.SplitMethod(c.Caller + ".m")
+	caller, contract, _ := strings.Cut(c.Caller, "/")
 	depth := len(c.Path)
-	return named && called == destination && callerNamed && caller == source && request.ValidName(c.ReplyTo) &&
+	return named && called == destination && caller == source && request.ValidName(contract) && request.ValidName(c.ReplyTo) &&
 		depth > 0 && soundPath(c.Path) && len(c.Awaited) == depth && len(c.Lineage) == depth && len(c.Hops) <= depth &&
 		soundHops(c.Hops) && len(c.Token) == limits.TokenBytes && len(c.Args) <= limits.ArgsBytes &&
 		len(c.Marks) <= depth*limits.FanOut && soundTree(c.Tree) && soundTrace(c.Trail)
 }
 
 func soundTree(t *ledgerpb.Tree) bool {
-	if t == nil || len(t.Signers) == 0 || len(t.Signers) > limits.Signers || len(t.Keys) != len(t.Signers)*limits.FingerprintBytes {
+	if len(t.Signers) == 0 || len(t.Signers) > limits.Signers || len(t.Keys) != len(t.Signers)*limits.FingerprintBytes {
 		return false
 	}
 	for i, signer := range t.Signers {

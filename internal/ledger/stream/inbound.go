@@ -22,8 +22,8 @@ type Parcel struct {
 	head   *wire.StreamHead
 	// The digests of the delivered batches and of the later ones.
 	digests [][]byte
-	// Their strings and bytes point into the delivery. A batch that is too dense to decode on a carrier's word is nil.
-	decoded []*ledgerpb.Batch
+	// A batch that is too dense to decode on a carrier's word is nil.
+	decoded []*Inbound
 }
 
 // Hashes are a batch's own digest, and the chain hash of its stream up to it.
@@ -44,15 +44,16 @@ func Unpack(format uint32, delivery *wire.Delivery, consortium []byte, destinati
 // certifiedParts is more messages than any sound batch has, however small they are.
 const certifiedParts = limits.LargestBatch / 64
 
-func (p *Parcel) decode(encoded []byte, smallParts int) *ledgerpb.Batch {
+func (p *Parcel) decode(encoded []byte, smallParts int) *Inbound {
 	if len(encoded) > limits.LargestBatch {
 		return ignored() // It is of format 1.
 	}
-	batch := &ledgerpb.Batch{}
-	if (untrusted.Options{DiscardUnknown: true, SmallParts: smallParts, Borrow: true}).Unmarshal(encoded, batch) != nil {
+	batch := &Inbound{Batch: &ledgerpb.Batch{}, source: p.Header.Ledger, destination: p.head.Destination}
+	encoded, err := untrusted.Options{SmallParts: smallParts}.Regular(encoded, batch.Batch)
+	if err != nil || batch.split(encoded) != nil {
 		return nil
 	}
-	return screen(batch, p.Header.Ledger, p.head.Destination)
+	return screen(batch)
 }
 
 // Prove does only the checks, which is all that a carrier needs. They bound every part of a delivery, so that whatever
@@ -110,7 +111,7 @@ func soundSize(format uint32, batch []byte) bool {
 
 // Urgent reports whether any batch of an unpacked parcel is. That is only its sender's word.
 func (p *Parcel) Urgent() bool {
-	return slices.ContainsFunc(p.decoded, func(batch *ledgerpb.Batch) bool { return !batch.GetPatient() })
+	return slices.ContainsFunc(p.decoded, func(batch *Inbound) bool { return batch == nil || !batch.Patient })
 }
 
 // Head is the number of the last batch that the parcel's certificate covers.
@@ -167,7 +168,7 @@ func Certify(checker certify.Checker, parcels []*Parcel, validators Directory) (
 
 // Consume hands over the batches of a parcel that come next, up to the first whose stamp is later than latest. It takes
 // none if there is a gap, or if the batches are not the ones that the head certifies.
-func (s *Stream) Consume(certified Certified, latest int64, receive func(*ledgerpb.Batch)) {
+func (s *Stream) Consume(certified Certified, latest int64, receive func(*Inbound)) {
 	p := certified.parcel
 	links := p.Links(s.Received, s.ReceivedChain)
 	for i, link := range links {

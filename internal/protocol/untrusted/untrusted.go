@@ -69,6 +69,20 @@ func (o Options) Unmarshal(encoded []byte, message proto.Message) error {
 	return quick.UnmarshalVT(encoded)
 }
 
+// Regular returns an encoding that the generated decoders of an empty message may be given, whole or field by field. It is the
+// input, unless that has unknown fields to drop.
+func (o Options) Regular(encoded []byte, message proto.Message) ([]byte, error) {
+	var found survey
+	if found.walk(encoded, shapeOf(message), depth) && !found.unknown && !o.swarm(found, encoded) {
+		return encoded, nil
+	}
+	o.DiscardUnknown, message = true, message.ProtoReflect().New().Interface()
+	if err := o.Unmarshal(encoded, message); err != nil {
+		return nil, err
+	}
+	return proto.Marshal(message)
+}
+
 // Accepts reports whether Unmarshal would succeed. It decodes nothing, and only the message's type is used.
 func (o Options) Accepts(encoded []byte, message proto.Message) bool {
 	var found survey
