@@ -230,7 +230,8 @@ func TestLostDisksRunbook(t *testing.T) {
 			load.await(1)
 			c.auditor.awaitHealth()
 			backup := c.path("backup.tar.gz")
-			c.try("validator backup %s %s", c.path("east0"), backup).exits(1).says("in use")
+			c.try("validator backup %s %s", c.path("east0"), backup).exits(0).says("the checkpoint of block")
+			c.try("validator verify-backup %s %s", c.path("east1"), backup).exits(0).says("is a sound backup of east0")
 
 			c.kill(all...)
 			c.loseDisks(all[4:]...)

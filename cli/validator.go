@@ -36,11 +36,12 @@ It exits with 0 when it is stopped or has handed its seat over, and with 1 when 
 			if err != nil {
 				return err
 			}
-			process.Tune(command.Context(), cfg.Log)
+			cfg.MemoryBytes, cfg.Version = process.Tune(command.Context(), cfg.Log), version()
 			return validator.Run(command.Context(), cfg)
 		},
 	}
-	command.AddCommand(app.validatorInitCommand(), app.validatorCheckCommand(), app.backupCommand(), app.restoreCommand())
+	command.AddCommand(app.validatorInitCommand(), app.validatorCheckCommand(), app.backupCommand(), app.verifyBackupCommand(),
+		app.restoreCommand())
 	return command
 }
 
@@ -86,7 +87,7 @@ func (app App) childCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			process.Tune(ctx, cfg.Log)
+			cfg.MemoryBytes, cfg.Version = process.Tune(ctx, cfg.Log), version()
 			return validator.Run(ctx, cfg)
 		},
 	}

@@ -76,9 +76,13 @@ func (n *node) serveAdmin(ctx context.Context) error {
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return serveLocally(ctx, listener, mux)
+}
 
+// serveLocally serves plain HTTP to operators, with bounds on what a stranger can hold.
+func serveLocally(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := &http.Server{
-		Handler: mux, ReadHeaderTimeout: adminHeaderTimeout, IdleTimeout: adminIdleTimeout, MaxHeaderBytes: adminHeaderBytes,
+		Handler: handler, ReadHeaderTimeout: adminHeaderTimeout, IdleTimeout: adminIdleTimeout, MaxHeaderBytes: adminHeaderBytes,
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateIdle {
 				conn.(*lobby.Conn).Settle()

@@ -3,155 +3,110 @@ package validator
 import (
 	"archive/tar"
 	"bufio"
+	"cmp"
 	"compress/gzip"
+	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"slices"
+	"path"
 	"strconv"
 
 	"harbourline.example/calltree/internal/validator/store"
 )
 
-// A backup is a gzipped tar file of a stopped validator's folder, after a global header that says whose it is.
+// A backup is a gzipped tar file, after a global header that says whose it is. That of a stopped validator has the parts
+// of its folder as they are. That of a running one has its last checkpoint under checkpointDir, and the archive up to there.
 const (
 	backupFormat     = "CALLTREE.format"
 	backupConsortium = "CALLTREE.consortium"
 	backupLedger     = "CALLTREE.ledger"
 	backupValidator  = "CALLTREE.validator"
 
-	restoringDir = "restoring"
+	checkpointDir = "checkpoint"
+	recordEntry   = checkpointDir + "/record"
 )
 
-// backedUp is in the order of restoring. The state comes last, since it is what makes a folder count as not empty.
-var backedUp = []string{archiveDir, orderDir, stateDir}
+// Taken describes a backup.
+type Taken struct {
+	// Height is that of its checkpoint, or zero if the state could not be read.
+	Height uint64
+	// Running says that the validator was running, so that the backup has no blocks past its checkpoint.
+	Running bool
+}
 
-// Backup writes a stopped validator's data. It holds all of the ledger's business, and none of the validator's keys.
-func Backup(config Config, out io.Writer) error {
-	f, err := openFolder(config.Dir)
+// Backup writes a validator's data, and changes nothing in its folder. The backup holds all of the ledger's business, and
+// none of the validator's keys.
+func Backup(ctx context.Context, config Config, out io.Writer) (Taken, error) {
+	f, err := lockFolder(config.Dir)
+	if errors.Is(err, errInUse) {
+		return askForBackup(ctx, config.Dir, out)
+	}
 	if err != nil {
-		return err
+		return Taken{}, err
 	}
 	defer f.close()
 	if present, err := f.hasState(); err != nil || !present {
-		return errors.Join(err, fmt.Errorf("%s holds no state to back up", config.Dir))
+		return Taken{}, errors.Join(err, fmt.Errorf("%s holds no state to back up", config.Dir))
 	}
+	last, _ := f.peek() // The blocks and the archive are worth saving even if the state is damaged.
+	return Taken{Height: last.GetHeight()}, config.writeBackup(out, cmp.Or(f.format, format), func(files *tar.Writer) error {
+		for _, part := range parts {
+			if err := addPart(files, part, f.path(part)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (cfg Config) writeBackup(out io.Writer, format int, fill func(*tar.Writer) error) error {
 	buffered := bufio.NewWriter(out)
 	zipped, _ := gzip.NewWriterLevel(buffered, gzip.BestSpeed) // The level is valid.
-	archive := tar.NewWriter(zipped)
-	err = archive.WriteHeader(&tar.Header{Typeflag: tar.TypeXGlobalHeader, PAXRecords: map[string]string{
-		backupFormat: strconv.Itoa(format), backupConsortium: hex.EncodeToString(config.Genesis.ID),
-		backupLedger: config.Ledger.GetValidators().GetLedger(), backupValidator: config.Name,
+	files := tar.NewWriter(zipped)
+	err := files.WriteHeader(&tar.Header{Typeflag: tar.TypeXGlobalHeader, PAXRecords: map[string]string{
+		backupFormat: strconv.Itoa(format), backupConsortium: hex.EncodeToString(cfg.Genesis.ID),
+		backupLedger: cfg.Ledger.GetValidators().GetLedger(), backupValidator: cfg.Name,
 	}})
+	if err == nil {
+		err = fill(files)
+	}
 	if err != nil {
 		return err
 	}
-	return errors.Join(archive.AddFS(keptParts{os.DirFS(config.Dir)}), archive.Close(), zipped.Close(), buffered.Flush())
+	return errors.Join(files.Close(), zipped.Close(), buffered.Flush())
 }
 
-// keptParts hides the rest of a folder. Above all it hides the lock, which closing any handle on it would release.
-type keptParts struct{ fs.FS }
-
-func (k keptParts) ReadDir(name string) ([]fs.DirEntry, error) {
-	entries, err := fs.ReadDir(k.FS, name)
-	return slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
-		return name == "." && !slices.Contains(backedUp, entry.Name())
-	}), err
-}
-
-// Restore fills the folder of a validator that has no state, and returns the name of the one that made the backup.
-func Restore(config Config, in io.Reader) (source string, err error) {
-	f, err := openFolder(config.Dir)
-	if err != nil {
-		return "", err
-	}
-	defer f.close()
-	if present, err := f.hasState(); err != nil || present {
-		return "", errors.Join(err, fmt.Errorf("%s holds a state, which may be newer than the backup: move it away first", config.Dir))
-	}
-	zipped, err := gzip.NewReader(in)
-	if err != nil {
-		return "", errors.New("not a validator's backup")
-	}
-	archive := tar.NewReader(zipped)
-	if source, err = checkBackup(config, archive); err != nil {
-		return "", err
-	}
-	staging := f.path(restoringDir)
-	defer os.RemoveAll(staging)
-	if err := errors.Join(os.RemoveAll(staging), unpack(archive, staging)); err != nil {
-		return "", fmt.Errorf("unpacking the backup: %w", err)
-	}
-	if _, err := io.Copy(io.Discard, zipped); err != nil { // The checksum comes last.
-		return "", fmt.Errorf("the backup is damaged: %w", err)
-	}
-	if err := f.noteRestored(config.Clock); err != nil {
-		return "", err
-	}
-	for _, part := range backedUp {
-		if err := errors.Join(os.RemoveAll(f.path(part)), os.Rename(filepath.Join(staging, part), f.path(part)), f.sync()); err != nil {
-			return "", err
-		}
-	}
-	return source, nil
-}
-
-func checkBackup(config Config, archive *tar.Reader) (source string, err error) {
-	header, err := archive.Next()
-	if err != nil || header.PAXRecords[backupFormat] == "" {
-		return "", errors.New("not a validator's backup")
-	}
-	about, ledger := header.PAXRecords, config.Ledger.GetValidators().GetLedger()
-	switch found, err := strconv.Atoi(about[backupFormat]); {
-	case err != nil || found > format:
-		return "", fmt.Errorf("the backup is of format %.20s, and this binary reads up to %d", about[backupFormat], format)
-	case about[backupConsortium] != hex.EncodeToString(config.Genesis.ID):
-		return "", errors.New("the backup is of another consortium")
-	case about[backupLedger] != ledger:
-		return "", fmt.Errorf("the backup is of ledger %.80q, not %s", about[backupLedger], ledger)
-	}
-	return about[backupValidator], nil
-}
-
-// unpack writes and syncs folders and plain files, none of which can land outside dir.
-func unpack(archive *tar.Reader, dir string) error {
-	if err := os.Mkdir(dir, 0o700); err != nil {
-		return err
-	}
-	for {
-		header, err := archive.Next()
+func addPart(files *tar.Writer, part, dir string) error {
+	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
-		case errors.Is(err, io.EOF):
-			return nil
 		case err != nil:
-			return err
-		case !filepath.IsLocal(header.Name):
-			return fmt.Errorf("it names %.200q, which is outside the folder", header.Name)
+			return fmt.Errorf("reading %s: %w", dir, err)
+		case name == stagingDir || name == store.LostAndFound:
+			return fs.SkipDir
+		case entry.IsDir():
+			return files.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: path.Join(part, name) + "/", Mode: 0o700})
 		}
-		path := filepath.Join(dir, header.Name)
-		if header.Typeflag == tar.TypeDir {
-			err = os.Mkdir(path, 0o700)
-		} else {
-			err = writeSynced(path, archive)
-		}
+		file, err := os.Open(path.Join(dir, name))
 		if err != nil {
 			return err
 		}
-		if err := store.SyncDir(filepath.Dir(path)); err != nil {
+		defer file.Close()
+		info, err := file.Stat()
+		if err != nil {
 			return err
 		}
-	}
+		return addFile(files, path.Join(part, name), info.Size(), file)
+	})
 }
 
-func writeSynced(path string, contents io.Reader) error {
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
-	if err != nil {
+func addFile(files *tar.Writer, name string, size int64, contents io.Reader) error {
+	if err := files.WriteHeader(&tar.Header{Name: name, Size: size, Mode: 0o600}); err != nil {
 		return err
 	}
-	_, err = io.Copy(file, contents)
-	return errors.Join(err, file.Sync(), file.Close())
+	_, err := io.CopyN(files, contents, size)
+	return err
 }

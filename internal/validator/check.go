@@ -3,7 +3,6 @@ package validator
 import (
 	"bytes"
 	"fmt"
-	"path/filepath"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,15 +13,27 @@ import (
 // CheckData refuses a data folder of another consortium or ledger, and changes nothing in it. While a validator runs
 // there, the error is store.ErrInUse.
 func CheckData(cfg Config) error {
-	record, err := store.ReadRecord(filepath.Join(cfg.Dir, stateDir))
-	if err != nil || record == nil {
+	last, err := (&folder{dir: cfg.Dir}).peek()
+	if err != nil || last == nil {
 		return err
+	}
+	return cfg.checkOwner(last)
+}
+
+// peek returns the last checkpoint without changing the state, or nil if there is none.
+func (f *folder) peek() (*nodepb.Checkpoint, error) {
+	if present, err := f.hasState(); err != nil || !present {
+		return nil, err
+	}
+	record, err := store.ReadRecord(f.path(stateDir))
+	if err != nil || record == nil {
+		return nil, err
 	}
 	last := &nodepb.Checkpoint{}
 	if err := proto.Unmarshal(record, last); err != nil {
-		return fmt.Errorf("%w: %w", store.ErrDamaged, err)
+		return nil, fmt.Errorf("%w: %w", store.ErrDamaged, err)
 	}
-	return cfg.checkOwner(last)
+	return last, nil
 }
 
 func (cfg Config) checkOwner(last *nodepb.Checkpoint) error {

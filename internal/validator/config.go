@@ -24,6 +24,8 @@ const (
 // Config is all that one validator needs.
 type Config struct {
 	Name string
+	// Version names the binary's release.
+	Version string
 	// Dir is the validator's own folder. It holds no keys.
 	Dir     string
 	Genesis *genesis.File
@@ -47,6 +49,8 @@ type Config struct {
 	// CacheBytes is the memory for stored state. LogBytes is how much of the blocks is kept for others to catch up from, or
 	// as much as the state takes if that is more.
 	CacheBytes, LogBytes int64
+	// MemoryBytes is the limit on the process's memory, or zero.
+	MemoryBytes int64
 	// ArchiveBytes is how much of the newest outcomes and events is kept. Zero keeps them all.
 	ArchiveBytes int64
 	// Files holds the archive, and says how full the disk is. It is the machine's own file system if nil.

@@ -7,12 +7,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/validator/store"
 )
 
@@ -25,88 +27,130 @@ const (
 
 // What a validator's folder holds.
 const (
-	stateDir    = "state"
-	incomingDir = "state.incoming" // being imported or fetched
-	discardDir  = "state.discarded"
-	orderDir    = "order"
-	archiveDir  = "archive"
-	lockFile    = "lock"
+	stateDir   = "state"
+	orderDir   = "order"
+	archiveDir = "archive"
+	lockFile   = "lock"
 )
+
+// parts may each be a link or a mount point, and so on a disk of its own. None is therefore ever renamed or removed, and
+// new contents for one are staged inside it. The state comes last, since it is what makes a folder count as not empty.
+var parts = []string{archiveDir, orderDir, stateDir}
+
+const (
+	// stagingDir holds a part's next contents until they are whole.
+	stagingDir = "staging"
+	// voidFile says that the rest of a part is being deleted or replaced, and is of no use.
+	voidFile = "void"
+)
+
+var errInUse = errors.New("in use by another validator")
 
 type folder struct {
 	dir  string
 	lock io.Closer
+	// format is that of the data, or zero if there is none.
+	format int
 	// restoredMs is when a backup was restored here, until the other ledgers have confirmed it. Otherwise it is zero.
 	restoredMs atomic.Int64
 	// firstNew is then the first height that the backup did not hold, or zero before the first start.
 	firstNew uint64
 }
 
-func openFolder(dir string) (*folder, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+// lockFolder takes a folder for reading, and leaves it so that the binary that wrote it can still open it.
+func lockFolder(dir string) (*folder, error) {
+	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
 	}
+	f := &folder{dir: dir}
 	for _, entry := range entries {
 		suffix, marker := strings.CutPrefix(entry.Name(), formatPrefix)
-		if found, err := strconv.Atoi(suffix); marker && err == nil && found > format {
-			return nil, fmt.Errorf("the data in %s is of format %d, and this binary reads up to %d: run a newer one", dir, found, format)
+		if found, err := strconv.Atoi(suffix); marker && err == nil {
+			f.format = max(f.format, found)
 		}
 	}
-	f := &folder{dir: dir}
-	if f.lock, err = vfs.Default.Lock(f.path(lockFile)); err != nil {
-		return nil, fmt.Errorf("%s is in use by another validator: %w", dir, err)
+	if f.format > format {
+		return nil, fmt.Errorf("the data in %s is of format %d, and this binary reads up to %d: run a newer one", dir, f.format, format)
 	}
-	err = errors.Join(
-		os.WriteFile(f.path(formatPrefix+strconv.Itoa(format)), nil, 0o600),
-		os.MkdirAll(f.path(orderDir), 0o700), os.MkdirAll(f.path(archiveDir), 0o700),
-		f.sync(), store.SyncDir(filepath.Dir(dir)), f.readRestored(),
-	)
+	if f.lock, err = vfs.Default.Lock(f.path(lockFile)); err != nil {
+		return nil, fmt.Errorf("%s is %w: %w", dir, errInUse, err)
+	}
+	return f, nil
+}
+
+// openFolder takes a folder for writing in this binary's format.
+func openFolder(dir string) (*folder, error) {
+	f, err := lockFolder(dir)
 	if err != nil {
+		return nil, err
+	}
+	// Earlier releases staged a state under these names.
+	err = errors.Join(os.RemoveAll(f.path("state.incoming")), os.RemoveAll(f.path("state.discarded")))
+	if err = errors.Join(err, f.prepare(format), f.readRestored()); err != nil {
 		f.close()
 		return nil, err
 	}
 	return f, nil
 }
 
-func (f *folder) path(name string) string { return filepath.Join(f.dir, name) }
+// prepare makes the parts, and says which format they are about to hold.
+func (f *folder) prepare(format int) error {
+	err := os.WriteFile(f.path(formatPrefix+strconv.Itoa(format)), nil, 0o600)
+	for _, part := range parts {
+		err = errors.Join(err, os.MkdirAll(f.path(part), 0o700), os.RemoveAll(f.path(part, stagingDir)))
+	}
+	return errors.Join(err, f.sync(), store.SyncDir(filepath.Dir(f.dir)))
+}
+
+func (f *folder) path(names ...string) string { return filepath.Join(f.dir, filepath.Join(names...)) }
 
 func (f *folder) close() { _ = f.lock.Close() }
 
 func (f *folder) hasState() (bool, error) {
-	_, err := os.Stat(f.path(stateDir))
+	names, err := store.Contents(f.path(stateDir), stagingDir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	return true, err
+	return len(names) > 0 && !slices.Contains(names, voidFile), err
 }
 
-// discardState renames the state before deleting it, so that a crash cannot leave half of it in place.
-func (f *folder) discardState() error {
-	if err := os.RemoveAll(f.path(discardDir)); err != nil {
-		return err
-	}
-	if err := os.Rename(f.path(stateDir), f.path(discardDir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := f.sync(); err != nil {
-		return err
-	}
-	return os.RemoveAll(f.path(discardDir))
+// stage returns an empty folder for a part's next contents.
+func (f *folder) stage(part string) (string, error) {
+	dir := f.path(part, stagingDir)
+	return dir, errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)) // Pebble would let anyone read it.
 }
 
-// adoptIncoming replaces the state.
-func (f *folder) adoptIncoming() error {
-	if err := f.discardState(); err != nil {
+// void deletes a part's contents, in such a way that a crash cannot leave half of them in use.
+func (f *folder) void(part string) error {
+	if err := errors.Join(os.WriteFile(f.path(part, voidFile), nil, 0o600), store.SyncDir(f.path(part))); err != nil {
 		return err
 	}
-	if err := os.Rename(f.path(incomingDir), f.path(stateDir)); err != nil {
+	return store.Empty(f.path(part), stagingDir, voidFile)
+}
+
+// adopt replaces a part's contents with those that were staged.
+func (f *folder) adopt(part string) error {
+	staged := f.path(part, stagingDir)
+	names, err := store.Contents(staged)
+	if err == nil {
+		err = f.void(part)
+	}
+	for _, name := range names {
+		if err == nil {
+			err = os.Rename(filepath.Join(staged, name), f.path(part, name))
+		}
+	}
+	if err == nil {
+		err = errors.Join(os.Remove(staged), store.SyncDir(f.path(part)))
+	}
+	if err != nil {
 		return err
 	}
-	return f.sync()
+	return errors.Join(os.Remove(f.path(part, voidFile)), store.SyncDir(f.path(part)))
 }
 
 func (f *folder) sync() error { return store.SyncDir(f.dir) }

@@ -1,10 +1,12 @@
 package validator
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -132,11 +134,12 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		s.put("history_copying", "1 while it copies older history from the other validators.", flag(holding.Copying))
 		s.ledger(r.ledger.Inspect())
 	})
-	for _, part := range []string{orderDir, stateDir, archiveDir} {
+	for _, part := range parts {
 		s.put("disk_bytes", "Space taken on disk.", float64(store.FolderBytes(g.Files, g.folder.path(part))), "part", part)
 	}
-	if usage, err := g.Files.GetDiskUsage(g.Dir); err == nil {
-		s.put("disk_free_bytes", "Space left on the validator's disk.", float64(usage.AvailBytes))
+	if disks, err := g.disks(); err == nil {
+		fullest := slices.MinFunc(disks, func(a, b vfs.DiskUsage) int { return cmp.Compare(a.AvailBytes, b.AvailBytes) })
+		s.put("disk_free_bytes", "Space left on the fullest of the validator's disks.", float64(fullest.AvailBytes))
 	}
 }
 

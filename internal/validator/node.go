@@ -24,10 +24,16 @@ import (
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/validator/api"
+	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/snapshot"
+	"harbourline.example/calltree/internal/validator/store"
 	"harbourline.example/calltree/wire"
 )
+
+// stopPatience is how long a validator that is stopping waits for its parts. One that is held up by a failed or hung disk
+// may never return, and to exit without it is as safe as a crash.
+const stopPatience = 10 * time.Second
 
 type node struct {
 	Config
@@ -73,6 +79,13 @@ func validate(ctx context.Context, config Config) error {
 	defer n.folder.close()
 	if err := n.folder.refuseRollback(); err != nil {
 		return err
+	}
+	if err := archive.Trim(n.Files, n.folder.path(archiveDir), n.ArchiveBytes); err != nil {
+		return fmt.Errorf("applying archive_mib: %w", err)
+	}
+	n.Log.Info("opened the data folder", "version", n.Version, "dir", n.Dir)
+	if most := store.MostCacheBytes(n.MemoryBytes); 0 < most && most < n.CacheBytes {
+		n.Log.Warn("cache_mib is more than the memory limit has room for, so the process may be killed", "fits_mib", most>>20)
 	}
 
 	running, stop := context.WithCancelCause(ctx)
@@ -134,16 +147,26 @@ func (n *node) run(ctx context.Context) error {
 		Fate: n.fate,
 	})
 
-	parts, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(ctx)
 	if n.AdminListen != "" {
-		parts.Go(func() error { return n.serveAdmin(ctx) })
+		group.Go(func() error { return n.serveAdmin(ctx) })
 	}
-	parts.Go(func() error { return n.mesh.Run(ctx, n) })
-	parts.Go(func() error { return api.Serve(ctx, clients, n.Keys.Node, n.api, n.Interceptors...) })
-	parts.Go(func() error { return n.awaitRetirement(ctx) })
-	parts.Go(func() error { return n.logWarnings(ctx) })
-	parts.Go(func() error { return n.replicate(ctx) })
-	return parts.Wait()
+	group.Go(func() error { return n.mesh.Run(ctx, n) })
+	group.Go(func() error { return api.Serve(ctx, clients, n.Keys.Node, n.api, n.Interceptors...) })
+	group.Go(func() error { return n.awaitRetirement(ctx) })
+	group.Go(func() error { return n.logWarnings(ctx) })
+	group.Go(func() error { return n.replicate(ctx) })
+	group.Go(func() error { return n.serveBackups(ctx) })
+	ended := make(chan error, 1)
+	go func() { ended <- group.Wait() }()
+	<-ctx.Done()
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(stopPatience):
+		n.Log.Error("exiting without waiting any longer for the disk", "waited", stopPatience)
+		return context.Cause(ctx)
+	}
 }
 
 func listen(ctx context.Context, whom, address string) (net.Listener, error) {

@@ -69,7 +69,7 @@ func (n *node) advance(ctx context.Context) (uint64, error) {
 	switch {
 	case errors.Is(err, store.ErrDamaged):
 		n.Log.Error("discarding the state, to rebuild it", "error", err)
-		err = n.folder.discardState()
+		err = n.folder.void(stateDir)
 	case driver.Behind(err):
 		n.Log.Info("too far behind to replay blocks", "height", height, "reason", err)
 		err = n.fetch(ctx, height)
@@ -101,11 +101,11 @@ func (n *node) fetch(ctx context.Context, atLeast uint64) error {
 
 // install fills a new store beside the old one, and swaps them once it is whole.
 func (n *node) install(fill func(*store.Store) (*nodepb.Checkpoint, error)) error {
-	dir := n.folder.path(incomingDir)
-	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)); err != nil { // Pebble would let anyone read it.
+	dir, err := n.folder.stage(stateDir)
+	if err != nil {
 		return err
 	}
-	state, err := store.Open(store.Options{Dir: dir, CacheBytes: n.CacheBytes, Log: n.Log, Failed: n.stop})
+	state, err := store.Open(n.storeOptions(dir, n.stop))
 	if err != nil {
 		return err
 	}
@@ -118,7 +118,11 @@ func (n *node) install(fill func(*store.Store) (*nodepb.Checkpoint, error)) erro
 	}
 	n.metrics.installs.Inc()
 	n.Log.Info("installed a state", "height", checkpoint.GetHeight())
-	return n.folder.adoptIncoming()
+	return n.folder.adopt(stateDir)
+}
+
+func (n *node) storeOptions(dir string, failed func(error)) store.Options {
+	return store.Options{Dir: dir, CacheBytes: n.CacheBytes, MemoryBytes: n.MemoryBytes, Log: n.Log, Failed: failed}
 }
 
 func commit(state *store.Store, writes *store.Frozen, checkpoint *nodepb.Checkpoint) error {

@@ -2,30 +2,40 @@ package validator_test
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/blockpath"
 )
 
 // forgetCertificates leaves validators as a power cut may, without what they archived since their checkpoints.
 func (c *cluster) forgetCertificates(validators ...*seated) {
 	for _, v := range validators {
-		c.must(os.RemoveAll(filepath.Join(v.Dir, "archive")))
+		checkpoint, _ := c.backUp(v)
+		dir, synced := filepath.Join(v.Dir, "archive"), c.t.TempDir()
+		past, err := archive.Open(dir, checkpoint.Height, 0)
+		c.must(err)
+		c.must(past.Export(checkpoint.Height, func(name string, _ int64, contents io.Reader) error {
+			data, err := io.ReadAll(contents)
+			return errors.Join(err, os.WriteFile(filepath.Join(synced, name), data, 0o600))
+		}))
+		c.must(errors.Join(past.Close(), os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(synced))))
 	}
 }
 
 func TestALedgerThatComesBackWithAnotherContractStopsUntilItIsRepaired(t *testing.T) {
-	for name, forget := range map[string]int{"by the archives": 0, "by the engines' logs": limits.Seats} {
+	for name, forget := range map[string]int{"by the archives": 0, "by the engines' logs": limits.Quorum} {
 		t.Run(name, func(t *testing.T) {
 			eachEngine(t, func(c *cluster) {
 				up := c.seats[:limits.Quorum]
 				c.start(up...)
 				c.addAfterTheLastCheckpoint(up)
-				c.forgetCertificates(c.seats[:forget]...)
+				c.forgetCertificates(up[:forget]...)
 				for range 2 { // A start that fails must leave the evidence for the next.
 					for _, v := range up {
 						v.Contracts = counter(2)

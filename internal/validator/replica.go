@@ -49,18 +49,15 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	r := &replica{node: n, ctx: ctx}
-	r.store, err = store.Open(store.Options{Dir: n.folder.path(stateDir), CacheBytes: n.CacheBytes, Log: n.Log,
-		Failed: func(err error) {
-			if stop(err); !errors.Is(err, store.ErrDamaged) {
-				n.stop(err)
-			}
-		},
-	})
+	r.store, err = store.Open(n.storeOptions(n.folder.path(stateDir), func(err error) {
+		if stop(err); !errors.Is(err, store.ErrDamaged) {
+			n.stop(err)
+		}
+	}))
 	if err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, r.store.Close()) }()
-	r.ahead = prefetch.New(r.store, time.Now)
 	last, err := r.restore()
 	if err != nil {
 		return 0, err

@@ -2,12 +2,14 @@ package validator
 
 import (
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/migrate"
 	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/prefetch"
 	"harbourline.example/calltree/internal/validator/store"
 )
 
@@ -28,6 +30,7 @@ func (r *replica) restore() (last *nodepb.Checkpoint, err error) {
 	if err := r.checkOwner(last); err != nil {
 		return nil, err
 	}
+	r.ahead = prefetch.New(r.store, time.Now)
 	config := ledger.Config{
 		Consortium: r.consortium, Genesis: r.Genesis.Genesis, Ledger: r.Ledger,
 		Store: r.store, Verifier: r.verifier, Contracts: r.Contracts, Compile: r.Compile, Sampled: r.ahead.Sampled,

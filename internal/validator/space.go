@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -59,14 +60,30 @@ func (s *space) countFull(seats []mesh.Key) int {
 	return len(slices.DeleteFunc(seats, func(seat mesh.Key) bool { return time.Since(s.fullAt[seat]) > fullFor }))
 }
 
-func (r *replica) measureSpace() error {
-	usage, err := r.Files.GetDiskUsage(r.Dir)
-	if err != nil {
-		return fmt.Errorf("measuring the disk of %s: %w", r.Dir, err)
+// disks measures the disk of each part of the folder. They may be one and the same.
+func (n *node) disks() (disks []vfs.DiskUsage, err error) {
+	for _, part := range parts {
+		usage, err := n.Files.GetDiskUsage(n.folder.path(part))
+		if err != nil {
+			return nil, fmt.Errorf("measuring the disk of %s: %w", n.folder.path(part), err)
+		}
+		disks = append(disks, usage)
 	}
-	reserve := min(reserveBytes+r.store.DiskBytes()/4, usage.TotalBytes/10)
-	full := usage.AvailBytes < reserve
-	r.space.filling.Store(usage.AvailBytes < max(4*reserve, usage.TotalBytes/10))
+	return disks, nil
+}
+
+func (r *replica) measureSpace() error {
+	disks, err := r.disks()
+	if err != nil {
+		return err
+	}
+	var full, filling bool
+	wanted := reserveBytes + r.store.DiskBytes()/4
+	for _, usage := range disks {
+		reserve := min(wanted, usage.TotalBytes/10)
+		full, filling = full || usage.AvailBytes < reserve, filling || usage.AvailBytes < max(4*reserve, usage.TotalBytes/10)
+	}
+	r.space.filling.Store(filling)
 	r.space.full.Store(full)
 	r.space.refusing.Store(full || r.space.countFull(r.otherSeats()) > limits.Faulty)
 	if full {

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/order"
@@ -36,6 +36,7 @@ func entryKey(height uint64, entry byte) []byte {
 // blockLog keeps decisions and vote records. Writers take turns; decisions may be read at any time.
 type blockLog struct {
 	db     *pebble.DB
+	fuse   *store.Fuse
 	logger *slog.Logger
 	base   atomic.Uint64 // the lowest height that has not been pruned
 
@@ -52,7 +53,7 @@ func openLog(dir string, logger *slog.Logger) (*blockLog, error) {
 	log, err := openExisting(dir, logger)
 	if errors.Is(err, store.ErrDamaged) || pebble.IsCorruptionError(err) {
 		logger.Warn("the block log is damaged, and will be fetched again", "error", err)
-		if err = os.RemoveAll(dir); err == nil {
+		if err = store.Empty(dir); err == nil {
 			log, err = openExisting(dir, logger)
 		}
 	}
@@ -63,19 +64,20 @@ func openLog(dir string, logger *slog.Logger) (*blockLog, error) {
 }
 
 func openExisting(dir string, logger *slog.Logger) (*blockLog, error) {
+	fuse := store.NewFuse(vfs.Default, func(error) {}) // The next write reports it.
 	options := &pebble.Options{
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		CacheSize:          1 << 20,
-		Logger:             pebbleLogger{logger},
+		Logger:             pebbleLogger{logger, fuse},
 		// By default Pebble ends the process. Here the read that met the damage fails.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	db, err := store.OpenPebble(dir, options)
+	db, err := fuse.OpenPebble(dir, options)
 	if err != nil {
 		return nil, err
 	}
-	log := &blockLog{db: db, logger: logger}
+	log := &blockLog{db: db, fuse: fuse, logger: logger}
 	if err := log.readHeader(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
@@ -105,7 +107,7 @@ func (l *blockLog) readHeader() error {
 
 func (l *blockLog) close() error {
 	l.signed.Close()
-	return errors.Join(l.sync(l.db.NewBatch()), l.db.Close())
+	return errors.Join(l.sync(l.db.NewBatch()), l.fuse.Do(l.db.Close))
 }
 
 // signedAt returns nil if no digest has been recorded for a height, or it cannot be read.
@@ -217,18 +219,14 @@ func (l *blockLog) drop(from, below uint64) error {
 	return l.sync(batch, err, batch.DeleteRange(entryKey(from, 0), entryKey(below, 0), nil), batch.Set(headerKey, header, nil))
 }
 
-// sync commits a batch, unless filling it failed. A plain commit would end the process if the sync failed.
+// sync commits a batch, unless filling it failed.
 func (l *blockLog) sync(batch *pebble.Batch, filling ...error) error {
-	defer batch.Close()
 	err := errors.Join(filling...)
 	for _, s := range l.signed.Take() {
 		err = errors.Join(err, batch.Set(entryKey(s.Height, signedEntry), s.Digest, nil))
 	}
 	if err == nil {
-		err = l.db.ApplyNoSyncWait(batch, pebble.Sync)
-	}
-	if err == nil {
-		err = batch.SyncWait()
+		err = l.fuse.Do(func() error { return errors.Join(batch.Commit(pebble.Sync), batch.Close()) })
 	}
 	if err != nil {
 		return fmt.Errorf("writing the block log: %w", err)
@@ -236,8 +234,11 @@ func (l *blockLog) sync(batch *pebble.Batch, filling ...error) error {
 	return nil
 }
 
-type pebbleLogger struct{ *slog.Logger }
+type pebbleLogger struct {
+	*slog.Logger
+	fuse *store.Fuse
+}
 
 func (l pebbleLogger) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
 func (l pebbleLogger) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
-func (pebbleLogger) Fatalf(format string, args ...any)   { panic(fmt.Errorf(format, args...)) }
+func (l pebbleLogger) Fatalf(format string, args ...any) { l.fuse.Fatalf(format, args...) }

@@ -49,11 +49,7 @@ func (a *Archive) scan(first uint64) (marks index, end uint64) {
 	records := record.NewReader(file, 0)
 	for end = first; ; end++ {
 		size := records.Offset()
-		reader, err := records.Next()
-		if err == nil {
-			_, err = io.Copy(io.Discard, reader)
-		}
-		if err != nil {
+		if skipRecord(records) != nil {
 			return marks, end
 		}
 		marks = marks.with(end, size)

@@ -7,10 +7,12 @@ import (
 	"log/slog"
 )
 
-// Tune changes settings of the whole process, and keeps them up to date until the context ends.
-func Tune(ctx context.Context, log *slog.Logger) {
+// Tune changes settings of the whole process, and keeps them up to date until the context ends. It returns the limit on
+// the process's memory, or zero.
+func Tune(ctx context.Context, log *slog.Logger) (memoryBytes int64) {
 	if err := suitSystem(); err != nil {
 		log.Warn("cannot suit the process to this system", "error", err)
 	}
 	paceCollector(ctx)
+	return memoryLimit()
 }

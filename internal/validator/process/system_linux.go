@@ -3,6 +3,7 @@ package process
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"strconv"
 
@@ -16,6 +17,11 @@ const heapShare = 0.6
 func suitSystem() error {
 	_, err := memlimit.Set(memlimit.WithRatio(heapShare))
 	return errors.Join(err, scheduleAsBatch())
+}
+
+func memoryLimit() int64 {
+	limit, _ := memlimit.FromCgroup() // It is zero if there is none.
+	return int64(min(limit, math.MaxInt64))
 }
 
 // scheduleAsBatch keeps validators that share a core from preempting each other at every message. A new thread takes its

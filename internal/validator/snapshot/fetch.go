@@ -98,7 +98,7 @@ func (f *Fetcher) Fetch(ctx context.Context, atLeast uint64, state *store.Store)
 	loader := state.Load()
 	err = f.download(ctx, o, func(index uint32, part []byte) error {
 		if index >= o.GetRecordParts() {
-			return writePart(loader, part)
+			return loader.AddRun(part)
 		}
 		record.Saved = append(record.Saved, part...)
 		return nil

@@ -197,7 +197,7 @@ func (s *Server) describe(c *checkpoint) (*description, error) {
 	}
 	for after, part := []byte(nil), []byte(nil); s.ctx.Err() == nil; {
 		var last []byte
-		if part, last, err = readPart(c.state, after, part); err != nil {
+		if part, last, err = c.state.ReadRun(after, part, partBytes); err != nil {
 			return nil, err
 		}
 		if len(part) == 0 {
@@ -235,7 +235,7 @@ func (s *Server) fetch(peer order.NodeKey, wanted *nodepb.Part) {
 		data = p.saved[index]
 	case index < len(p.saved)+len(p.after):
 		// The store reports its own failure, and the peer finds that the part does not match.
-		s.buffer, _, _ = readPart(p.state, p.after[index-len(p.saved)], s.buffer)
+		s.buffer, _, _ = p.state.ReadRun(p.after[index-len(p.saved)], s.buffer, partBytes)
 		data = s.buffer
 	}
 	part := &nodepb.Part{Height: p.height, Index: wanted.GetIndex(), Data: snappy.Encode(nil, data)}

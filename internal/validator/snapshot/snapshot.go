@@ -12,11 +12,9 @@ package snapshot
 import (
 	"crypto"
 	"crypto/sha256"
-	"errors"
 	"log/slog"
 
 	"github.com/golang/snappy"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
@@ -24,7 +22,6 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
-	"harbourline.example/calltree/internal/validator/store"
 )
 
 const (
@@ -63,17 +60,6 @@ func (c *Config) send(to order.NodeKey, transfer *nodepb.Transfer) {
 	c.Network.Send(to, message)
 }
 
-// readPart encodes into a buffer the run of keys that follows a key, and returns the last one.
-// At the end the part is empty.
-func readPart(state *store.Snapshot, after, buffer []byte) (part, last []byte, err error) {
-	part = buffer[:0]
-	err = state.Walk(after, func(key, value []byte) bool {
-		part, last = protowire.AppendBytes(protowire.AppendBytes(part, key), value), append(last[:0], key...)
-		return len(part) < partBytes
-	})
-	return part, last, err
-}
-
 // expand returns a part as it was hashed, or nil. Parts travel compressed, but compressors may differ between binaries.
 func expand(compressed []byte) []byte {
 	if size, err := snappy.DecodedLen(compressed); err != nil || size > mesh.MessageBytes {
@@ -81,21 +67,6 @@ func expand(compressed []byte) []byte {
 	}
 	part, _ := snappy.Decode(nil, compressed) // It is nil on an error.
 	return part
-}
-
-func writePart(state *store.Loader, part []byte) error {
-	for len(part) > 0 {
-		key, keyBytes := protowire.ConsumeBytes(part)
-		value, valueBytes := protowire.ConsumeBytes(part[max(keyBytes, 0):])
-		if keyBytes < 0 || valueBytes < 0 {
-			return errors.New("a part that three validators vouched for is malformed")
-		}
-		if err := state.Add(key, value); err != nil {
-			return err
-		}
-		part = part[keyBytes+valueBytes:]
-	}
-	return nil
 }
 
 func hashPart(part []byte) []byte {

@@ -41,10 +41,10 @@ func (s *Store) finish(frozen *Frozen, err error) error {
 func (s *Store) writeBatch(l *layer, record []byte, sync *pebble.WriteOptions) error {
 	batch := s.db.NewBatchWithSize(l.bytes + min(len(record), recordFileBytes))
 	err := s.write(batch, l, record, func() error { return nil })
-	if err == nil {
-		err = batch.Commit(sync)
+	if err != nil {
+		return errors.Join(err, batch.Close())
 	}
-	return errors.Join(err, batch.Close())
+	return s.fuse.Do(func() error { return errors.Join(batch.Commit(sync), batch.Close()) })
 }
 
 func (s *Store) writeTables(l *layer, record []byte) error {

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"sync/atomic"
 	"syscall"
 
@@ -22,9 +21,11 @@ const (
 	leastCacheBytes = 256 << 20
 	cachePerTable   = 32
 	// Pebble's cache of blocks is this many times as large as the cache of keys.
-	blocksPerKeys   = 8
-	mostCacheBytes  = 1 << 30
-	statePerCache   = 16
+	blocksPerKeys  = 8
+	mostCacheBytes = 1 << 30
+	statePerCache  = 16
+	// memoryPerCache leaves room beside the cache for the Go heap, which may take three fifths of a memory limit.
+	memoryPerCache  = 5
 	bloomBitsPerKey = 10
 	// topLevelBytes is small, since the level below level 0 is rewritten whole every few checkpoints.
 	topLevelBytes = 4 << 20
@@ -36,8 +37,8 @@ var ErrDamaged = errors.New("the stored state is damaged")
 // Options say where and how a store is kept.
 type Options struct {
 	Dir string
-	// CacheBytes is chosen from the size of the state if zero.
-	CacheBytes int64
+	// CacheBytes is chosen from the size of the state if zero, and then fits within MemoryBytes, unless that is zero.
+	CacheBytes, MemoryBytes int64
 	// FS is the operating system's if nil.
 	FS  vfs.FS
 	Log *slog.Logger
@@ -54,8 +55,7 @@ type disk struct {
 	log      *slog.Logger
 	failed   func(error)
 	failure  atomic.Pointer[error]
-	// wedged is set when Pebble gave up while it may have held its own locks.
-	wedged atomic.Bool
+	fuse     *Fuse
 	// links counts the commits since the store was made.
 	links   uint64
 	records recordFiles
@@ -63,13 +63,24 @@ type disk struct {
 	bottomFilters atomic.Bool
 }
 
+// MostCacheBytes is the largest cache that fits within a limit on the process's memory.
+func MostCacheBytes(memoryBytes int64) int64 { return memoryBytes / memoryPerCache }
+
+func newDisk(files vfs.FS, dir string, log *slog.Logger, failed func(error)) *disk {
+	d := &disk{files: files, dir: dir, log: log, failed: failed}
+	d.fuse = NewFuse(files, func(err error) { _ = d.fail(err) })
+	return d
+}
+
 func openDisk(options Options) (*disk, error) {
 	files := cmp.Or(options.FS, vfs.Default)
 	fitting := min(max(FolderBytes(files, options.Dir)/statePerCache, leastCacheBytes), mostCacheBytes)
+	if options.MemoryBytes > 0 {
+		fitting = min(fitting, MostCacheBytes(options.MemoryBytes))
+	}
 	cacheBytes := cmp.Or(options.CacheBytes, fitting)
-	d := &disk{files: files, dir: options.Dir, log: options.Log, failed: options.Failed}
+	d := newDisk(files, options.Dir, options.Log, options.Failed)
 	settings := &pebble.Options{
-		FS:                         files,
 		FormatMajorVersion:         pebble.FormatWALSyncChunks,
 		CacheSize:                  cacheBytes,
 		MemTableSize:               uint64(staggered(max(min(cacheBytes/cachePerTable, 8<<20), 256<<10))),
@@ -91,7 +102,7 @@ func openDisk(options Options) (*disk, error) {
 	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	settings.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	settings.EnsureDefaults()
-	db, err := OpenPebble(options.Dir, settings)
+	db, err := d.fuse.OpenPebble(options.Dir, settings)
 	if err != nil {
 		return nil, err
 	}
@@ -109,15 +120,23 @@ func staggered(size int64) int64 { return size - rand.N(size/2) }
 
 // OpenPebble is pebble.Open, with ErrDamaged for files that make no sense. Pebble marks only some of those. What is
 // left when the operating system has no complaint, or misses a file that Pebble wrote, is damage as well.
-func OpenPebble(dir string, settings *pebble.Options) (*pebble.DB, error) {
+func (f *Fuse) OpenPebble(dir string, settings *pebble.Options) (*pebble.DB, error) {
 	// The default scheduler wakes ten times a second, which is half of an idle validator's CPU time. Despite its name,
 	// this is the same one without that timer. A compaction that has to wait starts when a running one ends.
 	settings.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
-	db, err := pebble.Open(dir, settings)
-	if _, refused := errors.AsType[syscall.Errno](err); err != nil && (!refused || errors.Is(err, fs.ErrNotExist)) {
-		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	settings.FS = f
+	var db *pebble.DB
+	err := f.Do(func() (err error) {
+		db, err = pebble.Open(dir, settings)
+		if _, refused := errors.AsType[syscall.Errno](err); err != nil && (!refused || errors.Is(err, fs.ErrNotExist)) {
+			err = fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
-	return db, err
+	return db, nil
 }
 
 // Err returns the failure that ended the store's use, if there has been one.
@@ -129,23 +148,25 @@ func (d *disk) Err() error {
 }
 
 // DiskBytes returns the space that the store takes.
-func (d *disk) DiskBytes() uint64 {
-	return d.db.Metrics().DiskSpaceUsage()
+func (d *disk) DiskBytes() uint64 { return d.metrics().DiskSpaceUsage() }
+
+// metrics are all zero once the store has failed.
+func (d *disk) metrics() *pebble.Metrics {
+	var metrics *pebble.Metrics
+	if d.fuse.Do(func() error { metrics = d.db.Metrics(); return nil }) != nil {
+		return new(pebble.Metrics)
+	}
+	return metrics
 }
 
 // weighFilters notes whether the bottom level's Bloom filters can stay in the cache. Each is read whole, so once they
 // cannot, they cost far more than the reads that they save.
 func (d *disk) weighFilters() {
-	levels := d.db.Metrics().Levels
+	levels := d.metrics().Levels
 	d.bottomFilters.Store(levels[len(levels)-1].TablesSize < 4*d.settings.CacheSize)
 }
 
-func (d *disk) close() error {
-	if d.wedged.Load() {
-		return d.Err()
-	}
-	return d.db.Close()
-}
+func (d *disk) close() error { return d.fuse.Do(d.db.Close) }
 
 // fail records a failure, and returns the first one.
 func (d *disk) fail(err error) error {
@@ -170,9 +191,5 @@ func (d *disk) Errorf(format string, args ...any) {
 	d.log.Error("pebble", "detail", fmt.Sprintf(format, args...))
 }
 
-// Fatalf is how Pebble reports a failed write or sync. It must not return, so it ends the calling goroutine.
-func (d *disk) Fatalf(format string, args ...any) {
-	d.wedged.Store(true)
-	_ = d.fail(fmt.Errorf(format, args...))
-	runtime.Goexit()
-}
+// Fatalf implements pebble.Logger.
+func (d *disk) Fatalf(format string, args ...any) { d.fuse.Fatalf(format, args...) }

@@ -2,6 +2,9 @@ package store
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,6 +21,24 @@ func FolderBytes(files vfs.FS, path string) (total int64) {
 		total += FolderBytes(files, files.PathJoin(path, name))
 	}
 	return total
+}
+
+// LostAndFound is in the top folder of many file systems, and belongs to root.
+const LostAndFound = "lost+found"
+
+// Contents lists a folder that may be a mount point, but for some names.
+func Contents(dir string, except ...string) ([]string, error) {
+	names, err := vfs.Default.List(dir)
+	return slices.DeleteFunc(names, func(name string) bool { return name == LostAndFound || slices.Contains(except, name) }), err
+}
+
+// Empty deletes the Contents of a folder. The folder stays, since it may be a link or a mount point.
+func Empty(dir string, except ...string) error {
+	names, err := Contents(dir, except...)
+	for _, name := range names {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
+	}
+	return err
 }
 
 func syncFolder(files vfs.FS, path string) error {

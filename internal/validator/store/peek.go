@@ -2,9 +2,7 @@ package store
 
 import (
 	"errors"
-	"io/fs"
 	"log/slog"
-	"os"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,11 +14,8 @@ var ErrInUse = errors.New("the stored state is in use")
 
 // ReadRecord returns the record of a store's last checkpoint without changing the store, or nil if there is none.
 func ReadRecord(dir string) ([]byte, error) {
-	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	d := &disk{files: vfs.Default, dir: dir, log: slog.New(slog.DiscardHandler), failed: func(error) {}}
-	db, err := OpenPebble(dir, &pebble.Options{ReadOnly: true, Logger: d})
+	d := newDisk(vfs.Default, dir, slog.New(slog.DiscardHandler), func(error) {})
+	db, err := d.fuse.OpenPebble(dir, &pebble.Options{ReadOnly: true, Logger: d})
 	if errors.Is(err, syscall.EAGAIN) {
 		return nil, ErrInUse
 	}

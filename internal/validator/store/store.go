@@ -150,7 +150,7 @@ func (s *Store) Settle(ctx context.Context) error {
 	if len(s.frozen) == 0 {
 		return nil // Nothing has been spilled.
 	}
-	return s.db.Compact(ctx, []byte{statePrefix}, []byte{statePrefix + 1}, true)
+	return s.fuse.Do(func() error { return s.db.Compact(ctx, []byte{statePrefix}, []byte{statePrefix + 1}, true) })
 }
 
 func (s *Store) dropCommitted() {

@@ -46,13 +46,13 @@ func (t *tables) makeRoom(size int) error {
 	if t.bytes += size; err != nil || t.open != nil {
 		return err
 	}
-	settings := t.disk.settings
-	path := settings.FS.PathJoin(t.disk.dir, fmt.Sprintf("loading-%d.tmp", len(t.paths)))
+	settings, files := t.disk.settings, t.disk.files
+	path := files.PathJoin(t.disk.dir, fmt.Sprintf("loading-%d.tmp", len(t.paths)))
 	// Pebble takes a table by linking it, so a file that is left under this name may be in use under another.
-	if err := settings.FS.RemoveAll(path); err != nil {
+	if err := files.RemoveAll(path); err != nil {
 		return err
 	}
-	file, err := settings.FS.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -79,5 +79,5 @@ func (t *tables) ingest() error {
 	}
 	paths := t.paths
 	t.paths = nil
-	return t.disk.db.Ingest(context.Background(), paths)
+	return t.disk.fuse.Do(func() error { return t.disk.db.Ingest(context.Background(), paths) })
 }

@@ -1,0 +1,135 @@
+package validator
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/store"
+)
+
+// A running validator makes its own backups, since only it can hold its state still. It serves them on a loopback port, to
+// whoever shows the secret in doorFile. So they are open to exactly those who could read the folder anyway.
+const (
+	doorFile     = "backup-door"
+	heightHeader = "Calltree-Height"
+	// backupRunBytes is how many bytes of keys go into one file of a backup.
+	backupRunBytes = 4 << 20
+)
+
+// serveBackups does not stop the validator if it cannot begin, as on a full disk.
+func (n *node) serveBackups(ctx context.Context) error {
+	secret := rand.Text()
+	listener, err := listen(ctx, "backups", "127.0.0.1:0")
+	if err == nil {
+		defer listener.Close()
+		err = renameio.WriteFile(n.folder.path(doorFile), fmt.Append(nil, listener.Addr(), " ", secret), 0o600)
+	}
+	if err != nil {
+		n.Log.Warn("this validator can be backed up only while it is stopped", "error", err)
+		return nil
+	}
+	defer os.Remove(n.folder.path(doorFile))
+	return serveLocally(ctx, listener, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte(secret)) != 1 {
+			http.Error(w, "the secret is wrong", http.StatusForbidden)
+			return
+		}
+		n.sendBackup(w)
+	}))
+}
+
+func (n *node) sendBackup(w http.ResponseWriter) {
+	var source *replica
+	var state *store.Snapshot
+	err := n.inspect(func(r *replica) {
+		source, state = r, r.store.Snapshot()
+		r.readers.Add(1)
+	})
+	if err != nil {
+		http.Error(w, "it has no state yet", http.StatusServiceUnavailable)
+		return
+	}
+	defer source.readers.Done()
+	defer state.Close()
+	// A reader that has stalled must not keep the replica from stopping.
+	defer context.AfterFunc(source.ctx, func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })()
+
+	var last nodepb.Checkpoint
+	record, err := state.Record()
+	if err = errors.Join(err, proto.Unmarshal(record, &last)); err == nil {
+		w.Header().Set(heightHeader, fmt.Sprint(last.GetHeight()))
+		err = n.writeBackup(w, format, func(files *tar.Writer) error {
+			err := source.archive.Export(last.GetHeight(), func(name string, size int64, contents io.Reader) error {
+				return addFile(files, path.Join(archiveDir, name), size, contents)
+			})
+			if err != nil {
+				return err
+			}
+			return addCheckpoint(files, state, record)
+		})
+	}
+	if err != nil {
+		n.Log.Warn("a backup has failed", "error", err)
+		panic(http.ErrAbortHandler) // The asker then sees that the answer is cut short.
+	}
+	n.Log.Info("made a backup", "height", last.GetHeight())
+}
+
+func addCheckpoint(files *tar.Writer, state *store.Snapshot, record []byte) (err error) {
+	var after, run []byte
+	for number := 0; ; number++ {
+		if run, after, err = state.ReadRun(after, run, backupRunBytes); err != nil {
+			return err
+		}
+		if len(run) == 0 {
+			return addFile(files, recordEntry, int64(len(record)), bytes.NewReader(record))
+		}
+		if err := addFile(files, fmt.Sprintf("%s/keys-%d", checkpointDir, number), int64(len(run)), bytes.NewReader(run)); err != nil {
+			return err
+		}
+	}
+}
+
+func askForBackup(ctx context.Context, dir string, out io.Writer) (Taken, error) {
+	door, err := os.ReadFile(filepath.Join(dir, doorFile))
+	if err != nil {
+		return Taken{}, fmt.Errorf("%s is %w, which offers no backup while it runs: stop it first", dir, errInUse)
+	}
+	address, secret, _ := strings.Cut(string(door), " ")
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address, nil)
+	if err != nil {
+		return Taken{}, err
+	}
+	request.Header.Set("Authorization", secret)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return Taken{}, fmt.Errorf("asking the validator that runs on %s: %w", dir, err)
+	}
+	defer response.Body.Close()
+	height, err := strconv.ParseUint(response.Header.Get(heightHeader), 10, 64)
+	if err != nil {
+		why, _ := io.ReadAll(io.LimitReader(response.Body, 200))
+		return Taken{}, fmt.Errorf("the validator that runs on %s makes no backup: %s", dir, bytes.TrimSpace(why))
+	}
+	if _, err := io.Copy(out, response.Body); err != nil {
+		return Taken{}, fmt.Errorf("copying the backup of the running validator: %w", err)
+	}
+	return Taken{Height: height, Running: true}, nil
+}

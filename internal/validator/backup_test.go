@@ -1,0 +1,187 @@
+package validator_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator"
+)
+
+func (c *cluster) backUp(v *seated) (validator.Taken, []byte) {
+	c.t.Helper()
+	var backup bytes.Buffer
+	taken, err := validator.Backup(c.ctx, v.Config, &backup)
+	c.must(err)
+	return taken, backup.Bytes()
+}
+
+// restore gives validators new disks, with a backup on them.
+func (c *cluster) restore(backup []byte, validators ...*seated) {
+	c.t.Helper()
+	for _, v := range validators {
+		v.Dir = c.t.TempDir()
+		_, err := validator.Restore(v.Config, bytes.NewReader(backup))
+		c.must(err)
+	}
+}
+
+// linkParts puts each part of a validator's folder somewhere else.
+func (c *cluster) linkParts(v *seated) {
+	for _, part := range []string{"archive", "order", "state"} {
+		elsewhere := c.t.TempDir()
+		c.must(errors.Join(os.Mkdir(filepath.Join(elsewhere, "lost+found"), 0o700), os.Symlink(elsewhere, filepath.Join(v.Dir, part))))
+	}
+}
+
+func (c *cluster) wantLinkedParts(v *seated) {
+	c.t.Helper()
+	for _, part := range []string{"archive", "order", "state"} {
+		_, notLink := os.Readlink(filepath.Join(v.Dir, part))
+		entries, err := os.ReadDir(filepath.Join(v.Dir, part))
+		if c.must(errors.Join(notLink, err)); len(entries) < 2 {
+			c.t.Fatalf("%s holds only %v", part, entries)
+		}
+	}
+}
+
+func TestALedgerComesBackFromTheBackupOfARunningValidator(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up := c.seats[:limits.Quorum]
+	c.start(up...)
+	c.add(0)
+	c.ready(up...)
+	added := max(up[0].health().Height, up[1].health().Height, up[2].health().Height)
+	var taken validator.Taken
+	var backup []byte
+	c.until("a checkpoint has the call", func() bool {
+		taken, backup = c.backUp(up[0])
+		return taken.Height >= added
+	})
+	found, err := validator.Verify(up[1].Config, bytes.NewReader(backup), t.TempDir())
+	if c.must(err); !taken.Running || found.Source != up[0].Name || found.Height != taken.Height || found.Keys == 0 || found.HistoryFrom != 1 {
+		t.Fatalf("it took %+v, and found %+v", taken, found)
+	}
+	if _, err := validator.Verify(up[1].Config, bytes.NewReader(backup[:len(backup)-9]), t.TempDir()); err == nil {
+		t.Error("a backup that was cut short passed")
+	}
+
+	c.stop(up...)
+	c.restore(backup, up...)
+	c.start(up...)
+	c.add(0)
+	c.wantHistory(client.Range{})
+}
+
+func TestARunningValidatorGivesNoBackupWithoutTheSecretInItsFolder(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	c.start(c.seats[0])
+	var door []byte
+	c.until("it offers backups", func() bool {
+		door, _ = os.ReadFile(filepath.Join(c.seats[0].Dir, "backup-door"))
+		return door != nil
+	})
+	response, err := http.Get("http://" + strings.Fields(string(door))[0])
+	c.must(err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusForbidden {
+		t.Fatal(response.Status)
+	}
+}
+
+func TestPartsThatAreLinksAreBackedUpRestoredAndRebuiltInPlace(t *testing.T) {
+	eachEngine(t, func(c *cluster) {
+		up := c.seats[:limits.Quorum]
+		c.linkParts(up[0])
+		c.start(up...)
+		c.add(0)
+		c.stop(up[:2]...)
+		c.wantLinkedParts(up[0])
+		_, backup := c.backUp(up[0])
+
+		up[1].Dir = c.t.TempDir()
+		c.linkParts(up[1])
+		_, err := validator.Restore(up[1].Config, bytes.NewReader(backup))
+		c.must(err)
+		c.start(up[:2]...)
+		c.add(0)
+		c.wantLinkedParts(up[1])
+	})
+}
+
+func TestBackupAndRestoreKeepAnOlderFormat(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	v := c.seats[0]
+	c.start(v)
+	c.until("it has a state", func() bool { return v.health().Name != "" && v.health().Seat == 0 })
+	c.stop(v)
+	marks := func() []string {
+		found, _ := filepath.Glob(filepath.Join(v.Dir, "format-*"))
+		return found
+	}
+	c.must(os.Rename(marks()[0], filepath.Join(v.Dir, "format-1")))
+	_, backup := c.backUp(v)
+	for _, step := range []string{"backup", "restore"} {
+		if !slices.Equal(marks(), []string{filepath.Join(v.Dir, "format-1")}) {
+			t.Errorf("after the %s the folder has %v", step, marks())
+		}
+		c.restore(backup, v)
+	}
+}
+
+// The restore's clock is an hour ahead, which stands for a leader that keeps the ledger's time where the backup left it.
+func TestARestoredLedgerCertifiesNoNewHeightUntilItsPeerConfirms(t *testing.T) {
+	t.Parallel()
+	c := newPair(t, []client.Signer{alice})
+	left, right := c.seats[:limits.Quorum], c.seats[limits.Seats:][:limits.Quorum]
+	call := func(within time.Duration) error {
+		ctx, cancel := context.WithTimeout(c.ctx, within)
+		defer cancel()
+		_, err := c.client.Do(ctx, client.Call{
+			Method: "left/pay.spread", Signers: []client.Signer{alice}, Args: []byte(`{"calls": 0}`), Patience: within,
+		})
+		return err
+	}
+	c.start(left...)
+	c.must(call(patience))
+	c.stop(left...)
+	backups := make([][]byte, len(left))
+	for i, v := range left {
+		_, backups[i] = c.backUp(v)
+		v.Clock = func() time.Time { return time.Now().Add(time.Hour) }
+		c.restore(backups[i], v)
+		v.Clock = nil
+	}
+
+	var markers []string
+	for range 2 { // The blocks that the first start orders must not count as the backup's at the second.
+		c.start(left...)
+		if call(2*time.Second) == nil {
+			t.Fatal("a call committed while the other ledger was down")
+		}
+		c.until("it has opened its log", func() bool { return left[0].health().Name != "" && left[0].health().Seat == 0 })
+		c.stop(left...)
+		marker, err := os.ReadFile(filepath.Join(left[0].Dir, "restored"))
+		c.must(err)
+		markers = append(markers, string(marker))
+	}
+	if _, err := fmt.Sscan(markers[0], new(int64), new(uint64)); errors.Is(err, io.EOF) || markers[0] != markers[1] {
+		t.Errorf("the markers were %q", markers)
+	}
+	c.start(slices.Concat(left, right)...)
+	c.must(call(patience))
+}
