@@ -58,6 +58,7 @@ func (l *Ledger) conclude(p *presence) {
 	case p.Tree.DryRun:
 		l.sendAborts(p)
 		l.decide(p, &wire.Outcome{Status: wire.Status_STATUS_REHEARSED, Result: p.Attempt.Value, Trace: p.Trace})
+	case l.postpone(p):
 	default:
 		l.sendCommits(p)
 		l.decide(p, &wire.Outcome{

@@ -100,6 +100,8 @@ func (l *Ledger) executeInputs(block *Block) (started int) {
 	l.holds.Work, l.holds.Allowance, l.holds.Format = 0, int(set.BlockSteps)/searchPart, l.format()
 	l.meter.beginBlock(int(set.BlockSteps))
 	l.activateContracts()
+	l.makeRoom()
+	l.concludePostponed()
 	l.deliver(block)
 	l.sweep()
 	for _, call := range block.Calls {

@@ -13,11 +13,16 @@ type forest struct {
 	first, last *presence
 	quota       hold.Quota
 	alarm       alarm
+	// At the root, room is the bytes that the block may still commit, and postponed counts the trees that found none.
+	room, postponed int
 }
 
 func newForest(root *peer) *forest { return &forest{root: root, bySerial: map[uint64]*presence{}} }
 
 func (f *forest) add(p *presence) {
+	if p.Attempt.GetPostponed() {
+		f.postponed++
+	}
 	f.bySerial[p.Tree.Serial], p.forest, p.previous = p, f, f.last
 	if f.last == nil {
 		f.first = p
@@ -28,6 +33,9 @@ func (f *forest) add(p *presence) {
 }
 
 func (f *forest) remove(p *presence) {
+	if p.Attempt.GetPostponed() {
+		f.postponed--
+	}
 	delete(f.bySerial, p.Tree.Serial)
 	before, after := &f.first, &f.last
 	if p.previous != nil {

@@ -65,6 +65,7 @@ func (l *Ledger) remember(key string, memo *ledgerpb.Memo) {
 	if dateMs, ok := l.forgettable(id); ok && dateMs <= l.clock.TimeMs+limits.IDGraceMs {
 		memo.ExpiresMs = max(memo.ExpiresMs, dateMs+limits.IDGraceMs)
 	}
+	l.setBulkAside(key, memo)
 	l.writeMemo(key, memo)
 	l.noteHighest(submitter, id)
 }
@@ -168,6 +169,7 @@ func (l *Ledger) retire(m expired) {
 		return
 	}
 	l.store.Delete(key)
+	l.dropBulk(key, m.Memo)
 	if dateMs, ok := l.forgettable(id); ok && dateMs+limits.IDGraceMs <= l.retention.HorizonMs {
 		party := l.enrolParty(submitter)
 		party.ForgottenMs = max(party.ForgottenMs, dateMs)

@@ -137,7 +137,9 @@ func (l *Ledger) leave(p *presence, counted uint32) {
 	l.halt(p)
 	l.unpark(p)
 	l.postings.deal, l.commits = t, l.commits+uint64(min(counted, 1))
-	l.holds.Release(&p.owner, counted)
+	if l.holds.Release(&p.owner, counted); counted > 0 {
+		l.chargeCommit(p)
+	}
 	for _, e := range p.events {
 		if e.Votes < counted {
 			l.emitEvent(t, e)

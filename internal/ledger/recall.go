@@ -105,9 +105,10 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 		if outcome.Status == wire.Status_STATUS_REFUSED {
 			outcome.Nonce = call.Nonce
 		}
-		l.repeat(call, outcome)
+		l.repeat(call, used)
 		return false
 	}
+	l.dropBulk(key, last.Memo)
 	next.ExpiresMs = last.ExpiresMs
 	// An outage's backlog would otherwise overtake a waiting writer for as long as it drains, and new readers wait for both.
 	if outcome.Fault.GetCode() != contract.Unavailable {
@@ -158,5 +159,5 @@ func (l *Ledger) status(member string, call *wire.CallRef) *wire.Outcome {
 	if used.running != nil {
 		used.outcome.Trace = l.traceSoFar(used.running)
 	}
-	return used.outcome
+	return l.wholeOutcome(used)
 }

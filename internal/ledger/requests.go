@@ -91,10 +91,10 @@ func (l *Ledger) restoreLane(state *ledgerpb.Lane) (err error) {
 
 // repeat answers an attempt with the outcome that its id already has. A refusal answers only the attempt at hand, so it
 // cannot wait, and is shortened instead.
-func (l *Ledger) repeat(call *request.Call, outcome *wire.Outcome) {
-	size := outcome.SizeVT()
+func (l *Ledger) repeat(call *request.Call, used *usedID) {
+	outcome := used.outcome
 	switch submitter := call.Signers[0]; {
-	case size <= smallOutcome:
+	case outcome.SizeVT() <= smallOutcome && !used.bulky():
 		l.emitOutcome(outcome)
 	case outcome.Status == wire.Status_STATUS_REFUSED:
 		outcome.Trace = nil
@@ -106,6 +106,6 @@ func (l *Ledger) repeat(call *request.Call, outcome *wire.Outcome) {
 
 func (l *Ledger) repeatLatest(submitter, id string) {
 	if used := l.lookUp(submitter, id); used != nil {
-		l.emitOutcome(used.outcome)
+		l.emitOutcome(l.wholeOutcome(used))
 	}
 }

@@ -94,7 +94,7 @@ func (l *Ledger) reviewSome(waiting []*hold.Owner) {
 
 // wakeAt returns when the next block is wanted, or 0 if there is nothing to run or to watch.
 func (l *Ledger) wakeAt() int64 {
-	if l.meter.queued > 0 {
+	if l.meter.queued > 0 || l.rooted.postponed > 0 {
 		return l.clock.TimeMs
 	}
 	awaited := func(p *peer) bool {

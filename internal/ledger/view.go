@@ -47,6 +47,8 @@ type Peer struct {
 	Suspected, Expelled          bool
 	// WaitsUntilMs is the stamp of the next batch if that is too far ahead to be consumed now, and otherwise 0.
 	WaitsUntilMs int64
+	// Deferred says that the last block had no room for all that it was delivered, and took what it could.
+	Deferred bool
 	// RoundTripMs is how long the peer has lately taken to acknowledge a batch.
 	RoundTripMs int64
 	// Chain is the chain hash of the last batch received.
@@ -72,7 +74,7 @@ func (l *Ledger) View() *View {
 		peers[i] = Peer{
 			Validators: p.Validators, Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received,
 			Suspected: p.Suspected, RoundTripMs: p.RoundTripMs, Chain: p.ReceivedChain, Latest: p.Latest,
-			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), Clash: p.fates.clash(),
+			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), Deferred: p.Deferred, Clash: p.fates.clash(),
 		}
 	}
 	return view

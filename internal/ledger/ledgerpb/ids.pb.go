@@ -296,9 +296,11 @@ func (x *Party) GetRerunsMs() int64 {
 type Memo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The encoded Leaf of its latest outcome.
-	Leaf          []byte `protobuf:"bytes,1,opt,name=leaf,proto3" json:"leaf,omitempty"`
-	Priority      int64  `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
-	ExpiresMs     int64  `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	Leaf      []byte `protobuf:"bytes,1,opt,name=leaf,proto3" json:"leaf,omitempty"`
+	Priority  int64  `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
+	ExpiresMs int64  `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	// The outcome's result and trace are stored apart from it.
+	Bulky         bool `protobuf:"varint,4,opt,name=bulky,proto3" json:"bulky,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +354,13 @@ func (x *Memo) GetExpiresMs() int64 {
 		return x.ExpiresMs
 	}
 	return 0
+}
+
+func (x *Memo) GetBulky() bool {
+	if x != nil {
+		return x.Bulky
+	}
+	return false
 }
 
 // ExpiryList names the memos that one block wrote and that expire in one second.
@@ -428,12 +437,13 @@ const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\rhighest_dated\x18\x03 \x01(\tR\fhighestDated\x12!\n" +
 	"\fforgotten_ms\x18\x04 \x01(\x03R\vforgottenMs\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1b\n" +
-	"\treruns_ms\x18\x06 \x01(\x03R\brerunsMs\"U\n" +
+	"\treruns_ms\x18\x06 \x01(\x03R\brerunsMs\"k\n" +
 	"\x04Memo\x12\x12\n" +
 	"\x04leaf\x18\x01 \x01(\fR\x04leaf\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1d\n" +
 	"\n" +
-	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\" \n" +
+	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\x12\x14\n" +
+	"\x05bulky\x18\x04 \x01(\bR\x05bulky\" \n" +
 	"\n" +
 	"ExpiryList\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keysB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"

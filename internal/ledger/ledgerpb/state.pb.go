@@ -506,7 +506,9 @@ type Stream struct {
 	// One more than what the peer had acknowledged when it was last acknowledged over a jammed stream.
 	AnsweredAt uint64 `protobuf:"varint,13,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`
 	// It is filled only in a saved ledger.
-	Fates         *Fates `protobuf:"bytes,20,opt,name=fates,proto3" json:"fates,omitempty"`
+	Fates *Fates `protobuf:"bytes,20,opt,name=fates,proto3" json:"fates,omitempty"`
+	// How many of the next batch's commits have been applied, though the batch has not been consumed.
+	EarlyCommits  uint32 `protobuf:"varint,21,opt,name=early_commits,json=earlyCommits,proto3" json:"early_commits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +639,13 @@ func (x *Stream) GetFates() *Fates {
 		return x.Fates
 	}
 	return nil
+}
+
+func (x *Stream) GetEarlyCommits() uint32 {
+	if x != nil {
+		return x.EarlyCommits
+	}
+	return 0
 }
 
 type SentBatch struct {
@@ -984,7 +993,9 @@ type Attempt struct {
 	// Only in a dry run, whose outcome shows it.
 	Nonce []byte `protobuf:"bytes,15,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The same attempt of a dry run has been seen before.
-	Rerun         bool `protobuf:"varint,16,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	Rerun bool `protobuf:"varint,16,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	// The tree is ready to commit, and waits for a block with room for that.
+	Postponed     bool `protobuf:"varint,17,opt,name=postponed,proto3" json:"postponed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1099,6 +1110,13 @@ func (x *Attempt) GetNonce() []byte {
 func (x *Attempt) GetRerun() bool {
 	if x != nil {
 		return x.Rerun
+	}
+	return false
+}
+
+func (x *Attempt) GetPostponed() bool {
+	if x != nil {
+		return x.Postponed
 	}
 	return false
 }
@@ -2076,7 +2094,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\vactivations\x18\t \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12\x18\n" +
 	"\aenacted\x18\n" +
 	" \x01(\x04R\aenacted\x122\n" +
-	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\"\xa3\x04\n" +
+	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\"\xc8\x04\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2096,7 +2114,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x0ewaits_until_ms\x18\f \x01(\x03R\fwaitsUntilMs\x12\x1f\n" +
 	"\vanswered_at\x18\r \x01(\x04R\n" +
 	"answeredAt\x12/\n" +
-	"\x05fates\x18\x14 \x01(\v2\x19.calltree.ledger.v1.FatesR\x05fates\"\x89\x01\n" +
+	"\x05fates\x18\x14 \x01(\v2\x19.calltree.ledger.v1.FatesR\x05fates\x12#\n" +
+	"\rearly_commits\x18\x15 \x01(\rR\fearlyCommits\"\x89\x01\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
@@ -2133,7 +2152,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"park_at_ms\x18\x17 \x01(\x03R\bparkAtMs\x12\x1a\n" +
 	"\bfinished\x18\x18 \x01(\fR\bfinished\x12\x16\n" +
 	"\x06format\x18\x19 \x01(\rR\x06format\x12\x1a\n" +
-	"\brecorded\x18\x1e \x01(\bR\brecorded\"\xcc\x02\n" +
+	"\brecorded\x18\x1e \x01(\bR\brecorded\"\xea\x02\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +
@@ -2149,7 +2168,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	" \x03(\rR\x05votes\x12)\n" +
 	"\x10contract_version\x18\v \x01(\rR\x0fcontractVersion\x12\x14\n" +
 	"\x05nonce\x18\x0f \x01(\fR\x05nonce\x12\x14\n" +
-	"\x05rerun\x18\x10 \x01(\bR\x05rerunJ\x04\b\x06\x10\a\"\xbf\x03\n" +
+	"\x05rerun\x18\x10 \x01(\bR\x05rerun\x12\x1c\n" +
+	"\tpostponed\x18\x11 \x01(\bR\tpostponedJ\x04\b\x06\x10\a\"\xbf\x03\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +

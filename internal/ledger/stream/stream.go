@@ -29,6 +29,10 @@ type Stream struct {
 	Interest int
 	// Window is the backlog past which new calls are refused.
 	Window int
+	// Room is how many more bytes of memory the block may spend on the peer's commits, and on decoding its dense batches.
+	// Deferred is set once the block has left a batch for lack of room.
+	Room     int
+	Deferred bool
 
 	// The batches that the current block is filling, and about how large the last is.
 	open      []*draft

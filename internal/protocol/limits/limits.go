@@ -82,6 +82,7 @@ const (
 	Requests         = 4096                 // calls, queries and governance transactions in one block
 	Handovers        = 8                    // of one other ledger, in one block
 	QueueBytes       = 8 << 20              // of one member's work that came by way of one ledger and waits for a block
+	CommittedBytes   = 8 << 20              // used by one root's trees, after which a block commits no more of them
 	CheckpointBytes  = 16 << 20             // writes after which a block is a checkpoint
 	Forgotten        = 20_000               // ids forgotten in one block
 	ParkedBytes      = 128 << 10            // of holds long in doubt, after which one block stores no more

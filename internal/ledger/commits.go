@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"math"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+)
+
+// A tree pays for its writes and events in the blocks that run it, but they reach the store and the leaves all at once, when
+// it commits. Nine bytes of a batch can commit 8 MiB, and many trees can be made to commit together. So a block has room for
+// only so many bytes of each root's commits, and the rest wait for the next block with their holds in force.
+//
+// A participant must have applied all of a batch's commits when it acknowledges that batch. If they do not fit, it applies
+// those that do, notes how far it got, and leaves the batch unconsumed, so that the leader delivers it again. A root simply
+// puts off its decision.
+
+const (
+	// A tree is light if it has used no more bytes than this. What its commit costs is part of what any job pays for.
+	lightBytes = 4 << 10
+	// A heavier one's commit costs a step for each so many bytes.
+	committedBytesPerStep = 16
+)
+
+// makeRoom gives each root its room in a new block.
+func (l *Ledger) makeRoom() {
+	room := limits.CommittedBytes
+	if l.format() < 3 {
+		room = math.MaxInt
+	}
+	l.rooted.room = room
+	for _, root := range l.peers {
+		root.Room, root.Deferred = room, false
+	}
+}
+
+// postpone reports whether a tree rooted here, which is ready to commit, must wait for a block with room.
+func (l *Ledger) postpone(p *presence) bool {
+	if p.BytesUsed <= lightBytes {
+		return false
+	}
+	if l.rooted.room > 0 {
+		l.rooted.room -= int(p.BytesUsed)
+		return false
+	}
+	if !p.Attempt.Postponed {
+		p.Attempt.Postponed = true
+		l.rooted.postponed++
+	}
+	return true
+}
+
+// concludePostponed goes back to those trees, in the order in which they began.
+func (l *Ledger) concludePostponed() {
+	if l.rooted.postponed == 0 {
+		return
+	}
+	l.rooted.each(func(p *presence) {
+		if p.Attempt.Postponed {
+			p.Attempt.Postponed = false
+			l.rooted.postponed--
+			l.conclude(p)
+		}
+	})
+	l.settle()
+}
+
+// chargeCommit counts the work of applying what a tree has held.
+func (l *Ledger) chargeCommit(p *presence) {
+	if p.BytesUsed > lightBytes && l.format() >= 3 {
+		l.meter.spent += int(p.BytesUsed) / committedBytesPerStep
+	}
+}
