@@ -97,9 +97,7 @@ func (m *Mesh) connect(l *link, pause time.Duration) {
 			if !errors.Is(err, errNotChosen) {
 				l.discard()
 			}
-			if errors.Is(err, errOtherGenesis) {
-				m.noteTrouble(l.Peer, err)
-			}
+			m.noteMismatch(l.Peer, err)
 			soonest, atLeisure = time.Now().Add(wait), time.Now().Add(leisure)
 			wait, leisure = min(2*wait, redialEvery), min(2*leisure, leisurelyRedialEvery)
 			if wait == redialEvery && !complained {

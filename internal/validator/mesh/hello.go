@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,6 +17,7 @@ import (
 
 var (
 	errOtherGenesis = errors.New("it belongs to another consortium: its genesis differs from this validator's")
+	errOtherFormat  = errors.New("validators of two formats cannot talk, so all must run the same release")
 	errCloned       = errors.New("its node key is in use by two processes, such as a validator and a copy of it")
 )
 
@@ -40,7 +42,9 @@ func (m *Mesh) introduce(c *conn, ledger string) error {
 		if err := g.say(false); err != nil {
 			return err
 		}
-		if err := g.hear(); err != nil {
+		if err := g.hear(); errors.Is(err, io.EOF) && g.heard == nil {
+			return fmt.Errorf("it hung up without a hello, as it would if it were stopping or still ran format 1: %w", err)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -56,6 +60,9 @@ func (m *Mesh) admit(c *conn, key Key) (Peer, error) {
 	var dialler entry
 	for !g.finished() {
 		if err := g.hear(); err != nil {
+			if known, listed := m.directory.find(id{g.heard.GetLedger(), key}); listed {
+				m.noteMismatch(known.Peer, err)
+			}
 			// The dialler can tell from this hello whether the two differ in version or genesis.
 			return Peer{}, errors.Join(err, (&greeting{mesh: m, conn: c}).say(false))
 		}
@@ -147,7 +154,7 @@ func (g *greeting) take(message []byte) error {
 	}
 	switch {
 	case g.heard.GetVersion() != limits.Format:
-		return fmt.Errorf("it speaks version %d of the protocol, not %d", g.heard.GetVersion(), limits.Format)
+		return fmt.Errorf("it runs format %d, and this validator format %d: %w", g.heard.GetVersion(), limits.Format, errOtherFormat)
 	case !bytes.Equal(g.heard.GetConsortium(), g.mesh.config.Consortium):
 		return errOtherGenesis
 	case g.theirs == nil:

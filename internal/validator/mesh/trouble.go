@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,6 +28,13 @@ func (m *Mesh) noteTrouble(with Peer, fault error) {
 		m.troubles.mu.Lock()
 		defer m.troubles.mu.Unlock()
 		m.troubles.latest[with.Key] = trouble{fmt.Sprintf("%s: %v", with.Name, fault), time.Now()}
+	}
+}
+
+// noteMismatch notes why a link has failed, if that will not pass by itself.
+func (m *Mesh) noteMismatch(with Peer, err error) {
+	if errors.Is(err, errOtherGenesis) || errors.Is(err, errOtherFormat) {
+		m.noteTrouble(with, err)
 	}
 }
 

@@ -1,0 +1,38 @@
+package mesh
+
+import (
+	"crypto/tls"
+	"net"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/protocol/pin"
+	"harbourline.example/calltree/internal/validator/mesh/meshpb"
+)
+
+// A validator of format 1 tells a caller nothing, so only its own calls show what it runs.
+func TestAValidatorOfAnotherFormatIsNamedInAWarning(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		cash := newHistory("cash", 0)
+		upgraded, old := n.start(cash.seat(0, 0)), n.start(cash.seat(0, 1))
+		old.stop()
+		for key, warnings := range map[Key]int{{}: 0, old.self: 1} {
+			dialled, accepted := net.Pipe()
+			near := newConn(dialled, tls.Client, pin.Client(upgraded.self[:]))
+			far := newConn(accepted, tls.Server, &tls.Config{Certificates: []tls.Certificate{upgraded.certificate}, SessionTicketsDisabled: true})
+			go func() {
+				hello, _ := proto.Marshal(&meshpb.Hello{Version: 1, Consortium: consortium, Ledger: "cash"})
+				_ = near.send(frame{ping, hello})
+				near.close()
+			}()
+			clear(upgraded.troubles.latest)
+			_, _ = upgraded.admit(far, key)
+			far.close()
+			if got := upgraded.Warnings(); len(got) != warnings || warnings > 0 && !strings.Contains(got[0], "runs format 1") {
+				t.Errorf("the warnings are %q, and there should be %d", got, warnings)
+			}
+		}
+	})
+}
