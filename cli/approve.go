@@ -75,7 +75,7 @@ func (app App) approveCommand() *cobra.Command {
 	}
 	target := app.targetFlags(command).orValidator(command)
 	require(command, "validator")
-	command.RunE = target.run(func(_ context.Context, s *session, args []string) error {
+	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
 		copies, err := s.loadToApprove(args[0])
 		if err != nil {
 			return err
@@ -99,7 +99,7 @@ func (app App) approveCommand() *cobra.Command {
 				return err
 			}
 		}
-		return s.approve(ours, operator)
+		return s.approve(ctx, ours, operator)
 	})
 	return command
 }
@@ -134,14 +134,14 @@ func (app App) devnetApproveCommand() *cobra.Command {
 		Use: "approve FILE|FOLDER", Short: "Add the approvals of all of a ledger's validators to a proposal",
 		Example: app.examples("devnet approve admit.proposal"), Args: cobra.ExactArgs(1),
 	}
-	command.RunE = app.targetFlags(command).run(func(_ context.Context, s *session, args []string) error {
+	command.RunE = app.targetFlags(command).run(func(ctx context.Context, s *session, args []string) error {
 		copies, err := s.loadToApprove(args[0])
 		for _, ledger := range slices.Sorted(maps.Keys(copies)) {
 			approvers, err := devnet.Approvers(s.network.Dir, ledger)
 			if err != nil {
 				return err
 			}
-			if err := s.approve(copies[ledger], approvers...); err != nil {
+			if err := s.approve(ctx, copies[ledger], approvers...); err != nil {
 				return err
 			}
 		}
@@ -150,7 +150,7 @@ func (app App) devnetApproveCommand() *cobra.Command {
 	return command
 }
 
-func (s *session) approve(c motionCopy, approvers ...client.Signer) error {
+func (s *session) approve(ctx context.Context, c motionCopy, approvers ...client.Signer) error {
 	for _, approver := range approvers {
 		if err := c.Approve(approver.Key); err != nil {
 			return err
@@ -163,7 +163,7 @@ func (s *session) approve(c motionCopy, approvers ...client.Signer) error {
 	if err := durable.Replace(c.path, data, 0o644); err != nil {
 		return err
 	}
-	return s.showMotion(c.Motion)
+	return s.showMotion(ctx, c.Motion)
 }
 
 func (app App) enactCommand() *cobra.Command {

@@ -99,7 +99,7 @@ func (app App) proposal(use, short, example string, arguments int, fill change) 
 				return err
 			}
 		}
-		return s.writeMotions(motions, out, args[0] != ledgers[0])
+		return s.writeMotions(ctx, motions, out, args[0] != ledgers[0])
 	})
 	return command
 }
@@ -116,7 +116,7 @@ func (s *session) propose(ctx context.Context, ledger string, args []string, fil
 	return govern.Propose(s.network.Genesis.ID, proposal)
 }
 
-func (s *session) writeMotions(motions []*govern.Motion, out string, inFolder bool) error {
+func (s *session) writeMotions(ctx context.Context, motions []*govern.Motion, out string, inFolder bool) error {
 	if len(motions) == 0 {
 		return errNoChange
 	}
@@ -137,7 +137,7 @@ func (s *session) writeMotions(motions []*govern.Motion, out string, inFolder bo
 		if err := config.WriteNew(path, data); err != nil {
 			return err
 		}
-		if err := s.showMotion(motion); err != nil {
+		if err := s.showMotion(ctx, motion); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,18 +21,27 @@ func (app App) reviewCommand() *cobra.Command {
 		Use: "review FILE|FOLDER", Short: "Show a proposal in plain words, and who has approved it",
 		Example: app.examples("review admit.proposal --validator /srv/calltree/cash"), Args: cobra.ExactArgs(1),
 	}
-	command.RunE = app.targetFlags(command).orValidator(command).run(func(_ context.Context, s *session, args []string) error {
+	command.RunE = app.targetFlags(command).orValidator(command).run(func(ctx context.Context, s *session, args []string) error {
 		copies, err := s.loadMotions(args)
 		for _, c := range copies {
-			err = errors.Join(err, s.showMotion(c.Motion))
+			err = errors.Join(err, s.showMotion(ctx, c.Motion))
 		}
 		return err
 	})
 	return command
 }
 
+// handoverPatience is how long a command that needs no connection looks for newer validators.
+const handoverPatience = 3 * time.Second
+
 // showMotion shows every field of a proposal, since whoever approves it signs them all.
-func (s *session) showMotion(motion *govern.Motion) error {
+func (s *session) showMotion(ctx context.Context, motion *govern.Motion) error {
+	// An approval by an unknown key is most likely that of a validator who has been seated since the folder last looked.
+	if motion.Strangers(s.Trust().Validators(motion.Ledger)) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, handoverPatience)
+		defer cancel()
+		s.Refresh(ctx)
+	}
 	set := s.Trust().Validators(motion.Ledger)
 	var approvers []string
 	for _, approver := range motion.Approvers(set) {
@@ -41,6 +51,10 @@ func (s *session) showMotion(motion *govern.Motion) error {
 	table.row("Proposal", fmt.Sprintf("number %d of ledger %s, in %s", motion.Number, motion.Ledger, s.network.Genesis.Name))
 	describeChange(table, motion.Proposal, set)
 	table.row("Approvals", fmt.Sprintf("%d of the %d needed  %s", len(approvers), limits.Quorum, strings.Join(approvers, ", ")))
+	if strangers := motion.Strangers(set); strangers > 0 {
+		table.row("  not counted", fmt.Sprintf("%d by keys with no seat in epoch %d, the latest that could be found; "+
+			"enact counts any that were seated later", strangers, set.GetEpoch()))
+	}
 	table.row("Fingerprint", fmt.Sprintf("%x", motion.Digest()))
 	table.row()
 	err := table.Flush()

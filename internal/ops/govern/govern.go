@@ -109,6 +109,11 @@ func (m *Motion) Approvers(set *wire.ValidatorSet) []*wire.Validator {
 	return slices.DeleteFunc(slices.Clone(set.GetValidators()), silent)
 }
 
+// Strangers counts the approvals of keys that have no seat in a set.
+func (m *Motion) Strangers(set *wire.ValidatorSet) int {
+	return len(m.decree.Approvals) - len(m.Approvers(set))
+}
+
 // Enact submits the approvals of the ledger's current validators, and waits for its certified answer.
 func (m *Motion) Enact(ctx context.Context, c *client.Client) error {
 	if len(m.Approvers(c.Trust().Validators(m.Ledger))) < limits.Quorum {
