@@ -16,6 +16,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 )
@@ -123,22 +124,17 @@ func (d *delivery) submit(ctx context.Context, s *session, call client.Call) err
 	if call.Patience = d.patience; d.patience <= 0 {
 		call.Patience = client.OneAttempt
 	}
-	pending := s.Submit(call)
-	outcome, err := pending.Saved(ctx)
-	view := viewOutcome(pending.ID(), outcome, err)
-	if err == nil && !d.saved && !view.Applied && view.Outcome == committed {
-		_, appliedErr := pending.Applied(ctx)
-		if view.Applied = appliedErr == nil; !view.Applied {
-			fmt.Fprintf(s.notes, "The call has committed, but is not known to be applied: %v\n", appliedErr)
-		}
+	shown, outcome, err := view.Follow(ctx, s.Submit(call), !d.saved)
+	if shown.Unapplied != "" {
+		fmt.Fprintf(s.notes, "The call has committed, but is not known to be applied: %s\n", plain(shown.Unapplied))
 	}
 	switch {
-	case view.Code == client.CodeTooOld:
-		err = fmt.Errorf("%w\nTo find out, look for %s in the ledger's history, with the events command", err, view.ID)
+	case shown.Code == client.CodeTooOld:
+		err = fmt.Errorf("%w\nTo find out, look for %s in the ledger's history, with the events command", err, shown.ID)
 	case errors.Is(err, client.ErrUnknown):
-		err = fmt.Errorf("%w\nTo find out, send the same call again under its id, %s. It cannot commit twice", err, view.ID)
+		err = fmt.Errorf("%w\nTo find out, send the same call again under its id, %s. It cannot commit twice", err, shown.ID)
 	}
-	d.report.write(s, view, outcome)
+	d.report.write(s, shown, outcome)
 	return err
 }
 
@@ -171,7 +167,7 @@ func (app App) statusCommand() *cobra.Command {
 		if err != nil {
 			return notAsked(err)
 		}
-		report.write(s, viewOutcome(args[1], outcome, outcome.Err()), outcome)
+		report.write(s, view.OfOutcome(args[1], outcome, outcome.Err()), outcome)
 		return outcome.Err()
 	})
 	return command
@@ -214,7 +210,7 @@ func (app App) readCommand() *cobra.Command {
 		for i, key := range keys {
 			switch value := cmp.Or(string(values[i].JSON), "null"); {
 			case asJSON:
-				err = cmp.Or(err, printJSON(s.out, viewValue(values[i])))
+				err = cmp.Or(err, printJSON(s.out, view.OfValue(values[i])))
 			case len(keys) == 1:
 				table.row(value)
 			default:

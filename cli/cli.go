@@ -147,9 +147,9 @@ func (app App) rootCommand() *cobra.Command {
 	}{
 		{"Try it:", append(slices.Clone(app.Commands), app.devnetCommand())},
 		{"For members:", []*cobra.Command{
-			app.callCommand(), app.statusCommand(), app.readCommand(),
+			app.callCommand(), app.batchCommand(), app.statusCommand(), app.readCommand(),
 			app.prepareCommand(), app.showCommand(), app.signCommand(), app.submitCommand(),
-			app.traceCommand(), app.explorerCommand(),
+			app.traceCommand(), app.explorerCommand(), app.gatewayCommand(),
 			app.listCommand(), app.statementCommand(), app.eventsCommand(),
 			app.verifyCommand(), app.renewCommand(), app.checkpointCommand(), app.profileCommand(),
 		}},

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/receipt"
 )
 
@@ -90,9 +91,8 @@ func (s *session) printEntry(entry client.Entry, asJSON, asReceipt bool) error {
 		}
 		return err
 	}
-	for _, view := range viewStatement(entry.Statement) {
-		view.Cursor = entry.Next().String()
-		if err := view.print(s.out, asJSON); err != nil {
+	for _, shown := range view.OfEntry(entry) {
+		if err := printEntry(s.out, shown, asJSON); err != nil {
 			return err
 		}
 	}

@@ -11,12 +11,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 type heldView struct {
-	holdView
+	view.Hold
 	Root       string   `json:"root"`
 	Serial     string   `json:"serial"`
 	Signers    []string `json:"signers"`
@@ -27,7 +28,7 @@ type heldView struct {
 }
 
 func (v heldView) cells() []any {
-	mode := v.describe()
+	mode := describeHold(v.Hold)
 	if v.Queued {
 		mode = "wants " + mode
 	}
@@ -58,7 +59,7 @@ func (app App) holdsCommand() *cobra.Command {
 		}
 		var views []heldView
 		for _, h := range listed.Holds {
-			held := holdView{ledger + "/" + h.Key, h.Mode, h.Amount}
+			held := view.Hold{Key: ledger + "/" + h.Key, Mode: h.Mode, Amount: h.Amount}
 			views = append(views, heldView{held, h.Root, serialText(h.Serial), h.Signers, h.Id, h.AgeMs, h.Queued, h.WaitingFor})
 		}
 		headings := []any{"KEY", "HOLD", "ROOT", "SERIAL", "SIGNERS", "ID", "AGE", "WAITING FOR"}

@@ -3,13 +3,13 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/view"
 )
 
 func (app App) listCommand() *cobra.Command {
@@ -58,33 +58,9 @@ from that cursor, miss nothing and count nothing twice.`,
 	return command
 }
 
-// valueView is the JSON form of a value that has been read or listed.
-type valueView struct {
-	Key    string          `json:"key"`
-	Value  json.RawMessage `json:"value"`
-	Height uint64          `json:"height"`
-	Cursor string          `json:"cursor"`
-}
-
-func viewValue(value client.Value) valueView {
-	return valueView{value.Key, value.JSON, value.At.Height, value.At.Cursor.String()}
-}
-
-// pageView is the JSON form of a page of a listing.
-type pageView struct {
-	Height uint64      `json:"height"`
-	TimeMs int64       `json:"time_ms"`
-	Values []valueView `json:"values"`
-	Next   string      `json:"next,omitempty"`
-}
-
 func (s *session) printPage(page *client.Page, asJSON bool) error {
 	if asJSON {
-		view := pageView{page.At.Height, page.At.Time.UnixMilli(), []valueView{}, page.Next}
-		for _, value := range page.Values {
-			view.Values = append(view.Values, viewValue(value))
-		}
-		return printJSON(s.out, view)
+		return printJSON(s.out, view.OfPage(page))
 	}
 	if len(page.Values) == 0 && page.Next != "" {
 		return nil

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,55 +16,13 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/jsonl"
+	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
 
-// statementView is the JSON form of something that a ledger has certified.
-type statementView struct {
-	Ledger string `json:"ledger"`
-	Epoch  uint64 `json:"epoch"`
-	Height uint64 `json:"height"`
-	TimeMs int64  `json:"time_ms"`
-	// Cursor resumes a history after this statement.
-	Cursor string       `json:"cursor,omitempty"`
-	Call   *outcomeView `json:"call,omitempty"`
-	Event  *eventView   `json:"event,omitempty"`
-}
-
-type eventView struct {
-	Contract string          `json:"contract"`
-	Name     string          `json:"name"`
-	Data     json.RawMessage `json:"data"`
-	Root     string          `json:"root"`
-	Signers  []string        `json:"signers"`
-	ID       string          `json:"id"`
-	// Parties is set if the reader did not sign. Signers then has only the submitter.
-	Parties []string `json:"parties,omitempty"`
-}
-
-// viewStatement returns a view of each outcome or event in a statement.
-func viewStatement(statement receipt.Statement) (views []statementView) {
-	header := statement.Header()
-	block := statementView{Ledger: header.Ledger, Epoch: header.Epoch, Height: header.Height, TimeMs: header.TimeMs}
-	if e := statement.GetEvent(); e != nil {
-		block.Event = &eventView{e.Contract, e.Name, e.Data, e.Root, e.Signers, e.Id, e.Parties}
-		return []statementView{block}
-	}
-	outcomes := statement.GetAnswer().GetOutcomes()
-	if outcome := statement.GetOutcome(); outcome != nil {
-		outcomes = []*wire.Outcome{outcome}
-	}
-	for _, certified := range outcomes {
-		outcome := &client.Outcome{Outcome: certified, Statement: statement}
-		block.Call = new(viewOutcome(certified.Id, outcome, outcome.Err()))
-		views = append(views, block)
-	}
-	return views
-}
-
-func (v statementView) String() string {
+func describeEntry(v view.Entry) string {
 	where := fmt.Sprintf("%s %s  %s  ", v.Ledger, cmp.Or(v.Cursor, fmt.Sprint("block ", v.Height)), timestamp(v.TimeMs))
 	if e := v.Event; e != nil {
 		signers := strings.Join(e.Signers, ", ")
@@ -75,11 +32,11 @@ func (v statementView) String() string {
 	return where + plain(fmt.Sprintf("call %s of %s to %s: %s %s", c.ID, signers, c.Call, c.Outcome, c.Code+string(c.Result)))
 }
 
-func (v statementView) print(out io.Writer, asJSON bool) error {
+func printEntry(out io.Writer, v view.Entry, asJSON bool) error {
 	if asJSON {
 		return printJSON(out, v)
 	}
-	_, err := fmt.Fprintln(out, v)
+	_, err := fmt.Fprintln(out, describeEntry(v))
 	return err
 }
 
@@ -102,7 +59,7 @@ receipt needs a connection. The genesis accepts any receipt as it is, on the wor
 	asJSON, target := jsonFlag(command), app.targetFlags(command)
 	command.MarkFlagsMutuallyExclusive("trust", "network", "profile")
 	command.RunE = func(command *cobra.Command, args []string) error {
-		show := func(view statementView) error { return view.print(command.OutOrStdout(), *asJSON) }
+		show := func(entry view.Entry) error { return printEntry(command.OutOrStdout(), entry, *asJSON) }
 		verify := func(ctx context.Context, c *client.Client) error {
 			unanchored, err := verifyFile(ctx, c, args[0], show)
 			if unanchored > 0 {
@@ -155,7 +112,7 @@ func readReceipts(path string, each func(*wire.Receipt) error) error {
 
 // verifyFile shows what the receipts of a file prove. It learns handovers from them, but demands an anchor only where the
 // trust that it began with does, so that genuine receipts pass in any order. It counts those that pass only for that reason.
-func verifyFile(ctx context.Context, c *client.Client, path string, show func(statementView) error) (unanchored int, _ error) {
+func verifyFile(ctx context.Context, c *client.Client, path string, show func(view.Entry) error) (unanchored int, _ error) {
 	given, renewer := c.Trust().Clone(), c.NewRenewer()
 	verify := func(evidence *wire.Receipt) (receipt.Statement, error) {
 		statement, err := c.Trust().Verify(evidence)
@@ -167,7 +124,7 @@ func verifyFile(ctx context.Context, c *client.Client, path string, show func(st
 			return statement, nil
 		}
 		if failure := renewer.Renew(ctx, evidence); failure != nil {
-			return statement, fmt.Errorf("%w\nThe anchor could not be fetched: %v", err, failure) //nolint:errorlint // It is no call's outcome.
+			return statement, fmt.Errorf("%w\nThe anchor could not be fetched: %s", err, failure.Error())
 		}
 		return c.Trust().Verify(evidence)
 	}
@@ -176,12 +133,12 @@ func verifyFile(ctx context.Context, c *client.Client, path string, show func(st
 		if err != nil {
 			return err
 		}
-		views := viewStatement(statement)
+		views := view.OfStatement(statement)
 		if len(views) == 0 {
 			return errors.New("the receipt is genuine, but is of no outcome or event")
 		}
-		for _, view := range views {
-			if err := show(view); err != nil {
+		for _, entry := range views {
+			if err := show(entry); err != nil {
 				return err
 			}
 		}

@@ -24,6 +24,8 @@ type session struct {
 	network *config.Network
 	// out takes the command's result, and notes whatever else it has to say.
 	out, notes io.Writer
+	// remembered counts the handovers that the folder is known to have.
+	remembered uint64
 }
 
 // run makes the body of a command that needs a consortium.
@@ -39,9 +41,10 @@ func (t *target) run(body func(context.Context, *session, []string) error) func(
 		}
 		s := &session{
 			Client: client.New(client.Config{Trust: trust, Seeds: t.seeds}),
-			target: t, network: network, out: command.OutOrStdout(), notes: command.ErrOrStderr(),
+			target: t, network: network, out: command.OutOrStdout(), notes: command.ErrOrStderr(), remembered: handovers(trust),
 		}
-		defer s.close(handovers(trust))
+		defer s.remember()
+		defer s.Close()
 		ctx := command.Context()
 		if t.timeout > 0 {
 			var cancel context.CancelFunc
@@ -65,11 +68,13 @@ func handovers(trust *receipt.Trust) (count uint64) {
 	return count
 }
 
-func (s *session) close(handoversKnown uint64) {
-	s.Close()
-	if handovers(s.Trust()) == handoversKnown {
+// remember saves the handovers that have been seen, if any are new.
+func (s *session) remember() {
+	seen := handovers(s.Trust())
+	if seen == s.remembered {
 		return
 	}
+	s.remembered = seen
 	if err := s.network.Remember(s.Trust()); err != nil {
 		fmt.Fprintf(s.notes, "Validators have been replaced, but the checkpoint could not be saved: %v\n", err)
 	}

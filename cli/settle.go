@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/internal/ops/govern"
+	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/wire"
 )
@@ -94,9 +95,9 @@ func (s *settler) check(settlement *wire.Settlement, now standing) error {
 // checkReceipt demands a receipt of this very attempt. An earlier attempt of an id that committed was aborted.
 func (s *settler) checkReceipt(now standing, tree *wire.HoldDetail, startedMs int64) error {
 	var matched bool
-	_, err := verifyFile(now.ctx, now.session.Client, s.receiptFile, func(view statementView) error {
-		c := view.Call
-		matched = matched || c != nil && view.Ledger == tree.Root && c.Outcome == committed &&
+	_, err := verifyFile(now.ctx, now.session.Client, s.receiptFile, func(entry view.Entry) error {
+		c := entry.Call
+		matched = matched || c != nil && entry.Ledger == tree.Root && c.Outcome == view.Committed &&
 			c.ID == tree.Id && slices.Equal(c.Signers, tree.Signers) && c.StartedMs == startedMs
 		return nil
 	})
@@ -115,7 +116,7 @@ func showDoubt(now standing, holds []*wire.HoldDetail, found *govern.Findings) e
 				h.Id, strings.Join(h.Signers, ", "), h.Root, timestamp(found.Here.StartedMs)))
 		}
 		if h.Key != "" {
-			table.row("  holds", holdView{Mode: h.Mode, Amount: h.Amount}.describe()+" on "+now.Ledger+"/"+h.Key)
+			table.row("  holds", describeHold(view.Hold{Mode: h.Mode, Amount: h.Amount})+" on "+now.Ledger+"/"+h.Key)
 		}
 	}
 	elsewhere := func(label string, ledgers []string) {

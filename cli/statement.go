@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/view"
 )
 
 func (app App) statementCommand() *cobra.Command {
@@ -57,7 +58,7 @@ nothing and repeats nothing.`,
 			if csvFile != "" {
 				printer = csvStatement(buffered)
 			} else if *asJSON {
-				printer = func(line statementLine) error { return printJSON(buffered, line) }
+				printer = func(line view.Posting) error { return printJSON(buffered, line) }
 			}
 			return errors.Join(s.statement(ctx, args[0], period, printer), buffered.Flush())
 		}
@@ -69,33 +70,12 @@ nothing and repeats nothing.`,
 	return command
 }
 
-// statementLine is the opening balance, a change, or the closing balance.
-type statementLine struct {
-	Kind   string `json:"kind"`
-	Key    string `json:"key"`
-	Height uint64 `json:"height"`
-	TimeMs int64  `json:"time_ms,omitempty"`
-	// Only a change has these.
-	Root      string `json:"root,omitempty"`
-	Submitter string `json:"submitter,omitempty"`
-	ID        string `json:"id,omitempty"`
-	Amount    int64  `json:"amount,omitempty"`
-	Balance   int64  `json:"balance"`
-	// Only the opening and the closing have a cursor.
-	Cursor string `json:"cursor,omitempty"`
-}
-
 // statement prints the closing line only if all before it is complete.
-func (s *session) statement(ctx context.Context, key string, period client.Period, printer func(statementLine) error) error {
+func (s *session) statement(ctx context.Context, key string, period client.Period, printer func(view.Posting) error) error {
 	_, err := s.ledgerOf(key)
 	asker, askerErr := s.asker()
 	if err := cmp.Or(err, askerErr); err != nil {
 		return err
-	}
-	end := func(kind string, at client.Moment, balance int64) statementLine {
-		return statementLine{
-			Kind: kind, Key: key, Height: at.Height, TimeMs: max(at.Time.UnixMilli(), 0), Balance: balance, Cursor: at.Cursor.String(),
-		}
 	}
 	opened := false
 	for sheet, err := range s.Statement(ctx, asker, key, period) {
@@ -106,13 +86,13 @@ func (s *session) statement(ctx context.Context, key string, period client.Perio
 			fmt.Fprintf(s.notes, "An answer was set aside, and another validator gave the right one: %s\n", plain(errors.Unwrap(lie).Error()))
 		}
 		if !opened {
-			err, opened = printer(end("opening", sheet.From, sheet.Opening)), true
+			err, opened = printer(view.Opening(key, sheet)), true
 		}
-		for _, c := range sheet.Changes {
-			err = cmp.Or(err, printer(statementLine{"change", key, c.Height, c.Time.UnixMilli(), c.Root, c.Submitter, c.ID, c.Amount, c.Balance, ""}))
+		for _, change := range view.Changes(key, sheet) {
+			err = cmp.Or(err, printer(change))
 		}
 		if !sheet.More {
-			err = cmp.Or(err, printer(end("closing", sheet.To, sheet.Closing)))
+			err = cmp.Or(err, printer(view.Closing(key, sheet)))
 		}
 		if err != nil {
 			return err
@@ -122,9 +102,9 @@ func (s *session) statement(ctx context.Context, key string, period client.Perio
 }
 
 // textStatement has columns of fixed widths, so that a long statement is shown as it comes.
-func textStatement(out io.Writer) func(statementLine) error {
+func textStatement(out io.Writer) func(view.Posting) error {
 	const row = "%-27s  %8v  %16v  %19v  %s\n"
-	return func(line statementLine) error {
+	return func(line view.Posting) error {
 		when, amount, what := "", "", line.Kind+" balance, at cursor "+line.Cursor
 		if line.TimeMs != 0 {
 			when = timestamp(line.TimeMs)
@@ -139,10 +119,10 @@ func textStatement(out io.Writer) func(statementLine) error {
 	}
 }
 
-func csvStatement(out io.Writer) func(statementLine) error {
+func csvStatement(out io.Writer) func(view.Posting) error {
 	writer := csv.NewWriter(out)
 	writer.UseCRLF = true
-	return func(line statementLine) error {
+	return func(line view.Posting) error {
 		var rows [][]string
 		var when, amount string
 		if line.TimeMs != 0 {

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/ops/watch"
 )
 
@@ -34,7 +35,7 @@ Only its signers and auditors are told. If several members have used the id, eac
 			return &client.Error{Kind: client.ErrUnknown, Code: client.CodeNoRecord, Reason: reason}
 		}
 		for n, outcome := range found {
-			if err := s.showTrace(viewOutcome(outcome.Id, outcome, outcome.Err()), *asJSON, n == 0); err != nil {
+			if err := s.showTrace(view.OfOutcome(outcome.Id, outcome, outcome.Err()), *asJSON, n == 0); err != nil {
 				return err
 			}
 		}
@@ -43,16 +44,16 @@ Only its signers and auditors are told. If several members have used the id, eac
 	return command
 }
 
-func (s *session) showTrace(view outcomeView, asJSON, first bool) error {
+func (s *session) showTrace(shown view.Outcome, asJSON, first bool) error {
 	if asJSON {
-		return printJSON(s.out, view)
+		return printJSON(s.out, shown)
 	}
 	if !first {
 		fmt.Fprintln(s.out)
 	}
-	err := view.show(s.out)
-	if view.Reason != "" {
-		fmt.Fprintf(s.out, "\nWhy: %s\n", plain(view.Reason))
+	err := showOutcome(s.out, shown)
+	if shown.Reason != "" {
+		fmt.Fprintf(s.out, "\nWhy: %s\n", plain(shown.Reason))
 	}
 	return err
 }

@@ -144,7 +144,8 @@ func (f *flight) save() {
 // finishedBy reports whether an outcome shows that there is nothing more to wait for after the commit. A ledger forgets an
 // id only once every participant has acknowledged its commit.
 func (f *flight) finishedBy(outcome *Outcome) bool {
-	forgotten := outcome.Status == wire.Status_STATUS_TOO_OLD && outcome.Statement.Header().Height > f.outcome.Statement.Header().Height
+	later := outcome.Statement.Header().Height > f.outcome.Statement.Header().Height
+	forgotten := later && outcome.Status == wire.Status_STATUS_TOO_OLD
 	return outcome.Applied || forgotten || len(outcome.DroppedBy) > 0
 }
 

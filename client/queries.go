@@ -33,6 +33,7 @@ type question struct {
 	key    string
 	alone  *wire.Query
 	signer Signer
+	public string
 	until  time.Time
 	// retryAt is when it is asked again, after the ledger has said that it is overloaded.
 	retryAt time.Time
@@ -75,21 +76,15 @@ func (qs *queries) unsigned() bool { return len(qs.toSign) > 0 }
 // add never lets a question travel under another's key, even one that goes by the same name. Only keys travel
 // together, since a receipt shows the whole answer to whoever is given it.
 func (qs *queries) add(q *question) {
-	signer := q.signer
-	public, err := identity.PublicKey(signer.Key)
-	if err != nil {
-		q.fail(refused(CodeSigner, "", err))
-		return
-	}
 	for i := range slices.Backward(qs.toSign) {
 		b := &qs.toSign[i]
 		joins := q.alone == nil && b.questions[0].alone == nil && len(b.questions) < questionsTogether
-		if joins && b.signer.Name == signer.Name && b.public == string(public) {
+		if joins && b.signer.Name == q.signer.Name && b.public == q.public {
 			b.questions = append(b.questions, q)
 			return
 		}
 	}
-	qs.toSign = append(qs.toSign, batch{signer: signer, public: string(public), questions: []*question{q}})
+	qs.toSign = append(qs.toSign, batch{signer: q.signer, public: q.public, questions: []*question{q}})
 }
 
 func (qs *queries) sign(now time.Time) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
@@ -118,7 +119,12 @@ func (c *Client) ask(ledger string, signer Signer, q *question) {
 		q.fail(rejected(contract.Invalid, "", err))
 		return
 	}
-	q.signer = signer
+	public, err := identity.PublicKey(signer.Key) // Not on the ledger's loop, since even this may ask an HSM.
+	if err != nil {
+		q.fail(refused(CodeSigner, "", err))
+		return
+	}
+	q.signer, q.public = signer, string(public)
 	if err := c.post(ledger, func(r *route, _ time.Time) { r.queries.add(q) }); err != nil {
 		q.fail(err)
 	}

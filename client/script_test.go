@@ -85,11 +85,15 @@ func (d *door) Session(ctx context.Context, stream *connect.BidiStream[wire.Subm
 	return (*d.role.Load()).Session(ctx, stream)
 }
 
-func (d *door) History(ctx context.Context, req *connect.Request[wire.HistoryRequest]) (*connect.Response[wire.HistoryResponse], error) {
+func (d *door) History(
+	ctx context.Context, req *connect.Request[wire.HistoryRequest],
+) (*connect.Response[wire.HistoryResponse], error) {
 	return (*d.role.Load()).History(ctx, req)
 }
 
-func (d *door) Anchor(ctx context.Context, req *connect.Request[wire.AnchorRequest]) (*connect.Response[wire.AnchorResponse], error) {
+func (d *door) Anchor(
+	ctx context.Context, req *connect.Request[wire.AnchorRequest],
+) (*connect.Response[wire.AnchorResponse], error) {
 	return (*d.role.Load()).Anchor(ctx, req)
 }
 

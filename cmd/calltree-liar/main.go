@@ -26,6 +26,7 @@ var lies = map[string]func(*liar){
 	"dawdle":     dawdle,
 	"replay":     replay,
 	"starve":     starve,
+	"mislead":    mislead,
 }
 
 func main() {

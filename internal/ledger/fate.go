@@ -57,7 +57,8 @@ func (f *fates) saved() *ledgerpb.Fates {
 func (f *fates) full() bool { return len(f.applied) >= limits.Unfinished }
 
 func (f *fates) findSettled(serial uint64) (place int, found bool) {
-	return slices.BinarySearchFunc(f.Settled, serial, func(s *ledgerpb.Settled, serial uint64) int { return cmp.Compare(s.Serial, serial) })
+	bySerial := func(s *ledgerpb.Settled, serial uint64) int { return cmp.Compare(s.Serial, serial) }
+	return slices.BinarySearchFunc(f.Settled, serial, bySerial)
 }
 
 // onDecision applies a root's decision. Counting no votes is an abort.

@@ -15,6 +15,9 @@ import (
 // LineBytes is the longest line that a Reader takes.
 const LineBytes = 1 << 20
 
+// ErrTooLong ends a file, since no more of it can be read.
+var ErrTooLong = fmt.Errorf("the line is longer than %d bytes", LineBytes)
+
 const bufferBytes = 256 << 10
 
 // Reader reads one value from each line. It passes over blank lines, carriage returns and a byte order mark.
@@ -40,11 +43,11 @@ func (r *Reader) Read(value any) error {
 			return r.Blame(errors.New("the file is UTF-16; save it as UTF-8"))
 		}
 		if len(line) > 0 {
-			return r.Blame(explain(json.Unmarshal(line, value, r.options...)))
+			return r.Blame(explain("the line", json.Unmarshal(line, value, r.options...)))
 		}
 	}
 	if errors.Is(r.scanner.Err(), bufio.ErrTooLong) {
-		return r.Blame(fmt.Errorf("the line is longer than %d bytes", LineBytes))
+		return r.Blame(ErrTooLong)
 	}
 	if err := r.scanner.Err(); err != nil {
 		return r.Blame(err)
@@ -58,6 +61,9 @@ func isUTF16(line []byte) bool {
 	return start == "\xff\xfe" || start == "\xfe\xff" || start == "{\x00" || start == "\x00{"
 }
 
+// Line is the number of the line last read.
+func (r *Reader) Line() int { return r.number }
+
 // Blame adds the name and the number of the line last read to an error. It returns nil for nil.
 func (r *Reader) Blame(err error) error {
 	if err == nil {
@@ -66,8 +72,24 @@ func (r *Reader) Blame(err error) error {
 	return fmt.Errorf("%s, line %d: %w", r.name, r.number, err)
 }
 
+// Decode reads one value, whose every field must be known.
+func Decode(text []byte, value any) error {
+	return explain("it", json.Unmarshal(text, value, json.RejectUnknownMembers(true)))
+}
+
+// Normalize returns a call's arguments in the one form that the same arguments always have: with no spaces or needless
+// escapes, and with the names in order. A ledger compares the bytes of a repeat. No arguments are an empty object.
+func Normalize(args jsontext.Value) (jsontext.Value, error) {
+	if len(args) == 0 {
+		return jsontext.Value("{}"), nil
+	}
+	normal := args.Clone()
+	err := normal.Format(jsontext.ReorderRawObjects(true))
+	return normal, explain("it", err)
+}
+
 // explain leaves Go's types out of a decoding error, since they mean nothing to the author of the file.
-func explain(err error) error {
+func explain(whole string, err error) error {
 	if syntactic, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		return fmt.Errorf("bad JSON at column %d: %w", syntactic.ByteOffset+1, syntactic.Err)
 	}
@@ -78,7 +100,7 @@ func explain(err error) error {
 	case errors.Is(err, json.ErrUnknownName):
 		return fmt.Errorf("unknown field %q", semantic.JSONPointer.LastToken())
 	case semantic.JSONPointer == "":
-		return errors.New("the line is not a JSON object")
+		return errors.New(whole + " is not a JSON object")
 	}
 	return fmt.Errorf("%q has the wrong type, or is out of range", semantic.JSONPointer[1:])
 }

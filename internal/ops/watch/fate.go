@@ -46,11 +46,13 @@ func agreedFate(reports []*wire.FateResponse) *wire.FateResponse {
 }
 
 // TreeHolds returns what a ledger holds for one tree, as three validators report it alike. The holds have no ages.
-func TreeHolds(ctx context.Context, c *client.Client, signer client.Signer, ledger string, tree Tree) ([]*wire.HoldDetail, error) {
-	replies, err := askAll(ctx, c, ledger, limits.Seats, func(v *client.Validator, ctx context.Context) (*wire.HoldsResponse, error) {
+func TreeHolds(
+	ctx context.Context, c *client.Client, signer client.Signer, ledger string, tree Tree,
+) ([]*wire.HoldDetail, error) {
+	list := func(v *client.Validator, ctx context.Context) (*wire.HoldsResponse, error) {
 		return v.Holds(ctx, signer, "", tree.Root)
-	})
-	reports, err := answers(replies, err)
+	}
+	reports, err := answers(askAll(ctx, c, ledger, limits.Seats, list))
 	for _, report := range reports {
 		report.Holds = slices.DeleteFunc(report.Holds, func(h *wire.HoldDetail) bool { return h.Serial != tree.Serial || h.Queued })
 		for _, h := range report.Holds {

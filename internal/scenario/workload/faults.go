@@ -224,7 +224,7 @@ func (g *generator) ledgerEpisode(fromMs, untilMs float64, ledger string) {
 			f := fault.Fault{Kind: pick(g, []string{"kill", "pause", "wipe", "rewind", "lie", "skew"}), Ledger: ledger}
 			switch f.Validator = fault.Seat(seat); f.Kind {
 			case "lie":
-				f.How = pick(g, fault.Lies)
+				f.How = pick(g, fault.PeerLies)
 			case "skew":
 				g.fault(untilMs, fault.Fault{Kind: "skew", Ledger: ledger, Validator: f.Validator, Ms: new(0.0)})
 				f.Ms = new(pick(g, []float64{-hourMs, -5000, 5000, hourMs}))

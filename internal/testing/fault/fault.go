@@ -97,8 +97,11 @@ var Kinds = map[string]Kind{
 	},
 }
 
-// Lies are the ways in which a validator can be made to lie.
-var Lies = []string{"equivocate", "forge", "censor", "garbage", "dawdle", "replay", "starve"}
+// PeerLies are the lies that a validator tells other validators too.
+var PeerLies = []string{"equivocate", "forge", "censor", "garbage", "dawdle", "replay", "starve"}
+
+// Lies are all the ways in which a validator can be made to lie.
+var Lies = append(slices.Clip(PeerLies), "mislead")
 
 const longestMs = 100 * 365 * 24 * 3600_000
 

@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/internal/durable"
+	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/ops/gateway"
+)
+
+const (
+	gatewayAddress = "127.0.0.1:7411"
+	// A gateway saves the handovers that it has seen this often, since it may never end in good order.
+	rememberEvery = 10 * time.Second
+	// drainTime is how long a gateway that is stopped lets the requests that are under way finish.
+	drainTime = 5 * time.Second
+)
+
+type gatewayFlags struct{ listen, tokenFile, certificate, key string }
+
+func (app App) gatewayCommand() *cobra.Command {
+	var g gatewayFlags
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Serve HTTP and JSON for one member, so that programs need no cryptography",
+		Long: `Serve HTTP and JSON for one member, until Ctrl-C. It signs with that member's key, fails over and verifies.
+
+Every request must show the token, which lets it do all that the member can. /openapi.json describes the service.`,
+		Example: app.examples("gateway --as inst02",
+			"gateway --profile production --listen :7411 --tls-cert gateway.crt --tls-key gateway.key"),
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.StringVar(&g.listen, "listen", gatewayAddress, "the `host:port` to serve; any but loopback needs TLS")
+	flags.StringVar(&g.tokenFile, "token-file", "", "the token's `file`, made if it is missing (default members/NAME.token)")
+	flags.StringVar(&g.certificate, "tls-cert", "", "a certificate `file` in PEM, to serve HTTPS")
+	flags.StringVar(&g.key, "tls-key", "", "that certificate's key `file`")
+	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	command.RunE = app.signerFlags(command, "the `member` whose key it holds").run(g.serve)
+	return command
+}
+
+func (g *gatewayFlags) serve(ctx context.Context, s *session, _ []string) error {
+	signers, err := s.signers()
+	if err != nil {
+		return err
+	}
+	if len(signers) > 1 {
+		return usageError("a gateway holds one member's key")
+	}
+	listener, scheme, err := g.open()
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	tokenFile := cmp.Or(g.tokenFile, filepath.Join(s.network.Dir, config.MembersFolder, signers[0].Name+".token"))
+	token, err := loadToken(tokenFile)
+	if err != nil {
+		return err
+	}
+	server := &http.Server{
+		Handler:           gateway.New(gateway.Config{Client: s.Client, Member: signers[0], Token: token}),
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Minute, ErrorLog: log.New(s.notes, "", log.LstdFlags),
+	}
+	fmt.Fprintf(s.out, "Gateway %s://%s\nToken   %s\nIt signs as %s. Ctrl-C stops it.\n",
+		scheme, listener.Addr(), tokenFile, signers[0].Name)
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	for ticks := time.Tick(rememberEvery); ; {
+		select {
+		case <-ticks:
+			s.remember()
+		case err := <-failed:
+			return err
+		case <-ctx.Done():
+			draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime)
+			defer cancel()
+			_ = server.Shutdown(draining) // What is cut off can be sent again.
+			return server.Close()
+		}
+	}
+}
+
+func (g *gatewayFlags) open() (listener net.Listener, scheme string, err error) {
+	address, err := net.ResolveTCPAddr("tcp", g.listen)
+	switch {
+	case err != nil:
+		return nil, "", usageError("--listen: %w", err)
+	case g.certificate == "" && !address.IP.IsLoopback():
+		return nil, "", usageError("%.80q is not a loopback address, so the token needs TLS: give --tls-cert and --tls-key", g.listen)
+	case g.certificate == "":
+		listener, err = net.Listen("tcp", address.String())
+		return listener, "http", err
+	}
+	pair, err := tls.LoadX509KeyPair(g.certificate, g.key)
+	if err != nil {
+		return nil, "", err
+	}
+	listener, err = tls.Listen("tcp", address.String(), &tls.Config{Certificates: []tls.Certificate{pair}})
+	return listener, "https", err
+}
+
+var tokenPattern = regexp.MustCompile(`^[!-~]{16,}$`)
+
+// loadToken makes a token the first time, so that programs keep working when the gateway restarts.
+func loadToken(path string) (string, error) {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		token := rand.Text()
+		if err := durable.WriteNew(path, []byte(token+"\n"), 0o600); err != nil {
+			return "", fmt.Errorf("%w; name another file with --token-file", err)
+		}
+		return token, nil
+	}
+	if err != nil {
+		return "", err
+	}
+	if info.Mode().Perm()&0o007 != 0 {
+		return "", fmt.Errorf("%s is open to all users; run: chmod o= %[1]s", path)
+	}
+	text, err := config.ReadText(path)
+	token := strings.TrimSpace(string(text))
+	if err == nil && !tokenPattern.MatchString(token) {
+		err = fmt.Errorf("%s must hold one token of at least 16 ASCII characters; delete it to have one made", path)
+	}
+	return token, err
+}

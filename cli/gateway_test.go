@@ -1,0 +1,255 @@
+package cli_test
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+type object = map[string]any
+
+// caller uses a gateway, and checks each of its answers against its own description.
+type caller struct {
+	*testing.T
+	url, token  string
+	description object
+	used        map[string]bool
+}
+
+func startGateway(u user, member string) caller {
+	output, input := io.Pipe()
+	p := startProcess(u.T, input, strings.Fields("gateway --listen 127.0.0.1:0 --as "+member+" "+u.flags)...)
+	go func() {
+		<-p.ended
+		input.Close()
+	}()
+	var address, tokenFile string
+	reader := bufio.NewReader(output)
+	_, err := fmt.Fscanf(reader, "Gateway %s\nToken %s\n", &address, &tokenFile)
+	must(u.T, err)
+	c := caller{T: u.T, url: address, used: map[string]bool{}}
+	c.description = c.send(http.MethodGet, "/openapi.json", "", http.StatusOK)
+	c.token = strings.TrimSpace(read(u.T, tokenFile))
+	return c
+}
+
+func (c caller) send(method, path, body string, want int) (answer object) {
+	c.Helper()
+	request, err := http.NewRequestWithContext(c.Context(), method, c.url+path, strings.NewReader(body))
+	must(c.T, err)
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	response, err := http.DefaultClient.Do(request)
+	must(c.T, err)
+	defer response.Body.Close()
+	must(c.T, json.NewDecoder(response.Body).Decode(&answer))
+	if response.StatusCode != want {
+		c.Fatalf("%s %.200s: status %d, want %d: %v", path, body, response.StatusCode, want, answer)
+	}
+	if operation, _ := at(c.description, "paths", request.URL.Path, strings.ToLower(method)).(object); operation != nil {
+		c.used[request.URL.Path] = true
+		described := c.resolve(cmp.Or(at(operation, "responses", fmt.Sprint(want)), at(operation, "responses", "default")))
+		if misfit := c.misfit(answer, at(described, "content", "application/json", "schema")); misfit != "" {
+			c.Errorf("%s: the answer does not fit its description: %s", path, misfit)
+		}
+	}
+	return answer
+}
+
+func (c caller) get(path string, want int) object {
+	c.Helper()
+	return c.send(http.MethodGet, path, "", want)
+}
+
+func (c caller) post(path, body string, want int) object {
+	c.Helper()
+	return c.send(http.MethodPost, path, body, want)
+}
+
+func at(value any, path ...string) any {
+	for _, name := range path {
+		fields, _ := value.(object)
+		value = fields[name]
+	}
+	return value
+}
+
+func (c caller) resolve(described any) any {
+	if reference, ok := at(described, "$ref").(string); ok {
+		return at(c.description, strings.Split(reference, "/")[1:]...)
+	}
+	return described
+}
+
+// misfit names a part of a value that a schema lacks, demands, or gives another type.
+func (c caller) misfit(value, schema any) string {
+	schema = c.resolve(schema)
+	if choices, ok := at(schema, "oneOf").([]any); ok {
+		return min(c.misfit(value, choices[0]), c.misfit(value, choices[1]))
+	}
+	types := object{"string": "", "integer": 0.0, "boolean": false, "array": []any{}, "object": object{}}
+	if kind, ok := at(schema, "type").(string); ok && fmt.Sprintf("%T", value) != fmt.Sprintf("%T", types[kind]) {
+		return fmt.Sprintf("%v is no %s", value, kind)
+	}
+	required, _ := at(schema, "required").([]any)
+	fields, _ := value.(object)
+	for _, name := range required {
+		if _, given := fields[name.(string)]; !given {
+			return fmt.Sprint(name, " is missing")
+		}
+	}
+	var misfit string
+	if properties, ok := at(schema, "properties").(object); ok {
+		for name, field := range fields {
+			if properties[name] == nil {
+				return name + " is not described"
+			}
+			misfit += c.misfit(field, properties[name])
+		}
+	}
+	elements, _ := value.([]any)
+	for _, element := range elements {
+		misfit += c.misfit(element, at(schema, "items"))
+	}
+	return misfit
+}
+
+func (c caller) want(got any, want string) {
+	c.Helper()
+	if fmt.Sprint(got) != want {
+		c.Errorf("got %v, want %s", got, want)
+	}
+}
+
+func text(value any) string {
+	encoded, _ := json.Marshal(value)
+	return string(encoded)
+}
+
+func testGateway(u user) {
+	alice, bob, auditor := startGateway(u, "alice"), startGateway(u, "bob"), startGateway(u, "auditor")
+	bob.used, auditor.used = alice.used, alice.used
+	alice.want(alice.get("/v1/member", 200)["ledgers"], "[east west]")
+	before := bob.get("/v1/values?key=west/wallet/of/bob&key=east/wallet/of/bob", 200)["values"].([]any)[0]
+	testGatewayCalls(alice)
+	testGatewayDrafts(alice, bob)
+	testGatewayEvents(alice)
+	testGatewayMistakes(alice, bob)
+
+	sheet := auditor.get(fmt.Sprint("/v1/statement?key=west/wallet/of/bob&from=", at(before, "cursor")), 200)
+	first := sheet["changes"].([]any)[0]
+	bob.want([]any{at(first, "id"), at(first, "amount"), at(sheet, "opening", "balance") == at(before, "value")}, "[g+1 7 true]")
+	page := auditor.get("/v1/listing?prefix=west/wallet/&limit=2", 200)
+	page = auditor.get(fmt.Sprint("/v1/listing?prefix=west/wallet/&cursor=", page["next"]), 200)
+	bob.want(at(page["values"].([]any)[0], "key"), "west/wallet/of/fees")
+	bob.want(len(bob.get("/v1/listing?prefix=west/wallet/", 200)["values"].([]any)), "1")
+
+	described := slices.Sorted(maps.Keys(alice.description["paths"].(object)))
+	alice.want(slices.Sorted(maps.Keys(alice.used)), fmt.Sprint(described))
+	testGatewayGuards(u)
+}
+
+func payment7(id, more string) string {
+	return fmt.Sprintf(`{"id":%q,"method":"east/wallet.pay","args":{"ledger":"west","amount":7%s}}`, id, more)
+}
+
+func testGatewayCalls(c caller) {
+	c.want(c.post("/v1/dry-runs", payment7("g+1", ""), 200)["outcome"], "rehearsed")
+	c.want(c.get("/v1/status?ledger=east&id=g%2B1", 200)["code"], "no_record")
+	first := c.post("/v1/calls?receipt=true", payment7("g+1", ""), 200)
+	c.want([]any{first["outcome"], first["applied"], first["result"]}, "[committed true map[fee:1]]")
+	again := c.post("/v1/calls?until=saved", `{"args": {"amount": 7, "ledger": "\u0077est"}, "method": "east/wallet.pay", "id": "g+1"}`, 200)
+	c.want(again["height"], fmt.Sprint(first["height"]))
+	c.want(c.get("/v1/status?ledger=east&id=g%2B1", 200)["height"], fmt.Sprint(first["height"]))
+	c.want(at(c.post("/v1/calls", payment7("g+1", "0"), 409), "standing", "outcome"), "committed")
+	c.want(c.post("/v1/calls", payment7("g2", `,"memo":"m"`), 422)["code"], "unwanted")
+	late := `{"id":"g3","method":"east/wallet.pay","args":{"ledger":"west","amount":1},"deadline_ms":600001}`
+	c.want(c.post("/v1/calls", late, 400)["outcome"], "invalid")
+
+	receipt := text(first["receipt"])
+	c.want(at(c.post("/v1/verify", receipt, 200)["entries"].([]any)[0], "call", "id"), "g+1")
+	c.post("/v1/verify", strings.Replace(receipt, `"east"`, `"west"`, 1), 400)
+}
+
+func testGatewayDrafts(alice, bob caller) {
+	file := func(draft object) string { return text(object{"draft": draft["draft"]}) }
+	terms := `{"id":"joint","method":"east/wallet.pay","args":{"ledger":"west","amount":9},"signers":["alice","bob"]}`
+	draft := alice.post("/v1/drafts", terms, 200)
+	alice.want(alice.post("/v1/drafts/submit", file(draft), 503)["code"], "unsigned")
+	shown := bob.post("/v1/drafts/show", file(draft), 200)
+	bob.want([]any{shown["args"], shown["missing"], shown["contract_version"]}, "[map[amount:9 ledger:west] [alice bob] 1]")
+	signed := bob.post("/v1/drafts/sign", file(draft), 200)
+	alice.want(alice.post("/v1/drafts/submit", file(signed), 200)["signers"], "[alice bob]")
+	bob.want(bob.get("/v1/status?ledger=east&id=joint&submitter=alice", 200)["outcome"], "committed")
+	bob.post("/v1/drafts/sign", file(alice.post("/v1/drafts", strings.Replace(terms, `,"bob"`, "", 1), 200)), 400)
+	bob.post("/v1/drafts/show", `{"draft":"AAAA"}`, 400)
+}
+
+func testGatewayEvents(c caller) {
+	var ids []any
+	stretch := object{"cursor": "", "more": true}
+	for stretch["more"] == true {
+		stretch = c.get(fmt.Sprint("/v1/events?ledger=west&limit=700&from=", stretch["cursor"]), 200)
+		for _, entry := range stretch["entries"].([]any) {
+			ids = append(ids, at(entry, "event", "id"))
+		}
+	}
+	c.want([]any{len(ids), ids[len(ids)-2:]}, "[2004 [g+1 joint]]")
+	quiet := c.get(fmt.Sprint("/v1/events?ledger=west&wait_ms=1&from=", stretch["cursor"]), 200)
+	c.want([]any{quiet["entries"], quiet["more"], quiet["cursor"] != stretch["cursor"]}, "[[] false true]")
+	paid := make(chan struct{})
+	go func() {
+		defer close(paid)
+		payer := c
+		payer.used = map[string]bool{}
+		payer.post("/v1/calls", payment7("awaited", ""), 200)
+	}()
+	next := c.get(fmt.Sprint("/v1/events?ledger=west&wait_ms=100000&from=", quiet["cursor"]), 200)
+	<-paid
+	c.want(at(next["entries"].([]any)[0], "event", "id"), "awaited")
+}
+
+func testGatewayMistakes(alice, bob caller) {
+	for _, token := range []string{"", "x", bob.token} {
+		stranger := alice
+		stranger.token = token
+		stranger.get("/v1/member", 401)
+		stranger.post("/v1/calls", payment7("stolen", ""), 401)
+	}
+	for body, want := range map[string]string{
+		payment7("", ""): "no id", payment7("x", `,"amount":8`): "duplicate", `{"id":"x","argz":{}}`: `"argz"`, "[]": "not a JSON object",
+		"": "bad JSON", payment7("x", strings.Repeat(" ", 1<<20)): "larger than", `{"id":"x","method":"north/a.b"}`: "no ledger",
+	} {
+		if reason := alice.post("/v1/calls", body, 400)["reason"].(string); !strings.Contains(reason, want) {
+			alice.Errorf("%.80s: %s", body, reason)
+		}
+	}
+	for path, status := range map[string]int{
+		"/v1/values?key=west/wallet/of/bob": 403, "/v1/statement?key=west/wallet/of/bob": 403, "/v1/events?ledger=west&everyone=true": 403,
+		"/v1/values?key=north/a/b": 404, "/v1/nothing": 404, "/v1/calls": 405,
+		"/v1/values": 400, "/v1/values?key=west": 400, "/v1/member?x=1": 400, "/v1/events?ledger=west&limit=0": 400,
+		"/v1/events?ledger=west&from=999999999.0": 400, "/v1/status?ledger=east&id=a&id=b": 400,
+		"/v1/statement?key=a/b/c&to=" + url.QueryEscape("1/2/2027"): 400, "/v1/member?timeout_ms=soon": 400,
+	} {
+		alice.get(path, status)
+	}
+	alice.want(alice.get("/v1/status?ledger=east&id=stolen", 200)["code"], "no_record")
+}
+
+func testGatewayGuards(u user) {
+	u.try("gateway --as alice --listen :0").exits(2).says("needs TLS")
+	u.try("gateway --as alice,bob").exits(2).says("one member")
+	token := write(u.T, filepath.Join(u.TempDir(), "token"), "short\n")
+	u.try("gateway --as alice --listen 127.0.0.1:0 --token-file %s", token).exits(1).says("at least 16")
+	must(u.T, os.Chmod(token, 0o644))
+	u.try("gateway --as alice --listen 127.0.0.1:0 --token-file %s", token).exits(1).says("open to all users")
+}

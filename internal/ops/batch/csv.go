@@ -1,0 +1,224 @@
+package batch
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"harbourline.example/calltree/internal/ops/jsonl"
+)
+
+// The columns that are not arguments. An argument with such a name is written args.NAME.
+var ownColumns = []string{"id", "method", "signers", "args"}
+
+// The kinds of cell. A column's name may end in a colon and one of them.
+const (
+	kindText = "text"
+	kindInt  = "int"
+	kindBool = "bool"
+	kindJSON = "json"
+)
+
+// titleRows is how far down the names of the columns are looked for.
+const titleRows = 20
+
+var (
+	wholeNumber = regexp.MustCompile(`^(0|-?[1-9]\d*)$`)
+	// otherNumber matches what a person or a spreadsheet may have meant as a number: 1,000 or 12.50 or 007 or €5 or (5) or 1E+06.
+	otherNumber = regexp.MustCompile(`^[-+−(']?\p{Sc}?\pZ?[-+−]?[.,]?\d[\d.,'’\pZ]*([eE][-+]\d+)?[\p{Sc}%]?[-)]?$`)
+)
+
+type column struct {
+	// own is one of ownColumns, or else argument is set, unless the column has no name.
+	own, argument string
+	// kind is empty unless the name gives it.
+	kind string
+	// firsts has the first cell of each method, whose kind the others must have.
+	firsts map[string]cell
+}
+
+type cell struct {
+	line       int
+	kind, text string
+}
+
+func newCSV(text []byte, separator rune) *csv.Reader {
+	reader := csv.NewReader(bytes.NewReader(text))
+	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
+	return reader
+}
+
+func isBlank(row []string) bool { return strings.TrimSpace(strings.Join(row, "")) == "" }
+
+func isOwn(name string) bool {
+	return slices.Contains(ownColumns, strings.ToLower(strings.TrimSpace(name)))
+}
+
+// findHeader returns the row that names the columns, and a reader of the rest. That is the first row to name one of ownColumns
+// under any separator, since a title may come before it. If none does, it is the first row, split into the most columns.
+func findHeader(text []byte) (header []string, rest *csv.Reader) {
+	for _, separator := range ",;\t|" {
+		reader := newCSV(text, separator)
+		for range titleRows {
+			if row, _ := reader.Read(); slices.ContainsFunc(row, isOwn) {
+				return row, reader
+			}
+		}
+	}
+	for _, separator := range ",;\t|" {
+		reader := newCSV(text, separator)
+		row, err := reader.Read()
+		for err == nil && isBlank(row) {
+			row, err = reader.Read()
+		}
+		if rest == nil || len(row) > len(header) {
+			header, rest = row, reader
+		}
+	}
+	return header, rest
+}
+
+func parseColumns(header []string) ([]column, error) {
+	columns, seen := make([]column, len(header)), map[[2]string]bool{}
+	for i, name := range header {
+		c := &columns[i]
+		if name = strings.TrimSpace(name); isOwn(name) {
+			c.own = strings.ToLower(name)
+		} else {
+			c.argument, c.kind, _ = strings.Cut(strings.TrimPrefix(name, "args."), ":")
+		}
+		switch {
+		case !slices.Contains([]string{"", kindText, kindInt, kindBool, kindJSON}, c.kind):
+			return nil, fmt.Errorf("the first row must name the columns, and %.80q is not a name, or one that ends in "+
+				":text, :int, :bool or :json", name)
+		case name != "" && seen[[2]string{c.own, c.argument}]:
+			return nil, fmt.Errorf("two columns are named %.80q", name)
+		}
+		seen[[2]string{c.own, c.argument}], c.firsts = true, map[string]cell{}
+	}
+	return columns, nil
+}
+
+func (f *file) readCSV(text []byte) {
+	header, reader := findHeader(text)
+	if len(header) == 0 {
+		if len(bytes.TrimSpace(text)) > 0 {
+			f.fail(1, errors.New("this is neither a JSON object nor a row of CSV that names the columns"))
+		}
+		return
+	}
+	number, _ := reader.FieldPos(0)
+	columns, err := parseColumns(header)
+	if err != nil {
+		f.fail(number, err)
+		return
+	}
+	for !f.hopeless() {
+		row, err := reader.Read()
+		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+			f.fail(bad.StartLine, bad.Err)
+			continue
+		}
+		if errors.Is(err, io.EOF) {
+			return
+		}
+		if isBlank(row) || slices.Equal(row, header) {
+			continue
+		}
+		line := new(Line)
+		line.Number, _ = reader.FieldPos(0)
+		if err := fill(line, columns, row); err != nil {
+			f.fail(line.Number, err)
+		} else {
+			f.add(line)
+		}
+	}
+}
+
+// fill takes a line's parts from a row. An empty cell gives nothing.
+func fill(line *Line, columns []column, row []string) (err error) {
+	named := len(columns)
+	for named > 0 && columns[named-1].own+columns[named-1].argument == "" {
+		named--
+	}
+	if len(row) < named {
+		return fmt.Errorf("the row has %d cells, and there are %d columns", len(row), named)
+	}
+	for i, text := range row {
+		switch text = strings.TrimSpace(text); {
+		case text == "":
+		case i >= named || columns[i].own+columns[i].argument == "":
+			return fmt.Errorf("%.80q is in a column with no name; a cell that holds the separator needs quotes", text)
+		case columns[i].own == "id":
+			line.ID = text
+		case columns[i].own == "method":
+			line.Method = text
+		case columns[i].own == "signers":
+			line.Signers = strings.Fields(strings.NewReplacer(",", " ", ";", " ").Replace(text))
+		case columns[i].own == "args":
+			line.Args = jsontext.Value(text)
+		}
+	}
+	args := map[string]jsontext.Value{}
+	for i, c := range columns[:named] {
+		if text := strings.TrimSpace(row[i]); c.argument != "" && text != "" {
+			if args[c.argument], err = c.read(line, text); err != nil {
+				return fmt.Errorf("column %.80s: %w", c.argument, err)
+			}
+		}
+	}
+	switch {
+	case len(args) == 0:
+	case line.Args != nil:
+		return errors.New("the row has arguments both in the column args and in columns of their own")
+	default:
+		line.Args, err = json.Marshal(args)
+	}
+	return err
+}
+
+func kindOf(text string) string {
+	switch {
+	case wholeNumber.MatchString(text):
+		return kindInt
+	case strings.EqualFold(text, "true") || strings.EqualFold(text, "false"):
+		return kindBool
+	}
+	return kindText
+}
+
+// read turns a cell into JSON. It never guesses what a number means, and a cell's value never depends on other rows.
+func (c *column) read(line *Line, text string) (jsontext.Value, error) {
+	kind := kindOf(text)
+	first, seen := c.firsts[line.Method]
+	switch {
+	case c.kind == kindJSON:
+		return jsonl.Normalize(jsontext.Value(text))
+	case c.kind == kindText:
+		kind = kindText
+	case c.kind != "" && kind != c.kind:
+		return nil, fmt.Errorf("%.80q is not %s", text, kindNames[c.kind])
+	case kind == kindText && otherNumber.MatchString(text):
+		return nil, fmt.Errorf("%.80q is not a whole number in plain digits: write it as one, in the contract's smallest unit, "+
+			"or name the column %.80s:text", text, c.argument)
+	case !seen:
+		c.firsts[line.Method] = cell{line.Number, kind, text}
+	case first.kind != kind:
+		return nil, fmt.Errorf("%.80q is %s, but %.80q on line %d is %s: correct one, or name the column %.80s:text",
+			text, kindNames[kind], first.text, first.line, kindNames[first.kind], c.argument)
+	}
+	if kind == kindText {
+		return jsontext.AppendQuote(nil, text)
+	}
+	return jsontext.Value(strings.ToLower(text)), nil
+}
+
+var kindNames = map[string]string{kindText: "text", kindInt: "a whole number in plain digits", kindBool: "true or false"}

@@ -1,0 +1,209 @@
+// Package batch reads a file of calls, and sends each of them once.
+//
+// It keeps no record of its progress. Every line has an id, and a ledger commits an id at most once, so a run that was cut
+// short is finished by running all of it again.
+package batch
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ops/jsonl"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	// FileBytes is the size of the largest file, all of which is held in memory.
+	FileBytes = 256 << 20
+	// PrefixBytes leaves room in an id for a digest and a count.
+	PrefixBytes = 32
+	// mostFaults is how many bad lines are named before the check stops.
+	mostFaults = 10
+)
+
+// Line is one call of a file.
+type Line struct {
+	// Number is that of the file's line on which the call begins.
+	Number  int            `json:"line"`
+	ID      string         `json:"id"`
+	Method  string         `json:"method"`
+	Signers []string       `json:"signers"`
+	Args    jsontext.Value `json:"args"`
+	// Repeats is the number of an earlier line that is the same call, or zero.
+	Repeats int `json:"repeats,omitzero"`
+}
+
+// Ledger is the call's root.
+func (l *Line) Ledger() string {
+	ledger, _, _, _ := request.SplitMethod(l.Method)
+	return ledger
+}
+
+// Defaults stand in for what a line leaves out.
+type Defaults struct {
+	Method  string
+	Signers []string
+	// IDPrefix begins the id that is made for a line that has none.
+	IDPrefix string
+	// Check, if it is set, may refuse a line that is well formed.
+	Check func(*Line) error
+}
+
+// Read reads and checks a whole file of JSON Lines or CSV. Its error names the first few bad lines.
+func Read(name string, source io.Reader, defaults Defaults) ([]*Line, error) {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(source, unicode.BOMOverride(transform.Nop)), FileBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > FileBytes {
+		return nil, fmt.Errorf("%s is larger than the limit of %d MiB: split it", name, FileBytes>>20)
+	}
+	if !bytes.Contains(text, []byte("\n")) {
+		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
+	}
+	f := &file{Defaults: defaults, name: name, byID: map[idKey]*Line{}, alike: map[identity.Digest]int{}}
+	switch start := bytes.TrimSpace(text); {
+	case !f.isText(text):
+	case bytes.HasPrefix(start, []byte("{")):
+		f.readJSON(text)
+	case bytes.HasPrefix(start, []byte("[")):
+		return nil, fmt.Errorf("%s is a JSON array: write one call on each line, with no brackets or commas between them", name)
+	default:
+		f.readCSV(text)
+	}
+	if len(f.faults) == 0 && len(f.lines) == 0 {
+		return nil, fmt.Errorf("%s holds no calls", name)
+	}
+	if f.hopeless() {
+		f.faults = append(f.faults, errors.New("the check stopped there"))
+	}
+	if len(f.faults) > 0 {
+		return nil, errors.Join(f.faults...)
+	}
+	return f.lines, nil
+}
+
+// file is one that is being read.
+type file struct {
+	Defaults
+	name   string
+	lines  []*Line
+	faults []error
+	byID   map[idKey]*Line
+	// alike counts the lines without an id that have had each intent.
+	alike map[identity.Digest]int
+}
+
+// idKey is what a ledger commits at most once.
+type idKey struct{ ledger, submitter, id string }
+
+func blame(name string, number int, err error) error {
+	return fmt.Errorf("%s, line %d: %w", name, number, err)
+}
+
+func (f *file) fail(number int, err error) { f.faults = append(f.faults, blame(f.name, number, err)) }
+
+func (f *file) hopeless() bool { return len(f.faults) >= mostFaults }
+
+func (f *file) isText(text []byte) bool {
+	number := 0
+	for line := range bytes.Lines(text) {
+		if number++; !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
+			f.fail(number, errors.New("this is not text in UTF-8: save the file as JSON Lines or CSV, in UTF-8"))
+			return false
+		}
+	}
+	return true
+}
+
+func (f *file) readJSON(text []byte) {
+	for reader := jsonl.NewReader(f.name, bytes.NewReader(text), json.RejectUnknownMembers(true)); !f.hopeless(); {
+		var call struct {
+			ID      string         `json:"id"`
+			Method  string         `json:"method"`
+			Signers []string       `json:"signers"`
+			Args    jsontext.Value `json:"args"`
+		}
+		switch err := reader.Read(&call); {
+		case errors.Is(err, io.EOF):
+			return
+		case err != nil:
+			if f.faults = append(f.faults, err); errors.Is(err, jsonl.ErrTooLong) {
+				return
+			}
+		default:
+			f.add(&Line{Number: reader.Line(), ID: call.ID, Method: call.Method, Signers: call.Signers, Args: call.Args})
+		}
+	}
+}
+
+func (f *file) add(line *Line) {
+	if err := f.complete(line); err != nil {
+		f.fail(line.Number, err)
+		return
+	}
+	key := idKey{line.Ledger(), line.Signers[0], line.ID}
+	switch first := f.byID[key]; {
+	case first == nil:
+		f.byID[key] = line
+	case first.Method == line.Method && slices.Equal(first.Signers, line.Signers) && bytes.Equal(first.Args, line.Args):
+		line.Repeats = first.Number
+	default:
+		f.fail(line.Number, fmt.Errorf("line %d has the id %s too, for a different call", first.Number, line.ID))
+	}
+	f.lines = append(f.lines, line)
+}
+
+// rounded is what a spreadsheet makes of a long number.
+var rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
+
+func (f *file) complete(line *Line) (err error) {
+	if line.Method = cmp.Or(line.Method, f.Method); line.Method == "" {
+		return errors.New("the call has no method: give it one, or use --method")
+	}
+	if len(line.Signers) == 0 {
+		line.Signers = f.Signers
+	}
+	if len(line.Signers) == 0 {
+		return errors.New("the call has no signers: give it some, or use --as")
+	}
+	if line.Args, err = jsonl.Normalize(line.Args); err != nil {
+		return fmt.Errorf("the arguments: %w", err)
+	}
+	call := &wire.Call{Method: line.Method, Args: line.Args, Signers: line.Signers, ExpiresMs: 1}
+	switch {
+	case rounded.MatchString(line.ID):
+		return fmt.Errorf("the id %s looks like a number that a spreadsheet has rounded: keep that column as text", line.ID)
+	case line.ID == "" && f.IDPrefix == "":
+		return errors.New("the call has no id, so it could be paid twice: give each line one, or use --id-prefix")
+	case line.ID == "":
+		line.ID = f.makeID(request.Intent(call))
+	}
+	call.Id = line.ID
+	if err := request.CheckCall(call); err != nil || f.Check == nil {
+		return err
+	}
+	return f.Check(line)
+}
+
+// makeID depends on what a line says and not on where it is, so that a file can be corrected, sorted or added to between runs.
+// Lines that say the same are different calls.
+func (f *file) makeID(intent identity.Digest) string {
+	f.alike[intent]++
+	return strings.Join([]string{f.IDPrefix, fmt.Sprintf("%x", intent[:10]), strconv.Itoa(f.alike[intent])}, "-")
+}

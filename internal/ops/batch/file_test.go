@@ -1,0 +1,109 @@
+package batch
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+var defaults = Defaults{Method: "cash/bank.transfer", Signers: []string{"inst01"}}
+
+func read(text string, defaults Defaults) (calls []string, err error) {
+	lines, err := Read("f", strings.NewReader(text), defaults)
+	for _, l := range lines {
+		calls = append(calls, fmt.Sprintf("%s %s %v %s", l.ID, l.Method, l.Signers, l.Args))
+	}
+	return calls, err
+}
+
+const clean = "id,payee,amount,urgent\nA1,Müller,500,true\nA2,\"b, c\",9223372036854775807,\n"
+
+func TestAFileReadsTheSameHoweverItWasSaved(t *testing.T) {
+	want := []string{
+		`A1 cash/bank.transfer [inst01] {"amount":500,"payee":"Müller","urgent":true}`,
+		`A2 cash/bank.transfer [inst01] {"amount":9223372036854775807,"payee":"b, c"}`,
+	}
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+	separated := func(by string) string { return strings.NewReplacer(", ", ", ", ",", by).Replace(clean) }
+	for name, text := range map[string]string{
+		"clean":           clean,
+		"from Windows":    "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"),
+		"from an old Mac": strings.ReplaceAll(clean, "\n", "\r"),
+		"UTF-16":          utf16,
+		"semicolons":      "sep=;\n" + separated(";"),
+		"tabs":            separated("\t"),
+		"spaces":          separated(", "),
+		"a title":         "Payments, March\n\n" + separated(";"),
+		"padding":         ",,,,,\n" + strings.ReplaceAll(clean, "\n", ",,\n,,,,,\n\n"),
+		"other columns":   "urgent:bool,args.amount:int, ID ,payee:text\nTRUE,500,A1,Müller\n,9223372036854775807,A2,\"b, c\"",
+		"JSON Lines": "\ufeff" + `{"id":"A1","args":{"urgent": true, "payee":"M\u00fcller","amount":500}}` + "\r\n\r\n" +
+			`{"args":{"payee":"b, c","amount":9223372036854775807},"id":"A2","signers":["inst01"],"method":"cash/bank.transfer"}`,
+	} {
+		if got, err := read(text, defaults); err != nil || !slices.Equal(got, want) {
+			t.Errorf("%s: got %q, %v", name, got, err)
+		}
+	}
+}
+
+func TestColumnsCanSayWhatTheyHold(t *testing.T) {
+	text := "id,method,signers,ref:text,parts:json,args.id,args\n" +
+		`a,title/registry.sell,"inst02, inst01",007,"[1, {""b"":1,""a"":2}]",x,` + "\n" + `b,,,,,,"{""n"": 1.50}"`
+	want := []string{
+		`a title/registry.sell [inst02 inst01] {"id":"x","parts":[1,{"a":2,"b":1}],"ref":"007"}`,
+		`b cash/bank.transfer [inst01] {"n":1.50}`,
+	}
+	if got, err := read(text, defaults); err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestABadLineIsNamedAndNothingIsRead(t *testing.T) {
+	for text, want := range map[string]string{
+		clean + "A3,x,\"1,000\",":           `line 4: column amount: "1,000" is not a whole number`,
+		clean + "A3,x,12.50,":               `line 4: column amount: "12.50" is not a whole number`,
+		clean + "A3,x,1E+06,":               `line 4: column amount: "1E+06" is not a whole number`,
+		clean + "A3,007,1,":                 `or name the column payee:text`,
+		clean + "A3,x,five,":                `line 4: column amount: "five" is text, but "500" on line 2 is a whole number`,
+		clean + "A3,x,1,000,true":           `line 4: "true" is in a column with no name`,
+		clean + "A3,x,1":                    "line 4: the row has 3 cells, and there are 4 columns",
+		clean + ",,1000,":                   "line 4: the call has no id",
+		clean + "A1,Müller,501,true":        "line 4: line 2 has the id A1 too",
+		clean + "1.23457E+11,x,1,":          "line 4: the id 1.23457E+11 looks like a number that a spreadsheet has rounded",
+		clean + "A 3,x,1,":                  `line 4: id "A 3" must be`,
+		clean + "\nA3,\"x,1,\nA4,x,1,":      "line 5: extraneous or missing",
+		clean + "A3,M\xfcller,1,":           "line 4: this is not text in UTF-8",
+		"id,a,a\n1,2,3":                     `line 1: two columns are named "a"`,
+		"A1,inst01:0,500\nA2,inst01:0,600":  "line 1: the first row must name the columns",
+		"id,n:int\na,x":                     `line 2: column n: "x" is not a whole number`,
+		"id,n\n":                            "holds no calls",
+		" \n":                               "holds no calls",
+		`[{"id":"a"}]`:                      "is a JSON array",
+		`{"id":"a"}` + "\n" + `{"id":"b"`:   "line 2: bad JSON",
+		`{"id":"a","amount":1}`:             `line 1: unknown field "amount"`,
+		`{"id":7}`:                          `line 1: "id" has the wrong type`,
+		`{"id":"a","args":{"n":1,"n":2}}`:   "line 1: bad JSON",
+		`{"id":"a","method":"pay"}`:         "line 1: a method is written",
+		"{" + strings.Repeat(" ", 2<<20):    "line 1: the line is longer",
+		"id\n" + strings.Repeat("?\n", 100): "line 11: id \"?\" must be",
+	} {
+		if got, err := read(text, defaults); got != nil || err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.80q: got %q and %v, want %q", text, got, err, want)
+		}
+	}
+}
+
+func TestMadeIDsSurviveEditsOfTheFile(t *testing.T) {
+	named := defaults
+	named.IDPrefix = "payroll"
+	first, err := read("payee,amount\nann,5\nben,6\nann,5\n", named)
+	if err != nil || first[0] == first[2] {
+		t.Fatalf("got %q, %v", first, err)
+	}
+	second, err := read("amount;payee\n7;cy\n5;ann\n5;ann\n6;ben\n", named)
+	if want := []string{first[0], first[2], first[1]}; err != nil || !slices.Equal(second[1:], want) {
+		t.Errorf("got %q and %v, want %q", second, err, want)
+	}
+}

@@ -1,0 +1,253 @@
+package batch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/reason"
+)
+
+// CodeNotSent is the code of a line that a run did not reach. An earlier run may have.
+const CodeNotSent = "not_sent"
+
+// Sender sends the lines of one file.
+type Sender struct {
+	Client *client.Client
+	// Keys has every signer of every line.
+	Keys map[string]client.Signer
+	// Terms has what all the calls share, such as their patience.
+	Terms client.Call
+	// Parallel is how many calls may be under way at once.
+	Parallel int
+	// Silence is how long to go on while no call commits or is rejected. Zero is for ever.
+	Silence time.Duration
+	// Progress, if it is set, is called each second while Send runs. An error stops the run.
+	Progress func() error
+}
+
+// Result is what became of a line.
+type Result struct {
+	*Line
+	// Outcome and Err are as the client gave them when the call was saved, or had failed.
+	Outcome *client.Outcome
+	Err     error
+	// Unapplied is why a commit is not known to have been applied everywhere.
+	Unapplied error
+	// Repeat is set if the call had been decided before this run began, or is that of an earlier line.
+	Repeat bool
+}
+
+var errSilence = errors.New("no call has got through in the time allowed")
+
+// Check rehearses one line of each shape, and names those that their contracts cannot take. A rejection uses up an id, so a
+// misnamed column must be found before it has had every line rejected. Whatever depends on the ledger's state is left to the run.
+func (s Sender) Check(ctx context.Context, name string, lines []*Line) error {
+	var samples []*Line
+	shapes := map[string]bool{}
+	for _, line := range lines {
+		if shape := shapeOf(line); !shapes[shape] {
+			shapes[shape], samples = true, append(samples, line)
+		}
+	}
+	s.Terms.DryRun, s.Terms.Patience, s.Progress = true, client.OneAttempt, nil
+	var faults []error
+	err := s.send(ctx, samples, func(r Result) error {
+		if unfit := r.unfit(); unfit != nil {
+			faults = append(faults, blame(name, r.Number, unfit))
+		}
+		if len(faults) >= mostFaults {
+			return errors.New("the check stopped there")
+		}
+		return nil
+	})
+	return errors.Join(append(faults, err)...)
+}
+
+// shapeOf is a line's method and signers, with the names and the kinds of its arguments.
+func shapeOf(line *Line) string {
+	parts := append([]string{line.Method, line.Args.Kind().String()}, line.Signers...)
+	var args map[string]jsontext.Value
+	_ = json.Unmarshal(line.Args, &args) // Arguments that are not an object have only their kind.
+	for _, name := range slices.Sorted(maps.Keys(args)) {
+		parts = append(parts, name, strings.Replace(args[name].Kind().String(), "false", "true", 1))
+	}
+	return strings.Join(parts, "\x00")
+}
+
+// unfit returns why a rehearsal shows that its line is wrong, or shows nothing. It returns nil if the line can be sent.
+func (r Result) unfit() error {
+	if r.Outcome == nil {
+		return r.Err
+	}
+	fault := r.Outcome.Fault
+	misread := len(fault.GetDetails()) > 0 && strings.HasPrefix(fault.Details[0], "arguments")
+	misaddressed := slices.Contains(
+		[]reason.Cause{reason.NoContract, reason.NoMethod, reason.SignersBarred, reason.NotAMember}, reason.Cause(fault.GetCause()))
+	if len(fault.GetPath()) == 0 && fault.GetMethod() == r.Method && (misread || misaddressed) {
+		return fmt.Errorf("%s cannot take this call: %s", r.Method, fault.Reason)
+	}
+	return nil
+}
+
+// Send sends the lines, and reports each one's result in their order. If it is cut short, it reports the rest as not known.
+func (s Sender) Send(ctx context.Context, lines []*Line, report func(Result) error) error {
+	began, err := s.heights(ctx, lines)
+	if err != nil {
+		return err
+	}
+	return s.send(ctx, lines, func(r Result) error {
+		if o := r.Outcome; o != nil && o.Height != 0 && o.Height <= began[r.Ledger()] {
+			r.Repeat = true
+		}
+		return report(r)
+	})
+}
+
+// heights returns how far each root ledger has come. An outcome's own mark of a repeat will not do, since a call that the
+// client sends to a second validator is repeated too.
+func (s Sender) heights(ctx context.Context, lines []*Line) (map[string]uint64, error) {
+	heights := map[string]uint64{}
+	for _, line := range lines {
+		if ledger := line.Ledger(); heights[ledger] == 0 {
+			known, err := s.Client.Status(ctx, s.Keys[line.Signers[0]], ledger, line.Signers[0], line.ID)
+			if err != nil {
+				return nil, err
+			}
+			heights[ledger] = known.Statement.Header().Height
+		}
+	}
+	return heights, nil
+}
+
+// news is what a callback says of the line at a place.
+type news struct {
+	place   int
+	outcome *client.Outcome
+	err     error
+	// applied tells the second callback from the first.
+	applied bool
+}
+
+// run is the state of one sending. The lines before reported are done with, and those from started on have not been sent.
+type run struct {
+	lines             []*Line
+	started, reported int
+	underWay          int
+	results           map[int]*progress
+	// repeated has the numbers of the lines that later ones repeat, with their results once those have been reported.
+	repeated map[int]*Result
+}
+
+type progress struct {
+	Result
+	ended bool
+}
+
+func (s Sender) send(ctx context.Context, lines []*Line, report func(Result) error) error {
+	r := &run{lines: lines, results: map[int]*progress{}, repeated: map[int]*Result{}}
+	for _, line := range lines {
+		r.repeated[line.Repeats] = nil
+	}
+	// A call says at most two things, so no callback ever waits.
+	arrivals := make(chan news, 2*min(s.Parallel, len(lines)))
+	var cut error
+	ticks, heardAt := time.Tick(time.Second), time.Now()
+	for r.reported < len(lines) {
+		for ; r.started < len(lines) && r.underWay < s.Parallel && ctx.Err() == nil; r.started++ {
+			if line := lines[r.started]; line.Repeats == 0 {
+				r.results[r.started], r.underWay = &progress{Result: Result{Line: line}}, r.underWay+1
+				s.start(line, r.started, arrivals)
+			}
+		}
+		if r.underWay > 0 || r.started < len(lines) {
+			select {
+			case arrival := <-arrivals:
+				if r.take(arrival); !errors.Is(arrival.err, client.ErrRefused) {
+					heardAt = time.Now()
+				}
+			case <-ctx.Done():
+				cut = context.Cause(ctx)
+			case <-ticks:
+				if s.Silence > 0 && len(arrivals) == 0 && time.Since(heardAt) > s.Silence {
+					cut = errSilence
+				}
+				if s.Progress != nil {
+					if err := s.Progress(); err != nil {
+						return err
+					}
+				}
+			}
+		}
+		if err := r.report(report, cut); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s Sender) start(line *Line, place int, arrivals chan<- news) {
+	call := s.Terms
+	call.ID, call.Method, call.Args, call.Signers = line.ID, line.Method, line.Args, nil
+	for _, name := range line.Signers {
+		call.Signers = append(call.Signers, s.Keys[name])
+	}
+	s.Client.Go(call, client.Callbacks{
+		Saved:   func(outcome *client.Outcome, err error) { arrivals <- news{place, outcome, err, false} },
+		Applied: func(outcome *client.Outcome, err error) { arrivals <- news{place, outcome, err, true} },
+	})
+}
+
+func (r *run) take(arrival news) {
+	p := r.results[arrival.place]
+	if arrival.applied {
+		p.Unapplied = arrival.err
+	} else {
+		p.Outcome, p.Err = arrival.outcome, arrival.err
+	}
+	if p.ended = arrival.applied || arrival.err != nil; p.ended {
+		r.underWay--
+	}
+}
+
+// report passes on the results that are next in order. If the run has been cut short, that is all of them.
+func (r *run) report(report func(Result) error, cut error) error {
+	for ; r.reported < len(r.lines); r.reported++ {
+		var result Result
+		switch line, p := r.lines[r.reported], r.results[r.reported]; {
+		case cut == nil && (r.reported == r.started || p != nil && !p.ended):
+			return nil
+		case line.Repeats != 0:
+			result = *r.repeated[line.Repeats]
+			result.Line, result.Repeat = line, true
+		case p == nil:
+			result = Result{Line: line, Err: unknown(CodeNotSent, cut)}
+		case p.ended:
+			result = p.Result
+		case p.Outcome != nil:
+			result = Result{Line: line, Outcome: p.Outcome, Unapplied: unknown(client.CodePending, cut)}
+		default:
+			result = Result{Line: line, Err: unknown(client.CodePending, cut)}
+		}
+		delete(r.results, r.reported)
+		if _, wanted := r.repeated[result.Number]; wanted {
+			r.repeated[result.Number] = &result
+		}
+		if err := report(result); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func unknown(code string, cause error) error {
+	return &client.Error{Kind: client.ErrUnknown, Code: code, Reason: "the run was cut short: " + cause.Error()}
+}

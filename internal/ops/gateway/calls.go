@@ -1,0 +1,234 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/jsonl"
+	"harbourline.example/calltree/internal/ops/view"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/receipt"
+)
+
+var deliveryParameters = []string{"until", "patience_ms", "receipt"}
+
+// terms are what the signers of a call agree on.
+type terms struct {
+	ID              string         `json:"id"`
+	Method          string         `json:"method"`
+	Args            jsontext.Value `json:"args"`
+	DeadlineMs      uint32         `json:"deadline_ms"`
+	ContractVersion uint32         `json:"contract_version"`
+}
+
+func (t terms) call(r *request) client.Call {
+	args, err := jsonl.Normalize(t.Args)
+	if err != nil {
+		r.fail("the arguments: %v", err)
+	}
+	return client.Call{
+		ID: t.ID, Method: t.Method, Args: args, Deadline: time.Duration(t.DeadlineMs) * time.Millisecond,
+		ContractVersion: t.ContractVersion,
+	}
+}
+
+// outcome is what became of a call, with the proof if that was asked for.
+type outcome struct {
+	view.Outcome
+	Receipt json.RawMessage `json:"receipt,omitempty"`
+}
+
+func withReceipt(shown view.Outcome, certified *client.Outcome, wanted bool) outcome {
+	o := outcome{Outcome: shown}
+	if wanted && certified != nil {
+		o.Receipt, _ = receipt.Marshal(certified.Statement.Receipt()) // It was decoded from the same messages.
+	}
+	return o
+}
+
+func (g *gateway) call(r *request) (any, error) {
+	var t terms
+	if r.decode(&t); t.ID == "" {
+		r.fail("the call has no id, so sending it again could pay twice: give it one of your own")
+	}
+	return g.deliver(r, t.call(r))
+}
+
+func (g *gateway) dryRun(r *request) (any, error) {
+	var t terms
+	r.decode(&t)
+	call := t.call(r)
+	call.DryRun = true
+	return g.deliver(r, call)
+}
+
+// deliver signs a call if the member is one of its parties, and follows it.
+func (g *gateway) deliver(r *request, call client.Call) (any, error) {
+	call.Patience = cmp.Or(r.duration("patience_ms", client.DefaultPatience, 0), client.OneAttempt)
+	saved, wantsReceipt := r.is("until", "applied", "saved"), r.flag("receipt")
+	if r.err != nil {
+		return nil, r.err
+	}
+	if call.Draft == nil || slices.Contains(call.Draft.Call().Signers, g.Member.Name) {
+		call.Signers = []client.Signer{g.Member}
+	}
+	shown, certified, err := view.Follow(r.ctx, g.Client.Submit(call), !saved)
+	shown.ID = cmp.Or(shown.ID, call.ID)
+	return withReceipt(shown, certified, wantsReceipt), err
+}
+
+func (g *gateway) status(r *request) (any, error) {
+	ledger, id, wantsReceipt := r.required("ledger"), r.required("id"), r.flag("receipt")
+	if r.err != nil {
+		return nil, r.err
+	}
+	known, err := g.Client.Status(r.ctx, g.Member, ledger, cmp.Or(r.query.Get("submitter"), g.Member.Name), id)
+	if err != nil {
+		return nil, err
+	}
+	return withReceipt(view.OfOutcome(id, known, known.Err()), known, wantsReceipt), nil
+}
+
+// draft is a call that passes from party to party. Its bytes are those of the command line's file.
+type draft struct {
+	Draft           []byte          `json:"draft"`
+	ID              string          `json:"id"`
+	Method          string          `json:"method"`
+	Args            json.RawMessage `json:"args"`
+	Signers         []string        `json:"signers"`
+	Missing         []string        `json:"missing"`
+	DryRun          bool            `json:"dry_run"`
+	ContractVersion uint32          `json:"contract_version,omitempty"`
+	PreparedMs      int64           `json:"prepared_ms,omitempty"`
+	DeadlineMs      uint32          `json:"deadline_ms"`
+	ExpiresMs       int64           `json:"expires_ms"`
+	Fingerprint     string          `json:"fingerprint"`
+}
+
+func viewDraft(d *client.Draft) (any, error) {
+	file, err := d.Marshal()
+	if err != nil {
+		return nil, err
+	}
+	call, digest := d.Call(), d.Digest()
+	return draft{
+		Draft: file, ID: call.Id, Method: call.Method, Args: call.Args, Signers: call.Signers,
+		Missing: append([]string{}, d.Missing()...), DryRun: call.DryRun, ContractVersion: call.ContractVersion,
+		PreparedMs: call.PreparedMs, DeadlineMs: cmp.Or(call.DeadlineMs, limits.DefaultDeadlineMs), ExpiresMs: call.ExpiresMs,
+		Fingerprint: hex.EncodeToString(digest[:]),
+	}, nil
+}
+
+// versionWait is how long a draft waits to learn its contract's version by number. Otherwise it binds the same by its date.
+const versionWait = time.Second
+
+func (g *gateway) prepare(r *request) (any, error) {
+	var asked struct {
+		terms      `json:",inline"`
+		Signers    []string `json:"signers"`
+		DryRun     bool     `json:"dry_run"`
+		ValidForMs uint32   `json:"valid_for_ms"`
+	}
+	r.decode(&asked)
+	call := asked.call(r)
+	if r.err != nil {
+		return nil, r.err
+	}
+	for _, name := range asked.Signers {
+		call.Signers = append(call.Signers, client.Signer{Name: name})
+	}
+	lifetime := cmp.Or(time.Duration(asked.ValidForMs)*time.Millisecond, client.DraftLifetime)
+	if call.DryRun, call.Expires = asked.DryRun, time.Now().Add(lifetime); call.ContractVersion == 0 {
+		ctx, cancel := context.WithTimeout(r.ctx, versionWait)
+		defer cancel()
+		call.ContractVersion = g.Client.ContractVersion(ctx, g.Member, call.Method)
+	}
+	d, err := client.Prepare(g.Client.Trust().Consortium(), call)
+	if err != nil {
+		return nil, invalid("%v", err)
+	}
+	return viewDraft(d)
+}
+
+// readDraft refuses arguments that could be read in two ways, since a program would then approve one and sign another.
+func (g *gateway) readDraft(r *request) (*client.Draft, error) {
+	var given struct {
+		Draft []byte `json:"draft"`
+	}
+	if r.decode(&given); r.err != nil {
+		return nil, r.err
+	}
+	d, err := client.ParseDraft(g.Client.Trust().Consortium(), given.Draft)
+	if err == nil && !jsontext.Value(d.Call().Args).IsValid() {
+		err = errors.New("its arguments are not JSON, or give a name twice")
+	}
+	if err != nil {
+		return nil, invalid("the draft: %v", err)
+	}
+	return d, nil
+}
+
+func (g *gateway) show(r *request) (any, error) {
+	d, err := g.readDraft(r)
+	if err != nil {
+		return nil, err
+	}
+	return viewDraft(d)
+}
+
+func (g *gateway) sign(r *request) (any, error) {
+	d, err := g.readDraft(r)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.Sign(g.Member); err != nil {
+		return nil, invalid("%v", err)
+	}
+	return viewDraft(d)
+}
+
+func (g *gateway) submit(r *request) (any, error) {
+	d, err := g.readDraft(r)
+	if err != nil {
+		return nil, err
+	}
+	return g.deliver(r, client.Call{Draft: d})
+}
+
+type entries struct {
+	Entries []view.Entry `json:"entries"`
+}
+
+func (g *gateway) verify(r *request) (any, error) {
+	var text jsontext.Value
+	if r.decode(&text); r.err != nil {
+		return nil, r.err
+	}
+	given, err := receipt.Unmarshal(text)
+	if err != nil {
+		return nil, invalid("%v", err)
+	}
+	statement, err := g.Client.Trust().Verify(given)
+	if errors.Is(err, receipt.ErrUnanchored) {
+		if err := g.Client.Renew(r.ctx, given); err != nil {
+			return nil, err
+		}
+		statement, err = g.Client.Trust().Verify(given)
+	}
+	if err != nil {
+		return nil, invalid("%v", err)
+	}
+	shown := view.OfStatement(statement)
+	if len(shown) == 0 {
+		return nil, invalid("the receipt is genuine, but is of no outcome or event")
+	}
+	return entries{shown}, nil
+}

@@ -1,0 +1,197 @@
+// Package gateway serves one member's use of a consortium as plain HTTP and JSON. It signs with that member's key, and the
+// Go SDK beneath it fails over and verifies. It keeps no state, so it can be killed at any time, and several can run at once.
+package gateway
+
+import (
+	"context"
+	"crypto/subtle"
+	_ "embed"
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/ops/jsonl"
+	"harbourline.example/calltree/internal/ops/view"
+)
+
+// Description is the OpenAPI description of the service.
+//
+//go:embed openapi.json
+var Description []byte
+
+const (
+	// bodyBytes is enough for the largest draft in base64, and for a receipt with hundreds of handovers.
+	bodyBytes      = 1 << 20
+	defaultTimeout = 30 * time.Second
+	longestWait    = 10 * time.Minute
+)
+
+// Config describes a gateway.
+type Config struct {
+	Client *client.Client
+	Member client.Signer
+	// Token is what every request must show. Whoever has it can do all that the member can.
+	Token string
+}
+
+type gateway struct{ Config }
+
+// route answers one kind of request. It returns a body with an error if that says more than the error does.
+type route struct {
+	method string
+	serve  func(*gateway, *request) (any, error)
+	// parameters are those of its query, besides timeout_ms.
+	parameters []string
+}
+
+var routes = map[string]route{
+	"/v1/member":        {http.MethodGet, (*gateway).member, nil},
+	"/v1/calls":         {http.MethodPost, (*gateway).call, deliveryParameters},
+	"/v1/dry-runs":      {http.MethodPost, (*gateway).dryRun, []string{"patience_ms"}},
+	"/v1/status":        {http.MethodGet, (*gateway).status, []string{"ledger", "id", "submitter", "receipt"}},
+	"/v1/values":        {http.MethodGet, (*gateway).values, []string{"key"}},
+	"/v1/listing":       {http.MethodGet, (*gateway).listing, []string{"prefix", "cursor", "limit"}},
+	"/v1/statement":     {http.MethodGet, (*gateway).statement, []string{"key", "from", "to"}},
+	"/v1/events":        {http.MethodGet, (*gateway).events, []string{"ledger", "from", "limit", "wait_ms", "everyone"}},
+	"/v1/drafts":        {http.MethodPost, (*gateway).prepare, nil},
+	"/v1/drafts/show":   {http.MethodPost, (*gateway).show, nil},
+	"/v1/drafts/sign":   {http.MethodPost, (*gateway).sign, nil},
+	"/v1/drafts/submit": {http.MethodPost, (*gateway).submit, deliveryParameters},
+	"/v1/verify":        {http.MethodPost, (*gateway).verify, nil},
+}
+
+// New returns the service.
+func New(config Config) http.Handler { return &gateway{config} }
+
+func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	header := w.Header()
+	header.Set("Content-Type", "application/json")
+	header.Set("Cache-Control", "no-store")
+	header.Set("X-Content-Type-Options", "nosniff")
+	turnAway := func(status int, code, reason string) {
+		reply(w, status, problem{Error: view.Invalid, Code: code, Reason: reason})
+	}
+	switch route, known := routes[r.URL.Path]; {
+	case r.URL.Path == "/openapi.json" && r.Method == http.MethodGet:
+		_, _ = w.Write(Description) // Nobody is left to tell.
+	case !g.authorized(r):
+		header.Set("WWW-Authenticate", "Bearer")
+		turnAway(http.StatusUnauthorized, "token", "send the gateway's token in the header Authorization: Bearer TOKEN")
+	case !known:
+		turnAway(http.StatusNotFound, contract.NotFound, "there is no such path; /openapi.json lists them")
+	case r.Method != route.method:
+		header.Set("Allow", route.method)
+		turnAway(http.StatusMethodNotAllowed, contract.Invalid, "this path takes only "+route.method)
+	default:
+		r.Body = http.MaxBytesReader(w, r.Body, bodyBytes)
+		body, err := g.serve(route, r)
+		answer(w, body, err)
+	}
+}
+
+func (g *gateway) authorized(r *http.Request) bool {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	given := []byte(strings.TrimSpace(token))
+	return strings.EqualFold(scheme, "Bearer") && g.Token != "" && subtle.ConstantTimeCompare(given, []byte(g.Token)) == 1
+}
+
+func (g *gateway) serve(route route, r *http.Request) (any, error) {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return nil, invalid("the query: %v", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(query)) {
+		if name != "timeout_ms" && !slices.Contains(route.parameters, name) {
+			return nil, invalid("this path has no parameter %.80q", name)
+		}
+		if name != "key" && len(query[name]) > 1 {
+			return nil, invalid("the parameter %s is given twice", name)
+		}
+	}
+	asked := &request{query: query, body: r.Body}
+	timeout := asked.duration("timeout_ms", defaultTimeout, time.Millisecond)
+	timeout += asked.duration("wait_ms", 0, 0) + asked.duration("patience_ms", 0, 0)
+	if asked.err != nil {
+		return nil, asked.err
+	}
+	var cancel context.CancelFunc
+	asked.ctx, cancel = context.WithTimeout(r.Context(), timeout)
+	defer cancel()
+	return route.serve(g, asked)
+}
+
+// request keeps the first thing that is wrong with it in err, which a route checks once it has read all that it needs.
+type request struct {
+	ctx   context.Context
+	query url.Values
+	body  io.Reader
+	err   error
+}
+
+func (r *request) fail(format string, args ...any) {
+	if r.err == nil {
+		r.err = invalid(format, args...)
+	}
+}
+
+func (r *request) required(name string) string {
+	if r.query.Get(name) == "" {
+		r.fail("the parameter %s is missing", name)
+	}
+	if len(r.query[name]) > 1 {
+		r.fail("the parameter %s is given twice", name)
+	}
+	return r.query.Get(name)
+}
+
+func (r *request) number(name string, usual, least, most int64) int64 {
+	if !r.query.Has(name) {
+		return usual
+	}
+	number, err := strconv.ParseInt(r.query.Get(name), 10, 64)
+	if err != nil || number < least || number > most {
+		r.fail("%s is %.80q, and must be a whole number from %d to %d", name, r.query.Get(name), least, most)
+		return usual
+	}
+	return number
+}
+
+func (r *request) duration(name string, usual, least time.Duration) time.Duration {
+	return time.Duration(r.number(name, usual.Milliseconds(), least.Milliseconds(), longestWait.Milliseconds())) * time.Millisecond
+}
+
+// is reports whether a parameter has the second of its two values. The first is its default.
+func (r *request) is(name, usual, other string) bool {
+	given := r.query.Get(name)
+	if r.query.Has(name) && !strings.EqualFold(given, usual) && !strings.EqualFold(given, other) {
+		r.fail("%s is %.80q, and must be %s or %s", name, given, usual, other)
+	}
+	return strings.EqualFold(given, other)
+}
+
+func (r *request) flag(name string) bool { return r.is(name, "false", "true") }
+
+func (r *request) decode(value any) {
+	text, err := io.ReadAll(r.body)
+	if _, large := errors.AsType[*http.MaxBytesError](err); large {
+		r.fail("the body is larger than the limit of %d bytes", bodyBytes)
+	}
+	if err == nil {
+		text, err = config.Text(text)
+	}
+	if err == nil {
+		err = jsonl.Decode(text, value)
+	}
+	if err != nil {
+		r.fail("the body: %v", err)
+	}
+}

@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ops/view"
+)
+
+// problem is why a request was not answered. It is never a verdict on a call, which is always an outcome.
+type problem struct {
+	// Error is invalid, rejected or refused.
+	Error  string `json:"error"`
+	Code   string `json:"code"`
+	Ledger string `json:"ledger,omitempty"`
+	Reason string `json:"reason"`
+}
+
+func invalid(format string, args ...any) error {
+	return &client.Error{Kind: client.ErrInvalid, Code: contract.Invalid, Reason: fmt.Sprintf(format, args...)}
+}
+
+// questionStatuses are for a question that was rejected, by its code.
+var questionStatuses = map[string]int{
+	contract.Unauthorized: http.StatusForbidden, contract.NotFound: http.StatusNotFound, client.CodePruned: http.StatusGone,
+}
+
+// answer never gives a status of success for a call that has not committed, even if it may yet.
+func answer(w http.ResponseWriter, body any, err error) {
+	if err == nil {
+		reply(w, http.StatusOK, body)
+		return
+	}
+	failure, ok := errors.AsType[*client.Error](err)
+	if !ok {
+		failure = &client.Error{Kind: client.ErrRefused, Code: contract.Failed, Reason: err.Error()}
+	}
+	status := http.StatusBadRequest
+	switch kind := failure.Kind; {
+	case errors.Is(kind, client.ErrRefused):
+		status = http.StatusServiceUnavailable
+		w.Header().Set("Retry-After", strconv.Itoa(int(failure.RetryAfter/time.Second)+1))
+	case errors.Is(kind, client.ErrUnknown):
+		status = http.StatusGatewayTimeout
+	case errors.Is(kind, client.ErrInvalid) && failure.Code == client.CodeIDReused:
+		status = http.StatusConflict
+	case errors.Is(kind, client.ErrRejected) && body != nil:
+		status = http.StatusUnprocessableEntity
+	case errors.Is(kind, client.ErrRejected):
+		status = cmp.Or(questionStatuses[failure.Code], status)
+	}
+	if body == nil {
+		body = problem{view.KindOf(failure), failure.Code, failure.Ledger, failure.Reason}
+	}
+	reply(w, status, body)
+}
+
+func reply(w http.ResponseWriter, status int, body any) {
+	text, err := json.Marshal(body)
+	if err != nil {
+		status = http.StatusBadGateway
+		text, _ = json.Marshal(problem{Error: view.Unknown, Code: contract.Failed, Reason: "the answer is not JSON: " + err.Error()})
+	}
+	w.WriteHeader(status)
+	_, _ = w.Write(append(text, '\n')) // Nobody is left to tell.
+}

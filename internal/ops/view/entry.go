@@ -1,0 +1,62 @@
+package view
+
+import (
+	"encoding/json"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+// Entry is the JSON form of something that a ledger has certified.
+type Entry struct {
+	Ledger string `json:"ledger"`
+	Epoch  uint64 `json:"epoch"`
+	Height uint64 `json:"height"`
+	TimeMs int64  `json:"time_ms"`
+	// Cursor resumes a history after this statement.
+	Cursor string   `json:"cursor,omitempty"`
+	Call   *Outcome `json:"call,omitempty"`
+	Event  *Event   `json:"event,omitempty"`
+}
+
+// Event is something that a contract emitted.
+type Event struct {
+	Contract string          `json:"contract"`
+	Name     string          `json:"name"`
+	Data     json.RawMessage `json:"data"`
+	Root     string          `json:"root"`
+	Signers  []string        `json:"signers"`
+	ID       string          `json:"id"`
+	// Parties is set if the reader did not sign. Signers then has only the submitter.
+	Parties []string `json:"parties,omitempty"`
+}
+
+// OfStatement returns a view of each outcome or event in a statement.
+func OfStatement(statement receipt.Statement) (views []Entry) {
+	header := statement.Header()
+	block := Entry{Ledger: header.Ledger, Epoch: header.Epoch, Height: header.Height, TimeMs: header.TimeMs}
+	if e := statement.GetEvent(); e != nil {
+		block.Event = &Event{e.Contract, e.Name, e.Data, e.Root, e.Signers, e.Id, e.Parties}
+		return []Entry{block}
+	}
+	outcomes := statement.GetAnswer().GetOutcomes()
+	if outcome := statement.GetOutcome(); outcome != nil {
+		outcomes = []*wire.Outcome{outcome}
+	}
+	for _, certified := range outcomes {
+		outcome := &client.Outcome{Outcome: certified, Statement: statement}
+		block.Call = new(OfOutcome(certified.Id, outcome, outcome.Err()))
+		views = append(views, block)
+	}
+	return views
+}
+
+// OfEntry is OfStatement with the cursor that resumes after the entry.
+func OfEntry(entry client.Entry) []Entry {
+	views := OfStatement(entry.Statement)
+	for i := range views {
+		views[i].Cursor = entry.Next().String()
+	}
+	return views
+}

@@ -1,0 +1,156 @@
+// Package view has the JSON forms of what the client returns. The command line and the gateway both give these.
+package view
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"strings"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/trace"
+	"harbourline.example/calltree/wire"
+)
+
+// The ways in which a call ends.
+const (
+	Committed = "committed"
+	Rehearsed = "rehearsed"
+	Rejected  = "rejected"
+	Refused   = "refused"
+	Unknown   = "unknown"
+	Invalid   = "invalid"
+)
+
+var kinds = map[error]string{
+	client.ErrRejected: Rejected, client.ErrRefused: Refused, client.ErrUnknown: Unknown, client.ErrInvalid: Invalid,
+}
+
+// KindOf names a failure's kind.
+func KindOf(failure *client.Error) string { return kinds[failure.Kind] }
+
+// Outcome is the JSON form of what became of a call.
+type Outcome struct {
+	ID      string   `json:"id"`
+	Call    string   `json:"call,omitempty"`
+	Signers []string `json:"signers,omitempty"`
+	// Outcome is committed, rehearsed, rejected, refused, unknown or invalid.
+	Outcome  string          `json:"outcome"`
+	Applied  bool            `json:"applied,omitempty"`
+	Attempts int             `json:"attempts,omitempty"`
+	Result   json.RawMessage `json:"result,omitempty"`
+	// Brief is set if the ledger gave only the status and the height.
+	Brief           bool   `json:"brief,omitempty"`
+	ContractVersion uint32 `json:"contract_version,omitempty"`
+	// Unapplied is why the wait for a commit to be applied ended first.
+	Unapplied string `json:"unapplied,omitempty"`
+	// DroppedBy names the ledgers that will never apply this commit, because they have settled it as an abort.
+	DroppedBy []string `json:"dropped_by,omitempty"`
+	// Standing is the other call that has the id, with the code id_reused.
+	Standing *Standing `json:"standing,omitempty"`
+
+	Code         string `json:"code,omitempty"`
+	Ledger       string `json:"ledger,omitempty"`
+	Method       string `json:"method,omitempty"`
+	Reason       string `json:"reason,omitempty"`
+	RetryAfterMs int64  `json:"retry_after_ms,omitempty"`
+
+	Height    uint64    `json:"height,omitempty"`
+	StartedMs int64     `json:"started_ms,omitempty"`
+	DecidedMs int64     `json:"decided_ms,omitempty"`
+	SignedBy  []string  `json:"signed_by,omitempty"`
+	Tree      []Segment `json:"tree,omitempty"`
+}
+
+// Standing is what became of another call.
+type Standing struct {
+	Outcome string `json:"outcome"`
+	Height  uint64 `json:"height,omitempty"`
+}
+
+// Segment is one segment of a call's tree.
+type Segment struct {
+	Method string `json:"method"`
+	// Path says which of its parent's calls this is, at each level below the root.
+	Path   []int `json:"path"`
+	Failed bool  `json:"failed,omitempty"`
+	// Holds and HiddenHolds are only in a dry run.
+	Holds       []Hold `json:"holds,omitempty"`
+	HiddenHolds uint32 `json:"hidden_holds,omitempty"`
+
+	// Label and Timing draw the segment for people.
+	Label  string `json:"-"`
+	Timing string `json:"-"`
+}
+
+// Hold is a lock or a reservation.
+type Hold struct {
+	Key    string `json:"key"`
+	Mode   string `json:"mode"`
+	Amount int64  `json:"amount,omitempty"`
+}
+
+// OfOutcome describes what the client returned for a call. The outcome is nil if none was certified.
+func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
+	view := Outcome{ID: id, Outcome: Committed}
+	if failure, ok := errors.AsType[*client.Error](err); ok {
+		view.Outcome = KindOf(failure)
+		view.Code, view.Ledger, view.Method, view.Reason = failure.Code, failure.Ledger, failure.Method, failure.Reason
+		view.RetryAfterMs, view.Attempts = failure.RetryAfter.Milliseconds(), failure.Attempts
+	}
+	if outcome == nil {
+		return view
+	}
+	view.Call, view.Signers, view.Attempts = outcome.Method, outcome.Signers, int(outcome.Attempt)
+	view.Result, view.Applied, view.DroppedBy = outcome.Result, outcome.Applied, outcome.DroppedBy
+	view.Height, view.StartedMs, view.DecidedMs = outcome.Height, outcome.StartedMs, outcome.DecidedMs
+	view.Brief, view.ContractVersion = outcome.Brief, outcome.ContractVersion
+	if standing := outcome.Standing; standing != nil {
+		view.Standing = &Standing{strings.ToLower(strings.TrimPrefix(standing.Status.String(), "STATUS_")), standing.Height}
+	}
+	view.SignedBy = outcome.Statement.SignedBy()
+	if outcome.Status == wire.Status_STATUS_REHEARSED {
+		view.Outcome, view.Applied = Rehearsed, false
+	}
+	if spans, _ := outcome.Spans(); len(spans) > 0 {
+		trace.Tree(outcome.Outcome, spans).Draw(func(label string, segment *trace.Segment) {
+			view.Tree = append(view.Tree, ofSegment(label, segment))
+		})
+	}
+	return view
+}
+
+// OfCall is OfOutcome for a call that was then awaited until it was applied, or until that wait failed.
+func OfCall(id string, outcome *client.Outcome, err, unapplied error) Outcome {
+	view := OfOutcome(id, outcome, err)
+	if view.Outcome == Committed {
+		if view.Applied = unapplied == nil; !view.Applied {
+			view.Unapplied = unapplied.Error()
+		}
+	}
+	return view
+}
+
+// Follow waits until a call is saved, and perhaps until it is applied. Nothing that fails after a commit is an error.
+func Follow(ctx context.Context, pending *client.Pending, untilApplied bool) (Outcome, *client.Outcome, error) {
+	outcome, err := pending.Saved(ctx)
+	if err != nil || !untilApplied {
+		return OfOutcome(pending.ID(), outcome, err), outcome, err
+	}
+	_, unapplied := pending.Applied(ctx)
+	return OfCall(pending.ID(), outcome, nil, unapplied), outcome, nil
+}
+
+func ofSegment(label string, segment *trace.Segment) Segment {
+	view := Segment{
+		Method: segment.Method, Path: []int{}, Failed: segment.Failed, HiddenHolds: segment.HiddenHolds,
+		Label: label, Timing: segment.Timing(),
+	}
+	for _, step := range segment.Path {
+		view.Path = append(view.Path, int(step))
+	}
+	for _, hold := range segment.Holds {
+		view.Holds = append(view.Holds, Hold{hold.Key, hold.Mode, hold.Amount})
+	}
+	return view
+}
