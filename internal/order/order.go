@@ -103,7 +103,10 @@ type Engine interface {
 	Wake()
 	// Complain says that the leader's blocks are wanting, so it should be replaced.
 	Complain()
-	// Leader returns the seat that proposes blocks. It stays the same until that seat fails or is complained of.
+	// Distrust says that a seat has proposed a forgery, so the engine should not prefer it as a leader.
+	Distrust(seat int)
+	// Leader returns the seat that proposes blocks. It stays the same until that seat fails or is complained of, or a seat
+	// that the engine prefers is back.
 	Leader() int
 	// CaughtUp reports whether, since it started, the engine has delivered up to a tip that its peers proved.
 	CaughtUp() bool

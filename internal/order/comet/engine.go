@@ -125,6 +125,9 @@ func (e *engine) Wake() { e.wakes.raise() }
 
 func (e *engine) Complain() { e.complaints.raise() }
 
+// Distrust has nothing to do, since this engine prefers no seat.
+func (e *engine) Distrust(int) {}
+
 func (e *engine) Leader() int { return int(e.proposer.Load()) }
 
 func (e *engine) CaughtUp() bool { return e.caughtUp.Load() }

@@ -166,6 +166,10 @@ func (e *engine) Wake() { e.inbox.raise(&e.inbox.woken) }
 
 func (e *engine) Complain() { e.inbox.raise(&e.inbox.complained) }
 
+func (e *engine) Distrust(seat int) {
+	e.inbox.put(func(r *replica.Replica) { r.Distrust(seat) })
+}
+
 func (e *engine) Leader() int { return int(e.leader.Load()) }
 
 func (e *engine) CaughtUp() bool { return e.caughtUp.Load() }

@@ -50,10 +50,14 @@ func (i *inbox) putFrom(peer order.NodeKey, bytes int, input func(*replica.Repli
 	i.filled.Raise()
 }
 
-// delivered needs no limit, because the replica has only so many blocks outstanding.
 func (i *inbox) delivered(next *wire.ValidatorSet) {
+	i.put(func(r *replica.Replica) { r.Delivered(next) })
+}
+
+// put is for what executing a block leads to. That needs no limit, because the replica has only so many blocks outstanding.
+func (i *inbox) put(input func(*replica.Replica)) {
 	i.mu.Lock()
-	i.inputs = append(i.inputs, func(r *replica.Replica) { r.Delivered(next) })
+	i.inputs = append(i.inputs, input)
 	i.mu.Unlock()
 	i.filled.Raise()
 }

@@ -39,6 +39,9 @@ type replica struct {
 	// beforeSync is a fault that waits for the next sync of the log.
 	beforeSync func()
 	term
+	// exiledAt is when it last saw the first seat lose the lead, unless it was catching up, and returns counts its returns.
+	exiledAt time.Duration
+	returns  int
 }
 
 // term is what a replica has seen of its leader.
@@ -97,6 +100,7 @@ func (m *machine) observe() {
 	if leader := r.driver.Leader(); leader != r.leader {
 		r.tell("%s follows seat %d", r.member.Name, leader)
 		r.checkDeposed(r.leader)
+		r.followFirstSeat(r.leader, leader)
 		r.term = term{leader: leader, ledFrom: r.driver.View().Height}
 	}
 }

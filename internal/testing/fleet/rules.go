@@ -151,7 +151,31 @@ func (r *replica) checkDeposed(seat int) {
 	r.Tally["changes of leader"]++
 	leader := r.find(view.Validators.Validators[seat])
 	if r.calmAt == 0 && leader.honest() && (view.Height > r.ledFrom || r.Calm()) && !r.endsWithEpoch(seat) {
-		r.Violate(Tenure, "%s no longer follows %s", r.member.Name, leader.member.Name)
+		r.unlessWelcomingBack(seat, func() { r.Violate(Tenure, "%s no longer follows %s", r.member.Name, leader.member.Name) })
+	}
+}
+
+// unlessWelcomingBack excuses the end of a term if the lead is on its way back to the first seat. That must not come before
+// the least wait after a removal, which validators see at slightly different times, and must take only a few delays.
+func (r *replica) unlessWelcomingBack(seat int, violate func()) {
+	const leastWait, journey = 1500 * time.Millisecond, 500 * time.Millisecond
+	if seat == 0 || r.Now() < r.exiledAt+leastWait {
+		violate()
+		return
+	}
+	returns := r.returns
+	r.threads.later(journey, func() {
+		if r.running() && r.calmAt == 0 && r.returns == returns {
+			violate()
+		}
+	})
+}
+
+func (r *replica) followFirstSeat(former, leader int) {
+	if leader == 0 {
+		r.returns++
+	} else if former == 0 && r.driver.CaughtUp() {
+		r.exiledAt = r.Now()
 	}
 }
 

@@ -6,7 +6,8 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 )
 
-// election decides who leads. A leader keeps its term, across slots and epochs, until it fails or is complained of.
+// election decides who leads. A leader keeps its term, across slots and epochs, until it fails or is complained of,
+// or until the preferred seat is back (preference.go).
 //
 // Every message carries the term that its sender wishes for. A replica shares the third-highest wish, which some honest
 // validator holds, and enters the fifth-highest, which three do. Those three bring everyone else along. This is the view
@@ -77,13 +78,15 @@ func (r *Replica) hear(seat int, m *Message) {
 // too, and each change meanwhile would only double the timeout.
 func (r *Replica) elect() {
 	if r.inStep() {
-		r.wish = max(r.wish, r.wishOf(limits.Faulty+1))
+		r.wish = max(r.wish, r.towardsPreferred(r.wishOf(limits.Faulty+1)))
 	}
 	term := min(max(r.term, r.wishOf(limits.Quorum)), r.wishOf(limits.Faulty+1))
 	if term == r.term {
 		return
 	}
+	former := r.Leader()
 	r.term = term
+	r.notePreferred(former)
 	r.mayHaveInput = true
 	r.demand(r.slot())
 	r.inheritSlot()

@@ -81,6 +81,7 @@ type Replica struct {
 	// peers has one more entry, which all guests share.
 	peers [limits.Seats + 1]peer
 	election
+	preference preference
 	pace
 	// announced is what everyone was last told of this replica.
 	announced standing
@@ -94,6 +95,8 @@ type peer struct {
 	abstaining  bool
 	// heard is when it last spoke without abstaining, and calledAt when it was first nudged since, or 0.
 	heard, calledAt time.Duration
+	// welcome is the last term to which it has welcomed the preferred seat.
+	welcome uint64
 	// copyUntil is how long it is sent the votes that would otherwise go only to the leader.
 	copyUntil time.Duration
 	// restUntil is when it may next be sent blocks that it asks for.
@@ -149,6 +152,9 @@ func (r *Replica) enter(set *wire.ValidatorSet) {
 			r.peers[seat] = peer{}
 		}
 	}
+	if r.keys[preferredSeat] != previous[preferredSeat] {
+		r.preference = preference{}
+	}
 	r.seat = r.seatOf(r.config.Self)
 	r.handed, r.tip = r.delivered, r.delivered
 	r.recall(r.log.Pledge())
@@ -176,6 +182,7 @@ func (r *Replica) Receive(from order.NodeKey, m *Message) {
 		r.receiveVote(seat, m.Finalize)
 		r.receiveVote(seat, m.Skip)
 		r.receiveEcho(seat, m)
+		r.receiveWelcome(seat, m)
 		r.receiveFetched(seat, m)
 	}
 	if m.Nudge != nil {

@@ -170,6 +170,7 @@ func (r *Replica) noteNotarization() {
 }
 
 func (r *Replica) noteFinalization() {
+	r.bid()
 	r.backoff = max(r.backoff-1, 0)
 	r.restartTimer()
 	if r.Leader() != r.seat {

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"time"
+
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+)
+
+// Operators choose who has the first seat, so that leaders are spread over their machines and have the best links. Without
+// a way back, every restart and every bad moment would undo that choice for good.
+//
+// So the first seat bids for the lead whenever it has kept up with the ledger for a while. Each validator that agrees
+// welcomes it to its next term, and wishes for that term once it has heard five welcomes. Three wishes would be enough
+// to change the leader, but two of those could be lies.
+//
+// A liar in the first seat can behave until it leads. Each removal therefore doubles the time until it is welcome
+// again, and after a forgery it never is.
+const (
+	preferredSeat = 0
+	// steadyFor is how long the preferred seat must have kept up, and the time between its bids. A removal is followed by
+	// a wait of at least twice that.
+	steadyFor = time.Second
+	// mostRemovals makes the longest wait a little over an hour. Each forgivenAfter in the lead undoes one removal.
+	mostRemovals  = 12
+	forgivenAfter = 10 * time.Minute
+)
+
+// preference is what a replica holds against the validator in the preferred seat.
+type preference struct {
+	removals   int
+	distrusted bool
+	// movedAt is when that seat last gained or lost the lead.
+	movedAt time.Duration
+	// spokeAt is when this replica last welcomed it. In the preferred seat it is when it last did so or fell behind.
+	spokeAt time.Duration
+}
+
+// Distrust says that a seat has proposed a forgery.
+func (r *Replica) Distrust(seat int) {
+	r.preference.distrusted = r.preference.distrusted || seat == preferredSeat
+}
+
+// notePreferred follows a change of term.
+func (r *Replica) notePreferred(former int) {
+	p := &r.preference
+	if (former == preferredSeat) == (r.Leader() == preferredSeat) {
+		return
+	}
+	if former == preferredSeat {
+		p.removals = min(max(p.removals-int((r.now-p.movedAt)/forgivenAfter), 0)+1, mostRemovals)
+	}
+	p.movedAt = r.now
+}
+
+// bid is called at each finalization. The preferred seat's bid is its own welcome.
+func (r *Replica) bid() {
+	if r.seat != preferredSeat {
+		return
+	}
+	if keepsUp := r.maySign(r.slot()) && r.finalized.height < r.delivered+leadWindow; keepsUp {
+		r.welcome(steadyFor)
+	} else {
+		r.preference.spokeAt = r.now
+	}
+}
+
+func (r *Replica) preferredTerm() uint64 {
+	return r.term - r.term%limits.Seats + limits.Seats + preferredSeat
+}
+
+// towardsPreferred returns the term to wish for when three others wish for one. A wish for the preferred term also counts
+// for every term before it, so two liars and one early wish could otherwise stop the lead at any seat on the way.
+func (r *Replica) towardsPreferred(term uint64) uint64 {
+	if term > r.term {
+		return max(term, r.peers[r.seat].welcome)
+	}
+	return term
+}
+
+func (r *Replica) receiveWelcome(seat int, m *Message) {
+	if m.Welcome == 0 {
+		return
+	}
+	if r.peers[seat].welcome = m.Welcome; seat == preferredSeat && m.Welcome == r.preferredTerm() {
+		r.welcome(steadyFor / 2)
+	}
+	r.countWelcomes()
+}
+
+// welcome tells everyone that the preferred seat may lead again, if it may, and if that was last said long enough ago.
+func (r *Replica) welcome(every time.Duration) {
+	p := &r.preference
+	if r.Leader() == preferredSeat || !r.inStep() || p.distrusted || r.now < p.movedAt+steadyFor<<p.removals || r.now < p.spokeAt+every {
+		return
+	}
+	p.spokeAt, r.peers[r.seat].welcome = r.now, r.preferredTerm()
+	r.broadcast(&simplexpb.Message{Welcome: r.preferredTerm()})
+}
+
+func (r *Replica) countWelcomes() {
+	term, welcomes := r.preferredTerm(), 0
+	for _, p := range r.peers {
+		if p.welcome == term {
+			welcomes++
+		}
+	}
+	if welcomes >= limits.Quorum && r.inStep() {
+		r.wish = max(r.wish, term)
+		r.elect()
+	}
+}
