@@ -3,6 +3,7 @@ package ledger
 import (
 	"math"
 
+	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
 )
 
@@ -31,6 +32,45 @@ func (l *Ledger) makeRoom() {
 	for _, root := range l.peers {
 		root.Room, root.Deferred = room, false
 	}
+}
+
+// roomFor reports whether a batch may be consumed now. If its commits do not fit, it applies as many of them as do.
+func (l *Ledger) roomFor(root *peer, batch *stream.Inbound) bool {
+	size := func(i int) int {
+		if p := root.trees.bySerial[batch.Commits[i]]; p != nil {
+			return int(p.BytesUsed)
+		}
+		return 0
+	}
+	next, total := int(root.EarlyCommits), 0
+	for i := next; i < len(batch.Commits); i++ {
+		total += size(i)
+	}
+	if total <= root.Room {
+		root.Room -= total
+		return true
+	}
+	l.clock.Horizon = max(l.clock.Horizon, batch.Stamp)
+	for ; next < len(batch.Commits) && root.Room > 0; next++ {
+		if root.Room -= size(next); root.trees.bySerial[batch.Commits[next]] != nil {
+			l.onDecision(root, batch.Commits[next], batch.Counted[next])
+		}
+	}
+	root.EarlyCommits = uint32(next)
+	return next == len(batch.Commits)
+}
+
+// takeCommits applies the commits of a batch that is being consumed. It must not apply an early one again, since a faulty
+// ledger may have brought that tree back here in the meantime.
+func (l *Ledger) takeCommits(root *peer, batch *stream.Inbound) {
+	for i, serial := range batch.Commits {
+		if i < int(root.EarlyCommits) {
+			l.compareWithSettlement(root, serial, batch.Counted[i] > 0)
+		} else {
+			l.onDecision(root, serial, batch.Counted[i])
+		}
+	}
+	root.EarlyCommits = 0
 }
 
 // postpone reports whether a tree rooted here, which is ready to commit, must wait for a block with room.

@@ -13,7 +13,11 @@ func (l *Ledger) deliver(block *Block) {
 	l.followHandovers(block.Deliveries)
 	for _, parcel := range stream.Certify(l.config.Verifier, block.parcels, l.validatorsOf) {
 		from := l.streams[parcel.Source()]
-		from.Consume(parcel, l.latestStamp(), func(batch *stream.Inbound) { l.receive(from, batch) })
+		fits := func(batch *stream.Inbound) bool { return l.roomFor(from, batch) }
+		decoded := from.Consume(parcel, l.latestStamp(), fits, func(batch *stream.Inbound) { l.receive(from, batch) })
+		if l.format() >= 3 {
+			l.meter.spent += decoded / bytesPerStep
+		}
 	}
 }
 

@@ -20,9 +20,7 @@ func (l *Ledger) receive(from *peer, batch *stream.Inbound) {
 		l.clock.Horizon = max(l.clock.Horizon, batch.Stamp)
 	}
 	acknowledged := from.Acknowledge(batch.Acknowledged, l.clock.ActiveMs)
-	for i, serial := range batch.Commits {
-		l.onDecision(from, serial, batch.Counted[i])
-	}
+	l.takeCommits(from, batch)
 	from.fates.forget(batch.Finished)
 	for _, serial := range batch.Notices {
 		l.onNotice(from, serial)

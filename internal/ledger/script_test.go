@@ -117,6 +117,8 @@ func (r *scriptRun) step(verb string) {
 		r.Forward(method, args, r.result())
 	case "emit":
 		r.Emit(r.word(), []byte("{}"))
+	case "shout":
+		r.Emit("e", []byte(strings.Repeat("1", int(r.number()))))
 	case "say":
 		r.see("%s", r.word())
 	case "big":

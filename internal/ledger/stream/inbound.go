@@ -166,23 +166,36 @@ func Certify(checker certify.Checker, parcels []*Parcel, validators Directory) (
 	return certified
 }
 
-// Consume hands over the batches of a parcel that come next, up to the first whose stamp is later than latest. It takes
-// none if there is a gap, or if the batches are not the ones that the head certifies.
-func (s *Stream) Consume(certified Certified, latest int64, receive func(*Inbound)) {
+// denseFactor is how many times its size a batch counts for if it is too dense to decode on a carrier's word.
+const denseFactor = 16
+
+// Consume hands over the batches of a parcel that come next, up to the first whose stamp is later than latest or that does
+// not fit in the block. It takes none if there is a gap, or if the batches are not the ones that the head certifies. It returns
+// the room that it has spent on decoding.
+func (s *Stream) Consume(certified Certified, latest int64, fits func(*Inbound) bool, receive func(*Inbound)) (decoded int) {
 	p := certified.parcel
 	links := p.Links(s.Received, s.ReceivedChain)
 	for i, link := range links {
+		if s.Deferred = s.Room <= decoded; s.Deferred {
+			break
+		}
 		n := len(p.Batches) - len(links) + i
 		batch := p.decoded[n]
 		if batch == nil {
+			decoded += denseFactor * len(p.Batches[n])
 			batch = cmp.Or(p.decode(p.Batches[n], certifiedParts), ignored())
 		}
 		if batch.Stamp > latest {
 			s.WaitsUntilMs = batch.Stamp
-			return
+			break
+		}
+		if s.Deferred = !fits(batch); s.Deferred {
+			break
 		}
 		s.Received, s.ReceivedChain, s.Latest, s.WaitsUntilMs = s.Received+1, link.Chain, p.Certificate, 0
 		s.owesAck = s.owesAck || batch.WantsAcknowledgement
 		receive(batch)
 	}
+	s.Room -= decoded
+	return decoded
 }

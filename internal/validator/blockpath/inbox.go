@@ -72,6 +72,9 @@ func (in *inbox) advance(executed *ledger.Peer) {
 	if in.executed = executed; in.early() {
 		in.proposed = progress{}
 	}
+	if executed.Deferred { // The leader has delivered, and it is the ledger that is taking its time.
+		in.wait = pool.Wait{}
+	}
 	epoch, known := executed.Validators.GetEpoch(), in.validators.GetEpoch()
 	if epoch < known {
 		in.handovers = in.handovers[len(in.handovers)-int(known-epoch):]
