@@ -33,7 +33,13 @@ func (p pryer) pry(id string) {
 	if outcome, err := p.Status(p.ctx, p.signer, "east", "alice", id); err == nil && outcome.Err() == nil {
 		p.note("status", outcome.Outcome, nil)
 	}
+	for sheet, err := range p.Statement(p.ctx, p.signer, "east/wallet/of/alice", client.Period{}) {
+		p.note("statement", fmt.Sprint(sheet), err)
+	}
 	for _, ledger := range p.Trust().Ledgers() {
+		for page, err := range p.List(p.ctx, p.signer, client.Listing{Prefix: ledger}) {
+			p.note("list", fmt.Sprint(page), err)
+		}
 		for _, everyone := range []bool{false, true} {
 			for entry, err := range p.History(p.ctx, p.signer, ledger, client.Range{Everyone: everyone}) {
 				p.note("history of "+ledger, entry.Leaf, err)
@@ -78,7 +84,7 @@ func testPrivacyInTheSDK(u user, dir string) {
 	must(u.T, err)
 
 	auditor.pry(id)
-	for _, way := range []string{"read", "status", "history of east", "history of west", "export"} {
+	for _, way := range []string{"read", "list", "statement", "status", "history of east", "history of west", "export"} {
 		if !auditor.learnt(way, id) {
 			u.Errorf("%s showed the auditor nothing, so it proves nothing about bob", way)
 		}

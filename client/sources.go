@@ -47,9 +47,13 @@ func prunedBelow(claims []uint64) uint64 {
 type source[T any] func(context.Context, *Validator, *wire.SignedPermit) (T, error)
 
 // consult returns the first good answer. It goes on through outages, for as long as a read would.
-func consult[T any](ctx context.Context, s *sources, method string, ask source[T]) (answer T, err error) {
+func consult[T any](ctx context.Context, s *sources, method string, ask source[T]) (_ T, err error) {
 	for until := deadline(ctx); ; {
-		if answer, err = consultEach(ctx, s, method, ask); err == nil || errors.Is(err, ErrRejected) || time.Now().After(until) {
+		answer, failure := consultEach(ctx, s, method, ask)
+		if failure == nil || ctx.Err() == nil || err == nil { // Being stopped says less than the round before did.
+			err = failure
+		}
+		if err == nil || errors.Is(err, ErrRejected) || time.Now().After(until) {
 			return answer, err
 		}
 		s.client.discover(ctx, s.ledger)
@@ -106,7 +110,8 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 			case errors.Is(r.err, ErrRejected):
 				denied = append(denied, r.err)
 			case errors.Is(r.err, ErrOmitted):
-				s.refuted, trouble = append(s.refuted, r.err), r.err
+				lie, _ := errors.AsType[*Error](r.err)
+				s.refuted, trouble = append(s.refuted, lie.cause), lie
 			case !errors.Is(trouble, ErrOmitted):
 				trouble = r.err
 			}

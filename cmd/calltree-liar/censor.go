@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/sha256"
+	"math/rand/v2"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -12,12 +13,18 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// censor votes and signs like anyone else, and tells clients that it leads. About half of censors then only say that they
-// are busy, which leaves no trace in a block and so does not cost them the lead.
+// censor votes and signs like anyone else, and tells clients that it leads. It leaves a block out of each page of a statement
+// or of a member's history. About half of censors then only say that they are busy,
+// which leaves no trace in a block and so does not cost them the lead.
 func censor(l *liar) {
 	l.reply = func(answer proto.Message) {
-		if update, ok := answer.(*wire.Update); ok {
-			update.Leader = int32(l.seat())
+		switch answer := answer.(type) {
+		case *wire.Update:
+			answer.Leader = int32(l.seat())
+		case *wire.PostingsResponse:
+			answer.Excerpts = withoutOne(answer.Excerpts)
+		case *wire.HistoryResponse:
+			answer.Excerpts, answer.Count = withoutOne(answer.Excerpts), max(answer.Count, 1)-1
 		}
 	}
 	if !disliked(l.Name) {
@@ -29,6 +36,14 @@ func censor(l *liar) {
 			answer(l.decline(batch, request.Busy))
 		}
 	}
+}
+
+func withoutOne(excerpts []*wire.Excerpt) []*wire.Excerpt {
+	if len(excerpts) == 0 {
+		return nil
+	}
+	n := rand.IntN(len(excerpts))
+	return slices.Delete(excerpts, n, n+1)
 }
 
 // withhold passes on nothing that clients or other ledgers give it. If it leads, its blocks leave out about half of the

@@ -262,6 +262,9 @@ func falsify(leaf *wire.Leaf) {
 	if event := leaf.GetEvent(); event != nil {
 		event.Data = otherNumbers(event.Data)
 	}
+	for _, movement := range leaf.GetPosting().GetMovements() {
+		movement.Amount++
+	}
 	switch outcome := leaf.GetOutcome(); {
 	case outcome == nil:
 	case outcome.Status == wire.Status_STATUS_COMMITTED:

@@ -91,21 +91,25 @@ type answered struct {
 
 // reviseAnswers makes every answer show the state that its block ends with, so that a height says exactly what has been read.
 // Queries come after a block's calls, so there is something to do only if a tree that had to wait its turn has committed since.
+// An answer that there is no room to revise is withdrawn, and its query waits for another block.
 func (l *Ledger) reviseAnswers() {
-	end := l.spent() + l.meter.budget/2
+	end, withdrawn := l.spent()+l.meter.budget/2, false
 	for _, given := range l.answered {
 		if given.commits == l.commits {
 			break
 		}
-		began := l.spent()
-		answer := &wire.Answer{Digest: given.query.Claim.Digest[:], Fault: l.overloaded(reason.StateMoved)}
-		if began <= end {
-			answer = l.compose(given.pendingRequest)
+		ln := l.meter.lane(l.name, given.query.Signer)
+		if began := l.spent(); began <= end {
+			l.emitAnswer(l.compose(given.pendingRequest))
+			last := len(l.leaves) - 1
+			l.leaves[given.leaf], l.leaves = l.leaves[last], l.leaves[:last]
+			l.charge(ln, began)
+		} else if l.leaves[given.leaf], withdrawn = (Leaf{}), true; !l.requested[given.key(ln.Member)] {
+			l.queueRequest(ln, given.pendingRequest)
 		}
-		l.emitAnswer(answer)
-		last := len(l.leaves) - 1
-		l.leaves[given.leaf], l.leaves = l.leaves[last], l.leaves[:last]
-		l.charge(l.meter.lane(l.name, given.query.Signer), began)
+	}
+	if withdrawn {
+		l.leaves = slices.DeleteFunc(l.leaves, func(leaf Leaf) bool { return leaf.Leaf == nil })
 	}
 	l.answered = slices.Delete(l.answered, 0, len(l.answered))
 }
