@@ -157,11 +157,18 @@ func (l *Ledger) emit(leaf *wire.Leaf) []byte {
 
 // checkpoint decides whether this block is one. None falls within a handover, so that a restart executes the old
 // epoch's last block again, and can still certify it.
+//
+// A busy ledger makes fewer. Each saves all that is in flight and writes the popular keys again, however short its interval,
+// and the store takes a large one far more cheaply than several small ones. The price is a longer replay after a restart.
 func (l *Ledger) checkpoint(wanted bool) bool {
 	l.chain.BlocksSinceCheckpoint++
+	beatMs := int64(limits.CheckpointEveryMs)
+	if l.format() >= 3 && l.chain.BytesSinceCheckpoint >= limits.BusyBytes {
+		beatMs = limits.BusyCheckpointMs
+	}
 	// Each ledger has its own beat, since validators of several may share a machine.
 	offsetMs := int64(crc32.ChecksumIEEE([]byte(l.name)))
-	due := (l.clock.TimeMs+offsetMs)/limits.CheckpointEveryMs != (l.chain.CheckpointMs+offsetMs)/limits.CheckpointEveryMs ||
+	due := (l.clock.TimeMs+offsetMs)/beatMs != (l.chain.CheckpointMs+offsetMs)/beatMs ||
 		l.chain.BlocksSinceCheckpoint >= limits.CheckpointBlocks || l.chain.BytesSinceCheckpoint >= limits.CheckpointBytes
 	if l.charter.Unsealed != nil || !wanted && !due {
 		return false

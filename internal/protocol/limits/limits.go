@@ -84,6 +84,7 @@ const (
 	QueueBytes       = 8 << 20              // of one member's work that came by way of one ledger and waits for a block
 	CommittedBytes   = 8 << 20              // used by one root's trees, after which a block commits no more of them
 	CheckpointBytes  = 16 << 20             // writes after which a block is a checkpoint
+	BusyBytes        = 128 << 10            // writes since a checkpoint, from which the next waits for BusyCheckpointMs
 	Forgotten        = 20_000               // ids forgotten in one block
 	ParkedBytes      = 128 << 10            // of holds long in doubt, after which one block stores no more
 	CheckpointBlocks = 2000                 // at most this many blocks lie between two checkpoints
@@ -122,6 +123,7 @@ const (
 	SuspectCapMs      = 6000
 	SlowestRoundTrip  = 5000 // a slower acknowledgement is an outage, and teaches nothing
 	CheckpointEveryMs = 4000
+	BusyCheckpointMs  = 12_000
 	OldHoldMs         = 2000
 )
 
