@@ -63,18 +63,23 @@ func (s *Store) find(f *finder, hash uint64, key string) (value []byte, err erro
 	return value, err
 }
 
-// warm fills the cache with the contracts' keys, if they are few enough to fit. Reading them in order costs a twentieth of
-// finding each when it is first needed.
-func (s *Store) warm() error {
-	from, to := diskKey(nil, afterOwnKeys), []byte{statePrefix + 1}
-	room := len(s.cache.ring)
-	size, err := s.db.EstimateDiskUsage(from, to)
+// sizeCache gives the cache of keys up to half the memory of Pebble's own, if it can then hold all the contracts' keys. Pebble's
+// is hardly used in that case.
+func (d *disk) sizeCache() (ringBytes int, holdsAll bool, err error) {
+	stored, err := d.db.EstimateDiskUsage(diskKey(nil, afterOwnKeys), []byte{statePrefix + 1})
 	if err != nil {
-		return s.fail(err)
+		return 0, false, d.fail(err)
 	}
-	if size*packing > uint64(room) {
-		return nil
+	needed, least, most := int(stored)*packing, int(d.settings.CacheSize/blocksPerKeys), int(d.settings.CacheSize/2)
+	if needed > most {
+		return least, false, nil
 	}
+	return min(max(2*needed, least), most), true, nil
+}
+
+// warm fills the cache with the contracts' keys. Reading them in order costs a twentieth of finding each when it is first needed.
+func (s *Store) warm() error {
+	room := len(s.cache.ring)
 	snapshot := s.Snapshot()
 	defer snapshot.Close()
 	return snapshot.Walk([]byte(afterOwnKeys), func(key, value []byte) bool {

@@ -57,11 +57,18 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the state in %s: %w", options.Dir, err)
 	}
-	cache, err := newCache(int(disk.settings.CacheSize / blocksPerKeys))
+	ringBytes, holdsAll, err := disk.sizeCache()
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("reading the state in %s: %w", options.Dir, err), disk.close())
+	}
+	cache, err := newCache(ringBytes)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("making the cache: %w", err), disk.close())
 	}
 	s := &Store{disk: disk, active: newLayer(0), cache: cache}
+	if !holdsAll {
+		return s, nil
+	}
 	if err := s.warm(); err != nil {
 		return nil, errors.Join(fmt.Errorf("reading the state in %s: %w", options.Dir, err), s.Close())
 	}
