@@ -26,7 +26,7 @@ import (
 
 const patience = 3 * time.Minute
 
-// network is a folder that 84d74fa left, with real validators in the test's process.
+// network is a folder that a release left, with real validators in the test's process.
 //
 // The addresses in its genesis may be anyone's by now, so nothing dials them. The validators listen on free ports, and
 // reach each other through a proxy that knows which. The client's copy of their addresses is rewritten.

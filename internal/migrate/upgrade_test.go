@@ -45,12 +45,15 @@ func (n *network) call(p payment) client.Call {
 }
 
 // receipts verifies what the members kept, and returns the outcomes by id.
-func (n *network) receipts(trust *receipt.Trust) map[string]*wire.Outcome {
+func (n *network) receipts(c *client.Client) map[string]*wire.Outcome {
 	outcomes := map[string]*wire.Outcome{}
 	for line := range bytes.Lines(read(n.t, n.dir, "papers", "receipts.jsonl")) {
 		kept, err := receipt.Unmarshal(line)
 		must(n.t, err)
-		statement, err := trust.Verify(kept)
+		if kept.Version > limits.FirstVersion { // It may be from before the rotation, and then it needs its anchor.
+			n.until("a receipt is renewed", func() bool { return c.Renew(n.ctx, kept) == nil })
+		}
+		statement, err := c.Trust().Verify(kept)
 		must(n.t, err)
 		outcomes[statement.GetOutcome().Id] = statement.GetOutcome()
 	}
@@ -141,21 +144,26 @@ func (n *network) repeat(c *client.Client, kept map[string]*wire.Outcome, paid m
 	}
 }
 
-func eachEngine(t *testing.T, test func(*network)) {
-	for _, engine := range []string{"simplex", "comet"} {
-		t.Run(engine, func(t *testing.T) {
-			t.Parallel()
-			test(open(t, engine))
-		})
+// eachRelease tests the folders of some kinds, as 84d74fa left them and as 93253d6 did.
+func eachRelease(t *testing.T, kinds []string, test func(*network)) {
+	for _, kind := range kinds {
+		for _, name := range []string{kind, kind + "-2"} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				test(open(t, name))
+			})
+		}
 	}
 }
 
+var engines = []string{"simplex", "comet"}
+
 func TestFoldersWithTreesInFlightAreUpgradedWhole(t *testing.T) {
-	eachEngine(t, func(n *network) {
+	eachRelease(t, engines, func(n *network) {
 		n.start(n.of("")...)
 		n.signing(n.of("")...)
 		c := n.connect()
-		kept, paid := n.receipts(c.Trust()), n.audit(c, payments())
+		kept, paid := n.receipts(c), n.audit(c, payments())
 		if len(paid) < 10 || len(paid) > len(payments())-10 {
 			n.t.Errorf("%d payments had committed, so the folders do not have trees at every stage", len(paid))
 		}
@@ -177,24 +185,24 @@ func TestFoldersWithTreesInFlightAreUpgradedWhole(t *testing.T) {
 
 // The holders switch while their root is down, and ask about trees of which some have committed.
 func TestOneLedgerIsUpgradedLongBeforeTheOther(t *testing.T) {
-	eachEngine(t, func(n *network) {
+	eachRelease(t, engines, func(n *network) {
 		n.start(n.of("b")...)
 		n.signing(n.of("b")...)
 		n.stop(n.of("b")...)
 		n.start(n.of("")...)
 		n.signing(n.of("")...)
 		c := n.connect()
-		n.repeat(c, n.receipts(c.Trust()), n.audit(c, payments()))
+		n.repeat(c, n.receipts(c), n.audit(c, payments()))
 	})
 }
 
 func TestOldSnapshotAndOldBackupGiveAValidatorItsState(t *testing.T) {
-	eachEngine(t, func(n *network) {
+	eachRelease(t, engines, func(n *network) {
 		newcomer, restored := n.nodes["a-v0-1"], n.nodes["b-v6"]
 		n.wipe(newcomer, restored)
 		_, err := validator.Restore(restored.Config, bytes.NewReader(read(n.t, n.dir, "papers", "b-v6.tar.gz")))
 		must(n.t, err)
-		// Without a fifth validator the ledger cannot switch, so the snapshot is of format 1.
+		// Without a fifth validator the ledger cannot switch, so the snapshot is of the old format.
 		n.start(n.of("a")[:5]...)
 		n.until("the newcomer has a snapshot", func() bool { return newcomer.health().Height > 0 })
 		n.start(n.of("a")[5:]...)
@@ -207,63 +215,69 @@ func TestOldSnapshotAndOldBackupGiveAValidatorItsState(t *testing.T) {
 	})
 }
 
-func TestDraftsOfFormatOneAreRefusedAndItsProposalsStillWork(t *testing.T) {
-	n := open(t, "simplex")
-	consortium := n.folder.Genesis.ID
-	unsigned, err := client.ParseDraft(consortium, read(t, n.dir, "papers", "unsigned.call"))
-	must(t, err)
-	signed, err := client.ParseDraft(consortium, read(t, n.dir, "papers", "signed.call"))
-	must(t, err)
-	if got := fmt.Sprint(unsigned.Missing(), signed.Missing()); got != "[alice bob] [alice]" {
-		t.Errorf("the drafts lack the signatures of %s", got)
-	}
-	if err := unsigned.Sign(n.signer("bob")); err == nil {
-		t.Error("a draft that can never run has been signed")
-	}
-	// The ledgers' clocks are never past the draft's last day.
-	late := max(time.Since(time.UnixMilli(signed.Call().ExpiresMs).Add(-24*time.Hour)), 0)
-	for _, v := range n.nodes {
-		v.Clock = func() time.Time { return time.Now().Add(-late) }
-	}
-	n.start(n.of("")...)
-	n.signing(n.of("")...)
-	c := n.connect()
-	_, err = c.Do(n.ctx, client.Call{Draft: signed, Signers: []client.Signer{n.signer("alice")}, Patience: patience})
-	if err == nil || !strings.Contains(err.Error(), "same id") {
-		t.Errorf("the draft got %v", err)
-	}
-	_, err = c.Do(n.ctx, n.call(payment{"a", "b", signed.Call().Id, 4}))
-	must(t, err)
-
-	for file, approvals := range map[string]int{"unapproved.proposal": 0, "approved.proposal": limits.Seats} {
-		motion, err := govern.Parse(consortium, read(t, n.dir, "papers", file))
+func TestOldProposalsStillWorkAndDraftsDoUnlessTheyAreOfFormatOne(t *testing.T) {
+	eachRelease(t, []string{"simplex"}, func(n *network) {
+		t := n.t
+		consortium := n.folder.Genesis.ID
+		unsigned, err := client.ParseDraft(consortium, read(t, n.dir, "papers", "unsigned.call"))
 		must(t, err)
-		if got := len(motion.Approvers(c.Trust().Validators("b"))); got != approvals {
-			t.Errorf("%s has %d approvals", file, got)
+		signed, err := client.ParseDraft(consortium, read(t, n.dir, "papers", "signed.call"))
+		must(t, err)
+		if got := fmt.Sprint(unsigned.Missing(), signed.Missing()); got != "[alice bob] [alice]" {
+			t.Errorf("the drafts lack the signatures of %s", got)
 		}
-	}
-	must(t, c.Enact(n.ctx, read(t, n.dir, "papers", "approved.proposal")))
-	if _, err := c.Read(n.ctx, n.signer("bob"), "b/bank/cash"); err == nil {
-		t.Error("the member that the old proposal removes can still read")
-	}
+		current := signed.Call().Version == limits.Version
+		if err := unsigned.Sign(n.signer("bob")); (err == nil) != current {
+			t.Error("signing the draft gave", err)
+		}
+		// The ledgers' clocks are never past the draft's last day.
+		late := max(time.Since(time.UnixMilli(signed.Call().ExpiresMs).Add(-24*time.Hour)), 0)
+		for _, v := range n.nodes {
+			v.Clock = func() time.Time { return time.Now().Add(-late) }
+		}
+		n.start(n.of("")...)
+		n.signing(n.of("")...)
+		c := n.connect()
+		_, err = c.Do(n.ctx, client.Call{Draft: signed, Signers: []client.Signer{n.signer("alice")}, Patience: patience})
+		if !current {
+			if err == nil || !strings.Contains(err.Error(), "same id") {
+				t.Errorf("the draft got %v", err)
+			}
+			_, err = c.Do(n.ctx, n.call(payment{"a", "b", signed.Call().Id, 4}))
+		}
+		must(t, err)
+
+		for file, approvals := range map[string]int{"unapproved.proposal": 0, "approved.proposal": limits.Seats} {
+			motion, err := govern.Parse(consortium, read(t, n.dir, "papers", file))
+			must(t, err)
+			if got := len(motion.Approvers(c.Trust().Validators("b"))); got != approvals {
+				t.Errorf("%s has %d approvals", file, got)
+			}
+		}
+		must(t, c.Enact(n.ctx, read(t, n.dir, "papers", "approved.proposal")))
+		if _, err := c.Read(n.ctx, n.signer("bob"), "b/bank/cash"); err == nil {
+			t.Error("the member that the old proposal removes can still read")
+		}
+	})
 }
 
 func TestLedgerThatStoppedInsideAHandoverFinishesIt(t *testing.T) {
-	t.Parallel()
-	n := open(t, "handover")
-	n.start(n.of("a")...)
-	n.signing(n.of("a")[1:]...)
-	c := n.connect()
-	n.receipts(c.Trust())
-	values, err := c.Read(n.ctx, n.signer("alice"), "a/bank/cash")
-	if must(t, err); !bytes.Equal(values[0], json.RawMessage(fmt.Sprint(deposit))) {
-		t.Errorf("the ledger holds %s", values[0])
-	}
-	leaver := n.nodes["a-v0"]
-	<-leaver.ended
-	if _, err := os.Stat(filepath.Join(leaver.Dir, "..", "node.key")); leaver.err != nil || err == nil {
-		t.Errorf("the leaver ended with %v, and kept its key: %v", leaver.err, err == nil)
-	}
+	eachRelease(t, []string{"handover"}, func(n *network) {
+		t := n.t
+		n.start(n.of("a")...)
+		n.signing(n.of("a")[1:]...)
+		c := n.connect()
+		n.receipts(c)
+		values, err := c.Read(n.ctx, n.signer("alice"), "a/bank/cash")
+		if must(t, err); !bytes.Equal(values[0], json.RawMessage(fmt.Sprint(deposit))) {
+			t.Errorf("the ledger holds %s", values[0])
+		}
+		leaver := n.nodes["a-v0"]
+		<-leaver.ended
+		if _, err := os.Stat(filepath.Join(leaver.Dir, "..", "node.key")); leaver.err != nil || err == nil {
+			t.Errorf("the leaver ended with %v, and kept its key: %v", leaver.err, err == nil)
+		}
+	})
 }
 
 func TestOldGenesisFoundsALedgerThatNeverRan(t *testing.T) {

@@ -1,7 +1,8 @@
 #!/bin/bash
-# Makes the .tar.zst files beside this script, with the calltree binary of commit 84d74fa. It needs curl, jq and zstd.
+# Makes the .tar.zst files beside this script, with the calltree binary of a release. It needs curl, jq and zstd.
 #
-#   make.sh OLD_BINARY [simplex|comet|handover|deals]...
+#   make.sh BINARY_OF_84d74fa [simplex|comet|handover|deals]...
+#   make.sh BINARY_OF_93253d6 [simplex-2|comet-2|handover-2]...
 #
 # Each but deals is a devnet's folder, killed at a bad moment, with what its members and operators had made in papers/.
 # The keys are throwaway ones.
@@ -41,7 +42,7 @@ pack() {
 
 # Two ledgers pay each other over a slow link, so that at the kill there is a tree at every stage.
 in_flight() {
-  start --ledgers a,b --engine "$1" --scheme "$2"
+  start --ledgers a,b --engine "${1%-2}" --scheme "$2"
   found a
   found b
   pay a b early 1
@@ -84,7 +85,7 @@ handover() {
   timeout 20 "$old" devnet rotate a 0 &
   until [ "$(curl -s "$admin/health" | jq .epoch)" = 1 ]; do sleep 0.01; done
   "$old" devnet kill a all
-  pack handover
+  pack "$1"
 }
 
 # Harbourline's ledgers under contention and a cut. A build of 84d74fa writes down every payload with its header.
@@ -131,8 +132,9 @@ END
 
 for name in "$@"; do
   case $name in
-  simplex) in_flight simplex bls ;;
-  comet) in_flight comet ed25519 ;;
-  handover | deals) "$name" ;;
+  simplex*) in_flight "$name" bls ;;
+  comet*) in_flight "$name" ed25519 ;;
+  handover*) handover "$name" ;;
+  deals) deals ;;
   esac
 done
