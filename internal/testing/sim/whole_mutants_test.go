@@ -30,7 +30,7 @@ var rarePathMutants = []mutant{
 		"verdicts[i] && bytes.Equal(theirs, r.header)", "verdicts[i] && (true || bytes.Equal(theirs, r.header))"),
 	breaking(fleet.Running, "a forged certificate shows divergence", "certify.go", "verdicts[i] && err == nil", "err == nil"),
 	breaking(fleet.Running, "two seats show divergence", "round.go", "len(seats) >= limits.Quorum", "len(seats) >= limits.Faulty"),
-	breaking(fleet.InStep, "a question gets no shares", "certify.go", "if notice.GetWanted() > 0 && m.now", "if false && m.now"),
+	breaking(fleet.InStep, "a question gets no shares", "certify.go", "if notice.GetWanted() > 0 {", "if false {"),
 
 	breaking(fleet.Genuine, "readings are not checked", "propose.go", "return h.verified })", "return true })"),
 	breaking(fleet.TrueTime, "old readings are proposed", "clock.go", "freshFor = 36 * time.Millisecond", "freshFor = time.Hour"),
@@ -42,12 +42,12 @@ var rarePathMutants = []mutant{
 	breaking(fleet.Seated, "a rotation is not owed a block", "judge.go", ", &m.rotation.wait}", "}"),
 
 	breaking(fleet.Genuine, "forwarded requests are not checked", "requests.go",
-		"offered, _ = identity.Sift(", "_, _ = identity.Sift("),
+		"offered, forged = identity.Sift(", "_, _ = identity.Sift("),
 	breaking(fleet.Ordered, "a late request is shown to nobody", "requests.go", "m.forward(late, m.otherSeats())", ""),
 	breaking(fleet.Ordered, "requests wait for the slow path", "requests.go", "if !m.leads() {", "if false {"),
 
-	breaking(fleet.Genuine, "a delivery's certificate is not checked", "check.go", "if !holds {", "if false && !holds {"),
-	breaking(fleet.Genuine, "a forgery is blamed on every carrier", "check.go", "f.from.Key == a.from.Key", "true"),
+	breaking(fleet.Genuine, "a delivery's certificate is not checked", "check.go", "; !holds {", "; false && !holds {"),
+	breaking(fleet.Genuine, "a forgery is blamed on every carrier", "check.go", "slices.Contains(s.forgers, a.from.Key)", "len(s.forgers) > 0"),
 	breaking(fleet.Genuine, "a handover is not checked", "check.go",
 		"certify.Follow(m.Verifier, m.Consortium, found.validators, []*wire.Certificate{handover})", "header.GetNext(), error(nil)"),
 	breaking(fleet.Carried, "an overdue batch is not offered", "machine.go", "m.watchStream(p)", "_ = p"),
@@ -78,7 +78,7 @@ var scriptedPathMutants = []mutant{
 	{"a slow leader does not resign", "TestASlowLeaderResigns", "judge.go", "m.resign()", ""},
 	{"a leader may fill blocks with old inputs", "TestWastefulLeadersGo", "judge.go", "m.charge(replayed, replaying)", ""},
 	{"one seat's word shows that a certificate is gone", "TestThreeMustSay", "certify.go", "gone() > limits.Faulty", "gone() > 0"},
-	{"every question is answered", "TestLiarGetsFewAnswers", "certify.go", ">= answerEvery", ">= 0"},
+	{"every question is answered", "TestLiarGetsFewAnswers", "certify.go", "2 * budget.Lookup", "0 * budget.Lookup"},
 	{"a handover is shared before its epoch is certified", "TestLiarsWhoKeep", "certify.go", "len(c.executed) > 1 {", "false {"},
 	{"a handover's certificate is not taken from the log", "TestLiarsWhoKeep", "certify.go", "len(handovers) > 0 {", "false {"},
 	{"a rollback goes unnoticed", "TestALedgerThatWasRolledBack", "rollback.go", "!m.timeline.excludes(header)", "true"},

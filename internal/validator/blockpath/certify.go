@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -37,8 +38,8 @@ const (
 	replayBacklog = 12
 	// stuckAfter is when a missing certificate is warned of, or given up if the others have dropped it.
 	stuckAfter = 2 * time.Second
-	// answerEvery is how often one peer is answered, since an answer is thousands of times the size of its question.
-	answerEvery = 20 * time.Millisecond
+	// shareBytes bounds what is kept of one peer's word on one height.
+	shareBytes = 16 << 10
 	// clientsStay is how long after a request its client is assumed to wait.
 	clientsStay = 5 * time.Second
 )
@@ -60,19 +61,15 @@ type certifier struct {
 	checking bool
 
 	// askedAt is when the last question was sent, and asked the highest height that it covered.
-	askedAt    time.Time
-	asked      uint64
-	answeredAt map[mesh.Key]time.Time
-	clientsAt  time.Time
+	askedAt   time.Time
+	asked     uint64
+	clientsAt time.Time
 	// prompt is until when each follower is sent certificates at once.
 	prompt map[mesh.Key]time.Time
 }
 
 func newCertifier(height uint64) certifier {
-	return certifier{
-		first: height, height: height, rounds: map[uint64]*round{},
-		answeredAt: map[mesh.Key]time.Time{}, prompt: map[mesh.Key]time.Time{},
-	}
+	return certifier{first: height, height: height, rounds: map[uint64]*round{}, prompt: map[mesh.Key]time.Time{}}
 }
 
 func (c *certifier) round(height uint64) *round {
@@ -174,8 +171,8 @@ func (m *Machine) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
 		}
 	}
 	m.replay.noteAnswer(from.Key, min(notice.GetAnswered(), c.height+Window+1))
-	if notice.GetWanted() > 0 && m.now.Sub(c.answeredAt[from.Key]) >= answerEvery {
-		c.answeredAt[from.Key] = m.now
+	if notice.GetWanted() > 0 {
+		m.bill(2 * budget.Lookup)
 		m.answer(from.Key, notice.GetWanted())
 	}
 }
@@ -203,7 +200,7 @@ func (m *Machine) answer(to mesh.Key, from uint64) {
 			shares = append(shares, &nodepb.Share{Height: from, Gone: true})
 		}
 	}, func() {
-		const each = noticeBytes/shareBytes - 1
+		each := mesh.Shares.Limit()/shareBytes - 1
 		for ; len(shares) > each; shares = shares[each:] {
 			m.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares[:each]})
 		}

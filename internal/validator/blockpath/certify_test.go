@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
@@ -187,7 +188,7 @@ func TestLiarGetsFewAnswers(t *testing.T) {
 		w.cash.seat(1).hearFrom(liar, mesh.Shares, encode(&nodepb.Notice{Wanted: w.cash.seat(1).certified}))
 		w.run(ms)
 	}
-	if answers != 50 {
+	if share := int(time.Second / time.Duration(budget.Seat) / time.Duration(2*budget.Lookup)); answers < 50 || answers > share*9/8 {
 		t.Errorf("a thousand questions in a second had %d answers", answers)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
 )
 
@@ -33,51 +34,57 @@ type streamCheck struct {
 	arrivals       []*arrival
 	validators     *wire.ValidatorSet
 	executed, held standing
+	// forgers are the carriers whose certificates have failed.
+	forgers []mesh.Key
 }
+
+var errFalseCertificate = errors.New("the certificate of its batches is false")
 
 // checkStreams is part of a Task. A stream's batches are chained by their hashes, so its last certificate vouches for all
-// of them, and the last ones of all streams are checked in one batch. Only if one fails is each of that stream's checked.
+// of them, and the last ones of all streams are checked in one batch. If one fails, its stream is checked again without that
+// carrier, whose batches may have displaced true ones.
 func (m *Machine) checkStreams(streams []*streamCheck) {
-	var claims []certify.Claim
-	var claimants []*streamCheck
-	for _, s := range streams {
-		// Batches from before a handover are dropped at it, so no later certificate vouches for them.
-		handsOver := slices.ContainsFunc(s.arrivals, func(a *arrival) bool { return len(a.GetHandovers()) > 0 })
-		if last := m.checkStream(*s, handsOver); last != nil {
-			claims = append(claims, certify.Claim{Set: last.found.validators, Certificate: last.GetCertificate()})
-			claimants = append(claimants, s)
+	for len(streams) > 0 {
+		var claims []certify.Claim
+		var vouchers []*arrival
+		var claimants []*streamCheck
+		for _, s := range streams {
+			for _, a := range m.checkStream(*s) {
+				claims = append(claims, certify.Claim{Set: a.found.validators, Certificate: a.GetCertificate()})
+				vouchers, claimants = append(vouchers, a), append(claimants, s)
+			}
 		}
-	}
-	for i, holds := range m.Verifier.Certificates(claims) {
-		if !holds {
-			m.checkStream(*claimants[i], true)
+		streams = nil
+		for i, holds := range m.Verifier.Certificates(claims) {
+			if vouchers[i].checks++; !holds {
+				claimants[i].forgers = append(claimants[i].forgers, vouchers[i].from.Key)
+				streams = append(streams, claimants[i])
+			}
 		}
+		streams = slices.Compact(streams)
 	}
 }
 
-// checkStream finds what each delivery adds to those before it, and returns the last whose batches will be kept.
-func (m *Machine) checkStream(s streamCheck, wary bool) (last *arrival) {
-	var forgers []*arrival
+// checkStream finds what each delivery adds to those before it, and returns those whose certificates vouch for all that. There
+// is one for each epoch, because a handover drops the batches from before it, and so no later certificate covers them.
+func (m *Machine) checkStream(s streamCheck) (vouchers []*arrival) {
 	for _, a := range s.arrivals {
-		if i := slices.IndexFunc(forgers, func(f *arrival) bool { return f.from.Key == a.from.Key }); i >= 0 {
-			a.err = forgers[i].err
+		if slices.Contains(s.forgers, a.from.Key) {
+			a.err = errFalseCertificate
 			continue
 		}
-		if a.found, a.err = m.checkDelivery(a.Delivery, s); a.err == nil && wary && len(a.found.batches) > 0 {
-			_, a.err = certify.Open(m.Verifier, m.Consortium, a.found.validators, a.GetCertificate())
-		}
-		if a.err != nil {
-			forgers = append(forgers, a)
+		if a.found, a.err = m.checkDelivery(a.Delivery, s); a.err != nil {
 			continue
 		}
 		if len(a.found.handovers) > 0 {
 			s.validators, s.held = a.found.validators, s.executed
 		}
 		if count := len(a.found.batches); count > 0 {
-			last, s.held = a, standing{a.found.after + uint64(count), a.found.batches[count-1].Chain}
+			vouchers = slices.DeleteFunc(vouchers, func(earlier *arrival) bool { return earlier.found.validators == s.validators })
+			vouchers, s.held = append(vouchers, a), standing{a.found.after + uint64(count), a.found.batches[count-1].Chain}
 		}
 	}
-	return last
+	return vouchers
 }
 
 // checkDelivery applies the rules by which the ledger will judge a delivery, except to the certificate of its batches. An
@@ -108,16 +115,17 @@ func (m *Machine) checkDelivery(d *wire.Delivery, s streamCheck) (findings, erro
 	if found.gap = d.GetFirst() > held.sequence+1; found.gap {
 		return found, nil
 	}
-	parcel, err := stream.Prove(d, m.Consortium, m.name)
+	header, err := certify.ParseHeader(m.Consortium, validators.GetLedger(), d.GetCertificate().GetHeader())
 	if err != nil {
 		return found, err
 	}
-	if _, err := certify.ParseHeader(m.Consortium, validators.GetLedger(), d.GetCertificate().GetHeader()); err != nil {
-		return found, err
-	}
-	if epoch := found.validators.GetEpoch(); parcel.Header.GetEpoch() != epoch {
-		found.gap = parcel.Header.GetEpoch() > epoch
+	if epoch := found.validators.GetEpoch(); header.GetEpoch() != epoch {
+		found.gap = header.GetEpoch() > epoch
 		return found, nil
+	}
+	parcel, err := stream.Prove(d, m.Consortium, m.name)
+	if err != nil {
+		return found, err
 	}
 	if parcel.Head() > executed.sequence+limits.Backlog {
 		return found, nil // This validator is far behind, or the source is faulty.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/mesh"
@@ -174,7 +175,7 @@ func (m *Machine) claimOf(reading *wire.Reading) identity.Claim {
 // hear keeps a seat's reading. Its signature is checked only if it is chosen for a block.
 func (m *Machine) hear(from mesh.Peer, reading *wire.Reading) {
 	seat := m.view.Validators.Seat(from.Key[:])
-	if seat >= 0 && bytes.Equal(reading.GetSignature().GetPublicKey(), from.Key[:]) && !m.shuns(from.Key) &&
+	if seat >= 0 && bytes.Equal(reading.GetSignature().GetPublicKey(), from.Key[:]) &&
 		(!m.fresh(m.clock.heard[seat]) || reading.GetHeight() >= m.clock.heard[seat].GetHeight()) {
 		m.clock.heard[seat] = &heard{reading, from, m.now, from.Key == m.Self}
 	}
@@ -183,6 +184,7 @@ func (m *Machine) hear(from mesh.Peer, reading *wire.Reading) {
 func (m *Machine) takePulse(from mesh.Peer, pulse *nodepb.Pulse) {
 	// A newcomer answers nobody, since its first reading takes the seat.
 	if pulse.GetWantsReadings() && m.seat >= 0 {
+		m.bill(budget.Signing)
 		m.report([]mesh.Key{from.Key}, false)
 	}
 	reading := pulse.GetReading()
@@ -198,6 +200,7 @@ func (m *Machine) takePulse(from mesh.Peer, pulse *nodepb.Pulse) {
 	}
 	if bytes.Equal(reading.GetSignature().GetPublicKey(), from.Key[:]) && m.rotation.newcomer == nil {
 		var genuine bool
+		m.bill(budget.Signature)
 		m.start(func() { genuine = m.Verifier.Signatures([]identity.Claim{m.claimOf(reading)})[0] }, func() {
 			if genuine && m.rotation.newcomer == nil {
 				m.rotation.newcomer = reading

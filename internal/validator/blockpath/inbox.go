@@ -3,9 +3,11 @@ package blockpath
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
 )
@@ -21,7 +23,9 @@ type inbox struct {
 	bytes    int
 	evidence evidence
 
+	// proposed is how far the leader has put the stream into blocks, or how far a follower has passed it on, at passedAt.
 	proposed progress
+	passedAt time.Time
 	// awaited is what was held when the wait began, all of which the leader owes a block.
 	awaited progress
 	wait    pool.Wait
@@ -48,6 +52,11 @@ func (in *inbox) held() progress {
 
 func (in *inbox) holding() bool {
 	return len(in.batches) > 0 || len(in.handovers) > 0
+}
+
+// full reports whether a block's worth is waiting.
+func (in *inbox) full() bool {
+	return in.bytes >= limits.PayloadBytes || len(in.handovers) >= deliveryHandovers
 }
 
 // early reports whether the ledger has found the next batch stamped too far ahead, so that no block can take it yet.

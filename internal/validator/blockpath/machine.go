@@ -26,6 +26,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/certify"
@@ -34,12 +35,8 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-const (
-	// retryEvery is the least time between two questions or answers of one kind to one peer.
-	retryEvery = 100 * time.Millisecond
-	// shunFor is how long a validator that has sent a forgery is not listened to.
-	shunFor = 10 * time.Second
-)
+// retryEvery is the least time between two questions or answers of one kind to one peer.
+const retryEvery = 100 * time.Millisecond
 
 // Gathering joins the shares of one header. *certify.Gathering is one.
 type Gathering interface {
@@ -62,6 +59,8 @@ type Config struct {
 	RoundTrip func(mesh.Key) time.Duration
 	// Clock is the time that this validator reports. Waits are measured by the time that the inputs carry.
 	Clock func() time.Time
+	// Budget is charged for the work that peers' messages cause. If it is nil, the machine keeps accounts of its own.
+	Budget *budget.Accounts
 	// LeastGap is the least time between two proposals.
 	LeastGap time.Duration
 	// RestoredMs is when this validator was restored from a backup, if other ledgers have yet to confirm that.
@@ -90,7 +89,10 @@ type Output struct {
 }
 
 // Task is work that takes too long for the machine's own thread.
-type Task struct{ run, finish func() }
+type Task struct {
+	run, finish func()
+	payer       mesh.Key
+}
 
 // Run may be called on any goroutine. The Task then goes to Finished.
 func (t Task) Run() { t.run() }
@@ -106,7 +108,8 @@ type Machine struct {
 	// seat is -1 without one, and leader is -1 until the engine has named one.
 	seat, leader int
 	caughtUp     bool
-	shunned      map[mesh.Key]time.Time
+	// payer is the peer whose message is being handled, if any.
+	payer mesh.Key
 
 	pool      *pool.Pool
 	admission admission
@@ -129,11 +132,12 @@ type Machine struct {
 // New returns a Machine for a ledger that has just been created or restored, with its unacknowledged batches.
 func New(config Config, view *ledger.View, unacknowledged []ledger.Batch) *Machine {
 	m := &Machine{
-		Config: config, name: view.Validators.GetLedger(), leader: -1, shunned: map[mesh.Key]time.Time{},
+		Config: config, name: view.Validators.GetLedger(), leader: -1,
 		pool: pool.New(view.Height), admission: newAdmission(), certifier: newCertifier(view.Height), skews: map[string]skew{},
 		pace: pace{stretch: greatestGap}, // Until it has executed a block, it knows nothing of its machines.
 	}
 	m.Log, m.replay.answered = cmp.Or(m.Log, slog.Default()), map[mesh.Key]uint64{}
+	m.Budget = cmp.Or(m.Budget, budget.New(func() time.Time { return m.now }))
 	m.adopt(view, unacknowledged)
 	return m
 }
@@ -161,7 +165,6 @@ func (m *Machine) greetLeader() {
 	m.shareAgain()
 	for _, p := range m.peers {
 		p.in.wait, p.out.neglectedAt = pool.Wait{}, time.Time{}
-		m.passOn(p)
 		m.announceLeader(p)
 		m.carry(p)
 	}
@@ -171,6 +174,7 @@ func (m *Machine) greetLeader() {
 func (m *Machine) Connected(now time.Time, peer mesh.Key) {
 	m.now, m.pace.reported = now, false
 	if slices.Contains(m.toLeader(), peer) {
+		m.reoffer()
 		m.forward(m.pool.Waiting(), m.toLeader())
 		m.shareAgain()
 	}
@@ -226,8 +230,9 @@ func (m *Machine) adopt(view *ledger.View, batches []ledger.Batch) {
 
 // Finished takes back a Task that has run.
 func (m *Machine) Finished(now time.Time, task Task) {
-	m.now = now
+	m.now, m.payer = now, task.payer
 	task.finish()
+	m.payer = mesh.Key{}
 }
 
 // Advance does whatever is due, and returns all that the inputs since its last call have led to.
@@ -244,6 +249,7 @@ func (m *Machine) Advance(now time.Time) Output {
 	m.watchOwed()
 	for _, p := range m.peers {
 		m.watchStream(p)
+		m.passOn(p)
 	}
 	out := m.out
 	m.out = Output{Err: out.Err}
@@ -269,7 +275,9 @@ func (m *Machine) after(wait time.Duration) time.Time {
 }
 
 // start begins a Task. Only finish may touch the machine's state.
-func (m *Machine) start(run, finish func()) { m.out.Tasks = append(m.out.Tasks, Task{run, finish}) }
+func (m *Machine) start(run, finish func()) {
+	m.out.Tasks = append(m.out.Tasks, Task{run, finish, m.payer})
+}
 
 func (m *Machine) fail(err error) { m.out.Err = cmp.Or(m.out.Err, err) }
 
@@ -321,19 +329,11 @@ func (m *Machine) sendWithin(within time.Duration, to []mesh.Key, channel mesh.C
 		return
 	}
 	encoded := encode(message)
+	m.bill(budget.Sent(len(encoded)) * budget.Cost(len(to)))
 	for _, key := range to {
 		m.out.Sends = append(m.out.Sends, mesh.Message{To: key, Channel: channel, Bytes: encoded, Within: within})
 	}
 }
-
-func (m *Machine) shun(validator mesh.Peer, err error) {
-	if !m.shuns(validator.Key) {
-		m.Log.Warn("a validator sent something that does not check out", "from", validator.Name, "error", err)
-		m.shunned[validator.Key] = m.now.Add(shunFor)
-	}
-}
-
-func (m *Machine) shuns(key mesh.Key) bool { return m.now.Before(m.shunned[key]) }
 
 func encode(message proto.Message) []byte {
 	encoded, err := proto.Marshal(message)

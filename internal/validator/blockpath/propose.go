@@ -103,9 +103,16 @@ func (m *Machine) prepare() {
 			m.askForReadings()
 		}
 	}
-	arrived := func(source *peer) bool { return m.mustCheck(source, open) }
-	if !p.checking && (!ready && readings != nil || slices.ContainsFunc(m.peers, arrived)) {
-		m.check(readings, open)
+	if p.checking {
+		return
+	}
+	// Readings that grew old during a check are replaced by themselves, so that a flood of deliveries cannot do that again.
+	var streams []*streamCheck
+	if ready || !p.checked {
+		streams = m.takeArrivals(open)
+	}
+	if !ready && readings != nil || len(streams) > 0 {
+		m.check(readings, streams, open)
 	}
 }
 
@@ -115,12 +122,11 @@ func (m *Machine) prepared() bool {
 	return p.checked && len(p.readings) > 0 && !slices.ContainsFunc(p.readings, stale)
 }
 
-// check verifies some readings, and the deliveries that are due.
-func (m *Machine) check(readings []*heard, open bool) {
+// check verifies some readings, and some deliveries.
+func (m *Machine) check(readings []*heard, streams []*streamCheck, open bool) {
 	p := &m.proposer
 	p.checking = true
 	unverified := slices.DeleteFunc(slices.Clone(readings), func(h *heard) bool { return h.verified })
-	streams := m.takeArrivals(open)
 	var verdicts []bool
 	m.start(func() {
 		claims := make([]identity.Claim, len(unverified))

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -11,24 +12,20 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-const (
-	// inboxBytes is how much is held for one source, checked. Each carrier may have half as much waiting to be checked,
-	// in at most arrivalsEach deliveries.
-	inboxBytes   = limits.PayloadBytes
-	arrivalsEach = 32
-)
-
 // arrival is a delivery that has not been checked.
 type arrival struct {
 	*wire.Delivery
 	from mesh.Peer
 	at   time.Time
+	// size is the memory that it holds of its carrier's budget.
 	size int
 	// patient says that no tree waits for it.
 	patient bool
 
 	found findings
 	err   error
+	// checks counts the checks of its certificate.
+	checks int
 }
 
 func (m *Machine) takeRelayed(from mesh.Peer, message *relaypb.Message, size int) {
@@ -40,27 +37,24 @@ func (m *Machine) takeRelayed(from mesh.Peer, message *relaypb.Message, size int
 	case p == nil:
 	case position != nil:
 		m.checkRollback(from, position.GetLatest(), func() { m.takePosition(from, p, position) })
-	case m.shuns(from.Key):
 	case message.GetDelivery() != nil:
 		m.arrive(p, &arrival{Delivery: message.GetDelivery(), from: from, at: m.now, size: size, patient: message.GetPatient()})
 	}
 }
 
 func (m *Machine) arrive(p *peer, a *arrival) {
-	count, size := 0, 0
-	for _, earlier := range p.arrivals {
-		if earlier.from.Key == a.from.Key {
-			count, size = count+1, size+earlier.size
-		}
-	}
-	if count >= arrivalsEach || size >= inboxBytes/2 || p.in.bytes >= inboxBytes || len(p.in.handovers) >= deliveryHandovers {
+	if p.in.full() {
 		return
 	}
 	if len(a.GetHandovers()) == 0 && a.GetFirst()+uint64(len(a.GetBatches())) <= p.in.held().sequence+1 {
 		m.answerCarrier(p, a, false)
 		return
 	}
-	p.arrivals = append(p.arrivals, a)
+	if m.Budget.Hold(a.from.Key, a.size) {
+		// Handovers are each checked, where one certificate serves for all the batches of a stream.
+		m.bill(budget.Cost(min(len(a.GetHandovers()), deliveryHandovers)) * budget.Certificate)
+		p.arrivals = append(p.arrivals, a)
+	}
 }
 
 // deliverable reports whether a source has given a reason for a block.
@@ -97,10 +91,15 @@ func (m *Machine) takeArrivals(proposing bool) (streams []*streamCheck) {
 // keepFindings adds what has been checked to the inboxes, whose ledger may have moved on meanwhile.
 func (m *Machine) keepFindings(streams []*streamCheck) {
 	for _, s := range streams {
-		p, passOn := s.peer, false
+		p := s.peer
 		for _, a := range s.arrivals {
-			if a.err != nil {
+			m.Budget.Release(a.from.Key, a.size)
+			m.Budget.Charge(a.from.Key, budget.Cost(a.checks)*budget.Certificate)
+			// A faulty source can give an honest follower a delivery that conflicts with the leader's.
+			if a.err != nil && a.from.Ledger == p.name {
 				m.shun(a.from, a.err)
+			}
+			if a.err != nil || p.in.full() {
 				continue
 			}
 			before, found := p.in.held(), a.found
@@ -112,11 +111,7 @@ func (m *Machine) keepFindings(streams []*streamCheck) {
 				p.in.extend(found.after, found.batches, evidence{a.GetCertificate(), a.GetHead(), a.GetLater()})
 			}
 			news := p.in.held() != before
-			passOn = passOn || news && a.from.Ledger == p.name
 			m.answerCarrier(p, a, found.gap || news && len(a.GetLater()) > 0)
-		}
-		if passOn {
-			m.passOn(p)
 		}
 	}
 }
@@ -141,9 +136,16 @@ func (m *Machine) position(p *peer, wants bool) *relaypb.Position {
 	return position
 }
 
-// passOn gives the leader what is held.
+// passOn gives the leader what a follower holds, once. It does so seldom, or else a faulty source could make the follower use
+// up its own budget with the leader.
 func (m *Machine) passOn(p *peer) {
-	if delivery, _ := p.in.delivery(progress{}, deliveryBytes); delivery != nil {
+	in := &p.in
+	if m.leads() || !in.unproposed() || !m.due(in.passedAt.Add(retryEvery)) {
+		return
+	}
+	if delivery, end := in.delivery(in.proposed, deliveryBytes); delivery != nil {
+		in.proposed, in.passedAt = end, m.now
+		m.after(retryEvery)
 		m.send(m.toLeader(), mesh.Relay, &relaypb.Message{Body: &relaypb.Message_Delivery{Delivery: delivery}, Source: p.name})
 	}
 }
@@ -166,14 +168,14 @@ func (m *Machine) awaitStream(in *inbox) *pool.Wait {
 	return &in.wait
 }
 
-// takeDeliveries returns the deliveries for the next block, which encode to at most a budget of bytes.
-func (m *Machine) takeDeliveries(budget int) (deliveries []*wire.Delivery, ends map[*peer]progress) {
+// takeDeliveries returns the deliveries for the next block, which encode to at most some bytes.
+func (m *Machine) takeDeliveries(room int) (deliveries []*wire.Delivery, ends map[*peer]progress) {
 	const framing = 8
 	ends = map[*peer]progress{}
 	for _, p := range m.peers {
-		delivery, end := p.in.delivery(p.in.proposed, budget*3/4)
-		if size := delivery.SizeVT() + framing; delivery != nil && size <= budget && len(deliveries) < limits.Deliveries {
-			budget -= size
+		delivery, end := p.in.delivery(p.in.proposed, room*3/4)
+		if size := delivery.SizeVT() + framing; delivery != nil && size <= room && len(deliveries) < limits.Deliveries {
+			room -= size
 			deliveries, ends[p], p.in.proposed = append(deliveries, delivery), end, end
 		}
 	}

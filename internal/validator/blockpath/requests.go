@@ -2,10 +2,12 @@ package blockpath
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -19,6 +21,8 @@ const (
 	offerRequests = 1024
 	offerBytes    = 256 << 10
 )
+
+var errFalseRequest = errors.New("it forwarded a request whose signature is false")
 
 // Submit takes requests from this validator's clients, and reports for each whether there was room for it.
 func (m *Machine) Submit(now time.Time, requests []pool.Request) []bool {
@@ -83,9 +87,9 @@ type claimed struct {
 	claims []identity.Claim
 }
 
-func (m *Machine) takeOffer(from mesh.Key, offer *nodepb.Offer) {
-	origin := pool.Origin(m.view.Validators.Seat(from[:]))
-	if origin < 0 || len(offer.GetCalls())+len(offer.GetQueries())+len(offer.GetDecrees()) > offerRequests {
+func (m *Machine) takeOffer(from mesh.Peer, offer *nodepb.Offer) {
+	origin := pool.Origin(m.view.Validators.Seat(from.Key[:]))
+	if origin < 0 || countItems(offer) > offerRequests {
 		return
 	}
 	known := func(raw []byte) bool { return m.pool.Has(raw) || m.pool.DeliveredAfter(raw, offer.GetHeight()) }
@@ -95,7 +99,7 @@ func (m *Machine) takeOffer(from mesh.Key, offer *nodepb.Offer) {
 		pool.Decree: slices.DeleteFunc(offer.Decrees, known),
 	}
 	view := m.view
-	var offered []claimed
+	var offered, forged []claimed
 	m.start(func() {
 		for kind, raws := range kinds {
 			for _, raw := range raws {
@@ -104,13 +108,18 @@ func (m *Machine) takeOffer(from mesh.Key, offer *nodepb.Offer) {
 				}
 			}
 		}
-		offered, _ = identity.Sift(m.Verifier.Signatures, offered, func(c claimed) []identity.Claim { return c.claims })
+		offered, forged = identity.Sift(m.Verifier.Signatures, offered, func(c claimed) []identity.Claim { return c.claims })
 	}, func() {
+		if len(forged) > 0 {
+			m.shun(from, errFalseRequest)
+		}
 		var added []pool.Request
 		for _, c := range offered {
 			// A block may have brought it meanwhile.
 			if !known(c.Raw) && m.pool.Add(m.now, origin, c.Request) {
 				added = append(added, c.Request)
+			} else {
+				m.bill(budget.Cost(len(c.claims)) * budget.Signature)
 			}
 		}
 		m.forward(added, m.toLeader())

@@ -59,7 +59,7 @@ func (t timeline) excludes(header *wire.Header) bool {
 func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn func()) {
 	validators := m.view.Validators
 	header, err := certify.ParseHeader(m.Consortium, m.name, latest.GetHeader())
-	if err != nil || header.GetEpoch() != validators.GetEpoch() || !m.timeline.excludes(header) || m.shuns(from.Key) {
+	if err != nil || header.GetEpoch() != validators.GetEpoch() || !m.timeline.excludes(header) {
 		goOn()
 		return
 	}

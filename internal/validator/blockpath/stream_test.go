@@ -134,7 +134,7 @@ func TestTwoForgingCarriersCostNoTime(t *testing.T) {
 				w.cross(crossing)
 			}
 			w.settle()
-			if w.fx.seat(0).shuns(w.cash.seat(0).peer.Key) || w.bytes[mesh.Relay] > 0 {
+			if w.fx.seat(0).Budget.Owes(w.cash.seat(0).peer.Key) || w.bytes[mesh.Relay] > 0 {
 				t.Error("the honest carrier was blamed")
 			}
 		})

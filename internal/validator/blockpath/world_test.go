@@ -86,6 +86,8 @@ type validator struct {
 	behind     bool
 	skew, slow time.Duration
 	contention time.Duration
+	// checkTakes is how much longer a task takes if it checks certificates.
+	checkTakes time.Duration
 	armed      time.Time
 	// next is the index of the next block to execute.
 	next      int
@@ -278,8 +280,12 @@ func (v *validator) step(input func()) {
 	}
 	for _, task := range out.Tasks {
 		w.after(ms/10, func() {
-			task.Run()
-			v.step(func() { v.Finished(w.now, task) })
+			checks, finish := w.checks, func() { v.step(func() { v.Finished(w.now, task) }) }
+			if task.Run(); w.checks > checks && v.checkTakes > 0 {
+				w.after(v.checkTakes, finish)
+			} else {
+				finish()
+			}
 		})
 	}
 	for _, certificate := range out.Certified {

@@ -82,11 +82,15 @@ type frameReader struct {
 }
 
 func (r *frameReader) next(limit int) (frame, error) {
+	return r.nextWithin(func(Channel) int { return limit })
+}
+
+func (r *frameReader) nextWithin(limitOf func(Channel) int) (frame, error) {
 	if _, err := io.ReadFull(r.from, r.header[:]); err != nil {
 		return frame{}, err
 	}
 	size := int64(binary.BigEndian.Uint32(r.header[:]))
-	if size > int64(limit) {
+	if limit := limitOf(Channel(r.header[4])); size > int64(limit) {
 		return frame{}, fmt.Errorf("a message of %d bytes is past the limit of %d", size, limit)
 	}
 	f := frame{Channel(r.header[4]), make([]byte, size)}

@@ -58,18 +58,18 @@ func TestALedgerThatListsAnothersValidatorsCutsNoLink(t *testing.T) {
 	}
 }
 
-func TestAFloodFromAnotherLedgerIsReadSlowly(t *testing.T) {
+func TestAMessagePastItsChannelsLimitIsNotRead(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
-		cash, fx := newHistory("cash", 0), newHistory("fx", 0)
-		a, b := n.start(cash.seat(0, 0, fx.set(0))), n.start(fx.seat(0, 0, cash.set(0)))
-		expect(t, a)
-		const most = (relayBytesPerSecond + MessageBytes) / leastRelayBytes
-		for range 3 * most {
-			b.Send(a.self, Relay, nil)
-		}
-		time.Sleep(time.Second)
-		if messages, _ := a.drain(); len(messages) > most || len(messages) < most/2 {
-			t.Errorf("%d messages were handled in a second, and the limit is %d", len(messages), most)
+		cash := newHistory("cash", 0)
+		a, b := n.start(cash.seat(0, 0)), n.start(cash.seat(0, 1))
+		for _, channel := range []Channel{Order, Pool, Shares, Clock} {
+			b.Send(a.self, channel, make([]byte, channel.Limit()))
+			time.Sleep(5 * time.Second)
+			b.Send(a.self, channel, make([]byte, channel.Limit()+1))
+			time.Sleep(5 * time.Second)
+			if messages, _ := a.drain(); len(messages) != 1 {
+				t.Errorf("%d messages arrived on channel %d", len(messages), channel)
+			}
 		}
 	})
 }

@@ -39,8 +39,7 @@ const MessageBytes = limits.PayloadBytes + 2<<20
 const (
 	queueBytes           = 3 * MessageBytes // unsent on one link, past which it is reset
 	relayQueueBytes      = MessageBytes     // the same, on a link to another ledger
-	relayBytesPerSecond  = 64 << 20         // read from one validator of another ledger
-	leastRelayBytes      = 32 << 10         // what a smaller message counts for
+	pingsPerSecond       = 100              // that are answered on one link
 	writeBytes           = 256 << 10        // written in one system call, and encrypted by the sender itself
 	helloBytes           = 256 << 10
 	helloHandovers       = 16
@@ -84,6 +83,19 @@ const (
 
 func (c Channel) crossesLedgers() bool { return c == Relay }
 
+// Limit is the size of the largest message on a channel. A link on which a larger one is announced is reset.
+func (c Channel) Limit() int {
+	switch c {
+	case Order, Snapshot, Archive, Relay:
+		return MessageBytes
+	case Pool:
+		return 512<<10 + limits.DecreeBytes
+	case Shares:
+		return 256 << 10
+	}
+	return 256
+}
+
 // Peer is the authenticated sender of a message. It may be lying.
 type Peer struct {
 	Key    Key
@@ -97,7 +109,7 @@ type Sender interface {
 	Send(to Key, channel Channel, message []byte)
 }
 
-// Handler takes what arrives. A call that blocks holds up only that peer or, if it is of another ledger, that ledger.
+// Handler takes what arrives. A call that blocks holds up only that peer, which is how a peer is kept to its budget.
 type Handler interface {
 	// Receive may keep the message. Calls for one peer do not overlap.
 	Receive(from Peer, channel Channel, message []byte)
@@ -135,9 +147,7 @@ type Mesh struct {
 	process     uint64
 	troubles    troubles
 	leisurely   chan struct{}
-	// Each other ledger's messages are handled one at a time, and so are all greetings' handovers, so that neither a
-	// faulty ledger nor strangers can take more than a core.
-	turns     sync.Map // of *sync.Mutex, by ledger
+	// All greetings' handovers are checked one at a time, so that strangers cannot take more than a core.
 	following sync.Mutex
 	followers atomic.Int32 // that hold or await that lock
 

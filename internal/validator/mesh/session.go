@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -86,12 +85,11 @@ func (m *Mesh) listen(l *link, s *session) error {
 	if !foreign {
 		m.handler.Connected(l.Key)
 	}
-	allowance := rate.NewLimiter(relayBytesPerSecond, MessageBytes)
-	turn, _ := m.turns.LoadOrStore(l.Ledger, new(sync.Mutex))
+	pings := rate.NewLimiter(pingsPerSecond, pingsPerSecond)
 	for {
-		f, err := s.frames.next(MessageBytes)
-		if err == nil && foreign {
-			err = allowance.WaitN(l.ended, max(len(f.message), leastRelayBytes))
+		f, err := s.frames.nextWithin(Channel.Limit)
+		if err == nil && f.channel == ping {
+			err = pings.Wait(l.ended)
 		}
 		if err == nil {
 			err = l.hear(s, f)
@@ -102,18 +100,10 @@ func (m *Mesh) listen(l *link, s *session) error {
 		case f.channel == ping || f.channel == pong:
 		case f.channel >= channels || foreign && !f.channel.crossesLedgers():
 			return fmt.Errorf("it may not use channel %d", f.channel)
-		case foreign:
-			m.receiveInTurn(turn.(*sync.Mutex), l.Peer, f)
 		default:
 			m.handler.Receive(l.Peer, f.channel, f.message)
 		}
 	}
-}
-
-func (m *Mesh) receiveInTurn(turn *sync.Mutex, peer Peer, f frame) {
-	turn.Lock()
-	defer turn.Unlock()
-	m.handler.Receive(peer, f.channel, f.message)
 }
 
 // finish reports the end of a session, unless another has followed it already.

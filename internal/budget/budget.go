@@ -1,0 +1,159 @@
+// Package budget bounds what each peer can make a validator do.
+//
+// A peer has one account, whatever it sends and whichever part of the validator handles that. Work is counted and priced
+// from the list below, and never timed, so an account runs the same way on a starved machine and in the simulator.
+//
+// The door reads a peer's next message only when its account is in credit. That holds the peer up as a slower link would,
+// and loses nothing. A handler charges what a message has turned out to cause, and needs no limit of its own. Messages
+// that passed the door before such a charge put their sender in debt are dropped.
+//
+// Work that takes the ledger forward, such as checking a new call or a vote that completes a quorum, is not charged. An
+// honest peer may cause a great deal of it, and the blocks bound it.
+package budget
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+)
+
+// Cost is work, as the time that it takes on one core.
+type Cost time.Duration
+
+// The price list.
+const (
+	// Message and ByteIn are for receiving, and Item for each element of a list in a message.
+	Message = Cost(5 * time.Microsecond)
+	ByteIn  = Cost(2 * time.Nanosecond)
+	Item    = Cost(500 * time.Nanosecond)
+	// ByteOut is for reading and sending an answer.
+	ByteOut = Cost(4 * time.Nanosecond)
+	// Lookup is a read of up to about 1 MiB from the state or the archive, or a search of the log.
+	Lookup = Cost(2 * time.Millisecond)
+	// Signature and Certificate are for checking one, and Signing for making one, which may take a hardware module.
+	Signature   = Cost(40 * time.Microsecond)
+	Certificate = Cost(time.Millisecond)
+	Signing     = Cost(time.Millisecond)
+	// Forgery is the fine for something that no honest validator sends. It silences a seat for a second.
+	Forgery = Cost((time.Second + credit) / time.Duration(Seat))
+)
+
+// Received is the price of taking a message in.
+func Received(bytes int) Cost { return Message + Cost(bytes)*ByteIn }
+
+// Sent is the price of an answer.
+func Sent(bytes int) Cost { return Message + Cost(bytes)*ByteOut }
+
+// Share is the part of one core that a peer may use, as a divisor.
+type Share time.Duration
+
+// Two liars of a validator's own ledger can take half a core, and all the validators of another ledger one core.
+const (
+	Seat    Share = 4
+	Foreign Share = limits.Seats
+)
+
+const (
+	// credit is how long a peer may save its share up for. What it then spends at once is too little to cause a timeout.
+	credit = 100 * time.Millisecond
+
+	// HeldBytes bounds a peer's messages that wait to be handled, each counting for at least LeastHeld.
+	HeldBytes = 3 * limits.PayloadBytes
+	LeastHeld = 16 << 10
+
+	// usualPeers is how many accounts are kept before the settled ones are forgotten.
+	usualPeers = 1024
+)
+
+// Peer is a validator's node key.
+type Peer = [32]byte
+
+type account struct {
+	share Share
+	// paidAt is when the peer's share will have paid for all that it has been charged.
+	paidAt time.Time
+	held   int
+}
+
+// Accounts has an account for every peer. It is safe for concurrent use.
+type Accounts struct {
+	now      func() time.Time
+	mu       sync.Mutex
+	accounts map[Peer]*account
+}
+
+// New returns Accounts in which nobody owes anything.
+func New(now func() time.Time) *Accounts {
+	return &Accounts{now: now, accounts: map[Peer]*account{}}
+}
+
+// Admit charges a peer for a message if it can pay. Otherwise it returns how long to wait before trying again.
+func (a *Accounts) Admit(peer Peer, share Share, cost Cost) (wait time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	now, of := a.now(), a.of(peer)
+	of.share = share
+	paidAt := of.after(now, min(cost, Cost(credit/time.Duration(share))))
+	if wait = paidAt.Sub(now) - credit; wait > 0 {
+		return wait
+	}
+	of.paidAt = paidAt
+	return 0
+}
+
+// Charge adds work that has been done for a peer, which may put it in debt.
+func (a *Accounts) Charge(peer Peer, cost Cost) {
+	if cost == 0 {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	of := a.of(peer)
+	of.paidAt = of.after(a.now(), cost)
+}
+
+// Owes reports whether a peer is in debt.
+func (a *Accounts) Owes(peer Peer) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.of(peer).paidAt.Sub(a.now()) > credit
+}
+
+// Hold reports whether there is room to keep a peer's message until later. If so, it must be released.
+func (a *Accounts) Hold(peer Peer, bytes int) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	of := a.of(peer)
+	if bytes = max(bytes, LeastHeld); of.held+bytes > HeldBytes {
+		return false
+	}
+	of.held += bytes
+	return true
+}
+
+// Release undoes a Hold.
+func (a *Accounts) Release(peer Peer, bytes int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.of(peer).held -= max(bytes, LeastHeld)
+}
+
+func (a *Accounts) of(peer Peer) *account {
+	of := a.accounts[peer]
+	if of == nil {
+		if len(a.accounts) >= usualPeers {
+			now := a.now()
+			maps.DeleteFunc(a.accounts, func(_ Peer, old *account) bool { return old.held == 0 && old.paidAt.Before(now) })
+		}
+		of = &account{share: Seat}
+		a.accounts[peer] = of
+	}
+	return of
+}
+
+// after returns when the account would be paid if it were charged some more.
+func (of *account) after(now time.Time, cost Cost) time.Time {
+	return now.Add(max(of.paidAt.Sub(now), 0) + time.Duration(cost)*time.Duration(of.share))
+}

@@ -1,0 +1,126 @@
+package blockpath
+
+import (
+	"crypto/sha256"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/budget"
+	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/relay/relaypb"
+	"harbourline.example/calltree/wire"
+)
+
+// deliveryFromFx returns batches that follow what cash has executed, under a header that some of fx's seats have signed.
+func (w *world) deliveryFromFx(signers uint32, batches ...[]byte) *wire.Delivery {
+	known := w.cash.View().Peers["fx"]
+	head := &wire.StreamHead{Destination: "cash", Sequence: known.Received + uint64(len(batches)), Chain: known.Chain}
+	for _, batch := range batches {
+		digest := sha256.Sum256(batch)
+		head.Chain = stream.Link(head.Chain, digest[:])
+	}
+	leaf := encode(&wire.Leaf{Statement: &wire.Leaf_StreamHead{StreamHead: head}})
+	root := merkle.LeafHash(nil, leaf)
+	header := &wire.Header{Version: limits.Version, Consortium: testbed.Consortium, Ledger: "fx", LeafRoot: root[:]}
+	return &wire.Delivery{
+		Certificate: testbed.Certify(known.Validators, signers, encode(header)),
+		Head:        &wire.Proof{Leaf: leaf}, First: known.Received + 1, Batches: batches,
+	}
+}
+
+func fromFx(d *wire.Delivery) []byte {
+	return encode(&relaypb.Message{Source: "fx", Body: &relaypb.Message_Delivery{Delivery: d}})
+}
+
+func TestEveryCostlyMessageIsChargedToItsSender(t *testing.T) {
+	w := newWorld(t)
+	spoiled, _ := w.cash.call("alice", "put")
+	spoiled.Raw[len(spoiled.Raw)-5] ^= 1
+	for name, c := range map[string]struct {
+		channel mesh.Channel
+		message []byte
+		costs   budget.Cost
+	}{
+		"tiny batches":        {mesh.Relay, fromFx(w.deliveryFromFx(1, slices.Repeat([][]byte{{1}}, 10_000)...)), 10_000 * budget.Item},
+		"a false certificate": {mesh.Relay, fromFx(w.deliveryFromFx(1, []byte{1})), budget.Certificate},
+		"a false request":     {mesh.Pool, encode(&nodepb.Offer{Calls: [][]byte{spoiled.Raw}}), budget.Forgery},
+		"a call for readings": {mesh.Clock, encode(&nodepb.Pulse{WantsReadings: true}), budget.Signing},
+		"old certificates":    {mesh.Shares, encode(&nodepb.Notice{Wanted: 1}), budget.Lookup},
+	} {
+		mark, liar, heard := w.cash.seat(3), w.cash.seat(6), 0
+		for range 1000 {
+			if !mark.Budget.Owes(liar.Self) {
+				heard++
+			}
+			mark.hearFrom(liar, c.channel, c.message)
+			w.run(ms)
+		}
+		if spent := time.Duration(budget.Cost(heard) * c.costs); spent > 300*ms {
+			t.Errorf("%s: %d were heard in a second, which is %v of work", name, heard, spent)
+		}
+		w.run(2 * time.Second)
+	}
+}
+
+// Every check that has deliveries in it takes longer than a reading stays fresh.
+func TestSlowChecksOfDeliveriesStopNoLeader(t *testing.T) {
+	w := newWorld(t)
+	leader, junk := w.cash.seat(0), fromFx(w.deliveryFromFx(1, []byte{1}))
+	leader.checkTakes = 100 * ms
+	id := leader.submit("alice", "put")
+	w.until("the call has an outcome", time.Second, func() bool {
+		leader.hearFrom(w.cash.seat(6), mesh.Relay, junk)
+		return w.cash.outcomes[id] != nil
+	})
+}
+
+// The certificate that comes with the handover is true, and says nothing of the forged batch that came before it.
+func TestBatchesFromBeforeAHandoverAreCheckedThemselves(t *testing.T) {
+	w := newWorld(t)
+	set, v := w.fx.View().Validators, w.cash.seat(3)
+	header := &wire.Header{Version: limits.Version, Consortium: testbed.Consortium, Ledger: "fx", Next: set.Successors(set.Scheme)}
+	next := w.deliveryFromFx(testbed.Quorum, []byte{2})
+	next.Handovers = []*wire.Certificate{testbed.Certify(set, testbed.Quorum, encode(header))}
+	later := &wire.Header{}
+	w.must(proto.Unmarshal(next.Certificate.Header, later))
+	later.Epoch++
+	next.Certificate = testbed.Certify(header.Next, testbed.Quorum, encode(later))
+
+	forged, honest := &arrival{Delivery: w.deliveryFromFx(1, []byte{1}), from: w.fx.seat(6).peer}, &arrival{Delivery: next}
+	at := standing{v.Machine.peer("fx").in.executed.Received, v.Machine.peer("fx").in.chain()}
+	v.checkStreams([]*streamCheck{{arrivals: []*arrival{forged, honest}, validators: set, executed: at, held: at}})
+	if forged.err == nil || honest.err != nil || len(honest.found.batches) != 1 {
+		t.Fatalf("the forgery gave %v, and the true delivery %v", forged.err, honest.err)
+	}
+}
+
+// fx is wholly faulty. It shows cash's followers other batches than their leader, and keeps adding to them.
+func TestAFaultyLedgerCannotTurnALeaderAgainstItsFollowers(t *testing.T) {
+	w := newWorld(t)
+	w.fx.each(func(v *validator) { v.dead = true })
+	large := make([]byte, 200<<10)
+	for round := range 20 {
+		w.cash.seat(0).hearFrom(w.fx.seat(0), mesh.Relay, fromFx(w.deliveryFromFx(testbed.Quorum, []byte{byte(round)})))
+		w.forget()
+		for batches := [][]byte{large}; len(batches) < 10; batches = append(batches, []byte{1}) {
+			fork := fromFx(w.deliveryFromFx(testbed.Quorum, batches...))
+			for seat := 1; seat < limits.Seats; seat++ {
+				w.cash.seat(seat).hearFrom(w.fx.seat(seat), mesh.Relay, fork)
+			}
+			w.run(ms / 2)
+		}
+		if sent := w.bytes[mesh.Relay]; sent > limits.Seats*len(large) {
+			t.Fatalf("the followers passed on %d bytes", sent)
+		}
+		w.cash.await(w.cash.seat(3).submit("alice", "put"), crossing)
+	}
+	w.wantNoComplaint()
+}
