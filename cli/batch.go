@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -232,16 +233,16 @@ func (c *batchCount) add(line lineOutcome, err error) {
 }
 
 func (c *batchCount) String() string {
-	text := fmt.Sprintf("%d of %d lines in %.1f s", c.done, c.lines, time.Since(c.began).Seconds())
-	for i := range worstFirst {
-		if outcome := worstFirst[len(worstFirst)-1-i]; c.byOutcome[outcome] > 0 {
-			text += fmt.Sprintf(", %d %s", c.byOutcome[outcome], outcome)
+	parts := []string{fmt.Sprintf("%d of %d lines in %.1f s", c.done, c.lines, time.Since(c.began).Seconds())}
+	for _, outcome := range slices.Backward(worstFirst) {
+		if c.byOutcome[outcome] > 0 {
+			parts = append(parts, fmt.Sprint(c.byOutcome[outcome], " ", outcome))
 		}
 	}
 	if c.repeats > 0 {
-		text += fmt.Sprintf("; repeats: %d", c.repeats)
+		parts = append(parts, fmt.Sprintf("and %d of those are repeats", c.repeats))
 	}
-	return text
+	return strings.Join(parts, ", ")
 }
 
 // unfinishedError means that every line has been reported, and that some have not committed.

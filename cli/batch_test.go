@@ -82,13 +82,15 @@ func testABatchWithFailures(u user) {
 
 	const mixed = "id,ledger,amount,memo\na,west,1,\n=b,west,2,=1+1\na,west,1,\nc,west,4,\n"
 	got := fmt.Sprint(batch(mixed, "--json --parallel 1").exits(3).says("line 3", "3 committed, 1 rejected").outcomes())
-	want := "[{2 a committed  false true} {3 =b rejected unwanted false false} {4 a committed  true true} {5 c committed  false true}]"
+	want := "[{2 a committed  false true} {3 =b rejected unwanted false false} " +
+		"{4 a committed  true true} {5 c committed  false true}]"
 	if got != want {
 		u.Errorf("got %s", got)
 	}
 	report := filepath.Join(u.TempDir(), "report.csv")
 	batch(strings.Replace(mixed, "c,west,4", "c,west,8", 1), "--csv "+report).exits(6).says("line 5")
-	result{T: u.T, stdout: read(u.T, report)}.says("2,a,committed,true,true,", "3,'=b,rejected,true,", "5,c,invalid,false,false,,id_reused")
+	result{T: u.T, stdout: read(u.T, report)}.
+		says("2,a,committed,true,true,", "3,'=b,rejected,true,", "5,c,invalid,false,false,,id_reused")
 	if got := u.balance("west", "bob") - before; got != 5 {
 		u.Errorf("bob got %d", got)
 	}

@@ -3,11 +3,14 @@ package cli_test
 import (
 	"bufio"
 	"cmp"
+	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -21,12 +24,17 @@ type object = map[string]any
 // caller uses a gateway, and checks each of its answers against its own description.
 type caller struct {
 	*testing.T
+	client      *http.Client
 	url, token  string
 	description object
 	used        map[string]bool
 }
 
 func startGateway(u user, member string) caller {
+	return startGatewayFor(u, member, http.DefaultClient)
+}
+
+func startGatewayFor(u user, member string, client *http.Client) caller {
 	output, input := io.Pipe()
 	p := startProcess(u.T, input, strings.Fields("gateway --listen 127.0.0.1:0 --as "+member+" "+u.flags)...)
 	go func() {
@@ -37,7 +45,7 @@ func startGateway(u user, member string) caller {
 	reader := bufio.NewReader(output)
 	_, err := fmt.Fscanf(reader, "Gateway %s\nToken %s\n", &address, &tokenFile)
 	must(u.T, err)
-	c := caller{T: u.T, url: address, used: map[string]bool{}}
+	c := caller{T: u.T, client: client, url: address, used: map[string]bool{}}
 	c.description = c.send(http.MethodGet, "/openapi.json", "", http.StatusOK)
 	c.token = strings.TrimSpace(read(u.T, tokenFile))
 	return c
@@ -48,7 +56,7 @@ func (c caller) send(method, path, body string, want int) (answer object) {
 	request, err := http.NewRequestWithContext(c.Context(), method, c.url+path, strings.NewReader(body))
 	must(c.T, err)
 	request.Header.Set("Authorization", "Bearer "+c.token)
-	response, err := http.DefaultClient.Do(request)
+	response, err := c.client.Do(request)
 	must(c.T, err)
 	defer response.Body.Close()
 	must(c.T, json.NewDecoder(response.Body).Decode(&answer))
@@ -156,6 +164,7 @@ func testGateway(u user) {
 	described := slices.Sorted(maps.Keys(alice.description["paths"].(object)))
 	alice.want(slices.Sorted(maps.Keys(alice.used)), fmt.Sprint(described))
 	testGatewayGuards(u)
+	testGatewayUnderTLS(u, alice.token)
 }
 
 func payment7(id, more string) string {
@@ -167,7 +176,8 @@ func testGatewayCalls(c caller) {
 	c.want(c.get("/v1/status?ledger=east&id=g%2B1", 200)["code"], "no_record")
 	first := c.post("/v1/calls?receipt=true", payment7("g+1", ""), 200)
 	c.want([]any{first["outcome"], first["applied"], first["result"]}, "[committed true map[fee:1]]")
-	again := c.post("/v1/calls?until=saved", `{"args": {"amount": 7, "ledger": "\u0077est"}, "method": "east/wallet.pay", "id": "g+1"}`, 200)
+	const rewritten = `{"args": {"amount": 7, "ledger": "\u0077est"}, "method": "east/wallet.pay", "id": "g+1"}`
+	again := c.post("/v1/calls?until=saved", rewritten, 200)
 	c.want(again["height"], fmt.Sprint(first["height"]))
 	c.want(c.get("/v1/status?ledger=east&id=g%2B1", 200)["height"], fmt.Sprint(first["height"]))
 	c.want(at(c.post("/v1/calls", payment7("g+1", "0"), 409), "standing", "outcome"), "committed")
@@ -234,8 +244,9 @@ func testGatewayMistakes(alice, bob caller) {
 		}
 	}
 	for path, status := range map[string]int{
-		"/v1/values?key=west/wallet/of/bob": 403, "/v1/statement?key=west/wallet/of/bob": 403, "/v1/events?ledger=west&everyone=true": 403,
-		"/v1/values?key=north/a/b": 404, "/v1/nothing": 404, "/v1/calls": 405,
+		"/v1/values?key=west/wallet/of/bob": 403, "/v1/statement?key=west/wallet/of/bob": 403,
+		"/v1/events?ledger=west&everyone=true": 403,
+		"/v1/values?key=north/a/b":             404, "/v1/nothing": 404, "/v1/calls": 405,
 		"/v1/values": 400, "/v1/values?key=west": 400, "/v1/member?x=1": 400, "/v1/events?ledger=west&limit=0": 400,
 		"/v1/events?ledger=west&from=999999999.0": 400, "/v1/status?ledger=east&id=a&id=b": 400,
 		"/v1/statement?key=a/b/c&to=" + url.QueryEscape("1/2/2027"): 400, "/v1/member?timeout_ms=soon": 400,
@@ -252,4 +263,19 @@ func testGatewayGuards(u user) {
 	u.try("gateway --as alice --listen 127.0.0.1:0 --token-file %s", token).exits(1).says("at least 16")
 	must(u.T, os.Chmod(token, 0o644))
 	u.try("gateway --as alice --listen 127.0.0.1:0 --token-file %s", token).exits(1).says("open to all users")
+}
+
+// testGatewayUnderTLS borrows the certificate of Go's test server, whose client trusts it.
+func testGatewayUnderTLS(u user, token string) {
+	lender := httptest.NewTLSServer(nil)
+	defer lender.Close()
+	pair := lender.TLS.Certificates[0]
+	key, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+	must(u.T, err)
+	save := func(kind string, data []byte) string {
+		return write(u.T, filepath.Join(u.TempDir(), "pem"), string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: data})))
+	}
+	u.flags += " --tls-cert " + save("CERTIFICATE", pair.Certificate[0]) + " --tls-key " + save("PRIVATE KEY", key)
+	c := startGatewayFor(u, "alice", lender.Client())
+	c.want([]any{c.url[:6], c.token == token, c.get("/v1/member", 200)["member"]}, "[https: true alice]")
 }

@@ -116,7 +116,8 @@ func TestPythonPaysAFileOnceAndThePayeeReconcilesDespiteFaults(t *testing.T) {
 	kill(paying)
 	kill(gateway)
 	o.run(o.calltree("devnet kill cash 2"))
-	if half := o.run(o.python("reconcile.py", append(payee, "books.db")...)); strings.Contains(half, fmt.Sprint(payments, " changes")) {
+	half := o.run(o.python("reconcile.py", append(payee, "books.db")...))
+	if strings.Contains(half, fmt.Sprint(payments, " changes")) {
 		t.Fatalf("the payer was killed too late: %s", half)
 	}
 

@@ -25,6 +25,8 @@ const (
 	kindInt  = "int"
 	kindBool = "bool"
 	kindJSON = "json"
+	// kindSkip is for a column that is not sent, such as a remark.
+	kindSkip = "skip"
 )
 
 // titleRows is how far down the names of the columns are looked for.
@@ -56,27 +58,37 @@ func newCSV(text []byte, separator rune) *csv.Reader {
 	return reader
 }
 
-func isBlank(row []string) bool { return strings.TrimSpace(strings.Join(row, "")) == "" }
+// filled counts the cells that hold something.
+func filled(row []string) (count int) {
+	for _, text := range row {
+		if strings.TrimSpace(text) != "" {
+			count++
+		}
+	}
+	return count
+}
 
 func isOwn(name string) bool {
 	return slices.Contains(ownColumns, strings.ToLower(strings.TrimSpace(name)))
 }
 
 // findHeader returns the row that names the columns, and a reader of the rest. That is the first row to name one of ownColumns
-// under any separator, since a title may come before it. If none does, it is the first row, split into the most columns.
+// under any separator, if only a narrower title comes before it. Otherwise it is the first row, split into the most columns.
 func findHeader(text []byte) (header []string, rest *csv.Reader) {
 	for _, separator := range ",;\t|" {
-		reader := newCSV(text, separator)
+		reader, widest := newCSV(text, separator), 0
 		for range titleRows {
-			if row, _ := reader.Read(); slices.ContainsFunc(row, isOwn) {
+			row, _ := reader.Read()
+			if slices.ContainsFunc(row, isOwn) && filled(row) > widest {
 				return row, reader
 			}
+			widest = max(widest, filled(row))
 		}
 	}
 	for _, separator := range ",;\t|" {
 		reader := newCSV(text, separator)
 		row, err := reader.Read()
-		for err == nil && isBlank(row) {
+		for err == nil && filled(row) == 0 {
 			row, err = reader.Read()
 		}
 		if rest == nil || len(row) > len(header) {
@@ -96,9 +108,9 @@ func parseColumns(header []string) ([]column, error) {
 			c.argument, c.kind, _ = strings.Cut(strings.TrimPrefix(name, "args."), ":")
 		}
 		switch {
-		case !slices.Contains([]string{"", kindText, kindInt, kindBool, kindJSON}, c.kind):
+		case !slices.Contains([]string{"", kindText, kindInt, kindBool, kindJSON, kindSkip}, c.kind):
 			return nil, fmt.Errorf("the first row must name the columns, and %.80q is not a name, or one that ends in "+
-				":text, :int, :bool or :json", name)
+				":text, :int, :bool, :json or :skip", name)
 		case name != "" && seen[[2]string{c.own, c.argument}]:
 			return nil, fmt.Errorf("two columns are named %.80q", name)
 		}
@@ -130,7 +142,7 @@ func (f *file) readCSV(text []byte) {
 		if errors.Is(err, io.EOF) {
 			return
 		}
-		if isBlank(row) || slices.Equal(row, header) {
+		if filled(row) == 0 || slices.Equal(row, header) {
 			continue
 		}
 		line := new(Line)
@@ -169,7 +181,7 @@ func fill(line *Line, columns []column, row []string) (err error) {
 	}
 	args := map[string]jsontext.Value{}
 	for i, c := range columns[:named] {
-		if text := strings.TrimSpace(row[i]); c.argument != "" && text != "" {
+		if text := strings.TrimSpace(row[i]); c.argument != "" && c.kind != kindSkip && text != "" {
 			if args[c.argument], err = c.read(line, text); err != nil {
 				return fmt.Errorf("column %.80s: %w", c.argument, err)
 			}

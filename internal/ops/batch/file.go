@@ -79,10 +79,10 @@ func Read(name string, source io.Reader, defaults Defaults) ([]*Line, error) {
 	f := &file{Defaults: defaults, name: name, byID: map[idKey]*Line{}, alike: map[identity.Digest]int{}}
 	switch start := bytes.TrimSpace(text); {
 	case !f.isText(text):
-	case bytes.HasPrefix(start, []byte("{")):
-		f.readJSON(text)
 	case bytes.HasPrefix(start, []byte("[")):
 		return nil, fmt.Errorf("%s is a JSON array: write one call on each line, with no brackets or commas between them", name)
+	case bytes.HasPrefix(start, []byte("{")), strings.HasSuffix(name, ".jsonl"):
+		f.readJSON(text)
 	default:
 		f.readCSV(text)
 	}

@@ -37,6 +37,7 @@ func TestAFileReadsTheSameHoweverItWasSaved(t *testing.T) {
 		"tabs":            separated("\t"),
 		"spaces":          separated(", "),
 		"a title":         "Payments, March\n\n" + separated(";"),
+		"a remark":        "id,payee,amount,urgent,note:skip\nA1,Müller,500,true,1.5\nA2,\"b, c\",9223372036854775807,,",
 		"padding":         ",,,,,\n" + strings.ReplaceAll(clean, "\n", ",,\n,,,,,\n\n"),
 		"other columns":   "urgent:bool,args.amount:int, ID ,payee:text\nTRUE,500,A1,Müller\n,9223372036854775807,A2,\"b, c\"",
 		"JSON Lines": "\ufeff" + `{"id":"A1","args":{"urgent": true, "payee":"M\u00fcller","amount":500}}` + "\r\n\r\n" +
@@ -79,7 +80,7 @@ func TestABadLineIsNamedAndNothingIsRead(t *testing.T) {
 		"A1,inst01:0,500\nA2,inst01:0,600":  "line 1: the first row must name the columns",
 		"id,n:int\na,x":                     `line 2: column n: "x" is not a whole number`,
 		"id,n\n":                            "holds no calls",
-		" \n":                               "holds no calls",
+		"\r\n":                              "holds no calls",
 		`[{"id":"a"}]`:                      "is a JSON array",
 		`{"id":"a"}` + "\n" + `{"id":"b"`:   "line 2: bad JSON",
 		`{"id":"a","amount":1}`:             `line 1: unknown field "amount"`,
@@ -105,5 +106,13 @@ func TestMadeIDsSurviveEditsOfTheFile(t *testing.T) {
 	second, err := read("amount;payee\n7;cy\n5;ann\n5;ann\n6;ben\n", named)
 	if want := []string{first[0], first[2], first[1]}; err != nil || !slices.Equal(second[1:], want) {
 		t.Errorf("got %q and %v, want %q", second, err, want)
+	}
+}
+
+func TestARowThatSaysIDIsNotTakenForTheHeader(t *testing.T) {
+	named := defaults
+	named.IDPrefix = "p"
+	if got, err := read("payee,country\nann,NL\nben,ID\ncy,SG\n", named); len(got) != 3 {
+		t.Errorf("got %q, %v", got, err)
 	}
 }

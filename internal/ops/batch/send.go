@@ -92,10 +92,13 @@ func (r Result) unfit() error {
 	misread := len(fault.GetDetails()) > 0 && strings.HasPrefix(fault.Details[0], "arguments")
 	misaddressed := slices.Contains(
 		[]reason.Cause{reason.NoContract, reason.NoMethod, reason.SignersBarred, reason.NotAMember}, reason.Cause(fault.GetCause()))
-	if len(fault.GetPath()) == 0 && fault.GetMethod() == r.Method && (misread || misaddressed) {
-		return fmt.Errorf("%s cannot take this call: %s", r.Method, fault.Reason)
+	switch {
+	case len(fault.GetPath()) > 0 || fault.GetMethod() != r.Method || !misread && !misaddressed:
+		return nil
+	case fault.Cause == string(reason.JSONUnknownField):
+		return fmt.Errorf("%s cannot take this call: %s; in CSV, a column named NAME:skip is not sent", r.Method, fault.Reason)
 	}
-	return nil
+	return fmt.Errorf("%s cannot take this call: %s", r.Method, fault.Reason)
 }
 
 // Send sends the lines, and reports each one's result in their order. If it is cut short, it reports the rest as not known.
