@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,7 +52,9 @@ but that of a disk which is filling.`,
 			s.Refresh(ctx)
 			report := watch.Ledgers(ctx, s.Client, asker, ledgers)
 			if err := problems(report); err == nil || ctx.Err() != nil || time.Now().After(until) {
-				headings := []any{"LEDGER", "READY", "LEADER", "EPOCH", "HEIGHT", "TREES", "HOLDS", "OLDEST", "BACKLOG", "QUEUED", "EXPELLED"}
+				headings := []any{
+					"LEDGER", "READY", "LEADER", "EPOCH", "HEIGHT", "TREES", "HOLDS", "OLDEST", "BACKLOG", "QUEUED", "EXPELLED", "VERSION",
+				}
 				defer printWarnings(command.ErrOrStderr(), report)
 				return errors.Join(printRows(s.out, *asJSON, report, headings, healthCells), err)
 			}
@@ -94,9 +98,10 @@ func problems(report []watch.Health) error {
 
 func healthCells(h watch.Health) []any {
 	cells := []any{h.Ledger, fmt.Sprintf("%d/%d", h.Ready, limits.Seats), cmp.Or(h.Leader, "-"), h.Epoch, h.Height}
+	version := cmp.Or(plain(strings.Join(slices.Sorted(maps.Keys(h.Versions)), ",")), "-")
 	if f := h.Flight; f != nil {
 		return append(cells, f.Trees, f.Holds, milliseconds(f.OldestMs), fmt.Sprint(f.BacklogBytes, " B"),
-			f.Queued, cmp.Or(strings.Join(f.Expelled, ","), "-"))
+			f.Queued, cmp.Or(strings.Join(f.Expelled, ","), "-"), version)
 	}
-	return append(cells, "-", "-", "-", "-", "-", "-")
+	return append(cells, "-", "-", "-", "-", "-", "-", version)
 }

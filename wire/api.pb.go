@@ -64,7 +64,7 @@ type HealthResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Ledger    string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	Validator string                 `protobuf:"bytes,2,opt,name=validator,proto3" json:"validator,omitempty"`
-	// It has caught up, and takes requests.
+	// It has a seat, and is keeping up with new blocks, so the ledger can count on it.
 	Ready  bool   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
 	Height uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	Epoch  uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -84,7 +84,11 @@ type HealthResponse struct {
 	// It answers new calls with busy, since its own disk is nearly full, or those of three seats are.
 	DiskFull bool `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// The newest epoch whose handover it has on disk, with the certificates of all the blocks before.
-	SavedEpoch    uint64 `protobuf:"varint,14,opt,name=saved_epoch,json=savedEpoch,proto3" json:"saved_epoch,omitempty"`
+	SavedEpoch uint64 `protobuf:"varint,14,opt,name=saved_epoch,json=savedEpoch,proto3" json:"saved_epoch,omitempty"`
+	// Why it is not ready, although it has a seat and had caught up. It then still answers from what it has.
+	Stalled string `protobuf:"bytes,15,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// The release of its binary.
+	Version       string `protobuf:"bytes,16,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +219,20 @@ func (x *HealthResponse) GetSavedEpoch() uint64 {
 		return x.SavedEpoch
 	}
 	return 0
+}
+
+func (x *HealthResponse) GetStalled() string {
+	if x != nil {
+		return x.Stalled
+	}
+	return ""
+}
+
+func (x *HealthResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 type HandoversRequest struct {
@@ -1706,7 +1724,7 @@ var File_calltree_v1_api_proto protoreflect.FileDescriptor
 const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"\x0f\n" +
-	"\rHealthRequest\"\x9a\x03\n" +
+	"\rHealthRequest\"\xce\x03\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -1723,7 +1741,9 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x0fhistory_copying\x18\r \x01(\bR\x0ehistoryCopying\x12\x1b\n" +
 	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12\x1f\n" +
 	"\vsaved_epoch\x18\x0e \x01(\x04R\n" +
-	"savedEpoch\"(\n" +
+	"savedEpoch\x12\x18\n" +
+	"\astalled\x18\x0f \x01(\tR\astalled\x12\x18\n" +
+	"\aversion\x18\x10 \x01(\tR\aversion\"(\n" +
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"K\n" +
 	"\x11HandoversResponse\x126\n" +

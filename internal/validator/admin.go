@@ -26,10 +26,13 @@ const (
 
 // Health is what the admin listener says at /health.
 type Health struct {
-	Ledger string `json:"ledger"`
-	Name   string `json:"name"`
-	// Ready means that the validator has a seat, has caught up, and takes requests.
+	Ledger  string `json:"ledger"`
+	Name    string `json:"name"`
+	Version string `json:"version"`
+	// Ready means that the validator has a seat and is keeping up with new blocks, so that the ledger can count on it.
 	Ready bool `json:"ready"`
+	// Stalled says why it is not ready, although it has a seat and had caught up.
+	Stalled string `json:"stalled,omitempty"`
 	// Signing means that a header that it signed has been certified since it started.
 	Signing bool   `json:"signing"`
 	Height  uint64 `json:"height"`
@@ -43,18 +46,17 @@ type Health struct {
 }
 
 func (n *node) health() Health {
-	health := Health{Ledger: n.ledgerName, Name: n.Name, Seat: -1, Leader: -1, Warnings: n.warnings()}
+	health := Health{Ledger: n.ledgerName, Name: n.Name, Version: n.Version, Seat: -1, Leader: -1, Warnings: n.warnings()}
 	if r := n.current.Load(); r != nil {
 		view := r.driver.View()
 		health.Height, health.Epoch, health.Seat = view.Height, view.Validators.GetEpoch(), view.Validators.Seat(n.self[:])
 		health.Leader, health.TimeMs = r.driver.Leader(), view.TimeMs
-		health.Ready, health.Signing = r.ready(), r.driver.Signing()
+		if health.Signing = r.driver.Signing(); health.Seat >= 0 && r.driver.CaughtUp() {
+			health.Stalled = r.driver.Stalled()
+			health.Ready = health.Stalled == ""
+		}
 	}
 	return health
-}
-
-func (r *replica) ready() bool {
-	return r.driver.Seat() >= 0 && r.driver.CaughtUp()
 }
 
 func (n *node) serveAdmin(ctx context.Context) error {

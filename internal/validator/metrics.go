@@ -107,7 +107,8 @@ func (gauges) Describe(chan<- *prometheus.Desc) {}
 func (g gauges) Collect(out chan<- prometheus.Metric) {
 	s := scrape(out)
 	health := g.health()
-	s.put("ready", "1 if the validator has a seat and has caught up.", flag(health.Ready))
+	s.put("ready", "1 if the validator has a seat and is keeping up with new blocks.", flag(health.Ready))
+	s.put("build_info", "1, with the release of the binary.", 1, "version", health.Version)
 	s.put("leading", "1 if the validator proposes its ledger's blocks.", flag(health.Ready && health.Leader == health.Seat))
 	s.put("height", "The last block executed.", float64(health.Height))
 	s.put("epoch", "How many rotations the ledger has had.", float64(health.Epoch))

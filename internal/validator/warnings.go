@@ -71,6 +71,7 @@ func (n *node) logWarnings(ctx context.Context) error {
 	ticker := time.NewTicker(warningsCheckEvery)
 	defer ticker.Stop()
 	var logged int
+	var wasReady bool
 	var loggedAt time.Time
 	for {
 		select {
@@ -78,7 +79,12 @@ func (n *node) logWarnings(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		}
-		if warnings := n.warnings(); len(warnings) != logged || time.Since(loggedAt) >= warningsRepeat {
+		health := n.health()
+		warnings := health.Warnings
+		if wasReady = wasReady || health.Ready; wasReady && health.Stalled != "" {
+			warnings = append(warnings, "this validator is not ready: "+health.Stalled)
+		}
+		if len(warnings) != logged || time.Since(loggedAt) >= warningsRepeat {
 			for _, warning := range warnings {
 				n.Log.Warn(warning)
 			}

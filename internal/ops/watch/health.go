@@ -33,9 +33,11 @@ type Health struct {
 	Ledger string `json:"ledger"`
 	Epoch  uint64 `json:"epoch"`
 	Height uint64 `json:"height"`
-	// TimeMs is the ledger's time, or zero if no validator is ready.
+	// TimeMs is the ledger's time, or zero if no validator has caught up.
 	TimeMs int64 `json:"time_ms"`
-	// Ready counts the validators that have caught up and answer.
+	// Versions has the names of the validators that run each release.
+	Versions map[string][]string `json:"versions,omitempty"`
+	// Ready counts the validators that answer and are keeping up with new blocks.
 	Ready    int      `json:"ready"`
 	Leader   string   `json:"leader,omitempty"`
 	Flight   *Flight  `json:"in_flight,omitempty"`
@@ -46,6 +48,8 @@ type Health struct {
 	// Seats says which validators are ready. Inspection is there whenever Flight is.
 	Seats      [limits.Seats]bool `json:"-"`
 	Inspection *wire.Inspection   `json:"-"`
+
+	answers bool
 }
 
 // Flight is what a ledger has in flight.
@@ -112,7 +116,7 @@ func between(fromMs, toMs int64) time.Duration {
 func Ledger(ctx context.Context, c *client.Client, asker Asker, ledger string) Health {
 	health := Health{Ledger: ledger, Epoch: c.Trust().Validators(ledger).Epoch, Problems: []string{}}
 	health.addValidators(ctx, c)
-	if asker.Key != nil && cmp.Or(asker.Validates, ledger) == ledger && health.Ready > 0 {
+	if asker.Key != nil && cmp.Or(asker.Validates, ledger) == ledger && health.answers {
 		health.addFlight(ctx, c, asker.Signer)
 	}
 	return health
@@ -131,27 +135,32 @@ func (h *Health) addValidators(ctx context.Context, c *client.Client) {
 }
 
 func (h *Health) judge(replies []reply[*wire.HealthResponse]) {
-	var ready []*wire.HealthResponse
+	var answering []*wire.HealthResponse
 	for seat, reply := range replies {
 		switch {
 		case reply.err != nil:
 			h.problem("%s (seat %d, %s) does not answer", reply.from.Name, seat, reply.from.ApiAddress)
-		case !reply.value.Ready:
+		case !reply.value.Answers():
 			h.problem("%s (seat %d) is catching up, at block %d", reply.from.Name, seat, reply.value.Height)
+		case !reply.value.Ready:
+			answering = append(answering, reply.value)
+			h.problem("%s (seat %d) is not ready, at block %d: %.400q", reply.from.Name, seat, reply.value.Height, reply.value.Stalled)
 		default:
-			ready, h.Seats[seat] = append(ready, reply.value), true
+			answering, h.Seats[seat] = append(answering, reply.value), true
+			h.Ready++
 		}
 	}
 	h.addWarnings(replies)
-	if h.Ready = len(ready); h.Ready < limits.Quorum {
+	h.addVersions(replies)
+	if h.Ready < limits.Quorum {
 		h.problem("no quorum: %d validators are ready, and it takes %d", h.Ready, limits.Quorum)
 	}
-	if h.Ready == 0 {
+	if h.answers = len(answering) > 0; !h.answers {
 		return
 	}
-	typical := thirdHighest(ready, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.Height, b.Height) })
+	typical := thirdHighest(answering, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.Height, b.Height) })
 	h.Height = typical.Height
-	h.TimeMs = thirdHighest(ready, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.TimeMs, b.TimeMs) }).TimeMs
+	h.TimeMs = thirdHighest(answering, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.TimeMs, b.TimeMs) }).TimeMs
 	if seat := int(typical.Leader); seat >= 0 && seat < len(replies) {
 		h.Leader = replies[seat].from.Name
 	}
@@ -184,6 +193,25 @@ func (h *Health) addWarnings(replies []reply[*wire.HealthResponse]) {
 	if warners > limits.Faulty {
 		h.Problems, h.Warnings = append(h.Problems, h.Warnings...), nil
 	}
+}
+
+// addVersions only warns of a mix of releases, since every rolling upgrade passes through one.
+func (h *Health) addVersions(replies []reply[*wire.HealthResponse]) {
+	h.Versions = map[string][]string{}
+	for _, reply := range replies {
+		if reply.err == nil {
+			version := fmt.Sprintf("%.80s", reply.value.Version)
+			h.Versions[version] = append(h.Versions[version], reply.from.Name)
+		}
+	}
+	if len(h.Versions) < 2 {
+		return
+	}
+	var camps []string
+	for _, version := range slices.Sorted(maps.Keys(h.Versions)) {
+		camps = append(camps, fmt.Sprintf("%q on %s", version, strings.Join(h.Versions[version], ", ")))
+	}
+	h.Warnings = append(h.Warnings, "its validators run different releases: "+strings.Join(camps, "; "))
 }
 
 // probe asks for something that must be ordered, since validators that each answer may still be cut off from each other.

@@ -100,3 +100,20 @@ func TestAWaitingStreamIsAProblemAndAnExpulsionIsNot(t *testing.T) {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
+
+func TestAStalledValidatorIsAProblemAndAMixOfReleasesAWarning(t *testing.T) {
+	var replies []reply[*wire.HealthResponse]
+	for seat, version := range []string{"v1", "v1", "v2", "v1", "v1", "v1"} {
+		from := &client.Validator{Validator: &wire.Validator{Name: fmt.Sprint("s", seat)}}
+		replies = append(replies, reply[*wire.HealthResponse]{from: from, value: &wire.HealthResponse{Ready: true, Version: version}})
+	}
+	replies[1].value.Ready, replies[1].value.Stalled = false, "cut off"
+	var health Health
+	health.judge(replies)
+	if want := `[s1 (seat 1) is not ready, at block 0: "cut off"]`; health.Ready != 5 || fmt.Sprint(health.Problems) != want {
+		t.Errorf("%d are ready, with the problems %q", health.Ready, health.Problems)
+	}
+	if want := `[its validators run different releases: "v1" on s0, s1, s3, s4, s5; "v2" on s2]`; fmt.Sprint(health.Warnings) != want {
+		t.Errorf("the warnings are %q", health.Warnings)
+	}
+}

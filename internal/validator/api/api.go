@@ -100,7 +100,7 @@ func handovers(view *ledger.View, from, to uint64) []*wire.Certificate {
 // ready returns the view if the validator has caught up.
 func (s *Server) ready() (*ledger.View, error) {
 	view := s.config.Backend.View()
-	if view == nil || !s.config.Backend.Health().GetReady() {
+	if view == nil || !s.config.Backend.Health().Answers() {
 		return nil, errNotReady()
 	}
 	return view, nil

@@ -237,7 +237,7 @@ func (s *Server) write(ctx context.Context, sn *session, stream *stream) error {
 // send stops a validator that has fallen behind from keeping a client with heartbeats alone.
 func (s *Server) send(sn *session, stream *stream, update *wire.Update) error {
 	health := s.config.Backend.Health()
-	if !health.GetReady() && len(update.Excerpts) == 0 {
+	if !health.Answers() && len(update.Excerpts) == 0 {
 		return errNotReady()
 	}
 	update.Leader = health.GetLeader()
