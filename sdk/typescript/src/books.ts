@@ -1,12 +1,12 @@
 import { setImmediate } from "node:timers/promises";
 import { foreignCursor, heightOf, markOf, type Moment, momentAfter, parseCursor, placeOf, positionOf } from "./cursor.js";
-import { CalltreeError, invalid, ProofError } from "./errors.js";
+import { invalid, ProofError } from "./errors.js";
 import { hex } from "./format.js";
 import type { Header } from "./gen/calltree/v1/block_pb.js";
 import type { BalanceHead, Posting } from "./gen/calltree/v1/books_pb.js";
 import { ask, type Asker } from "./query.js";
+import { CalltreeError, type Statement } from "./results.js";
 import { Omitted, Pruned, Sources } from "./sources.js";
-import type { Statement } from "./statement.js";
 
 /** A head is good for ten minutes. */
 const headLifeMs = 60_000;

@@ -1,10 +1,10 @@
 import { Discovery } from "./discovery.js";
-import { CalltreeError, describe } from "./errors.js";
+import { describe } from "./errors.js";
 import { hex } from "./format.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
 import * as limits from "./limits.js";
 import { type Item, Line, type Setback } from "./line.js";
-import type { Statement } from "./statement.js";
+import { CalltreeError, type Statement } from "./results.js";
 import type { Trust } from "./trust.js";
 
 /** Both waits double each time that they run out. */

@@ -1,7 +1,7 @@
-import { CalltreeError, invalid, quote } from "./errors.js";
+import { invalid, quote } from "./errors.js";
 import { hex } from "./format.js";
 import type { Header } from "./gen/calltree/v1/block_pb.js";
-import type { Statement } from "./statement.js";
+import { CalltreeError, type Statement } from "./results.js";
 
 /** A place in a ledger's history, as one number that sorts: the height, and then 32 bits of index. */
 export type Place = bigint;

@@ -1,51 +1,6 @@
 import type { Fault } from "./gen/calltree/v1/call_pb.js";
-import type { Outcome } from "./outcome.js";
 import { reasonOf } from "./reason.js";
-
-/**
- * - `rejected`: the same call will never commit. For a call, only a certified outcome says so.
- * - `refused`: nothing changed, and the same call may work later.
- * - `unknown`: the call may have committed. Submitting it again under the same id finds out.
- * - `invalid`: the call cannot be taken as it was made. That is no verdict on its id: put it right, and keep the id.
- */
-export type Kind = "rejected" | "refused" | "unknown" | "invalid";
-
-interface Details {
-  ledger?: string;
-  method?: string;
-  retryAfterMs?: number;
-  outcome?: Outcome;
-  cause?: unknown;
-}
-
-/** Why a call did not commit, or a question was not answered. */
-export class CalltreeError extends Error {
-  override readonly name = "CalltreeError";
-  /** The ledger that caused it. For `unavailable`, the missing one. */
-  readonly ledger?: string;
-  /** The method that failed, as ledger/contract.method. */
-  readonly method?: string;
-  readonly retryAfterMs: number;
-  /** The certified outcome, if there is one. */
-  readonly outcome?: Outcome;
-  /** The call's id and expiry. Submitted again under that id, it never commits twice, however much later. */
-  id?: string;
-  expires?: Date;
-
-  constructor(
-    readonly kind: Kind,
-    readonly code: string,
-    readonly reason: string,
-    details: Details = {},
-  ) {
-    const where = details.method ?? details.ledger;
-    super(`${kind}: ${code}${where ? ` at ${where}` : ""}: ${reason}`, "cause" in details ? { cause: details.cause } : {});
-    this.ledger = details.ledger;
-    this.method = details.method;
-    this.retryAfterMs = details.retryAfterMs ?? 0;
-    this.outcome = details.outcome;
-  }
-}
+import { CalltreeError, type Outcome } from "./results.js";
 
 /** A genesis, checkpoint, receipt or draft that is malformed, or does not prove what it claims. */
 export class ProofError extends Error {

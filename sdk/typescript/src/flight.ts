@@ -4,13 +4,13 @@ import { toBinary } from "@bufbuild/protobuf";
 import { type Sign, signAlone } from "./batch.js";
 import { aboutCall, type Courier } from "./courier.js";
 import type { Draft } from "./draft.js";
-import { CalltreeError, describe } from "./errors.js";
+import { describe } from "./errors.js";
 import { decode, hex, same } from "./format.js";
 import { type Outcome as Certified, SignedCallSchema, Status } from "./gen/calltree/v1/call_pb.js";
 import * as limits from "./limits.js";
-import { Outcome } from "./outcome.js";
+import { CertifiedOutcome } from "./outcome.js";
+import { CalltreeError, type Outcome, type Statement } from "./results.js";
 import { signedInTime, type Signer } from "./signer.js";
-import type { Statement } from "./statement.js";
 
 const firstBackoffMs = 20;
 const longestBackoffMs = 1000;
@@ -64,7 +64,7 @@ async function follow(flight: Flight): Promise<Outcome> {
   const dryNonce = draft.dryRun ? randomBytes(limits.nonceBytes) : undefined;
   for (let attempt = 1, signed = draft.firstAttempt(); ;) {
     const { certified, statement, applied } = await decide(flight, attempt, signed, nonce ?? dryNonce);
-    const outcome = new Outcome(certified, statement, applied, draft.openingKey);
+    const outcome = new CertifiedOutcome(certified, statement, applied, draft.openingKey);
     const { error } = outcome;
     if (!error) return outcome;
     if (outcome.status !== "refused") throw error;

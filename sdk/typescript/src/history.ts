@@ -3,7 +3,7 @@ import { create } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import { Connection } from "./connection.js";
 import { ascending, foreignCursor, heightOf, parseCursor, type Place, placeOf, positionOf } from "./cursor.js";
-import { CalltreeError, describe } from "./errors.js";
+import { describe } from "./errors.js";
 import { decode, hex } from "./format.js";
 import { type Excerpt, type HistoryRequest, HistoryRequestSchema } from "./gen/calltree/v1/api_pb.js";
 import { HeaderSchema } from "./gen/calltree/v1/block_pb.js";
@@ -11,7 +11,7 @@ import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
 import * as limits from "./limits.js";
 import { signPermit } from "./permit.js";
 import { ask, type Asker } from "./query.js";
-import type { Statement } from "./statement.js";
+import { CalltreeError, type Statement } from "./results.js";
 
 const pageWaitMs = 5000;
 /** How long more pages are awaited once there are enough, in case a liar's is short. */

@@ -4,11 +4,17 @@ export { type Call, type CallOptions, type CallRef, Client, type ClientOptions }
 export type { HistoryOptions, ListOptions, StatementOptions, WaitOptions } from "./client.js";
 export type { Moment } from "./cursor.js";
 export { Draft, type Terms } from "./draft.js";
-export { CalltreeError, type Kind, ProofError } from "./errors.js";
-export type { Json } from "./json.js";
+export { ProofError } from "./errors.js";
 export type { Page } from "./listing.js";
-export type { Outcome, Segment } from "./outcome.js";
 export type { Value } from "./query.js";
+export {
+  CalltreeError,
+  type ContractEvent,
+  type Json,
+  type Kind,
+  type Outcome,
+  type Segment,
+  type Statement,
+} from "./results.js";
 export { createSigner, loadSigner, type Signer } from "./signer.js";
-export type { ContractEvent, Statement } from "./statement.js";
 export { Trust } from "./trust.js";

@@ -1,8 +1,6 @@
 import { isInteger, parse } from "lossless-json";
 import { invalid } from "./errors.js";
-
-/** A JSON value. Every integer is a bigint, so that amounts are exact. */
-export type Json = null | boolean | string | bigint | number | Json[] | { [key: string]: Json };
+import type { Json } from "./results.js";
 
 const decoder = new TextDecoder();
 const deepest = 1000;

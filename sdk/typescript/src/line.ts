@@ -4,7 +4,7 @@ import { describe } from "./errors.js";
 import type { Decline } from "./gen/calltree/v1/api_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
 import * as limits from "./limits.js";
-import type { Statement } from "./statement.js";
+import type { Statement } from "./results.js";
 import type { Trust } from "./trust.js";
 
 /** Silence is counted in ticks, so that a busy event loop is not held against the validator. */

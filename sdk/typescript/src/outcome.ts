@@ -1,10 +1,10 @@
-import { CalltreeError, faultError } from "./errors.js";
+import { faultError } from "./errors.js";
 import { decode, hex } from "./format.js";
 import { type Outcome as Certified, type Span, SpanSchema, Status, TraceSchema } from "./gen/calltree/v1/call_pb.js";
-import { decodeJson, type Json } from "./json.js";
+import { decodeJson } from "./json.js";
 import { reasonOf } from "./reason.js";
+import { CalltreeError, type Json, type Outcome, type Segment, type Statement } from "./results.js";
 import { unseal } from "./sealed.js";
-import type { Statement } from "./statement.js";
 
 const statuses = {
   [Status.UNSPECIFIED]: "unknown",
@@ -23,41 +23,21 @@ const doubts = {
   unknown: ["no_record", "the ledger remembers no such call that this signer may see"],
 } as const;
 
-/** One call of a tree. Times are milliseconds since the tree began, by the segment's own ledger. */
-export interface Segment {
-  /** Which of its parent's calls this is, at each level below the root. */
-  path: number[];
-  method: string;
-  startedMs: number;
-  endedMs?: number;
-  /** Only in a dry run: the holds that it would take, and how many more the submitter may not see. */
-  holds: { key: string; mode: string; amount: bigint }[];
-  hiddenHolds: number;
-}
-
-/** What a root ledger has certified about the latest attempt of a call. */
-export class Outcome {
+export class CertifiedOutcome implements Outcome {
   readonly #certified: Certified;
   readonly #statement: Statement;
   readonly #openingKey?: Uint8Array;
-  readonly status: (typeof statuses)[Status];
+  readonly status: Outcome["status"];
   readonly id: string;
   readonly method: string;
-  /** The submitter first. */
   readonly signers: readonly string[];
-  /** A digest of the method, arguments and signers, which equals the draft's. */
   readonly intent: string;
   readonly attempt: number;
-  /** Every ledger in the tree is known to have applied the commit, so that reads there show it. */
   readonly applied: boolean;
-  /** The ledgers that will never apply the commit, because they have expelled its root and settled it as an abort. */
   readonly droppedBy: readonly string[];
   readonly decidedAt?: Date;
-  /** The block that decided it, or 0. */
   readonly height: bigint;
-  /** The version of the root's contract that ran, or 0. */
   readonly contractVersion: number;
-  /** The id is old or the ledger is busy, so there is no result. The ledger's history has the whole outcome, at `height`. */
   readonly brief: boolean;
 
   constructor(certified: Certified, statement: Statement, applied = certified.applied, openingKey?: Uint8Array) {
@@ -78,23 +58,19 @@ export class Outcome {
     this.decidedAt = certified.decidedMs ? new Date(Number(certified.decidedMs)) : undefined;
   }
 
-  /** The statement that holds the outcome: its block, who signed it, and its receipt. */
   get statement(): Statement {
     return this.#statement;
   }
 
-  /** What the method returned, if it committed or was rehearsed. */
   get result(): Json | undefined {
     return this.#certified.result.length > 0 ? decodeJson(this.#certified.result) : undefined;
   }
 
-  /** With the code `id_reused`: what became of the other call, if all of this one's signers may see that. */
   get standing(): Outcome | undefined {
     const { standing } = this.#certified;
-    return standing && new Outcome(standing, this.#statement);
+    return standing && new CertifiedOutcome(standing, this.#statement);
   }
 
-  /** Why it did not commit. It is undefined for a commit, and for a dry run that would have been one. */
   get error(): CalltreeError | undefined {
     const { fault } = this.#certified;
     const details = {
@@ -115,7 +91,6 @@ export class Outcome {
     return new CalltreeError("unknown", code, reason, details);
   }
 
-  /** The calls of the tree that its root heard of, each before those that it made. */
   get segments(): Segment[] {
     const fullest = new Map(decode("trace", TraceSchema, this.#certified.trace).spans.map((span) => [hex(span.path), span]));
     return [...fullest.values()]

@@ -8,11 +8,11 @@ import { faultError, invalid, ProofError, quote } from "./errors.js";
 import { checkName } from "./format.js";
 import { QuerySchema, SignedQuerySchema } from "./gen/calltree/v1/call_pb.js";
 import { checkId } from "./id.js";
-import { decodeJson, type Json } from "./json.js";
+import { decodeJson } from "./json.js";
 import * as limits from "./limits.js";
-import { Outcome } from "./outcome.js";
+import { CertifiedOutcome } from "./outcome.js";
+import type { Json, Outcome, Statement } from "./results.js";
 import { signatureOf, signedInTime, type Signer } from "./signer.js";
-import type { Statement } from "./statement.js";
 
 /** It has to cover the difference between the client's clock and the ledger's. */
 const lifetimeMs = 10 * 60_000;
@@ -101,5 +101,5 @@ export async function readStatus(asker: Asker, submitter: string, id: string): P
   checkId(id);
   const { outcomes, statement } = await ask(asker, { calls: [{ submitter, id }] });
   if (!outcomes[0]) throw new ProofError("the ledger's answer holds no outcome");
-  return new Outcome(outcomes[0], statement);
+  return new CertifiedOutcome(outcomes[0], statement);
 }

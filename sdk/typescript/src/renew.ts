@@ -3,10 +3,11 @@ import { Code, ConnectError } from "@connectrpc/connect";
 import { UnanchoredError } from "./anchor.js";
 import { Connection } from "./connection.js";
 import { followAt } from "./discovery.js";
-import { CalltreeError, describe, invalid } from "./errors.js";
+import { describe, invalid } from "./errors.js";
 import { decodeText } from "./format.js";
 import { type Receipt, ReceiptSchema } from "./gen/calltree/v1/receipt_pb.js";
 import * as limits from "./limits.js";
+import { CalltreeError } from "./results.js";
 import type { Trust } from "./trust.js";
 
 /** Returns a receipt with its anchor, or as it was if it needs none. Handovers and anchors prove themselves, so no key is pinned. */

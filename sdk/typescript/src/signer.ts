@@ -4,9 +4,10 @@ import { create } from "@bufbuild/protobuf";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { p256 } from "@noble/curves/nist.js";
 import { LRUCache } from "lru-cache";
-import { CalltreeError, describe } from "./errors.js";
+import { describe } from "./errors.js";
 import { checkName } from "./format.js";
 import { type Signature, SignatureSchema } from "./gen/calltree/v1/consortium_pb.js";
+import { CalltreeError } from "./results.js";
 
 export const signatureBytes = 64;
 const ed25519KeyBytes = 32;

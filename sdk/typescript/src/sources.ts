@@ -2,13 +2,14 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Code, ConnectError } from "@connectrpc/connect";
 import { Connection } from "./connection.js";
 import { ascending } from "./cursor.js";
-import { CalltreeError, describe } from "./errors.js";
+import { describe } from "./errors.js";
 import { hex } from "./format.js";
 import type { SignedPermit } from "./gen/calltree/v1/api_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
 import * as limits from "./limits.js";
 import { signPermit } from "./permit.js";
 import type { Asker } from "./query.js";
+import { CalltreeError } from "./results.js";
 
 /** How long one validator is waited for before another is asked as well. */
 const hedgeMs = 1000;

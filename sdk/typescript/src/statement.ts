@@ -3,9 +3,10 @@ import { markOf } from "./cursor.js";
 import { decode } from "./format.js";
 import { type Certificate, type Header, type Leaf, LeafSchema, type Proof } from "./gen/calltree/v1/block_pb.js";
 import { ReceiptSchema } from "./gen/calltree/v1/receipt_pb.js";
-import { decodeJson, type Json } from "./json.js";
+import { decodeJson } from "./json.js";
 import * as limits from "./limits.js";
-import { Outcome } from "./outcome.js";
+import { CertifiedOutcome } from "./outcome.js";
+import type { ContractEvent, Outcome, Statement } from "./results.js";
 
 /** A block whose certificate has been checked. */
 export interface Block {
@@ -17,32 +18,15 @@ export interface Block {
   signedBy: readonly string[];
 }
 
-/** What a contract emitted in a tree that committed. */
-export interface ContractEvent {
-  /** The call that it was part of: its root ledger, its signers and its id. */
-  root: string;
-  signers: string[];
-  id: string;
-  contract: string;
-  name: string;
-  data: Json;
-  /** Set if the event is shown to members who did not sign. They learn only the submitter, of all the signers. */
-  parties?: string[];
-}
-
-/** One thing that a ledger has certified. Only a Trust makes one. */
-export class Statement {
+export class CertifiedStatement implements Statement {
   readonly #block: Block;
   readonly proof: Proof;
   readonly leaf: Leaf["statement"];
   readonly ledger: string;
   readonly epoch: bigint;
   readonly height: bigint;
-  /** The ledger's time in that block. */
   readonly time: Date;
-  /** Its place in the block. */
   readonly index: number;
-  /** The names of the validators that signed the block. */
   readonly signedBy: readonly string[];
 
   constructor(block: Block, proof: Proof) {
@@ -58,7 +42,7 @@ export class Statement {
   }
 
   get outcome(): Outcome | undefined {
-    return this.leaf.case === "outcome" ? new Outcome(this.leaf.value, this) : undefined;
+    return this.leaf.case === "outcome" ? new CertifiedOutcome(this.leaf.value, this) : undefined;
   }
 
   get event(): ContractEvent | undefined {
@@ -67,12 +51,10 @@ export class Statement {
     return { root, signers, id, contract, name, data: decodeJson(data), ...(parties.length > 0 && { parties }) };
   }
 
-  /** The cursor that resumes a ledger's history after this statement. */
   get next(): string {
     return `${this.height}.${this.index + 1}.${markOf(this.#block.header)}`;
   }
 
-  /** Returns the evidence for the statement, as one line of JSON, for anyone who has the genesis. */
   receipt(): string {
     const { handovers, certificate, anchor } = this.#block;
     const receipt = { version: limits.version, ledger: this.ledger, handovers, certificate, proof: this.proof, anchor };

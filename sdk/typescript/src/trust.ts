@@ -11,7 +11,8 @@ import { type Certificate, type Header, HeaderSchema, ProofSchema } from "./gen/
 import { GenesisSchema, type ValidatorSet } from "./gen/calltree/v1/consortium_pb.js";
 import { CheckpointSchema, ReceiptSchema } from "./gen/calltree/v1/receipt_pb.js";
 import * as limits from "./limits.js";
-import { type Block, Statement } from "./statement.js";
+import type { Statement } from "./results.js";
+import { type Block, CertifiedStatement } from "./statement.js";
 
 const rememberedCertificates = 4096;
 
@@ -92,14 +93,14 @@ export class Trust {
     checkVersion("receipt", receipt);
     this.follow(receipt.ledger, receipt.handovers);
     const { proof = create(ProofSchema) } = receipt;
-    return new Statement(this.#open(receipt.ledger, { ...receipt, proofs: [proof] }), proof);
+    return new CertifiedStatement(this.#open(receipt.ledger, { ...receipt, proofs: [proof] }), proof);
   }
 
   /** Checks an excerpt of one of a ledger's blocks, and returns a statement for each proof. */
   open(ledger: string, excerpt: Excerpt): Statement[] {
     this.follow(ledger, excerpt.handovers);
     const block = this.#open(ledger, excerpt);
-    return excerpt.proofs.map((proof) => new Statement(block, proof));
+    return excerpt.proofs.map((proof) => new CertifiedStatement(block, proof));
   }
 
   /** Is `open` for the header of an excerpt's block, which needs no proofs. */

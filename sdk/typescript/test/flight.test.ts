@@ -8,8 +8,8 @@ import { AnswerSchema, FaultSchema, OutcomeSchema, SignedCallSchema, Status } fr
 import { Draft } from "../src/index.js";
 import { ask } from "../src/query.js";
 import { reasonOf } from "../src/reason.js";
-import type { Statement } from "../src/statement.js";
 import { foundingTrust, seededSigner } from "./vectors.js";
+import type { Statement } from "../src/results.js";
 
 test("an old outcome does not answer a call that expires later", async (t) => {
   const draft = Draft.prepare(foundingTrust(), { method: "cash/bank.transfer", signers: ["alice"] });
