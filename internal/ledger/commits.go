@@ -63,7 +63,7 @@ func (l *Ledger) roomFor(root *peer, batch *stream.Inbound) bool {
 // takeCommits applies the commits of a batch that is being consumed. It must not apply an early one again, since a faulty
 // ledger may have brought that tree back here in the meantime.
 func (l *Ledger) takeCommits(root *peer, batch *stream.Inbound) {
-	for i, serial := range batch.Commits {
+	for i, serial := range warmed(l, batch.Commits, func(serial uint64) *presence { return root.trees.bySerial[serial] }) {
 		if i < int(root.EarlyCommits) {
 			l.compareWithSettlement(root, serial, batch.Counted[i] > 0)
 		} else {

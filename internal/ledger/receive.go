@@ -29,13 +29,13 @@ func (l *Ledger) receive(from *peer, batch *stream.Inbound) {
 		l.onCall(from, call)
 		l.settle()
 	}
-	for _, result := range batch.Results {
+	for _, result := range warmed(l, batch.Results, func(r *ledgerpb.Result) *presence { return l.presenceOf(r.Root, r.Serial) }) {
 		if !from.Expelled {
 			l.onResult(from.Peer(), result)
 			l.settle()
 		}
 	}
-	for _, vote := range batch.Votes {
+	for _, vote := range warmed(l, batch.Votes, func(v *ledgerpb.Vote) *presence { return l.rooted.bySerial[v.Serial] }) {
 		l.onVote(from, vote)
 	}
 	for _, failure := range batch.Failures {
