@@ -57,6 +57,7 @@ type Server struct {
 	config   Config
 	watchers *watchers
 	recent   recent
+	begun    begun
 	// Old history and new each take at most one core from the ledger, and a block waits for at most one inspection.
 	reading, following, inspecting *turns
 	// A key has one list of holds, or one export, at a time, since each pins a copy of the past.

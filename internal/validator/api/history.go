@@ -93,15 +93,30 @@ func (s *Server) fill(ctx context.Context, p *page, who viewer, past *archive.Ar
 		return nil
 	}
 	return s.reading.take(ctx, who.key, func() error {
+		if l := s.begun.find(from); l != nil {
+			if !s.addTo(p, l) {
+				return nil
+			}
+			from++
+		}
 		return past.Read(from, func(block *nodepb.Archived) bool {
 			var l *listing
 			if l, p.err = listArchived(block); p.err != nil {
 				return false
 			}
 			p.scanned += l.bytes
-			return p.add(l)
+			return s.addTo(p, l)
 		})
 	})
+}
+
+// addTo adds a block from the archive to a page, and keeps it for the next page if this one ends within it.
+func (s *Server) addTo(p *page, block *listing) (more bool) {
+	more = p.add(block)
+	if p.reply.Next.Height == block.header.Height {
+		s.begun.keep(block)
+	}
+	return more
 }
 
 func (s *Server) awaitBlock(ctx context.Context, past *archive.Archive, height uint64, wait time.Duration) {
