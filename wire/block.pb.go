@@ -124,7 +124,9 @@ type Reading struct {
 	TimeMs    int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Signature *Signature             `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The last block that the validator had executed, so that an old reading cannot replace a newer one.
-	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// From format 3 on: the validator refuses new calls, because its own disk is nearly full, or those of three seats are.
+	DiskFull      bool `protobuf:"varint,4,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +180,13 @@ func (x *Reading) GetHeight() uint64 {
 		return x.Height
 	}
 	return 0
+}
+
+func (x *Reading) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
 }
 
 // Header is what validators sign after executing a block.
@@ -840,11 +849,12 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"deliveries\x12\x14\n" +
 	"\x05calls\x18\x05 \x03(\fR\x05calls\x12\x18\n" +
 	"\aqueries\x18\x06 \x03(\fR\aqueries\x12\x18\n" +
-	"\adecrees\x18\a \x03(\fR\adecrees\"p\n" +
+	"\adecrees\x18\a \x03(\fR\adecrees\"\x8d\x01\n" +
 	"\aReading\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\x12\x16\n" +
-	"\x06height\x18\x03 \x01(\x04R\x06height\"\x9f\x03\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x1b\n" +
+	"\tdisk_full\x18\x04 \x01(\bR\bdiskFull\"\x9f\x03\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +

@@ -50,7 +50,7 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 	items := make([]any, 0, 2*limits.Seats+len(in.Calls))
 	for _, reading := range in.Readings[:min(len(in.Readings), 2*limits.Seats)] {
 		if reading.Signature != nil {
-			digest := request.ReadingDigestIn(in.Version, consortium, ledger, reading.Height, reading.TimeMs)
+			digest := request.DigestOfReading(in.Version, consortium, ledger, reading)
 			items = append(items, claimedReading{reading, identity.Claim{Digest: digest, Signature: reading.Signature}})
 		}
 	}

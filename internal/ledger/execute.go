@@ -99,6 +99,7 @@ func (l *Ledger) executeInputs(block *Block) (started int) {
 	}
 	l.holds.Work, l.holds.Allowance, l.holds.Format = 0, int(set.BlockSteps)/searchPart, l.format()
 	l.meter.beginBlock(int(set.BlockSteps))
+	l.meter.disksFull = l.format() >= 3 && l.disksFull(block.Readings)
 	l.activateContracts()
 	l.makeRoom()
 	l.concludePostponed()

@@ -23,6 +23,7 @@ var passable = map[reason.Cause]string{
 	reason.Unregistered: contract.Unauthorized, reason.OtherKey: contract.Unauthorized, reason.NoContract: contract.NotFound,
 	reason.CallTooLate: contract.Deadline, reason.ClocksDiffer: contract.Deadline,
 	reason.QueueFull: contract.Overloaded, reason.HoldsCapped: contract.Overloaded, reason.StreamFull: contract.Overloaded,
+	reason.DisksFull: contract.Overloaded,
 	reason.FalseCall: contract.Failed, reason.TooManySegments: contract.Failed, reason.Misplaced: contract.Conflict,
 }
 

@@ -56,6 +56,8 @@ type meter struct {
 	// served is what the lanes of each ledger have lately had.
 	served map[string]*int64
 	queued int
+	// disksFull says that this block runs no method.
+	disksFull bool
 }
 
 type lane struct {

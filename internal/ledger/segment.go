@@ -167,6 +167,10 @@ func (l *Ledger) runSegment(ln *lane, s *segment) {
 		l.failSegment(s, l.overloaded(reason.StreamFull, p.Tree.Root))
 		return
 	}
+	if !s.Returned && l.meter.disksFull {
+		l.failSegment(s, l.overloaded(reason.DisksFull, l.name))
+		return
+	}
 	if !s.Returned {
 		ended := l.run(s)
 		if ended.fault != nil {

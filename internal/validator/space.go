@@ -13,12 +13,15 @@ import (
 
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 )
 
 const (
 	spaceCheckEvery = 500 * time.Millisecond
+	// spaceCheckSteps is the work after which it is measured sooner. So many steps write about 8 MiB at most.
+	spaceCheckSteps = 1 << 20
 	// fullFor is how long another seat's word that its disk is full is believed.
 	fullFor = 5 * time.Second
 	// reserveBytes, and a quarter of the state for its compactions, are left for what must go on when new calls do not.
@@ -30,6 +33,9 @@ const (
 // ledger cannot do without them all, and two liars are not enough to claim it.
 type space struct {
 	filling, full, refusing atomic.Bool
+	// steps is the work published since the last measurement, and due is raised when the next should not wait.
+	steps  atomic.Int64
+	due thread.Signal
 
 	mu     sync.Mutex
 	fullAt map[mesh.Key]time.Time
@@ -48,9 +54,19 @@ func (s *space) warning() string {
 	return ""
 }
 
+func (s *space) noteWork(steps int) {
+	if s.steps.Add(int64(steps)) >= spaceCheckSteps {
+		s.steps.Store(0)
+		s.due.Raise()
+	}
+}
+
 func (s *space) noteFull(peer mesh.Key) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if time.Since(s.fullAt[peer]) > fullFor {
+		s.due.Raise()
+	}
 	s.fullAt[peer] = time.Now()
 }
 
@@ -103,6 +119,7 @@ func (r *replica) watchSpace(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
+		case <-r.space.due:
 		}
 		if err := r.measureSpace(); err != nil {
 			return err

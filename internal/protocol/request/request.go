@@ -71,6 +71,15 @@ func ReadingDigestIn(format uint32, consortium []byte, ledger string, height uin
 	return identity.Hash(domain, consortium, []byte(ledger), numbers)
 }
 
+// DigestOfReading is ReadingDigestIn, for a reading that may also say that disks are full.
+func DigestOfReading(format uint32, consortium []byte, ledger string, reading *wire.Reading) identity.Digest {
+	digest := ReadingDigestIn(format, consortium, ledger, reading.GetHeight(), reading.GetTimeMs())
+	if format >= 3 && reading.GetDiskFull() {
+		return identity.Hash("calltree/v3/disk-full", digest[:])
+	}
+	return digest
+}
+
 // Addressed is the signed part of a request, which says what it is meant for.
 type Addressed interface {
 	untrusted.Generated

@@ -144,10 +144,14 @@ func (l *Ledger) Delivery(destination *Ledger, first, last uint64) *wire.Deliver
 
 // Reading returns a validator's signed clock.
 func (l *Ledger) Reading(validator *wire.Validator, timeMs int64) *wire.Reading {
-	height := l.View().Height
-	digest := request.ReadingDigestIn(l.format(), Consortium, l.Name, height, timeMs)
-	signature := &wire.Signature{PublicKey: validator.NodeKey, Signature: Key(validator.NodeKey).sign(digest[:])}
-	return &wire.Reading{TimeMs: timeMs, Height: height, Signature: signature}
+	return l.SignReading(validator, &wire.Reading{TimeMs: timeMs, Height: l.View().Height})
+}
+
+// SignReading adds a validator's signature to a reading, and returns it.
+func (l *Ledger) SignReading(validator *wire.Validator, reading *wire.Reading) *wire.Reading {
+	digest := request.DigestOfReading(l.format(), Consortium, l.Name, reading)
+	reading.Signature = &wire.Signature{PublicKey: validator.NodeKey, Signature: Key(validator.NodeKey).sign(digest[:])}
+	return reading
 }
 
 // Readings returns just enough clocks to bring the ledger to a time.

@@ -83,7 +83,7 @@ func (m *Machine) choose() []*heard {
 	if third < m.view.TimeMs {
 		return fresh // Setting the time back takes five.
 	}
-	near := func(h *heard) bool { return h.GetTimeMs() > third-closeEnough.Milliseconds()/2 }
+	near := func(h *heard) bool { return h.GetTimeMs() > third-closeEnough.Milliseconds()/2 && !h.GetDiskFull() }
 	return slices.Concat(fresh[:limits.Faulty+1], slices.DeleteFunc(fresh[limits.Faulty+1:], near))
 }
 
@@ -159,16 +159,17 @@ func (m *Machine) report(to []mesh.Key, wantsBlock bool) {
 }
 
 func (m *Machine) read(height uint64) (*wire.Reading, error) {
-	timeMs := m.Clock().UnixMilli()
-	signature, err := identity.Sign(m.Keys.Node, request.ReadingDigest(m.Consortium, m.name, height, timeMs))
+	reading := &wire.Reading{TimeMs: m.Clock().UnixMilli(), Height: height, DiskFull: m.DiskFull != nil && m.DiskFull()}
+	signature, err := identity.Sign(m.Keys.Node, m.claimOf(reading).Digest)
 	if err != nil {
 		return nil, fmt.Errorf("signing a clock reading: %w", err)
 	}
-	return &wire.Reading{TimeMs: timeMs, Height: height, Signature: signature}, nil
+	reading.Signature = signature
+	return reading, nil
 }
 
 func (m *Machine) claimOf(reading *wire.Reading) identity.Claim {
-	digest := request.ReadingDigest(m.Consortium, m.name, reading.GetHeight(), reading.GetTimeMs())
+	digest := request.DigestOfReading(limits.Format, m.Consortium, m.name, reading)
 	return identity.Claim{Digest: digest, Signature: reading.GetSignature()}
 }
 

@@ -61,6 +61,8 @@ type Config struct {
 	Clock func() time.Time
 	// Budget is charged for the work that peers' messages cause. If it is nil, the machine keeps accounts of its own.
 	Budget *budget.Accounts
+	// DiskFull says whether this validator refuses calls for want of space. It may be nil, and is called on any goroutine.
+	DiskFull func() bool
 	// LeastGap is the least time between two proposals.
 	LeastGap time.Duration
 	// RestoredMs is when this validator was restored from a backup, if other ledgers have yet to confirm that.

@@ -17,6 +17,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "caller_barred": "%s may not call this method",
   "clocks_differ": "the time of ledger %s is far ahead of that of ledger %s",
   "deadline_passed": "the tree was not decided by its deadline",
+  "disks_full": "the disks of %s's validators are nearly full",
   "does_not_compile": "the source of contract %s does not compile",
   "dry_undecided": "what a dry run finds in %s depends on an undecided tree",
   "early_result": "ledger %s answered while a call beneath it was still running",
