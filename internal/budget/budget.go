@@ -57,7 +57,7 @@ const (
 
 const (
 	// credit is how long a peer may save its share up for. What it then spends at once is too little to cause a timeout.
-	credit = 100 * time.Millisecond
+	credit = 75 * time.Millisecond
 
 	// HeldBytes bounds a peer's messages that wait to be handled, each counting for at least LeastHeld.
 	HeldBytes = 3 * limits.PayloadBytes
@@ -73,8 +73,8 @@ type Peer = [32]byte
 type account struct {
 	share Share
 	// paidAt is when the peer's share will have paid for all that it has been charged.
-	paidAt time.Time
-	held   int
+	paidAt, owesUntil time.Time
+	held              int
 }
 
 // Accounts has an account for every peer. It is safe for concurrent use.
@@ -95,11 +95,11 @@ func (a *Accounts) Admit(peer Peer, share Share, cost Cost) (wait time.Duration)
 	defer a.mu.Unlock()
 	now, of := a.now(), a.of(peer)
 	of.share = share
-	paidAt := of.after(now, min(cost, Cost(credit/time.Duration(share))))
-	if wait = paidAt.Sub(now) - credit; wait > 0 {
+	// A message that costs more than can be saved up passes when the account is settled, and the next one waits for it.
+	if wait = of.after(now, min(cost, Cost(credit/time.Duration(share)))).Sub(now) - credit; wait > 0 {
 		return wait
 	}
-	of.paidAt = paidAt
+	of.paidAt = of.after(now, cost)
 	return 0
 }
 
@@ -112,13 +112,14 @@ func (a *Accounts) Charge(peer Peer, cost Cost) {
 	defer a.mu.Unlock()
 	of := a.of(peer)
 	of.paidAt = of.after(a.now(), cost)
+	of.owesUntil = of.paidAt.Add(-credit)
 }
 
-// Owes reports whether a peer is in debt.
+// Owes reports whether the work done for a peer has put it in debt.
 func (a *Accounts) Owes(peer Peer) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.of(peer).paidAt.Sub(a.now()) > credit
+	return a.now().Before(a.of(peer).owesUntil)
 }
 
 // Hold reports whether there is room to keep a peer's message until later. If so, it must be released.

@@ -35,7 +35,7 @@ func TestAPeerGetsItsShareOfACoreAndNoMore(t *testing.T) {
 		"a MiB from another ledger":     {Foreign, Received(1 << 20), 0, 64, 70},
 		"a MiB of old blocks":           {Seat, Received(50), Sent(1 << 20), 50, 61},
 		"forgeries":                     {Seat, Received(500), Forgery, 1, 1},
-		"more than it could save up":    {Foreign, Received(10 << 20), 0, 6, 10},
+		"more than it could save up":    {Foreign, Received(10 << 20), 0, 6, 7},
 		"certificates of other ledgers": {Foreign, Received(500), Certificate, 140, 145},
 	} {
 		if got := admitted(c.share, c.each, c.causes); got < c.least || got > c.most {
@@ -63,7 +63,7 @@ func TestHonestPeersNeedLessThanTheirShares(t *testing.T) {
 
 func TestOnlyWhatAMessageCausesPutsAPeerInDebt(t *testing.T) {
 	a, now := stopped()
-	for a.Admit(Peer{1}, Seat, Received(limits.PayloadBytes)) == 0 {
+	for a.Admit(Peer{1}, Foreign, Received(limits.PayloadBytes)) == 0 {
 		if a.Owes(Peer{1}) {
 			t.Fatal("a message that has passed the door would be dropped")
 		}

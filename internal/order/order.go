@@ -9,8 +9,11 @@ import (
 	"crypto"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
+	"harbourline.example/calltree/internal/budget"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/wire"
 )
@@ -62,6 +65,18 @@ type Pace interface {
 	RoundTrip(peer NodeKey) time.Duration
 }
 
+// QuorumTrip returns the third-longest of the round trips to the other seats, which two liars cannot lengthen.
+func QuorumTrip(pace Pace, seats []NodeKey, self NodeKey) time.Duration {
+	var trips [limits.Seats]time.Duration
+	for seat, key := range seats {
+		if key != self {
+			trips[seat] = pace.RoundTrip(key)
+		}
+	}
+	slices.Sort(trips[:])
+	return trips[limits.Quorum-1]
+}
+
 // Config starts an engine.
 type Config struct {
 	// Dir is the engine's own folder. It may be empty, or older than the validator's last votes.
@@ -80,6 +95,8 @@ type Config struct {
 	// Opened, if set, is told the highest height that is final in the engine's log, or Height if that is higher. It is
 	// called once, before the engine votes or delivers, and its error stops the engine.
 	Opened func(final uint64) error
+	// Budget is charged for what peers' messages cause. If it is nil, the engine keeps accounts of its own.
+	Budget *budget.Accounts
 	// Pace may be nil, which stands for idle machines side by side.
 	Pace Pace
 	// Runtime is for an engine that can be simulated.

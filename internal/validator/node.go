@@ -23,8 +23,10 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/internal/validator/api"
 	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/snapshot"
 	"harbourline.example/calltree/internal/validator/store"
@@ -51,6 +53,8 @@ type node struct {
 	fetcher    *snapshot.Fetcher
 	stop       context.CancelCauseFunc
 
+	// door stands in for the replica's while there is none.
+	door    driver.Door
 	current atomic.Pointer[replica]
 	// seatedIn is the last set in which this validator is known to have had a seat, or nil.
 	seatedIn atomic.Pointer[wire.ValidatorSet]
@@ -124,7 +128,7 @@ func newNode(config Config) (*node, error) {
 	if n.newEngine == nil {
 		return nil, fmt.Errorf("ledger %s is ordered by %q, which this binary does not have", n.ledgerName, config.Ledger.GetEngine())
 	}
-	n.metrics = newMetrics(n)
+	n.metrics, n.door = newMetrics(n), driver.NewDoor(n.ledgerName, thread.Runtime{})
 	return n, nil
 }
 
@@ -217,7 +221,7 @@ func (n *node) snapshotConfig() snapshot.Config {
 func (n *node) Receive(from mesh.Peer, channel mesh.Channel, message []byte) {
 	if r := n.current.Load(); r != nil {
 		r.receive(from, channel, message)
-	} else if channel == mesh.Snapshot {
+	} else if n.door.Admit(context.Background(), from, channel, len(message)) && channel == mesh.Snapshot {
 		n.fetcher.Receive(from.Key, message)
 	}
 }

@@ -128,12 +128,13 @@ func (r *replica) run() {
 }
 
 func (r *replica) receive(from mesh.Peer, channel mesh.Channel, message []byte) {
-	switch channel {
-	case mesh.Snapshot:
-		r.snapshots.Receive(from.Key, message)
-	case mesh.Archive:
-		r.backfill.Receive(from.Key, message)
-	default:
+	switch {
+	case channel != mesh.Snapshot && channel != mesh.Archive:
 		r.driver.Receive(from, channel, message)
+	case !r.driver.Admit(r.ctx, from, channel, len(message)):
+	case channel == mesh.Snapshot:
+		r.snapshots.Receive(from.Key, message)
+	default:
+		r.backfill.Receive(from.Key, message)
 	}
 }

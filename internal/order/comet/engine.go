@@ -11,6 +11,7 @@
 package comet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/limits"
 )
@@ -34,17 +36,14 @@ const (
 	complaintLasts   = 2 * time.Second
 	followerLease    = 5 * time.Second // a follower hears of new blocks for this long after it last spoke
 
-	maxPeers       = 32
-	queuedMessages = 512 // for each peer
-	queuedBytes    = 3 * limits.PayloadBytes
-	earlyHeights   = 8   // how far ahead proposals and votes are kept
-	votesPerStall  = 128 // taken from each peer
-	heldPayloads   = 8   // by one instance
+	maxPeers      = 32
+	earlyHeights  = 8   // how far ahead proposals and votes are kept
+	votesPerStall = 128 // taken from each peer
+	heldPayloads  = 8   // by one instance
 
 	// An answer to a fetch ends with the block that takes it past fetchBytes, each counting for at least leastBlockBytes.
-	fetchBytes           = 2 << 20
-	leastBlockBytes      = 16 << 10
-	servedBytesPerSecond = 100 << 20
+	fetchBytes      = 2 << 20
+	leastBlockBytes = 16 << 10
 	// A source rests for this many times as long as it took for each block.
 	slownessPenalty = 100
 )
@@ -70,9 +69,10 @@ func New(config order.Config) (order.Engine, error) {
 	if seats := len(config.Validators.GetValidators()); seats != limits.Seats {
 		return nil, fmt.Errorf("a ledger has %d validators, not %d", limits.Seats, seats)
 	}
+	config.Budget = cmp.Or(config.Budget, budget.New(time.Now))
 	e := &engine{
 		Config:     config,
-		inbox:      newInbox(),
+		inbox:      newInbox(config.Budget),
 		fetches:    newMailbox[uint64](),
 		laggards:   newMailbox[struct{}](),
 		strangers:  newMailbox[struct{}](),

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -45,7 +46,7 @@ func (r *replica) startFetch() {
 		}
 	}
 	if source != nil {
-		r.fetch = fetch{source: source, began: time.Now(), timeout: time.After(fetchTimeout)}
+		r.fetch = fetch{source: source, began: time.Now(), timeout: time.After(fetchTimeout + 2*r.slack())}
 		r.Network.Send(source.key, seal(r.chain.height, &cometpb.Message{Body: &cometpb.Message_Fetch{Fetch: &cometpb.Fetch{}}}))
 	}
 }
@@ -79,8 +80,7 @@ func (r *replica) receiveDecision(from *peer, decision *cometpb.Decision) error 
 	return nil
 }
 
-// serveFetches has its own goroutine, so that serving and delivering do not wait for each other. Peers take turns, and
-// it rests after each, since a liar may ask all day.
+// serveFetches has its own goroutine, so that serving and delivering do not wait for each other. Peers take turns.
 //
 // It also tells laggards what there is to fetch. A delivery may be waiting for their signatures on earlier blocks, and
 // until it ends the replica answers nobody.
@@ -96,7 +96,9 @@ func (e *engine) serveFetches(ctx context.Context, log *blockLog) {
 			}
 		case <-e.fetches.filled:
 			for peer, height := range e.fetches.take() {
-				time.Sleep(time.Duration(e.serveFetch(log, peer, height)) * time.Second / servedBytesPerSecond)
+				if !e.Budget.Owes(peer) {
+					e.Budget.Charge(peer, budget.Sent(e.serveFetch(log, peer, height)))
+				}
 			}
 		}
 	}

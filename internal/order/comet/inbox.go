@@ -7,12 +7,13 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 )
 
-// envelope is a peer's message. It counts against the peer's share of the inbox until it is released.
+// envelope is a peer's message. It counts against the peer's budget until it is released.
 type envelope struct {
 	from order.NodeKey
 	*cometpb.Message
@@ -52,41 +53,31 @@ func seal(height uint64, message *cometpb.Message) []byte {
 	return encode(message)
 }
 
-// inbox queues messages, with a share for each peer so that a flood drops only the flooder's.
+// inbox queues messages as far as their senders' budgets have room, so that a flood drops only the flooder's.
 type inbox struct {
-	queue chan envelope
-	mu    sync.Mutex
-	used  map[order.NodeKey]share
+	queue    chan envelope
+	accounts *budget.Accounts
 }
 
-type share struct{ messages, bytes int }
-
-func newInbox() *inbox {
-	return &inbox{queue: make(chan envelope, maxPeers*queuedMessages), used: map[order.NodeKey]share{}}
+func newInbox(accounts *budget.Accounts) *inbox {
+	return &inbox{make(chan envelope, 2*limits.Seats*budget.HeldBytes/budget.LeastHeld), accounts}
 }
 
 // put reports whether there was room for the message.
 func (in *inbox) put(e envelope) bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	used, known := in.used[e.from]
-	if used.messages == queuedMessages || used.bytes+e.size > queuedBytes || !known && len(in.used) == maxPeers {
+	if !in.accounts.Hold(e.from, e.size) {
 		return false
 	}
-	in.used[e.from] = share{used.messages + 1, used.bytes + e.size}
-	in.queue <- e
-	return true
-}
-
-func (in *inbox) release(e envelope) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if used := in.used[e.from]; used.messages == 1 {
-		delete(in.used, e.from)
-	} else {
-		in.used[e.from] = share{used.messages - 1, used.bytes - e.size}
+	select {
+	case in.queue <- e:
+		return true
+	default:
+		in.release(e)
+		return false
 	}
 }
+
+func (in *inbox) release(e envelope) { in.accounts.Release(e.from, e.size) }
 
 // mailbox keeps the latest value from each peer.
 type mailbox[T any] struct {

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
@@ -21,16 +20,6 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 )
 
-var tuning = &config.ConsensusConfig{
-	TimeoutPropose:        proposeTimeout,
-	TimeoutProposeDelta:   proposeIncrement,
-	TimeoutPrevote:        voteTimeout,
-	TimeoutPrevoteDelta:   voteIncrement,
-	TimeoutPrecommit:      voteTimeout,
-	TimeoutPrecommitDelta: voteIncrement,
-	TimeoutCommit:         365 * 24 * time.Hour, // The chain never begins its second block.
-}
-
 // instance is one run of CometBFT's state machine on one chain. The state machine has its own goroutine, from which it
 // calls the instance's functions. An instance may be stopped at any time, and another resumed from the vote record.
 type instance struct {
@@ -38,6 +27,7 @@ type instance struct {
 	seat      int
 	nodeKey   crypto.Signer
 	abstains  bool
+	slack     time.Duration
 	log       *blockLog
 	propose   func() []byte
 	broadcast func(*cometpb.Message)
@@ -63,7 +53,7 @@ func (in *instance) start() error {
 	in.offeredRound = -1
 	pool, evidence, blocks := &mempool.NopMempool{}, state.EmptyEvidencePool{}, decisionSink{instance: in}
 	executor := state.NewBlockExecutor(noStore{}, cmtlog.NewNopLogger(), application{instance: in}, pool, evidence, blocks)
-	in.machine = consensus.NewState(tuning, in.genesis(), executor, blocks, pool, evidence)
+	in.machine = consensus.NewState(tuning(in.slack), in.genesis(), executor, blocks, pool, evidence)
 	in.machine.StartTime = time.Now()
 	in.machine.SetEventBus(closedBus())
 	in.machine.SetPrivValidator(signer{in})

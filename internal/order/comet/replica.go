@@ -8,6 +8,7 @@ import (
 
 	"github.com/cometbft/cometbft/p2p"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -83,7 +84,7 @@ func (r *replica) step(ctx context.Context) error {
 	case <-r.wakes:
 		return r.wake()
 	case <-r.complaints:
-		r.deposedTill.Store(new(time.Now().Add(complaintLasts)))
+		r.deposedTill.Store(new(time.Now().Add(complaintLasts + 4*r.slack())))
 		return r.openInstance(nil)
 	case <-r.stall:
 		return r.stalled()
@@ -199,6 +200,7 @@ func (r *replica) openInstance(payload []byte) error {
 		nodeKey:  r.Key,
 		abstains: r.abstains(),
 		log:      r.log,
+		slack:    r.slack(),
 		propose: func() []byte {
 			if payload == nil {
 				payload = r.Application.Propose()
@@ -261,9 +263,12 @@ func (r *replica) receive(e envelope) error {
 	}
 	r.inbox.release(e)
 	switch {
-	case from == nil:
+	case from == nil || r.Budget.Owes(e.from):
 		return nil
 	case e.GetStatus() != nil:
+		if e.GetStatus().GetQuestion() != 0 { // Its answer has all the votes of several rounds.
+			r.Budget.Charge(e.from, budget.Sent(votesPerStall*ballotBytes))
+		}
 		return r.receiveStatus(from, e.GetStatus())
 	case e.GetDecision() != nil:
 		return r.receiveDecision(from, e.GetDecision())

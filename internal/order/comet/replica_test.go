@@ -14,6 +14,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
 	"harbourline.example/calltree/wire"
@@ -227,6 +228,7 @@ func TestTwoLiarsNameNoLeaderAndForceNoSnapshot(t *testing.T) {
 func TestFloodFillsOnlyTheFloodersShare(t *testing.T) {
 	d := drive(t, 0)
 	d.answer(1, &cometpb.Status{}, 0, 1, 2, 3)
+	const queuedMessages = budget.HeldBytes / budget.LeastHeld
 	for range 2 * queuedMessages {
 		d.hearBytes(5, seal(3, &cometpb.Message{Body: &cometpb.Message_Votes{Votes: make([]byte, ballotBytes)}}))
 	}

@@ -61,7 +61,7 @@ func (r *replica) progressStartup() error {
 	if r.startup.timedAt == r.chain.height {
 		return nil
 	}
-	r.startup.timedAt, r.startup.timeout = r.chain.height, time.After(resumeAfter)
+	r.startup.timedAt, r.startup.timeout = r.chain.height, time.After(resumeAfter+4*r.slack())
 	if err := r.openInstance(nil); err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/replica"
@@ -67,10 +68,11 @@ func (m Machine) New(config order.Config) (order.Engine, error) {
 	if log.Damaged() > 0 {
 		config.Log.Warn("parts of the block log are damaged, and will be fetched again if needed", "parts", log.Damaged())
 	}
-	e := &engine{config: config, host: newHost(config, m.Verify), inbox: newInbox(), log: log}
+	config.Budget = cmp.Or(config.Budget, budget.New(config.Runtime.Now))
+	e := &engine{config: config, host: newHost(config, m.Verify), inbox: newInbox(config.Budget), log: log}
 	e.replica, err = replica.New(replica.Config{
 		Consortium: config.Consortium, Height: config.Height, Validators: config.Validators,
-		Self: order.NodeKey(self), Nonce: config.Runtime.Uint64() | 1, Log: log, Host: e.host, Pace: config.Pace,
+		Self: order.NodeKey(self), Nonce: config.Runtime.Uint64() | 1, Log: log, Host: e.host, Pace: config.Pace, Budget: config.Budget,
 	})
 	if err == nil && config.Opened != nil {
 		err = config.Opened(max(log.Top(), config.Height))

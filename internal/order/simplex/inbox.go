@@ -4,32 +4,26 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/replica"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/wire"
 )
 
-// A peer's queued messages may come to peerBytes, each counting for at least leastMessageBytes. The rest are dropped,
-// and nudges make up for them.
-const (
-	peerBytes         = 3 * limits.PayloadBytes
-	leastMessageBytes = 16 << 10
-)
-
-// inbox gathers inputs from any goroutine, for the replica to take all at once.
+// inbox gathers inputs from any goroutine, for the replica to take all at once. A message for which its sender's
+// budget has no room is dropped, and nudges make up for it.
 type inbox struct {
+	accounts          *budget.Accounts
 	filled            thread.Signal
 	woken, complained atomic.Bool
 
 	mu     sync.Mutex
 	inputs []func(*replica.Replica)
-	queued map[order.NodeKey]int
 }
 
-func newInbox() *inbox {
-	return &inbox{filled: thread.NewSignal(), queued: map[order.NodeKey]int{}}
+func newInbox(accounts *budget.Accounts) *inbox {
+	return &inbox{filled: thread.NewSignal(), accounts: accounts}
 }
 
 func (i *inbox) receive(from order.NodeKey, message *replica.Message, bytes int) {
@@ -41,20 +35,19 @@ func (i *inbox) connected(peer order.NodeKey) {
 }
 
 func (i *inbox) putFrom(peer order.NodeKey, bytes int, input func(*replica.Replica)) {
-	i.mu.Lock()
-	if total := i.queued[peer] + max(bytes, leastMessageBytes); total <= peerBytes {
-		i.queued[peer] = total
-		i.inputs = append(i.inputs, input)
+	if i.accounts.Hold(peer, bytes) {
+		i.put(func(r *replica.Replica) {
+			input(r)
+			i.accounts.Release(peer, bytes)
+		})
 	}
-	i.mu.Unlock()
-	i.filled.Raise()
 }
 
 func (i *inbox) delivered(next *wire.ValidatorSet) {
 	i.put(func(r *replica.Replica) { r.Delivered(next) })
 }
 
-// put is for what executing a block leads to. That needs no limit, because the replica has only so many blocks outstanding.
+// put has no limit. What executing a block leads to needs none, because the replica has only so many blocks outstanding.
 func (i *inbox) put(input func(*replica.Replica)) {
 	i.mu.Lock()
 	i.inputs = append(i.inputs, input)
@@ -72,7 +65,6 @@ func (i *inbox) drain(r *replica.Replica) {
 	i.mu.Lock()
 	inputs := i.inputs
 	i.inputs = nil
-	clear(i.queued)
 	i.mu.Unlock()
 	for _, input := range inputs {
 		input(r)

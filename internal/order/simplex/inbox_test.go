@@ -2,14 +2,16 @@ package simplex
 
 import (
 	"testing"
+	"time"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 func TestFloodingPeerFillsOnlyItsOwnShare(t *testing.T) {
-	for bytes, share := range map[int]int{1: peerBytes / leastMessageBytes, limits.PayloadBytes: 3} {
-		in := newInbox()
+	for bytes, share := range map[int]int{1: budget.HeldBytes / budget.LeastHeld, limits.PayloadBytes: 3} {
+		in := newInbox(budget.New(time.Now))
 		for range 10_000 {
 			in.receive(order.NodeKey{1}, nil, bytes)
 		}

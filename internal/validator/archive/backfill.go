@@ -60,10 +60,9 @@ type Backfill struct {
 	// asksKeepers is set once the seats have failed it.
 	asksKeepers bool
 
-	mu       sync.Mutex
-	awaited  question
-	answer   chan *nodepb.Run
-	servedAt map[order.NodeKey]time.Time
+	mu      sync.Mutex
+	awaited question
+	answer  chan *nodepb.Run
 }
 
 // Holding says how far back an archive reaches without a gap.
@@ -85,7 +84,7 @@ type question struct {
 func NewBackfill(config BackfillConfig) *Backfill {
 	b := &Backfill{
 		BackfillConfig: config, lender: Lender{Archive: config.Archive},
-		spent: map[order.NodeKey]time.Duration{}, servedAt: map[order.NodeKey]time.Time{},
+		spent: map[order.NodeKey]time.Duration{},
 	}
 	b.survey(false)
 	return b
@@ -210,7 +209,7 @@ func (b *Backfill) Receive(from order.NodeKey, message []byte) {
 		return
 	}
 	if past.Run == nil {
-		b.serve(from, &past)
+		b.Network.Send(from, encode(&nodepb.Past{Before: past.GetBefore(), Skip: past.GetSkip(), Run: b.lender.Answer(&past)}))
 		return
 	}
 	b.mu.Lock()
@@ -218,17 +217,5 @@ func (b *Backfill) Receive(from order.NodeKey, message []byte) {
 	if b.answer != nil && b.awaited == (question{from, past.GetBefore(), past.GetSkip()}) {
 		b.answer <- past.GetRun()
 		b.answer = nil
-	}
-}
-
-func (b *Backfill) serve(to order.NodeKey, asked *nodepb.Past) {
-	b.mu.Lock()
-	rested := time.Since(b.servedAt[to]) >= rest
-	if rested {
-		b.servedAt[to] = time.Now()
-	}
-	b.mu.Unlock()
-	if rested {
-		b.Network.Send(to, encode(&nodepb.Past{Before: asked.GetBefore(), Skip: asked.GetSkip(), Run: b.lender.Answer(asked)}))
 	}
 }

@@ -88,6 +88,6 @@ func (m *Machine) bill(cost budget.Cost) {
 func (m *Machine) shun(validator mesh.Peer, err error) {
 	if !m.Budget.Owes(validator.Key) {
 		m.Log.Warn("a validator sent something that does not check out", "from", validator.Name, "error", err)
+		m.Budget.Charge(validator.Key, budget.Forgery)
 	}
-	m.Budget.Charge(validator.Key, budget.Forgery)
 }

@@ -74,6 +74,7 @@ type Config struct {
 
 // Driver runs a ledger from one checkpoint on. Its methods are safe for concurrent use.
 type Driver struct {
+	Door
 	host    Host
 	runtime thread.Runtime
 	config  blockpath.Config
@@ -112,6 +113,8 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 		executed: make(chan *Executed, uncertifiedBlocks), certified: make(chan *wire.Certificate, blockpath.Window),
 		checkpoints: make(chan checkpoint, 1), unwritten: make(chan struct{}, UnwrittenCheckpoints),
 	}
+	d.Door = NewDoor(config.View.Validators.GetLedger(), d.runtime)
+	config.Path.Budget, config.Order.Budget = d.accounts, d.accounts
 	d.sealing.Runtime, d.path.tasks.Runtime = d.runtime, d.runtime
 	d.follow(config.View)
 	d.path.machine = blockpath.New(config.Path, config.View, config.Outbox)

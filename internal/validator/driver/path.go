@@ -44,6 +44,9 @@ func (d *Driver) runPath(ctx context.Context) error {
 
 // Receive takes a message for the engine or the block path, and returns when the work that it causes there is done.
 func (d *Driver) Receive(from mesh.Peer, channel mesh.Channel, message []byte) {
+	if !d.Admit(d.ctx, from, channel, len(message)) {
+		return
+	}
 	if channel == mesh.Order {
 		d.engine.Receive(from.Key, message)
 	} else if decoded := blockpath.Decode(channel, message); decoded != nil {

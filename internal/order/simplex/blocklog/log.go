@@ -157,6 +157,11 @@ func (l *Log) Parent(hash Hash) (Hash, bool) {
 	return block.parent, found
 }
 
+// Height returns a stored block's height without reading it, or else 0.
+func (l *Log) Height(hash Hash) uint64 {
+	return l.blocks[hash].Height
+}
+
 // Size returns the size of a block's payload, if the block is stored.
 func (l *Log) Size(hash Hash) (int, bool) {
 	block, found := l.blocks[hash]

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 )
@@ -168,7 +169,8 @@ func TestLiarGetsFewBlocksMadeOrServed(t *testing.T) {
 		if blocks := leader.state.height - height; blocks > uint64(time.Second/forcedGap) {
 			t.Errorf("it forced %d blocks in a second", blocks)
 		}
-		if served == 0 || served > servedBytesPerSecond+answerBytes {
+		const share = int(time.Second / time.Duration(budget.Seat) / time.Duration(budget.ByteOut))
+		if served == 0 || served > share*11/10+answerBytes {
 			t.Errorf("it was served %d bytes in a second", served)
 		}
 	})
@@ -181,7 +183,7 @@ func TestLiarGetsFewSignaturesChecked(t *testing.T) {
 		forged := w.certify(said{0, statement{kind: finalize, slot: 99, height: 99}})
 		checks := mark.checks
 		w.every(time.Millisecond, func() { w.tell(liar, mark, &simplexpb.Message{Finalized: forged}) })
-		w.run(5 * shunFor)
+		w.run(5 * time.Second)
 		if got := mark.checks - checks; got != 5*limits.Quorum {
 			t.Errorf("5,000 forged certificates cost %d checks", got)
 		}

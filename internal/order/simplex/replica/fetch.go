@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
@@ -18,8 +19,8 @@ const (
 	// An answer ends with the block that takes it past answerBytes, each block counting for at least leastBlockBytes.
 	answerBytes     = 2 << 20
 	leastBlockBytes = 8 << 10
-	// servedBytesPerSecond is the most that one peer can make a validator read and send.
-	servedBytesPerSecond = 50 << 20
+	// perFetchedByte extends the wait for an answer that is arriving, so that a slow link is not asked for it twice.
+	perFetchedByte = time.Microsecond
 	// A source's next turn comes after this many times as long as it took for each block, so that a liar wastes little.
 	slownessPenalty = 200
 )
@@ -45,7 +46,7 @@ func (r *Replica) fetch() {
 		*f = fetcher{asked: f.asked}
 		return
 	case f.at == 0:
-		f.at = r.now + fetchGrace
+		f.at = r.now + max(fetchGrace, r.config.Pace.Gap())
 	}
 	if r.now < f.at {
 		return
@@ -103,7 +104,7 @@ func (r *Replica) receiveFetched(seat int, m *Message) {
 			r.log.Add(m.hash, block)
 			f.fruitless, f.gone = 0, 0
 			if seat == f.asked {
-				f.gained++
+				f.gained, f.at = f.gained+1, f.at+time.Duration(len(block.Payload))*perFetchedByte
 			}
 		}
 	}
@@ -121,31 +122,30 @@ func (r *Replica) receiveFetched(seat int, m *Message) {
 	}
 }
 
-func (r *Replica) answerFetch(to order.NodeKey, seat int, m *Message) {
+func (r *Replica) answerFetch(to order.NodeKey, m *Message) {
 	end := &simplexpb.FetchEnd{Epoch: m.Epoch, From: m.Fetch.From}
-	if r.peers[seat].restUntil <= r.now {
-		finalization, blocks, bytes := r.gather(m.Epoch, m.Fetch)
-		if end.Gone = len(blocks) == 0 && m.Fetch.From <= r.delivered; end.Gone && m.Epoch < r.number {
-			// The asker may hold every block, and lack only a finalization that its epoch can no longer make.
-			finalization, bytes = r.log.Latest(m.Epoch), answerBytes
-		}
-		if finalization != nil {
-			r.send(to, &simplexpb.Message{Finalized: finalization})
-		}
-		for _, block := range blocks {
-			r.send(to, &simplexpb.Message{Fetched: block})
-		}
-		r.rest(seat, bytes)
+	finalization, blocks := r.gather(m.Epoch, m.Fetch)
+	if end.Gone = len(blocks) == 0 && m.Fetch.From <= r.delivered; end.Gone && m.Epoch < r.number {
+		// The asker may hold every block, and lack only a finalization that its epoch can no longer make.
+		finalization = r.log.Latest(m.Epoch)
+		r.spent += budget.Lookup
+	}
+	if finalization != nil {
+		r.send(to, &simplexpb.Message{Finalized: finalization})
+	}
+	for _, block := range blocks {
+		r.spent += budget.Cost(cost(block)-len(block.Payload)) * budget.ByteOut
+		r.send(to, &simplexpb.Message{Fetched: block})
 	}
 	r.send(to, &simplexpb.Message{FetchEnd: end})
 }
 
 // gather returns an answer's blocks from the top down, and the finalization of the top one unless it is the asker's gap.
-func (r *Replica) gather(epoch uint64, f *simplexpb.Fetch) (_ *simplexpb.Certificate, blocks []*simplexpb.Block, bytes int) {
+func (r *Replica) gather(epoch uint64, f *simplexpb.Fetch) (_ *simplexpb.Certificate, blocks []*simplexpb.Block) {
 	top := r.answerTop(epoch, f)
-	for hash := top.Hash; bytes < answerBytes; {
+	for hash, bytes := top.Hash, 0; bytes < answerBytes && r.log.Height(hash) >= f.From; {
 		block := r.log.Block(hash)
-		if block == nil || block.Height < f.From {
+		if block == nil {
 			break
 		}
 		blocks, bytes = append(blocks, block), bytes+cost(block)
@@ -154,7 +154,7 @@ func (r *Replica) gather(epoch uint64, f *simplexpb.Fetch) (_ *simplexpb.Certifi
 		}
 		hash = blocklog.Hash(block.Parent)
 	}
-	return r.log.Finalization(top), blocks, bytes
+	return r.log.Finalization(top), blocks
 }
 
 // answerTop returns the highest block that the asker can check and from which one answer reaches down to what it has.
@@ -180,8 +180,4 @@ func (r *Replica) answerTop(epoch uint64, f *simplexpb.Fetch) (top blocklog.Fina
 
 func cost(block *simplexpb.Block) int {
 	return max(len(block.Payload), leastBlockBytes)
-}
-
-func (r *Replica) rest(seat, bytes int) {
-	r.peers[seat].restUntil = r.now + time.Duration(bytes)*time.Second/servedBytesPerSecond
 }

@@ -76,9 +76,8 @@ func (r *Replica) propose() {
 
 // repeatProposal sends the current slot's proposal again to a seat that may have missed it.
 func (r *Replica) repeatProposal(seat int) {
-	if block := r.proposal.GetProposal(); block.GetSlot() == r.slot() && r.peers[seat].restUntil <= r.now {
+	if block := r.proposal.GetProposal(); block.GetSlot() == r.slot() {
 		r.send(r.keys[seat], r.proposal)
-		r.rest(seat, cost(block))
 	}
 }
 

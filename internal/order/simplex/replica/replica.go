@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
@@ -32,11 +33,8 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-const (
-	// guest is the seat of a peer that has none.
-	guest   = limits.Seats
-	shunFor = time.Second
-)
+// guest is the seat of a peer that has none.
+const guest = limits.Seats
 
 // Host is everything outside a replica but its log. No method may call back into the replica.
 type Host interface {
@@ -64,8 +62,9 @@ type Config struct {
 	Nonce uint64
 	Log   *blocklog.Log
 	Host  Host
-	// Pace may be nil.
-	Pace order.Pace
+	// Pace and Budget may be nil.
+	Pace   order.Pace
+	Budget *budget.Accounts
 }
 
 // Replica is not safe for concurrent use. Its inputs only take note, and Advance acts on them.
@@ -83,6 +82,8 @@ type Replica struct {
 	election
 	preference preference
 	pace
+	// spent is the price of all that has been read and sent since the last message came.
+	spent budget.Cost
 	// announced is what everyone was last told of this replica.
 	announced standing
 	caughtUp  bool
@@ -99,12 +100,8 @@ type peer struct {
 	welcome uint64
 	// copyUntil is how long it is sent the votes that would otherwise go only to the leader.
 	copyUntil time.Duration
-	// restUntil is when it may next be sent blocks that it asks for.
-	restUntil time.Duration
 	// turnAt ranks it as a source of blocks: the earliest is asked first.
 	turnAt time.Duration
-	// shunUntil is when it will be listened to again, having sent something that no honest validator would.
-	shunUntil time.Duration
 }
 
 // epoch is the state that a handover ends.
@@ -132,6 +129,9 @@ type epoch struct {
 func New(config Config) (*Replica, error) {
 	if config.Pace == nil {
 		config.Pace = unmeasured{}
+	}
+	if config.Budget == nil {
+		config.Budget = budget.New(func() time.Time { return time.Time{}.Add(config.Host.Now()) })
 	}
 	r := &Replica{config: config, host: config.Host, log: config.Log, now: config.Host.Now(), delivered: config.Height}
 	r.enter(config.Validators)
@@ -165,13 +165,17 @@ func (r *Replica) enter(set *wire.ValidatorSet) {
 	r.greet = true
 }
 
-// Receive takes a message from an authenticated peer.
+// Receive takes a message from an authenticated peer, and charges that peer for whatever is read and sent in answer.
 func (r *Replica) Receive(from order.NodeKey, m *Message) {
-	r.now = r.host.Now()
-	seat := r.seatOf(from)
-	if from == r.config.Self || r.now < r.peers[seat].shunUntil {
+	if from == r.config.Self || r.config.Budget.Owes(from) {
 		return
 	}
+	r.now, r.spent = r.host.Now(), 0
+	r.receive(from, r.seatOf(from), m)
+	r.config.Budget.Charge(from, r.spent)
+}
+
+func (r *Replica) receive(from order.NodeKey, seat int, m *Message) {
 	if seat != guest {
 		r.hear(seat, m)
 		if !r.learn(m.Finalized) || !r.learn(m.Notarized) || !r.learn(m.Skipped) || !r.receiveProposal(seat, m) {
@@ -189,21 +193,22 @@ func (r *Replica) Receive(from order.NodeKey, m *Message) {
 		r.answerNudge(from, seat, m)
 	}
 	if m.Fetch != nil {
-		r.answerFetch(from, seat, m)
+		r.answerFetch(from, m)
 	}
 }
 
-// shun ignores a liar for a while, since checking its lies takes much longer than telling them.
+// shun fines a liar, so that it is not heard for a while, since checking its lies takes much longer than telling them.
 func (r *Replica) shun(seat int) {
-	r.peers[seat].shunUntil = r.now + shunFor
+	r.config.Budget.Charge(r.keys[seat], budget.Forgery)
 }
 
 // Connected makes up for whatever was lost on the way to or from a peer.
 func (r *Replica) Connected(key order.NodeKey) {
 	if seat := r.seatOf(key); seat != guest && seat != r.seat {
-		r.now = r.host.Now()
+		r.now, r.spent = r.host.Now(), 0
 		r.send(key, r.nudge())
 		r.repeatProposal(seat)
+		r.config.Budget.Charge(key, r.spent)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -75,7 +76,9 @@ func (r *Replica) unspread() *simplexpb.Message {
 }
 
 func (r *Replica) send(to order.NodeKey, m *simplexpb.Message) {
-	r.host.Send(to, r.encode(m))
+	encoded := r.encode(m)
+	r.spent += budget.Sent(len(encoded))
+	r.host.Send(to, encoded)
 }
 
 func (r *Replica) broadcast(m *simplexpb.Message) {

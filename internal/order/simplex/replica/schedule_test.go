@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 )
 
@@ -129,11 +130,11 @@ func skipOneSlot(w *world) *simplexpb.Certificate {
 	return w.seats[2].replica.skipped.proof
 }
 
-// forgive has every validator listen to a liar again at once.
+// forgive has every validator listen to liars again at once.
 func (n *node) forgive() {
 	for _, other := range n.nodes {
 		if other.running() {
-			other.replica.peers[other.replica.seatOf(n.key)].shunUntil = 0
+			other.replica.config.Budget = budget.New(func() time.Time { return time.Time{}.Add(other.Now()) })
 		}
 	}
 }
