@@ -63,7 +63,8 @@ type judge struct {
 	lag, lastLag time.Duration
 	complainedAt time.Time
 
-	doublings            int
+	// leader is that of the last block.
+	leader, doublings    int
 	calmSince, chargedAt time.Time
 	// A change of leader forgets these.
 	blocks int
@@ -136,6 +137,11 @@ func (m *Machine) review(b Block, in inputs) {
 	if j.lag += (min(lag, longestLull) - j.lag) / 8; in.fresh > 0 {
 		j.fedAt = m.now
 	}
+	if m.leader == 0 && 0 < j.leader && j.leader < limits.Seats-1 {
+		// The first seat has been given the lead back. A liar there would otherwise be allowed more waste each time.
+		j.doublings = 0
+	}
+	j.leader = m.leader
 	j.blocks++
 	var replayed time.Duration
 	if in.stale > in.fresh && j.blocks > resendBlocks {
@@ -148,6 +154,8 @@ func (m *Machine) review(b Block, in inputs) {
 	case b.Result.Header.GetNext() != nil && keyOf(m.view.Previous, m.leader) != keyOf(m.view.Validators, m.leader):
 		// Other ledgers link to a newcomer only once they have heard of it, so its streams would all take the slow path.
 		m.complain(replaced)
+	case m.leads() && j.blocks <= settledBlocks:
+		// Its predecessor may have kept these blocks from it.
 	case m.leads():
 		others := max(m.now.Sub(b.Seen)-lag, 0)
 		m.charge(lag-leastPatience/4-m.Stretch()-others, resigning)

@@ -13,8 +13,12 @@ import (
 // validator holds, and enters the fifth-highest, which three do. Those three bring everyone else along. This is the view
 // synchronizer of Bravo, Chockler and Gotsman (2020), except that a term also falls back when no three wishes hold it
 // up, as happens when most of a ledger restarts.
+//
+// Only a complaint stands for a whole term. Any other wish ends with its reason, or else two liars could join it at any
+// later time, and replace a leader that had done nothing wrong.
 type election struct {
 	term, wish uint64
+	complained bool
 }
 
 // Leader returns the seat that leads, as far as this replica knows.
@@ -26,7 +30,7 @@ func (r *Replica) Leader() int {
 // timer, which a stream of complaints would otherwise keep restarting.
 func (r *Replica) Complain() {
 	if r.backoff == 0 {
-		r.now = r.host.Now()
+		r.now, r.complained = r.host.Now(), true
 		r.wishForNextLeader()
 	}
 }
@@ -55,8 +59,7 @@ func (r *Replica) isSilent(seat int) bool {
 	return seat != r.seat && (r.peers[seat].heard == 0 || r.peers[seat].calledAt != 0)
 }
 
-// isAbsent reports whether a silent seat has had time to answer. A wish to pass over one that is alive would outlast the
-// election, and two liars could then join it whenever they liked, to replace that seat while it led.
+// isAbsent reports whether a silent seat has had time to answer. Two liars could join a wish to pass over a live one.
 func (r *Replica) isAbsent(seat int) bool {
 	calledAt := r.peers[seat].calledAt
 	return seat != r.seat && calledAt != 0 && r.now-calledAt >= r.usualTimeout()/3
@@ -67,6 +70,8 @@ func (r *Replica) hear(seat int, m *Message) {
 	p.epoch, p.wish, p.abstaining = m.Epoch, m.Wish, m.Abstaining
 	if !m.Abstaining {
 		p.heard, p.calledAt = r.now, 0
+	} else if !r.rejoin.proved {
+		r.rejoin.fellows |= 1 << seat
 	}
 	if seat == r.Leader() {
 		r.headStart = 0
@@ -74,18 +79,31 @@ func (r *Replica) hear(seat int, m *Message) {
 	r.elect()
 }
 
-// elect shares no wish while the replica is catching up. If the others need it to change the leader they need its votes
+// shareWish shares none while the replica is catching up. If the others need it to change the leader they need its votes
 // too, and each change meanwhile would only double the timeout.
-func (r *Replica) elect() {
+func (r *Replica) shareWish() {
 	if r.inStep() {
 		r.wish = max(r.wish, r.towardsPreferred(r.wishOf(limits.Faulty+1)))
 	}
+}
+
+// withdrawWish is called when there is a new leader, or when the present one has had a block finalized.
+func (r *Replica) withdrawWish() {
+	if !r.complained && r.wish > r.term && r.wish != r.peers[r.seat].welcome {
+		r.wish = r.term
+		r.shareWish()
+	}
+}
+
+func (r *Replica) elect() {
+	r.shareWish()
 	term := min(max(r.term, r.wishOf(limits.Quorum)), r.wishOf(limits.Faulty+1))
 	if term == r.term {
 		return
 	}
 	former := r.Leader()
-	r.term = term
+	r.term, r.complained = term, false
+	r.withdrawWish()
 	r.notePreferred(former)
 	r.mayHaveInput = true
 	r.demand(r.slot())

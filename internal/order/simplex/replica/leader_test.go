@@ -15,3 +15,16 @@ func TestASeatThatHasHadNoTimeToAnswerIsNotPassedOver(t *testing.T) {
 		}
 	})
 }
+
+func TestTwoLiarsCannotJoinAWishThatATimeoutLeftBehind(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		w.seats[4].take(func(r *Replica) { r.wishForNextLeader() })
+		w.order()
+		w.order()
+		w.seats[5].take((*Replica).Complain)
+		w.seats[6].take((*Replica).Complain)
+		if w.order(); w.seats[3].leader() != 0 {
+			t.Errorf("seat %d leads", w.seats[3].leader())
+		}
+	})
+}

@@ -20,6 +20,8 @@ type rejoin struct {
 	// answered has a bit for each seat that has echoed this start's nonce, and for the starter's own.
 	answered uint
 	proved   bool
+	// fellows has a bit for each seat that abstained before that. They started together, even if some have resumed since.
+	fellows uint
 	// height is the finalized height that they proved, and horizon the last slot to abstain in.
 	height, horizon uint64
 	// resumeAt is when to stop abstaining if the replica is still in the slot that it was stuckIn.
@@ -66,8 +68,8 @@ func (r *Replica) considerRejoining() {
 		return
 	}
 	abstaining := 1
-	for _, p := range r.peers {
-		if p.abstaining {
+	for seat, p := range r.peers {
+		if p.abstaining || j.fellows&(1<<seat) != 0 {
 			abstaining++
 		}
 	}

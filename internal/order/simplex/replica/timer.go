@@ -170,6 +170,7 @@ func (r *Replica) noteNotarization() {
 }
 
 func (r *Replica) noteFinalization() {
+	r.withdrawWish()
 	r.bid()
 	r.backoff = max(r.backoff-1, 0)
 	r.restartTimer()
