@@ -51,6 +51,7 @@ func (g *group) submit(e *errand) {
 		r.threads.start(func() {
 			if r.driver.Submit([]pool.Request{e.Request}, true)[0] {
 				e.holder = r
+				g.noteOffered(e.Raw)
 			}
 		})
 	}

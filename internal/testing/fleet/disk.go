@@ -2,9 +2,13 @@ package fleet
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// readBytesPerSecond is how fast a machine reads, checks and decodes its log.
+const readBytesPerSecond = 500 << 20
 
 // disk is what outlasts a process. The block log is really on it. The state and the archive are only heights in the
 // ledger's history.
@@ -33,23 +37,29 @@ func (d *disk) synced() *disk {
 	return &left
 }
 
-// watchedFS calls a function before each sync of a file.
-type watchedFS struct {
+// timedFS tells a replica of each sync and each read, which then take their time.
+type timedFS struct {
 	vfs.FS
-	beforeSync func()
+	replica *replica
 }
 
-type watchedFile struct {
+type timedFile struct {
 	vfs.File
-	beforeSync func()
+	replica *replica
 }
 
-func (w watchedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := w.FS.OpenReadWrite(name, category, options...)
-	return watchedFile{file, w.beforeSync}, err
+func (t timedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := t.FS.OpenReadWrite(name, category, options...)
+	return timedFile{file, t.replica}, err
 }
 
-func (w watchedFile) SyncData() error {
-	w.beforeSync()
-	return w.File.SyncData()
+func (t timedFile) SyncData() error {
+	t.replica.sync()
+	return t.File.SyncData()
+}
+
+func (t timedFile) ReadAt(into []byte, offset int64) (int, error) {
+	count, err := t.File.ReadAt(into, offset)
+	t.replica.threads.sleep(time.Duration(count) * time.Second / readBytesPerSecond)
+	return count, err
 }

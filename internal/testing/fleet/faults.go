@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -15,7 +16,7 @@ type Fault func(f *Fleet, name string, lasts time.Duration)
 var Faults = []Fault{
 	within((*group).crash), within((*group).cutPowerAtSync), within((*group).loseDisk), within((*group).restore),
 	within((*group).pause), within((*group).starve), within((*group).split), within((*group).resetLinks),
-	within((*group).cutLinks), within((*group).holdUpLinks),
+	within((*group).cutLinks), within((*group).holdUpLinks), within((*group).restart),
 }
 
 func within(fault func(*group, time.Duration)) Fault {
@@ -25,7 +26,10 @@ func within(fault func(*group, time.Duration)) Fault {
 	}
 }
 
-func (f *Fleet) disturb(lasts time.Duration) { f.calmAt = max(f.calmAt, f.Now()+lasts) }
+func (f *Fleet) disturb(lasts time.Duration) {
+	f.calmAt = max(f.calmAt, f.Now()+lasts)
+	f.upsets++
+}
 
 // some returns one, a few or all of the seated machines. The leader is often among them.
 func (g *group) some() []*machine {
@@ -52,8 +56,36 @@ func (m *machine) cutPower(lasts time.Duration) {
 }
 
 // crash kills processes, or cuts their machines' power.
-func (g *group) crash(lasts time.Duration) {
-	for _, m := range g.some() {
+func (g *group) crash(lasts time.Duration) { g.stop(g.some(), lasts) }
+
+// restart stops a whole ledger at once, with its newcomer and any leaver that is still there.
+func (g *group) restart(lasts time.Duration) {
+	g.Tally["restarts of a whole ledger"]++
+	g.stop(slices.DeleteFunc(slices.Clone(g.machines), func(m *machine) bool { return m.group != g || m.process == nil }), lasts)
+}
+
+// Ambush crashes some or all of a ledger's validators soon after a step of its next rotation.
+func (f *Fleet) Ambush(name string, lasts time.Duration) {
+	g := f.named(name)
+	g.ambushes = append(g.ambushes, lasts)
+}
+
+func (g *group) springAmbush(before, after *ledger.View) {
+	stepped := (before.Rotation == nil) != (after.Rotation == nil) || (before.Unsealed == nil) != (after.Unsealed == nil)
+	if len(g.ambushes) == 0 || !stepped || g.chance(50) {
+		return
+	}
+	delay, lasts := g.upTo(pick(g.Fleet, 20*g.unit, 10*g.near+200*g.unit, time.Second)), g.ambushes[0]
+	g.ambushes = g.ambushes[1:]
+	g.disturb(delay + lasts)
+	g.After(delay, func() {
+		g.Tally["crashes around a handover"]++
+		pick(g.Fleet, g.crash, g.restart)(lasts)
+	})
+}
+
+func (g *group) stop(machines []*machine, lasts time.Duration) {
+	for _, m := range machines {
 		if g.chance(70) {
 			m.cutPower(lasts)
 		} else {

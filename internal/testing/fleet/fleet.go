@@ -36,6 +36,9 @@ type Config struct {
 	Ledgers []ledger.Config
 	// Lies allows liars and twins. Trial instead makes everything quick, and has the first two leaders waste time in one way.
 	Lies, Trial bool
+	// Burst is how many bytes of large calls the clients will send at once. Siege has two liars flood each ledger.
+	Burst int
+	Siege bool
 	// Execute runs each block on the user's own copy of its ledger, just before the first validator does.
 	Execute func(name string, payload []byte, block *ledger.Block) *ledger.Result
 	// Violate reports a broken rule, and Tally counts the cases that were reached.
@@ -49,10 +52,13 @@ type Config struct {
 type Fleet struct {
 	Config
 	climate
+	traffic
 	groups   []*group
 	machines []*machine
 	// calmAt is when the faults that have begun so far will all have ended. It is zero if there has been none.
 	calmAt time.Duration
+	// misledAt is when an honest validator last followed a liar.
+	misledAt time.Duration
 	// trace is a checksum of every message and its time.
 	trace uint32
 	// coroutines are all that there are, and idle those that have no thread.
@@ -63,6 +69,8 @@ type Fleet struct {
 type climate struct {
 	// near is the delay of a message within a ledger, and across the delay between two.
 	near, across time.Duration
+	// uplink is how many bytes a second a machine can send, or 0 for any number.
+	uplink int
 	// unit is how long a machine takes to notice something. All its work takes a multiple of that.
 	unit time.Duration
 	// skew is the most by which an honest clock is wrong.
@@ -73,6 +81,9 @@ type climate struct {
 	// heavyBlocks counts all the time of executing a block as CPU time, and none as waiting for a core.
 	heavyBlocks bool
 }
+
+// megabit is a megabit a second, in bytes.
+const megabit = 125_000
 
 // leastUnit is the unit of a machine that never waits for a CPU.
 const leastUnit = 50 * time.Microsecond
@@ -104,6 +115,11 @@ type group struct {
 	// requests are those that are not in a block yet, and ordered has the rest.
 	requests []*errand
 	ordered  map[string]bool
+	// places says how often each request may still be ordered, and repeating counts the blocks in a row that went past that.
+	places    map[string]int
+	repeating int
+	// ambushes are the faults that wait for a step of a rotation. Each lasts for a time.
+	ambushes []time.Duration
 }
 
 type block struct {
@@ -121,7 +137,10 @@ func New(config Config) *Fleet {
 	f.across = max(f.near, pick(f, 0, 0, 10*ms, 60*ms))
 	f.unit = pick(f, 20*µs, 50*µs, 50*µs, 300*µs, ms, 3*ms)
 	f.skew, f.leastGap, f.keptCheckpoints = pick(f, 0, 5*ms, 100*ms), pick(f, 5*ms, 25*ms, 50*ms), pick(f, 1, 2, 1000)
-	f.heavyBlocks = f.chance(50)
+	f.heavyBlocks, f.uplink = f.chance(50), pick(f, 0, 1000*megabit, 100*megabit)
+	if f.Burst > 0 && !f.Siege {
+		f.uplink = 100 * megabit
+	}
 	if f.Trial {
 		f.near, f.unit, f.leastGap = 50*µs, leastUnit, 5*ms
 	}
@@ -129,7 +148,7 @@ func New(config Config) *Fleet {
 		g := &group{
 			Fleet: f, name: config.Ledger.Validators.Ledger, config: config, sets: []*wire.ValidatorSet{config.Ledger.Validators},
 			checkpoints: map[uint64]testbed.Checkpoint{0: {Store: maps.Clone(config.Store.(testbed.Store))}},
-			honest:      map[[sha256.Size]byte]bool{}, ordered: map[string]bool{},
+			honest:      map[[sha256.Size]byte]bool{}, ordered: map[string]bool{}, places: map[string]int{},
 		}
 		first, _ := g.open(0)
 		g.chain = []*block{{Result: &ledger.Result{View: first.View()}}}
@@ -169,7 +188,9 @@ func (g *group) record(height uint64, payload []byte, decoded *ledger.Block) {
 	g.tell("%s orders block %d: %d readings, %d calls, %d deliveries, skipped %t",
 		g.name, height, len(decoded.Readings), len(decoded.Calls), len(decoded.Deliveries), result.Skipped)
 	g.checkBlock(decoded, result)
+	g.checkRepeats(payload, decoded, result)
 	g.noteOrdered(decoded, result)
+	g.springAmbush(g.chain[height-1].View, result.View)
 	if next := result.Header.Next; next != nil {
 		g.sets = append(g.sets, next)
 	}
@@ -201,6 +222,10 @@ func (f *Fleet) named(name string) *group {
 
 func (f *Fleet) watch() {
 	f.dial()
+	f.checkTraffic()
+	for _, m := range f.machines {
+		m.noteLeader()
+	}
 	for _, g := range f.groups {
 		g.resubmit()
 		g.checkProgress()
@@ -223,8 +248,8 @@ func (f *Fleet) tell(format string, args ...any) {
 
 // String describes the machines, for the report of a broken rule.
 func (f *Fleet) String() string {
-	lines := []string{fmt.Sprintf("near %v, across %v, unit %v, skew %v, gap %v, calm at %v",
-		f.near, f.across, f.unit, f.skew, f.leastGap, f.calmAt)}
+	lines := []string{fmt.Sprintf("near %v, across %v, unit %v, skew %v, gap %v, uplink %d, burst %d, calm at %v, misled at %v",
+		f.near, f.across, f.unit, f.skew, f.leastGap, f.uplink/megabit, f.Burst, f.calmAt, f.misledAt)}
 	for _, m := range f.machines {
 		lines = append(lines, m.String())
 	}

@@ -6,10 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -62,7 +60,10 @@ var lies = []lie{
 // liar runs the honest code, and changes what that sends and proposes. Lies made from nothing would mostly fail the first check.
 type liar struct {
 	*machine
+	*forger
 	lies []lie
+	// It behaves until it has turned, which it may do only once it leads.
+	turned, waitsToLead bool
 	// victims has a bit for each machine to which it lies, and audience for each that hears this twin and not the other.
 	victims, audience uint64
 	// hoard is an old payload.
@@ -76,46 +77,84 @@ func (g *group) corrupt() {
 	var chosen []lie
 	if g.Trial {
 		seats, chosen = []int{0, 1}, []lie{pick(g.Fleet, hidesCertificates, dawdles, crawls)}
+	} else if g.Siege {
+		seats, chosen = g.Perm(limits.Seats)[:limits.Faulty], []lie{floods}
 	}
 	for _, seat := range seats {
-		if chosen == nil || !g.Trial && g.chance(30) {
-			chosen = nil
-			for _, i := range g.Perm(len(lies))[:pick(g.Fleet, 1, 1, 2, 4)] {
-				chosen = append(chosen, lies[i])
-			}
-			if g.chance(30) { // The other lies may help it to get away with these.
-				chosen = append(chosen, pick(g.Fleet, censorsRequests, censorsRotations, deniesHistory))
-			}
+		if chosen == nil || !g.Trial && !g.Siege && g.chance(30) {
+			chosen = g.drawLies()
 		}
 		m := g.seated()[seat]
 		g.lied = g.mayFail(m.member)
-		m.liar = &liar{machine: m, lies: chosen, victims: pick(g.Fleet, all, all, g.Uint64()), audience: all}
+		m.becomeLiar(chosen, pick(g.Fleet, all, all, g.Uint64()), all)
 		for _, told := range chosen {
 			g.Tally["a liar "+string(told)]++
 		}
-		if m.liar.does(misreadsClock) {
-			m.offset = pick(g.Fleet, time.Second, -time.Second, 5*time.Second, -5*time.Second, 24*time.Hour, -24*time.Hour)
-		}
-		if m.liar.does(hasTwin) {
-			twin := g.add(m.member)
+		if slices.Contains(chosen, hasTwin) {
 			m.liar.audience = g.Uint64()
-			twin.liar = &liar{machine: twin, lies: chosen, victims: m.liar.victims, audience: ^m.liar.audience}
+			g.add(m.member).becomeLiar(chosen, m.liar.victims, ^m.liar.audience)
 		}
+	}
+}
+
+func (g *group) drawLies() (chosen []lie) {
+	blind := pick(g.Fleet, 0, 0, 1, 1, 2)
+	for range blind {
+		chosen = append(chosen, pick(g.Fleet, blindLies...))
+	}
+	for _, i := range g.Perm(len(lies))[:max(pick(g.Fleet, 1, 1, 2, 4)-blind, 0)] {
+		chosen = append(chosen, lies[i])
+	}
+	if g.chance(30) { // The other lies may help it to get away with these.
+		chosen = append(chosen, pick(g.Fleet, censorsRequests, censorsRotations, deniesHistory))
+	}
+	return chosen
+}
+
+// becomeLiar has a machine lie from the start, from some later time, or once it leads.
+func (m *machine) becomeLiar(chosen []lie, victims, audience uint64) {
+	l := &liar{machine: m, lies: chosen, victims: victims, audience: audience}
+	if m.liar = l; slices.ContainsFunc(chosen, func(told lie) bool { return slices.Contains(blindLies, told) }) {
+		l.forger = l.newForger()
+	}
+	switch {
+	case m.Trial || !m.Siege && m.chance(50):
+		l.turn()
+	case m.Siege || m.chance(60):
+		m.After(m.upTo(2*time.Second), l.turn)
+	default:
+		m.Tally["a liar behaves until it leads"]++
+		l.waitsToLead = true
+	}
+}
+
+func (l *liar) turn() {
+	l.tell("%s begins to lie", l.member.Name)
+	if l.turned, l.waitsToLead = true, false; l.does(misreadsClock) {
+		const ms = time.Millisecond
+		l.offset = pick(l.Fleet, 150*ms, time.Second, -time.Second, 5*time.Second, -5*time.Second, 24*time.Hour, -24*time.Hour)
+	}
+	if l.does(floods) {
+		l.After(0, l.flood)
 	}
 }
 
 const all = ^uint64(0)
 
-func (l *liar) does(told lie) bool { return l != nil && slices.Contains(l.lies, told) }
+func (l *liar) does(told lie) bool { return l != nil && l.turned && slices.Contains(l.lies, told) }
 
 func (l *liar) speaksTo(peer *machine) bool { return l == nil || l.audience>>(peer.index%64)&1 == 1 }
 
 // rewrite returns what is sent in place of a message, or nil.
-func (l *liar) rewrite(message mesh.Message) []byte {
+func (l *liar) rewrite(to *link, message mesh.Message) []byte {
 	encoded := message.Bytes
-	if l.victims>>(l.linkTo(message.To).to.index%64)&1 == 0 {
+	if l.overhear(message); l.forger != nil {
+		l.latest[message.Channel] = encoded
+	}
+	if !l.turned || l.victims>>(to.to.index%64)&1 == 0 {
 		return encoded
 	}
+	l.replay(to)
 	switch message.Channel {
 	case mesh.Order:
 		if l.does(withholdsVotes) {
@@ -131,6 +170,11 @@ func (l *liar) rewrite(message mesh.Message) []byte {
 		}
 		encoded = edit(encoded, l.rewriteRelayed)
 	default:
+	}
+	if l.forges() {
+		forged := decode(message.Channel, encoded)
+		l.forge(forged)
+		encoded = testbed.Encode(forged)
 	}
 	if l.does(garbles) && l.chance(30) {
 		return l.flip(encoded)
@@ -175,8 +219,7 @@ func (l *liar) forgeReading(reading *wire.Reading) {
 		reading.TimeMs += time.Hour.Milliseconds()
 	case l.does(misdatesReadings): // The time is high, so that the leader chooses it.
 		reading.Height, reading.TimeMs = pick(l.Fleet, reading.Height+1000, reading.Height, reading.Height/2), reading.TimeMs+200
-		digest := request.ReadingDigest(testbed.Consortium, l.name, reading.Height, reading.TimeMs)
-		reading.Signature = must(identity.Sign(l.keys.Node, digest))
+		l.signReading(reading)
 	}
 }
 
@@ -294,12 +337,16 @@ func (l *liar) tamper(encoded []byte, view *ledger.View) []byte {
 				return view.Validators.Seat(r.GetSignature().GetPublicKey()) < 0
 			})
 		}
+		if l.forger != nil {
+			l.mutator.Remember(payload)
+			l.forge(payload)
+		}
 	})
 }
 
 // offends reports whether a block shows beyond doubt that its leader should go. Waste is certain only in a trial.
 func (l *liar) offends(block *ledger.Block) bool {
-	return l != nil && !l.does(hasTwin) && (block.Forged || l.Trial && l.victims == all && len(block.Calls) > 0)
+	return l != nil && !slices.Contains(l.lies, hasTwin) && (block.Forged || l.Trial && l.victims == all && len(block.Calls) > 0)
 }
 
 // mayPropose lets a dawdler make a block only now and then.

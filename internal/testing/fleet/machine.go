@@ -29,6 +29,8 @@ type machine struct {
 	stalled []func()
 	// links has an entry for each machine, which is nil while the two are not connected.
 	links []*link
+	// sending are the links that have something for its uplink, in the order of their turns.
+	sending []*link
 	// cuts counts the faults that stop its messages to each machine.
 	cuts map[*machine]int
 

@@ -14,6 +14,10 @@ type link struct {
 	lastAt time.Duration
 	// waiting are the messages that may share a write with a later one.
 	waiting []mesh.Message
+	// queue waits for the uplink, and sending is set while the link has a turn coming.
+	queue       []write
+	queuedBytes int
+	sending     bool
 	// broken is set once a message has been lost, after which no other arrives.
 	broken bool
 	// unread have arrived. They are handled one at a time, by a thread that runs while there are any.
@@ -127,9 +131,10 @@ func (m *machine) send(message mesh.Message) {
 	}
 	if m.honest() {
 		m.checkForm(message)
-	} else if message.Bytes = m.liar.rewrite(message); message.Bytes == nil {
+	} else if message.Bytes = m.liar.rewrite(l, message); message.Bytes == nil {
 		return
 	}
+	l.noteSent(message)
 	if l.waiting = append(l.waiting, message); message.Within == 0 {
 		l.flush()
 	} else {
@@ -137,11 +142,21 @@ func (m *machine) send(message mesh.Message) {
 	}
 }
 
-func (l *link) flush() {
-	from, to, messages := l.from, l.to, l.waiting
-	if l.waiting = nil; len(messages) == 0 {
+// push sends a liar's messages as they are.
+func (l *link) push(messages ...mesh.Message) {
+	for _, message := range messages {
+		l.noteSent(message)
+	}
+	l.waiting = append(l.waiting, messages...)
+	l.flush()
+}
+
+// propagate takes messages that have left the uplink to the other end.
+func (l *link) propagate(messages []mesh.Message) {
+	if len(messages) == 0 {
 		return
 	}
+	from, to := l.from, l.to
 	delay := from.delayTo(to)
 	l.lastAt = max(l.lastAt, from.Now()+delay+from.upTo(delay/8)+to.takes(1))
 	from.After(l.lastAt-from.Now(), func() {
@@ -160,9 +175,12 @@ func (l *link) open() bool { return l.from.links[l.to.index] == l }
 func (l *link) read() {
 	from, to := l.from, l.to
 	for ; len(l.unread) > 0 && l.open(); l.unread = l.unread[1:] {
-		if message := l.unread[0]; to.replica != nil {
+		if message := l.unread[0]; len(message.Bytes) > message.Channel.Limit() {
+			to.disconnect(from, true)
+		} else if to.replica != nil {
 			from.Tally["messages"]++
 			from.note(message.Bytes)
+			to.liar.overhear(message)
 			to.replica.driver.Receive(from.peer(), message.Channel, message.Bytes)
 		}
 	}

@@ -73,7 +73,7 @@ func (m *machine) newReplica(ctx context.Context, stop context.CancelCauseFunc) 
 
 func (r *replica) newEngine(config order.Config) (engine order.Engine, err error) {
 	config.Application = proposer{config.Application, r}
-	on := simplex.Machine{Files: watchedFS{r.disk.files, r.sync}, FileBytes: logFileBytes, Verify: r.Keys.Signatures}
+	on := simplex.Machine{Files: timedFS{r.disk.files, r}, FileBytes: logFileBytes, Verify: r.Keys.Signatures}
 	r.engine, err = on.New(config)
 	return r.engine, err
 }
@@ -101,7 +101,22 @@ func (m *machine) observe() {
 		r.tell("%s follows seat %d", r.member.Name, leader)
 		r.checkDeposed(r.leader)
 		r.followFirstSeat(r.leader, leader)
+		r.noteLeader()
 		r.term = term{leader: leader, ledFrom: r.driver.View().Height}
+	}
+}
+
+// noteLeader is called now and then, and at the end of each term.
+func (m *machine) noteLeader() {
+	r := m.replica
+	if r == nil || r.driver.Seat() < 0 {
+		return
+	}
+	leader := m.find(r.driver.View().Validators.Validators[r.leader])
+	if m.honest() && !leader.honest() {
+		m.misledAt = m.Now()
+	} else if m.liar != nil && m.liar.waitsToLead && leader.key == m.key && m.chance(30) {
+		m.liar.turn()
 	}
 }
 

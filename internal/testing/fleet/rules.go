@@ -34,37 +34,55 @@ const (
 	Ordered   Rule = "a request is in a block in time"
 	Carried   Rule = "a batch or a handover reaches its destination in time"
 	InStep    Rule = "every honest validator has each block's certificate in time"
+	Once      Rule = "a lost proposal does not make calls be ordered again and again"
+	Frugal    Rule = "the bytes that are sent stay in proportion to those that are offered"
+	Prompt    Rule = "an honest member's call commits in time"
 	Seated    Rule = "a newcomer has its seat in time"
 )
 
 // Usual bounds each step of a healthy ledger: a request into a block, a block to its certificate, or a batch into its
-// destination's block.
+// destination's block. A burst must pass through the leader's uplink six times, and may take three and a half times as long.
 func (f *Fleet) Usual() time.Duration {
 	gap := max(f.leastGap, min(100*f.unit, 100*time.Millisecond))
-	return 200*time.Millisecond + 3*gap + 20*f.near + 2*f.across + 300*f.unit
+	return 200*time.Millisecond + 3*gap + 20*f.near + 2*f.across + 300*f.unit + f.carrying(21*f.Burst)
 }
 
 // Calm reports whether nothing has gone wrong so far, and nobody lies.
 func (f *Fleet) Calm() bool {
-	return f.calmAt == 0 && !slices.ContainsFunc(f.groups, func(g *group) bool { return g.lied })
+	return f.calmAt == 0 && !f.lies()
 }
 
-// overdue reports whether something that has been owed since a time should be done by now.
-func (f *Fleet) overdue(since time.Duration) bool {
+func (f *Fleet) lies() bool {
+	return slices.ContainsFunc(f.groups, func(g *group) bool { return g.lied })
+}
+
+// overdue reports whether one step that has been owed since a time should be done by now.
+func (f *Fleet) overdue(since time.Duration) bool { return f.Overdue(since, 1) }
+
+// Overdue reports whether some steps that have been owed since a time should all be done by now.
+func (f *Fleet) Overdue(since time.Duration, steps int) bool {
 	const (
 		// Two leaders in a row may each censor for as long as they can, and so may the two of another ledger.
 		lyingSteps = 30
+		// Liars that do not lead may cost next to nothing.
+		followingSteps = 2
 		// A validator may wait out the longest timeout twice, and give up on an epoch and then on a snapshot.
 		recovery = 20 * time.Second
 	)
-	allowed := f.Usual()
-	if !f.Calm() {
-		allowed *= lyingSteps
+	since = max(since, f.Usual())
+	allowed := time.Duration(steps) * f.Usual()
+	switch {
+	case f.calmAt != 0:
+		return f.Now() > max(since, f.calmAt)+max(lyingSteps*allowed, recovery)
+	case !f.lies():
+		return f.Now() > since+allowed
+	case f.misledAt != 0:
+		// What a liar has left behind takes the slow path, under a timeout that two changes of leader have doubled twice.
+		slowPath := time.Second + 4*f.Usual()
+		return f.Now() > min(since+lyingSteps*allowed, max(since, f.misledAt+slowPath)+followingSteps*allowed)
+	default:
+		return f.Now() > since+followingSteps*allowed
 	}
-	if f.calmAt != 0 {
-		since, allowed = max(since, f.calmAt), max(allowed, recovery)
-	}
-	return f.Now() > max(since, f.Usual())+allowed
 }
 
 func (r *replica) checkHeader(result *ledger.Result) {
@@ -85,8 +103,10 @@ func (r *replica) checkCertificate(height uint64, certificate *wire.Certificate)
 	b.certificate = certificate
 	for _, seat := range certify.Seats(certificate.Signers) {
 		signer := r.find(claim.Set.Validators[seat])
-		d := signer.disk
-		if signer.honest() && d.restoredMs != 0 && (b.View.TimeMs >= d.restoredMs || d.firstNew != 0 && height >= d.firstNew) {
+		// A twin that was not restored may have kept shares from before.
+		d, executedMs := signer.disk, testbed.StartMs+(b.at+signer.offset).Milliseconds()
+		isNew := b.View.TimeMs >= d.restoredMs || d.firstNew != 0 && height >= d.firstNew && executedMs > d.restoredMs
+		if signer.honest() && d.restoredMs != 0 && isNew {
 			r.Violate(Restored, "%s has signed block %d", signer.member.Name, height)
 		}
 	}
@@ -103,7 +123,7 @@ func (m *machine) checkForm(message mesh.Message) {
 	} else {
 		wellFormed = blockpath.Decode(message.Channel, message.Bytes) != nil
 	}
-	if !wellFormed {
+	if !wellFormed || len(message.Bytes) > message.Channel.Limit() || Messages[message.Channel] == nil {
 		m.Violate(Genuine, "%s sent a message on channel %d that cannot be decoded", m.member.Name, message.Channel)
 	}
 }
@@ -149,6 +169,9 @@ func (r *replica) checkDeposed(seat int) {
 		return
 	}
 	r.Tally["changes of leader"]++
+	if r.driver.Seat() == r.driver.Leader() {
+		r.upsets++
+	}
 	leader := r.find(view.Validators.Validators[seat])
 	if r.calmAt == 0 && leader.honest() && (view.Height > r.ledFrom || r.Calm()) && !r.endsWithEpoch(seat) {
 		r.unlessWelcomingBack(seat, func() { r.Violate(Tenure, "%s no longer follows %s", r.member.Name, leader.member.Name) })
@@ -174,7 +197,7 @@ func (r *replica) unlessWelcomingBack(seat int, violate func()) {
 func (r *replica) followFirstSeat(former, leader int) {
 	if leader == 0 {
 		r.returns++
-	} else if former == 0 && r.driver.CaughtUp() {
+	} else if former == 0 && r.driver.CaughtUp() && r.driver.Seat() >= 0 {
 		r.exiledAt = r.Now()
 	}
 }
@@ -182,8 +205,9 @@ func (r *replica) followFirstSeat(former, leader int) {
 // endsWithEpoch reports whether a handover explains the end of a term. Either the leader's own seat has changed hands, or
 // two liars have left the ledger without a quorum while its newcomer abstained, as every validator does after it starts.
 func (r *replica) endsWithEpoch(seat int) bool {
-	then, now := r.chain[r.ledFrom].View.Validators, r.tip().View.Validators
-	return then.Validators[seat].Name != now.Validators[seat].Name || then.Epoch != now.Epoch && len(r.faulty) == limits.Faulty
+	then, now := r.chain[r.ledFrom].View, r.tip().View.Validators
+	return then.Validators.Validators[seat].Name != now.Validators[seat].Name ||
+		(then.Unsealed != nil || then.Validators.Epoch != now.Epoch) && len(r.faulty) == limits.Faulty
 }
 
 // checkOffence allows a new leader the blocks that may be its predecessor's, and then the second liar's doubled debt.

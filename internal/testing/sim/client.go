@@ -58,7 +58,7 @@ func (w *world) scheduleCalls() {
 		w.calls, w.byID[c.id] = append(w.calls, c), c
 		w.after(w.Int64N(w.loadMs), func() {
 			c.signed = &wire.Call{
-				Method: c.top.method(), Args: c.top.args(), Signers: []string{pick(w, members...)}, Id: c.id,
+				Method: c.top.method(), Args: w.pad(c.top.args()), Signers: []string{pick(w, members...)}, Id: c.id,
 				ExpiresMs:  pick(w, c.root.clockMs(), c.root.clockMs(), w.nowMs) + pick[int64](w, 3000, dayMs, dayMs, dayMs, dayMs),
 				DeadlineMs: pick[uint32](w, 200, 1500, 4000, limits.DefaultDeadlineMs),
 				DryRun:     w.chance(4) && w.fleet == nil, // An engine may order it twice.
@@ -112,21 +112,37 @@ func (w *world) probe() {
 	}
 	var probes []*call
 	for i, n := range w.nodes {
-		c := &call{id: "probe-" + n.Name, root: n}
-		c.top = &script{node: n, path: c.id + "/", call: c, steps: []step{{operation: emit}, {operation: start}}}
-		c.top.adopt(&script{node: w.nodes[(i+1)%len(w.nodes)], path: c.id + "/0", call: c, steps: []step{{operation: emit}}})
-		c.signed = &wire.Call{Method: c.top.method(), Args: c.top.args(), Signers: members[:1], Id: c.id, ExpiresMs: w.nowMs + dayMs}
-		w.scripts[c.top.path], w.scripts[c.top.children[0].path], w.byID[c.id] = c.top, c.top.children[0], c
+		c := w.newProbe("probe-"+n.Name, i)
 		probes = append(probes, c)
-		w.after(max(w.calmMs-w.nowMs, 0)+1, func() { w.submit(c) })
+		w.after(max(w.calmMs-w.nowMs, 0)+1, func() { w.submitProbe(c) })
 	}
-	w.calls = append(w.calls, probes...)
 	w.scheduleAudit()
 	w.runUntilIdle()
 	for _, c := range probes {
 		if !c.applied {
 			w.violate(Liveness, "%s does not serve again: %v", c.root.Name, c.outcomes)
 		}
+	}
+}
+
+// newProbe makes a call that runs on one ledger and the next, and touches no key.
+func (w *world) newProbe(id string, root int) *call {
+	n := w.nodes[root]
+	c := &call{id: id, root: n}
+	c.top = &script{node: n, path: c.id + "/", call: c, steps: []step{{operation: emit}, {operation: start}}}
+	c.top.adopt(&script{node: w.nodes[(root+1)%len(w.nodes)], path: c.id + "/0", call: c, steps: []step{{operation: emit}}})
+	c.signed = &wire.Call{
+		Method: c.top.method(), Args: c.top.args(), Signers: members[:1], Id: c.id, ExpiresMs: w.nowMs + dayMs,
+		DeadlineMs: patientDeadlineMs,
+	}
+	w.scripts[c.top.path], w.scripts[c.top.children[0].path], w.byID[c.id] = c.top, c.top.children[0], c
+	w.calls = append(w.calls, c)
+	return c
+}
+
+func (w *world) submitProbe(c *call) {
+	if w.submit(c); w.fleet != nil {
+		w.checkPrompt(c, w.agenda.Now())
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 
@@ -70,7 +71,10 @@ func (w *world) copyScript(s *script, path string, g *graft) *script {
 	return copied
 }
 
-func (w *world) scriptOf(args []byte) *script { return w.scripts[strings.Trim(string(args), `"`)] }
+func (w *world) scriptOf(args []byte) *script {
+	path, _, _ := bytes.Cut(args, []byte(paddingMark))
+	return w.scripts[strings.Trim(string(path), `"`)]
+}
 
 // show notes that a ledger has been told how a tree of the rogue's ends. It may be told both ways.
 func (a *attempt) show(n *node, commit bool) {

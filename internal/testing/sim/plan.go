@@ -31,6 +31,9 @@ type plan struct {
 	jumps bool
 	// lies lets whole validators lie, and trial gives them wasteful leaders.
 	lies, trial bool
+	// Each call has padding bytes more of arguments. In a siege, liars then flood.
+	padding int
+	siege   bool
 	// faulty adds a wholly faulty ledger.
 	faulty     bool
 	faults     []func()

@@ -1,13 +1,17 @@
 package sim
 
 import (
+	"encoding/base64"
+	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/fleet"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
@@ -37,18 +41,18 @@ func (w *world) drawWholePlan() plan {
 		p.healthyCount, p.callCount, p.loadMs, p.depth, p.transfers = 2, 1000, 5000, 0, 0
 	}
 	p.longestMs = pick[int64](w, 500, 3000, 3000, 3000, 8000)
-	if !p.trial && w.chance(5) { // Idle ledgers too must keep time, and hear of rotations.
+	if !p.trial && p.padding == 0 && w.chance(5) { // Idle ledgers too must keep time, and hear of rotations.
 		p.callCount, p.longestMs = 0, 12_000
 	}
 	p.calmMs = testbed.StartMs + p.loadMs + p.longestMs
-	p.lies, p.recoveryMs = p.trial || w.chance(55), 3*60_000
-	if p.trial || w.chance(45) {
-		if !p.trial && w.chance(30) {
+	p.lies, p.recoveryMs = p.trial || p.siege || w.chance(55), 3*60_000
+	if p.trial || p.siege || w.chance(45) {
+		if !p.trial && !p.siege && w.chance(30) {
 			p.faults = []func(){w.rotate}
 		}
 		return p
 	}
-	faults := []func(){w.cut, w.isolate, w.rotate, w.rotate, w.upgrade, w.dismiss}
+	faults := []func(){w.cut, w.isolate, w.rotate, w.rotateUnderFire, w.rotateUnderFire, w.upgrade, w.dismiss}
 	for _, fault := range fleet.Faults {
 		faults = append(faults, func() { fault(w.fleet, pick(w, w.nodes...).Name, milliseconds(w.faultMs())) })
 	}
@@ -56,6 +60,54 @@ func (w *world) drawWholePlan() plan {
 		p.faults = append(p.faults, faults[i])
 	}
 	return p
+}
+
+// rotateUnderFire has validators crash around a handover.
+func (w *world) rotateUnderFire() {
+	for _, n := range w.nodes {
+		w.fleet.Ambush(n.Name, milliseconds(w.faultMs()))
+	}
+	w.rotate()
+}
+
+// paddingMark parts the path in a call's arguments from their padding.
+const paddingMark = "#"
+
+// pad lengthens a call's arguments, with text that cannot be compressed much.
+func (w *world) pad(args []byte) []byte {
+	if w.padding == 0 {
+		return args
+	}
+	noise := make([]byte, base64.StdEncoding.DecodedLen(w.padding))
+	for i := range noise {
+		noise[i] = byte(w.Uint32())
+	}
+	return append(base64.StdEncoding.AppendEncode(append(args[:len(args)-1], paddingMark...), noise), '"')
+}
+
+// scheduleBystanders sends calls that conflict with none, and so wait only for the validators. With few steps in a block
+// they would also wait for the other calls, so those worlds have just the probes at their end.
+func (w *world) scheduleBystanders() {
+	count := pick(w, 0, 1, 3)
+	if w.siege {
+		count = 12
+	}
+	for i := 0; i < count && w.blockSteps == 0; i++ {
+		c := w.newProbe(fmt.Sprint("bystander-", i), w.IntN(len(w.nodes)))
+		w.after(w.Int64N(w.calmMs-w.nowMs), func() { w.submitProbe(c) })
+	}
+}
+
+// checkPrompt demands that a probe commits in the time of its steps: it is ordered, goes to another ledger and comes back.
+func (w *world) checkPrompt(c *call, since time.Duration) {
+	const steps = 3
+	if slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.committed }) {
+		return
+	}
+	if w.fleet.Overdue(since, steps) {
+		w.violate(Promise(fleet.Prompt), "%s has not committed since %v: %v", c.id, since, c.outcomes)
+	}
+	w.after(limits.TickMs, func() { w.checkPrompt(c, since) })
 }
 
 func (w *world) startFleet() {
@@ -78,12 +130,14 @@ func (w *world) startFleet() {
 	w.aheadMs = honestSkewMs
 	w.fleet = fleet.New(fleet.Config{
 		Rand: w.Rand, Agenda: &w.agenda, Keys: w.keys, Ledgers: configs, Lies: w.lies, Trial: w.trial,
+		Burst: w.callCount * w.padding, Siege: w.siege,
 		Tally: w.tally, Story: w.story,
 		Execute: func(name string, payload []byte, block *ledger.Block) *ledger.Result {
 			return w.nodeNamed(name).follow(payload, block)
 		},
 		Violate: func(rule fleet.Rule, format string, args ...any) { w.violate(Promise(rule), format, args...) },
 	})
+	w.scheduleBystanders()
 }
 
 // follow executes a block that the validators have ordered.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"slices"
 	"testing"
 
 	"harbourline.example/calltree/internal/testing/fleet"
@@ -22,7 +23,8 @@ var wholeCases = []string{
 	"STATUS_COMMITTED ", "STATUS_REFUSED conflict", "STATUS_REFUSED deadline", "STATUS_REFUSED unavailable", "handovers",
 	"power cuts", "power cuts at a sync", "wiped disks", "rewound disks", "snapshots", "confirmed restores", "pauses",
 	"partitions", "changes of leader", "shunnings", "forged blocks", "skipped blocks", "a liar has a twin",
-	"blocks run while the last was being sealed",
+	"blocks run while the last was being sealed", "restarts of a whole ledger", "crashes around a handover",
+	"a liar behaves until it leads", "a liar floods", "a liar pads messages", "a liar replays messages",
 }
 
 func runCheap(seed uint64) (Tally, error) { return RunWhole(seed, fleet.Cheap(), story()) }
@@ -35,7 +37,13 @@ func story() io.Writer {
 	return nil
 }
 
-func TestWholeValidators(t *testing.T) { runSeeds(t, *wholeCount, 1000, runCheap, wholeCases) }
+func TestWholeValidators(t *testing.T) {
+	cases := slices.Clone(wholeCases)
+	for _, message := range fleet.Messages {
+		cases = append(cases, mutations(message.ProtoReflect().Descriptor())...)
+	}
+	runSeeds(t, *wholeCount, 1000, runCheap, cases)
+}
 
 func TestWholeValidatorsWithBLS(t *testing.T) { runSeeds(t, *blsCount, 1000, runBLS, wholeCases) }
 

@@ -1,0 +1,73 @@
+package fleet
+
+import (
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+)
+
+// smallBytes covers any message that has no requests or batches in it, but for long runs of certificates.
+const smallBytes = 4 << 10
+
+// traffic compares what validators were given to carry with what they sent.
+type traffic struct {
+	// offeredBytes are those of clients' requests, of batches, and of what liars have proposed and forwarded.
+	offeredBytes int
+	// sentBytes are those that honest validators sent to each other, beyond smallBytes in each message.
+	sentBytes int
+	// upsets counts the faults and the changes of leader, after each of which all that is under way may be sent again.
+	upsets int
+}
+
+// noteOffered allows a request one more place in a block.
+func (g *group) noteOffered(raw []byte) {
+	g.offeredBytes += len(raw)
+	g.places[string(raw)]++
+}
+
+func (l *link) noteSent(message mesh.Message) {
+	if l.from.honest() && l.to.honest() {
+		l.from.sentBytes += max(len(message.Bytes)-smallBytes, 0)
+	} else if !l.from.honest() && message.Channel == mesh.Pool {
+		offer, _ := decode(message.Channel, message.Bytes).(*nodepb.Offer)
+		for _, raw := range offer.GetCalls() {
+			l.to.noteOffered(raw)
+		}
+	}
+}
+
+// checkRepeats allows a leader to order again what was under way when a proposal was lost, but not to go on doing so.
+func (g *group) checkRepeats(payload []byte, block *ledger.Block, result *ledger.Result) {
+	const mostInARow = 12
+	for _, batch := range result.Batches {
+		g.offeredBytes += len(batch.Bytes)
+	}
+	if !g.honest[block.Hash] {
+		g.offeredBytes += len(payload)
+		return
+	}
+	if result.Skipped || len(block.Calls) == 0 {
+		return
+	}
+	repeats := false
+	for _, call := range block.Calls {
+		if g.places[string(call.Raw)] == 0 {
+			repeats = true
+		} else {
+			g.places[string(call.Raw)]--
+		}
+	}
+	if g.repeating++; !repeats {
+		g.repeating = 0
+	} else if g.Tally["blocks that repeat a call"]++; g.repeating > mostInARow {
+		g.Violate(Once, "the last %d blocks of %s with calls in them each repeat one", g.repeating, g.name)
+	}
+}
+
+// checkTraffic allows each byte one trip to the leader and six from it, and as many again.
+func (f *Fleet) checkTraffic() {
+	const trips, slack = 14, 256 << 10
+	if f.sentBytes > (trips*f.offeredBytes+slack)*(1+f.upsets) {
+		f.Violate(Frugal, "%d bytes were offered, and %d sent, through %d upsets", f.offeredBytes, f.sentBytes, f.upsets)
+	}
+}
