@@ -44,7 +44,7 @@ describe("books, while two validators leave entries out", () => {
   after(() => devnet.stop());
 
   test("a payee's statement is whole, and the omission is noticed", async () => {
-    for (let refuted: string[] = []; !refuted.some((lie) => /left out/.test(lie));) {
+    for (let refuted: string[] = []; !refuted.some((lie) => lie.includes("left out"));) {
       const got = await statement();
       assert.deepEqual([got.ids, got.opening, got.closing], [ids, 0n, sum(6)]);
       assert.deepEqual(
