@@ -83,7 +83,7 @@ func (s *session) statement(ctx context.Context, key string, period client.Perio
 			return err
 		}
 		for _, lie := range sheet.Refuted {
-			fmt.Fprintf(s.notes, "An answer was set aside, and another validator gave the right one: %s\n", plain(errors.Unwrap(lie).Error()))
+			fmt.Fprintf(s.notes, "An answer was set aside, and another validator gave the right one: %s\n", plain(lie.Error()))
 		}
 		if !opened {
 			err, opened = printer(view.Opening(key, sheet)), true

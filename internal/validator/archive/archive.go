@@ -1,4 +1,5 @@
-// Package archive keeps every block's certificate, outcomes and events, from which receipts and history are served.
+// Package archive keeps every block's certificate, outcomes, events and postings, from which receipts, history and
+// statements are served.
 //
 // It is a folder of append-only segments, each named for its first height. It is synced only before a checkpoint,
 // since whatever comes after the last checkpoint is computed again at a restart. What has survived of that is kept, so
@@ -20,7 +21,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
-	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/validator/nodepb"
 )
@@ -51,7 +51,7 @@ type Archive struct {
 	file    vfs.File
 	buffer  *bufio.Writer
 	records *record.Writer
-	scratch []byte
+	packer  packer
 	// unsynced are the files of closed segments.
 	unsynced []vfs.File
 	indexes  *lru.Cache[uint64, index]
@@ -201,10 +201,7 @@ func (a *Archive) Append(block *nodepb.Archived) (err error) {
 		}
 		return nil
 	}
-	if a.scratch, err = (proto.MarshalOptions{}).MarshalAppend(a.scratch[:0], block); err != nil {
-		return err
-	}
-	size, err := a.records.WriteRecord(a.scratch)
+	size, err := a.records.WriteRecord(a.packer.pack(block))
 	if err = errors.Join(err, a.buffer.Flush()); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package archive_test
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -27,8 +28,15 @@ func must(t testing.TB, err error) {
 	}
 }
 
+// filler is random, so that it takes its whole size on disk.
+func filler(height uint64) []byte {
+	data := make([]byte, leafBytes)
+	_, _ = rand.NewChaCha8([32]byte{byte(height)}).Read(data) // It never fails.
+	return data
+}
+
 func leaf(height uint64) []byte {
-	encoded, _ := proto.Marshal(event(bytes.Repeat([]byte{byte(height)}, leafBytes)))
+	encoded, _ := proto.Marshal(event(filler(height)))
 	return encoded
 }
 

@@ -64,7 +64,7 @@ func executed(counted bool, leaves ...*wire.Leaf) *ledger.Result {
 func history(counted bool, more []*wire.Leaf) (c *certifytest.Chain, made []*ledger.Result) {
 	c = certifytest.NewChain(consortium, founders)
 	for height := uint64(1); height <= blocks; height++ {
-		leaves := []*wire.Leaf{event(bytes.Repeat([]byte{byte(height)}, leafBytes)), answer, event(nil)}
+		leaves := []*wire.Leaf{event(filler(height)), answer, event(nil)}
 		if height == 100 {
 			leaves = append(leaves, more...)
 		}

@@ -19,15 +19,16 @@ func (a *Archive) before(height uint64, limit int64) (blocks []*nodepb.Archived)
 	marks := in.marks.upTo(height - 1)
 	from := slices.IndexFunc(marks, func(m mark) bool { return marks[len(marks)-1].offset-m.offset <= limit })
 	in.end = height
+	var size int64
 	whole, _ := a.readSegment(in, marks[from].height, func(block *nodepb.Archived) bool {
-		blocks = append(blocks, block)
+		// The marks go by the size on disk, and blocks are larger than that.
+		for blocks, size = append(blocks, block), size+int64(proto.Size(block)); size > limit && len(blocks) > 1; blocks = blocks[1:] {
+			size, blocks[0] = size-int64(proto.Size(blocks[0])), nil
+		}
 		return true
 	})
 	if !whole {
 		return nil
-	}
-	if newest := blocks[len(blocks)-1:]; int64(proto.Size(newest[0])) > limit {
-		return newest
 	}
 	return blocks
 }
@@ -54,8 +55,9 @@ func (a *Archive) wanted() (missing gap, ok bool) {
 func (a *Archive) prepend(blocks []*nodepb.Archived) error {
 	var file bytes.Buffer
 	records := record.NewWriter(&file)
+	var p packer
 	for _, block := range blocks {
-		if _, err := records.WriteRecord(encode(block)); err != nil {
+		if _, err := records.WriteRecord(p.pack(block)); err != nil {
 			return err
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2/record"
-	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/validator/nodepb"
 )
@@ -152,9 +151,8 @@ func seek(records *record.Reader, height uint64) (*nodepb.Archived, error) {
 		if err != nil {
 			return nil, err
 		}
-		block := new(nodepb.Archived)
-		switch err := proto.Unmarshal(encoded, block); {
-		case err != nil || block.GetHeight() == height:
+		switch block, err := unpack(encoded, height); {
+		case err != nil || block != nil && block.Height == height:
 			return block, err
 		case block.GetHeight() > height:
 			return nil, fmt.Errorf("found height %d in its place", block.GetHeight())
