@@ -52,7 +52,8 @@ func TestAPayeeKeepsItsBooks(t *testing.T) {
 		got = append(got, fmt.Sprint(row[0], row[6:9]))
 	}
 	want := []string{
-		"kind[id amount balance]", "opening[  0]", "change[first 100 100]", "change['=1+1 20 120]", "change['@SUM(1,2) 3 123]", "closing[  123]",
+		"kind[id amount balance]", "opening[  0]", "change[first 100 100]",
+		"change['=1+1 20 120]", "change['@SUM(1,2) 3 123]", "closing[  123]",
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("the file has %q", got)

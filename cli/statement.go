@@ -109,9 +109,10 @@ func textStatement(out io.Writer) func(view.Posting) error {
 		if line.TimeMs != 0 {
 			when = timestamp(line.TimeMs)
 		}
-		if line.Kind == "opening" {
+		switch line.Kind {
+		case "opening":
 			fmt.Fprintf(out, row, "TIME", "HEIGHT", "AMOUNT", "BALANCE", "DEAL")
-		} else if line.Kind == "change" {
+		case "change":
 			amount, what = fmt.Sprintf("%+d", line.Amount), plain(fmt.Sprintf("%s of %s on %s", line.ID, line.Submitter, line.Root))
 		}
 		_, err := fmt.Fprintf(out, row, when, line.Height, amount, line.Balance, what)
@@ -128,9 +129,10 @@ func csvStatement(out io.Writer) func(view.Posting) error {
 		if line.TimeMs != 0 {
 			when = time.UnixMilli(line.TimeMs).UTC().Format("2006-01-02T15:04:05.000Z")
 		}
-		if line.Kind == "opening" {
+		switch line.Kind {
+		case "opening":
 			rows = [][]string{{"kind", "key", "height", "time", "root", "submitter", "id", "amount", "balance", "cursor"}}
-		} else if line.Kind == "change" {
+		case "change":
 			amount = strconv.FormatInt(line.Amount, 10)
 		}
 		return writer.WriteAll(append(rows, []string{
@@ -140,8 +142,8 @@ func csvStatement(out io.Writer) func(view.Posting) error {
 	}
 }
 
-// inert keeps a spreadsheet from taking text that another member chose for a formula, by putting an apostrophe before it. Text that
-// begins with an apostrophe gets one too, so taking one away always gives the text back.
+// inert keeps a spreadsheet from taking text that another member chose for a formula, by putting an apostrophe before it.
+// Text that begins with an apostrophe gets one too, so taking one away always gives the text back.
 func inert(text string) string {
 	if text = plain(text); strings.ContainsAny(text[:min(1, len(text))], "=+-@' ") {
 		return "'" + text

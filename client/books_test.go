@@ -141,7 +141,8 @@ func (b *bank) credit(to string, amounts ...int64) {
 		b.calls++
 		payload.Calls = append(payload.Calls, must(request.SignCall(&wire.Call{
 			Version: limits.Version, Consortium: b.genesis.ID, Method: "cash/bank.credit", Signers: []string{"alice", "auditor"},
-			Id: fmt.Sprintf("%064d", b.calls), Args: fmt.Appendf(nil, `{"to":%q,"amount":%d}`, to, amount), ExpiresMs: time.Now().UnixMilli(),
+			Id: fmt.Sprintf("%064d", b.calls), Args: fmt.Appendf(nil, `{"to":%q,"amount":%d}`, to, amount),
+			ExpiresMs: time.Now().UnixMilli(),
 		}, 1, testbed.KeyOf("alice"), testbed.KeyOf("auditor"))))
 	}
 	header := b.block(payload)
@@ -218,7 +219,9 @@ func (m meddler) Postings(
 	return reply, err
 }
 
-func (m meddler) Locate(ctx context.Context, req *connect.Request[wire.LocateRequest]) (*connect.Response[wire.LocateResponse], error) {
+func (m meddler) Locate(
+	ctx context.Context, req *connect.Request[wire.LocateRequest],
+) (*connect.Response[wire.LocateResponse], error) {
 	if m.locate != nil {
 		m.locate(req.Msg)
 	}

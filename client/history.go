@@ -153,7 +153,8 @@ func (h *history) present(ctx context.Context) (height uint64, err error) {
 func (h *history) foreign(why string) error { return foreign(h.ledger, h.From, why) }
 
 func foreign(ledger string, cursor Cursor, why string) error {
-	return rejected(CodeForeignCursor, ledger, fmt.Errorf("cursor %v is from another ledger, or from before a restore: %s", cursor, why))
+	err := fmt.Errorf("cursor %v is from another ledger, or from before a restore: %s", cursor, why)
+	return rejected(CodeForeignCursor, ledger, err)
 }
 
 func (h *history) pause(ctx context.Context, length time.Duration, trouble error) error {

@@ -18,7 +18,9 @@ import (
 // nil if there is no such key. Reads are ordered and certified, so they are fresh; those made close together travel as
 // one query. With no answer within DefaultPatience, the read is refused as unavailable.
 func (c *Client) GoRead(signer Signer, key string, done func(value json.RawMessage, err error)) {
-	c.read(signer, key, time.Now().Add(DefaultPatience), func(_ receipt.Statement, value json.RawMessage, err error) { done(value, err) })
+	c.read(signer, key, time.Now().Add(DefaultPatience), func(_ receipt.Statement, value json.RawMessage, err error) {
+		done(value, err)
+	})
 }
 
 // Read is GoRead for several keys, which may be on different ledgers. It returns their values in order, or the first

@@ -79,7 +79,9 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 		return none, err
 	}
 	rand.Shuffle(len(validators), func(i, j int) { validators[i], validators[j] = validators[j], validators[i] })
-	slices.SortStableFunc(validators, func(a, b *Validator) int { return slices.Index(s.failed, a.Name) - slices.Index(s.failed, b.Name) })
+	slices.SortStableFunc(validators, func(a, b *Validator) int {
+		return slices.Index(s.failed, a.Name) - slices.Index(s.failed, b.Name)
+	})
 
 	ctx, cancel := context.WithTimeout(ctx, limits.APIWait)
 	defer cancel()

@@ -41,7 +41,8 @@ func ParseBound(text string) (Bound, error) {
 		cursor = AfterHeight(cursor.Height)
 	}
 	if err != nil || cursor.Height == 0 {
-		return Bound{}, fmt.Errorf("%.80q is not a cursor, a height, a date such as 2027-03-01, or a time such as 2027-03-01T09:00:00Z", text)
+		const forms = "a cursor, a height, a date such as 2027-03-01, or a time such as 2027-03-01T09:00:00Z"
+		return Bound{}, fmt.Errorf("%.80q is not %s", text, forms)
 	}
 	return Bound{Cursor: cursor}, nil
 }
@@ -186,7 +187,7 @@ func (s *statement) fetch(ctx context.Context) ([]receipt.Statement, error) {
 		return nil, nil
 	}
 	head, height, until, last := s.answer.Receipt().Proof, s.answer.Header().Height, s.to.Cursor, s.last
-	return consult(ctx, &s.sources, "Postings", func(ctx context.Context, v *Validator, permit *wire.SignedPermit) ([]receipt.Statement, error) {
+	ask := func(ctx context.Context, v *Validator, permit *wire.SignedPermit) ([]receipt.Statement, error) {
 		reply, err := unary(ctx, v, v.conn.Wary.Postings, &wire.PostingsRequest{
 			Permit: permit, Head: head, HeadHeight: height, From: from.position(), Until: until.position(), Epoch: s.epoch(),
 			SharedPaths: true,
@@ -205,7 +206,8 @@ func (s *statement) fetch(ctx context.Context) ([]receipt.Statement, error) {
 			return nil, v.failure(ErrOmitted)
 		}
 		return postings, nil
-	})
+	}
+	return consult(ctx, &s.sources, "Postings", ask)
 }
 
 func (c Cursor) position() *wire.Position { return &wire.Position{Height: c.Height, Index: c.Index} }
@@ -288,7 +290,9 @@ func (s *statement) locate(ctx context.Context, bound Bound, byDefault Moment) (
 	if cursor.Mark == "" {
 		return moment, nil
 	}
-	headers, err := s.headers(ctx, cursor.Height, nil, func(h []*wire.Header) bool { return len(h) == 1 && h[0].Height == cursor.Height })
+	headers, err := s.headers(ctx, cursor.Height, nil, func(h []*wire.Header) bool {
+		return len(h) == 1 && h[0].Height == cursor.Height
+	})
 	switch {
 	case err != nil:
 		return Moment{}, err
@@ -318,9 +322,12 @@ func (s *statement) locateTime(ctx context.Context, at time.Time) (Moment, error
 }
 
 // headers returns the certified headers that a validator locates, if they are the ones that are wanted.
-func (s *statement) headers(ctx context.Context, height uint64, timeMs *int64, wanted func([]*wire.Header) bool) ([]*wire.Header, error) {
-	return consult(ctx, &s.sources, "Locate", func(ctx context.Context, v *Validator, permit *wire.SignedPermit) ([]*wire.Header, error) {
-		reply, err := unary(ctx, v, v.conn.Wary.Locate, &wire.LocateRequest{Permit: permit, Height: height, TimeMs: timeMs, Epoch: s.epoch()})
+func (s *statement) headers(
+	ctx context.Context, height uint64, timeMs *int64, wanted func([]*wire.Header) bool,
+) ([]*wire.Header, error) {
+	ask := func(ctx context.Context, v *Validator, permit *wire.SignedPermit) ([]*wire.Header, error) {
+		asked := &wire.LocateRequest{Permit: permit, Height: height, TimeMs: timeMs, Epoch: s.epoch()}
+		reply, err := unary(ctx, v, v.conn.Wary.Locate, asked)
 		if err != nil {
 			return nil, err
 		}
@@ -337,5 +344,6 @@ func (s *statement) headers(ctx context.Context, height uint64, timeMs *int64, w
 			return nil, v.failure(ErrOmitted)
 		}
 		return headers, nil
-	})
+	}
+	return consult(ctx, &s.sources, "Locate", ask)
 }

@@ -46,7 +46,8 @@ func TestAStatementHasEveryChangeBetweenAnyTwoPlaces(t *testing.T) {
 		b.expect(c, client.Period{From: client.Bound{Cursor: timed.To.Cursor}}, upTo, present)
 	}
 	b.credit("bob", 1)
-	b.expect(c, client.Period{From: client.Bound{Cursor: whole.To.Cursor}, To: client.Bound{Time: time.Now()}}, whole.To.Height, present)
+	since := client.Period{From: client.Bound{Cursor: whole.To.Cursor}, To: client.Bound{Time: time.Now()}}
+	b.expect(c, since, whole.To.Height, present)
 	b.expect(c, client.Period{From: client.Bound{Time: time.Unix(0, 0)}}, 0, present)
 
 	forged := whole.To.Cursor
@@ -83,8 +84,8 @@ func TestALongStatementComesInSheetsEvenWithinOneBlock(t *testing.T) {
 	if _, sheets := b.expect(c, between(600, 602), 600, 602); sheets != 5 {
 		t.Errorf("five postings took %d sheets", sheets)
 	}
-	for sheet := range c.Statement(t.Context(), bob, bobsBalance, between(600, 602)) {
-		rest, _, err := statement(t.Context(), c, client.Period{From: client.Bound{Cursor: sheet.To.Cursor}})
+	for sheet, err := range c.Statement(t.Context(), bob, bobsBalance, between(600, 602)) {
+		rest, _, err := statement(t.Context(), c, client.Period{From: client.Bound{Cursor: must(sheet, err).To.Cursor}})
 		if err != nil || rest.Opening != sheet.Closing || rest.Closing != b.balanceAfter(present) {
 			t.Fatalf("after a sheet that closes with %d: %+v, %v", sheet.Closing, rest, err)
 		}
@@ -108,10 +109,10 @@ func TestAChangeThatIsLeftOutIsNoticed(t *testing.T) {
 			hear:  func(asked *wire.PostingsRequest) { asked.SharedPaths = false },
 			reply: func(r *wire.PostingsResponse) { r.Excerpts[0].Proofs = r.Excerpts[0].Proofs[1:] },
 		},
-		"by beginning later":         {hear: func(r *wire.PostingsRequest) { r.From.Height++ }},
-		"by stopping early":          {hear: func(r *wire.PostingsRequest) { r.From.Height = min(r.From.Height, 5); r.Until.Height = 5 }},
-		"by placing the time later":  {locate: shift(1000)},
-		"by placing the time sooner": {locate: shift(-1000)},
+		"by beginning later": {hear: func(r *wire.PostingsRequest) { r.From.Height++ }},
+		"by stopping early":  {hear: func(r *wire.PostingsRequest) { r.From.Height, r.Until.Height = min(r.From.Height, 5), 5 }},
+		"by a later time":    {locate: shift(1000)},
+		"by a sooner time":   {locate: shift(-1000)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -177,7 +178,7 @@ func TestAnUpgradedLedgerSaysWhenItsStatementsBegin(t *testing.T) {
 	b.format = 2
 	b.credit("bob", 10)
 	b.credit("bob", 20)
-	earlier := time.UnixMilli(b.nowMs)
+	earlier := client.Bound{Time: time.UnixMilli(b.nowMs)}
 	b.format = limits.Format
 	b.credit("bob", 30)
 	c := b.client()
@@ -185,8 +186,9 @@ func TestAnUpgradedLedgerSaysWhenItsStatementsBegin(t *testing.T) {
 		t.Errorf("it opens at height %d", got.From.Height)
 	}
 	b.expect(c, between(2, 3), 2, 3)
-	for _, period := range []client.Period{between(1, 3), between(0, 1), {From: client.Bound{Time: earlier}}, {To: client.Bound{Time: earlier}}} {
-		if _, _, err := statement(t.Context(), c, period); codeOf(err) != client.CodePruned || !strings.Contains(err.Error(), "upgraded") {
+	for _, period := range []client.Period{between(1, 3), between(0, 1), {From: earlier}, {To: earlier}} {
+		_, _, err := statement(t.Context(), c, period)
+		if codeOf(err) != client.CodePruned || !strings.Contains(err.Error(), "upgraded") {
 			t.Errorf("%+v: %v", period, err)
 		}
 	}
@@ -319,7 +321,8 @@ func TestAPartyIsShownItsEventsAndTwoValidatorsCannotHideOne(t *testing.T) {
 		ExpiresMs: time.Now().Add(limits.PermitLife / 2).UnixMilli(),
 	}, bob.Key))
 	asked := &wire.HistoryRequest{Permit: permit, From: &wire.Position{Height: 1}}
-	if reply := must(b.doors[0].server.History(t.Context(), connect.NewRequest(asked))).Msg; len(reply.Excerpts) > 0 || reply.Next.Height < 40 {
+	reply := must(b.doors[0].server.History(t.Context(), connect.NewRequest(asked))).Msg
+	if len(reply.Excerpts) > 0 || reply.Next.Height < 40 {
 		t.Errorf("got %v", reply)
 	}
 }

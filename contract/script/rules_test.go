@@ -42,19 +42,21 @@ func creditsInGo() contract.Program {
 		ctx.EmitTo(l.Banks, "issued", map[string]int{"credit": 1})
 		return struct{}{}, nil
 	}
+	named := func(member, _ string, l letter) bool { return slices.Contains(l.Banks, member) }
 	return contract.Native{
 		Methods:     map[string]contract.Handler{"issue": contract.Func(issue, contract.AnyMember)},
 		Readable:    func(_, key string) bool { return strings.HasPrefix(key, string(covers)) },
-		RecordRules: []contract.RecordRule{credits.ReadableBy(func(member, _ string, l letter) bool { return slices.Contains(l.Banks, member) })},
+		RecordRules: []contract.RecordRule{credits.ReadableBy(named)},
 		Statements:  func(member, key string) bool { return key == string(covers)+member },
 	}
 }
 
 func TestGoAndStarlarkNameWhoSeesWhat(t *testing.T) {
+	compiled := []contract.Definition{{Name: "c", Version: 1, Program: creditsInGo()}}
 	for _, ledger := range []string{"a", "b"} {
 		n := contracttest.New(t, contracttest.Config{
 			Members: []string{"alice", "bob", "carol"},
-			Ledgers: []contracttest.Ledger{{Name: "a"}, {Name: "b", Contracts: []contract.Definition{{Name: "c", Version: 1, Program: creditsInGo()}}}},
+			Ledgers: []contracttest.Ledger{{Name: "a"}, {Name: "b", Contracts: compiled}},
 		})
 		n.DeploySource("a", "c", creditsSource)
 		issue := func(banks ...string) *contracttest.Submission {

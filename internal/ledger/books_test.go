@@ -236,7 +236,8 @@ func TestAnAnswerThatThereIsNoRoomToReviseWaitsForAnotherBlock(t *testing.T) {
 	for range 30 {
 		for _, leaf := range w.block(w.ledger("a"), payload).Leaves {
 			if answer := leaf.GetAnswer(); answer != nil {
-				if answers[string(answer.Digest)]++; answer.Fault != nil || string(answer.Values[0].Json) != w.ledger("a").State()["s/x"] {
+				answers[string(answer.Digest)]++
+				if answer.Fault != nil || string(answer.Values[0].Json) != w.ledger("a").State()["s/x"] {
 					t.Fatalf("x is %s, and the answer is %v", w.ledger("a").State()["s/x"], answer)
 				}
 			}

@@ -62,7 +62,9 @@ func eventLeaf(t *ledgerpb.Tree, e *ledgerpb.Emitted, signers, parties []string)
 		leaf      wire.Leaf
 		statement wire.Leaf_Event
 		event     wire.Event
-	}{event: wire.Event{Root: t.Root, Signers: signers, Id: t.Id, Contract: e.Contract, Name: e.Name, Data: e.Data, Parties: parties}}
+	}{event: wire.Event{
+		Root: t.Root, Signers: signers, Id: t.Id, Contract: e.Contract, Name: e.Name, Data: e.Data, Parties: parties,
+	}}
 	room.leaf.Statement, room.statement.Event = &room.statement, &room.event
 	return &room.leaf
 }

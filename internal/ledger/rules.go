@@ -25,7 +25,9 @@ func (l *Ledger) askContract(member, key string, rule func(guard contract.Guard,
 }
 
 func (l *Ledger) maySeeStatement(member, key string) bool {
-	return l.askContract(member, key, func(guard contract.Guard, rest string) (bool, int) { return guard.MaySeeStatement(member, rest) })
+	return l.askContract(member, key, func(guard contract.Guard, rest string) (bool, int) {
+		return guard.MaySeeStatement(member, rest)
+	})
 }
 
 func (l *Ledger) mayRead(member, key string) bool {
