@@ -50,6 +50,7 @@ var argumentCases = []struct{ json, complaint string }{
 	{`{"name":"a","count":true}`, `"count": must be an integer`},
 	{`{"name":"a","count":9223372036854775808}`, `"count": must be an integer`},
 	{`{"name":"a","count":1,"small":256}`, `"small": must be an integer that fits uint8`},
+	{`{"name":"a","count":1,"pair":[1,2147483648]}`, `"pair": element 1: must be an integer that fits int32`},
 	{`{"name":"a","count":1,"when":[null]}`, `"when": element 0: must not be null`},
 	{`{"name":1,"count":1}`, `"name": must be a string`},
 	{`{"name":"a","count":1,"note":null}`, `"note": must not be null`},

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"bytes"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -296,8 +297,16 @@ func TestAScanIsChargedOnlyForWhatIsBeneathIt(t *testing.T) {
 	for n := range 1000 {
 		scans = append(scans, w.call(fmt.Sprint("t", n), "b", "scan none/"))
 	}
-	if w.submit(scans...); len(w.outcomes) != len(scans) || len(w.holds()) != 20_000 {
+	// Allocations stand for the work that nobody is charged for, such as sorting the held keys again.
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	w.submit(scans...)
+	runtime.ReadMemStats(&after)
+	if len(w.outcomes) != len(scans) || len(w.holds()) != 20_000 {
 		t.Errorf("%d scans ran, beside %d holds", len(w.outcomes), len(w.holds()))
+	}
+	if each := (after.Mallocs - before.Mallocs) / uint64(len(scans)); each > 300 {
+		t.Errorf("each scan took %d allocations", each)
 	}
 }
 

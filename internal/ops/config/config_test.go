@@ -3,6 +3,7 @@ package config
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -57,6 +58,22 @@ func TestSettingsErrorsNameTheField(t *testing.T) {
 	} {
 		_, err := LoadValidator(write(t, filepath.Join(t.TempDir(), ValidatorFile), text))
 		wantError(t, err, want)
+	}
+}
+
+func TestAValidatorKeepsAllOfItsHistoryUnlessItIsToldOtherwise(t *testing.T) {
+	created := t.TempDir()
+	if err := create(created, "v"); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{created, write(t, filepath.Join(t.TempDir(), ValidatorFile), shortest)} {
+		settings, err := LoadValidator(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if node, _ := settings.Node(nil, io.Discard); node.ArchiveBytes != 0 { // The error is for the missing genesis.
+			t.Errorf("%s keeps only %d bytes", path, node.ArchiveBytes)
+		}
 	}
 }
 

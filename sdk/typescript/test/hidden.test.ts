@@ -1,6 +1,12 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http2";
+import { syncBuiltinESMExports } from "node:module";
+import type { AddressInfo, Socket } from "node:net";
 import { test } from "node:test";
+import tls from "node:tls";
 import { createAsyncIterable, encodeEnvelope, readAllBytes } from "@connectrpc/connect/protocol";
+import { Connection } from "../src/connection.js";
 import { decode } from "../src/format.js";
 import { HeaderSchema, LeafSchema } from "../src/gen/calltree/v1/block_pb.js";
 import { CallSchema } from "../src/gen/calltree/v1/call_pb.js";
@@ -41,6 +47,26 @@ test("a reply of empty elements is refused before it is decoded", async () => {
   await assert.rejects(receive("Session", 200, encodeEnvelope(0, swarm)), /too many parts/);
   await assert.rejects(receive("History", 500, swarm), /an error of/);
   await assert.rejects(receive("Session", 200, encodeEnvelope(2, swarm)), /an error of/);
+});
+
+test("a connection screens every reply", async (t) => {
+  const server = createServer((_, response) => {
+    response.writeHead(200, { "content-type": "application/proto" }).end(raw("\x0a\x00".repeat(1 << 20)));
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  // Node cannot make a certificate, so the socket is passed off as a secure one.
+  const plain = t.mock.method(tls, "connect", ({ socket }: { socket: Socket }) =>
+    Object.assign(socket, { getPeerX509Certificate: () => undefined }).once("connect", () => socket.emit("secureConnect")),
+  );
+  syncBuiltinESMExports();
+  const connection = new Connection(`127.0.0.1:${(server.address() as AddressInfo).port}`, null);
+  t.after(() => {
+    plain.mock.restore();
+    syncBuiltinESMExports();
+    connection.close();
+    server.close();
+  });
+  await assert.rejects(connection.service.handovers({}), /too many parts/);
 });
 
 test("what JSON would change is never signed", () => {
