@@ -15,12 +15,8 @@ import (
 // those that do, notes how far it got, and leaves the batch unconsumed, so that the leader delivers it again. A root simply
 // puts off its decision.
 
-const (
-	// A tree is light if it has used no more bytes than this. What its commit costs is part of what any job pays for.
-	lightBytes = 4 << 10
-	// A heavier one's commit costs a step for each so many bytes.
-	committedBytesPerStep = 16
-)
+// A tree is light if it has used no more bytes than this. What its commit costs is part of what any job pays for.
+const lightBytes = 4 << 10
 
 // makeRoom gives each root its room in a new block.
 func (l *Ledger) makeRoom() {
@@ -107,6 +103,6 @@ func (l *Ledger) concludePostponed() {
 // chargeCommit counts the work of applying what a tree has held.
 func (l *Ledger) chargeCommit(p *presence) {
 	if p.BytesUsed > lightBytes && l.format() >= 3 {
-		l.meter.spent += int(p.BytesUsed) / committedBytesPerStep
+		l.meter.spent += int(p.BytesUsed) / bytesPerStep
 	}
 }

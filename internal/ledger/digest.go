@@ -1,5 +1,7 @@
 package ledger
 
+import "slices"
+
 // digestingStore gathers a block's writes for the state digest, and samples its reads.
 type digestingStore struct {
 	Store
@@ -18,6 +20,9 @@ func (s *digestingStore) Get(key string) []byte {
 }
 
 func (s *digestingStore) Set(key string, value []byte) {
+	if size := len(key) + len(value); size > cap(s.writes)-len(s.writes) {
+		s.writes = slices.Grow(s.writes, size+len(s.writes)) // Appending grows a large slice by only a quarter at a time.
+	}
 	s.writes = appendField(appendField(s.writes, key), value)
 	s.Store.Set(key, value)
 }

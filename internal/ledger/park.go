@@ -26,8 +26,21 @@ func (l *Ledger) park(p *presence) {
 		l.store.Set(key, stored)
 		l.parkedBytes += len(key) + len(stored)
 		p.Parked = true
+		if l.format() >= 3 {
+			l.meter.spent += len(stored) / bytesPerStep
+		}
 	}
 }
+
+// parkSoon brings the parking of a very heavy tree forward to the next sweep, since every checkpoint until then would copy it.
+func (l *Ledger) parkSoon(p *presence) {
+	if p.BytesUsed >= veryHeavyBytes && l.format() >= 3 {
+		p.ParkAtMs = l.clock.ActiveMs
+		l.setAlarm(p)
+	}
+}
+
+const veryHeavyBytes = 1 << 20
 
 func (l *Ledger) unpark(p *presence) {
 	if p.Parked {

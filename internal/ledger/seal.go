@@ -16,6 +16,9 @@ import (
 
 const saltBytes = 16
 
+// usualWrites is the most room that is made for a block's writes because the block before it had as many.
+const usualWrites = 1 << 20
+
 // seal is what a block has handed over to be hashed.
 type seal struct {
 	once         sync.Once
@@ -33,7 +36,7 @@ func (l *Ledger) beginSeal(result *Result, next *wire.ValidatorSet) {
 	writes := l.store.writes
 	result.seal = &seal{ledger: l, previous: l.store.last, random: l.random, seed: l.chain.Seed, writes: writes}
 	l.chain.BytesSinceCheckpoint += uint64(len(writes))
-	l.store.last, l.store.writes = result, make([]byte, 0, len(writes)+len(writes)/4)
+	l.store.last, l.store.writes = result, make([]byte, 0, min(len(writes)+len(writes)/4, usualWrites))
 }
 
 func (l *Ledger) sealAll() { l.store.last.Seal() }

@@ -46,6 +46,7 @@ func (l *Ledger) report() {
 			p.charge(-len(p.Trace))
 			p.Votes++
 			p.owner.Votes, p.Tally, p.Trace, p.Known = p.Votes, 0, nil, true
+			l.parkSoon(p)
 		}
 	}
 	clear(l.touched)

@@ -51,6 +51,8 @@ func (t *Table) Write(owner *Owner, at tree.Position, key string, value Value) V
 	h, verdict := t.lockRecord(owner, at, e, own, Exclusive)
 	if verdict == Granted {
 		h.write(value)
+	} else {
+		t.count(len(value) / scannedBytes) // It has been made, and will be made again.
 	}
 	return verdict
 }
