@@ -149,6 +149,9 @@ func (l *Ledger) readMemo(key string) *memo {
 	at, encoded := l.findMemo(key)
 	if at.height > 0 {
 		rest := l.readPage(at)
+		if l.format() >= 3 {
+			l.meter.spent += len(rest) / replayedBytesPerStep
+		}
 		for range at.line + 1 {
 			encoded, rest = cutField(rest)
 		}
