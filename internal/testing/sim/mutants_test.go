@@ -1,14 +1,11 @@
 package sim
 
 import (
-	"bytes"
-	"encoding/json"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"testing"
+
+	"harbourline.example/calltree/internal/testing/overlay"
 )
 
 // mutant is a bug that cannot be planted at a ledger's edges. It replaces some text in one of the ledger's files.
@@ -67,29 +64,9 @@ func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
 func plant(t *testing.T, mutants []mutant, folder string, test func(breaks string) []string) {
 	for _, mutant := range mutants {
 		t.Run(mutant.name, func(t *testing.T) {
-			original, err := filepath.Abs(filepath.Join("..", "..", folder, mutant.file))
-			must(err)
-			source, err := os.ReadFile(original)
-			must(err)
-			if found := bytes.Count(source, []byte(mutant.text)); found != 1 {
-				t.Fatalf("%s has %q %d times: point this mutant at the code that now has the rule", mutant.file, mutant.text, found)
-			}
-			changed, overlay := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
-			must(os.WriteFile(changed, bytes.Replace(source, []byte(mutant.text), []byte(mutant.wrong), 1), 0o600))
-			replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})
-			must(err)
-			must(os.WriteFile(overlay, replacements, 0o600))
-
-			args := []string{"test", "-overlay", overlay, "-vet", "off", "-timeout", "0"}
-			args = append(args, test(string(mutant.breaks))...)
-			output, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
-			for line := range strings.Lines(string(output)) {
-				if strings.Contains(line, string(mutant.breaks)) {
-					t.Logf("%.300s", strings.TrimSpace(line))
-					return
-				}
-			}
-			t.Errorf("no seed breaks %q:\n%.4000s", mutant.breaks, output)
+			file := filepath.Join("..", "..", folder, mutant.file)
+			edit, breaks := overlay.Edit{File: file, Text: mutant.text, Wrong: mutant.wrong}, string(mutant.breaks)
+			overlay.Catch(t, edit, breaks, test(breaks)...)
 		})
 	}
 }
