@@ -2,9 +2,15 @@ package validator_test
 
 import (
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 )
 
 // fullPart has one part of a folder on a disk of its own, which is full.
@@ -29,4 +35,33 @@ func TestTheDiskOfEachPartIsWatched(t *testing.T) {
 		c.start(v)
 		c.until("it refuses for its "+part, func() bool { return v.reports("disk_refusing") })
 	}
+}
+
+func TestALedgerWithThreeFullDisksRefusesWhatItsValidatorsCannot(t *testing.T) {
+	t.Parallel()
+	c := newPair(t, []client.Signer{alice})
+	left, right := c.seats[:limits.Quorum], c.seats[limits.Seats:][:limits.Quorum]
+	var disks []*disk
+	for _, v := range right[:limits.Faulty+1] {
+		disks = append(disks, v.giveDisk(vfs.Default, full))
+	}
+	c.start(slices.Concat(left, right)...)
+	for _, v := range right {
+		c.until("all refuse", func() bool {
+			return slices.ContainsFunc(v.health().Warnings, func(warning string) bool { return strings.Contains(warning, "busy") })
+		})
+	}
+	call := client.Call{Method: "left/pay.spread", Signers: []client.Signer{alice}, Args: []byte(`{"calls": 1}`), Patience: -1}
+	c.until("a call is refused for that", func() bool {
+		outcome, err := c.client.Do(c.ctx, call)
+		if err == nil {
+			t.Fatal("a call committed")
+		}
+		return outcome != nil && outcome.GetFault().GetCause() == string(reason.DisksFull)
+	})
+
+	disks[0].free.Store(roomy)
+	call.Patience = patience
+	_, err := c.client.Do(c.ctx, call)
+	c.must(err)
 }

@@ -71,6 +71,7 @@ func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate)
 	}
 	r.api.Publish(block.Result, certificate)
 	r.metrics.count(block)
+	r.space.noteWork(block.Steps)
 	if state, due := block.State.(*checkpoint); due {
 		state.syncArchive = r.archive.Seal()
 	}

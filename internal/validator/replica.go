@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/internal/validator/driver"
@@ -76,14 +77,14 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 	view := r.ledger.View()
 	r.savedEpoch.Store(uint64(len(view.Handovers)))
-	r.space.fullAt = map[mesh.Key]time.Time{}
+	r.space.fullAt, r.space.due = map[mesh.Key]time.Time{}, thread.NewSignal()
 	r.driver, err = driver.New(r.ctx, stop, driver.Config{
 		Host: r, View: view, Outbox: r.ledger.Outbox(),
 		Path: blockpath.Config{
 			Consortium: r.consortium, Self: r.self, Keys: r.Keys, Verifier: r.verifier,
 			Gather:   func(set *wire.ValidatorSet, header []byte) blockpath.Gathering { return r.verifier.Gather(set, header) },
 			Archived: r.archivedCertificates, Validators: r.mesh.Validators, RoundTrip: r.mesh.RoundTrip, Clock: r.Clock,
-			LeastGap: r.BlockInterval, RestoredMs: r.folder.restoredMs.Load(), Log: r.Log,
+			LeastGap: r.BlockInterval, RestoredMs: r.folder.restoredMs.Load(), DiskFull: r.space.refusing.Load, Log: r.Log,
 		},
 		FixFirstNew: r.folder.fixFirstNew,
 		NewEngine:   r.newEngine, Order: order.Config{Dir: r.folder.path(orderDir), Network: r.channel(mesh.Order), Log: r.Log},
