@@ -71,11 +71,12 @@ func (l *Ledger) takeCommits(root *peer, batch *stream.Inbound) {
 
 // postpone reports whether a tree rooted here, which is ready to commit, must wait for a block with room.
 func (l *Ledger) postpone(p *presence) bool {
-	if p.BytesUsed <= lightBytes {
+	size := int(p.BytesUsed) + len(p.Attempt.Value) + len(p.Trace)
+	if size <= lightBytes {
 		return false
 	}
 	if l.rooted.room > 0 {
-		l.rooted.room -= int(p.BytesUsed)
+		l.rooted.room -= size
 		return false
 	}
 	if !p.Attempt.Postponed {

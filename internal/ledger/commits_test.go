@@ -118,3 +118,24 @@ func TestDenseBatchesArePaidForAndSpreadOverBlocks(t *testing.T) {
 		t.Errorf("%d batches were consumed, for %d steps", taken, steps)
 	}
 }
+
+func TestLargeResultsAreSpreadOverBlocks(t *testing.T) {
+	const trees = 300
+	w := newWorld(t, "", nil)
+	d, a := newRogue(w), w.ledger("a")
+	w.drain(a, w.many("t", "call d [ ] big 60000", trees))
+	results, votes := &ledgerpb.Batch{}, &ledgerpb.Batch{Version: limits.Version}
+	for _, call := range d.calls("a") {
+		results.Results = append(results.Results, resultFor(call, "{}"))
+		votes.Votes = append(votes.Votes, &ledgerpb.Vote{Serial: call.Tree.Serial, Tally: call.Share})
+	}
+	d.send("a", results)
+	w.drain(a, &wire.Payload{})
+	for payload := (&wire.Payload{Deliveries: []*wire.Delivery{a.Forged("d", [][]byte{testbed.Encode(votes)})}}); len(w.outcomes) < trees; {
+		before := len(w.outcomes)
+		if w.drain(a, payload); len(w.outcomes) == before { // It fails on a block whose leaves are too large.
+			t.Fatalf("only %d trees were decided", before)
+		}
+		payload = &wire.Payload{}
+	}
+}

@@ -55,10 +55,10 @@ func (l *Ledger) conclude(p *presence) {
 		l.abort(p, l.unavailable(p.peers[absent]), nil)
 	case l.overdue(p):
 		l.abort(p, l.deadlinePassed(), nil)
+	case l.postpone(p):
 	case p.Tree.DryRun:
 		l.sendAborts(p)
 		l.decide(p, &wire.Outcome{Status: wire.Status_STATUS_REHEARSED, Result: p.Attempt.Value, Trace: p.Trace})
-	case l.postpone(p):
 	default:
 		l.sendCommits(p)
 		l.decide(p, &wire.Outcome{
@@ -161,5 +161,10 @@ func (l *Ledger) onAcknowledged(holder *peer, dropped []uint64) {
 			l.finishCommit(c.committed)
 		}
 	}
-	holder.owed = slices.Delete(holder.owed, 0, done)
+	if 2*done >= len(holder.owed) {
+		holder.owed = slices.Delete(holder.owed, 0, done)
+	} else { // Moving the rest at each of many small acknowledgements would cost their square.
+		clear(holder.owed[:done])
+		holder.owed = holder.owed[done:]
+	}
 }
