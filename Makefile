@@ -14,15 +14,19 @@ SEEDS = 100000
 # Seeds with whole validators take much longer.
 WHOLE = 10000
 BLS = 200
+# How long each of the five searches for costly inputs runs.
+SEARCH = 10m
 
 soak:
 	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run TestSeeds -first $(FIRST) -seeds $(SEEDS)
 	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run TestWholeValidators -first $(FIRST) -whole $(WHOLE) -bls $(BLS)
 	go test ./internal/order/simplex/replica -count 1 -timeout 0 -v -run TestSimulation -seed $(FIRST) -seeds $(SEEDS)
+	go test ./internal/scenario/cost -count 1 -timeout 0 -v -skip TakenOut -seed $(FIRST) -for $(SEARCH)
 
 # Also plants the bugs that the simulator needs thousands of seeds to catch.
 mutants:
 	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run 'LedgersSource|BlockPath' -seeds $(SEEDS) -whole $(WHOLE)
+	go test ./internal/scenario/cost -count 1 -timeout 0 -v -run TakenOut -seed $(FIRST) -for $(SEARCH)
 
 # Renews the profile by which the compiler optimises cmd/calltree. A stale one only gains less.
 profile:

@@ -1,0 +1,127 @@
+//go:build unix
+
+package cost
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	_ "harbourline.example/calltree/internal/order/comet/cometpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/untrusted"
+	"harbourline.example/calltree/internal/testing/testbed"
+	_ "harbourline.example/calltree/internal/validator/nodepb"
+	_ "harbourline.example/calltree/internal/validator/relay/relaypb"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	messageBytes = 256 << 10
+	// leastBytes is added to the charge of every message, for what any message costs.
+	leastBytes = 4096
+)
+
+// door is one way in which bytes from a stranger are decoded.
+type door struct {
+	name    string
+	message protoreflect.MessageDescriptor
+	decode  func(encoded []byte)
+}
+
+// doors has every message of the project as the general decoder reads it, and those that have decoders of their own.
+var doors = func() (all []door) {
+	protoregistry.GlobalTypes.RangeMessages(func(t protoreflect.MessageType) bool {
+		if name := string(t.Descriptor().FullName()); strings.HasPrefix(name, "calltree.") && t.Descriptor().Fields().Len() > 0 {
+			all = append(all, door{name, t.Descriptor(), func(encoded []byte) { _ = untrusted.Unmarshal(encoded, t.New().Interface()) }})
+		}
+		return true
+	})
+	slices.SortFunc(all, func(a, b door) int { return cmp.Compare(a.name, b.name) })
+	return append(all,
+		door{"a payload", new(wire.Payload).ProtoReflect().Descriptor(), func(encoded []byte) {
+			encoded = append(encoded, testbed.Encode(&wire.Payload{Version: limits.Format})...)
+			ledger.Decode(testbed.Consortium, "a", encoded, testbed.Verifier{})
+		}},
+		door{"a call", new(wire.SignedCall).ProtoReflect().Descriptor(), func(encoded []byte) {
+			_, _ = request.ParseCall(testbed.Consortium, encoded)
+		}},
+		door{"a query", new(wire.Query).ProtoReflect().Descriptor(), func(encoded []byte) {
+			_, _ = request.ParseQuery(testbed.Consortium, testbed.Encode(&wire.SignedQuery{Query: encoded}))
+		}},
+	)
+}()
+
+// encodeGene returns one field, which may lie within others. Either it or the outermost is repeated.
+func encodeGene(g gene, message protoreflect.MessageDescriptor, room int) (encoded []byte, what string) {
+	var path []protoreflect.FieldDescriptor
+	for _, choice := range g[2:5] {
+		if message == nil || message.Fields().Len() == 0 || len(path) > 0 && choice >= 192 {
+			break
+		}
+		field := message.Fields().Get(int(choice) % message.Fields().Len())
+		path, message, what = append(path, field), field.Message(), what+"."+string(field.Name())
+	}
+	last := path[len(path)-1]
+	number, path := last.Number(), path[:len(path)-1]
+	form := pick(g[5], []string{"empty", "one byte", "one byte", "eight bytes", "many bytes", "a varint", "fixed", "unknown", "a group"})
+	switch run := map[string]int{"one byte": 1, "eight bytes": 8, "many bytes": 1000}[form]; form {
+	case "a varint":
+		encoded = protowire.AppendVarint(protowire.AppendTag(nil, number, protowire.VarintType), 1)
+	case "fixed":
+		encoded = protowire.AppendFixed64(protowire.AppendTag(nil, number, protowire.Fixed64Type), 1)
+	case "unknown":
+		encoded = protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1)
+	case "a group":
+		encoded = protowire.AppendGroup(protowire.AppendTag(nil, number, protowire.StartGroupType), number, nil)
+	default:
+		encoded = within(number, bytes.Repeat([]byte{1}, run))
+	}
+	encoded = bytes.Repeat(encoded, min(count(g[6], messageBytes), room/len(encoded)))
+	what = fmt.Sprintf("%s as %s, %d bytes", what, form, len(encoded))
+	for _, outer := range slices.Backward(path) {
+		encoded = within(outer.Number(), encoded)
+	}
+	times := max(min(count(g[7], messageBytes), room/max(len(encoded), 1)), 1)
+	return bytes.Repeat(encoded, times), fmt.Sprintf("%s, %d times", what, times)
+}
+
+func within(number protowire.Number, value []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), value)
+}
+
+func encodeInput(in input, message protoreflect.MessageDescriptor) (encoded []byte, what string) {
+	for _, g := range in {
+		field, words := encodeGene(g, message, messageBytes/len(in))
+		encoded, what = append(encoded, field...), what+"; "+words
+	}
+	return encoded, what
+}
+
+// messages gives a quarter of its trials to batches, which are executed too: a faulty ledger can certify any.
+func messages(in input) cost {
+	if in[0][1] < 64 {
+		encoded, what := encodeInput(in, new(ledgerpb.Batch).ProtoReflect().Descriptor())
+		w := newWorld(planned{})
+		sound := &ledgerpb.Batch{Version: limits.Version, Calls: []*ledgerpb.Call{w.foreignCall(1, plan{Waits: true}.encoded())}}
+		w.block(&wire.Payload{Deliveries: []*wire.Delivery{w.a.Forged("d", [][]byte{append(encoded, testbed.Encode(sound)...)})}})
+		return w.end("a certified batch" + what)
+	}
+	d := doors[(int(in[0][1])<<8|int(in[0][0]))%len(doors)]
+	encoded, what := encodeInput(in, d.message)
+	c := measure(func() int { d.decode(encoded); return leastBytes + len(encoded) }).against(standard().decoding)
+	c.what = d.name + what
+	return c
+}
+
+func TestMessages(t *testing.T) { search(t, messages) }

@@ -1,0 +1,98 @@
+//go:build unix
+
+package cost
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/internal/validator/store"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	// blockSteps is added to the charge of every block, for what any block costs. It is a twentieth of the default budget.
+	blockSteps = 20_000
+	// patience is the CPU time after which a trial makes no more blocks.
+	patience = 2 * time.Second
+)
+
+// world is ledger a, on a real store, whose blocks are measured. Ledger b is sound, and d certifies anything.
+type world struct {
+	a, b  *testbed.Ledger
+	store *store.Store
+	nowMs int64
+	calls int
+	used  time.Duration
+	// worst is the most that any block has cost.
+	worst cost
+}
+
+func newWorld(program contract.Program) *world {
+	config := testbed.Config{Members: []string{"alice", "bob"}}
+	for _, name := range []string{"a", "b", "d"} {
+		contracts := []contract.Definition{{Name: "c", Version: 1, Program: program}}
+		config.Ledgers = append(config.Ledgers, testbed.LedgerConfig{Name: name, Contracts: contracts})
+	}
+	ledgers, err := testbed.New(config)
+	check(err)
+	w := &world{a: ledgers[0], b: ledgers[1], nowMs: testbed.StartMs}
+	w.store, err = store.Open(store.Options{
+		Dir: "state", FS: vfs.NewMem(), CacheBytes: 64 << 20, Log: slog.New(slog.DiscardHandler), Failed: check,
+	})
+	check(err)
+	w.a.Config.Store = w.store
+	w.a.Ledger, err = ledger.New(w.a.Config)
+	check(err)
+	w.block(&wire.Payload{})
+	return w
+}
+
+func (w *world) end(what string) cost {
+	check(w.store.Close())
+	w.worst.what = what
+	return w.worst
+}
+
+// block makes a block of a's, and more until nothing waits for its turn.
+func (w *world) block(payload *wire.Payload) {
+	for again := true; again && w.used < patience; payload = new(wire.Payload) {
+		payload.Readings = w.a.Readings(w.nowMs)
+		took, result := execute(w.a, payload)
+		took.charged += blockSteps
+		c := took.against(standard().blocks)
+		w.worst.cpu, w.worst.memory, w.used = max(w.worst.cpu, c.cpu), max(w.worst.memory, c.memory), w.used+took.cpu
+		if result.Checkpoint {
+			check(w.store.Commit(w.store.Freeze(), []byte("record")))
+		}
+		again = result.View.WakeAtMs == result.View.TimeMs
+	}
+}
+
+// newCalls returns so many calls of alice's, with the arguments that each one's number gives.
+func (w *world) newCalls(number int, args func(int) []byte) (calls []*wire.Call) {
+	for n := range number {
+		w.calls++
+		calls = append(calls, &wire.Call{
+			Method: "a/c.run", Args: args(n), Signers: []string{"alice"}, Id: fmt.Sprint("call", w.calls), ExpiresMs: w.nowMs + 60_000,
+		})
+	}
+	return calls
+}
+
+func (w *world) submit(calls []*wire.Call) {
+	payload := new(wire.Payload)
+	for i, call := range calls {
+		if payload.Calls = append(payload.Calls, testbed.SignCall(call, 1)); len(payload.Calls) == limits.Requests || i == len(calls)-1 {
+			w.block(payload)
+			payload = new(wire.Payload)
+		}
+	}
+}
