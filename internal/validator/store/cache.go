@@ -32,6 +32,9 @@ type cache struct {
 	// version counts commits. A read that began before the last one may be out of date, and is not taken.
 	version atomic.Uint64
 
+	// known has every key that is on disk, whether or not the cache has it.
+	known filter
+
 	mu                  sync.Mutex
 	memory, index, ring []byte
 	// end is the position of the next entry. It begins one lap in, so that an empty slot counts as overwritten.
@@ -149,7 +152,11 @@ func (c *cache) update(l *layer, slots []uint64) {
 		c.touched += c.bucket(w.hash)[0]
 	}
 	for _, w := range writes[:count] {
-		switch slot, old, found := lookUp(c, w.hash, w.key); {
+		slot, old, found := lookUp(c, w.hash, w.key)
+		if old == nil {
+			c.known.add(w.hash, w.key)
+		}
+		switch {
 		case !found, overwrite(old, w.value):
 		case len(w.key)+len(w.value) <= cachedBytes:
 			put(c, slot, w.hash, w.key, w.value)

@@ -62,10 +62,10 @@ func TestAKeyOrItsAbsenceIsReadFromDiskOnce(t *testing.T) {
 	defer s.Close()
 	s.Set("there", []byte("1"))
 	must(t, s.Commit(s.Freeze(), []byte("r")))
-	s.Prefetch([]string{"there", "absent"})
+	s.Prefetch([]string{"there", "#absent"})
 	before := s.Waited()
 	for n := range 3 {
-		if s.Get("there") == nil || s.Get("absent") != nil {
+		if s.Get("there") == nil || s.Get("#absent") != nil {
 			t.Fatal("a wrong answer")
 		}
 		s.Set("there", bytes.Repeat([]byte("2"), n))
@@ -110,6 +110,30 @@ func TestManyKeysOfEveryShapeReachTheirTables(t *testing.T) {
 	}
 	must(t, s.Commit(s.Freeze(), []byte("r")))
 	wantSnapshot(t, s.Snapshot(), want)
+}
+
+func TestANewKeyIsKnownToBeNewWithoutTheDisk(t *testing.T) {
+	o := options("", vfs.NewMem())
+	s := open(t, o)
+	loader := s.Load()
+	must(t, loader.Add([]byte("contract/loaded"), []byte("1")))
+	must(t, loader.Flush())
+	for _, written := range []string{"contract/first", "contract/second"} {
+		s.Set(written, []byte{})
+		must(t, s.Commit(s.Freeze(), []byte("r")))
+		before := s.Waited()
+		if s.Get("contract/new") != nil || s.Waited() != before {
+			t.Error("the disk was asked for a key that was never written")
+		}
+		for _, key := range []string{"contract/loaded", "contract/first", written} {
+			if s.Get(key) == nil {
+				t.Errorf("%s is missing", key)
+			}
+		}
+		must(t, s.Close())
+		s = open(t, o)
+	}
+	must(t, s.Close())
 }
 
 func TestASmallStateIsInMemoryFromTheStart(t *testing.T) {

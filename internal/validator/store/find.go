@@ -77,16 +77,19 @@ func (d *disk) sizeCache() (ringBytes int, holdsAll bool, err error) {
 	return min(max(2*needed, least), most), true, nil
 }
 
-// warm fills the cache with the contracts' keys. Reading them in order costs a twentieth of finding each when it is first needed.
+// warm fills the cache and its filter with the contracts' keys. Reading them in order costs a twentieth of finding each when it is first needed.
 func (s *Store) warm() error {
+	s.cache.known = newFilter(s.settings.CacheSize)
 	room := len(s.cache.ring)
 	snapshot := s.Snapshot()
 	defer snapshot.Close()
 	return snapshot.Walk([]byte(afterOwnKeys), func(key, value []byte) bool {
+		hash := maphash.Bytes(seed, key)
+		s.cache.known.add(hash, key)
 		if room -= headBytes + len(key) + len(value); room > 0 && len(value) > 0 {
-			s.cache.offer(0, maphash.Bytes(seed, key), string(key), value)
+			s.cache.offer(0, hash, string(key), value)
 		}
-		return room > 0
+		return true
 	})
 }
 
@@ -121,7 +124,10 @@ func (s *Store) Prefetch(keys []string) {
 	if s.readers.closed {
 		return
 	}
-	keys = slices.DeleteFunc(keys, func(key string) bool { return s.cache.has(hashOf(key), key) })
+	keys = slices.DeleteFunc(keys, func(key string) bool {
+		hash := hashOf(key)
+		return s.cache.known.lacks(hash, key) || s.cache.has(hash, key)
+	})
 	slices.Sort(keys)
 	keys = slices.Compact(keys)
 	share := len(keys)

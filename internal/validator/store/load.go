@@ -1,19 +1,24 @@
 package store
 
-import "errors"
+import (
+	"errors"
+	"hash/maphash"
+)
 
 // Loader fills a new store with keys that come in order. It writes Pebble's tables directly, which is several times
 // faster than Set and Spill.
 type Loader struct {
 	tables
-	key []byte
+	known filter
+	key   []byte
 }
 
 // Load returns a Loader, which must be flushed before the store is used or closed.
-func (s *Store) Load() *Loader { return &Loader{tables: tables{disk: s.disk}} }
+func (s *Store) Load() *Loader { return &Loader{tables: tables{disk: s.disk}, known: s.cache.known} }
 
 // Add takes a key above all earlier ones. It keeps neither slice.
 func (l *Loader) Add(key, value []byte) error {
+	l.known.add(maphash.Bytes(seed, key), key)
 	l.key = diskKey(l.key, key)
 	if err := l.Set(l.key, value, nil); err != nil || l.bytes < tableBytes {
 		return err

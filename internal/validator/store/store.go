@@ -4,7 +4,7 @@
 // together with a record of the caller's. So the disk always holds the state of exactly one checkpoint, and
 // executing a block never waits for a write. Whatever came after that checkpoint is replayed from the ordering log.
 //
-// A read tries the layers, then a cache of what is on disk, and then Pebble.
+// A read tries the layers, then a cache of what is on disk, then a filter of the keys that are there, and then Pebble.
 package store
 
 import (
@@ -101,6 +101,9 @@ func (s *Store) Get(key string) []byte {
 	}
 	if value, ok := s.cache.get(hash, key); ok {
 		return value
+	}
+	if s.cache.known.lacks(hash, key) {
+		return nil
 	}
 	value, err := s.find(&s.finder, hash, key)
 	s.must(err)
