@@ -54,9 +54,7 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, delivered time.Ti
 	if result.Checkpoint {
 		done.State = &checkpoint{
 			replica: r, writes: r.store.Freeze(), handovers: len(result.View.Handovers),
-			record: &nodepb.Checkpoint{
-				Consortium: r.consortium, Ledger: r.ledgerName, Height: result.View.Height, Saved: r.ledger.Save(),
-			},
+			record: &nodepb.Checkpoint{Consortium: r.consortium, Ledger: r.ledgerName, Height: result.View.Height},
 		}
 	}
 	return done, nil
@@ -96,6 +94,14 @@ type checkpoint struct {
 	handovers   int
 }
 
+// Capture implements driver.State.
+func (c *checkpoint) Capture() (bytes int) {
+	c.executing.Lock()
+	defer c.executing.Unlock()
+	c.record.Saved = c.ledger.Save()
+	return len(c.record.GetSaved())
+}
+
 // Save keeps as many blocks as the state weighs, because replaying them is the cheaper way to catch up until then.
 func (c *checkpoint) Save() (keep driver.Retention, err error) {
 	began := time.Now()
@@ -105,6 +111,7 @@ func (c *checkpoint) Save() (keep driver.Retention, err error) {
 	if err := commit(c.store, c.writes, c.record); err != nil {
 		return keep, err
 	}
+	c.record.Saved = nil // The block may be referred to for some time yet.
 	c.savedEpoch.Store(uint64(c.handovers))
 	c.metrics.observe(phaseCheckpoint, began)
 	return driver.Retention{

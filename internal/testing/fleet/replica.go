@@ -216,6 +216,8 @@ type checkpoint struct {
 	height uint64
 }
 
+func (c checkpoint) Capture() (bytes int) { return len(c.checkpoints[c.height].Saved) }
+
 func (c checkpoint) Save() (driver.Retention, error) {
 	if c.height > c.certified {
 		c.Violate(Certified, "%s saves block %d, which it has not published", c.member.Name, c.height)

@@ -101,6 +101,8 @@ type Driver struct {
 	checkpoints chan checkpoint
 	// unwritten has a token for each checkpoint that is not on disk yet.
 	unwritten chan struct{}
+	// heavy says that the last of them was at least heavyState. Only Deliver uses it.
+	heavy bool
 	// signing is set once a header that this validator signed has been certified.
 	signing  atomic.Bool
 	progress progress

@@ -27,6 +27,8 @@ type Executed struct {
 	signed       bool
 	// current says that the ledger was not far past this block when it was executed.
 	current bool
+	// heavy says that its State is at least heavyState.
+	heavy bool
 }
 
 // Propose implements order.Application.
@@ -58,7 +60,7 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	}
 	d.follow(done.View)
 	if done.State != nil {
-		if err := thread.Send(d.ctx, d.runtime, d.unwritten, struct{}{}); err != nil {
+		if err := d.capture(done); err != nil {
 			return nil, err
 		}
 	}

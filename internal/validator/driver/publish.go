@@ -18,7 +18,32 @@ const checkpointSpread = limits.CheckpointEveryMs * time.Millisecond / 2
 // State is a ledger's state as of one block. It goes to disk only once that block has been published, so a state that has
 // diverged is never saved.
 type State interface {
+	// Capture copies what the ledger has in flight, and returns its size. It is called before the next block is executed.
+	Capture() (bytes int)
 	Save() (Retention, error)
+}
+
+// heavyState is the size from which only one captured state is in memory at a time. Trees may keep 128 MiB for each root, and
+// every state that waits for the disk is another copy of that.
+const heavyState = 16 << 20
+
+// capture waits until the disk has caught up far enough, and captures the state of the block that has just been executed.
+func (d *Driver) capture(done *Executed) error {
+	tokens := 1
+	if d.heavy {
+		tokens = UnwrittenCheckpoints
+	}
+	for range tokens {
+		if err := thread.Send(d.ctx, d.runtime, d.unwritten, struct{}{}); err != nil {
+			return err
+		}
+	}
+	for range tokens - 1 {
+		<-d.unwritten
+	}
+	d.heavy = done.State.Capture() >= heavyState
+	done.heavy = d.heavy
+	return nil
 }
 
 // Retention says which blocks the engine must keep.
@@ -68,6 +93,9 @@ func (d *Driver) publish(ctx context.Context) error {
 			overtaken.Raise()
 			overtaken = thread.NewSignal()
 			next := checkpoint{block.State, mark{block.View.Height, logged}, overtaken}
+			if block.heavy { // The next cannot overtake it, since that is not captured until this has been written.
+				overtaken.Raise()
+			}
 			if err := thread.Send(ctx, d.runtime, d.checkpoints, next); err != nil {
 				return err
 			}
