@@ -13,7 +13,10 @@ import (
 // faults have each stalled a ledger. The edit takes the fix out again.
 var faults = []struct{ name, search, file, text, wrong string }{
 	{"a list in many packed runs", "Messages", "internal/protocol/untrusted/untrusted.go", "found.copiesMuch(encoded)", "false"},
-	{"arguments without commas", "Arguments", "contract/tokens.go", "min(reach(text)+1, len(text))", "len(text)"},
+	{
+		"arguments without commas", "Arguments", "contract/tokens.go", "reach(text)+1",
+		`max(reach(text), strings.IndexFunc(view(text), func(c rune) bool { return strings.ContainsRune("\",:[]{} ", c) }))+1`,
+	},
 	{
 		"every release judges every waiter", "Holds", "internal/ledger/hold/wake.go",
 		"func (t *Table) Next() *Waiter {",
