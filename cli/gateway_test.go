@@ -202,6 +202,7 @@ func testGatewayDrafts(alice, bob caller) {
 	bob.want(bob.get("/v1/status?ledger=east&id=joint&submitter=alice", 200)["outcome"], "committed")
 	bob.post("/v1/drafts/sign", file(alice.post("/v1/drafts", strings.Replace(terms, `,"bob"`, "", 1), 200)), 400)
 	bob.post("/v1/drafts/show", `{"draft":"AAAA"}`, 400)
+	bob.post("/v1/drafts", strings.Replace(terms, "east/", "north/", 1), 400)
 }
 
 func testGatewayEvents(c caller) {

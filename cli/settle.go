@@ -33,7 +33,7 @@ func (app App) proposeSettlement() *cobra.Command {
 	command.Long += "\n\n" + settleHelp
 	command.Flags().StringVar(&s.receiptFile, "receipt", "", "a `file` with a signer's receipt of the tree's commit")
 	command.Flags().BoolVar(&s.checked, "checked", false,
-		"for a tree from before format 3: the other ledgers' operators have checked this decision against their books")
+		"where a ledger has kept no record: its operators have checked this decision against their books")
 	return command
 }
 
@@ -89,7 +89,7 @@ func (s *settler) check(settlement *wire.Settlement, now standing) error {
 	if s.checked {
 		return nil
 	}
-	return fmt.Errorf("%w: have the other ledgers' operators look for it in their books, and then give --checked", err)
+	return fmt.Errorf("%w: have its operators look for it in their books, and then give --checked", err)
 }
 
 // checkReceipt demands a receipt of this very attempt. An earlier attempt of an id that committed was aborted.

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"crypto"
 	"encoding/json"
 	"errors"
@@ -62,6 +63,12 @@ func TestACallAndAReadWhoseKeyHangsAreRefused(t *testing.T) {
 	_, err := pending.Saved(patient(t))
 	wantError(t, err, client.ErrRefused, client.CodeSigner)
 	wantError(t, <-read, client.ErrRefused, client.CodeSigner)
+
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := must(c.Validators("cash"))[0].Inspect(ended, hung); !errors.Is(err, context.Canceled) {
+		t.Errorf("a question under a permit gave %v", err)
+	}
 }
 
 // The refusal could be an old one, so a client that cannot go on must not say that nothing has changed.

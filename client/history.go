@@ -200,7 +200,7 @@ func (h *history) advance(ctx context.Context) ([]Entry, error) {
 		return nil, err
 	}
 	if time.Since(h.signedAt) > limits.PermitLife/10 {
-		if h.permit, err = validators[0].permit(h.signer, "History"); err != nil {
+		if h.permit, err = validators[0].permit(ctx, h.signer, "History"); err != nil {
 			return nil, err
 		}
 		h.signedAt = time.Now()

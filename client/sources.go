@@ -74,7 +74,7 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 	if err != nil {
 		return none, err
 	}
-	permit, err := validators[0].permit(s.signer, method)
+	permit, err := validators[0].permit(ctx, s.signer, method)
 	if err != nil {
 		return none, err
 	}

@@ -78,7 +78,7 @@ func (v *Validator) Health(ctx context.Context) (*wire.HealthResponse, error) {
 
 // Inspect returns what the validator's ledger has in flight, in counts. Any member or validator may ask.
 func (v *Validator) Inspect(ctx context.Context, signer Signer) (*wire.Inspection, error) {
-	permit, err := v.permit(signer, "Inspect")
+	permit, err := v.permit(ctx, signer, "Inspect")
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +88,7 @@ func (v *Validator) Inspect(ctx context.Context, signer Signer) (*wire.Inspectio
 // Holds lists who holds or awaits a key, written contract/rest, for the trees of a root. Either may be empty for any.
 // Only auditors and validators may ask.
 func (v *Validator) Holds(ctx context.Context, signer Signer, key, root string) (*wire.HoldsResponse, error) {
-	permit, err := v.permit(signer, "Holds")
+	permit, err := v.permit(ctx, signer, "Holds")
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +119,7 @@ func (v *Validator) Fate(ctx context.Context, root string, serial uint64) (*wire
 // Export yields every committed key, as contract/rest, in order and as of one height. It stops at yield's first error.
 // Only auditors and validators may ask.
 func (v *Validator) Export(ctx context.Context, signer Signer, yield func(key string, json []byte) error) error {
-	permit, err := v.permit(signer, "Export")
+	permit, err := v.permit(ctx, signer, "Export")
 	if err != nil {
 		return err
 	}
@@ -142,22 +142,35 @@ func (v *Validator) Export(ctx context.Context, signer Signer, yield func(key st
 	return nil
 }
 
-func (v *Validator) permit(signer Signer, method string) (*wire.SignedPermit, error) {
+// permit stops waiting for a key that hangs when the context ends.
+func (v *Validator) permit(ctx context.Context, signer Signer, method string) (*wire.SignedPermit, error) {
 	if err := signer.check(); err != nil {
 		return nil, rejected(contract.Invalid, "", err)
 	}
-	permit, err := request.SignPermit(&wire.Permit{
+	terms := &wire.Permit{
 		Version:    limits.Version,
 		Consortium: v.consortium,
 		Ledger:     v.ledger,
 		Signer:     signer.Name,
 		Method:     method,
 		ExpiresMs:  time.Now().Add(limits.PermitLife / 2).UnixMilli(),
-	}, signer.Key)
-	if err != nil {
-		return nil, refused(CodeSigner, "", err)
 	}
-	return permit, nil
+	var permit *wire.SignedPermit
+	signed := make(chan error, 1)
+	go func() {
+		var err error
+		permit, err = request.SignPermit(terms, signer.Key)
+		signed <- err
+	}()
+	select {
+	case err := <-signed:
+		if err != nil {
+			return nil, refused(CodeSigner, "", err)
+		}
+		return permit, nil
+	case <-ctx.Done():
+		return nil, refused(contract.Unavailable, v.ledger, fmt.Errorf("%w while a key was signing", context.Cause(ctx)))
+	}
 }
 
 type method[Request, Reply any] func(context.Context, *connect.Request[Request]) (*connect.Response[Reply], error)

@@ -23,8 +23,12 @@ remember commits, which presumed abort had let it forget at once. These options 
 | **the root names each finished tree** | 8 bytes in a batch, one map insertion and one deletion | a faulty root may never do so |
 
 The last keeps only what is in flight plus what is stranded, answers exactly however long the outage lasts, and needs no clock, store write
-or batch of its own. A faulty root is capped at 262,144 unfinished commits, and then its calls are refused. One that finishes a tree falsely
-gains nothing, since it could split its own tree directly.
+or batch of its own. A faulty root that finishes a tree falsely gains nothing, since it could split its own tree directly.
+
+At most 262,144 commits are kept for each root. The first version refused that root's calls past the cap, on the thought that only a faulty root
+could get there. That was wrong. A faulty *participant* can acknowledge just often enough not to be suspected, and lag by 8,192 batches, which
+at 3,000 deals a second is about 490,000 trees. It could then have stopped all trade between two healthy ledgers. So a full ledger goes on, and
+notes only the start time of the newest tree that it could not keep. For trees that old, its silence then proves nothing.
 
 ## Who is believed
 

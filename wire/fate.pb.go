@@ -134,7 +134,9 @@ func (x *FateRequest) GetSerial() uint64 {
 // FateResponse is one validator's own word.
 type FateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Fate  Fate                   `protobuf:"varint,1,opt,name=fate,proto3,enum=calltree.v1.Fate" json:"fate,omitempty"` // The rest is only for a tree in doubt whose root this ledger has expelled.
+	Fate  Fate                   `protobuf:"varint,1,opt,name=fate,proto3,enum=calltree.v1.Fate" json:"fate,omitempty"`
+	// A tree of this root that began by this time may have been committed here without a record. It is nearly always zero.
+	ForgotMs int64 `protobuf:"varint,6,opt,name=forgot_ms,json=forgotMs,proto3" json:"forgot_ms,omitempty"` // The rest is only for a tree in doubt whose root this ledger has expelled.
 	// The tree has finished here, so its root may have committed it.
 	Voted bool `protobuf:"varint,2,opt,name=voted,proto3" json:"voted,omitempty"`
 	// It came here before format 3, so another ledger may have applied it and kept no record of that.
@@ -184,6 +186,13 @@ func (x *FateResponse) GetFate() Fate {
 	return Fate_FATE_UNSPECIFIED
 }
 
+func (x *FateResponse) GetForgotMs() int64 {
+	if x != nil {
+		return x.ForgotMs
+	}
+	return 0
+}
+
 func (x *FateResponse) GetVoted() bool {
 	if x != nil {
 		return x.Voted
@@ -219,9 +228,10 @@ const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\x16calltree/v1/fate.proto\x12\vcalltree.v1\"9\n" +
 	"\vFateRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x06R\x06serial\"\xa0\x01\n" +
+	"\x06serial\x18\x02 \x01(\x06R\x06serial\"\xbd\x01\n" +
 	"\fFateResponse\x12%\n" +
-	"\x04fate\x18\x01 \x01(\x0e2\x11.calltree.v1.FateR\x04fate\x12\x14\n" +
+	"\x04fate\x18\x01 \x01(\x0e2\x11.calltree.v1.FateR\x04fate\x12\x1b\n" +
+	"\tforgot_ms\x18\x06 \x01(\x03R\bforgotMs\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x1e\n" +
 	"\n" +
 	"unrecorded\x18\x03 \x01(\bR\n" +

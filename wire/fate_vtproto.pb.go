@@ -96,6 +96,11 @@ func (m *FateResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForgotMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgotMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Peers) > 0 {
 		for iNdEx := len(m.Peers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Peers[iNdEx])
@@ -178,6 +183,9 @@ func (m *FateResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ForgotMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForgotMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -415,6 +423,25 @@ func (m *FateResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Peers = append(m.Peers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgotMs", wireType)
+			}
+			m.ForgotMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgotMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -677,6 +704,25 @@ func (m *FateResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Peers = append(m.Peers, stringValue)
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgotMs", wireType)
+			}
+			m.ForgotMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgotMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

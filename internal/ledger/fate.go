@@ -45,7 +45,7 @@ func restoreFates(saved *ledgerpb.Fates) fates {
 func (f *fates) saved() *ledgerpb.Fates {
 	saved := &ledgerpb.Fates{
 		Applied: slices.Sorted(maps.Keys(f.applied)), Settled: f.Settled, Finished: f.Finished,
-		Clashes: f.Clashes, ClashSerial: f.ClashSerial, ClashMs: f.ClashMs,
+		Clashes: f.Clashes, ClashSerial: f.ClashSerial, ClashMs: f.ClashMs, ForgotMs: f.ForgotMs,
 	}
 	if saved.SizeVT() == 0 {
 		return nil
@@ -53,8 +53,15 @@ func (f *fates) saved() *ledgerpb.Fates {
 	return saved
 }
 
-// full reports whether the peer has left so many commits unfinished that its trees may start nothing more here.
-func (f *fates) full() bool { return len(f.applied) >= limits.Unfinished }
+// remember keeps the serial of a commit. With no room for it, it keeps only that trees so old may have been committed. Refusing
+// calls instead would let one faulty participant, by acknowledging late, stop the trade between the root and this ledger.
+func (f *fates) remember(t *ledgerpb.Tree) {
+	if len(f.applied) < limits.Unfinished {
+		f.applied[t.Serial] = struct{}{}
+	} else {
+		f.ForgotMs = max(f.ForgotMs, t.StartedMs)
+	}
+}
 
 func (f *fates) findSettled(serial uint64) (place int, found bool) {
 	bySerial := func(s *ledgerpb.Settled, serial uint64) int { return cmp.Compare(s.Serial, serial) }
@@ -69,7 +76,7 @@ func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32) {
 		return
 	}
 	if counted = min(counted, p.Votes); counted > 0 && l.format() >= 3 {
-		root.fates.applied[serial] = struct{}{}
+		root.fates.remember(p.Tree)
 	}
 	l.leave(p, counted)
 }
@@ -168,7 +175,7 @@ func (l *Ledger) Fate(root string, serial uint64) *wire.FateResponse {
 		}
 	}
 	if other := l.streams[root]; other != nil {
-		return &wire.FateResponse{Fate: other.fates.of(serial)}
+		return &wire.FateResponse{Fate: other.fates.of(serial), ForgotMs: other.fates.ForgotMs}
 	}
 	return &wire.FateResponse{}
 }

@@ -112,7 +112,7 @@ func TestATreeFromBeforeFormatThreeIsKnownToBeUnrecorded(t *testing.T) {
 	}
 }
 
-func TestARootThatFinishesNothingIsRefusedInTheEnd(t *testing.T) {
+func TestALedgerWithNoRoomForMoreCommitsGoesOnAndSaysSo(t *testing.T) {
 	w := newWorld(t, "b f 100", nil)
 	d, b := newRogue(w), w.ledger("b")
 	w.block(b, &wire.Payload{})
@@ -125,12 +125,17 @@ func TestARootThatFinishesNothingIsRefusedInTheEnd(t *testing.T) {
 	saved.Streams[slices.IndexFunc(saved.Streams, func(s *ledgerpb.Stream) bool { return s.Validators.Ledger == "d" })].Fates = fates
 	checkpoint.Saved = testbed.Encode(saved)
 	must(0, b.Restart(checkpoint))
-	if d.start(d.call(d.tree(1), "b/s.run", "add f -1", 0)); len(w.holds()) > 0 {
-		t.Errorf("b took the call: %q", w.holds())
+	commit := func(serial uint64, finished ...uint64) *wire.FateResponse {
+		d.send("b", &ledgerpb.Batch{Finished: finished, Calls: []*ledgerpb.Call{d.call(d.tree(serial), "b/s.run", "add f -1", 0)}})
+		d.send("b", &ledgerpb.Batch{Commits: []uint64{serial}, Counted: []uint32{1}})
+		must(0, b.Restart(b.Checkpoint()))
+		return b.Fate("d", serial)
 	}
-	d.send("b", &ledgerpb.Batch{Finished: []uint64{100}, Calls: []*ledgerpb.Call{d.call(d.tree(2), "b/s.run", "add f -1", 0)}})
-	if len(w.holds()) != 1 {
-		t.Errorf("once a tree is finished, b holds %q", w.holds())
+	if fate := commit(1); fate.Fate != wire.Fate_FATE_UNSPECIFIED || fate.ForgotMs != w.nowMs || w.balance("b", "f") != 99 {
+		t.Errorf("with no room: %v, and a balance of %d", fate, w.balance("b", "f"))
+	}
+	if fate := commit(2, 100); fate.Fate != wire.Fate_FATE_COMMITTED {
+		t.Errorf("once a tree is finished: %v", fate)
 	}
 }
 

@@ -85,8 +85,6 @@ func (l *Ledger) checkCall(from *peer, p *presence, t *ledgerpb.Tree) *wire.Faul
 		return l.fault(contract.Unauthorized, reason.Unregistered, l.name, t.Root)
 	case l.outOfReach(root):
 		return l.rootUnavailable(root)
-	case root.fates.full():
-		return l.overloaded(reason.HoldsCapped, t.Root)
 	case l.clock.Horizon >= t.LeaseEnd || p != nil && p.LeaseOver:
 		return l.fault(contract.Deadline, reason.CallTooLate)
 	case t.StartedMs > l.clock.TimeMs+limits.ClockLeadMs:

@@ -33,9 +33,11 @@ type Fates struct {
 	// Trees rooted here that every participant has applied. The peer is one of those, and has yet to be told.
 	Finished []uint64 `protobuf:"fixed64,3,rep,packed,name=finished,proto3" json:"finished,omitempty"`
 	// How many settlements the peer has contradicted, and the serial and the time of the latest.
-	Clashes       uint32 `protobuf:"varint,4,opt,name=clashes,proto3" json:"clashes,omitempty"`
-	ClashSerial   uint64 `protobuf:"fixed64,5,opt,name=clash_serial,json=clashSerial,proto3" json:"clash_serial,omitempty"`
-	ClashMs       int64  `protobuf:"varint,6,opt,name=clash_ms,json=clashMs,proto3" json:"clash_ms,omitempty"`
+	Clashes     uint32 `protobuf:"varint,4,opt,name=clashes,proto3" json:"clashes,omitempty"`
+	ClashSerial uint64 `protobuf:"fixed64,5,opt,name=clash_serial,json=clashSerial,proto3" json:"clash_serial,omitempty"`
+	ClashMs     int64  `protobuf:"varint,6,opt,name=clash_ms,json=clashMs,proto3" json:"clash_ms,omitempty"`
+	// When the latest tree began that was committed while there was no room in applied, by the peer's time.
+	ForgotMs      int64 `protobuf:"varint,7,opt,name=forgot_ms,json=forgotMs,proto3" json:"forgot_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +114,13 @@ func (x *Fates) GetClashMs() int64 {
 	return 0
 }
 
+func (x *Fates) GetForgotMs() int64 {
+	if x != nil {
+		return x.ForgotMs
+	}
+	return 0
+}
+
 type Settled struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Serial uint64                 `protobuf:"fixed64,1,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -177,14 +186,15 @@ var File_calltree_ledger_v1_fate_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dcalltree/ledger/v1/fate.proto\x12\x12calltree.ledger.v1\"\xcc\x01\n" +
+	"\x1dcalltree/ledger/v1/fate.proto\x12\x12calltree.ledger.v1\"\xe9\x01\n" +
 	"\x05Fates\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\x06R\aapplied\x125\n" +
 	"\asettled\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SettledR\asettled\x12\x1a\n" +
 	"\bfinished\x18\x03 \x03(\x06R\bfinished\x12\x18\n" +
 	"\aclashes\x18\x04 \x01(\rR\aclashes\x12!\n" +
 	"\fclash_serial\x18\x05 \x01(\x06R\vclashSerial\x12\x19\n" +
-	"\bclash_ms\x18\x06 \x01(\x03R\aclashMs\"U\n" +
+	"\bclash_ms\x18\x06 \x01(\x03R\aclashMs\x12\x1b\n" +
+	"\tforgot_ms\x18\a \x01(\x03R\bforgotMs\"U\n" +
 	"\aSettled\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12\x1a\n" +

@@ -49,6 +49,11 @@ func (m *Fates) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForgotMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgotMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ClashMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClashMs))
 		i--
@@ -183,6 +188,9 @@ func (m *Fates) SizeVT() (n int) {
 	}
 	if m.ClashMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClashMs))
+	}
+	if m.ForgotMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForgotMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -418,6 +426,25 @@ func (m *Fates) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClashMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgotMs", wireType)
+			}
+			m.ForgotMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgotMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -756,6 +783,25 @@ func (m *Fates) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClashMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgotMs", wireType)
+			}
+			m.ForgotMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgotMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -154,6 +155,9 @@ func (g *gateway) prepare(r *request) (any, error) {
 	d, err := client.Prepare(g.Client.Trust().Consortium(), call)
 	if err != nil {
 		return nil, invalid("%v", err)
+	}
+	if ledger, _, _ := strings.Cut(call.Method, "/"); g.Client.Trust().Validators(ledger) == nil {
+		return nil, invalid("there is no ledger %s", ledger)
 	}
 	return viewDraft(d)
 }

@@ -17,7 +17,7 @@ var (
 	// ErrNotInDoubt means that there is nothing to settle.
 	ErrNotInDoubt = errors.New("no such tree is in doubt")
 	// ErrUnrecorded means that only the other ledgers' own books can tell whether they have applied a tree.
-	ErrUnrecorded = errors.New("the tree is from before format 3, so a ledger may have applied it and kept no record")
+	ErrUnrecorded = errors.New("a ledger may have applied the tree and kept no record")
 )
 
 // Findings are what the ledgers know of a tree that is in doubt on one of them.
@@ -26,6 +26,8 @@ type Findings struct {
 	Here *wire.FateResponse
 	// The other ledgers, by what became of the tree there. Those that this one has expelled are not asked.
 	Committed, Aborted, InDoubt []string
+	// Unsure have no record of it, but kept none at the time: it is from before format 3, or they had no room.
+	Unsure []string
 	// Silence has why each of the rest gave no answer that can be trusted.
 	Silence []error
 	// RootCommitted is set if the root says that it has committed the tree, or a receipt does.
@@ -61,6 +63,8 @@ func Investigate(ctx context.Context, c *client.Client, ledger string, tree watc
 			f.Aborted = append(f.Aborted, other)
 		case fate == wire.Fate_FATE_IN_DOUBT:
 			f.InDoubt = append(f.InDoubt, other)
+		case here.Unrecorded || here.StartedMs <= fates[i].ForgotMs:
+			f.Unsure = append(f.Unsure, other)
 		}
 	}
 	return f, nil
@@ -92,8 +96,8 @@ func (f *Findings) Check(commit bool) error {
 			errors.Join(f.Silence...))
 	case f.RootCommitted:
 		return only(true, "its root has committed it")
-	case f.Here.Unrecorded && len(f.Here.Peers) > len(f.InDoubt):
-		return ErrUnrecorded
+	case len(f.Unsure) > 0:
+		return fmt.Errorf("%w (%s)", ErrUnrecorded, strings.Join(f.Unsure, ", "))
 	}
 	return only(false, "no ledger has applied it, and there is no receipt of a commit")
 }
@@ -113,6 +117,6 @@ func (m *Motion) recheckSettlement(ctx context.Context, c *client.Client) error 
 	if err != nil {
 		return err
 	}
-	f.RootCommitted, f.Here.Unrecorded = f.RootCommitted || settlement.Commit, false
+	f.RootCommitted, f.Unsure = f.RootCommitted || settlement.Commit, nil
 	return f.Check(settlement.Commit)
 }

@@ -10,7 +10,7 @@ import (
 
 func TestASettlementMustAgreeWithWhatIsKnown(t *testing.T) {
 	peers, bank, silence := []string{"bank", "fx"}, []string{"bank"}, []error{errors.New("fx is down")}
-	voted, old := &wire.FateResponse{Voted: true, Peers: peers}, &wire.FateResponse{Voted: true, Peers: peers, Unrecorded: true}
+	voted := &wire.FateResponse{Voted: true}
 	for name, c := range map[string]struct {
 		found         govern.Findings
 		commit, abort bool
@@ -23,9 +23,8 @@ func TestASettlementMustAgreeWithWhatIsKnown(t *testing.T) {
 		"another is silent":            {govern.Findings{Here: voted, Silence: silence}, false, false},
 		"it never voted here":          {govern.Findings{Here: &wire.FateResponse{}, Committed: bank, Silence: silence}, false, true},
 		"it is split already":          {govern.Findings{Here: voted, Committed: bank, Aborted: peers[1:]}, true, true},
-		"another may have forgotten":   {govern.Findings{Here: old, InDoubt: bank}, false, false},
-		"none can have forgotten":      {govern.Findings{Here: old, InDoubt: peers}, false, true},
-		"it is old, and has a receipt": {govern.Findings{Here: old, RootCommitted: true}, true, false},
+		"another may have forgotten":   {govern.Findings{Here: voted, Unsure: bank}, false, false},
+		"it is old, and has a receipt": {govern.Findings{Here: voted, Unsure: bank, RootCommitted: true}, true, false},
 	} {
 		if commit, abort := c.found.Check(true), c.found.Check(false); (commit == nil) != c.commit || (abort == nil) != c.abort {
 			t.Errorf("%s: a commit gives %v, and an abort %v", name, commit, abort)

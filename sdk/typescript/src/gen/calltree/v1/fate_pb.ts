@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/fate.proto.
  */
 export const file_calltree_v1_fate: GenFile = /*@__PURE__*/
-  fileDesc("ChZjYWxsdHJlZS92MS9mYXRlLnByb3RvEgtjYWxsdHJlZS52MSIrCgtGYXRlUmVxdWVzdBIMCgRyb290GAEgASgJEg4KBnNlcmlhbBgCIAEoBiJ1CgxGYXRlUmVzcG9uc2USHwoEZmF0ZRgBIAEoDjIRLmNhbGx0cmVlLnYxLkZhdGUSDQoFdm90ZWQYAiABKAgSEgoKdW5yZWNvcmRlZBgDIAEoCBISCgpzdGFydGVkX21zGAQgASgDEg0KBXBlZXJzGAUgAygJKlUKBEZhdGUSFAoQRkFURV9VTlNQRUNJRklFRBAAEhEKDUZBVEVfSU5fRE9VQlQQARISCg5GQVRFX0NPTU1JVFRFRBACEhAKDEZBVEVfQUJPUlRFRBADQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z");
+  fileDesc("ChZjYWxsdHJlZS92MS9mYXRlLnByb3RvEgtjYWxsdHJlZS52MSIrCgtGYXRlUmVxdWVzdBIMCgRyb290GAEgASgJEg4KBnNlcmlhbBgCIAEoBiKIAQoMRmF0ZVJlc3BvbnNlEh8KBGZhdGUYASABKA4yES5jYWxsdHJlZS52MS5GYXRlEhEKCWZvcmdvdF9tcxgGIAEoAxINCgV2b3RlZBgCIAEoCBISCgp1bnJlY29yZGVkGAMgASgIEhIKCnN0YXJ0ZWRfbXMYBCABKAMSDQoFcGVlcnMYBSADKAkqVQoERmF0ZRIUChBGQVRFX1VOU1BFQ0lGSUVEEAASEQoNRkFURV9JTl9ET1VCVBABEhIKDkZBVEVfQ09NTUlUVEVEEAISEAoMRkFURV9BQk9SVEVEEANCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM");
 
 /**
  * @generated from message calltree.v1.FateRequest
@@ -45,11 +45,18 @@ export const FateRequestSchema: GenMessage<FateRequest> = /*@__PURE__*/
  */
 export type FateResponse = Message<"calltree.v1.FateResponse"> & {
   /**
-   * The rest is only for a tree in doubt whose root this ledger has expelled.
-   *
    * @generated from field: calltree.v1.Fate fate = 1;
    */
   fate: Fate;
+
+  /**
+   * A tree of this root that began by this time may have been committed here without a record. It is nearly always zero.
+   *
+   * The rest is only for a tree in doubt whose root this ledger has expelled.
+   *
+   * @generated from field: int64 forgot_ms = 6;
+   */
+  forgotMs: bigint;
 
   /**
    * The tree has finished here, so its root may have committed it.
