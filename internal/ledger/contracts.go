@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/contract/script"
@@ -38,15 +39,17 @@ func (l *Ledger) activeVersion(name string) *wire.ContractVersion {
 // it, so no answer that it could give would be theirs.
 func (l *Ledger) program(name string, version uint32) contract.Program {
 	key := programKey{name, version, l.format()}
-	if l.programs[key] == nil {
-		program, err := l.loadProgram(key)
-		if err != nil {
+	program := l.programs[key]
+	if program == nil {
+		var err error
+		if program, err = l.loadProgram(key); err != nil {
 			l.broken = fmt.Errorf("ledger %s needs version %d of contract %s: %w", l.name, version, name, err)
 			return nil
 		}
+		key.name = strings.Clone(name) // It may be borrowed from a batch.
 		l.programs[key] = program
 	}
-	return l.programs[key]
+	return program
 }
 
 // MissingContract is a version that the ledger needs and this binary does not have.

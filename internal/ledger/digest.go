@@ -1,13 +1,18 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+	"sync/atomic"
+)
 
 // digestingStore gathers a block's writes for the state digest, and samples its reads.
 type digestingStore struct {
 	Store
 	writes []byte
 	// last is the block before those writes, which may not be in the digest yet.
-	last   *Result
+	last *Result
+	// spare is the room of writes that are in the digest.
+	spare  atomic.Pointer[[]byte]
 	reads  uint
 	sample func(key string)
 }

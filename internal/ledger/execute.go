@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger/hold"
@@ -134,7 +135,8 @@ func (l *Ledger) closeBlock(result *Result) {
 			l.emit(&wire.Leaf{Statement: &wire.Leaf_StreamHead{StreamHead: p.Head()}})
 		}
 	}
-	result.Leaves, l.leaves = l.leaves, make([]Leaf, 0, len(l.leaves))
+	result.Leaves = slices.Clone(l.leaves)
+	l.leaves = slices.Delete(l.leaves, 0, len(l.leaves))
 }
 
 func (l *Ledger) randomBytes(size int) []byte { return randomBytes(l.random, size) }

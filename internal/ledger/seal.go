@@ -16,7 +16,7 @@ import (
 
 const saltBytes = 16
 
-// usualWrites is the most room that is made for a block's writes because the block before it had as many.
+// usualWrites is the most room for a block's writes that is kept for a later block.
 const usualWrites = 1 << 20
 
 // seal is what a block has handed over to be hashed.
@@ -36,7 +36,10 @@ func (l *Ledger) beginSeal(result *Result, next *wire.ValidatorSet) {
 	writes := l.store.writes
 	result.seal = &seal{ledger: l, previous: l.store.last, random: l.random, seed: l.chain.Seed, writes: writes}
 	l.chain.BytesSinceCheckpoint += uint64(len(writes))
-	l.store.last, l.store.writes = result, make([]byte, 0, min(len(writes)+len(writes)/4, usualWrites))
+	l.store.last, l.store.writes = result, nil
+	if spare := l.store.spare.Swap(nil); spare != nil {
+		l.store.writes = (*spare)[:0]
+	}
 }
 
 func (l *Ledger) sealAll() { l.store.last.Seal() }
@@ -56,6 +59,9 @@ func (r *Result) Seal() {
 		l.anchor(header)
 		r.HeaderBytes = encode(header)
 		l.accumulate(r.HeaderBytes)
+		if writes := s.writes; cap(writes) <= usualWrites {
+			l.store.spare.Store(&writes)
+		}
 		s.ledger, s.previous, s.random, s.writes = nil, nil, nil, nil
 	})
 }

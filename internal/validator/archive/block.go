@@ -21,6 +21,8 @@ import (
 // because the header counts the listed leaves. A header of format 1 does not, so its block is kept entire.
 func Block(result *ledger.Result, certificate *wire.Certificate) *nodepb.Archived {
 	block := &nodepb.Archived{Height: result.Header.GetHeight(), Certificate: certificate}
+	most := len(result.Leaves)
+	block.Leaves, block.Salts, block.Indexes = make([][]byte, 0, most), make([][]byte, 0, most), make([]uint32, 0, most)
 	for i, leaf := range result.Leaves {
 		if result.Header.Listed == nil || listed(leaf.Leaf) {
 			block.Leaves, block.Salts = append(block.Leaves, leaf.Bytes), append(block.Salts, leaf.Salt)
