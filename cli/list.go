@@ -38,7 +38,7 @@ from that cursor, miss nothing and count nothing twice.`,
 			return err
 		}
 		listing.Prefix = args[0]
-		var next string
+		next, listed := "", 0
 		defer func() {
 			if next != "" {
 				fmt.Fprintf(s.notes, "Go on with --cursor=%s\n", next)
@@ -51,7 +51,9 @@ from that cursor, miss nothing and count nothing twice.`,
 			if err != nil {
 				return err
 			}
-			next = page.Next
+			if next, listed = page.Next, listed+len(page.Values); listed == 0 && next == "" && !*asJSON {
+				fmt.Fprintf(s.notes, "No keys at height %d.\n", page.At.Height)
+			}
 		}
 		return nil
 	})
@@ -62,7 +64,7 @@ func (s *session) printPage(page *client.Page, asJSON bool) error {
 	if asJSON {
 		return printJSON(s.out, view.OfPage(page))
 	}
-	if len(page.Values) == 0 && page.Next != "" {
+	if len(page.Values) == 0 {
 		return nil
 	}
 	table := newTable(s.out)

@@ -187,7 +187,8 @@ func (b *bank) expect(c *client.Client, period client.Period, after, upTo uint64
 	b.t.Helper()
 	got, sheets, err := statement(b.t.Context(), c, period)
 	want := slices.DeleteFunc(slices.Clone(b.changes), func(c client.Change) bool { return c.Height <= after || c.Height > upTo })
-	if err != nil || !slices.Equal(got.Changes, want) || got.Opening != b.balanceAfter(after) || got.Closing != b.balanceAfter(upTo) {
+	if err != nil || !slices.Equal(got.Changes, want) ||
+		got.Opening != b.balanceAfter(after) || got.Closing != b.balanceAfter(upTo) {
 		b.t.Fatalf("%+v: %d changes from %d to %d (%v), want %d from %d to %d",
 			period, len(got.Changes), got.Opening, got.Closing, err, len(want), b.balanceAfter(after), b.balanceAfter(upTo))
 	}

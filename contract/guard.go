@@ -42,7 +42,8 @@ func (r Records[T]) ReadableBy(rule func(member, key string, record T) bool) Rec
 
 // MayReadValue implements Guard.
 func (n Native) MayReadValue(member, key string, value func() []byte) (allowed bool, steps int) {
-	return n.MayRead(member, key) || slices.ContainsFunc(n.RecordRules, func(rule RecordRule) bool { return rule(member, key, value) }), 0
+	allows := func(rule RecordRule) bool { return rule(member, key, value) }
+	return n.MayRead(member, key) || slices.ContainsFunc(n.RecordRules, allows), 0
 }
 
 // MaySeeStatement implements Guard.

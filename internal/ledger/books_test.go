@@ -147,7 +147,10 @@ func newNamedWorld(t *testing.T, steps int, state map[string][]byte) *world {
 	var err error
 	w.ledgers, err = testbed.New(testbed.Config{Members: []string{"alice", "bob"}, Ledgers: []testbed.LedgerConfig{{
 		Name: "a", State: state, Limits: &wire.Limits{BlockSteps: 20_000},
-		Contracts: []contract.Definition{{Name: "s", Version: 1, Program: named{steps: steps}}, {Name: "s-t", Version: 1, Program: named{}}},
+		Contracts: []contract.Definition{
+			{Name: "s", Version: 1, Program: named{steps: steps}},
+			{Name: "s-t", Version: 1, Program: named{}},
+		},
 	}}})
 	if err != nil {
 		t.Fatal(err)
@@ -215,7 +218,8 @@ func TestAListingShowsNothingOfTheKeysThatItPassesOver(t *testing.T) {
 			t.Errorf("%v was answered %v", query, answer)
 		}
 	}
-	if answer := w.inquire(&wire.Query{Signer: "bob", List: &wire.ListQuery{Prefix: "#"}}); answer.GetFault().GetCode() != contract.NotFound {
+	answer := w.inquire(&wire.Query{Signer: "bob", List: &wire.ListQuery{Prefix: "#"}})
+	if answer.GetFault().GetCode() != contract.NotFound {
 		t.Errorf("the ledger's own keys were answered with %v", answer)
 	}
 }

@@ -6,7 +6,7 @@ var (
 	StatementBarred = define("statement_barred", "%s may not see the statement of %s")
 	NotABalance     = define("not_a_balance", "%s is a record, and only a balance has a statement")
 	BadListCursor   = define("bad_list_cursor", "the cursor is not from this member's listing of this prefix on this ledger")
-	StateMoved      = define("state_moved", "the state changed while the query was being answered, and there was no room to read it again")
+	StateMoved      = define("state_moved", "too many of the records changed while their read rule was being asked")
 
 	ScriptStatementRule = placed("script_statement_rule", "may_see_statement must be a function of a member and a key")
 )
