@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -36,13 +37,19 @@ It exits with 0 when it is stopped or has handed its seat over, and with 1 when 
 			if err != nil {
 				return err
 			}
-			cfg.MemoryBytes, cfg.Version = process.Tune(command.Context(), cfg.Log), version()
-			return validator.Run(command.Context(), cfg)
+			return runValidator(command.Context(), cfg)
 		},
 	}
 	command.AddCommand(app.validatorInitCommand(), app.validatorCheckCommand(), app.backupCommand(), app.verifyBackupCommand(),
 		app.restoreCommand())
 	return command
+}
+
+// runValidator runs one that has the process to itself.
+func runValidator(ctx context.Context, cfg validator.Config) error {
+	cfg.MemoryBytes, cfg.Version = process.Tune(ctx, cfg.Log), version()
+	cfg.Lead = (&process.Priority{Log: cfg.Log}).Lead
+	return validator.Run(ctx, cfg)
 }
 
 func (app App) loadSettings(path string) (*config.Validator, error) {
@@ -87,8 +94,7 @@ func (app App) childCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			cfg.MemoryBytes, cfg.Version = process.Tune(ctx, cfg.Log), version()
-			return validator.Run(ctx, cfg)
+			return runValidator(ctx, cfg)
 		},
 	}
 }

@@ -109,7 +109,9 @@ start() {
 }
 
 launch() {
-  echo 1000000 >/proc/self/timerslack_ns # As deploy/calltree@.service does.
+  # As deploy/calltree@.service does. The limit lets a leader raise its priority, and only the hard limit or root can grant it.
+  echo 1000000 >/proc/self/timerslack_ns
+  ulimit -S -e hard
   calltree validator "$1" </dev/null >>"$1/log" 2>&1 &
   echo $! >"$1/pid"
 }

@@ -58,6 +58,9 @@ type Config struct {
 	// BlockInterval is the least time between two blocks that this validator proposes.
 	BlockInterval time.Duration
 
+	// Lead, if it is set, is told often whether the validator leads. It must not block.
+	Lead func(bool)
+
 	// Clock is the time that the validator reports. It is time.Now if nil.
 	Clock func() time.Time
 	Log   *slog.Logger

@@ -86,8 +86,8 @@ func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 			Archived: r.archivedCertificates, Validators: r.mesh.Validators, RoundTrip: r.mesh.RoundTrip, Clock: r.Clock,
 			LeastGap: r.BlockInterval, RestoredMs: r.folder.restoredMs.Load(), DiskFull: r.space.refusing.Load, Log: r.Log,
 		},
-		FixFirstNew: r.folder.fixFirstNew,
-		NewEngine:   r.newEngine, Order: order.Config{Dir: r.folder.path(orderDir), Network: r.channel(mesh.Order), Log: r.Log},
+		FixFirstNew: r.folder.fixFirstNew, Lead: r.Lead,
+		NewEngine: r.newEngine, Order: order.Config{Dir: r.folder.path(orderDir), Network: r.channel(mesh.Order), Log: r.Log},
 	})
 	if err != nil {
 		return fmt.Errorf("opening the %s engine: %w", r.Ledger.GetEngine(), err)

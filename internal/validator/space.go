@@ -34,8 +34,8 @@ const (
 type space struct {
 	filling, full, refusing atomic.Bool
 	// steps is the work published since the last measurement, and due is raised when the next should not wait.
-	steps  atomic.Int64
-	due thread.Signal
+	steps atomic.Int64
+	due   thread.Signal
 
 	mu     sync.Mutex
 	fullAt map[mesh.Key]time.Time

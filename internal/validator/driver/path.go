@@ -20,6 +20,7 @@ type path struct {
 
 	mu      sync.Mutex
 	machine *blockpath.Machine
+	lead    func(bool)
 	timer   thread.Timer
 	armed   time.Time
 	stopped bool
@@ -37,6 +38,7 @@ func (d *Driver) runPath(ctx context.Context) error {
 	p.mu.Lock()
 	p.stopped = true
 	p.timer.Stop()
+	p.noteLead(false)
 	p.mu.Unlock()
 	p.tasks.Wait()
 	return nil
@@ -135,6 +137,7 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 		d.certified <- certificate
 	}
 	p.arm(now, out.Next)
+	p.noteLead(d.CaughtUp() && !p.machine.NextBlock().IsZero())
 	p.gap.Store(int64(p.machine.Gap()))
 	p.stretch.Store(int64(p.machine.Stretch()))
 	p.nextBlock.Store(max(p.machine.NextBlock().UnixMicro(), 0))
@@ -155,6 +158,12 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 		d.stop(out.Err)
 	}
 	return out.Tasks
+}
+
+func (p *path) noteLead(leading bool) {
+	if p.lead != nil {
+		p.lead(leading)
+	}
 }
 
 func (p *path) arm(now, next time.Time) {

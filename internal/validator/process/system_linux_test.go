@@ -1,7 +1,10 @@
 package process
 
 import (
+	"bytes"
+	"log/slog"
 	"runtime"
+	"strings"
 	"sync"
 	"testing"
 
@@ -27,10 +30,35 @@ func TestOldThreadsAndNewAreScheduledAsBatchTasks(t *testing.T) {
 		locked.Wait()
 	}
 	start()
-	if err := scheduleAsBatch(); err != nil {
+	if err := schedule(0); err != nil {
 		t.Error(err)
 	}
 	start()
 	close(changed)
 	checked.Wait()
+}
+
+func TestALeaderRunsFirstOnlyWhileItLeadsAndWhereThatIsAllowed(t *testing.T) {
+	niceness := func() int32 {
+		attributes, err := unix.SchedGetAttr(0, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return attributes.Nice
+	}
+	var log bytes.Buffer
+	first, p := niceness(), &Priority{Log: slog.New(slog.NewTextHandler(&log, nil))}
+	p.leading.Store(true)
+	p.apply()
+	want := max(first-leaderRaise, -20)
+	if strings.Contains(log.String(), "permi") {
+		want = first
+	}
+	if got := niceness(); got != want {
+		t.Errorf("a leader has niceness %d, want %d\n%s", got, want, &log)
+	}
+	p.leading.Store(false)
+	if p.apply(); niceness() != first {
+		t.Errorf("a follower has niceness %d, want %d", niceness(), first)
+	}
 }
