@@ -237,8 +237,9 @@ func testGatewayMistakes(alice, bob caller) {
 		stranger.post("/v1/calls", payment7("stolen", ""), 401)
 	}
 	for body, want := range map[string]string{
-		payment7("", ""): "no id", payment7("x", `,"amount":8`): "duplicate", `{"id":"x","argz":{}}`: `"argz"`, "[]": "not a JSON object",
-		"": "bad JSON", payment7("x", strings.Repeat(" ", 1<<20)): "larger than", `{"id":"x","method":"north/a.b"}`: "no ledger",
+		payment7("", ""): "no id", payment7("x", `,"amount":8`): "duplicate", `{"id":"x","argz":{}}`: `"argz"`,
+		"[]": "not a JSON object",
+		"":   "bad JSON", payment7("x", strings.Repeat(" ", 1<<20)): "larger than", `{"id":"x","method":"north/a.b"}`: "no ledger",
 	} {
 		if reason := alice.post("/v1/calls", body, 400)["reason"].(string); !strings.Contains(reason, want) {
 			alice.Errorf("%.80s: %s", body, reason)

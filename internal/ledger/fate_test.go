@@ -106,7 +106,8 @@ func TestATreeFromBeforeFormatThreeIsKnownToBeUnrecorded(t *testing.T) {
 		serial := w.strand("t")
 		w.upgrade(limits.Format)
 		w.decree(w.ledger("c"), &wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: "a"}})
-		if fate := w.ledger("c").Fate("a", serial); !fate.Voted || fate.Unrecorded != (format == 2) || slices.Contains(fate.Peers, "a") {
+		fate := w.ledger("c").Fate("a", serial)
+		if !fate.Voted || fate.Unrecorded != (format == 2) || slices.Contains(fate.Peers, "a") {
 			t.Errorf("format %d: %v", format, fate)
 		}
 	}
