@@ -7,7 +7,7 @@ func TestASeatThatHasHadNoTimeToAnswerIsNotPassedOver(t *testing.T) {
 		hasty := w.seats[4]
 		hasty.take(func(r *Replica) {
 			r.now = r.host.Now()
-			r.nudgeEveryone()
+			r.nudgeEveryone(false)
 			r.Complain()
 		})
 		if w.order(); hasty.replica.wish != 1 {

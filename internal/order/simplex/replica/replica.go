@@ -206,7 +206,7 @@ func (r *Replica) shun(seat int) {
 func (r *Replica) Connected(key order.NodeKey) {
 	if seat := r.seatOf(key); seat != guest && seat != r.seat {
 		r.now, r.spent = r.host.Now(), 0
-		r.send(key, r.nudge())
+		r.send(key, r.nudge(true))
 		r.repeatProposal(seat)
 		r.config.Budget.Charge(key, r.spent)
 	}

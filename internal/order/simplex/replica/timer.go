@@ -102,7 +102,7 @@ func (r *Replica) waiting() bool {
 func (r *Replica) watch() {
 	if r.greet {
 		r.greet = false
-		r.nudgeEveryone()
+		r.nudgeEveryone(true)
 	}
 	switch {
 	case !r.waiting():
@@ -120,20 +120,22 @@ func (r *Replica) watch() {
 		if r.due > r.finalized.slot {
 			r.demand(max(r.due, r.slot())) // A notarized block that some have skipped needs a child to make it final.
 		}
-		r.nudgeEveryone()
+		r.nudgeEveryone(false)
 	}
 }
 
-func (r *Replica) nudgeEveryone() {
+func (r *Replica) nudgeEveryone(missed bool) {
 	for seat := range r.keys {
 		r.peers[seat].calledAt = cmp.Or(r.peers[seat].calledAt, r.now)
 	}
-	r.broadcast(r.nudge())
+	r.broadcast(r.nudge(missed))
 }
 
-func (r *Replica) nudge() *simplexpb.Message {
+// nudge asks for the proposal too only if messages may have been missed. One that is merely late is still on its way, and a
+// second copy would make the next one later.
+func (r *Replica) nudge(missed bool) *simplexpb.Message {
 	m := r.status()
-	wantsProposal := r.voted < r.slot() && r.offers[r.Leader()].GetSlot() < r.slot()
+	wantsProposal := missed && r.voted < r.slot() && r.offers[r.Leader()].GetSlot() < r.slot()
 	m.Nudge = &simplexpb.Nudge{Nonce: r.config.Nonce, Due: r.due, WantsProposal: wantsProposal}
 	return m
 }
