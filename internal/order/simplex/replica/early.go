@@ -18,12 +18,9 @@ func (r *Replica) proposeEarly() {
 		parent.Height >= r.delivered+leadWindow || !r.mayHaveInput || !r.far() {
 		return
 	}
-	payload := r.host.Propose()
-	if r.mayHaveInput = payload != nil; payload == nil {
+	block := &simplexpb.Block{Epoch: r.number, Slot: parent.Slot + 1, Height: parent.Height + 1, Parent: parent.hash[:]}
+	if r.mayHaveInput = r.fill(block); !r.mayHaveInput {
 		return
-	}
-	block := &simplexpb.Block{
-		Epoch: r.number, Slot: parent.Slot + 1, Height: parent.Height + 1, Parent: parent.hash[:], Payload: payload,
 	}
 	m := r.unspread()
 	m.Proposal = block

@@ -88,7 +88,11 @@ func isOptionalHash(hash []byte) bool {
 
 // hashBlock returns the hash by which votes and children name a block.
 func hashBlock(b *simplexpb.Block) blocklog.Hash {
-	return identity.Hash("simplex block", numbers(limits.OrderVersion, b.Epoch, b.Slot, b.Height), b.Parent, b.Payload)
+	domain := "simplex block"
+	if b.Compressed {
+		domain = "simplex compressed block"
+	}
+	return identity.Hash(domain, numbers(limits.OrderVersion, b.Epoch, b.Slot, b.Height), b.Parent, b.Payload)
 }
 
 // Digest returns what a validator of a ledger signs to make a statement.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"harbourline.example/calltree/identity"
@@ -253,7 +254,9 @@ func (n *node) Propose() []byte {
 	if n.censors {
 		return n.junk()
 	}
-	return append(numbers(n.random.Uint64(), n.input, uint64(len(n.sets)-1)), make([]byte, n.padding)...)
+	padding := make([]byte, n.padding)
+	rand.NewChaCha8([32]byte{}).Read(padding) // Zeros would be compressed away.
+	return append(numbers(n.random.Uint64(), n.input, uint64(len(n.sets)-1)), padding...)
 }
 
 // junk is a payload like no other, that gets nothing done.

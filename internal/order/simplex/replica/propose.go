@@ -55,8 +55,7 @@ func (r *Replica) propose() {
 	}
 	// After a restart, the slot that was reserved may well be skipped, so it gets no inputs.
 	if roomy && slot > r.forfeited && (r.mayHaveInput || slot <= r.demanded) {
-		block.Payload = r.host.Propose()
-		r.mayHaveInput = block.Payload != nil
+		r.mayHaveInput = r.fill(block)
 	}
 	if block.Payload == nil {
 		if slot > r.demanded {

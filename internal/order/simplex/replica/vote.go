@@ -28,6 +28,8 @@ type voter struct {
 	offers [limits.Seats]offer
 	// early holds each seat's latest proposal whose parent was not yet notarized.
 	early [limits.Seats]offer
+	// expanded holds the payloads of the latest compressed blocks.
+	expanded [leadWindow]expanded
 	// intended are the statements that it will sign once its pledge is durable, and signed the latest that it has.
 	intended []*simplexpb.Statement
 	signed   [kinds]*simplexpb.Vote
@@ -112,7 +114,7 @@ func (r *Replica) storeCertifiedOffers() {
 func (r *Replica) store(o offer) {
 	if !r.log.Has(o.hash) && o.Height > r.tip {
 		if o.Height <= r.delivered+voteWindow {
-			r.host.Preview(o.Payload)
+			r.host.Preview(r.payloadOf(o.hash, o.Block))
 		}
 		r.log.Add(o.hash, o.Block)
 	}

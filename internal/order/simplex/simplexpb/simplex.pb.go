@@ -85,8 +85,10 @@ type Block struct {
 	Slot   uint64                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
 	Height uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	// The parent's hash, or empty for an epoch's first block.
-	Parent        []byte `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
-	Payload       []byte `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
+	Parent  []byte `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
+	Payload []byte `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
+	// The payload is in Snappy's block format.
+	Compressed    bool `protobuf:"varint,6,opt,name=compressed,proto3" json:"compressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *Block) GetPayload() []byte {
 		return x.Payload
 	}
 	return nil
+}
+
+func (x *Block) GetCompressed() bool {
+	if x != nil {
+		return x.Compressed
+	}
+	return false
 }
 
 // Statement is what a vote says.
@@ -1099,13 +1108,16 @@ var File_calltree_simplex_v1_simplex_proto protoreflect.FileDescriptor
 
 const file_calltree_simplex_v1_simplex_proto_rawDesc = "" +
 	"\n" +
-	"!calltree/simplex/v1/simplex.proto\x12\x13calltree.simplex.v1\"{\n" +
+	"!calltree/simplex/v1/simplex.proto\x12\x13calltree.simplex.v1\"\x9b\x01\n" +
 	"\x05Block\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06parent\x18\x04 \x01(\fR\x06parent\x12\x18\n" +
-	"\apayload\x18\x05 \x01(\fR\apayload\"\xa6\x01\n" +
+	"\apayload\x18\x05 \x01(\fR\apayload\x12\x1e\n" +
+	"\n" +
+	"compressed\x18\x06 \x01(\bR\n" +
+	"compressed\"\xa6\x01\n" +
 	"\tStatement\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.calltree.simplex.v1.KindR\x04kind\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
