@@ -3,6 +3,7 @@ package validator_test
 import (
 	"context"
 	"crypto"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -241,9 +242,11 @@ func (c *cluster) wantInstalls(v *seated, count int) {
 // add commits one call, and checks that no earlier one was lost or repeated.
 func (c *cluster) add(padding int) {
 	c.t.Helper()
+	noise := make([]byte, padding) // The engine would compress a repeated letter away.
+	rand.NewChaCha8([32]byte{byte(c.count), byte(c.count >> 8)}).Read(noise)
 	outcome, err := c.client.Do(c.ctx, client.Call{
 		Method: "main/counter.add", Signers: []client.Signer{alice}, Patience: patience,
-		Args: fmt.Appendf(nil, `{"padding": %q}`, strings.Repeat("x", padding)),
+		Args: fmt.Appendf(nil, `{"padding": %q}`, hex.EncodeToString(noise)[:padding]),
 	})
 	c.must(err)
 	if c.count++; string(outcome.GetResult()) != fmt.Sprint(c.count) {

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -80,6 +81,7 @@ func (v *validator) Propose() []byte {
 		proposal.Done = 0
 	}
 	payload := make([]byte, max(v.payloadBytes.Load(), int64(binary.Size(proposal))))
+	rand.NewChaCha8([32]byte{}).Read(payload) // An engine may compress zeros away.
 	if _, err := binary.Encode(payload, binary.BigEndian, proposal); err != nil {
 		v.t.Error(err)
 	}
