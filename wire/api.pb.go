@@ -88,7 +88,9 @@ type HealthResponse struct {
 	// Why it is not ready, although it has a seat and had caught up. It then still answers from what it has.
 	Stalled string `protobuf:"bytes,15,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// The release of its binary.
-	Version       string `protobuf:"bytes,16,opt,name=version,proto3" json:"version,omitempty"`
+	Version string `protobuf:"bytes,16,opt,name=version,proto3" json:"version,omitempty"`
+	// The other ledgers of which no validator has answered it for some seconds.
+	Unreachable   []string `protobuf:"bytes,17,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,13 @@ func (x *HealthResponse) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *HealthResponse) GetUnreachable() []string {
+	if x != nil {
+		return x.Unreachable
+	}
+	return nil
 }
 
 type HandoversRequest struct {
@@ -1724,7 +1733,7 @@ var File_calltree_v1_api_proto protoreflect.FileDescriptor
 const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"\x0f\n" +
-	"\rHealthRequest\"\xce\x03\n" +
+	"\rHealthRequest\"\xf0\x03\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -1743,7 +1752,8 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\vsaved_epoch\x18\x0e \x01(\x04R\n" +
 	"savedEpoch\x12\x18\n" +
 	"\astalled\x18\x0f \x01(\tR\astalled\x12\x18\n" +
-	"\aversion\x18\x10 \x01(\tR\aversion\"(\n" +
+	"\aversion\x18\x10 \x01(\tR\aversion\x12 \n" +
+	"\vunreachable\x18\x11 \x03(\tR\vunreachable\"(\n" +
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"K\n" +
 	"\x11HandoversResponse\x126\n" +

@@ -43,10 +43,15 @@ type Health struct {
 	// TimeMs is the ledger's time at that height.
 	TimeMs   int64    `json:"time_ms"`
 	Warnings []string `json:"warnings,omitempty"`
+	// Unreachable names the other ledgers of which no validator has answered for some seconds.
+	Unreachable []string `json:"unreachable,omitempty"`
 }
 
 func (n *node) health() Health {
 	health := Health{Ledger: n.ledgerName, Name: n.Name, Version: n.Version, Seat: -1, Leader: -1, Warnings: n.warnings()}
+	if silent := n.unreachable.Load(); silent != nil {
+		health.Unreachable = *silent
+	}
 	if r := n.current.Load(); r != nil {
 		view := r.driver.View()
 		health.Height, health.Epoch, health.Seat = view.Height, view.Validators.GetEpoch(), view.Validators.Seat(n.self[:])

@@ -19,7 +19,7 @@ type backend struct{ *node }
 func (b backend) Health() *wire.HealthResponse {
 	h := b.health()
 	reply := &wire.HealthResponse{
-		Ledger: h.Ledger, Validator: h.Name, Version: h.Version, Ready: h.Ready, Stalled: h.Stalled,
+		Ledger: h.Ledger, Validator: h.Name, Version: h.Version, Ready: h.Ready, Stalled: h.Stalled, Unreachable: h.Unreachable,
 		Height: h.Height, Epoch: h.Epoch, Seat: int32(h.Seat), Leader: int32(h.Leader), Warnings: h.Warnings, TimeMs: h.TimeMs,
 	}
 	if r := b.current.Load(); r != nil {

@@ -1,12 +1,15 @@
 package validator_test
 
 import (
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -64,4 +67,27 @@ func TestALedgerWithThreeFullDisksRefusesWhatItsValidatorsCannot(t *testing.T) {
 	call.Patience = patience
 	_, err := c.client.Do(c.ctx, call)
 	c.must(err)
+}
+
+func TestAValidatorWhoseDiskHangsStillStops(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up, hanging := c.seats[:limits.Quorum], make(chan struct{})
+	hang := sync.OnceFunc(func() { close(hanging) })
+	up[0].Files = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite {
+			hang()
+			select {}
+		}
+		return nil
+	}))
+	up[0].Log = slog.New(slog.DiscardHandler)
+	c.start(up...)
+	<-hanging
+	up[0].cancel()
+	select {
+	case <-up[0].ended:
+	case <-c.ctx.Done():
+		t.Fatal("it is still running")
+	}
 }

@@ -56,6 +56,8 @@ type node struct {
 	// door stands in for the replica's while there is none.
 	door    driver.Door
 	current atomic.Pointer[replica]
+	// unreachable names the other ledgers that do not answer.
+	unreachable atomic.Pointer[[]string]
 	// seatedIn is the last set in which this validator is known to have had a seat, or nil.
 	seatedIn atomic.Pointer[wire.ValidatorSet]
 }
@@ -159,6 +161,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return api.Serve(ctx, clients, n.Keys.Node, n.api, n.Interceptors...) })
 	group.Go(func() error { return n.awaitRetirement(ctx) })
 	group.Go(func() error { return n.logWarnings(ctx) })
+	group.Go(func() error { return n.watchReach(ctx) })
 	group.Go(func() error { return n.replicate(ctx) })
 	group.Go(func() error { return n.serveBackups(ctx) })
 	ended := make(chan error, 1)

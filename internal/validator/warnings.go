@@ -84,6 +84,9 @@ func (n *node) logWarnings(ctx context.Context) error {
 		if wasReady = wasReady || health.Ready; wasReady && health.Stalled != "" {
 			warnings = append(warnings, "this validator is not ready: "+health.Stalled)
 		}
+		for _, name := range health.Unreachable {
+			warnings = append(warnings, "no validator of "+name+" answers")
+		}
 		if len(warnings) != logged || time.Since(loggedAt) >= warningsRepeat {
 			for _, warning := range warnings {
 				n.Log.Warn(warning)

@@ -4,7 +4,19 @@ import ts from "typescript-eslint";
 
 const explorerPage = {
   files: ["internal/ops/explorer/web/*.js"],
-  languageOptions: { globals: { document: false, fetch: false, FormData: false, setTimeout: false, URLSearchParams: false } },
+  languageOptions: {
+    globals: {
+      AbortSignal: false,
+      addEventListener: false,
+      history: false,
+      location: false,
+      document: false,
+      fetch: false,
+      FormData: false,
+      setTimeout: false,
+      URLSearchParams: false,
+    },
+  },
 };
 
 export default defineConfig(globalIgnores(["dist", "src/gen"]), js.configs.recommended, explorerPage, {

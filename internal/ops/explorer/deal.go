@@ -20,7 +20,9 @@ type deal struct {
 	TookMs  int64    `json:"tookMs"`
 	Result  string   `json:"result,omitempty"`
 	Fault   *fault   `json:"fault,omitempty"`
-	// Height is of the block that CertifiedBy signed.
+	// DecidedIn is the height of the block that decided it, if one has. Height is of the block that CertifiedBy signed, which
+	// is a later one if the deal was looked up.
+	DecidedIn   uint64    `json:"decidedIn"`
 	Height      uint64    `json:"height"`
 	Epoch       uint64    `json:"epoch"`
 	CertifiedBy []string  `json:"certifiedBy"`
@@ -60,8 +62,8 @@ func describe(outcome *client.Outcome) deal {
 	d := deal{
 		ID: outcome.Id, Method: outcome.Method, Signers: outcome.Signers, Status: statusName(outcome.Status),
 		Attempt: outcome.Attempt, AtMs: outcome.DecidedMs, TookMs: took(outcome),
-		Result: fmt.Sprintf("%.*s", resultRunes, outcome.Result),
-		Height: header.Height, Epoch: header.Epoch, CertifiedBy: outcome.Statement.SignedBy(),
+		Result:    fmt.Sprintf("%.*s", resultRunes, outcome.Result),
+		DecidedIn: outcome.Height, Height: header.Height, Epoch: header.Epoch, CertifiedBy: outcome.Statement.SignedBy(),
 	}
 	if d.AtMs == 0 {
 		d.AtMs = header.TimeMs

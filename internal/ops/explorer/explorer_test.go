@@ -92,3 +92,13 @@ func TestASampledLedgerCountsInFull(t *testing.T) {
 		t.Errorf("long after the load, got %+v", p)
 	}
 }
+
+func TestLinksToAStoppedLedgerAreDownAndCutNobodyOff(t *testing.T) {
+	judged := judge([]ledger{
+		{Name: "a", Condition: healthy, Links: map[string]link{"b": {State: up}}},
+		{Name: "b", Condition: stopped},
+	})
+	if a := judged[0]; a.Links["b"].State != down || a.Condition != healthy {
+		t.Errorf("got %+v", a)
+	}
+}

@@ -52,6 +52,8 @@ type ledger struct {
 	Keys   []keyHolds      `json:"keys,omitempty"`
 	// Abridged is set if there are so many holds that Keys has only overdue ones.
 	Abridged bool `json:"abridged"`
+	// Inspected is set if a validator has said what the ledger holds.
+	Inspected bool `json:"inspected"`
 }
 
 type seat struct {
@@ -101,7 +103,7 @@ func survey(ctx context.Context, config Config, name string, auditor bool) ledge
 	trust, inspection := config.Client.Trust(), health.Inspection
 	l := ledger{
 		Name: name, Condition: healthy, Problems: health.Problems, Height: health.Height, Trees: inspection.GetUndecided(),
-		Epochs: epochs(trust, name), Links: links(inspection),
+		Epochs: epochs(trust, name), Links: links(inspection, health.Unreachable), Inspected: inspection != nil,
 	}
 	for n, validator := range trust.Validators(name).Validators {
 		l.Seats = append(l.Seats, seat{validator.Name, health.Seats[n], validator.Name == health.Leader})
@@ -122,11 +124,11 @@ func survey(ctx context.Context, config Config, name string, auditor bool) ledge
 	return l
 }
 
-func links(inspection *wire.Inspection) map[string]link {
+func links(inspection *wire.Inspection, unreachable []string) map[string]link {
 	all := map[string]link{}
 	for _, peer := range inspection.GetPeers() {
 		state := up
-		if peer.Suspected {
+		if peer.Suspected || slices.Contains(unreachable, peer.Ledger) {
 			state = down
 		} else if peer.Acknowledged == 0 {
 			state = unused
@@ -186,19 +188,28 @@ func strangers(set, other *wire.ValidatorSet) (names []string) {
 	return names
 }
 
-// judge weighs each ledger's word against the others'. One is cut off if it has lost touch with most of them.
+// judge weighs each ledger's word against the others'. One is cut off if it has lost touch with most of those that
+// are running. A link to or from a ledger that has stopped carries nothing, whether or not a deal has found that out.
 func judge(surveyed []ledger) []ledger {
 	judged := slices.Clone(surveyed)
 	for i := range judged {
-		l, lost := &judged[i], 0
+		l, running, lost := &judged[i], 0, 0
+		l.Links = maps.Clone(l.Links)
 		for _, other := range surveyed {
-			if l.Links[other.Name].broken() || other.Links[l.Name].broken() {
+			if known, linked := l.Links[other.Name]; linked && (other.Condition == stopped || l.Condition == stopped) {
+				known.State = down
+				l.Links[other.Name] = known
+			}
+			if other.Condition == stopped || other.Name == l.Name {
+				continue
+			}
+			if running++; l.Links[other.Name].broken() || other.Links[l.Name].broken() {
 				lost++
 			}
 		}
 		switch {
 		case l.Condition != healthy:
-		case 2*lost > len(surveyed)-1:
+		case 2*lost > running:
 			l.Condition = cutOff
 		case lost > 0 || len(l.Problems) > 0:
 			l.Condition = troubled

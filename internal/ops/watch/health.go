@@ -42,6 +42,8 @@ type Health struct {
 	Leader   string   `json:"leader,omitempty"`
 	Flight   *Flight  `json:"in_flight,omitempty"`
 	Problems []string `json:"problems"`
+	// Unreachable names the other ledgers of which three of its validators have lately heard nothing.
+	Unreachable []string `json:"unreachable,omitempty"`
 	// Warnings come from so few validators that the ledger is healthy all the same.
 	Warnings []string `json:"warnings,omitempty"`
 
@@ -152,6 +154,7 @@ func (h *Health) judge(replies []reply[*wire.HealthResponse]) {
 	}
 	h.addWarnings(replies)
 	h.addVersions(replies)
+	h.addUnreachable(replies)
 	if h.Ready < limits.Quorum {
 		h.problem("no quorum: %d validators are ready, and it takes %d", h.Ready, limits.Quorum)
 	}
@@ -192,6 +195,21 @@ func (h *Health) addWarnings(replies []reply[*wire.HealthResponse]) {
 	}
 	if warners > limits.Faulty {
 		h.Problems, h.Warnings = append(h.Problems, h.Warnings...), nil
+	}
+}
+
+func (h *Health) addUnreachable(replies []reply[*wire.HealthResponse]) {
+	sayers := map[string]int{}
+	for _, reply := range replies {
+		for _, name := range slices.Compact(slices.Sorted(slices.Values(reply.value.GetUnreachable()))) {
+			sayers[name]++
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(sayers)) {
+		if sayers[name] > limits.Faulty {
+			h.Unreachable = append(h.Unreachable, name)
+			h.problem("cannot reach %s", name)
+		}
 	}
 }
 
@@ -241,7 +259,7 @@ func (h *Health) judgeFlight(inspection *wire.Inspection) {
 			h.Flight.Expelled = append(h.Flight.Expelled, peer.Ledger)
 		case ahead > 0:
 			h.problem("the messages of %s wait, because its clocks are %v ahead", peer.Ledger, ahead)
-		case peer.Suspected:
+		case peer.Suspected && !slices.Contains(h.Unreachable, peer.Ledger):
 			h.problem("cannot reach %s", peer.Ledger)
 		}
 	}

@@ -43,7 +43,7 @@ func (l *link) state() linkState {
 	defer l.mu.Unlock()
 	return linkState{
 		sound:  l.current != nil && !l.current.doubted,
-		needed: l.current != nil || len(l.frames) > 0,
+		needed: l.current != nil || len(l.frames) > 0 || l.sounded,
 		cloned: l.last != nil && l.last.cloned,
 	}
 }

@@ -35,6 +35,7 @@ type link struct {
 	current *session // nil while there is no connection
 	last    *session // the current one, or else the one before
 	heard   time.Time
+	sounded bool // it is to be dialled at once, although nothing is queued
 	trips   trips
 }
 
@@ -197,6 +198,6 @@ func (l *link) discard() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.current == nil {
-		l.frames, l.bytes = nil, 0
+		l.frames, l.bytes, l.sounded = nil, 0, false
 	}
 }

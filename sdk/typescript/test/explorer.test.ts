@@ -136,11 +136,56 @@ describe("the explorer, in Chromium", () => {
     await bobs.close();
   });
 
+  test("keeps the chosen deal through reload, Back and Forward, and names the block that decided it", async () => {
+    const outcome = await call("placed", "home/notes.write", { key: "placed", text: "" });
+    await search(page, "placed");
+    await sees(page, "#deal dd", `in block ${outcome.height.toLocaleString("en")}, at`);
+    await search(page, "bobs-3");
+    await page.reload();
+    await sees(page, "#deal h2", "bobs-3");
+    await page.goBack();
+    await sees(page, "#deal h2", "placed");
+    await page.goForward();
+    await sees(page, "#deal h2", "bobs-3");
+  });
+
+  test("shows that a refused deal has committed since it was found", async () => {
+    await search(page, "alices-other");
+    await sees(page, "#deal h2", /alices-other.*refused/);
+    await call("alices-other", "away/wrapped.redeem", { to: "alice", amount: 77 });
+    await sees(page, "#deal h2", /alices-other.*committed/);
+  });
+
+  test("without the devnet's word, finds an idle cut, a split, and that it hangs itself", async () => {
+    const own = await open(explorerIn(await devnet.background("Ctrl-C", "explorer", "--as", "bob", "--network", devnet.dir)));
+    await sees(own, "#summary", "Every ledger is healthy");
+    await devnet.cli("devnet", "isolate", "away");
+    await sees(own, "#summary", "cut off");
+    await devnet.cli("devnet", "heal");
+    await sees(own, "#summary", "Every ledger is healthy");
+
+    await devnet.cli("devnet", "split", "away");
+    await sees(own, "#summary", "away is stopped");
+    assert.deepEqual(await own.locator("#links td[title]").allTextContents(), ["down", "down"]);
+    await devnet.cli("devnet", "heal");
+    await sees(own, "#summary", "Every ledger is healthy");
+
+    await own.route("**/state", () => undefined);
+    await sees(own, "#summary", "The explorer does not answer");
+    await own.close();
+  });
+
   test("follows a rotation, and shows a validator that is down", async () => {
     await devnet.cli("devnet", "rotate", "away", "3");
     await sees(page, "#epochs tr", /away1.* replaced away-v3 at block/);
     await devnet.cli("devnet", "kill", "home", "5");
     await sees(page, "#ledgers li.warning", /6 of 7 ready.*home-v5/);
+  });
+
+  test("does not say that nothing is held on a ledger that is down", async () => {
+    await devnet.cli("devnet", "kill", "away", "all");
+    await sees(page, "#roots", "What is held on away is not known");
+    await sees(page, "#keys", "What is held on away is not known");
   });
 
   test("has caused no error in the browser, which would refuse to parse text as HTML", async () => {

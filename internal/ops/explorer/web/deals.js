@@ -54,12 +54,18 @@ function failure({ code, ledger, method, reason }) {
 
 function account(deal, ledgers) {
   const fact = (term, ...details) => [html("dt", {}, term), html("dd", {}, details)];
+  const block = deal.decidedIn > 0 ? `in block ${count(deal.decidedIn)}, ` : "";
+  const again = deal.decidedIn > 0 && deal.decidedIn !== deal.height ? " again" : "";
   const facts = [
     fact("Signed by", list(deal.signers)),
     deal.status === "running"
       ? []
-      : fact("Decided", `at ${clock(deal.atMs)}, after ${duration(deal.tookMs)}, on attempt ${deal.attempt}`),
-    fact("Certified by", deal.certifiedBy.join(", "), html("small", {}, ` in block ${count(deal.height)}, epoch ${deal.epoch}`)),
+      : fact("Decided", `${block}at ${clock(deal.atMs)}, after ${duration(deal.tookMs)}, on attempt ${deal.attempt}`),
+    fact(
+      "Certified by",
+      deal.certifiedBy.join(", "),
+      html("small", {}, `${again} in block ${count(deal.height)}, epoch ${deal.epoch}`),
+    ),
     deal.result ? fact("Result", html("code", {}, html("bdi", {}, deal.result))) : [],
   ];
   const heading = html("h2", {}, "Deal ", html("code", {}, deal.id), status(deal));

@@ -61,12 +61,18 @@ const gather = (ledgers, field) =>
 const oldestFirst = (holds) => holds.toSorted((a, b) => b.oldestMs - a.oldestMs);
 const age = ["Oldest", ({ oldestMs }) => html("span", { class: oldestMs > oldMs ? "old" : "" }, duration(oldestMs)), "number"];
 
+/** Says which ledgers have not told what they hold, or else perhaps that none holds anything. */
+function caveat(ledgers, empty) {
+  const silent = ledgers.filter((ledger) => !ledger.inspected).map((ledger) => ledger.name);
+  return silent.length > 0 ? note(`What is held on ${list(silent)} is not known.`) : empty && note("Nothing is held.");
+}
+
 function rootTable(ledgers) {
   const roots = oldestFirst(gather(ledgers, "roots"));
-  if (roots.length === 0) return note("Nothing is held.");
   const holds = (r) => count(r.locks + r.inserts + r.reservations);
   const kinds = (r) => ({ title: `${r.locks} locks, ${r.inserts} inserts, ${r.reservations} reservations` });
-  return table([["Root", (r) => r.root], ["Held on", (r) => r.on], ["Holds", holds, "number"], age], roots, kinds);
+  const columns = [["Root", (r) => r.root], ["Held on", (r) => r.on], ["Holds", holds, "number"], age];
+  return [caveat(ledgers, roots.length === 0), roots.length > 0 && table(columns, roots, kinds)];
 }
 
 function describeHold({ mode, debits, credits }) {
@@ -79,7 +85,6 @@ function keyTable(ledgers, auditor) {
   if (!auditor) return note("Keys name other members' accounts, so only auditors are shown them.");
   const keys = oldestFirst(gather(ledgers, "keys"));
   const abridged = ledgers.filter((ledger) => ledger.abridged).map((ledger) => ledger.name);
-  if (keys.length + abridged.length === 0) return note("Nothing is held.");
   const columns = [
     ["Key", (k) => k.key, "code wraps"],
     ["Hold", describeHold],
@@ -88,6 +93,7 @@ function keyTable(ledgers, auditor) {
     age,
   ];
   return [
+    caveat(ledgers, keys.length + abridged.length === 0),
     abridged.length > 0 && note(`Only holds over 2 s old are listed for ${list(abridged)}.`),
     keys.length > 0 && table(columns, keys),
   ];

@@ -4,6 +4,11 @@ import { html, show } from "./dom.js";
 import { showLedgers, showSummary } from "./ledgers.js";
 
 const beatMs = 1000;
+/** The explorer gives its state from memory, so one that takes longer than this has hung. */
+const statePatienceMs = 5000;
+const findPatienceMs = 15_000;
+/** How often a deal that was searched for is looked up again while it may yet commit. */
+const findAgainMs = 5000;
 const onlyFailures = document.getElementById("only-failures");
 const search = document.getElementById("search");
 
@@ -11,21 +16,40 @@ let state = { ledgers: [], deals: [], failures: [] };
 /** The deals that are drawn, and what to say if there are none. Until the reader chooses, it is the newest. */
 let choice;
 
-async function get(path) {
-  const response = await fetch(path);
+async function get(path, patienceMs) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(patienceMs) });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }
 
-function choose(deals, otherwise) {
-  choice = { deals, otherwise };
+/** The address names what the reader has chosen, so that reload, Back and Forward bring it back. */
+const place = () => new URLSearchParams(location.hash.slice(1));
+
+function go(name, value) {
+  const next = place();
+  if (value) next.set(name, value);
+  else next.delete(name);
+  if (String(next) !== String(place())) history.pushState(null, "", `#${next}`);
+}
+
+function arrive() {
+  const id = place().get("deal");
+  onlyFailures.checked = place().has("failures");
+  if (id === null) choice = undefined;
+  else if (id !== choice?.id) find(id);
+  showDealPanels();
+}
+
+function pick(deal) {
+  go("deal", deal.id);
+  choice = { id: deal.id, deals: [deal] };
   showDealPanels();
 }
 
 function showDealPanels() {
   const listed = onlyFailures.checked ? state.failures : state.deals;
   const { deals, otherwise } = choice ?? { deals: listed.slice(0, 1), otherwise: "A deal is drawn here as its call tree." };
-  showDeals(listed, deals, (deal) => choose([deal]));
+  showDeals(listed, deals, pick);
   showChosen(
     deals,
     state.ledgers.map((ledger) => ledger.name),
@@ -34,7 +58,7 @@ function showDealPanels() {
 }
 
 async function refresh() {
-  const next = await get("state");
+  const next = await get("state", statePatienceMs);
   // The list holds still while the reader is picking from it.
   const picking = document.querySelector("#deals tbody:hover, #deals :focus-visible");
   state = picking ? { ...next, deals: state.deals, failures: state.failures } : next;
@@ -45,21 +69,45 @@ async function refresh() {
   showDealPanels();
 }
 
-async function find(id) {
-  choose([], `Looking for ${id}…`);
-  const asked = choice;
-  const { deals, trouble } = await get(`find?${new URLSearchParams({ id })}`).catch((error) => ({
-    deals: [],
-    trouble: error.message,
-  }));
-  if (choice === asked) choose(deals, trouble ?? `No ledger remembers a deal ${id} that ${state.viewer} may see.`);
+const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+const mayCommit = (deal) => deal.status === "refused" || deal.status === "running";
+
+/** Looks a choice up until the reader makes another, or its deals are final. A refused deal may commit when it is sent again. */
+async function follow(chosen) {
+  for (let waitMs = 0; chosen.deals.length === 0 || chosen.deals.some(mayCommit); waitMs = findAgainMs) {
+    await sleep(waitMs);
+    if (choice !== chosen) return;
+    if (document.hidden && waitMs > 0) continue;
+    const { deals, trouble } = await get(`find?${new URLSearchParams({ id: chosen.id })}`, findPatienceMs).catch((error) => ({
+      deals: [],
+      trouble: error.message,
+    }));
+    if (deals.length > 0) chosen.deals = deals;
+    chosen.otherwise = trouble ?? `No ledger remembers a deal ${chosen.id} that ${state.viewer} may see.`;
+    showDealPanels();
+    if (chosen.deals.length === 0 && !trouble) return;
+  }
 }
 
-onlyFailures.addEventListener("change", showDealPanels);
+function find(id) {
+  choice = { id, deals: [], otherwise: `Looking for ${id}…` };
+  showDealPanels();
+  follow(choice);
+}
+
+onlyFailures.addEventListener("change", () => {
+  go("failures", onlyFailures.checked && "only");
+  showDealPanels();
+});
+addEventListener("popstate", arrive);
 search.addEventListener("submit", (event) => {
   event.preventDefault();
-  find(new FormData(search).get("id").trim());
+  const id = new FormData(search).get("id").trim();
+  go("deal", id);
+  find(id);
 });
+
+arrive();
 
 for (;;) {
   try {
@@ -69,5 +117,5 @@ for (;;) {
     document.body.className = "stale";
     showSummary("bad", `The explorer does not answer, so this page is out of date: ${error.message}`);
   }
-  await new Promise((resolve) => setTimeout(resolve, beatMs));
+  await sleep(beatMs);
 }
