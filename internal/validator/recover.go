@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/contract"
@@ -125,12 +126,19 @@ func (n *node) storeOptions(dir string, failed func(error)) store.Options {
 	return store.Options{Dir: dir, CacheBytes: n.CacheBytes, MemoryBytes: n.MemoryBytes, Log: n.Log, Failed: failed}
 }
 
+// commit encodes a checkpoint without copying what the ledger had in flight, which may be hundreds of megabytes.
 func commit(state *store.Store, writes *store.Frozen, checkpoint *nodepb.Checkpoint) error {
-	record, err := proto.Marshal(checkpoint)
-	if err != nil {
+	saved := checkpoint.GetSaved()
+	checkpoint.Saved = nil
+	head, err := proto.Marshal(checkpoint)
+	if checkpoint.Saved = saved; err != nil {
 		return err
 	}
-	return state.Commit(writes, record)
+	if len(saved) > 0 {
+		field := checkpoint.ProtoReflect().Descriptor().Fields().ByName("saved").Number()
+		head = protowire.AppendVarint(protowire.AppendTag(head, field, protowire.BytesType), uint64(len(saved)))
+	}
+	return state.Commit(writes, head, saved)
 }
 
 func (n *node) importState(ctx context.Context, state *store.Store) error {

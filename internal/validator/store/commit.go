@@ -15,8 +15,9 @@ const (
 	familyTableBytes = 16 << 10
 )
 
-// Commit puts a checkpoint's writes and its record on disk, all or nothing, and syncs them.
-func (s *Store) Commit(frozen *Frozen, record []byte) (err error) {
+// Commit puts a checkpoint's writes and its record on disk, all or nothing, and syncs them. The record may come in
+// parts, so that a large one need not be copied.
+func (s *Store) Commit(frozen *Frozen, record ...[]byte) (err error) {
 	if frozen.bytes < tableCheckpointBytes {
 		err = s.writeBatch(frozen.layer, record, pebble.Sync)
 	} else {
@@ -38,8 +39,8 @@ func (s *Store) finish(frozen *Frozen, err error) error {
 	return nil
 }
 
-func (s *Store) writeBatch(l *layer, record []byte, sync *pebble.WriteOptions) error {
-	batch := s.db.NewBatchWithSize(l.bytes + min(len(record), recordFileBytes))
+func (s *Store) writeBatch(l *layer, record [][]byte, sync *pebble.WriteOptions) error {
+	batch := s.db.NewBatchWithSize(l.bytes + min(sizeOf(record), recordFileBytes))
 	err := s.write(batch, l, record, func() error { return nil })
 	if err != nil {
 		return errors.Join(err, batch.Close())
@@ -47,7 +48,7 @@ func (s *Store) writeBatch(l *layer, record []byte, sync *pebble.WriteOptions) e
 	return s.fuse.Do(func() error { return errors.Join(batch.Commit(sync), batch.Close()) })
 }
 
-func (s *Store) writeTables(l *layer, record []byte) error {
+func (s *Store) writeTables(l *layer, record [][]byte) error {
 	t := &tables{disk: s.disk}
 	err := s.write(t, l, record, func() error { return t.endAt(familyTableBytes) })
 	if err != nil {
@@ -57,9 +58,9 @@ func (s *Store) writeTables(l *layer, record []byte) error {
 }
 
 // write gives a checkpoint's keys in order, and calls between before each family.
-func (s *Store) write(to writer, l *layer, record []byte, between func() error) error {
+func (s *Store) write(to writer, l *layer, record [][]byte, between func() error) error {
 	err := s.addLink(to)
-	if record != nil {
+	if len(record) > 0 && record[0] != nil {
 		err = errors.Join(err, s.addRecord(to, record))
 	}
 	var key, last []byte

@@ -57,24 +57,38 @@ func (d *disk) findRecordFiles() error {
 }
 
 // addRecord follows addLink.
-func (d *disk) addRecord(to writer, record []byte) error {
-	if len(record) < recordFileBytes {
-		return errors.Join(to.Set([]byte(recordKey), record, nil), to.Delete([]byte(recordFileKey), nil))
+func (d *disk) addRecord(to writer, record [][]byte) error {
+	if sizeOf(record) < recordFileBytes {
+		return errors.Join(to.Set([]byte(recordKey), slices.Concat(record...), nil), to.Delete([]byte(recordFileKey), nil))
 	}
 	d.records.written = append(d.records.written, d.links)
 	file, err := d.files.Create(d.recordPath(d.links), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(record)
+	for _, part := range record {
+		_, failure := file.Write(part)
+		err = errors.Join(err, failure)
+	}
 	if err = errors.Join(err, file.Sync(), file.Close(), syncFolder(d.files, d.dir)); err != nil {
 		return err
 	}
-	return errors.Join(to.Delete([]byte(recordKey), nil), to.Set([]byte(recordFileKey), describeRecord(d.links, record), nil))
+	return errors.Join(to.Delete([]byte(recordKey), nil), to.Set([]byte(recordFileKey), describeRecord(d.links, record...), nil))
 }
 
-func describeRecord(link uint64, record []byte) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, link), crc32.Checksum(record, castagnoli))
+func sizeOf(record [][]byte) (size int) {
+	for _, part := range record {
+		size += len(part)
+	}
+	return size
+}
+
+func describeRecord(link uint64, record ...[]byte) []byte {
+	var checksum uint32
+	for _, part := range record {
+		checksum = crc32.Update(checksum, castagnoli, part)
+	}
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, link), checksum)
 }
 
 func (d *disk) record(reader pebble.Reader) ([]byte, error) {
