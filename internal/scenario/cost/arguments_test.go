@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"testing"
 	"time"
 
 	"harbourline.example/calltree/contract"
@@ -76,5 +75,3 @@ func arguments(in input) cost {
 	w.submit(w.newCalls(calls, func(int) []byte { return args }))
 	return w.end(what)
 }
-
-func TestArguments(t *testing.T) { search(t, arguments) }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -123,5 +122,3 @@ func messages(in input) cost {
 	c.what = d.name + what
 	return c
 }
-
-func TestMessages(t *testing.T) { search(t, messages) }

@@ -5,6 +5,7 @@ package cost
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"harbourline.example/calltree/internal/testing/overlay"
@@ -32,8 +33,14 @@ func TestTheSearchFindsEachFaultWhoseFixIsTakenOut(t *testing.T) {
 	for _, fault := range faults {
 		t.Run(fault.name, func(t *testing.T) {
 			edit := overlay.Edit{File: filepath.Join("..", "..", "..", fault.file), Text: fault.text, Wrong: fault.wrong}
-			if edit.Apply(t); *searchFor > 0 {
-				overlay.Catch(t, edit, "too costly", "-run", "^Test"+fault.search+"$", "-seed", fmt.Sprint(*seed), "-for", searchFor.String())
+			if edit.Apply(t); *searchFor == 0 {
+				return
+			}
+			line := overlay.Catch(t, edit, "too costly", "-run", "^Test"+fault.search+"$", "-seed", fmt.Sprint(*seed), "-for", searchFor.String())
+			in, run := decodeInput(regexp.MustCompile(`-input (\w+)`).FindStringSubmatch(line)[1]), targets[fault.search]
+			fixed := run.confirm(in, run(in))
+			if t.Logf("with the fix it takes %.50v", fixed); fixed.worst() > limit {
+				t.Error("the search has found some other fault")
 			}
 		})
 	}

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"testing"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
@@ -23,6 +22,8 @@ import (
 type plan struct {
 	Operations, Spaces [2]uint8
 	First, Keys, Bytes int32
+	// Depth is how many calls down the operations are done.
+	Depth uint8
 	// Waits has the tree call ledger b at its end, and so keep its holds.
 	Waits bool
 }
@@ -38,16 +39,19 @@ type operation struct {
 	do   func(host contract.Host, space, key string, value []byte)
 }
 
+// The first keyedOperations use the key.
+const keyedOperations = 7
+
 var operations = []operation{
-	{"nothing", func(contract.Host, string, string, []byte) {}},
 	{"get", func(h contract.Host, _, key string, _ []byte) { h.Get(key, contract.Shared) }},
 	{"update", func(h contract.Host, _, key string, _ []byte) { h.Get(key, contract.ForUpdate) }},
 	{"peek", func(h contract.Host, _, key string, _ []byte) { h.Get(key, contract.Unlocked) }},
 	{"put", func(h contract.Host, _, key string, value []byte) { h.Put(key, value) }},
 	{"delete", func(h contract.Host, _, key string, _ []byte) { h.Delete(key) }},
-	{"scan one", func(h contract.Host, space, _ string, _ []byte) { h.Scan(space, "", 1) }},
 	{"scan beneath", func(h contract.Host, _, key string, _ []byte) { h.Scan(key, "", 100) }},
 	{"open", func(h contract.Host, _, key string, _ []byte) { h.Open(key) }},
+	{"nothing", func(contract.Host, string, string, []byte) {}},
+	{"scan one", func(h contract.Host, space, _ string, _ []byte) { h.Scan(space, "", 1) }},
 	{"credit", func(h contract.Host, _, _ string, value []byte) { h.Add("f/0", int64(len(value))) }},
 	{"debit", func(h contract.Host, _, _ string, value []byte) { h.Add("f/0", -int64(len(value))) }},
 	{"balance", func(h contract.Host, _, _ string, _ []byte) { h.Balance("f/0") }},
@@ -71,10 +75,17 @@ func (planned) Run(host contract.Host, args []byte) []byte {
 	var p plan
 	_, err := binary.Decode(args, binary.LittleEndian, &p)
 	check(err)
+	if p.Depth > 0 {
+		p.Depth--
+		return host.Wait(host.Start("a/c.run", p.encoded()))
+	}
 	for n := range p.Keys {
 		for i, each := range p.Operations {
-			space := pick(p.Spaces[i], spaces)
-			pick(each, operations).do(host, space, space+strconv.Itoa(int(p.First+n)), filler[:p.Bytes])
+			space, key := pick(p.Spaces[i], spaces), ""
+			if int(each)%len(operations) < keyedOperations { // A Go contract's own work is not metered, so this one does little.
+				key = space + strconv.Itoa(int(p.First+n))
+			}
+			pick(each, operations).do(host, space, key, filler[:p.Bytes])
 		}
 	}
 	if p.Waits {
@@ -100,8 +111,16 @@ const geneKeys, geneBytes = 16_000, 32 << 20
 func (s *sequence) plans(g gene) (trees int, args func(int) []byte, what string) {
 	p := plan{Operations: [2]uint8{g[1], g[2]}, Spaces: [2]uint8{g[3], g[3] >> 2}, Keys: int32(count(g[5], s.keys))}
 	p.Waits, p.Bytes = g[3]&16 != 0, int32(min(count(g[6], limits.ValueBytes), limits.TreeBytes/4/int(p.Keys)))
-	trees, apart := min(count(g[4], s.trees), geneKeys/int(p.Keys), geneBytes/int(p.Keys*p.Bytes)), g[3]&32 != 0
-	what = fmt.Sprintf("%d trees (apart %t, waiting %t) that %s %.3s and %s %.3s for %d keys of %d bytes", trees, apart, p.Waits,
+	if g[3]&64 != 0 {
+		p.Bytes = min(p.Bytes, 16)
+	}
+	if g[7] >= 224 {
+		p.Depth = g[7] % (limits.Depth - 1)
+	}
+	trees = min(count(often(g[4]), s.trees), geneKeys/int(p.Keys+int32(p.Depth)), geneBytes/int(p.Keys*p.Bytes))
+	apart := g[3]&32 != 0
+	what = fmt.Sprintf("%d trees (apart %t, waiting %t, depth %d) that %s %.3s and %s %.3s for %d keys of %d bytes",
+		trees, apart, p.Waits, p.Depth,
 		pick(g[1], operations).name, pick(p.Spaces[0], spaces), pick(g[2], operations).name, pick(p.Spaces[1], spaces), p.Keys, p.Bytes)
 	return trees, func(n int) []byte {
 		if apart {
@@ -113,7 +132,7 @@ func (s *sequence) plans(g gene) (trees int, args func(int) []byte, what string)
 
 func (s *sequence) act(g gene) (what string) {
 	trees, args, what := s.plans(g)
-	switch action := g[0] % 12; action {
+	switch action := g[0] % 14; action {
 	case 0, 1, 2, 3, 4:
 		s.sent = s.newCalls(trees, args)
 		for _, call := range s.sent {
@@ -124,7 +143,7 @@ func (s *sequence) act(g gene) (what string) {
 	case 5, 6, 7:
 		s.startForeign(trees, args)
 		return "d starts " + what
-	case 8:
+	case 8, 11, 12:
 		return s.decideForeign(g)
 	case 9:
 		return s.askAgain(g)
@@ -177,11 +196,11 @@ func (s *sequence) startForeign(trees int, args func(int) []byte) {
 }
 
 func (s *sequence) decideForeign(g gene) (what string) {
-	commit, youngest, each := g[1]&1 == 0, g[1]&2 == 0, count(g[2], limits.Backlog)
+	commit, youngest, each := g[1]&1 == 0, g[1]&2 == 0, pick(g[2], []int{1, 1, 16, limits.Backlog})
 	if youngest {
 		slices.Reverse(s.foreign)
 	}
-	decided := s.foreign[:min(len(s.foreign), count(g[4], limits.Backlog))]
+	decided := s.foreign[:min(len(s.foreign), count(often(g[4]), limits.Backlog))]
 	var batches []*ledgerpb.Batch
 	for part := range slices.Chunk(decided, each) {
 		if commit {
@@ -221,7 +240,7 @@ func (s *sequence) askAgain(g gene) (what string) {
 func sequences(trees, keys int) target {
 	return func(in input) cost {
 		s := &sequence{world: newWorld(planned{}), trees: trees, keys: keys}
-		funds := plan{Operations: [2]uint8{8, 9}, Keys: 1, Bytes: 1024}
+		funds := plan{Operations: [2]uint8{6, 9}, Keys: 1, Bytes: 1024}
 		s.submit(s.newCalls(1, func(int) []byte { return funds.encoded() }))
 		var story []string
 		for _, g := range in {
@@ -230,7 +249,3 @@ func sequences(trees, keys int) target {
 		return s.end(strings.Join(story, "; "))
 	}
 }
-
-// TestHolds has many trees that each do little, and TestState has a few that each do much.
-func TestHolds(t *testing.T) { search(t, sequences(8192, 2)) }
-func TestState(t *testing.T) { search(t, sequences(16, limits.Operations/2-1)) }

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
@@ -15,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 var (
@@ -45,6 +48,9 @@ func count(choice byte, most int) int {
 	}
 	return min(1<<(int(choice)*powers/256), most)
 }
+
+// often moves a choice towards the top of its range, for a count that matters only when it is large.
+func often(choice byte) byte { return byte(math.Sqrt(256 * float64(choice))) }
 
 func pick[T any](choice byte, from []T) T { return from[int(choice)%len(from)] }
 
@@ -98,6 +104,18 @@ func (c cost) String() string {
 
 // target runs an input.
 type target func(input) cost
+
+// Holds has many trees that each do little, and State has a few that each do much.
+var targets = map[string]target{
+	"Arguments": arguments, "Starlark": starlark, "Messages": messages,
+	"Holds": sequences(8192, 2), "State": sequences(16, limits.Operations/2-1),
+}
+
+func TestArguments(t *testing.T) { search(t, targets["Arguments"]) }
+func TestStarlark(t *testing.T)  { search(t, targets["Starlark"]) }
+func TestHolds(t *testing.T)     { search(t, targets["Holds"]) }
+func TestState(t *testing.T)     { search(t, targets["State"]) }
+func TestMessages(t *testing.T)  { search(t, targets["Messages"]) }
 
 // confirm takes the least of several runs, since a busy machine or the collector can only add to one.
 func (run target) confirm(in input, c cost) cost {

@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"testing"
 
 	"harbourline.example/calltree/contract/script"
 )
@@ -79,5 +78,3 @@ func starlark(in input) cost {
 	w.submit(w.newCalls(1, func(int) []byte { return []byte("{}") }))
 	return w.end(fmt.Sprintf("%q", method))
 }
-
-func TestStarlark(t *testing.T) { search(t, starlark) }

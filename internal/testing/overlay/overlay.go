@@ -26,8 +26,9 @@ func (e Edit) Apply(t *testing.T) []byte {
 	return bytes.Replace(source, []byte(e.Text), []byte(e.Wrong), 1)
 }
 
-// Catch runs go test with the edit and these arguments, and demands that a line of its output has the wanted words.
-func Catch(t *testing.T, edit Edit, want string, args ...string) {
+// Catch runs go test with the edit and these arguments, and demands that a line of its output has the wanted words. It
+// returns that line.
+func Catch(t *testing.T, edit Edit, want string, args ...string) (line string) {
 	t.Helper()
 	original, pathErr := filepath.Abs(edit.File)
 	changed, overlay := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
@@ -41,8 +42,9 @@ func Catch(t *testing.T, edit Edit, want string, args ...string) {
 	for line := range strings.Lines(string(output)) {
 		if strings.Contains(line, want) {
 			t.Logf("%.900s", strings.TrimSpace(line))
-			return
+			return line
 		}
 	}
-	t.Errorf("nothing says %q:\n%.4000s", want, output)
+	t.Fatalf("nothing says %q:\n%.4000s", want, output)
+	return ""
 }
