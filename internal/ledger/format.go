@@ -25,11 +25,22 @@ func (l *Ledger) followFormat(block *Block) (_ *Block, foreign bool) {
 			l.chain.PostingsFrom = l.chain.Height + 1
 		}
 		l.version = block.Format
+		l.askAgain()
 	}
 	if block.Format == l.version {
 		return block, false
 	}
 	return &Block{Hash: block.Hash}, block.Format != 0
+}
+
+// askAgain asks for every acknowledgement that is owed. A batch of format 1 is consumed unread, so the one that it carried
+// may have been lost. Its sender would not give another, and would be taken for missing for ever.
+func (l *Ledger) askAgain() {
+	for _, p := range l.peers {
+		if p.Silence(l.clock.ActiveMs) >= 0 {
+			p.Ask()
+		}
+	}
 }
 
 // Vouched reports whether an honest validator has read its clock in the block's format. The payload's version alone is

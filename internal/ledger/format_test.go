@@ -3,7 +3,9 @@ package ledger_test
 import (
 	"testing"
 
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
@@ -44,5 +46,27 @@ func TestFormatRisesOnceOnThreeSeatsReadings(t *testing.T) {
 		if view := a.View(); view.Format != step.want || (view.TimeMs == w.nowMs) != step.runs {
 			t.Errorf("after %s the ledger is in format %d, and %d ms behind", step.what, view.Format, w.nowMs-view.TimeMs)
 		}
+	}
+}
+
+// d has acknowledged all that it was sent, in a batch of format 1, and from then on answers only when it is asked.
+func TestAnAcknowledgementThatWasLostWithFormatOneIsAskedForAgain(t *testing.T) {
+	w := newWorld(t, "", nil)
+	w.upgrade(2)
+	a, d := w.ledger("a"), newRogue(w)
+	w.submit(w.fresh("t", "a", "call d [ ]"))
+	d.offerBytes("a", testbed.Encode(&ledgerpb.Batch{Version: limits.FirstVersion, Acknowledged: uint64(len(a.Sent("d")))}))
+	if w.pass(20_000); !a.View().Peers["d"].Suspected {
+		t.Fatal("format 2 did not lose the acknowledgement")
+	}
+	w.upgrade(limits.Format)
+	for _, sent := range w.block(a, &wire.Payload{}).Batches {
+		batch := &ledgerpb.Batch{}
+		if must(0, batch.UnmarshalVT(sent.Bytes)); sent.Destination == "d" && batch.WantsAcknowledgement {
+			d.send("a", &ledgerpb.Batch{})
+		}
+	}
+	if a.View().Peers["d"].Suspected {
+		t.Error("d is still taken for missing")
 	}
 }
