@@ -30,7 +30,7 @@ const (
 type preference struct {
 	removals   int
 	distrusted bool
-	// movedAt is when that seat last gained or lost the lead.
+	// movedAt is when that seat last gained or lost the lead, or changed hands.
 	movedAt time.Duration
 	// spokeAt is when this replica last welcomed it. In the preferred seat it is when it last did so or fell behind.
 	spokeAt time.Duration
@@ -91,7 +91,7 @@ func (r *Replica) receiveWelcome(seat int, m *Message) {
 // welcome tells everyone that the preferred seat may lead again, if it may, and if that was last said long enough ago.
 func (r *Replica) welcome(every time.Duration) {
 	p := &r.preference
-	if r.Leader() == preferredSeat || !r.inStep() || p.distrusted || r.now < p.movedAt+steadyFor<<p.removals || r.now < p.spokeAt+every {
+	if r.Leader() == preferredSeat || !r.inStep() || p.distrusted || r.now < p.movedAt+steadyFor<<max(p.removals, 1) || r.now < p.spokeAt+every {
 		return
 	}
 	p.spokeAt, r.peers[r.seat].welcome = r.now, r.preferredTerm()

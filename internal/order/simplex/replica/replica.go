@@ -153,7 +153,7 @@ func (r *Replica) enter(set *wire.ValidatorSet) {
 		}
 	}
 	if r.keys[preferredSeat] != previous[preferredSeat] {
-		r.preference = preference{}
+		r.preference = preference{movedAt: r.now}
 	}
 	r.seat = r.seatOf(r.config.Self)
 	r.handed, r.tip = r.delivered, r.delivered
