@@ -193,6 +193,9 @@ func (m *Machine) takePulse(from mesh.Peer, pulse *nodepb.Pulse) {
 		if m.hear(from, reading); pulse.Contention != nil {
 			m.takeContention(seat, pulse.GetContention())
 		}
+		if pulse.GetLarge() > 0 && m.isLeader(from.Key) {
+			m.takeWarning(pulse.GetLarge())
+		}
 		// One that has yet to execute the last block may be content with it.
 		if pulse.GetWantsBlock() && m.leads() && reading.GetHeight() >= m.view.Height {
 			m.proposer.dueAt = m.now

@@ -2,6 +2,7 @@ package blockpath
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -124,16 +125,18 @@ func (in *inbox) extend(after uint64, batches []batch, proof evidence) {
 	in.evidence = proof
 }
 
-// delivery returns what is held past a point, as far as it fits in a budget, or nil. It also returns where that ends.
-func (in *inbox) delivery(after progress, budget int) (*wire.Delivery, progress) {
+// delivery returns what is held past a point, as far as it fits in some room, or nil. It also returns where that ends. One
+// batch always fits, and so do as many bytes as the digests of the rest would take.
+func (in *inbox) delivery(after progress, room int) (*wire.Delivery, progress) {
 	end := progress{max(after.sequence, in.executed.Received), in.validators.GetEpoch()}
 	d := &wire.Delivery{Handovers: slices.Clone(in.handovers)}
 	if len(d.Handovers) > deliveryHandovers { // The rest might not fit, and the batches wait for them.
 		d.Handovers, end.epoch = d.Handovers[:deliveryHandovers], in.received().epoch+deliveryHandovers
 	} else if end.sequence < in.held().sequence && !in.early() {
 		d.Certificate, d.Head, d.First = in.evidence.certificate, in.evidence.head, end.sequence+1
+		room = max(room, (len(in.batches)+len(in.evidence.later))*sha256.Size)
 		for _, b := range in.batches[end.sequence-in.executed.Received:] {
-			if budget -= len(b.bytes); budget >= 0 {
+			if room -= len(b.bytes); room >= 0 || len(d.Batches) == 0 {
 				d.Batches = append(d.Batches, b.bytes)
 			} else {
 				d.Later = append(d.Later, b.Digest)

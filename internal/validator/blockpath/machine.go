@@ -118,6 +118,7 @@ type Machine struct {
 	clock     clock
 	rotation  rotation
 	pace      pace
+	links     links
 	proposer  proposer
 	judge     judge
 	certifier certifier
@@ -136,7 +137,8 @@ func New(config Config, view *ledger.View, unacknowledged []ledger.Batch) *Machi
 	m := &Machine{
 		Config: config, name: view.Validators.GetLedger(), leader: -1,
 		pool: pool.New(view.Height), admission: newAdmission(), certifier: newCertifier(view.Height), skews: map[string]skew{},
-		pace: pace{stretch: greatestGap}, // Until it has executed a block, it knows nothing of its machines.
+		links: links{room: pool.LeastRoom},
+		pace:  pace{stretch: greatestGap}, // Until it has executed a block, it knows nothing of its machines.
 	}
 	m.Log, m.replay.answered = cmp.Or(m.Log, slog.Default()), map[mesh.Key]uint64{}
 	m.Budget = cmp.Or(m.Budget, budget.New(func() time.Time { return m.now }))
@@ -161,9 +163,9 @@ func (m *Machine) greetLeader() {
 	m.pool.NewLeader(m.now)
 	m.admission.throttle.NewLeader()
 	m.judge.newTerm()
+	m.links.warned = 0
 	m.pace.reported = false
 	m.clock.wait, m.rotation.wait, m.proposer.wokenAt = pool.Wait{}, pool.Wait{}, time.Time{}
-	m.forward(m.pool.Waiting(), m.toLeader())
 	m.shareAgain()
 	for _, p := range m.peers {
 		p.in.wait, p.out.neglectedAt = pool.Wait{}, time.Time{}
@@ -177,7 +179,6 @@ func (m *Machine) Connected(now time.Time, peer mesh.Key) {
 	m.now, m.pace.reported = now, false
 	if slices.Contains(m.toLeader(), peer) {
 		m.reoffer()
-		m.forward(m.pool.Waiting(), m.toLeader())
 		m.shareAgain()
 	}
 }
@@ -210,7 +211,8 @@ func (m *Machine) Executed(now time.Time, b Block) {
 		}
 	}
 	m.adopt(view, b.Result.Batches)
-	m.pool.Delivered(m.now, view.Height, executedRequests(b))
+	requests := executedRequests(b)
+	m.pool.Delivered(m.now, view.Height, requests)
 	m.learn(b)
 	m.admit(b)
 	m.followClock(b)
@@ -219,6 +221,7 @@ func (m *Machine) Executed(now time.Time, b Block) {
 	m.beginRound(b, before.Validators)
 	m.review(b, in)
 	m.settle(b, in)
+	m.followLinks(b, requests, in)
 	if before.Validators.GetEpoch() != view.Validators.GetEpoch() {
 		m.greetLeader()
 	}
@@ -248,6 +251,7 @@ func (m *Machine) Advance(now time.Time) Output {
 	m.certify()
 	m.pulse()
 	m.prepare()
+	m.passRequests()
 	m.watchOwed()
 	for _, p := range m.peers {
 		m.watchStream(p)

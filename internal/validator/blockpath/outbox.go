@@ -51,15 +51,16 @@ type seat struct {
 	backing bool
 }
 
-// advance drops what the destination has acknowledged.
-func (o *outbox) advance(executed *ledger.Peer) {
+// advance drops what the destination has acknowledged, and returns its size.
+func (o *outbox) advance(executed *ledger.Peer) (bytes int) {
 	o.acknowledged = executed.Acknowledged
 	done := 0
 	for done < len(o.batches) && o.batches[done].Sequence <= o.acknowledged {
-		done++
+		done, bytes = done+1, bytes+len(o.batches[done].Bytes)
 	}
 	clear(o.batches[:done])
 	o.batches = o.batches[done:]
+	return bytes
 }
 
 // seat forgets what was known of a seat when it has changed hands.

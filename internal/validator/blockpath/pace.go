@@ -48,10 +48,12 @@ type pace struct {
 }
 
 // Gap is the least time that this validator would leave between two proposals.
-func (m *Machine) Gap() time.Duration { return max(min(m.Stretch(), greatestGap), m.LeastGap) }
+func (m *Machine) Gap() time.Duration { return max(min(m.usualStretch(), greatestGap), m.LeastGap) }
 
-// Stretch is the gap without its upper limit. Timeouts follow it.
-func (m *Machine) Stretch() time.Duration { return max(m.pace.stretch, m.LeastGap) }
+// Stretch is the gap without its upper limit, or more while a large block is on its way. Timeouts follow it.
+func (m *Machine) Stretch() time.Duration { return max(m.usualStretch(), m.warnedStretch()) }
+
+func (m *Machine) usualStretch() time.Duration { return max(m.pace.stretch, m.LeastGap) }
 
 func (m *Machine) far() bool { return m.pace.trip >= farTrip }
 

@@ -37,6 +37,8 @@ type proposer struct {
 type proposal struct {
 	payload []byte
 	at      time.Time
+	// bytes is the size of its requests or of its deliveries, whichever is more.
+	bytes int
 	// ends are how far it takes each stream.
 	ends map[*peer]progress
 }
@@ -181,8 +183,11 @@ func (m *Machine) Propose(now time.Time) []byte {
 	}
 	made := proposal{at: now}
 	if m.view.Unsealed == nil {
-		payload.Calls, payload.Queries, payload.Decrees = byKind(m.pool.Propose(limits.Requests, requestBytes))
+		payload.Calls, payload.Queries, payload.Decrees = byKind(m.pool.Propose(limits.Requests, min(m.links.room, requestBytes)))
+		made.bytes = payload.SizeVT()
 		payload.Deliveries, made.ends = m.takeDeliveries(deliveryBytes)
+		made.bytes = max(made.bytes, payload.SizeVT()-made.bytes)
+		m.warnIfLarge(made.bytes)
 	}
 	made.payload = encode(payload)
 	p.proposals, p.cutAt = append(p.proposals, made), p.openedAt
@@ -200,6 +205,7 @@ func (m *Machine) settle(b Block, in inputs) {
 	} else {
 		settled := p.proposals[i]
 		p.proposals, lost = p.proposals[i+1:], lost || i > 0
+		m.measure(b, settled.bytes)
 		for source, end := range settled.ends {
 			if !source.in.received().covers(end) {
 				source.in.proposed = progress{}

@@ -143,7 +143,7 @@ func (m *Machine) passOn(p *peer) {
 	if m.leads() || !in.unproposed() || !m.due(in.passedAt.Add(retryEvery)) {
 		return
 	}
-	if delivery, end := in.delivery(in.proposed, deliveryBytes); delivery != nil {
+	if delivery, end := in.delivery(in.proposed, pushBytes); delivery != nil {
 		in.proposed, in.passedAt = end, m.now
 		m.after(retryEvery)
 		m.send(m.toLeader(), mesh.Relay, &relaypb.Message{Body: &relaypb.Message_Delivery{Delivery: delivery}, Source: p.name})
@@ -168,14 +168,19 @@ func (m *Machine) awaitStream(in *inbox) *pool.Wait {
 	return &in.wait
 }
 
-// takeDeliveries returns the deliveries for the next block, which encode to at most some bytes.
-func (m *Machine) takeDeliveries(room int) (deliveries []*wire.Delivery, ends map[*peer]progress) {
+// takeDeliveries returns the deliveries for the next block. It stops once they fill its room, and they never encode to more than
+// a limit.
+func (m *Machine) takeDeliveries(limit int) (deliveries []*wire.Delivery, ends map[*peer]progress) {
 	const framing = 8
 	ends = map[*peer]progress{}
+	room := min(m.links.room, limit*3/4)
 	for _, p := range m.peers {
-		delivery, end := p.in.delivery(p.in.proposed, room*3/4)
-		if size := delivery.SizeVT() + framing; delivery != nil && size <= room && len(deliveries) < limits.Deliveries {
-			room -= size
+		if room <= 0 || len(deliveries) == limits.Deliveries {
+			break
+		}
+		delivery, end := p.in.delivery(p.in.proposed, room)
+		if size := delivery.SizeVT() + framing; delivery != nil && size <= limit {
+			room, limit = room-size, limit-size
 			deliveries, ends[p], p.in.proposed = append(deliveries, delivery), end, end
 		}
 	}

@@ -28,7 +28,6 @@ var errFalseRequest = errors.New("it forwarded a request whose signature is fals
 func (m *Machine) Submit(now time.Time, requests []pool.Request) []bool {
 	m.now, m.certifier.clientsAt = now, now
 	taken := make([]bool, len(requests))
-	var added []pool.Request
 	for i, r := range requests {
 		if r.Kind == pool.Call && !m.admission.throttle.HasRoom(r.Submitter) || !m.pool.Add(now, pool.Client, r) {
 			continue
@@ -36,12 +35,16 @@ func (m *Machine) Submit(now time.Time, requests []pool.Request) []bool {
 		if taken[i] = true; r.Kind == pool.Call {
 			m.admission.throttle.Take(r.Submitter)
 		}
-		if !m.leads() {
-			added = append(added, r)
-		}
 	}
-	m.forward(added, m.toLeader())
 	return taken
+}
+
+// passRequests gives the leader what a follower holds, once, and as fast as blocks take it. More would only wait there, and
+// the follower's votes would wait behind it on the way.
+func (m *Machine) passRequests() {
+	for m.pool.Unproposed() && m.pool.Proposed() < m.links.window() && m.leader >= 0 && !m.leads() {
+		m.forward(m.pool.Propose(offerRequests, m.links.window()-m.pool.Proposed()), m.toLeader())
+	}
 }
 
 func (m *Machine) forward(requests []pool.Request, to []mesh.Key) {
@@ -65,7 +68,7 @@ func (m *Machine) spread() {
 	for q, wait := range m.pool.Oldest {
 		waited := max(wait.ShownAt.Sub(wait.Since), 0)
 		if next := 2*waited + m.patience(); m.due(wait.Since.Add(next)) {
-			late = append(late, q.Show(m.now, offerBytes)...)
+			late = append(late, q.Show(m.now, pool.LeastRoom)...)
 			m.due(wait.Since.Add(2*m.now.Sub(wait.Since) + m.patience()))
 		}
 	}
@@ -74,7 +77,7 @@ func (m *Machine) spread() {
 		return !ok
 	}
 	if slices.ContainsFunc(late, outdated) {
-		m.pool.Drop(m.now, outdated)
+		m.pool.Drop(outdated)
 	}
 	if late = slices.DeleteFunc(late, outdated); len(late) > 0 {
 		m.forward(late, m.otherSeats())
@@ -113,16 +116,12 @@ func (m *Machine) takeOffer(from mesh.Peer, offer *nodepb.Offer) {
 		if len(forged) > 0 {
 			m.shun(from, errFalseRequest)
 		}
-		var added []pool.Request
 		for _, c := range offered {
 			// A block may have brought it meanwhile.
-			if !known(c.Raw) && m.pool.Add(m.now, origin, c.Request) {
-				added = append(added, c.Request)
-			} else {
+			if known(c.Raw) || !m.pool.Add(m.now, origin, c.Request) {
 				m.bill(budget.Cost(len(c.claims)) * budget.Signature)
 			}
 		}
-		m.forward(added, m.toLeader())
 	})
 }
 
@@ -161,20 +160,20 @@ func byKind(requests []pool.Request) (calls, queries, decrees [][]byte) {
 	return calls, queries, decrees
 }
 
-func executedRequests(b Block) [][]byte {
+func executedRequests(b Block) []pool.Request {
 	if b.Result.Skipped {
 		return nil
 	}
 	block := b.Decoded
-	raws := make([][]byte, 0, len(block.Calls)+len(block.Queries)+len(block.Decrees))
+	requests := make([]pool.Request, 0, len(block.Calls)+len(block.Queries)+len(block.Decrees))
 	for _, call := range block.Calls {
-		raws = append(raws, call.Raw)
+		requests = append(requests, pool.Request{Kind: pool.Call, Submitter: call.Signers[0], Raw: call.Raw})
 	}
 	for _, query := range block.Queries {
-		raws = append(raws, query.Raw)
+		requests = append(requests, pool.Request{Kind: pool.Query, Submitter: query.Signer, Raw: query.Raw})
 	}
 	for _, decree := range block.Decrees {
-		raws = append(raws, decree.Raw)
+		requests = append(requests, pool.Request{Kind: pool.Decree, Raw: decree.Raw})
 	}
-	return raws
+	return requests
 }

@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/internal/validator/relay/relaypb"
 )
 
@@ -62,8 +63,14 @@ func (m *Machine) adoptStreams(batches []ledger.Batch) {
 		p.out.batches = append(p.out.batches, batch)
 	}
 	for _, p := range m.peers {
-		p.out.advance(m.view.Peers[p.name])
-		p.in.advance(m.view.Peers[p.name])
+		// A backlog that is being worked through is not overdue, at either end. The slow path would only send it again.
+		acknowledged, held := p.out.advance(m.view.Peers[p.name]), p.in.bytes
+		if p.in.advance(m.view.Peers[p.name]); !p.in.wait.Since.IsZero() {
+			p.in.wait.Excuse(m.now, pool.Grace(held-p.in.bytes))
+		}
+		if o := &p.out; !o.offerAt.IsZero() && acknowledged > 0 {
+			o.offerAt = o.offerAt.Add(max(min(pool.Grace(acknowledged), m.now.Add(m.offerAfter(p)).Sub(o.offerAt)), 0))
+		}
 	}
 }
 
@@ -114,6 +121,11 @@ func (m *Machine) push(p *peer, to *seat) {
 	}
 }
 
+// offerAfter is how long a batch may go unacknowledged.
+func (m *Machine) offerAfter(p *peer) time.Duration {
+	return min(time.Duration(p.in.executed.RoundTripMs+limits.TickMs)*time.Millisecond+m.patience(), offerWithin)
+}
+
 // watchStream is the slow path.
 func (m *Machine) watchStream(p *peer) {
 	o := &p.out
@@ -124,8 +136,7 @@ func (m *Machine) watchStream(p *peer) {
 		if o.awaited, o.offerAt = m.tip.head(p.name), (time.Time{}); o.arrived(o.awaited) {
 			return
 		}
-		usual := time.Duration(p.in.executed.RoundTripMs+limits.TickMs) * time.Millisecond
-		o.offerAt, o.turn = m.now.Add(min(usual+m.patience(), offerWithin)), 0
+		o.offerAt, o.turn = m.now.Add(m.offerAfter(p)), 0
 	}
 	if !m.due(o.offerAt) {
 		return

@@ -103,7 +103,9 @@ type Pulse struct {
 	// The sender has just started, and has no certified block to show to other ledgers.
 	WantsBlock bool `protobuf:"varint,3,opt,name=wants_block,json=wantsBlock,proto3" json:"wants_block,omitempty"`
 	// How many microseconds the sender's threads usually wait for a core.
-	Contention    *uint32 `protobuf:"varint,4,opt,name=contention,proto3,oneof" json:"contention,omitempty"`
+	Contention *uint32 `protobuf:"varint,4,opt,name=contention,proto3,oneof" json:"contention,omitempty"`
+	// The sender leads, and its next proposal has this many bytes more than its links usually carry in time.
+	Large         uint32 `protobuf:"varint,5,opt,name=large,proto3" json:"large,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *Pulse) GetWantsBlock() bool {
 func (x *Pulse) GetContention() uint32 {
 	if x != nil && x.Contention != nil {
 		return *x.Contention
+	}
+	return 0
+}
+
+func (x *Pulse) GetLarge() uint32 {
+	if x != nil {
+		return x.Large
 	}
 	return 0
 }
@@ -1074,7 +1083,7 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05calls\x18\x02 \x03(\fR\x05calls\x12\x18\n" +
 	"\aqueries\x18\x03 \x03(\fR\aqueries\x12\x18\n" +
-	"\adecrees\x18\x04 \x03(\fR\adecrees\"\xb3\x01\n" +
+	"\adecrees\x18\x04 \x03(\fR\adecrees\"\xc9\x01\n" +
 	"\x05Pulse\x12.\n" +
 	"\areading\x18\x01 \x01(\v2\x14.calltree.v1.ReadingR\areading\x12%\n" +
 	"\x0ewants_readings\x18\x02 \x01(\bR\rwantsReadings\x12\x1f\n" +
@@ -1082,7 +1091,8 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"wantsBlock\x12#\n" +
 	"\n" +
 	"contention\x18\x04 \x01(\rH\x00R\n" +
-	"contention\x88\x01\x01B\r\n" +
+	"contention\x88\x01\x01\x12\x14\n" +
+	"\x05large\x18\x05 \x01(\rR\x05largeB\r\n" +
 	"\v_contention\"\xcf\x01\n" +
 	"\x06Notice\x12/\n" +
 	"\x06shares\x18\x01 \x03(\v2\x17.calltree.node.v1.ShareR\x06shares\x12\x16\n" +

@@ -37,9 +37,12 @@ const (
 // LeastRoom is how many bytes of requests a leader puts in a block before it leaves any out, however slow its links are.
 const LeastRoom = 32 << 10
 
-// Grace is how much longer inputs may wait because some bytes ahead of them in their queue have gone into a full block. So a
-// leader is not blamed for a backlog of which it takes 64 kB a second, which is a thirtieth of what a link of 100 Mbit/s allows.
+// Grace is how much longer inputs may wait because other bytes from the same sender have gone into a full block. So a leader is
+// not blamed for a backlog of which it takes 64 kB a second, which is a thirtieth of what an uplink of 100 Mbit/s allows.
 func Grace(bytes int) time.Duration { return time.Duration(bytes) * 16 * time.Microsecond }
+
+// mostGrace keeps a leader from holding one request back for as long as its submitter sends others.
+const mostGrace = 30 * time.Second
 
 // Kind says what a request's bytes are.
 type Kind uint8
@@ -72,20 +75,20 @@ type Wait struct {
 	Height uint64
 	// ShownAt is when it was last shown to the other validators.
 	ShownAt time.Time
+	excused time.Duration
 }
 
 // Excuse takes some time off a wait.
 func (w *Wait) Excuse(now time.Time, grace time.Duration) {
-	w.Since = w.Since.Add(min(grace, now.Sub(w.Since)))
+	grace = min(grace, now.Sub(w.Since), mostGrace-w.excused)
+	w.Since, w.excused = w.Since.Add(grace), w.excused+grace
 }
 
 type item struct {
 	Request
-	queue   *Queue
-	removed bool
-	// earns is the grace that its delivery has given to those behind it.
-	earns time.Duration
-	wait  Wait
+	queue             *Queue
+	proposed, removed bool
+	wait              Wait
 }
 
 func (i *item) cost() int { return len(i.Raw) + itemOverhead }
@@ -124,7 +127,9 @@ type Pool struct {
 	// queues is in the order of service. It holds no empty queue.
 	queues []*Queue
 	turn   int
-	bytes  [Client + 1]int
+	// proposed is the size of the requests that have been proposed and not delivered.
+	proposed int
+	bytes    [Client + 1]int
 
 	height uint64
 	// These give the height at which a request was last delivered.
@@ -204,10 +209,14 @@ func (p *Pool) Unproposed() bool {
 	return slices.ContainsFunc(p.queues, func(q *Queue) bool { return q.peek() != nil })
 }
 
-// Propose takes requests from the queues in turn, until it has reached a count or a size. They are not proposed again until
-// Reoffer.
+// Proposed returns the size of the requests that have been proposed and not yet delivered.
+func (p *Pool) Proposed() int { return p.proposed }
+
+// Propose takes requests from the queues in turn, up to a count and a size. It passes the size only with a request that begins
+// within LeastRoom. They are not proposed again until Reoffer.
 func (p *Pool) Propose(count, bytes int) []Request {
 	var requests []Request
+	least := bytes - LeastRoom
 	for _, q := range p.queues {
 		q.rationed = 0
 	}
@@ -222,11 +231,14 @@ func (p *Pool) Propose(count, bytes int) []Request {
 		if empty, q.paid = 0, q.paid+turnBytes; q.paid < len(next.Raw) {
 			continue
 		}
+		if len(next.Raw) > bytes && bytes <= least {
+			break
+		}
 		if next.ration() < math.MaxInt {
 			q.rationed += next.cost()
 		}
 		requests, bytes = append(requests, next.Request), bytes-len(next.Raw)
-		q.next, q.paid = q.next+1, 0
+		q.next, q.paid, next.proposed, p.proposed = q.next+1, 0, true, p.proposed+len(next.Raw)
 	}
 	return requests
 }
@@ -244,53 +256,65 @@ func (q *Queue) peek() *item {
 // Reoffer forgets what has been proposed, because a proposal may have been lost.
 func (p *Pool) Reoffer() {
 	for _, q := range p.queues {
+		for _, i := range q.items[:q.next] {
+			i.proposed = false
+		}
 		q.next = 0
 	}
+	p.proposed = 0
 }
 
-// Delivered removes the requests of a block. If the block was full, those behind them are given grace. A request that has
-// been delivered before earns none, since anyone can send it again.
-func (p *Pool) Delivered(now time.Time, height uint64, raws [][]byte) {
+// Delivered removes the requests of a block. If the block was full, their submitters' other requests are given grace, whichever
+// way they came, since the leader may have had them in another order. A request that has been delivered before earns none,
+// because anyone can send it again.
+func (p *Pool) Delivered(now time.Time, height uint64, requests []Request) {
 	p.height = height
 	if len(p.recent) >= rememberedRequests {
 		p.older, p.recent = p.recent, make(map[uint64]uint64, rememberedRequests)
 	}
-	bytes := 0
-	for _, raw := range raws {
-		bytes += len(raw) + itemOverhead
-	}
-	for _, raw := range raws {
-		key := p.key(raw)
+	bytes, served := 0, map[lane]int{}
+	for _, r := range requests {
+		key := p.key(r.Raw)
 		if done := p.items[key]; done != nil {
-			if p.remove(key, done); bytes >= LeastRoom && p.recent[key] == 0 && p.older[key] == 0 {
-				done.earns = Grace(len(raw))
+			p.remove(key, done)
+		}
+		if len(p.items) > 0 && p.recent[key] == 0 && p.older[key] == 0 {
+			served[lane{kind: r.Kind, submitter: r.Submitter}] += len(r.Raw)
+		}
+		p.recent[key], bytes = height, bytes+len(r.Raw)+itemOverhead
+	}
+	p.compact()
+	for _, q := range p.queues {
+		if earned := served[lane{kind: q.kind, submitter: q.submitter}]; earned > 0 && bytes >= LeastRoom {
+			for _, waiting := range q.items {
+				waiting.wait.Excuse(now, Grace(earned))
 			}
 		}
-		p.recent[key] = height
 	}
-	p.compact(now)
 }
 
 // Drop removes the requests that no block will have.
-func (p *Pool) Drop(now time.Time, hopeless func(Request) bool) {
+func (p *Pool) Drop(hopeless func(Request) bool) {
 	for key, waiting := range p.items {
 		if hopeless(waiting.Request) {
 			p.remove(key, waiting)
 		}
 	}
-	p.compact(now)
+	p.compact()
 }
 
 func (p *Pool) remove(key uint64, i *item) {
 	delete(p.items, key)
-	i.removed = true
+	if i.removed = true; i.proposed {
+		p.proposed -= len(i.Raw)
+	}
 	i.queue.bytes -= i.cost()
 	p.bytes[i.queue.origin] -= i.cost()
 }
 
-func (p *Pool) compact(now time.Time) {
+func (p *Pool) compact() {
 	p.queues = slices.DeleteFunc(p.queues, func(q *Queue) bool {
-		q.compact(now)
+		q.compact()
 		if len(q.items) == 0 {
 			delete(p.lanes, q.lane)
 		}
@@ -298,19 +322,16 @@ func (p *Pool) compact(now time.Time) {
 	})
 }
 
-func (q *Queue) compact(now time.Time) {
-	proposed, grace := q.next, time.Duration(0)
-	for n, i := range q.items {
-		if grace += i.earns; i.removed && n < proposed {
+func (q *Queue) compact() {
+	for _, proposed := range q.items[:q.next] {
+		if proposed.removed {
 			q.next--
-		} else if !i.removed && grace > 0 {
-			i.wait.Excuse(now, grace)
 		}
 	}
 	q.items = slices.DeleteFunc(q.items, func(i *item) bool { return i.removed })
 }
 
-// Waiting returns every request, to be forwarded to a leader that may not have them.
+// Waiting returns every request.
 func (p *Pool) Waiting() []Request {
 	requests := make([]Request, 0, len(p.items))
 	for _, q := range p.queues {

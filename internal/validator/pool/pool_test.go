@@ -62,8 +62,10 @@ func TestOnlyDeliveryRemovesARequest(t *testing.T) {
 		p.Add(start, pool.Client, call("a", n))
 	}
 	want(t, p.Propose(3, plenty), "a0 a1 a2")
-	p.Delivered(start, 1, raws(call("a", 1), call("a", 3), call("stranger", 0)))
-	want(t, p.Propose(1, plenty), "a4")
+	p.Delivered(start, 1, []pool.Request{call("a", 1), call("a", 3), call("stranger", 0)})
+	if want(t, p.Propose(1, plenty), "a4"); p.Proposed() != len("a0a2a4") {
+		t.Fatalf("%d bytes are under way", p.Proposed())
+	}
 	p.Reoffer()
 	want(t, p.Propose(plenty, plenty), "a0 a2 a4 a5")
 	want(t, p.Waiting(), "a0 a2 a4 a5")
@@ -72,7 +74,7 @@ func TestOnlyDeliveryRemovesARequest(t *testing.T) {
 func TestLateForwardIsToldFromAResend(t *testing.T) {
 	p := pool.New(0)
 	raw := call("a", 0).Raw
-	p.Delivered(start, 5, [][]byte{raw})
+	p.Delivered(start, 5, []pool.Request{{Raw: raw}})
 	if !p.DeliveredAfter(raw, 4) || p.DeliveredAfter(raw, 5) || p.DeliveredAfter(call("a", 1).Raw, 0) {
 		t.Fatal("only a peer below height 5 can have missed the block")
 	}
@@ -88,7 +90,7 @@ func TestFloodsLeaveRoomForOthers(t *testing.T) {
 	if !p.Add(start, pool.Client, pool.Request{Kind: pool.Query, Submitter: "flooder", Raw: []byte("q")}) {
 		t.Fatal("calls crowded out a query")
 	}
-	p.Delivered(start, 1, raws(p.Waiting()...))
+	p.Delivered(start, 1, p.Waiting())
 	if again := flood(p, pool.Client, "flooder"); again != taken {
 		t.Fatalf("room for %d after delivery, and %d at first", again, taken)
 	}
@@ -124,7 +126,7 @@ func TestOneSubmittersLargeCallsFillOnlyPartOfABlock(t *testing.T) {
 		if len(taken) != 4 {
 			t.Fatalf("block %d took %d large calls", block, len(taken))
 		}
-		p.Delivered(now, uint64(block+1), raws(taken...))
+		p.Delivered(now, uint64(block+1), taken)
 		for _, wait := range p.Oldest {
 			if !wait.Since.Equal(now) {
 				t.Fatalf("after block %d, the leader is blamed for the calls that had no room", block)
@@ -149,33 +151,43 @@ func TestQueuesShareABlockByBytes(t *testing.T) {
 	}
 }
 
-func TestOnlyNewRequestsAheadInAFullBlockExcuseAWait(t *testing.T) {
-	large := pool.Request{Submitter: "a", Raw: make([]byte, pool.LeastRoom)}
+func TestOnlyItsSubmittersNewRequestsInAFullBlockExcuseAWait(t *testing.T) {
+	large := func(submitter string) pool.Request {
+		return pool.Request{Submitter: submitter, Raw: make([]byte, pool.LeastRoom)}
+	}
 	for name, c := range map[string]struct {
-		served                 pool.Request
-		origin                 pool.Origin
-		behind, old, isExcused bool
+		served         pool.Request
+		old, isExcused bool
 	}{
-		"ahead":             {served: large, origin: pool.Client, isExcused: true},
-		"behind":            {served: large, origin: pool.Client, behind: true},
-		"delivered before":  {served: large, origin: pool.Client, old: true},
-		"from another seat": {served: large, origin: 3},
-		"with room left":    {served: call("a", 1), origin: pool.Client},
+		"a new one":           {served: large("a"), isExcused: true},
+		"delivered before":    {served: large("a"), old: true},
+		"another submitter's": {served: large("b")},
+		"with room left":      {served: call("a", 1)},
 	} {
 		p := pool.New(0)
 		if c.old {
-			p.Delivered(start, 1, raws(c.served))
+			p.Delivered(start, 1, []pool.Request{c.served})
 		}
-		if c.behind {
-			p.Add(start, pool.Client, call("a", 0))
-		}
-		p.Add(start, c.origin, c.served)
 		p.Add(start, pool.Client, call("a", 0))
-		p.Delivered(start.Add(time.Second), 2, raws(c.served))
+		p.Delivered(start.Add(time.Second), 2, []pool.Request{c.served})
 		for _, wait := range p.Oldest {
 			if wait.Since.After(start) != c.isExcused {
 				t.Errorf("%s: the wait is shorter by %v", name, wait.Since.Sub(start))
 			}
+		}
+	}
+}
+
+func TestABusySubmittersRequestIsNotExcusedForEver(t *testing.T) {
+	p, now := pool.New(0), start
+	p.Add(start, pool.Client, call("a", 0))
+	for n := range uint64(60) {
+		now = now.Add(time.Second)
+		p.Delivered(now, n+1, []pool.Request{{Submitter: "a", Raw: fmt.Appendf(nil, "%70000d", n)}})
+	}
+	for _, wait := range p.Oldest {
+		if waited := now.Sub(wait.Since); waited != 30*time.Second {
+			t.Errorf("%v of a minute counts against the leader", waited)
 		}
 	}
 }

@@ -1,0 +1,111 @@
+package blockpath
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/pool"
+)
+
+// A leader sends each block six times through one uplink, and the votes and certificates wait behind it. So it gives a block
+// only the room that its links have been seen to carry in a gap and a little more, and the rest of a burst waits in the pool.
+// The links stay full, and no timeout needs to know how fast they are.
+//
+// One input may be larger than that room. The leader then warns its followers, whose waits stretch for a moment. A lying
+// leader could buy time that way, so its warnings are believed only while its blocks bear them out.
+
+// perLargeByte is the stretch for each byte of a warning. It is twice what a byte takes on an uplink of 100 Mbit/s.
+const perLargeByte = time.Microsecond
+
+// links is what a validator knows of how long blocks take to send.
+type links struct {
+	// room is how many bytes of requests it would put in a block, and also how many of deliveries.
+	room int
+	// latency is how long its blocks take to be ordered when they are small. The larger ones have lately had sent bytes, and
+	// have taken sending longer than that.
+	latency, sending time.Duration
+	sent             int
+
+	// ordered is about how many bytes of requests the blocks of the last two patiences have had, as of executedAt.
+	ordered    int
+	executedAt time.Time
+
+	// stretch lasts until a time after a warning, and warned counts the bytes of those that no block has borne out.
+	stretch time.Duration
+	until   time.Time
+	warned  int
+}
+
+// window is how many bytes of requests a follower may have forwarded that are in no block yet.
+func (l *links) window() int { return 4*pool.LeastRoom + l.ordered }
+
+// measure learns from a block of this validator's own, whose larger part had some bytes. The room is at most twice what has
+// been tried, since a short burst passes a shaped link at any rate. One slow block counts for little, since it may have met
+// a stall.
+func (m *Machine) measure(b Block, bytes int) {
+	l, allowed := &m.links, leastPatience/5+m.usualStretch()
+	took := b.Began.Sub(later(b.Seen, l.executedAt))
+	if bytes <= 2*pool.LeastRoom {
+		l.latency = smooth(l.latency, max(took-time.Duration(bytes)*perLargeByte/2, 1))
+	}
+	if took = min(took-l.latency, 3*allowed); 2*bytes < l.room && (took < allowed || bytes < pool.LeastRoom) {
+		return
+	}
+	l.sent, l.sending = l.sent*3/4+bytes, l.sending*3/4+max(took, time.Microsecond)
+	fits := int(int64(l.sent) * int64(allowed) / int64(l.sending))
+	l.room = max(min(fits, max(l.room, 2*bytes), deliveryBytes), pool.LeastRoom)
+}
+
+// warnIfLarge goes ahead of the proposal on every link.
+func (m *Machine) warnIfLarge(bytes int) {
+	if excess := uint32(max(bytes-m.links.room, 0)); excess > pool.LeastRoom {
+		m.takeWarning(excess)
+		m.send(m.otherSeats(), mesh.Clock, &nodepb.Pulse{Large: excess})
+	}
+}
+
+func (m *Machine) takeWarning(bytes uint32) {
+	if l := &m.links; m.leads() || l.warned <= limits.LargestBatch {
+		l.warned += int(bytes)
+		stretch := min(time.Duration(bytes)*perLargeByte, greatestStretch)
+		l.stretch, l.until = max(m.warnedStretch(), stretch), later(l.until, m.now.Add(3*stretch+leastPatience))
+	}
+}
+
+func (m *Machine) warnedStretch() time.Duration {
+	if m.now.Before(m.links.until) {
+		return m.links.stretch
+	}
+	return 0
+}
+
+// followLinks counts a block's requests, and sets its largest input against the warnings. Old batches do not count, since a
+// leader can send them again.
+func (m *Machine) followLinks(b Block, requests []pool.Request, in inputs) {
+	l, memory, largest := &m.links, 2*m.patience(), 0
+	l.ordered = int(int64(l.ordered) * int64(max(memory-m.now.Sub(l.executedAt), 0)) / int64(memory))
+	l.executedAt = m.now
+	for _, r := range requests {
+		l.ordered, largest = l.ordered+len(r.Raw), max(largest, len(r.Raw))
+	}
+	for _, delivery := range b.Decoded.Deliveries {
+		for _, batch := range delivery.GetBatches() {
+			if in.stale == 0 && !b.Result.Skipped {
+				largest = max(largest, len(batch)+len(delivery.GetLater())*sha256.Size)
+			}
+		}
+	}
+	if largest > pool.LeastRoom {
+		l.warned = max(l.warned-largest, 0)
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
