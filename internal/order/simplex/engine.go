@@ -128,6 +128,7 @@ func (e *engine) step() (next time.Duration, err error) {
 
 func (e *engine) publishLeader() {
 	if seat := int32(e.replica.Leader()); e.leader.Swap(seat) != seat {
+		e.inbox.complained.Store(false)
 		e.config.Log.Info("the ledger has a new leader", "seat", seat)
 	}
 }

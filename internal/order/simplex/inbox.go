@@ -66,13 +66,13 @@ func (i *inbox) drain(r *replica.Replica) {
 	inputs := i.inputs
 	i.inputs = nil
 	i.mu.Unlock()
+	if i.complained.Swap(false) { // It is about the present leader, whom the inputs may replace.
+		r.Complain()
+	}
 	for _, input := range inputs {
 		input(r)
 	}
 	if i.woken.Swap(false) {
 		r.Wake()
-	}
-	if i.complained.Swap(false) {
-		r.Complain()
 	}
 }

@@ -68,6 +68,9 @@ func (r *Replica) fetch() {
 	r.peers[f.asked].epoch = 0 // Its claim is spent until it speaks again.
 	f.fruitless++
 	f.at, f.askedAt, f.gained = r.now+r.usualTimeout(), r.now, 0
+	if r.Leader() == r.seat { // Its predecessor may have kept blocks from it, and two silent sources must not cost it its term.
+		f.at = r.now + r.usualTimeout()/3
+	}
 }
 
 // rankSource ends a request.

@@ -15,7 +15,8 @@ import (
 // have signed nothing past the slot after the one that they put it in. It abstains through there, and asks for blocks
 // meanwhile. If the others cannot get there without it, it resumes from its own pledge.
 //
-// A guest may have voted in a later epoch. It is not one of this epoch's faults, so it needs five answers.
+// A guest may have voted in a later epoch. It is not one of this epoch's faults, so it needs five answers. It has
+// caught up only once that slot has passed, so that a newcomer can vote from the moment that it has its seat.
 type rejoin struct {
 	// answered has a bit for each seat that has echoed this start's nonce, and for the starter's own.
 	answered uint
@@ -62,7 +63,10 @@ func (r *Replica) receiveEcho(seat int, m *Message) {
 
 func (r *Replica) considerRejoining() {
 	j := &r.rejoin
-	r.caughtUp = r.caughtUp || j.proved && r.delivered >= j.height
+	if r.seat == guest {
+		r.expect(j.horizon)
+	}
+	r.caughtUp = r.caughtUp || j.proved && r.delivered >= j.height && (r.seat != guest || r.finalized.slot >= j.horizon)
 	if !r.inStep() || r.maySign(r.slot()) {
 		j.resumeAt = 0
 		return

@@ -146,11 +146,13 @@ func (r *Replica) answerNudge(from order.NodeKey, seat int, m *Message) {
 		answer.Echo = m.Nudge.Nonce
 	}
 	r.send(from, answer)
-	if seat == guest || m.Epoch != r.number {
+	if m.Epoch != r.number {
+		return
+	}
+	if r.grant(min(m.Nudge.Due, r.slot()+1)); seat == guest {
 		return
 	}
 	r.peers[seat].copyUntil = r.now + copyFor
-	r.grant(min(m.Nudge.Due, r.slot()+1))
 	if m.Nudge.WantsProposal {
 		r.repeatProposal(seat)
 	}
