@@ -64,6 +64,15 @@ func (g *group) restart(lasts time.Duration) {
 	g.stop(slices.DeleteFunc(slices.Clone(g.machines), func(m *machine) bool { return m.group != g || m.process == nil }), lasts)
 }
 
+// Forget restarts every ledger after its next checkpoint, so that its validators forget what they knew of the liars.
+func (f *Fleet) Forget(lasts time.Duration) {
+	const checkpointEvery = limits.CheckpointEveryMs * time.Millisecond
+	f.disturb(2*checkpointEvery + lasts)
+	for _, g := range f.groups {
+		f.After(checkpointEvery+f.upTo(checkpointEvery), func() { g.restart(lasts) })
+	}
+}
+
 // Ambush crashes some or all of a ledger's validators soon after a step of its next rotation.
 func (f *Fleet) Ambush(name string, lasts time.Duration) {
 	g := f.named(name)

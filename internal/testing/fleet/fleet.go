@@ -26,6 +26,9 @@ import (
 // tick is how often links are dialled, clients look for another validator, and progress is checked.
 const tick = 100 * time.Millisecond
 
+// TrialLasts is how long the clients must keep the ledgers busy in a trial.
+const TrialLasts = 5 * time.Second
+
 // Config describes a fleet.
 type Config struct {
 	*rand.Rand

@@ -54,7 +54,7 @@ var lies = []lie{
 	hasTwin, garbles, withholdsVotes, answersPingsLate, complains, misreadsClock, forgesReadings, withholdsShares, forgesShares,
 	signsOtherHeaders, hidesCertificates, forgesCertificate, deniesHistory, forgesRequests, carriesNothing, forgesDeliveries,
 	misstatesPosition, showsRollback, censorsRequests, censorsStreams, censorsRotations, hoardsReadings, proposesForgeries,
-	replaysBlocks, dawdles, misdatesReadings, announcesEarly, forwardsOld, crawls, forcesBlocks,
+	replaysBlocks, dawdles, misdatesReadings, misdatesReadings, announcesEarly, forwardsOld, crawls, forcesBlocks,
 }
 
 // liar runs the honest code, and changes what that sends and proposes. Lies made from nothing would mostly fail the first check.
@@ -69,6 +69,7 @@ type liar struct {
 	// hoard is an old payload.
 	hoard      *wire.Payload
 	proposedAt time.Duration
+	misdate    func(height uint64) uint64
 }
 
 // corrupt makes liars of up to two validators. They are often the first to lead, and often tell the same lies.
@@ -114,6 +115,10 @@ func (g *group) drawLies() (chosen []lie) {
 // becomeLiar has a machine lie from the start, from some later time, or once it leads.
 func (m *machine) becomeLiar(chosen []lie, victims, audience uint64) {
 	l := &liar{machine: m, lies: chosen, victims: victims, audience: audience}
+	l.misdate = pick(m.Fleet,
+		func(uint64) uint64 { return 0 },
+		func(height uint64) uint64 { return height / 2 },
+		func(height uint64) uint64 { return pick(m.Fleet, height+1000, height, height/2) })
 	if m.liar = l; slices.ContainsFunc(chosen, func(told lie) bool { return slices.Contains(blindLies, told) }) {
 		l.forger = l.newForger()
 	}
@@ -218,7 +223,7 @@ func (l *liar) forgeReading(reading *wire.Reading) {
 	case l.does(forgesReadings):
 		reading.TimeMs += time.Hour.Milliseconds()
 	case l.does(misdatesReadings): // The time is high, so that the leader chooses it.
-		reading.Height, reading.TimeMs = pick(l.Fleet, reading.Height+1000, reading.Height, reading.Height/2), reading.TimeMs+200
+		reading.Height, reading.TimeMs = l.misdate(reading.Height), reading.TimeMs+200
 		l.signReading(reading)
 	}
 }
@@ -344,9 +349,10 @@ func (l *liar) tamper(encoded []byte, view *ledger.View) []byte {
 	})
 }
 
-// offends reports whether a block shows beyond doubt that its leader should go. Waste is certain only in a trial.
+// offends reports whether a block shows beyond doubt that its leader should go. Waste is certain only during a trial.
 func (l *liar) offends(block *ledger.Block) bool {
-	return l != nil && !slices.Contains(l.lies, hasTwin) && (block.Forged || l.Trial && l.victims == all && len(block.Calls) > 0)
+	return l != nil && !slices.Contains(l.lies, hasTwin) &&
+		(block.Forged || l.Trial && l.Now() < TrialLasts && l.victims == all && len(block.Calls) > 0)
 }
 
 // mayPropose lets a dawdler make a block only now and then.

@@ -39,9 +39,11 @@ type replica struct {
 	// beforeSync is a fault that waits for the next sync of the log.
 	beforeSync func()
 	term
-	// exiledAt is when it last saw the first seat lose the lead, unless it was catching up, and returns counts its returns.
-	exiledAt time.Duration
-	returns  int
+	// exiledAt is when it last saw the first seat lose the lead, unless it was catching up, and exiledFrom the height at
+	// which that term had begun. returns counts the seat's returns.
+	exiledAt   time.Duration
+	exiledFrom uint64
+	returns    int
 }
 
 // term is what a replica has seen of its leader.

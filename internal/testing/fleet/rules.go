@@ -173,7 +173,7 @@ func (r *replica) checkDeposed(seat int) {
 		r.upsets++
 	}
 	leader := r.find(view.Validators.Validators[seat])
-	if r.calmAt == 0 && leader.honest() && (view.Height > r.ledFrom || r.Calm()) && !r.endsWithEpoch(seat) {
+	if r.calmAt == 0 && leader.honest() && (view.Height > r.ledFrom || r.Calm()) && !r.changedHands(seat, r.ledFrom) {
 		r.unlessWelcomingBack(seat, func() { r.Violate(Tenure, "%s no longer follows %s", r.member.Name, leader.member.Name) })
 	}
 }
@@ -182,7 +182,7 @@ func (r *replica) checkDeposed(seat int) {
 // the least wait after a removal, which validators see at slightly different times, and must take only a few delays.
 func (r *replica) unlessWelcomingBack(seat int, violate func()) {
 	const leastWait, journey = 1500 * time.Millisecond, 500 * time.Millisecond
-	if seat == 0 || r.Now() < r.exiledAt+leastWait {
+	if seat == 0 || r.Now() < r.exiledAt+leastWait && !r.changedHands(0, r.exiledFrom) {
 		violate()
 		return
 	}
@@ -198,16 +198,13 @@ func (r *replica) followFirstSeat(former, leader int) {
 	if leader == 0 {
 		r.returns++
 	} else if former == 0 && r.driver.CaughtUp() && r.driver.Seat() >= 0 {
-		r.exiledAt = r.Now()
+		r.exiledAt, r.exiledFrom = r.Now(), r.ledFrom
 	}
 }
 
-// endsWithEpoch reports whether a handover explains the end of a term. Either the leader's own seat has changed hands, or
-// two liars have left the ledger without a quorum while its newcomer abstained, as every validator does after it starts.
-func (r *replica) endsWithEpoch(seat int) bool {
-	then, now := r.chain[r.ledFrom].View, r.tip().View.Validators
-	return then.Validators.Validators[seat].Name != now.Validators[seat].Name ||
-		(then.Unsealed != nil || then.Validators.Epoch != now.Epoch) && len(r.faulty) == limits.Faulty
+// changedHands reports whether a seat has gone to a newcomer since a height.
+func (g *group) changedHands(seat int, since uint64) bool {
+	return g.chain[since].View.Validators.Validators[seat].Name != g.tip().View.Validators.Validators[seat].Name
 }
 
 // checkOffence allows a new leader the blocks that may be its predecessor's, and then the second liar's doubled debt.
@@ -247,7 +244,7 @@ func (g *group) lastOverdue(longer time.Duration) *block {
 func (g *group) checkEffects(old, joined, oldest *block) {
 	view := g.tip().View
 	for _, m := range g.seated() {
-		if m.honest() && m.published < old.View.Height {
+		if m.honest() && old.View.Validators.Seat(m.key[:]) >= 0 && m.published < old.View.Height {
 			g.Violate(InStep, "%s lacks the certificate of block %d, from %v", m.member.Name, old.View.Height, old.at)
 		}
 	}

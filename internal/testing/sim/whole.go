@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -38,7 +39,7 @@ func (w *world) drawWholePlan() plan {
 		p.callCount, p.loadMs, p.depth, p.stepCount, p.blockSteps = 200, pick[int64](w, 1000, 5000), w.IntN(2), 0, 0
 	}
 	if p.trial {
-		p.healthyCount, p.callCount, p.loadMs, p.depth, p.transfers = 2, 1000, 5000, 0, 0
+		p.healthyCount, p.callCount, p.loadMs, p.depth, p.transfers = 2, 1000, fleet.TrialLasts.Milliseconds(), 0, 0
 	}
 	p.longestMs = pick[int64](w, 500, 3000, 3000, 3000, 8000)
 	if !p.trial && p.padding == 0 && w.chance(5) { // Idle ledgers too must keep time, and hear of rotations.
@@ -46,6 +47,10 @@ func (w *world) drawWholePlan() plan {
 	}
 	p.calmMs = testbed.StartMs + p.loadMs + p.longestMs
 	p.lies, p.recoveryMs = p.trial || p.siege || w.chance(55), 3*60_000
+	if p.lies && !p.trial && !p.siege && w.chance(15) {
+		p.faults = []func(){sync.OnceFunc(func() { w.fleet.Forget(milliseconds(w.faultMs())) })}
+		return p
+	}
 	if p.trial || p.siege || w.chance(45) {
 		if !p.trial && !p.siege && w.chance(30) {
 			p.faults = []func(){w.rotate}
