@@ -82,3 +82,17 @@ func TestBracketsOnTheLeftOfAnAssignmentArePaidFor(t *testing.T) {
 		}
 	}
 }
+
+func TestBlocksPayForSmallMapsLongListsAndLargeInts(t *testing.T) {
+	anything := contract.Func(func(contract.Context, []any) (struct{}, error) { return struct{}{}, nil })
+	for element, each := range map[string]int{"0": 1, `{"":0}`: 9} {
+		host := new(countingHost)
+		if anything.Run(host, []byte("["+strings.Repeat(element+",", 999)+element+"]")); host.steps != 1000*each {
+			t.Errorf("reading 1,000 of %s took %d steps", element, host.steps)
+		}
+	}
+	small, large := counted(script.Compile, "str([1 << 2] * 1000)"), counted(script.Compile, "str([1 << 250] * 1000)")
+	if large.steps < small.steps+4000 {
+		t.Errorf("printing 1,000 ints took %d steps if they were small, and %d if they were large", small.steps, large.steps)
+	}
+}

@@ -305,11 +305,21 @@ func (t *Table) detach(h *Hold) {
 	}
 }
 
+// Releasing a hold counts for releaseWork, and one more for each so many bytes of its key.
+const (
+	releaseWork   = 8
+	comparedBytes = 64
+)
+
 // Release ends all of a tree's holds and waits. What it had written and reserved when it cast the last of the counted
 // votes goes to the store, so counting none is an abort.
 func (t *Table) Release(owner *Owner, counted uint32) {
 	t.Cancel(owner)
+	if len(owner.holds) > searchLimit { // Releasing a few holds is part of what any job pays for.
+		t.count(releaseWork * len(owner.holds))
+	}
 	for _, h := range owner.holds {
+		t.count(len(h.entry.Key) / comparedBytes)
 		if h.rollBack(counted); h.written || h.net != 0 {
 			t.apply(h)
 		}

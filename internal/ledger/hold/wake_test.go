@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -139,5 +140,19 @@ func TestARecordThatIsNotReadIsPaidForAndNotKept(t *testing.T) {
 		if got, _ := table.Read(owner, at, "c/k", Shared); !bytes.Equal(got, large) || len(table.keys["c/k"].committed) > keptBytes {
 			t.Errorf("read %d bytes, and kept %d", len(got), len(table.keys["c/k"].committed))
 		}
+	}
+}
+
+func TestReleasingManyHoldsAndWaitingToWriteArePaidFor(t *testing.T) {
+	table, first, second := newPayingTable(memory{}), &Owner{}, &Owner{Age: tree.Age{Priority: 1}}
+	for n := range 1000 {
+		table.Write(first, tree.Position{}, "c/"+strconv.Itoa(n), nil)
+	}
+	if table.Write(second, tree.Position{}, "c/0", make(Value, 64_000)); table.Work < 64_000/scannedBytes {
+		t.Errorf("a write of 64 KB that must wait took %d steps", table.Work)
+	}
+	table.Work = 0
+	if table.Release(first, 0); table.Work < 1000*releaseWork {
+		t.Errorf("releasing 1,000 holds took %d steps", table.Work)
 	}
 }

@@ -111,7 +111,7 @@ func encodeInput(in input, message protoreflect.MessageDescriptor) (encoded []by
 func messages(in input) cost {
 	if in[0][1] < 64 {
 		encoded, what := encodeInput(in, new(ledgerpb.Batch).ProtoReflect().Descriptor())
-		w := newWorld(planned{})
+		w := newWorld(planned{new(int)})
 		sound := &ledgerpb.Batch{Version: limits.Version, Calls: []*ledgerpb.Call{w.foreignCall(1, plan{Waits: true}.encoded())}}
 		w.block(&wire.Payload{Deliveries: []*wire.Delivery{w.a.Forged("d", [][]byte{append(encoded, testbed.Encode(sound)...)})}})
 		return w.end("a certified batch" + what)

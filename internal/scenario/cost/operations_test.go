@@ -65,13 +65,14 @@ func (p plan) encoded() []byte {
 	return encoded
 }
 
-type planned struct{}
+// planned is the contract. It notes a third or so of what each use of a key is charged as prepaid.
+type planned struct{ prepaid *int }
 
 func (p planned) Method(string) contract.Handler { return p }
 func (planned) MayRead(_, _ string) bool         { return true }
 func (planned) Allows(contract.Host) bool        { return true }
 
-func (planned) Run(host contract.Host, args []byte) []byte {
+func (c planned) Run(host contract.Host, args []byte) []byte {
 	var p plan
 	_, err := binary.Decode(args, binary.LittleEndian, &p)
 	check(err)
@@ -84,6 +85,9 @@ func (planned) Run(host contract.Host, args []byte) []byte {
 			space, key := pick(p.Spaces[i], spaces), ""
 			if int(each)%len(operations) < keyedOperations { // A Go contract's own work is not metered, so this one does little.
 				key = space + strconv.Itoa(int(p.First+n))
+			}
+			if key != "" && !host.Replaying() {
+				*c.prepaid += 10 + len(key)/24
 			}
 			pick(each, operations).do(host, space, key, filler[:p.Bytes])
 		}
@@ -239,7 +243,9 @@ func (s *sequence) askAgain(g gene) (what string) {
 
 func sequences(trees, keys int) target {
 	return func(in input) cost {
-		s := &sequence{world: newWorld(planned{}), trees: trees, keys: keys}
+		c := planned{new(int)}
+		s := &sequence{world: newWorld(c), trees: trees, keys: keys}
+		s.prepaid = c.prepaid
 		funds := plan{Operations: [2]uint8{6, 9}, Keys: 1, Bytes: 1024}
 		s.submit(s.newCalls(1, func(int) []byte { return funds.encoded() }))
 		var story []string

@@ -31,7 +31,7 @@ X.setdefault(Y, Z);X.update(Y);X.values();X.count(Y);X.endswith(Y);X.find(Y);X.f
 X.lower();X.upper();X.lstrip(Y);X.strip();X.rstrip(Y);X.partition(Y);X.rpartition(Y);X.removeprefix(Y);X.replace(Y, Z);X.rfind(Y)
 X.split();X.split(Y);X.rsplit();X.rsplit(Y, Z);X.splitlines();X.append;X.upper;ctx.signers;ctx.id;ctx.raw_id;ctx.signed_by(X)
 ctx.put('k', X);ctx.get('k');ctx.put(str(i), X);ctx.emit('e', X);ctx.scan('', limit = 1);ctx.scan('');ctx.delete(X);ctx.open(str(i))
-[<<[],>>] = [[]] * COUNT;[<<v,>>] = X;[<<[],>>];[<<{},>>];[<<(0,),>>];{<<#: 0,>>};[<<lambda: X,>>];[<<-X,>>];[<<X[:],>>]
+[<<[],>>] = empties;[<<v,>>] = X;[<<[],>>];[<<{},>>];[<<(0,),>>];{<<#: 0,>>};[<<lambda: X,>>];[<<-X,>>];[<<X[:],>>]
 zip(<<X,>>);max(<<X,>>);dict(<<k# = 0,>>);X.format(<<k# = Y,>>);X.format(<<Y,>>);many(<<p# = 0,>>);wide();[<<[v for v in X],>>]`, ";")
 
 var (
@@ -40,7 +40,7 @@ var (
 )
 
 func expand(text string, times int) string {
-	return repeated.ReplaceAllStringFunc(strings.ReplaceAll(text, "COUNT", strconv.Itoa(times)), func(part string) string {
+	return repeated.ReplaceAllStringFunc(text, func(part string) string {
 		var all strings.Builder
 		for n := range times {
 			all.WriteString(strings.ReplaceAll(part[2:len(part)-2], "#", strconv.Itoa(n)))
@@ -65,7 +65,11 @@ func starlark(in input) cost {
 		if strings.HasSuffix(statement, ">>)") {
 			most = 255 // A call has no more arguments.
 		}
-		body += "    " + expand(operand.ReplaceAllStringFunc(statement, name), count(g[7], most)) + "\n"
+		times := count(g[7], most)
+		if strings.Contains(statement, "empties") {
+			setUp += fmt.Sprintf("  empties = [[]] * %d\n", times)
+		}
+		body += "    " + expand(operand.ReplaceAllStringFunc(statement, name), times) + "\n"
 	}
 	method := "def run(ctx):\n" + setUp + "  for i in range(1 << 40):\n" + body
 	program, err := script.Compile("c", expand("def many(<<p# = 0,>>): pass\ndef wide():\n  return\n  [<<v#,>>] = ()\n", 64)+method+

@@ -31,6 +31,9 @@ type world struct {
 	nowMs int64
 	calls int
 	used  time.Duration
+	// prepaid is the part of earlier charges that is for work which is put off. Keys are put in order, and deleted ones are
+	// walked over, only when a scan first needs that. It may be used once, by a block that would otherwise seem costly.
+	prepaid *int
 	// worst is the most that any block has cost.
 	worst cost
 }
@@ -43,7 +46,7 @@ func newWorld(program contract.Program) *world {
 	}
 	ledgers, err := testbed.New(config)
 	check(err)
-	w := &world{a: ledgers[0], b: ledgers[1], nowMs: testbed.StartMs}
+	w := &world{a: ledgers[0], b: ledgers[1], nowMs: testbed.StartMs, prepaid: new(int)}
 	w.store, err = store.Open(store.Options{
 		Dir: "state", FS: vfs.NewMem(), CacheBytes: 64 << 20, Log: slog.New(slog.DiscardHandler), Failed: check,
 	})
@@ -67,6 +70,9 @@ func (w *world) block(payload *wire.Payload) {
 		payload.Readings = w.a.Readings(w.nowMs)
 		took, result := execute(w.a, payload)
 		took.charged += blockSteps
+		lacking := int(float64(took.charged) * (took.against(standard().blocks).worst()/(limit/2) - 1))
+		drawn := min(max(lacking, 0), *w.prepaid)
+		took.charged, *w.prepaid = took.charged+drawn, *w.prepaid-drawn
 		c := took.against(standard().blocks)
 		w.worst.cpu, w.worst.memory, w.used = max(w.worst.cpu, c.cpu), max(w.worst.memory, c.memory), w.used+took.cpu
 		if result.Checkpoint {
