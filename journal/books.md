@@ -104,6 +104,7 @@ Harbourline's Go contracts gained events without a new version. `EmitTo` does no
 
 ## What is still weak
 
-- A client checks one certificate for each block in a statement. That is about 0.4 ms in Go, but about 30 ms in TypeScript under BLS.
+- A client checks one certificate for each block in a statement. That is about 0.4 ms in Go. One alone takes about 30 ms in TypeScript under BLS, so
+  there up to 64 with the same signers share one pair of pairings. Each still needs a hash to the curve, and the gain has not been timed.
 - To prove one posting, a validator unpacks and hashes its whole block.
 - Finding a member's events still reads every block in the range.

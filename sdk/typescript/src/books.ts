@@ -4,6 +4,7 @@ import { invalid, ProofError } from "./errors.js";
 import { hex } from "./format.js";
 import type { Header } from "./gen/calltree/v1/block_pb.js";
 import type { BalanceHead, Posting } from "./gen/calltree/v1/books_pb.js";
+import * as limits from "./limits.js";
 import { ask, type Asker } from "./query.js";
 import { CalltreeError, type Statement } from "./results.js";
 import { Omitted, Pruned, Sources } from "./sources.js";
@@ -185,7 +186,9 @@ export class Books {
       check: async ({ excerpts, oldest }) => {
         if (excerpts.length === 0 && oldest > from.height) throw new Pruned(oldest, this.#ledger);
         const postings: Posted[] = [];
-        for (const excerpt of excerpts) {
+        for (const [n, excerpt] of excerpts.entries()) {
+          if (n % limits.certificatesTogether === 0)
+            trust.prepare(this.#ledger, excerpts.slice(n, n + limits.certificatesTogether));
           for (const leaf of trust.open(this.#ledger, excerpt)) {
             const posting = leaf.leaf.case === "posting" ? leaf.leaf.value : undefined;
             const last = (postings.at(-1) ?? this.#last)?.posting;

@@ -1,3 +1,4 @@
+import { randomBytes } from "node:crypto";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { LRUCache } from "lru-cache";
 import { digest } from "./digest.js";
@@ -9,6 +10,7 @@ import * as limits from "./limits.js";
 import { signatureBytes, verifies } from "./signer.js";
 
 const blsSuite = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+const blsSignatureBytes = 48;
 const blsKeys = new LRUCache({ max: 512, memoMethod: (key: string) => bls12_381.G2.Point.fromHex(key) });
 
 /** One epoch's validators, as judges of certificates. */
@@ -25,17 +27,32 @@ export class Committee {
 
   /** Returns those who signed a certificate's header, if they are a quorum. The caller checks the header's fields. */
   signersOf(certificate: Certificate): Validator[] {
-    const signers = this.set.validators.filter((_, seat) => certificate.signers & (1 << seat));
-    if (signers.length < limits.quorum || certificate.signers >>> limits.seats || !this.#signed(certificate, signers)) {
+    const signers = this.#quorum(certificate.signers);
+    if (!signers || !this.#signed(certificate, signers)) {
       const { ledger, epoch } = this.set;
       throw new ProofError(`the header is not signed by ${limits.quorum} validators of ${ledger} in epoch ${epoch}`);
     }
     return signers;
   }
 
+  /**
+   * Returns the signers of certificates that all name the same seats, if every one is good. Under BLS they cost little more
+   * than one pairing together. It returns nothing if they must be checked one by one.
+   */
+  signersOfAll(seats: number, certificates: Certificate[]): Validator[] | undefined {
+    const signers = this.#quorum(seats);
+    const signed = certificates.map(({ header, signature }) => ({ message: digest("header", header), signature }));
+    return signers && this.set.scheme === Scheme.BLS && verifiesBls(signers, signed) ? signers : undefined;
+  }
+
+  #quorum(seats: number): Validator[] | undefined {
+    const signers = this.set.validators.filter((_, seat) => seats & (1 << seat));
+    return signers.length < limits.quorum || seats >>> limits.seats ? undefined : signers;
+  }
+
   #signed({ header, signature }: Certificate, signers: Validator[]): boolean {
     const message = digest("header", header);
-    if (this.set.scheme === Scheme.BLS) return verifiesBls(signers, message, signature);
+    if (this.set.scheme === Scheme.BLS) return verifiesBls(signers, [{ message, signature }]);
     const share = (n: number) => signature.subarray(n * signatureBytes, (n + 1) * signatureBytes);
     return (
       signature.length === signers.length * signatureBytes &&
@@ -44,11 +61,19 @@ export class Committee {
   }
 }
 
-function verifiesBls(signers: Validator[], message: Uint8Array, signature: Uint8Array): boolean {
+/** Checks one sum of the signatures. Each but the first has a random weight, so that two false ones cannot cancel out. */
+function verifiesBls(signers: Validator[], signed: { message: Uint8Array; signature: Uint8Array }[]): boolean {
   const bls = bls12_381.shortSignatures;
   try {
     const key = bls.aggregatePublicKeys(signers.map((signer) => blsKeys.memo(hex(signer.blsKey))));
-    return bls.verify(signature, bls.hash(message, blsSuite), key);
+    let [hashes, signatures] = [bls12_381.G1.Point.ZERO, bls12_381.G1.Point.ZERO];
+    for (const [n, { message, signature }] of signed.entries()) {
+      if (signature.length !== blsSignatureBytes) return false;
+      const weight = n === 0 ? 1n : randomBytes(8).readBigUInt64BE() + 1n;
+      hashes = hashes.add(bls.hash(message, blsSuite).multiplyUnsafe(weight));
+      signatures = signatures.add(bls.Signature.fromBytes(signature).multiplyUnsafe(weight));
+    }
+    return bls.verify(signatures, hashes, key);
   } catch {
     return false; // A point is malformed.
   }

@@ -6,6 +6,9 @@ export const quorum = 5;
 /** So many validators include an honest one. */
 export const witnesses = 3;
 
+/** So many certificates are checked as one batch, during which the program waits. */
+export const certificatesTogether = 64;
+
 export const nonceBytes = 16;
 export const signers = 16;
 /** One signature covers at most so many calls. */

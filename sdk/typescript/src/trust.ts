@@ -15,6 +15,7 @@ import type { Statement } from "./results.js";
 import { type Block, CertifiedStatement } from "./statement.js";
 
 const rememberedCertificates = 4096;
+const keyOf = ({ signers, header, signature }: Certificate) => `${signers} ${hex(sha256(sha256(header), signature))}`;
 
 /** A ledger's epochs, oldest first. Each that has ended has its handover. */
 interface Lineage {
@@ -103,6 +104,26 @@ export class Trust {
     return excerpt.proofs.map((proof) => new CertifiedStatement(block, proof));
   }
 
+  /** Checks the certificates of excerpts that are about to be opened, together, which makes opening them much quicker. */
+  prepare(ledger: string, excerpts: Excerpt[]): void {
+    const { ended, present } = this.#lineage(ledger);
+    const groups = new Map<string, { committee: Committee; seats: number; certificates: Certificate[] }>();
+    for (const { certificate } of excerpts) {
+      if (!certificate || this.#signedBy.has(keyOf(certificate))) continue;
+      const { epoch } = this.#header(ledger, certificate);
+      const committee = [present, ...ended.map((e) => e.committee)].find(({ set }) => set.epoch === epoch);
+      if (!committee) continue;
+      const name = `${epoch} ${certificate.signers}`;
+      const group = groups.get(name) ?? { committee, seats: certificate.signers, certificates: [] };
+      groups.set(name, group);
+      group.certificates.push(certificate);
+    }
+    for (const { committee, seats, certificates } of groups.values()) {
+      const names = committee.signersOfAll(seats, certificates)?.map(({ name }) => name);
+      if (names) for (const certificate of certificates) this.#signedBy.set(keyOf(certificate), names);
+    }
+  }
+
   /** Is `open` for the header of an excerpt's block, which needs no proofs. */
   openHeader(ledger: string, excerpt: Excerpt): Header {
     this.follow(ledger, excerpt.handovers);
@@ -158,7 +179,7 @@ export class Trust {
     }
     const age = Number(header.epoch - first.epoch);
     const past = ended[age];
-    const key = `${certificate.signers} ${hex(sha256(sha256(certificate.header), certificate.signature))}`;
+    const key = keyOf(certificate);
     const signedBy = this.#signedBy.get(key) ?? (past?.committee ?? present).signersOf(certificate).map((v) => v.name);
     this.#signedBy.set(key, signedBy);
     return { header, certificate, signedBy, handovers: ended.slice(0, age).map((e) => e.certificate) };

@@ -32,7 +32,7 @@ describe("books, while two validators leave entries out", () => {
   };
 
   before(async () => {
-    await devnet.start("--ledgers", "home", "--members", "alice,bob,carol,dave", "--scheme", "ed25519");
+    await devnet.start("--ledgers", "home", "--members", "alice,bob,carol,dave");
     await devnet.cli("devnet", "deploy", "home", inRepository("sdk/typescript/test/contracts/accounts.star"));
     client = await devnet.client();
     [alice, bob] = await Promise.all([devnet.signer("alice"), devnet.signer("bob")]);

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"encoding/json"
 	"regexp"
 	"slices"
 	"strings"
@@ -34,14 +35,17 @@ func (j *judge) checkPrivacy() {
 			missing++
 		}
 	}
+	payments := j.paymentsToMember()
 	for _, entry := range j.MemberHistory {
-		if signed(entry) {
+		if n := slices.IndexFunc(payments, func(e *wire.Event) bool { return proto.Equal(e, entry.Event) }); n >= 0 {
+			payments = slices.Delete(payments, n, n+1)
+		} else if signed(entry) {
 			missing--
 		} else {
 			j.fail(record.Private, "%s was shown %v%v", j.Member, entry.Outcome, entry.Event)
 		}
 	}
-	if missing != 0 {
+	if missing += len(payments); missing != 0 {
 		j.fail(record.Durable, "%s was shown %d fewer of its entries than the auditor", j.Member, missing)
 	}
 	for _, status := range j.Statuses {
@@ -52,6 +56,20 @@ func (j *judge) checkPrivacy() {
 			j.fail(record.Private, "a stranger learnt that %s is %v", status.Call, status.Status)
 		}
 	}
+}
+
+// paymentsToMember returns the events that the member is owed although it did not sign, as it should be shown them.
+func (j *judge) paymentsToMember() (owed []*wire.Event) {
+	for _, entry := range j.History {
+		var paid struct{ Payee string }
+		if e := entry.Event; e.GetName() == "paid" && json.Unmarshal(e.Data, &paid) == nil &&
+			strings.HasPrefix(paid.Payee, j.Member+":") && !slices.Contains(e.Signers, j.Member) {
+			shown := proto.CloneOf(e)
+			shown.Signers, shown.Parties = shown.Signers[:1], []string{j.Member}
+			owed = append(owed, shown)
+		}
+	}
+	return owed
 }
 
 // checkSalts checks that nobody can guess a leaf from the hash that a neighbour's proof shows.
