@@ -41,6 +41,12 @@ func (w *world) drawWholePlan() plan {
 	if p.trial {
 		p.healthyCount, p.callCount, p.loadMs, p.depth, p.transfers = 2, 1000, fleet.TrialLasts.Milliseconds(), 0, 0
 	}
+	if p.siege = !p.trial && w.chance(2); p.siege || !p.trial && w.chance(2) {
+		p.healthyCount, p.loadMs, p.depth, p.transfers, p.stepCount, p.blockSteps = 2, pick[int64](w, 10, 500), 0, 0, 0, 0
+		if p.callCount, p.padding = pick(w, 40, 200), 60_000; w.chance(25) {
+			p.callCount, p.padding = 1000, 2000
+		}
+	}
 	p.longestMs = pick[int64](w, 500, 3000, 3000, 3000, 8000)
 	if !p.trial && p.padding == 0 && w.chance(5) { // Idle ledgers too must keep time, and hear of rotations.
 		p.callCount, p.longestMs = 0, 12_000
