@@ -58,7 +58,8 @@ func TestAnotherLedgersCallIsRefusedWhileDisksAreFull(t *testing.T) {
 	w.submit(w.call("crossing", "a", "call b [ put k x ]"))
 	w.block(b, &wire.Payload{Readings: w.fullReadings("b", 3, 0), Deliveries: []*wire.Delivery{w.pending(a, b)}})
 	w.settle()
-	if got := w.outcomes["crossing"]; got.GetStatus() != wire.Status_STATUS_REFUSED || got.GetFault().GetCause() != string(reason.DisksFull) {
+	got := w.outcomes["crossing"]
+	if got.GetStatus() != wire.Status_STATUS_REFUSED || got.GetFault().GetCause() != string(reason.DisksFull) {
 		t.Errorf("it was %s", describe(got))
 	}
 }

@@ -71,7 +71,9 @@ func TestALedgerComesBackFromTheBackupOfARunningValidator(t *testing.T) {
 		return taken.Height >= added
 	})
 	found, err := validator.Verify(up[1].Config, bytes.NewReader(backup), t.TempDir())
-	if c.must(err); !taken.Running || found.Source != up[0].Name || found.Height != taken.Height || found.Keys == 0 || found.HistoryFrom != 1 {
+	c.must(err)
+	want := validator.Verified{Source: up[0].Name, Height: taken.Height, Keys: max(found.Keys, 1), HistoryFrom: 1}
+	if !taken.Running || found != want {
 		t.Fatalf("it took %+v, and found %+v", taken, found)
 	}
 	if _, err := validator.Verify(up[1].Config, bytes.NewReader(backup[:len(backup)-9]), t.TempDir()); err == nil {

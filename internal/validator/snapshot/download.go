@@ -48,7 +48,8 @@ type download struct {
 
 // download hands over the parts in order.
 func (f *Fetcher) download(ctx context.Context, o *offer, use func(index uint32, part []byte) error) error {
-	d := &download{Fetcher: f, offer: o, hashes: slices.Collect(slices.Chunk(o.GetParts(), sha256.Size)), arrived: map[uint32][]byte{}}
+	hashes := slices.Collect(slices.Chunk(o.GetParts(), sha256.Size))
+	d := &download{Fetcher: f, offer: o, hashes: hashes, arrived: map[uint32][]byte{}}
 	for _, key := range o.vouchers {
 		d.addSource(key)
 	}
@@ -103,7 +104,8 @@ func (d *download) lacks(index uint32) bool { return index >= d.next && d.arrive
 
 // employ asks a source for new parts, or if there are none and it is idle, for the first one that is still missing.
 func (d *download) employ(s *source) {
-	for ; len(s.owes) < min(1+s.delivered, partsPerSource) && int(d.asked) < len(d.hashes) && d.asked < d.next+partsAhead; d.asked++ {
+	end := min(uint32(len(d.hashes)), d.next+partsAhead)
+	for ; len(s.owes) < min(1+s.delivered, partsPerSource) && d.asked < end; d.asked++ {
 		d.request(s, d.asked)
 	}
 	if len(s.owes) == 0 {
@@ -146,7 +148,8 @@ func (d *download) take(m message) bool {
 	if !bytes.Equal(hashPart(part), d.hashes[index]) {
 		return false
 	}
-	s.owes, s.delivered, s.heardAt = slices.DeleteFunc(s.owes, func(owed uint32) bool { return owed == index }), s.delivered+1, time.Now()
+	s.owes = slices.DeleteFunc(s.owes, func(owed uint32) bool { return owed == index })
+	s.delivered, s.heardAt = s.delivered+1, time.Now()
 	if !d.lacks(index) {
 		return false
 	}

@@ -117,7 +117,8 @@ func (l *Log) SetPledge(pledge *simplexpb.Pledge) {
 // AddSigned records the headers that the application has signed. They become durable with the next Sync.
 func (l *Log) AddSigned(signed []order.Signed) {
 	for _, s := range signed {
-		l.append(&simplexpb.Record{Entry: &simplexpb.Record_Signed{Signed: &simplexpb.SignedHeader{Height: s.Height, Digest: s.Digest}}})
+		header := &simplexpb.SignedHeader{Height: s.Height, Digest: s.Digest}
+		l.append(&simplexpb.Record{Entry: &simplexpb.Record_Signed{Signed: header}})
 	}
 }
 
