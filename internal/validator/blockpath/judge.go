@@ -81,7 +81,7 @@ func (j *judge) newTerm() {
 // inputs is what a block brought.
 type inputs struct {
 	// fresh counts the calls that started a tree, the batches that came next in their streams, the decrees that took their
-	// numbers, and the queries. stale counts the other calls, batches and decrees.
+	// numbers, and the new queries. stale counts the rest.
 	fresh, stale int
 	// parties counts the submitters and the other ledgers, but no further than matters.
 	parties int
@@ -110,6 +110,21 @@ func countInputs(b Block, before *ledger.View) (in inputs) {
 	}
 	in.parties += min(len(submitters), b.Result.Started) // Anyone can send others' old calls again.
 	return in
+}
+
+// replayedQueries counts a block's queries that have expired or have lately been in a block. The ledger does not remember them.
+func (m *Machine) replayedQueries(b Block) (count int) {
+	if b.Result.Skipped {
+		return 0
+	}
+	seen := map[[32]byte]bool{}
+	for _, query := range b.Decoded.Queries {
+		if query.ExpiresMs < b.Result.View.TimeMs || seen[query.Claim.Digest] || m.pool.DeliveredAfter(query.Raw, 0) {
+			count++
+		}
+		seen[query.Claim.Digest] = true
+	}
+	return count
 }
 
 // lull is the longest that an honest leader leaves between two blocks while it has inputs.

@@ -212,12 +212,14 @@ func (m *Machine) Executed(now time.Time, b Block) {
 	}
 	m.adopt(view, b.Result.Batches)
 	requests := executedRequests(b)
+	replayed := m.replayedQueries(b)
 	m.pool.Delivered(m.now, view.Height, requests)
 	m.learn(b)
 	m.admit(b)
 	m.followClock(b)
 	m.followRotation()
 	in := countInputs(b, before)
+	in.fresh, in.stale = in.fresh-replayed, in.stale+replayed
 	m.beginRound(b, before.Validators)
 	m.review(b, in)
 	m.settle(b, in)
