@@ -33,6 +33,7 @@ type calls struct {
 	lanes   map[string]*lane
 	outages outages
 	toSign  []*flight
+	sent    []sentCommit
 }
 
 func newCalls(r *route) calls {
@@ -174,6 +175,7 @@ func (c *calls) release(now time.Time, l *lane) {
 
 func (c *calls) sweep(now time.Time) {
 	c.outages.sweep()
+	c.forgetEnded()
 	for f := range c.resting {
 		switch {
 		case !f.patientAt(now):

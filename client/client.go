@@ -113,7 +113,7 @@ func (c *Client) startRoute(ledger string) *route {
 	r := &route{ledger: ledger, consortium: c.Trust().Consortium(), loop: loop.New()}
 	r.calls, r.queries = newCalls(r), newQueries(r)
 	r.courier = courier.New(c.ctx, courier.Config{
-		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds[ledger], Loop: r.loop, Deliver: r.deliver,
+		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds, Loop: r.loop, Deliver: r.deliver, Acknowledge: r.calls.acknowledged,
 	})
 	c.loops.Go(func() {
 		r.loop.Run(c.ctx, r.endPass)
@@ -129,6 +129,8 @@ func (r *route) deliver(now time.Time, statement receipt.Statement) {
 		r.calls.decided(now, statement)
 	case statement.GetApplied() != nil:
 		r.calls.applied(statement.GetApplied())
+	case statement.GetAwaited() != nil:
+		r.calls.await(now, statement)
 	case statement.GetAnswer() != nil:
 		r.queries.answered(now, statement)
 	}

@@ -344,9 +344,11 @@ type SubmitRequest struct {
 	// Only for Submit: how long to wait before replying with what there is. Zero means 30 s, which is also the limit.
 	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// The client can check a SharedPath. In a session, only the first request says so.
-	SharedPaths   bool `protobuf:"varint,5,opt,name=shared_paths,json=sharedPaths,proto3" json:"shared_paths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SharedPaths bool `protobuf:"varint,5,opt,name=shared_paths,json=sharedPaths,proto3" json:"shared_paths,omitempty"`
+	// Only in the first request of a session: the client wants Awaited leaves and Acknowledgements.
+	Acknowledgements bool `protobuf:"varint,6,opt,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -410,6 +412,13 @@ func (x *SubmitRequest) GetWaitMs() uint32 {
 func (x *SubmitRequest) GetSharedPaths() bool {
 	if x != nil {
 		return x.SharedPaths
+	}
+	return false
+}
+
+func (x *SubmitRequest) GetAcknowledgements() bool {
+	if x != nil {
+		return x.Acknowledgements
 	}
 	return false
 }
@@ -534,10 +543,11 @@ type Update struct {
 	NextBlockUs int32  `protobuf:"zigzag32,4,opt,name=next_block_us,json=nextBlockUs,proto3" json:"next_block_us,omitempty"`
 	BlockGapUs  uint32 `protobuf:"varint,5,opt,name=block_gap_us,json=blockGapUs,proto3" json:"block_gap_us,omitempty"`
 	// With those, once after each request: the tag of its last item, and how long ago the leader had checked and queued it.
-	TakenTag      uint64 `protobuf:"varint,6,opt,name=taken_tag,json=takenTag,proto3" json:"taken_tag,omitempty"`
-	TakenUsAgo    uint32 `protobuf:"varint,7,opt,name=taken_us_ago,json=takenUsAgo,proto3" json:"taken_us_ago,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TakenTag         uint64             `protobuf:"varint,6,opt,name=taken_tag,json=takenTag,proto3" json:"taken_tag,omitempty"`
+	TakenUsAgo       uint32             `protobuf:"varint,7,opt,name=taken_us_ago,json=takenUsAgo,proto3" json:"taken_us_ago,omitempty"`
+	Acknowledgements []*Acknowledgement `protobuf:"bytes,8,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
@@ -619,6 +629,74 @@ func (x *Update) GetTakenUsAgo() uint32 {
 	return 0
 }
 
+func (x *Update) GetAcknowledgements() []*Acknowledgement {
+	if x != nil {
+		return x.Acknowledgements
+	}
+	return nil
+}
+
+// Acknowledgement is the head of a participant's stream to this ledger, passed on as it arrived. It may be a forgery.
+type Acknowledgement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ledger        string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Certificate   *Certificate           `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Head          *Proof                 `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Acknowledgement) Reset() {
+	*x = Acknowledgement{}
+	mi := &file_calltree_v1_api_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Acknowledgement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Acknowledgement) ProtoMessage() {}
+
+func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_api_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
+func (*Acknowledgement) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Acknowledgement) GetLedger() string {
+	if x != nil {
+		return x.Ledger
+	}
+	return ""
+}
+
+func (x *Acknowledgement) GetCertificate() *Certificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *Acknowledgement) GetHead() *Proof {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
 // Excerpt is some leaves of one block, with all that is needed to trust them.
 type Excerpt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -636,7 +714,7 @@ type Excerpt struct {
 
 func (x *Excerpt) Reset() {
 	*x = Excerpt{}
-	mi := &file_calltree_v1_api_proto_msgTypes[7]
+	mi := &file_calltree_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +726,7 @@ func (x *Excerpt) String() string {
 func (*Excerpt) ProtoMessage() {}
 
 func (x *Excerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[7]
+	mi := &file_calltree_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +739,7 @@ func (x *Excerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excerpt.ProtoReflect.Descriptor instead.
 func (*Excerpt) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Excerpt) GetHandovers() []*Certificate {
@@ -712,7 +790,7 @@ type SharedPath struct {
 
 func (x *SharedPath) Reset() {
 	*x = SharedPath{}
-	mi := &file_calltree_v1_api_proto_msgTypes[8]
+	mi := &file_calltree_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +802,7 @@ func (x *SharedPath) String() string {
 func (*SharedPath) ProtoMessage() {}
 
 func (x *SharedPath) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[8]
+	mi := &file_calltree_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +815,7 @@ func (x *SharedPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedPath.ProtoReflect.Descriptor instead.
 func (*SharedPath) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SharedPath) GetDepth() uint32 {
@@ -769,7 +847,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_calltree_v1_api_proto_msgTypes[9]
+	mi := &file_calltree_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +859,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[9]
+	mi := &file_calltree_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +872,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Decline) GetTag() uint64 {
@@ -843,7 +921,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_calltree_v1_api_proto_msgTypes[10]
+	mi := &file_calltree_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +933,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[10]
+	mi := &file_calltree_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +946,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Permit) GetVersion() uint32 {
@@ -923,7 +1001,7 @@ type SignedPermit struct {
 
 func (x *SignedPermit) Reset() {
 	*x = SignedPermit{}
-	mi := &file_calltree_v1_api_proto_msgTypes[11]
+	mi := &file_calltree_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1013,7 @@ func (x *SignedPermit) String() string {
 func (*SignedPermit) ProtoMessage() {}
 
 func (x *SignedPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[11]
+	mi := &file_calltree_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1026,7 @@ func (x *SignedPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedPermit.ProtoReflect.Descriptor instead.
 func (*SignedPermit) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SignedPermit) GetPermit() []byte {
@@ -990,7 +1068,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[12]
+	mi := &file_calltree_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1080,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[12]
+	mi := &file_calltree_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1093,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryRequest) GetPermit() *SignedPermit {
@@ -1092,7 +1170,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_calltree_v1_api_proto_msgTypes[13]
+	mi := &file_calltree_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1182,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[13]
+	mi := &file_calltree_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1195,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Position) GetHeight() uint64 {
@@ -1151,7 +1229,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[14]
+	mi := &file_calltree_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1241,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[14]
+	mi := &file_calltree_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1254,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HistoryResponse) GetExcerpts() []*Excerpt {
@@ -1232,7 +1310,7 @@ type PostingsRequest struct {
 
 func (x *PostingsRequest) Reset() {
 	*x = PostingsRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[15]
+	mi := &file_calltree_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1322,7 @@ func (x *PostingsRequest) String() string {
 func (*PostingsRequest) ProtoMessage() {}
 
 func (x *PostingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[15]
+	mi := &file_calltree_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1335,7 @@ func (x *PostingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingsRequest.ProtoReflect.Descriptor instead.
 func (*PostingsRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PostingsRequest) GetPermit() *SignedPermit {
@@ -1321,7 +1399,7 @@ type PostingsResponse struct {
 
 func (x *PostingsResponse) Reset() {
 	*x = PostingsResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[16]
+	mi := &file_calltree_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1411,7 @@ func (x *PostingsResponse) String() string {
 func (*PostingsResponse) ProtoMessage() {}
 
 func (x *PostingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[16]
+	mi := &file_calltree_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1424,7 @@ func (x *PostingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingsResponse.ProtoReflect.Descriptor instead.
 func (*PostingsResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PostingsResponse) GetExcerpts() []*Excerpt {
@@ -1378,7 +1456,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[17]
+	mi := &file_calltree_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1468,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[17]
+	mi := &file_calltree_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1481,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LocateRequest) GetPermit() *SignedPermit {
@@ -1446,7 +1524,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[18]
+	mi := &file_calltree_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1536,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[18]
+	mi := &file_calltree_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1549,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LocateResponse) GetExcerpts() []*Excerpt {
@@ -1497,7 +1575,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[19]
+	mi := &file_calltree_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1587,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[19]
+	mi := &file_calltree_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1600,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InspectRequest) GetPermit() *SignedPermit {
@@ -1545,7 +1623,7 @@ type HoldsRequest struct {
 
 func (x *HoldsRequest) Reset() {
 	*x = HoldsRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[20]
+	mi := &file_calltree_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1635,7 @@ func (x *HoldsRequest) String() string {
 func (*HoldsRequest) ProtoMessage() {}
 
 func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[20]
+	mi := &file_calltree_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1648,7 @@ func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
 func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HoldsRequest) GetPermit() *SignedPermit {
@@ -1604,7 +1682,7 @@ type HoldsResponse struct {
 
 func (x *HoldsResponse) Reset() {
 	*x = HoldsResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[21]
+	mi := &file_calltree_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1694,7 @@ func (x *HoldsResponse) String() string {
 func (*HoldsResponse) ProtoMessage() {}
 
 func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[21]
+	mi := &file_calltree_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1707,7 @@ func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsResponse.ProtoReflect.Descriptor instead.
 func (*HoldsResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HoldsResponse) GetHolds() []*HoldDetail {
@@ -1648,7 +1726,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[22]
+	mi := &file_calltree_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1738,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[22]
+	mi := &file_calltree_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1751,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExportRequest) GetPermit() *SignedPermit {
@@ -1693,7 +1771,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[23]
+	mi := &file_calltree_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1783,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[23]
+	mi := &file_calltree_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1796,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportResponse) GetEntries() []*StateEntry {
@@ -1757,19 +1835,20 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"K\n" +
 	"\x11HandoversResponse\x126\n" +
-	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\xaf\x01\n" +
+	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\xdb\x01\n" +
 	"\rSubmitRequest\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.calltree.v1.ItemR\x05items\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
 	"\runtil_applied\x18\x03 \x01(\bR\funtilApplied\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12!\n" +
-	"\fshared_paths\x18\x05 \x01(\bR\vsharedPaths\"j\n" +
+	"\fshared_paths\x18\x05 \x01(\bR\vsharedPaths\x12*\n" +
+	"\x10acknowledgements\x18\x06 \x01(\bR\x10acknowledgements\"j\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x04call\x18\x02 \x01(\fH\x00R\x04call\x12\x16\n" +
 	"\x05query\x18\x03 \x01(\fH\x00R\x05query\x12\x18\n" +
 	"\x06decree\x18\x04 \x01(\fH\x00R\x06decreeB\b\n" +
-	"\x06signed\"\x89\x02\n" +
+	"\x06signed\"\xd3\x02\n" +
 	"\x06Update\x120\n" +
 	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x120\n" +
 	"\bdeclines\x18\x02 \x03(\v2\x14.calltree.v1.DeclineR\bdeclines\x12\x16\n" +
@@ -1779,7 +1858,12 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"blockGapUs\x12\x1b\n" +
 	"\ttaken_tag\x18\x06 \x01(\x04R\btakenTag\x12 \n" +
 	"\ftaken_us_ago\x18\a \x01(\rR\n" +
-	"takenUsAgo\"\xf2\x01\n" +
+	"takenUsAgo\x12H\n" +
+	"\x10acknowledgements\x18\b \x03(\v2\x1c.calltree.v1.AcknowledgementR\x10acknowledgements\"\x8d\x01\n" +
+	"\x0fAcknowledgement\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12:\n" +
+	"\vcertificate\x18\x02 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12&\n" +
+	"\x04head\x18\x03 \x01(\v2\x12.calltree.v1.ProofR\x04head\"\xf2\x01\n" +
 	"\aExcerpt\x126\n" +
 	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x12:\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12*\n" +
@@ -1888,7 +1972,7 @@ func file_calltree_v1_api_proto_rawDescGZIP() []byte {
 	return file_calltree_v1_api_proto_rawDescData
 }
 
-var file_calltree_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_calltree_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_calltree_v1_api_proto_goTypes = []any{
 	(*HealthRequest)(nil),     // 0: calltree.v1.HealthRequest
 	(*HealthResponse)(nil),    // 1: calltree.v1.HealthResponse
@@ -1897,90 +1981,94 @@ var file_calltree_v1_api_proto_goTypes = []any{
 	(*SubmitRequest)(nil),     // 4: calltree.v1.SubmitRequest
 	(*Item)(nil),              // 5: calltree.v1.Item
 	(*Update)(nil),            // 6: calltree.v1.Update
-	(*Excerpt)(nil),           // 7: calltree.v1.Excerpt
-	(*SharedPath)(nil),        // 8: calltree.v1.SharedPath
-	(*Decline)(nil),           // 9: calltree.v1.Decline
-	(*Permit)(nil),            // 10: calltree.v1.Permit
-	(*SignedPermit)(nil),      // 11: calltree.v1.SignedPermit
-	(*HistoryRequest)(nil),    // 12: calltree.v1.HistoryRequest
-	(*Position)(nil),          // 13: calltree.v1.Position
-	(*HistoryResponse)(nil),   // 14: calltree.v1.HistoryResponse
-	(*PostingsRequest)(nil),   // 15: calltree.v1.PostingsRequest
-	(*PostingsResponse)(nil),  // 16: calltree.v1.PostingsResponse
-	(*LocateRequest)(nil),     // 17: calltree.v1.LocateRequest
-	(*LocateResponse)(nil),    // 18: calltree.v1.LocateResponse
-	(*InspectRequest)(nil),    // 19: calltree.v1.InspectRequest
-	(*HoldsRequest)(nil),      // 20: calltree.v1.HoldsRequest
-	(*HoldsResponse)(nil),     // 21: calltree.v1.HoldsResponse
-	(*ExportRequest)(nil),     // 22: calltree.v1.ExportRequest
-	(*ExportResponse)(nil),    // 23: calltree.v1.ExportResponse
-	(*Certificate)(nil),       // 24: calltree.v1.Certificate
-	(*Proof)(nil),             // 25: calltree.v1.Proof
-	(*Signature)(nil),         // 26: calltree.v1.Signature
-	(*HoldDetail)(nil),        // 27: calltree.v1.HoldDetail
-	(*StateEntry)(nil),        // 28: calltree.v1.StateEntry
-	(*AnchorRequest)(nil),     // 29: calltree.v1.AnchorRequest
-	(*FateRequest)(nil),       // 30: calltree.v1.FateRequest
-	(*AnchorResponse)(nil),    // 31: calltree.v1.AnchorResponse
-	(*FateResponse)(nil),      // 32: calltree.v1.FateResponse
-	(*Inspection)(nil),        // 33: calltree.v1.Inspection
+	(*Acknowledgement)(nil),   // 7: calltree.v1.Acknowledgement
+	(*Excerpt)(nil),           // 8: calltree.v1.Excerpt
+	(*SharedPath)(nil),        // 9: calltree.v1.SharedPath
+	(*Decline)(nil),           // 10: calltree.v1.Decline
+	(*Permit)(nil),            // 11: calltree.v1.Permit
+	(*SignedPermit)(nil),      // 12: calltree.v1.SignedPermit
+	(*HistoryRequest)(nil),    // 13: calltree.v1.HistoryRequest
+	(*Position)(nil),          // 14: calltree.v1.Position
+	(*HistoryResponse)(nil),   // 15: calltree.v1.HistoryResponse
+	(*PostingsRequest)(nil),   // 16: calltree.v1.PostingsRequest
+	(*PostingsResponse)(nil),  // 17: calltree.v1.PostingsResponse
+	(*LocateRequest)(nil),     // 18: calltree.v1.LocateRequest
+	(*LocateResponse)(nil),    // 19: calltree.v1.LocateResponse
+	(*InspectRequest)(nil),    // 20: calltree.v1.InspectRequest
+	(*HoldsRequest)(nil),      // 21: calltree.v1.HoldsRequest
+	(*HoldsResponse)(nil),     // 22: calltree.v1.HoldsResponse
+	(*ExportRequest)(nil),     // 23: calltree.v1.ExportRequest
+	(*ExportResponse)(nil),    // 24: calltree.v1.ExportResponse
+	(*Certificate)(nil),       // 25: calltree.v1.Certificate
+	(*Proof)(nil),             // 26: calltree.v1.Proof
+	(*Signature)(nil),         // 27: calltree.v1.Signature
+	(*HoldDetail)(nil),        // 28: calltree.v1.HoldDetail
+	(*StateEntry)(nil),        // 29: calltree.v1.StateEntry
+	(*AnchorRequest)(nil),     // 30: calltree.v1.AnchorRequest
+	(*FateRequest)(nil),       // 31: calltree.v1.FateRequest
+	(*AnchorResponse)(nil),    // 32: calltree.v1.AnchorResponse
+	(*FateResponse)(nil),      // 33: calltree.v1.FateResponse
+	(*Inspection)(nil),        // 34: calltree.v1.Inspection
 }
 var file_calltree_v1_api_proto_depIdxs = []int32{
-	24, // 0: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
+	25, // 0: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
 	5,  // 1: calltree.v1.SubmitRequest.items:type_name -> calltree.v1.Item
-	7,  // 2: calltree.v1.Update.excerpts:type_name -> calltree.v1.Excerpt
-	9,  // 3: calltree.v1.Update.declines:type_name -> calltree.v1.Decline
-	24, // 4: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
-	24, // 5: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
-	25, // 6: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
-	8,  // 7: calltree.v1.Excerpt.shared:type_name -> calltree.v1.SharedPath
-	26, // 8: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
-	11, // 9: calltree.v1.HistoryRequest.permit:type_name -> calltree.v1.SignedPermit
-	13, // 10: calltree.v1.HistoryRequest.from:type_name -> calltree.v1.Position
-	13, // 11: calltree.v1.HistoryRequest.count_until:type_name -> calltree.v1.Position
-	7,  // 12: calltree.v1.HistoryResponse.excerpts:type_name -> calltree.v1.Excerpt
-	13, // 13: calltree.v1.HistoryResponse.next:type_name -> calltree.v1.Position
-	11, // 14: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
-	25, // 15: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
-	13, // 16: calltree.v1.PostingsRequest.from:type_name -> calltree.v1.Position
-	13, // 17: calltree.v1.PostingsRequest.until:type_name -> calltree.v1.Position
-	7,  // 18: calltree.v1.PostingsResponse.excerpts:type_name -> calltree.v1.Excerpt
-	11, // 19: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
-	7,  // 20: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
-	11, // 21: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
-	11, // 22: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
-	27, // 23: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
-	11, // 24: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
-	28, // 25: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
-	0,  // 26: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
-	2,  // 27: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
-	29, // 28: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
-	30, // 29: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
-	4,  // 30: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
-	4,  // 31: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
-	12, // 32: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
-	15, // 33: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
-	17, // 34: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
-	19, // 35: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
-	20, // 36: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
-	22, // 37: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
-	1,  // 38: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
-	3,  // 39: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
-	31, // 40: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
-	32, // 41: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
-	6,  // 42: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
-	6,  // 43: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
-	14, // 44: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
-	16, // 45: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
-	18, // 46: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
-	33, // 47: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
-	21, // 48: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
-	23, // 49: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
-	38, // [38:50] is the sub-list for method output_type
-	26, // [26:38] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	8,  // 2: calltree.v1.Update.excerpts:type_name -> calltree.v1.Excerpt
+	10, // 3: calltree.v1.Update.declines:type_name -> calltree.v1.Decline
+	7,  // 4: calltree.v1.Update.acknowledgements:type_name -> calltree.v1.Acknowledgement
+	25, // 5: calltree.v1.Acknowledgement.certificate:type_name -> calltree.v1.Certificate
+	26, // 6: calltree.v1.Acknowledgement.head:type_name -> calltree.v1.Proof
+	25, // 7: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
+	25, // 8: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
+	26, // 9: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
+	9,  // 10: calltree.v1.Excerpt.shared:type_name -> calltree.v1.SharedPath
+	27, // 11: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
+	12, // 12: calltree.v1.HistoryRequest.permit:type_name -> calltree.v1.SignedPermit
+	14, // 13: calltree.v1.HistoryRequest.from:type_name -> calltree.v1.Position
+	14, // 14: calltree.v1.HistoryRequest.count_until:type_name -> calltree.v1.Position
+	8,  // 15: calltree.v1.HistoryResponse.excerpts:type_name -> calltree.v1.Excerpt
+	14, // 16: calltree.v1.HistoryResponse.next:type_name -> calltree.v1.Position
+	12, // 17: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
+	26, // 18: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
+	14, // 19: calltree.v1.PostingsRequest.from:type_name -> calltree.v1.Position
+	14, // 20: calltree.v1.PostingsRequest.until:type_name -> calltree.v1.Position
+	8,  // 21: calltree.v1.PostingsResponse.excerpts:type_name -> calltree.v1.Excerpt
+	12, // 22: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
+	8,  // 23: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
+	12, // 24: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
+	12, // 25: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
+	28, // 26: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
+	12, // 27: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
+	29, // 28: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
+	0,  // 29: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
+	2,  // 30: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
+	30, // 31: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
+	31, // 32: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
+	4,  // 33: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
+	4,  // 34: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
+	13, // 35: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
+	16, // 36: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
+	18, // 37: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
+	20, // 38: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
+	21, // 39: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
+	23, // 40: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
+	1,  // 41: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
+	3,  // 42: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
+	32, // 43: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
+	33, // 44: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
+	6,  // 45: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
+	6,  // 46: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
+	15, // 47: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
+	17, // 48: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
+	19, // 49: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
+	34, // 50: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
+	22, // 51: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
+	24, // 52: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
+	41, // [41:53] is the sub-list for method output_type
+	29, // [29:41] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_api_proto_init() }
@@ -1999,14 +2087,14 @@ func file_calltree_v1_api_proto_init() {
 		(*Item_Query)(nil),
 		(*Item_Decree)(nil),
 	}
-	file_calltree_v1_api_proto_msgTypes[17].OneofWrappers = []any{}
+	file_calltree_v1_api_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_api_proto_rawDesc), len(file_calltree_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

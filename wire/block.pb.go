@@ -478,6 +478,7 @@ type Leaf struct {
 	//	*Leaf_Answer
 	//	*Leaf_StreamHead
 	//	*Leaf_Posting
+	//	*Leaf_Awaited
 	Statement     isLeaf_Statement `protobuf_oneof:"statement"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -574,6 +575,15 @@ func (x *Leaf) GetPosting() *Posting {
 	return nil
 }
 
+func (x *Leaf) GetAwaited() *Awaited {
+	if x != nil {
+		if x, ok := x.Statement.(*Leaf_Awaited); ok {
+			return x.Awaited
+		}
+	}
+	return nil
+}
+
 type isLeaf_Statement interface {
 	isLeaf_Statement()
 }
@@ -602,6 +612,10 @@ type Leaf_Posting struct {
 	Posting *Posting `protobuf:"bytes,6,opt,name=posting,proto3,oneof"`
 }
 
+type Leaf_Awaited struct {
+	Awaited *Awaited `protobuf:"bytes,7,opt,name=awaited,proto3,oneof"`
+}
+
 func (*Leaf_Outcome) isLeaf_Statement() {}
 
 func (*Leaf_Applied) isLeaf_Statement() {}
@@ -613,6 +627,8 @@ func (*Leaf_Answer) isLeaf_Statement() {}
 func (*Leaf_StreamHead) isLeaf_Statement() {}
 
 func (*Leaf_Posting) isLeaf_Statement() {}
+
+func (*Leaf_Awaited) isLeaf_Statement() {}
 
 // Proof places a leaf under a header's Merkle root.
 type Proof struct {
@@ -690,7 +706,9 @@ type StreamHead struct {
 	Destination string                 `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
 	Sequence    uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// SHA-256 of the previous batch's chain hash and the SHA-256 of this batch. The chain starts from 32 zero bytes.
-	Chain         []byte `protobuf:"bytes,3,opt,name=chain,proto3" json:"chain,omitempty"`
+	Chain []byte `protobuf:"bytes,3,opt,name=chain,proto3" json:"chain,omitempty"`
+	// This ledger has applied every commit in the opposite stream, up to this batch. Zero says nothing.
+	Applied       uint64 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -744,6 +762,13 @@ func (x *StreamHead) GetChain() []byte {
 		return x.Chain
 	}
 	return nil
+}
+
+func (x *StreamHead) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
 }
 
 // Delivery is a run of one stream's batches, with the proof that the source ledger sent them.
@@ -839,7 +864,7 @@ var File_calltree_v1_block_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_block_proto_rawDesc = "" +
 	"\n" +
-	"\x17calltree/v1/block.proto\x12\vcalltree.v1\x1a\x17calltree/v1/books.proto\x1a\x16calltree/v1/call.proto\x1a\x1ccalltree/v1/consortium.proto\"\x8c\x02\n" +
+	"\x17calltree/v1/block.proto\x12\vcalltree.v1\x1a\x19calltree/v1/applied.proto\x1a\x17calltree/v1/books.proto\x1a\x16calltree/v1/call.proto\x1a\x1ccalltree/v1/consortium.proto\"\x8c\x02\n" +
 	"\aPayload\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\breadings\x18\x02 \x03(\v2\x14.calltree.v1.ReadingR\breadings\x124\n" +
@@ -880,7 +905,7 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\vCertificate\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x18\n" +
 	"\asigners\x18\x02 \x01(\rR\asigners\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xc0\x02\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf2\x02\n" +
 	"\x04Leaf\x120\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x14.calltree.v1.OutcomeH\x00R\aoutcome\x120\n" +
 	"\aapplied\x18\x02 \x01(\v2\x14.calltree.v1.AppliedH\x00R\aapplied\x12*\n" +
@@ -888,18 +913,20 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\x06answer\x18\x04 \x01(\v2\x13.calltree.v1.AnswerH\x00R\x06answer\x12:\n" +
 	"\vstream_head\x18\x05 \x01(\v2\x17.calltree.v1.StreamHeadH\x00R\n" +
 	"streamHead\x120\n" +
-	"\aposting\x18\x06 \x01(\v2\x14.calltree.v1.PostingH\x00R\apostingB\v\n" +
+	"\aposting\x18\x06 \x01(\v2\x14.calltree.v1.PostingH\x00R\aposting\x120\n" +
+	"\aawaited\x18\a \x01(\v2\x14.calltree.v1.AwaitedH\x00R\aawaitedB\v\n" +
 	"\tstatement\"Y\n" +
 	"\x05Proof\x12\x12\n" +
 	"\x04leaf\x18\x01 \x01(\fR\x04leaf\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\fR\x04salt\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x12\n" +
-	"\x04path\x18\x04 \x01(\fR\x04path\"`\n" +
+	"\x04path\x18\x04 \x01(\fR\x04path\"z\n" +
 	"\n" +
 	"StreamHead\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xec\x01\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\x12\x18\n" +
+	"\aapplied\x18\x04 \x01(\x04R\aapplied\"\xec\x01\n" +
 	"\bDelivery\x126\n" +
 	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x12:\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12&\n" +
@@ -938,6 +965,7 @@ var file_calltree_v1_block_proto_goTypes = []any{
 	(*Event)(nil),        // 13: calltree.v1.Event
 	(*Answer)(nil),       // 14: calltree.v1.Answer
 	(*Posting)(nil),      // 15: calltree.v1.Posting
+	(*Awaited)(nil),      // 16: calltree.v1.Awaited
 }
 var file_calltree_v1_block_proto_depIdxs = []int32{
 	1,  // 0: calltree.v1.Payload.readings:type_name -> calltree.v1.Reading
@@ -952,14 +980,15 @@ var file_calltree_v1_block_proto_depIdxs = []int32{
 	14, // 9: calltree.v1.Leaf.answer:type_name -> calltree.v1.Answer
 	7,  // 10: calltree.v1.Leaf.stream_head:type_name -> calltree.v1.StreamHead
 	15, // 11: calltree.v1.Leaf.posting:type_name -> calltree.v1.Posting
-	4,  // 12: calltree.v1.Delivery.handovers:type_name -> calltree.v1.Certificate
-	4,  // 13: calltree.v1.Delivery.certificate:type_name -> calltree.v1.Certificate
-	6,  // 14: calltree.v1.Delivery.head:type_name -> calltree.v1.Proof
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 12: calltree.v1.Leaf.awaited:type_name -> calltree.v1.Awaited
+	4,  // 13: calltree.v1.Delivery.handovers:type_name -> calltree.v1.Certificate
+	4,  // 14: calltree.v1.Delivery.certificate:type_name -> calltree.v1.Certificate
+	6,  // 15: calltree.v1.Delivery.head:type_name -> calltree.v1.Proof
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_block_proto_init() }
@@ -967,6 +996,7 @@ func file_calltree_v1_block_proto_init() {
 	if File_calltree_v1_block_proto != nil {
 		return
 	}
+	file_calltree_v1_applied_proto_init()
 	file_calltree_v1_books_proto_init()
 	file_calltree_v1_call_proto_init()
 	file_calltree_v1_consortium_proto_init()
@@ -978,6 +1008,7 @@ func file_calltree_v1_block_proto_init() {
 		(*Leaf_Answer)(nil),
 		(*Leaf_StreamHead)(nil),
 		(*Leaf_Posting)(nil),
+		(*Leaf_Awaited)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

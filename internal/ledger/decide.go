@@ -60,10 +60,9 @@ func (l *Ledger) conclude(p *presence) {
 		l.sendAborts(p)
 		l.decide(p, &wire.Outcome{Status: wire.Status_STATUS_REHEARSED, Result: p.Attempt.Value, Trace: p.Trace})
 	default:
-		l.sendCommits(p)
-		l.decide(p, &wire.Outcome{
-			Status: wire.Status_STATUS_COMMITTED, Result: p.Attempt.Value, Trace: p.Trace, Applied: len(p.peers) == 0,
-		})
+		outcome := &wire.Outcome{Status: wire.Status_STATUS_COMMITTED, Result: p.Attempt.Value, Trace: p.Trace, Applied: len(p.peers) == 0}
+		l.sendCommits(p, outcome)
+		l.decide(p, outcome)
 	}
 }
 
@@ -115,7 +114,7 @@ func (l *Ledger) sendAborts(p *presence) {
 	}
 }
 
-func (l *Ledger) sendCommits(p *presence) {
+func (l *Ledger) sendCommits(p *presence, outcome *wire.Outcome) {
 	if len(p.peers) == 0 {
 		return
 	}
@@ -130,6 +129,7 @@ func (l *Ledger) sendCommits(p *presence) {
 		c.Sequences = append(c.Sequences, holder.Filling())
 	}
 	l.awaitHolders(c)
+	l.rooted.sent = append(l.rooted.sent, sentCommit{outcome, c.Holders})
 	l.chain.Commits++
 }
 

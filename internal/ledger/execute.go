@@ -128,11 +128,12 @@ func (l *Ledger) executeInputs(block *Block) (started int) {
 }
 
 func (l *Ledger) closeBlock(result *Result) {
+	l.emitAwaited()
 	for _, p := range l.peers {
 		p.tellFates()
 		result.Batches = p.Seal(result.Batches, l.clock.Horizon, l.clock.ActiveMs)
 		if p.Used() {
-			l.emit(&wire.Leaf{Statement: &wire.Leaf_StreamHead{StreamHead: p.Head()}})
+			l.emit(&wire.Leaf{Statement: &wire.Leaf_StreamHead{StreamHead: l.head(p)}})
 		}
 	}
 	result.Leaves = slices.Clone(l.leaves)

@@ -15,6 +15,8 @@ type forest struct {
 	alarm       alarm
 	// At the root, room is the bytes that the block may still commit, and postponed counts the trees that found none.
 	room, postponed int
+	// sent has the commits that the block has sent, in the order of their outcomes.
+	sent []sentCommit
 }
 
 func newForest(root *peer) *forest { return &forest{root: root, bySerial: map[uint64]*presence{}} }

@@ -86,7 +86,7 @@ func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 			Archived: r.archivedCertificates, Validators: r.mesh.Validators, RoundTrip: r.mesh.RoundTrip, Clock: r.Clock,
 			LeastGap: r.BlockInterval, RestoredMs: r.folder.restoredMs.Load(), DiskFull: r.space.refusing.Load, Log: r.Log,
 		},
-		FixFirstNew: r.folder.fixFirstNew, Lead: r.Lead,
+		FixFirstNew: r.folder.fixFirstNew, Lead: r.Lead, Overhear: r.api.Overhear,
 		NewEngine: r.newEngine, Order: order.Config{Dir: r.folder.path(orderDir), Network: r.channel(mesh.Order), Log: r.Log},
 	})
 	if err != nil {

@@ -30,6 +30,8 @@ const (
 	blameAfter   = overdueAfter / 2
 	busyCap      = time.Second
 	discoverGap  = time.Second
+	// A client need not be able to reach the ledgers that it does not call.
+	peerDiscoverGap = time.Minute
 )
 
 // Owner is told what becomes of an errand, short of its certified answer.
@@ -65,12 +67,14 @@ func (e *Errand) Resent() bool { return e.sends-e.bounces > 1 }
 type Config struct {
 	Trust  *receipt.Trust
 	Ledger string
-	// Seeds are more addresses to ask for handovers.
-	Seeds []string
+	// Seeds are more addresses to ask for handovers, by ledger.
+	Seeds map[string][]string
 	// Loop is the only goroutine that may use the courier, and is the one that calls back.
 	Loop *loop.Loop
 	// Deliver is given every statement of the current epoch that a validator proves.
 	Deliver func(now time.Time, statement receipt.Statement)
+	// Acknowledge is given the certified heads of other ledgers' streams to this one.
+	Acknowledge func(head receipt.Statement)
 }
 
 // Courier carries one ledger's errands.
@@ -88,13 +92,17 @@ type Courier struct {
 	// tolerance is the sweeps of silence that false alarms have added to the usual allowance.
 	tolerance   int
 	toleratedAt time.Time
-	discoverAt  time.Time
-	trouble     error
+	// discoverAt is when each ledger may next be asked for handovers.
+	discoverAt map[string]time.Time
+	trouble    error
 }
 
 // New returns a courier that connects when it first has an errand, and hangs up when the context ends.
 func New(ctx context.Context, config Config) *Courier {
-	return &Courier{Config: config, ctx: ctx, seats: newSeats(config.Trust.Validators(config.Ledger)), errands: map[uint64]*Errand{}}
+	return &Courier{
+		Config: config, ctx: ctx, seats: newSeats(config.Trust.Validators(config.Ledger)),
+		errands: map[uint64]*Errand{}, discoverAt: map[string]time.Time{},
+	}
 }
 
 // Busy reports whether there are errands.
@@ -279,10 +287,17 @@ func (c *Courier) followRotation(now time.Time) {
 	}
 }
 
-// discover looks for handovers in the background, in case a validator failed because it has retired.
-func (c *Courier) discover(now time.Time) {
-	if now.After(c.discoverAt) {
-		c.discoverAt = now.Add(discoverGap)
-		go dial.Discover(c.ctx, c.Trust, c.Ledger, c.Seeds)
+// FollowPeer looks for the handovers of another ledger, if that has reached an epoch which the client does not know.
+func (c *Courier) FollowPeer(now time.Time, ledger string, epoch uint64) {
+	if known := c.Trust.Validators(ledger); known != nil && known.Epoch < epoch {
+		c.discover(now, ledger, peerDiscoverGap)
+	}
+}
+
+// discover looks for a ledger's handovers in the background, and then not again for a time.
+func (c *Courier) discover(now time.Time, ledger string, gap time.Duration) {
+	if now.After(c.discoverAt[ledger]) {
+		c.discoverAt[ledger] = now.Add(gap)
+		go dial.Discover(c.ctx, c.Trust, ledger, c.Seeds[ledger])
 	}
 }

@@ -113,5 +113,5 @@ func (c *Courier) leave(now time.Time, s *session, cause error) {
 	c.seats.records[s.seat].failed(now)
 	c.seats.shun(now, s.seat)
 	c.reassign(now, s)
-	c.discover(now)
+	c.discover(now, c.Ledger, discoverGap) // It may have failed because it has retired.
 }

@@ -44,7 +44,7 @@ func TestAQuietLeaderIsLeftAsSoonAsAnotherIsNamed(t *testing.T) {
 		t.Fatal(err)
 	}
 	now, c := time.Unix(1000, 0), New(t.Context(), Config{Trust: trust, Ledger: "cash"})
-	c.seats.current, c.discoverAt = 0, now
+	c.seats.current, c.discoverAt["cash"] = 0, now
 	for seat := range c.seats.records {
 		c.seats.records[seat].session = &session{seat: seat, validator: set.Validators[seat], greeted: true}
 	}

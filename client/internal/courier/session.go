@@ -17,6 +17,9 @@ import (
 // unreadUpdates bounds what a validator can pile up ahead of the loop.
 const unreadUpdates = 8
 
+// mostHeads bounds the acknowledgements that are checked in one update. Passing over one costs only time.
+const mostHeads = 64
+
 var errRetiredKeys = errors.New("it answers with the keys of an epoch that has ended")
 
 type stream = connect.BidiStreamForClient[wire.SubmitRequest, wire.Update]
@@ -105,9 +108,9 @@ func (s *session) rouse() {
 // write leaves errors to the reader, which gets the better account of them. Its first request is empty.
 func (s *session) write(ctx context.Context, stream *stream, epoch uint64) {
 	defer func() { _ = stream.CloseRequest() }()
-	for items := []*wire.Item(nil); stream.Send(&wire.SubmitRequest{Items: items, Epoch: epoch, SharedPaths: true}) == nil; {
+	for next := (&wire.SubmitRequest{Epoch: epoch, SharedPaths: true, Acknowledgements: true}); stream.Send(next) == nil; {
 		var due bool
-		for items, due = s.take(); !due; items, due = s.take() {
+		for next.Items, due = s.take(); !due; next.Items, due = s.take() {
 			select {
 			case <-s.wake:
 			case <-ctx.Done():
@@ -143,6 +146,7 @@ func (c *Courier) read(ctx context.Context, s *session, stream *stream) error {
 		if err != nil {
 			return err
 		}
+		heads := c.Trust.OpenAcknowledgements(c.Ledger, update.Acknowledgements[:min(len(update.Acknowledgements), mostHeads)])
 		select {
 		case unread <- struct{}{}:
 		case <-ctx.Done():
@@ -151,6 +155,9 @@ func (c *Courier) read(ctx context.Context, s *session, stream *stream) error {
 		c.Loop.Rush(func(now time.Time) {
 			<-unread
 			c.heard(now, s, update, statements)
+			for _, head := range heads {
+				c.Acknowledge(head)
+			}
 		})
 	}
 }

@@ -39,10 +39,10 @@ type session struct {
 	taken atomic.Pointer[taken]
 
 	// The watchers' lock guards the rest. The epoch is the newest that the client knows, or will once it has read everything.
-	epoch       uint64
-	sharedPaths bool
-	watches     map[*watch]struct{}
-	unread      []unread
+	epoch                         uint64
+	sharedPaths, acknowledgements bool
+	watches                       map[*watch]struct{}
+	unread                        []unread
 	// charged is how many unread bytes the gate knows of, and queued how many there are.
 	charged, queued int
 	err             error

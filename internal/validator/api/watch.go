@@ -67,6 +67,8 @@ type watchers struct {
 	byMember  map[string]int
 	sessions  map[*session]struct{}
 	height    uint64
+	// awaited has the waits for each participant's acknowledgements, oldest first.
+	awaited map[string][]awaitedBatch
 	// published is closed at the next block.
 	published chan struct{}
 }
@@ -76,6 +78,7 @@ func newWatchers() *watchers {
 		bySubject: map[subject][]*watch{},
 		byMember:  map[string]int{},
 		sessions:  map[*session]struct{}{},
+		awaited:   map[string][]awaitedBatch{},
 		published: make(chan struct{}),
 	}
 }
@@ -157,6 +160,7 @@ func (ws *watchers) publish(result *ledger.Result, certificate *wire.Certificate
 	ws.height = result.Header.Height
 	close(ws.published)
 	ws.published = make(chan struct{})
+	ws.forgetAcknowledged(result.View)
 	if len(ws.bySubject) == 0 {
 		return
 	}
@@ -180,7 +184,7 @@ func (ws *watchers) publish(result *ledger.Result, certificate *wire.Certificate
 		})
 	}
 	for sn, leaves := range shown {
-		sn.show(result, certificate, leaves)
+		sn.show(result, certificate, ws.await(sn, result, leaves))
 		sn.signal()
 	}
 }
@@ -253,7 +257,7 @@ func (ws *watchers) greet(sn *session, batch *wire.SubmitRequest, first bool) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	if first {
-		sn.epoch, sn.sharedPaths = batch.Epoch, batch.SharedPaths
+		sn.epoch, sn.sharedPaths, sn.acknowledgements = batch.Epoch, batch.SharedPaths, batch.Acknowledgements
 	}
 	sn.room(0)
 	sn.signal()

@@ -72,6 +72,8 @@ type Config struct {
 	FixFirstNew func(uint64) (uint64, error)
 	// Lead, if it is set, is told at every step whether the validator leads. It does not block.
 	Lead func(bool)
+	// Overhear, if it is set, is shown each delivery that a ledger's validator sends, before that has been checked.
+	Overhear func(source string, delivery *wire.Delivery)
 }
 
 // Driver runs a ledger from one checkpoint on. Its methods are safe for concurrent use.
@@ -120,7 +122,7 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 	d.Door = NewDoor(config.View.Validators.GetLedger(), d.runtime)
 	config.Path.Budget, config.Order.Budget = d.accounts, d.accounts
 	d.sealing.Runtime, d.path.tasks.Runtime = d.runtime, d.runtime
-	d.path.lead = config.Lead
+	d.path.lead, d.path.overhear = config.Lead, config.Overhear
 	d.follow(config.View)
 	d.path.machine = blockpath.New(config.Path, config.View, config.Outbox)
 	d.path.timer = d.runtime.AfterFunc(time.Hour, func() { d.stepAndWait(func(time.Time) { d.path.armed = time.Time{} }) })

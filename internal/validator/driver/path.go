@@ -10,6 +10,7 @@ import (
 	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/wire"
 )
 
 // path guards the block path. It has no thread of its own: whoever has an input takes the lock, steps the machine, and
@@ -17,6 +18,8 @@ import (
 type path struct {
 	// These are the machine's, as of its last step.
 	gap, stretch, nextBlock atomic.Int64
+
+	overhear func(string, *wire.Delivery)
 
 	mu      sync.Mutex
 	machine *blockpath.Machine
@@ -53,6 +56,9 @@ func (d *Driver) Receive(from mesh.Peer, channel mesh.Channel, message []byte) {
 		d.engine.Receive(from.Key, message)
 	} else if decoded := blockpath.Decode(channel, message); decoded != nil {
 		d.stepAndWait(func(now time.Time) { d.path.machine.Receive(now, from, decoded) })
+		if delivery := decoded.Delivery(); delivery != nil && d.path.overhear != nil {
+			d.path.overhear(from.Ledger, delivery)
+		}
 	}
 }
 

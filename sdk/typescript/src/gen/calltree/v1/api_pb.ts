@@ -24,7 +24,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/api.proto.
  */
 export const file_calltree_v1_api: GenFile = /*@__PURE__*/
-  fileDesc("ChVjYWxsdHJlZS92MS9hcGkucHJvdG8SC2NhbGx0cmVlLnYxIg8KDUhlYWx0aFJlcXVlc3QixwIKDkhlYWx0aFJlc3BvbnNlEg4KBmxlZGdlchgBIAEoCRIRCgl2YWxpZGF0b3IYAiABKAkSDQoFcmVhZHkYAyABKAgSDgoGaGVpZ2h0GAQgASgEEg0KBWVwb2NoGAUgASgEEgwKBHNlYXQYBiABKAUSDgoGbGVhZGVyGAcgASgFEhAKCHdhcm5pbmdzGAggAygJEg8KB3RpbWVfbXMYCSABKAMSFAoMaGlzdG9yeV9mcm9tGAogASgEEhUKDWhpc3Rvcnlfd2hvbGUYCyABKAgSFwoPaGlzdG9yeV9jb3B5aW5nGA0gASgIEhEKCWRpc2tfZnVsbBgMIAEoCBITCgtzYXZlZF9lcG9jaBgOIAEoBBIPCgdzdGFsbGVkGA8gASgJEg8KB3ZlcnNpb24YECABKAkSEwoLdW5yZWFjaGFibGUYESADKAkiIQoQSGFuZG92ZXJzUmVxdWVzdBINCgVlcG9jaBgBIAEoBCJAChFIYW5kb3ZlcnNSZXNwb25zZRIrCgloYW5kb3ZlcnMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZSJ+Cg1TdWJtaXRSZXF1ZXN0EiAKBWl0ZW1zGAEgAygLMhEuY2FsbHRyZWUudjEuSXRlbRINCgVlcG9jaBgCIAEoBBIVCg11bnRpbF9hcHBsaWVkGAMgASgIEg8KB3dhaXRfbXMYBCABKA0SFAoMc2hhcmVkX3BhdGhzGAUgASgIIlAKBEl0ZW0SCwoDdGFnGAEgASgEEg4KBGNhbGwYAiABKAxIABIPCgVxdWVyeRgDIAEoDEgAEhAKBmRlY3JlZRgEIAEoDEgAQggKBnNpZ25lZCK+AQoGVXBkYXRlEiYKCGV4Y2VycHRzGAEgAygLMhQuY2FsbHRyZWUudjEuRXhjZXJwdBImCghkZWNsaW5lcxgCIAMoCzIULmNhbGx0cmVlLnYxLkRlY2xpbmUSDgoGbGVhZGVyGAMgASgFEhUKDW5leHRfYmxvY2tfdXMYBCABKBESFAoMYmxvY2tfZ2FwX3VzGAUgASgNEhEKCXRha2VuX3RhZxgGIAEoBBIUCgx0YWtlbl91c19hZ28YByABKA0iwgEKB0V4Y2VycHQSKwoJaGFuZG92ZXJzGAEgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSLQoLY2VydGlmaWNhdGUYAiABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIiCgZwcm9vZnMYAyADKAsyEi5jYWxsdHJlZS52MS5Qcm9vZhIOCgZhbmNob3IYBCABKAwSJwoGc2hhcmVkGAUgASgLMhcuY2FsbHRyZWUudjEuU2hhcmVkUGF0aCItCgpTaGFyZWRQYXRoEg0KBWRlcHRoGAEgASgNEhAKCHNpYmxpbmdzGAIgASgMIkwKB0RlY2xpbmUSCwoDdGFnGAEgASgEEgwKBGNvZGUYAiABKAkSDgoGcmVhc29uGAMgASgJEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNInEKBlBlcm1pdBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBnNpZ25lchgEIAEoCRIOCgZtZXRob2QYBSABKAkSEgoKZXhwaXJlc19tcxgGIAEoAyJJCgxTaWduZWRQZXJtaXQSDgoGcGVybWl0GAEgASgMEikKCXNpZ25hdHVyZRgCIAEoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSL0AQoOSGlzdG9yeVJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EiMKBGZyb20YAiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhINCgVlcG9jaBgDIAEoBBIPCgd3YWl0X21zGAQgASgNEhAKCGV2ZXJ5b25lGAUgASgIEgwKBG1hcmsYBiABKAwSFAoMc2hhcmVkX3BhdGhzGAcgASgIEioKC2NvdW50X3VudGlsGAggASgLMhUuY2FsbHRyZWUudjEuUG9zaXRpb24SEAoIYXNfcGFydHkYCSABKAgiKQoIUG9zaXRpb24SDgoGaGVpZ2h0GAEgASgEEg0KBWluZGV4GAIgASgNIosBCg9IaXN0b3J5UmVzcG9uc2USJgoIZXhjZXJwdHMYASADKAsyFC5jYWxsdHJlZS52MS5FeGNlcnB0EiMKBG5leHQYAiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhIOCgZvbGRlc3QYAyABKAQSDQoFY291bnQYBCABKAQSDAoEbW9yZRgFIAEoCCLjAQoPUG9zdGluZ3NSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdBIgCgRoZWFkGAIgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YSEwoLaGVhZF9oZWlnaHQYAyABKAQSIwoEZnJvbRgEIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEiQKBXVudGlsGAUgASgLMhUuY2FsbHRyZWUudjEuUG9zaXRpb24SDQoFZXBvY2gYBiABKAQSFAoMc2hhcmVkX3BhdGhzGAcgASgIIkoKEFBvc3RpbmdzUmVzcG9uc2USJgoIZXhjZXJwdHMYASADKAsyFC5jYWxsdHJlZS52MS5FeGNlcnB0Eg4KBm9sZGVzdBgCIAEoBCJ7Cg1Mb2NhdGVSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdBIOCgZoZWlnaHQYAiABKAQSFAoHdGltZV9tcxgDIAEoA0gAiAEBEg0KBWVwb2NoGAQgASgEQgoKCF90aW1lX21zIkgKDkxvY2F0ZVJlc3BvbnNlEiYKCGV4Y2VycHRzGAEgAygLMhQuY2FsbHRyZWUudjEuRXhjZXJwdBIOCgZvbGRlc3QYAiABKAQiOwoOSW5zcGVjdFJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0IlQKDEhvbGRzUmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQSCwoDa2V5GAIgASgJEgwKBHJvb3QYAyABKAkiNwoNSG9sZHNSZXNwb25zZRImCgVob2xkcxgBIAMoCzIXLmNhbGx0cmVlLnYxLkhvbGREZXRhaWwiOgoNRXhwb3J0UmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQiOgoORXhwb3J0UmVzcG9uc2USKAoHZW50cmllcxgBIAMoCzIXLmNhbGx0cmVlLnYxLlN0YXRlRW50cnkyygYKEFZhbGlkYXRvclNlcnZpY2USRgoGSGVhbHRoEhouY2FsbHRyZWUudjEuSGVhbHRoUmVxdWVzdBobLmNhbGx0cmVlLnYxLkhlYWx0aFJlc3BvbnNlIgOQAgESTwoJSGFuZG92ZXJzEh0uY2FsbHRyZWUudjEuSGFuZG92ZXJzUmVxdWVzdBoeLmNhbGx0cmVlLnYxLkhhbmRvdmVyc1Jlc3BvbnNlIgOQAgESRgoGQW5jaG9yEhouY2FsbHRyZWUudjEuQW5jaG9yUmVxdWVzdBobLmNhbGx0cmVlLnYxLkFuY2hvclJlc3BvbnNlIgOQAgESQAoERmF0ZRIYLmNhbGx0cmVlLnYxLkZhdGVSZXF1ZXN0GhkuY2FsbHRyZWUudjEuRmF0ZVJlc3BvbnNlIgOQAgESOQoGU3VibWl0EhouY2FsbHRyZWUudjEuU3VibWl0UmVxdWVzdBoTLmNhbGx0cmVlLnYxLlVwZGF0ZRI+CgdTZXNzaW9uEhouY2FsbHRyZWUudjEuU3VibWl0UmVxdWVzdBoTLmNhbGx0cmVlLnYxLlVwZGF0ZSgBMAESRAoHSGlzdG9yeRIbLmNhbGx0cmVlLnYxLkhpc3RvcnlSZXF1ZXN0GhwuY2FsbHRyZWUudjEuSGlzdG9yeVJlc3BvbnNlEkcKCFBvc3RpbmdzEhwuY2FsbHRyZWUudjEuUG9zdGluZ3NSZXF1ZXN0Gh0uY2FsbHRyZWUudjEuUG9zdGluZ3NSZXNwb25zZRJBCgZMb2NhdGUSGi5jYWxsdHJlZS52MS5Mb2NhdGVSZXF1ZXN0GhsuY2FsbHRyZWUudjEuTG9jYXRlUmVzcG9uc2USPwoHSW5zcGVjdBIbLmNhbGx0cmVlLnYxLkluc3BlY3RSZXF1ZXN0GhcuY2FsbHRyZWUudjEuSW5zcGVjdGlvbhJACgVIb2xkcxIZLmNhbGx0cmVlLnYxLkhvbGRzUmVxdWVzdBoaLmNhbGx0cmVlLnYxLkhvbGRzUmVzcG9uc2UwARJDCgZFeHBvcnQSGi5jYWxsdHJlZS52MS5FeHBvcnRSZXF1ZXN0GhsuY2FsbHRyZWUudjEuRXhwb3J0UmVzcG9uc2UwAUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_block, file_calltree_v1_books, file_calltree_v1_consortium, file_calltree_v1_fate, file_calltree_v1_inspect, file_calltree_v1_receipt]);
+  fileDesc("ChVjYWxsdHJlZS92MS9hcGkucHJvdG8SC2NhbGx0cmVlLnYxIg8KDUhlYWx0aFJlcXVlc3QixwIKDkhlYWx0aFJlc3BvbnNlEg4KBmxlZGdlchgBIAEoCRIRCgl2YWxpZGF0b3IYAiABKAkSDQoFcmVhZHkYAyABKAgSDgoGaGVpZ2h0GAQgASgEEg0KBWVwb2NoGAUgASgEEgwKBHNlYXQYBiABKAUSDgoGbGVhZGVyGAcgASgFEhAKCHdhcm5pbmdzGAggAygJEg8KB3RpbWVfbXMYCSABKAMSFAoMaGlzdG9yeV9mcm9tGAogASgEEhUKDWhpc3Rvcnlfd2hvbGUYCyABKAgSFwoPaGlzdG9yeV9jb3B5aW5nGA0gASgIEhEKCWRpc2tfZnVsbBgMIAEoCBITCgtzYXZlZF9lcG9jaBgOIAEoBBIPCgdzdGFsbGVkGA8gASgJEg8KB3ZlcnNpb24YECABKAkSEwoLdW5yZWFjaGFibGUYESADKAkiIQoQSGFuZG92ZXJzUmVxdWVzdBINCgVlcG9jaBgBIAEoBCJAChFIYW5kb3ZlcnNSZXNwb25zZRIrCgloYW5kb3ZlcnMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZSKYAQoNU3VibWl0UmVxdWVzdBIgCgVpdGVtcxgBIAMoCzIRLmNhbGx0cmVlLnYxLkl0ZW0SDQoFZXBvY2gYAiABKAQSFQoNdW50aWxfYXBwbGllZBgDIAEoCBIPCgd3YWl0X21zGAQgASgNEhQKDHNoYXJlZF9wYXRocxgFIAEoCBIYChBhY2tub3dsZWRnZW1lbnRzGAYgASgIIlAKBEl0ZW0SCwoDdGFnGAEgASgEEg4KBGNhbGwYAiABKAxIABIPCgVxdWVyeRgDIAEoDEgAEhAKBmRlY3JlZRgEIAEoDEgAQggKBnNpZ25lZCL2AQoGVXBkYXRlEiYKCGV4Y2VycHRzGAEgAygLMhQuY2FsbHRyZWUudjEuRXhjZXJwdBImCghkZWNsaW5lcxgCIAMoCzIULmNhbGx0cmVlLnYxLkRlY2xpbmUSDgoGbGVhZGVyGAMgASgFEhUKDW5leHRfYmxvY2tfdXMYBCABKBESFAoMYmxvY2tfZ2FwX3VzGAUgASgNEhEKCXRha2VuX3RhZxgGIAEoBBIUCgx0YWtlbl91c19hZ28YByABKA0SNgoQYWNrbm93bGVkZ2VtZW50cxgIIAMoCzIcLmNhbGx0cmVlLnYxLkFja25vd2xlZGdlbWVudCJyCg9BY2tub3dsZWRnZW1lbnQSDgoGbGVkZ2VyGAEgASgJEi0KC2NlcnRpZmljYXRlGAIgASgLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSIAoEaGVhZBgDIAEoCzISLmNhbGx0cmVlLnYxLlByb29mIsIBCgdFeGNlcnB0EisKCWhhbmRvdmVycxgBIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEi0KC2NlcnRpZmljYXRlGAIgASgLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSIgoGcHJvb2ZzGAMgAygLMhIuY2FsbHRyZWUudjEuUHJvb2YSDgoGYW5jaG9yGAQgASgMEicKBnNoYXJlZBgFIAEoCzIXLmNhbGx0cmVlLnYxLlNoYXJlZFBhdGgiLQoKU2hhcmVkUGF0aBINCgVkZXB0aBgBIAEoDRIQCghzaWJsaW5ncxgCIAEoDCJMCgdEZWNsaW5lEgsKA3RhZxgBIAEoBBIMCgRjb2RlGAIgASgJEg4KBnJlYXNvbhgDIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgEIAEoDSJxCgZQZXJtaXQSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZzaWduZXIYBCABKAkSDgoGbWV0aG9kGAUgASgJEhIKCmV4cGlyZXNfbXMYBiABKAMiSQoMU2lnbmVkUGVybWl0Eg4KBnBlcm1pdBgBIAEoDBIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUi9AEKDkhpc3RvcnlSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdBIjCgRmcm9tGAIgASgLMhUuY2FsbHRyZWUudjEuUG9zaXRpb24SDQoFZXBvY2gYAyABKAQSDwoHd2FpdF9tcxgEIAEoDRIQCghldmVyeW9uZRgFIAEoCBIMCgRtYXJrGAYgASgMEhQKDHNoYXJlZF9wYXRocxgHIAEoCBIqCgtjb3VudF91bnRpbBgIIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEhAKCGFzX3BhcnR5GAkgASgIIikKCFBvc2l0aW9uEg4KBmhlaWdodBgBIAEoBBINCgVpbmRleBgCIAEoDSKLAQoPSGlzdG9yeVJlc3BvbnNlEiYKCGV4Y2VycHRzGAEgAygLMhQuY2FsbHRyZWUudjEuRXhjZXJwdBIjCgRuZXh0GAIgASgLMhUuY2FsbHRyZWUudjEuUG9zaXRpb24SDgoGb2xkZXN0GAMgASgEEg0KBWNvdW50GAQgASgEEgwKBG1vcmUYBSABKAgi4wEKD1Bvc3RpbmdzUmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQSIAoEaGVhZBgCIAEoCzISLmNhbGx0cmVlLnYxLlByb29mEhMKC2hlYWRfaGVpZ2h0GAMgASgEEiMKBGZyb20YBCABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhIkCgV1bnRpbBgFIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEg0KBWVwb2NoGAYgASgEEhQKDHNoYXJlZF9wYXRocxgHIAEoCCJKChBQb3N0aW5nc1Jlc3BvbnNlEiYKCGV4Y2VycHRzGAEgAygLMhQuY2FsbHRyZWUudjEuRXhjZXJwdBIOCgZvbGRlc3QYAiABKAQiewoNTG9jYXRlUmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQSDgoGaGVpZ2h0GAIgASgEEhQKB3RpbWVfbXMYAyABKANIAIgBARINCgVlcG9jaBgEIAEoBEIKCghfdGltZV9tcyJICg5Mb2NhdGVSZXNwb25zZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSDgoGb2xkZXN0GAIgASgEIjsKDkluc3BlY3RSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdCJUCgxIb2xkc1JlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EgsKA2tleRgCIAEoCRIMCgRyb290GAMgASgJIjcKDUhvbGRzUmVzcG9uc2USJgoFaG9sZHMYASADKAsyFy5jYWxsdHJlZS52MS5Ib2xkRGV0YWlsIjoKDUV4cG9ydFJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0IjoKDkV4cG9ydFJlc3BvbnNlEigKB2VudHJpZXMYASADKAsyFy5jYWxsdHJlZS52MS5TdGF0ZUVudHJ5MsoGChBWYWxpZGF0b3JTZXJ2aWNlEkYKBkhlYWx0aBIaLmNhbGx0cmVlLnYxLkhlYWx0aFJlcXVlc3QaGy5jYWxsdHJlZS52MS5IZWFsdGhSZXNwb25zZSIDkAIBEk8KCUhhbmRvdmVycxIdLmNhbGx0cmVlLnYxLkhhbmRvdmVyc1JlcXVlc3QaHi5jYWxsdHJlZS52MS5IYW5kb3ZlcnNSZXNwb25zZSIDkAIBEkYKBkFuY2hvchIaLmNhbGx0cmVlLnYxLkFuY2hvclJlcXVlc3QaGy5jYWxsdHJlZS52MS5BbmNob3JSZXNwb25zZSIDkAIBEkAKBEZhdGUSGC5jYWxsdHJlZS52MS5GYXRlUmVxdWVzdBoZLmNhbGx0cmVlLnYxLkZhdGVSZXNwb25zZSIDkAIBEjkKBlN1Ym1pdBIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUSPgoHU2Vzc2lvbhIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUoATABEkQKB0hpc3RvcnkSGy5jYWxsdHJlZS52MS5IaXN0b3J5UmVxdWVzdBocLmNhbGx0cmVlLnYxLkhpc3RvcnlSZXNwb25zZRJHCghQb3N0aW5ncxIcLmNhbGx0cmVlLnYxLlBvc3RpbmdzUmVxdWVzdBodLmNhbGx0cmVlLnYxLlBvc3RpbmdzUmVzcG9uc2USQQoGTG9jYXRlEhouY2FsbHRyZWUudjEuTG9jYXRlUmVxdWVzdBobLmNhbGx0cmVlLnYxLkxvY2F0ZVJlc3BvbnNlEj8KB0luc3BlY3QSGy5jYWxsdHJlZS52MS5JbnNwZWN0UmVxdWVzdBoXLmNhbGx0cmVlLnYxLkluc3BlY3Rpb24SQAoFSG9sZHMSGS5jYWxsdHJlZS52MS5Ib2xkc1JlcXVlc3QaGi5jYWxsdHJlZS52MS5Ib2xkc1Jlc3BvbnNlMAESQwoGRXhwb3J0EhouY2FsbHRyZWUudjEuRXhwb3J0UmVxdWVzdBobLmNhbGx0cmVlLnYxLkV4cG9ydFJlc3BvbnNlMAFCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_block, file_calltree_v1_books, file_calltree_v1_consortium, file_calltree_v1_fate, file_calltree_v1_inspect, file_calltree_v1_receipt]);
 
 /**
  * @generated from message calltree.v1.HealthRequest
@@ -236,6 +236,13 @@ export type SubmitRequest = Message<"calltree.v1.SubmitRequest"> & {
    * @generated from field: bool shared_paths = 5;
    */
   sharedPaths: boolean;
+
+  /**
+   * Only in the first request of a session: the client wants Awaited leaves and Acknowledgements.
+   *
+   * @generated from field: bool acknowledgements = 6;
+   */
+  acknowledgements: boolean;
 };
 
 /**
@@ -336,6 +343,11 @@ export type Update = Message<"calltree.v1.Update"> & {
    * @generated from field: uint32 taken_us_ago = 7;
    */
   takenUsAgo: number;
+
+  /**
+   * @generated from field: repeated calltree.v1.Acknowledgement acknowledgements = 8;
+   */
+  acknowledgements: Acknowledgement[];
 };
 
 /**
@@ -344,6 +356,35 @@ export type Update = Message<"calltree.v1.Update"> & {
  */
 export const UpdateSchema: GenMessage<Update> = /*@__PURE__*/
   messageDesc(file_calltree_v1_api, 6);
+
+/**
+ * Acknowledgement is the head of a participant's stream to this ledger, passed on as it arrived. It may be a forgery.
+ *
+ * @generated from message calltree.v1.Acknowledgement
+ */
+export type Acknowledgement = Message<"calltree.v1.Acknowledgement"> & {
+  /**
+   * @generated from field: string ledger = 1;
+   */
+  ledger: string;
+
+  /**
+   * @generated from field: calltree.v1.Certificate certificate = 2;
+   */
+  certificate?: Certificate | undefined;
+
+  /**
+   * @generated from field: calltree.v1.Proof head = 3;
+   */
+  head?: Proof | undefined;
+};
+
+/**
+ * Describes the message calltree.v1.Acknowledgement.
+ * Use `create(AcknowledgementSchema)` to create a new message.
+ */
+export const AcknowledgementSchema: GenMessage<Acknowledgement> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 7);
 
 /**
  * Excerpt is some leaves of one block, with all that is needed to trust them.
@@ -388,7 +429,7 @@ export type Excerpt = Message<"calltree.v1.Excerpt"> & {
  * Use `create(ExcerptSchema)` to create a new message.
  */
 export const ExcerptSchema: GenMessage<Excerpt> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 7);
+  messageDesc(file_calltree_v1_api, 8);
 
 /**
  * SharedPath proves several leaves of one block at once.
@@ -416,7 +457,7 @@ export type SharedPath = Message<"calltree.v1.SharedPath"> & {
  * Use `create(SharedPathSchema)` to create a new message.
  */
 export const SharedPathSchema: GenMessage<SharedPath> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 8);
+  messageDesc(file_calltree_v1_api, 9);
 
 /**
  * Decline says that this validator did not take an item. It is not certified, and so is not an outcome.
@@ -454,7 +495,7 @@ export type Decline = Message<"calltree.v1.Decline"> & {
  * Use `create(DeclineSchema)` to create a new message.
  */
 export const DeclineSchema: GenMessage<Decline> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 9);
+  messageDesc(file_calltree_v1_api, 10);
 
 /**
  * Permit shows who is asking, for the methods that are not ordered.
@@ -504,7 +545,7 @@ export type Permit = Message<"calltree.v1.Permit"> & {
  * Use `create(PermitSchema)` to create a new message.
  */
 export const PermitSchema: GenMessage<Permit> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 10);
+  messageDesc(file_calltree_v1_api, 11);
 
 /**
  * @generated from message calltree.v1.SignedPermit
@@ -526,7 +567,7 @@ export type SignedPermit = Message<"calltree.v1.SignedPermit"> & {
  * Use `create(SignedPermitSchema)` to create a new message.
  */
 export const SignedPermitSchema: GenMessage<SignedPermit> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 11);
+  messageDesc(file_calltree_v1_api, 12);
 
 /**
  * @generated from message calltree.v1.HistoryRequest
@@ -598,7 +639,7 @@ export type HistoryRequest = Message<"calltree.v1.HistoryRequest"> & {
  * Use `create(HistoryRequestSchema)` to create a new message.
  */
 export const HistoryRequestSchema: GenMessage<HistoryRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 12);
+  messageDesc(file_calltree_v1_api, 13);
 
 /**
  * Position is a leaf's place in its ledger, which is the same on every validator.
@@ -622,7 +663,7 @@ export type Position = Message<"calltree.v1.Position"> & {
  * Use `create(PositionSchema)` to create a new message.
  */
 export const PositionSchema: GenMessage<Position> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 13);
+  messageDesc(file_calltree_v1_api, 14);
 
 /**
  * @generated from message calltree.v1.HistoryResponse
@@ -667,7 +708,7 @@ export type HistoryResponse = Message<"calltree.v1.HistoryResponse"> & {
  * Use `create(HistoryResponseSchema)` to create a new message.
  */
 export const HistoryResponseSchema: GenMessage<HistoryResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 14);
+  messageDesc(file_calltree_v1_api, 15);
 
 /**
  * @generated from message calltree.v1.PostingsRequest
@@ -720,7 +761,7 @@ export type PostingsRequest = Message<"calltree.v1.PostingsRequest"> & {
  * Use `create(PostingsRequestSchema)` to create a new message.
  */
 export const PostingsRequestSchema: GenMessage<PostingsRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 15);
+  messageDesc(file_calltree_v1_api, 16);
 
 /**
  * @generated from message calltree.v1.PostingsResponse
@@ -746,7 +787,7 @@ export type PostingsResponse = Message<"calltree.v1.PostingsResponse"> & {
  * Use `create(PostingsResponseSchema)` to create a new message.
  */
 export const PostingsResponseSchema: GenMessage<PostingsResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 16);
+  messageDesc(file_calltree_v1_api, 17);
 
 /**
  * @generated from message calltree.v1.LocateRequest
@@ -784,7 +825,7 @@ export type LocateRequest = Message<"calltree.v1.LocateRequest"> & {
  * Use `create(LocateRequestSchema)` to create a new message.
  */
 export const LocateRequestSchema: GenMessage<LocateRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 17);
+  messageDesc(file_calltree_v1_api, 18);
 
 /**
  * @generated from message calltree.v1.LocateResponse
@@ -810,7 +851,7 @@ export type LocateResponse = Message<"calltree.v1.LocateResponse"> & {
  * Use `create(LocateResponseSchema)` to create a new message.
  */
 export const LocateResponseSchema: GenMessage<LocateResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 18);
+  messageDesc(file_calltree_v1_api, 19);
 
 /**
  * @generated from message calltree.v1.InspectRequest
@@ -827,7 +868,7 @@ export type InspectRequest = Message<"calltree.v1.InspectRequest"> & {
  * Use `create(InspectRequestSchema)` to create a new message.
  */
 export const InspectRequestSchema: GenMessage<InspectRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 19);
+  messageDesc(file_calltree_v1_api, 20);
 
 /**
  * @generated from message calltree.v1.HoldsRequest
@@ -858,7 +899,7 @@ export type HoldsRequest = Message<"calltree.v1.HoldsRequest"> & {
  * Use `create(HoldsRequestSchema)` to create a new message.
  */
 export const HoldsRequestSchema: GenMessage<HoldsRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 20);
+  messageDesc(file_calltree_v1_api, 21);
 
 /**
  * HoldsResponse is the next part of a list that is as of one height.
@@ -877,7 +918,7 @@ export type HoldsResponse = Message<"calltree.v1.HoldsResponse"> & {
  * Use `create(HoldsResponseSchema)` to create a new message.
  */
 export const HoldsResponseSchema: GenMessage<HoldsResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 21);
+  messageDesc(file_calltree_v1_api, 22);
 
 /**
  * @generated from message calltree.v1.ExportRequest
@@ -894,7 +935,7 @@ export type ExportRequest = Message<"calltree.v1.ExportRequest"> & {
  * Use `create(ExportRequestSchema)` to create a new message.
  */
 export const ExportRequestSchema: GenMessage<ExportRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 22);
+  messageDesc(file_calltree_v1_api, 23);
 
 /**
  * ExportResponse is the next committed keys, in order, as of one height.
@@ -913,7 +954,7 @@ export type ExportResponse = Message<"calltree.v1.ExportResponse"> & {
  * Use `create(ExportResponseSchema)` to create a new message.
  */
 export const ExportResponseSchema: GenMessage<ExportResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 23);
+  messageDesc(file_calltree_v1_api, 24);
 
 /**
  * @generated from service calltree.v1.ValidatorService

@@ -6,6 +6,8 @@
 
 import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { Awaited } from "./applied_pb.js";
+import { file_calltree_v1_applied } from "./applied_pb.js";
 import type { Posting } from "./books_pb.js";
 import { file_calltree_v1_books } from "./books_pb.js";
 import type { Answer, Applied, Event, Outcome } from "./call_pb.js";
@@ -18,7 +20,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/block.proto.
  */
 export const file_calltree_v1_block: GenFile = /*@__PURE__*/
-  fileDesc("ChdjYWxsdHJlZS92MS9ibG9jay5wcm90bxILY2FsbHRyZWUudjEiygEKB1BheWxvYWQSDwoHdmVyc2lvbhgBIAEoDRImCghyZWFkaW5ncxgCIAMoCzIULmNhbGx0cmVlLnYxLlJlYWRpbmcSKgoIaGFuZG92ZXIYAyABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIpCgpkZWxpdmVyaWVzGAQgAygLMhUuY2FsbHRyZWUudjEuRGVsaXZlcnkSDQoFY2FsbHMYBSADKAwSDwoHcXVlcmllcxgGIAMoDBIPCgdkZWNyZWVzGAcgAygMImgKB1JlYWRpbmcSDwoHdGltZV9tcxgBIAEoAxIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUSDgoGaGVpZ2h0GAMgASgEEhEKCWRpc2tfZnVsbBgEIAEoCCKsAgoGSGVhZGVyEg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIOCgZsZWRnZXIYAyABKAkSDQoFZXBvY2gYBCABKAQSDgoGaGVpZ2h0GAUgASgEEg8KB3RpbWVfbXMYBiABKAMSFAoMc3RhdGVfZGlnZXN0GAcgASgMEhEKCWxlYWZfcm9vdBgIIAEoDBInCgRuZXh0GAkgASgLMhkuY2FsbHRyZWUudjEuVmFsaWRhdG9yU2V0Eg0KBWpvaW5zGAogASgMEioKB2VhcmxpZXIYCyABKAsyGS5jYWxsdHJlZS52MS5FcG9jaEhlYWRlcnMSEAoIc2V0YmFja3MYDCABKAQSEwoGbGlzdGVkGA8gASgNSACIAQFCCQoHX2xpc3RlZCI9CgxFcG9jaEhlYWRlcnMSDQoFY291bnQYASABKAQSDQoFcGVha3MYAiABKAwSDwoHcGFydGlhbBgDIAEoCCJBCgtDZXJ0aWZpY2F0ZRIOCgZoZWFkZXIYASABKAwSDwoHc2lnbmVycxgCIAEoDRIRCglzaWduYXR1cmUYAyABKAwiigIKBExlYWYSJwoHb3V0Y29tZRgBIAEoCzIULmNhbGx0cmVlLnYxLk91dGNvbWVIABInCgdhcHBsaWVkGAIgASgLMhQuY2FsbHRyZWUudjEuQXBwbGllZEgAEiMKBWV2ZW50GAMgASgLMhIuY2FsbHRyZWUudjEuRXZlbnRIABIlCgZhbnN3ZXIYBCABKAsyEy5jYWxsdHJlZS52MS5BbnN3ZXJIABIuCgtzdHJlYW1faGVhZBgFIAEoCzIXLmNhbGx0cmVlLnYxLlN0cmVhbUhlYWRIABInCgdwb3N0aW5nGAYgASgLMhQuY2FsbHRyZWUudjEuUG9zdGluZ0gAQgsKCXN0YXRlbWVudCJACgVQcm9vZhIMCgRsZWFmGAEgASgMEgwKBHNhbHQYAiABKAwSDQoFaW5kZXgYAyABKA0SDAoEcGF0aBgEIAEoDCJCCgpTdHJlYW1IZWFkEhMKC2Rlc3RpbmF0aW9uGAEgASgJEhAKCHNlcXVlbmNlGAIgASgEEg0KBWNoYWluGAMgASgMIrcBCghEZWxpdmVyeRIrCgloYW5kb3ZlcnMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgCIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiAKBGhlYWQYAyABKAsyEi5jYWxsdHJlZS52MS5Qcm9vZhINCgVmaXJzdBgEIAEoBBIPCgdiYXRjaGVzGAUgAygMEg0KBWxhdGVyGAYgAygMQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_books, file_calltree_v1_call, file_calltree_v1_consortium]);
+  fileDesc("ChdjYWxsdHJlZS92MS9ibG9jay5wcm90bxILY2FsbHRyZWUudjEiygEKB1BheWxvYWQSDwoHdmVyc2lvbhgBIAEoDRImCghyZWFkaW5ncxgCIAMoCzIULmNhbGx0cmVlLnYxLlJlYWRpbmcSKgoIaGFuZG92ZXIYAyABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIpCgpkZWxpdmVyaWVzGAQgAygLMhUuY2FsbHRyZWUudjEuRGVsaXZlcnkSDQoFY2FsbHMYBSADKAwSDwoHcXVlcmllcxgGIAMoDBIPCgdkZWNyZWVzGAcgAygMImgKB1JlYWRpbmcSDwoHdGltZV9tcxgBIAEoAxIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUSDgoGaGVpZ2h0GAMgASgEEhEKCWRpc2tfZnVsbBgEIAEoCCKsAgoGSGVhZGVyEg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIOCgZsZWRnZXIYAyABKAkSDQoFZXBvY2gYBCABKAQSDgoGaGVpZ2h0GAUgASgEEg8KB3RpbWVfbXMYBiABKAMSFAoMc3RhdGVfZGlnZXN0GAcgASgMEhEKCWxlYWZfcm9vdBgIIAEoDBInCgRuZXh0GAkgASgLMhkuY2FsbHRyZWUudjEuVmFsaWRhdG9yU2V0Eg0KBWpvaW5zGAogASgMEioKB2VhcmxpZXIYCyABKAsyGS5jYWxsdHJlZS52MS5FcG9jaEhlYWRlcnMSEAoIc2V0YmFja3MYDCABKAQSEwoGbGlzdGVkGA8gASgNSACIAQFCCQoHX2xpc3RlZCI9CgxFcG9jaEhlYWRlcnMSDQoFY291bnQYASABKAQSDQoFcGVha3MYAiABKAwSDwoHcGFydGlhbBgDIAEoCCJBCgtDZXJ0aWZpY2F0ZRIOCgZoZWFkZXIYASABKAwSDwoHc2lnbmVycxgCIAEoDRIRCglzaWduYXR1cmUYAyABKAwiswIKBExlYWYSJwoHb3V0Y29tZRgBIAEoCzIULmNhbGx0cmVlLnYxLk91dGNvbWVIABInCgdhcHBsaWVkGAIgASgLMhQuY2FsbHRyZWUudjEuQXBwbGllZEgAEiMKBWV2ZW50GAMgASgLMhIuY2FsbHRyZWUudjEuRXZlbnRIABIlCgZhbnN3ZXIYBCABKAsyEy5jYWxsdHJlZS52MS5BbnN3ZXJIABIuCgtzdHJlYW1faGVhZBgFIAEoCzIXLmNhbGx0cmVlLnYxLlN0cmVhbUhlYWRIABInCgdwb3N0aW5nGAYgASgLMhQuY2FsbHRyZWUudjEuUG9zdGluZ0gAEicKB2F3YWl0ZWQYByABKAsyFC5jYWxsdHJlZS52MS5Bd2FpdGVkSABCCwoJc3RhdGVtZW50IkAKBVByb29mEgwKBGxlYWYYASABKAwSDAoEc2FsdBgCIAEoDBINCgVpbmRleBgDIAEoDRIMCgRwYXRoGAQgASgMIlMKClN0cmVhbUhlYWQSEwoLZGVzdGluYXRpb24YASABKAkSEAoIc2VxdWVuY2UYAiABKAQSDQoFY2hhaW4YAyABKAwSDwoHYXBwbGllZBgEIAEoBCK3AQoIRGVsaXZlcnkSKwoJaGFuZG92ZXJzGAEgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSLQoLY2VydGlmaWNhdGUYAiABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIgCgRoZWFkGAMgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YSDQoFZmlyc3QYBCABKAQSDwoHYmF0Y2hlcxgFIAMoDBINCgVsYXRlchgGIAMoDEIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_applied, file_calltree_v1_books, file_calltree_v1_call, file_calltree_v1_consortium]);
 
 /**
  * Payload is what an ordering engine orders. Anything in it that does not check out is passed over when it is executed.
@@ -320,6 +322,12 @@ export type Leaf = Message<"calltree.v1.Leaf"> & {
      */
     value: Posting;
     case: "posting";
+  } | {
+    /**
+     * @generated from field: calltree.v1.Awaited awaited = 7;
+     */
+    value: Awaited;
+    case: "awaited";
   } | { case: undefined; value?: undefined };
 };
 
@@ -388,6 +396,13 @@ export type StreamHead = Message<"calltree.v1.StreamHead"> & {
    * @generated from field: bytes chain = 3;
    */
   chain: Uint8Array;
+
+  /**
+   * This ledger has applied every commit in the opposite stream, up to this batch. Zero says nothing.
+   *
+   * @generated from field: uint64 applied = 4;
+   */
+  applied: bigint;
 };
 
 /**

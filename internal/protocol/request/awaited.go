@@ -1,0 +1,39 @@
+package request
+
+import "harbourline.example/calltree/wire"
+
+// JustSent reports whether an outcome is that of a commit which its own block has sent to other ledgers.
+func JustSent(outcome *wire.Outcome) bool {
+	return outcome.GetStatus() == wire.Status_STATUS_COMMITTED && !outcome.Repeated && !outcome.Applied
+}
+
+// BitmapBytes is how much of an Awaited leaf's participants belongs to each leaf before it.
+func BitmapBytes(awaited *wire.Awaited) int { return (len(awaited.Streams) + 7) / 8 }
+
+// SetParticipants writes the bitmap of the outcome that is at an index of its block.
+func SetParticipants(awaited *wire.Awaited, index int, outcome *wire.Outcome, takesPart func(ledger string) bool) {
+	bitmap := awaited.Participants[index*BitmapBytes(awaited):][:BitmapBytes(awaited)]
+	for i := range bitmap {
+		bitmap[i] = outcome.Intent[i%len(outcome.Intent)]
+	}
+	for i, stream := range awaited.Streams {
+		if takesPart(stream.Ledger) {
+			bitmap[i/8] ^= 1 << (i % 8)
+		}
+	}
+}
+
+// AppendParticipants appends the streams that must acknowledge the outcome at an index of the leaf's block. It appends none
+// unless that outcome was just sent.
+func AppendParticipants(streams []*wire.AwaitedStream, awaited *wire.Awaited, index int, outcome *wire.Outcome) []*wire.AwaitedStream {
+	width := BitmapBytes(awaited)
+	if !JustSent(outcome) || len(outcome.Intent) == 0 || (index+1)*width > len(awaited.Participants) {
+		return streams
+	}
+	for i, stream := range awaited.Streams {
+		if (awaited.Participants[index*width+i/8]^outcome.Intent[i/8%len(outcome.Intent)])&(1<<(i%8)) != 0 {
+			streams = append(streams, stream)
+		}
+	}
+	return streams
+}
