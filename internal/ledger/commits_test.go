@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
@@ -137,5 +138,18 @@ func TestLargeResultsAreSpreadOverBlocks(t *testing.T) {
 			t.Fatalf("only %d trees were decided", before)
 		}
 		payload = &wire.Payload{}
+	}
+}
+
+func TestManyTinyBatchesAreDecodedOnlyOnceTheyAreCertified(t *testing.T) {
+	w := newWorld(t, "", nil)
+	b, tiny := w.ledger("b"), testbed.Encode(&ledgerpb.Batch{Version: limits.Version, Stamp: 1})
+	delivery := b.Forged("d", slices.Repeat([][]byte{tiny}, limits.Backlog))
+	allocations := testing.AllocsPerRun(1, func() { must(stream.Unpack(limits.Format, delivery, testbed.Consortium, "b")) })
+	if allocations > 1.5*limits.Backlog {
+		t.Errorf("unpacking %d batches took %.0f allocations", limits.Backlog, allocations)
+	}
+	if steps := w.block(b, &wire.Payload{Deliveries: []*wire.Delivery{delivery}}).Steps; b.Received("d") < 8192 || steps < int(b.Received("d")) {
+		t.Errorf("%d batches were consumed, for %d steps", b.Received("d"), steps)
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// stepsEach covers ending one wait, and running one segment that can then go on.
-const stepsEach = 150
+// stepsEach covers decoding one batch, ending one wait, and running one segment that can then go on.
+const stepsEach = 250
 
 func (w *world) lastSteps() int { return w.executed[len(w.executed)-1].result.Steps }
 

@@ -21,8 +21,8 @@ type Parcel struct {
 	Header *wire.Header
 	head   *wire.StreamHead
 	// The digests of the delivered batches and of the later ones.
-	digests [][]byte
-	// A batch that is too dense to decode on a carrier's word is nil.
+	digests [][sha256.Size]byte
+	// A batch that is too dense to decode on a carrier's word is nil, and so is one of a great many tiny ones.
 	decoded []*Inbound
 }
 
@@ -35,11 +35,22 @@ func Unpack(format uint32, delivery *wire.Delivery, consortium []byte, destinati
 	if err != nil {
 		return nil, err
 	}
-	for _, encoded := range delivery.Batches {
-		p.decoded = append(p.decoded, p.decode(encoded, 0))
+	p.decoded = make([]*Inbound, len(delivery.Batches))
+	room := spareBatches * decodedBytes
+	for i, encoded := range delivery.Batches {
+		if room += len(encoded); room >= decodedBytes {
+			p.decoded[i], room = p.decode(encoded, 0), room-decodedBytes
+		}
 	}
 	return p, nil
 }
+
+// A decoded batch takes about decodedBytes however little is in it. Only spareBatches more than their size accounts for are
+// decoded on a carrier's word.
+const (
+	decodedBytes = 512
+	spareBatches = 16
+)
 
 // certifiedParts is more messages than any sound batch has, however small they are.
 const certifiedParts = limits.LargestBatch / 64
@@ -87,11 +98,13 @@ func prove(format uint32, delivery *wire.Delivery, consortium []byte, destinatio
 	case slices.ContainsFunc(delivery.Later, func(digest []byte) bool { return len(digest) != sha256.Size }):
 		return nil, errors.New("a digest of the wrong size")
 	}
+	p.digests = make([][sha256.Size]byte, 0, count)
 	for _, encoded := range delivery.Batches {
-		digest := sha256.Sum256(encoded)
-		p.digests = append(p.digests, digest[:])
+		p.digests = append(p.digests, sha256.Sum256(encoded))
 	}
-	p.digests = append(p.digests, delivery.Later...)
+	for _, digest := range delivery.Later {
+		p.digests = append(p.digests, [sha256.Size]byte(digest))
+	}
 	return p, nil
 }
 
@@ -123,11 +136,11 @@ func (p *Parcel) Links(received uint64, chain []byte) []Hashes {
 	if p.First > received+1 || received+1-p.First >= uint64(len(p.Batches)) {
 		return nil
 	}
-	var links []Hashes
+	links := make([]Hashes, 0, len(p.Batches)-int(received+1-p.First))
 	for i := int(received + 1 - p.First); i < len(p.digests); i++ {
-		chain = Link(chain, p.digests[i])
+		chain = Link(chain, p.digests[i][:])
 		if i < len(p.Batches) {
-			links = append(links, Hashes{p.digests[i], chain})
+			links = append(links, Hashes{p.digests[i][:], chain})
 		}
 	}
 	if !bytes.Equal(chain, p.head.Chain) {
@@ -182,7 +195,7 @@ func (s *Stream) Consume(certified Certified, latest int64, fits func(*Inbound) 
 		n := len(p.Batches) - len(links) + i
 		batch := p.decoded[n]
 		if batch == nil {
-			decoded += denseFactor * len(p.Batches[n])
+			decoded += decodedBytes + denseFactor*len(p.Batches[n])
 			batch = cmp.Or(p.decode(p.Batches[n], certifiedParts), ignored())
 		}
 		if batch.Stamp > latest {

@@ -13,7 +13,15 @@ func (v *survey) copiesMuch(encoded []byte) bool {
 	return v.packedRuns*v.listedNumbers > copiesPerByte*len(encoded)
 }
 
-// appendUnpacked appends an encoding of the same message in which no list is packed. A survey has found it well formed.
+// lengthBytes is the size to which the length of a nested message is padded, so that it can be filled in afterwards.
+const lengthBytes = 5
+
+// unpacked returns an encoding of the same message in which no list is packed. The survey has found it well formed.
+func (v *survey) unpacked(encoded []byte, s *shape) []byte {
+	const tagBytes = 2
+	return appendUnpacked(make([]byte, 0, len(encoded)+tagBytes*v.listedNumbers+lengthBytes*v.words/messageWords), encoded, s)
+}
+
 func appendUnpacked(to, encoded []byte, s *shape) []byte {
 	for len(encoded) > 0 {
 		number, kind, size := protowire.ConsumeField(encoded)
@@ -25,7 +33,13 @@ func appendUnpacked(to, encoded []byte, s *shape) []byte {
 		_, _, tagSize := protowire.ConsumeTag(whole)
 		value, _ := protowire.ConsumeBytes(whole[tagSize:])
 		if field.message != nil {
-			to = protowire.AppendBytes(append(to, whole[:tagSize]...), appendUnpacked(make([]byte, 0, len(value)), value, field.message))
+			to = append(append(to, whole[:tagSize]...), make([]byte, lengthBytes)...)
+			start := len(to)
+			to = appendUnpacked(to, value, field.message)
+			for i := range lengthBytes {
+				to[start-lengthBytes+i] = byte((len(to)-start)>>(7*i)) | 0x80
+			}
+			to[start-1] &^= 0x80
 			continue
 		}
 		for len(value) > 0 {

@@ -59,7 +59,7 @@ func (o Options) Unmarshal(encoded []byte, message proto.Message) error {
 		return ErrMalformed
 	case found.unknown || !isGenerated:
 		if found.copiesMuch(encoded) {
-			encoded = appendUnpacked(make([]byte, 0, len(encoded)), encoded, shapeOf(message))
+			encoded = found.unpacked(encoded, shapeOf(message))
 		}
 		return proto.UnmarshalOptions{DiscardUnknown: o.DiscardUnknown, RecursionLimit: depth}.Unmarshal(encoded, message)
 	}
