@@ -49,8 +49,7 @@ var doors = func() (all []door) {
 	slices.SortFunc(all, func(a, b door) int { return cmp.Compare(a.name, b.name) })
 	return append(all,
 		door{"a payload", new(wire.Payload).ProtoReflect().Descriptor(), func(encoded []byte) {
-			encoded = append(encoded, testbed.Encode(&wire.Payload{Version: limits.Format})...)
-			ledger.Decode(testbed.Consortium, "a", encoded, testbed.Verifier{})
+			decodePayload(append(encoded, testbed.Encode(&wire.Payload{Version: limits.Format})...))
 		}},
 		door{"a call", new(wire.SignedCall).ProtoReflect().Descriptor(), func(encoded []byte) {
 			_, _ = request.ParseCall(testbed.Consortium, encoded)
@@ -60,6 +59,15 @@ var doors = func() (all []door) {
 		}},
 	)
 }()
+
+func decodePayload(encoded []byte) {
+	ledger.Decode(testbed.Consortium, "a", encoded, testbed.Verifier{})
+}
+
+// decoding is judged by bytes, since no steps are charged for it.
+func decoding(encoded []byte, decode func([]byte)) cost {
+	return measure(func() int { decode(encoded); return leastBytes + len(encoded) }).against(standard().decoding)
+}
 
 // encodeGene returns one field, which may lie within others. Either it or the outermost is repeated.
 func encodeGene(g gene, message protoreflect.MessageDescriptor, room int) (encoded []byte, what string) {
@@ -107,18 +115,39 @@ func encodeInput(in input, message protoreflect.MessageDescriptor) (encoded []by
 	return encoded, what
 }
 
-// messages gives a quarter of its trials to batches, which are executed too: a faulty ledger can certify any.
+// batches are executed too, since a faulty ledger can certify any. A lying leader can have them decoded without that.
+func batches(in input) cost {
+	encoded, what := encodeInput(in, new(ledgerpb.Batch).ProtoReflect().Descriptor())
+	w, sound := newWorld(planned{new(int)}), &ledgerpb.Batch{Version: limits.Version}
+	if in[0][1]&1 == 0 {
+		sound.Calls = []*ledgerpb.Call{w.foreignCall(1, plan{Waits: true}.encoded())}
+	}
+	if in[0][1]&2 == 0 {
+		encoded, what = nil, ""
+	}
+	encoded = append(encoded, testbed.Encode(sound)...)
+	copies := min(count(in[0][0], limits.Backlog), 1+4*messageBytes/len(encoded))
+	delivery := w.a.Forged("d", slices.Repeat([][]byte{encoded}, copies))
+	deliveries := min(count(in[len(in)-1][0], limits.Deliveries), 1+4*messageBytes/delivery.SizeVT())
+	payload := &wire.Payload{Version: limits.Format, Deliveries: slices.Repeat([]*wire.Delivery{delivery}, deliveries)}
+	certified := in[0][1]&4 != 0
+	if certified {
+		payload.Deliveries = payload.Deliveries[:1]
+		w.block(payload)
+	} else {
+		w.worst = decoding(testbed.Encode(payload), decodePayload)
+	}
+	return w.end(fmt.Sprintf("%d deliveries of %d batches, certified %t%s", len(payload.Deliveries), copies, certified, what))
+}
+
+// messages gives a quarter of its trials to batches.
 func messages(in input) cost {
 	if in[0][1] < 64 {
-		encoded, what := encodeInput(in, new(ledgerpb.Batch).ProtoReflect().Descriptor())
-		w := newWorld(planned{new(int)})
-		sound := &ledgerpb.Batch{Version: limits.Version, Calls: []*ledgerpb.Call{w.foreignCall(1, plan{Waits: true}.encoded())}}
-		w.block(&wire.Payload{Deliveries: []*wire.Delivery{w.a.Forged("d", [][]byte{append(encoded, testbed.Encode(sound)...)})}})
-		return w.end("a certified batch" + what)
+		return batches(in)
 	}
 	d := doors[(int(in[0][1])<<8|int(in[0][0]))%len(doors)]
 	encoded, what := encodeInput(in, d.message)
-	c := measure(func() int { d.decode(encoded); return leastBytes + len(encoded) }).against(standard().decoding)
+	c := decoding(encoded, d.decode)
 	c.what = d.name + what
 	return c
 }

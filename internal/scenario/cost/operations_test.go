@@ -114,7 +114,7 @@ const geneKeys, geneBytes = 16_000, 32 << 20
 // plans returns how many trees a gene starts, and the arguments of each.
 func (s *sequence) plans(g gene) (trees int, args func(int) []byte, what string) {
 	p := plan{Operations: [2]uint8{g[1], g[2]}, Spaces: [2]uint8{g[3], g[3] >> 2}, Keys: int32(count(g[5], s.keys))}
-	p.Waits, p.Bytes = g[3]&16 != 0, int32(min(count(g[6], limits.ValueBytes), limits.TreeBytes/4/int(p.Keys)))
+	p.Waits, p.Bytes = g[3]&16 != 0, int32(min(count(often(g[6]), limits.ValueBytes), limits.TreeBytes/4/int(p.Keys)))
 	if g[3]&64 != 0 {
 		p.Bytes = min(p.Bytes, 16)
 	}

@@ -108,7 +108,7 @@ type target func(input) cost
 // Holds has many trees that each do little, and State has a few that each do much.
 var targets = map[string]target{
 	"Arguments": arguments, "Starlark": starlark, "Messages": messages,
-	"Holds": sequences(8192, 2), "State": sequences(16, limits.Operations/2-1),
+	"Holds": sequences(8192, 2), "State": sequences(64, limits.Operations/2-1),
 }
 
 func TestArguments(t *testing.T) { search(t, targets["Arguments"]) }
@@ -157,9 +157,20 @@ func randomGene(random *rand.Rand) (g gene) {
 
 func randomInput(random *rand.Rand) (in input) {
 	for range 1 + random.IntN(mostGenes) {
-		in = append(in, randomGene(random))
+		g := randomGene(random)
+		if len(in) > 0 && random.IntN(2) == 0 {
+			g = akin(random, in[len(in)-1])
+		}
+		in = append(in, g)
 	}
 	return in
+}
+
+// akin returns a gene with its first few choices drawn again. Costly inputs often do two things to the same keys.
+func akin(random *rand.Rand, g gene) gene {
+	other := randomGene(random)
+	copy(g[:3], other[:])
+	return g
 }
 
 func mutate(random *rand.Rand, parent, mate input) input {
@@ -176,6 +187,8 @@ func mutate(random *rand.Rand, parent, mate input) input {
 				in = slices.Delete(in, at, at+1)
 			}
 		case 3:
+			in = slices.Insert(in, at+1, akin(random, in[at]))
+		case 4:
 			in[at][choice] = 255 - byte(random.IntN(32)) // A count is likeliest to matter when it is large.
 		default:
 			in[at][choice] = byte(random.Uint32())
