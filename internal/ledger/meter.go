@@ -200,7 +200,7 @@ func (l *Ledger) runQueued() {
 		for began = m.spent; len(ln.jobs) > 0 && m.spent <= began+m.budget/turns; {
 			next := ln.jobs[0]
 			if m.remove(next); next.segment != nil {
-				l.runSegment(ln, next.segment)
+				l.takeTurn(ln, next.segment)
 			} else {
 				l.runRequest(ln, next.request)
 			}
