@@ -3,7 +3,7 @@
 ## The problem
 
 A round of fixes changes what some blocks compute, and 93253d6 is released. Its folders end with blocks that are logged and certified but
-not in a checkpoint, and a founder with an empty disk replays everything. Format 1 was carried by a frozen copy of its ledger, of about
+not in a checkpoint, and a founder with an empty disk replays everything. Format 1 was carried by a frozen copy of its ledger, of over
 2,400 lines. A copy for each release does not scale, and each copy keeps calling shared code that then changes under it.
 
 ## What was chosen
@@ -50,7 +50,7 @@ when it is read: it counts for nothing once its submitter has had an id of that 
 
 ## What real upgrades found
 
-Each run founded the six ledgers on a released binary, drove the standard mix, rotated a validator, killed another, stopped with 35 to 90
+Each run founded the six ledgers on a released binary, drove the standard mix, rotated a validator, killed another, stopped with 30 to 160
 trees in flight, and followed the changelog. It then checked the final state against the outcomes, the old receipts, and that the old history
 is a prefix of the new. From 93253d6 the old load generator ran straight through the upgrade, and passed its own audit.
 
@@ -62,9 +62,12 @@ ledgers pay each other, so some later batch always carried the acknowledgement. 
 Reading the acknowledgement out of an old batch would not heal the streams that are stuck already. Asking again on a timer would grow the
 backlog to a dead peer. So a ledger asks once more, when its format rises.
 
+Ten more runs after that, on both engines and both schemes, found nothing. Two of them went by way of 93253d6, and three moved a ledger to BLS
+afterwards. The tutorials and the examples of both releases run unchanged.
+
 ## Fixes that were taken out again
 
-The last fixes of format 2 that had not been tried this way were removed one at a time, in 28 ways. Four removals failed no test, and now do:
+The last fixes of format 2 that had not been tried this way were removed one at a time, in about thirty ways. Four removals failed no test, and now do:
 the default of keeping all history, the range of a narrow signed integer, rebuilding the index of held keys at each scan without a charge, and
 the screening of replies on a real TypeScript connection. Two checks in TypeScript each refuse a `Map`, so only removing both fails. A limit
 that the archive applied to itself at many gigabytes would still go unnoticed, since no test writes that much.

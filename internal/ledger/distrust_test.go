@@ -11,7 +11,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-func (w *world) expel(ledger, peer string) {
+func (w *world) expel(ledger, peer string) { //nolint:unparam // The tests read better for naming it.
 	w.decree(w.ledger(ledger), &wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: peer}})
 }
 

@@ -58,7 +58,7 @@ func (log *releasedLog) replay(t *testing.T, restartEvery int) {
 	config := ledger.Config{
 		Consortium: testbed.Consortium, Genesis: &wire.Genesis{}, Ledger: &wire.LedgerGenesis{}, Store: maps.Clone(log.State),
 		Verifier: testbed.Verifier{}, Contracts: harbourline.Contracts(),
-		Compile: func(name, source string) (contract.Program, error) { return starlark.Compile(name, source) },
+		Compile: starlark.Compile,
 	}
 	must(0, errors.Join(proto.Unmarshal(log.Genesis, config.Genesis), proto.Unmarshal(log.Ledger, config.Ledger)))
 	if log.Scripts != nil {

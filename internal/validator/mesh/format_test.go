@@ -21,7 +21,8 @@ func TestAValidatorOfAnotherFormatIsNamedInAWarning(t *testing.T) {
 		for key, warnings := range map[Key]int{{}: 0, old.self: 1} {
 			dialled, accepted := net.Pipe()
 			near := newConn(dialled, tls.Client, pin.Client(upgraded.self[:]))
-			far := newConn(accepted, tls.Server, &tls.Config{Certificates: []tls.Certificate{upgraded.certificate}, SessionTicketsDisabled: true})
+			serving := &tls.Config{Certificates: []tls.Certificate{upgraded.certificate}, SessionTicketsDisabled: true}
+			far := newConn(accepted, tls.Server, serving)
 			go func() {
 				hello, _ := proto.Marshal(&meshpb.Hello{Version: 1, Consortium: consortium, Ledger: "cash"})
 				_ = near.send(frame{ping, hello})
