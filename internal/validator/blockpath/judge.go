@@ -61,6 +61,7 @@ type judge struct {
 	// lag is how long after a quorum this validator has lately executed blocks, and lastLag how long for the last that was
 	// certified. A certificate counts only once it is checked, or a leader could make its followers blame themselves.
 	lag, lastLag time.Duration
+	catchingUp   bool
 	complainedAt time.Time
 
 	// leader is that of the last block.
@@ -146,6 +147,10 @@ func (m *Machine) review(b Block, in inputs) {
 	if !m.caughtUp {
 		return
 	}
+	// A validator that has fallen far behind fetches certificates late, so they do not show when the others were done.
+	if j.catchingUp = b.Behind >= Window/2 || j.catchingUp && b.Behind > 1; j.catchingUp {
+		lag = longestLull
+	}
 	// A block's ordering begins when it is seen, or when the block before it has been executed.
 	lull, slow := b.Began.Sub(j.fedAt), min(b.Began.Sub(b.Seen), b.Began.Sub(j.executedAt))-b.Effort-m.lull()
 	j.executedAt = m.now
@@ -217,7 +222,7 @@ func (m *Machine) Lost(now time.Time, peer mesh.Key) {
 }
 
 func (m *Machine) complain(fault string) {
-	if m.out.Complain = true; m.leads() {
+	if m.out.Complain, m.out.Distrust = true, m.out.Distrust || fault == forging; m.leads() {
 		m.resign()
 	}
 	if m.now.Sub(m.judge.complainedAt) >= longestLull {

@@ -116,6 +116,29 @@ func TestSlowFollowersBlameThemselves(t *testing.T) {
 	}
 }
 
+// The follower's disk has held it up for hundreds of blocks. It has none of their certificates, and asks for them as it goes.
+func TestAFollowerThatIsFarBehindBlamesNobody(t *testing.T) {
+	w := newWorld(t)
+	v := w.cash.seat(3)
+	v.busy = true
+	w.cash.load(6*Window*leastGap, "put")
+	v.submit("bob", "put")
+	v.busy, v.slow = false, leastGap/2
+	w.cash.load(8*Window*leastGap, "put")
+	if w.wantNoComplaint(); v.next+2 < len(w.cash.blocks) {
+		t.Fatalf("it has executed %d of %d blocks", v.next, len(w.cash.blocks))
+	}
+}
+
+func TestOnlyAForgerIsDistrusted(t *testing.T) {
+	for fault, want := range map[string]bool{forging: true, dawdling: false} {
+		v := newWorld(t).cash.seat(3)
+		if v.complain(fault); v.Advance(v.now).Distrust != want {
+			t.Errorf("because %s, want distrust to be %v", fault, want)
+		}
+	}
+}
+
 func TestANewLeaderIsNotBlamedForWhatItsPredecessorLeft(t *testing.T) {
 	for blocks, censor := range map[int]func(*wire.Payload){
 		settledBlocks - 1: addForgery,

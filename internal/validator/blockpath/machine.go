@@ -82,6 +82,8 @@ type Output struct {
 	Signed []order.Signed
 	// Wake and Complain are for the engine.
 	Wake, Complain bool
+	// Distrust says that the complaint is of a forgery.
+	Distrust bool
 	// Confirmed says that no other ledger has seen more of this one than its backup held.
 	Confirmed bool
 	// Next is when to call Advance again, if no input comes first. It is zero if there is no need.
@@ -163,7 +165,7 @@ func (m *Machine) greetLeader() {
 	m.pool.NewLeader(m.now)
 	m.admission.throttle.NewLeader()
 	m.judge.newTerm()
-	m.links.warned = 0
+	m.links.warned, m.links.until = 0, time.Time{}
 	m.pace.reported = false
 	m.clock.wait, m.rotation.wait, m.proposer.wokenAt = pool.Wait{}, pool.Wait{}, time.Time{}
 	m.shareAgain()
@@ -191,6 +193,8 @@ type Block struct {
 	// Signed is from Sign.
 	Signed Signed
 	Record Record
+	// Behind is how many later blocks are known to be final.
+	Behind uint64
 	// Seen is when the block was proposed or first shown to this validator, and Began when it was delivered.
 	Seen, Began time.Time
 	// Work is the CPU time of executing it. Effort is the time on the clock that this validator took to sync and decode it.

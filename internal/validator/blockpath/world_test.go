@@ -435,6 +435,7 @@ func (v *validator) execute() {
 		b.Began, b.Work, b.Effort, b.Contention = w.now.Add(-l.work), l.work, v.slow, v.contention
 		b.Signed, err = v.Sign(b.Result, v.view.Validators)
 		w.must(err)
+		b.Behind = uint64(len(l.blocks) - v.next - 1)
 		v.step(func() { v.Executed(w.now, b) })
 		v.next, v.busy = v.next+1, false
 		v.execute()

@@ -46,7 +46,7 @@ func (r *Replica) fetch() {
 		*f = fetcher{asked: f.asked}
 		return
 	case f.at == 0:
-		f.at = r.now + max(fetchGrace, r.config.Pace.Gap())
+		f.at = r.now + min(max(fetchGrace, r.config.Pace.Gap()), leastTimeout)
 	}
 	if r.now < f.at {
 		return
