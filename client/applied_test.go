@@ -181,3 +181,24 @@ func TestAcknowledgementsThatLackPartsArePassedOver(t *testing.T) {
 		t.Errorf("%d of them opened, and only the last should", len(heads))
 	}
 }
+
+func TestAReusedIDIsToldOfACommitThatIsNotAppliedYet(t *testing.T) {
+	p := commitOnParticipants(t, 0)
+	for _, d := range p.doors {
+		d.take = func(requests []pool.Request) bool {
+			call := must(request.ParseCall(p.genesis.ID, requests[0].Raw))
+			go p.with(func() {
+				p.seal(nil, outcomeLeaf(&wire.Outcome{
+					Signers: call.Signers, Id: call.Id, Intent: call.Intent[:], ExpiresMs: call.ExpiresMs, Status: wire.Status_STATUS_REJECTED,
+					Fault: &wire.Fault{Code: request.IDReused, Cause: request.IDReused}, Standing: p.outcomes["alice/deal"],
+				}))
+			})
+			return true
+		}
+	}
+	outcome, err := p.client.Do(patient(t), client.Call{ID: "deal", Method: "cash/bank.other", Signers: []client.Signer{alice}})
+	wantError(t, err, client.ErrInvalid, client.CodeIDReused)
+	if outcome == nil || outcome.Standing.GetStatus() != wire.Status_STATUS_COMMITTED {
+		t.Errorf("the outcome is %v", outcome)
+	}
+}

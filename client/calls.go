@@ -51,6 +51,10 @@ func (c *calls) busy() bool     { return len(c.flights) > 0 }
 func (c *calls) unsigned() bool { return len(c.toSign) > 0 }
 
 func (c *calls) add(now time.Time, f *flight) {
+	// Another call that has committed under the id may wait a while yet to be applied. The ledger can already say that it stands.
+	if first := c.flights[f.key()]; first != nil && first.stage == applying && first.intent != f.intent {
+		f.rival = true
+	}
 	key := f.key()
 	if first := c.flights[key]; first != nil {
 		first.join(f)
@@ -145,6 +149,9 @@ func (c *calls) decided(now time.Time, statement receipt.Statement) {
 	f := c.flights[flightKey{outcome.Signers[0], outcome.Id, string(outcome.Nonce)}]
 	if f == nil {
 		f = c.flights[flightKey{outcome.Signers[0], outcome.Id, ""}]
+	}
+	if f == nil || string(f.intent[:]) != string(outcome.Intent) {
+		f = c.flights[flightKey{outcome.Signers[0], outcome.Id, string(outcome.Intent)}]
 	}
 	if f != nil {
 		f.decided(now, &Outcome{Outcome: outcome, Statement: statement, openingKey: f.draft.openingKey})

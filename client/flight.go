@@ -23,7 +23,8 @@ const (
 	backoffCap   = time.Second
 )
 
-// flightKey keeps each dry run, by its nonce, apart from the real call and from other dry runs of it.
+// flightKey keeps each dry run, by its nonce, apart from the real call and from other dry runs of it. A rival has its
+// intent in place of a nonce.
 type flightKey struct{ submitter, id, nonce string }
 
 // stage is where a flight is. A refusal takes it from deciding back to resting.
@@ -59,6 +60,8 @@ type flight struct {
 	paths   [][]byte        // by signer, from the draft's digests to the batches that its signatures cover
 	intent  identity.Digest
 	waiters []*waiter
+	// rival is set if another flight had already committed under the id.
+	rival bool
 
 	stage   stage
 	attempt uint32 // the newest that was signed, or that the ledger has refused
@@ -78,6 +81,9 @@ type flight struct {
 }
 
 func (f *flight) key() flightKey {
+	if f.rival {
+		return flightKey{f.draft.call.Signers[0], f.draft.call.Id, string(f.intent[:])}
+	}
 	return flightKey{f.draft.call.Signers[0], f.draft.call.Id, string(f.dryNonce)}
 }
 
