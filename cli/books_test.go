@@ -24,7 +24,7 @@ func TestAPayeeKeepsItsBooks(t *testing.T) {
 		Cursor        string
 	}
 	u.run("read %s --as bob --json", key).decode(&balance)
-	u.run("read %s --as bob", key).says("100", "at height")
+	u.run("read %s --as bob", key).says("100").omits("height")
 	pay("=1+1", 20)
 	u.run("devnet rotate home 2")
 	u.run("devnet kill home 5")

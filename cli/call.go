@@ -217,7 +217,7 @@ func (app App) readCommand() *cobra.Command {
 				table.row(key, value)
 			}
 		}
-		if err = errors.Join(err, table.Flush()); !asJSON {
+		if err = errors.Join(err, table.Flush()); !asJSON && isTerminal(s.notes) {
 			s.noteHeights(values)
 		}
 		return err

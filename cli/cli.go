@@ -156,7 +156,7 @@ func (app App) rootCommand() *cobra.Command {
 		{"For operators:", []*cobra.Command{
 			app.validatorCommand(), app.childCommand(), app.memberCommand(), app.genesisCommand(),
 			app.proposeCommand(), app.reviewCommand(), app.approveCommand(), app.enactCommand(),
-			app.healthCommand(), app.holdsCommand(), app.inDoubtCommand(), app.exportCommand(),
+			app.describeCommand(), app.healthCommand(), app.holdsCommand(), app.inDoubtCommand(), app.exportCommand(),
 		}},
 	} {
 		root.AddGroup(&cobra.Group{ID: section.title, Title: section.title})

@@ -25,6 +25,9 @@ func (app App) reviewCommand() *cobra.Command {
 		copies, err := s.loadMotions(args)
 		for _, c := range copies {
 			err = errors.Join(err, s.showMotion(ctx, c.Motion))
+			if proposed := c.GetActivation(); proposed.GetSource() != "" {
+				s.showChanges(ctx, c.Ledger, proposed)
+			}
 		}
 		return err
 	})

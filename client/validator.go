@@ -85,6 +85,16 @@ func (v *Validator) Inspect(ctx context.Context, signer Signer) (*wire.Inspectio
 	return unary(ctx, v, v.conn.Inspect, &wire.InspectRequest{Permit: permit})
 }
 
+// Source returns the active version of one of the ledger's contracts, and its source if it was deployed as one. Any member or
+// validator may ask.
+func (v *Validator) Source(ctx context.Context, signer Signer, contract string) (*wire.SourceResponse, error) {
+	permit, err := v.permit(ctx, signer, "Source")
+	if err != nil {
+		return nil, err
+	}
+	return unary(ctx, v, v.conn.Wary.Source, &wire.SourceRequest{Permit: permit, Contract: contract})
+}
+
 // Holds lists who holds or awaits a key, written contract/rest, for the trees of a root. Either may be empty for any.
 // Only auditors and validators may ask.
 func (v *Validator) Holds(ctx context.Context, signer Signer, key, root string) (*wire.HoldsResponse, error) {

@@ -10,9 +10,12 @@ import (
 
 var codeBlock = regexp.MustCompile("(?ms)^```(\\w*)\n(.*?)^```$")
 
-// TestTutorial runs the sh blocks in one shell. Each line of a text block must be in the output of the block before it.
-func TestTutorial(t *testing.T) {
-	page, err := os.ReadFile("tutorial.md")
+func TestTutorial(t *testing.T)       { follow(t, "tutorial.md") }
+func TestLetterOfCredit(t *testing.T) { follow(t, "letter-of-credit.md") }
+
+// follow runs a page's sh blocks in one shell. Each line of a text block must be in the output of the block before it.
+func follow(t *testing.T, name string) {
+	page, err := os.ReadFile(name)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1610,6 +1610,113 @@ func (x *InspectRequest) GetPermit() *SignedPermit {
 	return nil
 }
 
+type SourceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Permit        *SignedPermit          `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
+	Contract      string                 `protobuf:"bytes,2,opt,name=contract,proto3" json:"contract,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceRequest) Reset() {
+	*x = SourceRequest{}
+	mi := &file_calltree_v1_api_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceRequest) ProtoMessage() {}
+
+func (x *SourceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_api_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceRequest.ProtoReflect.Descriptor instead.
+func (*SourceRequest) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SourceRequest) GetPermit() *SignedPermit {
+	if x != nil {
+		return x.Permit
+	}
+	return nil
+}
+
+func (x *SourceRequest) GetContract() string {
+	if x != nil {
+		return x.Contract
+	}
+	return ""
+}
+
+// SourceResponse is one validator's own word about a contract's active version.
+type SourceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero if the ledger has no such contract.
+	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Empty if the contract is built into the validator.
+	Source        string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceResponse) Reset() {
+	*x = SourceResponse{}
+	mi := &file_calltree_v1_api_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceResponse) ProtoMessage() {}
+
+func (x *SourceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_api_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceResponse.ProtoReflect.Descriptor instead.
+func (*SourceResponse) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SourceResponse) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SourceResponse) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 type HoldsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Permit *SignedPermit          `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
@@ -1623,7 +1730,7 @@ type HoldsRequest struct {
 
 func (x *HoldsRequest) Reset() {
 	*x = HoldsRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[21]
+	mi := &file_calltree_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1742,7 @@ func (x *HoldsRequest) String() string {
 func (*HoldsRequest) ProtoMessage() {}
 
 func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[21]
+	mi := &file_calltree_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1755,7 @@ func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
 func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HoldsRequest) GetPermit() *SignedPermit {
@@ -1682,7 +1789,7 @@ type HoldsResponse struct {
 
 func (x *HoldsResponse) Reset() {
 	*x = HoldsResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[22]
+	mi := &file_calltree_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1801,7 @@ func (x *HoldsResponse) String() string {
 func (*HoldsResponse) ProtoMessage() {}
 
 func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[22]
+	mi := &file_calltree_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1814,7 @@ func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsResponse.ProtoReflect.Descriptor instead.
 func (*HoldsResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HoldsResponse) GetHolds() []*HoldDetail {
@@ -1726,7 +1833,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[23]
+	mi := &file_calltree_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1845,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[23]
+	mi := &file_calltree_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1858,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExportRequest) GetPermit() *SignedPermit {
@@ -1771,7 +1878,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[24]
+	mi := &file_calltree_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1890,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[24]
+	mi := &file_calltree_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1903,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportResponse) GetEntries() []*StateEntry {
@@ -1935,7 +2042,13 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x04R\x06oldest\"C\n" +
 	"\x0eInspectRequest\x121\n" +
-	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\"g\n" +
+	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\"^\n" +
+	"\rSourceRequest\x121\n" +
+	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12\x1a\n" +
+	"\bcontract\x18\x02 \x01(\tR\bcontract\"B\n" +
+	"\x0eSourceResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\"g\n" +
 	"\fHoldsRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
@@ -1945,7 +2058,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\rExportRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\"C\n" +
 	"\x0eExportResponse\x121\n" +
-	"\aentries\x18\x01 \x03(\v2\x17.calltree.v1.StateEntryR\aentries2\xca\x06\n" +
+	"\aentries\x18\x01 \x03(\v2\x17.calltree.v1.StateEntryR\aentries2\x8d\a\n" +
 	"\x10ValidatorService\x12F\n" +
 	"\x06Health\x12\x1a.calltree.v1.HealthRequest\x1a\x1b.calltree.v1.HealthResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\tHandovers\x12\x1d.calltree.v1.HandoversRequest\x1a\x1e.calltree.v1.HandoversResponse\"\x03\x90\x02\x01\x12F\n" +
@@ -1956,7 +2069,8 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\aHistory\x12\x1b.calltree.v1.HistoryRequest\x1a\x1c.calltree.v1.HistoryResponse\x12G\n" +
 	"\bPostings\x12\x1c.calltree.v1.PostingsRequest\x1a\x1d.calltree.v1.PostingsResponse\x12A\n" +
 	"\x06Locate\x12\x1a.calltree.v1.LocateRequest\x1a\x1b.calltree.v1.LocateResponse\x12?\n" +
-	"\aInspect\x12\x1b.calltree.v1.InspectRequest\x1a\x17.calltree.v1.Inspection\x12@\n" +
+	"\aInspect\x12\x1b.calltree.v1.InspectRequest\x1a\x17.calltree.v1.Inspection\x12A\n" +
+	"\x06Source\x12\x1a.calltree.v1.SourceRequest\x1a\x1b.calltree.v1.SourceResponse\x12@\n" +
 	"\x05Holds\x12\x19.calltree.v1.HoldsRequest\x1a\x1a.calltree.v1.HoldsResponse0\x01\x12C\n" +
 	"\x06Export\x12\x1a.calltree.v1.ExportRequest\x1a\x1b.calltree.v1.ExportResponse0\x01B#Z!harbourline.example/calltree/wireb\x06proto3"
 
@@ -1972,7 +2086,7 @@ func file_calltree_v1_api_proto_rawDescGZIP() []byte {
 	return file_calltree_v1_api_proto_rawDescData
 }
 
-var file_calltree_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_calltree_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_calltree_v1_api_proto_goTypes = []any{
 	(*HealthRequest)(nil),     // 0: calltree.v1.HealthRequest
 	(*HealthResponse)(nil),    // 1: calltree.v1.HealthResponse
@@ -1995,80 +2109,85 @@ var file_calltree_v1_api_proto_goTypes = []any{
 	(*LocateRequest)(nil),     // 18: calltree.v1.LocateRequest
 	(*LocateResponse)(nil),    // 19: calltree.v1.LocateResponse
 	(*InspectRequest)(nil),    // 20: calltree.v1.InspectRequest
-	(*HoldsRequest)(nil),      // 21: calltree.v1.HoldsRequest
-	(*HoldsResponse)(nil),     // 22: calltree.v1.HoldsResponse
-	(*ExportRequest)(nil),     // 23: calltree.v1.ExportRequest
-	(*ExportResponse)(nil),    // 24: calltree.v1.ExportResponse
-	(*Certificate)(nil),       // 25: calltree.v1.Certificate
-	(*Proof)(nil),             // 26: calltree.v1.Proof
-	(*Signature)(nil),         // 27: calltree.v1.Signature
-	(*HoldDetail)(nil),        // 28: calltree.v1.HoldDetail
-	(*StateEntry)(nil),        // 29: calltree.v1.StateEntry
-	(*AnchorRequest)(nil),     // 30: calltree.v1.AnchorRequest
-	(*FateRequest)(nil),       // 31: calltree.v1.FateRequest
-	(*AnchorResponse)(nil),    // 32: calltree.v1.AnchorResponse
-	(*FateResponse)(nil),      // 33: calltree.v1.FateResponse
-	(*Inspection)(nil),        // 34: calltree.v1.Inspection
+	(*SourceRequest)(nil),     // 21: calltree.v1.SourceRequest
+	(*SourceResponse)(nil),    // 22: calltree.v1.SourceResponse
+	(*HoldsRequest)(nil),      // 23: calltree.v1.HoldsRequest
+	(*HoldsResponse)(nil),     // 24: calltree.v1.HoldsResponse
+	(*ExportRequest)(nil),     // 25: calltree.v1.ExportRequest
+	(*ExportResponse)(nil),    // 26: calltree.v1.ExportResponse
+	(*Certificate)(nil),       // 27: calltree.v1.Certificate
+	(*Proof)(nil),             // 28: calltree.v1.Proof
+	(*Signature)(nil),         // 29: calltree.v1.Signature
+	(*HoldDetail)(nil),        // 30: calltree.v1.HoldDetail
+	(*StateEntry)(nil),        // 31: calltree.v1.StateEntry
+	(*AnchorRequest)(nil),     // 32: calltree.v1.AnchorRequest
+	(*FateRequest)(nil),       // 33: calltree.v1.FateRequest
+	(*AnchorResponse)(nil),    // 34: calltree.v1.AnchorResponse
+	(*FateResponse)(nil),      // 35: calltree.v1.FateResponse
+	(*Inspection)(nil),        // 36: calltree.v1.Inspection
 }
 var file_calltree_v1_api_proto_depIdxs = []int32{
-	25, // 0: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
+	27, // 0: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
 	5,  // 1: calltree.v1.SubmitRequest.items:type_name -> calltree.v1.Item
 	8,  // 2: calltree.v1.Update.excerpts:type_name -> calltree.v1.Excerpt
 	10, // 3: calltree.v1.Update.declines:type_name -> calltree.v1.Decline
 	7,  // 4: calltree.v1.Update.acknowledgements:type_name -> calltree.v1.Acknowledgement
-	25, // 5: calltree.v1.Acknowledgement.certificate:type_name -> calltree.v1.Certificate
-	26, // 6: calltree.v1.Acknowledgement.head:type_name -> calltree.v1.Proof
-	25, // 7: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
-	25, // 8: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
-	26, // 9: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
+	27, // 5: calltree.v1.Acknowledgement.certificate:type_name -> calltree.v1.Certificate
+	28, // 6: calltree.v1.Acknowledgement.head:type_name -> calltree.v1.Proof
+	27, // 7: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
+	27, // 8: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
+	28, // 9: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
 	9,  // 10: calltree.v1.Excerpt.shared:type_name -> calltree.v1.SharedPath
-	27, // 11: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
+	29, // 11: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
 	12, // 12: calltree.v1.HistoryRequest.permit:type_name -> calltree.v1.SignedPermit
 	14, // 13: calltree.v1.HistoryRequest.from:type_name -> calltree.v1.Position
 	14, // 14: calltree.v1.HistoryRequest.count_until:type_name -> calltree.v1.Position
 	8,  // 15: calltree.v1.HistoryResponse.excerpts:type_name -> calltree.v1.Excerpt
 	14, // 16: calltree.v1.HistoryResponse.next:type_name -> calltree.v1.Position
 	12, // 17: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
-	26, // 18: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
+	28, // 18: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
 	14, // 19: calltree.v1.PostingsRequest.from:type_name -> calltree.v1.Position
 	14, // 20: calltree.v1.PostingsRequest.until:type_name -> calltree.v1.Position
 	8,  // 21: calltree.v1.PostingsResponse.excerpts:type_name -> calltree.v1.Excerpt
 	12, // 22: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
 	8,  // 23: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
 	12, // 24: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
-	12, // 25: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
-	28, // 26: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
-	12, // 27: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
-	29, // 28: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
-	0,  // 29: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
-	2,  // 30: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
-	30, // 31: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
-	31, // 32: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
-	4,  // 33: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
-	4,  // 34: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
-	13, // 35: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
-	16, // 36: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
-	18, // 37: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
-	20, // 38: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
-	21, // 39: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
-	23, // 40: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
-	1,  // 41: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
-	3,  // 42: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
-	32, // 43: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
-	33, // 44: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
-	6,  // 45: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
-	6,  // 46: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
-	15, // 47: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
-	17, // 48: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
-	19, // 49: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
-	34, // 50: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
-	22, // 51: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
-	24, // 52: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
-	41, // [41:53] is the sub-list for method output_type
-	29, // [29:41] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	12, // 25: calltree.v1.SourceRequest.permit:type_name -> calltree.v1.SignedPermit
+	12, // 26: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
+	30, // 27: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
+	12, // 28: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
+	31, // 29: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
+	0,  // 30: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
+	2,  // 31: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
+	32, // 32: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
+	33, // 33: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
+	4,  // 34: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
+	4,  // 35: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
+	13, // 36: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
+	16, // 37: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
+	18, // 38: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
+	20, // 39: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
+	21, // 40: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
+	23, // 41: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
+	25, // 42: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
+	1,  // 43: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
+	3,  // 44: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
+	34, // 45: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
+	35, // 46: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
+	6,  // 47: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
+	6,  // 48: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
+	15, // 49: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
+	17, // 50: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
+	19, // 51: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
+	36, // 52: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
+	22, // 53: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
+	24, // 54: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
+	26, // 55: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
+	43, // [43:56] is the sub-list for method output_type
+	30, // [30:43] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_api_proto_init() }
@@ -2094,7 +2213,7 @@ func file_calltree_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_api_proto_rawDesc), len(file_calltree_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -80,6 +80,7 @@ type Ledger struct {
 	// fingerprints are those of the members' keys.
 	fingerprints map[string][]byte
 	programs     map[programKey]contract.Program
+	sources      sources
 
 	// Peers by name, and in the order of their names.
 	streams map[string]*peer

@@ -35,7 +35,9 @@ type View struct {
 	Handovers []*wire.Certificate
 	Members   map[string]*wire.Member
 	Limits    *wire.Limits
-	Peers     map[string]*Peer
+	// Sources are those of the active contracts, by name.
+	Sources map[string]*wire.SourceResponse
+	Peers   map[string]*Peer
 	// Undecided counts the trees rooted here that have no decision, by submitter.
 	Undecided map[string]int
 }
@@ -65,7 +67,7 @@ func (l *Ledger) View() *View {
 		Format: l.format(), Height: l.chain.Height, WakeAtMs: l.wakeAt(),
 		TimeMs: l.clock.TimeMs, Setbacks: l.clock.Setbacks, HorizonMs: l.clock.Horizon,
 		Validators: c.Validators, Rotation: c.Rotation, Unsealed: c.Unsealed, Previous: c.Previous, Handovers: c.Handovers,
-		Members: l.members, Limits: c.Limits, Peers: make(map[string]*Peer, len(l.peers)),
+		Members: l.members, Sources: l.activeSources(), Limits: c.Limits, Peers: make(map[string]*Peer, len(l.peers)),
 		Undecided: maps.Clone(l.bySubmitter), ReadAt: [limits.Seats]uint64(l.clock.Heights), Enacted: c.Enacted,
 	}
 	peers := make([]Peer, len(l.peers))

@@ -60,6 +60,8 @@ const (
 	// ValidatorServiceInspectProcedure is the fully-qualified name of the ValidatorService's Inspect
 	// RPC.
 	ValidatorServiceInspectProcedure = "/calltree.v1.ValidatorService/Inspect"
+	// ValidatorServiceSourceProcedure is the fully-qualified name of the ValidatorService's Source RPC.
+	ValidatorServiceSourceProcedure = "/calltree.v1.ValidatorService/Source"
 	// ValidatorServiceHoldsProcedure is the fully-qualified name of the ValidatorService's Holds RPC.
 	ValidatorServiceHoldsProcedure = "/calltree.v1.ValidatorService/Holds"
 	// ValidatorServiceExportProcedure is the fully-qualified name of the ValidatorService's Export RPC.
@@ -89,6 +91,8 @@ type ValidatorServiceClient interface {
 	Locate(context.Context, *connect.Request[wire.LocateRequest]) (*connect.Response[wire.LocateResponse], error)
 	// Inspect is for members and validators.
 	Inspect(context.Context, *connect.Request[wire.InspectRequest]) (*connect.Response[wire.Inspection], error)
+	// Source is for members and validators.
+	Source(context.Context, *connect.Request[wire.SourceRequest]) (*connect.Response[wire.SourceResponse], error)
 	// Holds and Export are for auditors and validators.
 	Holds(context.Context, *connect.Request[wire.HoldsRequest]) (*connect.ServerStreamForClient[wire.HoldsResponse], error)
 	Export(context.Context, *connect.Request[wire.ExportRequest]) (*connect.ServerStreamForClient[wire.ExportResponse], error)
@@ -169,6 +173,12 @@ func NewValidatorServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(validatorServiceMethods.ByName("Inspect")),
 			connect.WithClientOptions(opts...),
 		),
+		source: connect.NewClient[wire.SourceRequest, wire.SourceResponse](
+			httpClient,
+			baseURL+ValidatorServiceSourceProcedure,
+			connect.WithSchema(validatorServiceMethods.ByName("Source")),
+			connect.WithClientOptions(opts...),
+		),
 		holds: connect.NewClient[wire.HoldsRequest, wire.HoldsResponse](
 			httpClient,
 			baseURL+ValidatorServiceHoldsProcedure,
@@ -196,6 +206,7 @@ type validatorServiceClient struct {
 	postings  *connect.Client[wire.PostingsRequest, wire.PostingsResponse]
 	locate    *connect.Client[wire.LocateRequest, wire.LocateResponse]
 	inspect   *connect.Client[wire.InspectRequest, wire.Inspection]
+	source    *connect.Client[wire.SourceRequest, wire.SourceResponse]
 	holds     *connect.Client[wire.HoldsRequest, wire.HoldsResponse]
 	export    *connect.Client[wire.ExportRequest, wire.ExportResponse]
 }
@@ -250,6 +261,11 @@ func (c *validatorServiceClient) Inspect(ctx context.Context, req *connect.Reque
 	return c.inspect.CallUnary(ctx, req)
 }
 
+// Source calls calltree.v1.ValidatorService.Source.
+func (c *validatorServiceClient) Source(ctx context.Context, req *connect.Request[wire.SourceRequest]) (*connect.Response[wire.SourceResponse], error) {
+	return c.source.CallUnary(ctx, req)
+}
+
 // Holds calls calltree.v1.ValidatorService.Holds.
 func (c *validatorServiceClient) Holds(ctx context.Context, req *connect.Request[wire.HoldsRequest]) (*connect.ServerStreamForClient[wire.HoldsResponse], error) {
 	return c.holds.CallServerStream(ctx, req)
@@ -283,6 +299,8 @@ type ValidatorServiceHandler interface {
 	Locate(context.Context, *connect.Request[wire.LocateRequest]) (*connect.Response[wire.LocateResponse], error)
 	// Inspect is for members and validators.
 	Inspect(context.Context, *connect.Request[wire.InspectRequest]) (*connect.Response[wire.Inspection], error)
+	// Source is for members and validators.
+	Source(context.Context, *connect.Request[wire.SourceRequest]) (*connect.Response[wire.SourceResponse], error)
 	// Holds and Export are for auditors and validators.
 	Holds(context.Context, *connect.Request[wire.HoldsRequest], *connect.ServerStream[wire.HoldsResponse]) error
 	Export(context.Context, *connect.Request[wire.ExportRequest], *connect.ServerStream[wire.ExportResponse]) error
@@ -359,6 +377,12 @@ func NewValidatorServiceHandler(svc ValidatorServiceHandler, opts ...connect.Han
 		connect.WithSchema(validatorServiceMethods.ByName("Inspect")),
 		connect.WithHandlerOptions(opts...),
 	)
+	validatorServiceSourceHandler := connect.NewUnaryHandler(
+		ValidatorServiceSourceProcedure,
+		svc.Source,
+		connect.WithSchema(validatorServiceMethods.ByName("Source")),
+		connect.WithHandlerOptions(opts...),
+	)
 	validatorServiceHoldsHandler := connect.NewServerStreamHandler(
 		ValidatorServiceHoldsProcedure,
 		svc.Holds,
@@ -393,6 +417,8 @@ func NewValidatorServiceHandler(svc ValidatorServiceHandler, opts ...connect.Han
 			validatorServiceLocateHandler.ServeHTTP(w, r)
 		case ValidatorServiceInspectProcedure:
 			validatorServiceInspectHandler.ServeHTTP(w, r)
+		case ValidatorServiceSourceProcedure:
+			validatorServiceSourceHandler.ServeHTTP(w, r)
 		case ValidatorServiceHoldsProcedure:
 			validatorServiceHoldsHandler.ServeHTTP(w, r)
 		case ValidatorServiceExportProcedure:
@@ -444,6 +470,10 @@ func (UnimplementedValidatorServiceHandler) Locate(context.Context, *connect.Req
 
 func (UnimplementedValidatorServiceHandler) Inspect(context.Context, *connect.Request[wire.InspectRequest]) (*connect.Response[wire.Inspection], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Inspect is not implemented"))
+}
+
+func (UnimplementedValidatorServiceHandler) Source(context.Context, *connect.Request[wire.SourceRequest]) (*connect.Response[wire.SourceResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Source is not implemented"))
 }
 
 func (UnimplementedValidatorServiceHandler) Holds(context.Context, *connect.Request[wire.HoldsRequest], *connect.ServerStream[wire.HoldsResponse]) error {

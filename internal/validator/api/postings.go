@@ -205,7 +205,9 @@ func (w *walk) show(block *nodepb.Archived, proofs []*wire.Proof) (more bool, er
 }
 
 // Locate implements the service.
-func (s *Server) Locate(ctx context.Context, req *connect.Request[wire.LocateRequest]) (*connect.Response[wire.LocateResponse], error) {
+func (s *Server) Locate(
+	ctx context.Context, req *connect.Request[wire.LocateRequest],
+) (*connect.Response[wire.LocateResponse], error) {
 	asked, reply := req.Msg, new(wire.LocateResponse)
 	err := s.readArchive(ctx, asked.Permit, "Locate", asked.Height, asked.Epoch, func(_ viewer, r *reader) (err error) {
 		if reply.Oldest = r.oldest; asked.Height < r.oldest {

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { generateKeyPairSync } from "node:crypto";
+import { generateKeyPairSync, randomBytes } from "node:crypto";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
@@ -285,7 +285,7 @@ for (const scheme of ["ed25519", "bls"]) {
       }
       await devnet.cli("devnet", "kill", "away", "all");
       await devnet.cli("devnet", "recover", "away");
-      const args = { key: "filler", text: "x".repeat(60_000) };
+      const args = { key: "filler", text: randomBytes(45_000).toString("base64") }; // It does not compress.
       const write = (id: string) => client.call({ id, method: "away/notes.write", args, signers: [carol] }, patient);
       const dropped = await write("dropped");
       const ids = Array.from({ length: 40 }, (_, n) => `filler-${n}`);

@@ -125,7 +125,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "script_parameters": "%s: a function has more than %s parameters",
   "script_range_bits": "%s: range takes ints of up to %s bits",
   "script_range_search": "%s: only an int of 32 bits can be looked for in a range; compare it with \u003c instead",
-  "script_read_rule": "%s: may_read must be a function of a member, a key and perhaps the record",
+  "script_read_rule": "%s: may_read must be a function of a member and a key, and perhaps the record",
   "script_recursion": "%s: function %s called recursively",
   "script_scan_limit": "%s: scan: the limit is from 1 to %s",
   "script_slash": "%s: a contract has no floats; // divides integers",

@@ -1,0 +1,40 @@
+package cli_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestDescribeAndReviewShowWhatALedgerRuns(t *testing.T) {
+	const source = "def greet(ctx):\n\treturn 'hello'\n\nmethod(greet, any_member = True)\n"
+	_, dir := startDevnet(t)
+	u, folder := user{t, "-n " + dir}, t.TempDir()
+	file, proposal := write(t, filepath.Join(folder, "greeter.star"), source), filepath.Join(folder, "proposal")
+	u.run("devnet deploy east %s", file)
+	u.run("describe east --as bob").
+		says("in epoch 0", "1 enacted", "ids kept", "east-v6", "Auditor", "west", "wallet version 1, built into", "return 'hello'")
+	if got := u.run("describe east --contract greeter").stdout; got != source {
+		t.Errorf("the source is %q", got)
+	}
+	var described struct {
+		Members   []struct{ Name, Key string }
+		Contracts []struct{ Name, Source string }
+	}
+	u.run("describe east --json").decode(&described)
+	if len(described.Members) != 3 || len(described.Members[0].Key) != 64 || described.Contracts[1].Source != source {
+		t.Errorf("got %+v", described)
+	}
+	u.try("describe east --contract wallet").exits(1).says("built into")
+	u.try("describe west --contract greeter").exits(2).says("no contract", "wallet version 1")
+	u.try("describe north").exits(2).says("there is no ledger")
+
+	write(t, file, strings.Replace(source, "hello", "goodbye", 1))
+	u.run("propose contract east greeter --source %s --out %s", file, proposal)
+	u.run("review %s", proposal).says("differs from version 1", "-    return 'hello'", "+    return 'goodbye'")
+	u.decree("contract east greeter --source %s", file)
+	u.await("goodbye", "describe east --contract greeter")
+	u.run("review %s", proposal).says("the same as version 2")
+	u.run("devnet kill east all")
+	u.run("review %s", proposal).says("return 'goodbye'", "has not been compared")
+}
