@@ -41,8 +41,12 @@ const LeastRoom = 32 << 10
 // not blamed for a backlog of which it takes 64 kB a second, which is a thirtieth of what an uplink of 100 Mbit/s allows.
 func Grace(bytes int) time.Duration { return time.Duration(bytes) * 16 * time.Microsecond }
 
-// mostGrace keeps a leader from holding one request back for as long as its submitter sends others.
-const mostGrace = 30 * time.Second
+const (
+	// mostGrace keeps a leader from holding one request back for as long as its submitter sends others.
+	mostGrace = 30 * time.Second
+	// turnGraces is how many times its own grace a request may wait for its turn.
+	turnGraces = 4
+)
 
 // Kind says what a request's bytes are.
 type Kind uint8
@@ -117,6 +121,8 @@ type Queue struct {
 	next, bytes int
 	// paid is how much of the next request its turns have paid for, and rationed what it has in the present proposal.
 	paid, rationed int
+	// passedOver is the grace that it has had since its submitter was last served.
+	passedOver time.Duration
 }
 
 // Pool is one validator's waiting requests. It is not safe for concurrent use.
@@ -283,13 +289,26 @@ func (p *Pool) Delivered(now time.Time, height uint64, requests []Request) {
 		}
 		p.recent[key], bytes = height, bytes+len(r.Raw)+itemOverhead
 	}
-	p.compact()
+	if p.compact(); bytes < LeastRoom {
+		return
+	}
 	for _, q := range p.queues {
-		if earned := served[lane{kind: q.kind, submitter: q.submitter}]; earned > 0 && bytes >= LeastRoom {
-			for _, waiting := range q.items {
-				waiting.wait.Excuse(now, Grace(earned))
-			}
-		}
+		q.excuse(now, served[lane{kind: q.kind, submitter: q.submitter}], bytes)
+	}
+}
+
+// excuse gives grace for a full block of some bytes. A queue whose submitter had none of them may be waiting for its turn, in
+// which time each other queue takes as many bytes as its oldest request has.
+func (q *Queue) excuse(now time.Time, own, bytes int) {
+	grace := Grace(own)
+	if own > 0 {
+		q.passedOver = 0
+	} else {
+		grace = max(min(Grace(bytes)/turnGraces, turnGraces*Grace(len(q.items[0].Raw))-q.passedOver), 0)
+		q.passedOver += grace
+	}
+	for n := 0; n < len(q.items) && grace > 0; n++ {
+		q.items[n].wait.Excuse(now, grace)
 	}
 }
 

@@ -171,8 +171,22 @@ func TestOnlyItsSubmittersNewRequestsInAFullBlockExcuseAWait(t *testing.T) {
 		p.Add(start, pool.Client, call("a", 0))
 		p.Delivered(start.Add(time.Second), 2, []pool.Request{c.served})
 		for _, wait := range p.Oldest {
-			if wait.Since.After(start) != c.isExcused {
+			if (wait.Since.Sub(start) > time.Millisecond) != c.isExcused {
 				t.Errorf("%s: the wait is shorter by %v", name, wait.Since.Sub(start))
+			}
+		}
+	}
+}
+
+func TestALargeCallMayWaitForItsTurnButNoLonger(t *testing.T) {
+	p, now := pool.New(0), start
+	p.Add(start, pool.Client, pool.Request{Submitter: "a", Raw: make([]byte, 60_000)})
+	for n := range uint64(300) {
+		now = now.Add(30 * time.Millisecond)
+		p.Delivered(now, n+1, []pool.Request{{Submitter: fmt.Sprint("b", n), Raw: fmt.Appendf(nil, "%60000d", n)}})
+		for _, wait := range p.Oldest {
+			if waited := now.Sub(wait.Since); n < 15 && waited > 0 || n == 299 && waited < 5*time.Second {
+				t.Fatalf("after %d others' calls, %v counts against the leader", n+1, waited)
 			}
 		}
 	}
