@@ -48,7 +48,7 @@ It exits with 0 when it is stopped or has handed its seat over, and with 1 when 
 // runValidator runs one that has the process to itself.
 func runValidator(ctx context.Context, cfg validator.Config) error {
 	cfg.MemoryBytes, cfg.Version = process.Tune(ctx, cfg.Log), version()
-	cfg.Lead = (&process.Priority{Log: cfg.Log}).Lead
+	cfg.Prioritise = process.NewPriority(cfg.Log).Set
 	return validator.Run(ctx, cfg)
 }
 

@@ -116,6 +116,9 @@ launch() {
   echo $! >"$1/pid"
 }
 
+# Operators would run these commands on machines of their own.
+operator() { nice -n 19 calltree "$@"; }
+
 rotate() {
   cd "$1"
   local ledger=$2 seat=$3 addresses founder host number=0 name validator other
@@ -128,17 +131,17 @@ rotate() {
   init_validator "$host" "$name" $((12000 + 3 * (number * ${#addresses[@]} + host)))
   cp driver/genesis.pb "$host/$name"
   local proposal=$host/$name/rotation.proposal
-  calltree propose rotation "$ledger" "$seat" "$host/$name/public.json" --network driver --out "$proposal" >/dev/null
+  operator propose rotation "$ledger" "$seat" "$host/$name/public.json" --network driver --out "$proposal" >/dev/null
   for ((other = 1; other <= 5; other++)); do
-    calltree approve "$proposal" --validator */"$ledger-v$(((seat + other) % seats))" >/dev/null
+    operator approve "$proposal" --validator */"$ledger-v$(((seat + other) % seats))" >/dev/null
   done
-  calltree enact "$proposal" --network driver >/dev/null
+  operator enact "$proposal" --network driver >/dev/null
   cd "$host"
   for validator in "$ledger-v$seat"*/; do
     if [[ -e $validator/data/retired ]] && ! running "$validator"; then rm -rf "$validator"/data/{order,state,archive}; fi
   done
   launch "$name"
-  calltree health "$ledger" --network ../driver --wait 5m >/dev/null
+  operator health "$ledger" --network ../driver --wait 5m >/dev/null
 }
 
 running() { [[ -s $1/pid && /proc/$(<"$1/pid")/cwd -ef . ]]; }

@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/process"
 	"harbourline.example/calltree/wire"
 )
 
@@ -58,8 +59,8 @@ type Config struct {
 	// BlockInterval is the least time between two blocks that this validator proposes.
 	BlockInterval time.Duration
 
-	// Lead, if it is set, is told often whether the validator leads. It must not block.
-	Lead func(bool)
+	// Prioritise, if it is set, is told often how much the ledger waits for this validator. It must not block.
+	Prioritise func(process.Urgency)
 
 	// Clock is the time that the validator reports. It is time.Now if nil.
 	Clock func() time.Time

@@ -9,7 +9,7 @@ import (
 )
 
 // contentionEvery is how often a busy validator asks the kernel how long its threads have waited.
-const contentionEvery = 200 * time.Millisecond
+const contentionEvery = 400 * time.Millisecond
 
 // contention measures how long a thread of this process that is ready to run usually waits for a core. That is right for a
 // process that is confined to some cores or to a quota, as the idle time of the whole machine would not be.

@@ -86,7 +86,7 @@ func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 			Archived: r.archivedCertificates, Validators: r.mesh.Validators, RoundTrip: r.mesh.RoundTrip, Clock: r.Clock,
 			LeastGap: r.BlockInterval, RestoredMs: r.folder.restoredMs.Load(), DiskFull: r.space.refusing.Load, Log: r.Log,
 		},
-		FixFirstNew: r.folder.fixFirstNew, Lead: r.Lead, Overhear: r.api.Overhear,
+		FixFirstNew: r.folder.fixFirstNew, Role: r.noteRole, Overhear: r.api.Overhear,
 		NewEngine: r.newEngine, Order: order.Config{Dir: r.folder.path(orderDir), Network: r.channel(mesh.Order), Log: r.Log},
 	})
 	if err != nil {
@@ -95,10 +95,11 @@ func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 	r.backfill = archive.NewBackfill(archive.BackfillConfig{
 		Archive: r.archive, Consortium: r.consortium, Verifier: r.verifier, Network: r.channel(mesh.Archive),
 		Peers: r.otherSeats, Keepers: r.keepers, AskKeeper: r.askKeeper, Full: r.space.full.Load, Filled: r.space.noteFull,
+		Crowding:   r.crowding,
 		Validators: r.validatorsOf, Handovers: func() []*wire.Certificate { return r.driver.View().Handovers }, Log: r.Log,
 	})
 	serving := r.snapshotConfig()
-	serving.Cramped = r.space.filling.Load
+	serving.Cramped, serving.Crowding = r.space.filling.Load, r.crowding
 	r.snapshots = snapshot.NewServer(serving)
 	if view.Height > 0 {
 		r.snapshots.Add(view.Height, r.store.Snapshot())

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// rest follows each answer, which leaves both ends free for their real work.
-	rest = 50 * time.Millisecond
+	// leastRest follows each answer, which leaves both ends free for their real work.
+	leastRest = 50 * time.Millisecond
 	// A source is given as long for an answer as it has taken so far, within these bounds. So is the pause after a round in
 	// which none had anything.
 	firstPatience = time.Second
@@ -44,7 +44,9 @@ type BackfillConfig struct {
 	// Full reports whether the disk has no room for more, and Filled is told of a peer that says so of its own.
 	Full   func() bool
 	Filled func(order.NodeKey)
-	Log    *slog.Logger
+	// Crowding, which may be nil, is long while the machines are short of CPU.
+	Crowding func() time.Duration
+	Log      *slog.Logger
 }
 
 // Backfill copies the blocks that a snapshot passed over or that have been damaged, newest first, while the validator works.
@@ -127,6 +129,12 @@ func (b *Backfill) Run(ctx context.Context) error {
 	return nil
 }
 
+func (b *Backfill) rest(ctx context.Context) {
+	if sleep(ctx, leastRest); b.Crowding != nil {
+		sleep(ctx, b.Crowding())
+	}
+}
+
 func sleep(ctx context.Context, length time.Duration) {
 	select {
 	case <-ctx.Done():
@@ -171,7 +179,7 @@ func (b *Backfill) find(ctx context.Context, anchors *anchor.Prover, missing gap
 		}
 		began := time.Now()
 		blocks := copier{b, anchors, func(ctx context.Context, asked *nodepb.Past) *nodepb.Run {
-			defer sleep(ctx, rest)
+			defer b.rest(ctx)
 			ctx, cancel := context.WithTimeout(ctx, min(firstPatience+b.spent[source], lastPatience))
 			defer cancel()
 			return ask(ctx, source, asked)

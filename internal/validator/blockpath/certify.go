@@ -144,7 +144,7 @@ func (m *Machine) shareAgain() {
 
 // hurried reports whether someone is likely to be waiting for this validator to certify a block.
 func (m *Machine) hurried() bool {
-	return m.now.Sub(m.certifier.clientsAt) < clientsStay || m.view.Unsealed != nil || m.view.Rotation != nil ||
+	return m.now.Sub(m.certifier.clientsAt) < clientsStay || m.view.Unsealed != nil ||
 		m.tip == nil || slices.ContainsFunc(m.peers, m.carries)
 }
 

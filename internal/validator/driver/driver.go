@@ -70,8 +70,9 @@ type Config struct {
 	// FixFirstNew is called after a restore with the first height that the engine's log lacks. It saves that durably if no
 	// earlier start has saved one, and returns the saved one, which becomes Path.FirstNew.
 	FixFirstNew func(uint64) (uint64, error)
-	// Lead, if it is set, is told at every step whether the validator leads. It does not block.
-	Lead func(bool)
+	// Role, if it is set, is told at every step whether the validator has a seat and has caught up, and whether it also
+	// leads. It does not block.
+	Role func(follows, leads bool)
 	// Overhear, if it is set, is shown each delivery that a ledger's validator sends, before that has been checked.
 	Overhear func(source string, delivery *wire.Delivery)
 }
@@ -122,7 +123,7 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 	d.Door = NewDoor(config.View.Validators.GetLedger(), d.runtime)
 	config.Path.Budget, config.Order.Budget = d.accounts, d.accounts
 	d.sealing.Runtime, d.path.tasks.Runtime = d.runtime, d.runtime
-	d.path.lead, d.path.overhear = config.Lead, config.Overhear
+	d.path.role, d.path.overhear = config.Role, config.Overhear
 	d.follow(config.View)
 	d.path.machine = blockpath.New(config.Path, config.View, config.Outbox)
 	d.path.timer = d.runtime.AfterFunc(time.Hour, func() { d.stepAndWait(func(time.Time) { d.path.armed = time.Time{} }) })

@@ -23,7 +23,7 @@ type path struct {
 
 	mu      sync.Mutex
 	machine *blockpath.Machine
-	lead    func(bool)
+	role    func(follows, leads bool)
 	timer   thread.Timer
 	armed   time.Time
 	stopped bool
@@ -41,7 +41,7 @@ func (d *Driver) runPath(ctx context.Context) error {
 	p.mu.Lock()
 	p.stopped = true
 	p.timer.Stop()
-	p.noteLead(false)
+	p.noteRole(false)
 	p.mu.Unlock()
 	p.tasks.Wait()
 	return nil
@@ -143,7 +143,7 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 		d.certified <- certificate
 	}
 	p.arm(now, out.Next)
-	p.noteLead(d.CaughtUp() && !p.machine.NextBlock().IsZero())
+	p.noteRole(d.CaughtUp() && d.Seat() >= 0)
 	p.gap.Store(int64(p.machine.Gap()))
 	p.stretch.Store(int64(p.machine.Stretch()))
 	p.nextBlock.Store(max(p.machine.NextBlock().UnixMicro(), 0))
@@ -166,9 +166,9 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 	return out.Tasks
 }
 
-func (p *path) noteLead(leading bool) {
-	if p.lead != nil {
-		p.lead(leading)
+func (p *path) noteRole(follows bool) {
+	if p.role != nil {
+		p.role(follows, follows && !p.machine.NextBlock().IsZero())
 	}
 }
 

@@ -6,22 +6,41 @@ import (
 	"sync/atomic"
 )
 
-// leaderRaise gives a leader about nine times the weight of a follower. A ledger needs any four of its followers, but
-// waits for its leader at every step.
-const leaderRaise = 10
+// Urgency is how much a ledger waits for a validator, in points of niceness below that of a follower.
+type Urgency int32
 
-// Priority runs a validator before the others on its machine while it leads.
+// A ledger needs any four of its followers, but waits for its leader at every step. It seldom waits for a validator
+// that is catching up or has no seat. Each five points are a factor of three in the share of a busy core.
+const (
+	Leading   Urgency = 10
+	Following Urgency = 0
+	Waiting   Urgency = -5
+)
+
+// Priority runs a validator before or after the others on its machine. It does neither unless the system allows both,
+// since a priority that has been lowered could otherwise never be raised again.
 type Priority struct {
-	Log *slog.Logger
-
-	leading atomic.Bool
+	allowed bool
+	log     *slog.Logger
+	urgency atomic.Int32
 	mu      sync.Mutex
-	warning sync.Once
 }
 
-// Lead says whether the validator leads. It does not block.
-func (p *Priority) Lead(leading bool) {
-	if p.leading.Swap(leading) != leading {
+// NewPriority begins as Waiting.
+func NewPriority(log *slog.Logger) *Priority {
+	err := schedule(Leading)
+	if err != nil {
+		log.Info("the validator will not run before others on this machine while it leads", "error", err)
+	}
+	p := &Priority{allowed: err == nil, log: log}
+	p.urgency.Store(int32(Waiting))
+	p.apply()
+	return p
+}
+
+// Set does not block.
+func (p *Priority) Set(urgency Urgency) {
+	if p.urgency.Swap(int32(urgency)) != int32(urgency) {
 		go p.apply()
 	}
 }
@@ -29,13 +48,10 @@ func (p *Priority) Lead(leading bool) {
 func (p *Priority) apply() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var raise int32
-	if p.leading.Load() {
-		raise = leaderRaise
+	if !p.allowed {
+		return
 	}
-	if err := schedule(raise); err != nil {
-		p.warning.Do(func() {
-			p.Log.Info("leading without a higher priority than other programs on this machine", "error", err)
-		})
+	if err := schedule(Urgency(p.urgency.Load())); err != nil {
+		p.log.Warn("cannot change the validator's priority", "error", err)
 	}
 }

@@ -24,16 +24,16 @@ var firstNice = sync.OnceValues(func() (int32, error) {
 })
 
 // schedule makes every thread a batch task, so that validators that share a core do not preempt each other at every
-// message, and raises its priority by some points of niceness. A policy that the operator chose stays.
+// message, and sets its priority. A policy that the operator chose stays.
 //
 // A new thread takes its settings from the one that starts it, so this goes on until it finds none to change.
-func schedule(raise int32) error {
-	const leastNice = -20
+func schedule(urgency Urgency) error {
+	const leastNice, mostNice = -20, 19
 	nice, err := firstNice()
 	if err != nil {
 		return err
 	}
-	wanted := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: max(nice-raise, leastNice), Runtime: uint64(timeSlice)}
+	wanted := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: min(max(nice-int32(urgency), leastNice), mostNice), Runtime: uint64(timeSlice)}
 	for changed, seen := true, map[int]bool{}; changed; {
 		changed = false
 		threads, err := os.ReadDir("/proc/self/task")

@@ -1,10 +1,8 @@
 package process
 
 import (
-	"bytes"
 	"log/slog"
 	"runtime"
-	"strings"
 	"sync"
 	"testing"
 
@@ -38,7 +36,7 @@ func TestOldThreadsAndNewAreScheduledAsBatchTasks(t *testing.T) {
 	checked.Wait()
 }
 
-func TestALeaderRunsFirstOnlyWhileItLeadsAndWhereThatIsAllowed(t *testing.T) {
+func TestPriorityFollowsUrgencyOnlyWhereItCanBeRaised(t *testing.T) {
 	niceness := func() int32 {
 		attributes, err := unix.SchedGetAttr(0, 0)
 		if err != nil {
@@ -46,19 +44,16 @@ func TestALeaderRunsFirstOnlyWhileItLeadsAndWhereThatIsAllowed(t *testing.T) {
 		}
 		return attributes.Nice
 	}
-	var log bytes.Buffer
-	first, p := niceness(), &Priority{Log: slog.New(slog.NewTextHandler(&log, nil))}
-	p.leading.Store(true)
-	p.apply()
-	want := max(first-leaderRaise, -20)
-	if strings.Contains(log.String(), "permi") {
-		want = first
-	}
-	if got := niceness(); got != want {
-		t.Errorf("a leader has niceness %d, want %d\n%s", got, want, &log)
-	}
-	p.leading.Store(false)
-	if p.apply(); niceness() != first {
-		t.Errorf("a follower has niceness %d, want %d", niceness(), first)
+	first, p := niceness(), NewPriority(slog.New(slog.DiscardHandler))
+	for _, urgency := range []Urgency{Waiting, Leading, Following} {
+		p.urgency.Store(int32(urgency))
+		p.apply()
+		want := first
+		if p.allowed {
+			want = min(max(first-int32(urgency), -20), 19)
+		}
+		if got := niceness(); got != want {
+			t.Errorf("at urgency %d the niceness is %d, want %d", urgency, got, want)
+		}
 	}
 }

@@ -27,6 +27,8 @@ const (
 	pinStall    = 5 * time.Minute
 	// A vouch may be large and still on its way, so it is repeated less and less often.
 	firstRepeat = time.Second
+	// All of a ledger's validators read their states at the same moment, so on crowded machines they rest between parts.
+	partsPerRest = 16
 )
 
 const requestBytes = 64
@@ -207,6 +209,9 @@ func (s *Server) describe(c *checkpoint) (*description, error) {
 		}
 		manifest.Parts = append(manifest.Parts, hashPart(part)...)
 		d.after, after = append(d.after, after), last
+		if s.Crowding != nil {
+			time.Sleep(s.Crowding() / partsPerRest)
+		}
 	}
 	return nil, s.ctx.Err()
 }

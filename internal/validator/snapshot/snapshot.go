@@ -13,6 +13,7 @@ import (
 	"crypto"
 	"crypto/sha256"
 	"log/slog"
+	"time"
 
 	"github.com/golang/snappy"
 	"google.golang.org/protobuf/proto"
@@ -40,7 +41,9 @@ type Config struct {
 	Network    order.Network
 	// Cramped reports whether the disk is filling. It is only for a Server, and may be nil.
 	Cramped func() bool
-	Log     *slog.Logger
+	// Crowding is long while the machines are short of CPU. It is only for a Server, and may be nil.
+	Crowding func() time.Duration
+	Log      *slog.Logger
 }
 
 // Digest is what a validator signs to vouch for an encoded manifest.

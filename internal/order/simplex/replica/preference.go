@@ -58,7 +58,7 @@ func (r *Replica) bid() {
 	if r.seat != preferredSeat {
 		return
 	}
-	if keepsUp := r.maySign(r.slot()) && r.finalized.height < r.delivered+leadWindow; keepsUp {
+	if r.maySign(r.slot()) && r.keepsUp() {
 		r.welcome(steadyFor)
 	} else {
 		r.preference.spokeAt = r.now

@@ -36,6 +36,10 @@ func (r *Replica) inStep() bool {
 	return r.seat != guest && r.rejoin.proved && r.delivered >= r.rejoin.height
 }
 
+func (r *Replica) keepsUp() bool {
+	return r.finalized.height < r.delivered+leadWindow
+}
+
 func (r *Replica) maySign(slot uint64) bool {
 	return r.inStep() && (slot > r.rejoin.horizon || r.rejoin.resumed)
 }
@@ -66,7 +70,8 @@ func (r *Replica) considerRejoining() {
 	if r.seat == guest {
 		r.expect(j.horizon)
 	}
-	r.caughtUp = r.caughtUp || j.proved && r.delivered >= j.height && (r.seat != guest || r.finalized.slot >= j.horizon)
+	// The ledger may have gone far past the proved height while this replica worked its way there.
+	r.caughtUp = r.caughtUp || j.proved && r.delivered >= j.height && r.keepsUp() && (r.seat != guest || r.finalized.slot >= j.horizon)
 	if !r.inStep() || r.maySign(r.slot()) {
 		j.resumeAt = 0
 		return

@@ -1,0 +1,23 @@
+package validator
+
+import (
+	"time"
+
+	"harbourline.example/calltree/internal/validator/process"
+)
+
+// noteRole lets the validators that a ledger waits for run before the others on their machine.
+func (n *node) noteRole(follows, leads bool) {
+	switch {
+	case n.Prioritise == nil:
+	case leads:
+		n.Prioritise(process.Leading)
+	case follows:
+		n.Prioritise(process.Following)
+	default:
+		n.Prioritise(process.Waiting)
+	}
+}
+
+// crowding is how much the gap between blocks has been widened for want of CPU. Work that can wait rests in proportion.
+func (r *replica) crowding() time.Duration { return max(r.driver.Gap()-r.BlockInterval, 0) }
