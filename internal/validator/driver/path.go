@@ -131,8 +131,8 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 		p.mu.Unlock()
 		return nil
 	}
-	now := d.runtime.Now()
-	p.machine.Follow(now, d.engine.Leader(), d.engine.CaughtUp())
+	now, leader := d.runtime.Now(), d.engine.Leader()
+	p.machine.Follow(now, leader, d.engine.CaughtUp())
 	input(now)
 	out := p.machine.Advance(now)
 	if p.stopped = !d.signed.Add(out.Signed); p.stopped {
@@ -153,6 +153,9 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 	d.host.Send(out.Sends...)
 	if out.Wake {
 		d.engine.Wake()
+	}
+	if out.Distrust {
+		d.engine.Distrust(leader)
 	}
 	if out.Complain {
 		d.engine.Complain()
