@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -151,5 +153,14 @@ func TestManyTinyBatchesAreDecodedOnlyOnceTheyAreCertified(t *testing.T) {
 	}
 	if steps := w.block(b, &wire.Payload{Deliveries: []*wire.Delivery{delivery}}).Steps; b.Received("d") < 8192 || steps < int(b.Received("d")) {
 		t.Errorf("%d batches were consumed, for %d steps", b.Received("d"), steps)
+	}
+}
+
+func TestABatchWithUnknownFieldsPaysForBeingDecodedTwice(t *testing.T) {
+	w := newWorld(t, "", nil)
+	b, batch := w.ledger("b"), testbed.Encode(&ledgerpb.Batch{Version: limits.Version, Finished: make([]uint64, 1000)})
+	batch = protowire.AppendVarint(protowire.AppendTag(batch, 99, protowire.VarintType), 1)
+	if steps := w.block(b, &wire.Payload{Deliveries: []*wire.Delivery{b.Forged("d", [][]byte{batch})}}).Steps; steps < len(batch) {
+		t.Errorf("%d bytes took %d steps", len(batch), steps)
 	}
 }

@@ -60,11 +60,13 @@ func (p *Parcel) decode(encoded []byte, smallParts int) *Inbound {
 		return ignored() // It is of format 1.
 	}
 	batch := &Inbound{Batch: &ledgerpb.Batch{}, source: p.Header.Ledger, destination: p.head.Destination}
-	encoded, err := untrusted.Options{SmallParts: smallParts}.Regular(encoded, batch.Batch)
-	if err != nil || batch.split(encoded) != nil {
+	regular, err := untrusted.Options{SmallParts: smallParts}.Regular(encoded, batch.Batch)
+	if err != nil || batch.split(regular) != nil {
 		return nil
 	}
-	return screen(batch)
+	batch = screen(batch)
+	batch.irregular = !bytes.Equal(regular, encoded) // That takes no time if they are the same memory.
+	return batch
 }
 
 // Prove does only the checks, which is all that a carrier needs. They bound every part of a delivery, so that whatever
@@ -179,7 +181,7 @@ func Certify(checker certify.Checker, parcels []*Parcel, validators Directory) (
 	return certified
 }
 
-// denseFactor is how many times its size a batch counts for if it is too dense to decode on a carrier's word.
+// denseFactor is how many times its size a batch counts for if it is irregular, or too dense to decode on a carrier's word.
 const denseFactor = 16
 
 // Consume hands over the batches of a parcel that come next, up to the first whose stamp is later than latest or that does
@@ -194,8 +196,10 @@ func (s *Stream) Consume(certified Certified, latest int64, fits func(*Inbound) 
 		}
 		n := len(p.Batches) - len(links) + i
 		batch := p.decoded[n]
-		if batch == nil {
+		if batch == nil || batch.irregular {
 			decoded += decodedBytes + denseFactor*len(p.Batches[n])
+		}
+		if batch == nil {
 			batch = cmp.Or(p.decode(p.Batches[n], certifiedParts), ignored())
 		}
 		if batch.Stamp > latest {

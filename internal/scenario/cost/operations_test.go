@@ -12,6 +12,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
@@ -28,9 +29,10 @@ type plan struct {
 	Waits bool
 }
 
-// Each space is a prefix of keys. The first has a balance at the start, and the last is as long as keys may be.
+// Each space is a prefix of keys. At the start the first has a balance, and the second has large records. The last is as long as
+// keys may be.
 var (
-	spaces = []string{"f/", "k/", "k/", strings.Repeat("l", limits.KeyBytes-10)}
+	spaces = []string{"f/", "r/", "k/", strings.Repeat("l", limits.KeyBytes-10)}
 	filler = bytes.Repeat([]byte("1"), limits.ValueBytes)
 )
 
@@ -241,11 +243,16 @@ func (s *sequence) askAgain(g gene) (what string) {
 	return fmt.Sprintf("alice's calls come again %d times, %s", times, how)
 }
 
+const largeRecords = 256
+
 func sequences(trees, keys int) target {
 	return func(in input) cost {
 		c := planned{new(int)}
 		s := &sequence{world: newWorld(c), trees: trees, keys: keys}
 		s.prepaid = c.prepaid
+		for n := range largeRecords {
+			s.store.Set("c/r/"+strconv.Itoa(n), hold.Record(filler))
+		}
 		funds := plan{Operations: [2]uint8{6, 9}, Keys: 1, Bytes: 1024}
 		s.submit(s.newCalls(1, func(int) []byte { return funds.encoded() }))
 		var story []string
