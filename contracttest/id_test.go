@@ -19,7 +19,7 @@ method(draw, takes = {"id": str}, any_member = True)
 `
 
 func TestAnIDCannotNameAnotherKey(t *testing.T) {
-	for _, separator := range strings.Split("./:+,()#@=", "") {
+	for separator := range strings.SplitSeq("./:+,()#@=", "") {
 		note := contract.Func(func(ctx contract.Context, _ struct{}) (struct{}, error) {
 			notes.Put(ctx, ctx.ID(), ctx.RawID())
 			return struct{}{}, nil

@@ -134,7 +134,8 @@ func TestLargeResultsAreSpreadOverBlocks(t *testing.T) {
 	}
 	d.send("a", results)
 	w.drain(a, &wire.Payload{})
-	for payload := (&wire.Payload{Deliveries: []*wire.Delivery{a.Forged("d", [][]byte{testbed.Encode(votes)})}}); len(w.outcomes) < trees; {
+	payload := &wire.Payload{Deliveries: []*wire.Delivery{a.Forged("d", [][]byte{testbed.Encode(votes)})}}
+	for len(w.outcomes) < trees {
 		before := len(w.outcomes)
 		if w.drain(a, payload); len(w.outcomes) == before { // It fails on a block whose leaves are too large.
 			t.Fatalf("only %d trees were decided", before)
@@ -151,7 +152,8 @@ func TestManyTinyBatchesAreDecodedOnlyOnceTheyAreCertified(t *testing.T) {
 	if allocations > 1.5*limits.Backlog {
 		t.Errorf("unpacking %d batches took %.0f allocations", limits.Backlog, allocations)
 	}
-	if steps := w.block(b, &wire.Payload{Deliveries: []*wire.Delivery{delivery}}).Steps; b.Received("d") < 8192 || steps < int(b.Received("d")) {
+	steps := w.block(b, &wire.Payload{Deliveries: []*wire.Delivery{delivery}}).Steps
+	if b.Received("d") < 8192 || steps < int(b.Received("d")) {
 		t.Errorf("%d batches were consumed, for %d steps", b.Received("d"), steps)
 	}
 }

@@ -92,7 +92,8 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) *wire.Fault {
 		return l.fault(contract.Invalid, reason.BadName, "contract", name, limits.NameBytes)
 	}
 	if activation.Source != "" {
-		if fault := l.deploy(programKey{name: activation.Contract.Name, version: activation.Contract.Version}, activation.Source); fault != nil {
+		key := programKey{name: activation.Contract.Name, version: activation.Contract.Version}
+		if fault := l.deploy(key, activation.Source); fault != nil {
 			return fault
 		}
 	}

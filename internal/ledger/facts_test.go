@@ -37,7 +37,8 @@ func TestASourceIsJudgedByTheFormatThatDeploysIt(t *testing.T) {
 	w.block(a, &wire.Payload{})
 	deploy := func(name, source string) {
 		activation := &wire.Activation{Contract: &wire.ContractVersion{Name: name, Version: 1}, Source: source}
-		w.block(a, &wire.Payload{Decrees: [][]byte{a.Decree(&wire.Proposal{Change: &wire.Proposal_Activation{Activation: activation}})}})
+		decree := a.Decree(&wire.Proposal{Change: &wire.Proposal_Activation{Activation: activation}})
+		w.block(a, &wire.Payload{Decrees: [][]byte{decree}})
 	}
 	deploy("kept", onlyOld)
 	deploy("early", onlyNew)

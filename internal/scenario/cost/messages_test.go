@@ -69,6 +69,8 @@ func decoding(encoded []byte, decode func([]byte)) cost {
 	return measure(func() int { decode(encoded); return leastBytes + len(encoded) }).against(standard().decoding)
 }
 
+var forms = []string{"empty", "one byte", "one byte", "eight bytes", "many bytes", "a varint", "fixed", "unknown", "a group"}
+
 // encodeGene returns one field, which may lie within others. Either it or the outermost is repeated.
 func encodeGene(g gene, message protoreflect.MessageDescriptor, room int) (encoded []byte, what string) {
 	var path []protoreflect.FieldDescriptor
@@ -81,7 +83,7 @@ func encodeGene(g gene, message protoreflect.MessageDescriptor, room int) (encod
 	}
 	last := path[len(path)-1]
 	number, path := last.Number(), path[:len(path)-1]
-	form := pick(g[5], []string{"empty", "one byte", "one byte", "eight bytes", "many bytes", "a varint", "fixed", "unknown", "a group"})
+	form := pick(g[5], forms)
 	switch run := map[string]int{"one byte": 1, "eight bytes": 8, "many bytes": 1000}[form]; form {
 	case "a varint":
 		encoded = protowire.AppendVarint(protowire.AppendTag(nil, number, protowire.VarintType), 1)

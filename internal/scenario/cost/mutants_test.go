@@ -25,7 +25,10 @@ var faults = []struct{ name, search, file, text, wrong string }{
 	},
 	{"a scan walks over deleted keys", "State", "internal/validator/store/store.go", "&s.gaps, prefix", "nil, prefix"},
 	{"brackets on the left of an assignment", "Starlark", "contract/script/guard.go", "if !g.format2 {", "if false {"},
-	{"a replaced record is loaded for nothing", "State", "internal/ledger/hold/table.go", "t.count(len(fresh.committed) / loadedBytes)", ""},
+	{
+		"a replaced record is loaded for nothing", "State", "internal/ledger/hold/table.go",
+		"t.count(len(fresh.committed) / loadedBytes)", "",
+	},
 }
 
 // Without -for, this only checks that each edit still applies.
@@ -36,7 +39,8 @@ func TestTheSearchFindsEachFaultWhoseFixIsTakenOut(t *testing.T) {
 			if edit.Apply(t); *searchFor == 0 {
 				return
 			}
-			line := overlay.Catch(t, edit, "too costly", "-run", "^Test"+fault.search+"$", "-seed", fmt.Sprint(*seed), "-for", searchFor.String())
+			args := []string{"-run", "^Test" + fault.search + "$", "-seed", fmt.Sprint(*seed), "-for", searchFor.String()}
+			line := overlay.Catch(t, edit, "too costly", args...)
 			in, run := decodeInput(regexp.MustCompile(`-input (\w+)`).FindStringSubmatch(line)[1]), targets[fault.search]
 			fixed := run.confirm(in, run(in))
 			if t.Logf("with the fix it takes %.50v", fixed); fixed.worst() > limit {

@@ -70,7 +70,7 @@ func (p plan) encoded() []byte {
 // planned is the contract. It notes a third or so of what each use of a key is charged as prepaid.
 type planned struct{ prepaid *int }
 
-func (p planned) Method(string) contract.Handler { return p }
+func (c planned) Method(string) contract.Handler { return c }
 func (planned) MayRead(_, _ string) bool         { return true }
 func (planned) Allows(contract.Host) bool        { return true }
 

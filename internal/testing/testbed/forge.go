@@ -20,5 +20,6 @@ func (l *Ledger) Forged(source string, batches [][]byte) *wire.Delivery {
 	proof := &wire.Proof{Leaf: Encode(&wire.Leaf{Statement: &wire.Leaf_StreamHead{StreamHead: head}})}
 	root := merkle.LeafHash(nil, proof.Leaf)
 	header := &wire.Header{Version: limits.Version, Consortium: Consortium, Ledger: source, LeafRoot: root[:]}
-	return &wire.Delivery{Certificate: Certify(peer.Validators, Quorum, Encode(header)), Head: proof, First: peer.Received + 1, Batches: batches}
+	certificate := Certify(peer.Validators, Quorum, Encode(header))
+	return &wire.Delivery{Certificate: certificate, Head: proof, First: peer.Received + 1, Batches: batches}
 }
