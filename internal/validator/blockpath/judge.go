@@ -1,6 +1,7 @@
 package blockpath
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -67,16 +68,16 @@ type judge struct {
 	// leader is that of the last block.
 	leader, doublings    int
 	calmSince, chargedAt time.Time
-	// A change of leader forgets these.
-	blocks int
-	debt   time.Duration
+	// A change of leader forgets these. Of the blocks, own were proposed by this validator.
+	blocks, own int
+	debt        time.Duration
 }
 
 func (j *judge) newTerm() {
 	if j.debt > leastDebt<<j.doublings/2 {
 		j.doublings = min(j.doublings+1, mostDoublings)
 	}
-	j.fedAt, j.blocks, j.debt = time.Time{}, 0, 0
+	j.fedAt, j.complainedAt, j.blocks, j.own, j.debt = time.Time{}, time.Time{}, 0, 0, 0
 }
 
 // inputs is what a block brought.
@@ -162,7 +163,9 @@ func (m *Machine) review(b Block, in inputs) {
 		j.doublings = 0
 	}
 	j.leader = m.leader
-	j.blocks++
+	if j.blocks++; slices.ContainsFunc(m.proposer.proposals, func(p proposal) bool { return bytes.Equal(p.payload, b.Payload) }) {
+		j.own++
+	}
 	var replayed time.Duration
 	if in.stale > in.fresh && j.blocks > resendBlocks {
 		replayed = b.Work * time.Duration(in.stale-in.fresh) / time.Duration(in.stale+in.fresh)
@@ -174,8 +177,8 @@ func (m *Machine) review(b Block, in inputs) {
 	case b.Result.Header.GetNext() != nil && keyOf(m.view.Previous, m.leader) != keyOf(m.view.Validators, m.leader):
 		// Other ledgers link to a newcomer only once they have heard of it, so its streams would all take the slow path.
 		m.complain(replaced)
-	case m.leads() && j.blocks <= settledBlocks:
-		// Its predecessor may have kept these blocks from it.
+	case m.leads() && j.own <= settledBlocks/2:
+		// Its predecessor may have kept any number of blocks from it, and lag is that of a block or two ago.
 	case m.leads():
 		others := max(m.now.Sub(b.Seen)-lag, 0)
 		m.charge(lag-leastPatience/4-m.Stretch()-others, resigning)
