@@ -1,7 +1,10 @@
 package fleet
 
 import (
+	"time"
+
 	"harbourline.example/calltree/internal/ledger"
+	simplex "harbourline.example/calltree/internal/order/simplex/replica"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 )
@@ -39,6 +42,7 @@ func (l *link) noteSent(message mesh.Message) {
 // checkRepeats allows a leader to order again what was under way when a proposal was lost, but not to go on doing so.
 func (g *group) checkRepeats(payload []byte, block *ledger.Block, result *ledger.Result) {
 	const mostInARow = 12
+	g.largestBlock = max(g.largestBlock, len(payload))
 	for _, batch := range result.Batches {
 		g.offeredBytes += len(batch.Bytes)
 	}
@@ -69,5 +73,29 @@ func (f *Fleet) checkTraffic() {
 	const trips, slack = 14, 256 << 10
 	if f.sentBytes > (trips*f.offeredBytes+slack)*(1+f.upsets) {
 		f.Violate(Frugal, "%d bytes were offered, and %d sent, through %d upsets", f.offeredBytes, f.sentBytes, f.upsets)
+	}
+}
+
+// read takes the time of reading the log. A validator may read all of it as it starts.
+func (r *replica) read(bytes int) {
+	const bytesPerSecond = 500 << 20
+	r.reading = true
+	r.threads.sleep(time.Duration(bytes) * time.Second / bytesPerSecond)
+	if r.reading = false; r.running() {
+		r.unusedBytes += bytes
+	}
+}
+
+// noteUsed accounts for a block or a message that may have come from the log.
+func (r *replica) noteUsed(bytes int) {
+	const framing = 256
+	r.unusedBytes = max(r.unusedBytes-bytes-framing, 0)
+}
+
+// checkReads allows for the blocks that the engine has read and that wait to be executed. A peer pays for what it is sent,
+// so any other read would be work that it can cause for nothing.
+func (r *replica) checkReads() {
+	if r.honest() && !r.reading && r.unusedBytes > 2*simplex.Deliveries*(r.largestBlock+smallBytes) {
+		r.Violate(Thrifty, "%s has read %d bytes of its log to no purpose", r.member.Name, r.unusedBytes)
 	}
 }

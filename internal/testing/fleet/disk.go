@@ -2,13 +2,9 @@ package fleet
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-// readBytesPerSecond is how fast a machine reads, checks and decodes its log.
-const readBytesPerSecond = 500 << 20
 
 // disk is what outlasts a process. The block log is really on it. The state and the archive are only heights in the
 // ledger's history.
@@ -60,6 +56,6 @@ func (t timedFile) SyncData() error {
 
 func (t timedFile) ReadAt(into []byte, offset int64) (int, error) {
 	count, err := t.File.ReadAt(into, offset)
-	t.replica.threads.sleep(time.Duration(count) * time.Second / readBytesPerSecond)
+	t.replica.read(count)
 	return count, err
 }

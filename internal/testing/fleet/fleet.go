@@ -113,14 +113,16 @@ type group struct {
 	lied   bool
 	// honest has the hashes of the payloads that honest leaders have proposed.
 	honest map[[sha256.Size]byte]bool
-	// wasted counts those that were skipped.
-	wasted int
+	// wasted counts those that were skipped while nothing failed, and wastedInARow the latest that were for any reason.
+	wasted, wastedInARow int
 	// requests are those that are not in a block yet, and ordered has the rest.
 	requests []*errand
 	ordered  map[string]bool
 	// places says how often each request may still be ordered, and repeating counts the blocks in a row that went past that.
 	places    map[string]int
 	repeating int
+	// largestBlock is the size of the largest payload so far.
+	largestBlock int
 	// ambushes are the faults that wait for a step of a rotation. Each lasts for a time.
 	ambushes []time.Duration
 }

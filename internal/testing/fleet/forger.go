@@ -141,9 +141,10 @@ func (l *liar) replay(to *link) {
 	}
 }
 
-// flood sends one kind of message to some victims for a while, as fast as they read it, and then another kind.
+// flood sends one kind of message to some victims for a while, as fast as they read it, and then another kind. Each
+// volley repeats one message, so that a cheap one is not held up behind those for which the liar is made to pay.
 func (l *liar) flood() {
-	const every, variants, mostUnread = 5 * time.Millisecond, 16, 100
+	const every, volley, mostUnread = 5 * time.Millisecond, 16, 100
 	if l.flooded >= floodMessages {
 		return
 	}
@@ -155,7 +156,7 @@ func (l *liar) flood() {
 		return
 	}
 	var messages []mesh.Message
-	for _, variant := range l.mutator.Variants(model, variants) {
+	for _, variant := range l.mutator.Variants(model, pick(l.Fleet, 1, 20, 20)) {
 		if l.signAgain(variant); proto.Size(variant) < smallBytes {
 			messages = append(messages, mesh.Message{Channel: channel, Bytes: testbed.Encode(variant)})
 		}
@@ -164,12 +165,13 @@ func (l *liar) flood() {
 	if channel == mesh.Relay {
 		victims = pick(l.Fleet, l.groups...).some()
 	}
-	for at := time.Duration(0); at < lasts; at += every {
+	for at := time.Duration(0); at < lasts && len(messages) > 0; at += every {
 		l.After(at, func() {
+			repeated := slices.Repeat([]mesh.Message{pick(l.Fleet, messages...)}, volley)
 			for _, victim := range victims {
 				if to := l.links[victim.index]; to != nil && len(to.unread) < mostUnread && l.flooded < floodMessages {
-					l.flooded += len(messages)
-					to.push(messages...)
+					l.flooded += volley
+					to.push(repeated...)
 				}
 			}
 		})

@@ -118,9 +118,10 @@ func (m *machine) RoundTrip(key mesh.Key) time.Duration {
 }
 
 // orderNetwork is a machine's links as its engine sees them.
-type orderNetwork struct{ *machine }
+type orderNetwork struct{ *replica }
 
 func (n orderNetwork) Send(to order.NodeKey, message []byte) {
+	n.noteUsed(len(message))
 	n.send(mesh.Message{To: to, Channel: mesh.Order, Bytes: message})
 }
 

@@ -36,6 +36,9 @@ type replica struct {
 	// certified is the last height that has been published, and saved are those of the checkpoints since the start.
 	certified uint64
 	saved     []uint64
+	// unusedBytes have been read from the log, and neither executed nor sent. reading is set during a read.
+	unusedBytes int
+	reading     bool
 	// beforeSync is a fault that waits for the next sync of the log.
 	beforeSync func()
 	term
@@ -68,7 +71,7 @@ func (m *machine) newReplica(ctx context.Context, stop context.CancelCauseFunc) 
 			LeastGap: m.leastGap, RestoredMs: m.disk.restoredMs, Log: log,
 		},
 		FixFirstNew: m.disk.fixFirstNew,
-		NewEngine:   r.newEngine, Order: order.Config{Network: orderNetwork{m}, Log: log},
+		NewEngine:   r.newEngine, Order: order.Config{Network: orderNetwork{r}, Log: log},
 	}))
 	return r
 }
@@ -99,6 +102,7 @@ func (m *machine) observe() {
 	for ; len(r.unsealed) > 0 && r.unsealed[0].HeaderBytes != nil; r.unsealed = r.unsealed[1:] {
 		r.checkHeader(r.unsealed[0])
 	}
+	r.checkReads()
 	if leader := r.driver.Leader(); leader != r.leader {
 		r.tell("%s follows seat %d", r.member.Name, leader)
 		r.checkDeposed(r.leader)
@@ -164,6 +168,7 @@ func (r *replica) Prepare(block *ledger.Block) {
 
 // Execute implements driver.Host. The ledger runs at some moment of the work, so the last block may not be sealed yet.
 func (r *replica) Execute(payload []byte, block *ledger.Block, _ time.Time) (*driver.Executed, error) {
+	r.noteUsed(len(payload))
 	work := r.takes(executeUnits)
 	if r.liar.does(crawls) {
 		work += 100 * time.Millisecond

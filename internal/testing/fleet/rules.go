@@ -36,6 +36,7 @@ const (
 	InStep    Rule = "every honest validator has each block's certificate in time"
 	Once      Rule = "a lost proposal does not make calls be ordered again and again"
 	Frugal    Rule = "the bytes that are sent stay in proportion to those that are offered"
+	Thrifty   Rule = "a validator reads its log only to execute a block or to send one"
 	Prompt    Rule = "an honest member's call commits in time"
 	Seated    Rule = "a newcomer has its seat in time"
 )
@@ -143,11 +144,18 @@ func (g *group) checkBlock(block *ledger.Block, result *ledger.Result) {
 	if g.honest[block.Hash] && slices.ContainsFunc(block.Deliveries, g.hasFalseHandover) {
 		g.Violate(Genuine, "an honest leader of %s has proposed a false handover", g.name)
 	}
-	if g.calmAt != 0 || g.rotates() || !result.Skipped || len(block.Readings) == 0 || !g.honest[block.Hash] {
+	if len(block.Readings) == 0 || !g.honest[block.Hash] || g.chain[result.View.Height-1].View.Unsealed != nil {
 		return
 	}
-	// A new leader does not know the readings in the blocks that a liar has left under way.
-	if g.wasted++; g.wasted > limits.Faulty || !g.lied {
+	if !result.Skipped {
+		g.wastedInARow = 0
+		return
+	}
+	// A new leader does not know the readings in the blocks that a liar, or a leader that has failed, has left under way.
+	if g.wastedInARow++; g.calmAt == 0 && !g.rotates() {
+		g.wasted++
+	}
+	if g.wastedInARow > limits.Seats || g.wasted > limits.Faulty || g.wasted > 0 && !g.lied {
 		g.Violate(TrueTime, "the honest leader of %s has too few good readings in block %d", g.name, result.View.Height)
 	}
 }

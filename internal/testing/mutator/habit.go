@@ -59,10 +59,21 @@ func (m *Mutator) Variants(model proto.Message, count int) (variants []proto.Mes
 				variant.Set(s.field, model.ProtoReflect().Get(s.field))
 			}
 		}
-		m.change(slot{variant, tried})
+		if m.change(slot{variant, tried}); tried.Message() != nil && !tried.IsList() && m.chance(50) {
+			m.borrow(variant.Mutable(tried).Message())
+		}
 		variants = append(variants, variant.Interface())
 	}
 	return variants
+}
+
+// borrow fills the plain fields of a message with values of their types that have been seen anywhere, at any time.
+func (m *Mutator) borrow(message protoreflect.Message) {
+	for _, s := range slots(message) {
+		if seen := m.byType[typeOf(s.field)]; s.field.Message() == nil && !s.field.IsList() && len(seen) > 0 {
+			s.message.Set(s.field, pick(m, seen...))
+		}
+	}
 }
 
 // Pad adds a field that no receiver knows, at any depth.

@@ -216,7 +216,7 @@ func (n *node) endBlock(payload *wire.Payload, result *ledger.Result) {
 	if w.flaws.block != nil && n.healthy() {
 		w.flaws.block(n, result)
 	}
-	if result.Skipped {
+	if result.Skipped && w.fleet == nil { // A liar's payload in another format is skipped too, but its block runs as an empty one.
 		return
 	}
 	if n.healthy() {

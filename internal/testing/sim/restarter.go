@@ -45,7 +45,8 @@ func (n *node) checkRestarter(payload *wire.Payload, want *ledger.Result) {
 	after := r.Checkpoint()
 	if !bytes.Equal(got.HeaderBytes, want.HeaderBytes) || got.View.WakeAtMs != want.View.WakeAtMs ||
 		!bytes.Equal(after.Saved, n.Save()) || !maps.EqualFunc(after.Store, n.Store, bytes.Equal) {
-		w.violate(Durable, "block %d of %s has another result on a replica that restarts before every block", want.Header.Height, n.Name)
+		w.violate(Durable, "block %d of %s has another result on a replica that restarts before every block",
+			want.Header.Height, n.Name)
 	}
 	must(r.Restart(after))
 }

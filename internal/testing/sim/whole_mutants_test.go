@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"strconv"
 	"testing"
 
@@ -18,6 +17,8 @@ func breaking(rule fleet.Rule, name, file, text, wrong string) mutant {
 var commonPathMutants = []mutant{
 	breaking(fleet.Ordered, "nobody complains of censorship", "judge.go", "m.complain(censoring)", ""),
 	breaking(fleet.InStep, "nobody asks for a missing certificate", "certify.go", "m.ask(oldest)", ""),
+	breaking(fleet.Tenure, "a block takes a whole burst, whatever the links carry", "../pool/pool.go",
+		"LeastRoom = 32 << 10", "LeastRoom = 2 << 20"),
 }
 
 // rareWholeSeeds is enough for the rest. `make mutants` has that many.
@@ -38,16 +39,26 @@ var rarePathMutants = []mutant{
 	breaking(fleet.TrueTime, "any block contents a validator", "clock.go", "content := recent(", "content := true || recent("),
 	breaking(fleet.TrueTime, "a reading may name any height", "clock.go",
 		"h.GetHeight() <= m.view.Height", "h.GetHeight()/1e6 <= m.view.Height"),
+	breaking(fleet.TrueTime, "a leader does not know the heights of the ledger's last readings", "clock.go",
+		"max(m.view.ReadAt[seat], m.clock.proposed[seat])", "m.clock.proposed[seat]"),
 	breaking(fleet.TrueTime, "nothing notices that the engine has caught up", "machine.go", "if !m.caughtUp {", "if false {"),
 	breaking(fleet.Seated, "a rotation is not owed a block", "judge.go", ", &m.rotation.wait}", "}"),
 
 	breaking(fleet.Genuine, "forwarded requests are not checked", "requests.go",
 		"offered, forged = identity.Sift(", "_, _ = identity.Sift("),
+	breaking(fleet.Once, "a block is compared with the oldest proposal only", "propose.go",
+		"	p, lost := &m.proposer, b.Result.Skipped\n",
+		`	p, lost := &m.proposer, b.Result.Skipped
+		if len(p.proposals) > 0 && len(b.Payload) > 0 && !bytes.Equal(p.proposals[0].payload, b.Payload) {
+			lost = true
+		}
+		`),
 	breaking(fleet.Ordered, "a late request is shown to nobody", "requests.go", "m.forward(late, m.otherSeats())", ""),
-	breaking(fleet.Ordered, "requests wait for the slow path", "requests.go", "if !m.leads() {", "if false {"),
+	breaking(fleet.Ordered, "requests wait for the slow path", "machine.go", "m.passRequests()", ""),
 
 	breaking(fleet.Genuine, "a delivery's certificate is not checked", "check.go", "; !holds {", "; false && !holds {"),
-	breaking(fleet.Genuine, "a forgery is blamed on every carrier", "check.go", "slices.Contains(s.forgers, a.from.Key)", "len(s.forgers) > 0"),
+	breaking(fleet.Genuine, "a forgery is blamed on every carrier", "check.go",
+		"slices.Contains(s.forgers, a.from.Key)", "len(s.forgers) > 0"),
 	breaking(fleet.Genuine, "a handover is not checked", "check.go",
 		"certify.Follow(m.Verifier, m.Consortium, found.validators, []*wire.Certificate{handover})", "header.GetNext(), error(nil)"),
 	breaking(fleet.Carried, "an overdue batch is not offered", "machine.go", "m.watchStream(p)", "_ = p"),
@@ -73,6 +84,17 @@ var rarePathMutants = []mutant{
 	breaking(fleet.Ousted, "a leader may withhold certificates", "certify.go", "m.charge(m.patience(), withholding)", ""),
 }
 
+var rareEngineMutants = []mutant{
+	breaking(fleet.Thrifty, "a fetch reads a block that it does not send", "replica/fetch.go",
+		" && r.log.Height(hash) >= f.From; {\n\t\tblock := r.log.Block(hash)\n\t\tif block == nil {",
+		"; {\n\t\tblock := r.log.Block(hash)\n\t\tif block == nil || block.Height < f.From {"),
+}
+
+var rareDriverMutants = []mutant{
+	breaking(fleet.Seated, "a handover is sealed behind the next block", "execute.go",
+		"done.Work < sealBehind || next != nil", "done.Work < sealBehind"),
+}
+
 // Among whole validators another rule makes up for each of these, or it costs only time. Each breaks a scripted test.
 var scriptedPathMutants = []mutant{
 	{"a slow leader does not resign", "TestASlowLeaderResigns", "judge.go", "m.resign()", ""},
@@ -86,13 +108,15 @@ var scriptedPathMutants = []mutant{
 }
 
 func TestBugsInTheBlockPathAreCaught(t *testing.T) {
-	mutants := commonPathMutants
+	search := func(breaks string) []string {
+		return []string{"-run", "^TestWholeValidators$", "-until", breaks, "-whole", strconv.FormatUint(*wholeCount, 10)}
+	}
+	plant(t, commonPathMutants, blockPath, search)
 	if *wholeCount >= rareWholeSeeds {
-		mutants = slices.Concat(mutants, rarePathMutants)
+		plant(t, rarePathMutants, blockPath, search)
+		plant(t, rareEngineMutants, "order/simplex", search)
+		plant(t, rareDriverMutants, "validator/driver", search)
 		// Without -v, only a test that fails is named.
 		plant(t, scriptedPathMutants, blockPath, func(test string) []string { return []string{"-run", test, "../../" + blockPath} })
 	}
-	plant(t, mutants, blockPath, func(breaks string) []string {
-		return []string{"-run", "^TestWholeValidators$", "-until", breaks, "-whole", strconv.FormatUint(*wholeCount, 10)}
-	})
 }
