@@ -69,7 +69,7 @@ func TestAConversionPaysForItsLength(t *testing.T) {
 }
 
 // A step is one node of the source. The brackets on the left of an assignment are nodes, and each makes an iterator.
-func TestBracketsOnTheLeftOfAnAssignmentArePaidFor(t *testing.T) {
+func TestEachBracketOfATargetIsAStep(t *testing.T) {
 	const brackets, turns = 2000, 100
 	for _, form := range []string{"for i in range(100): X = empties", "for X in [empties] * 100: pass", "[1 for X in many]"} {
 		for _, pair := range []string{"[],", "(),", "([]),"} {

@@ -17,7 +17,7 @@ const stepsEach = 250
 func (w *world) lastSteps() int { return w.executed[len(w.executed)-1].result.Steps }
 
 // d takes a hold, and queues its own trees behind that. It then aborts some of them, in one batch each.
-func TestAPeersWaitersCannotFreezeABlock(t *testing.T) {
+func TestEndingAPeersWaitsTakesStepsInProportion(t *testing.T) {
 	const waiters, aborted, budget = 2000, 1000, 40_000
 	for name, scripts := range map[string][2]string{
 		"writers behind a writer":       {"update k", "update k"},
@@ -58,7 +58,7 @@ func (w *world) many(prefix, script string, count int) *wire.Payload {
 
 // One member's debits wait for funds that an undecided tree has reserved. A block of credits then commits, one by one. It
 // runs out of its allowance long before the last credit, which is the one that lets a debit go on.
-func TestAMembersWaitersCannotFreezeABlock(t *testing.T) {
+func TestCreditsBesideManyWaitingDebitsTakeStepsInProportion(t *testing.T) {
 	const debits, credits = 2000, 1000
 	w := newWorld(t, "a f 1000000", nil)
 	a := w.ledger("a")
