@@ -22,6 +22,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ops/view"
 )
 
 // App is what tells one program from another.
@@ -72,6 +73,7 @@ const (
 	exitRefused  = 4 // nothing changed, and a retry may work
 	exitUnknown  = 5 // the outcome is not known
 	exitIDReused = 6 // the id has been used for another call, which may have committed
+	exitTooLate  = 7 // the call had committed before it could be withdrawn
 )
 
 type misuseError struct{ error }
@@ -119,8 +121,8 @@ func exitCode(err error) int {
 	case misused:
 		return exitUsage
 	case errors.Is(err, client.ErrInvalid):
-		if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == client.CodeIDReused {
-			return exitIDReused
+		if failure, ok := errors.AsType[*client.Error](err); ok {
+			return cmp.Or(map[string]int{client.CodeIDReused: exitIDReused, view.CodeCommitted: exitTooLate}[failure.Code], exitUsage)
 		}
 		return exitUsage
 	case errors.Is(err, client.ErrRejected):
@@ -149,6 +151,7 @@ func (app App) rootCommand() *cobra.Command {
 		{"For members:", []*cobra.Command{
 			app.callCommand(), app.batchCommand(), app.statusCommand(), app.readCommand(),
 			app.prepareCommand(), app.showCommand(), app.signCommand(), app.submitCommand(),
+			app.sendCommand(), app.inboxCommand(), app.withdrawCommand(),
 			app.traceCommand(), app.explorerCommand(), app.gatewayCommand(),
 			app.listCommand(), app.statementCommand(), app.eventsCommand(),
 			app.verifyCommand(), app.renewCommand(), app.checkpointCommand(), app.profileCommand(),

@@ -178,7 +178,7 @@ func boundVersion(call *wire.Call) string {
 	return "whichever version is active when it runs"
 }
 
-func (s *session) showDraft(draft *client.Draft) error {
+func (s *session) showDraft(draft *client.Draft, more ...[2]string) error {
 	call := draft.Call()
 	table := newTable(s.out)
 	table.row("Consortium", s.network.Genesis.Name)
@@ -196,6 +196,9 @@ func (s *session) showDraft(draft *client.Draft) error {
 	table.row("Parties", strings.Join(call.Signers, ", "))
 	table.row("Yet to sign", cmp.Or(strings.Join(draft.Missing(), ", "), "nobody"))
 	table.row("Fingerprint", fmt.Sprintf("%x", draft.Digest()))
+	for _, row := range more {
+		table.row(row[0], row[1])
+	}
 	return table.Flush()
 }
 
@@ -222,7 +225,7 @@ func load[T document](s *session, path string, parse func(consortium, file []byt
 	if err != nil {
 		return loaded, err
 	}
-	if loaded, err = parse(s.network.Genesis.ID, file); err != nil {
+	if loaded, err = parse(s.Trust().Consortium(), file); err != nil {
 		return loaded, fmt.Errorf("%s: %w", path, err)
 	}
 	return loaded, nil

@@ -152,6 +152,7 @@ func testGateway(u user) {
 	testGatewayDrafts(alice, bob)
 	testGatewayEvents(alice)
 	testGatewayMistakes(alice, bob)
+	testGatewayInbox(alice, bob, auditor)
 
 	sheet := auditor.get(fmt.Sprint("/v1/statement?key=west/wallet/of/bob&from=", at(before, "cursor")), 200)
 	first := sheet["changes"].([]any)[0]

@@ -43,30 +43,43 @@ func printEntry(out io.Writer, v view.Entry, asJSON bool) error {
 func (app App) verifyCommand() *cobra.Command {
 	var trustFile string
 	command := &cobra.Command{
-		Use:   "verify FILE",
+		Use:   "verify FILE [METHOD [ARGS]]",
 		Short: "Check receipts, and show what they prove",
 		Long: `Check receipts, and show what they prove. FILE has one receipt on each line.
 
 The exit code is 0 if every receipt is genuine, even one that proves a rejection.
 
+` + termsHelp + `
+
 A checkpoint knows which validators have retired, and a network folder keeps one. It accepts a receipt that was saved
 before they did only with its anchor. That is fetched from the ledger, unless the receipt has been renewed. No other
 receipt needs a connection. The genesis accepts any receipt as it is, on the word of the validators that signed it.`,
-		Example: app.examples("verify sale-17.json", "verify outcomes.jsonl --trust genesis.pb"),
-		Args:    cobra.ExactArgs(1),
+		Example: app.examples(
+			"verify sale-17.json", "verify outcomes.jsonl --trust genesis.pb", "verify sale.receipt --draft sale.call",
+			"verify sale-17.json title/registry.sell @sale.json --id sale-17 --signers inst02,inst01"),
+		Args: cobra.RangeArgs(1, 3),
 	}
 	command.Flags().StringVar(&trustFile, "trust", "", "a genesis or checkpoint `file` to trust (default the network folder)")
-	asJSON, target := jsonFlag(command), app.targetFlags(command)
+	asJSON, deal, target := jsonFlag(command), dealFlags(command), app.targetFlags(command)
 	command.MarkFlagsMutuallyExclusive("trust", "network", "profile")
 	command.RunE = func(command *cobra.Command, args []string) error {
-		show := func(entry view.Entry) error { return printEntry(command.OutOrStdout(), entry, *asJSON) }
+		show := func(entry view.Entry) error {
+			deal.consider(entry)
+			return printEntry(command.OutOrStdout(), entry, *asJSON)
+		}
 		verify := func(ctx context.Context, c *client.Client) error {
+			if err := deal.read(command, c, args[1:]); err != nil {
+				return err
+			}
 			unanchored, err := verifyFile(ctx, c, args[0], show)
 			if unanchored > 0 {
 				fmt.Fprintf(command.ErrOrStderr(), "%d of these receipts rest on keys that others in the file show to have retired. "+
 					"To rule out that they were signed since, use `%s renew`.\n", unanchored, app.Name)
 			}
-			return err
+			if err != nil {
+				return err
+			}
+			return deal.verdict(command)
 		}
 		if trustFile == "" {
 			return target.run(func(ctx context.Context, s *session, _ []string) error { return verify(ctx, s.Client) })(command, args)

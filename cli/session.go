@@ -128,6 +128,11 @@ func (s *session) asker() (client.Signer, error) {
 			s.target.as = []string{member.Name}
 		}
 	}
+	return s.member()
+}
+
+// member returns the one member who acts.
+func (s *session) member() (client.Signer, error) {
 	signers, err := s.signers()
 	if err != nil {
 		return client.Signer{}, err

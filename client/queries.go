@@ -26,7 +26,10 @@ const (
 	nonceBytes    = 16
 )
 
-var errNoAnswer = errors.New("the ledger has not answered")
+var (
+	errNoAnswer = errors.New("the ledger has not answered")
+	errMisfit   = errors.New("the ledger's answer does not fit the query")
+)
 
 // question is one key, a query that travels alone, or else a decree.
 type question struct {
@@ -120,7 +123,7 @@ func (b *batch) sign(consortium []byte, ledger string, now time.Time) (identity.
 	rand.Read(query.Nonce)
 	for _, q := range b.questions {
 		if q.alone != nil {
-			query.Calls, query.Head, query.List = q.alone.Calls, q.alone.Head, q.alone.List
+			query.Calls, query.Head, query.List, query.Inbox = q.alone.Calls, q.alone.Head, q.alone.List, q.alone.Inbox
 		} else {
 			query.Keys = append(query.Keys, q.key)
 		}
@@ -171,7 +174,7 @@ func (qs *queries) answered(now time.Time, statement receipt.Statement) {
 		return
 	}
 	if !in.fits(answer) {
-		in.fail(rejected(contract.Failed, qs.route.ledger, errors.New("the ledger's answer does not fit the query")))
+		in.fail(rejected(contract.Failed, qs.route.ledger, errMisfit))
 		return
 	}
 	in.end()
@@ -183,9 +186,12 @@ func (qs *queries) answered(now time.Time, statement receipt.Statement) {
 func (in *inquiry) fits(answer *wire.Answer) bool {
 	values, outcomes := len(answer.Values), len(answer.Outcomes)
 	for _, q := range in.questions {
-		if q.alone != nil {
-			outcomes -= len(q.alone.Calls)
-		} else if q.key != "" {
+		switch {
+		case q.alone.GetInbox().GetWithdraw() != nil:
+			outcomes--
+		case q.alone != nil:
+			outcomes -= len(answer.Inbox.GetDrafts()) + len(q.alone.Calls)
+		case q.key != "":
 			values--
 		}
 	}

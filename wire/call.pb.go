@@ -341,8 +341,10 @@ type Query struct {
 	Keys  []string   `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
 	Calls []*CallRef `protobuf:"bytes,8,rep,name=calls,proto3" json:"calls,omitempty"`
 	// Instead of keys and calls, either the head of the balance contract/rest, with which a statement begins, or a listing.
-	Head          string     `protobuf:"bytes,9,opt,name=head,proto3" json:"head,omitempty"`
-	List          *ListQuery `protobuf:"bytes,10,opt,name=list,proto3" json:"list,omitempty"`
+	Head string     `protobuf:"bytes,9,opt,name=head,proto3" json:"head,omitempty"`
+	List *ListQuery `protobuf:"bytes,10,opt,name=list,proto3" json:"list,omitempty"`
+	// Instead of any of those, a draft to send or withdraw, or a page of the signer's inbox.
+	Inbox         *InboxQuery `protobuf:"bytes,11,opt,name=inbox,proto3" json:"inbox,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +445,13 @@ func (x *Query) GetHead() string {
 func (x *Query) GetList() *ListQuery {
 	if x != nil {
 		return x.List
+	}
+	return nil
+}
+
+func (x *Query) GetInbox() *InboxQuery {
+	if x != nil {
+		return x.Inbox
 	}
 	return nil
 }
@@ -1244,6 +1253,7 @@ type Answer struct {
 	Outcomes      []*Outcome   `protobuf:"bytes,4,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	Head          *BalanceHead `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
 	Page          *ListPage    `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
+	Inbox         *InboxPage   `protobuf:"bytes,7,opt,name=inbox,proto3" json:"inbox,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1320,6 +1330,13 @@ func (x *Answer) GetPage() *ListPage {
 	return nil
 }
 
+func (x *Answer) GetInbox() *InboxPage {
+	if x != nil {
+		return x.Inbox
+	}
+	return nil
+}
+
 type Value struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// JSON, or empty if there is no such key. A balance is a number.
@@ -1378,7 +1395,7 @@ var File_calltree_v1_call_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x16calltree/v1/call.proto\x12\vcalltree.v1\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\"\xdc\x02\n" +
+	"\x16calltree/v1/call.proto\x12\vcalltree.v1\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x17calltree/v1/inbox.proto\"\xdc\x02\n" +
 	"\x04Call\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1409,7 +1426,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\x05paths\x18\x04 \x03(\fR\x05paths\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12\x1f\n" +
 	"\vopening_key\x18\x06 \x01(\fR\n" +
-	"openingKey\"\xa6\x02\n" +
+	"openingKey\"\xd5\x02\n" +
 	"\x05Query\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1424,7 +1441,8 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\x05calls\x18\b \x03(\v2\x14.calltree.v1.CallRefR\x05calls\x12\x12\n" +
 	"\x04head\x18\t \x01(\tR\x04head\x12*\n" +
 	"\x04list\x18\n" +
-	" \x01(\v2\x16.calltree.v1.ListQueryR\x04list\"Y\n" +
+	" \x01(\v2\x16.calltree.v1.ListQueryR\x04list\x12-\n" +
+	"\x05inbox\x18\v \x01(\v2\x17.calltree.v1.InboxQueryR\x05inbox\"Y\n" +
 	"\vSignedQuery\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\fR\x05query\x124\n" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"7\n" +
@@ -1494,14 +1512,15 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\bcontract\x18\x04 \x01(\tR\bcontract\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12\x18\n" +
-	"\aparties\x18\a \x03(\tR\aparties\"\x81\x02\n" +
+	"\aparties\x18\a \x03(\tR\aparties\"\xaf\x02\n" +
 	"\x06Answer\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12(\n" +
 	"\x05fault\x18\x02 \x01(\v2\x12.calltree.v1.FaultR\x05fault\x12*\n" +
 	"\x06values\x18\x03 \x03(\v2\x12.calltree.v1.ValueR\x06values\x120\n" +
 	"\boutcomes\x18\x04 \x03(\v2\x14.calltree.v1.OutcomeR\boutcomes\x12,\n" +
 	"\x04head\x18\x05 \x01(\v2\x18.calltree.v1.BalanceHeadR\x04head\x12)\n" +
-	"\x04page\x18\x06 \x01(\v2\x15.calltree.v1.ListPageR\x04page\"E\n" +
+	"\x04page\x18\x06 \x01(\v2\x15.calltree.v1.ListPageR\x04page\x12,\n" +
+	"\x05inbox\x18\a \x01(\v2\x16.calltree.v1.InboxPageR\x05inbox\"E\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12(\n" +
 	"\x05fault\x18\x02 \x01(\v2\x12.calltree.v1.FaultR\x05fault*\xb1\x01\n" +
@@ -1547,30 +1566,34 @@ var file_calltree_v1_call_proto_goTypes = []any{
 	(*Value)(nil),       // 14: calltree.v1.Value
 	(*Signature)(nil),   // 15: calltree.v1.Signature
 	(*ListQuery)(nil),   // 16: calltree.v1.ListQuery
-	(*BalanceHead)(nil), // 17: calltree.v1.BalanceHead
-	(*ListPage)(nil),    // 18: calltree.v1.ListPage
+	(*InboxQuery)(nil),  // 17: calltree.v1.InboxQuery
+	(*BalanceHead)(nil), // 18: calltree.v1.BalanceHead
+	(*ListPage)(nil),    // 19: calltree.v1.ListPage
+	(*InboxPage)(nil),   // 20: calltree.v1.InboxPage
 }
 var file_calltree_v1_call_proto_depIdxs = []int32{
 	15, // 0: calltree.v1.SignedCall.signatures:type_name -> calltree.v1.Signature
 	5,  // 1: calltree.v1.Query.calls:type_name -> calltree.v1.CallRef
 	16, // 2: calltree.v1.Query.list:type_name -> calltree.v1.ListQuery
-	15, // 3: calltree.v1.SignedQuery.signature:type_name -> calltree.v1.Signature
-	0,  // 4: calltree.v1.Outcome.status:type_name -> calltree.v1.Status
-	7,  // 5: calltree.v1.Outcome.fault:type_name -> calltree.v1.Fault
-	6,  // 6: calltree.v1.Outcome.standing:type_name -> calltree.v1.Outcome
-	9,  // 7: calltree.v1.Trace.spans:type_name -> calltree.v1.Span
-	10, // 8: calltree.v1.Span.holds:type_name -> calltree.v1.PlannedHold
-	7,  // 9: calltree.v1.Answer.fault:type_name -> calltree.v1.Fault
-	14, // 10: calltree.v1.Answer.values:type_name -> calltree.v1.Value
-	6,  // 11: calltree.v1.Answer.outcomes:type_name -> calltree.v1.Outcome
-	17, // 12: calltree.v1.Answer.head:type_name -> calltree.v1.BalanceHead
-	18, // 13: calltree.v1.Answer.page:type_name -> calltree.v1.ListPage
-	7,  // 14: calltree.v1.Value.fault:type_name -> calltree.v1.Fault
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 3: calltree.v1.Query.inbox:type_name -> calltree.v1.InboxQuery
+	15, // 4: calltree.v1.SignedQuery.signature:type_name -> calltree.v1.Signature
+	0,  // 5: calltree.v1.Outcome.status:type_name -> calltree.v1.Status
+	7,  // 6: calltree.v1.Outcome.fault:type_name -> calltree.v1.Fault
+	6,  // 7: calltree.v1.Outcome.standing:type_name -> calltree.v1.Outcome
+	9,  // 8: calltree.v1.Trace.spans:type_name -> calltree.v1.Span
+	10, // 9: calltree.v1.Span.holds:type_name -> calltree.v1.PlannedHold
+	7,  // 10: calltree.v1.Answer.fault:type_name -> calltree.v1.Fault
+	14, // 11: calltree.v1.Answer.values:type_name -> calltree.v1.Value
+	6,  // 12: calltree.v1.Answer.outcomes:type_name -> calltree.v1.Outcome
+	18, // 13: calltree.v1.Answer.head:type_name -> calltree.v1.BalanceHead
+	19, // 14: calltree.v1.Answer.page:type_name -> calltree.v1.ListPage
+	20, // 15: calltree.v1.Answer.inbox:type_name -> calltree.v1.InboxPage
+	7,  // 16: calltree.v1.Value.fault:type_name -> calltree.v1.Fault
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_call_proto_init() }
@@ -1580,6 +1603,7 @@ func file_calltree_v1_call_proto_init() {
 	}
 	file_calltree_v1_books_proto_init()
 	file_calltree_v1_consortium_proto_init()
+	file_calltree_v1_inbox_proto_init()
 	file_calltree_v1_call_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

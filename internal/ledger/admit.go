@@ -104,7 +104,9 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 // places for trees are taken, no submitter gets more than an eighth of them.
 func (l *Ledger) turnAway(call *request.Call, stranger string) *wire.Fault {
 	places := int(l.charter.Limits.Trees)
-	switch {
+	switch withdrawal := l.withdrawal(call); {
+	case withdrawal != nil:
+		return withdrawal.Fault
 	case stranger != "":
 		return l.fault(contract.Unauthorized, reason.NotAMember, stranger)
 	case call.ExpiresMs < l.clock.TimeMs:

@@ -27,14 +27,16 @@ func (l *Ledger) emitAwaited() {
 	awaited := &wire.Awaited{}
 	for _, p := range l.peers {
 		if p.Filling() > 0 {
-			awaited.Streams = append(awaited.Streams, &wire.AwaitedStream{Ledger: p.Peer(), Epoch: p.Validators.Epoch, Sequence: p.Filling()})
+			stream := &wire.AwaitedStream{Ledger: p.Peer(), Epoch: p.Validators.Epoch, Sequence: p.Filling()}
+			awaited.Streams = append(awaited.Streams, stream)
 		}
 	}
 	size := len(l.leaves) * request.BitmapBytes(awaited)
 	awaited.Participants = l.randomBytes((size + 7) &^ 7)[:size]
 	for i, leaf := range l.leaves {
 		if len(sent) > 0 && leaf.GetOutcome() == sent[0].outcome {
-			request.SetParticipants(awaited, i, sent[0].outcome, func(ledger string) bool { return slices.Contains(sent[0].holders, ledger) })
+			takesPart := func(ledger string) bool { return slices.Contains(sent[0].holders, ledger) }
+			request.SetParticipants(awaited, i, sent[0].outcome, takesPart)
 			sent = sent[1:]
 		}
 	}

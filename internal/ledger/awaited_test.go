@@ -76,12 +76,12 @@ func TestALedgerThatDropsACommitNeverSaysThatItHasAppliedIt(t *testing.T) {
 	for _, commit := range []bool{false, true} {
 		w := newWorld(t, "b f 0\nc f 0", nil)
 		w.restarts = true
-		serial := w.strand("t")
+		serial := w.strand("lone")
 		w.pass(60_000)
 		w.expelAndSettle("c", "a", serial, commit)
 		w.cut["a>c"] = false
 		w.pass(10_000)
-		if said := w.saysApplied("a", w.awaitedBy("t")[1]); said != commit {
+		if said := w.saysApplied("a", w.awaitedBy("lone")[1]); said != commit {
 			t.Errorf("settled as a commit: %t; c says that it has applied it: %t", commit, said)
 		}
 	}

@@ -60,7 +60,7 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 	}
 	items = parseAll(items, consortium, in.Calls, parseCall, func(c *request.Call) bool { return c.Ledger == ledger })
 	items = parseAll(items, consortium, in.Queries, request.ParseQuery, func(q *request.Query) bool {
-		return q.Ledger == ledger && (in.Version >= 3 || !q.AsksForBooks())
+		return q.Ledger == ledger && (in.Version >= 3 || !q.AsksForBooks() && q.Inbox == nil)
 	})
 	items = parseAll(items, consortium, in.Decrees, request.ParseDecree, func(d *request.Decree) bool { return d.Ledger == ledger })
 	genuine, _ := identity.Sift(verifier.Signatures, items, claimsOf)

@@ -46,8 +46,10 @@ func unprecedented(submitter *ledgerpb.Party, id string) bool {
 	if _, dated := request.IDDate(id); dated {
 		highest = cmp.Or(submitter.GetHighestDated(), highest)
 	}
-	return len(id) > len(highest) || len(id) == len(highest) && id > highest
+	return higherID(id, highest)
 }
+
+func higherID(id, than string) bool { return len(id) > len(than) || len(id) == len(than) && id > than }
 
 func (l *Ledger) noteHighest(submitter, id string) {
 	party := l.enrolParty(submitter)

@@ -36,6 +36,10 @@ func (l *Ledger) answer(r *pendingRequest) (done bool) {
 		l.turnDown(query, l.fault(contract.Unauthorized, reason.NotAMember, query.Signer))
 		return true
 	}
+	if query.Inbox != nil {
+		l.emitAnswer(l.useInbox(query))
+		return true
+	}
 	for end := l.meter.spent + l.meter.budget; len(r.Allowed) < len(query.Keys); {
 		if l.meter.spent > end {
 			return false

@@ -215,7 +215,12 @@ type Party struct {
 	// Stands for it as a co-signer in a stub, or is zero if it has never been one.
 	Number uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	// The active time by which its ration of reruns is whole again.
-	RerunsMs      int64 `protobuf:"varint,6,opt,name=reruns_ms,json=rerunsMs,proto3" json:"reruns_ms,omitempty"`
+	RerunsMs int64 `protobuf:"varint,6,opt,name=reruns_ms,json=rerunsMs,proto3" json:"reruns_ms,omitempty"`
+	// No id of its that has been withdrawn is higher than this.
+	HighestWithdrawn string `protobuf:"bytes,7,opt,name=highest_withdrawn,json=highestWithdrawn,proto3" json:"highest_withdrawn,omitempty"`
+	// The drafts that it has sent and that are still stored, and the size of their calls.
+	Drafts        uint32 `protobuf:"varint,8,opt,name=drafts,proto3" json:"drafts,omitempty"`
+	DraftBytes    uint64 `protobuf:"varint,9,opt,name=draft_bytes,json=draftBytes,proto3" json:"draft_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +293,27 @@ func (x *Party) GetNumber() uint64 {
 func (x *Party) GetRerunsMs() int64 {
 	if x != nil {
 		return x.RerunsMs
+	}
+	return 0
+}
+
+func (x *Party) GetHighestWithdrawn() string {
+	if x != nil {
+		return x.HighestWithdrawn
+	}
+	return ""
+}
+
+func (x *Party) GetDrafts() uint32 {
+	if x != nil {
+		return x.Drafts
+	}
+	return 0
+}
+
+func (x *Party) GetDraftBytes() uint64 {
+	if x != nil {
+		return x.DraftBytes
 	}
 	return 0
 }
@@ -430,14 +456,18 @@ const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	" \x01(\x03R\bdryRunMs\"@\n" +
 	"\tActivated\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xb2\x01\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x98\x02\n" +
 	"\x05Party\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\tR\ahighest\x12#\n" +
 	"\rhighest_dated\x18\x03 \x01(\tR\fhighestDated\x12!\n" +
 	"\fforgotten_ms\x18\x04 \x01(\x03R\vforgottenMs\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1b\n" +
-	"\treruns_ms\x18\x06 \x01(\x03R\brerunsMs\"k\n" +
+	"\treruns_ms\x18\x06 \x01(\x03R\brerunsMs\x12+\n" +
+	"\x11highest_withdrawn\x18\a \x01(\tR\x10highestWithdrawn\x12\x16\n" +
+	"\x06drafts\x18\b \x01(\rR\x06drafts\x12\x1f\n" +
+	"\vdraft_bytes\x18\t \x01(\x04R\n" +
+	"draftBytes\"k\n" +
 	"\x04Memo\x12\x12\n" +
 	"\x04leaf\x18\x01 \x01(\fR\x04leaf\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1d\n" +

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/jsonl"
 	"harbourline.example/calltree/internal/ops/view"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/receipt"
 )
 
@@ -98,36 +96,6 @@ func (g *gateway) status(r *request) (any, error) {
 	return withReceipt(view.OfOutcome(id, known, known.Err()), known, wantsReceipt), nil
 }
 
-// draft is a call that passes from party to party. Its bytes are those of the command line's file.
-type draft struct {
-	Draft           []byte          `json:"draft"`
-	ID              string          `json:"id"`
-	Method          string          `json:"method"`
-	Args            json.RawMessage `json:"args"`
-	Signers         []string        `json:"signers"`
-	Missing         []string        `json:"missing"`
-	DryRun          bool            `json:"dry_run"`
-	ContractVersion uint32          `json:"contract_version,omitempty"`
-	PreparedMs      int64           `json:"prepared_ms,omitempty"`
-	DeadlineMs      uint32          `json:"deadline_ms"`
-	ExpiresMs       int64           `json:"expires_ms"`
-	Fingerprint     string          `json:"fingerprint"`
-}
-
-func viewDraft(d *client.Draft) (any, error) {
-	file, err := d.Marshal()
-	if err != nil {
-		return nil, err
-	}
-	call, digest := d.Call(), d.Digest()
-	return draft{
-		Draft: file, ID: call.Id, Method: call.Method, Args: call.Args, Signers: call.Signers,
-		Missing: append([]string{}, d.Missing()...), DryRun: call.DryRun, ContractVersion: call.ContractVersion,
-		PreparedMs: call.PreparedMs, DeadlineMs: cmp.Or(call.DeadlineMs, limits.DefaultDeadlineMs), ExpiresMs: call.ExpiresMs,
-		Fingerprint: hex.EncodeToString(digest[:]),
-	}, nil
-}
-
 // versionWait is how long a draft waits to learn its contract's version by number. Otherwise it binds the same by its date.
 const versionWait = time.Second
 
@@ -159,25 +127,34 @@ func (g *gateway) prepare(r *request) (any, error) {
 	if ledger, _, _ := strings.Cut(call.Method, "/"); g.Client.Trust().Validators(ledger) == nil {
 		return nil, invalid("there is no ledger %s", ledger)
 	}
-	return viewDraft(d)
+	return view.OfDraft(d)
 }
 
-// readDraft refuses arguments that could be read in two ways, since a program would then approve one and sign another.
-func (g *gateway) readDraft(r *request) (*client.Draft, error) {
-	var given struct {
-		Draft []byte `json:"draft"`
-	}
-	if r.decode(&given); r.err != nil {
+// draftFile is a request's draft, in the bytes of the command line's file.
+type draftFile struct {
+	Draft []byte `json:"draft"`
+}
+
+func (g *gateway) parseDraft(r *request, file draftFile) (*client.Draft, error) {
+	if r.err != nil {
 		return nil, r.err
 	}
-	d, err := client.ParseDraft(g.Client.Trust().Consortium(), given.Draft)
-	if err == nil && !jsontext.Value(d.Call().Args).IsValid() {
-		err = errors.New("its arguments are not JSON, or give a name twice")
-	}
+	d, err := client.ParseDraft(g.Client.Trust().Consortium(), file.Draft)
 	if err != nil {
 		return nil, invalid("the draft: %v", err)
 	}
 	return d, nil
+}
+
+// readDraft refuses arguments that could be read in two ways, since a program would then approve one and sign another.
+func (g *gateway) readDraft(r *request) (*client.Draft, error) {
+	var file draftFile
+	r.decode(&file)
+	d, err := g.parseDraft(r, file)
+	if err == nil && !jsontext.Value(d.Call().Args).IsValid() {
+		return nil, invalid("the draft: its arguments are not JSON, or give a name twice")
+	}
+	return d, err
 }
 
 func (g *gateway) show(r *request) (any, error) {
@@ -185,7 +162,7 @@ func (g *gateway) show(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return viewDraft(d)
+	return view.OfDraft(d)
 }
 
 func (g *gateway) sign(r *request) (any, error) {
@@ -196,7 +173,7 @@ func (g *gateway) sign(r *request) (any, error) {
 	if err := d.Sign(g.Member); err != nil {
 		return nil, invalid("%v", err)
 	}
-	return viewDraft(d)
+	return view.OfDraft(d)
 }
 
 func (g *gateway) submit(r *request) (any, error) {
@@ -216,6 +193,41 @@ func (g *gateway) verify(r *request) (any, error) {
 	if r.decode(&text); r.err != nil {
 		return nil, r.err
 	}
+	shown, err := g.openReceipt(r, text)
+	if err != nil {
+		return nil, err
+	}
+	return entries{shown}, nil
+}
+
+// verifyDraft answers as a call does, if the receipt is of the draft's very call.
+func (g *gateway) verifyDraft(r *request) (any, error) {
+	var given struct {
+		draftFile `json:",inline"`
+		Receipt   jsontext.Value `json:"receipt"`
+	}
+	r.decode(&given)
+	d, err := g.parseDraft(r, given.draftFile)
+	if err != nil {
+		return nil, err
+	}
+	shown, err := g.openReceipt(r, given.Receipt)
+	if err != nil {
+		return nil, err
+	}
+	mismatch := errors.New("it is of an event")
+	for _, entry := range shown {
+		if entry.Call == nil {
+			continue
+		}
+		if mismatch = d.Match(entry.Call.Certified); mismatch == nil {
+			return entry.Call, entry.Call.Certified.Err()
+		}
+	}
+	return nil, invalid("the receipt is genuine, but is not of that call: %v", mismatch)
+}
+
+func (g *gateway) openReceipt(r *request, text []byte) ([]view.Entry, error) {
 	given, err := receipt.Unmarshal(text)
 	if err != nil {
 		return nil, invalid("%v", err)
@@ -234,5 +246,5 @@ func (g *gateway) verify(r *request) (any, error) {
 	if len(shown) == 0 {
 		return nil, invalid("the receipt is genuine, but is of no outcome or event")
 	}
-	return entries{shown}, nil
+	return shown, nil
 }

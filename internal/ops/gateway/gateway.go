@@ -54,19 +54,24 @@ type route struct {
 }
 
 var routes = map[string]route{
-	"/v1/member":        {http.MethodGet, (*gateway).member, nil},
-	"/v1/calls":         {http.MethodPost, (*gateway).call, deliveryParameters},
-	"/v1/dry-runs":      {http.MethodPost, (*gateway).dryRun, []string{"patience_ms"}},
-	"/v1/status":        {http.MethodGet, (*gateway).status, []string{"ledger", "id", "submitter", "receipt"}},
-	"/v1/values":        {http.MethodGet, (*gateway).values, []string{"key"}},
-	"/v1/listing":       {http.MethodGet, (*gateway).listing, []string{"prefix", "cursor", "limit"}},
-	"/v1/statement":     {http.MethodGet, (*gateway).statement, []string{"key", "from", "to"}},
-	"/v1/events":        {http.MethodGet, (*gateway).events, []string{"ledger", "from", "limit", "wait_ms", "everyone"}},
-	"/v1/drafts":        {http.MethodPost, (*gateway).prepare, nil},
-	"/v1/drafts/show":   {http.MethodPost, (*gateway).show, nil},
-	"/v1/drafts/sign":   {http.MethodPost, (*gateway).sign, nil},
-	"/v1/drafts/submit": {http.MethodPost, (*gateway).submit, deliveryParameters},
-	"/v1/verify":        {http.MethodPost, (*gateway).verify, nil},
+	"/v1/member":          {http.MethodGet, (*gateway).member, nil},
+	"/v1/calls":           {http.MethodPost, (*gateway).call, deliveryParameters},
+	"/v1/dry-runs":        {http.MethodPost, (*gateway).dryRun, []string{"patience_ms"}},
+	"/v1/status":          {http.MethodGet, (*gateway).status, []string{"ledger", "id", "submitter", "receipt"}},
+	"/v1/values":          {http.MethodGet, (*gateway).values, []string{"key"}},
+	"/v1/listing":         {http.MethodGet, (*gateway).listing, []string{"prefix", "cursor", "limit"}},
+	"/v1/statement":       {http.MethodGet, (*gateway).statement, []string{"key", "from", "to"}},
+	"/v1/events":          {http.MethodGet, (*gateway).events, []string{"ledger", "from", "limit", "wait_ms", "everyone"}},
+	"/v1/drafts":          {http.MethodPost, (*gateway).prepare, nil},
+	"/v1/drafts/show":     {http.MethodPost, (*gateway).show, nil},
+	"/v1/drafts/sign":     {http.MethodPost, (*gateway).sign, nil},
+	"/v1/drafts/submit":   {http.MethodPost, (*gateway).submit, deliveryParameters},
+	"/v1/drafts/send":     {http.MethodPost, (*gateway).send, nil},
+	"/v1/drafts/rehearse": {http.MethodPost, (*gateway).rehearse, []string{"patience_ms"}},
+	"/v1/drafts/withdraw": {http.MethodPost, (*gateway).withdraw, []string{"receipt"}},
+	"/v1/drafts/verify":   {http.MethodPost, (*gateway).verifyDraft, nil},
+	"/v1/inbox":           {http.MethodGet, (*gateway).inbox, []string{"ledger", "ended"}},
+	"/v1/verify":          {http.MethodPost, (*gateway).verify, nil},
 }
 
 // New returns the service.

@@ -49,7 +49,7 @@ func answer(w http.ResponseWriter, body any, err error) {
 		w.Header().Set("Retry-After", strconv.Itoa(int(failure.RetryAfter/time.Second)+1))
 	case errors.Is(kind, client.ErrUnknown):
 		status = http.StatusGatewayTimeout
-	case errors.Is(kind, client.ErrInvalid) && failure.Code == client.CodeIDReused:
+	case errors.Is(kind, client.ErrInvalid) && (failure.Code == client.CodeIDReused || failure.Code == view.CodeCommitted):
 		status = http.StatusConflict
 	case errors.Is(kind, client.ErrRejected) && body != nil:
 		status = http.StatusUnprocessableEntity

@@ -60,6 +60,9 @@ type Outcome struct {
 	DecidedMs int64     `json:"decided_ms,omitempty"`
 	SignedBy  []string  `json:"signed_by,omitempty"`
 	Tree      []Segment `json:"tree,omitempty"`
+
+	// Certified is what this describes, if the ledger has certified anything.
+	Certified *client.Outcome `json:"-"`
 }
 
 // Standing is what became of another call.
@@ -106,9 +109,9 @@ func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 	view.Height, view.StartedMs, view.DecidedMs = outcome.Height, outcome.StartedMs, outcome.DecidedMs
 	view.Brief, view.ContractVersion = outcome.Brief, outcome.ContractVersion
 	if standing := outcome.Standing; standing != nil {
-		view.Standing = &Standing{strings.ToLower(strings.TrimPrefix(standing.Status.String(), "STATUS_")), standing.Height}
+		view.Standing = &Standing{statusName(standing.Status), standing.Height}
 	}
-	view.SignedBy = outcome.Statement.SignedBy()
+	view.SignedBy, view.Certified = outcome.Statement.SignedBy(), outcome
 	if outcome.Status == wire.Status_STATUS_REHEARSED {
 		view.Outcome, view.Applied = Rehearsed, false
 	}
@@ -118,6 +121,10 @@ func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 		})
 	}
 	return view
+}
+
+func statusName(status wire.Status) string {
+	return strings.ToLower(strings.TrimPrefix(status.String(), "STATUS_"))
 }
 
 // OfCall is OfOutcome for a call that was then awaited until it was applied, or until that wait failed.

@@ -25,7 +25,9 @@ func SetParticipants(awaited *wire.Awaited, index int, outcome *wire.Outcome, ta
 
 // AppendParticipants appends the streams that must acknowledge the outcome at an index of the leaf's block. It appends none
 // unless that outcome was just sent.
-func AppendParticipants(streams []*wire.AwaitedStream, awaited *wire.Awaited, index int, outcome *wire.Outcome) []*wire.AwaitedStream {
+func AppendParticipants(
+	streams []*wire.AwaitedStream, awaited *wire.Awaited, index int, outcome *wire.Outcome,
+) []*wire.AwaitedStream {
 	width := BitmapBytes(awaited)
 	if !JustSent(outcome) || len(outcome.Intent) == 0 || (index+1)*width > len(awaited.Participants) {
 		return streams

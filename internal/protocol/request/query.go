@@ -70,6 +70,8 @@ func (q *Query) AsksForBooks() bool { return q.Head != "" || q.List != nil }
 
 func checkBooks(query *wire.Query) error {
 	switch others := len(query.Keys)+len(query.Calls) > 0; {
+	case query.Inbox != nil:
+		return CheckInbox(query)
 	case query.Head != "" && (others || query.List != nil), query.List != nil && others:
 		return errors.New("a query for a head or a listing can ask for nothing else")
 	case query.Head != "":

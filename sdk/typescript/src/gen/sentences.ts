@@ -19,6 +19,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "deadline_passed": "the tree was not decided by its deadline",
   "disks_full": "the disks of %s's validators are nearly full",
   "does_not_compile": "the source of contract %s does not compile",
+  "draft_signature": "the signature of %s is not of this draft, or is not by that member's key",
   "dry_undecided": "what a dry run finds in %s depends on an undecided tree",
   "early_result": "ledger %s answered while a call beneath it was still running",
   "empty_key": "a key is empty",
@@ -151,6 +152,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "too_high": "%s would pass 2^63-1",
   "too_low": "%s is too low",
   "too_many_calls": "the method starts more than %s calls",
+  "too_many_drafts": "%s has sent as many open drafts as it may, which is %s or %s bytes; withdraw some",
   "too_many_operations": "the method does more than %s operations",
   "too_many_parties": "the event %s names more than %s members",
   "too_many_segments": "the tree runs more than %s segments on one ledger",
@@ -163,6 +165,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "unwritable": "a %s cannot be written as JSON",
   "upgraded_since": "contract %s is at version %s, which became active after the call was prepared",
   "version_exists": "contract %s has a version %s already; deploy this source under a new number",
+  "withdrawn": "%s has withdrawn the call, so it can be agreed afresh only under a new id",
   "wounded": "an older tree needs %s",
   "wrong_kind": "%s is used both as a record and as a balance"
 };

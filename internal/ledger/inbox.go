@@ -1,0 +1,207 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/hex"
+	"strings"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
+)
+
+// A root ledger keeps the drafts that are sent through it, by their digests, and lists each in the inbox of all its signers.
+// Running a call never looks at the inbox, so an ordinary deal pays nothing for it. Instead, whoever reads an inbox looks up what
+// has become of each draft. A draft is dropped when a reader finds it expired, or has ended when its sender needs the room.
+//
+// A leader may order a query again for as long as that is valid. Signatures are only ever added, and a draft that has ended is
+// never stored again, so doing that changes nothing.
+
+const (
+	// draftPrefix is followed by a digest, and inboxPrefix by member/sender/digest.
+	draftPrefix = "#f/"
+	inboxPrefix = "#g/"
+	// signatureSteps is what checking one signature costs.
+	signatureSteps = 2000
+)
+
+// sharedDraft is a draft with its call decoded.
+type sharedDraft struct {
+	*wire.SharedDraft
+	call   *request.Call
+	digest string
+}
+
+func (l *Ledger) openDraft(shared *wire.SharedDraft) sharedDraft {
+	l.meter.spent += operationSteps + len(shared.Call)/bytesPerStep
+	call, digest := decodeStored(shared.Call, &wire.Call{}), request.CallDigest(shared.Call)
+	return sharedDraft{shared, &request.Call{Call: call, Intent: request.Intent(call)}, hex.EncodeToString(digest[:])}
+}
+
+func (d sharedDraft) place(member string) string {
+	return inboxPrefix + member + "/" + d.Sender + "/" + d.digest
+}
+
+// draftAt returns the draft that has a place in an inbox.
+func (l *Ledger) draftAt(place string) sharedDraft {
+	digest := place[strings.LastIndexByte(place, '/')+1:]
+	return l.openDraft(decodeStored(l.store.Get(draftPrefix+digest), &wire.SharedDraft{}))
+}
+
+// useInbox answers a query that request.CheckInbox has passed.
+func (l *Ledger) useInbox(query *request.Query) (answer *wire.Answer) {
+	switch inbox := query.Inbox; {
+	case inbox.GetSend() != nil:
+		answer = l.sendDraft(query.Signer, l.openDraft(inbox.GetSend()))
+	case inbox.GetList() != nil:
+		answer = l.listDrafts(query.Signer, inbox.GetList())
+	default:
+		answer = l.withdraw(query.Signer, l.openDraft(&wire.SharedDraft{Call: inbox.GetWithdraw()}).call)
+	}
+	answer.Digest = query.Claim.Digest[:]
+	return answer
+}
+
+func (l *Ledger) sendDraft(member string, sent sharedDraft) *wire.Answer {
+	if fault := l.checkDraft(sent.call); fault != nil {
+		return &wire.Answer{Fault: fault}
+	}
+	kept, stored := sent, l.store.Get(draftPrefix+sent.digest)
+	if stored != nil {
+		kept.SharedDraft = decodeStored(stored, &wire.SharedDraft{})
+	} else {
+		kept.SharedDraft = &wire.SharedDraft{Call: sent.Call, Sender: member, SentMs: l.clock.TimeMs}
+		for range sent.Signatures {
+			kept.Signatures, kept.Rehearsal = append(kept.Signatures, &wire.Signature{}), append(kept.Rehearsal, &wire.Signature{})
+		}
+	}
+	fault := l.addSignatures(sent.call, sent.Call, kept.Signatures, sent.Signatures)
+	if fault == nil {
+		fault = l.addSignatures(sent.call, request.Rehearsal(sent.Call), kept.Rehearsal, sent.Rehearsal)
+	}
+	outcome := l.summary(sent.call)
+	if fault == nil && !request.Over(outcome) {
+		fault = l.keepDraft(kept, stored)
+	}
+	if fault != nil {
+		return &wire.Answer{Fault: fault}
+	}
+	return &wire.Answer{Inbox: &wire.InboxPage{Drafts: []*wire.SharedDraft{kept.SharedDraft}}, Outcomes: []*wire.Outcome{outcome}}
+}
+
+func (l *Ledger) checkDraft(call *request.Call) *wire.Fault {
+	for _, signer := range call.Signers {
+		if l.members[signer] == nil {
+			return l.fault(contract.Unauthorized, reason.NotAMember, signer)
+		}
+	}
+	switch {
+	case call.ExpiresMs < l.clock.TimeMs:
+		return l.fault(contract.Expired, reason.CallExpired, l.clock.TimeMs-call.ExpiresMs)
+	case call.ExpiresMs > l.clock.TimeMs+limits.LifetimeMs:
+		return l.fault(contract.Deadline, reason.ExpiresTooLate, limits.LifetimeMs/3600_000)
+	case l.meter.disksFull:
+		return l.overloaded(reason.DisksFull, l.name)
+	}
+	return nil
+}
+
+// addSignatures takes the given signatures of an encoded call where there are none yet, or only those of a key that has gone.
+func (l *Ledger) addSignatures(call *request.Call, encoded []byte, kept, given []*wire.Signature) *wire.Fault {
+	digest := request.CallDigest(encoded)
+	for i, signer := range call.Signers {
+		if len(given[i].Signature) == 0 || l.signedBy(signer, kept[i]) || bytes.Equal(given[i].Signature, kept[i].Signature) {
+			continue
+		}
+		l.meter.spent += signatureSteps
+		claim := identity.Claim{Digest: request.SignerDigest(digest, i, 1), Signature: given[i]}
+		if !l.signedBy(signer, given[i]) || !l.config.Verifier.Signatures([]identity.Claim{claim})[0] {
+			return l.fault(contract.Unauthorized, reason.DraftSignature, signer)
+		}
+		kept[i] = given[i]
+	}
+	return nil
+}
+
+// keepDraft stores a draft in place of what was stored for it. A new one counts against its sender's quota.
+func (l *Ledger) keepDraft(d sharedDraft, stored []byte) *wire.Fault {
+	if stored == nil {
+		sender := l.enrolParty(strings.Clone(d.Sender))
+		fits := func() bool {
+			return sender.Drafts < limits.SentDrafts && sender.DraftBytes+uint64(len(d.Call)) <= limits.SentDraftBytes
+		}
+		if !fits() {
+			l.dropEnded(d.Sender)
+		}
+		if !fits() {
+			return l.fault(request.OverQuota, reason.TooManyDrafts, d.Sender, limits.SentDrafts, limits.SentDraftBytes)
+		}
+		sender.Drafts, sender.DraftBytes = sender.Drafts+1, sender.DraftBytes+uint64(len(d.Call))
+		for _, signer := range d.call.Signers {
+			l.meter.spent += operationSteps
+			l.store.Set(d.place(signer), []byte{1})
+		}
+	}
+	if encoded := encode(d.SharedDraft); !bytes.Equal(encoded, stored) {
+		l.meter.spent += len(encoded) / bytesPerStep
+		l.store.Set(draftPrefix+d.digest, encoded)
+	}
+	return nil
+}
+
+func (l *Ledger) dropEnded(sender string) {
+	for _, place := range l.places(inboxPrefix+sender+"/"+sender+"/", "", limits.SentDrafts) {
+		if d := l.draftAt(place); d.call.ExpiresMs < l.clock.TimeMs || request.Over(l.standing(d.call).outcome) {
+			l.dropDraft(d)
+		}
+	}
+}
+
+func (l *Ledger) dropDraft(d sharedDraft) {
+	sender := l.party(d.Sender)
+	sender.Drafts, sender.DraftBytes = sender.Drafts-1, sender.DraftBytes-uint64(len(d.Call))
+	l.store.Delete(draftPrefix + d.digest)
+	for _, signer := range d.call.Signers {
+		l.meter.spent += operationSteps
+		l.store.Delete(d.place(signer))
+	}
+}
+
+func (l *Ledger) places(prefix, after string, most int) (places []string) {
+	l.store.Scan(prefix, after, func(place string, _ []byte) bool {
+		places = append(places, strings.Clone(place))
+		return len(places) < most
+	})
+	l.meter.spent += operationSteps + replaySteps*len(places)
+	return places
+}
+
+func (l *Ledger) listDrafts(member string, asked *wire.InboxListing) *wire.Answer {
+	prefix, answer, room := inboxPrefix+member+"/", &wire.Answer{Inbox: &wire.InboxPage{}}, limits.InboxPageBytes
+	for n, place := range l.places(prefix, prefix+asked.Cursor, limits.InboxPageDrafts) {
+		d := l.draftAt(place)
+		outcome := l.summary(d.call)
+		if d.call.ExpiresMs < l.clock.TimeMs {
+			l.dropDraft(d)
+		} else if asked.Ended || !request.Over(outcome) {
+			answer.Inbox.Drafts, answer.Outcomes = append(answer.Inbox.Drafts, d.SharedDraft), append(answer.Outcomes, outcome)
+		}
+		if room -= d.SizeVT() + outcome.SizeVT(); room < 0 || n+1 == limits.InboxPageDrafts {
+			answer.Inbox.Cursor = place[len(prefix):]
+			break
+		}
+	}
+	return answer
+}
+
+// summary is a call's standing outcome, in brief if that is large.
+func (l *Ledger) summary(call *request.Call) *wire.Outcome {
+	used := l.standing(call)
+	if used.bulky() || used.outcome.SizeVT() > smallOutcome {
+		return brief(used.outcome)
+	}
+	return used.outcome
+}

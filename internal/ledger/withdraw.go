@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"encoding/base64"
+	"strings"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
+)
+
+// Any signer of a call can withdraw it until it is decided. An id belongs to its submitter, and anyone can make up a draft
+// that names another member as that. So a withdrawal does not use up the id. It bars only the id together with the intent,
+// which includes the signers, and it shows nothing of any other call with that id. An attempt that comes later is rejected, and
+// that uses up the id as any rejection does.
+//
+// A withdrawal is kept for good, as an id is, so that the promise rests on no clock.
+
+const withdrawnPrefix = "#w/"
+
+func withdrawnKey(call *request.Call) string {
+	hash := identity.Hash("calltree withdrawal", []byte(call.Id), call.Intent[:])
+	return withdrawnPrefix + base64.RawURLEncoding.EncodeToString(hash[:])
+}
+
+// withdrawal returns who withdrew a call and at which height, as an outcome, or nil. An id that is higher than all of its
+// submitter's withdrawn ones needs no search.
+func (l *Ledger) withdrawal(call *request.Call) *wire.Outcome {
+	if higherID(call.Id, l.party(call.Signers[0]).GetHighestWithdrawn()) {
+		return nil
+	}
+	if stored := l.store.Get(withdrawnKey(call)); stored != nil {
+		return decodeStored(stored, &wire.Outcome{})
+	}
+	return nil
+}
+
+// withdraw answers with the outcome that stands afterwards, which no later one can replace.
+func (l *Ledger) withdraw(member string, call *request.Call) *wire.Answer {
+	submitter := call.Signers[0]
+	if l.members[submitter] == nil && l.party(submitter) == nil {
+		return &wire.Answer{Fault: l.fault(contract.Unauthorized, reason.NotAMember, submitter)}
+	}
+	if before := l.standing(call); !request.Over(before.outcome) {
+		fault := l.fault(request.Withdrawn, reason.Withdrawn, member)
+		fault.Method = call.Method
+		l.store.Set(withdrawnKey(call), encode(&wire.Outcome{Fault: fault, Height: l.chain.Height, DecidedMs: l.clock.TimeMs}))
+		if party := l.enrolParty(strings.Clone(submitter)); higherID(call.Id, party.HighestWithdrawn) {
+			party.HighestWithdrawn = strings.Clone(call.Id)
+		}
+		if before.running != nil {
+			l.abort(before.running, fault, nil)
+			l.settle()
+		}
+	}
+	return &wire.Answer{Outcomes: []*wire.Outcome{l.wholeOutcome(l.standing(call))}}
+}
+
+// standing returns what is known of one call. Another call with its id counts for nothing, so that nobody learns of that.
+func (l *Ledger) standing(call *request.Call) *usedID {
+	l.meter.spent += 2 * operationSteps
+	used := l.lookUp(call.Signers[0], call.Id)
+	if used != nil && used.isOf(call) {
+		used.outcome.Signers, used.outcome.Intent, used.outcome.Method = call.Signers, call.Intent[:], call.Method
+	} else {
+		used = nil
+	}
+	switch withdrawal := l.withdrawal(call); {
+	case used != nil && (withdrawal == nil || request.Over(used.outcome)):
+		return used
+	case withdrawal != nil:
+		outcome := unstarted(call, wire.Status_STATUS_REJECTED)
+		outcome.Fault, outcome.Height, outcome.DecidedMs = withdrawal.Fault, withdrawal.Height, withdrawal.DecidedMs
+		return &usedID{outcome: outcome}
+	case l.tooOld(call):
+		return &usedID{outcome: unstarted(call, wire.Status_STATUS_TOO_OLD)}
+	}
+	return &usedID{outcome: unstarted(call, wire.Status_STATUS_UNKNOWN)}
+}

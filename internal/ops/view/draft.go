@@ -1,0 +1,95 @@
+package view
+
+import (
+	"cmp"
+	"encoding/hex"
+	"encoding/json"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/wire"
+)
+
+// Draft is a call that passes from party to party. Its bytes are those of the command line's file.
+type Draft struct {
+	Draft  []byte `json:"draft"`
+	ID     string `json:"id"`
+	Method string `json:"method"`
+	// Args is left out if the arguments are not JSON, or give a name twice, since programs would then read them differently.
+	Args            json.RawMessage `json:"args,omitempty"`
+	Signers         []string        `json:"signers"`
+	Missing         []string        `json:"missing"`
+	DryRun          bool            `json:"dry_run"`
+	ContractVersion uint32          `json:"contract_version,omitempty"`
+	PreparedMs      int64           `json:"prepared_ms,omitempty"`
+	DeadlineMs      uint32          `json:"deadline_ms"`
+	ExpiresMs       int64           `json:"expires_ms"`
+	Fingerprint     string          `json:"fingerprint"`
+}
+
+// OfDraft describes a draft.
+func OfDraft(d *client.Draft) (Draft, error) {
+	file, err := d.Marshal()
+	call, digest := d.Call(), d.Digest()
+	view := Draft{
+		Draft: file, ID: call.Id, Method: call.Method, Signers: call.Signers,
+		Missing: append([]string{}, d.Missing()...), DryRun: call.DryRun, ContractVersion: call.ContractVersion,
+		PreparedMs: call.PreparedMs, DeadlineMs: cmp.Or(call.DeadlineMs, limits.DefaultDeadlineMs), ExpiresMs: call.ExpiresMs,
+		Fingerprint: hex.EncodeToString(digest[:]),
+	}
+	if jsontext.Value(call.Args).IsValid() {
+		view.Args = call.Args
+	}
+	return view, err
+}
+
+// SharedDraft is a draft in an inbox.
+type SharedDraft struct {
+	Draft
+	Sender string `json:"sender"`
+	SentMs int64  `json:"sent_ms"`
+	// State is as StateOf gives it.
+	State string `json:"state"`
+	// Outcome is there once the draft has been submitted or withdrawn.
+	Outcome *Outcome `json:"outcome,omitempty"`
+}
+
+// OfSharedDraft describes a draft in an inbox.
+func OfSharedDraft(shared *client.SharedDraft) (SharedDraft, error) {
+	draft, err := OfDraft(shared.Draft)
+	view := SharedDraft{Draft: draft, Sender: shared.Sender, SentMs: shared.Sent.UnixMilli(), State: StateOf(shared)}
+	if outcome := shared.Outcome; outcome.Status != wire.Status_STATUS_UNKNOWN {
+		view.Outcome = new(OfOutcome(draft.ID, outcome, outcome.Err()))
+	}
+	return view, err
+}
+
+// StateOf returns waiting, signed, running, refused, committed, rejected, withdrawn or too_old.
+func StateOf(shared *client.SharedDraft) string {
+	switch outcome := shared.Outcome; {
+	case outcome.Fault.GetCause() == string(reason.Withdrawn):
+		return client.CodeWithdrawn
+	case outcome.Status != wire.Status_STATUS_UNKNOWN:
+		return statusName(outcome.Status)
+	case len(shared.Missing()) > 0:
+		return "waiting"
+	}
+	return "signed"
+}
+
+// CodeCommitted is why a withdrawal came too late.
+const CodeCommitted = "committed"
+
+// Unwithdrawn returns an error unless the outcome of a withdrawal shows that the draft will never commit.
+func Unwithdrawn(stands *client.Outcome) error {
+	switch stands.Status {
+	case wire.Status_STATUS_REJECTED:
+		return nil
+	case wire.Status_STATUS_COMMITTED:
+		return &client.Error{Kind: client.ErrInvalid, Code: CodeCommitted, Reason: "the call had committed, so it cannot be withdrawn"}
+	}
+	return stands.Err()
+}
