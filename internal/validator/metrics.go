@@ -73,8 +73,10 @@ func newMetrics(n *node) *metrics {
 	return m
 }
 
-func (m *metrics) observe(phase string, since time.Time) {
-	m.phases.WithLabelValues(phase).Observe(time.Since(since).Seconds())
+func (m *metrics) observe(phase string, since time.Time) { m.record(phase, time.Since(since)) }
+
+func (m *metrics) record(phase string, took time.Duration) {
+	m.phases.WithLabelValues(phase).Observe(took.Seconds())
 }
 
 func (m *metrics) count(block *driver.Executed) {

@@ -70,6 +70,8 @@ type Config struct {
 	RestoredMs int64
 	FirstNew   uint64
 	Log        *slog.Logger
+	// Observe, if it is set, is told how long a leader's blocks spend in each phase before they are executed. It does not block.
+	Observe func(phase string, took time.Duration)
 }
 
 // Output is what a Machine wants done.
@@ -170,7 +172,7 @@ func (m *Machine) greetLeader() {
 	m.clock.wait, m.rotation.wait, m.proposer.wokenAt = pool.Wait{}, pool.Wait{}, time.Time{}
 	m.shareAgain()
 	for _, p := range m.peers {
-		p.in.wait, p.out.neglectedAt = pool.Wait{}, time.Time{}
+		p.in.wait, p.out.neglectedAt, p.urgentSince = pool.Wait{}, time.Time{}, time.Time{}
 		m.announceLeader(p)
 		m.carry(p)
 	}

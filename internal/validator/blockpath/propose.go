@@ -190,9 +190,31 @@ func (m *Machine) Propose(now time.Time) []byte {
 		m.warnIfLarge(made.bytes)
 	}
 	made.payload = encode(payload)
+	m.observeDeliveries(made)
 	p.proposals, p.cutAt = append(p.proposals, made), p.openedAt
 	p.checked, p.readings, p.openedAt = false, nil, time.Time{}
 	return made.payload
+}
+
+// observeDeliveries divides the time for which each stream has waited for a proposal at the moment when the block opened.
+func (m *Machine) observeDeliveries(made proposal) {
+	for _, p := range m.peers {
+		if _, taken := made.ends[p]; taken && !p.urgentSince.IsZero() {
+			opened := later(p.urgentSince, m.proposer.openedAt)
+			m.observe("wait", opened.Sub(p.urgentSince))
+			m.observe("check", made.at.Sub(opened))
+		}
+		p.urgentSince = time.Time{}
+		if i := slices.IndexFunc(p.arrivals, func(a *arrival) bool { return !a.patient }); i >= 0 {
+			p.urgentSince = p.arrivals[i].at
+		}
+	}
+}
+
+func (m *Machine) observe(phase string, took time.Duration) {
+	if m.Observe != nil {
+		m.Observe(phase, took)
+	}
 }
 
 // settle matches an executed block with its proposal, and notes when the next one is needed. A proposal is lost if a later one
@@ -206,6 +228,7 @@ func (m *Machine) settle(b Block, in inputs) {
 		settled := p.proposals[i]
 		p.proposals, lost = p.proposals[i+1:], lost || i > 0
 		m.measure(b, settled.bytes)
+		m.observe("order", b.Began.Sub(settled.at))
 		for source, end := range settled.ends {
 			if !source.in.received().covers(end) {
 				source.in.proposed = progress{}

@@ -1,6 +1,7 @@
 package blockpath
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -53,7 +54,9 @@ func (m *Machine) arrive(p *peer, a *arrival) {
 	if m.Budget.Hold(a.from.Key, a.size) {
 		// Handovers are each checked, where one certificate serves for all the batches of a stream.
 		m.bill(budget.Cost(min(len(a.GetHandovers()), deliveryHandovers)) * budget.Certificate)
-		p.arrivals = append(p.arrivals, a)
+		if p.arrivals = append(p.arrivals, a); !a.patient && m.leads() {
+			p.urgentSince = cmp.Or(p.urgentSince, m.now)
+		}
 	}
 }
 

@@ -40,7 +40,9 @@ type peer struct {
 	name     string
 	in       inbox
 	arrivals []*arrival
-	out      outbox
+	// urgentSince is when the first delivery that a tree waits for came, since the last proposal. It is zero if none has.
+	urgentSince time.Time
+	out         outbox
 }
 
 func (m *Machine) peer(name string) *peer {
