@@ -8,6 +8,7 @@ import { describe, invalid, noVerdict, quote } from "./errors.js";
 import { fly } from "./flight.js";
 import { ledgerOf } from "./format.js";
 import { History } from "./history.js";
+import { readInbox, share, type SharedDraft, withdraw } from "./inbox.js";
 import * as limits from "./limits.js";
 import { type Page, readPage } from "./listing.js";
 import { ask, type Asker, checkKey, readStatus, readValues, type Value, withinLedger } from "./query.js";
@@ -133,6 +134,30 @@ export class Client {
     }
   }
 
+  /** Signs a draft, agrees to its rehearsal, and puts it in all its signers' inboxes, or adds the signatures there. */
+  async send(signer: Signer, draft: Draft, options: WaitOptions = {}): Promise<SharedDraft> {
+    return this.#askingAbout(signer, ledgerOf(draft.method), options, (asker) => share(asker, draft, true));
+  }
+
+  /** Returns the open drafts on a root ledger that name the signer, oldest first, and with `ended` also the others. */
+  async inbox(signer: Signer, ledger: string, options: WaitOptions & { ended?: boolean } = {}): Promise<SharedDraft[]> {
+    return this.#asking(signer, ledger, options, (asker) => readInbox(asker, options.ended ?? false));
+  }
+
+  /** Runs a draft as a dry run, without signing it. Until its other signers have sent or rehearsed it, it is refused as unsigned. */
+  async rehearse(signer: Signer, draft: Draft, options: CallOptions = {}): Promise<Outcome> {
+    const { rehearsal } = await this.#askingAbout(signer, ledgerOf(draft.method), options, (asker) => share(asker, draft, false));
+    return this.submit(rehearsal, [signer], options);
+  }
+
+  /**
+   * Withdraws or declines a draft, so that no call with its id, method, arguments and signers commits from now on. It returns the
+   * outcome that stands: a rejection, or a commit if it came too late. If it throws, the draft may still commit, so ask again.
+   */
+  async withdraw(signer: Signer, draft: Draft, options: WaitOptions = {}): Promise<Outcome> {
+    return this.#askingAbout(signer, ledgerOf(draft.method), options, (asker) => withdraw(asker, draft));
+  }
+
   /** Returns the committed values of keys, each ledger/contract/rest, fresh and certified. A missing one is undefined. */
   async read(signer: Signer, keys: readonly string[], options: WaitOptions = {}): Promise<(Json | undefined)[]> {
     return (await this.readValues(signer, keys, options)).map(({ value }) => value);
@@ -180,12 +205,12 @@ export class Client {
 
   /** Returns what a root ledger knows now of a call, which may be running or unknown. It is for signers and auditors. */
   async status(signer: Signer, call: CallRef, options: WaitOptions = {}): Promise<Outcome> {
-    return this.#askingAbout(signer, call, options, (asker) => readStatus(asker, call.submitter ?? signer.name, call.id));
+    return this.#askingAbout(signer, call.ledger, options, (asker) => readStatus(asker, call.submitter ?? signer.name, call.id));
   }
 
   /** Waits for a call that someone else submits to be applied, and throws if it is rejected. A refusal may be retried. */
   async wait(signer: Signer, call: CallRef, options: WaitOptions = {}): Promise<Outcome> {
-    return this.#askingAbout(signer, call, options, async (asker) => {
+    return this.#askingAbout(signer, call.ledger, options, async (asker) => {
       for (let outcome: Outcome | undefined; ;) {
         try {
           outcome = await readStatus(asker, call.submitter ?? signer.name, call.id);
@@ -252,9 +277,9 @@ export class Client {
     return this.#within(options, (signal) => work({ courier, signer, signal }));
   }
 
-  async #askingAbout(signer: Signer, call: CallRef, options: WaitOptions, work: (asker: Asker) => Promise<Outcome>) {
+  async #askingAbout<T>(signer: Signer, ledger: string, options: WaitOptions, work: (asker: Asker) => Promise<T>) {
     try {
-      return await this.#asking(signer, call.ledger, options, work);
+      return await this.#asking(signer, ledger, options, work);
     } catch (error) {
       throw noVerdict(error);
     }

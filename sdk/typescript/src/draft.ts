@@ -2,13 +2,14 @@ import { create, toBinary } from "@bufbuild/protobuf";
 import { type Sign, signAlone } from "./batch.js";
 import { digest, intent, signerDigest } from "./digest.js";
 import { invalid, noVerdict, ProofError, quote } from "./errors.js";
-import { checkAddressed, checkName, decode, hex, same } from "./format.js";
+import { checkAddressed, checkName, decode, hex, ledgerOf, same } from "./format.js";
 import { type Call, CallSchema, SignedCallSchema } from "./gen/calltree/v1/call_pb.js";
 import { type Signature, SignatureSchema } from "./gen/calltree/v1/consortium_pb.js";
 import { checkId, newId } from "./id.js";
 import { decodeJson, encodeJson } from "./json.js";
 import * as limits from "./limits.js";
-import type { Json } from "./results.js";
+import { CertifiedOutcome } from "./outcome.js";
+import type { Json, Outcome } from "./results.js";
 import { sealingKeys } from "./sealed.js";
 import { type Signer, verifies } from "./signer.js";
 import type { Trust } from "./trust.js";
@@ -16,6 +17,8 @@ import type { Trust } from "./trust.js";
 const draftLifetimeMs = 24 * 3600_000;
 /** How far the clock of whoever prepared a call may be ahead of a signer's. */
 const clockToleranceMs = 60_000;
+/** Call.dry_run, set. */
+const dryRunField = Uint8Array.of(9 << 3, 1);
 export const defaultDeadlineMs = 10_000;
 
 /** What the parties to a call agree on. */
@@ -116,6 +119,45 @@ export class Draft implements Required<Terms> {
     );
     if (forged >= 0) throw new ProofError(`signature ${forged + 1} does not match: the call has been changed since`);
     return draft;
+  }
+
+  /** Returns a draft that its root ledger has checked. A signature that is not given is missing. */
+  static ofLedger(encoded: Uint8Array, signatures: readonly Signature[]): Draft {
+    const call = decode("prepared call", CallSchema, encoded);
+    return new Draft(
+      call,
+      encoded,
+      call.signers.map((_, place) => signatures[place] ?? create(SignatureSchema)),
+    );
+  }
+
+  /** Returns the same call as a dry run, in the bytes that every signer derives. */
+  rehearsal(signatures: readonly Signature[]): Draft {
+    return Draft.ofLedger(Buffer.concat([this.#encoded, dryRunField]), signatures);
+  }
+
+  /** What is sent to an inbox. */
+  get parts(): { call: Uint8Array; signatures: Signature[] } {
+    return { call: this.#encoded, signatures: [...this.#signatures] };
+  }
+
+  /**
+   * Returns the outcome that a receipt proves of a call with this id, method, arguments and signers. That may be a rejection.
+   * It throws if the receipt is false or of anything else, or does not show that a commit ran the version that the draft names.
+   */
+  verify(trust: Trust, receipt: string): Outcome {
+    const statement = trust.verify(receipt);
+    const { leaf } = statement;
+    const certified = leaf.case === "outcome" ? [leaf.value] : leaf.case === "answer" ? leaf.value.outcomes : [];
+    const own = certified.find((outcome) => outcome.id === this.id && hex(outcome.intent) === this.intent);
+    if (!own || statement.ledger !== ledgerOf(this.method) || !this.isFor(trust)) {
+      throw new ProofError("the receipt is genuine, but is not of a call with this id, method, arguments and signers");
+    }
+    const outcome = new CertifiedOutcome(own, statement);
+    if (outcome.status === "committed" && this.contractVersion !== 0 && outcome.contractVersion !== this.contractVersion) {
+      throw new ProofError(`the receipt does not show that version ${this.contractVersion} of the contract ran`);
+    }
+    return outcome;
   }
 
   get method(): string {

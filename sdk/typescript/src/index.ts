@@ -5,6 +5,7 @@ export type { HistoryOptions, ListOptions, StatementOptions, WaitOptions } from 
 export type { Moment } from "./cursor.js";
 export { Draft, type Terms } from "./draft.js";
 export { ProofError } from "./errors.js";
+export type { SharedDraft } from "./inbox.js";
 export type { Page } from "./listing.js";
 export type { Value } from "./query.js";
 export {

@@ -1,12 +1,13 @@
 import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { create, toBinary } from "@bufbuild/protobuf";
+import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { aboutQuery, type Courier } from "./courier.js";
 import { type Moment, momentAfter } from "./cursor.js";
 import { digest } from "./digest.js";
 import { faultError, invalid, ProofError, quote } from "./errors.js";
 import { checkName } from "./format.js";
 import { QuerySchema, SignedQuerySchema } from "./gen/calltree/v1/call_pb.js";
+import type { InboxQuerySchema } from "./gen/calltree/v1/inbox_pb.js";
 import { checkId } from "./id.js";
 import { decodeJson } from "./json.js";
 import * as limits from "./limits.js";
@@ -24,11 +25,12 @@ export interface Asker {
   signal: AbortSignal;
 }
 
-interface Questions {
+export interface Questions {
   keys?: string[];
   calls?: { submitter: string; id: string }[];
   head?: string;
   list?: { prefix: string; cursor: Uint8Array; limit: number };
+  inbox?: MessageInitShape<typeof InboxQuerySchema>;
 }
 
 /** Has a ledger order a query and certify its answer. While it is overloaded, it is asked again until the wait ends. */

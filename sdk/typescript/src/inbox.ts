@@ -1,0 +1,81 @@
+import { Draft } from "./draft.js";
+import { invalid, noVerdict, ProofError, quote } from "./errors.js";
+import { CertifiedOutcome } from "./outcome.js";
+import { ask, type Asker, type Questions } from "./query.js";
+import { CalltreeError, type Outcome } from "./results.js";
+
+/** A draft as its root ledger keeps it for its signers. */
+export interface SharedDraft {
+  /** It has all the signatures that they have sent. Once none is missing, any of them can submit it. */
+  draft: Draft;
+  /** The same call as a dry run, with the signatures of those who have sent or rehearsed it. */
+  rehearsal: Draft;
+  /** The signer who first sent it. */
+  sender: string;
+  sent: Date;
+  /** What has become of it. Its status is unknown until it has been submitted or withdrawn. */
+  outcome: Outcome;
+}
+
+type Answer = Awaited<ReturnType<typeof ask>>;
+
+function sharedDrafts({ inbox, outcomes, statement }: Answer): SharedDraft[] {
+  return (inbox?.drafts ?? []).map((shared, n) => {
+    if (!outcomes[n]) throw new ProofError("the ledger's answer does not fit the query");
+    return {
+      draft: Draft.ofLedger(shared.call, shared.signatures),
+      rehearsal: Draft.ofLedger(shared.call, []).rehearsal(shared.rehearsal),
+      sender: shared.sender,
+      sent: new Date(Number(shared.sentMs)),
+      outcome: new CertifiedOutcome(outcomes[n], statement),
+    };
+  });
+}
+
+/** Never fails as rejected, which would be a verdict on the call. With no answer, the query may yet be ordered. */
+async function change(asker: Asker, draft: Draft, questions: () => Promise<Questions>): Promise<Answer> {
+  try {
+    const { name } = asker.signer;
+    if (!draft.isFor(asker.courier.trust)) throw invalid("the call was prepared for another consortium");
+    if (!draft.signers.includes(name)) throw invalid(`${quote(name)} is not one of the call's signers`);
+    if (draft.dryRun) throw invalid("a dry run cannot be sent or withdrawn: send the real call, which its signers can rehearse");
+    return await ask(asker, await questions());
+  } catch (error) {
+    if (!(error instanceof CalltreeError)) throw error;
+    const details = { ledger: error.ledger, cause: error };
+    if (error.code === "over_quota") throw new CalltreeError("refused", error.code, error.reason, details);
+    if (error.code === "unavailable") throw new CalltreeError("unknown", "pending", error.reason, details);
+    throw noVerdict(error);
+  }
+}
+
+/** Sends a draft with the asker's consent to its rehearsal, and perhaps with the asker's signature. */
+export async function share(asker: Asker, draft: Draft, sign: boolean): Promise<SharedDraft> {
+  const answer = await change(asker, draft, async () => {
+    const [sent, rehearsal] = [sign ? draft.clone() : Draft.ofLedger(draft.parts.call, []), draft.rehearsal([])];
+    await Promise.all([rehearsal.sign(asker.signer), sign && sent.sign(asker.signer)]);
+    return { inbox: { action: { case: "send", value: { ...sent.parts, rehearsal: rehearsal.parts.signatures } } } };
+  });
+  const [shared] = sharedDrafts(answer);
+  if (!shared) throw new ProofError("the ledger's answer holds no draft");
+  return shared;
+}
+
+export async function withdraw(asker: Asker, draft: Draft): Promise<Outcome> {
+  const { outcomes, statement } = await change(asker, draft, () =>
+    Promise.resolve({ inbox: { action: { case: "withdraw", value: draft.parts.call } } }),
+  );
+  if (!outcomes[0]) throw new ProofError("the ledger's answer holds no outcome");
+  return new CertifiedOutcome(outcomes[0], statement);
+}
+
+export async function readInbox(asker: Asker, ended: boolean): Promise<SharedDraft[]> {
+  const drafts: SharedDraft[] = [];
+  let cursor = "";
+  do {
+    const answer = await ask(asker, { inbox: { action: { case: "list", value: { cursor, ended } } } });
+    drafts.push(...sharedDrafts(answer));
+    cursor = answer.inbox?.cursor ?? "";
+  } while (cursor !== "");
+  return drafts.sort((a, b) => a.sent.getTime() - b.sent.getTime());
+}
