@@ -30,7 +30,10 @@ func (l *Ledger) touch(p *presence) {
 
 // report casts the block's votes. A tree that must wait sends a notice instead, so that an abort can find it.
 func (l *Ledger) report() {
-	for _, p := range l.touched {
+	for i, p := range l.touched {
+		if i%warmedTogether == 0 {
+			l.records.warmth += warmPresences(l.touched[i:min(i+warmedTogether, len(l.touched))])
+		}
 		p.touched = false
 		switch root := p.forest.root; {
 		case p.left:

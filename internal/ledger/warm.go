@@ -34,10 +34,15 @@ func warmed[M any](l *Ledger, messages []M, treeOf func(M) *presence) iter.Seq2[
 	}
 }
 
-func warm(trees []*presence) (sum byte) {
+func warmPresences(trees []*presence) (sum byte) {
 	for _, p := range trees {
 		sum += reuse.Warm(p)
 	}
+	return sum
+}
+
+func warm(trees []*presence) byte {
+	sum := warmPresences(trees)
 	owners := make([]*hold.Owner, 0, warmedTogether)
 	for _, p := range trees {
 		owners = append(owners, &p.owner)
