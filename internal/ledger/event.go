@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"slices"
-	"strings"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
@@ -27,21 +26,30 @@ func (h *host) EmitTo(members []string, name string, data []byte) {
 	}
 	h.checkValue(data)
 	p, kept := h.segment.presence, len(data)
-	event := &ledgerpb.Emitted{Contract: h.segment.contract, Name: name, Data: data, Votes: p.Votes}
+	room := &struct {
+		event   ledgerpb.Emitted
+		parties [1]string
+	}{event: ledgerpb.Emitted{Contract: h.segment.contract, Name: name, Data: data, Votes: p.Votes}}
+	event := &room.event
+	event.Parties = room.parties[:0]
 	for _, member := range members {
 		switch {
 		case slices.Contains(p.Tree.Signers, member) || slices.Contains(event.Parties, member):
 		case !request.ValidName(member):
 			h.reject(contract.Failed, reason.BadName, "member", member, limits.NameBytes)
 		default:
-			event.Parties, kept = append(event.Parties, strings.Clone(member)), kept+len(member)
+			event.Parties, kept = append(event.Parties, member), kept+len(member)
 		}
 	}
 	if len(event.Parties) > 0 {
 		kept += len(data) // It will be stated twice.
 	}
 	h.ledger.meter.spent += len(members) * replaySteps
-	copyTogether([]*string{&event.Contract, &event.Name}, []*[]byte{&event.Data})
+	texts := append(make([]*string, 0, usual), &event.Contract, &event.Name)
+	for i := range event.Parties {
+		texts = append(texts, &event.Parties[i])
+	}
+	copyTogether(texts, []*[]byte{&event.Data})
 	p.events = append(p.events, event)
 	h.end('e', name, nil, kept)
 }

@@ -32,6 +32,7 @@ type presence struct {
 		tree     ledgerpb.Tree
 		segments [2]*segment
 		peers    [usual]*peer
+		events   [1]*ledgerpb.Emitted
 		signers  [2]string
 		keys     [2 * limits.FingerprintBytes]byte
 		span     [48]byte
@@ -65,7 +66,7 @@ func (p *presence) segmentAt(path []byte) *segment {
 // join begins a presence.
 func (l *Ledger) join(p *presence) {
 	t := p.Tree
-	p.segments, p.peers = p.room.segments[:0], p.room.peers[:0]
+	p.segments, p.peers, p.events = p.room.segments[:0], p.room.peers[:0], p.room.events[:0]
 	p.owner.Age = tree.Age{Priority: t.Priority, ID: tree.ID{Root: t.Root, Serial: t.Serial}}
 	p.owner.Private, p.owner.Votes, p.owner.JoinedMs = t.DryRun, p.Votes, p.JoinedMs
 	l.forestOf(t.Root).add(p)
