@@ -31,8 +31,8 @@ mutants:
 # Renews the profile by which the compiler optimises cmd/calltree. A stale one only gains less.
 profile:
 	dir=$$(mktemp -d) && go build -trimpath -o $$dir ./cmd/calltree && \
-		$$dir/calltree bench --rate 10000 --duration 30s --profiles $$dir && \
-		go tool pprof -proto $$dir/cash-*.cpu $$dir/title-*.cpu >cmd/calltree/default.pgo && rm -r $$dir
+		$$dir/calltree bench --rate 3000 --duration 60s --profiles $$dir && \
+		go tool pprof -proto $$dir/*.cpu >cmd/calltree/default.pgo && rm -r $$dir
 
 lint:
 	go tool -modfile=tools/lint/go.mod golangci-lint run
@@ -54,6 +54,7 @@ sdk: $(SDK)/node_modules
 # The generated decoders have a variable named wire, so they must import that package under another name.
 generate: $(SDK)/node_modules
 	go tool -modfile=tools/buf/go.mod buf generate
+	go tool -modfile=tools/buf/go.mod buf generate --template buf.borrow.gen.yaml
 	perl -pi -e 's/\bwire(?=\.[A-Z]| ")/wirepb/g' internal/ledger/ledgerpb/*_vtproto.pb.go
 	go tool -modfile=tools/buf/go.mod buf generate --template $(SDK)/buf.gen.yaml
 

@@ -9,10 +9,6 @@ plugins:
   # Whatever is hashed or signed is encoded by this code, which a new release of a library cannot change.
   - local: [go, tool, -modfile=tools/protoc/go.mod, protoc-gen-go-vtproto]
     out: .
-    opt:
-      - module=harbourline.example/calltree
-      - features=marshal+size+unmarshal+unmarshal_unsafe+pool
-      # This makes a call's decoder use the room that its lists already have.
-      - pool=harbourline.example/calltree/internal/ledger/ledgerpb.Call
+    opt: [module=harbourline.example/calltree, features=marshal+size+unmarshal]
     strategy: all
     types: [calltree.v1, calltree.ledger.v1]

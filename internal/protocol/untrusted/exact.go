@@ -49,10 +49,8 @@ func (o Options) unmarshalInspected(in *inspection, encoded []byte, message Gene
 		return ErrSwarm
 	case in.garbled:
 		return ErrMalformed
-	case o.Borrow:
-		return message.UnmarshalVTUnsafe(encoded)
 	}
-	return message.UnmarshalVT(encoded)
+	return o.decode(encoded, message)
 }
 
 // rules are what a descriptor says of an exact encoding, by field number.

@@ -42,9 +42,14 @@ type Options struct {
 
 // generated is a message with generated decoders. They are quick, but they take any bytes for a string, keep unknown fields,
 // and are lax about malformed input. So they are given only what a survey has found to be regular.
-type generated interface {
-	UnmarshalVT([]byte) error
-	UnmarshalVTUnsafe([]byte) error
+type generated interface{ UnmarshalVT([]byte) error }
+
+// decode gives a regular encoding to a generated decoder. Only some messages have one that borrows.
+func (o Options) decode(encoded []byte, message generated) error {
+	if borrower, ok := message.(interface{ UnmarshalVTUnsafe([]byte) error }); ok && o.Borrow {
+		return borrower.UnmarshalVTUnsafe(encoded)
+	}
+	return message.UnmarshalVT(encoded)
 }
 
 // Unmarshal decodes a message unless it is a swarm.
@@ -63,10 +68,8 @@ func (o Options) Unmarshal(encoded []byte, message proto.Message) error {
 		}
 		return proto.UnmarshalOptions{DiscardUnknown: o.DiscardUnknown, RecursionLimit: depth}.Unmarshal(encoded, message)
 	}
-	if proto.Reset(message); o.Borrow {
-		return quick.UnmarshalVTUnsafe(encoded)
-	}
-	return quick.UnmarshalVT(encoded)
+	proto.Reset(message)
+	return o.decode(encoded, quick)
 }
 
 // Regular returns an encoding that the generated decoders of an empty message may be given, whole or field by field. It is the
