@@ -69,9 +69,9 @@ func (m *Machine) fresh(h *heard) bool { return h != nil && m.now.Sub(h.at) < m.
 func (m *Machine) choose() []*heard {
 	var fresh []*heard
 	for seat, h := range m.clock.heard {
-		// A block with only three readings cannot spare one that the ledger passes over for its height.
+		// A block with only three readings cannot spare one that the ledger passes over, for its height or as a leaver's.
 		lowest, highest := max(m.view.ReadAt[seat], m.clock.proposed[seat]), m.view.Height+uint64(len(m.proposer.proposals))
-		if m.fresh(h) && lowest <= h.GetHeight() && h.GetHeight() <= highest {
+		if m.fresh(h) && lowest <= h.GetHeight() && h.GetHeight() <= highest && h.from.Key == keyOf(m.view.Validators, seat) {
 			fresh = append(fresh, h)
 		}
 	}
