@@ -37,7 +37,7 @@ then compute that copy's header before it signs, which also shows that none sign
 | distance | 50 µs to 40 ms one way within a ledger, and up to 60 ms between ledgers |
 | speed | every machine alike, with a sync of 0.2 to 30 ms and other work in proportion |
 | faults | crashes, power cuts (also just before a sync), wiped and rewound disks, restores, pauses, starvation, partitions in one or both directions, reset, cut and delayed links, rotations |
-| up to two liars a ledger | 30 lies, told to everyone or to some. A liar runs the honest code, and its messages and proposals are rewritten. A twin is two machines with one key |
+| up to two liars a ledger | 30 lies and [five blind ones](simulated-driver.md), told to everyone or to some. A liar runs the honest code, and its messages and proposals are rewritten. A twin is two machines with one key |
 
 Liars never stop, and a client sends a request again only if its validator has stopped. So the validators alone must get
 every request, batch, handover and certificate through. In a calm world each such step has 0.2 s plus a few gaps and round
@@ -58,14 +58,13 @@ The block path's scripted tests passed throughout. They have one liar's trick at
 | A ledger that catches up without a block, and has no client, never makes one | 1 of 3,000 | looking again until the engine has caught up |
 | Equally slow machines depose their first leader before they know their pace | about 1 of 100 | starting from the widest gap |
 
-Three alarms were false. An election may pass over a live seat, and one honest validator's stale wish lets two liars replace
-one more leader, so a ledger with liars is allowed one such change. A newcomer that leads at once has no links to other
-ledgers yet, so a world with rotations has four times the usual bound. And a validator that had a block's certificate was
-said to lack it for the moment in which it fetched a snapshot.
+Three alarms were taken to be false. One was: a validator that had a block's certificate was said to lack it for the moment in
+which it fetched a snapshot. The other two were excused, and [turned out to be faults](simulated-driver.md#two-excuses). One honest
+validator's stale wish let two liars replace one more leader, and a newcomer that led at once had no links to other ledgers.
 
 ### Bugs planted in the block path
 
-`whole_mutants_test.go` has 43, and `make mutants` runs them. Whole validators catch 35. For the other eight another rule
+`make mutants` runs those in `whole_mutants_test.go`. Of the first 43, whole validators catch 35. For the other eight another rule
 makes up, or the case is too rare, so a scripted test must fail. A slow leader that does not resign, for one, is replaced
 anyway because its certificates are late.
 
@@ -82,8 +81,9 @@ BLS in 24 s.
 
 ### What it leaves out
 
-The shell is written a second time, as events, so a race between the real goroutines cannot show here. The mesh, the store,
-the archive and snapshots are models, and work takes a time that does not depend on a block's size. A power cut loses all
+The real driver runs as [coroutines](simulated-driver.md), which change only where it waits, so a data race cannot show here. The
+mesh's sockets, the store, the archive and snapshots are models, and work takes a time that does not depend on a block's size.
+A power cut loses all
 that was not synced; torn writes and false votes are in the engine's own simulator. CometBFT is not run.
 
 One more case was found by reasoning. Certificates reach the disk only with a checkpoint. If every honest validator lost
