@@ -104,6 +104,7 @@ It found these by itself, and each now has a charge:
 | thousands of tiny batches, decoded before any certificate was checked | 34 |
 | arguments of tiny maps, or of many elements | 30 |
 | printing ints of 256 bits | 24 |
+| a payload of one-byte requests, each of which had its error worded | 24 |
 | a certified batch of empty messages, or with unknown fields | 22 |
 | aborting trees with many holds on long keys | 21 |
 

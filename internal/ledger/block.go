@@ -89,6 +89,9 @@ func (b *Block) unpack(deliveries []*wire.Delivery, consortium []byte, ledger st
 
 func parseAll[T any](to []any, consortium []byte, raws [][]byte, parse func(_, _ []byte) (T, error), ours func(T) bool) []any {
 	for _, raw := range raws {
+		if len(raw) < len(consortium) { // It cannot name the consortium, and wording the error would cost many times its size.
+			continue
+		}
 		if parsed, err := parse(consortium, raw); err == nil && ours(parsed) {
 			to = append(to, parsed)
 		}
