@@ -14,9 +14,11 @@ func (l *Ledger) deliver(block *Block) {
 	for _, parcel := range stream.Certify(l.config.Verifier, block.parcels, l.validatorsOf) {
 		from := l.streams[parcel.Source()]
 		fits := func(batch *stream.Inbound) bool { return l.roomFor(from, batch) }
+		before := from.Received
 		decoded := from.Consume(parcel, l.latestStamp(), fits, func(batch *stream.Inbound) { l.receive(from, batch) })
 		if l.format() >= 3 {
 			l.meter.spent += decoded / bytesPerStep
+			from.NoteBacklog(parcel, before, l.clock.ActiveMs)
 		}
 	}
 }

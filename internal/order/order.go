@@ -29,6 +29,8 @@ type Block struct {
 	Sync time.Duration
 	// Signed is the digest that was recorded for this height before the engine was opened, or nil.
 	Signed []byte
+	// Packed is the size in which the payload was sent, or 0 if the engine does not compress.
+	Packed int
 	// Behind is how many later blocks are known to be final.
 	Behind uint64
 }

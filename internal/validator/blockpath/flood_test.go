@@ -44,12 +44,14 @@ func TestEveryCostlyMessageIsChargedToItsSender(t *testing.T) {
 	w := newWorld(t)
 	spoiled, _ := w.cash.call("alice", "put")
 	spoiled.Raw[len(spoiled.Raw)-5] ^= 1
+	tiny := w.deliveryFromFx(1, slices.Repeat([][]byte{{1}}, 10_000)...)
+	tiny.First += 2 // Nothing of it can be checked yet.
 	for name, c := range map[string]struct {
 		channel mesh.Channel
 		message []byte
 		costs   budget.Cost
 	}{
-		"tiny batches":        {mesh.Relay, fromFx(w.deliveryFromFx(1, slices.Repeat([][]byte{{1}}, 10_000)...)), 10_000 * budget.Item},
+		"tiny batches":        {mesh.Relay, fromFx(tiny), 10_000 * budget.Item},
 		"a false certificate": {mesh.Relay, fromFx(w.deliveryFromFx(1, []byte{1})), budget.Certificate},
 		"a false request":     {mesh.Pool, encode(&nodepb.Offer{Calls: [][]byte{spoiled.Raw}}), budget.Forgery},
 		"a call for readings": {mesh.Clock, encode(&nodepb.Pulse{WantsReadings: true}), budget.Signing},
@@ -106,6 +108,12 @@ func TestBatchesFromBeforeAHandoverAreCheckedThemselves(t *testing.T) {
 func TestAFaultyLedgerCannotTurnALeaderAgainstItsFollowers(t *testing.T) {
 	w := newWorld(t)
 	w.fx.each(func(v *validator) { v.dead = true })
+	leader, follower := w.cash.seat(0), w.cash.seat(1)
+	leader.hearFrom(w.fx.seat(0), mesh.Relay, fromFx(w.deliveryFromFx(testbed.Quorum, []byte{1})))
+	leader.hearFrom(follower, mesh.Relay, fromFx(w.deliveryFromFx(testbed.Quorum, []byte{2}, []byte{3})))
+	if w.run(crossing); leader.Budget.Owes(follower.Self) {
+		t.Fatal("the follower was fined for what it had been given")
+	}
 	large := make([]byte, 200<<10)
 	for round := range 20 {
 		w.cash.seat(0).hearFrom(w.fx.seat(0), mesh.Relay, fromFx(w.deliveryFromFx(testbed.Quorum, []byte{byte(round)})))

@@ -195,6 +195,8 @@ type Block struct {
 	// Signed is from Sign.
 	Signed Signed
 	Record Record
+	// Packed is the size in which the engine sent the payload, if it compresses.
+	Packed int
 	// Behind is how many later blocks are known to be final.
 	Behind uint64
 	// Seen is when the block was proposed or first shown to this validator, and Began when it was delivered.

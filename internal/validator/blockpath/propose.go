@@ -183,11 +183,12 @@ func (m *Machine) Propose(now time.Time) []byte {
 	}
 	made := proposal{at: now}
 	if m.view.Unsealed == nil {
-		payload.Calls, payload.Queries, payload.Decrees = byKind(m.pool.Propose(limits.Requests, min(m.links.room, requestBytes)))
+		requests := m.pool.Propose(limits.Requests, min(m.links.room, requestBytes))
+		payload.Calls, payload.Queries, payload.Decrees = byKind(requests)
 		made.bytes = payload.SizeVT()
 		payload.Deliveries, made.ends = m.takeDeliveries(deliveryBytes)
 		made.bytes = max(made.bytes, payload.SizeVT()-made.bytes)
-		m.warnIfLarge(made.bytes)
+		m.warnIfLarge(requests, payload.Deliveries)
 	}
 	made.payload = encode(payload)
 	m.observeDeliveries(made)

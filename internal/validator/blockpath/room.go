@@ -8,13 +8,14 @@ import (
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/wire"
 )
 
 // A leader sends each block six times through one uplink, and the votes and certificates wait behind it. So it gives a block
 // only the room that its links have been seen to carry in a gap and a little more, and the rest of a burst waits in the pool.
 // The links stay full, and no timeout needs to know how fast they are.
 //
-// One input may be larger than that room. The leader then warns its followers, whose waits stretch for a moment. A lying
+// One input may take most of that room, or more. The leader then warns its followers, whose waits stretch for a moment. A lying
 // leader could buy time that way, so its warnings are believed only while its blocks bear them out.
 
 // perLargeByte is the stretch for each byte of a warning. It is twice what a byte takes on an uplink of 100 Mbit/s.
@@ -54,16 +55,37 @@ func (m *Machine) measure(b Block, bytes int) {
 	if took = min(took-l.latency, 3*allowed); 2*bytes < l.room && (took < allowed || bytes < pool.LeastRoom) {
 		return
 	}
-	l.sent, l.sending = l.sent*3/4+bytes, l.sending*3/4+max(took, time.Microsecond)
+	// The usual payload is halved by compression. One that shrinks more says little about the room for one that does not.
+	sent := bytes
+	if b.Packed > 0 {
+		sent = min(bytes, 2*b.Packed)
+	}
+	l.sent, l.sending = l.sent*3/4+sent, l.sending*3/4+max(took, time.Microsecond)
 	fits := int(int64(l.sent) * int64(allowed) / int64(l.sending))
 	l.room = max(min(fits, max(l.room, 2*bytes), deliveryBytes), pool.LeastRoom)
 }
 
+// largeInput returns the size of the largest of some inputs, or 0 if it would fit in any block.
+func largeInput(requests []pool.Request, deliveries []*wire.Delivery) (largest int) {
+	for _, r := range requests {
+		largest = max(largest, len(r.Raw))
+	}
+	for _, delivery := range deliveries {
+		for _, batch := range delivery.GetBatches() {
+			largest = max(largest, len(batch)+len(delivery.GetLater())*sha256.Size)
+		}
+	}
+	if largest <= pool.LeastRoom {
+		return 0
+	}
+	return largest
+}
+
 // warnIfLarge goes ahead of the proposal on every link.
-func (m *Machine) warnIfLarge(bytes int) {
-	if excess := uint32(max(bytes-m.links.room, 0)); excess > pool.LeastRoom {
-		m.takeWarning(excess)
-		m.send(m.otherSeats(), mesh.Clock, &nodepb.Pulse{Large: excess})
+func (m *Machine) warnIfLarge(requests []pool.Request, deliveries []*wire.Delivery) {
+	if bytes := largeInput(requests, deliveries); bytes > m.links.room/2 {
+		m.takeWarning(uint32(bytes))
+		m.send(m.otherSeats(), mesh.Clock, &nodepb.Pulse{Large: uint32(bytes)})
 	}
 }
 
@@ -85,21 +107,16 @@ func (m *Machine) warnedStretch() time.Duration {
 // followLinks counts a block's requests, and sets its largest input against the warnings. Old batches do not count, since a
 // leader can send them again.
 func (m *Machine) followLinks(b Block, requests []pool.Request, in inputs) {
-	l, memory, largest := &m.links, 2*m.patience(), 0
+	l, memory := &m.links, 2*m.patience()
 	l.ordered = int(int64(l.ordered) * int64(max(memory-m.now.Sub(l.executedAt), 0)) / int64(memory))
 	l.executedAt = m.now
 	for _, r := range requests {
-		l.ordered, largest = l.ordered+len(r.Raw), max(largest, len(r.Raw))
+		l.ordered += len(r.Raw)
 	}
-	for _, delivery := range b.Decoded.Deliveries {
-		for _, batch := range delivery.GetBatches() {
-			if in.stale == 0 && !b.Result.Skipped {
-				largest = max(largest, len(batch)+len(delivery.GetLater())*sha256.Size)
-			}
-		}
-	}
-	if largest > pool.LeastRoom {
-		l.warned = max(l.warned-largest, 0)
+	if l.warned > 0 && in.stale == 0 && !b.Result.Skipped {
+		l.warned = max(l.warned-largeInput(requests, b.Decoded.Deliveries), 0)
+	} else if l.warned > 0 {
+		l.warned = max(l.warned-largeInput(requests, nil), 0)
 	}
 }
 

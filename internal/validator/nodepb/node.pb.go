@@ -104,7 +104,7 @@ type Pulse struct {
 	WantsBlock bool `protobuf:"varint,3,opt,name=wants_block,json=wantsBlock,proto3" json:"wants_block,omitempty"`
 	// How many microseconds the sender's threads usually wait for a core.
 	Contention *uint32 `protobuf:"varint,4,opt,name=contention,proto3,oneof" json:"contention,omitempty"`
-	// The sender leads, and its next proposal has this many bytes more than its links usually carry in time.
+	// The sender leads, and its next proposal has an input of this many bytes, which its links may be slow to carry.
 	Large         uint32 `protobuf:"varint,5,opt,name=large,proto3" json:"large,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -25,7 +25,7 @@ func (r *Replica) deliver() {
 		}
 		r.handed++
 		r.host.Deliver(r.number, order.Block{
-			Height: block.Height, Payload: r.payloadOf(final.Hash, block), Sync: r.syncTime,
+			Height: block.Height, Payload: r.payloadOf(final.Hash, block), Sync: r.syncTime, Packed: len(block.Payload),
 			Signed: r.log.Signed(r.handed), Behind: max(r.finalized.height, r.tip) - r.handed,
 		})
 	}

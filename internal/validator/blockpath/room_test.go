@@ -1,0 +1,97 @@
+package blockpath
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/wire"
+)
+
+// shape makes each block take as long as six copies of it do on an uplink, and returns the size of the largest.
+func (l *toy) shape(mbit int) (largest *int) {
+	largest = new(int)
+	l.censor = func(p *wire.Payload) {
+		*largest = max(*largest, p.SizeVT())
+		l.pause = time.Duration(p.SizeVT()*(limits.Seats-1)*8/mbit) * time.Microsecond
+		l.ordering = l.pause + ms
+	}
+	return largest
+}
+
+func TestABurstGoesInBlocksThatTheLinksCarryAndIsSentOnce(t *testing.T) {
+	for name, c := range map[string]struct{ calls, bytes, mbit, least, most int }{
+		"large calls":  {60, 60_000, 100, 60_000, 200_000},
+		"small calls":  {1500, 1000, 100, 50_000, 200_000},
+		"a fast link":  {1500, 1000, 10_000, 250_000, limits.PayloadBytes},
+		"half as fast": {60, 60_000, 50, 60_000, 130_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			largest, ids, first := w.cash.shape(c.mbit), []string{}, len(w.cash.blocks)
+			w.forget()
+			for n := range c.calls {
+				ids = append(ids, w.cash.seat(2+n%2).submit(members[n%3], "put "+strings.Repeat("x", c.bytes)))
+			}
+			w.until("all have outcomes", 6*time.Second, func() bool {
+				return !slices.ContainsFunc(ids, func(id string) bool { return w.cash.outcomes[id] == nil })
+			})
+			ordered := 0
+			for _, b := range w.cash.blocks[first:] {
+				ordered += len(b.Payload)
+			}
+			if w.wantNoComplaint(); *largest < c.least || *largest > c.most || w.bytes[mesh.Pool] > ordered*3/2 {
+				t.Errorf("blocks had up to %d bytes and %d in all, and %d were forwarded", *largest, ordered, w.bytes[mesh.Pool])
+			}
+		})
+	}
+}
+
+func TestPayloadsThatCompressWellEarnNoRoomForThoseThatDoNot(t *testing.T) {
+	w := newWorld(t)
+	v := w.cash.seat(0)
+	for range 20 { // Six copies of each are sent at 100 Mbit/s.
+		packed := v.links.room / 20
+		took := v.links.latency + time.Duration(packed)*time.Microsecond/2
+		v.measure(Block{Seen: w.now, Began: w.now.Add(took), Packed: packed}, v.links.room)
+	}
+	if v.links.room > 200_000 {
+		t.Fatalf("a block may now have %d bytes", v.links.room)
+	}
+}
+
+func TestABacklogOfBatchesCrossesOnceToALedgerWithSlowLinks(t *testing.T) {
+	w := newWorld(t)
+	w.fx.shape(100)
+	w.forget()
+	var last string
+	for range 60 {
+		last = w.cash.seat(0).submit("alice", "fx put "+strings.Repeat("x", 60_000))
+	}
+	w.cash.await(last, 4*time.Second)
+	if w.wantNoComplaint(); w.bytes[mesh.Relay] > 60*60_000*3/2 {
+		t.Errorf("%d bytes were carried", w.bytes[mesh.Relay])
+	}
+}
+
+func TestWarningsOfLargeBlocksAreBelievedOnlyOfTheLeaderAndNotForEver(t *testing.T) {
+	w := newWorld(t)
+	v, warning := w.cash.seat(3), encode(&nodepb.Pulse{Large: limits.BatchBytes})
+	if v.hearFrom(w.cash.seat(6), mesh.Clock, warning); v.Stretch() > leastGap {
+		t.Fatal("a follower was believed")
+	}
+	if v.hearFrom(w.cash.seat(0), mesh.Clock, warning); v.Stretch() < greatestStretch || v.Gap() > leastGap {
+		t.Fatalf("after a warning the stretch is %v, and the gap %v", v.Stretch(), v.Gap())
+	}
+	for range 5 {
+		w.cash.load(time.Second, "put")
+		v.hearFrom(w.cash.seat(0), mesh.Clock, warning)
+	}
+	if v.Stretch() > leastGap {
+		t.Fatal("it is still believed")
+	}
+}
