@@ -126,9 +126,13 @@ func TestAChangeThatIsLeftOutIsNoticed(t *testing.T) {
 			}
 			b.meddle(limits.Seats-1, lie)
 			c := b.client()
-			for refuted := 0; refuted == 0; {
-				got, _ := b.expect(c, period, 2, present)
-				refuted = len(got.Refuted)
+			// The honest validator may be asked first, one time in seven.
+			for tries := 0; ; tries++ {
+				if got, _ := b.expect(c, period, 2, present); len(got.Refuted) > 0 {
+					break
+				} else if tries == 20 {
+					t.Fatal("no lie was noticed")
+				}
 			}
 
 			// With no honest validator, the client tries until it is told to stop, and never completes the statement.

@@ -102,6 +102,12 @@ of history, which is enough against two liars, and costs a deal nothing.
 
 Harbourline's Go contracts gained events without a new version. `EmitTo` does nothing in a tree that began before format 3, so old blocks replay as they were certified.
 
+## How the tests were checked
+
+Nine rules were taken out one at a time: each of the three checks of a run of postings, the member in a head, the shortcuts, revising answers, judging a
+changed record again, hiding co-signers, and the height of the upgrade. A test failed or hung for each. Only a run against real lying validators found that the command
+line crashed when it reported one, since the SDK's tests never printed that report.
+
 ## What is still weak
 
 - A client checks one certificate for each block in a statement. That is about 0.4 ms in Go. One alone takes about 30 ms in TypeScript under BLS, so

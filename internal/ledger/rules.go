@@ -9,6 +9,9 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
+// judgedBytesPerStep prices a record that a rule decodes, since a rule in Go reports no steps of its own.
+const judgedBytesPerStep = 2
+
 // askContract puts a question about a key to its contract, unless the member is an auditor. A rule that panics allows nothing.
 func (l *Ledger) askContract(member, key string, rule func(guard contract.Guard, rest string) (bool, int)) (allowed bool) {
 	l.meter.spent += replaySteps
@@ -42,7 +45,7 @@ func (l *Ledger) allows(member, key string, get func() hold.Value) bool {
 		return guard.MayReadValue(member, rest, func() []byte {
 			if !got {
 				value, got = get(), true
-				l.meter.spent += operationSteps + len(value)/bytesPerStep
+				l.meter.spent += operationSteps + len(value)/judgedBytesPerStep
 			}
 			return value.JSON()
 		})

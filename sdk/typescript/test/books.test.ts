@@ -44,7 +44,8 @@ describe("books, while two validators leave entries out", () => {
   after(() => devnet.stop());
 
   test("a payee's statement is whole, and the omission is noticed", async () => {
-    for (let refuted: string[] = []; !refuted.some((lie) => lie.includes("left out"));) {
+    for (let tries = 0, refuted: string[] = []; !refuted.some((lie) => lie.includes("left out")); tries++) {
+      assert.ok(tries < 200, "no omission was noticed");
       const got = await statement();
       assert.deepEqual([got.ids, got.opening, got.closing], [ids, 0n, sum(6)]);
       assert.deepEqual(
