@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
@@ -257,4 +258,50 @@ func TestOnlyFormatThreeHasAnInbox(t *testing.T) {
 	w.does("bob", withdrawing(call), "nothing")
 	w.submit(call)
 	w.wantCommitted("t")
+}
+
+func TestWithdrawingRunningCallsFreesTheirLocksInThatBlock(t *testing.T) {
+	w := newWorld(t, "a k \"x\"\nb f 0", nil)
+	first, second := w.joint("t1", "update k call b [ add f 1 ]"), w.joint("t2", "update k call b [ add f 1 ]")
+	w.submit(first, second, w.joint("t3", "update k"))
+	both := [][]byte{w.inboxQuery("bob", withdrawing(first)), w.inboxQuery("bob", withdrawing(second))}
+	w.block(w.ledger("a"), &wire.Payload{Queries: both})
+	w.wantCommitted("t3")
+	if w.pass(1000); w.balance("b", "f") != 0 || len(w.holds()) > 0 {
+		t.Errorf("the balance is %d, with holds %v", w.balance("b", "f"), w.holds())
+	}
+}
+
+// countingStore counts the keys that are read.
+type countingStore struct {
+	testbed.Store
+	reads *int
+}
+
+func (s countingStore) Get(key string) []byte {
+	*s.reads++
+	return s.Store.Get(key)
+}
+
+func TestDraftsAndWithdrawalsAddNoWorkToOtherDeals(t *testing.T) {
+	work := func(drafts int) (reads, steps int) {
+		w := newWorld(t, "a f 0", nil)
+		w.submit(w.joint("t1000", "add f 1"))
+		for n := range drafts {
+			call := w.joint(fmt.Sprint("t", 1001+n), "add f 1")
+			w.does("alice", sending(call, "alice"), "t")
+			w.does("bob", withdrawing(call), "t")
+		}
+		a := w.ledger("a")
+		a.Config.Store = countingStore{a.Store, &reads}
+		a.Ledger = must(ledger.Restore(a.Config, a.Save()))
+		reads = 0
+		w.submit(w.joint("t2000", "add f 1"))
+		w.wantCommitted("t2000")
+		return reads, w.executed[len(w.executed)-1].result.Steps
+	}
+	reads, steps := work(0)
+	if moreReads, moreSteps := work(100); moreReads != reads || moreSteps != steps {
+		t.Errorf("a deal took %d reads and %d steps, and after 100 drafts %d and %d", reads, steps, moreReads, moreSteps)
+	}
 }

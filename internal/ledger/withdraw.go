@@ -52,7 +52,6 @@ func (l *Ledger) withdraw(member string, call *request.Call) *wire.Answer {
 		}
 		if before.running != nil {
 			l.abort(before.running, fault, nil)
-			l.settle()
 		}
 	}
 	return &wire.Answer{Outcomes: []*wire.Outcome{l.wholeOutcome(l.standing(call))}}
