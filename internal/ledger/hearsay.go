@@ -51,7 +51,7 @@ func (l *Ledger) believe(from string, fault *wire.Fault, atRoot bool) *wire.Faul
 	case own, fault.Code == contract.Unavailable && slices.Contains(fault.Details, from): // It names its sender already.
 		return fault
 	}
-	witnessed := append(fault.Details[:min(len(fault.Details), limits.Details-1)], from)
+	witnessed := slices.Concat(fault.Details[:min(len(fault.Details), limits.Details-1)], []string{from})
 	fault.Details = l.faultOf(fault.Code, reason.Cause(fault.Cause), witnessed).Details
 	return fault
 }

@@ -16,16 +16,16 @@ func TestARootCertifiesOnlyWhatAFailuresSenderCanKnow(t *testing.T) {
 		to    string
 		want  string
 	}{
-		"its own rejection":    {&wire.Fault{Code: "sold", Ledger: "d", Method: "d/s.run", Reason: "gone"}, "a", "sold at d: gone"},
-		"another's rejection":  {&wire.Fault{Code: "sold", Ledger: "c", Reason: "gone"}, "a", denied},
-		"another's method":     {&wire.Fault{Code: "sold", Ledger: "d", Method: "c/s.run"}, "a", denied},
-		"another's funds":      {&wire.Fault{Code: "insufficient", Ledger: "c", Cause: "too_low", Details: []string{"f"}}, "a", denied},
-		"the code of a reuse":  {&wire.Fault{Code: "id_reused", Ledger: "d"}, "a", denied},
-		"the cause of a reuse": {&wire.Fault{Code: "failed", Ledger: "d", Cause: "id_reused"}, "a", denied},
-		"an expiry":            {&wire.Fault{Code: "expired", Ledger: "d", Cause: "call_expired", Details: []string{"1"}}, "a", denied},
-		"its caller's":         {&wire.Fault{Code: "sold", Ledger: "b", Reason: "gone"}, "b", denied + ", says ledger b"},
-		"a refusal's cause":    {&wire.Fault{Code: "sold", Ledger: "c", Cause: "no_contract", Details: []string{"c", "s"}}, "a", denied},
-		"a refusal with a gap": {&wire.Fault{Code: "not_found", Ledger: "c", Cause: "no_contract", Details: []string{"c"}}, "a", denied},
+		"its own rejection": {&wire.Fault{Code: "sold", Ledger: "d", Method: "d/s.run", Reason: "gone"}, "a", "sold at d: gone"},
+		"another's words":   {&wire.Fault{Code: "sold", Ledger: "c", Reason: "gone"}, "a", denied},
+		"another's method":  {&wire.Fault{Code: "sold", Ledger: "d", Method: "c/s.run"}, "a", denied},
+		"another's funds":   {&wire.Fault{Code: "insufficient", Ledger: "c", Cause: "too_low", Details: []string{"f"}}, "a", denied},
+		"a reuse's code":    {&wire.Fault{Code: "id_reused", Ledger: "d"}, "a", denied},
+		"a reuse's cause":   {&wire.Fault{Code: "failed", Ledger: "d", Cause: "id_reused"}, "a", denied},
+		"an expiry":         {&wire.Fault{Code: "expired", Ledger: "d", Cause: "call_expired", Details: []string{"1"}}, "a", denied},
+		"its caller's":      {&wire.Fault{Code: "sold", Ledger: "b", Reason: "gone"}, "b", denied + ", says ledger b"},
+		"a false code":      {&wire.Fault{Code: "sold", Ledger: "c", Cause: "no_contract", Details: []string{"c", "s"}}, "a", denied},
+		"a missing detail":  {&wire.Fault{Code: "not_found", Ledger: "c", Cause: "no_contract", Details: []string{"c"}}, "a", denied},
 		"a refusal, as hearsay": {
 			&wire.Fault{Code: "not_found", Ledger: "c", Cause: "no_contract", Details: []string{"c", "s"}}, "b",
 			"not_found at c: ledger c has no contract s, says ledger d, says ledger b",

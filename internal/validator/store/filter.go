@@ -3,7 +3,7 @@ package store
 import "sync/atomic"
 
 const (
-	// blocksPerFilter divides the size of Pebble's cache. That gives at least 8 MiB by default, which is enough for six million keys.
+	// blocksPerFilter divides the size of Pebble's cache. That gives 8 MiB by default, enough for six million keys.
 	blocksPerFilter = 32
 	filterProbes    = 5
 )

@@ -77,7 +77,8 @@ func (d *disk) sizeCache() (ringBytes int, holdsAll bool, err error) {
 	return min(max(2*needed, least), most), true, nil
 }
 
-// warm fills the cache and its filter with the contracts' keys. Reading them in order costs a twentieth of finding each when it is first needed.
+// warm fills the cache and its filter with the contracts' keys. Reading them in order costs a twentieth of finding each
+// when it is first needed.
 func (s *Store) warm() error {
 	s.cache.known = newFilter(s.settings.CacheSize)
 	room := len(s.cache.ring)

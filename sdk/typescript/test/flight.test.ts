@@ -109,5 +109,6 @@ test("a cause is worded from its details, or else shown by its name", () => {
   const worded = (cause: string, ...details: string[]) => reasonOf(create(FaultSchema, { cause, details }));
   assert.match(worded("id_reused", "%s", "$&"), /^%s has already used the id \$& for/);
   assert.equal(worded("id_reused", "alice"), "id_reused: alice");
+  assert.equal(worded("no_contract", "c", "s", "d", "b"), "ledger c has no contract s, says ledger d, says ledger b");
   assert.equal(worded("constructor", "a", "b"), "constructor: a: b");
 });
