@@ -11,6 +11,7 @@ import (
 var codeBlock = regexp.MustCompile("(?ms)^```(\\w*)\n(.*?)^```$")
 
 func TestTutorial(t *testing.T)       { follow(t, "tutorial.md") }
+func TestCoSigning(t *testing.T)      { follow(t, "cosigning.md") }
 func TestLetterOfCredit(t *testing.T) { follow(t, "letter-of-credit.md") }
 
 // follow runs a page's sh blocks in one shell. Each line of a text block must be in the output of the block before it.

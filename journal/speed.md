@@ -77,7 +77,8 @@ A sale waited for nine blocks. [Forwarding](contract-api.md) removes one, and tw
 | and "applied" from the holders' own certificates ([patch](paths/applied-from-holders.patch)) | 148, 216 ms | 1,856, 2,266 ms |
 
 We expected the last to save one block in eight. It saved 2% and 8% of p50, and nothing of p99. It also gives clients a
-second way to learn one fact, shows them stream positions, and makes them follow every ledger's validators. It stays a patch.
+second way to learn one fact, shows them stream positions, and makes them follow every ledger's validators. It stayed a patch until
+[small machines made each block longer](applied-early.md).
 
 **Starting calls early**, as GPACT's parallel engine does, was not built. It needs a call's arguments before its parent
 has run, and here they depend on the tariff and the rate, which only the ledgers on the way know. Calls that a contract

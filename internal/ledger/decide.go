@@ -60,7 +60,9 @@ func (l *Ledger) conclude(p *presence) {
 		l.sendAborts(p)
 		l.decide(p, &wire.Outcome{Status: wire.Status_STATUS_REHEARSED, Result: p.Attempt.Value, Trace: p.Trace})
 	default:
-		outcome := &wire.Outcome{Status: wire.Status_STATUS_COMMITTED, Result: p.Attempt.Value, Trace: p.Trace, Applied: len(p.peers) == 0}
+		outcome := &wire.Outcome{
+			Status: wire.Status_STATUS_COMMITTED, Result: p.Attempt.Value, Trace: p.Trace, Applied: len(p.peers) == 0,
+		}
 		l.sendCommits(p, outcome)
 		l.decide(p, outcome)
 	}

@@ -71,8 +71,8 @@ func (p *peer) urgent() bool {
 
 // mustCheck reports whether a source's deliveries should be checked now. A leader leaves them until it is about to
 // propose, when it can check them all in one batch. It leaves patient ones for a few gaps even then, since each costs every
-// validator a pairing, unless a later delivery's certificate covers it. A root with no trees under way takes them along with a query,
-// so that a client that has heard an acknowledgement, and then asks for its call's status, is not told that it is still awaited.
+// validator a pairing, unless a later delivery's certificate covers it. A root with no trees under way takes them with a query,
+// so that a client that has heard an acknowledgement, and then asks for the status, is not told that it is still awaited.
 func (m *Machine) mustCheck(p *peer, proposing bool) bool {
 	const patientGaps = 4
 	return len(p.arrivals) > 0 && (!m.leads() || proposing && (p.urgent() || len(m.view.Undecided) == 0 && m.pool.Asks()) ||
