@@ -286,8 +286,12 @@ func (m *Machine) ask(oldest *round) {
 	}
 	c.askedAt, c.asked, oldest.asked = m.now, oldest.height+Window-1, true
 	m.after(m.patience())
-	notice := &nodepb.Notice{Wanted: oldest.height}
-	for _, r := range c.executed {
+	m.showShares(&nodepb.Notice{Wanted: oldest.height})
+}
+
+// showShares sends everyone a notice, with this validator's shares of all the blocks that lack a certificate.
+func (m *Machine) showShares(notice *nodepb.Notice) {
+	for _, r := range m.certifier.executed {
 		if r.own != nil && !m.restoration.holding {
 			notice.Shares = append(notice.Shares, r.own)
 		}

@@ -115,7 +115,8 @@ func (m *Machine) checkReplay() {
 		break
 	}
 	if released {
-		m.ask(m.certifier.executed[0]) // That shows the shares to everyone, since the leader may not be known yet.
+		// The leader may not be known yet. To ask again at every block would use up this validator's budget with its peers.
+		m.showShares(&nodepb.Notice{})
 	}
 }
 

@@ -14,11 +14,12 @@ import (
 // synchronizer of Bravo, Chockler and Gotsman (2020), except that a term also falls back when no three wishes hold it
 // up, as happens when most of a ledger restarts.
 //
-// Only a complaint stands for a whole term. Any other wish ends with its reason, or else two liars could join it at any
-// later time, and replace a leader that had done nothing wrong.
+// A wish ends with its reason, or else two liars could join it at any later time, and replace a leader that had done nothing
+// wrong. Two kinds are firm for the whole term: a complaint, and a wish for a term that the replica has fallen back from.
+// If that were withdrawn too, wishes and withdrawals could chase each other for ever.
 type election struct {
 	term, wish uint64
-	complained bool
+	firm       bool
 }
 
 // Leader returns the seat that leads, as far as this replica knows.
@@ -30,7 +31,7 @@ func (r *Replica) Leader() int {
 // timer, which a stream of complaints would otherwise keep restarting.
 func (r *Replica) Complain() {
 	if r.backoff == 0 {
-		r.now, r.complained = r.host.Now(), true
+		r.now, r.firm = r.host.Now(), true
 		r.wishForNextLeader()
 	}
 }
@@ -89,7 +90,7 @@ func (r *Replica) shareWish() {
 
 // withdrawWish is called when there is a new leader, or when the present one has had a block finalized.
 func (r *Replica) withdrawWish() {
-	if !r.complained && r.wish > r.term && r.wish != r.peers[r.seat].welcome {
+	if !r.firm && r.wish > r.term && r.wish != r.peers[r.seat].welcome {
 		r.wish = r.term
 		r.shareWish()
 	}
@@ -102,7 +103,7 @@ func (r *Replica) elect() {
 		return
 	}
 	former := r.Leader()
-	r.term, r.complained = term, false
+	r.term, r.firm = term, term < r.term
 	r.withdrawWish()
 	r.notePreferred(former)
 	r.mayHaveInput = true

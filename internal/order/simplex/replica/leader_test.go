@@ -1,6 +1,9 @@
 package replica
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestASeatThatHasHadNoTimeToAnswerIsNotPassedOver(t *testing.T) {
 	play(t, settledWorld(1), func(w *world) {
@@ -25,6 +28,28 @@ func TestTwoLiarsCannotJoinAWishThatATimeoutLeftBehind(t *testing.T) {
 		w.seats[6].take((*Replica).Complain)
 		if w.order(); w.seats[3].leader() != 0 {
 			t.Errorf("seat %d leads", w.seats[3].leader())
+		}
+	})
+}
+
+// Everyone times out, and sees a finalization just after it has said so. The wishes and their withdrawals then cross.
+func TestWishesThatCrossTheirWithdrawalsSettle(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		w.delay = 40 * time.Millisecond
+		for _, input := range []func(*Replica){(*Replica).wishForNextLeader, (*Replica).withdrawWish} {
+			for _, n := range w.seats {
+				n.take(input)
+			}
+			w.run(w.delay / 2)
+		}
+		changes, leader := 0, 0
+		for range 400 {
+			if w.run(5 * time.Millisecond); w.seats[3].leader() != leader {
+				changes, leader = changes+1, w.seats[3].leader()
+			}
+		}
+		if changes > 3 {
+			t.Errorf("the leader changed %d times", changes)
 		}
 	})
 }

@@ -73,10 +73,13 @@ func (r *Replica) propose() {
 	r.expect(slot)
 }
 
-// repeatProposal sends the current slot's proposal again to a seat that may have missed it.
+// repeatProposal sends the current slot's proposal again, and any early one, to a seat that may have missed them.
 func (r *Replica) repeatProposal(seat int) {
 	if block := r.proposal.GetProposal(); block.GetSlot() == r.slot() {
 		r.send(r.keys[seat], r.proposal)
+		if early := r.early[r.seat]; early.GetSlot() > r.slot() {
+			r.send(r.keys[seat], &simplexpb.Message{Proposal: early.Block})
+		}
 	}
 }
 
