@@ -33,6 +33,7 @@ a newcomer. Without those, 10 of the first 2,800 seeds failed. More did as the l
 | --- | --- |
 | A validator that complained just after a nudge took live seats for silent, and wished to pass over them | a seat is absent only once it has had a third of a timeout to answer |
 | A wish from a timeout stood for the whole term, and two liars joined it later | withdrawing it at the next finalization or term. Withdrawing only at a finalization left a gap of one message delay, at the very moment when complaints count again |
+| That fix let wishes and withdrawals cross, so that two terms alternated at every message delay. It took 2,854 seeds to show | a wish for a term that has been entered is never withdrawn |
 | A complaint about the old leader was applied to the new one, when one step brought the election and a finalization | taking the complaint before the step's messages |
 | A lying leader kept blocks from its successor, which then resigned for lagging | no charge until it has made blocks of its own. Excusing its first six blocks was tried first, but a liar can keep back more |
 | That successor asked both liars for those blocks, for a timeout each | a leader waits a third of that |
@@ -41,12 +42,15 @@ a newcomer. Without those, 10 of the first 2,800 seeds failed. More did as the l
 | A newcomer took its seat while it had to abstain, so with two silent liars there was no quorum | it has caught up only when those slots have passed, and may ask for blocks to fill them |
 | A validator that had just started waited a whole patience before it asked for certificates | it asks at once |
 | For 40 ms after a handover the leader proposed the leaver's clock reading, and every block was skipped | a reading must be by the seat's present key |
+| A validator that was a little behind asked for certificates at every block, used up its budget with its peers, and was not heard | it shows its shares without asking again |
+| A newcomer missed an early proposal, which was never sent again | it is sent again with the current one |
 
 Validators that start together now also resume together. That was reasoned from one seed in which a ledger with two silent seats made
 no block for five seconds.
 
 Some alarms were faults of the models. A checkpoint took 20 syncs, which mattered once execution really waited for it; it now takes
-four. The client did not try again when its validator lost its seat, though the API then ends the session. It gave a governance
+four. A check of one signature cost as much as a certificate's, so that in the slowest worlds votes waited a second behind
+forwarded calls; it now costs a sixth of that for each signature. The client did not try again when its validator lost its seat, though the API then ends the session. It gave a governance
 transaction to a validator that did not know the new set, which the API refuses. And the checks took a skipped block to have done
 nothing, though a payload in another format runs as an empty block.
 
