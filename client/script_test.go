@@ -97,6 +97,10 @@ func (d *door) Anchor(
 	return (*d.role.Load()).Anchor(ctx, req)
 }
 
+func (d *door) Fate(ctx context.Context, req *connect.Request[wire.FateRequest]) (*connect.Response[wire.FateResponse], error) {
+	return (*d.role.Load()).Fate(ctx, req)
+}
+
 func newScript(t testing.TB) *script {
 	t.Helper()
 	s := &script{

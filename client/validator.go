@@ -121,9 +121,15 @@ func (v *Validator) Holds(ctx context.Context, signer Signer, key, root string) 
 	return all, nil
 }
 
-// Fate asks what became of a tree, named by its root and its serial. It needs no key, since only the ledgers in a tree know that.
+// Fate asks what became of a tree, named by its root and its serial. It needs no key, since only the ledgers in a tree know that
+// serial. The question does not give it away.
 func (v *Validator) Fate(ctx context.Context, root string, serial uint64) (*wire.FateResponse, error) {
-	return unary(ctx, v, v.conn.Fate, &wire.FateRequest{Root: root, Serial: serial})
+	clue, proof := request.FateTokens(v.ledger, serial)
+	fate, err := unary(ctx, v, v.conn.Fate, &wire.FateRequest{Root: root, Clue: clue})
+	if err == nil && fate.Fate != wire.Fate_FATE_UNSPECIFIED && string(fate.Proof) != string(proof) {
+		return nil, v.failure(errors.New("it claims a part in a tree whose serial it does not know"))
+	}
+	return fate, err
 }
 
 // Export yields every committed key, as contract/rest, in order and as of one height. It stops at yield's first error.

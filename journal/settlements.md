@@ -37,6 +37,16 @@ Three validators prove "committed". "Not committed" takes five: with three, two 
 commit. The question needs no key, because a serial is 64 random bits that only the tree's ledgers know. The price is that a ledger
 in a tree can learn which other ledgers are in it, while the tree is unfinished.
 
+At first the question held the serial itself, and went to every registered ledger. A faulty one that had no part in the tree could then
+answer "committed", and the command would allow nothing else, although the healthy ledgers had aborted. Now the question holds half of a
+hash of the serial and of the ledger that is asked, and the answer must hold the other half. Asking with part of the serial, or among decoys,
+fails because the liar can put the same question to an honest ledger. A faulty ledger that did take part can still lie. To stop that, every
+participant would have to keep the root's certified batch for each unfinished commit, and show other members' deals to an operator.
+
+A faulty participant could also call a ledger again under the serial of a tree that had ended there. The new presence made that ledger say "in
+doubt" of a tree that it had applied, or took the root's late commit so that no clash was noticed. Such a call is now refused, which costs one
+look into a small map for each new presence.
+
 The first sketch only warned. A warning is no fix, so the command refuses, and `enact` asks again, because approvals take hours.
 
 ## A fence that was not built

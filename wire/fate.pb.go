@@ -81,8 +81,8 @@ func (Fate) EnumDescriptor() ([]byte, []int) {
 type FateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
-	// As in HoldDetail.
-	Serial        uint64 `protobuf:"fixed64,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The lowest byte of the tree's serial, and the first half of a hash of that serial and of the ledger that is asked.
+	Clue          []byte `protobuf:"bytes,2,opt,name=clue,proto3" json:"clue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,11 +124,11 @@ func (x *FateRequest) GetRoot() string {
 	return ""
 }
 
-func (x *FateRequest) GetSerial() uint64 {
+func (x *FateRequest) GetClue() []byte {
 	if x != nil {
-		return x.Serial
+		return x.Clue
 	}
-	return 0
+	return nil
 }
 
 // FateResponse is one validator's own word.
@@ -136,7 +136,9 @@ type FateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Fate  Fate                   `protobuf:"varint,1,opt,name=fate,proto3,enum=calltree.v1.Fate" json:"fate,omitempty"`
 	// A tree of this root that began by this time may have been committed here without a record. It is nearly always zero.
-	ForgotMs int64 `protobuf:"varint,6,opt,name=forgot_ms,json=forgotMs,proto3" json:"forgot_ms,omitempty"` // The rest is only for a tree in doubt whose root this ledger has expelled.
+	ForgotMs int64 `protobuf:"varint,6,opt,name=forgot_ms,json=forgotMs,proto3" json:"forgot_ms,omitempty"`
+	// Unless the fate is unspecified: the second half of the clue's hash, which only a ledger in the tree can know.
+	Proof []byte `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"` // The rest is only for a tree in doubt whose root this ledger has expelled.
 	// The tree has finished here, so its root may have committed it.
 	Voted bool `protobuf:"varint,2,opt,name=voted,proto3" json:"voted,omitempty"`
 	// It came here before format 3, so another ledger may have applied it and kept no record of that.
@@ -193,6 +195,13 @@ func (x *FateResponse) GetForgotMs() int64 {
 	return 0
 }
 
+func (x *FateResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 func (x *FateResponse) GetVoted() bool {
 	if x != nil {
 		return x.Voted
@@ -225,13 +234,14 @@ var File_calltree_v1_fate_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\n" +
-	"\x16calltree/v1/fate.proto\x12\vcalltree.v1\"9\n" +
+	"\x16calltree/v1/fate.proto\x12\vcalltree.v1\"5\n" +
 	"\vFateRequest\x12\x12\n" +
-	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x06R\x06serial\"\xbd\x01\n" +
+	"\x04root\x18\x01 \x01(\tR\x04root\x12\x12\n" +
+	"\x04clue\x18\x02 \x01(\fR\x04clue\"\xd3\x01\n" +
 	"\fFateResponse\x12%\n" +
 	"\x04fate\x18\x01 \x01(\x0e2\x11.calltree.v1.FateR\x04fate\x12\x1b\n" +
 	"\tforgot_ms\x18\x06 \x01(\x03R\bforgotMs\x12\x14\n" +
+	"\x05proof\x18\a \x01(\fR\x05proof\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x1e\n" +
 	"\n" +
 	"unrecorded\x18\x03 \x01(\bR\n" +

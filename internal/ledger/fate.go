@@ -7,6 +7,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
@@ -162,22 +163,44 @@ func (l *Ledger) noteApplied(key string, outcome *wire.Outcome) {
 	outcome.Applied = len(outcome.DroppedBy) == 0
 }
 
-// Fate says what became of a tree here.
-func (l *Ledger) Fate(root string, serial uint64) *wire.FateResponse {
-	if p := l.presenceOf(root, serial); p != nil {
-		return l.describeDoubt(p)
+// AnswerFate says what became of a tree here.
+func (l *Ledger) AnswerFate(asked *wire.FateRequest) *wire.FateResponse {
+	root, answer := l.streams[asked.Root], &wire.FateResponse{}
+	if root != nil {
+		answer.ForgotMs = root.fates.ForgotMs
 	}
-	if root == l.name {
+	for _, serial := range l.knownSerials(asked.Root) {
+		if !request.FitsClue(l.name, serial, asked.Clue) {
+			continue
+		}
+		switch p := l.presenceOf(asked.Root, serial); {
+		case p != nil:
+			answer = l.describeDoubt(p)
+		case root == nil:
+			answer.Fate = wire.Fate_FATE_COMMITTED
+		default:
+			answer.Fate = root.fates.of(serial)
+		}
+		_, answer.Proof = request.FateTokens(l.name, serial)
+		break
+	}
+	return answer
+}
+
+// knownSerials returns those of a root's trees that are here or are remembered, in no order.
+func (l *Ledger) knownSerials(root string) (serials []uint64) {
+	if other := l.streams[root]; other != nil {
+		serials = slices.AppendSeq(slices.Collect(maps.Keys(other.trees.bySerial)), maps.Keys(other.fates.applied))
+		for _, settled := range other.fates.Settled {
+			serials = append(serials, settled.Serial)
+		}
+	} else if root == l.name {
+		serials = slices.Collect(maps.Keys(l.rooted.bySerial))
 		for _, c := range l.unapplied {
-			if c.Serial == serial {
-				return &wire.FateResponse{Fate: wire.Fate_FATE_COMMITTED}
-			}
+			serials = append(serials, c.Serial)
 		}
 	}
-	if other := l.streams[root]; other != nil {
-		return &wire.FateResponse{Fate: other.fates.of(serial), ForgotMs: other.fates.ForgotMs}
-	}
-	return &wire.FateResponse{}
+	return serials
 }
 
 func (f *fates) of(serial uint64) wire.Fate {

@@ -27,11 +27,16 @@ func (w *world) strand(id string) uint64 {
 	return w.ledger("c").Holds("", "a")[0].Serial
 }
 
+func fateOn(l *testbed.Ledger, root string, serial uint64) *wire.FateResponse {
+	clue, _ := request.FateTokens(l.Name, serial)
+	return l.AnswerFate(&wire.FateRequest{Root: root, Clue: clue})
+}
+
 func (w *world) wantFates(serial uint64, want string) {
 	w.t.Helper()
 	var got []string
 	for _, l := range w.ledgers[:3] {
-		got = append(got, strings.TrimPrefix(l.Fate("a", serial).Fate.String(), "FATE_"))
+		got = append(got, strings.TrimPrefix(fateOn(l, "a", serial).Fate.String(), "FATE_"))
 	}
 	if strings.Join(got, " ") != want {
 		w.t.Fatalf("a, b and c say %v, want %s", got, want)
@@ -106,7 +111,7 @@ func TestATreeFromBeforeFormatThreeIsKnownToBeUnrecorded(t *testing.T) {
 		serial := w.strand("t")
 		w.upgrade(limits.Format)
 		w.decree(w.ledger("c"), &wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: "a"}})
-		fate := w.ledger("c").Fate("a", serial)
+		fate := fateOn(w.ledger("c"), "a", serial)
 		if !fate.Voted || fate.Unrecorded != (format == 2) || slices.Contains(fate.Peers, "a") {
 			t.Errorf("format %d: %v", format, fate)
 		}
@@ -130,7 +135,7 @@ func TestALedgerWithNoRoomForMoreCommitsGoesOnAndSaysSo(t *testing.T) {
 		d.send("b", &ledgerpb.Batch{Finished: finished, Calls: []*ledgerpb.Call{d.call(d.tree(serial), "b/s.run", "add f -1", 0)}})
 		d.send("b", &ledgerpb.Batch{Commits: []uint64{serial}, Counted: []uint32{1}})
 		must(0, b.Restart(b.Checkpoint()))
-		return b.Fate("d", serial)
+		return fateOn(b, "d", serial)
 	}
 	if fate := commit(1); fate.Fate != wire.Fate_FATE_UNSPECIFIED || fate.ForgotMs != w.nowMs || w.balance("b", "f") != 99 {
 		t.Errorf("with no room: %v, and a balance of %d", fate, w.balance("b", "f"))
@@ -151,5 +156,42 @@ func TestEveryOutcomeOfADryRunShowsItsNonce(t *testing.T) {
 		if w.settle(); !bytes.Equal(w.outcomes["t"].GetNonce(), nonce) {
 			t.Errorf("%s: %v", script, w.outcomes["t"])
 		}
+	}
+}
+
+// d takes part in a tree, and so knows its serial. Once b has applied the tree, d calls b under that serial again.
+func TestAFaultyParticipantCannotBringBackATreeThatHasEnded(t *testing.T) {
+	w := newWorld(t, "b f 0\nc f 0", nil)
+	d := newRogue(w)
+	revive := func(at string, serial uint64) {
+		tree := d.tree(serial)
+		tree.Root = "a"
+		d.start(d.call(tree, at+"/s.run", "put k v", 0))
+	}
+	serial := w.strand("t")
+	w.cut["a>b"] = true
+	revive("b", serial)
+	w.wantFates(serial, "COMMITTED COMMITTED IN_DOUBT")
+
+	w.expelAndSettle("c", "a", serial, false)
+	w.decree(w.ledger("c"), &wire.Proposal{Change: &wire.Proposal_Peer{Peer: w.ledger("a").View().Validators}})
+	revive("c", serial)
+	w.cut["a>b"], w.cut["a>c"] = false, false
+	w.pass(10_000)
+	w.submit(w.fresh("t", "a", "call b [ add f 1 ] call c [ add f 1 ]"))
+	if outcome := w.outcomes["t"]; outcome.Applied || !slices.Equal(outcome.DroppedBy, []string{"c"}) {
+		t.Errorf("c has a balance of %d, and the root says %v", w.balance("c", "f"), outcome)
+	}
+}
+
+func TestAQuestionAboutATreeIsOfNoUseWithAnotherLedger(t *testing.T) {
+	w := newWorld(t, "b f 0\nc f 0", nil)
+	serial := w.strand("t")
+	clue, proof := request.FateTokens("d", serial)
+	if fate := w.ledger("b").AnswerFate(&wire.FateRequest{Root: "a", Clue: clue}); fate.SizeVT() > 0 {
+		t.Errorf("d passed its question on to b, and learnt %v", fate)
+	}
+	if _, own := request.FateTokens("b", serial); bytes.Equal(own, proof) || !bytes.Equal(fateOn(w.ledger("b"), "a", serial).Proof, own) {
+		t.Error("b's proof is not its own")
 	}
 }

@@ -87,6 +87,8 @@ func (l *Ledger) checkCall(from *peer, p *presence, t *ledgerpb.Tree) *wire.Faul
 		return l.rootUnavailable(root)
 	case l.clock.Horizon >= t.LeaseEnd || p != nil && p.LeaseOver:
 		return l.fault(contract.Deadline, reason.CallTooLate)
+	case p == nil && root.fates.of(t.Serial) != wire.Fate_FATE_UNSPECIFIED: // A new presence would hide how the tree has ended.
+		return l.fault(contract.Deadline, reason.CallTooLate)
 	case t.StartedMs > l.clock.TimeMs+limits.ClockLeadMs:
 		return l.fault(contract.Deadline, reason.ClocksDiffer, t.Root, l.name)
 	}

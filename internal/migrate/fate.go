@@ -2,7 +2,7 @@ package migrate
 
 import "harbourline.example/calltree/wire"
 
-// Fate says what became of a tree on this ledger.
-func (l *Ledger) Fate(root string, serial uint64) *wire.FateResponse {
-	return l.inspected().Fate(root, serial)
+// AnswerFate says what became of a tree on this ledger.
+func (l *Ledger) AnswerFate(asked *wire.FateRequest) *wire.FateResponse {
+	return l.inspected().AnswerFate(asked)
 }

@@ -13,8 +13,8 @@ import (
 // clashWarnedFor is long enough for every operator to hear of a split tree, which only people can put right.
 const clashWarnedFor = 7 * 24 * time.Hour
 
-func (n *node) fate(root string, serial uint64) (fate *wire.FateResponse, err error) {
-	err = n.inspect(func(r *replica) { fate = r.ledger.Fate(root, serial) })
+func (n *node) fate(asked *wire.FateRequest) (fate *wire.FateResponse, err error) {
+	err = n.inspect(func(r *replica) { fate = r.ledger.AnswerFate(asked) })
 	return fate, err
 }
 

@@ -49,7 +49,7 @@ type Config struct {
 	// zero unless it leads. It is asked for every update, and must be cheap.
 	NextBlock func() (at time.Time, gap time.Duration)
 	// Fate says what became of a tree on this ledger.
-	Fate func(root string, serial uint64) (*wire.FateResponse, error)
+	Fate func(*wire.FateRequest) (*wire.FateResponse, error)
 }
 
 // Server implements wireconnect.ValidatorServiceHandler.

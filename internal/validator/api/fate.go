@@ -15,7 +15,7 @@ func (s *Server) Fate(ctx context.Context, req *connect.Request[wire.FateRequest
 	}
 	var fate *wire.FateResponse
 	err := s.inspecting.take(ctx, nil, func() (err error) {
-		fate, err = s.config.Fate(req.Msg.Root, req.Msg.Serial)
+		fate, err = s.config.Fate(req.Msg)
 		return err
 	})
 	if err != nil {

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/fate.proto.
  */
 export const file_calltree_v1_fate: GenFile = /*@__PURE__*/
-  fileDesc("ChZjYWxsdHJlZS92MS9mYXRlLnByb3RvEgtjYWxsdHJlZS52MSIrCgtGYXRlUmVxdWVzdBIMCgRyb290GAEgASgJEg4KBnNlcmlhbBgCIAEoBiKIAQoMRmF0ZVJlc3BvbnNlEh8KBGZhdGUYASABKA4yES5jYWxsdHJlZS52MS5GYXRlEhEKCWZvcmdvdF9tcxgGIAEoAxINCgV2b3RlZBgCIAEoCBISCgp1bnJlY29yZGVkGAMgASgIEhIKCnN0YXJ0ZWRfbXMYBCABKAMSDQoFcGVlcnMYBSADKAkqVQoERmF0ZRIUChBGQVRFX1VOU1BFQ0lGSUVEEAASEQoNRkFURV9JTl9ET1VCVBABEhIKDkZBVEVfQ09NTUlUVEVEEAISEAoMRkFURV9BQk9SVEVEEANCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM");
+  fileDesc("ChZjYWxsdHJlZS92MS9mYXRlLnByb3RvEgtjYWxsdHJlZS52MSIpCgtGYXRlUmVxdWVzdBIMCgRyb290GAEgASgJEgwKBGNsdWUYAiABKAwilwEKDEZhdGVSZXNwb25zZRIfCgRmYXRlGAEgASgOMhEuY2FsbHRyZWUudjEuRmF0ZRIRCglmb3Jnb3RfbXMYBiABKAMSDQoFcHJvb2YYByABKAwSDQoFdm90ZWQYAiABKAgSEgoKdW5yZWNvcmRlZBgDIAEoCBISCgpzdGFydGVkX21zGAQgASgDEg0KBXBlZXJzGAUgAygJKlUKBEZhdGUSFAoQRkFURV9VTlNQRUNJRklFRBAAEhEKDUZBVEVfSU5fRE9VQlQQARISCg5GQVRFX0NPTU1JVFRFRBACEhAKDEZBVEVfQUJPUlRFRBADQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z");
 
 /**
  * @generated from message calltree.v1.FateRequest
@@ -24,11 +24,11 @@ export type FateRequest = Message<"calltree.v1.FateRequest"> & {
   root: string;
 
   /**
-   * As in HoldDetail.
+   * The lowest byte of the tree's serial, and the first half of a hash of that serial and of the ledger that is asked.
    *
-   * @generated from field: fixed64 serial = 2;
+   * @generated from field: bytes clue = 2;
    */
-  serial: bigint;
+  clue: Uint8Array;
 };
 
 /**
@@ -52,11 +52,18 @@ export type FateResponse = Message<"calltree.v1.FateResponse"> & {
   /**
    * A tree of this root that began by this time may have been committed here without a record. It is nearly always zero.
    *
-   * The rest is only for a tree in doubt whose root this ledger has expelled.
-   *
    * @generated from field: int64 forgot_ms = 6;
    */
   forgotMs: bigint;
+
+  /**
+   * Unless the fate is unspecified: the second half of the clue's hash, which only a ledger in the tree can know.
+   *
+   * The rest is only for a tree in doubt whose root this ledger has expelled.
+   *
+   * @generated from field: bytes proof = 7;
+   */
+  proof: Uint8Array;
 
   /**
    * The tree has finished here, so its root may have committed it.
