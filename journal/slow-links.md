@@ -43,6 +43,9 @@ submitter's. So a lying leader can hold a member to 64 kB a second, but only whi
 
 The simulator then found that several members with large calls wait longer for a turn than a leader is allowed. A large call may now wait four times its own grace.
 
+With 30,000 small calls, followers sometimes deposed the leader for withholding certificates, which were only waiting behind its proposals. That was one run in five.
+While recent blocks would fill an uplink of 100 Mbit/s, a follower now waits up to twice as long for one.
+
 ### What a rate needs
 
 In 5,022 deals of the standard mix, the blocks of `cash` had 536 bytes of requests and batches for each deal, and 2,130 more for each block. `title` had 503, `fx` 383

@@ -272,7 +272,7 @@ func (m *Machine) certify() {
 	}
 	oldest := c.executed[0]
 	waited := max(c.askedAt.Sub(oldest.at), 0)
-	askAt := oldest.at.Add(waited + min(waited, stuckAfter/2) + m.patience())
+	askAt := oldest.at.Add(waited + min(waited, stuckAfter/2) + m.patience() + m.queueing())
 	replaying := (len(c.executed) >= replayBacklog || !m.caughtUp || c.asked == 0) && oldest.height > c.asked
 	if oldest.candidate() == nil && !c.checking && (replaying || m.due(askAt)) {
 		m.ask(oldest)

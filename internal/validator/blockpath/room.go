@@ -30,7 +30,7 @@ type links struct {
 	latency, sending time.Duration
 	sent             int
 
-	// ordered is about how many bytes of requests the blocks of the last two patiences have had, as of executedAt.
+	// ordered is about how many bytes the blocks of the last two patiences have had, as of executedAt.
 	ordered    int
 	executedAt time.Time
 
@@ -42,6 +42,11 @@ type links struct {
 
 // window is how many bytes of requests a follower may have forwarded that are in no block yet.
 func (l *links) window() int { return 4*pool.LeastRoom + l.ordered }
+
+// queueing is how long the leader's messages may be waiting behind its proposals, if its uplink has only 100 Mbit/s.
+func (m *Machine) queueing() time.Duration {
+	return min(time.Duration(m.links.ordered)*perLargeByte/2, m.patience())
+}
 
 // measure learns from a block of this validator's own, whose larger part had some bytes. The room is at most twice what has
 // been tried, since a short burst passes a shaped link at any rate. One slow block counts for little, since it may have met
@@ -104,15 +109,12 @@ func (m *Machine) warnedStretch() time.Duration {
 	return 0
 }
 
-// followLinks counts a block's requests, and sets its largest input against the warnings. Old batches do not count, since a
+// followLinks counts a block's bytes, and sets its largest input against the warnings. Old batches do not count, since a
 // leader can send them again.
 func (m *Machine) followLinks(b Block, requests []pool.Request, in inputs) {
 	l, memory := &m.links, 2*m.patience()
 	l.ordered = int(int64(l.ordered) * int64(max(memory-m.now.Sub(l.executedAt), 0)) / int64(memory))
-	l.executedAt = m.now
-	for _, r := range requests {
-		l.ordered += len(r.Raw)
-	}
+	l.ordered, l.executedAt = l.ordered+len(b.Payload), m.now
 	if l.warned > 0 && in.stale == 0 && !b.Result.Skipped {
 		l.warned = max(l.warned-largeInput(requests, b.Decoded.Deliveries), 0)
 	} else if l.warned > 0 {

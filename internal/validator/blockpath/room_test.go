@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -49,6 +51,25 @@ func TestABurstGoesInBlocksThatTheLinksCarryAndIsSentOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCertificatesMayWaitBehindTheProposalsOfABurst(t *testing.T) {
+	w := newWorld(t)
+	w.cash.shape(100)
+	var last string
+	for range 1500 {
+		last = w.cash.seat(0).submit("alice", "put "+strings.Repeat("x", 2000))
+	}
+	w.run(300 * ms)
+	w.tamper = func(from, to *validator, message proto.Message) bool {
+		notice, late := message.(*nodepb.Notice)
+		if late = late && from.leads(); late {
+			w.after(from.patience()*5/4, func() { to.hearFrom(from, mesh.Shares, encode(notice)) })
+		}
+		return !late
+	}
+	w.cash.await(last, 3*time.Second)
+	w.wantNoComplaint()
 }
 
 func TestPayloadsThatCompressWellEarnNoRoomForThoseThatDoNot(t *testing.T) {
