@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 
 	"harbourline.example/calltree/internal/testing/fleet"
+	"harbourline.example/calltree/internal/testing/overlay"
 )
 
-const blockPath = "validator/blockpath"
+const blockPath, engine, driver = "validator/blockpath", "order/simplex", "validator/driver"
 
 func breaking(rule fleet.Rule, name, file, text, wrong string) mutant {
 	return mutant{name, Promise(rule), file, text, wrong}
@@ -38,7 +41,7 @@ var rarePathMutants = []mutant{
 	breaking(fleet.TrueTime, "there is no heartbeat", "clock.go", "heartbeatEvery = 2 * time.Second", "heartbeatEvery = time.Hour"),
 	breaking(fleet.TrueTime, "any block contents a validator", "clock.go", "content := recent(", "content := true || recent("),
 	breaking(fleet.TrueTime, "a reading may name any height", "clock.go",
-		"h.GetHeight() <= m.view.Height", "h.GetHeight()/1e6 <= m.view.Height"),
+		"h.GetHeight() <= highest", "h.GetHeight()/1e6 <= highest"),
 	breaking(fleet.TrueTime, "a leader does not know the heights of the ledger's last readings", "clock.go",
 		"max(m.view.ReadAt[seat], m.clock.proposed[seat])", "m.clock.proposed[seat]"),
 	breaking(fleet.TrueTime, "nothing notices that the engine has caught up", "machine.go", "if !m.caughtUp {", "if false {"),
@@ -101,7 +104,7 @@ var scriptedPathMutants = []mutant{
 	{"a leader may fill blocks with old inputs", "TestWastefulLeadersGo", "judge.go", "m.charge(replayed, replaying)", ""},
 	{"one seat's word shows that a certificate is gone", "TestThreeMustSay", "certify.go", "gone() > limits.Faulty", "gone() > 0"},
 	{"every question is answered", "TestLiarGetsFewAnswers", "certify.go", "2 * budget.Lookup", "0 * budget.Lookup"},
-	{"a handover is shared before its epoch is certified", "TestLiarsWhoKeep", "certify.go", "len(c.executed) > 1 {", "false {"},
+	{"a handover is shared too early", "TestLiarsWhoKeep", "replay.go", "r != m.certifier.executed[0] {", "false {"},
 	{"a handover's certificate is not taken from the log", "TestLiarsWhoKeep", "certify.go", "len(handovers) > 0 {", "false {"},
 	{"a rollback goes unnoticed", "TestALedgerThatWasRolledBack", "rollback.go", "!m.timeline.excludes(header)", "true"},
 	{"followers do not stand in for a leader", "TestALeaderThatCarriesNothing", "send.go", "< standInFor", "< 0"},
@@ -114,9 +117,22 @@ func TestBugsInTheBlockPathAreCaught(t *testing.T) {
 	plant(t, commonPathMutants, blockPath, search)
 	if *wholeCount >= rareWholeSeeds {
 		plant(t, rarePathMutants, blockPath, search)
-		plant(t, rareEngineMutants, "order/simplex", search)
-		plant(t, rareDriverMutants, "validator/driver", search)
+		plant(t, rareEngineMutants, engine, search)
+		plant(t, rareDriverMutants, driver, search)
 		// Without -v, only a test that fails is named.
 		plant(t, scriptedPathMutants, blockPath, func(test string) []string { return []string{"-run", test, "../../" + blockPath} })
+	}
+}
+
+// The rare mutants are seldom run, so this notices when the code has moved away from one.
+func TestEveryMutantOfAValidatorStillFits(t *testing.T) {
+	for folder, mutants := range map[string][]mutant{
+		blockPath: slices.Concat(rarePathMutants, scriptedPathMutants), engine: rareEngineMutants, driver: rareDriverMutants,
+	} {
+		for _, mutant := range mutants {
+			t.Run(mutant.name, func(t *testing.T) {
+				overlay.Edit{File: filepath.Join("..", "..", folder, mutant.file), Text: mutant.text}.Apply(t)
+			})
+		}
 	}
 }

@@ -22,6 +22,9 @@ func TestLiarsWhoKeepCertificatesCannotStopALedgerByRetiringALeaver(t *testing.T
 				if notice == nil || to == liars[0] || to == liars[1] {
 					return true
 				}
+				if from == leaver && l.View().Rotation != nil && l.View().Validators.Seat(to.Self[:]) < 0 {
+					return false // The newcomer asks as soon as it starts, and would keep the leaver's shares for the others.
+				}
 				if from == leaver && !leaverSignsHandover {
 					notice.Shares = slices.DeleteFunc(notice.Shares, func(share *nodepb.Share) bool {
 						return l.blocks[share.GetHeight()-1].Result.Header.GetNext() != nil

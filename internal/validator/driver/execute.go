@@ -67,7 +67,7 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	seen := blockpath.Block{
 		Payload: ordered.Payload, Decoded: decoded.block, Result: done.Result, Record: d.recordOf(ordered), Behind: ordered.Behind,
 		Packed: ordered.Packed,
-		Seen: decoded.seen, Began: began, Work: done.Work, Effort: decoded.took + ordered.Sync, Contention: done.Contention,
+		Seen:   decoded.seen, Began: began, Work: done.Work, Effort: decoded.took + ordered.Sync, Contention: done.Contention,
 	}
 	next := done.Header.GetNext()
 	if d.sealing.Wait(); done.Work < sealBehind || next != nil {
