@@ -28,8 +28,9 @@ func (s *Stream) heard(batches []*ledgerpb.SentBatch, activeMs int64) {
 // backlogBytes is how much one delivery must bring to show that the stream may have a backlog.
 const backlogBytes = 16 << 10
 
-// NoteBacklog takes a parcel that has brought many bytes since a point in the stream as a sign of life. The peer's acknowledgements
-// travel in its batches, so on slow links they may be seconds behind. A peer that cannot hear this ledger soon stops sending much.
+// NoteBacklog takes a parcel that has brought many bytes since a point in the stream as a sign of life. The peer's
+// acknowledgements travel in its batches, so on slow links they may be seconds behind. A peer that cannot hear this ledger
+// soon stops sending much.
 func (s *Stream) NoteBacklog(certified Certified, before uint64, activeMs int64) {
 	p, bytes := certified.parcel, 0
 	for sequence := before + 1; sequence <= s.Received; sequence++ {

@@ -2,12 +2,10 @@ package replica
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // Half the timeout allows for what a block needs: the gap before it, three round trips and a sync. The gap also shows
@@ -67,16 +65,8 @@ func (r *Replica) usualTimeout() time.Duration {
 	return min(leastTimeout+3*r.config.Pace.Gap()+6*(r.roundTrip()+r.syncTime), greatestTimeout)
 }
 
-// roundTrip returns the third-longest of the round trips to the other seats, which two liars cannot lengthen.
 func (r *Replica) roundTrip() time.Duration {
-	var trips [limits.Seats]time.Duration
-	for seat, key := range r.keys {
-		if seat != r.seat {
-			trips[seat] = r.config.Pace.RoundTrip(key)
-		}
-	}
-	slices.Sort(trips[:])
-	return trips[limits.Quorum-1]
+	return order.QuorumTrip(r.config.Pace, r.keys[:], r.config.Self)
 }
 
 func (r *Replica) noteSync(took time.Duration) {
