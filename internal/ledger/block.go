@@ -5,6 +5,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/protocol/format2"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/untrusted"
@@ -54,14 +55,12 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 			items = append(items, claimedReading{reading, identity.Claim{Digest: digest, Signature: reading.Signature}})
 		}
 	}
-	parseCall := request.ParseCall
+	parseCall, parseQuery := request.ParseCall, request.ParseQuery
 	if in.Version < 3 {
-		parseCall = request.ParseLoggedCall
+		parseCall, parseQuery = request.ParseLoggedCall, format2.ParseQuery
 	}
 	items = parseAll(items, consortium, in.Calls, parseCall, func(c *request.Call) bool { return c.Ledger == ledger })
-	items = parseAll(items, consortium, in.Queries, request.ParseQuery, func(q *request.Query) bool {
-		return q.Ledger == ledger && (in.Version >= 3 || !q.AsksForBooks() && q.Inbox == nil)
-	})
+	items = parseAll(items, consortium, in.Queries, parseQuery, func(q *request.Query) bool { return q.Ledger == ledger })
 	items = parseAll(items, consortium, in.Decrees, request.ParseDecree, func(d *request.Decree) bool { return d.Ledger == ledger })
 	genuine, _ := identity.Sift(verifier.Signatures, items, claimsOf)
 	for _, item := range genuine {

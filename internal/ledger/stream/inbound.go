@@ -7,8 +7,11 @@ import (
 	"errors"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/format2"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/untrusted"
@@ -20,6 +23,8 @@ type Parcel struct {
 	*wire.Delivery
 	Header *wire.Header
 	head   *wire.StreamHead
+	// format is that of the payload.
+	format uint32
 	// The digests of the delivered batches and of the later ones.
 	digests [][sha256.Size]byte
 	// A batch that is too dense to decode on a carrier's word is nil, and so is one of a great many tiny ones.
@@ -60,6 +65,7 @@ func (p *Parcel) decode(encoded []byte, smallParts int) *Inbound {
 		return ignored() // It is of format 1.
 	}
 	batch := &Inbound{Batch: &ledgerpb.Batch{}, source: p.Header.Ledger, destination: p.head.Destination}
+	encoded = p.inFormat(encoded, batch.Batch)
 	regular, err := untrusted.Options{SmallParts: smallParts}.Regular(encoded, batch.Batch)
 	if err != nil || batch.split(regular) != nil {
 		return nil
@@ -69,6 +75,14 @@ func (p *Parcel) decode(encoded []byte, smallParts int) *Inbound {
 	return batch
 }
 
+// inFormat returns a message without the fields that are newer than the payload.
+func (p *Parcel) inFormat(encoded []byte, message proto.Message) []byte {
+	if p.format < 3 {
+		return format2.Hide(encoded, message)
+	}
+	return encoded
+}
+
 // Prove does only the checks, which is all that a carrier needs. They bound every part of a delivery, so that whatever
 // a carrier has accepted fits in a block.
 func Prove(delivery *wire.Delivery, consortium []byte, destination string) (*Parcel, error) {
@@ -76,10 +90,10 @@ func Prove(delivery *wire.Delivery, consortium []byte, destination string) (*Par
 }
 
 func prove(format uint32, delivery *wire.Delivery, consortium []byte, destination string) (*Parcel, error) {
-	p := &Parcel{Delivery: delivery, Header: &wire.Header{}}
+	p := &Parcel{Delivery: delivery, Header: &wire.Header{}, format: format}
 	leaf := &wire.Leaf{}
 	if untrusted.Unmarshal(delivery.GetCertificate().GetHeader(), p.Header) != nil ||
-		untrusted.Unmarshal(delivery.GetHead().GetLeaf(), leaf) != nil {
+		untrusted.Unmarshal(p.inFormat(delivery.GetHead().GetLeaf(), leaf), leaf) != nil {
 		return nil, errors.New("malformed header or head")
 	}
 	p.head = leaf.GetStreamHead()

@@ -10,6 +10,7 @@ import (
 
 	core "harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/migrate/format1/format1pb"
+	"harbourline.example/calltree/internal/protocol/format2"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
@@ -180,7 +181,7 @@ type Parcel struct {
 func Prove(delivery *wire.Delivery, consortium []byte, destination string) *Parcel {
 	header, leaf := &wire.Header{}, &wire.Leaf{}
 	if untrusted.Unmarshal(delivery.GetCertificate().GetHeader(), header) != nil ||
-		untrusted.Unmarshal(delivery.GetHead().GetLeaf(), leaf) != nil {
+		untrusted.Unmarshal(format2.Hide(delivery.GetHead().GetLeaf(), leaf), leaf) != nil {
 		return nil
 	}
 	head, count := leaf.GetStreamHead(), uint64(len(delivery.Batches)+len(delivery.Later))
