@@ -23,6 +23,7 @@ func TestARootCertifiesOnlyWhatAFailuresSenderCanKnow(t *testing.T) {
 		"a reuse's code":    {&wire.Fault{Code: "id_reused", Ledger: "d"}, "a", denied},
 		"a reuse's cause":   {&wire.Fault{Code: "failed", Ledger: "d", Cause: "id_reused"}, "a", denied},
 		"an expiry":         {&wire.Fault{Code: "expired", Ledger: "d", Cause: "call_expired", Details: []string{"1"}}, "a", denied},
+		"a withdrawal":      {&wire.Fault{Code: "withdrawn", Ledger: "d", Cause: "withdrawn", Details: []string{"alice"}}, "a", denied},
 		"its caller's":      {&wire.Fault{Code: "sold", Ledger: "b", Reason: "gone"}, "b", denied + ", says ledger b"},
 		"a false code":      {&wire.Fault{Code: "sold", Ledger: "c", Cause: "no_contract", Details: []string{"c", "s"}}, "a", denied},
 		"a missing detail":  {&wire.Fault{Code: "not_found", Ledger: "c", Cause: "no_contract", Details: []string{"c"}}, "a", denied},

@@ -70,12 +70,7 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 	used := l.lookUp(call.Signers[0], call.Id)
 	switch {
 	case used == nil && l.tooOld(call):
-		// The id counts as forgotten from now on, so that it stays too old if the horizon goes back.
-		if dateMs, ok := l.forgettable(call.Id); ok && l.format() >= 3 && dateMs+limits.IDGraceMs <= l.retention.HorizonMs {
-			party := l.enrolParty(strings.Clone(call.Signers[0]))
-			party.ForgottenMs = max(party.ForgottenMs, dateMs)
-		}
-		l.emitOutcome(unstarted(call, wire.Status_STATUS_TOO_OLD))
+		l.emitOutcome(l.declareTooOld(call))
 		return false
 	case used == nil:
 		return true
@@ -115,6 +110,15 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 		next.Priority = last.Priority
 	}
 	return true
+}
+
+// declareTooOld counts an id as forgotten from now on, so that it stays too old if the horizon goes back.
+func (l *Ledger) declareTooOld(call *request.Call) *wire.Outcome {
+	if dateMs, ok := l.forgettable(call.Id); ok && l.format() >= 3 && dateMs+limits.IDGraceMs <= l.retention.HorizonMs {
+		party := l.enrolParty(strings.Clone(call.Signers[0]))
+		party.ForgottenMs = max(party.ForgottenMs, dateMs)
+	}
+	return unstarted(call, wire.Status_STATUS_TOO_OLD)
 }
 
 // unstarted is the outcome of a call that starts no tree. It decides nothing, so it is marked as a repeat.

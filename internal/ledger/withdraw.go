@@ -74,7 +74,7 @@ func (l *Ledger) standing(call *request.Call) *usedID {
 		outcome.Fault, outcome.Height, outcome.DecidedMs = withdrawal.Fault, withdrawal.Height, withdrawal.DecidedMs
 		return &usedID{outcome: outcome}
 	case l.tooOld(call):
-		return &usedID{outcome: unstarted(call, wire.Status_STATUS_TOO_OLD)}
+		return &usedID{outcome: l.declareTooOld(call)}
 	}
 	return &usedID{outcome: unstarted(call, wire.Status_STATUS_UNKNOWN)}
 }
