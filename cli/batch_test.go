@@ -79,6 +79,7 @@ func testABatchWithFailures(u user) {
 	batch("id,ledger,amount\na,west,1", "--csv "+file).exits(2).says("would replace")
 	batch("id,ledger,amount\na,west,1", "--check").exits(0).says(`"args":{"amount":1,"ledger":"west"}`)
 	batch("id,ledger,amount\na,west,1", "--dry-run").exits(0).says("2  a  rehearsed")
+	u.run("events east --as alice").says("dry run a of alice to east/wallet.pay: rejected").omits("call a of alice")
 
 	const mixed = "id,ledger,amount,memo\na,west,1,\n=b,west,2,=1+1\na,west,1,\nc,west,4,\n"
 	got := fmt.Sprint(batch(mixed, "--json --parallel 1").exits(3).says("line 3", "3 committed, 1 rejected").outcomes())

@@ -30,6 +30,9 @@ func showOutcome(out io.Writer, v view.Outcome) error {
 	default:
 		table.row("Outcome", fmt.Sprintf("%s: %s at %s", v.Outcome, v.Code, cmp.Or(v.Method, v.Ledger, "the client")))
 	}
+	if v.DryRun && v.Outcome != view.Rehearsed {
+		table.row("", "this was a dry run, which uses up no id")
+	}
 	if len(v.Result) > 0 {
 		table.row("Result", string(v.Result))
 	}

@@ -29,7 +29,11 @@ func describeEntry(v view.Entry) string {
 		return where + plain(fmt.Sprintf("event %s.%s %s, in call %s of %s", e.Contract, e.Name, e.Data, e.ID, signers))
 	}
 	c, signers := v.Call, strings.Join(v.Call.Signers, ", ")
-	return where + plain(fmt.Sprintf("call %s of %s to %s: %s %s", c.ID, signers, c.Call, c.Outcome, c.Code+string(c.Result)))
+	kind := "call"
+	if c.DryRun {
+		kind = "dry run"
+	}
+	return where + plain(fmt.Sprintf("%s %s of %s to %s: %s %s", kind, c.ID, signers, c.Call, c.Outcome, c.Code+string(c.Result)))
 }
 
 func printEntry(out io.Writer, v view.Entry, asJSON bool) error {

@@ -598,7 +598,9 @@ type Outcome struct {
 	// In a repeated refusal or a dry run: the nonce of the attempt that it answers.
 	Nonce []byte `protobuf:"bytes,19,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// For a commit: the ledgers that will never apply it, because they have expelled the root and settled the tree as an abort.
-	DroppedBy     []string `protobuf:"bytes,24,rep,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
+	DroppedBy []string `protobuf:"bytes,24,rep,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
+	// The call was a dry run, so a rejection or a refusal says nothing of its id. Outcomes from before format 3 do not show this.
+	DryRun        bool `protobuf:"varint,25,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +773,13 @@ func (x *Outcome) GetDroppedBy() []string {
 		return x.DroppedBy
 	}
 	return nil
+}
+
+func (x *Outcome) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
 }
 
 // Fault says why a tree did not commit.
@@ -1448,7 +1457,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"7\n" +
 	"\aCallRef\x12\x1c\n" +
 	"\tsubmitter\x18\x01 \x01(\tR\tsubmitter\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xd5\x04\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xee\x04\n" +
 	"\aOutcome\x12\x18\n" +
 	"\asigners\x18\x01 \x03(\tR\asigners\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1474,7 +1483,8 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\bstanding\x18\x12 \x01(\v2\x14.calltree.v1.OutcomeR\bstanding\x12\x14\n" +
 	"\x05nonce\x18\x13 \x01(\fR\x05nonce\x12\x1d\n" +
 	"\n" +
-	"dropped_by\x18\x18 \x03(\tR\tdroppedBy\"\xcd\x01\n" +
+	"dropped_by\x18\x18 \x03(\tR\tdroppedBy\x12\x17\n" +
+	"\adry_run\x18\x19 \x01(\bR\x06dryRun\"\xcd\x01\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\tR\x06ledger\x12\x16\n" +

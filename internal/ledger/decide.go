@@ -98,7 +98,7 @@ func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 	outcome.Signers, outcome.Id, outcome.Intent, outcome.Method = t.Signers, t.Id, attempt.Intent, attempt.Method
 	outcome.Attempt, outcome.StartedMs, outcome.ExpiresMs = attempt.Number, t.StartedMs, attempt.ExpiresMs
 	outcome.DecidedMs, outcome.Height, outcome.ContractVersion = l.clock.TimeMs, l.chain.Height, attempt.ContractVersion
-	outcome.Nonce, outcome.Repeated = attempt.Nonce, attempt.Rerun
+	outcome.Nonce, outcome.Repeated, outcome.DryRun = attempt.Nonce, attempt.Rerun, t.DryRun && l.format() >= 3
 	leaf := l.emitOutcome(outcome)
 	if !t.DryRun {
 		l.remember(p.key, &ledgerpb.Memo{Leaf: leaf, Priority: t.Priority, ExpiresMs: attempt.ExpiresMs})

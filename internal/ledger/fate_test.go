@@ -195,3 +195,17 @@ func TestAQuestionAboutATreeIsOfNoUseWithAnotherLedger(t *testing.T) {
 		t.Error("b's proof is not its own")
 	}
 }
+
+func TestEveryOutcomeOfADryRunSaysThatItIsOne(t *testing.T) {
+	for _, script := range []string{"add f 1", "add f -1", "call b [ add f -1 ]"} {
+		for _, dry := range []bool{true, false} {
+			w := newWorld(t, "a f 0\nb f 0", nil)
+			call := w.call("t", "a", script)
+			call.DryRun = dry
+			w.submit(call)
+			if w.settle(); w.outcomes["t"].DryRun != dry {
+				t.Errorf("%s: %v", script, w.outcomes["t"])
+			}
+		}
+	}
+}

@@ -65,6 +65,9 @@ func describe(outcome *client.Outcome) deal {
 		Result:    fmt.Sprintf("%.*s", resultRunes, outcome.Result),
 		DecidedIn: outcome.Height, Height: header.Height, Epoch: header.Epoch, CertifiedBy: outcome.Statement.SignedBy(),
 	}
+	if outcome.DryRun && outcome.Fault != nil {
+		d.Status = "rehearsed, " + d.Status
+	}
 	if d.AtMs == 0 {
 		d.AtMs = header.TimeMs
 	}

@@ -92,8 +92,8 @@ func (f *feed) read(ctx context.Context, span client.Range) error {
 }
 
 func (f *feed) add(outcome *client.Outcome) {
-	failed := outcome.Fault != nil
-	if outcome.Status != wire.Status_STATUS_REHEARSED {
+	failed := outcome.Fault != nil && !outcome.DryRun
+	if outcome.Status != wire.Status_STATUS_REHEARSED && !outcome.DryRun {
 		f.meter.add(sample{atMs: outcome.Statement.Header().TimeMs, tookMs: took(outcome), failed: failed})
 	}
 	f.mu.Lock()

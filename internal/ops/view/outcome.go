@@ -39,6 +39,8 @@ type Outcome struct {
 	Applied  bool            `json:"applied,omitempty"`
 	Attempts int             `json:"attempts,omitempty"`
 	Result   json.RawMessage `json:"result,omitempty"`
+	// DryRun is set if the call was only rehearsed. That uses up no id, whatever the outcome.
+	DryRun bool `json:"dry_run,omitempty"`
 	// Brief is set if the ledger gave only the status and the height.
 	Brief           bool   `json:"brief,omitempty"`
 	ContractVersion uint32 `json:"contract_version,omitempty"`
@@ -107,7 +109,7 @@ func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 	view.Call, view.Signers, view.Attempts = outcome.Method, outcome.Signers, int(outcome.Attempt)
 	view.Result, view.Applied, view.DroppedBy = outcome.Result, outcome.Applied, outcome.DroppedBy
 	view.Height, view.StartedMs, view.DecidedMs = outcome.Height, outcome.StartedMs, outcome.DecidedMs
-	view.Brief, view.ContractVersion = outcome.Brief, outcome.ContractVersion
+	view.Brief, view.ContractVersion, view.DryRun = outcome.Brief, outcome.ContractVersion, outcome.DryRun
 	if standing := outcome.Standing; standing != nil {
 		view.Standing = &Standing{statusName(standing.Status), standing.Height}
 	}

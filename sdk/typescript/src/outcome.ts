@@ -33,6 +33,7 @@ export class CertifiedOutcome implements Outcome {
   readonly signers: readonly string[];
   readonly intent: string;
   readonly attempt: number;
+  readonly dryRun: boolean;
   readonly applied: boolean;
   readonly droppedBy: readonly string[];
   readonly decidedAt?: Date;
@@ -53,6 +54,7 @@ export class CertifiedOutcome implements Outcome {
     this.signers = certified.signers;
     this.intent = hex(certified.intent);
     this.attempt = certified.attempt;
+    this.dryRun = certified.dryRun;
     this.applied = applied && this.status === "committed";
     this.droppedBy = certified.droppedBy;
     this.decidedAt = certified.decidedMs ? new Date(Number(certified.decidedMs)) : undefined;

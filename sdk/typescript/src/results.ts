@@ -49,6 +49,8 @@ export interface Outcome {
   /** A digest of the method, arguments and signers, which equals the draft's. */
   readonly intent: string;
   readonly attempt: number;
+  /** The call was a dry run, so a rejection or a refusal says nothing of its id. */
+  readonly dryRun: boolean;
   /** Every ledger in the tree is known to have applied the commit, so that reads there show it. */
   readonly applied: boolean;
   /** The ledgers that will never apply the commit, because they have expelled its root and settled it as an abort. */
