@@ -44,6 +44,7 @@ query. A busy root can still lag its client by about 100 ms.
 
 ## What it costs
 
-On 42 validators at 300 deals a second, all 1,443 commits ended by the shortcut. A validator adds one leaf to a block that commits, and decodes one
+On 42 validators at 300 deals a second, all 1,443 commits ended by the shortcut. So did 99% when each ledger's leader and the next in line forged, and 95% when every
+ledger replaced a validator every 15 s, both at 60 a second. With one ledger cut off for 30 s, none fell back. A validator adds one leaf to a block that commits, and decodes one
 small leaf for each delivery. A client checks at most one more certificate for each block of a participant, and none if it has seen that block as a
 root's. These are counts, and the gain in latency is not timed here. The TypeScript SDK does not ask, since a pairing takes it 30 ms.

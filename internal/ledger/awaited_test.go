@@ -51,8 +51,8 @@ func TestEachCommitAwaitsItsOwnParticipantsUntilTheyHaveAppliedIt(t *testing.T) 
 			w.block(l, &wire.Payload{Deliveries: l.Undelivered(w.ledgers[:4])})
 			for ledgers := range scripts {
 				for _, stream := range w.awaitedBy("t" + ledgers) {
-					held := slices.ContainsFunc(w.ledger(stream.Ledger).Holds("", ""), func(h *wire.HoldDetail) bool { return h.Id == "t"+ledgers })
-					if held && w.saysApplied("a", stream) {
+					own := func(h *wire.HoldDetail) bool { return h.Id == "t"+ledgers }
+					if slices.ContainsFunc(w.ledger(stream.Ledger).Holds("", ""), own) && w.saysApplied("a", stream) {
 						t.Fatalf("%s says that it has applied t%s, which still has holds there", stream.Ledger, ledgers)
 					}
 				}

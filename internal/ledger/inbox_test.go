@@ -78,7 +78,7 @@ func (w *world) inbox(member string, ended bool) (lines []string) {
 	for listing := (&wire.InboxListing{Ended: ended}); ; {
 		answer := w.answerTo(w.inboxQuery(member, &wire.InboxQuery{Action: &wire.InboxQuery_List{List: listing}}))
 		for i, shared := range answer.Inbox.Drafts {
-			signed := len(slices.DeleteFunc(slices.Clone(shared.Signatures), func(s *wire.Signature) bool { return len(s.Signature) == 0 }))
+			signed := len(slices.DeleteFunc(slices.Clone(shared.Signatures), func(s *wire.Signature) bool { return s.SizeVT() == 0 }))
 			outcome := answer.Outcomes[i]
 			lines = append(lines, fmt.Sprintf("%s from %s, %d signed, %v", outcome.Id, shared.Sender, signed, outcome.Status))
 		}
