@@ -101,7 +101,7 @@ func (m *Machine) Sign(result *ledger.Result, set *wire.ValidatorSet) (signed Si
 func (m *Machine) beginRound(b Block, set *wire.ValidatorSet) {
 	c := &m.certifier
 	r := c.round(m.view.Height)
-	r.result, r.set, r.at = b.Result, set, m.now
+	r.result, r.set, r.seen, r.at = b.Result, set, b.Seen, m.now
 	r.header, r.digest = b.Result.HeaderBytes, certify.HeaderDigest(b.Result.HeaderBytes)
 	c.executed = append(c.executed, r)
 	if handovers := m.view.Handovers; len(handovers) > 0 {
@@ -336,6 +336,7 @@ func (m *Machine) checkRounds() {
 func (m *Machine) publish(r *round) {
 	c := &m.certifier
 	delete(c.rounds, r.height)
+	m.learnTurnaround(r)
 	c.height, c.recent[r.height%recentCertificates] = r.height, r.certificate
 	if m.judge.lastLag = 0; !r.quorumAt.IsZero() {
 		m.judge.lastLag = max(r.at.Sub(r.quorumAt), 0)

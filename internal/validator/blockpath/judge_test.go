@@ -184,7 +184,7 @@ func TestAllSeatsTakeTheGapFromTheThirdHighestContention(t *testing.T) {
 	}{
 		"idle machines":    {nil, leastGap},
 		"two liars":        {[]time.Duration{time.Second, time.Second}, leastGap},
-		"crowded machines": {[]time.Duration{0, 0, ms / 4, ms / 3, crowdedWait, ms, time.Second}, 90 * ms},
+		"crowded machines": {[]time.Duration{0, 0, ms / 4, ms / 3, crowdedWait * 3 / 4, ms, time.Second}, 43750 * time.Microsecond},
 		"slow wake-ups":    {[]time.Duration{ms / 5, ms / 5, ms / 5}, leastGap},
 		"a standstill":     {[]time.Duration{50 * ms, 50 * ms, 50 * ms}, greatestGap},
 	} {
@@ -202,6 +202,19 @@ func TestAllSeatsTakeTheGapFromTheThirdHighestContention(t *testing.T) {
 		})
 		w.wantNoComplaint()
 	}
+}
+
+func TestACrowdedLeaderWidensTheGapWhileItsBlocksAreSlow(t *testing.T) {
+	w := newWorld(t)
+	w.cash.each(func(v *validator) { v.contention = 2 * ms })
+	for _, work := range []time.Duration{80 * ms, 10 * ms} {
+		w.cash.work = work
+		w.cash.load(5*time.Second, "put")
+		if gap, want := w.cash.seat(0).Gap(), max(work*3/2, greatestGap); gap < want || gap > want+10*ms {
+			t.Errorf("with %v of work in a block the gap is %v, want %v", work, gap, want)
+		}
+	}
+	w.wantNoComplaint()
 }
 
 func TestALeaderGoesAtOnceWhenThreeLoseTheirLinksToIt(t *testing.T) {

@@ -25,8 +25,9 @@ const (
 	// thread takes a quarter of that even with cores to spare, so shorter waits count for much less.
 	gapPerContention = 100
 	crowdedWait      = 800 * time.Microsecond
-	// Past greatestGap the fixed costs no longer matter. The waits go on stretching, up to greatestStretch.
-	greatestGap     = 100 * time.Millisecond
+	// Contention hardly falls once the gap has passed greatestGap, since blocks then run longer as they become fewer. So the
+	// gap goes further only while a block takes most of that to be certified. The waits stretch up to greatestStretch.
+	greatestGap     = 70 * time.Millisecond
 	greatestStretch = time.Second
 	// farTrip is the round trip from which a hop through the leader costs more than the messages that it saves.
 	farTrip = 10 * time.Millisecond
@@ -43,12 +44,17 @@ type pace struct {
 	reported bool
 	// These are moving averages of the time that this validator takes over a block, and of the CPU time of executing one.
 	effort, work time.Duration
+	// turnaround is a moving average of the time from proposing a block until it is certified. It is zero on a follower.
+	turnaround time.Duration
 	// trip is the round trip within which a quorum can be reached.
 	trip time.Duration
 }
 
 // Gap is the least time that this validator would leave between two proposals.
-func (m *Machine) Gap() time.Duration { return max(min(m.usualStretch(), greatestGap), m.LeastGap) }
+func (m *Machine) Gap() time.Duration {
+	most := min(max(m.pace.turnaround*3/2, greatestGap), 3*greatestGap)
+	return max(min(m.usualStretch(), most), m.LeastGap)
+}
 
 // Stretch is the gap without its upper limit, or more while a large block is on its way. Timeouts follow it.
 func (m *Machine) Stretch() time.Duration { return max(m.usualStretch(), m.warnedStretch()) }
@@ -84,6 +90,14 @@ func (m *Machine) learn(b Block) {
 	p.reported = true
 	m.takeContention(m.seat, contention)
 	m.sendWithin(m.Gap(), m.audience(), mesh.Clock, &nodepb.Pulse{Contention: &contention})
+}
+
+func (m *Machine) learnTurnaround(r *round) {
+	if p := &m.pace; m.leads() && m.caughtUp {
+		p.turnaround = smooth(p.turnaround, m.now.Sub(r.seen))
+	} else {
+		p.turnaround = 0
+	}
 }
 
 func (m *Machine) stretchFor(contention uint32) time.Duration {

@@ -27,7 +27,8 @@ type round struct {
 	set    *wire.ValidatorSet
 	header []byte
 	digest identity.Digest
-	at     time.Time
+	// The block was first seen at seen, and had been executed at at.
+	seen, at time.Time
 	// own is this validator's share. That of a handover is deferred until the earlier rounds have ended.
 	own, deferred *nodepb.Share
 
