@@ -22,8 +22,11 @@ const (
 // idWorld is a ledger that keeps memos for a second, and whose calls expire in a second.
 type idWorld struct{ *world }
 
-func newIDWorld(t *testing.T) idWorld {
+func newIDWorld(t *testing.T) idWorld { return newIDWorldIn(t, limits.Format) }
+
+func newIDWorldIn(t *testing.T, format uint32) idWorld {
 	w := idWorld{newWorld(t, "a f 100", &wire.Limits{IdRetentionMs: 1000})}
+	w.upgrade(format)
 	w.restarts = true
 	w.idle(2000)
 	return w
@@ -228,7 +231,13 @@ func TestAClockThatJumpsAYearMakesNoIDOld(t *testing.T) {
 
 // The ledger is put into the state that format 1 would have saved: a horizon, and one highest id for each submitter.
 func TestIDsOfFormatOneAreKept(t *testing.T) {
-	w := newIDWorld(t)
+	for _, format := range []uint32{2, limits.Format} {
+		testIDsOfFormatOne(t, format)
+	}
+}
+
+func testIDsOfFormatOne(t *testing.T, format uint32) {
+	w := newIDWorldIn(t, format)
 	kept, lost, drafted := w.ripeID(3), w.ripeID(2), uuidAt(w.nowMs-5*idHourMs, 1)
 	w.send(w.payment(kept), 1, wire.Status_STATUS_COMMITTED)
 	w.send(w.payment("invoice"), 1, wire.Status_STATUS_COMMITTED)
@@ -260,8 +269,18 @@ func TestIDsOfFormatOneAreKept(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if w.block(w.ledger("a"), &wire.Payload{Calls: [][]byte{signed}}); w.outcomes[drafted] != nil {
-		t.Errorf("a call of format 1 got %v", w.outcomes[drafted])
+	if format >= 3 {
+		if w.block(w.ledger("a"), &wire.Payload{Calls: [][]byte{signed}}); w.outcomes[drafted] != nil {
+			t.Errorf("a call of format 1 got %v", w.outcomes[drafted])
+		}
+		w.wantPaid(2)
+		return
 	}
-	w.wantPaid(2)
+	for range 2 {
+		w.sendSigned(drafted, signed, wire.Status_STATUS_COMMITTED)
+		w.idle(10_000)
+	}
+	w.upgrade(limits.Format)
+	w.send(w.payment(drafted), 1, wire.Status_STATUS_COMMITTED)
+	w.wantPaid(3)
 }

@@ -50,10 +50,15 @@ func (n *network) receipts(c *client.Client) map[string]*wire.Outcome {
 	for line := range bytes.Lines(read(n.t, n.dir, "papers", "receipts.jsonl")) {
 		kept, err := receipt.Unmarshal(line)
 		must(n.t, err)
-		if kept.Version > limits.FirstVersion { // It may be from before the rotation, and then it needs its anchor.
-			n.until("a receipt is renewed", func() bool { return c.Renew(n.ctx, kept) == nil })
-		}
+		offline, err := receipt.FromGenesis(n.folder.Genesis.Bytes)
+		must(n.t, err)
+		_, err = offline.Verify(kept)
+		must(n.t, err)
 		statement, err := c.Trust().Verify(kept)
+		if kept.Version > limits.FirstVersion && errors.Is(err, receipt.ErrUnanchored) { // It is from before the rotation.
+			n.until("a receipt is renewed", func() bool { return c.Renew(n.ctx, kept) == nil })
+			statement, err = c.Trust().Verify(kept)
+		}
 		must(n.t, err)
 		outcomes[statement.GetOutcome().Id] = statement.GetOutcome()
 	}
