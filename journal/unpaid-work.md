@@ -81,14 +81,14 @@ for each byte decoded.
 Blocks are judged one by one, since the blocks that set a fault up would otherwise dilute it. Each block counts as 20,000 steps more than it was charged. A
 third of what a use of a key costs may be spent once by a later block, since a first scan puts earlier writes in order.
 
-| with this fix taken out | trials until it was found | cost, as a multiple of the mix's |
-| --- | --- | --- |
-| packed runs | 26 | 120 in memory |
-| arguments without commas | 267 | 57 in CPU |
-| waiters | 64 | 23 in CPU |
-| deleted keys | 343 | 37 in CPU |
-| replaced records | 44 | 24 in memory |
-| brackets | 155 | 24 in CPU |
+| with this fix taken out | trials until it was found | cost, as a multiple of the mix's | the same input with the fix |
+| --- | --- | --- | --- |
+| packed runs | 171 | 1,792 in memory | 1.4 |
+| arguments without commas | 506 | 234 in CPU | 0.8 |
+| waiters | 372 | 34 in CPU | 1.6 |
+| deleted keys | 605 | 58 in memory | 2.1 |
+| replaced records | 44 | 24 in memory | 2.9 |
+| brackets | 505 | 44 in memory | 1.3 |
 
 A search stops at its first input over twenty, so these are not the worst cases. Four of them were not found at first, and each time the search was at fault.
 It needed counts that lean towards large ones, a state that already has large records, and an assignment whose right side is made outside the loop. The first edit
@@ -110,6 +110,19 @@ It found these by itself, and each now has a charge:
 
 New charges for contracts fall on the block and not on a method's own 500,000 steps, so that they make no method fail. Brackets are the exception,
 since they were always documented as steps.
+
+With every fix in, one run of ten minutes of each search, on a busy machine, found at most this:
+
+| search | trials | times the mix's cost |
+| --- | --- | --- |
+| arguments | 22,139 | 10 in CPU |
+| Starlark | 17,497 | 13 in memory |
+| holds | 2,301 | 10 in CPU |
+| state | 1,760 | 10 in CPU |
+| messages | 28,958 | 18 in memory |
+
+The figures for holds and state are exactly ten because a block draws on what earlier uses of keys have prepaid only until it is down to that.
+Without that allowance, the first scan over 15,000 freshly deleted keys of 500 bytes took 58 times the mix's memory, once.
 
 ## What is still outside
 
