@@ -26,7 +26,11 @@ type Block struct {
 	Decrees    []*request.Decree
 	// Forged says that the payload held something that no honest validator would have proposed.
 	Forged bool
+	// Unchecked says that it was decoded with the Credulous verifier.
+	Unchecked bool
 
+	// passed says that Decode found nothing forged. Unlike Forged, it is the same on every validator.
+	passed bool
 	// parcels are the deliveries whose batches lead up to their heads.
 	parcels []*stream.Parcel
 }
@@ -35,6 +39,7 @@ type Block struct {
 // Where formats differ it goes by the payload's own, and the ledger executes only payloads of the format that it is in.
 func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier) *Block {
 	block := &Block{Hash: sha256.Sum256(payload)}
+	_, block.Unchecked = verifier.(Credulous)
 	in := &wire.Payload{}
 	if untrusted.Unmarshal(payload, in) != nil || in.Version < oldestFormat || in.Version > limits.Format {
 		block.Forged = len(payload) > 0
@@ -67,6 +72,7 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 		block.add(item)
 	}
 	block.Forged = block.Forged || len(genuine) < len(in.Readings)+len(in.Calls)+len(in.Queries)+len(in.Decrees)
+	block.passed = !block.Forged
 	return block
 }
 

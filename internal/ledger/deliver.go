@@ -11,7 +11,7 @@ import (
 // deliver consumes the batches that other ledgers' current validators have certified.
 func (l *Ledger) deliver(block *Block) {
 	l.followHandovers(block.Deliveries)
-	for _, parcel := range stream.Certify(l.config.Verifier, block.parcels, l.validatorsOf) {
+	for _, parcel := range stream.Certify(deliveryChecker{l.config.Verifier, block, &l.passed}, block.parcels, l.validatorsOf) {
 		from := l.streams[parcel.Source()]
 		fits := func(batch *stream.Inbound) bool { return l.roomFor(from, batch) }
 		before := from.Received

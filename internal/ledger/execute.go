@@ -65,6 +65,7 @@ func (l *Ledger) Run(block *Block) (*Result, error) {
 	seed := identity.Hash("calltree seed", l.chain.Seed, block.Hash[:])
 	l.chain.Seed, l.random = seed[:], rand.NewChaCha8(identity.Hash("calltree random", seed[:]))
 	rotation := l.charter.Rotation
+	l.passed = block.passed && l.format() >= 3
 
 	sealed := l.sealHandover(block.Handover)
 	result := &Result{Skipped: true}
@@ -79,7 +80,9 @@ func (l *Ledger) Run(block *Block) (*Result, error) {
 		return nil, l.broken
 	}
 	l.closeBlock(result)
-	l.beginSeal(result, next)
+	if l.beginSeal(result, next); l.passed {
+		result.seal.mark = block.Mark()
+	}
 	if next != nil {
 		l.sealAll()
 		l.beginEpoch(next, result.HeaderBytes)

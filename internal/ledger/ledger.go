@@ -109,6 +109,8 @@ type Ledger struct {
 	host        host
 	spans       spanWriter
 	parkedBytes int
+	// passed is unset once any check of the block has failed.
+	passed bool
 	// successors are the next epoch's validators, if this block has changed their scheme.
 	successors *wire.ValidatorSet
 	// broken is why this validator cannot go on.

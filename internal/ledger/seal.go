@@ -26,6 +26,8 @@ type seal struct {
 	previous     *Result
 	random       *rand.ChaCha8
 	seed, writes []byte
+	// mark is set if all of the block's checks passed.
+	mark []byte
 }
 
 func (l *Ledger) beginSeal(result *Result, next *wire.ValidatorSet) {
@@ -55,7 +57,7 @@ func (r *Result) Seal() {
 		s.commitToLeaves(r)
 		l, header := s.ledger, r.Header
 		digest := identity.Hash("calltree state", l.chain.StateDigest, s.seed, s.writes, header.LeafRoot)
-		l.chain.StateDigest, header.StateDigest = digest[:], digest[:]
+		l.chain.StateDigest, header.StateDigest = digest[:], append(digest[:], s.mark...)
 		l.anchor(header)
 		r.HeaderBytes = encode(header)
 		l.accumulate(r.HeaderBytes)

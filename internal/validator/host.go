@@ -26,8 +26,8 @@ func (r *replica) Follow(roster mesh.Roster) {
 func (r *replica) Confirmed() error { return r.folder.noteConfirmed() }
 
 // Decode implements driver.Host.
-func (r *replica) Decode(payload []byte) *ledger.Block {
-	return ledger.Decode(r.consortium, r.ledgerName, payload, r.verifier)
+func (r *replica) Decode(payload []byte, verifier ledger.Verifier) *ledger.Block {
+	return ledger.Decode(r.consortium, r.ledgerName, payload, verifier)
 }
 
 // Prepare implements driver.Host.

@@ -154,9 +154,12 @@ func (r *replica) Confirmed() error {
 }
 
 // Decode implements driver.Host.
-func (r *replica) Decode(payload []byte) *ledger.Block {
+func (r *replica) Decode(payload []byte, verifier ledger.Verifier) *ledger.Block {
 	r.threads.work(decodeUnits)
-	return ledger.Decode(testbed.Consortium, r.name, payload, r.Keys)
+	if _, unchecked := verifier.(ledger.Credulous); !unchecked {
+		verifier = r.Keys // The work above stands for its checks.
+	}
+	return ledger.Decode(testbed.Consortium, r.name, payload, verifier)
 }
 
 // Prepare implements driver.Host.
@@ -176,6 +179,9 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, _ time.Time) (*dr
 	before := r.upTo(work)
 	r.threads.sleep(before)
 	height := r.driver.View().Height + 1
+	if block.Unchecked {
+		r.Tally["blocks that others had checked"]++
+	}
 	r.record(height, payload, block)
 	result := must(r.ledger.Run(block))
 	r.unsealed = append(r.unsealed, result)
@@ -247,7 +253,11 @@ func (p proposer) Propose() []byte {
 	}
 	payload := p.Application.Propose()
 	if payload != nil && r.liar != nil {
-		return r.liar.tamper(payload, r.driver.View())
+		payload = r.liar.tamper(payload, r.driver.View())
+		if r.liar.does(proposesForgeries) {
+			r.vouchFalsely(payload)
+		}
+		return payload
 	}
 	r.group.honest[sha256.Sum256(payload)] = true
 	return payload

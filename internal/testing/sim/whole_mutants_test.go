@@ -94,6 +94,9 @@ var rareEngineMutants = []mutant{
 }
 
 var rareDriverMutants = []mutant{
+	breaking(fleet.OneHeader, "a certificate that vouches for a block is not checked", "decode.go",
+		"Certificates(voucher.Claims)[0]; !holds", "Certificates(voucher.Claims)[0] || true; !holds"),
+	breaking(fleet.OneHeader, "checks that were put off are never made", "decode.go", "&& begun.late {", "&& false {"),
 	breaking(fleet.Seated, "a handover is sealed behind the next block", "execute.go",
 		"done.Work < sealBehind || next != nil", "done.Work < sealBehind"),
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
@@ -20,12 +21,16 @@ const previews = 8
 type decoder struct {
 	mu      sync.Mutex
 	pending []*decoding // oldest first
+	// late says that the last block had been certified before this validator came to execute it.
+	late atomic.Bool
 }
 
 type decoding struct {
 	payload []byte
 	seen    time.Time
 	done    thread.Signal
+	// late puts the checks off, in the hope of a certificate that makes them needless.
+	late bool
 	// These are set once it is done.
 	block *ledger.Block
 	took  time.Duration
@@ -36,7 +41,7 @@ func (d *decoder) find(payload []byte) int {
 }
 
 func (d *Driver) newDecoding(payload []byte) *decoding {
-	return &decoding{payload: payload, seen: d.runtime.Now(), done: thread.NewSignal()}
+	return &decoding{payload: payload, seen: d.runtime.Now(), done: thread.NewSignal(), late: d.decoder.late.Load()}
 }
 
 // Preview implements order.Application.
@@ -67,13 +72,45 @@ func (d *Driver) finishDecoding(payload []byte) (begun *decoding) {
 		d.decode(begun)
 	}
 	thread.Receive(context.Background(), d.runtime, begun.done)
+	if !d.vouched(begun.block) && begun.late {
+		began := d.runtime.Now()
+		begun.block = d.check(payload)
+		begun.took += d.runtime.Since(began)
+	}
 	return begun
 }
 
-// decode makes the checks that need no state. It also checks the deliveries' certificates against the keys that are
-// known now, so that the verifier remembers the verdicts when the ledger asks. This ledger's own join that batch.
+// vouched reports whether the next block is known to have passed its checks on the validators that have certified it.
+// It verifies their certificate only for a block that needs it.
+func (d *Driver) vouched(block *ledger.Block) (holds bool) {
+	var voucher *blockpath.Voucher
+	view := d.View()
+	d.Look(func(m *blockpath.Machine) { voucher = m.Voucher(block, view.Height+1, view.Validators) })
+	if d.decoder.late.Store(voucher != nil); voucher == nil || !block.Unchecked {
+		return false
+	}
+	if holds = d.config.Verifier.Certificates(voucher.Claims)[0]; !holds {
+		d.decoder.late.Store(false)
+		d.Look(func(m *blockpath.Machine) { m.Refute(voucher) })
+	}
+	return holds
+}
+
 func (d *Driver) decode(job *decoding) {
-	block := d.host.Decode(job.payload)
+	if job.late {
+		job.block = d.host.Decode(job.payload, ledger.Credulous{Verifier: d.config.Verifier})
+	} else {
+		job.block = d.check(job.payload)
+	}
+	d.host.Prepare(job.block)
+	job.took = d.runtime.Since(job.seen)
+	job.done.Raise()
+}
+
+// check makes the checks that need no state. It also checks the deliveries' certificates against the keys that are
+// known now, so that the verifier remembers the verdicts when the ledger asks. This ledger's own join that batch.
+func (d *Driver) check(payload []byte) *ledger.Block {
+	block := d.host.Decode(payload, d.config.Verifier)
 	var own []certify.Claim
 	d.Look(func(m *blockpath.Machine) { own = m.Unchecked() })
 	verdicts := d.config.Verifier.Certificates(slices.Concat(own, block.Claims(d.View())))
@@ -81,7 +118,5 @@ func (d *Driver) decode(job *decoding) {
 		d.step(func(now time.Time) { d.path.machine.Checked(now, own, verdicts) })
 	}
 	block.Forged = slices.Contains(verdicts[len(own):], false) || block.Forged
-	d.host.Prepare(block)
-	job.block, job.took = block, d.runtime.Since(job.seen)
-	job.done.Raise()
+	return block
 }

@@ -45,7 +45,7 @@ type Host interface {
 	// Follow says whom to link to.
 	Follow(mesh.Roster)
 	// Decode makes the checks of a payload that need no state.
-	Decode(payload []byte) *ledger.Block
+	Decode(payload []byte, verifier ledger.Verifier) *ledger.Block
 	// Prepare is shown a block when its checks have ended, usually before it is final.
 	Prepare(*ledger.Block)
 	// Execute runs the next block, which was delivered at a time. It leaves the result unsealed.

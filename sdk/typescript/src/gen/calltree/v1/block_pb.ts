@@ -150,7 +150,8 @@ export type Header = Message<"calltree.v1.Header"> & {
   timeMs: bigint;
 
   /**
-   * A salted, running digest of every block and every write so far.
+   * A salted, running digest of every block and every write so far. From format 3, a hash of the block's payload follows it
+   * if every signature and certificate there was genuine.
    *
    * @generated from field: bytes state_digest = 7;
    */
