@@ -93,7 +93,8 @@ type cost struct {
 
 func (w work) against(standard work) cost {
 	scale := float64(standard.charged) / float64(w.charged)
-	return cost{cpu: scale * float64(w.cpu) / float64(standard.cpu), memory: scale * float64(w.allocated) / float64(standard.allocated)}
+	cpu := scale * float64(w.cpu) / float64(standard.cpu)
+	return cost{cpu: cpu, memory: scale * float64(w.allocated) / float64(standard.allocated)}
 }
 
 func (c cost) worst() float64 { return max(c.cpu, c.memory) }

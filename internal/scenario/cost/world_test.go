@@ -96,7 +96,8 @@ func (w *world) newCalls(number int, args func(int) []byte) (calls []*wire.Call)
 func (w *world) submit(calls []*wire.Call) {
 	payload := new(wire.Payload)
 	for i, call := range calls {
-		if payload.Calls = append(payload.Calls, testbed.SignCall(call, 1)); len(payload.Calls) == limits.Requests || i == len(calls)-1 {
+		payload.Calls = append(payload.Calls, testbed.SignCall(call, 1))
+		if len(payload.Calls) == limits.Requests || i == len(calls)-1 {
 			w.block(payload)
 			payload = new(wire.Payload)
 		}
