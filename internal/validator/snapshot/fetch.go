@@ -28,8 +28,9 @@ const (
 	// vouchPatience lets the others read a very large state. It counts only while three of them hold the checkpoint.
 	vouchPatience = time.Hour
 	listedHeights = heldCheckpoints + 1
-	// aloneAfter is how long after it starts a validator counts its own seat among the five that must answer. It knows no
-	// better than a kept key whether its set is the present one, but by then any later set has had time to dial it.
+	// aloneAfter is how long after it starts a validator counts seats without a checkpoint, such as its own, among the five that
+	// must answer. They know no better than a kept key whether their set is the present one, but by then any later set has had
+	// time to dial it.
 	aloneAfter = 5 * time.Second
 )
 
@@ -156,11 +157,8 @@ func (f *Fetcher) confirmed(held map[order.NodeKey][]uint64, seats []order.NodeK
 	self, _ := identity.PublicKey(f.Key) // The node has checked its key.
 	answered := 0
 	for _, seat := range seats {
-		_, counts := held[seat]
-		if bytes.Equal(seat[:], self) {
-			counts = time.Since(f.began) >= aloneAfter
-		}
-		if counts {
+		heights, heard := held[seat]
+		if len(heights) > 0 || (heard || bytes.Equal(seat[:], self)) && time.Since(f.began) >= aloneAfter {
 			answered++
 		}
 	}

@@ -6,7 +6,8 @@
 //
 // That holds only if the signers are the ledger's present validators, and an asker with an old or empty disk may know only
 // a past set, of which four keys may have been kept. So it first waits until five seats of its set have answered. One of
-// them is then honest, and would have shown the handovers to a later set when its link was made.
+// them is then honest, and would have shown the handovers to a later set when its link was made. A seat that has no
+// checkpoint may know of none, so it counts only after a wait.
 package snapshot
 
 import (

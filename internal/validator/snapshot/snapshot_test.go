@@ -123,9 +123,17 @@ func (l *ledger) attend(seat int) {
 	l.nodes.LoadOrStore(key(seat), snapshot.NewFetcher(l.config(seat, nil), nil))
 }
 
+// witness is a seat that lists a checkpoint that too few hold, and vouches for nothing.
+type witness struct{ link }
+
+func (w witness) Receive(from order.NodeKey, _ []byte) {
+	w.Send(from, encode(&nodepb.Transfer{Step: &nodepb.Transfer_Held{Held: &nodepb.Held{Heights: []uint64{1}}}}))
+}
+
 func (l *ledger) wantGoodState() {
-	l.attend(5)
-	l.attend(6)
+	for _, seat := range []int{5, 6} { // Five must answer.
+		l.nodes.LoadOrStore(key(seat), witness{link{l, key(seat), nil}})
+	}
 	s := l.store()
 	record, err := l.fetcher().Fetch(l.t.Context(), 0, s)
 	must(l.t, err)

@@ -13,19 +13,23 @@ import (
 
 func TestTheKeptKeysOfAPastEpochAreNotBelieved(t *testing.T) {
 	for name, test := range map[string]struct {
-		kept   int
-		seated bool
-		within time.Duration
+		kept, empty int
+		seated      bool
+		within      time.Duration
 	}{
-		"three, by one that had a seat":                         {3, true, time.Minute},
-		"four, by a newcomer":                                   {4, false, time.Minute},
-		"four, by one that the present set has not yet dialled": {4, true, 4 * time.Second},
+		"three, by one that had a seat":                         {3, 0, true, time.Minute},
+		"four, by a newcomer":                                   {4, 0, false, time.Minute},
+		"four, by one that the present set has not yet dialled": {4, 0, true, 4 * time.Second},
+		"four, by one of two that it has not yet dialled":       {4, 1, true, 4 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				l := &ledger{t: t}
 				for seat := 1; seat <= test.kept; seat++ {
 					l.serve(seat, height, "bad", nil)
+				}
+				for seat := range test.empty {
+					l.attend(test.kept + 1 + seat)
 				}
 				set := committee.Set
 				if !test.seated {
