@@ -83,8 +83,8 @@ func (j *judge) newTerm() {
 // inputs is what a block brought.
 type inputs struct {
 	// fresh counts the calls that started a tree, the batches that came next in their streams, the decrees that took their
-	// numbers, and the new queries. stale counts the rest.
-	fresh, stale int
+	// numbers, and the new queries. stale counts the rest, of which staleBatches are batches.
+	fresh, stale, staleBatches int
 	// parties counts the submitters and the other ledgers, but no further than matters.
 	parties int
 }
@@ -95,11 +95,12 @@ func countInputs(b Block, before *ledger.View) (in inputs) {
 	}
 	offered, taken := len(b.Decoded.Calls)+len(b.Decoded.Decrees), b.Result.Started+int(b.Result.View.Enacted-before.Enacted)
 	for _, delivery := range b.Decoded.Deliveries {
-		offered += len(delivery.GetBatches())
+		in.staleBatches += len(delivery.GetBatches())
 	}
+	offered += in.staleBatches
 	for name, peer := range before.Peers {
 		if batches := b.Result.View.Peers[name].Received - peer.Received; batches > 0 {
-			taken += int(batches)
+			taken, in.staleBatches = taken+int(batches), in.staleBatches-int(batches)
 			in.parties++
 		}
 	}

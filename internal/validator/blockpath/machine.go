@@ -167,7 +167,7 @@ func (m *Machine) greetLeader() {
 	m.pool.NewLeader(m.now)
 	m.admission.throttle.NewLeader()
 	m.judge.newTerm()
-	m.links.warned, m.links.until = 0, time.Time{}
+	m.links.warnings = nil
 	m.pace.reported = false
 	m.clock.wait, m.rotation.wait, m.proposer.wokenAt = pool.Wait{}, pool.Wait{}, time.Time{}
 	m.shareAgain()

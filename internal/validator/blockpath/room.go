@@ -2,6 +2,7 @@ package blockpath
 
 import (
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -16,7 +17,7 @@ import (
 // The links stay full, and no timeout needs to know how fast they are.
 //
 // One input may take most of that room, or more. The leader then warns its followers, whose waits stretch for a moment. A lying
-// leader could buy time that way, so its warnings are believed only while its blocks bear them out.
+// leader could buy time that way, so its warnings are believed only while its blocks bear them out, each by an input of that size.
 
 // perLargeByte is the stretch for each byte of a warning. It is twice what a byte takes on an uplink of 100 Mbit/s.
 const perLargeByte = time.Microsecond
@@ -34,10 +35,18 @@ type links struct {
 	ordered    int
 	executedAt time.Time
 
-	// stretch lasts until a time after a warning, and warned counts the bytes of those that no block has borne out.
-	stretch time.Duration
-	until   time.Time
-	warned  int
+	// warnings are those of the present leader that are in force, or that no block has borne out, largest first.
+	warnings []warning
+}
+
+type warning struct {
+	bytes int
+	until time.Time
+	borne bool
+}
+
+func (w warning) stretch() time.Duration {
+	return min(time.Duration(w.bytes)*perLargeByte, greatestStretch)
 }
 
 // window is how many bytes of requests a follower may have forwarded that are in no block yet.
@@ -55,7 +64,9 @@ func (m *Machine) measure(b Block, bytes int) {
 	l, allowed := &m.links, leastPatience/5+m.usualStretch()
 	took := b.Began.Sub(later(b.Seen, l.executedAt))
 	if bytes <= 2*pool.LeastRoom {
-		l.latency = smooth(l.latency, max(took-time.Duration(bytes)*perLargeByte/2, 1))
+		// Its sending took anything from no time to that of a slow uplink, so it corrects only a latency outside that range.
+		least := max(took-time.Duration(bytes)*perLargeByte/2, 1)
+		l.latency = smooth(l.latency, max(min(l.latency, took), least))
 	}
 	if took = min(took-l.latency, 3*allowed); 2*bytes < l.room && (took < allowed || bytes < pool.LeastRoom) {
 		return
@@ -95,31 +106,46 @@ func (m *Machine) warnIfLarge(requests []pool.Request, deliveries []*wire.Delive
 }
 
 func (m *Machine) takeWarning(bytes uint32) {
-	if l := &m.links; m.leads() || l.warned <= limits.LargestBatch {
-		l.warned += int(bytes)
-		stretch := min(time.Duration(bytes)*perLargeByte, greatestStretch)
-		l.stretch, l.until = max(m.warnedStretch(), stretch), later(l.until, m.now.Add(3*stretch+leastPatience))
+	l, owed := &m.links, 0
+	for _, w := range l.warnings {
+		if !w.borne {
+			owed += w.bytes
+		}
+	}
+	if bytes > pool.LeastRoom && owed <= limits.LargestBatch {
+		w := warning{bytes: int(bytes), borne: m.leads()}
+		w.until = m.now.Add(3*w.stretch() + leastPatience)
+		l.warnings = append(l.warnings, w)
+		slices.SortStableFunc(l.warnings, func(a, b warning) int { return b.bytes - a.bytes })
 	}
 }
 
-func (m *Machine) warnedStretch() time.Duration {
-	if m.now.Before(m.links.until) {
-		return m.links.stretch
+func (m *Machine) warnedStretch() (stretch time.Duration) {
+	for _, w := range m.links.warnings {
+		if m.now.Before(w.until) {
+			stretch = max(stretch, w.stretch())
+		}
 	}
-	return 0
+	return stretch
 }
 
-// followLinks counts a block's bytes, and sets its largest input against the warnings. Old batches do not count, since a
-// leader can send them again.
+// followLinks counts a block's bytes, and lets its largest input bear out one warning that is no larger. Old batches do not
+// count, since a leader can send them again.
 func (m *Machine) followLinks(b Block, requests []pool.Request, in inputs) {
 	l, memory := &m.links, 2*m.patience()
 	l.ordered = int(int64(l.ordered) * int64(max(memory-m.now.Sub(l.executedAt), 0)) / int64(memory))
 	l.ordered, l.executedAt = l.ordered+len(b.Payload), m.now
-	if l.warned > 0 && in.stale == 0 && !b.Result.Skipped {
-		l.warned = max(l.warned-largeInput(requests, b.Decoded.Deliveries), 0)
-	} else if l.warned > 0 {
-		l.warned = max(l.warned-largeInput(requests, nil), 0)
+	if len(l.warnings) == 0 {
+		return
 	}
+	largest := largeInput(requests, nil)
+	if in.staleBatches == 0 && !b.Result.Skipped {
+		largest = largeInput(requests, b.Decoded.Deliveries)
+	}
+	if i := slices.IndexFunc(l.warnings, func(w warning) bool { return !w.borne && w.bytes <= largest }); i >= 0 {
+		l.warnings[i].borne = true
+	}
+	l.warnings = slices.DeleteFunc(l.warnings, func(w warning) bool { return w.borne && !m.now.Before(w.until) })
 }
 
 func later(a, b time.Time) time.Time {

@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
 )
 
@@ -114,5 +115,62 @@ func TestWarningsOfLargeBlocksAreBelievedOnlyOfTheLeaderAndNotForEver(t *testing
 	}
 	if v.Stretch() > leastGap {
 		t.Fatal("it is still believed")
+	}
+}
+
+func TestSmallWarningsDoNotProlongALargeOne(t *testing.T) {
+	w := newWorld(t)
+	v := w.cash.seat(3)
+	v.hearFrom(w.cash.seat(0), mesh.Clock, encode(&nodepb.Pulse{Large: limits.BatchBytes}))
+	for range 100 {
+		w.run(50 * ms)
+		v.hearFrom(w.cash.seat(0), mesh.Clock, encode(&nodepb.Pulse{Large: 1}))
+	}
+	if v.Stretch() > leastGap {
+		t.Fatalf("the stretch is still %v", v.Stretch())
+	}
+}
+
+func TestSmallerInputsDoNotBearOutALargeWarning(t *testing.T) {
+	const bytes = 60_000
+	w := newWorld(t)
+	v := w.cash.seat(3)
+	old, _ := w.cash.call("alice", "put "+strings.Repeat("x", bytes))
+	w.cash.censor = func(p *wire.Payload) { p.Calls = append(p.Calls, old.Raw) }
+	for range 50 {
+		v.hearFrom(w.cash.seat(0), mesh.Clock, encode(&nodepb.Pulse{Large: 10 * bytes}))
+		w.cash.load(150*ms, "put")
+	}
+	if v.Stretch() > leastGap {
+		t.Fatalf("the stretch is still %v", v.Stretch())
+	}
+}
+
+func TestOldCallsBesideLargeBatchesDoNotCostALeaderItsWarnings(t *testing.T) {
+	w := newWorld(t)
+	old, _ := w.fx.call("alice", "put")
+	w.fx.censor = func(p *wire.Payload) { p.Calls = append(p.Calls, old.Raw) } // Any follower can forward it.
+	leader, follower := w.fx.seat(0), w.fx.seat(3)
+	for range 60 {
+		leader.links.room = pool.LeastRoom
+		w.cash.await(w.cash.seat(0).submit("alice", "fx put "+strings.Repeat("x", 60_000)), time.Second)
+	}
+	if follower.Stretch() < 60*ms {
+		t.Fatalf("the leader is no longer believed: the stretch is %v, and its own is %v", follower.Stretch(), leader.Stretch())
+	}
+}
+
+func TestSlowSyncsDoNotPassForSlowLinks(t *testing.T) {
+	const sync, mbit = 40 * ms, 1000
+	w := newWorld(t)
+	v := w.cash.seat(0)
+	v.links.latency = 0
+	for offered := 1000; offered < 1<<20; offered += offered / 50 { // The load rises slowly.
+		bytes := min(offered, v.links.room)
+		took := sync + time.Duration(bytes*(limits.Seats-1)*8/mbit)*time.Microsecond
+		v.measure(Block{Seen: w.now, Began: w.now.Add(took), Packed: bytes / 2}, bytes)
+	}
+	if v.links.room < 400_000 {
+		t.Fatalf("a block may have only %d bytes", v.links.room)
 	}
 }
