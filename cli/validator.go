@@ -24,6 +24,7 @@ import (
 )
 
 func (app App) validatorCommand() *cobra.Command {
+	var splitAt uint64
 	command := &cobra.Command{
 		Use:   "validator FOLDER",
 		Short: "Run one validator",
@@ -37,9 +38,12 @@ It exits with 0 when it is stopped or has handed its seat over, and with 1 when 
 			if err != nil {
 				return err
 			}
+			cfg.SplitAt = splitAt
 			return runValidator(command.Context(), cfg)
 		},
 	}
+	command.Flags().Uint64Var(&splitAt, "split-at", 0,
+		"let it sign another header than before at a `height` at which the operators have confirmed that no five agreed")
 	command.AddCommand(app.validatorInitCommand(), app.validatorCheckCommand(), app.backupCommand(), app.verifyBackupCommand(),
 		app.restoreCommand())
 	return command

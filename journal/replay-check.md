@@ -45,7 +45,7 @@ certification, and a replay is often longer, so it could never reach that header
   a bad binary would record wrong digests for later heights that nobody had signed, and once repaired they would refuse those for ever.
   Only a share that leaves is recorded, and shares leave in order.
 - **Never sign a second header for a height.** Then a ledger that was split four to three, or seven ways by a contract that is not
-  deterministic, could never be repaired, as it could before. So a validator may sign again once three other seats show that they did not
+  deterministic, could never be repaired, as it could before. So a validator may sign again once enough other seats show that they did not
   sign its first header, and a quorum has no certificate.
 - **Stop at once on a mismatch.** The one validator that held the last certificate was then gone before the other six had asked. It stays for 2 s.
 - A test found that the step in which a peer's certificate proved the header wrong also released the share. A failure now stays in the
@@ -53,10 +53,11 @@ certification, and a replay is often longer, so it could never reach that header
 
 ## What remains
 
-If every validator loses power at once, the last few blocks may have no record anywhere. The rule for splits has a window too: a lying
-leader that shows a certificate only to a client, just before the whole ledger stops and comes back on a binary that changes that very block,
-can with a second liar and one lagging validator pass that off as a split. The two cases look the same to every honest validator, so closing
-it would mean that no split could be repaired without an operator's override.
+If every validator loses power at once, the last few blocks may have no record anywhere.
+
+At first three dissenters were enough for a split. A review showed that one lying leader and two lagging validators make three, and that a
+changed binary then certified one height twice. It now takes five, or three and the operator's `--split-at`.
+[block-path-review.md](block-path-review.md) has the options.
 
 ## The leaver after a crash
 

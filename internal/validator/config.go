@@ -58,6 +58,9 @@ type Config struct {
 	Files vfs.FS
 	// BlockInterval is the least time between two blocks that this validator proposes.
 	BlockInterval time.Duration
+	// SplitAt, if it is not zero, is a height at which the operators know that no header was certified, so that the validator may
+	// sign another header there than it did before.
+	SplitAt uint64
 
 	// Prioritise, if it is set, is told often how much the ledger waits for this validator. It must not block.
 	Prioritise func(process.Urgency)

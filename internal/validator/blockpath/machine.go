@@ -69,7 +69,9 @@ type Config struct {
 	// FirstNew is then the first height that the backup did not hold.
 	RestoredMs int64
 	FirstNew   uint64
-	Log        *slog.Logger
+	// SplitAt, if it is not zero, is the operator's word that the validators disagreed at that height and certified nothing.
+	SplitAt uint64
+	Log     *slog.Logger
 	// Observe, if it is set, is told how long a leader's blocks spend in each phase before they are executed. It does not block.
 	Observe func(phase string, took time.Duration)
 }

@@ -22,7 +22,8 @@ import (
 //   - If either has a certificate of another header, the validator stops.
 //   - If a quorum has answered with no certificate, it signs, unless its own log says that it signed another header.
 //   - In that case it stops, because a client may hold a certificate that no validator does. The exception is a ledger
-//     that was split: once three other seats have shown that they did not sign that header, it cannot have had five.
+//     that was split. Once five other seats say that they did not sign that header, three of them are honest, so it cannot
+//     have had five. Three or four may include liars who did sign it, so they count only with the operator's word.
 //
 // Each header commits to all those before it, so shares are released in the order of their heights.
 
@@ -151,10 +152,17 @@ func (m *Machine) contradiction(w *withheld) error {
 			dissenters += len(seats)
 		}
 	}
-	if dissenters > limits.Faulty {
+	// The blocks that were executed while the split lasted are split too.
+	declared := m.SplitAt != 0 && m.SplitAt <= w.height && w.height-m.SplitAt < Window
+	if dissenters >= limits.Quorum || declared && dissenters > limits.Faulty {
 		return nil
 	}
-	return w.replayedOtherwise("was signed by this validator", w.Signed)
+	err := w.replayedOtherwise("was signed by this validator", w.Signed)
+	if dissenters > limits.Faulty {
+		return fmt.Errorf("%w. %d other seats say that they did not sign it: if their operators confirm that, start it with --split-at %d",
+			err, dissenters, w.height)
+	}
+	return err
 }
 
 func (r *round) replayedOtherwise(fate string, digest []byte) error {

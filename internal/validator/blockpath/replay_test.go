@@ -2,7 +2,9 @@ package blockpath
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,6 +109,7 @@ func TestAReplayTakesItsOwnArchivesCertificateAndSignsNothing(t *testing.T) {
 
 func TestValidatorsThatAllReplayAnotherHeaderThanTheySignedStop(t *testing.T) {
 	r := newReplayed(t)
+	r.each(func(v *validator) { v.SplitAt = r.block.Result.View.Height }) // Even an operator's word makes no split of that.
 	r.replay(signedRecord(r.other), 0, 1, 2, 3, 4)
 	r.replay(Record{}, 5, 6)
 	r.w.run(3 * stuckAfter)
@@ -144,22 +147,41 @@ func TestARepairedValidatorAdoptsTheCertifiedHeaderWithoutSigningIt(t *testing.T
 	}
 }
 
-func TestALedgerThatWasSplitCarriesOnWhenItIsRepaired(t *testing.T) {
-	for name, wrong := range map[string]func(other []byte, seat int) Record{
-		"four had another binary": func(other []byte, seat int) Record {
-			return map[bool]Record{true: signedRecord(other)}[seat < 4]
-		},
-		"a contract was not deterministic": func(other []byte, seat int) Record {
-			return signedRecord(append([]byte{byte(seat)}, other...))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newReplayed(t)
-			for seat := range limits.Seats {
-				r.replay(wrong(r.other, seat), seat)
-			}
-			r.awaitCertificate(stuckAfter, allSeats...)
-		})
+// Seats 0 to 2 and the two liars have certified a header, and only a client has the certificate. Seats 3 and 4 were behind. The
+// liars now say that they never signed it, and to the honest seats that looks like a split.
+func TestLiarsAndLaggardsCannotPassACertifiedHeaderOffAsASplit(t *testing.T) {
+	r := newReplayed(t)
+	r.replay(signedRecord(r.other), 0, 1, 2)
+	r.replay(Record{}, 3, 4, 5, 6)
+	r.wantStopped(0, 1, 2)
+	if r.certificates[r.block.Result.View.Height] != nil {
+		t.Error("the height has been certified twice")
+	}
+}
+
+func TestALedgerThatWasSplitSevenWaysCarriesOnWhenItIsRepaired(t *testing.T) {
+	r := newReplayed(t)
+	for seat := range limits.Seats {
+		r.replay(signedRecord(append([]byte{byte(seat)}, r.other...)), seat)
+	}
+	r.awaitCertificate(stuckAfter, allSeats...)
+}
+
+func TestALedgerThatWasSplitFourToThreeCarriesOnWhenItsOperatorsSaySo(t *testing.T) {
+	r := newReplayed(t)
+	r.each(func(v *validator) { v.SplitAt = r.block.Result.View.Height })
+	r.replay(signedRecord(r.other), 0, 1, 2, 3)
+	r.replay(Record{}, 4, 5, 6)
+	r.awaitCertificate(stuckAfter, allSeats...)
+}
+
+func TestAnOperatorsWordCountsOnlyForTheHeightThatItNames(t *testing.T) {
+	r := newReplayed(t)
+	r.each(func(v *validator) { v.SplitAt = r.block.Result.View.Height + 1 })
+	r.replay(signedRecord(r.other), 0, 1, 2, 3)
+	r.replay(Record{}, 4, 5, 6)
+	if r.wantStopped(0, 1, 2, 3); !strings.Contains(fmt.Sprint(r.seat(0).err), fmt.Sprint("--split-at ", r.block.Result.View.Height)) {
+		t.Errorf("it does not say how to go on: %v", r.seat(0).err)
 	}
 }
 
