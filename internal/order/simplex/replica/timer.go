@@ -174,6 +174,9 @@ func (r *Replica) noteFinalization() {
 }
 
 func (r *Replica) noteNewTerm() {
+	if r.Leader() == r.seat { // It cannot wait out a request for blocks that it made as a follower.
+		r.fetcher.at = min(r.fetcher.at, r.now+fetchGrace)
+	}
 	r.backoff = min(r.backoff+1, greatestBackoff)
 	r.headStart = 0
 	r.greet = true // The old leader may have kept votes or certificates to itself.
