@@ -191,7 +191,8 @@ func TestAQuestionAboutATreeIsOfNoUseWithAnotherLedger(t *testing.T) {
 	if fate := w.ledger("b").AnswerFate(&wire.FateRequest{Root: "a", Clue: clue}); fate.SizeVT() > 0 {
 		t.Errorf("d passed its question on to b, and learnt %v", fate)
 	}
-	if _, own := request.FateTokens("b", serial); bytes.Equal(own, proof) || !bytes.Equal(fateOn(w.ledger("b"), "a", serial).Proof, own) {
+	_, own := request.FateTokens("b", serial)
+	if bytes.Equal(own, proof) || !bytes.Equal(fateOn(w.ledger("b"), "a", serial).Proof, own) {
 		t.Error("b's proof is not its own")
 	}
 }

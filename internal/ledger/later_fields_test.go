@@ -20,7 +20,7 @@ func withField(encoded []byte, number protowire.Number, value []byte) []byte {
 }
 
 // A liar can read a release before the consortium runs it, and send that release's fields to ledgers which are still in format 2.
-// If the replay took any notice of them, it would not give the headers that were certified, and the upgrade would stop the ledger.
+// If the replay took any notice of them, it would not give the certified headers, and the upgrade would stop the ledger.
 func TestFormatTwoKnowsNoLaterFields(t *testing.T) {
 	unchanged := func(encoded []byte) []byte { return encoded }
 	adding := func(number protowire.Number, value ...byte) func([]byte) []byte {
@@ -57,10 +57,12 @@ func TestFormatTwoAnswersNoQueryWithALaterField(t *testing.T) {
 	for _, format := range []uint32{2, limits.Format} {
 		w := newWorld(t, "", nil)
 		w.upgrade(format)
-		query := &wire.Query{Version: limits.Version, Consortium: testbed.Consortium, Ledger: "a", Signer: "alice", ExpiresMs: w.nowMs + 1000}
+		query := &wire.Query{Version: limits.Version, Consortium: testbed.Consortium, Ledger: "a", Signer: "alice"}
+		query.ExpiresMs = w.nowMs + 1000
 		emptyHead := withField(testbed.Encode(query), 9, nil)
 		signature := must(identity.Sign(testbed.KeyOf("alice"), request.QueryDigest(emptyHead)))
-		if answer := w.answerTo(testbed.Encode(&wire.SignedQuery{Query: emptyHead, Signature: signature})); (answer == nil) != (format == 2) {
+		answer := w.answerTo(testbed.Encode(&wire.SignedQuery{Query: emptyHead, Signature: signature}))
+		if (answer == nil) != (format == 2) {
 			t.Errorf("format %d answered %v", format, answer)
 		}
 	}

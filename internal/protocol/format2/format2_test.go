@@ -21,7 +21,8 @@ func TestEveryLaterFieldIsHiddenAndNoOther(t *testing.T) {
 			number, message := kind.Descriptor().Fields().Get(i).Number(), kind.New().Interface()
 			hidden := Hide(protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), nil), message)
 			got, _, _ := protowire.ConsumeTag(hidden)
-			if known := kind.Descriptor().Fields().ByNumber(got) != nil; known != (number <= last) || proto.Unmarshal(hidden, message) != nil {
+			known := kind.Descriptor().Fields().ByNumber(got) != nil
+			if known != (number <= last) || proto.Unmarshal(hidden, message) != nil {
 				t.Errorf("field %d of %s has become field %d", number, name, got)
 			}
 		}

@@ -6,9 +6,9 @@ import (
 	"harbourline.example/calltree/identity"
 )
 
-// Only the ledgers in a tree know its serial. A settlement asks every ledger about the tree, and must neither tell the others that
-// serial nor believe that they have applied the tree. So the question holds one half of a hash of the serial, and an answer counts
-// only with the other half. The hash covers the ledger that is asked, so neither half is of any use with another.
+// Only the ledgers in a tree know its serial. A settlement asks every ledger about the tree, and must neither tell the others
+// that serial nor believe that they have applied the tree. So the question holds one half of a hash of the serial, and an answer
+// counts only with the other half. The hash covers the ledger that is asked, so neither half is of any use with another.
 
 // FateTokens returns the clue by which a ledger is asked about a tree, and the proof that it knows the tree.
 func FateTokens(ledger string, serial uint64) (clue, proof []byte) {
