@@ -22,9 +22,12 @@ const (
 
 func (p *program) takeRules(globals starlark.StringDict) error {
 	if rule, defined := globals[readRule]; defined {
-		p.readRule, _ = rule.(callable)
-		if !takes(p.readRule, byKey) && (p.format2 || !takes(p.readRule, byRecord)) {
+		switch p.readRule, _ = rule.(callable); {
+		case takes(p.readRule, byKey):
+		case p.format2:
 			return fault.New(reason.ScriptReadRule)
+		case !takes(p.readRule, byRecord):
+			return fault.New(reason.ScriptRecordRule)
 		}
 	}
 	if rule, defined := globals[statementRule]; defined && !p.format2 {

@@ -99,8 +99,8 @@ func TestMisshapenRulesAndAudiencesAreNamed(t *testing.T) {
 }
 
 func TestFormat2KnowsNoneOfTheNewRules(t *testing.T) {
-	if _, err := script.CompileFormat2("c", creditsSource); err == nil {
-		t.Error("a read rule that takes the record was accepted")
+	if _, err := script.CompileFormat2("c", creditsSource); !strings.HasSuffix(fmt.Sprint(err), "of a member and a key") {
+		t.Error("a read rule that takes the record gave", err)
 	}
 	for _, source := range []string{"may_see_statement = 1", "def may_see_statement(member, key): return True"} {
 		program, err := script.CompileFormat2("c", methodOf("pass")+source)

@@ -8,5 +8,6 @@ var (
 	BadListCursor   = define("bad_list_cursor", "the cursor is not from this member's listing of this prefix on this ledger")
 	StateMoved      = define("state_moved", "too many of the records changed while their read rule was being asked")
 
+	ScriptRecordRule    = placed("script_record_rule", "may_read must be a function of a member and a key, and perhaps the record")
 	ScriptStatementRule = placed("script_statement_rule", "may_see_statement must be a function of a member and a key")
 )

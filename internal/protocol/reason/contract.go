@@ -56,7 +56,7 @@ var (
 	ScriptLiteral       = placed("script_literal", "a contract has no floats or bytes")
 	ScriptSlash         = placed("script_slash", "a contract has no floats; // divides integers")
 	ScriptClauses       = placed("script_clauses", "a comprehension has more than %s clauses")
-	ScriptReadRule      = placed("script_read_rule", "may_read must be a function of a member and a key, and perhaps the record")
+	ScriptReadRule      = placed("script_read_rule", "may_read must be a function of a member and a key")
 	ScriptLateMethod    = placed("script_late_method", "methods are declared at the top level of the file")
 	ScriptMethodName    = placed("script_method_name", "method %s must be 1 to %s letters, digits, - or _")
 	ScriptMethodTwice   = placed("script_method_twice", "%s is declared twice")
