@@ -44,6 +44,9 @@ a newcomer. Without those, 10 of the first 2,800 seeds failed. More did as the l
 | For 40 ms after a handover the leader proposed the leaver's clock reading, and every block was skipped | a reading must be by the seat's present key |
 | A validator that was a little behind asked for certificates at every block, used up its budget with its peers, and was not heard | it shows its shares without asking again |
 | A newcomer missed an early proposal, which was never sent again | it is sent again with the current one |
+| A new leader waited out a request for blocks whose timeout its predecessor had stretched | it asks again at once |
+| A newcomer asked a silent liar for the last blocks before its seat, and the ledger had no quorum meanwhile | it asks the leader first |
+| Between distant validators, an early proposal split the votes in the slot after a change of leader | both slots count as inherited, and get no early proposal |
 
 Validators that start together now also resume together. That was reasoned from one seed in which a ledger with two silent seats made
 no block for five seconds.

@@ -13,6 +13,9 @@ import (
 
 // proposeEarly makes a block for the slot after the one in which the leader has voted for its own proposal.
 func (r *Replica) proposeEarly() {
+	if r.isInherited(r.slot()) { // It may be notarized and skipped too, and a second proposal would then split the next one.
+		return
+	}
 	parent := r.offers[r.seat]
 	if r.early[r.seat].GetSlot() > r.slot() || parent.GetSlot() != r.slot() || r.voted != r.slot() || r.givesUp(r.slot()) ||
 		parent.Height >= r.delivered+leadWindow || !r.mayHaveInput || !r.far() {

@@ -83,6 +83,10 @@ func (r *Replica) rankSource() {
 // nextSource returns the seat to ask. With no proof that it lacks anything, a replica asks only those who claim to be in
 // a later epoch. It passes over silent and slow seats unless it is having no luck.
 func (r *Replica) nextSource(lacking bool) int {
+	// A newcomer may be needed for a quorum at any moment. If the leader leaves it waiting, the right seat gets the blame.
+	if r.seat == guest && r.caughtUp && r.fetcher.fruitless == 0 {
+		return r.Leader()
+	}
 	var seats []int
 	for steps := 1; steps <= limits.Seats; steps++ {
 		if seat := (r.fetcher.asked + steps) % limits.Seats; seat != r.seat && (lacking || r.isAhead(r.peers[seat])) {

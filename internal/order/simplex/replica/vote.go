@@ -145,8 +145,11 @@ func (r *Replica) vote() {
 // givesUp reports whether to skip a slot. Once three have, it cannot be finalized, so there is nothing to wait for.
 func (r *Replica) givesUp(slot uint64) bool {
 	skipping := r.ballots.skipping(slot)
-	return r.skipWanted == slot || r.forfeited == slot || skipping > limits.Faulty || slot == r.inherited && skipping > 0
+	return r.skipWanted == slot || r.forfeited == slot || skipping > limits.Faulty || r.isInherited(slot) && skipping > 0
 }
+
+// isInherited reports whether the old leader may have had votes in a slot. Others may have been a slot ahead when it went.
+func (r *Replica) isInherited(slot uint64) bool { return r.inherited != 0 && slot <= r.inherited+1 }
 
 // inheritSlot keeps a new leader from being timed out in a slot whose votes the old one has split. Whoever has voted in
 // it skips it at once, and the others follow the first that does.
