@@ -46,6 +46,9 @@ func Received(bytes int) Cost { return Message + Cost(bytes)*ByteIn }
 // Sent is the price of an answer.
 func Sent(bytes int) Cost { return Message + Cost(bytes)*ByteOut }
 
+// Read is the price of reading and decoding blocks of the archive, which may be much larger than the answer.
+func Read(bytes int) Cost { return Cost(bytes) * Lookup >> 20 }
+
 // Share is the part of one core that a peer may use, as a divisor.
 type Share time.Duration
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/driver"
@@ -76,13 +78,13 @@ func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate)
 	return nil
 }
 
-func (r *replica) archivedCertificates(from uint64, count int) (certificates []*wire.Certificate) {
+func (r *replica) archivedCertificates(from uint64, count int) (certificates []*wire.Certificate, read int) {
 	// Whatever is missing, another validator may have.
 	_ = r.archive.Read(from, func(block *nodepb.Archived) bool {
-		certificates = append(certificates, block.GetCertificate())
+		certificates, read = append(certificates, block.GetCertificate()), read+proto.Size(block)
 		return len(certificates) < count
 	})
-	return certificates
+	return certificates, read
 }
 
 // checkpoint is a driver.State.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/internal/validator/archive"
@@ -138,6 +139,6 @@ func (r *replica) receive(from mesh.Peer, channel mesh.Channel, message []byte) 
 	case channel == mesh.Snapshot:
 		r.snapshots.Receive(from.Key, message)
 	default:
-		r.backfill.Receive(from.Key, message)
+		r.driver.Charge(from, budget.Read(r.backfill.Receive(from.Key, message)))
 	}
 }

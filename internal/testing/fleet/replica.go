@@ -215,12 +215,12 @@ func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate)
 	return nil
 }
 
-func (r *replica) archived(from uint64, count int) (certificates []*wire.Certificate) {
+func (r *replica) archived(from uint64, count int) (certificates []*wire.Certificate, _ int) {
 	r.threads.work(syncUnits)
 	for height := from; from > r.disk.archivedAfter && height <= r.disk.archivedThrough && len(certificates) < count; height++ {
 		certificates = append(certificates, r.chain[height].certificate)
 	}
-	return certificates
+	return certificates, 0
 }
 
 // checkpoint is a driver.State.

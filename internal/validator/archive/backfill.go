@@ -206,19 +206,20 @@ func (b *Backfill) askPeer(ctx context.Context, peer order.NodeKey, asked *nodep
 	}
 }
 
-// Receive takes a message from a validator of this ledger, which may be lying. It may take as long as reading a segment.
-func (b *Backfill) Receive(from order.NodeKey, message []byte) {
+// Receive takes a message from a validator of this ledger, which may be lying, and returns how many bytes it read in answer.
+func (b *Backfill) Receive(from order.NodeKey, message []byte) (read int) {
 	var past nodepb.Past
 	if untrusted.Unmarshal(message, &past) != nil {
-		return
+		return 0
 	}
 	if past.GetDiskFull() {
 		b.Filled(from)
-		return
+		return 0
 	}
 	if past.Run == nil {
-		b.Network.Send(from, encode(&nodepb.Past{Before: past.GetBefore(), Skip: past.GetSkip(), Run: b.lender.Answer(&past)}))
-		return
+		run, read := b.lender.Answer(&past)
+		b.Network.Send(from, encode(&nodepb.Past{Before: past.GetBefore(), Skip: past.GetSkip(), Run: run}))
+		return read
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -226,4 +227,5 @@ func (b *Backfill) Receive(from order.NodeKey, message []byte) {
 		b.answer <- past.GetRun()
 		b.answer = nil
 	}
+	return 0
 }

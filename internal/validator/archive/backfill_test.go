@@ -149,7 +149,8 @@ func (n *network) add(a *archive.Archive, keys ...byte) *archive.Backfill {
 				if n.members[keeper[0]] == nil {
 					return nil
 				}
-				return (&archive.Lender{Archive: n.members[keeper[0]].Archive}).Answer(asked)
+				run, _ := (&archive.Lender{Archive: n.members[keeper[0]].Archive}).Answer(asked)
+				return run
 			},
 			Handovers: func() []*wire.Certificate { return n.chain.Handovers },
 			Validators: func(epoch uint64) *wire.ValidatorSet {

@@ -28,13 +28,15 @@ type sliced struct {
 	tree  merkle.Prover
 }
 
-// Answer returns the blocks that end just below a height, or the next slice of one that is too large for a message.
-func (l *Lender) Answer(asked *nodepb.Past) *nodepb.Run {
+// Answer returns the blocks that end just below a height, or the next slice of one that is too large for a message. It
+// also returns how many bytes it had to read.
+func (l *Lender) Answer(asked *nodepb.Past) (_ *nodepb.Run, read int) {
 	large := l.large.Load()
 	if large == nil || large.block.GetHeight()+1 != asked.GetBefore() {
-		blocks := l.Archive.before(asked.GetBefore(), runBytes)
+		var blocks []*nodepb.Archived
+		blocks, read = l.Archive.before(asked.GetBefore(), runBytes)
 		if len(blocks) != 1 || proto.Size(blocks[0]) <= runBytes {
-			return &nodepb.Run{Blocks: blocks}
+			return &nodepb.Run{Blocks: blocks}, read
 		}
 		large = &sliced{blocks[0], Tree(blocks[0])}
 		l.large.Store(large)
@@ -50,9 +52,9 @@ func (l *Lender) Answer(asked *nodepb.Past) *nodepb.Run {
 		l.large.Store(nil)
 	}
 	if !more && asked.GetSkip() == 0 {
-		return &nodepb.Run{Blocks: []*nodepb.Archived{large.block}}
+		return &nodepb.Run{Blocks: []*nodepb.Archived{large.block}}, read
 	}
-	return &nodepb.Run{Blocks: []*nodepb.Archived{proven(slice, large.tree)}, More: more}
+	return &nodepb.Run{Blocks: []*nodepb.Archived{proven(slice, large.tree)}, More: more}, read
 }
 
 func weight(leaves ...[]byte) (total int) {

@@ -10,27 +10,30 @@ import (
 	"harbourline.example/calltree/internal/validator/nodepb"
 )
 
-// before returns blocks that end just below a height: about limit bytes of them, or one larger block, or none.
-func (a *Archive) before(height uint64, limit int64) (blocks []*nodepb.Archived) {
+// before returns blocks that end just below a height: about limit bytes of them, or one larger block, or none. It also returns the
+// size of all that it has decoded.
+func (a *Archive) before(height uint64, limit int64) (blocks []*nodepb.Archived, read int) {
 	in, ok := a.locate(height - 1)
 	if !ok || height-1 >= in.end {
-		return nil
+		return nil, 0
 	}
 	marks := in.marks.upTo(height - 1)
 	from := slices.IndexFunc(marks, func(m mark) bool { return marks[len(marks)-1].offset-m.offset <= limit })
 	in.end = height
 	var size int64
 	whole, _ := a.readSegment(in, marks[from].height, func(block *nodepb.Archived) bool {
+		bytes := proto.Size(block)
+		read += bytes
 		// The marks go by the size on disk, and blocks are larger than that.
-		for blocks, size = append(blocks, block), size+int64(proto.Size(block)); size > limit && len(blocks) > 1; blocks = blocks[1:] {
+		for blocks, size = append(blocks, block), size+int64(bytes); size > limit && len(blocks) > 1; blocks = blocks[1:] {
 			size, blocks[0] = size-int64(proto.Size(blocks[0])), nil
 		}
 		return true
 	})
 	if !whole {
-		return nil
+		return nil, read
 	}
-	return blocks
+	return blocks, read
 }
 
 // gap is the heights from first up to end, which an archive lacks.

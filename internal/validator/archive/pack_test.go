@@ -34,7 +34,11 @@ func TestARunForAnotherValidatorIsBoundedByItsUnpackedSize(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if run := a.before(90, limit); len(run) != limit/blockBytes || run[len(run)-1].Height != 89 {
-		t.Errorf("the run has %d blocks", len(run))
+	run, read := (&Lender{Archive: a}).Answer(&nodepb.Past{Before: 90})
+	if blocks := run.GetBlocks(); len(blocks) != limit/blockBytes || blocks[len(blocks)-1].Height != 89 {
+		t.Errorf("the run has %d blocks", len(blocks))
+	}
+	if read < 89*blockBytes { // They take less than the limit on disk.
+		t.Errorf("it owns up to reading only %d bytes", read)
 	}
 }

@@ -188,31 +188,30 @@ func (m *Machine) answer(to mesh.Key, from uint64) {
 			shares = append(shares, own)
 		}
 	}
+	read := 0
+	addArchived := func(from, count uint64) (found bool) {
+		certificates, bytes := m.Archived(from, int(count))
+		for i, certificate := range certificates {
+			shares = append(shares, &nodepb.Share{Height: from + uint64(i), Certificate: certificate})
+		}
+		read += bytes
+		return len(certificates) > 0
+	}
 	m.start(func() {
 		if replaying && again-from < Window {
-			shares = append(shares, m.archivedShares(again, Window-(again-from))...)
+			addArchived(again, Window-(again-from))
 		}
-		if from >= inMemory {
-			return
-		}
-		archived := m.archivedShares(from, min(inMemory-from, Window))
-		if shares = append(shares, archived...); len(archived) == 0 {
+		if from < inMemory && !addArchived(from, min(inMemory-from, Window)) {
 			shares = append(shares, &nodepb.Share{Height: from, Gone: true})
 		}
 	}, func() {
+		m.bill(budget.Read(read))
 		each := mesh.Shares.Limit()/shareBytes - 1
 		for ; len(shares) > each; shares = shares[each:] {
 			m.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares[:each]})
 		}
 		m.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares, Answered: from + Window})
 	})
-}
-
-func (m *Machine) archivedShares(from, count uint64) (shares []*nodepb.Share) {
-	for i, certificate := range m.Archived(from, int(count)) {
-		shares = append(shares, &nodepb.Share{Height: from + uint64(i), Certificate: certificate})
-	}
-	return shares
 }
 
 // Unchecked returns the certificates of this ledger that wait to be checked. A driver that is about to check others

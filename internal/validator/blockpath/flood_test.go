@@ -72,6 +72,24 @@ func TestEveryCostlyMessageIsChargedToItsSender(t *testing.T) {
 	}
 }
 
+func TestCertificatesFromTheArchiveCostWhatTheirBlocksTakeToRead(t *testing.T) {
+	const blockBytes = 200 << 10
+	w := newWorld(t)
+	w.cash.start(w.cash.seat(3).peer.Name, 0) // It has none in memory.
+	mark, read := w.cash.seat(3), 0
+	mark.Archived = func(uint64, int) ([]*wire.Certificate, int) {
+		read += Window * blockBytes
+		return nil, Window * blockBytes
+	}
+	for range 1000 {
+		mark.hearFrom(w.cash.seat(6), mesh.Shares, encode(&nodepb.Notice{Wanted: 1}))
+		w.run(ms)
+	}
+	if read == 0 || read > 150<<20 {
+		t.Errorf("one peer had %d MiB read in a second", read>>20)
+	}
+}
+
 // Every check that has deliveries in it takes longer than a reading stays fresh.
 func TestSlowChecksOfDeliveriesStopNoLeader(t *testing.T) {
 	w := newWorld(t)

@@ -51,8 +51,8 @@ type Config struct {
 	Keys       certify.Keys
 	Verifier   ledger.Verifier
 	Gather     func(set *wire.ValidatorSet, header []byte) Gathering
-	// Archived returns up to count consecutive certificates from a height on, or none.
-	Archived func(from uint64, count int) []*wire.Certificate
+	// Archived returns up to count consecutive certificates from a height on, or none, and how many bytes it had to read.
+	Archived func(from uint64, count int) (_ []*wire.Certificate, read int)
 	// Validators returns the newest known set of this ledger or of a registered one.
 	Validators func(ledger string) *wire.ValidatorSet
 	// RoundTrip returns the least recent round trip to a validator, or zero.

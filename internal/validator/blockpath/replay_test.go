@@ -54,11 +54,11 @@ func newReplayed(t *testing.T) *replayed {
 func (r *replayed) replay(record Record, seats ...int) {
 	for _, seat := range seats {
 		v, b := r.seat(seat), r.block
-		v.Archived = func(from uint64, _ int) []*wire.Certificate {
+		v.Archived = func(from uint64, _ int) ([]*wire.Certificate, int) {
 			if record.Certificate == nil || from != b.Result.View.Height {
-				return nil
+				return nil, 0
 			}
-			return []*wire.Certificate{record.Certificate}
+			return []*wire.Certificate{record.Certificate}, 0
 		}
 		b.Record, b.Began = record, r.w.now
 		b.Signed, _ = v.Sign(b.Result, v.view.Validators)

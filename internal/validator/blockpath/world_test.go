@@ -246,11 +246,11 @@ func (l *toy) start(name string, restoredMs int64) {
 		Gather: func(set *wire.ValidatorSet, header []byte) Gathering {
 			return &gathering{w: w, set: set, header: header}
 		},
-		Archived: func(from uint64, count int) (certificates []*wire.Certificate) {
+		Archived: func(from uint64, count int) (certificates []*wire.Certificate, _ int) {
 			for ; l.certificates[from] != nil && len(certificates) < count; from++ {
 				certificates = append(certificates, l.certificates[from])
 			}
-			return certificates
+			return certificates, 0
 		},
 		Validators: func(name string) *wire.ValidatorSet {
 			return map[string]*toy{"cash": w.cash, "fx": w.fx}[name].View().Validators

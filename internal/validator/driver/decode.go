@@ -81,18 +81,16 @@ func (d *Driver) finishDecoding(payload []byte) (begun *decoding) {
 }
 
 // vouched reports whether the next block is known to have passed its checks on the validators that have certified it.
-// It verifies their certificate only for a block that needs it.
+// Their certificate is verified even if this block does not need it, or else a liar could have the next one's checks put off.
 func (d *Driver) vouched(block *ledger.Block) (holds bool) {
 	var voucher *blockpath.Voucher
 	view := d.View()
-	d.Look(func(m *blockpath.Machine) { voucher = m.Voucher(block, view.Height+1, view.Validators) })
-	if d.decoder.late.Store(voucher != nil); voucher == nil || !block.Unchecked {
-		return false
+	if d.Look(func(m *blockpath.Machine) { voucher = m.Voucher(block, view.Height+1, view.Validators) }); voucher != nil {
+		if holds = d.config.Verifier.Certificates(voucher.Claims)[0]; !holds {
+			d.Look(func(m *blockpath.Machine) { m.Refute(voucher) })
+		}
 	}
-	if holds = d.config.Verifier.Certificates(voucher.Claims)[0]; !holds {
-		d.decoder.late.Store(false)
-		d.Look(func(m *blockpath.Machine) { m.Refute(voucher) })
-	}
+	d.decoder.late.Store(holds)
 	return holds
 }
 

@@ -39,3 +39,6 @@ func (d Door) Admit(ctx context.Context, from mesh.Peer, channel mesh.Channel, b
 		}
 	}
 }
+
+// Charge adds what a message has turned out to cost, if neither the engine nor the block path has handled it.
+func (d Door) Charge(from mesh.Peer, cost budget.Cost) { d.accounts.Charge(from.Key, cost) }

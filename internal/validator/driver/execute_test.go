@@ -5,13 +5,17 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
 
@@ -21,10 +25,10 @@ type slowHost struct {
 	result *ledger.Result
 }
 
-func (slowHost) Send(...mesh.Message)        {}
-func (slowHost) Follow(mesh.Roster)          {}
+func (slowHost) Send(...mesh.Message)                         {}
+func (slowHost) Follow(mesh.Roster)                           {}
 func (slowHost) Decode([]byte, ledger.Verifier) *ledger.Block { return &ledger.Block{} }
-func (slowHost) Prepare(*ledger.Block)       {}
+func (slowHost) Prepare(*ledger.Block)                        {}
 
 func (h slowHost) Execute([]byte, *ledger.Block, time.Time) (*driver.Executed, error) {
 	return &driver.Executed{Result: h.result, Work: time.Second}, nil
@@ -55,21 +59,67 @@ func TestASlowHandoverStillEndsTheEnginesEpoch(t *testing.T) {
 	before := block(&wire.Payload{Decrees: [][]byte{l.Decree(rotation)}}).View
 	handover := block(&wire.Payload{Readings: []*wire.Reading{l.Reading(newcomer, testbed.StartMs)}})
 
+	d := newDriver(t, slowHost{result: handover}, before)
+	if next, err := d.Deliver(order.Block{Height: handover.View.Height}); err != nil || next.GetEpoch() != 1 {
+		t.Fatalf("the engine was told to go on with %v: %v", next, err)
+	}
+}
+
+func newDriver(t *testing.T, host driver.Host, view *ledger.View) *driver.Driver {
 	ctx, stop := context.WithCancelCause(t.Context())
-	key := testbed.Key(before.Validators.GetValidators()[0].GetNodeKey())
+	key := testbed.Key(view.Validators.GetValidators()[0].GetNodeKey())
 	d, err := driver.New(ctx, stop, driver.Config{
-		Host: slowHost{result: handover}, View: before,
+		Host: host, View: view,
 		Path: blockpath.Config{
 			Consortium: testbed.Consortium, Self: mesh.Key(key), Keys: certify.Keys{Node: key}, Verifier: testbed.Verifier{},
-			Archived: func(uint64, int) []*wire.Certificate { return nil }, Clock: time.Now,
-			Validators: func(string) *wire.ValidatorSet { return before.Validators }, RoundTrip: func(mesh.Key) time.Duration { return 0 },
+			Archived: func(uint64, int) ([]*wire.Certificate, int) { return nil, 0 }, Clock: time.Now,
+			Validators: func(string) *wire.ValidatorSet { return view.Validators }, RoundTrip: func(mesh.Key) time.Duration { return 0 },
 		},
 		NewEngine: func(order.Config) (order.Engine, error) { return idleEngine{}, nil },
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if next, err := d.Deliver(order.Block{Height: handover.View.Height}); err != nil || next.GetEpoch() != 1 {
-		t.Fatalf("the engine was told to go on with %v: %v", next, err)
+	return d
+}
+
+// watchingHost notes whether a block's checks are put off.
+type watchingHost struct {
+	slowHost
+	putOff *bool
+}
+
+func (h watchingHost) Decode(payload []byte, verifier ledger.Verifier) *ledger.Block {
+	block := ledger.Decode(testbed.Consortium, "cash", payload, verifier)
+	*h.putOff = *h.putOff || block.Unchecked
+	return block
+}
+
+func TestOnlyATrueCertificatePutsOffTheChecksOfTheNextBlock(t *testing.T) {
+	for signers, want := range map[uint32]bool{testbed.Quorum: true, 1: false} {
+		ledgers, err := testbed.New(testbed.Config{Ledgers: []testbed.LedgerConfig{{Name: "cash"}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		l, putOff := ledgers[0], false
+		host := &watchingHost{putOff: &putOff}
+		d, set := newDriver(t, host, l.View()), l.View().Validators
+		for n := range 2 {
+			payload := &wire.Payload{Version: limits.Format, Readings: l.Readings(testbed.StartMs)}
+			if host.result, err = l.Execute(payload); err != nil {
+				t.Fatal(err)
+			}
+			share := &nodepb.Share{Height: l.View().Height, Certificate: testbed.Certify(set, signers, host.result.HeaderBytes)}
+			if notice, _ := proto.Marshal(&nodepb.Notice{Shares: []*nodepb.Share{share}}); n == 0 {
+				d.Receive(mesh.Peer{Key: mesh.Key(set.GetValidators()[6].GetNodeKey()), Ledger: "cash"}, mesh.Shares, notice)
+			}
+			encoded, _ := proto.Marshal(payload)
+			if _, err := d.Deliver(order.Block{Height: share.Height, Payload: encoded}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if putOff != want {
+			t.Errorf("after a certificate by seats %b, checks were put off: %v", signers, putOff)
+		}
 	}
 }

@@ -16,7 +16,7 @@ type replay struct {
 func (d *Driver) recordOf(block order.Block) blockpath.Record {
 	record, r := blockpath.Record{Signed: block.Signed}, &d.replay
 	if len(r.certificates) == 0 && !r.ended {
-		r.certificates = d.config.Archived(block.Height, blockpath.Window)
+		r.certificates, _ = d.config.Archived(block.Height, blockpath.Window)
 		r.ended = len(r.certificates) == 0
 	}
 	if !r.ended {

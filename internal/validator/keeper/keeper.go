@@ -132,6 +132,7 @@ func (k *keeper) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		http.Error(w, "only the ledger's validators may copy its history", http.StatusForbidden)
 		return
 	}
-	answer, _ := proto.Marshal(k.lender.Answer(&asked)) // It has no strings, which alone can make this fail.
-	_, _ = w.Write(answer)                              // The asker will try again.
+	run, _ := k.lender.Answer(&asked)
+	answer, _ := proto.Marshal(run) // It has no strings, which alone can make this fail.
+	_, _ = w.Write(answer)          // The asker will try again.
 }
