@@ -16,13 +16,27 @@ type Guard interface {
 	MaySeeStatement(member, key string) (allowed bool, steps int)
 }
 
-// GuardOf returns a program's rules. One that is not a Guard has only MayRead.
+// GuardOf returns a program's rules. One that is not a Guard has its own MayRead, and the other rules of the Native that it
+// is or embeds.
 func GuardOf(program Program) Guard {
 	if guard, ok := program.(Guard); ok {
 		return guard
 	}
-	return Native{Readable: program.MayRead}
+	guard := nativeGuard{program: program}
+	if embedding, ok := program.(interface{ native() Native }); ok {
+		guard.rules = embedding.native()
+	}
+	return guard
 }
+
+// nativeGuard keeps Native from being a Guard itself. A program that embeds one and has a MayRead of its own would be a
+// Guard too, and that MayRead would never be asked.
+type nativeGuard struct {
+	program Program
+	rules   Native
+}
+
+func (n Native) native() Native { return n }
 
 // RecordRule lets members read records by what those hold. [Records.ReadableBy] makes one.
 type RecordRule func(member, key string, value func() []byte) bool
@@ -41,14 +55,14 @@ func (r Records[T]) ReadableBy(rule func(member, key string, record T) bool) Rec
 }
 
 // MayReadValue implements Guard.
-func (n Native) MayReadValue(member, key string, value func() []byte) (allowed bool, steps int) {
+func (g nativeGuard) MayReadValue(member, key string, value func() []byte) (allowed bool, steps int) {
 	allows := func(rule RecordRule) bool { return rule(member, key, value) }
-	return n.MayRead(member, key) || slices.ContainsFunc(n.RecordRules, allows), 0
+	return g.program.MayRead(member, key) || slices.ContainsFunc(g.rules.RecordRules, allows), 0
 }
 
 // MaySeeStatement implements Guard.
-func (n Native) MaySeeStatement(member, key string) (allowed bool, steps int) {
-	return n.Statements != nil && n.Statements(member, key), 0
+func (g nativeGuard) MaySeeStatement(member, key string) (allowed bool, steps int) {
+	return g.rules.Statements != nil && g.rules.Statements(member, key), 0
 }
 
 // Announcer is a Host that can show an event to members who did not sign. Every ledger's Host is one.
