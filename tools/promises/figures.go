@@ -24,14 +24,17 @@ func (t tally) String() string {
 }
 
 func printFigures(r *record.Record) {
-	faults, sends, reads := tally{}, tally{}, tally{}
+	faults, sends, reads, withdrawals := tally{}, tally{}, tally{}, tally{}
 	for _, fault := range r.Faults {
 		kind, _, _ := strings.Cut(fault.Command, " ")
 		faults[kind]++
 	}
 	for _, call := range r.Calls {
 		for _, send := range call.Sends {
-			sends[string(send.Verdict)+" "+send.Code]++
+			sends[send.Relay+" "+string(send.Verdict)+" "+send.Code]++
+		}
+		if call.Withdrawal != nil {
+			withdrawals[call.Withdrawal.Outcome.GetStatus().String()]++
 		}
 	}
 	for _, read := range r.Reads {
@@ -39,6 +42,17 @@ func printFigures(r *record.Record) {
 	}
 	fmt.Printf("  %d faults: %v\n  %d calls, whose submissions were: %v\n  %d reads: %v\n",
 		len(r.Faults), faults, len(r.Calls), sends, len(r.Reads), reads)
+	var statements, changes, named int
+	for _, book := range r.Books {
+		for _, statement := range book.Statements[1:] {
+			statements, changes = statements+1, changes+len(statement.Changes)
+		}
+	}
+	for _, entry := range r.MemberFollowed {
+		named += min(len(entry.Event.GetParties()), 1)
+	}
+	fmt.Printf("  %d listings; %d books, with %d statements of %d changes; %d events for a party; withdrawals: %v\n",
+		len(r.Listings), len(r.Books), statements, changes, named, withdrawals)
 	fmt.Printf("  %d trials; %d entries followed; %d sightings of overdue holds\n", len(r.Trials), len(r.Followed), len(r.Overdue))
 	fmt.Printf("  %d holds stranded by a long partition, and %d released late\n", r.Stranded, r.Held)
 }

@@ -16,7 +16,7 @@ import (
 	"harbourline.example/calltree/tools/promises/record"
 )
 
-const auditor = "auditor"
+const auditor = record.Auditor
 
 // clients sends through the SDK, and writes down what happens.
 type clients struct {
@@ -71,8 +71,7 @@ func (c *clients) close() {
 	c.spare.Close()
 }
 
-// send submits a call, and waits until it is applied or has failed.
-func (c *clients) send(ctx context.Context, via *client.Client, call *record.Call, patience time.Duration) *record.Send {
+func (c *clients) request(call *record.Call, patience time.Duration) client.Call {
 	request := client.Call{
 		ID: call.ID, Method: call.Method, Args: []byte(call.Args), Deadline: call.Deadline, Patience: patience, DryRun: call.DryRun,
 		Expires: call.Expires,
@@ -80,16 +79,31 @@ func (c *clients) send(ctx context.Context, via *client.Client, call *record.Cal
 	for _, name := range call.Signers {
 		request.Signers = append(request.Signers, c.signers[name])
 	}
+	return request
+}
+
+// send submits a call, and waits until it is applied or has failed.
+func (c *clients) send(ctx context.Context, via *client.Client, call *record.Call, patience time.Duration) *record.Send {
+	request := c.request(call, patience)
 	if call.Drafted {
 		request = drafted(via.Trust().Consortium(), request)
 	}
+	return c.await(ctx, via, call, request)
+}
+
+// begin notes that a call is being sent.
+func (c *clients) begin(call *record.Call) *record.Send {
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	send := &record.Send{Sent: time.Now()}
 	if call.Sends = append(call.Sends, send); len(call.Sends) == 1 {
 		c.calls = append(c.calls, call)
 	}
-	c.mu.Unlock()
+	return send
+}
 
+func (c *clients) await(ctx context.Context, via *client.Client, call *record.Call, request client.Call) *record.Send {
+	send := c.begin(call)
 	pending := via.Submit(request)
 	outcome, err := pending.Saved(ctx)
 	send.Saved = time.Now()
@@ -143,6 +157,15 @@ func (c *clients) read(via *client.Client, asker, key string, forbidden bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.reads = append(c.reads, read)
+}
+
+// readBack has the spare client read one of a call's keys on each of its ledgers, all at once.
+func (c *clients) readBack(keys []string) {
+	var readers sync.WaitGroup
+	for _, key := range keys {
+		readers.Go(func() { c.read(c.spare, auditor, key, false) })
+	}
+	readers.Wait()
 }
 
 // expect records a trial.

@@ -49,7 +49,8 @@ func (r *run) collect(ctx context.Context) error {
 	r.verifyOffline()
 	r.renew(ctx)
 	r.tryCursors(ctx)
-	return errors.Join(r.catchUp(ctx), r.askStatuses(ctx), r.inspectFolders(ctx))
+	r.pry(ctx)
+	return errors.Join(r.closeBooks(ctx), r.catchUp(ctx), r.askStatuses(ctx), r.inspectFolders(ctx))
 }
 
 // verifyOffline gives some receipts of every age to the public verifier, starting from the genesis and from a checkpoint.

@@ -14,6 +14,7 @@ const (
 	accounts     = 200
 	dutyBps      = 250
 	premiumBps   = 30
+	balances     = "cash/bank/balance/"
 )
 
 var rates = map[string]int64{"EUR": 920_000, "SGD": 1_340_000, "JPY": 1_500_000}
@@ -56,20 +57,43 @@ func (p payment) call(id, method string, args, result fields) *record.Call {
 				"customs/office/declaration/" + id: encode(fields{"country": p.country, "value": p.amount, "duty": p.duty}),
 			},
 			Moves: map[string]int64{
-				"cash/bank/balance/" + account(p.payer) + "/" + p.currency: -p.cost(),
-				"cash/bank/balance/" + account(p.payee) + "/USD":           p.amount,
-				"customs/office/duty/" + p.country:                         p.duty,
-				"fx/desk/position/USD":                                     -p.amount - p.duty,
-				"fx/desk/position/" + p.currency:                           p.cost(),
+				balances + account(p.payer) + "/" + p.currency: -p.cost(),
+				balances + account(p.payee) + "/USD":           p.amount,
+				"customs/office/duty/" + p.country:             p.duty,
+				"fx/desk/position/USD":                         -p.amount - p.duty,
+				"fx/desk/position/" + p.currency:               p.cost(),
 			},
 		},
 	}
 }
 
-func (a *author) remittance() *record.Call {
-	p := a.payment(a.IntN(accounts))
+func (a *author) remittance() *record.Call { return a.remit(a.payment(a.IntN(accounts))) }
+
+// paymentBy draws a payment from one of a member's accounts.
+func (a *author) paymentBy(institution int) payment {
+	payer := institution + institutions*a.IntN(accounts/institutions)
+	p := a.payment(payer)
+	p.payer, p.payee = p.payee, p.payer
+	return p
+}
+
+// transfer moves dollars on one ledger.
+func (a *author) transfer(p payment) *record.Call {
+	return &record.Call{
+		ID: a.label(), Method: record.BatchMethod, Signers: []string{member(p.payer % institutions)}, Deadline: longDeadline,
+		Args: encode(fields{"payer": account(p.payer), "payee": account(p.payee), "amount": p.amount, "currency": "USD"}),
+		Plan: record.Plan{Result: "{}", Moves: map[string]int64{
+			balances + account(p.payer) + "/USD": -p.amount, balances + account(p.payee) + "/USD": p.amount,
+		}},
+	}
+}
+
+// remit is signed only by the payer, so the payee learns of it by an event.
+func (a *author) remit(p payment) *record.Call {
 	args := fields{"payer": account(p.payer), "payee": account(p.payee), "amount": p.amount}
-	return p.call(a.label(), "fx/desk.remit", args, fields{})
+	call := p.call(a.label(), "fx/desk.remit", args, fields{})
+	call.Signers = call.Signers[:1]
+	return call
 }
 
 // offers sells a fresh cargo, sometimes to two buyers at once.
@@ -91,13 +115,13 @@ func (a *author) sale(number int, insurer string) *record.Call {
 		args["insurer"], premium = insurer, up(p.amount, premiumBps, 10_000)
 	}
 	call := p.call(id, "title/registry.sell", args, fields{"version": 1, "duty": p.duty, "premium": premium})
-	call.Drafted = a.chance(20)
+	call.Drafted = a.chance(40)
 	call.Plan.Writes["title/registry/cargo/"+cargo] = encode(fields{"owner": account(p.payer), "lien": false, "version": 1})
 	if insurer != "" {
 		call.Plan.Writes["insurance/cover/policy/"+id] = encode(fields{"cargo": cargo, "insurer": insurer, "value": p.amount})
 		call.Plan.Moves["insurance/cover/capacity/"+insurer] = -p.amount
 		call.Plan.Moves["insurance/cover/premiums/"+insurer] = premium
-		call.Plan.Moves["cash/bank/balance/"+account(p.payer)+"/USD"] = -premium
+		call.Plan.Moves[balances+account(p.payer)+"/USD"] = -premium
 	}
 	return call
 }

@@ -19,11 +19,12 @@ import (
 // Trouble is what a devnet goes through.
 type Trouble string
 
-// Changes are rotations and other governance.
+// Changes are rotations and other governance. Brief is a little of the other three.
 const (
 	Crashes Trouble = "crashes"
 	Liars   Trouble = "liars"
 	Changes Trouble = "changes"
+	Brief   Trouble = "brief"
 )
 
 // Devnet is a consortium that the driver starts and troubles itself, through the command line.
@@ -33,7 +34,7 @@ type Devnet struct {
 }
 
 // longestTrouble is only for sizing the stock of cargoes, and for stopping a run that is stuck.
-const longestTrouble = 2 * time.Minute
+const longestTrouble = 4 * time.Minute
 
 // Run starts the devnet in the setting's Network, which must be empty, and records it.
 func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
@@ -50,7 +51,11 @@ func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
 		ctx, cancel := context.WithTimeout(ctx, longestTrouble)
 		defer cancel()
 		a := newAuthor(s.Seed, "faults")
-		return r.inflict(ctx, map[Trouble]func() []beat{Crashes: a.crashes, Liars: a.lies, Changes: a.changes}[d.Trouble]())
+		beats := map[Trouble]func() []beat{Crashes: a.crashes, Liars: a.lies, Changes: a.changes, Brief: a.brief}[d.Trouble]()
+		if d.Engine == "simplex" && d.Trouble == Crashes {
+			beats = append(a.homecoming(), beats...)
+		}
+		return r.inflict(ctx, beats)
 	})
 }
 
@@ -83,10 +88,14 @@ func program(ctx context.Context, name string, args ...string) *exec.Cmd {
 	return process
 }
 
-func (s Setting) command(ctx context.Context, args ...string) error {
+func (s Setting) calltree(ctx context.Context, args ...string) *exec.Cmd {
 	command := program(ctx, s.Binary, args...)
 	command.Env = append(os.Environ(), "CALLTREE_NETWORK="+s.Network)
-	if output, err := command.CombinedOutput(); err != nil {
+	return command
+}
+
+func (s Setting) command(ctx context.Context, args ...string) error {
+	if output, err := s.calltree(ctx, args...).CombinedOutput(); err != nil {
 		return fmt.Errorf("calltree %s: %w: %s", strings.Join(args, " "), err, output)
 	}
 	return nil

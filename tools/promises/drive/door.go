@@ -39,6 +39,7 @@ func (r *run) tryDoors(ctx context.Context) {
 		d := door{r, wireconnect.NewValidatorServiceClient(&http.Client{Transport: transport}, "https://"+validator.ApiAddress), ledger}
 		d.tryCalls(ctx)
 		d.tryPermits(ctx)
+		d.expect(record.Private, "postings for the auditor's head", answer(d.borrowHead(ctx)), succeeded)
 		d.expect(record.Certified, "a read at the door", answer(d.read(ctx)), succeeded)
 		d.expect(record.Durable, "a member's history at the door", answer(d.list(ctx)), succeeded)
 		transport.CloseIdleConnections()
@@ -131,21 +132,46 @@ func (d door) submit(ctx context.Context, item *wire.Item) (*wire.Leaf, *wire.Re
 	return leaf, receipt, proto.Unmarshal(proof.Leaf, leaf)
 }
 
+// ask completes a query, and signs and sends it.
+func (d door) ask(ctx context.Context, q *wire.Query) (*wire.Answer, *wire.Receipt, error) {
+	q.Version, q.Consortium, q.Ledger = format, d.main.Trust().Consortium(), d.ledger
+	q.Nonce, q.ExpiresMs = []byte(rand.Text()[:16]), time.Now().Add(time.Minute).UnixMilli()
+	query := must(proto.Marshal(q))
+	signed := must(proto.Marshal(&wire.SignedQuery{Query: query, Signature: d.sign(q.Signer, "query", query)}))
+	leaf, receipt, err := d.submit(ctx, &wire.Item{Signed: &wire.Item_Query{Query: signed}})
+	if digest := identity.Hash("calltree/v1/query", query); err == nil && !bytes.Equal(leaf.GetAnswer().GetDigest(), digest[:]) {
+		err = errors.New("the answer is to another query")
+	}
+	return leaf.GetAnswer(), receipt, err
+}
+
+// borrowHead asks for a balance's postings with the head that the auditor was given, as the auditor and as a member.
+func (d door) borrowHead(ctx context.Context) error {
+	_, head, err := d.ask(ctx, &wire.Query{Signer: auditor, Head: "probe/vault"})
+	var header wire.Header
+	if err := errors.Join(err, proto.Unmarshal(head.GetCertificate().GetHeader(), &header)); err != nil {
+		return err
+	}
+	postings := func(asker string) error {
+		_, err := d.api.Postings(ctx, connect.NewRequest(&wire.PostingsRequest{
+			Permit: d.permit(asker, "Postings", func(*wire.Permit) {}), Head: head.Proof, HeadHeight: header.Height,
+			From: &wire.Position{Height: 1}, Until: &wire.Position{Height: header.Height + 1},
+		}))
+		return err
+	}
+	d.expect(record.Private, "postings for another's head", answer(postings(member(1))), "permission_denied")
+	return postings(auditor)
+}
+
 // read records a read with its receipt, which the SDK keeps to itself.
 func (d door) read(ctx context.Context) error {
 	read := &record.Read{Key: d.ledger + "/probe/vault", Sent: time.Now()}
-	query := must(proto.Marshal(&wire.Query{
-		Version: format, Consortium: d.main.Trust().Consortium(), Ledger: d.ledger, Signer: member(1), Nonce: []byte(rand.Text()[:16]),
-		ExpiresMs: time.Now().Add(time.Minute).UnixMilli(), Keys: []string{"probe/vault"},
-	}))
-	signed := must(proto.Marshal(&wire.SignedQuery{Query: query, Signature: d.sign(member(1), "query", query)}))
-	leaf, receipt, err := d.submit(ctx, &wire.Item{Signed: &wire.Item_Query{Query: signed}})
+	got, receipt, err := d.ask(ctx, &wire.Query{Signer: member(1), Keys: []string{"probe/vault"}})
 	if err != nil {
 		return err
 	}
-	digest, got := identity.Hash("calltree/v1/query", query), leaf.GetAnswer()
-	if !bytes.Equal(got.GetDigest(), digest[:]) || len(got.Values) != 1 {
-		return errors.New("the answer is to another query")
+	if len(got.Values) != 1 {
+		return errors.New("not exactly one value")
 	}
 	read.Value, read.Done = string(got.Values[0].Json), time.Now()
 	d.reads, d.record.Answers = append(d.reads, read), append(d.record.Answers, receipt)
@@ -200,7 +226,7 @@ func firstOf[T any](stream *connect.ServerStreamForClient[T], err error) string 
 // list records all that the validator will send of the member's history.
 func (d door) list(ctx context.Context) error {
 	permit := d.permit(d.record.Member, "History", func(*wire.Permit) {})
-	request := &wire.HistoryRequest{Permit: permit, From: &wire.Position{}, WaitMs: 1}
+	request := &wire.HistoryRequest{Permit: permit, From: &wire.Position{}, WaitMs: 1, AsParty: true}
 	for {
 		page, err := d.api.History(ctx, connect.NewRequest(request))
 		if err != nil {

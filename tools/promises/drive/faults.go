@@ -83,6 +83,7 @@ func (a *author) crashes() []beat {
 			{commands: []string{"heal"}, rest: soon, then: (*run).countOverdue},
 		},
 		partition(short, "split "+anywhere()),
+		a.stall(anywhere()),
 		partition(long, "cut "+l[2]+" "+l[3], "rotate "+l[2]+" leader"),
 		[]beat{a.beat(calm, "rotate "+l[3]+" "+s[6])},
 	)
@@ -94,10 +95,27 @@ func (a *author) crashes() []beat {
 	return slices.Concat([]beat{a.beat(calm, skews...)}, slices.Concat(episodes...), []beat{a.beat(calm, mended...)})
 }
 
+// brief meets a few faults of each family, one at a time.
+func (a *author) brief() []beat {
+	const lasts = 2 * time.Second
+	l := shuffled(a, ledgers...)
+	return []beat{
+		a.beat(lasts, "kill "+l[0]+" leader", "pause "+l[1]+" leader", "wipe "+l[2]+" 3"),
+		a.beat(lasts, each("recover %s", l[:3]...)...),
+		a.beat(2*lasts, "lie "+l[3]+" leader forge", "lie cash 5 mislead"),
+		a.beat(lasts, each("recover %s", slices.Compact([]string{l[3], "cash"})...)...),
+		a.beat(lasts, "isolate "+l[0]),
+		a.beat(lasts, "heal", "rotate "+l[1]+" 2"),
+		a.beat(lasts, "kill "+l[0]+" all"),
+		a.beat(lasts, "recover "+l[0]),
+	}
+}
+
 // lies gives every ledger two liars of each kind in turn. The second takes the leader's seat, and so hands the lead to the
 // first. In each round something else goes wrong too.
 func (a *author) lies() (beats []beat) {
-	kinds, l := shuffled(a, "equivocate", "forge", "censor", "garbage", "dawdle", "replay", "starve"), shuffled(a, ledgers...)
+	kinds := shuffled(a, "equivocate", "forge", "censor", "garbage", "dawdle", "replay", "starve", "mislead")
+	l := shuffled(a, ledgers...)
 	besides := shuffled(a, "isolate "+l[0], "cut "+l[1]+" "+l[2], "rotate "+l[3]+" "+afterLiars, "split "+l[0])
 	for round := range kinds {
 		var heirs, leaders []string

@@ -13,7 +13,10 @@ import (
 	"harbourline.example/calltree/tools/promises/record"
 )
 
-const usualPatience = 3 * time.Second
+const (
+	usualPatience = 3 * time.Second
+	usualLatency  = 100 * time.Millisecond
+)
 
 // load is an open-loop flow of calls and reads. Only its own goroutine draws, so a seed repeats what is sent.
 type load struct {
@@ -76,15 +79,23 @@ func (l *load) submit(ctx context.Context, call *record.Call) {
 		call.Deadline = l.upTo(300 * time.Millisecond)
 	}
 	patience, pause := pick(l.author, usualPatience, usualPatience, client.OneAttempt), l.upTo(200*time.Millisecond)
-	key, readBack := l.keyOf(call), l.chance(40)
+	keys, readBack, cosigned := l.keyOnEachLedger(call), l.chance(40), call.Drafted && len(call.Signers) > 1 && l.chance(60)
 	then := func(*record.Send) {}
 	switch n := l.IntN(100); {
+	case cosigned:
+		withdrawer := pick(l.author, call.Signers[0], call.Signers[1], "")
+		l.spawn(func() { l.cosign(ctx, call, withdrawer, 3*pause-usualLatency) })
+		return
 	case n < 1:
 		l.abandoned = append(l.abandoned, call)
 		l.users.Go(func() error { return l.abandon(ctx, call, pause) })
 		return
 	case n < 4:
 		call.DryRun = true
+		then = func(*record.Send) {
+			time.Sleep(pause * 10)
+			l.send(ctx, l.spare, call, patience)
+		}
 	case n < 12:
 		l.spawn(func() {
 			time.Sleep(pause)
@@ -105,7 +116,7 @@ func (l *load) submit(ctx context.Context, call *record.Call) {
 	l.spawn(func() {
 		first := l.send(ctx, l.main, call, patience)
 		if readBack {
-			l.read(l.spare, auditor, key, false)
+			l.readBack(keys)
 		}
 		then(first)
 	})
@@ -113,7 +124,7 @@ func (l *load) submit(ctx context.Context, call *record.Call) {
 
 // watch may read one of a call's keys while the call is likely to be undecided.
 func (l *load) watch(call *record.Call) {
-	key, pause, asker := l.keyOf(call), l.upTo(100*time.Millisecond), auditor
+	key, pause, asker := pick(l.author, keysOf(call)...), l.upTo(100*time.Millisecond), auditor
 	if strings.Contains(key, record.MarkPrefix) && l.chance(10) {
 		asker = member(0)
 	}
@@ -125,12 +136,22 @@ func (l *load) watch(call *record.Call) {
 	}
 }
 
-func (l *load) keyOf(call *record.Call) string {
+func keysOf(call *record.Call) []string {
 	keys := slices.Concat(slices.Sorted(maps.Keys(call.Plan.Writes)), slices.Sorted(maps.Keys(call.Plan.Moves)))
 	for _, access := range call.Plan.Accesses {
 		keys = append(keys, access.Key)
 	}
-	return pick(l.author, keys...)
+	return keys
+}
+
+func (a *author) keyOnEachLedger(call *record.Call) (keys []string) {
+	seen := map[string]bool{}
+	for _, key := range shuffled(a, keysOf(call)...) {
+		if ledger, _, _ := strings.Cut(key, "/"); !seen[ledger] {
+			keys, seen[ledger] = append(keys, key), true
+		}
+	}
+	return keys
 }
 
 // finish finds out what became of the abandoned calls. It then sends calls that nothing can hold up, one at a time. The

@@ -27,7 +27,7 @@ def inner(ctx, steps):
                 seen[label + "." + str(n)] = seen_in(found.get(key + str(n)))
         elif op == "mark":
             ctx.insert(key, {"by": label})
-            ctx.emit("marked", label)
+            ctx.emit("marked", label, to = step.get("to", []))
         elif op == "fund":
             ctx.open(key)
             ctx.credit(key, step["amount"])

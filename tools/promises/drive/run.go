@@ -36,6 +36,7 @@ type run struct {
 	Setting
 	*load
 	followers []*follower
+	keepers   []*bookkeeper
 	record    *record.Record
 }
 
@@ -88,8 +89,8 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	r.record.First, err = r.export(ctx, 0)
-	// The first state holds the funds already.
-	r.calls[0].Plan.Moves = nil
+	// The first state holds what the funding did already.
+	r.calls[0].Plan.Moves, r.calls[0].Plan.Writes = nil, nil
 	return err
 }
 
@@ -103,6 +104,8 @@ func (r *run) play(ctx context.Context, trouble func(context.Context, *run) erro
 		defer close(faultsOver)
 		faultErr = trouble(ctx, r)
 	}()
+	r.users.Go(func() error { return r.useGateway(waiting, faultsOver) })
+	r.users.Go(func() error { return r.sendBatches(waiting, faultsOver) })
 	r.offer(waiting, r.Rate, faultsOver)
 	<-faultsOver
 	defer time.AfterFunc(answerWithin, giveUp).Stop()

@@ -78,10 +78,10 @@ func (g *governor) draft(version int) client.Call {
 
 // tryCursors gives each ledger a cursor from its own future, and one from another ledger.
 func (r *run) tryCursors(ctx context.Context) {
-	for i, f := range r.followers {
+	for i, f := range r.followers[:len(ledgers)] {
 		for what, cursor := range map[string]client.Cursor{
 			"ahead of its ledger": {Height: f.cursor.Height + 1_000_000},
-			"from another ledger": r.followers[(i+1)%len(r.followers)].cursor,
+			"from another ledger": r.followers[(i+1)%len(ledgers)].cursor,
 		} {
 			got := succeeded
 			for _, err := range r.spare.History(ctx, r.signers[auditor], f.ledger, client.Range{From: cursor, Everyone: true}) {

@@ -40,6 +40,7 @@ type step struct {
 	Key    string     `json:"key,omitempty"`
 	Label  string     `json:"label,omitempty"`
 	Amount int64      `json:"amount,omitempty"`
+	To     []string   `json:"to,omitempty"`
 	Calls  []*segment `json:"calls,omitempty"`
 }
 
@@ -104,7 +105,11 @@ func (a *author) insert(s *segment, extra step) {
 
 func (a *author) marked(ledger string) *segment {
 	label := a.label()
-	return &segment{ledger, []step{{Op: "mark", Key: record.MarkPrefix + label, Label: label}}}
+	mark := step{Op: "mark", Key: record.MarkPrefix + label, Label: label}
+	if a.chance(20) {
+		mark.To = []string{member(a.IntN(members / 2)), member(members/2 + a.IntN(members/2))}
+	}
+	return &segment{ledger, []step{mark}}
 }
 
 func (a *author) segment(depth int, own share, all *[]*segment) *segment {
@@ -176,7 +181,9 @@ func (a *author) call(root *segment) *record.Call {
 	call := &record.Call{
 		ID: id, Method: root.Ledger + "/probe.run", Signers: []string{submitter},
 		Args: encode(map[string]any{"steps": root.Steps}), Deadline: longDeadline,
-		Plan: record.Plan{Moves: map[string]int64{}, Writes: record.State{}, Events: map[string]string{}},
+		Plan: record.Plan{
+			Moves: map[string]int64{}, Writes: record.State{}, Events: map[string]string{}, Parties: map[string][]string{},
+		},
 	}
 	foresee(root, &call.Plan)
 	return call
@@ -198,6 +205,7 @@ func foresee(s *segment, plan *record.Plan) {
 		case "mark":
 			plan.Writes[key] = encode(map[string]string{"by": step.Label})
 			plan.Events[encode(step.Label)] = s.Ledger
+			plan.Parties[encode(step.Label)] = step.To
 		case "credit", "fund":
 			plan.Moves[key] += step.Amount
 		case "debit":

@@ -3,7 +3,6 @@ package drive
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,29 +16,36 @@ const (
 	sampleEvery = 500 * time.Millisecond
 )
 
-// follower is what an auditor has had of one ledger's history.
+// follower is what a member or the auditor has had of one ledger's history.
 type follower struct {
-	ledger  string
-	cursor  client.Cursor
-	entries []record.Entry
+	asker, ledger string
+	cursor        client.Cursor
+	entries       []record.Entry
 }
 
 func entryOf(entry client.Entry) record.Entry {
 	return record.Entry{Outcome: entry.GetOutcome(), Event: entry.GetEvent(), Receipt: entry.Receipt()}
 }
 
-// watch follows each ledger's history and samples its holds, until it is stopped.
+// watch follows each ledger's history, samples its holds and keeps books, until it is stopped.
 func (r *run) watch(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var watchers sync.WaitGroup
+	for _, asker := range []string{auditor, r.record.Member} {
+		for _, ledger := range ledgers {
+			f := &follower{asker: asker, ledger: ledger}
+			r.followers = append(r.followers, f)
+			watchers.Go(func() {
+				if err := r.follow(ctx, f, true); ctx.Err() == nil {
+					r.expect(record.Durable, "following "+ledger+" through the faults", fmt.Sprint(err), "no end")
+				}
+			})
+		}
+	}
+	for _, shelf := range r.shelves() {
+		watchers.Go(func() { r.keepBooks(ctx, shelf) })
+	}
 	for _, ledger := range ledgers {
-		f := &follower{ledger: ledger}
-		r.followers = append(r.followers, f)
-		watchers.Go(func() {
-			if err := r.follow(ctx, f, true); ctx.Err() == nil {
-				r.expect(record.Durable, "following "+ledger+" through the faults", fmt.Sprint(err), "no end")
-			}
-		})
 		for seat := range seats {
 			watchers.Go(func() {
 				for ; ctx.Err() == nil; time.Sleep(sampleEvery) {
@@ -57,8 +63,8 @@ func (r *run) watch(ctx context.Context) (stop func()) {
 func (r *run) follow(ctx context.Context, f *follower, forever bool) error {
 	for more := true; more; {
 		more = false
-		span := client.Range{From: f.cursor, Follow: forever, Everyone: true, Pace: 50 * time.Millisecond}
-		for entry, err := range r.main.History(ctx, r.signers[auditor], f.ledger, span) {
+		span := client.Range{From: f.cursor, Follow: forever, Everyone: f.asker == auditor, Pace: 50 * time.Millisecond}
+		for entry, err := range r.main.History(ctx, r.signers[f.asker], f.ledger, span) {
 			if err != nil {
 				return fmt.Errorf("the history of %s from %v: %w", f.ledger, f.cursor, err)
 			}
@@ -77,7 +83,11 @@ func (r *run) catchUp(ctx context.Context) error {
 		if err := r.follow(ctx, f, false); err != nil {
 			return err
 		}
-		r.record.Followed = slices.Concat(r.record.Followed, f.entries)
+		if f.asker == auditor {
+			r.record.Followed = append(r.record.Followed, f.entries...)
+		} else {
+			r.record.MemberFollowed = append(r.record.MemberFollowed, f.entries...)
+		}
 	}
 	return nil
 }

@@ -39,24 +39,26 @@ func (j *judge) checkHistory() {
 		delete(listed, key)
 	}
 	for key, outcomes := range listed {
-		if !strings.HasPrefix(key.id, record.TrialPrefix) || outcomes[0].Status != wire.Status_STATUS_REJECTED {
+		trial := strings.HasPrefix(key.id, record.TrialPrefix) && outcomes[0].Status == wire.Status_STATUS_REJECTED
+		if rehearsal := outcomes[0].DryRun && outcomes[0].Method == record.BatchMethod; !trial && !rehearsal {
 			j.fail(record.Certified, "nobody sent %v", outcomes[0])
 		}
 	}
 	j.checkEvents()
-	j.checkFollowed()
+	j.checkFollowed(j.History, j.Followed)
+	j.checkFollowed(j.MemberHistory, j.MemberFollowed)
 }
 
 // checkFollowed checks that following a history gave what reading it afterwards did, in that order and each once.
-func (j *judge) checkFollowed() {
-	for i, entry := range j.History[:min(len(j.History), len(j.Followed))] {
-		if followed := j.Followed[i]; !proto.Equal(entry.Receipt.GetProof(), followed.Receipt.GetProof()) {
+func (j *judge) checkFollowed(history, live []record.Entry) {
+	for i, entry := range history[:min(len(history), len(live))] {
+		if followed := live[i]; !proto.Equal(entry.Receipt.GetProof(), followed.Receipt.GetProof()) {
 			j.fail(record.Durable, "entry %d was %v%v, and is now %v%v", i, followed.Outcome, followed.Event, entry.Outcome, entry.Event)
 			return
 		}
 	}
-	if len(j.History) != len(j.Followed) {
-		j.fail(record.Durable, "%d entries were followed, and the history has %d", len(j.Followed), len(j.History))
+	if len(history) != len(live) {
+		j.fail(record.Durable, "%d entries were followed, and the history has %d", len(live), len(history))
 	}
 }
 

@@ -62,6 +62,33 @@ var misdeeds = []plant{
 	{"a stale insert", record.Fresh, func(w *world) { w.read(mark, "", 90) }},
 	{"a stale peek", record.Fresh, func(w *world) { w.saw(w.third, "peek", 0, "") }},
 
+	{"a listing that leaves out a key", record.Isolated, func(w *world) { w.Listings[0].Values = nil }},
+	{"a listing with a hidden key", record.Private, func(w *world) {
+		w.Listings[0].Prefix, w.Listings[0].Values = mark, record.State{mark: "{}"}
+	}},
+	{"a line that is left out", record.Booked, func(w *world) { w.Books[0].Statements = w.Books[0].Statements[:1] }},
+	{"a line that is given twice", record.Booked, func(w *world) { w.statement(2).Changes = w.statement(1).Changes }},
+	{"a line for a refused call", record.Booked, func(w *world) {
+		w.statement(2).Changes = []record.Change{{Root: "a", Call: "alice/4"}}
+	}},
+	{"a wrong running balance", record.Booked, func(w *world) { w.statement(1).Changes[0].Balance++ }},
+	{"a statement that opens elsewhere", record.Booked, func(w *world) { w.statement(2).Opening++ }},
+	{"a statement that closes elsewhere", record.Booked, func(w *world) { w.statement(2).Closing++ }},
+	{"a listed value that no commits add up to", record.Booked, func(w *world) {
+		w.Books[0].Statements = []record.Statement{{Closing: 41, Sent: at(5), Done: at(6)}}
+	}},
+	{"a book that begins stale", record.Fresh, func(w *world) { w.statement(0).Sent, w.statement(0).Done = at(3), at(4) }},
+	{"an event that its party is not shown", record.Durable, func(w *world) {
+		w.Member, w.first.Plan.Parties = "bob", map[string][]string{`"1"`: {"bob"}}
+	}},
+	{"a commit after a withdrawal", record.Withdrawn, func(w *world) { w.withdraw(w.second, wire.Status_STATUS_REJECTED) }},
+	{"a withdrawal that reports a false commit", record.Withdrawn, func(w *world) {
+		w.withdraw(w.refused, wire.Status_STATUS_COMMITTED)
+	}},
+	{"a withdrawal that nobody made", record.Grounded, func(w *world) { w.rejected.Sends[0].Code = withdrawnCode }},
+	{"a gateway that reports a false commit", record.Relayed, func(w *world) { w.relay(w.refused, record.Accepted) }},
+	{"a gateway that rejects a commit", record.Relayed, func(w *world) { w.relay(w.first, record.Rejected) }},
+
 	{"a lost update", record.Serializable, func(w *world) { w.saw(w.second, "x2", 0, "") }},
 	{"a tree that misses its own write", record.Serializable, func(w *world) { w.saw(w.first, "own", 0, "") }},
 	{"an order against real time", record.Serializable, func(w *world) { w.saw(w.third, "x3", 1, "x1") }},

@@ -28,7 +28,9 @@ var (
 func (j *judge) checkOutcomes() {
 	for _, call := range j.Calls {
 		for _, send := range call.Sends {
-			j.checkSend(call, send)
+			if send.Relay == "" {
+				j.checkSend(call, send)
+			}
 			j.checkFinality(call, send)
 		}
 	}
@@ -91,6 +93,8 @@ func (j *judge) justified(call *record.Call, send *record.Send) bool {
 	switch send.Code {
 	case call.Plan.Doom:
 		return !call.Plan.Impostor || send.Outcome.GetStanding().GetStatus() == wire.Status_STATUS_COMMITTED
+	case withdrawnCode:
+		return call.Withdrawal != nil && call.Withdrawal.Sent.Before(send.Saved)
 	case "expired":
 		return j.expired(call, send)
 	case "insufficient":

@@ -20,8 +20,9 @@ func (j *judge) checkPrivacy() {
 	signed := func(entry record.Entry) bool {
 		return slices.Contains(entry.Outcome.GetSigners(), j.Member) || slices.Contains(entry.Event.GetSigners(), j.Member)
 	}
+	owed := slices.Concat(j.paymentsToMember(), j.marksForMember())
 	for _, entry := range j.Served {
-		if !signed(entry) {
+		if !signed(entry) && indexOf(owed, entry.Event) < 0 {
 			j.fail(record.Private, "%s was sent %q", j.Member, entry.Receipt.GetProof().GetLeaf())
 		}
 	}
@@ -35,17 +36,16 @@ func (j *judge) checkPrivacy() {
 			missing++
 		}
 	}
-	payments := j.paymentsToMember()
 	for _, entry := range j.MemberHistory {
-		if n := slices.IndexFunc(payments, func(e *wire.Event) bool { return proto.Equal(e, entry.Event) }); n >= 0 {
-			payments = slices.Delete(payments, n, n+1)
+		if n := indexOf(owed, entry.Event); n >= 0 {
+			owed = slices.Delete(owed, n, n+1)
 		} else if signed(entry) {
 			missing--
 		} else {
 			j.fail(record.Private, "%s was shown %v%v", j.Member, entry.Outcome, entry.Event)
 		}
 	}
-	if missing += len(payments); missing != 0 {
+	if missing += len(owed); missing != 0 {
 		j.fail(record.Durable, "%s was shown %d fewer of its entries than the auditor", j.Member, missing)
 	}
 	for _, status := range j.Statuses {
@@ -56,6 +56,25 @@ func (j *judge) checkPrivacy() {
 			j.fail(record.Private, "a stranger learnt that %s is %v", status.Call, status.Status)
 		}
 	}
+}
+
+func indexOf(events []*wire.Event, event *wire.Event) int {
+	return slices.IndexFunc(events, func(e *wire.Event) bool { return e.Id == event.GetId() && proto.Equal(e, event) })
+}
+
+// marksForMember returns the probe's events that name the member, in commits that it did not sign.
+func (j *judge) marksForMember() (owed []*wire.Event) {
+	for _, c := range j.commits {
+		for data, named := range c.Plan.Parties {
+			if slices.Contains(named, j.Member) && !slices.Contains(c.Signers, j.Member) {
+				owed = append(owed, &wire.Event{
+					Root: ledgerOf(c.Method), Signers: c.Signers[:1], Id: c.ID, Contract: "probe", Name: record.EventName, Data: []byte(data),
+					Parties: slices.DeleteFunc(slices.Clone(named), func(name string) bool { return slices.Contains(c.Signers, name) }),
+				})
+			}
+		}
+	}
+	return owed
 }
 
 // paymentsToMember returns the events that the member is owed although it did not sign, as it should be shown them.
@@ -106,6 +125,9 @@ func (j *judge) checkDiscretion(outcome *wire.Outcome) {
 
 // keptFrom follows probe.star's may_read, and the scenario's rules for the keys that the load touches.
 func keptFrom(member, key string) bool {
+	if member == record.Auditor {
+		return false
+	}
 	if owner := institution.FindString(key); owner != "" {
 		return owner != member
 	}

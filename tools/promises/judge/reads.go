@@ -12,26 +12,30 @@ import (
 
 func (j *judge) checkReads() {
 	for _, read := range j.Reads {
-		_, notBalance := strconv.ParseInt(j.First[read.Key], 10, 64)
-		switch {
-		case slices.Contains(retryable, read.Code):
-		case read.Forbidden:
-			if read.Code != "unauthorized" {
-				j.fail(record.Private, "a forbidden read of %s gave %q %s", read.Key, read.Value, read.Code)
-			}
-		case read.Code != "":
-			j.fail(record.Answered, "a read of %s failed as %s", read.Key, read.Code)
-		case strings.Contains(read.Key, record.RegisterPrefix):
-			var version record.Version
-			if err := json.Unmarshal([]byte(read.Value), &version); err != nil && read.Value != "" {
-				j.fail(record.Isolated, "%s was read as %s", read.Key, read.Value)
-			}
-			j.checkUnlocked(read.Key, version, read.Sent, read.Done)
-		case notBalance == nil:
-			j.checkBalanceRead(read)
-		default:
-			j.checkWrittenOnceRead(read)
+		j.checkRead(read)
+	}
+}
+
+func (j *judge) checkRead(read *record.Read) {
+	_, notBalance := strconv.ParseInt(j.First[read.Key], 10, 64)
+	switch {
+	case slices.Contains(retryable, read.Code):
+	case read.Forbidden:
+		if read.Code != "unauthorized" {
+			j.fail(record.Private, "a forbidden read of %s gave %q %s", read.Key, read.Value, read.Code)
 		}
+	case read.Code != "":
+		j.fail(record.Answered, "a read of %s failed as %s", read.Key, read.Code)
+	case strings.Contains(read.Key, record.RegisterPrefix):
+		var version record.Version
+		if err := json.Unmarshal([]byte(read.Value), &version); err != nil && read.Value != "" {
+			j.fail(record.Isolated, "%s was read as %s", read.Key, read.Value)
+		}
+		j.checkUnlocked(read.Key, version, read.Sent, read.Done)
+	case notBalance == nil:
+		j.checkBalanceRead(read)
+	default:
+		j.checkWrittenOnceRead(read)
 	}
 }
 

@@ -60,6 +60,14 @@ func newWorld(t *testing.T, scheme wire.Scheme) *world {
 	w.read(x, `{"n":1,"by":"x1"}`, 5)
 	w.read(east, "40", 5)
 	w.read(mark, "", 0.1)
+	w.Listings = []record.Listing{{Asker: "alice", Prefix: "a/c/e", Values: record.State{east: "40"}, Sent: at(5), Done: at(6)}}
+	debit := []record.Change{{Root: "a", Call: "alice/1", Amount: -60, Balance: 40}}
+	w.Books = []*record.Book{{Key: east, Statements: []record.Statement{
+		{Closing: 100, Sent: at(-2), Done: at(-1)},
+		{Opening: 100, Closing: 40, Changes: debit, Sent: at(5), Done: at(6)},
+		{Opening: 40, Closing: 40, Sent: at(7), Done: at(8)},
+	}}}
+	w.withdraw(w.first, wire.Status_STATUS_COMMITTED)
 	w.Statuses = []record.Status{{Signed: true, Status: wire.Status_STATUS_COMMITTED}}
 	w.Trials = []record.Trial{{Promise: record.Governed, Got: "stranger", Want: []string{"stranger"}}}
 	w.overdue(witnesses, 9)
@@ -104,6 +112,16 @@ func (w *world) saw(call *record.Call, label string, n int64, by string) {
 func (w *world) read(key, value string, sent float64) {
 	w.Reads = append(w.Reads, &record.Read{Key: key, Value: value, Sent: at(sent), Done: at(sent + 0.1)})
 }
+
+func (w *world) withdraw(call *record.Call, stands wire.Status) {
+	call.Withdrawal = &record.Send{Sent: at(0.5), Saved: at(1), Outcome: &wire.Outcome{Status: stands}}
+}
+
+func (w *world) relay(call *record.Call, verdict record.Verdict) {
+	call.Sends = append(call.Sends, &record.Send{Sent: at(40), Saved: at(41), Relay: "gateway", Verdict: verdict})
+}
+
+func (w *world) statement(n int) *record.Statement { return &w.Books[0].Statements[n] }
 
 // overdue has some validators report a hold from before the run. Only the first two commits can be round trips.
 func (w *world) overdue(validators int, seen float64) {
@@ -161,7 +179,7 @@ func (w *world) sealed() *record.Record {
 	for _, event := range w.events {
 		list(&wire.Leaf{Statement: &wire.Leaf_Event{Event: event}})
 	}
-	w.MemberHistory, w.Followed, w.Served = w.History, slices.Clone(w.History), w.History
+	w.MemberHistory, w.MemberFollowed, w.Followed, w.Served = w.History, w.History, slices.Clone(w.History), w.History
 	w.Last = slices.Repeat([]record.State{w.last}, seats)
 	return &w.Record
 }

@@ -21,4 +21,8 @@ const (
 	Contained    Promise = "contained"
 	Governed     Promise = "governed"
 	Guarded      Promise = "guarded"
+	Booked       Promise = "booked"
+	Withdrawn    Promise = "withdrawn"
+	Relayed      Promise = "relayed"
+	Ready        Promise = "ready"
 )

@@ -11,12 +11,14 @@ import (
 type Record struct {
 	Genesis []byte
 	// Slack is how far the validators' clocks may be ahead of the driver's.
-	Slack  time.Duration
-	First  State
-	Calls  []*Call
-	Reads  []*Read
-	Faults []Fault
-	Trials []Trial
+	Slack    time.Duration
+	First    State
+	Calls    []*Call
+	Reads    []*Read
+	Listings []Listing
+	Books    []*Book
+	Faults   []Fault
+	Trials   []Trial
 	// Overdue are the sightings of holds that were older than any call's deadline.
 	Overdue []Overdue
 
@@ -29,8 +31,9 @@ type Record struct {
 	History, MemberHistory []Entry
 	Member                 string
 	Statuses               []Status
-	// Followed is History as it was followed during the run, in many sittings, each from the cursor of the last.
-	Followed []Entry
+	// Followed and MemberFollowed are those histories as they were followed during the run, in many sittings, each from
+	// the cursor of the last.
+	Followed, MemberFollowed []Entry
 	// Served is Member's history as validators send it, before any SDK has sifted it.
 	Served []Entry
 	// Answers are the receipts of some reads.
@@ -57,6 +60,8 @@ type Call struct {
 	Drafted bool
 	Plan    Plan
 	Sends   []*Send
+	// Withdrawal, if not nil, is a signer's attempt to stop the call. Its outcome is the one that stands.
+	Withdrawal *Send
 }
 
 // Name tells the call from those of other submitters.
@@ -72,6 +77,8 @@ type Plan struct {
 	Writes State
 	// Events are the ledger of each event, by the event's data.
 	Events map[string]string
+	// Parties are the members that an event names, by the event's data.
+	Parties map[string][]string
 	// Result is empty if it depends on other calls.
 	Result string
 	// Total, if not zero, is what the amounts in the result add up to.
@@ -121,7 +128,9 @@ const (
 type Send struct {
 	Sent, Saved, Applied time.Time
 	// Abandoned says that the client hung up without waiting.
-	Abandoned    bool
+	Abandoned bool
+	// Relay names the program that sent the call, if that was not the SDK. Its verdict comes with no certificate.
+	Relay        string
 	Verdict      Verdict
 	Code, Reason string
 	Outcome      *wire.Outcome
@@ -134,6 +143,33 @@ type Read struct {
 	Sent, Done       time.Time
 	// Forbidden says that the contract does not let the asker read the key.
 	Forbidden bool
+}
+
+// Listing is all the pages that a member was given for a prefix.
+type Listing struct {
+	Asker, Prefix string
+	Values        State
+	Sent, Done    time.Time
+}
+
+// Book is a balance as a listing gave it, and the statements that followed, each from the cursor of the last.
+type Book struct {
+	Key string
+	// Statements begin with the listing, as one that has only a closing balance.
+	Statements []Statement
+}
+
+// Statement is all the sheets of one request.
+type Statement struct {
+	Opening, Closing int64
+	Changes          []Change
+	Sent, Done       time.Time
+}
+
+// Change is one line of a statement. Call is a Call's Name.
+type Change struct {
+	Root, Call      string
+	Amount, Balance int64
 }
 
 // Entry is an outcome or an event from a ledger's history.
@@ -173,6 +209,12 @@ type Fault struct {
 
 // TrialPrefix begins the id of a call that is sent in a Trial, and must never commit.
 const TrialPrefix = "trial-"
+
+// Auditor is the member who may see everything.
+const Auditor = "auditor"
+
+// BatchMethod is that of the lines of a batch, which rehearses one of them before it sends any.
+const BatchMethod = "cash/bank.transfer"
 
 // MarkPrefix begins the rest of the keys that only auditors may read.
 const MarkPrefix = "mark/"
