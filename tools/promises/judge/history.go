@@ -70,8 +70,9 @@ func (j *judge) checkAttempts(call *record.Call, listed []*wire.Outcome) {
 		}
 	}
 	for _, outcome := range told {
-		// A call that takes a used id has no attempt that ran.
-		if !slices.ContainsFunc(listed, decidedAs(outcome)) && !call.Plan.Impostor {
+		// A call that takes a used id has no attempt that ran, and a dry run that ran again is listed only once.
+		rerun := call.DryRun && outcome.Repeated
+		if !slices.ContainsFunc(listed, decidedAs(outcome)) && !call.Plan.Impostor && !rerun {
 			j.fail(record.Durable, "the history lacks %v", outcome)
 		}
 	}
