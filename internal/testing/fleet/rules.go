@@ -181,7 +181,9 @@ func (r *replica) checkDeposed(seat int) {
 		r.upsets++
 	}
 	leader := r.find(view.Validators.Validators[seat])
-	if r.calmAt == 0 && leader.honest() && (view.Height > r.ledFrom || r.Calm()) && !r.changedHands(seat, r.ledFrom) {
+	// A newcomer gives up the lead as it executes its handover, which may be after its term has begun.
+	replaced := r.changedHands(seat, min(r.ledFrom, max(leader.published, 1)-1))
+	if r.calmAt == 0 && leader.honest() && (view.Height > r.ledFrom || r.Calm()) && !replaced {
 		r.unlessWelcomingBack(seat, func() { r.Violate(Tenure, "%s no longer follows %s", r.member.Name, leader.member.Name) })
 	}
 }
