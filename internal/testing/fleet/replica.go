@@ -43,10 +43,10 @@ type replica struct {
 	beforeSync func()
 	term
 	// exiledAt is when it last saw the first seat lose the lead, unless it was catching up, and exiledFrom the height at
-	// which that term had begun. returns counts the seat's returns.
-	exiledAt   time.Duration
-	exiledFrom uint64
-	returns    int
+	// which that term had begun. exiles and returns count how often it has gone and come back.
+	exiledAt        time.Duration
+	exiledFrom      uint64
+	exiles, returns int
 }
 
 // term is what a replica has seen of its leader.

@@ -189,10 +189,10 @@ func (r *replica) checkDeposed(seat int) {
 }
 
 // unlessWelcomingBack excuses the end of a term if the lead is on its way back to the first seat. That must not come before
-// the least wait after a removal, which validators see at slightly different times, and must take only a few delays.
+// the wait that each removal doubles, which validators see at slightly different times, and must take only a few delays.
 func (r *replica) unlessWelcomingBack(seat int, violate func()) {
-	const leastWait, journey = 1500 * time.Millisecond, 500 * time.Millisecond
-	if seat == 0 || r.Now() < r.exiledAt+leastWait && !r.changedHands(0, r.exiledFrom) {
+	const journey = 500 * time.Millisecond
+	if seat == 0 || r.Now() < r.exiledAt+time.Second<<max(r.exiles, 1)-journey && !r.changedHands(0, r.exiledFrom) {
 		violate()
 		return
 	}
@@ -208,7 +208,10 @@ func (r *replica) followFirstSeat(former, leader int) {
 	if leader == 0 {
 		r.returns++
 	} else if former == 0 && r.driver.CaughtUp() && r.driver.Seat() >= 0 {
-		r.exiledAt, r.exiledFrom = r.Now(), r.ledFrom
+		if r.changedHands(0, r.exiledFrom) {
+			r.exiles = 0
+		}
+		r.exiledAt, r.exiledFrom, r.exiles = r.Now(), r.ledFrom, r.exiles+1
 	}
 }
 

@@ -88,6 +88,8 @@ var rarePathMutants = []mutant{
 }
 
 var rareEngineMutants = []mutant{
+	breaking(fleet.Tenure, "removals do not double the first seat's wait", "replica/preference.go",
+		"steadyFor<<max(p.removals, 1)", "2*steadyFor"),
 	breaking(fleet.Thrifty, "a fetch reads a block that it does not send", "replica/fetch.go",
 		" && r.log.Height(hash) >= f.From; {\n\t\tblock := r.log.Block(hash)\n\t\tif block == nil {",
 		"; {\n\t\tblock := r.log.Block(hash)\n\t\tif block == nil || block.Height < f.From {"),
