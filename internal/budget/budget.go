@@ -28,6 +28,9 @@ const (
 	Message = Cost(5 * time.Microsecond)
 	ByteIn  = Cost(2 * time.Nanosecond)
 	Item    = Cost(500 * time.Nanosecond)
+	// LeastForeign is the least that a message from another ledger costs. Each takes a step of the block path, under its lock,
+	// and an honest validator there sends only a few for each block.
+	LeastForeign = Cost(75 * time.Microsecond)
 	// ByteOut is for reading and sending an answer.
 	ByteOut = Cost(4 * time.Nanosecond)
 	// Lookup is a read of up to about 1 MiB from the state or the archive, or a search of the log.

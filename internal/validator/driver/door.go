@@ -27,7 +27,7 @@ func (d Door) Admit(ctx context.Context, from mesh.Peer, channel mesh.Channel, b
 	}
 	share, cost := budget.Seat, budget.Received(bytes)
 	if from.Ledger != d.ledger {
-		share = budget.Foreign
+		share, cost = budget.Foreign, max(cost, budget.LeastForeign)
 	}
 	if channel == mesh.Snapshot || channel == mesh.Archive {
 		cost = max(cost, budget.Lookup) // Each question on these is answered with one part.

@@ -16,7 +16,7 @@ func TestAFloodIsReadSlowlyAndNothingOfItIsLost(t *testing.T) {
 		bytes, least, most int
 	}{
 		"deliveries of another ledger": {"fx", mesh.Relay, 1 << 20, 64, 75},
-		"empty ones":                   {"fx", mesh.Relay, 0, 2048, 31_000},
+		"empty ones":                   {"fx", mesh.Relay, 0, 1800, 2048},
 		"proposals":                    {"cash", mesh.Order, 1 << 20, 110, 130},
 		"questions for history":        {"cash", mesh.Archive, 10, 20, 140},
 	} {
