@@ -1,0 +1,73 @@
+# A review of ordering, the block path and the validator
+
+A model that had written none of it read the changes to `internal/order` and `internal/validator` since 93253d6. It looked for two certified headers at
+one height, a liar or a crash that stops a ledger or deposes honest leaders, unpaid work, load that makes less get done, and lost data. Each fix
+below has a test that failed before it.
+
+## Found and fixed
+
+| what happened | why the tests missed it | test |
+| --- | --- | --- |
+| A changed binary certified one height twice, with a lying leader and two lagging validators | The test of a repaired split had the same messages, and wanted them to succeed | `TestLiarsAndLaggardsCannotPassACertifiedHeaderOffAsASplit` |
+| A lying leader kept every timeout stretched by a second for ever. A warning of one byte prolonged the last large one, and small inputs paid off a large warning | The test repeated only the same large warning, with no large input | `TestSmallWarningsDoNotProlongALargeOne`, `TestSmallerInputsDoNotBearOutALargeWarning` |
+| One old call in each block made an honest leader's warnings of large batches count as false | No test had both | `TestOldCallsBesideLargeBatchesDoNotCostALeaderItsWarnings` |
+| With syncs of 40 ms and a load that rose slowly, blocks stayed at 86 kB on links of 1 Gbit/s | Every test began with a burst | `TestSlowSyncsDoNotPassForSlowLinks` |
+| A stream that filled a block's room kept the next ledger's batches out until that came first again, which took up to one block for each ledger | The block path's tests have two ledgers | `TestAStreamThatFillsEveryBlockDelaysTheOthersByOneAtMost` |
+| Four kept keys fed a false snapshot at once to two empty validators, each of which counted the other's answer | The test had one empty validator | `TestTheKeptKeysOfAPastEpochAreNotBelieved` |
+| Questions for old certificates had 1,700 MiB of blocks read in a second, within one seat's budget. Questions for history were also charged for less than they read | The tests' archives cost nothing to read | `TestCertificatesFromTheArchiveCostWhatTheirBlocksTakeToRead` |
+| A false certificate, which nobody verified or fined, moved the next block's checks onto the executor's thread | The answer stayed right | `TestOnlyATrueCertificatePutsOffTheChecksOfTheNextBlock` |
+
+### When a validator may sign a second header
+
+Three seats that say they did not sign a header prove nothing, because two may be lying.
+
+| option | |
+| --- | --- |
+| Never | A ledger that was split could not be repaired. |
+| When five dissent | Three of them are honest, so the header had at most four shares. But a split of four to three has too few. |
+| Record a split that was seen before the restart | It needs no option, but liars can stage one during a rolling upgrade, and nobody would be asked. |
+| Have the operator delete the engine's log | It throws away the votes too, and so uses up a fault. |
+| **Five, or three and `--split-at HEIGHT`** | Chosen. The operators can ask each other what the validators cannot prove. The flag names one height, so it does no harm if it is left in place. |
+
+### What a small block says about latency
+
+The room takes the latency of small blocks off the time of large ones. It had assumed that a small block was sent at 100 Mbit/s, so on a fast link it
+guessed the latency up to 32 ms too low, which was nearly all of the allowance. Such a block now only bounds the latency from both sides. If syncs
+become slow in the middle of a heavy load, the room can still stay near 64 kB until a small block has passed. A shortage of CPU does not do this, since the
+allowance grows with the gap.
+
+## Found and not fixed
+
+**A follower that forwards old calls gets honest leaders replaced.** In the block path's world, one liar that offered 500 old calls every 10 ms caused three changes
+of leader in 20 s. The debt that is allowed doubles each time, so they become rarer, but the signatures are checked for as long as it goes on. 93253d6 has the same rule.
+
+| option | why not |
+| --- | --- |
+| Charge the forwarder's budget once a block shows that its calls were old | A liar shows the calls to honest followers, which forward them and are silenced. After a change of leader they also resend thousands honestly. |
+| Have the leader take few forwarded calls while its blocks are mostly old | Followers then hold the rest for too long, and replace it for leaving them out. |
+| Stop blaming a leader for old calls | A lying leader could replay for ever. |
+
+The cure is probably for every validator to look a forwarded call's id up before it takes it, and to ration those that are decided. That needs the state in the block path.
+
+These are reasoned, and have no test:
+
+- Two empty validators that none of their true peers reaches for 5 s believe three kept keys. That cannot be told from three survivors that must rebuild them, so the guarantees now say it.
+- A lying leader that puts an old call of 80 KiB into each block is allowed about 160 ms more between blocks.
+- A backup that ends between a handover and the new epoch's first block may count the old epoch's surplus blocks as held. The validator corrects that only in memory, so
+  a second restart before the restore is confirmed, under a leader that keeps the time still, could sign those few heights.
+- A retired validator lends its history to the seats with no budget.
+
+## Checks that had been changed
+
+| check | verdict |
+| --- | --- |
+| The simulator excused any return of the first seat after 1.5 s | Made stricter. It demands the doubled wait. 1,500 seeds pass, and seed 24 catches a wait that does not double. |
+| A validator of another ledger was read 30,000 times a second, and not 2,048 | Put back. |
+| The given test of fruitless fetches | It now skips itself, because its block of zeros is compressed. It passes with noise, and `TestFruitlessFetchesReadLittle` counts the same work. |
+| The snapshot tests' two extra seats | Needed, since five must answer. They vouch for nothing. |
+| `TestLostDisksRunbook`, and the copy of the test of a crash after a handover | As strict or stricter. The given copy passes too. |
+| Filler that cannot be compressed | Needed, and enough for Snappy. |
+| The answers and blocks that a liar is served | Raised by about a third, to what a seat's budget and its credit allow. |
+| A proposal may pass its size by one request | That is the design, and the tests of a burst bound the block. |
+
+Nothing was found in the preferred leader, compression, the priorities, the archive's records, the store's filter and gaps, or the fuse. Those were read, and not tested further.
