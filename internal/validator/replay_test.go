@@ -2,12 +2,14 @@ package validator_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/blockpath"
@@ -55,6 +57,41 @@ func TestALedgerThatComesBackWithAnotherContractStopsUntilItIsRepaired(t *testin
 			})
 		})
 	}
+}
+
+func TestALedgerThatIsSplitFourToThreeGoesOnAtItsOperatorsWord(t *testing.T) {
+	eachEngine(t, func(c *cluster) {
+		odd, answered := c.seats[4:], make(chan error, 1)
+		for _, v := range odd {
+			v.Contracts = counter(2)
+		}
+		c.start(c.seats...)
+		c.ready(c.seats...)
+		go func() {
+			_, err := c.client.Do(c.ctx, client.Call{
+				Method: "main/counter.add", Signers: []client.Signer{alice}, Patience: patience, Args: []byte(`{"padding": ""}`),
+			})
+			answered <- err
+		}()
+		for _, v := range odd {
+			c.until(v.Name+" warns of the split", func() bool { return strings.Contains(fmt.Sprint(v.health().Warnings), "no five") })
+		}
+		c.stop(odd...)
+		for _, v := range odd {
+			v.Contracts = counter(1)
+		}
+		c.start(odd[0])
+		_, height, _ := strings.Cut(fmt.Sprint(odd[0].wait()), "--split-at ")
+		if _, err := fmt.Sscan(height, &odd[0].SplitAt); err != nil {
+			c.t.Fatalf("it ended with %v", odd[0].err)
+		}
+		c.start(odd[0])
+		c.must(<-answered)
+		c.start(odd[1:]...)
+		c.ready(c.seats...)
+		c.count++
+		c.add(0)
+	})
 }
 
 // addAfterTheLastCheckpoint commits a call and stops some validators, none of which has a checkpoint with that call.
