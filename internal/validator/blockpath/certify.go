@@ -134,6 +134,9 @@ func (m *Machine) share(r *round, reading *wire.Reading) {
 		to = m.audience()
 	}
 	m.send(to, mesh.Shares, &nodepb.Notice{Shares: []*nodepb.Share{r.own}, Reading: reading, Prompt: m.hurried()})
+	if m.far() && m.caughtUp {
+		m.sendShortcuts(r)
+	}
 }
 
 func (m *Machine) shareAgain() {

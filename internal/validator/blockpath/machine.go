@@ -82,6 +82,8 @@ type Output struct {
 	Tasks []Task
 	// Certified has the certificates of executed blocks, one for each, in order.
 	Certified []*wire.Certificate
+	// Overheard has the deliveries that have come. They have not been checked.
+	Overheard []Overheard
 	// Signed must be given to the engine to record before anything is sent.
 	Signed []order.Signed
 	// Wake and Complain are for the engine.
@@ -94,6 +96,12 @@ type Output struct {
 	Next time.Time
 	// Err is why the validator must stop.
 	Err error
+}
+
+// Overheard is a delivery, and the ledger of the validator that carried it.
+type Overheard struct {
+	Source   string
+	Delivery *wire.Delivery
 }
 
 // Task is work that takes too long for the machine's own thread.

@@ -10,7 +10,6 @@ import (
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/relay/relaypb"
-	"harbourline.example/calltree/wire"
 )
 
 // decodedItemBytes is the memory that each element of a list takes, besides its own bytes.
@@ -42,12 +41,6 @@ func Decode(channel mesh.Channel, encoded []byte) *Message {
 		return nil
 	}
 	return &Message{body, len(encoded), countItems(body)}
-}
-
-// Delivery returns the batches that the message carries, if any. They have not been checked.
-func (m *Message) Delivery() *wire.Delivery {
-	relayed, _ := m.body.(*relaypb.Message)
-	return relayed.GetDelivery()
 }
 
 func countItems(body proto.Message) int {

@@ -34,17 +34,20 @@ func (m *Machine) takeRelayed(from mesh.Peer, message *relaypb.Message, size int
 	if source == m.name && message.GetDelivery() != nil {
 		source = message.GetSource()
 	}
+	a := &arrival{Delivery: message.GetDelivery(), from: from, at: m.now, size: size, patient: message.GetPatient()}
 	switch p, position := m.peer(source), message.GetPosition(); {
 	case p == nil:
 	case position != nil:
 		m.checkRollback(from, position.GetLatest(), func() { m.takePosition(from, p, position) })
-	case message.GetDelivery() != nil:
-		m.arrive(p, &arrival{Delivery: message.GetDelivery(), from: from, at: m.now, size: size, patient: message.GetPatient()})
+	case message.GetShare() != nil:
+		m.takeShortcut(p, message.GetShare(), a)
+	case a.Delivery != nil:
+		m.arrive(p, a)
 	}
 }
 
 func (m *Machine) arrive(p *peer, a *arrival) {
-	if p.in.full() {
+	if m.out.Overheard = append(m.out.Overheard, Overheard{a.from.Ledger, a.Delivery}); p.in.full() {
 		return
 	}
 	if len(a.GetHandovers()) == 0 && a.GetFirst()+uint64(len(a.GetBatches())) <= p.in.held().sequence+1 {

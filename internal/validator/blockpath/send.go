@@ -37,9 +37,10 @@ const (
 
 // peer is the two streams between this ledger and another.
 type peer struct {
-	name     string
-	in       inbox
-	arrivals []*arrival
+	name      string
+	in        inbox
+	arrivals  []*arrival
+	shortcuts []*shortcut
 	// urgentSince is when the first delivery that a tree waits for came, since the last proposal. It is zero if none has.
 	urgentSince time.Time
 	out         outbox
@@ -114,13 +115,20 @@ func (m *Machine) carry(p *peer) {
 }
 
 func (m *Machine) push(p *peer, to *seat) {
-	after := max(to.pushed, p.out.acknowledged)
-	if delivery := m.tip.delivery(p.name, &p.out, to); delivery != nil {
-		urgent := slices.ContainsFunc(p.out.between(after, to.pushed), func(b ledger.Batch) bool { return b.Urgent })
-		m.send([]mesh.Key{to.key}, mesh.Relay, &relaypb.Message{
-			Body: &relaypb.Message_Delivery{Delivery: delivery}, Patient: !urgent && len(delivery.GetHandovers()) == 0,
-		})
+	if message := m.tip.message(p, to); message != nil {
+		m.send([]mesh.Key{to.key}, mesh.Relay, message)
 	}
+}
+
+// message returns the next delivery for a seat, or nil, and marks it as pushed.
+func (c *certified) message(p *peer, to *seat) *relaypb.Message {
+	after := max(to.pushed, p.out.acknowledged)
+	delivery := c.delivery(p.name, &p.out, to)
+	if delivery == nil {
+		return nil
+	}
+	urgent := slices.ContainsFunc(p.out.between(after, to.pushed), func(b ledger.Batch) bool { return b.Urgent })
+	return &relaypb.Message{Body: &relaypb.Message_Delivery{Delivery: delivery}, Patient: !urgent && len(delivery.GetHandovers()) == 0}
 }
 
 // offerAfter is how long a batch may go unacknowledged.

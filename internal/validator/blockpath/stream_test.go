@@ -77,15 +77,22 @@ func TestSlowLinksBetweenLedgersAreNoReasonForTheSlowPathOrAComplaint(t *testing
 	w.wantNoComplaint()
 }
 
-func TestDistantValidatorsTakeFiveDelaysForABlockAndItsCrossing(t *testing.T) {
+func TestDistantValidatorsTakeFourDelaysForABlockAndItsCrossingBesideALiar(t *testing.T) {
 	w := newWorld(t)
 	w.delay = 40 * ms
+	w.tamper = func(from, to *validator, message proto.Message) bool {
+		if relayed, _ := message.(*relaypb.Message); relayed.GetShare() != nil {
+			delivery := &relaypb.Message_Delivery{Delivery: &wire.Delivery{Certificate: &wire.Certificate{Header: []byte("false")}}}
+			to.hearFrom(from.l.seat(6), mesh.Relay, encode(&relaypb.Message{Share: relayed.GetShare(), Body: delivery}))
+		}
+		return true
+	}
 	w.cash.load(3*time.Second, "fx put")
 	var id string
 	w.after(0, func() { id = w.cash.seat(0).submit("alice", "fx put") })
 	w.cash.load(time.Second, "fx put")
 	outcome := w.cash.outcomes[id]
-	if took := time.Duration(outcome.GetDecidedMs()-outcome.GetStartedMs()) * ms; outcome == nil || took > 11*w.delay {
+	if took := time.Duration(outcome.GetDecidedMs()-outcome.GetStartedMs()) * ms; outcome == nil || took > 9*w.delay {
 		t.Errorf("two crossings took %v", took)
 	}
 	w.settle()

@@ -56,9 +56,6 @@ func (d *Driver) Receive(from mesh.Peer, channel mesh.Channel, message []byte) {
 		d.engine.Receive(from.Key, message)
 	} else if decoded := blockpath.Decode(channel, message); decoded != nil {
 		d.stepAndWait(func(now time.Time) { d.path.machine.Receive(now, from, decoded) })
-		if delivery := decoded.Delivery(); delivery != nil && d.path.overhear != nil {
-			d.path.overhear(from.Ledger, delivery)
-		}
 	}
 }
 
@@ -153,6 +150,11 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 	d.host.Send(out.Sends...)
 	if out.Wake {
 		d.engine.Wake()
+	}
+	if p.overhear != nil {
+		for _, heard := range out.Overheard {
+			p.overhear(heard.Source, heard.Delivery)
+		}
 	}
 	if out.Distrust {
 		d.engine.Distrust(leader)

@@ -34,7 +34,9 @@ type Message struct {
 	// Only on a delivery that is passed on: the ledger that it is from.
 	Source string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
 	// No tree waits for the delivery, so it may wait for a block that has another reason.
-	Patient       bool `protobuf:"varint,4,opt,name=patient,proto3" json:"patient,omitempty"`
+	Patient bool `protobuf:"varint,4,opt,name=patient,proto3" json:"patient,omitempty"`
+	// The sender's share of a header that is not certified yet. A delivery beside it has only that header for a certificate.
+	Share         *Share `protobuf:"bytes,5,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +110,13 @@ func (x *Message) GetPatient() bool {
 	return false
 }
 
+func (x *Message) GetShare() *Share {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -125,6 +134,58 @@ func (*Message_Delivery) isMessage_Body() {}
 
 func (*Message_Position) isMessage_Body() {}
 
+type Share struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Share) Reset() {
+	*x = Share{}
+	mi := &file_calltree_relay_v1_relay_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Share) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Share) ProtoMessage() {}
+
+func (x *Share) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_relay_v1_relay_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Share.ProtoReflect.Descriptor instead.
+func (*Share) Descriptor() ([]byte, []int) {
+	return file_calltree_relay_v1_relay_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Share) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Share) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Progress is a point in a stream, and in its source's epochs.
 type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -136,7 +197,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_calltree_relay_v1_relay_proto_msgTypes[1]
+	mi := &file_calltree_relay_v1_relay_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -148,7 +209,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_relay_v1_relay_proto_msgTypes[1]
+	mi := &file_calltree_relay_v1_relay_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -161,7 +222,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_calltree_relay_v1_relay_proto_rawDescGZIP(), []int{1}
+	return file_calltree_relay_v1_relay_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Progress) GetSequence() uint64 {
@@ -197,7 +258,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_calltree_relay_v1_relay_proto_msgTypes[2]
+	mi := &file_calltree_relay_v1_relay_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +270,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_relay_v1_relay_proto_msgTypes[2]
+	mi := &file_calltree_relay_v1_relay_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +283,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_calltree_relay_v1_relay_proto_rawDescGZIP(), []int{2}
+	return file_calltree_relay_v1_relay_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Position) GetReceived() *Progress {
@@ -264,13 +325,17 @@ var File_calltree_relay_v1_relay_proto protoreflect.FileDescriptor
 
 const file_calltree_relay_v1_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1dcalltree/relay/v1/relay.proto\x12\x11calltree.relay.v1\x1a\x17calltree/v1/block.proto\"\xb9\x01\n" +
+	"\x1dcalltree/relay/v1/relay.proto\x12\x11calltree.relay.v1\x1a\x17calltree/v1/block.proto\"\xe3\x01\n" +
 	"\aMessage\x123\n" +
 	"\bdelivery\x18\x01 \x01(\v2\x15.calltree.v1.DeliveryH\x00R\bdelivery\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.calltree.relay.v1.PositionH\x00R\bposition\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\tR\x06source\x12\x18\n" +
-	"\apatient\x18\x04 \x01(\bR\apatientB\x06\n" +
-	"\x04bodyJ\x04\b\x05\x10\x06\"<\n" +
+	"\apatient\x18\x04 \x01(\bR\apatient\x12.\n" +
+	"\x05share\x18\x05 \x01(\v2\x18.calltree.relay.v1.ShareR\x05shareB\x06\n" +
+	"\x04body\"=\n" +
+	"\x05Share\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"<\n" +
 	"\bProgress\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf6\x01\n" +
@@ -295,25 +360,27 @@ func file_calltree_relay_v1_relay_proto_rawDescGZIP() []byte {
 	return file_calltree_relay_v1_relay_proto_rawDescData
 }
 
-var file_calltree_relay_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_calltree_relay_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_calltree_relay_v1_relay_proto_goTypes = []any{
 	(*Message)(nil),          // 0: calltree.relay.v1.Message
-	(*Progress)(nil),         // 1: calltree.relay.v1.Progress
-	(*Position)(nil),         // 2: calltree.relay.v1.Position
-	(*wire.Delivery)(nil),    // 3: calltree.v1.Delivery
-	(*wire.Certificate)(nil), // 4: calltree.v1.Certificate
+	(*Share)(nil),            // 1: calltree.relay.v1.Share
+	(*Progress)(nil),         // 2: calltree.relay.v1.Progress
+	(*Position)(nil),         // 3: calltree.relay.v1.Position
+	(*wire.Delivery)(nil),    // 4: calltree.v1.Delivery
+	(*wire.Certificate)(nil), // 5: calltree.v1.Certificate
 }
 var file_calltree_relay_v1_relay_proto_depIdxs = []int32{
-	3, // 0: calltree.relay.v1.Message.delivery:type_name -> calltree.v1.Delivery
-	2, // 1: calltree.relay.v1.Message.position:type_name -> calltree.relay.v1.Position
-	1, // 2: calltree.relay.v1.Position.received:type_name -> calltree.relay.v1.Progress
-	4, // 3: calltree.relay.v1.Position.latest:type_name -> calltree.v1.Certificate
-	1, // 4: calltree.relay.v1.Position.offer:type_name -> calltree.relay.v1.Progress
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 0: calltree.relay.v1.Message.delivery:type_name -> calltree.v1.Delivery
+	3, // 1: calltree.relay.v1.Message.position:type_name -> calltree.relay.v1.Position
+	1, // 2: calltree.relay.v1.Message.share:type_name -> calltree.relay.v1.Share
+	2, // 3: calltree.relay.v1.Position.received:type_name -> calltree.relay.v1.Progress
+	5, // 4: calltree.relay.v1.Position.latest:type_name -> calltree.v1.Certificate
+	2, // 5: calltree.relay.v1.Position.offer:type_name -> calltree.relay.v1.Progress
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_calltree_relay_v1_relay_proto_init() }
@@ -325,14 +392,14 @@ func file_calltree_relay_v1_relay_proto_init() {
 		(*Message_Delivery)(nil),
 		(*Message_Position)(nil),
 	}
-	file_calltree_relay_v1_relay_proto_msgTypes[2].OneofWrappers = []any{}
+	file_calltree_relay_v1_relay_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_relay_v1_relay_proto_rawDesc), len(file_calltree_relay_v1_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
