@@ -19,7 +19,7 @@ import (
 // What a Config gets for a zero.
 const (
 	DefaultLogBytes      = 64 << 20
-	DefaultBlockInterval = 14 * time.Millisecond
+	DefaultBlockInterval = 16 * time.Millisecond
 )
 
 // Config is all that one validator needs.

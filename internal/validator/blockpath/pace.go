@@ -29,6 +29,9 @@ const (
 	// gap goes further only while a block takes most of that to be certified. The waits stretch up to greatestStretch.
 	greatestGap     = 70 * time.Millisecond
 	greatestStretch = time.Second
+	// fullBlock is the size from which so many trees wait for a block that spare cores are better used on a shorter gap.
+	// Readings and certificates alone take half of it.
+	fullBlock = 4 << 10
 	// farTrip is the round trip from which a hop through the leader costs more than the messages that it saves.
 	farTrip = 10 * time.Millisecond
 	// leastPatience covers the hiccups of a healthy machine.
@@ -48,13 +51,21 @@ type pace struct {
 	turnaround time.Duration
 	// trip is the round trip within which a quorum can be reached.
 	trip time.Duration
+	// bytes is a moving average of the size of a block.
+	bytes int
 }
 
 // Gap is the least time that this validator would leave between two proposals.
 func (m *Machine) Gap() time.Duration {
+	if m.spare() && m.pace.bytes >= fullBlock {
+		return m.usualStretch() - m.LeastGap/2
+	}
 	most := min(max(m.pace.turnaround*3/2, greatestGap), 3*greatestGap)
 	return max(min(m.usualStretch(), most), m.LeastGap)
 }
+
+// spare reports whether the validators have cores to spare, which are then spent on shorter waits.
+func (m *Machine) spare() bool { return m.pace.stretch < min(2*m.LeastGap, greatestGap) }
 
 // Stretch is the gap without its upper limit, or more while a large block is on its way. Timeouts follow it.
 func (m *Machine) Stretch() time.Duration { return max(m.usualStretch(), m.warnedStretch()) }
@@ -74,6 +85,7 @@ func (m *Machine) window() int { return 3 + int(min(2*m.pace.trip/m.Gap(), Windo
 func (m *Machine) learn(b Block) {
 	p := &m.pace
 	p.effort, p.work = smooth(p.effort, b.Effort+m.now.Sub(b.Began)), smooth(p.work, b.Work)
+	p.bytes += (min(len(b.Payload), 2*fullBlock) - p.bytes) / 8
 	var trips [limits.Seats]time.Duration
 	for seat, key := range m.otherSeats() {
 		trips[seat] = m.RoundTrip(key)

@@ -72,14 +72,15 @@ func (p *peer) urgent() bool {
 	return slices.ContainsFunc(p.arrivals, func(a *arrival) bool { return !a.patient })
 }
 
-// mustCheck reports whether a source's deliveries should be checked now. A leader leaves them until it is about to
-// propose, when it can check them all in one batch. It leaves patient ones for a few gaps even then, since each costs every
-// validator a pairing, unless a later delivery's certificate covers it. A root with no trees under way takes them with a query,
-// so that a client that has heard an acknowledgement, and then asks for the status, is not told that it is still awaited.
+// mustCheck reports whether a source's deliveries should be checked now. A leader with cores to spare checks urgent ones as
+// they come. Any other leaves them until it is about to propose, when it can check them all in one batch.
+//
+// Patient ones are left for as long as the protocol allows, since each costs every validator a pairing, unless a later
+// delivery's certificate covers it. A root with no trees under way takes them with a query, so that a client that has heard
+// an acknowledgement, and then asks for the status, is not told that it is still awaited.
 func (m *Machine) mustCheck(p *peer, proposing bool) bool {
-	const patientGaps = 4
-	return len(p.arrivals) > 0 && (!m.leads() || proposing && (p.urgent() || len(m.view.Undecided) == 0 && m.pool.Asks()) ||
-		m.due(p.arrivals[0].at.Add(min(patientGaps*m.Gap(), limits.PatienceMs*time.Millisecond))))
+	return len(p.arrivals) > 0 && (!m.leads() || (proposing || m.spare()) && p.urgent() ||
+		proposing && len(m.view.Undecided) == 0 && m.pool.Asks() || m.due(p.arrivals[0].at.Add(limits.PatienceMs*time.Millisecond)))
 }
 
 func (m *Machine) takeArrivals(proposing bool) (streams []*streamCheck) {
