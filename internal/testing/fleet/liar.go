@@ -281,6 +281,9 @@ func (l *liar) rewriteRelayed(message *relaypb.Message) {
 			l.forgeCertificate(d.Certificate)
 		}
 	}
+	if share := message.GetShare(); share != nil && l.does(forgesDeliveries) {
+		share.Signature = l.flip(share.Signature)
+	}
 	position := message.GetPosition()
 	if position != nil && l.does(misstatesPosition) {
 		const far = 1 << 40
