@@ -200,11 +200,15 @@ func (l *Ledger) reviewWait(waiter *hold.Waiter) *wire.Fault {
 	return nil
 }
 
-// patience is how long a younger holder is given to finish by itself.
+// patience is how long a younger holder is given to finish by itself. A deadlock lasts that long, and the calls that queue up
+// meanwhile make the next one likelier, so it is no more than one round trip.
 func (l *Ledger) patience(holder *presence) int64 {
 	var slowest int64
 	for _, other := range holder.peers {
 		slowest = max(slowest, other.RoundTripMs)
+	}
+	if l.format() >= 3 {
+		return max(slowest, limits.SweepMs)
 	}
 	return limits.WoundAfterMs + 2*slowest
 }

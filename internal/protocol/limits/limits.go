@@ -109,7 +109,7 @@ const (
 const (
 	LeaseGraceMs      = 2000   // a shared lock outlives its tree's deadline by this
 	FundsWaitMs       = 2000   // a reservation that depends on undecided trees waits this long
-	WoundAfterMs      = 250    // an older tree waits this long, plus two round trips, before it wounds a younger one
+	WoundAfterMs      = 250    // before format 3, an older tree waited this long and two round trips to wound a younger one
 	TickMs            = 200    // a ledger with anything in flight makes a block at least this often
 	PatienceMs        = 100    // carriers may hold back a batch that is not urgent for this long
 	SweepMs           = 50     // timers are looked at no more often than this
