@@ -43,7 +43,7 @@ func TestFullBlocksComeSoonerOnlyWhileThereAreCoresToSpare(t *testing.T) {
 	}{
 		"thin blocks":      {0, "put", leastGap},
 		"full blocks":      {0, long, leastGap / 2},
-		"crowded machines": {crowdedWait, long, leastGap + gapPerContention*crowdedWait},
+		"crowded machines": {crowdedWait, long, greatestGap},
 	} {
 		w := newWorld(t)
 		w.crowd(c.contention)
