@@ -102,3 +102,11 @@ Likewise, unpaid reads were expected to show as a stall, but blocks that are siz
 reads was sharper. A mixed flood also held itself up, because its valid fetches were charged, so each volley now repeats one message.
 
 A deadline is a poor detector: the system has so many ways to recover that it hides waste. Each new rule counts the waste itself.
+`make mutants` keeps all four. At 6e0f201 it found the misdated readings at seed 87, the repeats at 341 and the fetches at 54. The
+burst shows at seed 187.
+
+## The long run
+
+At 71b45ea, 9,996 of the first 10,000 seeds passed, in 23 minutes on six cores of a crowded machine. They had 1,315,144 blocks, 227 million
+messages, 19,941 handovers and 46,813 power cuts. In each of the other four, an honest leader lost one term in a ledger with two liars.
+Three are the last rows of the table above. The fourth was a newcomer that gave up the lead as it should, but later than the check expected.

@@ -252,6 +252,7 @@ func (p proposer) Propose() []byte {
 		return nil
 	}
 	payload := p.Application.Propose()
+	r.largestBlock = max(r.largestBlock, len(payload)) // An engine reads a block before anyone has executed it.
 	if payload != nil && r.liar != nil {
 		payload = r.liar.tamper(payload, r.driver.View())
 		if r.liar.does(proposesForgeries) {

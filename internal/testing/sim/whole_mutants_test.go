@@ -20,6 +20,12 @@ func breaking(rule fleet.Rule, name, file, text, wrong string) mutant {
 var commonPathMutants = []mutant{
 	breaking(fleet.Ordered, "nobody complains of censorship", "judge.go", "m.complain(censoring)", ""),
 	breaking(fleet.InStep, "nobody asks for a missing certificate", "certify.go", "m.ask(oldest)", ""),
+}
+
+// Few worlds have a sharp burst, so the search for these begins at the first that does.
+const firstSharpBurst = "187"
+
+var burstMutants = []mutant{
 	breaking(fleet.Tenure, "a block takes a whole burst, whatever the links carry", "../pool/pool.go",
 		"LeastRoom = 32 << 10", "LeastRoom = 2 << 20"),
 }
@@ -120,6 +126,7 @@ func TestBugsInTheBlockPathAreCaught(t *testing.T) {
 		return []string{"-run", "^TestWholeValidators$", "-until", breaks, "-whole", strconv.FormatUint(*wholeCount, 10)}
 	}
 	plant(t, commonPathMutants, blockPath, search)
+	plant(t, burstMutants, blockPath, func(breaks string) []string { return append(search(breaks), "-first", firstSharpBurst) })
 	if *wholeCount >= rareWholeSeeds {
 		plant(t, rarePathMutants, blockPath, search)
 		plant(t, rareEngineMutants, engine, search)
