@@ -243,7 +243,7 @@ func (c *cluster) wantInstalls(v *seated, count int) {
 func (c *cluster) add(padding int) {
 	c.t.Helper()
 	noise := make([]byte, padding) // The engine would compress a repeated letter away.
-	rand.NewChaCha8([32]byte{byte(c.count), byte(c.count >> 8)}).Read(noise)
+	_, _ = rand.NewChaCha8([32]byte{byte(c.count), byte(c.count >> 8)}).Read(noise)
 	outcome, err := c.client.Do(c.ctx, client.Call{
 		Method: "main/counter.add", Signers: []client.Signer{alice}, Patience: patience,
 		Args: fmt.Appendf(nil, `{"padding": %q}`, hex.EncodeToString(noise)[:padding]),

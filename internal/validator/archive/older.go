@@ -10,8 +10,8 @@ import (
 	"harbourline.example/calltree/internal/validator/nodepb"
 )
 
-// before returns blocks that end just below a height: about limit bytes of them, or one larger block, or none. It also returns the
-// size of all that it has decoded.
+// before returns blocks that end just below a height: about limit bytes of them, or one larger block, or none. It also returns
+// the size of all that it has decoded.
 func (a *Archive) before(height uint64, limit int64) (blocks []*nodepb.Archived, read int) {
 	in, ok := a.locate(height - 1)
 	if !ok || height-1 >= in.end {

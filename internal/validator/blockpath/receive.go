@@ -182,8 +182,10 @@ func (m *Machine) takeDeliveries(limit int) (deliveries []*wire.Delivery, ends m
 	const framing = 8
 	ends = map[*peer]progress{}
 	room := min(m.links.room, limit*3/4)
-	for _, p := range m.peers {
+	first := min(1, len(m.peers))
+	for n, p := range m.peers {
 		if room <= 0 || len(deliveries) == limits.Deliveries {
+			first = n // Those that have had no turn begin the next block.
 			break
 		}
 		delivery, end := p.in.delivery(p.in.proposed, room)
@@ -192,8 +194,6 @@ func (m *Machine) takeDeliveries(limit int) (deliveries []*wire.Delivery, ends m
 			deliveries, ends[p], p.in.proposed = append(deliveries, delivery), end, end
 		}
 	}
-	if len(m.peers) > 1 {
-		m.peers = append(m.peers[1:], m.peers[0])
-	}
+	m.peers = append(m.peers[first:], m.peers[:first]...)
 	return deliveries, ends
 }

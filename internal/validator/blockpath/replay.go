@@ -159,8 +159,8 @@ func (m *Machine) contradiction(w *withheld) error {
 	}
 	err := w.replayedOtherwise("was signed by this validator", w.Signed)
 	if dissenters > limits.Faulty {
-		return fmt.Errorf("%w. %d other seats say that they did not sign it: if their operators confirm that, start it with --split-at %d",
-			err, dissenters, w.height)
+		return fmt.Errorf("%w. %d other seats say that they did not sign it: if their operators confirm that, "+
+			"start it with --split-at %d", err, dissenters, w.height)
 	}
 	return err
 }

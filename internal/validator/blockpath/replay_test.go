@@ -180,7 +180,8 @@ func TestAnOperatorsWordCountsOnlyForTheHeightThatItNames(t *testing.T) {
 	r.each(func(v *validator) { v.SplitAt = r.block.Result.View.Height + 1 })
 	r.replay(signedRecord(r.other), 0, 1, 2, 3)
 	r.replay(Record{}, 4, 5, 6)
-	if r.wantStopped(0, 1, 2, 3); !strings.Contains(fmt.Sprint(r.seat(0).err), fmt.Sprint("--split-at ", r.block.Result.View.Height)) {
+	r.wantStopped(0, 1, 2, 3)
+	if !strings.Contains(fmt.Sprint(r.seat(0).err), fmt.Sprint("--split-at ", r.block.Result.View.Height)) {
 		t.Errorf("it does not say how to go on: %v", r.seat(0).err)
 	}
 }

@@ -26,7 +26,9 @@ func TestALyingLeaderCannotMakeARestoredLedgerSign(t *testing.T) {
 			}
 			l.censor = func(p *wire.Payload) {
 				seats := l.View().Validators.GetValidators()
-				p.Readings = []*wire.Reading{l.Reading(seats[0], stopped), l.Reading(seats[1], stopped), l.Reading(seats[2], w.now.UnixMilli())}
+				p.Readings = []*wire.Reading{
+					l.Reading(seats[0], stopped), l.Reading(seats[1], stopped), l.Reading(seats[2], w.now.UnixMilli()),
+				}
 			}
 			l.restart(w.now.UnixMilli())
 			l.seat(0).submit("alice", "put")

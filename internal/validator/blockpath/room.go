@@ -17,7 +17,8 @@ import (
 // The links stay full, and no timeout needs to know how fast they are.
 //
 // One input may take most of that room, or more. The leader then warns its followers, whose waits stretch for a moment. A lying
-// leader could buy time that way, so its warnings are believed only while its blocks bear them out, each by an input of that size.
+// leader could buy time that way, so its warnings are believed only while its blocks bear them out, each by an
+// input of that size.
 
 // perLargeByte is the stretch for each byte of a warning. It is twice what a byte takes on an uplink of 100 Mbit/s.
 const perLargeByte = time.Microsecond

@@ -33,7 +33,8 @@ func schedule(urgency Urgency) error {
 	if err != nil {
 		return err
 	}
-	wanted := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: min(max(nice-int32(urgency), leastNice), mostNice), Runtime: uint64(timeSlice)}
+	nice = min(max(nice-int32(urgency), leastNice), mostNice)
+	wanted := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: nice, Runtime: uint64(timeSlice)}
 	for changed, seen := true, map[int]bool{}; changed; {
 		changed = false
 		threads, err := os.ReadDir("/proc/self/task")
