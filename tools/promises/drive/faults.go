@@ -2,6 +2,7 @@ package drive
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -14,7 +15,11 @@ import (
 	"harbourline.example/calltree/tools/promises/record"
 )
 
-const seats = 7
+const (
+	seats = 7
+	// slowLinks lets a read reach a participant well before a decision does, so a false "applied" would show.
+	slowLinks = "delay 200 ledgers"
+)
 
 // beat is some devnet commands that are given at once, and the time until the next.
 type beat struct {
@@ -84,6 +89,7 @@ func (a *author) crashes() []beat {
 		},
 		partition(short, "split "+anywhere()),
 		a.stall(anywhere()),
+		[]beat{a.beat(long, slowLinks), a.beat(calm, "delay 0")},
 		partition(long, "cut "+l[2]+" "+l[3], "rotate "+l[2]+" leader"),
 		[]beat{a.beat(calm, "rotate "+l[3]+" "+s[6])},
 	)
@@ -102,8 +108,9 @@ func (a *author) brief() []beat {
 	return []beat{
 		a.beat(lasts, "kill "+l[0]+" leader", "pause "+l[1]+" leader", "wipe "+l[2]+" 3"),
 		a.beat(lasts, each("recover %s", l[:3]...)...),
-		a.beat(2*lasts, "lie "+l[3]+" leader forge", "lie cash 5 mislead"),
-		a.beat(lasts, each("recover %s", slices.Compact([]string{l[3], "cash"})...)...),
+		a.beat(2*lasts, "lie "+l[3]+" leader forge", "lie "+l[1]+" leader mislead"),
+		a.beat(lasts, "recover "+l[3], "recover "+l[1], slowLinks),
+		a.beat(0, "delay 0"),
 		a.beat(lasts, "isolate "+l[0]),
 		a.beat(lasts, "heal", "rotate "+l[1]+" 2"),
 		a.beat(lasts, "kill "+l[0]+" all"),
@@ -116,7 +123,7 @@ func (a *author) brief() []beat {
 func (a *author) lies() (beats []beat) {
 	kinds := shuffled(a, "equivocate", "forge", "censor", "garbage", "dawdle", "replay", "starve", "mislead")
 	l := shuffled(a, ledgers...)
-	besides := shuffled(a, "isolate "+l[0], "cut "+l[1]+" "+l[2], "rotate "+l[3]+" "+afterLiars, "split "+l[0])
+	besides := shuffled(a, "isolate "+l[0], "cut "+l[1]+" "+l[2], "rotate "+l[3]+" "+afterLiars, "split "+l[0], slowLinks)
 	for round := range kinds {
 		var heirs, leaders []string
 		for i, ledger := range l {
@@ -125,7 +132,7 @@ func (a *author) lies() (beats []beat) {
 		}
 		beats = append(beats,
 			a.beat(500*time.Millisecond, heirs...), a.beat(3*time.Second, leaders...),
-			a.beat(time.Second, besides[round%len(besides)]), a.beat(time.Second, "heal"),
+			a.beat(time.Second, besides[round%len(besides)]), a.beat(time.Second, "heal", "delay 0"),
 			a.beat(time.Second, each("recover %s", ledgers...)...))
 	}
 	return beats
@@ -184,6 +191,10 @@ func (r *run) inflict(ctx context.Context, beats []beat) error {
 }
 
 func (r *run) apply(ctx context.Context, words []string) error {
+	if words[0] == "rotate" {
+		// A ledger that has only just restarted cannot take the proposal yet.
+		_, _ = persist(ctx, func() ([]json.RawMessage, error) { return r.main.Read(ctx, r.signers[auditor], words[1]+"/probe/pot") })
+	}
 	if words[0] != "damage" {
 		return r.command(ctx, append([]string{"devnet"}, words...)...)
 	}
