@@ -90,7 +90,7 @@ of under 32 MiB, as at 3,000 a second without a backlog, is collected as before.
 | --- | --- |
 | huge pages for the heap, by advising a large object that was never written | 2% to 4% less in execution in profiles of twins, and nothing in all. The object was sometimes zeroed, which doubled that validator's memory |
 | huge pages for the program's code, with `MADV_COLLAPSE` | nothing |
-| optimising by a profile at all, on crowded cores | a build with `-pgo=off` took 2.0% less (1.6 to 2.5) than one with a fresh profile, and 3.0% less than one with the old profile. The likely cause is that inlining makes the code larger, and it is cold at each block |
+| optimising by a profile at all, on crowded cores | a build with `-pgo=off` took 2.0% less (1.6 to 2.5) than one with a fresh profile, and 3.0% less than one with the old profile. The likely cause is that inlining makes the code larger, and it is cold at each block. The profile stays, since it gained 5% at the highest rate in [one run](speed.md), and that was not repeated |
 | turning off asynchronous preemption, which Go's profiles show as 2% to 5% | nothing. A thread that has waited for a core gets both signals at once, so the samples belong elsewhere |
 
 ## Wrong guesses
