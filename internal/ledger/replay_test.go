@@ -36,8 +36,10 @@ func playDealsIn(t *testing.T, format uint32) *world {
 
 // Validators sign these bytes and hashes of them, so those of a released format never change.
 func TestHeadersAndCheckpointsArePinned(t *testing.T) {
-	datadriven.RunTest(t, "testdata/pinned", func(t *testing.T, _ *datadriven.TestData) string {
-		w := playDealsIn(t, 2)
+	datadriven.RunTest(t, "testdata/pinned", func(t *testing.T, d *datadriven.TestData) string {
+		var format int
+		d.ScanArgs(t, "format", &format)
+		w := playDealsIn(t, uint32(format))
 		last := w.executed[len(w.executed)-1].result
 		return fmt.Sprintf("header %x\nsaved %x", last.HeaderBytes, sha256.Sum256(w.ledger("b").Save()))
 	})
