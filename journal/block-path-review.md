@@ -16,6 +16,11 @@ below has a test that failed before it.
 | Four kept keys fed a false snapshot at once to two empty validators, each of which counted the other's answer | The test had one empty validator | `TestTheKeptKeysOfAPastEpochAreNotBelieved` |
 | Questions for old certificates had 1,700 MiB of blocks read in a second, within one seat's budget. Questions for history were also charged for less than they read | The tests' archives cost nothing to read | `TestCertificatesFromTheArchiveCostWhatTheirBlocksTakeToRead` |
 | A false certificate, which nobody verified or fined, moved the next block's checks onto the executor's thread | The answer stayed right | `TestOnlyATrueCertificatePutsOffTheChecksOfTheNextBlock` |
+| A faulty ledger had 5,000 joins of its shares made in a second, each of up to six pairings, for nothing | Only one liar forged shares | `TestAFaultyLedgersSharesAreJoinedOnlyWithinItsBudget` |
+| With gaps of 5 ms, an honest carrier ran into debt for the checks of its own batches, and its messages were dropped. At 8 ms it needed seven eighths of its share | The block path's tests have no door, so they gave it a seat's share | `TestAnHonestCarrierOfManyBlocksStaysInCredit` |
+
+The first fix for the joins ended a source's shortcuts at the first false share. One liar could then take the shortcut away, which a test noticed. Now only a
+header that never gets five true shares does that.
 
 ### When a validator may sign a second header
 
@@ -64,6 +69,7 @@ These are reasoned, and have no test:
 | The simulator excused any return of the first seat after 1.5 s | Made stricter. It demands the doubled wait. 1,500 seeds pass, and seed 24 catches a wait that does not double. |
 | A validator of another ledger was read 30,000 times a second, and not 2,048 | Put back. |
 | The given test of fruitless fetches | It now skips itself, because its block of zeros is compressed. It passes with noise, and `TestFruitlessFetchesReadLittle` counts the same work. |
+| `TestFalseShortcutsHoldLittleMemory` | It sent to a follower, which takes no shortcuts. It now sends to the leader. |
 | The snapshot tests' two extra seats | Needed, since five must answer. They vouch for nothing. |
 | `TestLostDisksRunbook`, and the copy of the test of a crash after a handover | As strict or stricter. The given copy passes too. |
 | Filler that cannot be compressed | Needed, and enough for Snappy. |

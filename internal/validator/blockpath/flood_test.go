@@ -2,7 +2,9 @@ package blockpath
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/testing/testbed"
@@ -87,6 +90,44 @@ func TestCertificatesFromTheArchiveCostWhatTheirBlocksTakeToRead(t *testing.T) {
 	}
 	if read == 0 || read > 150<<20 {
 		t.Errorf("one peer had %d MiB read in a second", read>>20)
+	}
+}
+
+func TestAFaultyLedgersSharesAreJoinedOnlyWithinItsBudget(t *testing.T) {
+	for name, genuine := range map[string]bool{"true shares": true, "false shares": false} {
+		w := newWorld(t)
+		mark, joins := w.cash.seat(w.cash.leader), 0
+		gather := mark.Gather
+		mark.Gather = func(set *wire.ValidatorSet, header []byte) Gathering { joins++; return gather(set, header) }
+		for n := range 5000 {
+			header := binary.AppendUvarint(nil, uint64(n))
+			digest := certify.HeaderDigest(header)
+			delivery := &relaypb.Message_Delivery{Delivery: &wire.Delivery{Certificate: &wire.Certificate{Header: header}}}
+			for seat := range limits.Quorum {
+				from, share := w.fx.seat(seat), &relaypb.Share{Digest: digest[:], Signature: []byte("false")}
+				if genuine {
+					share.Signature, _ = from.Keys.Sign(from.view.Validators.GetScheme(), header)
+				}
+				mark.hearFrom(from, mesh.Relay, encode(&relaypb.Message{Share: share, Body: delivery}))
+			}
+			w.run(ms / 5)
+		}
+		// No door has told it that they are not seats of its own ledger. A false share makes a join take several pairings.
+		if most := map[bool]int{true: 1400, false: 3 * shortcuts}[genuine]; joins == 0 || joins > most {
+			t.Errorf("%s: it began %d joins in a second", name, joins)
+		}
+	}
+}
+
+func TestAnHonestCarrierOfManyBlocksStaysInCredit(t *testing.T) {
+	w := newWorld(t)
+	mark, carrier := w.fx.seat(w.fx.leader), w.cash.seat(w.cash.leader).Self
+	mark.Budget.Admit(carrier, budget.Foreign, 0)
+	for range 200 {
+		w.cash.load(5*ms, "fx put "+strings.Repeat("x", 2000))
+		if mark.Budget.Owes(carrier) {
+			t.Fatalf("its messages are dropped after %d blocks", len(w.cash.blocks))
+		}
 	}
 }
 

@@ -102,6 +102,10 @@ func (m *Machine) keepFindings(streams []*streamCheck) {
 		p := s.peer
 		for _, a := range s.arrivals {
 			m.Budget.Release(a.from.Key, a.size)
+			// One check for each block takes the ledger forward. An honest carrier could not pay for that with every short gap.
+			if a.err == nil && a.checks > 0 && p.checkedAt < m.view.Height {
+				a.checks, p.checkedAt = a.checks-1, m.view.Height
+			}
 			m.Budget.Charge(a.from.Key, budget.Cost(a.checks)*budget.Certificate)
 			// A faulty source can give an honest follower a delivery that conflicts with the leader's.
 			if a.err != nil && a.from.Ledger == p.name {

@@ -41,6 +41,10 @@ type peer struct {
 	in        inbox
 	arrivals  []*arrival
 	shortcuts []*shortcut
+	// spoiledUntil is when it may use shortcuts again.
+	spoiledUntil time.Time
+	// checkedAt is the height at which a check of its batches was last free of charge.
+	checkedAt uint64
 	// urgentSince is when the first delivery that a tree waits for came, since the last proposal. It is zero if none has.
 	urgentSince time.Time
 	out         outbox

@@ -3,10 +3,13 @@ package blockpath
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/relay/relaypb"
@@ -17,14 +20,21 @@ import (
 // leader adds the block's batches. The destination's leader then has the certificate as soon as the source has, and treats
 // the result like any other delivery. Nothing relies on this, since the certified batches follow as usual.
 
-// shortcuts is how many headers of one source are being joined at once.
-const shortcuts = 16
+const (
+	// shortcuts is how many headers of one source are being joined at once.
+	shortcuts = 16
+	// spoiledFor is how long a source has no shortcut after one whose shares were false to the end. Finding that out takes
+	// several pairings, for which the honest seats in a join cannot be charged.
+	spoiledFor = time.Second
+)
 
 // shortcut is a block of another ledger, whose shares this validator joins itself.
 type shortcut struct {
 	round
 	delivery *arrival
 	joining  bool
+	// failed says that the last join made no certificate.
+	failed bool
 }
 
 func (m *Machine) sendShortcuts(r *round) {
@@ -48,13 +58,17 @@ func (m *Machine) sendShortcuts(r *round) {
 // takeShortcut keeps a share, and the delivery that may have come with it. One that is large has to wait for its certificate.
 func (m *Machine) takeShortcut(p *peer, share *relaypb.Share, a *arrival) {
 	digest := share.GetDigest()
-	if !m.leads() || len(digest) != len(identity.Digest{}) || p.in.validators.Seat(a.from.Key[:]) < 0 ||
-		a.size > mesh.Shares.Limit() || len(share.GetSignature()) > shareBytes {
+	if !m.leads() || m.now.Before(p.spoiledUntil) || p.in.validators.Seat(a.from.Key[:]) < 0 ||
+		len(digest) != len(identity.Digest{}) || a.size > mesh.Shares.Limit() || len(share.GetSignature()) > shareBytes {
 		return
 	}
 	i := slices.IndexFunc(p.shortcuts, func(s *shortcut) bool { return bytes.Equal(s.digest[:], digest) })
 	if i < 0 {
 		if len(p.shortcuts) == shortcuts {
+			if p.shortcuts[0].failed {
+				p.shortcuts, p.spoiledUntil = nil, m.now.Add(spoiledFor)
+				return
+			}
 			p.shortcuts = slices.Delete(p.shortcuts, 0, 1)
 		}
 		added := &shortcut{round: round{set: p.in.validators, digest: identity.Digest(digest)}}
@@ -75,8 +89,11 @@ func (m *Machine) joinShortcut(p *peer, s *shortcut) {
 	}
 	if j, _ := s.join(); j != nil { // All its shares are for one digest, so none can diverge.
 		s.joining = true
+		for _, w := range s.words {
+			m.Budget.Charge(w.from, budget.Certificate/limits.Quorum)
+		}
 		m.start(func() { j.run(m.Gather) }, func() {
-			if s.joining = false; j.certificate == nil {
+			if s.joining, s.failed = false, j.certificate == nil; s.failed {
 				m.joinShortcut(p, s)
 				return
 			}
