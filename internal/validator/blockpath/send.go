@@ -132,7 +132,8 @@ func (c *certified) message(p *peer, to *seat) *relaypb.Message {
 		return nil
 	}
 	urgent := slices.ContainsFunc(p.out.between(after, to.pushed), func(b ledger.Batch) bool { return b.Urgent })
-	return &relaypb.Message{Body: &relaypb.Message_Delivery{Delivery: delivery}, Patient: !urgent && len(delivery.GetHandovers()) == 0}
+	patient := !urgent && len(delivery.GetHandovers()) == 0
+	return &relaypb.Message{Body: &relaypb.Message_Delivery{Delivery: delivery}, Patient: patient}
 }
 
 // offerAfter is how long a batch may go unacknowledged.
