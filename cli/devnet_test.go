@@ -62,6 +62,12 @@ func TestOperatorsSeeWhatAPartitionStrands(t *testing.T) {
 		t.Errorf("in doubt: %+v, want a credit of 1 for each tree", doubt)
 	}
 	u.run("holds west/wallet/of/bob").says("reservation of +1", "alice", "decision")
+	var stuck heldTree
+	u.run("holds west --json").lineWith("decision").decode(&stuck)
+	operator := user{t, "--validator " + filepath.Join(dir, "validators", "west-v0")}
+	operator.run("holds west --id %s", stuck.ID).says(stuck.Serial, "reservation of +1", "the decision of east")
+	operator.run("holds west --id another").says("None").omits(stuck.Serial)
+	operator.try("holds west/wallet/of/bob --id %s", stuck.ID).exits(2).says("goes with a ledger")
 	checkMonitoring(t, filepath.Join(dir, "validators", "west-v0"))
 	u.try("call %s --as alice --patience 0", payWest).exits(4).says("unavailable", "west")
 	u.await("west: cannot reach east", "health").exits(1)

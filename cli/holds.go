@@ -14,6 +14,7 @@ import (
 	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
 )
 
 type heldView struct {
@@ -40,20 +41,32 @@ func serialText(serial uint64) string { return fmt.Sprintf("%016x", serial) }
 
 func (app App) holdsCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "holds KEY|LEDGER",
-		Short:   "Show who holds a key, who queues for it, and what each is waiting for",
-		Long:    "Show who holds a key, who queues for it, and what each is waiting for. It is for auditors and operators.",
-		Example: app.examples("holds pool/fund/funds/main", "holds title --validator /srv/calltree/title"),
+		Use:   "holds KEY|LEDGER",
+		Short: "Show who holds a key, who queues for it, and what each is waiting for",
+		Long: `Show who holds a key, who queues for it, and what each is waiting for. It is for auditors and operators.
+
+With --id it follows one deal on a ledger: what the deal holds and waits for there, and then who holds the keys that it wants.`,
+		Example: app.examples("holds pool/fund/funds/main", "holds title --id sale-17 --validator /srv/calltree/title"),
 		Args:    cobra.ExactArgs(1),
 	}
+	id := command.Flags().String("id", "", "follow the unfinished deal with this `id`")
 	asJSON := jsonFlag(command)
 	command.RunE = app.operatorFlags(command).waits(command).run(func(ctx context.Context, s *session, args []string) error {
+		ledger, key, _ := strings.Cut(args[0], "/")
+		following := command.Flags().Changed("id")
+		if following && (key != "" || *id == "") {
+			return usageError("--id takes a deal's id, and goes with a ledger instead of a key")
+		}
 		witness, asker, err := s.inspect(ctx, args[0])
 		if err != nil {
 			return err
 		}
-		ledger, key, _ := strings.Cut(args[0], "/")
-		listed, err := witness.Validator.Holds(ctx, asker, key, "")
+		var listed *wire.HoldsResponse
+		if following {
+			listed, err = witness.Validator.HoldsOfCall(ctx, asker, *id)
+		} else {
+			listed, err = witness.Validator.Holds(ctx, asker, key, "")
+		}
 		if err != nil {
 			return err
 		}

@@ -72,6 +72,7 @@ func testPrivacy(u user, _ string) {
 	}
 	u.try("export east --as bob").exits(3).omits("alice")
 	u.try("holds east --as bob").exits(3)
+	u.try("holds east --id any --as bob").exits(3)
 	u.run("export east --as auditor").says(`{"key":"east/wallet/of/alice","value":`)
 }
 

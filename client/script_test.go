@@ -339,8 +339,8 @@ func (backend) Inspect(context.Context) (*wire.Inspection, error) {
 	return &wire.Inspection{Ledger: "cash"}, nil
 }
 
-func (backend) Holds(_ context.Context, key, _ string) ([]*wire.HoldDetail, error) {
-	return slices.Repeat([]*wire.HoldDetail{{Key: key}}, listedHolds), nil
+func (backend) Holds(_ context.Context, asked *wire.HoldsRequest) ([]*wire.HoldDetail, error) {
+	return slices.Repeat([]*wire.HoldDetail{{Key: asked.Key}}, listedHolds), nil
 }
 
 const (

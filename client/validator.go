@@ -98,13 +98,25 @@ func (v *Validator) Source(ctx context.Context, signer Signer, contract string) 
 // Holds lists who holds or awaits a key, written contract/rest, for the trees of a root. Either may be empty for any.
 // Only auditors and validators may ask.
 func (v *Validator) Holds(ctx context.Context, signer Signer, key, root string) (*wire.HoldsResponse, error) {
-	permit, err := v.permit(ctx, signer, "Holds")
-	if err != nil {
+	return v.holds(ctx, signer, &wire.HoldsRequest{Key: key, Root: root})
+}
+
+// HoldsOfCall lists what the unfinished calls with an id hold and wait for on this ledger, and then the other trees' holds on the
+// keys that they wait for. Only auditors and validators may ask.
+func (v *Validator) HoldsOfCall(ctx context.Context, signer Signer, id string) (*wire.HoldsResponse, error) {
+	if id == "" {
+		return nil, newError(ErrInvalid, contract.Invalid, v.ledger, errors.New("the id is empty"))
+	}
+	return v.holds(ctx, signer, &wire.HoldsRequest{Id: id})
+}
+
+func (v *Validator) holds(ctx context.Context, signer Signer, asked *wire.HoldsRequest) (_ *wire.HoldsResponse, err error) {
+	if asked.Permit, err = v.permit(ctx, signer, "Holds"); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := v.conn.Holds(ctx, connect.NewRequest(&wire.HoldsRequest{Permit: permit, Key: key, Root: root}))
+	stream, err := v.conn.Holds(ctx, connect.NewRequest(asked))
 	if err != nil {
 		return nil, v.failure(err)
 	}

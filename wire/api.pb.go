@@ -1723,7 +1723,10 @@ type HoldsRequest struct {
 	// contract/rest, or empty for any key.
 	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// Empty for any root.
-	Root          string `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	Root string `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	// If set, key and root must be empty. The answer then lists the unfinished calls with this id, even those that hold
+	// nothing, and then the other trees' holds on the keys that those wait for.
+	Id            string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1775,6 +1778,13 @@ func (x *HoldsRequest) GetKey() string {
 func (x *HoldsRequest) GetRoot() string {
 	if x != nil {
 		return x.Root
+	}
+	return ""
+}
+
+func (x *HoldsRequest) GetId() string {
+	if x != nil {
+		return x.Id
 	}
 	return ""
 }
@@ -2048,11 +2058,12 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\bcontract\x18\x02 \x01(\tR\bcontract\"B\n" +
 	"\x0eSourceResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
-	"\x06source\x18\x02 \x01(\tR\x06source\"g\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\"w\n" +
 	"\fHoldsRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\tR\x04root\">\n" +
+	"\x04root\x18\x03 \x01(\tR\x04root\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\">\n" +
 	"\rHoldsResponse\x12-\n" +
 	"\x05holds\x18\x01 \x03(\v2\x17.calltree.v1.HoldDetailR\x05holds\"B\n" +
 	"\rExportRequest\x121\n" +

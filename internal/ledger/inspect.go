@@ -69,10 +69,58 @@ func count(counts *wire.HoldCounts, kind hold.Kind) {
 // Holds lists the holds on a key, and the waits for it, of the trees of a root. An empty key or root stands for any. A tree
 // of an expelled root that holds nothing is listed with no key, so that it too can be settled.
 func (l *Ledger) Holds(key, root string) []*wire.HoldDetail {
+	return l.holdsOf(func(p *presence) bool {
+		orphaned := !p.isRoot() && p.forest.root.Expelled
+		return (holding(p) || orphaned) && (root == "" || p.Tree.Root == root)
+	}, func(detail *wire.HoldDetail) bool { return key == "" || detail.Key == key })
+}
+
+// Follow lists what the unfinished calls with an id hold and wait for here, and then the other trees' holds on the keys that they
+// wait for. A call that holds nothing is listed with no key, and so is a commit that a participant has not acknowledged.
+func (l *Ledger) Follow(id string) []*wire.HoldDetail {
+	details := l.holdsOf(func(p *presence) bool { return p.Tree.Id == id }, func(*wire.HoldDetail) bool { return true })
+	details = append(details, l.unacknowledged(id)...)
+	wanted := map[string]bool{}
+	for _, detail := range details {
+		if detail.Queued {
+			wanted[detail.Key] = true
+		}
+	}
+	if len(wanted) == 0 {
+		return details
+	}
+	return append(details, l.holdsOf(func(p *presence) bool { return holding(p) && p.Tree.Id != id },
+		func(detail *wire.HoldDetail) bool { return wanted[detail.Key] && !detail.Queued })...)
+}
+
+// unacknowledged lists the commits with an id that some participant is not yet known to have applied. The root no longer has
+// their co-signers or their age at hand.
+func (l *Ledger) unacknowledged(id string) (details []*wire.HoldDetail) {
+	for _, c := range l.unapplied {
+		if c.Id != id {
+			continue
+		}
+		var awaited []string
+		for i, holder := range c.Holders {
+			if c.Sequences[i] != 0 {
+				awaited = append(awaited, holder)
+			}
+		}
+		details = append(details, &wire.HoldDetail{
+			Root: l.name, Serial: c.Serial, Signers: []string{c.Submitter}, Id: id, Mode: "none",
+			WaitingFor: strings.Join(awaited, " and ") + " to acknowledge its commit",
+		})
+	}
+	slices.SortFunc(details, func(a, b *wire.HoldDetail) int { return cmp.Compare(a.Signers[0], b.Signers[0]) })
+	return details
+}
+
+// holdsOf lists the chosen holds and waits of the chosen trees, the oldest tree first.
+func (l *Ledger) holdsOf(chosen func(*presence) bool, shown func(*wire.HoldDetail) bool) []*wire.HoldDetail {
 	var details []*wire.HoldDetail
 	var listed []*presence
 	l.eachPresence(func(p *presence) {
-		if orphaned := !p.isRoot() && p.forest.root.Expelled; (holding(p) || orphaned) && (root == "" || p.Tree.Root == root) {
+		if chosen(p) {
 			listed = append(listed, p)
 		}
 	})
@@ -81,7 +129,7 @@ func (l *Ledger) Holds(key, root string) []*wire.HoldDetail {
 	})
 	for _, p := range listed {
 		add := func(detail *wire.HoldDetail) {
-			if key == "" || detail.Key == key {
+			if shown(detail) {
 				detail.Root, detail.Signers, detail.Id = p.Tree.Root, slices.Clone(p.Tree.Signers), p.Tree.Id
 				detail.Serial, detail.WaitingFor = p.Tree.Serial, waitingFor(p)
 				details = append(details, detail)

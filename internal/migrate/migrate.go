@@ -112,6 +112,9 @@ func (l *Ledger) Inspect() *wire.Inspection { return l.inspected().Inspect() }
 // Holds lists the holds on a key of the trees of a root.
 func (l *Ledger) Holds(key, root string) []*wire.HoldDetail { return l.inspected().Holds(key, root) }
 
+// Follow lists what the unfinished calls with an id hold and wait for.
+func (l *Ledger) Follow(id string) []*wire.HoldDetail { return l.inspected().Follow(id) }
+
 // inspected shows a ledger of format 1 as it would be if it switched now.
 func (l *Ledger) inspected() *ledger.Ledger {
 	if l.old == nil {

@@ -63,8 +63,14 @@ func (b backend) Inspect(context.Context) (inspection *wire.Inspection, err erro
 	return inspection, err
 }
 
-func (b backend) Holds(_ context.Context, key, root string) (holds []*wire.HoldDetail, err error) {
-	err = b.inspect(func(r *replica) { holds = r.ledger.Holds(key, root) })
+func (b backend) Holds(_ context.Context, asked *wire.HoldsRequest) (holds []*wire.HoldDetail, err error) {
+	err = b.inspect(func(r *replica) {
+		if asked.Id != "" {
+			holds = r.ledger.Follow(asked.Id)
+		} else {
+			holds = r.ledger.Holds(asked.Key, asked.Root)
+		}
+	})
 	return holds, err
 }
 

@@ -29,7 +29,7 @@ type Backend interface {
 	// Submit offers verified requests for a block, and reports which there was room for. It does not block.
 	Submit([]pool.Request) (taken []bool)
 	Inspect(ctx context.Context) (*wire.Inspection, error)
-	Holds(ctx context.Context, key, root string) ([]*wire.HoldDetail, error)
+	Holds(ctx context.Context, asked *wire.HoldsRequest) ([]*wire.HoldDetail, error)
 	// Export yields the committed state as of one height, as ledger.Export does.
 	Export(ctx context.Context, yield func(key string, json []byte) bool) error
 }

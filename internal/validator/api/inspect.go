@@ -39,10 +39,13 @@ func (s *Server) Inspect(
 func (s *Server) Holds(
 	ctx context.Context, req *connect.Request[wire.HoldsRequest], stream *connect.ServerStream[wire.HoldsResponse],
 ) error {
+	if req.Msg.Id != "" && (req.Msg.Key != "" || req.Msg.Root != "") {
+		return connect.NewError(connect.CodeInvalidArgument, errors.New("an id cannot be combined with a key or a root"))
+	}
 	return s.list(ctx, req.Msg.Permit, "Holds", func(who viewer) error {
 		var holds []*wire.HoldDetail
 		err := s.inspecting.take(ctx, who.key, func() (err error) {
-			holds, err = s.config.Backend.Holds(ctx, req.Msg.Key, req.Msg.Root)
+			holds, err = s.config.Backend.Holds(ctx, req.Msg)
 			return err
 		})
 		if err != nil {
