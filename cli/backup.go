@@ -48,7 +48,8 @@ The file holds all of the ledger's business, and none of the validator's keys.`,
 			if taken.Running {
 				later = ""
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Backed up %s to %s: the checkpoint of block %d%s.\n", cfg.Name, args[1], taken.Height, later)
+			fmt.Fprintf(command.OutOrStdout(), "Backed up %s to %s: the checkpoint of block %d%s.\n",
+				cfg.Name, args[1], taken.Height, later)
 			return nil
 		},
 	}

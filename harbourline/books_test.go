@@ -10,7 +10,8 @@ func TestWhoMaySeeAStatement(t *testing.T) {
 	network := start(t)
 	for key, want := range map[string]bool{
 		"cash/bank/balance/a:0/USD": true, "pool/fund/line/a": true,
-		"cash/bank/balance/b:1/USD": false, "cash/bank/balance/ab:1/USD": false, "pool/fund/line/b": false, "pool/fund/funds/main": false,
+		"cash/bank/balance/b:1/USD": false, "cash/bank/balance/ab:1/USD": false,
+		"pool/fund/line/b": false, "pool/fund/funds/main": false,
 		"customs/office/duty/NL": false, "fx/desk/position/USD": false, "insurance/cover/premiums/ins1": false,
 	} {
 		if network.MaySeeStatement("a", key) != want {
@@ -28,7 +29,9 @@ func TestPayeesAndOwnersAreTold(t *testing.T) {
 		want []string
 	}{
 		{"cash/bank.transfer", transfer, []string{"b"}, []string{"paid " + transfer + " [a]"}},
-		{"fx/desk.remit", remittance, []string{"b"}, []string{`paid {"payer":"b:1","payee":"a:0","amount":50000,"currency":"USD"} [a]`}},
+		{"fx/desk.remit", remittance, []string{"b"}, []string{
+			`paid {"payer":"b:1","payee":"a:0","amount":50000,"currency":"USD"} [a]`,
+		}},
 		{"title/registry.sell", sale, []string{"b", "a"}, []string{
 			`paid {"payer":"b:1","payee":"a:0","amount":1000001,"currency":"USD"} []`,
 			`sold {"cargo":"c0","seller":"a:0","owner":"b:1","version":1} []`,

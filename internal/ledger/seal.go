@@ -57,6 +57,7 @@ func (r *Result) Seal() {
 		s.commitToLeaves(r)
 		l, header := s.ledger, r.Header
 		digest := identity.Hash("calltree state", l.chain.StateDigest, s.seed, s.writes, header.LeafRoot)
+		//nolint:gocritic // The append is meant to copy, since only the header has the mark.
 		l.chain.StateDigest, header.StateDigest = digest[:], append(digest[:], s.mark...)
 		l.anchor(header)
 		r.HeaderBytes = encode(header)

@@ -113,7 +113,8 @@ func TestAStalledValidatorIsAProblemAndAMixOfReleasesAWarning(t *testing.T) {
 	if want := `[s1 (seat 1) is not ready, at block 0: "cut off"]`; health.Ready != 5 || fmt.Sprint(health.Problems) != want {
 		t.Errorf("%d are ready, with the problems %q", health.Ready, health.Problems)
 	}
-	if want := `[its validators run different releases: "v1" on s0, s1, s3, s4, s5; "v2" on s2]`; fmt.Sprint(health.Warnings) != want {
+	want := `[its validators run different releases: "v1" on s0, s1, s3, s4, s5; "v2" on s2]`
+	if fmt.Sprint(health.Warnings) != want {
 		t.Errorf("the warnings are %q", health.Warnings)
 	}
 }

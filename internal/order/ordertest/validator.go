@@ -81,7 +81,7 @@ func (v *validator) Propose() []byte {
 		proposal.Done = 0
 	}
 	payload := make([]byte, max(v.payloadBytes.Load(), int64(binary.Size(proposal))))
-	rand.NewChaCha8([32]byte{}).Read(payload) // An engine may compress zeros away.
+	_, _ = rand.NewChaCha8([32]byte{}).Read(payload) // An engine may compress zeros away.
 	if _, err := binary.Encode(payload, binary.BigEndian, proposal); err != nil {
 		v.t.Error(err)
 	}

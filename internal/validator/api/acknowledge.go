@@ -67,8 +67,9 @@ func (ws *watchers) forgetAcknowledged(view *ledger.View) {
 	}
 }
 
-// Overhear passes on a participant's word that it has applied commits, as soon as a delivery brings it. That has not been checked,
-// since each client checks it anyway. A wait is answered only once, so a forgery costs a client one check and its head start.
+// Overhear passes on a participant's word that it has applied commits, as soon as a delivery brings it. That has not been
+// checked, since each client checks it anyway. A wait is answered only once, so a forgery costs a client one check and its
+// head start.
 func (s *Server) Overhear(source string, delivery *wire.Delivery) {
 	leaf, size := new(wire.Leaf), delivery.GetCertificate().SizeVT()+delivery.GetHead().SizeVT()
 	if size > acknowledgementBytes || untrusted.Unmarshal(delivery.GetHead().GetLeaf(), leaf) != nil {

@@ -87,7 +87,9 @@ func newServer() (*api.Server, *backend) {
 }
 
 func call(id string, signers ...string) *wire.Call {
-	return &wire.Call{Version: limits.Version, Consortium: consortium, Method: "cash/bank.pay", Signers: signers, Id: id, ExpiresMs: 1}
+	return &wire.Call{
+		Version: limits.Version, Consortium: consortium, Method: "cash/bank.pay", Signers: signers, Id: id, ExpiresMs: 1,
+	}
 }
 
 func item(signed []byte, err error) *wire.Item {

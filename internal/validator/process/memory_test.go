@@ -25,7 +25,8 @@ func TestASmallHeapGetsAFloorAndALargeOneARatio(t *testing.T) {
 	t.Setenv("GOGC", "")
 	paceCollector(t.Context())
 	for _, c := range []struct{ kept, room uint64 }{
-		{0, leastGarbage}, {20 << 20, leastGarbage}, {60 << 20, 120 << 20}, {150 << 20, busyGarbage}, {400 << 20, 200 << 20}, {0, leastGarbage},
+		{0, leastGarbage}, {20 << 20, leastGarbage}, {60 << 20, 120 << 20},
+		{150 << 20, busyGarbage}, {400 << 20, 200 << 20}, {0, leastGarbage},
 	} {
 		kept := make([]byte, c.kept)
 		awaitRoom(t, c.room*9/10, c.room*11/10)

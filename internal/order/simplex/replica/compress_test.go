@@ -29,7 +29,8 @@ func TestPayloadsTravelCompressedOnlyIfThatShortensThem(t *testing.T) {
 	} {
 		r, block := &Replica{host: proposing{payload: c.payload}}, &simplexpb.Block{Height: 1}
 		filled := r.fill(block)
-		if got := r.payloadOf(hashBlock(block), block); filled != (c.payload != nil) || len(block.Payload) > c.most || !bytes.Equal(got, c.payload) {
+		got := r.payloadOf(hashBlock(block), block)
+		if filled != (c.payload != nil) || len(block.Payload) > c.most || !bytes.Equal(got, c.payload) {
 			t.Errorf("%s: %d bytes travel, and come out as %.20q", name, len(block.Payload), got)
 		}
 	}

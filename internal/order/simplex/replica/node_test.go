@@ -255,7 +255,7 @@ func (n *node) Propose() []byte {
 		return n.junk()
 	}
 	padding := make([]byte, n.padding)
-	rand.NewChaCha8([32]byte{}).Read(padding) // Zeros would be compressed away.
+	_, _ = rand.NewChaCha8([32]byte{}).Read(padding) // Zeros would be compressed away.
 	return append(numbers(n.random.Uint64(), n.input, uint64(len(n.sets)-1)), padding...)
 }
 
