@@ -3,12 +3,15 @@ package client
 import (
 	"time"
 
+	"harbourline.example/calltree/client/internal/courier"
 	"harbourline.example/calltree/contract"
 )
 
 const (
 	probeGap = 100 * time.Millisecond
-	// releasedPerSweep paces the retries that waited for a ledger, so that they do not crowd out new calls.
+	// The retries that waited for a ledger are paced so that about releasedAtOnce are undecided, and they do not crowd out
+	// new calls. Slow ledgers thus get them slowly.
+	releasedAtOnce   = 128
 	releasedPerSweep = 25
 	// Those refused this shortly before an outage ended are new calls too, and do not queue behind the rest.
 	freshFor = 500 * time.Millisecond
@@ -21,6 +24,8 @@ type outage struct {
 	overAt    time.Time // when the first tree that got through began; zero until then
 	probeAt   time.Time
 	allowance int
+	// ran is how long the last retry that got through took.
+	ran time.Duration
 }
 
 func (o *outage) over() bool { return !o.overAt.IsZero() }
@@ -35,14 +40,16 @@ func (o outages) report(now time.Time, ran time.Duration, f *flight, failure *Er
 		if known := o[f.missing]; known == nil || known.over() {
 			o[f.missing] = &outage{probeAt: now.Add(probeGap)}
 		}
-	case failure == nil && missed != "" && !o[missed].over():
-		o[missed].overAt = now.Add(-ran)
+	case failure == nil && missed != "":
+		if o[missed].ran = ran; !o[missed].over() {
+			o[missed].overAt = now.Add(-ran)
+		}
 	}
 }
 
 func (o outages) sweep() {
 	for _, known := range o {
-		known.allowance = releasedPerSweep
+		known.allowance = int(min(max(releasedAtOnce*courier.Tick/max(known.ran, 1), 1), releasedPerSweep))
 	}
 }
 
