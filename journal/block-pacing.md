@@ -42,6 +42,8 @@ still waited 0.23 ms at each turn, so 100 deals a second ran at a gap of 37 ms w
 small machines settle, the wait therefore counts in proportion to its cube. That gives 16 ms there and leaves the small machines as they
 were. The price is CPU: a lightly loaded ledger on a large machine makes about twice as many blocks as it did with the plain rule.
 
+[Later runs](leaders-first.md#the-gap) showed that contention hardly falls once the gap is wide, and changed its upper limit.
+
 ## What follows from the gap
 
 Every wait in the block path, the allowances by which a leader is judged, and the engine's timeout are multiples of the gap and the

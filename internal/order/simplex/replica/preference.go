@@ -91,7 +91,8 @@ func (r *Replica) receiveWelcome(seat int, m *Message) {
 // welcome tells everyone that the preferred seat may lead again, if it may, and if that was last said long enough ago.
 func (r *Replica) welcome(every time.Duration) {
 	p := &r.preference
-	if r.Leader() == preferredSeat || !r.inStep() || p.distrusted || r.now < p.movedAt+steadyFor<<max(p.removals, 1) || r.now < p.spokeAt+every {
+	exiled := p.distrusted || r.now < p.movedAt+steadyFor<<max(p.removals, 1)
+	if r.Leader() == preferredSeat || !r.inStep() || exiled || r.now < p.spokeAt+every {
 		return
 	}
 	p.spokeAt, r.peers[r.seat].welcome = r.now, r.preferredTerm()

@@ -71,7 +71,8 @@ func (r *Replica) considerRejoining() {
 		r.expect(j.horizon)
 	}
 	// The ledger may have gone far past the proved height while this replica worked its way there.
-	r.caughtUp = r.caughtUp || j.proved && r.delivered >= j.height && r.keepsUp() && (r.seat != guest || r.finalized.slot >= j.horizon)
+	atTip := j.proved && r.delivered >= j.height && r.keepsUp()
+	r.caughtUp = r.caughtUp || atTip && (r.seat != guest || r.finalized.slot >= j.horizon)
 	if !r.inStep() || r.maySign(r.slot()) {
 		j.resumeAt = 0
 		return
