@@ -46,4 +46,4 @@ The prices are estimates, and the margin for honest peers is arithmetic in a tes
 
 Shares went straight to other ledgers' leaders when validators were far apart. In the block path's tests, with delays of 40 ms, that made a crossing four
 delays where it is otherwise five. It needed its own guards for memory and for restores, and was deleted in ac65673. The commit before that bounds
-its memory, for anyone who times it and wants it back.
+its memory, for anyone who times it and wants it back. It was [timed](idle-cores-and-distance.md#distant-validators), and has come back.
