@@ -11,7 +11,9 @@ import (
 func TestAQuietRootTakesAnAcknowledgementBeforeItAnswersAQuery(t *testing.T) {
 	w := newWorld(t)
 	w.cross(crossing)
-	w.until("fx has the commit", crossing, func() bool { return w.fx.View().Peers["cash"].Received == w.cash.View().Peers["fx"].Sent })
+	w.until("fx has the commit", crossing, func() bool {
+		return w.fx.View().Peers["cash"].Received == w.cash.View().Peers["fx"].Sent
+	})
 	w.run(3 * leastGap / 2)
 	height, leader := len(w.cash.blocks), w.cash.seat(w.cash.leader)
 	query := testbed.SignQuery(&wire.Query{Ledger: "cash", Signer: "alice", ExpiresMs: w.now.UnixMilli() + 60_000})
