@@ -18,8 +18,9 @@ func amount(value string) int64 {
 func (j *judge) bounds(key string, included func(*commit) bool, end time.Time) (least, most int64) {
 	least = amount(j.First[key])
 	most = least
-	for _, c := range j.movers[key] {
-		change := c.Plan.Moves[key]
+	moves := j.movers[key]
+	for i := range moves {
+		c, change := &moves[i].commit, moves[i].change
 		switch {
 		case included(c):
 			least, most = least+change, most+change
@@ -34,7 +35,7 @@ func (j *judge) bounds(key string, included func(*commit) bool, end time.Time) (
 func (j *judge) checkOverdrafts() {
 	for key, movers := range j.movers {
 		for _, debit := range movers {
-			if debit.Plan.Moves[key] >= 0 {
+			if debit.change >= 0 {
 				continue
 			}
 			if _, most := j.bounds(key, func(c *commit) bool { return !c.saved.After(debit.saved) }, debit.saved); most < 0 {

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"maps"
+	"slices"
 	"strings"
 
 	"harbourline.example/calltree/tools/promises/record"
@@ -12,19 +13,24 @@ func (j *judge) checkListings() {
 	if len(j.Last) == 0 {
 		return
 	}
+	keys := slices.Sorted(maps.Keys(j.Last[0]))
 	for _, listing := range j.Listings {
-		keys := record.State{}
-		maps.Copy(keys, listing.Values)
-		for key, value := range j.Last[0] {
-			if strings.HasPrefix(key, listing.Prefix) && !keptFrom(listing.Asker, key) {
-				keys[key] = value
+		owed := func(key string) bool { return strings.HasPrefix(key, listing.Prefix) && !keptFrom(listing.Asker, key) }
+		check := func(key string) {
+			j.checkRead(&record.Read{Key: key, Value: listing.Values[key], Sent: listing.Sent, Done: listing.Done})
+		}
+		for key := range listing.Values {
+			if check(key); !owed(key) {
+				j.fail(record.Private, "%s listed %s, and was shown %s", listing.Asker, listing.Prefix, key)
 			}
 		}
-		for key := range keys {
-			if keptFrom(listing.Asker, key) || !strings.HasPrefix(key, listing.Prefix) {
-				j.fail(record.Private, "%s listed %s, and was shown %s", listing.Asker, listing.Prefix, key)
-			} else {
-				j.checkRead(&record.Read{Key: key, Value: listing.Values[key], Sent: listing.Sent, Done: listing.Done})
+		first, _ := slices.BinarySearch(keys, listing.Prefix)
+		for _, key := range keys[first:] {
+			if !strings.HasPrefix(key, listing.Prefix) {
+				break
+			}
+			if listing.Values[key] == "" && owed(key) {
+				check(key)
 			}
 		}
 	}
@@ -38,9 +44,9 @@ func (j *judge) checkBooks() {
 
 // checkBook checks that every commit that moved a balance is either in its listed value or on exactly one later line.
 func (j *judge) checkBook(book *record.Book) {
-	unbooked := map[string]*commit{}
+	unbooked := map[string]move{}
 	for _, c := range j.movers[book.Key] {
-		if c.Plan.Moves[book.Key] != 0 {
+		if c.change != 0 {
 			unbooked[c.Name()] = c
 		}
 	}
@@ -51,10 +57,10 @@ func (j *judge) checkBook(book *record.Book) {
 			j.fail(record.Booked, "a statement of %s opens at %d, where the last closed at %d", book.Key, statement.Opening, balance)
 		}
 		for _, change := range statement.Changes {
-			c := unbooked[change.Call]
+			c, found := unbooked[change.Call]
 			delete(unbooked, change.Call)
 			switch balance += change.Amount; {
-			case c == nil || c.Plan.Moves[book.Key] != change.Amount || ledgerOf(c.Method) != change.Root || c.undecidedAt(statement.Done):
+			case !found || c.change != change.Amount || ledgerOf(c.Method) != change.Root || c.undecidedAt(statement.Done):
 				j.fail(record.Booked, "%s has the line %+v, which is a repeat or is not what a commit did", book.Key, change)
 			case c.appliedBefore(previous.Sent):
 				j.fail(record.Fresh, "%s lacked %s %v after it was applied", book.Key, c.Name(), previous.Sent.Sub(c.applied))
@@ -70,7 +76,7 @@ func (j *judge) checkBook(book *record.Book) {
 	}
 	before := amount(j.First[book.Key])
 	for _, c := range unbooked {
-		if before += c.Plan.Moves[book.Key]; c.undecidedAt(listed.Done) {
+		if before += c.change; c.undecidedAt(listed.Done) {
 			j.fail(record.Booked, "no statement of %s has %s", book.Key, c.Name())
 		}
 	}

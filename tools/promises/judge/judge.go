@@ -41,18 +41,24 @@ func (c *commit) undecidedAt(t time.Time) bool {
 	return t.Before(c.sent) || t.Before(c.decided)
 }
 
+// move is a commit's change to one balance. It holds a copy, since a hot balance's moves are gone through many times.
+type move struct {
+	commit
+	change int64
+}
+
 type judge struct {
 	*record.Record
 	Report
 	commits   []*commit
 	registers map[string]*register
-	movers    map[string][]*commit
+	movers    map[string][]move
 	writers   map[string]*commit
 }
 
 // Check returns every violation in a record.
 func Check(r *record.Record) Report {
-	j := &judge{Record: r, registers: map[string]*register{}, movers: map[string][]*commit{}, writers: map[string]*commit{}}
+	j := &judge{Record: r, registers: map[string]*register{}, movers: map[string][]move{}, writers: map[string]*commit{}}
 	j.findCommits()
 	j.checkReceipts()
 	j.checkOutcomes()
@@ -98,8 +104,8 @@ func (j *judge) findCommits() {
 		}
 		c.decided = time.UnixMilli(c.outcome.DecidedMs).Add(-maxAhead - j.Slack)
 		j.commits = append(j.commits, c)
-		for key := range call.Plan.Moves {
-			j.movers[key] = append(j.movers[key], c)
+		for key, change := range call.Plan.Moves {
+			j.movers[key] = append(j.movers[key], move{*c, change})
 		}
 		for key := range call.Plan.Writes {
 			if rival := j.writers[key]; rival != nil {
@@ -118,7 +124,7 @@ func earlier(a, b time.Time) time.Time {
 	return a
 }
 
-func sameJSON(a, b string) bool { return a == b || canonical(a) == canonical(b) }
+func sameJSON(a, b string) bool { return a == b || a != "" && b != "" && canonical(a) == canonical(b) }
 
 func canonical(text string) string {
 	decoder := json.NewDecoder(strings.NewReader(text))
