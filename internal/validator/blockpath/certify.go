@@ -357,7 +357,7 @@ func (m *Machine) publish(r *round) {
 			}
 			m.out.Sends = append(m.out.Sends, message)
 		}
-	} else if m.caughtUp && r.asked && !r.fromLeader && !m.far() && m.judge.blocks > settledBlocks {
+	} else if m.caughtUp && r.asked && !r.fromLeader && !m.far() && m.judge.past(settledBlocks) {
 		m.charge(m.patience(), withholding)
 	}
 }

@@ -68,16 +68,20 @@ type judge struct {
 	// leader is that of the last block.
 	leader, doublings    int
 	calmSince, chargedAt time.Time
-	// A change of leader forgets these. Of the blocks, own were proposed by this validator.
-	blocks, own int
-	debt        time.Duration
+	// A change of leader forgets these. Of the blocks, own were proposed by this validator, and the first few, the backlog,
+	// were final already when it began to execute them.
+	blocks, own, backlog int
+	debt                 time.Duration
 }
+
+// past reports whether the present leader has had more than so many blocks.
+func (j *judge) past(blocks int) bool { return j.blocks-j.backlog > blocks }
 
 func (j *judge) newTerm() {
 	if j.debt > leastDebt<<j.doublings/2 {
 		j.doublings = min(j.doublings+1, mostDoublings)
 	}
-	j.fedAt, j.complainedAt, j.blocks, j.own, j.debt = time.Time{}, time.Time{}, 0, 0, 0
+	j.fedAt, j.complainedAt, j.blocks, j.own, j.backlog, j.debt = time.Time{}, time.Time{}, 0, 0, 0, 0
 }
 
 // inputs is what a block brought.
@@ -167,8 +171,12 @@ func (m *Machine) review(b Block, in inputs) {
 	if j.blocks++; slices.ContainsFunc(m.proposer.proposals, func(p proposal) bool { return bytes.Equal(p.payload, b.Payload) }) {
 		j.own++
 	}
+	if j.blocks <= settledBlocks && b.Behind > 0 {
+		// The last leader may have kept any number of blocks from it. Later arrears do not count, or this one could do the same.
+		j.backlog = j.blocks + int(b.Behind)
+	}
 	var replayed time.Duration
-	if in.stale > in.fresh && j.blocks > resendBlocks {
+	if in.stale > in.fresh && j.past(resendBlocks) {
 		replayed = b.Work * time.Duration(in.stale-in.fresh) / time.Duration(in.stale+in.fresh)
 	}
 	if in.parties >= crowd && lull <= longestLull {
@@ -183,7 +191,7 @@ func (m *Machine) review(b Block, in inputs) {
 	case m.leads():
 		others := max(m.now.Sub(b.Seen)-lag, 0)
 		m.charge(lag-leastPatience/4-m.Stretch()-others, resigning)
-	case m.isForged(b.Decoded) && j.blocks > settledBlocks:
+	case m.isForged(b.Decoded) && j.past(settledBlocks):
 		m.complain(forging)
 	case lag > 0:
 		// The others were served sooner, so the delay was this validator's own.

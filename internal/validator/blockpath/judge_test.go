@@ -157,6 +157,28 @@ func TestANewLeaderIsNotBlamedForWhatItsPredecessorLeft(t *testing.T) {
 	}
 }
 
+// The follower gets the forger's blocks only when the next leader is in place, which must not get away with forgeries either.
+func TestAStarvedFollowerDoesNotBlameANewLeaderForOldBlocks(t *testing.T) {
+	w := newWorld(t)
+	v := w.cash.seat(3)
+	v.busy = true
+	w.cash.load(3*settledBlocks*leastGap, "put")
+	w.cash.censor = addForgery
+	if w.cash.load(100*ms, "put"); w.cash.leader != 1 {
+		t.Fatalf("seat %d leads", w.cash.leader)
+	}
+	w.log.Reset()
+	v.busy = false
+	if w.cash.load(time.Second, "put"); strings.Contains(w.log.String(), forging) || v.next+2 < len(w.cash.blocks) {
+		t.Fatalf("it has executed %d of %d blocks\n%s", v.next, len(w.cash.blocks), &w.log)
+	}
+	w.cash.censor = addForgery
+	w.cash.each(func(other *validator) { other.busy = other != v && !other.leads() })
+	if w.cash.load(100*ms, "put"); !w.cash.complaints[v] {
+		t.Fatal("it overlooks the new leader's own forgery")
+	}
+}
+
 func TestLeadersSeldomChangeIfAllSeemSlowAndPatienceReturns(t *testing.T) {
 	w := newWorld(t)
 	dawdle := func(length time.Duration) {
