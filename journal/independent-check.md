@@ -3,11 +3,13 @@
 `tools/promises` checks calltree from the outside. Its authors read the starting design, the scenario, the manual, the `.proto`
 files and the public packages' documentation, and none of the system's code. It imports only public packages, and reaches
 validators only through the SDK, the API and the command line. The trials of [format 2](#format-2) were added by a checker
-that had read the code, and had written none of it.
+that had read the code, and had written none of it. Those of [format 3](#format-3), the newest, were added by one that had done
+neither. All of these checkers were models.
 
 ```sh
 make build && go build -o bin/ ./tools/promises
 bin/promises --seed 2                  # six devnets; --only N runs one
+bin/promises --brief --rate 10         # one short devnet, as in CI
 sudo ENGINE=comet SCHEME=bls tools/machines.sh with /tmp/machines 7 2 2G tools/promises/hosts.sh /tmp/results 2
 go test ./tools/promises/...                 # plants violations in a record, and expects each to be caught
 ```
@@ -22,7 +24,9 @@ Every run loads four of six ledgers with 200 calls a second, open-loop, and abou
 | --- | --- |
 | its own contract | `probe.star` runs whatever steps it is given. Trees are up to four deep, with nested, parallel, unawaited, forwarded and re-entrant calls. They get, peek, scan and bump registers, move money between scarce and ample balances, and insert a mark and emit an event in every segment. One in twenty meets at four hot keys a ledger, one in twelve is made to fail somewhere, and one in fifty is at or just past a limit or a rule |
 | Harbourline | remittances and sales, some of one cargo to two buyers, some as drafts, and some without the seller's signature |
-| clients | resend from a second client, during and after the first try; reuse ids; set deadlines of 1 to 300 ms; rehearse; vanish in mid-call; read keys while they are held and just after they are applied; follow each history live, hanging up every 997 entries; ask every validator for its holds twice a second |
+| clients | resend from a second client, during and after the first try; reuse ids; set deadlines of 1 to 300 ms; rehearse; vanish in mid-call; read keys while they are held, and on every participant just after they are applied; follow each history live, hanging up every 997 entries; ask every validator for its holds twice a second |
+| books | 13 prefixes are listed again and again. Books are begun from listed balances, and kept by statements from the stored cursor. One member follows its own history live, and a fifth of the probe's events name two parties |
+| other ways in | A quarter of the sales go through the inbox, and two in three of those race a withdrawal. A gateway is killed every 5 s, and the next takes up its calls. Each batch file is killed and run again. The SDK then asks for each call's certified outcome |
 | afterwards | bad calls and permits, written from `api.md` with no SDK; all seven exports; the histories again; the validators' logs, keys, disks and metrics |
 
 A register holds the number and the label of its last write, and every write returns the version that it replaced. The
@@ -33,8 +37,8 @@ so that the released binary and the liar can both run it.
 
 | | |
 | --- | --- |
-| crashes | every leader killed, then paused; one ledger killed, and one paused, whole; all four killed at once; two disks wiped and two rewound, the leader's among them; a bit flipped in every file of one validator's state and archive, and of another's log; `isolate`, `cut` and `split`, and one `isolate` that outlasts every deadline and lease; two rotations, one of a leader during a cut; two clocks an hour ahead, two an hour behind, and three ahead in turn |
-| liars | two on each of the four ledgers, of each of the seven kinds in turn, placed so as to take the lead, with a partition or a rotation in each round |
+| crashes | every leader killed, then paused; one ledger killed, and one paused, whole; all four killed at once; two disks wiped and two rewound, the leader's among them; a bit flipped in every file of one validator's state and archive, and of another's log; `isolate`, `cut` and `split`, one `isolate` that outlasts every deadline and lease, and one `split` that outlasts readiness; 200 ms between ledgers; a restart of the preferred leader; two rotations, one of a leader during a cut; two clocks an hour ahead, two an hour behind, and three ahead in turn |
+| liars | two on each of the four ledgers, of each of the eight kinds in turn, placed so as to take the lead, with a partition, slow links or a rotation in each round |
 | changes | a member with a P-256 key admitted, re-keyed, made an auditor, demoted and removed; one name under two keys on two ledgers; a healthy ledger expelled and let back; decrees that are short, rival or replayed; three upgrades of the contract, with drafts waiting; tight limits; a retention of one second; then all seven seats of a busy ledger and of an idle one replaced |
 
 **On stand-in machines**, `hosts.sh` founds a consortium with the commands of [operating.md](../docs/operating.md). Each of
@@ -75,6 +79,7 @@ leavers' keys and disks were searched afterwards on each machine. Full disks, ba
 | | A retired set certifies nothing more, and a leaver erases its keys for good | protocol, operating |
 | `isolated` | No read, peek, dry run or tree sees a write that is provisional or aborted | design 2 |
 | `fresh` | A read or peek shows every call that was applied before it was sent, and a dry run every call that was saved | scenario, sdk, protocol |
+| | That holds for "applied" from the participants' acknowledgements, and from the gateway and `batch`. A listing has every key that was applied before it, a statement every change, and an inbox every draft that was sent. A dry run that is sent again is not answered with the earlier run | sdk, books, cosigning, api |
 | `serializable` | Commits fit one serial order that follows real time, scans and exact balances included. A tree sees its own writes when it returns to a ledger | scenario, contracts |
 | `solvent` | No balance is overdrawn at any moment | contracts |
 | `grounded` | Results are right. A rejection has a cause that held during the call; inner methods refuse clients; a used id refuses another call. A tree at a limit commits, and one past it is rejected with the documented code. A segment finishes on the version that it began with | design 3, scenario, errors, limits |
@@ -88,11 +93,16 @@ leavers' keys and disks were searched afterwards on each machine. Full disks, ba
 | | A damaged, full, lost or restored disk needs only what the manual says, and the runbook loses nothing | validator, operating |
 | | History lists no read and no repeat. A cursor from the future or from another ledger is refused | sdk |
 | `private` | A member sees only the calls that it signed, all of them, and only the keys that the contract allows. Validators send no more than that | contracts, sdk |
+| | A party gets each event that names it, once, and nothing else of the call. A third member gets no such event, no key in a listing, no statement, no postings for another's head, and no draft, nor does an auditor get a draft. The refusal is the same whether or not the key exists | books, cosigning |
 | | Only auditors get exports, holds and everyone's history. A permit is good only for its signer, method, ledger and time | api |
 | | A dry run shows no hidden key, a refusal names no rival, leaves are salted, metrics show no business, and a ledger stores no payment that it has no part in | sdk, protocol, validator |
 | `governed` | A change needs five approvals and is enacted at most once. Admission, a new key, demotion and removal hold at once, and after a restart | operating |
 | | Each ledger applies its own membership, by key. An expulsion refuses calls both ways, splits no tree, and can be undone | design 7, operating |
 | | A draft is rejected once its contract has been upgraded, and an outcome names the version that ran | sdk |
+| `booked` | Each commit that moved a balance is either in its listed value or on exactly one line of the statements after it, with the right amount, root and running balance | books |
+| `withdrawn` | A withdrawal that is answered with a rejection is never followed by a commit, and one that is answered with a commit is true | cosigning |
+| `relayed` | What the gateway and `batch` call committed had been decided by then, and commits once although they are killed. A batch reports every line, in order | gateway, batch |
+| `ready` | No validator is ready after 8 s without a quorum. On Simplex, seat 0 gets the lead back after a restart | validator, ordering |
 | `guarded` | A call that is malformed, past a limit or not signed as the API says is turned away, and changes nothing | api, limits |
 
 Certificates are checked with the standard library's Ed25519 and CIRCL's pairing, which the validators do not use.

@@ -11,7 +11,7 @@ here=$(realpath "$(dirname "$0")")
 PATH=$here/..:$here/../../bin:$PATH
 all=(0 1 2 3 4 5 6)
 ledgers=(cash title customs fx)
-lies=(equivocate forge censor garbage dawdle replay starve)
+lies=(equivocate forge censor garbage dawdle replay starve mislead)
 
 # everywhere COMMAND ITEM... runs the command for each item at once.
 everywhere() {
