@@ -26,8 +26,9 @@ type replayed struct {
 	shared map[int]bool
 }
 
-func newReplayed(t *testing.T) *replayed {
-	w := newWorld(t)
+func newReplayed(t *testing.T) *replayed { return restartForReplay(newWorld(t)) }
+
+func restartForReplay(w *world) *replayed {
 	l := w.cash
 	l.each(func(v *validator) { v.dead = true })
 	w.run(crossing)
@@ -173,6 +174,26 @@ func TestALedgerThatWasSplitFourToThreeCarriesOnWhenItsOperatorsSaySo(t *testing
 	r.replay(signedRecord(r.other), 0, 1, 2, 3)
 	r.replay(Record{}, 4, 5, 6)
 	r.awaitCertificate(stuckAfter, allSeats...)
+}
+
+func TestAnOperatorsWordNeedsThreeDissenters(t *testing.T) {
+	r := newReplayed(t)
+	r.each(func(v *validator) { v.SplitAt = r.block.Result.View.Height })
+	r.seat(5).dead, r.seat(6).dead = true, true
+	r.replay(signedRecord(r.other), 0, 1, 2)
+	r.replay(Record{}, 3, 4)
+	r.wantStopped(0, 1, 2)
+}
+
+func TestAnOperatorsWordLapsesAWindowAfterItsHeight(t *testing.T) {
+	w := newWorld(t)
+	w.cash.load(2*Window*leastGap, "put")
+	w.run(time.Second)
+	r := restartForReplay(w)
+	r.each(func(v *validator) { v.SplitAt = r.block.Result.View.Height - Window })
+	r.replay(signedRecord(r.other), 0, 1, 2, 3)
+	r.replay(Record{}, 4, 5, 6)
+	r.wantStopped(0, 1, 2, 3)
 }
 
 func TestAnOperatorsWordCountsOnlyForTheHeightThatItNames(t *testing.T) {
