@@ -77,3 +77,30 @@ These are reasoned, and have no test:
 | A proposal may pass its size by one request | That is the design, and the tests of a burst bound the block. |
 
 Nothing was found in the preferred leader, compression, the priorities, the archive's records, the store's filter and gaps, or the fuse. Those were read, and not tested further.
+
+## A second review
+
+Another model read the fixes above, the last changes to elections, and the last changes to the ledger's rules. Reading found no wrong answer and no halt.
+
+**A starved follower blamed the next leader.** It counted the blocks that it caught up on as that leader's, so it complained of the old leader's forgery, and two liars
+joined it (seed 12194). The blocks that are known to be final during a term's first six now do not count. The first block alone would not do, since it may have been
+delivered before the follower learned how far behind it was. Later arrears count as before, or a leader could starve followers to escape blame.
+
+| check | verdict |
+| --- | --- |
+| A split of four to three needs `--split-at` | Right, but the flag's limits of three dissenters and one window of heights could be removed with no test failing. Each now has a test. |
+| The `abort` and `locks` transcripts | They check what they did before. None checked that a younger holder is given its round trip, and one does now. |
+| A checkpoint costs 4 syncs, and not 20 | Fair for a small one, which takes three. One of 2 MiB takes more, and is not modelled. With 20, one of 4,000 seeds fails (1281, a newcomer's late certificate). |
+| A newcomer owes certificates only from its seat | Right, since nobody needs its share before. |
+| A dawdler must go only while the load lasts | It matches the rule, which needs a crowd. So nothing checks a leader that dawdles over fewer than three parties. |
+
+These seeds of the whole validators fail, with or without the fix, and are not mended. In none is an answer wrong.
+
+| seed | what happens |
+| --- | --- |
+| 21990 | A follower executed seat 0's forgery only after that term, so it alone welcomed the seat back. At the next election it wished for seat 0's term, and such a wish is never withdrawn. Two liars joined it later, and deposed an honest leader. Withdrawing at a finalization would not do, since the ledger was idle. |
+| 23558, 26470 | An honest leader loses its term during a burst on 100 Mbit/s, in a ledger with liars. |
+| 22701 | During a burst of 12 MB on the slowest machines, a ledger that is only slow has a call refused. |
+| 23502 | A batch is late just after its destination's tenth handover. |
+
+The question about a tree's fate gives away one byte of its serial and a hash, so a faulty ledger outside the tree could find the rest with 2^56 hashes.
