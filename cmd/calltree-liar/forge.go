@@ -163,6 +163,10 @@ func (f *forger) relay(to mesh.Key, message *relaypb.Message) {
 			// This would show that the receiver's ledger has been rolled back.
 			position.Latest = f.certify(rewrite(position.Latest.Header, func(h *wire.Header) { h.Height, h.TimeMs = h.Height+1000, 1 }))
 		}
+	case message.GetDelivery() == nil:
+		if message.Share != nil {
+			message.Share.Signature, _ = f.Keys.Sign(f.validators.Load().GetScheme(), f.header(func(*wire.Header) {}))
+		}
 	case oneIn(8):
 		message.GetDelivery().Handovers = []*wire.Certificate{f.handover()}
 	default:

@@ -21,6 +21,8 @@ import (
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/testing/fault"
 	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/relay/relaypb"
 	"harbourline.example/calltree/wire"
 )
 
@@ -44,6 +46,13 @@ func seated(t *testing.T) *liar {
 func TestEveryLieOfTheScenarioIsTold(t *testing.T) {
 	if told := slices.Sorted(maps.Keys(lies)); !slices.Equal(told, slices.Sorted(slices.Values(fault.Lies))) {
 		t.Fatalf("it tells %v", told)
+	}
+}
+
+func TestAShareThatTravelsAloneIsForged(t *testing.T) {
+	message := &relaypb.Message{Share: &relaypb.Share{Digest: []byte("a digest")}}
+	if (&forger{liar: seated(t)}).relay(mesh.Key{}, message); len(message.Share.Signature) == 0 {
+		t.Fatal("the share has no false signature")
 	}
 }
 
