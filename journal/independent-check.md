@@ -316,3 +316,64 @@ Each was compared with its version at 84d74fa, or with the failing test that rep
 | Simplex's check of durability | It follows the new rule, and demands a sync before a vote to finalize where it demanded one before a vote to notarize. It now also covers ancestors, and its planted bug is still caught |
 | the two tests of strain between ledgers | Gone with that message. No successor was found that shows a root slowing down for an overloaded participant |
 | the throttle against another ledger's word | It had gone with its package, and is back as `TestAnotherLedgersWordCannotLowerTheLimitOnCalls` |
+
+## Format 3
+
+A model made this check, from the design and the manual. It read none of the system's code but the liar's, after that had crashed.
+Everything ran on one shared machine of 32 cores, at load averages from 10 to over 700, so nothing here is a figure for speed.
+
+### Runs of format 3
+
+| where | commit | seed | faults | calls | reads | listings | statements | trials | receipts | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **the final repeat**: six devnets, at 100 calls a second | 1bf1186, and 617b2a1 for the two with liars | 1100 | 458 | 47,034 | 70,006 | 2,617 | 6,243 | 18,024 | 325,569 | 0 |
+| stand-in machines, Simplex, BLS | 98e3294 | 1002 | 44 | 58,226 | 86,569 | 1,622 | 4,477 | 20,295 | 429,532 | 0 |
+| stand-in machines, CometBFT, Ed25519 | 98e3294 | 1003 | 44 | 46,550 | 69,395 | 1,129 | 3,030 | 15,857 | 335,138 | 0 |
+| one devnet with crashes, Simplex, BLS, at 600 calls a second | 98e3294 | 1005 | 74 | 41,402 | 61,689 | 490 | 1,232 | 14,656 | 278,715 | 0 |
+
+Every promise in [the table](#the-promises) held in these runs. The two commits of the final repeat build the same validator.
+
+All 41 workloads of `bench` that have faults or overload ran on both engines, for 20 to 45 s, at 100 deals a second on Simplex and 40
+on CometBFT. All 82 runs passed the audit and the scenario's checker, on 15364d3 and again on 1bf1186, there with the mended liar from
+the first half minute on. One run of `random` on 98e3294 offered 3,000 deals a second for 60 s, with BLS. It passed both too, but the
+validators got under five cores, and 57,411 of its 181,304 deals were refused, nearly all in the name of a ledger that had been cut off.
+
+As a control, a driver that took "saved" for "applied" gave 51 violations in one brief run. The brief run passes on two cores, and on one.
+
+### What it found
+
+**The forging liar crashed** on a share that travels alone, as it had in format 2: 11 times in two runs on 1bf1186. Its case for that
+message had been deleted with the shortcut between distant ledgers, and the message came back without it. Only slow links send one, and no
+workload of liars has those. `promises` now slows the links under its liars, and `TestAShareThatTravelsAloneIsForged` fails without the fix.
+
+No answer was wrong. These other runs failed, and why:
+
+| run | what failed | the cause |
+| --- | --- | --- |
+| seed 1, brief | 18 listings were called stale | The judge's mistake: the keys were in the first state already |
+| seed 1000, both with liars | History lacked three outcomes | They were reruns of dry runs, which the manual says that it leaves out. The judge now allows that. The SDK's own resend causes them, so a client can be shown a rerun's refusal although the first run succeeded |
+| seed 1000, liars on Simplex | One call had no outcome 20 s after the last fault | The load average was 600. Later seeds passed |
+| seed 1000, crashes on CometBFT | `devnet rotate` failed 3 s after its whole ledger had restarted | The driver now waits until the ledger answers |
+| seed 1100, liars on CometBFT | It was not judged, since validators were still two blocks apart at the end | The load average was 730. The seed passed on a quieter machine. That run's record could not be saved, because a time in it was past the year 9999 |
+| seed 1002, stand-in | Its judging was cut off after minutes | The judge was made faster, and the seed passed |
+
+### The scripts that reported this round's faults
+
+Of the 22, 21 exit with 0. Three need a remark, and each was also run in a changed form that reaches its fault, and passed.
+
+| script | as given | changed |
+| --- | --- | --- |
+| `settle-clash-silent.sh` | It exits with 2, since `propose settle` now refuses the abort that it needs | With the root cut off from both participants, the abort is allowed. `status`, `health` and the log then report the split |
+| `full-disk-restart-hangs.sh` | Its events now compress, so the disk never fills | With events that do not, the validator stops with the reason, and runs again once `archive_mib` is set |
+| `queued-calls-fill-the-disk.sh` | The same | 20 of 80 calls commit, and no validator stops |
+
+`first-credits-go-one-by-one.sh` judges by time, and failed once at a load average of 470.
+
+### Not checked in format 3
+
+- Separate machines, and the whole of `promises` at 3,000 calls a second.
+- Slow disks, a wholly faulty ledger, and the upgrade, beyond what the scripts do. Settlements were checked only by the scripts.
+- A replay that differs, which a validator must notice. Restarts show only that sound replays agree.
+- Statements between two times, or of pruned history; the inbox's rehearsals and quota; CSV files; the gateway's routes other than calls.
+- The receipts of statements, listings and withdrawals, which only the SDK verified. Their contents were judged against the certified commits.
+- The TypeScript SDK, and what is listed under [Promised, and not checked here](#promised-and-not-checked-here).
