@@ -85,6 +85,7 @@ Another model read the fixes above, the last changes to elections, and the last 
 **A starved follower blamed the next leader.** It counted the blocks that it caught up on as that leader's, so it complained of the old leader's forgery, and two liars
 joined it (seed 12194). The blocks that are known to be final during a term's first six now do not count. The first block alone would not do, since it may have been
 delivered before the follower learned how far behind it was. Later arrears count as before, or a leader could starve followers to escape blame.
+A model that did not write this fix read it. The allowance is bounded by blocks that are final already, and it changes only when a follower complains.
 
 | check | verdict |
 | --- | --- |

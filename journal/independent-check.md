@@ -357,6 +357,9 @@ No answer was wrong. These other runs failed, and why:
 | seed 1100, liars on CometBFT | It was not judged, since validators were still two blocks apart at the end | The load average was 730. The seed passed on a quieter machine. That run's record could not be saved, because a time in it was past the year 9999 |
 | seed 1002, stand-in | Its judging was cut off after minutes | The judge was made faster, and the seed passed |
 
+The guard that stops a stuck run went from two minutes to four, in the commit that added trials to the run. A model that did not write the check read
+that change, and the one for dry runs, which matches the manual. Nobody else has read the other allowances.
+
 ### The scripts that reported this round's faults
 
 Of the 22, 21 exit with 0. Three need a remark, and each was also run in a changed form that reaches its fault, and passed.
