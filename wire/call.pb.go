@@ -948,7 +948,9 @@ type Span struct {
 	HiddenHolds uint32 `protobuf:"varint,6,opt,name=hidden_holds,json=hiddenHolds,proto3" json:"hidden_holds,omitempty"`
 	// Instead of holds, for a segment that is not on the root ledger: a box that only the call's sealing key opens.
 	// It holds a Span with only holds and hidden_holds.
-	SealedHolds   []byte `protobuf:"bytes,7,opt,name=sealed_holds,json=sealedHolds,proto3" json:"sealed_holds,omitempty"`
+	SealedHolds []byte `protobuf:"bytes,7,opt,name=sealed_holds,json=sealedHolds,proto3" json:"sealed_holds,omitempty"`
+	// How much of its time it spent waiting for other trees' locks or reservations.
+	WaitedMs      uint32 `protobuf:"varint,8,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1030,6 +1032,13 @@ func (x *Span) GetSealedHolds() []byte {
 		return x.SealedHolds
 	}
 	return nil
+}
+
+func (x *Span) GetWaitedMs() uint32 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
 }
 
 type PlannedHold struct {
@@ -1495,7 +1504,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\x05cause\x18\a \x01(\tR\x05cause\x12\x18\n" +
 	"\adetails\x18\b \x03(\tR\adetails\"0\n" +
 	"\x05Trace\x12'\n" +
-	"\x05spans\x18\x01 \x03(\v2\x11.calltree.v1.SpanR\x05spans\"\xf4\x01\n" +
+	"\x05spans\x18\x01 \x03(\v2\x11.calltree.v1.SpanR\x05spans\"\x91\x02\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x1d\n" +
@@ -1504,7 +1513,8 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\bended_ms\x18\x04 \x01(\x11H\x00R\aendedMs\x88\x01\x01\x12.\n" +
 	"\x05holds\x18\x05 \x03(\v2\x18.calltree.v1.PlannedHoldR\x05holds\x12!\n" +
 	"\fhidden_holds\x18\x06 \x01(\rR\vhiddenHolds\x12!\n" +
-	"\fsealed_holds\x18\a \x01(\fR\vsealedHoldsB\v\n" +
+	"\fsealed_holds\x18\a \x01(\fR\vsealedHolds\x12\x1b\n" +
+	"\twaited_ms\x18\b \x01(\rR\bwaitedMsB\v\n" +
 	"\t_ended_ms\"K\n" +
 	"\vPlannedHold\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +

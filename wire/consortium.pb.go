@@ -239,7 +239,9 @@ type Member struct {
 	// 32 bytes for Ed25519, or a compressed P-256 point of 33.
 	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// An auditor sees every call, and every key.
-	Auditor       bool `protobuf:"varint,3,opt,name=auditor,proto3" json:"auditor,omitempty"`
+	Auditor bool `protobuf:"varint,3,opt,name=auditor,proto3" json:"auditor,omitempty"`
+	// Only while the member changes its key: the one that it had before, which is accepted too. A genesis has none.
+	OldKey        []byte `protobuf:"bytes,4,opt,name=old_key,json=oldKey,proto3" json:"old_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +295,13 @@ func (x *Member) GetAuditor() bool {
 		return x.Auditor
 	}
 	return false
+}
+
+func (x *Member) GetOldKey() []byte {
+	if x != nil {
+		return x.OldKey
+	}
+	return nil
 }
 
 // Validator is the public half of one validator.
@@ -775,7 +784,7 @@ type Proposal_Rotation struct {
 }
 
 type Proposal_Member struct {
-	// Admits or re-keys a member. With no key, removes it.
+	// Admits a member, or replaces its keys and role. An old key must be one that it has now. With no key, removes it.
 	Member *Member `protobuf:"bytes,6,opt,name=member,proto3,oneof"`
 }
 
@@ -1126,12 +1135,13 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\n" +
 	"state_hash\x18\x04 \x01(\fR\tstateHash\x12+\n" +
 	"\x06limits\x18\x05 \x01(\v2\x13.calltree.v1.LimitsR\x06limits\x12-\n" +
-	"\amembers\x18\x06 \x03(\v2\x13.calltree.v1.MemberR\amembers\"U\n" +
+	"\amembers\x18\x06 \x03(\v2\x13.calltree.v1.MemberR\amembers\"n\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x18\n" +
-	"\aauditor\x18\x03 \x01(\bR\aauditor\"\xbe\x01\n" +
+	"\aauditor\x18\x03 \x01(\bR\aauditor\x12\x17\n" +
+	"\aold_key\x18\x04 \x01(\fR\x06oldKey\"\xbe\x01\n" +
 	"\tValidator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bnode_key\x18\x02 \x01(\fR\anodeKey\x12\x17\n" +

@@ -67,10 +67,6 @@ func (l *Ledger) checkSigners(call *request.Call) (stranger string, genuine bool
 	return stranger, true
 }
 
-func (l *Ledger) signedBy(member string, signature *wire.Signature) bool {
-	return l.members[member] != nil && bytes.Equal(l.members[member].PublicKey, signature.GetPublicKey())
-}
-
 func (l *Ledger) emitOutcome(outcome *wire.Outcome) []byte {
 	return l.emit(&wire.Leaf{Statement: &wire.Leaf_Outcome{Outcome: outcome}})
 }
@@ -84,8 +80,8 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 	for t.Serial = l.random.Uint64(); l.rooted.bySerial[t.Serial] != nil; {
 		t.Serial = l.random.Uint64()
 	}
-	for _, signer := range call.Signers {
-		t.Keys = append(t.Keys, l.fingerprints[signer]...)
+	for i, signer := range call.Signers {
+		t.Keys = append(t.Keys, l.fingerprintOf(signer, call.Claims[i].Signature)...)
 	}
 	p.Trace = make([]byte, 0, usualTraceBytes) // It leaves the ledger in the outcome.
 	p.Attempt = &ledgerpb.Attempt{

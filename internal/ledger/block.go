@@ -60,13 +60,13 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 			items = append(items, claimedReading{reading, identity.Claim{Digest: digest, Signature: reading.Signature}})
 		}
 	}
-	parseCall, parseQuery := request.ParseCall, request.ParseQuery
+	parseCall, parseQuery, parseDecree := request.ParseCall, request.ParseQuery, request.ParseDecree
 	if in.Version < 3 {
-		parseCall, parseQuery = request.ParseLoggedCall, format2.ParseQuery
+		parseCall, parseQuery, parseDecree = request.ParseLoggedCall, format2.ParseQuery, format2.ParseDecree
 	}
 	items = parseAll(items, consortium, in.Calls, parseCall, func(c *request.Call) bool { return c.Ledger == ledger })
 	items = parseAll(items, consortium, in.Queries, parseQuery, func(q *request.Query) bool { return q.Ledger == ledger })
-	items = parseAll(items, consortium, in.Decrees, request.ParseDecree, func(d *request.Decree) bool { return d.Ledger == ledger })
+	items = parseAll(items, consortium, in.Decrees, parseDecree, func(d *request.Decree) bool { return d.Ledger == ledger })
 	genuine, _ := identity.Sift(verifier.Signatures, items, claimsOf)
 	for _, item := range genuine {
 		block.add(item)

@@ -2,11 +2,9 @@ package ledger
 
 import (
 	"bytes"
-	"slices"
 	"strconv"
 
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -68,36 +66,4 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 		return l.settleTree(change.Settlement)
 	}
 	return l.fault(contract.Invalid, reason.NoChange)
-}
-
-func (l *Ledger) changeMember(member *wire.Member) *wire.Fault {
-	others := slices.DeleteFunc(slices.Clone(l.charter.Members), func(m *wire.Member) bool { return m.Name == member.Name })
-	if len(member.PublicKey) > 0 {
-		if !request.ValidName(member.Name) {
-			return l.fault(contract.Invalid, reason.BadName, "member", member.Name, limits.NameBytes)
-		}
-		if identity.CheckKey(member.PublicKey) != nil {
-			return l.fault(contract.Invalid, reason.BadMemberKey, member.Name)
-		}
-		others = append(others, member)
-	} else if l.members[member.Name] == nil {
-		return l.fault(contract.Invalid, reason.NoMember, member.Name)
-	}
-	l.setMembers(others)
-	return nil
-}
-
-// setMembers makes a new map, since views share the old one.
-func (l *Ledger) setMembers(members []*wire.Member) {
-	l.charter.Members, l.members = members, make(map[string]*wire.Member, len(members))
-	l.fingerprints = make(map[string][]byte, len(members))
-	for _, member := range members {
-		l.members[member.Name], l.fingerprints[member.Name] = member, Fingerprint(member.PublicKey)
-	}
-}
-
-// Fingerprint stands for a signer's key in a tree, so that each ledger can apply its own membership.
-func Fingerprint(publicKey []byte) []byte {
-	digest := identity.Hash("calltree member", publicKey)
-	return digest[:limits.FingerprintBytes]
 }

@@ -132,6 +132,9 @@ func (h *host) obey(verdict hold.Verdict, key string) {
 	switch verdict {
 	case hold.Granted:
 	case hold.Queued, hold.Uncertain:
+		if h.ledger.format() >= 3 {
+			h.segment.WaitingSinceMs = h.ledger.clock.TimeMs
+		}
 		h.unwind()
 	case hold.Insufficient:
 		h.reject(contract.Insufficient, reason.TooLow, key)

@@ -17,8 +17,8 @@ import (
 // Running a call never looks at the inbox, so an ordinary deal pays nothing for it. Instead, whoever reads an inbox looks up what
 // has become of each draft. A draft is dropped when a reader finds it expired, or has ended when its sender needs the room.
 //
-// A leader may order a query again for as long as that is valid. Signatures are only ever added, and a draft that has ended is
-// never stored again, so doing that changes nothing.
+// A leader may order a query again for as long as that is valid. Signatures are only ever added, or replaced by those of a newer
+// key, and a draft that has ended is never stored again, so doing that changes nothing.
 
 const (
 	// draftPrefix is followed by a digest, and inboxPrefix by member/sender/digest.
@@ -89,7 +89,7 @@ func (l *Ledger) sendDraft(member string, sent sharedDraft) *wire.Answer {
 	if fault != nil {
 		return &wire.Answer{Fault: fault}
 	}
-	return &wire.Answer{Inbox: &wire.InboxPage{Drafts: []*wire.SharedDraft{kept.SharedDraft}}, Outcomes: []*wire.Outcome{outcome}}
+	return &wire.Answer{Inbox: &wire.InboxPage{Drafts: []*wire.SharedDraft{l.shown(kept, outcome)}}, Outcomes: []*wire.Outcome{outcome}}
 }
 
 func (l *Ledger) checkDraft(call *request.Call) *wire.Fault {
@@ -109,11 +109,12 @@ func (l *Ledger) checkDraft(call *request.Call) *wire.Fault {
 	return nil
 }
 
-// addSignatures takes the given signatures of an encoded call where there are none yet, or only those of a key that has gone.
+// addSignatures takes the given signatures of an encoded call where there are none yet, or only those of an earlier key.
 func (l *Ledger) addSignatures(call *request.Call, encoded []byte, kept, given []*wire.Signature) *wire.Fault {
 	digest := request.CallDigest(encoded)
 	for i, signer := range call.Signers {
-		if len(given[i].Signature) == 0 || l.signedBy(signer, kept[i]) || bytes.Equal(given[i].Signature, kept[i].Signature) {
+		renewed := l.signedByOldKey(signer, kept[i]) && l.signedBy(signer, given[i]) && !l.signedByOldKey(signer, given[i])
+		if len(given[i].Signature) == 0 || l.signedBy(signer, kept[i]) && !renewed || bytes.Equal(given[i].Signature, kept[i].Signature) {
 			continue
 		}
 		l.meter.spent += signatureSteps
@@ -124,6 +125,21 @@ func (l *Ledger) addSignatures(call *request.Call, encoded []byte, kept, given [
 		kept[i] = given[i]
 	}
 	return nil
+}
+
+// shown takes from an open draft the signatures of retired keys, so that its signers can see who must sign it again.
+func (l *Ledger) shown(d sharedDraft, outcome *wire.Outcome) *wire.SharedDraft {
+	if request.Over(outcome) {
+		return d.SharedDraft
+	}
+	for _, signatures := range [][]*wire.Signature{d.Signatures, d.Rehearsal} {
+		for i, signer := range d.call.Signers {
+			if !l.signedBy(signer, signatures[i]) {
+				signatures[i] = &wire.Signature{}
+			}
+		}
+	}
+	return d.SharedDraft
 }
 
 // keepDraft stores a draft in place of what was stored for it. A new one counts against its sender's quota.
@@ -187,7 +203,7 @@ func (l *Ledger) listDrafts(member string, asked *wire.InboxListing) *wire.Answe
 		if d.call.ExpiresMs < l.clock.TimeMs {
 			l.dropDraft(d)
 		} else if asked.Ended || !request.Over(outcome) {
-			answer.Inbox.Drafts, answer.Outcomes = append(answer.Inbox.Drafts, d.SharedDraft), append(answer.Outcomes, outcome)
+			answer.Inbox.Drafts, answer.Outcomes = append(answer.Inbox.Drafts, l.shown(d, outcome)), append(answer.Outcomes, outcome)
 		}
 		if room -= d.SizeVT() + outcome.SizeVT(); room < 0 || n+1 == limits.InboxPageDrafts {
 			answer.Inbox.Cursor = place[len(prefix):]

@@ -78,7 +78,7 @@ type Ledger struct {
 	retention *ledgerpb.Retention
 	members   map[string]*wire.Member
 	// fingerprints are those of the members' keys.
-	fingerprints map[string][]byte
+	fingerprints map[string]fingerprints
 	programs     map[programKey]contract.Program
 	sources      sources
 

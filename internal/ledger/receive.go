@@ -93,7 +93,7 @@ func (l *Ledger) checkCall(from *peer, p *presence, t *ledgerpb.Tree) *wire.Faul
 		return l.fault(contract.Deadline, reason.ClocksDiffer, t.Root, l.name)
 	}
 	for i, signer := range t.Signers {
-		if !bytes.Equal(l.fingerprints[signer], t.Keys[i*limits.FingerprintBytes:][:limits.FingerprintBytes]) {
+		if !l.acceptsSigner(t, i) {
 			return l.fault(contract.Unauthorized, reason.OtherKey, signer, l.name)
 		}
 	}
@@ -145,7 +145,7 @@ func (l *Ledger) onResult(from string, result *ledgerpb.Result) {
 func (l *Ledger) onFailure(from *peer, failure *ledgerpb.Failure) {
 	if p := l.presenceOf(failure.Root, failure.Serial); p != nil && !p.Failed {
 		if l.format() >= 3 {
-			failure.Fault = l.believe(from.Peer(), failure.Fault, p.isRoot())
+			failure.Fault = l.allowForKeyChange(p, l.believe(from.Peer(), failure.Fault, p.isRoot()))
 		}
 		l.blameIfSilent(l.streams[failure.Root], failure.Fault)
 		l.failTree(p, failure.Fault, failure.Trace)

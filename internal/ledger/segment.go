@@ -142,6 +142,9 @@ func (l *Ledger) laneOf(s *segment) *lane {
 }
 
 func (l *Ledger) runOrQueue(s *segment) (ran bool) {
+	if s.WaitingSinceMs != 0 {
+		s.WaitedMs, s.WaitingSinceMs = l.waited(s), 0
+	}
 	ln := l.laneOf(s)
 	if ran = l.meter.prompt(ln); ran {
 		l.runSegment(ln, s)

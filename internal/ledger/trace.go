@@ -18,6 +18,14 @@ func (l *Ledger) sinceStart(p *presence) int32 {
 	return int32(min(max(l.clock.TimeMs-p.Tree.StartedMs, 0), math.MaxInt32))
 }
 
+// waited is how long a segment has waited for holds so far.
+func (l *Ledger) waited(s *segment) uint32 {
+	if s.WaitingSinceMs == 0 {
+		return s.WaitedMs
+	}
+	return s.WaitedMs + uint32(min(max(l.clock.TimeMs-s.WaitingSinceMs, 0), limits.DeadlineMs))
+}
+
 func extendTrace(trace, more []byte) []byte {
 	if len(trace)+len(more) > limits.TraceBytes {
 		return trace
@@ -48,6 +56,7 @@ func (w *spanWriter) appendTo(trace []byte) []byte {
 
 func (l *Ledger) appendSpan(trace []byte, s *segment, ended bool) []byte {
 	span := l.spans.begin(s.Call.Path, s.Call.Method, s.StartedMs)
+	span.WaitedMs = l.waited(s)
 	if ended {
 		l.spans.endedMs, span.EndedMs = l.sinceStart(s.presence), &l.spans.endedMs
 		if s.presence.Tree.DryRun {
@@ -59,7 +68,10 @@ func (l *Ledger) appendSpan(trace []byte, s *segment, ended bool) []byte {
 
 // traceSoFar is what the root knows of a tree that has not finished.
 func (l *Ledger) traceSoFar(p *presence) []byte {
-	l.spans.begin(nil, p.Attempt.Method, 0)
+	top := l.spans.begin(nil, p.Attempt.Method, 0)
+	if s := p.segmentAt(nil); s != nil {
+		top.WaitedMs = l.waited(s)
+	}
 	trace := l.spans.appendTo(nil)
 	for _, s := range p.segments {
 		if s.path != "" {

@@ -24,6 +24,9 @@ func convert(old []byte) (*ledgerpb.Saved, error) {
 	saved.Version = 2
 	saved.Chain.BlocksSinceCheckpoint = limits.CheckpointBlocks
 	saved.Charter.Limits = limits.WithDefaults(saved.Charter.Limits)
+	for _, member := range saved.Charter.Members {
+		member.OldKey = nil // Format 1 kept a proposal's unknown fields, which its approvers were not shown.
+	}
 	for _, p := range saved.Presences {
 		giveUp(p)
 	}

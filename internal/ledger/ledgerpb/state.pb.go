@@ -1144,8 +1144,11 @@ type Segment struct {
 	BytesKept uint32 `protobuf:"varint,14,opt,name=bytes_kept,json=bytesKept,proto3" json:"bytes_kept,omitempty"`
 	// How much more than when it was queued, which is what it counts for in its lane.
 	BytesSinceQueued uint32 `protobuf:"varint,15,opt,name=bytes_since_queued,json=bytesSinceQueued,proto3" json:"bytes_since_queued,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How long its past waits for holds took, and the ledger's time when the present one began, if there is one.
+	WaitedMs       uint32 `protobuf:"varint,16,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	WaitingSinceMs int64  `protobuf:"varint,17,opt,name=waiting_since_ms,json=waitingSinceMs,proto3" json:"waiting_since_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -1265,6 +1268,20 @@ func (x *Segment) GetBytesKept() uint32 {
 func (x *Segment) GetBytesSinceQueued() uint32 {
 	if x != nil {
 		return x.BytesSinceQueued
+	}
+	return 0
+}
+
+func (x *Segment) GetWaitedMs() uint32 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
+}
+
+func (x *Segment) GetWaitingSinceMs() int64 {
+	if x != nil {
+		return x.WaitingSinceMs
 	}
 	return 0
 }
@@ -2169,7 +2186,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x10contract_version\x18\v \x01(\rR\x0fcontractVersion\x12\x14\n" +
 	"\x05nonce\x18\x0f \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05rerun\x18\x10 \x01(\bR\x05rerun\x12\x1c\n" +
-	"\tpostponed\x18\x11 \x01(\bR\tpostponedJ\x04\b\x06\x10\a\"\xbf\x03\n" +
+	"\tpostponed\x18\x11 \x01(\bR\tpostponedJ\x04\b\x06\x10\a\"\x86\x04\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +
@@ -2185,7 +2202,9 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x06queued\x18\r \x01(\bR\x06queued\x12\x1d\n" +
 	"\n" +
 	"bytes_kept\x18\x0e \x01(\rR\tbytesKept\x12,\n" +
-	"\x12bytes_since_queued\x18\x0f \x01(\rR\x10bytesSinceQueuedJ\x04\b\n" +
+	"\x12bytes_since_queued\x18\x0f \x01(\rR\x10bytesSinceQueued\x12\x1b\n" +
+	"\twaited_ms\x18\x10 \x01(\rR\bwaitedMs\x12(\n" +
+	"\x10waiting_since_ms\x18\x11 \x01(\x03R\x0ewaitingSinceMsJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\xa4\x01\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x14\n" +

@@ -1137,6 +1137,20 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitingSinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitingSinceMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.WaitedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.BytesSinceQueued != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BytesSinceQueued))
 		i--
@@ -2431,6 +2445,12 @@ func (m *Segment) SizeVT() (n int) {
 	}
 	if m.BytesSinceQueued != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BytesSinceQueued))
+	}
+	if m.WaitedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitedMs))
+	}
+	if m.WaitingSinceMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitingSinceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6166,6 +6186,44 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BytesSinceQueued |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedMs", wireType)
+			}
+			m.WaitedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingSinceMs", wireType)
+			}
+			m.WaitingSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitingSinceMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

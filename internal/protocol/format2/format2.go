@@ -83,3 +83,12 @@ func ParseQuery(consortium, raw []byte) (*request.Query, error) {
 	}
 	return query, nil
 }
+
+// ParseDecree is request.ParseDecree, but it refuses a member with an old key, even an empty one.
+func ParseDecree(consortium, raw []byte) (*request.Decree, error) {
+	decree, err := request.ParseDecree(consortium, raw)
+	if err == nil && decree.GetMember().GetOldKey() != nil {
+		return nil, errors.New("the proposal has a field that format 2 does not know")
+	}
+	return decree, err
+}

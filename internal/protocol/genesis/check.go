@@ -114,6 +114,9 @@ func CheckMember(member *wire.Member) error {
 	if err := identity.CheckKey(member.PublicKey); err != nil {
 		return fmt.Errorf("member %.80q: %w", member.Name, err)
 	}
+	if len(member.OldKey) > 0 {
+		return fmt.Errorf("member %.80q has an old key, which only a proposal can give it", member.Name)
+	}
 	return request.CheckName("member name", member.Name)
 }
 

@@ -4,6 +4,7 @@ package reason
 var (
 	NotAMember     = define("not_a_member", "signer %s is not a member")
 	OtherKey       = define("other_key", "signer %s is not a member of ledger %s under the key that signed")
+	KeyChanging    = define("key_changing", "signer %s is changing its key, and ledger %s does not accept the one that signed")
 	CallExpired    = define("call_expired", "the call expired %s ms ago")
 	ExpiresTooLate = define("expires_too_late", "the call expires more than %s hours ahead")
 	TooManyTrees   = define("too_many_trees", "%s trees are in flight")
@@ -82,6 +83,7 @@ var (
 	NoChange          = define("no_change", "the proposal changes nothing")
 	NegativeRetention = define("negative_retention", "the retention of ids is negative")
 	BadMemberKey      = define("bad_member_key", "the key of member %s is neither a sound Ed25519 key nor a compressed P-256 one")
+	BadOldKey         = define("bad_old_key", "the old key of member %s must be one that it has now, and go with a new one")
 	NoMember          = define("no_member", "there is no member %s to remove")
 	NoSeat            = define("no_seat", "there is no seat %s")
 	BadValidators     = define("bad_validators",

@@ -25,7 +25,7 @@ var commonMutants = []mutant{
 	{"a root commits without every vote", Atomic, "decide.go", "Returned || p.Tally != 0", "Returned"},
 	{"work that no vote counted is applied", Trust, "fate.go", "min(counted, p.Votes)", "min(counted, 1)*(p.Votes+1)"},
 	{"a dry run can be committed", Trust, "presence.go", "if t.DryRun {\n\t\tcounted = 0", "if false {\n\t\tcounted = 0"},
-	{"a signer is only a name", Trust, "receive.go", "!bytes.Equal(l.fingerprints[", "false && !bytes.Equal(l.fingerprints["},
+	{"a signer is only a name", Trust, "receive.go", "!l.acceptsSigner(", "false && !l.acceptsSigner("},
 	{"any stamp is believed", Lease, "stream/inbound.go", "batch.Stamp > latest", "false"},
 	{"time is never set back", Unforgeable, "clock.go", "l.seatsFarBehind() >= limits.Quorum", "false"},
 }

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -179,7 +178,7 @@ func checkMember(view *ledger.View, name string, claim identity.Claim) error {
 	switch member := view.Members[name]; {
 	case member == nil:
 		return unauthorized("%s is not a member", name)
-	case !bytes.Equal(member.PublicKey, claim.Signature.PublicKey):
+	case !member.HasKey(claim.Signature.PublicKey):
 		return unauthorized("key %.8x is not the key of %s", claim.Signature.PublicKey, name)
 	}
 	return nil

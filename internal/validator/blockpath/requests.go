@@ -1,7 +1,6 @@
 package blockpath
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -143,7 +142,7 @@ func (m *Machine) parse(kind pool.Kind, raw []byte, view *ledger.View) (claimed,
 		}
 	}
 	return c, name == m.name &&
-		(kind == pool.Decree || bytes.Equal(view.Members[c.Submitter].GetPublicKey(), c.claims[0].Signature.PublicKey))
+		(kind == pool.Decree || view.Members[c.Submitter].HasKey(c.claims[0].Signature.PublicKey))
 }
 
 func byKind(requests []pool.Request) (calls, queries, decrees [][]byte) {
