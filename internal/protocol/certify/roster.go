@@ -114,7 +114,7 @@ func (v *Verifier) verifyAttestations(attestations []attestation) []bool {
 	for i, a := range attestations {
 		switch a.roster.scheme {
 		case wire.Scheme_SCHEME_BLS:
-			e := bls.Claim{Signers: v.prepared(a), Message: bls.Hash(bls.Signing, a.digest[:]), Signature: a.signature}
+			e := bls.Claim{Signers: v.prepared(a), Message: a.digest[:], Signature: a.signature}
 			equations, equationOwners = append(equations, e), append(equationOwners, i)
 		case wire.Scheme_SCHEME_ED25519:
 			for _, claim := range a.claims() {
@@ -124,7 +124,7 @@ func (v *Verifier) verifyAttestations(attestations []attestation) []bool {
 		default:
 		}
 	}
-	for n, holds := range bls.Verify(equations) {
+	for n, holds := range bls.Verify(bls.Signing, equations) {
 		verdicts[equationOwners[n]] = holds
 	}
 	for n, valid := range identity.Verify(claims) {

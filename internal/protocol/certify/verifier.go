@@ -20,7 +20,7 @@ import (
 // How much a Verifier remembers.
 const (
 	rememberedRosters      = 512
-	rememberedQuorums      = 256 // of 13 KiB each; a set has 21 quorums of five
+	rememberedQuorums      = 256 // of 17 KiB each; a set has 21 quorums of five
 	rememberedCertificates = 4096
 	rememberedSignatures   = 28_000
 )
@@ -111,9 +111,8 @@ func checkKeys(validator *wire.Validator) error {
 	if key == nil {
 		return errors.New("its BLS key is not a valid point")
 	}
-	message := bls.Hash(bls.Possession, Possessed(validator))
-	proof := bls.Claim{Signers: bls.Prepare(key), Message: message, Signature: validator.BlsPossession}
-	if !bls.Verify([]bls.Claim{proof})[0] {
+	proof := bls.Claim{Signers: bls.Prepare(key), Message: Possessed(validator), Signature: validator.BlsPossession}
+	if !bls.Verify(bls.Possession, []bls.Claim{proof})[0] {
 		return errors.New("its proof of possession does not match its keys")
 	}
 	return nil

@@ -59,7 +59,7 @@ func (p prepared) claim(s signed) bls.Claim {
 		}
 		p[name] = bls.Prepare(keys...)
 	}
-	return bls.Claim{Signers: p[name], Message: bls.Hash(bls.Signing, s.message), Signature: s.signature}
+	return bls.Claim{Signers: p[name], Message: s.message, Signature: s.signature}
 }
 
 func flip(point []byte, at int, bits byte) []byte {
@@ -121,7 +121,9 @@ func spoiled(s signed) (cases []signed) {
 		signed{"a signer too few", s.keys[1:], s.message, s.signature})
 }
 
-func TestEveryVerdictIsBlstsAloneAndInAnyBatch(t *testing.T) {
+func TestEveryVerdictIsBlstsAloneAndInAnyBatch(t *testing.T) { bls.OnEachPath(t, everyVerdictIsBlsts) }
+
+func everyVerdictIsBlsts(t *testing.T) {
 	random, known := rand.New(rand.NewPCG(1, 2)), prepared{}
 	var good, bad []signed
 	for n := range 24 {
@@ -138,7 +140,8 @@ func TestEveryVerdictIsBlstsAloneAndInAnyBatch(t *testing.T) {
 		bad = append(bad, spoiled(s)...)
 	}
 	for i, s := range slices.Concat(good, bad) {
-		if ours, theirs := bls.Verify([]bls.Claim{known.claim(s)})[0], s.byBlst(); ours != theirs || ours != (i < len(good)) {
+		ours, theirs := bls.Verify(bls.Signing, []bls.Claim{known.claim(s)})[0], s.byBlst()
+		if ours != theirs || ours != (i < len(good)) {
 			t.Errorf("%s, %x: we say %v, and blst says %v", s.name, s.signature, ours, theirs)
 		}
 	}
@@ -157,13 +160,15 @@ func TestEveryVerdictIsBlstsAloneAndInAnyBatch(t *testing.T) {
 			}
 			claims, want = append(claims, known.claim(s)), append(want, holds)
 		}
-		if got := bls.Verify(claims); !slices.Equal(got, want) {
+		if got := bls.Verify(bls.Signing, claims); !slices.Equal(got, want) {
 			t.Errorf("a batch gave %v, want %v", got, want)
 		}
 	}
 }
 
-func TestTheHashIsBlsts(t *testing.T) {
+func TestTheHashIsBlsts(t *testing.T) { bls.OnEachPath(t, theHashIsBlsts) }
+
+func theHashIsBlsts(t *testing.T) {
 	for n := range 1000 {
 		for _, suite := range []bls.Suite{bls.Signing, bls.Possession} {
 			message := bytes.Repeat([]byte{byte(n)}, n/4)
@@ -174,7 +179,9 @@ func TestTheHashIsBlsts(t *testing.T) {
 	}
 }
 
-func TestErrorsDoNotCancel(t *testing.T) {
+func TestErrorsDoNotCancel(t *testing.T) { bls.OnEachPath(t, errorsDoNotCancel) }
+
+func errorsDoNotCancel(t *testing.T) {
 	known, offset := prepared{}, sign("offset", 9).signature
 	for first := range 4 {
 		for second := range first {
@@ -185,7 +192,7 @@ func TestErrorsDoNotCancel(t *testing.T) {
 			claims[first].Signature = bls.Add([][]byte{claims[first].Signature, offset})
 			claims[second].Signature = bls.Add([][]byte{claims[second].Signature, flip(offset, 0, 0x20)})
 			want[first], want[second] = false, false
-			if got := bls.Verify(claims); !slices.Equal(got, want) {
+			if got := bls.Verify(bls.Signing, claims); !slices.Equal(got, want) {
 				t.Errorf("got %v, want %v", got, want)
 			}
 		}
@@ -197,7 +204,7 @@ func FuzzAgreesWithBlst(f *testing.F) {
 	f.Add(s.keys[0], s.message, s.signature)
 	f.Fuzz(func(t *testing.T, key, message, signature []byte) {
 		s := signed{keys: [][]byte{key}, message: message, signature: signature}
-		if got := bls.Verify([]bls.Claim{other, prepared{}.claim(s)}); !got[0] || got[1] != s.byBlst() {
+		if got := bls.Verify(bls.Signing, []bls.Claim{other, prepared{}.claim(s)}); !got[0] || got[1] != s.byBlst() {
 			t.Errorf("got %v, and blst says %v", got, s.byBlst())
 		}
 		if !bytes.Equal(bls.Hash(bls.Signing, message).Point(), blst.HashToG1(message, []byte(bls.Signing)).Serialize()) {
@@ -209,7 +216,7 @@ func FuzzAgreesWithBlst(f *testing.F) {
 // BenchmarkVerify starts from bytes, and goes round more messages than the hashes that are remembered.
 func BenchmarkVerify(b *testing.B) {
 	const messages = 600
-	for _, shape := range []struct{ claims, quorums, bad int }{{1, 1, 0}, {6, 6, 0}, {6, 6, 1}, {6, 6, 6}, {20, 1, 0}} {
+	for _, shape := range []struct{ claims, quorums, bad int }{{1, 1, 0}, {4, 4, 0}, {6, 6, 0}, {6, 6, 1}, {6, 6, 6}, {20, 1, 0}} {
 		b.Run(fmt.Sprintf("%d-of-%d-quorums-%d-bad", shape.claims, shape.quorums, shape.bad), func(b *testing.B) {
 			known, pool, claims := prepared{}, make([]signed, messages), make([]bls.Claim, shape.claims)
 			for i := range pool {
@@ -223,7 +230,7 @@ func BenchmarkVerify(b *testing.B) {
 				for i := range claims {
 					claims[i], next = known.claim(pool[next]), (next+1)%messages
 				}
-				bls.Verify(claims)
+				bls.Verify(bls.Signing, claims)
 			}
 		})
 	}

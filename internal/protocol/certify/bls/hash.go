@@ -28,19 +28,29 @@ type message struct {
 var hashes, _ = lru.New[message, Hashed](256) // fails only for a size below 1
 
 // Hash maps a message to the curve.
-func Hash(suite Suite, text []byte) Hashed {
-	m := message{suite, string(text)}
-	hashed, known := hashes.Get(m)
-	if !known {
-		halves, _ := fp.Hash(text, []byte(suite), 2) // fails only for a suite of over 255 bytes
+func Hash(suite Suite, text []byte) Hashed { return hashAll(suite, [][]byte{text})[0] }
+
+// hashAll maps several messages to the curve, in less time than one after another would take.
+func hashAll(suite Suite, texts [][]byte) []Hashed {
+	all := make([]Hashed, len(texts))
+	var unknown []int
+	var halves []fp.Element
+	for i, text := range texts {
+		var known bool
+		if all[i], known = hashes.Get(message{suite, string(text)}); !known {
+			two, _ := fp.Hash(text, []byte(suite), 2) // fails only for a suite of over 255 bytes
+			unknown, halves = append(unknown, i), append(halves, two...)
+		}
+	}
+	mapped := mapToIsogenous(halves)
+	for n, i := range unknown {
 		// The isogeny keeps sums, so it is applied once. The formula for a sum is the same on both curves, unless the
 		// points are equal, and finding a message for which they are would break SHA-256.
-		first, second := mapToIsogenous(&halves[0]), mapToIsogenous(&halves[1])
-		hashed.point.FromJacobian(first.AddAssign(&second))
-		hash_to_curve.G1Isogeny(&hashed.point.X, &hashed.point.Y)
-		hashes.Add(m, hashed)
+		point := all[i].point.FromJacobian(mapped[2*n].AddAssign(&mapped[2*n+1]))
+		hash_to_curve.G1Isogeny(&point.X, &point.Y)
+		hashes.Add(message{suite, string(texts[i])}, all[i])
 	}
-	return hashed
+	return all
 }
 
 // Point finishes the hash, and returns the uncompressed point of G1 that a signer multiplies by its secret.
@@ -56,39 +66,56 @@ var rootOfMinusZ = func() fp.Element {
 }()
 
 // mapToIsogenous is the simplified SWU map to y² = g(x) = x³ + Ax + B. The library's is slower, since it divides, and
-// raises to its fixed power bit by bit.
-func mapToIsogenous(u *fp.Element) (point curve.G1Jac) {
+// raises to its fixed power bit by bit, for one element at a time.
+func mapToIsogenous(elements []fp.Element) []curve.G1Jac {
+	candidates, powers := make([]candidate, len(elements)), make([]fp.Element, len(elements))
+	for i, u := range elements {
+		c := firstCandidate(u)
+		powers[i].Square(&c.cube).Mul(&powers[i], &c.cube).Mul(&powers[i], &c.g)
+		candidates[i] = c
+	}
+	raiseForRoots(powers)
+	points := make([]curve.G1Jac, len(elements))
+	for i, c := range candidates {
+		points[i] = c.point(&powers[i])
+	}
+	return points
+}
+
+// candidate is x = n/d = B(t² + t + 1) / -A(t² + t), where t = Zu². The cube is d³, and g(x) = g/d³.
+type candidate struct{ u, t, n, d, cube, g fp.Element }
+
+func firstCandidate(u fp.Element) candidate {
 	a, b := hash_to_curve.G1SSWUIsogenyCurveCoefficients()
 	one := fp.One()
-
-	// With t = Zu², the first candidate is x = n/d = B(t² + t + 1) / -A(t² + t).
-	var t, n, d fp.Element
-	hash_to_curve.G1MulByZ(&t, t.Square(u))
+	var t, n, d, cube, g, term fp.Element
+	hash_to_curve.G1MulByZ(&t, t.Square(&u))
 	d.Square(&t).Add(&d, &t)
 	n.Add(&d, &one).Mul(&n, &b)
 	if d.Neg(&d).IsZero() {
 		d = hash_to_curve.G1SSWUIsogenyZ()
 	}
 	d.Mul(&d, &a)
-
-	// g(x) = g/d³, and y = gd³·(gd⁹)^((p-3)/4) is a square root of that or of its negative.
-	var g, cube, y, other fp.Element
 	cube.Square(&d)
-	g.Square(&n).Add(&g, other.Mul(&a, &cube)).Mul(&g, &n)
-	g.Add(&g, other.Mul(&b, cube.Mul(&cube, &d)))
-	other.Mul(&g, &cube)
-	y.Square(&cube).Mul(&y, &other)
-	y.ExpBySqrtPm3o4(y).Mul(&y, &other)
-	if !other.Square(&y).Mul(&other, &cube).Equal(&g) {
+	g.Square(&n).Add(&g, term.Mul(&a, &cube)).Mul(&g, &n)
+	g.Add(&g, term.Mul(&b, cube.Mul(&cube, &d)))
+	return candidate{u, t, n, d, cube, g}
+}
+
+// point is given (gd⁹)^((p-3)/4). That times gd³ is a square root of g(x), or of its negative.
+func (c candidate) point(power *fp.Element) (point curve.G1Jac) {
+	var y, square fp.Element
+	y.Mul(power, &c.g).Mul(&y, &c.cube)
+	if !square.Square(&y).Mul(&square, &c.cube).Equal(&c.g) {
 		// The second candidate is tx, and g(tx) = t³·g(x).
-		n.Mul(&n, &t)
-		y.Mul(&y, &rootOfMinusZ).Mul(&y, &t).Mul(&y, u)
+		c.n.Mul(&c.n, &c.t)
+		y.Mul(&y, &rootOfMinusZ).Mul(&y, &c.t).Mul(&y, &c.u)
 	}
-	if hash_to_curve.G1Sgn0(&y) != hash_to_curve.G1Sgn0(u) {
+	if hash_to_curve.G1Sgn0(&y) != hash_to_curve.G1Sgn0(&c.u) {
 		y.Neg(&y)
 	}
-	point.X.Mul(&n, &d)
-	point.Y.Mul(&y, &cube)
-	point.Z = d
+	point.X.Mul(&c.n, &c.d)
+	point.Y.Mul(&y, &c.cube)
+	point.Z = c.d
 	return point
 }

@@ -7,11 +7,15 @@ import (
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+
+	"harbourline.example/calltree/internal/protocol/certify/bls/lanes"
 )
 
-// Signers is a sum of keys, with its half of the Miller loop worked out. It takes 13 KiB, and never changes.
+// Signers is a sum of keys, with its half of the Miller loop worked out. It takes at most 17 KiB, and never changes.
 type Signers struct {
-	lines [68]curve.LineEvaluationAff // in the order of the loop: 63 doublings and 5 additions
+	// Only one of these is set.
+	lines   []curve.LineEvaluationAff
+	inLanes lanes.Lines
 }
 
 // Prepare returns nil if a key is nil, or if the keys add up to infinity.
@@ -27,26 +31,25 @@ func Prepare(keys ...*Key) *Signers {
 	if point.IsInfinity() {
 		return nil
 	}
-	table, signers := curve.PrecomputeLines(*point), new(Signers)
-	lines := signers.lines[:0]
-	for bit := len(table[0]) - 1; bit >= 0; bit-- {
-		for row := range 1 + curve.LoopCounter[bit] {
-			lines = append(lines, table[row][bit])
-		}
+	lines := lanes.InOrder(*point)
+	if lanes.Available {
+		return &Signers{inLanes: lanes.NewLines(lines)}
 	}
-	return signers
+	return &Signers{lines: lines}
 }
 
 // base is -G/h, where G generates G2, and h is the factor by which the hash clears the cofactor.
 //
 // The pairing is linear over the whole curve in its first argument, and not only over G1. So e(s, G) = e(h·Q, K) holds
 // just when e(s, -G/h)·e(Q, K) = 1, and a verifier never has to multiply Q by h.
-var base = sync.OnceValue(func() *Signers {
+var base = sync.OnceValue(newBase)
+
+func newBase() *Signers {
 	h := new(big.Int).SetUint64(0xd201000000010001)
 	var key Key
 	key.point.ScalarMultiplicationBase(h.ModInverse(h, fr.Modulus())).Neg(&key.point)
 	return Prepare(&key)
-})
+}
 
 // pair is one factor of a product of pairings.
 type pair struct {
@@ -57,6 +60,14 @@ type pair struct {
 // product runs one Miller loop and one final exponentiation for all the pairs, and returns the inverse of their product.
 // The library's own loop over precomputed lines overwrites them, so each check would copy 24 KiB for each pair.
 func product(pairs []pair) curve.GT {
+	if lanes.Available {
+		factors := make([]lanes.Pair, len(pairs))
+		for i := range pairs {
+			factors[i] = lanes.Pair{Point: &pairs[i].point, Lines: pairs[i].signers.inLanes}
+		}
+		return lanes.Product(factors)
+	}
+
 	// A line is scaled by 1/y and -x/y, which in Jacobian coordinates are Z³/Y and -XZ/Y. Infinity scales both to zero,
 	// and the final exponentiation removes what is left of its lines.
 	overY, slopes := make([]fp.Element, len(pairs)), make([]fp.Element, len(pairs))

@@ -1,11 +1,12 @@
-// Package bls checks BLS12-381 signatures, with signatures in G1 and keys in G2. It is pure Go, takes time that depends
-// on its input, and never sees a secret key. journal/certificates.md has the costs.
+// Package bls checks BLS12-381 signatures, with signatures in G1 and keys in G2. It needs no cgo, takes time that
+// depends on its input, and never sees a secret key. journal/certificates.md has the costs.
 package bls
 
 import (
-	"bytes"
+	"slices"
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 )
 
 // Key is a point of G2 other than infinity.
@@ -23,28 +24,45 @@ func ParseKey(compressed []byte) *Key {
 	return key
 }
 
-// parseSignature is ParseKey for G1. The subgroup check cannot be shared by a batch: the curve has points of order 3,
-// which a random weight would remove one time in three.
-func parseSignature(compressed []byte) (point curve.G1Affine, ok bool) {
-	point, ok = decompress(compressed)
-	return point, ok && !point.IsInfinity() && point.IsInSubGroup()
-}
+// The first three bits of an encoded point say that it is compressed, that it is infinity, and that it has the larger y.
+const (
+	compressedFlag, largerFlag = 0x80, 0x20
+	flags                      = 0xe0
+)
 
-func decompress(compressed []byte) (point curve.G1Affine, ok bool) {
-	if len(compressed) != curve.SizeOfG1AffineCompressed {
-		return point, false
+// decompress returns the points of the curve that the bytes are the one encoding of. It refuses infinity, and returns that
+// in the place of whatever it refuses.
+func decompress(compressed [][]byte) []curve.G1Affine {
+	points := make([]curve.G1Affine, len(compressed))
+	squares, four := make([]fp.Element, len(compressed)), fp.NewElement(4)
+	for i, encoded := range compressed {
+		if len(encoded) != fp.Bytes || encoded[0]&flags&^largerFlag != compressedFlag {
+			continue
+		}
+		digits, x := [fp.Bytes]byte(encoded), &points[i].X
+		if digits[0] &^= flags; x.SetBytesCanonical(digits[:]) == nil {
+			squares[i].Square(x).Mul(&squares[i], x).Add(&squares[i], &four)
+		}
 	}
-	err := curve.NewDecoder(bytes.NewReader(compressed), curve.NoSubgroupChecks()).Decode(&point)
-	return point, err == nil
+	powers := slices.Clone(squares)
+	raiseForRoots(powers)
+	for i := range points {
+		y := points[i].Y.Mul(&powers[i], &squares[i])
+		if y.IsZero() || !powers[i].Square(y).Equal(&squares[i]) {
+			points[i].SetInfinity()
+		} else if y.LexicographicallyLargest() != (compressed[i][0]&largerFlag != 0) {
+			y.Neg(y)
+		}
+	}
+	return points
 }
 
-// Add returns the sum of compressed signatures, or nil if one is not on the curve. Whoever checks the sum checks its
-// subgroup, so the parts are spared that.
+// Add returns the sum of compressed signatures, or nil if one is infinity or is not on the curve. Whoever checks the sum checks
+// its subgroup, so the parts are spared that.
 func Add(signatures [][]byte) []byte {
 	var sum curve.G1Jac
-	for _, signature := range signatures {
-		point, ok := decompress(signature)
-		if !ok {
+	for _, point := range decompress(signatures) {
+		if point.IsInfinity() {
 			return nil
 		}
 		sum.AddMixed(&point)

@@ -6,13 +6,12 @@ import (
 	"slices"
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 )
 
 // Claim says that the signers signed a message. With no signers, it is false.
 type Claim struct {
 	Signers   *Signers
-	Message   Hashed
+	Message   []byte
 	Signature []byte
 }
 
@@ -22,20 +21,29 @@ type Claim struct {
 // random weights and multiplied, which takes one final exponentiation however many there are. True claims always give
 // one. If any is false, at most one of the 2⁶⁴ weights that it may have drawn gives one. The first needs no weight,
 // since false claims can cancel only if there are two.
-func Verify(claims []Claim) []bool {
-	verdicts := make([]bool, len(claims))
-	equations := make([]equation, 0, len(claims))
+func Verify(suite Suite, claims []Claim) []bool {
+	texts, compressed := make([][]byte, len(claims)), make([][]byte, len(claims))
 	for i, claim := range claims {
-		signature, ok := parseSignature(claim.Signature)
-		if !ok || claim.Signers == nil {
+		texts[i], compressed[i] = claim.Message, claim.Signature
+	}
+	hashed, signatures := hashAll(suite, texts), decompress(compressed)
+	verdicts, equations := make([]bool, len(claims)), make([]equation, 0, len(claims))
+	var points []curve.G1Affine
+	var weights []uint64
+	for i, inside := range inSubgroup(signatures) {
+		if !inside || signatures[i].IsInfinity() || claims[i].Signers == nil {
 			continue
 		}
-		w := weight(1)
-		if len(equations) > 0 {
-			w = randomWeight()
+		e := equation{hash: pair{signers: claims[i].Signers}, holds: &verdicts[i]}
+		e.hash.point.FromAffine(&hashed[i].point)
+		e.signature.FromAffine(&signatures[i])
+		if equations = append(equations, e); len(equations) > 1 {
+			weight := randomWeight()
+			points, weights = append(points, hashed[i].point, signatures[i]), append(weights, weight, weight)
 		}
-		hash := pair{sum([]term{w.times(claim.Message.point)}), claim.Signers}
-		equations = append(equations, equation{hash: hash, signature: w.times(signature), holds: &verdicts[i]})
+	}
+	for i, weighted := 1, weigh(points, weights); len(weighted) > 0; i, weighted = i+1, weighted[2:] {
+		equations[i].hash.point, equations[i].signature = weighted[0], weighted[1]
 	}
 	if len(equations) > 0 {
 		settle(equations, ratio(equations))
@@ -46,7 +54,7 @@ func Verify(claims []Claim) []bool {
 // equation is a claim with both of its sides weighted.
 type equation struct {
 	hash      pair
-	signature term
+	signature curve.G1Jac
 	holds     *bool
 }
 
@@ -67,63 +75,20 @@ func settle(equations []equation, whole curve.GT) {
 
 // ratio takes one pairing for all the signatures, and one for each distinct group of signers.
 func ratio(equations []equation) curve.GT {
-	pairs, signatures := make([]pair, 0, len(equations)+1), make([]term, len(equations))
-	for i, e := range equations {
-		signatures[i] = e.signature
+	pairs, signatures := make([]pair, 0, len(equations)+1), pair{signers: base()}
+	for _, e := range equations {
+		signatures.point.AddAssign(&e.signature)
 		if n := slices.IndexFunc(pairs, func(p pair) bool { return p.signers == e.hash.signers }); n >= 0 {
 			pairs[n].point.AddAssign(&e.hash.point)
 		} else {
 			pairs = append(pairs, e.hash)
 		}
 	}
-	return product(append(pairs, pair{sum(signatures), base()}))
+	return product(append(pairs, signatures))
 }
 
-// weight is 32 digits of two bits, which stand for 0, 1, ω and ω² in base 2. Here ω is a cube root of one, by which
-// the curve multiplies a point almost for nothing, so 64 random bits cost 32 doublings. The digits are the four
-// residues modulo 2 in Z[ω], so no two weights are the same there. Nor are they modulo the group's order, which is far
-// greater than the norm of their difference.
-type weight uint64
-
-func randomWeight() weight {
+func randomWeight() uint64 {
 	var random [8]byte
 	rand.Read(random[:])
-	return weight(binary.LittleEndian.Uint64(random[:]))
-}
-
-// cubeRoot is (√-3 - 1)/2. Multiplying a point's x by it multiplies the point by ω.
-var cubeRoot = func() (root fp.Element) {
-	one := fp.One()
-	root.Sqrt(root.SetInt64(-3)).Sub(&root, &one).Halve()
-	return root
-}()
-
-// term is a point times a weight, not yet worked out.
-type term struct {
-	weight    weight
-	multiples [3]curve.G1Affine // by 1, ω and ω²
-}
-
-func (w weight) times(point curve.G1Affine) term {
-	t := term{weight: w}
-	for i := range t.multiples {
-		t.multiples[i] = point
-		point.X.Mul(&point.X, &cubeRoot)
-	}
-	return t
-}
-
-// sum shares its doublings among the terms.
-func sum(terms []term) (total curve.G1Jac) {
-	for shift := 62; shift >= 0; shift -= 2 {
-		if !total.Z.IsZero() {
-			total.DoubleAssign()
-		}
-		for i := range terms {
-			if digit := terms[i].weight >> shift & 3; digit != 0 {
-				total.AddMixed(&terms[i].multiples[digit-1])
-			}
-		}
-	}
-	return total
+	return binary.LittleEndian.Uint64(random[:])
 }

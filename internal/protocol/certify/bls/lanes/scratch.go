@@ -1,0 +1,35 @@
+package lanes
+
+import (
+	"sync"
+
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+)
+
+// scratch has all the vectors that a calculation needs. It is kept on the heap, where they do not straddle cache lines as they
+// would on a stack.
+type scratch struct {
+	accumulator
+	base               element
+	twos, three, third vector
+
+	ladder ladder
+
+	power     vector
+	oddPowers [1 << (window - 1)]vector
+}
+
+var scratches = sync.Pool{New: func() any {
+	s := new(scratch)
+	zero, one, two, three := fp.Element{}, fp.One(), fp.NewElement(2), fp.NewElement(3)
+	var minusTwo, third, otherRoot fp.Element
+	minusTwo.Neg(&two)
+	third.Inverse(&three)
+	otherRoot.Square(&CubeRoot)
+	s.twos.load(minusTwo, two, minusTwo, two, minusTwo, two)
+	s.three.load(three, three, three, three, three, three)
+	s.third.load(third, third, third, third, third, third)
+	s.ladder.digitsX.load(zero, one, CubeRoot, otherRoot)
+	s.ladder.digitsZ.load(zero, one, one, one)
+	return s
+}}
