@@ -16,7 +16,7 @@ import (
 // and was refused. Anything else repeats what is known.
 func (l *Ledger) admit(call *request.Call) (started bool) {
 	stranger, genuine := l.checkSigners(call)
-	if !genuine {
+	if !genuine || call.DryRun && l.rehearsing(call) {
 		return false
 	}
 	memo := &ledgerpb.Memo{Priority: l.nextPriority(), ExpiresMs: call.ExpiresMs}

@@ -76,8 +76,11 @@ func (l *Ledger) join(p *presence) {
 	switch {
 	case p.isRoot():
 		l.countUndecided(t.Signers[0], 1)
-		if !t.DryRun {
+		if a := p.Attempt; !t.DryRun {
 			p.key = idKey(t.Signers[0], t.Id)
+			l.running[p.key] = p
+		} else if len(a.Nonce) > 0 {
+			p.key = dryRunKey(a.ExpiresMs, a.Intent, t.Id, t.SealingKey, a.Number) + string(a.Nonce)
 			l.running[p.key] = p
 		}
 	case !t.DryRun:

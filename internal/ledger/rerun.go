@@ -25,14 +25,24 @@ const (
 
 func dryRunsExpiring(ms int64) string { return fmt.Sprintf("%s%0*x", dryRunPrefix, expiryDigits, ms) }
 
+// dryRunKey names a signed attempt.
+func dryRunKey(expiresMs int64, intent []byte, id string, sealingKey []byte, attempt uint32) string {
+	digest := identity.Hash("calltree dry run", intent, []byte(id), sealingKey, binary.BigEndian.AppendUint32(nil, attempt))
+	return fmt.Sprintf("%s%x", dryRunsExpiring(expiresMs), digest[:stubHashBytes])
+}
+
+// rehearsing reports whether an attempt is under way with the same nonce. Its sender has then only lost patience, and that
+// run will answer it. A second run would race the first, and could be refused for the ration or the expiry.
+func (l *Ledger) rehearsing(call *request.Call) bool {
+	return l.running[dryRunKey(call.ExpiresMs, call.Intent[:], call.Id, call.SealingKey, call.Attempt)+string(call.Nonce)] != nil
+}
+
 // noteDryRun reports whether an attempt may have been seen before. One that is outside its lifetime gets no note.
 func (l *Ledger) noteDryRun(call *request.Call) (rerun bool) {
 	if call.ExpiresMs < l.clock.TimeMs || call.ExpiresMs > l.clock.TimeMs+limits.LifetimeMs {
 		return true
 	}
-	attempt := binary.BigEndian.AppendUint32(nil, call.Attempt)
-	digest := identity.Hash("calltree dry run", call.Intent[:], []byte(call.Id), call.SealingKey, attempt)
-	key := fmt.Sprintf("%s%x", dryRunsExpiring(call.ExpiresMs), digest[:stubHashBytes])
+	key := dryRunKey(call.ExpiresMs, call.Intent[:], call.Id, call.SealingKey, call.Attempt)
 	if l.store.Get(key) != nil {
 		return true
 	}
