@@ -67,6 +67,18 @@ disks. So five seats must answer, with or without a checkpoint, and three must v
 disk and two stopped validators would halt a ledger. But that validator cannot tell four kept keys from four true peers, so it counts itself only
 after 5 s, in which the present set would have dialled it.
 
+So four kept keys can still deceive an empty validator that no true peer reaches. That is outside the faults that the promises allow, and cannot be closed:
+
+- A false snapshot needs three vouchers from one epoch's set. An honest leaver has erased its key, and an honest stayer vouches only for true state. So
+  three seats of that set must be lying at once, beside the one that has lost its disk. The promises allow two in all.
+- The empty validator's own key is a fifth key of that epoch. It has forgotten that the epoch ended, so with no snapshot at all it would vote and sign
+  beside the four, and five keys can certify anything.
+- It sees exactly what it would see if the epoch were the present one, four peers were honest and two were down. The ledger must then go on.
+  Only something remembered can tell the two apart. A note of the epoch beside the keys would help unless the keys came back from a safe, which is the
+  usual case after a lost machine, so it would change no guarantee and was not built.
+
+The guarantees had put this under what follows when an assumption fails, while their assumption seemed to allow it. They now count such a key among the five.
+
 ## Ready
 
 Ready meant "has caught up once". We considered a test for each cause: links, syncs, checkpoints, lag. One test covers them all, which is whether

@@ -47,6 +47,24 @@ func TestTheKeptKeysOfAPastEpochAreNotBelieved(t *testing.T) {
 	}
 }
 
+// Two is as many as may lie at one time.
+func TestTwoKeptKeysDeceiveNoNumberOfEmptyValidators(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &ledger{t: t}
+		l.serve(1, height, "bad", nil)
+		l.serve(2, height, "bad", nil)
+		for seat := 3; seat < 7; seat++ {
+			l.attend(seat)
+		}
+		fetcher := l.fetcher()
+		for range 10 {
+			if _, err := fetcher.Fetch(t.Context(), 0, l.store()); !errors.Is(err, snapshot.ErrUnavailable) {
+				t.Fatalf("got %v", err)
+			}
+		}
+	})
+}
+
 func TestThreeSurvivorsRebuildTwoEmptyValidators(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &ledger{t: t}
