@@ -43,6 +43,12 @@ hash of the serial and of the ledger that is asked, and the answer must hold the
 fails because the liar can put the same question to an honest ledger. A faulty ledger that did take part can still lie. To stop that, every
 participant would have to keep the root's certified batch for each unfinished commit, and show other members' deals to an operator.
 
+That question also began with the serial's lowest byte, which spared a validator 255 hashes in 256. It spared a stranger as many, so 2^56 hashes
+found the serial: about 40 days of one graphics card, by our estimate. No hint and no slower hash changes the ratio between the two searches, which is 2^64 to the
+number of serials that the ledger knows. So the byte is gone, and the validator hashes them all, at most 262,144, with the ledger unlocked. A stranger now needs
+the serial's full 2^64 before the settlement is enacted, and would then be believed as a faulty participant is. To leave it nothing to test guesses against would take a
+password-authenticated exchange for each known serial, and a longer serial would cost bytes in every deal. Neither was built.
+
 A faulty participant could also call a ledger again under the serial of a tree that had ended there. The new presence made that ledger say "in
 doubt" of a tree that it had applied, or took the root's late commit so that no clash was noticed. Such a call is now refused, which costs one
 look into a small map for each new presence.

@@ -81,7 +81,7 @@ func (Fate) EnumDescriptor() ([]byte, []int) {
 type FateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
-	// The lowest byte of the tree's serial, and the first half of a hash of that serial and of the ledger that is asked.
+	// The first half of a hash of the tree's serial and of the ledger that is asked.
 	Clue          []byte `protobuf:"bytes,2,opt,name=clue,proto3" json:"clue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

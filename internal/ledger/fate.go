@@ -163,28 +163,35 @@ func (l *Ledger) noteApplied(key string, outcome *wire.Outcome) {
 	outcome.Applied = len(outcome.DroppedBy) == 0
 }
 
-// AnswerFate says what became of a tree here.
-func (l *Ledger) AnswerFate(asked *wire.FateRequest) *wire.FateResponse {
-	root, answer := l.streams[asked.Root], &wire.FateResponse{}
-	if root != nil {
-		answer.ForgotMs = root.fates.ForgotMs
-	}
-	for _, serial := range l.knownSerials(asked.Root) {
-		if !request.FitsClue(l.name, serial, asked.Clue) {
-			continue
+// AnswerFate says what became of a tree here. It reads the ledger only through look, which it calls twice, so that blocks
+// can go on while it hashes.
+func AnswerFate(asked *wire.FateRequest, look func(func(*Ledger)) error) (*wire.FateResponse, error) {
+	var name string
+	var serials []uint64
+	answer := &wire.FateResponse{}
+	err := look(func(l *Ledger) {
+		name, serials = l.name, l.knownSerials(asked.Root)
+		if root := l.streams[asked.Root]; root != nil {
+			answer.ForgotMs = root.fates.ForgotMs
 		}
-		switch p := l.presenceOf(asked.Root, serial); {
-		case p != nil:
-			answer = l.describeDoubt(p)
-		case root == nil:
-			answer.Fate = wire.Fate_FATE_COMMITTED
-		default:
-			answer.Fate = root.fates.of(serial)
-		}
-		_, answer.Proof = request.FateTokens(l.name, serial)
-		break
+	})
+	if serial, found := request.FindSerial(name, serials, asked.Clue); found {
+		err = look(func(l *Ledger) { answer = l.fateOf(asked.Root, serial) })
+		_, answer.Proof = request.FateTokens(name, serial)
 	}
-	return answer
+	return answer, err
+}
+
+func (l *Ledger) fateOf(root string, serial uint64) *wire.FateResponse {
+	switch p, other := l.presenceOf(root, serial), l.streams[root]; {
+	case p != nil:
+		return l.describeDoubt(p)
+	case other != nil:
+		return &wire.FateResponse{Fate: other.fates.of(serial), ForgotMs: other.fates.ForgotMs}
+	case slices.Contains(l.knownSerials(root), serial):
+		return &wire.FateResponse{Fate: wire.Fate_FATE_COMMITTED}
+	}
+	return &wire.FateResponse{}
 }
 
 // knownSerials returns those of a root's trees that are here or are remembered, in no order.

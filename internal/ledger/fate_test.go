@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -29,7 +30,17 @@ func (w *world) strand(id string) uint64 {
 
 func fateOn(l *testbed.Ledger, root string, serial uint64) *wire.FateResponse {
 	clue, _ := request.FateTokens(l.Name, serial)
-	return l.AnswerFate(&wire.FateRequest{Root: root, Clue: clue})
+	return askFate(l, root, clue, func() {})
+}
+
+// askFate calls meanwhile after each look at the ledger.
+func askFate(l *testbed.Ledger, root string, clue []byte, meanwhile func()) *wire.FateResponse {
+	fate, _ := ledger.AnswerFate(&wire.FateRequest{Root: root, Clue: clue}, func(look func(*ledger.Ledger)) error {
+		look(l.Ledger)
+		meanwhile()
+		return nil
+	})
+	return fate
 }
 
 func (w *world) wantFates(serial uint64, want string) {
@@ -145,6 +156,37 @@ func TestALedgerWithNoRoomForMoreCommitsGoesOnAndSaysSo(t *testing.T) {
 	}
 }
 
+// A byte that two questions about one tree have in common says something of the tree.
+func TestNoByteOfAQuestionDependsOnTheSerialAlone(t *testing.T) {
+	const serials = 100
+	same := map[int]int{}
+	for serial := range uint64(serials) {
+		first, _ := request.FateTokens("b", serial)
+		second, _ := request.FateTokens("c", serial)
+		for i := range first {
+			if first[i] == second[i] {
+				same[i]++
+			}
+		}
+	}
+	for i, times := range same {
+		if times > serials/10 {
+			t.Errorf("byte %d is the same for two ledgers in %d of %d questions", i, times, serials)
+		}
+	}
+}
+
+func TestATreeThatAbortsWhileItsRootSearchesIsNotCalledCommitted(t *testing.T) {
+	w := newWorld(t, "b f 0", nil)
+	w.cut["b>a"] = true
+	w.submit(w.call("t", "a", "call b [ add f 1 ]"))
+	w.settle()
+	clue, _ := request.FateTokens("a", w.ledger("b").Holds("", "a")[0].Serial)
+	if fate := askFate(w.ledger("a"), "a", clue, func() { w.pass(20_000) }); fate.Fate == wire.Fate_FATE_COMMITTED {
+		t.Errorf("the outcome is %v, and its fate is %v", w.outcomes["t"], fate)
+	}
+}
+
 func TestEveryOutcomeOfADryRunShowsItsNonce(t *testing.T) {
 	nonce := bytes.Repeat([]byte{7}, limits.CallNonceBytes)
 	for _, script := range []string{"add f 1", "add f -1", "call b [ add f 1 ]", "call b [ add f -1 ]"} {
@@ -188,7 +230,7 @@ func TestAQuestionAboutATreeIsOfNoUseWithAnotherLedger(t *testing.T) {
 	w := newWorld(t, "b f 0\nc f 0", nil)
 	serial := w.strand("t")
 	clue, proof := request.FateTokens("d", serial)
-	if fate := w.ledger("b").AnswerFate(&wire.FateRequest{Root: "a", Clue: clue}); fate.SizeVT() > 0 {
+	if fate := askFate(w.ledger("b"), "a", clue, func() {}); fate.SizeVT() > 0 {
 		t.Errorf("d passed its question on to b, and learnt %v", fate)
 	}
 	_, own := request.FateTokens("b", serial)

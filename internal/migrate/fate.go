@@ -1,8 +1,6 @@
 package migrate
 
-import "harbourline.example/calltree/wire"
+import "harbourline.example/calltree/internal/ledger"
 
-// AnswerFate says what became of a tree on this ledger.
-func (l *Ledger) AnswerFate(asked *wire.FateRequest) *wire.FateResponse {
-	return l.inspected().AnswerFate(asked)
-}
+// Read shows the ledger in the present format to a function that only reads it.
+func (l *Ledger) Read(look func(*ledger.Ledger)) { look(l.inspected()) }

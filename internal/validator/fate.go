@@ -13,9 +13,10 @@ import (
 // clashWarnedFor is long enough for every operator to hear of a split tree, which only people can put right.
 const clashWarnedFor = 7 * 24 * time.Hour
 
-func (n *node) fate(asked *wire.FateRequest) (fate *wire.FateResponse, err error) {
-	err = n.inspect(func(r *replica) { fate = r.ledger.AnswerFate(asked) })
-	return fate, err
+func (n *node) fate(asked *wire.FateRequest) (*wire.FateResponse, error) {
+	return ledger.AnswerFate(asked, func(look func(*ledger.Ledger)) error {
+		return n.inspect(func(r *replica) { r.ledger.Read(look) })
+	})
 }
 
 func clashWarnings(view *ledger.View) (warnings []string) {

@@ -1,6 +1,7 @@
 package request
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"harbourline.example/calltree/identity"
@@ -12,16 +13,21 @@ import (
 
 // FateTokens returns the clue by which a ledger is asked about a tree, and the proof that it knows the tree.
 func FateTokens(ledger string, serial uint64) (clue, proof []byte) {
-	digest := identity.Hash("calltree fate", []byte(ledger), binary.BigEndian.AppendUint64(nil, serial))
-	half := len(digest) / 2
-	return append([]byte{byte(serial)}, digest[:half]...), digest[half:]
+	digest := fateDigest(ledger, serial)
+	return digest[:len(digest)/2], digest[len(digest)/2:]
 }
 
-// FitsClue reports whether a clue is about a serial. Its first byte spares nearly all the hashing in a search of many.
-func FitsClue(ledger string, serial uint64, clue []byte) bool {
-	if len(clue) == 0 || clue[0] != byte(serial) {
-		return false
+// FindSerial returns the serial that a clue is about. It must hash every one, since any hint in the clue would shorten a
+// stranger's search of all serials as much as it shortens this one.
+func FindSerial(ledger string, serials []uint64, clue []byte) (serial uint64, found bool) {
+	for _, serial := range serials {
+		if digest := fateDigest(ledger, serial); bytes.Equal(digest[:len(digest)/2], clue) {
+			return serial, true
+		}
 	}
-	own, _ := FateTokens(ledger, serial)
-	return string(own) == string(clue)
+	return 0, false
+}
+
+func fateDigest(ledger string, serial uint64) identity.Digest {
+	return identity.Hash("calltree fate", []byte(ledger), binary.BigEndian.AppendUint64(nil, serial))
 }

@@ -24,7 +24,7 @@ export type FateRequest = Message<"calltree.v1.FateRequest"> & {
   root: string;
 
   /**
-   * The lowest byte of the tree's serial, and the first half of a hash of that serial and of the ledger that is asked.
+   * The first half of a hash of the tree's serial and of the ledger that is asked.
    *
    * @generated from field: bytes clue = 2;
    */
