@@ -29,10 +29,11 @@ mutants:
 	go test ./internal/scenario/cost -count 1 -timeout 0 -v -run TakenOut -seed $(FIRST) -for $(SEARCH)
 
 # Renews the profile by which the compiler optimises cmd/calltree. A stale one only gains less.
+# SHA-256 is hidden from it, since optimising that package makes every hash allocate.
 profile:
 	dir=$$(mktemp -d) && go build -trimpath -o $$dir ./cmd/calltree && \
 		$$dir/calltree bench --rate 3000 --duration 60s --profiles $$dir && \
-		go tool pprof -proto $$dir/*.cpu >cmd/calltree/default.pgo && rm -r $$dir
+		go tool pprof -proto -hide sha256 $$dir/*.cpu >cmd/calltree/default.pgo && rm -r $$dir
 
 lint:
 	go tool -modfile=tools/lint/go.mod golangci-lint run
