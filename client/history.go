@@ -26,9 +26,6 @@ const (
 	pageGrace = 30 * time.Millisecond
 	pageWait  = 5 * time.Second
 	pagePause = 200 * time.Millisecond
-	// followGap is the least time between two stretches of a follower that has caught up. It lets a busy ledger be
-	// followed at a small part of the cost, and does not delay the entries of a quiet one.
-	followGap = 400 * time.Millisecond
 )
 
 // Range says which part of a ledger's history is wanted.
@@ -41,7 +38,7 @@ type Range struct {
 	// Everyone is for auditors: every call, and not only those that the signer signed.
 	Everyone bool
 	// Pace is a pause after each stretch. It makes following a busy ledger cheaper, and later. Without one, a follower
-	// that has caught up asks at most every 400 ms.
+	// that has caught up is sent a stretch at most every 400 ms.
 	Pace time.Duration
 }
 
@@ -66,6 +63,7 @@ func (c *Client) History(ctx context.Context, signer Signer, ledger string, span
 		if h.anywhere {
 			h.From.Height = 1 // No ledger has an earlier block.
 		}
+		defer h.unsubscribe()
 		if err := h.run(ctx, yield); err != nil {
 			yield(Entry{}, err)
 		}
@@ -82,6 +80,8 @@ type history struct {
 	// more is set if the last stretch ended before the present.
 	more  bool
 	panel panel
+	// feeds are the panel's streams, while a follower has caught up and they agree.
+	feeds *feeds
 
 	permit   *wire.SignedPermit
 	signedAt time.Time
@@ -100,7 +100,7 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 	}
 	for progressAt := time.Now(); h.Follow || h.From.Height < present || h.From.Mark != ""; {
 		from, began := h.From, time.Now()
-		entries, err := h.advance(ctx)
+		entries, err := h.advance(ctx, present)
 		for _, entry := range entries {
 			if !yield(entry, nil) {
 				return nil
@@ -131,10 +131,15 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 
 // rest returns how long to pause after a stretch that was asked for at a time.
 func (h *history) rest(began time.Time, present uint64) time.Duration {
-	if h.Pace > 0 || !h.Follow || h.more || h.From.Height < present {
+	if !h.caughtUp(present) || h.feeds != nil {
 		return h.Pace
 	}
-	return followGap - time.Since(began)
+	return limits.FollowGap - time.Since(began)
+}
+
+// caughtUp reports whether this is a follower with no pace of its own, which has reached the newest block.
+func (h *history) caughtUp(present uint64) bool {
+	return h.Follow && h.Pace <= 0 && !h.more && h.From.Height > present && h.From.Index == 0 && h.From.Mark == ""
 }
 
 // present asks for an ordered answer. Any shows, with a certificate, how far the ledger has come and who its validators are.
@@ -174,10 +179,12 @@ type page struct {
 	from    *Validator
 	entries []Entry
 	count   uint64
-	more    bool
-	next    Cursor
-	oldest  uint64
-	err     error
+	// blockCounts are for the blocks just before next.
+	blockCounts []uint32
+	more        bool
+	next        Cursor
+	oldest      uint64
+	err         error
 }
 
 // tally is the pages of one round, by what they say.
@@ -193,7 +200,7 @@ type tally struct {
 }
 
 // advance moves From as far as it safely can. It asks every validator, unless the panel can vouch for a stretch.
-func (h *history) advance(ctx context.Context) ([]Entry, error) {
+func (h *history) advance(ctx context.Context, present uint64) ([]Entry, error) {
 	epoch := h.epoch()
 	validators, err := h.client.Validators(h.ledger)
 	if err != nil {
@@ -208,7 +215,11 @@ func (h *history) advance(ctx context.Context) ([]Entry, error) {
 	if h.panel.members == nil || h.panel.epoch != epoch {
 		h.panel.choose(validators, epoch)
 	}
-	if entries, ok := h.consult(ctx); ok {
+	vouch := h.consult
+	if h.feeds != nil || h.caughtUp(present) {
+		vouch = h.listen
+	}
+	if entries, ok := vouch(ctx); ok {
 		return entries, nil
 	}
 	switch t := h.poll(ctx, validators); {
@@ -301,14 +312,18 @@ func (h *history) fetch(ctx context.Context, v *Validator, asked *wire.HistoryRe
 	if err != nil {
 		return page{err: err}
 	}
+	return h.open(v, reply)
+}
+
+func (h *history) open(v *Validator, reply *wire.HistoryResponse) page {
 	statements, err := h.client.Trust().OpenAll(h.ledger, reply.Excerpts)
 	if err != nil {
 		return page{err: v.failure(err)}
 	}
-	p := page{from: v, count: reply.Count, more: reply.More, oldest: reply.Oldest}
+	p := page{from: v, count: reply.Count, blockCounts: reply.BlockCounts, more: reply.More, oldest: reply.Oldest}
 	p.next = Cursor{Height: reply.Next.GetHeight(), Index: reply.Next.GetIndex()}
 	for _, statement := range statements {
-		if request.InHistory(statement.Leaf, h.signer.Name, asked.Everyone) {
+		if request.InHistory(statement.Leaf, h.signer.Name, h.Everyone) {
 			p.entries = append(p.entries, Entry{statement})
 		}
 	}

@@ -31,18 +31,20 @@ func (p *panel) choose(candidates []*Validator, epoch uint64) {
 	}
 }
 
+func (p *panel) adapt(late bool) {
+	if late {
+		p.extra = min(panelTime+2*p.extra, pageWait)
+	} else {
+		p.extra /= 2
+	}
+}
+
 // consult moves From past one stretch, if the panel agrees on it in time.
 func (h *history) consult(ctx context.Context) (entries []Entry, ok bool) {
 	p := &h.panel
 	ctx, cancel := context.WithTimeout(ctx, panelTime+p.extra)
 	defer cancel()
-	defer func() {
-		if ctx.Err() != nil {
-			p.extra = min(panelTime+2*p.extra, pageWait)
-		} else {
-			p.extra /= 2
-		}
-	}()
+	defer func() { p.adapt(ctx.Err() != nil) }()
 	p.turn = (p.turn + 1) % witnesses
 	sent := h.fetch(ctx, p.members[p.turn], h.request(panelTime/2))
 	if sent.err != nil || sent.next.Compare(h.From) <= 0 {

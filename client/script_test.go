@@ -91,6 +91,12 @@ func (d *door) History(
 	return (*d.role.Load()).History(ctx, req)
 }
 
+func (d *door) Follow(
+	ctx context.Context, req *connect.Request[wire.HistoryRequest], stream *connect.ServerStream[wire.HistoryResponse],
+) error {
+	return (*d.role.Load()).Follow(ctx, req, stream)
+}
+
 func (d *door) Anchor(
 	ctx context.Context, req *connect.Request[wire.AnchorRequest],
 ) (*connect.Response[wire.AnchorResponse], error) {

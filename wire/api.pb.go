@@ -1061,7 +1061,9 @@ type HistoryRequest struct {
 	// If set, the validator only counts the entries before this position, and waits until it has every block before it.
 	CountUntil *Position `protobuf:"bytes,8,opt,name=count_until,json=countUntil,proto3" json:"count_until,omitempty"`
 	// Also the events that name the signer as a party to a call that it did not sign.
-	AsParty       bool `protobuf:"varint,9,opt,name=as_party,json=asParty,proto3" json:"as_party,omitempty"`
+	AsParty bool `protobuf:"varint,9,opt,name=as_party,json=asParty,proto3" json:"as_party,omitempty"`
+	// Instead of count_until: the validator only counts the entries of each block that it has.
+	CountBlocks   bool `protobuf:"varint,10,opt,name=count_blocks,json=countBlocks,proto3" json:"count_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1159,6 +1161,13 @@ func (x *HistoryRequest) GetAsParty() bool {
 	return false
 }
 
+func (x *HistoryRequest) GetCountBlocks() bool {
+	if x != nil {
+		return x.CountBlocks
+	}
+	return false
+}
+
 // Position is a leaf's place in its ledger, which is the same on every validator.
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1222,7 +1231,9 @@ type HistoryResponse struct {
 	// Instead of excerpts, if the request was for a count.
 	Count uint64 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	// The reply was full before it reached the validator's newest block.
-	More          bool `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
+	More bool `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
+	// Instead of excerpts, for count_blocks: one count for each block before next.
+	BlockCounts   []uint32 `protobuf:"varint,6,rep,packed,name=block_counts,json=blockCounts,proto3" json:"block_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1290,6 +1301,13 @@ func (x *HistoryResponse) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *HistoryResponse) GetBlockCounts() []uint32 {
+	if x != nil {
+		return x.BlockCounts
+	}
+	return nil
 }
 
 type PostingsRequest struct {
@@ -2008,7 +2026,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\"\\\n" +
 	"\fSignedPermit\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\fR\x06permit\x124\n" +
-	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xc3\x02\n" +
+	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xe6\x02\n" +
 	"\x0eHistoryRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12)\n" +
 	"\x04from\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04from\x12\x14\n" +
@@ -2019,16 +2037,19 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\fshared_paths\x18\a \x01(\bR\vsharedPaths\x126\n" +
 	"\vcount_until\x18\b \x01(\v2\x15.calltree.v1.PositionR\n" +
 	"countUntil\x12\x19\n" +
-	"\bas_party\x18\t \x01(\bR\aasParty\"8\n" +
+	"\bas_party\x18\t \x01(\bR\aasParty\x12!\n" +
+	"\fcount_blocks\x18\n" +
+	" \x01(\bR\vcountBlocks\"8\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\xb0\x01\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\xd3\x01\n" +
 	"\x0fHistoryResponse\x120\n" +
 	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x12)\n" +
 	"\x04next\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04next\x12\x16\n" +
 	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\x04R\x05count\x12\x12\n" +
-	"\x04more\x18\x05 \x01(\bR\x04more\"\x9e\x02\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\x12!\n" +
+	"\fblock_counts\x18\x06 \x03(\rR\vblockCounts\"\x9e\x02\n" +
 	"\x0fPostingsRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12&\n" +
 	"\x04head\x18\x02 \x01(\v2\x12.calltree.v1.ProofR\x04head\x12\x1f\n" +
@@ -2069,7 +2090,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\rExportRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\"C\n" +
 	"\x0eExportResponse\x121\n" +
-	"\aentries\x18\x01 \x03(\v2\x17.calltree.v1.StateEntryR\aentries2\x8d\a\n" +
+	"\aentries\x18\x01 \x03(\v2\x17.calltree.v1.StateEntryR\aentries2\xd4\a\n" +
 	"\x10ValidatorService\x12F\n" +
 	"\x06Health\x12\x1a.calltree.v1.HealthRequest\x1a\x1b.calltree.v1.HealthResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\tHandovers\x12\x1d.calltree.v1.HandoversRequest\x1a\x1e.calltree.v1.HandoversResponse\"\x03\x90\x02\x01\x12F\n" +
@@ -2077,7 +2098,8 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x04Fate\x12\x18.calltree.v1.FateRequest\x1a\x19.calltree.v1.FateResponse\"\x03\x90\x02\x01\x129\n" +
 	"\x06Submit\x12\x1a.calltree.v1.SubmitRequest\x1a\x13.calltree.v1.Update\x12>\n" +
 	"\aSession\x12\x1a.calltree.v1.SubmitRequest\x1a\x13.calltree.v1.Update(\x010\x01\x12D\n" +
-	"\aHistory\x12\x1b.calltree.v1.HistoryRequest\x1a\x1c.calltree.v1.HistoryResponse\x12G\n" +
+	"\aHistory\x12\x1b.calltree.v1.HistoryRequest\x1a\x1c.calltree.v1.HistoryResponse\x12E\n" +
+	"\x06Follow\x12\x1b.calltree.v1.HistoryRequest\x1a\x1c.calltree.v1.HistoryResponse0\x01\x12G\n" +
 	"\bPostings\x12\x1c.calltree.v1.PostingsRequest\x1a\x1d.calltree.v1.PostingsResponse\x12A\n" +
 	"\x06Locate\x12\x1a.calltree.v1.LocateRequest\x1a\x1b.calltree.v1.LocateResponse\x12?\n" +
 	"\aInspect\x12\x1b.calltree.v1.InspectRequest\x1a\x17.calltree.v1.Inspection\x12A\n" +
@@ -2175,27 +2197,29 @@ var file_calltree_v1_api_proto_depIdxs = []int32{
 	4,  // 34: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
 	4,  // 35: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
 	13, // 36: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
-	16, // 37: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
-	18, // 38: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
-	20, // 39: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
-	21, // 40: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
-	23, // 41: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
-	25, // 42: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
-	1,  // 43: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
-	3,  // 44: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
-	34, // 45: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
-	35, // 46: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
-	6,  // 47: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
-	6,  // 48: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
-	15, // 49: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
-	17, // 50: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
-	19, // 51: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
-	36, // 52: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
-	22, // 53: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
-	24, // 54: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
-	26, // 55: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
-	43, // [43:56] is the sub-list for method output_type
-	30, // [30:43] is the sub-list for method input_type
+	13, // 37: calltree.v1.ValidatorService.Follow:input_type -> calltree.v1.HistoryRequest
+	16, // 38: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
+	18, // 39: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
+	20, // 40: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
+	21, // 41: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
+	23, // 42: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
+	25, // 43: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
+	1,  // 44: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
+	3,  // 45: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
+	34, // 46: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
+	35, // 47: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
+	6,  // 48: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
+	6,  // 49: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
+	15, // 50: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
+	15, // 51: calltree.v1.ValidatorService.Follow:output_type -> calltree.v1.HistoryResponse
+	17, // 52: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
+	19, // 53: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
+	36, // 54: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
+	22, // 55: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
+	24, // 56: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
+	26, // 57: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
+	44, // [44:58] is the sub-list for method output_type
+	30, // [30:44] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
 	30, // [30:30] is the sub-list for extension extendee
 	0,  // [0:30] is the sub-list for field type_name

@@ -25,6 +25,7 @@ func censor(l *liar) {
 			answer.Excerpts = withoutOne(answer.Excerpts)
 		case *wire.HistoryResponse:
 			answer.Excerpts, answer.Count = withoutOne(answer.Excerpts), max(answer.Count, 1)-1
+			clear(answer.BlockCounts)
 		}
 	}
 	if !disliked(l.Name) {

@@ -22,6 +22,7 @@ func mislead(l *liar) {
 		switch m := answer.(type) {
 		case *wire.HistoryResponse:
 			m.Excerpts, m.Count = leaveOneOut(m.Excerpts), 0
+			clear(m.BlockCounts)
 		case *wire.PostingsResponse:
 			m.Excerpts = leaveOneOut(m.Excerpts)
 		}

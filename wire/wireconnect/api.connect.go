@@ -52,6 +52,8 @@ const (
 	// ValidatorServiceHistoryProcedure is the fully-qualified name of the ValidatorService's History
 	// RPC.
 	ValidatorServiceHistoryProcedure = "/calltree.v1.ValidatorService/History"
+	// ValidatorServiceFollowProcedure is the fully-qualified name of the ValidatorService's Follow RPC.
+	ValidatorServiceFollowProcedure = "/calltree.v1.ValidatorService/Follow"
 	// ValidatorServicePostingsProcedure is the fully-qualified name of the ValidatorService's Postings
 	// RPC.
 	ValidatorServicePostingsProcedure = "/calltree.v1.ValidatorService/Postings"
@@ -85,6 +87,9 @@ type ValidatorServiceClient interface {
 	// History waits for, and returns, the outcomes and events of the calls that the signer signed. If the position is
 	// still ahead of the validator after the wait, the error is out_of_range.
 	History(context.Context, *connect.Request[wire.HistoryRequest]) (*connect.Response[wire.HistoryResponse], error)
+	// Follow answers as History does, under a permit for that, and then goes on from the end of each page. Once it has caught
+	// up it sends at most one every 400 ms. It ends when a wait brings no block, or the permit might no longer be accepted.
+	Follow(context.Context, *connect.Request[wire.HistoryRequest]) (*connect.ServerStreamForClient[wire.HistoryResponse], error)
 	// Postings returns the changes to a balance, for a signer to whom the ledger has lately given its head.
 	Postings(context.Context, *connect.Request[wire.PostingsRequest]) (*connect.Response[wire.PostingsResponse], error)
 	// Locate returns the certificates that show where a time or a cursor lies in the ledger.
@@ -155,6 +160,12 @@ func NewValidatorServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(validatorServiceMethods.ByName("History")),
 			connect.WithClientOptions(opts...),
 		),
+		follow: connect.NewClient[wire.HistoryRequest, wire.HistoryResponse](
+			httpClient,
+			baseURL+ValidatorServiceFollowProcedure,
+			connect.WithSchema(validatorServiceMethods.ByName("Follow")),
+			connect.WithClientOptions(opts...),
+		),
 		postings: connect.NewClient[wire.PostingsRequest, wire.PostingsResponse](
 			httpClient,
 			baseURL+ValidatorServicePostingsProcedure,
@@ -203,6 +214,7 @@ type validatorServiceClient struct {
 	submit    *connect.Client[wire.SubmitRequest, wire.Update]
 	session   *connect.Client[wire.SubmitRequest, wire.Update]
 	history   *connect.Client[wire.HistoryRequest, wire.HistoryResponse]
+	follow    *connect.Client[wire.HistoryRequest, wire.HistoryResponse]
 	postings  *connect.Client[wire.PostingsRequest, wire.PostingsResponse]
 	locate    *connect.Client[wire.LocateRequest, wire.LocateResponse]
 	inspect   *connect.Client[wire.InspectRequest, wire.Inspection]
@@ -244,6 +256,11 @@ func (c *validatorServiceClient) Session(ctx context.Context) *connect.BidiStrea
 // History calls calltree.v1.ValidatorService.History.
 func (c *validatorServiceClient) History(ctx context.Context, req *connect.Request[wire.HistoryRequest]) (*connect.Response[wire.HistoryResponse], error) {
 	return c.history.CallUnary(ctx, req)
+}
+
+// Follow calls calltree.v1.ValidatorService.Follow.
+func (c *validatorServiceClient) Follow(ctx context.Context, req *connect.Request[wire.HistoryRequest]) (*connect.ServerStreamForClient[wire.HistoryResponse], error) {
+	return c.follow.CallServerStream(ctx, req)
 }
 
 // Postings calls calltree.v1.ValidatorService.Postings.
@@ -293,6 +310,9 @@ type ValidatorServiceHandler interface {
 	// History waits for, and returns, the outcomes and events of the calls that the signer signed. If the position is
 	// still ahead of the validator after the wait, the error is out_of_range.
 	History(context.Context, *connect.Request[wire.HistoryRequest]) (*connect.Response[wire.HistoryResponse], error)
+	// Follow answers as History does, under a permit for that, and then goes on from the end of each page. Once it has caught
+	// up it sends at most one every 400 ms. It ends when a wait brings no block, or the permit might no longer be accepted.
+	Follow(context.Context, *connect.Request[wire.HistoryRequest], *connect.ServerStream[wire.HistoryResponse]) error
 	// Postings returns the changes to a balance, for a signer to whom the ledger has lately given its head.
 	Postings(context.Context, *connect.Request[wire.PostingsRequest]) (*connect.Response[wire.PostingsResponse], error)
 	// Locate returns the certificates that show where a time or a cursor lies in the ledger.
@@ -359,6 +379,12 @@ func NewValidatorServiceHandler(svc ValidatorServiceHandler, opts ...connect.Han
 		connect.WithSchema(validatorServiceMethods.ByName("History")),
 		connect.WithHandlerOptions(opts...),
 	)
+	validatorServiceFollowHandler := connect.NewServerStreamHandler(
+		ValidatorServiceFollowProcedure,
+		svc.Follow,
+		connect.WithSchema(validatorServiceMethods.ByName("Follow")),
+		connect.WithHandlerOptions(opts...),
+	)
 	validatorServicePostingsHandler := connect.NewUnaryHandler(
 		ValidatorServicePostingsProcedure,
 		svc.Postings,
@@ -411,6 +437,8 @@ func NewValidatorServiceHandler(svc ValidatorServiceHandler, opts ...connect.Han
 			validatorServiceSessionHandler.ServeHTTP(w, r)
 		case ValidatorServiceHistoryProcedure:
 			validatorServiceHistoryHandler.ServeHTTP(w, r)
+		case ValidatorServiceFollowProcedure:
+			validatorServiceFollowHandler.ServeHTTP(w, r)
 		case ValidatorServicePostingsProcedure:
 			validatorServicePostingsHandler.ServeHTTP(w, r)
 		case ValidatorServiceLocateProcedure:
@@ -458,6 +486,10 @@ func (UnimplementedValidatorServiceHandler) Session(context.Context, *connect.Bi
 
 func (UnimplementedValidatorServiceHandler) History(context.Context, *connect.Request[wire.HistoryRequest]) (*connect.Response[wire.HistoryResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.History is not implemented"))
+}
+
+func (UnimplementedValidatorServiceHandler) Follow(context.Context, *connect.Request[wire.HistoryRequest], *connect.ServerStream[wire.HistoryResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Follow is not implemented"))
 }
 
 func (UnimplementedValidatorServiceHandler) Postings(context.Context, *connect.Request[wire.PostingsRequest]) (*connect.Response[wire.PostingsResponse], error) {

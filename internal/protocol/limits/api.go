@@ -18,6 +18,7 @@ const (
 	ListedHoldBytes = 128 << 20
 	APIHolds        = 4000 // in one reply
 	APIWait         = 30 * time.Second
+	FollowGap       = 400 * time.Millisecond // between two pages for a follower that has caught up
 	PermitLife      = 10 * time.Minute
 	Heartbeat       = 100 * time.Millisecond // a session that owes an answer is never quiet for longer
 )

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/anchor"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -35,12 +37,51 @@ func (s *Server) History(
 	if err != nil {
 		return nil, err
 	}
-	past, from := s.config.Backend.Archive(), req.Msg.From.GetHeight()
+	reply, err := s.historyPage(ctx, who, req.Msg)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(reply), nil
+}
+
+// Follow implements the service. Most of what a short page costs is its request, and this needs only one for them all.
+func (s *Server) Follow(
+	ctx context.Context, req *connect.Request[wire.HistoryRequest], stream *connect.ServerStream[wire.HistoryResponse],
+) error {
+	asked := req.Msg
+	who, err := s.authorize(ctx, asked.Permit, "History", asked.Everyone)
+	if err != nil {
+		return err
+	}
+	for beat := time.NewTimer(limits.FollowGap); ; beat.Reset(limits.FollowGap) {
+		reply, err := s.historyPage(ctx, who, asked)
+		if err != nil || !who.stands(s.config.Backend.View()) {
+			return err
+		}
+		if err := stream.Send(reply); err != nil || reply.Next == nil || proto.Equal(reply.Next, asked.From) {
+			return err
+		}
+		asked.From, asked.Mark = reply.Next, nil
+		for _, excerpt := range reply.Excerpts {
+			asked.Epoch += uint64(len(excerpt.Handovers))
+		}
+		if !reply.More {
+			select {
+			case <-beat.C:
+			case <-ctx.Done():
+				return nil
+			}
+		}
+	}
+}
+
+func (s *Server) historyPage(ctx context.Context, who viewer, asked *wire.HistoryRequest) (*wire.HistoryResponse, error) {
+	past, from := s.config.Backend.Archive(), asked.From.GetHeight()
 	if past == nil {
 		return nil, errNotReady()
 	}
-	needed := max(from, lastBlockBefore(req.Msg.CountUntil))
-	s.awaitBlock(ctx, past, needed, waitFor(req.Msg.WaitMs))
+	needed := max(from, lastBlockBefore(asked.CountUntil))
+	s.awaitBlock(ctx, past, needed, waitFor(asked.WaitMs))
 	view := s.config.Backend.View()
 	if view == nil {
 		return nil, errNotReady()
@@ -49,14 +90,14 @@ func (s *Server) History(
 		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf("height %d is ahead of this validator's %d", from, view.Height))
 	}
 	p := &page{
-		excerpter: newExcerpter(view, past, req.Msg.Epoch), member: who.name, asked: req.Msg, mark: req.Msg.Mark,
+		excerpter: newExcerpter(view, past, asked.Epoch), member: who.name, asked: asked, mark: asked.Mark,
 	}
 	copying := s.config.Backend.Health().GetHistoryCopying()
 	if p.reply.Oldest, _ = past.Span(); from < p.reply.Oldest && copying {
 		return nil, errCopying()
 	}
 	if from >= p.reply.Oldest {
-		p.reply.Next = &wire.Position{Height: from, Index: req.Msg.From.GetIndex()}
+		p.reply.Next = &wire.Position{Height: from, Index: asked.From.GetIndex()}
 		switch err := errors.Join(s.fill(ctx, p, who, past, needed), p.err); {
 		case errors.Is(err, errForeign):
 			return nil, connect.NewError(connect.CodeFailedPrecondition, err)
@@ -64,7 +105,7 @@ func (s *Server) History(
 			return nil, unavailable(err)
 		}
 	}
-	return connect.NewResponse(&p.reply), nil
+	return &p.reply, nil
 }
 
 func errCopying() error {
@@ -156,6 +197,11 @@ func (p *page) add(block *listing) (more bool) {
 	entries = entries[before(entries, next.Index):]
 	if until := p.asked.CountUntil; until != nil {
 		return p.count(block.header.Height, entries, until)
+	}
+	if p.asked.CountBlocks {
+		p.reply.BlockCounts, next.Height, next.Index = append(p.reply.BlockCounts, uint32(len(entries))), block.header.Height+1, 0
+		p.reply.More = p.scanned >= scannedBytes
+		return !p.reply.More
 	}
 	n, pathBytes := 0, 0
 	if len(entries) > 0 {

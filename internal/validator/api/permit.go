@@ -21,6 +21,15 @@ type viewer struct {
 	key  []byte
 	// seesAll is set for an auditor, and for one of this ledger's validators, which has the data anyway.
 	seesAll bool
+	// judged is the view by which the permit was accepted.
+	judged  *ledger.View
+	expires time.Time
+}
+
+// stands reports whether the permit is still good, and nothing has changed on which that depends.
+func (v viewer) stands(view *ledger.View) bool {
+	return view != nil && view.Members[v.name] == v.judged.Members[v.name] && view.Validators == v.judged.Validators &&
+		time.Now().Before(v.expires)
 }
 
 // authorize checks a permit for one method, on a validator that has caught up.
@@ -57,6 +66,7 @@ func (s *Server) identify(view *ledger.View, signed *wire.SignedPermit, method s
 		return viewer{}, fmt.Errorf("the permit must expire within the next %v; check the clock", limits.PermitLife)
 	}
 	who := viewer{name: permit.Signer, key: permit.Claim.Signature.PublicKey, seesAll: true}
+	who.judged, who.expires = view, time.UnixMilli(permit.ExpiresMs)
 	if view.Validators.Seat(who.key) < 0 {
 		if err := checkMember(view, permit.Signer, permit.Claim); err != nil {
 			return viewer{}, err

@@ -1,0 +1,139 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// feeds are a panel's streams, to a follower that has caught up. One sends entries, and the others count those of each block.
+// Each ends its pages where it likes, so the follower moves as far as all three have come. If they disagree, or one falls behind
+// the others, they are all closed and every validator is asked, as when a panel fails in any other way.
+type feeds struct {
+	arriving [witnesses]chan arrival
+	// latest has each feed's last page. Another is taken only when the follower has passed it, so a liar can pile up nothing.
+	latest [witnesses]arrival
+	epoch  uint64
+	close  context.CancelFunc
+}
+
+type arrival struct {
+	page
+	at time.Time
+}
+
+// earlyPages may wait in each feed, so that their times of arrival show when another feed has fallen behind.
+const earlyPages = 2
+
+func (h *history) subscribe(ctx context.Context) *feeds {
+	ctx, cancel := context.WithCancel(ctx)
+	f := &feeds{epoch: h.panel.epoch, close: cancel}
+	for n, validator := range h.panel.members {
+		asked := h.request(pageWait)
+		asked.CountBlocks, f.arriving[n] = n > 0, make(chan arrival, earlyPages)
+		go h.receive(ctx, validator, asked, f.arriving[n])
+	}
+	return f
+}
+
+func (h *history) unsubscribe() {
+	if h.feeds != nil {
+		h.feeds.close()
+		h.feeds = nil
+	}
+}
+
+// receive passes on one validator's pages, and closes the channel when its stream ends for any reason.
+func (h *history) receive(ctx context.Context, v *Validator, asked *wire.HistoryRequest, pages chan<- arrival) {
+	defer close(pages)
+	stream, err := v.conn.Wary.Follow(ctx, connect.NewRequest(asked))
+	if err != nil {
+		return
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		select {
+		case pages <- arrival{h.open(v, stream.Msg()), time.Now()}:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// listen moves From past the next blocks that all three feeds have covered, if they agree on them.
+func (h *history) listen(ctx context.Context) (entries []Entry, ok bool) {
+	if h.feeds == nil {
+		h.feeds = h.subscribe(ctx)
+	}
+	defer func() {
+		if !ok {
+			h.unsubscribe()
+		}
+	}()
+	f := h.feeds
+	if !f.refill(h.From.Height, &h.panel) || h.epoch() != f.epoch {
+		return nil, false
+	}
+	next := Cursor{Height: min(f.latest[0].next.Height, f.latest[1].next.Height, f.latest[2].next.Height)}
+	entries = union([]page{f.latest[0].page}, h.From, next)
+	for _, counter := range f.latest[1:] {
+		counts, counted := counter.blockCounts, uint64(0)
+		ahead := counter.next.Height - h.From.Height
+		if ahead > uint64(len(counts)) {
+			return nil, false
+		}
+		for _, count := range counts[uint64(len(counts))-ahead:][:next.Height-h.From.Height] {
+			counted += uint64(count)
+		}
+		if counted > uint64(len(entries)) {
+			return nil, false
+		}
+	}
+	h.From = next
+	return entries, true
+}
+
+// refill waits until every feed has a page that covers a height. Once one has, the others have only a short time.
+func (f *feeds) refill(height uint64, p *panel) bool {
+	for deadline := time.Now().Add(2 * pageWait); ; {
+		var wanted [witnesses]chan arrival
+		for n, last := range f.latest {
+			if last.next.Height <= height {
+				wanted[n] = f.arriving[n]
+			} else if due := last.at.Add(limits.FollowGap + panelTime + p.extra); due.Before(deadline) {
+				deadline = due
+			}
+		}
+		if wanted == [witnesses]chan arrival{} {
+			p.adapt(false)
+			return true
+		}
+		n, got := firstOf(wanted, max(time.Until(deadline), pageGrace))
+		if n < 0 {
+			p.adapt(true)
+			return false
+		}
+		if got.err != nil || got.next.Height <= height || got.next.Index > 0 {
+			return false
+		}
+		f.latest[n] = got
+	}
+}
+
+// firstOf returns the next page of any feed, with that feed's place, or else -1. A feed that has ended gives an empty page.
+func firstOf(feeds [witnesses]chan arrival, wait time.Duration) (int, arrival) {
+	select {
+	case got := <-feeds[0]:
+		return 0, got
+	case got := <-feeds[1]:
+		return 1, got
+	case got := <-feeds[2]:
+		return 2, got
+	case <-time.After(wait):
+		return -1, arrival{}
+	}
+}
