@@ -75,6 +75,7 @@ func (app App) approveCommand() *cobra.Command {
 	}
 	target := app.targetFlags(command).orValidator(command)
 	require(command, "validator")
+	asJSON := jsonFlag(command)
 	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
 		copies, err := s.loadToApprove(args[0])
 		if err != nil {
@@ -99,7 +100,7 @@ func (app App) approveCommand() *cobra.Command {
 				return err
 			}
 		}
-		return s.approve(ctx, ours, operator)
+		return s.approve(ctx, ours, *asJSON, operator)
 	})
 	return command
 }
@@ -141,7 +142,7 @@ func (app App) devnetApproveCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := s.approve(ctx, copies[ledger], approvers...); err != nil {
+			if err := s.approve(ctx, copies[ledger], false, approvers...); err != nil {
 				return err
 			}
 		}
@@ -150,7 +151,7 @@ func (app App) devnetApproveCommand() *cobra.Command {
 	return command
 }
 
-func (s *session) approve(ctx context.Context, c motionCopy, approvers ...client.Signer) error {
+func (s *session) approve(ctx context.Context, c motionCopy, asJSON bool, approvers ...client.Signer) error {
 	for _, approver := range approvers {
 		if err := c.Approve(approver.Key); err != nil {
 			return err
@@ -163,7 +164,15 @@ func (s *session) approve(ctx context.Context, c motionCopy, approvers ...client
 	if err := durable.Replace(c.path, data, 0o644); err != nil {
 		return err
 	}
-	return s.showMotion(ctx, c.Motion)
+	return s.showMotion(ctx, c.Motion, asJSON)
+}
+
+// enactment is what one ledger is known to have done with a proposal. After an error it may have enacted it, or may yet.
+type enactment struct {
+	Ledger  string `json:"ledger"`
+	Number  uint64 `json:"number"`
+	Enacted bool   `json:"enacted"`
+	Error   string `json:"error,omitempty"`
 }
 
 func (app App) enactCommand() *cobra.Command {
@@ -176,7 +185,7 @@ Each ledger enacts its own, whatever the others do. It is safe to run the same c
 		Example: app.examples("enact admit.proposal", "enact approvals/*.proposal"),
 		Args:    cobra.MinimumNArgs(1),
 	}
-	target := app.targetFlags(command).orValidator(command).waits(command)
+	asJSON, target := jsonFlag(command), app.targetFlags(command).orValidator(command).waits(command)
 	command.RunE = target.run(func(ctx context.Context, s *session, paths []string) error {
 		copies, err := s.loadMotions(paths)
 		if err != nil {
@@ -200,10 +209,14 @@ Each ledger enacts its own, whatever the others do. It is safe to run the same c
 		}
 		enacting.Wait()
 		for i, c := range joined {
-			if errs[i] == nil {
+			result := enactment{Ledger: c.Ledger, Number: c.Number, Enacted: errs[i] == nil}
+			if !result.Enacted {
+				result.Error, errs[i] = errs[i].Error(), fmt.Errorf("%s: %w", c.path, errs[i])
+			}
+			if *asJSON {
+				errs[i] = errors.Join(errs[i], printJSON(s.out, result))
+			} else if result.Enacted {
 				fmt.Fprintf(s.out, "Ledger %s has enacted proposal %d.\n", c.Ledger, c.Number)
-			} else {
-				errs[i] = fmt.Errorf("%s: %w", c.path, errs[i])
 			}
 		}
 		return errors.Join(errs...)

@@ -41,7 +41,12 @@ type describedValidator struct {
 type describedMember struct {
 	Name    string `json:"name"`
 	Key     string `json:"key"`
+	OldKey  string `json:"old_key,omitempty"`
 	Auditor bool   `json:"auditor"`
+}
+
+func memberOf(m *wire.Member) describedMember {
+	return describedMember{m.Name, hex.EncodeToString(m.PublicKey), hex.EncodeToString(m.OldKey), m.Auditor}
 }
 
 type describedPeer struct {
@@ -109,7 +114,7 @@ func (s *session) describe(ctx context.Context, now *wire.Inspection) (*descript
 		d.Validators = append(d.Validators, describedValidator{v.Name, hex.EncodeToString(v.NodeKey), v.PeerAddress, v.ApiAddress})
 	}
 	for _, member := range now.Members {
-		d.Members = append(d.Members, describedMember{member.Name, hex.EncodeToString(member.PublicKey), member.Auditor})
+		d.Members = append(d.Members, memberOf(member))
 	}
 	for _, peer := range now.Peers {
 		d.Peers = append(d.Peers, describedPeer{peer.Ledger, peer.Expelled})
@@ -138,6 +143,9 @@ func (s *session) printDescription(d *description) error {
 	}
 	for _, member := range d.Members {
 		t.row(map[bool]string{false: "Member", true: "Auditor"}[member.Auditor], member.Name, member.Key)
+		if member.OldKey != "" {
+			t.row("", "  old key", member.OldKey)
+		}
 	}
 	for _, peer := range d.Peers {
 		t.row(map[bool]string{false: "Peer", true: "Expelled"}[peer.Expelled], peer.Ledger)

@@ -4,18 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 )
 
-// membership is one key and role under a name, with the ledgers that know it so.
+// membership is a member's keys and role, with the ledgers that know it so.
 type membership struct {
-	Name    string   `json:"name"`
-	Key     string   `json:"key"`
-	Auditor bool     `json:"auditor"`
+	describedMember
 	Ledgers []string `json:"ledgers"`
 }
 
@@ -38,7 +35,7 @@ func (app App) memberListCommand() *cobra.Command {
 				if len(args) > 0 && args[0] != member.Name {
 					continue
 				}
-				row := &membership{Name: member.Name, Key: fmt.Sprintf("%x", member.PublicKey), Auditor: member.Auditor}
+				row := &membership{describedMember: memberOf(member)}
 				if i := slices.IndexFunc(rows, row.same); i >= 0 {
 					row = rows[i]
 				} else {
@@ -52,13 +49,16 @@ func (app App) memberListCommand() *cobra.Command {
 		}
 		slices.SortStableFunc(rows, func(a, b *membership) int { return cmp.Compare(a.Name, b.Name) })
 		headings := []any{"MEMBER", "KEY", "AUDITOR", "LEDGERS"}
+		if slices.ContainsFunc(rows, func(m *membership) bool { return m.OldKey != "" }) {
+			headings = append(headings, "OLD KEY, STILL ACCEPTED")
+		}
 		return errors.Join(err, printRows(s.out, *asJSON, rows, headings, func(m *membership) []any {
-			return []any{m.Name, m.Key, m.Auditor, strings.Join(m.Ledgers, ",")}
+			return []any{m.Name, m.Key, m.Auditor, strings.Join(m.Ledgers, ","), m.OldKey}[:len(headings)]
 		}))
 	})
 	return command
 }
 
 func (m *membership) same(other *membership) bool {
-	return m.Name == other.Name && m.Key == other.Key && m.Auditor == other.Auditor
+	return m.describedMember == other.describedMember
 }

@@ -64,7 +64,7 @@ The commands review, approve and enact take that folder.`
 
 func (app App) proposeCommand() *cobra.Command {
 	command := group("propose", "Write a change to a ledger as a file, for five of its validators to approve",
-		app.proposeRotation(), app.proposeScheme(), app.proposeMember(), app.proposeRemoval(),
+		app.proposeRotation(), app.proposeScheme(), app.proposeMember(), app.proposeKey(), app.proposeRetirement(), app.proposeRemoval(),
 		app.proposeLedger(), app.proposeExpulsion(), app.proposeSettlement(), app.proposeLimits(), app.proposeContract())
 	command.Long = command.Short + ".\n\n" + severalLedgersHelp
 	command.Example = app.examples(
@@ -82,6 +82,7 @@ func (app App) proposal(use, short, example string, arguments int, fill change) 
 	}
 	command.Flags().StringVarP(&out, "out", "o", "", "the `file` to write, or the folder for several ledgers")
 	require(command, "out")
+	asJSON := jsonFlag(command)
 	command.RunE = app.operatorFlags(command).waits(command).run(func(ctx context.Context, s *session, args []string) error {
 		ledgers := slices.Compact(slices.Sorted(strings.SplitSeq(args[0], ",")))
 		if args[0] == everyLedger {
@@ -99,7 +100,7 @@ func (app App) proposal(use, short, example string, arguments int, fill change) 
 				return err
 			}
 		}
-		return s.writeMotions(ctx, motions, out, args[0] != ledgers[0])
+		return s.writeMotions(ctx, motions, out, args[0] != ledgers[0], *asJSON)
 	})
 	return command
 }
@@ -116,7 +117,7 @@ func (s *session) propose(ctx context.Context, ledger string, args []string, fil
 	return govern.Propose(s.network.Genesis.ID, proposal)
 }
 
-func (s *session) writeMotions(ctx context.Context, motions []*govern.Motion, out string, inFolder bool) error {
+func (s *session) writeMotions(ctx context.Context, motions []*govern.Motion, out string, inFolder, asJSON bool) error {
 	if len(motions) == 0 {
 		return errNoChange
 	}
@@ -137,7 +138,7 @@ func (s *session) writeMotions(ctx context.Context, motions []*govern.Motion, ou
 		if err := config.WriteNew(path, data); err != nil {
 			return err
 		}
-		if err := s.showMotion(ctx, motion); err != nil {
+		if err := s.showMotion(ctx, motion, asJSON); err != nil {
 			return err
 		}
 	}
@@ -181,7 +182,7 @@ func (app App) proposeScheme() *cobra.Command {
 func (app App) proposeMember() *cobra.Command {
 	var auditor bool
 	var command *cobra.Command
-	command = app.proposal("member LEDGER PUBLIC-FILE", "Admit a member, or give one a new key or role",
+	command = app.proposal("member LEDGER PUBLIC-FILE", "Admit a member, change its role, or replace its keys at once",
 		"member @all inst41.json --out admit", 1,
 		func(proposal *wire.Proposal, args []string, now standing) error {
 			member, err := config.ReadPublicMember(args[0], auditor)
@@ -192,6 +193,9 @@ func (app App) proposeMember() *cobra.Command {
 			if known.GetAuditor() && !command.Flags().Changed("auditor") {
 				member.Auditor = true
 				now.note("%s is an auditor, and stays one; --auditor=false would end that", member.Name)
+			}
+			if known != nil && (len(known.OldKey) > 0 || !known.HasKey(member.PublicKey)) {
+				now.note("every other key of %s will stop working at once; `propose key` would allow an overlap", member.Name)
 			}
 			if proto.Equal(known, member) {
 				return fmt.Errorf("%s has that key and role already, so %w", member.Name, errNoChange)

@@ -3,12 +3,14 @@ package cli
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/protocol/genesis"
@@ -21,11 +23,12 @@ func (app App) reviewCommand() *cobra.Command {
 		Use: "review FILE|FOLDER", Short: "Show a proposal in plain words, and who has approved it",
 		Example: app.examples("review admit.proposal --validator /srv/calltree/cash"), Args: cobra.ExactArgs(1),
 	}
+	asJSON := jsonFlag(command)
 	command.RunE = app.targetFlags(command).orValidator(command).run(func(ctx context.Context, s *session, args []string) error {
 		copies, err := s.loadMotions(args)
 		for _, c := range copies {
-			err = errors.Join(err, s.showMotion(ctx, c.Motion))
-			if proposed := c.GetActivation(); proposed.GetSource() != "" {
+			err = errors.Join(err, s.showMotion(ctx, c.Motion, *asJSON))
+			if proposed := c.GetActivation(); proposed.GetSource() != "" && !*asJSON {
 				s.showChanges(ctx, c.Ledger, proposed)
 			}
 		}
@@ -37,8 +40,18 @@ func (app App) reviewCommand() *cobra.Command {
 // handoverPatience is how long a command that needs no connection looks for newer validators.
 const handoverPatience = 3 * time.Second
 
+// shownMotion is the JSON form of a proposal.
+type shownMotion struct {
+	Ledger      string   `json:"ledger"`
+	Number      uint64   `json:"number"`
+	Fingerprint string   `json:"fingerprint"`
+	Approvers   []string `json:"approvers"`
+	// Proposal is the whole message, in the API's JSON.
+	Proposal json.RawMessage `json:"proposal"`
+}
+
 // showMotion shows every field of a proposal, since whoever approves it signs them all.
-func (s *session) showMotion(ctx context.Context, motion *govern.Motion) error {
+func (s *session) showMotion(ctx context.Context, motion *govern.Motion, asJSON bool) error {
 	// An approval by an unknown key is most likely that of a validator who has been seated since the folder last looked.
 	if motion.Strangers(s.Trust().Validators(motion.Ledger)) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, handoverPatience)
@@ -46,9 +59,16 @@ func (s *session) showMotion(ctx context.Context, motion *govern.Motion) error {
 		s.Refresh(ctx)
 	}
 	set := s.Trust().Validators(motion.Ledger)
-	var approvers []string
+	approvers := []string{}
 	for _, approver := range motion.Approvers(set) {
 		approvers = append(approvers, approver.Name)
+	}
+	if asJSON {
+		proposal, err := protojson.Marshal(motion.Proposal)
+		if err != nil {
+			return err
+		}
+		return printJSON(s.out, shownMotion{motion.Ledger, motion.Number, fmt.Sprintf("%x", motion.Digest()), approvers, proposal})
 	}
 	table := newTable(s.out)
 	table.row("Proposal", fmt.Sprintf("number %d of ledger %s, in %s", motion.Number, motion.Ledger, s.network.Genesis.Name))
@@ -118,12 +138,18 @@ func describeValidator(t table, validator *wire.Validator) {
 }
 
 func describeMember(t table, member *wire.Member) {
-	if len(member.PublicKey) == 0 && !member.Auditor {
+	if len(member.PublicKey)+len(member.OldKey) == 0 && !member.Auditor {
 		t.row("Change", "remove member "+member.Name)
 		return
 	}
-	t.row("Change", "admit member "+member.Name+", or replace its key")
-	t.row("  key", fmt.Sprintf("%x", member.PublicKey))
+	if len(member.OldKey) > 0 {
+		t.row("Change", "give member "+member.Name+" a new key, and accept its old one too until that is retired")
+		t.row("  new key", fmt.Sprintf("%x", member.PublicKey))
+		t.row("  old key", fmt.Sprintf("%x", member.OldKey))
+	} else {
+		t.row("Change", "admit member "+member.Name+", or retire every key of it but this one")
+		t.row("  key", fmt.Sprintf("%x", member.PublicKey))
+	}
 	if member.Auditor {
 		t.row("  role", "AUDITOR: it will see every call and every key")
 	} else {

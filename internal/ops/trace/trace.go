@@ -53,13 +53,18 @@ func (s *Segment) draw(branch, indent string, visit func(string, *Segment)) {
 	}
 }
 
-// Timing says when the segment ran, counting from the start of its tree.
-func (s *Segment) Timing() string {
+// Timing says when the segment ran, counting from the start of its tree, and how long other trees kept it waiting.
+func (s *Segment) Timing() (words string) {
 	switch {
 	case s.Failed:
-		return "failed"
+		words = "failed"
 	case s.EndedMs == nil:
-		return fmt.Sprintf("from %d ms", s.StartedMs)
+		words = fmt.Sprintf("from %d ms", s.StartedMs)
+	default:
+		words = fmt.Sprintf("%d to %d ms", s.StartedMs, *s.EndedMs)
 	}
-	return fmt.Sprintf("%d to %d ms", s.StartedMs, *s.EndedMs)
+	if s.WaitedMs > 0 {
+		words += fmt.Sprintf(", waited %d ms for locks", s.WaitedMs)
+	}
+	return words
 }

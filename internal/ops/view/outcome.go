@@ -79,6 +79,10 @@ type Segment struct {
 	// Path says which of its parent's calls this is, at each level below the root.
 	Path   []int `json:"path"`
 	Failed bool  `json:"failed,omitempty"`
+	// StartedMs and EndedMs count from the start of the tree. WaitedMs is the time spent behind other trees' holds.
+	StartedMs int32  `json:"started_ms"`
+	EndedMs   *int32 `json:"ended_ms,omitempty"`
+	WaitedMs  uint32 `json:"waited_ms,omitempty"`
 	// Holds and HiddenHolds are only in a dry run.
 	Holds       []Hold `json:"holds,omitempty"`
 	HiddenHolds uint32 `json:"hidden_holds,omitempty"`
@@ -153,7 +157,7 @@ func Follow(ctx context.Context, pending *client.Pending, untilApplied bool) (Ou
 func ofSegment(label string, segment *trace.Segment) Segment {
 	view := Segment{
 		Method: segment.Method, Path: []int{}, Failed: segment.Failed, HiddenHolds: segment.HiddenHolds,
-		Label: label, Timing: segment.Timing(),
+		StartedMs: segment.StartedMs, EndedMs: segment.EndedMs, WaitedMs: segment.WaitedMs, Label: label, Timing: segment.Timing(),
 	}
 	for _, step := range segment.Path {
 		view.Path = append(view.Path, int(step))

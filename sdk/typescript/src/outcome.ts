@@ -98,11 +98,12 @@ export class CertifiedOutcome implements Outcome {
     return [...fullest.values()]
       .sort((a, b) => Buffer.compare(a.path, b.path))
       .map((span) => this.#unsealed(span))
-      .map(({ path, method, startedMs, endedMs, holds, hiddenHolds }) => ({
+      .map(({ path, method, startedMs, endedMs, waitedMs, holds, hiddenHolds }) => ({
         path: [...path],
         method,
         startedMs,
         endedMs,
+        waitedMs,
         holds: holds.map(({ key, mode, amount }) => ({ key, mode, amount })),
         hiddenHolds,
       }));

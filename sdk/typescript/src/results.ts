@@ -81,6 +81,8 @@ export interface Segment {
   method: string;
   startedMs: number;
   endedMs?: number;
+  /** How much of that time it waited for other trees' locks or reservations. */
+  waitedMs: number;
   /** Only in a dry run: the holds that it would take, and how many more the submitter may not see. */
   holds: { key: string; mode: string; amount: bigint }[];
   hiddenHolds: number;

@@ -1,0 +1,60 @@
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+import { type Client, loadSigner, type Signer } from "../src/index.js";
+import { Devnet, inRepository, run } from "./devnet.js";
+
+const patient = { patienceMs: 120_000, timeoutMs: 120_000 };
+
+describe("deals across two ledgers", () => {
+  const devnet = new Devnet();
+  let client: Client;
+  let proposals = 0;
+
+  const copy = (signer: Signer, id: string, key = id) =>
+    client.call({ id, method: "home/notes.copy", args: { key, text: id, to: "away/notes.write" }, signers: [signer] }, patient);
+
+  async function enact(...change: string[]): Promise<void> {
+    const file = join(devnet.scratch, `proposal-${proposals++}`);
+    await devnet.cli("propose", ...change, "--out", file);
+    await devnet.cli("devnet", "approve", file);
+    await devnet.cli("enact", file);
+  }
+
+  before(async () => {
+    await devnet.startBridge();
+    client = await devnet.client();
+  });
+  after(() => devnet.stop());
+
+  test("all commit while a key is replaced", async () => {
+    const folder = join(devnet.scratch, "renewed");
+    await run(inRepository("bin/calltree"), ["member", "init", "alice", folder, "--p256"]);
+    const [old, renewed] = await Promise.all([devnet.signer("alice"), loadSigner("alice", join(folder, "members", "alice.key"))]);
+    let deals = 0;
+    async function dealWhile(signer: Signer, change: Promise<void>): Promise<void> {
+      const changed = change.then(() => true);
+      do await copy(signer, `deal-${deals++}`);
+      while (!(await Promise.race([changed, Promise.resolve(false)])));
+      await copy(signer, `deal-${deals++}`);
+    }
+    for (const ledger of ["away", "home"]) await dealWhile(old, enact("key", ledger, join(folder, "members", "alice.json")));
+    const first = await copy(old, "once");
+    assert.equal((await copy(renewed, "once")).height, first.height);
+    for (const ledger of ["away", "home"]) await dealWhile(renewed, enact("retirement", ledger, "alice"));
+    await assert.rejects(copy(old, "stolen"), { code: "unauthorized" });
+    client.trust.verify(first.statement.receipt());
+  });
+
+  test("a trace shows the wait for a lock", async () => {
+    const bob = await devnet.signer("bob");
+    await devnet.cli("devnet", "delay", "300", "ledgers");
+    const outcomes = await Promise.all(["first", "second"].map((id) => copy(bob, id, "shared")));
+    const [quick, slow] = outcomes
+      .map(({ id, segments }) => ({ id, ms: segments[0]?.waitedMs ?? 0 }))
+      .sort((a, b) => a.ms - b.ms);
+    assert.ok(quick && slow && quick.ms === 0 && slow.ms > 0);
+    assert.match(await devnet.cli("trace", slow.id, "--as", "bob"), new RegExp(`notes.copy .* waited ${slow.ms} ms for locks`));
+    assert.match(await devnet.cli("trace", slow.id, "--as", "bob", "--json"), new RegExp(`"waited_ms":${slow.ms}`));
+  });
+});
