@@ -43,16 +43,7 @@ allowance grows with the gap.
 
 ## Found and not fixed
 
-**A follower that forwards old calls gets honest leaders replaced.** In the block path's world, one liar that offered 500 old calls every 10 ms caused three changes
-of leader in 20 s. The debt that is allowed doubles each time, so they become rarer, but the signatures are checked for as long as it goes on. 93253d6 has the same rule.
-
-| option | why not |
-| --- | --- |
-| Charge the forwarder's budget once a block shows that its calls were old | A liar shows the calls to honest followers, which forward them and are silenced. After a change of leader they also resend thousands honestly. |
-| Have the leader take few forwarded calls while its blocks are mostly old | Followers then hold the rest for too long, and replace it for leaving them out. |
-| Stop blaming a leader for old calls | A lying leader could replay for ever. |
-
-The cure is probably for every validator to look a forwarded call's id up before it takes it, and to ration those that are decided. That needs the state in the block path.
+A follower that forwarded old calls got honest leaders replaced. That has [since been fixed](old-requests.md).
 
 These are reasoned, and have no test:
 

@@ -82,7 +82,7 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 		return false
 	}
 	key, outcome, last := idKey(call.Signers[0], call.Id), used.outcome, used.memo
-	retry := outcome.Status == wire.Status_STATUS_REFUSED && call.Attempt > outcome.Attempt
+	retry := used.isRetriedBy(call)
 	outcome.ExpiresMs = max(outcome.ExpiresMs, call.ExpiresMs)
 	if used.stub != nil {
 		outcome.Signers, outcome.Intent, outcome.Method = call.Signers, call.Intent[:], call.Method

@@ -39,7 +39,7 @@ func (l *Ledger) rehearsing(call *request.Call) bool {
 
 // noteDryRun reports whether an attempt may have been seen before. One that is outside its lifetime gets no note.
 func (l *Ledger) noteDryRun(call *request.Call) (rerun bool) {
-	if call.ExpiresMs < l.clock.TimeMs || call.ExpiresMs > l.clock.TimeMs+limits.LifetimeMs {
+	if !l.isInLifetime(call) {
 		return true
 	}
 	key := dryRunKey(call.ExpiresMs, call.Intent[:], call.Id, call.SealingKey, call.Attempt)

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/mesh"
@@ -60,6 +61,13 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, delivered time.Ti
 		}
 	}
 	return done, nil
+}
+
+func (r *replica) starts(call *request.Call) bool {
+	r.executing.Lock()
+	defer r.executing.Unlock()
+	defer r.survive(new(error)) // The next block meets the same failure, and reports it.
+	return r.ledger != nil && r.ledger.Starts(call)
 }
 
 // Publish implements driver.Host.

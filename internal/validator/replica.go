@@ -86,7 +86,7 @@ func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 			Gather:   func(set *wire.ValidatorSet, header []byte) blockpath.Gathering { return r.verifier.Gather(set, header) },
 			Archived: r.archivedCertificates, Validators: r.mesh.Validators, RoundTrip: r.mesh.RoundTrip, Clock: r.Clock,
 			LeastGap: r.BlockInterval, RestoredMs: r.folder.restoredMs.Load(), DiskFull: r.space.refusing.Load, Log: r.Log,
-			SplitAt: r.SplitAt, Observe: r.metrics.record,
+			SplitAt: r.SplitAt, Observe: r.metrics.record, Starts: r.starts,
 		},
 		FixFirstNew: r.folder.fixFirstNew, Role: r.noteRole, Overhear: r.api.Overhear,
 		NewEngine: r.newEngine, Order: order.Config{Dir: r.folder.path(orderDir), Network: r.channel(mesh.Order), Log: r.Log},

@@ -28,6 +28,8 @@ const (
 	misdatesReadings  lie = "signs readings for other heights"
 	announcesEarly    lie = "announces certificates that do not exist yet"
 	forwardsOld       lie = "forwards old requests"
+	resendsHoard      lie = "keeps sending all old calls again"
+	stuffsBlocks      lie = "pads blocks with an old call"
 	withholdsShares   lie = "withholds shares"
 	forgesShares      lie = "forges shares"
 	signsOtherHeaders lie = "signs other headers"
@@ -55,6 +57,7 @@ var lies = []lie{
 	signsOtherHeaders, hidesCertificates, forgesCertificate, deniesHistory, forgesRequests, carriesNothing, forgesDeliveries,
 	misstatesPosition, showsRollback, censorsRequests, censorsStreams, censorsRotations, hoardsReadings, proposesForgeries,
 	replaysBlocks, dawdles, misdatesReadings, misdatesReadings, announcesEarly, forwardsOld, crawls, forcesBlocks,
+	resendsHoard, stuffsBlocks,
 }
 
 // liar runs the honest code, and changes what that sends and proposes. Lies made from nothing would mostly fail the first check.
@@ -68,6 +71,7 @@ type liar struct {
 	victims, audience uint64
 	// hoard is an old payload.
 	hoard      *wire.Payload
+	hoarder    hoarder
 	proposedAt time.Duration
 	misdate    func(height uint64) uint64
 }
@@ -77,7 +81,10 @@ func (g *group) corrupt() {
 	seats := pick(g.Fleet, []int{0, 1}, []int{1, 0}, g.Perm(limits.Seats))[:pick(g.Fleet, 0, 1, 2, 2)]
 	var chosen []lie
 	if g.Trial {
-		seats, chosen = []int{0, 1}, []lie{pick(g.Fleet, hidesCertificates, dawdles, crawls)}
+		seats, chosen = []int{0, 1}, []lie{pick(g.Fleet, hidesCertificates, dawdles, crawls, stuffsBlocks, resendsHoard, resendsHoard)}
+		if chosen[0] == resendsHoard {
+			seats = []int{limits.Seats - 1}
+		}
 	} else if g.Siege {
 		seats, chosen = g.Perm(limits.Seats)[:limits.Faulty], []lie{floods}
 	}
@@ -329,6 +336,9 @@ func (l *liar) tamper(encoded []byte, view *ledger.View) []byte {
 		if l.does(replaysBlocks) {
 			payload.Calls = append(payload.Calls, l.hoard.Calls...)
 			payload.Deliveries = slices.Concat(l.hoard.Deliveries, payload.Deliveries)
+		}
+		if l.does(stuffsBlocks) {
+			l.stuff(payload)
 		}
 		if l.does(proposesForgeries) {
 			payload.Calls = l.withForgeries(payload.Calls)

@@ -68,7 +68,7 @@ func (m *machine) newReplica(ctx context.Context, stop context.CancelCauseFunc) 
 		Path: blockpath.Config{
 			Consortium: testbed.Consortium, Self: m.key, Keys: m.keys, Verifier: keys, Gather: keys.Gather,
 			Archived: r.archived, Validators: m.process.directory.Validators, RoundTrip: m.RoundTrip, Clock: m.clock,
-			LeastGap: m.leastGap, RestoredMs: m.disk.restoredMs, Log: log,
+			LeastGap: m.leastGap, RestoredMs: m.disk.restoredMs, Log: log, Starts: r.ledger.Starts,
 		},
 		FixFirstNew: m.disk.fixFirstNew,
 		NewEngine:   r.newEngine, Order: order.Config{Network: orderNetwork{r}, Log: log},
@@ -201,6 +201,7 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, _ time.Time) (*dr
 	r.threads.sleep(work - before)
 	if done.At = r.wall(); r.liar != nil {
 		r.liar.forward(block)
+		r.liar.keep(block)
 	}
 	return done, nil
 }

@@ -29,7 +29,7 @@ const (
 	Running   Rule = "nothing that others send stops an honest validator"
 	TrueTime  Rule = "a ledger's time follows its honest clocks"
 	Tenure    Rule = "an honest leader stays unless a machine or a link fails"
-	Ousted    Rule = "a leader that forges, dawdles, crawls or withholds certificates is replaced"
+	Ousted    Rule = "a leader that forges, replays, dawdles, crawls or withholds certificates is replaced"
 	Restored  Rule = "a restored ledger certifies nothing new until the others have confirmed it"
 	Ordered   Rule = "a request is in a block in time"
 	Carried   Rule = "a batch or a handover reaches its destination in time"

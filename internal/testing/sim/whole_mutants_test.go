@@ -89,6 +89,8 @@ var rarePathMutants = []mutant{
 	breaking(fleet.Tenure, "empty blocks give a leader no reason to move the time", "propose.go",
 		"!m.clock.wait.Since.IsZero() ||", ""),
 	breaking(fleet.Ousted, "a forger stays", "judge.go", "m.complain(forging)", ""),
+	breaking(fleet.Tenure, "a leader proposes all the old calls that it is sent", "machine.go", "m.sift()", ""),
+	breaking(fleet.Ousted, "a leader may fill blocks with old inputs", "judge.go", "m.complain(replaying)", ""),
 	breaking(fleet.Ousted, "a dawdler stays", "judge.go", "m.charge(slow, dawdling)", ""),
 	breaking(fleet.Ousted, "a leader may withhold certificates", "certify.go", "m.charge(m.patience(), withholding)", ""),
 }
@@ -112,7 +114,6 @@ var rareDriverMutants = []mutant{
 // Among whole validators another rule makes up for each of these, or it costs only time. Each breaks a scripted test.
 var scriptedPathMutants = []mutant{
 	{"a slow leader does not resign", "TestASlowLeaderResigns", "judge.go", "m.resign()", ""},
-	{"a leader may fill blocks with old inputs", "TestWastefulLeadersGo", "judge.go", "m.charge(replayed, replaying)", ""},
 	{"one seat's word shows that a certificate is gone", "TestThreeMustSay", "certify.go", "gone() > limits.Faulty", "gone() > 0"},
 	{"every question is answered", "TestLiarGetsFewAnswers", "certify.go", "2 * budget.Lookup", "0 * budget.Lookup"},
 	{"a handover is shared too early", "TestLiarsWhoKeep", "replay.go", "r != m.certifier.executed[0] {", "false {"},

@@ -12,9 +12,11 @@ import (
 	"harbourline.example/calltree/internal/validator/pool"
 )
 
-// The engine replaces a leader that makes no blocks. A leader that does make them can fail in three more ways.
+// The engine replaces a leader that makes no blocks. A leader that does make them can fail in four more ways.
 //
 // It can propose a forgery, and one is enough, since an honest leader proposes only what it has checked.
+//
+// It can pad its blocks with old inputs, of which an honest leader lets only a few through (repeats.go).
 //
 // It can leave something out. Requests, other ledgers' batches, the time and the inputs of a rotation are all owed a
 // block, and the one rule for them is that none may wait both too long and for too many blocks. Both must pass, so that
@@ -29,8 +31,6 @@ const (
 
 	// settledBlocks is more than a leader has under way, so after that many the blocks are the present leader's own.
 	settledBlocks = 6
-	// resendBlocks is how long a new leader is sent again what its predecessor may have ordered.
-	resendBlocks = 16
 	// An honest leader proposes as soon as the first input ends a lull, so that block seldom has inputs from a crowd. A
 	// lull past longestLull is an idle ledger, or else a leader that leaves things out.
 	crowd       = 3
@@ -72,16 +72,20 @@ type judge struct {
 	// were final already when it began to execute them.
 	blocks, own, backlog int
 	debt                 time.Duration
+	// began is the height at which the term began. By the ledger's time, its padded blocks will be forgiven at forgivenMs.
+	began      uint64
+	forgivenMs int64
 }
 
 // past reports whether the present leader has had more than so many blocks.
 func (j *judge) past(blocks int) bool { return j.blocks-j.backlog > blocks }
 
-func (j *judge) newTerm() {
+func (j *judge) newTerm(height uint64) {
 	if j.debt > leastDebt<<j.doublings/2 {
 		j.doublings = min(j.doublings+1, mostDoublings)
 	}
 	j.fedAt, j.complainedAt, j.blocks, j.own, j.backlog, j.debt = time.Time{}, time.Time{}, 0, 0, 0, 0
+	j.began, j.forgivenMs = height, 0
 }
 
 // inputs is what a block brought.
@@ -91,6 +95,8 @@ type inputs struct {
 	fresh, stale, staleBatches int
 	// parties counts the submitters and the other ledgers, but no further than matters.
 	parties int
+	// deferred says that the ledger left some batches for later, so they had to be delivered again.
+	deferred bool
 }
 
 func countInputs(b Block, before *ledger.View) (in inputs) {
@@ -103,7 +109,9 @@ func countInputs(b Block, before *ledger.View) (in inputs) {
 	}
 	offered += in.staleBatches
 	for name, peer := range before.Peers {
-		if batches := b.Result.View.Peers[name].Received - peer.Received; batches > 0 {
+		after := b.Result.View.Peers[name]
+		in.deferred = in.deferred || peer.Deferred || after.Deferred || after.WaitsUntilMs != 0
+		if batches := after.Received - peer.Received; batches > 0 {
 			taken, in.staleBatches = taken+int(batches), in.staleBatches-int(batches)
 			in.parties++
 		}
@@ -117,21 +125,6 @@ func countInputs(b Block, before *ledger.View) (in inputs) {
 	}
 	in.parties += min(len(submitters), b.Result.Started) // Anyone can send others' old calls again.
 	return in
-}
-
-// replayedQueries counts a block's queries that have expired or have lately been in a block. The ledger does not remember them.
-func (m *Machine) replayedQueries(b Block) (count int) {
-	if b.Result.Skipped {
-		return 0
-	}
-	seen := map[[32]byte]bool{}
-	for _, query := range b.Decoded.Queries {
-		if query.ExpiresMs < b.Result.View.TimeMs || seen[query.Claim.Digest] || m.pool.DeliveredAfter(query.Raw, 0) {
-			count++
-		}
-		seen[query.Claim.Digest] = true
-	}
-	return count
 }
 
 // lull is the longest that an honest leader leaves between two blocks while it has inputs.
@@ -175,9 +168,8 @@ func (m *Machine) review(b Block, in inputs) {
 		// The last leader may have kept any number of blocks from it. Later arrears do not count, or this one could do the same.
 		j.backlog = j.blocks + int(b.Behind)
 	}
-	var replayed time.Duration
-	if in.stale > in.fresh && j.past(resendBlocks) {
-		replayed = b.Work * time.Duration(in.stale-in.fresh) / time.Duration(in.stale+in.fresh)
+	if in.padded() && j.past(0) {
+		j.forgivenMs = max(j.forgivenMs, m.view.TimeMs) + forgivePaddedMs
 	}
 	if in.parties >= crowd && lull <= longestLull {
 		slow = max(slow, lull-m.lull())
@@ -193,10 +185,10 @@ func (m *Machine) review(b Block, in inputs) {
 		m.charge(lag-leastPatience/4-m.Stretch()-others, resigning)
 	case m.isForged(b.Decoded) && j.past(settledBlocks):
 		m.complain(forging)
+	case in.padded() && j.forgivenMs > m.view.TimeMs+mostPadded*forgivePaddedMs:
+		m.complain(replaying)
 	case lag > 0:
 		// The others were served sooner, so the delay was this validator's own.
-	case replayed > slow:
-		m.charge(replayed, replaying)
 	default:
 		m.charge(slow, dawdling)
 	}

@@ -142,7 +142,7 @@ func TestOnlyAForgerIsDistrusted(t *testing.T) {
 func TestANewLeaderIsNotBlamedForWhatItsPredecessorLeft(t *testing.T) {
 	for blocks, censor := range map[int]func(*wire.Payload){
 		settledBlocks - 1: addForgery,
-		resendBlocks - 1:  replayer(),
+		mostPadded - 1:    replayer(),
 	} {
 		w := newWorld(t)
 		w.cash.elect(1)

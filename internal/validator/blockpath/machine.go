@@ -30,6 +30,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
@@ -44,7 +45,7 @@ type Gathering interface {
 	Add(seat int, share []byte) *wire.Certificate
 }
 
-// Config sets up a Machine. Keys, Verifier, Gather and Archived are used only by Tasks and by Sign.
+// Config sets up a Machine. Keys, Verifier, Gather, Archived and Starts are used only by Tasks and by Sign.
 type Config struct {
 	Consortium []byte
 	Self       mesh.Key
@@ -53,6 +54,8 @@ type Config struct {
 	Gather     func(set *wire.ValidatorSet, header []byte) Gathering
 	// Archived returns up to count consecutive certificates from a height on, or none, and how many bytes it had to read.
 	Archived func(from uint64, count int) (_ []*wire.Certificate, read int)
+	// Starts reports whether a call would start a tree, as of the last block that the ledger has run.
+	Starts func(*request.Call) bool
 	// Validators returns the newest known set of this ledger or of a registered one.
 	Validators func(ledger string) *wire.ValidatorSet
 	// RoundTrip returns the least recent round trip to a validator, or zero.
@@ -128,6 +131,7 @@ type Machine struct {
 	payer mesh.Key
 
 	pool      *pool.Pool
+	sifter    sifter
 	admission admission
 	clock     clock
 	rotation  rotation
@@ -176,7 +180,7 @@ func (m *Machine) greetLeader() {
 	m.reoffer()
 	m.pool.NewLeader(m.now)
 	m.admission.throttle.NewLeader()
-	m.judge.newTerm()
+	m.judge.newTerm(m.view.Height)
 	m.links.warnings = nil
 	m.pace.reported = false
 	m.clock.wait, m.rotation.wait, m.proposer.wokenAt = pool.Wait{}, pool.Wait{}, time.Time{}
@@ -240,6 +244,7 @@ func (m *Machine) Executed(now time.Time, b Block) {
 	in.fresh, in.stale = in.fresh-replayed, in.stale+replayed
 	m.beginRound(b, before.Validators)
 	m.review(b, in)
+	m.followRepeats(in)
 	m.settle(b, in)
 	m.followLinks(b, requests, in)
 	if before.Validators.GetEpoch() != view.Validators.GetEpoch() {
@@ -270,6 +275,7 @@ func (m *Machine) Advance(now time.Time) Output {
 	m.checkReplay()
 	m.certify()
 	m.pulse()
+	m.sift()
 	m.prepare()
 	m.passRequests()
 	m.watchOwed()

@@ -67,6 +67,7 @@ func (m *Machine) spread() {
 	for q, wait := range m.pool.Oldest {
 		waited := max(wait.ShownAt.Sub(wait.Since), 0)
 		if next := 2*waited + m.patience(); m.due(wait.Since.Add(next)) {
+			m.beware() // The leader may have found it to be a repeat.
 			late = append(late, q.Show(m.now, pool.LeastRoom)...)
 			m.due(wait.Since.Add(2*m.now.Sub(wait.Since) + m.patience()))
 		}

@@ -255,6 +255,7 @@ func (l *toy) start(name string, restoredMs int64) {
 		Validators: func(name string) *wire.ValidatorSet {
 			return map[string]*toy{"cash": w.cash, "fx": w.fx}[name].View().Validators
 		},
+		Starts:    l.Starts,
 		RoundTrip: func(mesh.Key) time.Duration { return 2 * w.delay },
 		Clock:     func() time.Time { return w.now.Add(v.skew) },
 		LeastGap:  leastGap, RestoredMs: restoredMs, FirstNew: l.View().Height + 1,

@@ -4,5 +4,5 @@ import "slices"
 
 // Asks reports whether a query waits to be proposed.
 func (p *Pool) Asks() bool {
-	return slices.ContainsFunc(p.queues, func(q *Queue) bool { return q.kind == Query && q.peek() != nil })
+	return slices.ContainsFunc(p.queues, func(q *Queue) bool { return q.kind == Query && p.peek(q) != nil })
 }

@@ -93,6 +93,9 @@ type item struct {
 	queue             *Queue
 	proposed, removed bool
 	wait              Wait
+	// sifted is set once it has had a verdict. Those of a queue that have had one come first.
+	sifted  bool
+	subject string
 }
 
 func (i *item) cost() int { return len(i.Raw) + itemOverhead }
@@ -111,7 +114,13 @@ func (i *item) ration() int {
 type lane struct {
 	kind      Kind
 	submitter string
-	origin    Origin
+	source
+}
+
+// source is what shares some room.
+type source struct {
+	origin  Origin
+	repeats bool
 }
 
 // Queue is one lane's requests in order of arrival. Those before next have been proposed.
@@ -123,6 +132,8 @@ type Queue struct {
 	paid, rationed int
 	// passedOver is the grace that it has had since its submitter was last served.
 	passedOver time.Duration
+	// excusedAt is where the wait of a queue of repeats has begun again.
+	excusedAt Wait
 }
 
 // Pool is one validator's waiting requests. It is not safe for concurrent use.
@@ -133,9 +144,12 @@ type Pool struct {
 	// queues is in the order of service. It holds no empty queue.
 	queues []*Queue
 	turn   int
-	// proposed is the size of the requests that have been proposed and not delivered.
-	proposed int
-	bytes    [Client + 1]int
+	// Of the requests that have been proposed and not delivered, proposedRepeats counts the repeats, and proposed is the size of
+	// the rest.
+	proposed, proposedRepeats int
+	bytes                     [2][Client + 1]int
+	wary                      bool
+	subjects                  map[string]bool
 
 	height uint64
 	// These give the height at which a request was last delivered.
@@ -146,6 +160,7 @@ type Pool struct {
 func New(height uint64) *Pool {
 	return &Pool{
 		seed: maphash.MakeSeed(), items: map[uint64]*item{}, lanes: map[lane]*Queue{}, height: height, recent: map[uint64]uint64{},
+		subjects: map[string]bool{},
 	}
 }
 
@@ -156,7 +171,7 @@ func (p *Pool) Len() int { return len(p.items) }
 func (p *Pool) Calls() map[string]int {
 	calls := make(map[string]int, len(p.queues))
 	for _, q := range p.queues {
-		if q.kind == Call && q.origin == Client {
+		if q.kind == Call && q.source == (source{origin: Client}) {
 			calls[q.submitter] = len(q.items)
 		}
 	}
@@ -180,12 +195,15 @@ func (p *Pool) Add(now time.Time, origin Origin, request Request) bool {
 		return true
 	}
 	added := &item{Request: request, wait: Wait{Since: now, Height: p.height}}
-	lane := lane{request.Kind, request.Submitter, origin}
+	return p.enqueue(key, lane{request.Kind, request.Submitter, source{origin: origin}}, added)
+}
+
+func (p *Pool) enqueue(key uint64, lane lane, added *item) bool {
 	q := p.lanes[lane]
 	if q == nil {
 		q = &Queue{lane: lane}
 	}
-	if q.bytes+added.cost() > p.share(origin, request.Kind) {
+	if q.bytes+added.cost() > p.share(lane) {
 		return false
 	}
 	if len(q.items) == 0 {
@@ -195,16 +213,23 @@ func (p *Pool) Add(now time.Time, origin Origin, request Request) bool {
 	added.queue = q
 	q.items = append(q.items, added)
 	q.bytes += added.cost()
-	p.bytes[origin] += added.cost()
+	*p.used(lane.source) += added.cost()
 	p.items[key] = added
 	return true
 }
 
+func (p *Pool) used(s source) *int {
+	if s.repeats {
+		return &p.bytes[1][s.origin]
+	}
+	return &p.bytes[0][s.origin]
+}
+
 // share lets a queue grow as large as the room that is left (Choudhury and Hahne's dynamic threshold). Room that others
 // do not use thus goes to whoever needs it, and those who fill their shares always leave as much again for the rest.
-func (p *Pool) share(origin Origin, kind Kind) int {
-	share := originBytes - p.bytes[origin]
-	if kind == Query {
+func (p *Pool) share(l lane) int {
+	share := originBytes - *p.used(l.source)
+	if l.kind == Query {
 		return min(share, queryQueueBytes)
 	}
 	return share
@@ -212,7 +237,7 @@ func (p *Pool) share(origin Origin, kind Kind) int {
 
 // Unproposed reports whether Propose would return anything, given room.
 func (p *Pool) Unproposed() bool {
-	return slices.ContainsFunc(p.queues, func(q *Queue) bool { return q.peek() != nil })
+	return slices.ContainsFunc(p.queues, func(q *Queue) bool { return p.peek(q) != nil })
 }
 
 // Proposed returns the size of the requests that have been proposed and not yet delivered.
@@ -229,7 +254,7 @@ func (p *Pool) Propose(count, bytes int) []Request {
 	for empty := 0; empty < len(p.queues) && len(requests) < count && bytes > 0; p.turn++ {
 		p.turn %= len(p.queues)
 		q := p.queues[p.turn]
-		next := q.peek()
+		next := p.peek(q)
 		if next == nil || q.rationed >= next.ration() {
 			empty++
 			continue
@@ -244,30 +269,46 @@ func (p *Pool) Propose(count, bytes int) []Request {
 			q.rationed += next.cost()
 		}
 		requests, bytes = append(requests, next.Request), bytes-len(next.Raw)
-		q.next, q.paid, next.proposed, p.proposed = q.next+1, 0, true, p.proposed+len(next.Raw)
+		q.next, q.paid = q.next+1, 0
+		p.mark(next, true)
 	}
 	return requests
 }
 
-// peek returns the first request that has been neither proposed nor delivered.
-func (q *Queue) peek() *item {
-	for ; q.next < len(q.items); q.next++ {
-		if !q.items[q.next].removed {
-			return q.items[q.next]
-		}
+// mark notes whether a request is under way.
+func (p *Pool) mark(i *item, proposed bool) {
+	change := 1
+	if i.proposed == proposed {
+		return
+	} else if i.proposed = proposed; !proposed {
+		change = -1
 	}
-	return nil
+	if i.queue.repeats {
+		p.proposedRepeats += change
+	} else {
+		p.proposed += change * len(i.Raw)
+	}
+}
+
+// peek returns a queue's first request that has been neither proposed nor delivered, if that may be proposed.
+func (p *Pool) peek(q *Queue) *item {
+	for q.next < len(q.items) && (q.items[q.next].removed || q.items[q.next].proposed) {
+		q.next++
+	}
+	if q.next == len(q.items) || p.wary && !q.items[q.next].sifted || q.repeats && p.proposedRepeats >= Repeats {
+		return nil
+	}
+	return q.items[q.next]
 }
 
 // Reoffer forgets what has been proposed, because a proposal may have been lost.
 func (p *Pool) Reoffer() {
 	for _, q := range p.queues {
-		for _, i := range q.items[:q.next] {
-			i.proposed = false
+		for _, i := range q.items {
+			p.mark(i, false)
 		}
 		q.next = 0
 	}
-	p.proposed = 0
 }
 
 // Delivered removes the requests of a block. If the block was full, their submitters' other requests are given grace, whichever
@@ -324,11 +365,12 @@ func (p *Pool) Drop(hopeless func(Request) bool) {
 
 func (p *Pool) remove(key uint64, i *item) {
 	delete(p.items, key)
-	if i.removed = true; i.proposed {
-		p.proposed -= len(i.Raw)
+	if i.removed = true; i.subject != "" {
+		delete(p.subjects, i.subject)
 	}
+	p.mark(i, false)
 	i.queue.bytes -= i.cost()
-	p.bytes[i.queue.origin] -= i.cost()
+	*p.used(i.queue.source) -= i.cost()
 }
 
 func (p *Pool) compact() {
@@ -365,7 +407,11 @@ func (p *Pool) Waiting() []Request {
 // after it.
 func (p *Pool) Oldest(yield func(*Queue, *Wait) bool) {
 	for _, q := range p.queues {
-		if !yield(q, &q.items[0].wait) {
+		wait := &q.items[0].wait
+		if wait.Since.Before(q.excusedAt.Since) {
+			*wait = q.excusedAt
+		}
+		if !yield(q, wait) {
 			return
 		}
 	}

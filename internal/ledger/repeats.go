@@ -1,0 +1,33 @@
+package ledger
+
+import (
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
+)
+
+// Starts reports whether a call would count in Result.Started if the next block had it. It changes nothing, so a validator may
+// ask at any time between two blocks.
+func (l *Ledger) Starts(call *request.Call) bool {
+	if _, genuine := l.checkSigners(call); !genuine {
+		return false
+	}
+	if call.DryRun {
+		key := dryRunKey(call.ExpiresMs, call.Intent[:], call.Id, call.SealingKey, call.Attempt)
+		return l.format() < 3 || l.isInLifetime(call) && l.store.Get(key) == nil
+	}
+	spent := l.meter.spent
+	used := l.lookUp(call.Signers[0], call.Id)
+	if l.meter.spent = spent; used == nil {
+		return !l.tooOld(call)
+	}
+	return used.isOf(call) && used.isRetriedBy(call)
+}
+
+func (u *usedID) isRetriedBy(call *request.Call) bool {
+	return u.outcome.Status == wire.Status_STATUS_REFUSED && call.Attempt > u.outcome.Attempt
+}
+
+func (l *Ledger) isInLifetime(call *request.Call) bool {
+	return l.clock.TimeMs <= call.ExpiresMs && call.ExpiresMs <= l.clock.TimeMs+limits.LifetimeMs
+}

@@ -1,0 +1,126 @@
+package blockpath
+
+import (
+	"strconv"
+	"time"
+
+	"harbourline.example/calltree/internal/budget"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/validator/pool"
+)
+
+// Old requests cost every validator as much to check as new ones, and a block does not show who sent them again. So a leader
+// answers for its blocks, and an honest one must keep them clean whatever it is sent.
+//
+// Looking every request up would be a waste while nobody replays any. A validator does so only while it is wary: after a block
+// that was padded with old inputs, when a request is late, and for as long as it then keeps finding repeats. Its pool rations
+// those, so an honest leader pads only the few blocks that were under way before it became wary.
+const (
+	// waryFor is long enough for followers to forgive those blocks before there can be more.
+	waryFor = 10 * time.Second
+	// Followers put up with mostPadded such blocks, and forgive one in each forgivePaddedMs. A new leader has some of its
+	// predecessor's, and is sent again what that one may have ordered.
+	mostPadded      = 16
+	forgivePaddedMs = 1000
+	// expiringSoon is the longest that a query or a dry run is expected to wait for its block.
+	expiringSoon = 5 * time.Second
+)
+
+type sifter struct {
+	waryUntil time.Time
+	sifting   bool
+}
+
+// padded reports whether a block has more old inputs than a wary leader would have put in it.
+func (in inputs) padded() bool {
+	if in.deferred {
+		in.stale -= in.staleBatches
+	}
+	return in.stale > in.fresh+pool.Repeats
+}
+
+func (m *Machine) beware() {
+	m.sifter.waryUntil = m.now.Add(waryFor)
+	m.pool.Beware(true)
+}
+
+// followRepeats takes note of the old inputs in a block that has just been executed.
+func (m *Machine) followRepeats(in inputs) {
+	if in.stale > in.staleBatches {
+		m.pool.ExcuseRepeats(m.now)
+	}
+	if in.padded() {
+		m.beware()
+	}
+}
+
+// replayedQueries counts a block's queries that have expired, or that this leader is sure to remember from an earlier block.
+// The ledger does not remember them.
+func (m *Machine) replayedQueries(b Block) (count int) {
+	if b.Result.Skipped {
+		return 0
+	}
+	seen := map[[32]byte]bool{}
+	for _, query := range b.Decoded.Queries {
+		if query.ExpiresMs < b.Result.View.TimeMs || seen[query.Claim.Digest] || m.pool.LatelyDelivered(query.Raw, m.judge.began) {
+			count++
+		}
+		seen[query.Claim.Digest] = true
+	}
+	return count
+}
+
+// sift starts a Task that gives a wary validator's requests their verdicts.
+func (m *Machine) sift() {
+	s := &m.sifter
+	wary := m.now.Before(s.waryUntil)
+	if m.pool.Beware(wary); !wary || s.sifting {
+		return
+	}
+	verdicts := m.pool.Unsifted(offerRequests)
+	if len(verdicts) == 0 {
+		return
+	}
+	s.sifting = true
+	soonMs, enacted := max(m.view.TimeMs, m.Clock().UnixMilli())+expiringSoon.Milliseconds(), m.view.Enacted
+	m.start(func() {
+		for i, v := range verdicts {
+			verdicts[i].Subject = m.subjectOf(v.Request, soonMs, enacted)
+		}
+	}, func() {
+		s.sifting = false
+		for i, v := range verdicts {
+			if v.Kind == pool.Query && m.pool.DeliveredAfter(v.Raw, 0) {
+				verdicts[i].Subject = ""
+			}
+		}
+		repeats, dropped := m.pool.Sift(verdicts)
+		if repeats > 0 {
+			m.beware()
+		}
+		for seat, count := range dropped[:limits.Seats] {
+			m.Budget.Charge(keyOf(m.view.Validators, seat), budget.Cost(count)*budget.Signature)
+		}
+	})
+}
+
+// subjectOf names what a request would use up, or returns "" if a block would count it as old.
+func (m *Machine) subjectOf(r pool.Request, soonMs int64, enacted uint64) string {
+	switch r.Kind {
+	case pool.Call:
+		call, err := request.ParseCall(m.Consortium, r.Raw)
+		if err == nil && (!call.DryRun || call.ExpiresMs >= soonMs) && m.Starts(call) {
+			return r.Submitter + "/" + call.Id + "/" + strconv.FormatBool(call.DryRun)
+		}
+	case pool.Query:
+		if query, err := request.ParseQuery(m.Consortium, r.Raw); err == nil && query.ExpiresMs >= soonMs {
+			return string(query.Claim.Digest[:])
+		}
+	case pool.Decree:
+		if decree, err := request.ParseDecree(m.Consortium, r.Raw); err == nil && decree.Number == enacted {
+			return strconv.FormatUint(enacted, 10)
+		}
+	}
+	return ""
+}
