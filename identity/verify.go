@@ -58,29 +58,37 @@ func CheckKey(public []byte) error {
 
 // Verify reports which claims are true. It is several times faster for many claims at once than for one at a time.
 func Verify(claims []Claim) []bool {
-	valid := make([]bool, len(claims))
-	batch := ed25519.NewBatchVerifierWithCapacity(len(claims))
-	batched := make([]int, 0, len(claims))
-	for i := range claims {
-		claim := &claims[i]
-		key, signature := claim.Signature.GetPublicKey(), claim.Signature.GetSignature()
-		switch {
-		case len(signature) != SignatureBytes:
-		case len(key) == p256KeyBytes:
+	valid := confirmFrequent(claims)
+	var rest []int
+	for i, claim := range claims {
+		switch key, signature := claim.Signature.GetPublicKey(), claim.Signature.GetSignature(); {
+		case valid[i]:
+		case claim.isEd25519():
+			rest = append(rest, i)
+		case len(key) == p256KeyBytes && len(signature) == SignatureBytes:
 			valid[i] = verifyP256(key, claim.Digest, signature)
-		case len(key) != ed25519.PublicKeySize:
-		case len(claims) == 1:
-			valid[i] = expanded.VerifyWithOptions(key, claim.Digest[:], signature, rule)
-		default:
-			expanded.AddWithOptions(batch, key, claim.Digest[:], signature, rule)
-			batched = append(batched, i)
 		}
 	}
-	_, verdicts := batch.Verify(nil)
-	for n, i := range batched {
-		valid[i] = verdicts[n]
+	for n, verdict := range verifyEd25519(claims, rest) {
+		if valid[rest[n]] = verdict; verdict {
+			noteGenuine(claims[rest[n]])
+		}
 	}
 	return valid
+}
+
+// verifyEd25519 returns the library's verdicts on the claims at some places.
+func verifyEd25519(claims []Claim, places []int) []bool {
+	if len(places) == 1 {
+		claim := &claims[places[0]]
+		return []bool{expanded.VerifyWithOptions(claim.Signature.PublicKey, claim.Digest[:], claim.Signature.Signature, rule)}
+	}
+	batch := ed25519.NewBatchVerifierWithCapacity(len(places))
+	for _, i := range places {
+		expanded.AddWithOptions(batch, claims[i].Signature.PublicKey, claims[i].Digest[:], claims[i].Signature.Signature, rule)
+	}
+	_, verdicts := batch.Verify(nil)
+	return verdicts
 }
 
 // Sift verifies the claims of many items in one batch, and parts those whose claims are all true from the rest. A claim
