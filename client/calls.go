@@ -26,8 +26,9 @@ const (
 // calls are the flights to one ledger.
 type calls struct {
 	route   *route
+	begun   uint64
 	flights map[flightKey]*flight
-	resting map[*flight]struct{}
+	resting *backlog
 	// slow has the flights that wait for a key which is not in memory, and since when.
 	slow    map[*flight]time.Time
 	lanes   map[string]*lane
@@ -40,7 +41,7 @@ func newCalls(r *route) calls {
 	return calls{
 		route:   r,
 		flights: map[flightKey]*flight{},
-		resting: map[*flight]struct{}{},
+		resting: newBacklog(),
 		slow:    map[*flight]time.Time{},
 		lanes:   map[string]*lane{},
 		outages: outages{},
@@ -67,7 +68,8 @@ func (c *calls) add(now time.Time, f *flight) {
 	if c.lanes[key.submitter] == nil {
 		c.lanes[key.submitter] = newLane()
 	}
-	f.calls, f.lane, c.flights[key] = c, c.lanes[key.submitter], f
+	c.begun++
+	f.calls, f.lane, f.number, c.flights[key] = c, c.lanes[key.submitter], c.begun, f
 	c.admit(now, f)
 }
 
@@ -87,13 +89,13 @@ func (f *flight) join(second *flight) {
 // admit begins a flight's next attempt, or holds it back while its submitter's window is full.
 func (c *calls) admit(now time.Time, f *flight) {
 	switch {
-	case f.lane.hasRoom() && len(f.lane.held) == 0:
+	case f.lane.hasRoom(now) && f.lane.held.Len() == 0:
 		c.begin(f)
 	case !f.patientAt(now):
 		f.giveUp(now, c.overloaded())
 	default:
 		f.enter(held)
-		f.lane.held = append(f.lane.held, f)
+		f.lane.held.ReplaceOrInsert(f)
 	}
 }
 
@@ -167,28 +169,32 @@ func (c *calls) applied(applied *wire.Applied) {
 
 // release begins held flights while there is room, oldest first, and gives up on those that are out of patience.
 func (c *calls) release(now time.Time, l *lane) {
-	for ; len(l.held) > 0; l.held = l.held[1:] {
-		switch f := l.held[0]; {
+	for ; l.held.Len() > 0; l.held.DeleteMin() {
+		switch f, _ := l.held.Min(); {
 		case !f.patientAt(now):
 			f.giveUp(now, c.overloaded())
-		case l.hasRoom():
+		case l.hasRoom(now):
 			c.begin(f)
 		default:
 			return
 		}
-		l.held[0] = nil
 	}
 }
 
 func (c *calls) sweep(now time.Time) {
 	c.outages.sweep()
 	c.forgetEnded()
-	for f := range c.resting {
-		switch {
-		case !f.patientAt(now):
-			f.giveUp(now, nil)
-		case !now.Before(f.retryAt) && c.outages.allow(now, f):
+	var due []*flight
+	for f := range c.resting.Ascend {
+		if !f.patientAt(now) || !now.Before(f.retryAt) && c.outages.allow(now, f) {
+			due = append(due, f)
+		}
+	}
+	for _, f := range due {
+		if f.patientAt(now) {
 			c.admit(now, f)
+		} else {
+			f.giveUp(now, nil)
 		}
 	}
 	for f, since := range c.slow {

@@ -60,6 +60,8 @@ type flight struct {
 	paths   [][]byte        // by signer, from the draft's digests to the batches that its signatures cover
 	intent  identity.Digest
 	waiters []*waiter
+	// number counts the flights to its ledger, so an older one has a lower number.
+	number uint64
 	// rival is set if another flight had already committed under the id.
 	rival bool
 
@@ -93,7 +95,10 @@ func (f *flight) patientAt(at time.Time) bool {
 }
 
 // Bounced implements courier.Owner.
-func (f *flight) Bounced(now time.Time) { f.lane.bounced(now) }
+func (f *flight) Bounced(now, again time.Time) {
+	f.lane.bounced(now)
+	f.lane.pausedUntil = again
+}
 
 // Denied implements courier.Owner. A call is well formed before it is signed, so a denial rests on the members or on the
 // time. Both change, and a liar can keep the attempt until they have.
@@ -237,13 +242,13 @@ func (f *flight) enter(next stage) {
 		f.errand = nil
 	}
 	if f.stage == resting {
-		delete(f.calls.resting, f)
+		f.calls.resting.Delete(f)
 	}
 	if next != stalled {
 		delete(f.calls.slow, f)
 	}
 	if f.stage = next; next == resting {
-		f.calls.resting[f] = struct{}{}
+		f.calls.resting.ReplaceOrInsert(f)
 	}
 }
 

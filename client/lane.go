@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"github.com/google/btree"
+)
 
 const (
 	windowMin = 4
@@ -17,12 +21,24 @@ type lane struct {
 	bouncedAt time.Time
 	// owed is how many more answers must come before the next cut. Until then, bounces say nothing about the last one.
 	owed int
-	held []*flight
+	// pausedUntil is when the attempts that were bounced are sent again. Newer ones would take their room.
+	pausedUntil time.Time
+	held        *backlog
 }
 
-func newLane() *lane { return &lane{window: windowMax} }
+// backlog has flights oldest first, however often they have been retried.
+type backlog = btree.BTreeG[*flight]
 
-func (l *lane) hasRoom() bool { return l.open < int(l.window) }
+func newBacklog() *backlog {
+	const degree = 16
+	return btree.NewG(degree, func(a, b *flight) bool { return a.number < b.number })
+}
+
+func newLane() *lane { return &lane{window: windowMax, held: newBacklog()} }
+
+func (l *lane) hasRoom(now time.Time) bool {
+	return l.open < int(l.window) && !now.Before(l.pausedUntil)
+}
 
 func (l *lane) bounced(now time.Time) {
 	if l.bouncedAt = now; l.owed <= 0 {

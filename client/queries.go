@@ -252,7 +252,7 @@ func (qs *queries) close() {
 }
 
 // Bounced implements courier.Owner.
-func (*inquiry) Bounced(time.Time) {}
+func (*inquiry) Bounced(_, _ time.Time) {}
 
 // Denied implements courier.Owner.
 func (in *inquiry) Denied(decline *wire.Decline, taken bool) {

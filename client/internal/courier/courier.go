@@ -36,8 +36,8 @@ const (
 
 // Owner is told what becomes of an errand, short of its certified answer.
 type Owner interface {
-	// Bounced says that a validator was busy. The errand will be sent again.
-	Bounced(now time.Time)
+	// Bounced says that a validator was busy. The errand will be sent again at a time, and newer ones should not go before it.
+	Bounced(now, again time.Time)
 	// Denied says that so many validators have declined the errand that an honest one has. It has ended. If taken is
 	// set, another validator had it before, so it may have run.
 	Denied(decline *wire.Decline, taken bool)
@@ -56,6 +56,9 @@ type Errand struct {
 	seat             int
 	rescues          int
 	sends, bounces   int
+	// stalls counts the bounces since the ledger last answered any errand, and bouncedAt is the time of the last.
+	stalls    int
+	bouncedAt time.Time
 	// Bitmaps of seats. The slow ones have had it in the present wait, and let it become overdue.
 	sent, denied, slow uint8
 }
@@ -87,6 +90,8 @@ type Courier struct {
 	timetable timetable
 	// No errand is overdue, or due to be sent again, before dueAt.
 	dueAt time.Time
+	// progressAt is when an errand last had a certified answer.
+	progressAt time.Time
 	// usual is a smoothed upper estimate of how long a tree runs, by certified times that no validator can stretch.
 	usual time.Duration
 	// tolerance is the sweeps of silence that false alarms have added to the usual allowance.
@@ -133,7 +138,7 @@ func (c *Courier) Progress(now time.Time, e *Errand, ran time.Duration) {
 	for ; blamed != 0 && bits.OnesCount8(blamed) <= limits.Faulty; blamed &= blamed - 1 {
 		c.seats.shun(now, bits.TrailingZeros8(blamed))
 	}
-	e.denied = 0
+	e.denied, c.progressAt = 0, now
 	c.beginWait(now, e)
 }
 
@@ -255,11 +260,15 @@ func (c *Courier) decline(now time.Time, s *session, decline *wire.Decline) {
 	}
 	e.release()
 	if decline.Code == request.Busy {
-		e.sendAt = now.Add(min(max(time.Duration(decline.RetryAfterMs)*time.Millisecond, Tick<<min(e.bounces, 8)), busyCap))
-		e.bounces++
+		// While the ledger is working a backlog off, a growing pause would only make the oldest errands the last to be taken.
+		if c.progressAt.After(e.bouncedAt) {
+			e.stalls = 0
+		}
+		e.sendAt = now.Add(min(max(time.Duration(decline.RetryAfterMs)*time.Millisecond, Tick<<min(e.stalls, 8)), busyCap))
+		e.bounces, e.stalls, e.bouncedAt = e.bounces+1, e.stalls+1, now
 		c.note(e)
 		c.seats.busy(now, s.seat)
-		e.owner.Bounced(now)
+		e.owner.Bounced(now, e.sendAt)
 		return
 	}
 	if e.denied |= 1 << s.seat; bits.OnesCount8(e.denied) <= limits.Faulty {

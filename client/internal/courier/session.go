@@ -1,8 +1,10 @@
 package courier
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -77,6 +79,8 @@ func (s *session) flush() {
 	if len(s.pending) == 0 {
 		return
 	}
+	// A validator that has room for only some takes the first, so the oldest go first.
+	slices.SortFunc(s.pending, func(a, b *Errand) int { return cmp.Compare(a.item.Tag, b.item.Tag) })
 	s.mu.Lock()
 	for _, e := range s.pending {
 		if e.holder == s {
