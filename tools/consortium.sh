@@ -22,8 +22,9 @@ END
   exit 2
 }
 
-kinds=(cash title customs insurance fx pool)
-contracts=(bank registry office cover desk fund)
+# The busiest comes first.
+kinds=(cash title fx customs insurance pool)
+contracts=(bank registry desk office cover fund)
 members=(inst{01..40} ratefeed customs treasury)
 seats=7
 
@@ -40,11 +41,13 @@ init_validator() {
 }
 
 # found_ledger NAME CONTRACT FIRST takes the seven places from FIRST on, which go round the hosts. Seat 0 leads at
-# first, so it gets the place whose host has the fewest leaders.
+# first, so it gets the place whose host has the fewest leaders. Among those it takes the last host, because the first
+# ones have two validators of the busiest ledgers.
 found_ledger() {
   local ledger=$1 contract=$2 first=$3 hosts=${#addresses[@]} lead=0 publics=() seat hash
   for ((seat = 1; seat < seats; seat++)); do
-    if ((leaders[(first + seat) % hosts] < leaders[(first + lead) % hosts])); then lead=$seat; fi
+    local this=$(((first + seat) % hosts)) best=$(((first + lead) % hosts))
+    if ((leaders[this] * hosts - this < leaders[best] * hosts - best)); then lead=$seat; fi
   done
   ((++leaders[(first + lead) % hosts]))
   for ((seat = 0; seat < seats; seat++)); do
