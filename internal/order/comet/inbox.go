@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/untrusted"
 )
 
 // envelope is a peer's message. It counts against the peer's budget until it is released.
@@ -22,7 +23,7 @@ type envelope struct {
 
 func decode(data []byte) (*cometpb.Message, error) {
 	message := new(cometpb.Message)
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, message); err != nil {
+	if err := untrusted.UnmarshalPeer(data, message); err != nil {
 		return nil, err
 	}
 	if message.Version != limits.OrderVersion {

@@ -22,6 +22,23 @@ func Exact(encoded []byte, message proto.Message) error {
 	return new(inspection).walk(encoded, rulesOf(message), depth)
 }
 
+// UnmarshalPeer decodes a message from another validator, which must be Exact. A peer is charged by the byte, and a run of tiny
+// fields that mean nothing would take ten times that to pass over.
+func UnmarshalPeer(encoded []byte, message proto.Message) error {
+	var in inspection
+	if err := in.walk(encoded, rulesOf(message), depth); err != nil {
+		return err
+	}
+	if (Options{}).swarm(in.survey, encoded) {
+		return ErrSwarm
+	}
+	if quick, ok := message.(Generated); ok && !in.garbled {
+		quick.Reset()
+		return quick.UnmarshalVT(encoded)
+	}
+	return proto.Unmarshal(encoded, message)
+}
+
 // UnmarshalExact is Exact and Unmarshal, with one pass over the encoding for the checks of both.
 func (o Options) UnmarshalExact(encoded []byte, message Generated) error {
 	return o.unmarshalInspected(&inspection{}, encoded, message)
@@ -87,6 +104,8 @@ func newRules(message protoreflect.MessageDescriptor, begun map[protoreflect.Ful
 		f := rule{name: field.Name(), kind: field.Kind(), wire: wireType(field.Kind())}
 		if oneof := field.ContainingOneof(); oneof != nil {
 			f.once = 1 << oneof.Fields().Get(0).Index()
+		} else if field.IsPacked() {
+			f.once, f.wire = 1<<i, protowire.BytesType
 		} else if !field.IsList() {
 			f.once = 1 << i
 		}

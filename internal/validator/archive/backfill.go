@@ -209,7 +209,7 @@ func (b *Backfill) askPeer(ctx context.Context, peer order.NodeKey, asked *nodep
 // Receive takes a message from a validator of this ledger, which may be lying, and returns how many bytes it read in answer.
 func (b *Backfill) Receive(from order.NodeKey, message []byte) (read int) {
 	var past nodepb.Past
-	if untrusted.Unmarshal(message, &past) != nil {
+	if untrusted.UnmarshalPeer(message, &past) != nil {
 		return 0
 	}
 	if past.GetDiskFull() {

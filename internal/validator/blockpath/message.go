@@ -37,7 +37,7 @@ func Decode(channel mesh.Channel, encoded []byte) *Message {
 	default:
 		return nil
 	}
-	if len(encoded) > channel.Limit() || untrusted.Unmarshal(encoded, body) != nil {
+	if len(encoded) > channel.Limit() || untrusted.UnmarshalPeer(encoded, body) != nil {
 		return nil
 	}
 	return &Message{body, len(encoded), countItems(body)}

@@ -62,7 +62,7 @@ type message struct {
 // Receive takes a message from a validator of this ledger, which may be lying. During a fetch it waits to be heard.
 func (f *Fetcher) Receive(from order.NodeKey, encoded []byte) {
 	finished, transfer := f.finished.Load(), &nodepb.Transfer{}
-	if untrusted.Unmarshal(encoded, transfer) != nil {
+	if untrusted.UnmarshalPeer(encoded, transfer) != nil {
 		return
 	}
 	if transfer.GetList() { // It has nothing to offer, but the asker may need its seat to make five.

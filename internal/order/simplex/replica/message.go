@@ -6,12 +6,11 @@ import (
 	"fmt"
 	"math/bits"
 
-	"google.golang.org/protobuf/proto"
-
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/untrusted"
 )
 
 const (
@@ -31,7 +30,7 @@ type Message struct {
 // Decode checks the form of a message, and hashes its block. It may be called from any goroutine.
 func Decode(encoded []byte) (*Message, error) {
 	m := &Message{Message: new(simplexpb.Message)}
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, m.Message); err != nil {
+	if err := untrusted.UnmarshalPeer(encoded, m.Message); err != nil {
 		return nil, err
 	}
 	if m.Version != limits.OrderVersion {
