@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	_ "harbourline.example/calltree/internal/order/comet/cometpb"
@@ -27,8 +28,8 @@ import (
 
 const (
 	messageBytes = 256 << 10
-	// leastBytes is added to the charge of every message, for what any message costs.
-	leastBytes = 4096
+	// leastBytes is what a validator charges for any message, in bytes.
+	leastBytes = int(budget.Message / budget.ByteIn)
 )
 
 // door is one way in which bytes from a stranger are decoded.

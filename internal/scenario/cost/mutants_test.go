@@ -23,6 +23,8 @@ var faults = []struct{ name, search, file, text, wrong string }{
 		"func (t *Table) Next() *Waiter {",
 		"func (t *Table) Next() *Waiter {\n\tdefer func(format uint32) { t.Format = format }(t.Format)\n\tt.Format = 2",
 	},
+	{"a peer is not charged for what is read and sent for it", "Handlers", "internal/order/simplex/replica/replica.go",
+		"r.config.Budget.Charge(from, r.spent)", ""},
 	{"a scan walks over deleted keys", "State", "internal/validator/store/store.go", "&s.gaps, prefix", "nil, prefix"},
 	{"brackets on the left of an assignment", "Starlark", "contract/script/guard.go", "if !g.format2 {", "if false {"},
 	{

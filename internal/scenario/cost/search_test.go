@@ -70,13 +70,18 @@ func measure(run func() (charged int)) work {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	var before, after runtime.MemStats
-	var began, ended unix.Timespec
 	runtime.ReadMemStats(&before)
-	check(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &began))
+	began := threadTime()
 	charged := run()
-	check(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &ended))
+	cpu := threadTime() - began
 	runtime.ReadMemStats(&after)
-	return work{time.Duration(ended.Nano() - began.Nano()), after.TotalAlloc - before.TotalAlloc, charged}
+	return work{cpu, after.TotalAlloc - before.TotalAlloc, charged}
+}
+
+func threadTime() time.Duration {
+	var now unix.Timespec
+	check(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now))
+	return time.Duration(now.Nano())
 }
 
 func check(err error) {
@@ -99,6 +104,8 @@ func (w work) against(standard work) cost {
 
 func (c cost) worst() float64 { return max(c.cpu, c.memory) }
 
+func (c *cost) raise(to cost) { c.cpu, c.memory = max(c.cpu, to.cpu), max(c.memory, to.memory) }
+
 func (c cost) String() string {
 	return fmt.Sprintf("%.1f times the CPU and %.1f times the memory: %.600s", c.cpu, c.memory, c.what)
 }
@@ -108,7 +115,7 @@ type target func(input) cost
 
 // Holds has many trees that each do little, and State has a few that each do much.
 var targets = map[string]target{
-	"Arguments": arguments, "Starlark": starlark, "Messages": messages,
+	"Arguments": arguments, "Starlark": starlark, "Messages": messages, "Handlers": handlers,
 	"Holds": sequences(8192, 2), "State": sequences(64, limits.Operations/2-1),
 }
 
@@ -117,6 +124,7 @@ func TestStarlark(t *testing.T)  { search(t, targets["Starlark"]) }
 func TestHolds(t *testing.T)     { search(t, targets["Holds"]) }
 func TestState(t *testing.T)     { search(t, targets["State"]) }
 func TestMessages(t *testing.T)  { search(t, targets["Messages"]) }
+func TestHandlers(t *testing.T)  { search(t, targets["Handlers"]) }
 
 // confirm takes the least of several runs, since a busy machine or the collector can only add to one.
 func (run target) confirm(in input, c cost) cost {

@@ -18,13 +18,16 @@ import (
 )
 
 const (
-	// blockSteps is added to the charge of every block, for what any block costs. It is a twentieth of the default budget.
+	// blockSteps is added to the charge of a block that is judged alone. It is a twentieth of the default budget.
 	blockSteps = 20_000
 	// patience is the CPU time after which a trial makes no more blocks.
 	patience = 2 * time.Second
 )
 
 // world is ledger a, on a real store, whose blocks are measured. Ledger b is sound, and d certifies anything.
+//
+// An input is judged in two ways. After each block, all the work that it has caused is set against all that has been charged.
+// But cheap blocks would then hide a costly one, so each is also judged alone, with blockSteps and what is prepaid.
 type world struct {
 	a, b  *testbed.Ledger
 	store *store.Store
@@ -34,11 +37,12 @@ type world struct {
 	// prepaid is the part of earlier charges that is for work which is put off. Keys are put in order, and deleted ones are
 	// walked over, only when a scan first needs that. It may be used once, by a block that would otherwise seem costly.
 	prepaid *int
-	// worst is the most that any block has cost.
-	worst cost
+	// empty is what the first block took, which had no input, and caused is what the input's blocks have taken beyond that.
+	empty, caused work
+	worst         cost
 }
 
-func newWorld(program contract.Program) *world {
+func newLedgers(program contract.Program) []*testbed.Ledger {
 	config := testbed.Config{Members: []string{"alice", "bob"}}
 	for _, name := range []string{"a", "b", "d"} {
 		contracts := []contract.Definition{{Name: "c", Version: 1, Program: program}}
@@ -46,6 +50,12 @@ func newWorld(program contract.Program) *world {
 	}
 	ledgers, err := testbed.New(config)
 	check(err)
+	return ledgers
+}
+
+func newWorld(program contract.Program) *world {
+	ledgers := newLedgers(program)
+	var err error
 	w := &world{a: ledgers[0], b: ledgers[1], nowMs: testbed.StartMs, prepaid: new(int)}
 	w.store, err = store.Open(store.Options{
 		Dir: "state", FS: vfs.NewMem(), CacheBytes: 64 << 20, Log: slog.New(slog.DiscardHandler), Failed: check,
@@ -54,7 +64,11 @@ func newWorld(program contract.Program) *world {
 	w.a.Config.Store = w.store
 	w.a.Ledger, err = ledger.New(w.a.Config)
 	check(err)
-	w.block(&wire.Payload{})
+	w.empty, _ = execute(w.a, &wire.Payload{Readings: w.a.Readings(w.nowMs)})
+	// A ledger's first call makes the buffers that all later ones share. This one is rejected before it runs.
+	first := w.newCalls(1, func(int) []byte { return nil })[0]
+	first.Method = "a/missing.run"
+	execute(w.a, &wire.Payload{Readings: w.a.Readings(w.nowMs), Calls: [][]byte{testbed.SignCall(first, 1)}})
 	return w
 }
 
@@ -69,12 +83,14 @@ func (w *world) block(payload *wire.Payload) {
 	for again := true; again && w.used < patience; payload = new(wire.Payload) {
 		payload.Readings = w.a.Readings(w.nowMs)
 		took, result := execute(w.a, payload)
+		w.caused.add(work{took.cpu - min(took.cpu, w.empty.cpu), took.allocated - min(took.allocated, w.empty.allocated), took.charged})
+		w.worst.raise(w.caused.against(standard().blocks))
 		took.charged += blockSteps
 		lacking := int(float64(took.charged) * (took.against(standard().blocks).worst()/(limit/2) - 1))
 		drawn := min(max(lacking, 0), *w.prepaid)
 		took.charged, *w.prepaid = took.charged+drawn, *w.prepaid-drawn
-		c := took.against(standard().blocks)
-		w.worst.cpu, w.worst.memory, w.used = max(w.worst.cpu, c.cpu), max(w.worst.memory, c.memory), w.used+took.cpu
+		w.worst.raise(took.against(standard().blocks))
+		w.used += took.cpu
 		if result.Checkpoint {
 			check(w.store.Commit(w.store.Freeze(), []byte("record")))
 		}
