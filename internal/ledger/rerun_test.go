@@ -77,7 +77,8 @@ func TestADryRunThatIsSentAgainWhileItRunsHasOneOutcome(t *testing.T) {
 			}
 		}
 	}
-	if want := []string{"1 STATUS_REHEARSED", "2 STATUS_REHEARSED", "3 STATUS_REHEARSED", "3 STATUS_REHEARSED"}; !slices.Equal(got, want) {
+	want := []string{"1 STATUS_REHEARSED", "2 STATUS_REHEARSED", "3 STATUS_REHEARSED", "3 STATUS_REHEARSED"}
+	if !slices.Equal(got, want) {
 		t.Errorf("the outcomes, by nonce, are %q", got)
 	}
 }

@@ -92,10 +92,10 @@ func trade(f *fleet.Fleet) {
 // forgeGene returns real messages, or forgeries of one. A field that is repeated or long may be added to each.
 func forgeGene(siege *fleet.Siege, g gene, channel mesh.Channel) (messages []mesh.Message, what string) {
 	random := rand.New(rand.NewPCG(uint64(binary.LittleEndian.Uint16(g[2:])), 0))
-	age, variants, changes := max(int(g[4])-128, 0), pick(g[1], []int{1, 16}), pick(g[1]>>1, []int{0, 0, 1, 3})
+	age, variants, changes := max(int(g[4])-128, 0), pick(g[1], []int{1, 16, 16, 16}), pick(g[1]>>2, []int{0, 0, 1, 3})
 	what = fmt.Sprintf("channel %d, age %d, %d variants with %d changes", channel, age, variants, changes)
 	var field []byte
-	if g[1]&8 != 0 {
+	if g[1] >= 192 {
 		var words string
 		field, words = encodeGene(g, fleet.Messages[channel].ProtoReflect().Descriptor(), min(messageBytes, channel.Limit()/2))
 		what += ", and " + words
@@ -132,11 +132,12 @@ func handlers(in input) cost {
 		metrics.Read(allocated)
 		return work{cpu: threadTime() + time.Duration(*keys.price), allocated: allocated[0].Value.Uint64()}
 	}
-	siege.Flood(messages, floodLasts, func(event func() bool) {
+	siege.Flood(messages, floodLasts, func(event func() bool) bool {
 		if before := read(); event() {
 			after := read()
 			took.add(work{cpu: after.cpu - before.cpu, allocated: after.allocated - before.allocated})
 		}
+		return took.cpu < patience
 	})
 	// A budget is in time, so the standard mix stands for work that is charged exactly the time that it takes.
 	yardstick := standard().blocks

@@ -9,6 +9,8 @@ import (
 // disk is what outlasts a process. The block log is really on it. The state and the archive are only heights in the
 // ledger's history.
 type disk struct {
+	// instant has reads of the log take no time.
+	instant    bool
 	files      *vfs.MemFS
 	checkpoint uint64
 	// The archive has the certificates after one height and through another.
@@ -56,6 +58,8 @@ func (t timedFile) SyncData() error {
 
 func (t timedFile) ReadAt(into []byte, offset int64) (int, error) {
 	count, err := t.File.ReadAt(into, offset)
-	t.replica.read(count)
+	if !t.replica.disk.instant {
+		t.replica.read(count)
+	}
 	return count, err
 }

@@ -24,7 +24,7 @@ type Siege struct {
 func (f *Fleet) Besiege(ledger string, seat, victimSeat int) *Siege {
 	f.near, f.across, f.unit, f.uplink = leastUnit, leastUnit, leastUnit, 0
 	l := &liar{machine: f.named(ledger).seated()[seat], audience: all}
-	l.machine.liar, l.forger = l, l.newForger()
+	l.liar, l.forger = l, l.newForger()
 	l.signs = true
 	return &Siege{l, f.groups[0].seated()[victimSeat]}
 }
@@ -69,10 +69,12 @@ func (s *Siege) Forge(random *rand.Rand, channel mesh.Channel, age, count, chang
 }
 
 // Flood gives the victim some messages in turn, again and again, as fast as its door takes them. It runs the fleet meanwhile.
-// Each event goes through do, which is told afterwards whether the victim had a part in it.
-func (s *Siege) Flood(messages []mesh.Message, lasts time.Duration, do func(event func() (victims bool))) {
+// Each event goes through do, which is told afterwards whether the victim had a part in it, and may end the flood. The victim's
+// work takes next to no simulated time, or that would limit the flood in place of the budget.
+func (s *Siege) Flood(messages []mesh.Message, lasts time.Duration, do func(event func() (victims bool)) (more bool)) {
 	victim, ran := s.victim, false
 	threads, until := victim.process.threads, victim.Now()+lasts
+	victim.unit, victim.disk.instant = time.Nanosecond, true
 	threads.observe = func() { ran = true }
 	threads.Go(func() {
 		for i := 0; victim.Now() < until && victim.replica != nil; i++ {
@@ -83,9 +85,9 @@ func (s *Siege) Flood(messages []mesh.Message, lasts time.Duration, do func(even
 			}
 		}
 	})
-	for victim.Now() < until {
+	for more := true; more && victim.Now() < until; {
 		event := victim.Next()
-		do(func() bool {
+		more = do(func() bool {
 			ran = false
 			event()
 			return ran
