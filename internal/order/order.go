@@ -67,6 +67,9 @@ type Pace interface {
 	RoundTrip(peer NodeKey) time.Duration
 }
 
+// FarTrip is the round trip from which validators count as distant. A delay then costs more than the messages that save it.
+const FarTrip = 8 * time.Millisecond
+
 // QuorumTrip returns the third-longest of the round trips to the other seats, which two liars cannot lengthen.
 func QuorumTrip(pace Pace, seats []NodeKey, self NodeKey) time.Duration {
 	var trips [limits.Seats]time.Duration

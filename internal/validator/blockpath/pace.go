@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -32,8 +33,6 @@ const (
 	// fullBlock is the size from which so many trees wait for a block that spare cores are better used on a shorter gap.
 	// Readings and certificates alone take half of it.
 	fullBlock = 4 << 10
-	// farTrip is the round trip from which a hop through the leader costs more than the messages that it saves.
-	farTrip = 10 * time.Millisecond
 	// leastPatience covers the hiccups of a healthy machine.
 	leastPatience = 100 * time.Millisecond
 )
@@ -72,7 +71,7 @@ func (m *Machine) Stretch() time.Duration { return max(m.usualStretch(), m.warne
 
 func (m *Machine) usualStretch() time.Duration { return max(m.pace.stretch, m.LeastGap) }
 
-func (m *Machine) far() bool { return m.pace.trip >= farTrip }
+func (m *Machine) far() bool { return m.pace.trip >= order.FarTrip }
 
 // patience is how long one step through an honest leader may take before the slow path begins.
 func (m *Machine) patience() time.Duration {

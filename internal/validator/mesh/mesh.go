@@ -51,7 +51,8 @@ const (
 	pingAfter            = time.Second     // of silence after a write, or since the last ping if round trips are asked for
 	pingWithin           = 3 * time.Second // that the second kind of ping waits for a write to ride on
 	tripsLast            = 5 * time.Second
-	keepAliveAfter       = 2 * time.Minute // of idleness, so that firewalls remember the connection
+	lengthenedAfter      = 300 * time.Millisecond // of pings that are all much slower, at which the earlier ones are forgotten
+	keepAliveAfter       = 2 * time.Minute        // of idleness, so that firewalls remember the connection
 	firstRedialAfter     = 25 * time.Millisecond
 	redialEvery          = time.Second
 	leisurelyRedialEvery = 30 * time.Second

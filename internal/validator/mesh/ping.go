@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"harbourline.example/calltree/internal/order"
 )
 
 // token is a number that cannot be guessed.
@@ -77,9 +79,12 @@ func (l *link) examine(s *session) {
 
 // hear notes a frame, and deals with it if it is a ping or a pong.
 func (l *link) hear(s *session, f frame) error {
-	if f.channel == ping {
-		defer l.flush()
-	}
+	writes := f.channel == ping
+	defer func() {
+		if writes {
+			l.flush()
+		}
+	}()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.heard = time.Now()
@@ -99,6 +104,8 @@ func (l *link) hear(s *session, f frame) error {
 		}
 		s.nonce = nil
 		l.trips.add(s.pingedAt, l.heard)
+		writes = !l.trips.slowSince.IsZero()
+		s.wantsPing = s.wantsPing || writes
 	}
 	return nil
 }
@@ -117,11 +124,14 @@ func (l *link) roundTrip() (least, usual time.Duration) {
 	return least, l.trips.usual
 }
 
-// trips sums up a link's round trips.
+// trips sums up a link's round trips. One that is much slower than the least may be a busy moment or a longer route. To
+// tell which, pings follow each other without a pause, until one is quick or lengthenedAfter has passed.
 type trips struct {
 	// recent are those that ended within tripsLast of the latest, and are shorter than all that came after them.
 	recent []trip
 	usual  time.Duration
+	// slowSince is when the first of those pings was sent, or zero.
+	slowSince time.Time
 }
 
 type trip struct {
@@ -131,7 +141,18 @@ type trip struct {
 
 func (t *trips) add(began, ended time.Time) {
 	took := max(ended.Sub(began), 1)
-	t.recent = slices.DeleteFunc(t.recent, func(old trip) bool { return old.took >= took || ended.Sub(old.ended) > tripsLast })
+	forgotten := ended.Add(-tripsLast)
+	switch {
+	case len(t.recent) == 0 || took < max(2*t.recent[0].took, order.FarTrip):
+		t.slowSince = time.Time{}
+	case t.slowSince.IsZero():
+		t.slowSince, forgotten = began, time.Time{}
+	case ended.Sub(t.slowSince) < lengthenedAfter:
+		forgotten = time.Time{}
+	default:
+		t.slowSince, forgotten = time.Time{}, t.slowSince.Add(1)
+	}
+	t.recent = slices.DeleteFunc(t.recent, func(old trip) bool { return old.took >= took || old.ended.Before(forgotten) })
 	t.recent = append(t.recent, trip{took, ended})
 	t.usual = max(took, t.usual-(t.usual-took)/4)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 )
@@ -27,7 +28,7 @@ func simulate(w *world) {
 	s := &storm{world: w, liars: pick(w, []int{0, 1, 2, 2}), backups: map[*node]backup{}}
 	w.delay, w.jitter = w.upTo(100*time.Millisecond), w.upTo(50*time.Millisecond)
 	if w.latePings = w.chance(2); w.chance(2) {
-		w.delay = w.upTo(farRoundTrip/2 - 1)
+		w.delay = w.upTo(order.FarTrip/2 - 1)
 	}
 	w.checkpointEvery = pick(w, []uint64{0, 3, 10, 30})
 	w.fileBytes = pick(w, []int64{1 << 10, 8 << 10})

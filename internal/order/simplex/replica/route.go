@@ -17,11 +17,7 @@ import (
 //
 // A validator that has waited for half its timeout nudges the others, and they then send it their votes directly. So a
 // leader that keeps certificates to itself is bypassed, and one late validator does not make everyone talk to everyone.
-const (
-	copyFor = time.Second
-	// From this round trip upwards, two more delays cost more than the messages that they save.
-	farRoundTrip = 8 * time.Millisecond
-)
+const copyFor = time.Second
 
 // standing is what every message says of its sender. Everyone is told when it changes.
 type standing struct {
@@ -34,7 +30,7 @@ func (r *Replica) standing() standing {
 }
 
 func (r *Replica) far() bool {
-	return r.roundTrip() >= farRoundTrip
+	return r.roundTrip() >= order.FarTrip
 }
 
 // route sends this replica's votes to those who count them. Everyone counts skips, since the leader is then in doubt.
