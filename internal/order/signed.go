@@ -6,6 +6,8 @@ import "sync"
 type Signed struct {
 	Height uint64
 	Digest []byte
+	// Anticipated is the ID of the block, if it was not final yet. The digest is then given back with no other block.
+	Anticipated []byte
 }
 
 // SignedQueue carries what a validator has signed to its engine. The engine writes that to its log, where it is synced

@@ -82,7 +82,7 @@ type Log struct {
 	// gaps are the positions whose final block is known only by its hash.
 	gaps map[Position]struct{}
 	// signed has the digests that were recorded before the log was opened, for the heights above the checkpoint.
-	signed map[uint64][]byte
+	signed map[uint64]*simplexpb.SignedHeader
 	// floor is the lowest height that has not been pruned.
 	floor  uint64
 	recent []*simplexpb.StoredBlock
@@ -91,7 +91,7 @@ type Log struct {
 // Open reads the log in a folder, or begins one.
 func Open(config Config) (*Log, error) {
 	l := &Log{Config: config, blocks: map[Hash]stored{}, finals: map[Position]Final{}, gaps: map[Position]struct{}{}}
-	l.signed = map[uint64][]byte{}
+	l.signed = map[uint64]*simplexpb.SignedHeader{}
 	l.err = l.recover()
 	if l.startFile(); l.err != nil {
 		return nil, fmt.Errorf("opening the block log: %w", l.Close())
@@ -117,14 +117,17 @@ func (l *Log) SetPledge(pledge *simplexpb.Pledge) {
 // AddSigned records the headers that the application has signed. They become durable with the next Sync.
 func (l *Log) AddSigned(signed []order.Signed) {
 	for _, s := range signed {
-		header := &simplexpb.SignedHeader{Height: s.Height, Digest: s.Digest}
+		header := &simplexpb.SignedHeader{Height: s.Height, Digest: s.Digest, Block: s.Anticipated}
 		l.append(&simplexpb.Record{Entry: &simplexpb.Record_Signed{Signed: header}})
 	}
 }
 
-// Signed returns the digest that had been recorded for a height when the log was opened, or nil.
-func (l *Log) Signed(height uint64) []byte {
-	return l.signed[height]
+// Signed returns the digest that had been recorded for a block when the log was opened, or nil.
+func (l *Log) Signed(height uint64, block Hash) []byte {
+	if signed := l.signed[height]; len(signed.GetBlock()) == 0 || toHash(signed.Block) == block {
+		return signed.GetDigest()
+	}
+	return nil
 }
 
 // Add stores a block, unless it is there already or has been pruned.

@@ -137,7 +137,7 @@ func (l *Log) restore(record *simplexpb.Record, f *file, offset int64) error {
 		return fmt.Errorf("its format is version %d, and this program reads up to %d", version, limits.OrderVersion)
 	}
 	if signed := record.GetSigned(); signed.GetHeight() > l.Checkpoint {
-		l.signed[signed.Height] = signed.Digest
+		l.signed[signed.Height] = signed
 	}
 	l.index(record, f, offset)
 	return nil

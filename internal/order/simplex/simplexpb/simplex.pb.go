@@ -947,9 +947,11 @@ func (*Record_Signed) isRecord_Entry() {}
 
 // SignedHeader is the digest of the header that the application signed when it had executed a height.
 type SignedHeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Digest []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The block's hash, if it was not final yet. The record says nothing of any other block at that height.
+	Block         []byte `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +996,13 @@ func (x *SignedHeader) GetHeight() uint64 {
 func (x *SignedHeader) GetDigest() []byte {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *SignedHeader) GetBlock() []byte {
+	if x != nil {
+		return x.Block
 	}
 	return nil
 }
@@ -1180,10 +1189,11 @@ const file_calltree_simplex_v1_simplex_proto_rawDesc = "" +
 	"\ffinalization\x18\x03 \x01(\v2 .calltree.simplex.v1.CertificateH\x00R\ffinalization\x125\n" +
 	"\x06pledge\x18\x04 \x01(\v2\x1b.calltree.simplex.v1.PledgeH\x00R\x06pledge\x12;\n" +
 	"\x06signed\x18\x05 \x01(\v2!.calltree.simplex.v1.SignedHeaderH\x00R\x06signedB\a\n" +
-	"\x05entry\">\n" +
+	"\x05entry\"T\n" +
 	"\fSignedHeader\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"D\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +
+	"\x05block\x18\x03 \x01(\fR\x05block\"D\n" +
 	"\aPreface\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vearlier_top\x18\x02 \x01(\x04R\n" +
