@@ -14,7 +14,7 @@ SEEDS = 100000
 # Seeds with whole validators take much longer.
 WHOLE = 10000
 BLS = 200
-# How long each of the five searches for costly inputs runs.
+# How long each of the six searches for costly inputs runs.
 SEARCH = 10m
 
 soak:
