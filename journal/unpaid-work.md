@@ -124,9 +124,37 @@ With every fix in, one run of ten minutes of each search, on a busy machine, fou
 The figures for holds and state are exactly ten because a block draws on what earlier uses of keys have prepaid only until it is down to that.
 Without that allowance, the first scan over 15,000 freshly deleted keys of 500 bytes took 58 times the mix's memory, once.
 
+## Without the allowances
+
+The 20,000 steps and the prepaid third were our own choice, so we took them out. Every search then failed at once, on blocks with nothing in them: an empty block is
+charged no steps and has 335 bytes, and takes 60 to 200 µs with cold caches. No input changes that, and the pace bounds it. The next failures were a store's buffer of 64 KiB,
+made by whichever small call came first. One block is the wrong unit for work that many share.
+
+So an input is now judged twice. After each of its blocks, all the work so far, less what an empty block was measured to take, is set against all the charges so far. That has
+no allowance, and no later charge can pay for earlier work. The old judgement of each block alone stays beside it, because cheap blocks dilute a costly one. A message's
+4,096 spare bytes became the 2,500 that a validator really charges for any message.
+
+## The handlers
+
+A peer pays in time and not in steps, so the sixth search has a different yardstick. One validator of a simulated fleet floods another for 0.3 s, through the real door,
+driver, Simplex engine and block path, with real messages that are changed, signed again and lengthened. All that the victim does meanwhile, with real checks priced in place of the
+stand-ins, is set against the sender's share of that time. That needs no look at the accounts, so it also tests them.
+
+| what it found | times the budget | fix |
+| --- | --- | --- |
+| a message of tiny repeated or unknown fields | 13 in CPU | a peer's message may hold nothing but its values, so the first such field ends the decoding |
+| a forwarded "call" of tiny fields, which the pool walked twice under the block path's lock to cut off a nonce | 15 in CPU | the walk stops where a real call must have ended |
+| tiny forwarded requests that do not parse | 8 in CPU | each is charged as a signature |
+
+All are under twenty, but thirteen times the budget would have let another ledger's validators take thirteen cores.
+
+With the charge for fetches taken out, the search first found nothing in 100 s. The simulated disk took simulated time, and so slowed the flood as the budget should have.
+The victim's work now takes no simulated time, and that fault was found after 134 trials, at 216 times in memory.
+
 ## What is still outside
 
 - Aborts are charged but not spread over blocks. One batch can release all that a root may hold.
 - A checkpoint encodes all that is in flight, up to 128 MiB for each root. Only trees that have voted can be parked.
 - Compiling a deployed source is not charged. It needs five of the ledger's own validators.
-- The search for messages covers their decoding, and the execution of batches. It does not run the engines' or the block path's handlers.
+- The handlers of CometBFT, of snapshots and of the archive's copying are not in the simulator, so only the decoding of their messages is searched.
+- The lying validator of the sixth search does not propose blocks of its own making. The other five search those.
