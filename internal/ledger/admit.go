@@ -77,7 +77,7 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 	t.Id, t.Signers, t.DryRun, t.SealingKey = call.Id, call.Signers, call.DryRun, call.SealingKey
 	t.Root, t.Priority = l.name, priority
 	t.StartedMs, t.LeaseEnd, t.Keys = l.clock.TimeMs, deadline+limits.LeaseGraceMs, p.room.keys[:0]
-	for t.Serial = l.random.Uint64(); l.rooted.bySerial[t.Serial] != nil; {
+	for t.Serial = l.random.Uint64(); l.rooted.bySerial.Get(t.Serial) != nil; {
 		t.Serial = l.random.Uint64()
 	}
 	for i, signer := range call.Signers {

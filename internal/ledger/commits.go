@@ -33,13 +33,14 @@ func (l *Ledger) makeRoom() {
 // roomFor reports whether a batch may be consumed now. If its commits do not fit, it applies as many of them as do.
 func (l *Ledger) roomFor(root *peer, batch *stream.Inbound) bool {
 	size := func(i int) int {
-		if p := root.trees.bySerial[batch.Commits[i]]; p != nil {
+		if p := root.trees.bySerial.Get(batch.Commits[i]); p != nil {
 			return int(p.BytesUsed)
 		}
 		return 0
 	}
 	next, total := int(root.EarlyCommits), 0
 	for i := next; i < len(batch.Commits); i++ {
+		root.trees.bySerial.Warm(batch.Commits[min(i+slotLead, len(batch.Commits)-1)])
 		total += size(i)
 	}
 	if total <= root.Room {
@@ -48,7 +49,7 @@ func (l *Ledger) roomFor(root *peer, batch *stream.Inbound) bool {
 	}
 	l.clock.Horizon = max(l.clock.Horizon, batch.Stamp)
 	for ; next < len(batch.Commits) && root.Room > 0; next++ {
-		if root.Room -= size(next); root.trees.bySerial[batch.Commits[next]] != nil {
+		if root.Room -= size(next); root.trees.bySerial.Get(batch.Commits[next]) != nil {
 			l.onDecision(root, batch.Commits[next], batch.Counted[next])
 		}
 	}
@@ -59,7 +60,7 @@ func (l *Ledger) roomFor(root *peer, batch *stream.Inbound) bool {
 // takeCommits applies the commits of a batch that is being consumed. It must not apply an early one again, since a faulty
 // ledger may have brought that tree back here in the meantime.
 func (l *Ledger) takeCommits(root *peer, batch *stream.Inbound) {
-	for i, serial := range warmed(l, batch.Commits, func(serial uint64) *presence { return root.trees.bySerial[serial] }) {
+	for i, serial := range warmed(l, batch.Commits, func(serial uint64) (*forest, uint64) { return root.trees, serial }) {
 		if i < int(root.EarlyCommits) {
 			l.compareWithSettlement(root, serial, batch.Counted[i] > 0)
 		} else {

@@ -2,9 +2,9 @@ package ledger
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
+	"harbourline.example/calltree/internal/ledger/flat"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -28,15 +28,15 @@ const droppedPrefix = "#k/"
 type fates struct {
 	// The message's own Applied is filled only while it is being saved.
 	*ledgerpb.Fates
-	applied map[uint64]struct{}
+	applied flat.Map[uint64, bool]
 	// dropped are the peer's commits that the present block has not applied, because they had been settled as aborts.
 	dropped []uint64
 }
 
 func restoreFates(saved *ledgerpb.Fates) fates {
-	f := fates{Fates: cmp.Or(saved, &ledgerpb.Fates{}), applied: map[uint64]struct{}{}}
+	f := fates{Fates: cmp.Or(saved, &ledgerpb.Fates{})}
 	for _, serial := range f.Applied {
-		f.applied[serial] = struct{}{}
+		f.applied.Set(serial, true)
 	}
 	f.Applied = nil
 	return f
@@ -45,7 +45,7 @@ func restoreFates(saved *ledgerpb.Fates) fates {
 // saved returns nil if there is nothing to keep.
 func (f *fates) saved() *ledgerpb.Fates {
 	saved := &ledgerpb.Fates{
-		Applied: slices.Sorted(maps.Keys(f.applied)), Settled: f.Settled, Finished: f.Finished,
+		Applied: slices.Sorted(f.applied.Keys()), Settled: f.Settled, Finished: f.Finished,
 		Clashes: f.Clashes, ClashSerial: f.ClashSerial, ClashMs: f.ClashMs, ForgotMs: f.ForgotMs,
 	}
 	if saved.SizeVT() == 0 {
@@ -57,8 +57,8 @@ func (f *fates) saved() *ledgerpb.Fates {
 // remember keeps the serial of a commit. With no room for it, it keeps only that trees so old may have been committed. Refusing
 // calls instead would let one faulty participant, by acknowledging late, stop the trade between the root and this ledger.
 func (f *fates) remember(t *ledgerpb.Tree) {
-	if len(f.applied) < limits.Unfinished {
-		f.applied[t.Serial] = struct{}{}
+	if f.applied.Len() < limits.Unfinished {
+		f.applied.Set(t.Serial, true)
 	} else {
 		f.ForgotMs = max(f.ForgotMs, t.StartedMs)
 	}
@@ -71,7 +71,7 @@ func (f *fates) findSettled(serial uint64) (place int, found bool) {
 
 // onDecision applies a root's decision. Counting no votes is an abort.
 func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32) {
-	p := root.trees.bySerial[serial]
+	p := root.trees.bySerial.Get(serial)
 	if p == nil {
 		l.compareWithSettlement(root, serial, counted > 0)
 		return
@@ -109,8 +109,9 @@ func (l *Ledger) rememberSettlement(p *presence, commit bool) {
 }
 
 func (f *fates) forget(finished []uint64) {
-	for _, serial := range finished {
-		delete(f.applied, serial)
+	for i, serial := range finished {
+		f.applied.Warm(finished[min(i+slotLead, len(finished)-1)])
+		f.applied.Delete(serial)
 	}
 }
 
@@ -197,12 +198,12 @@ func (l *Ledger) fateOf(root string, serial uint64) *wire.FateResponse {
 // knownSerials returns those of a root's trees that are here or are remembered, in no order.
 func (l *Ledger) knownSerials(root string) (serials []uint64) {
 	if other := l.streams[root]; other != nil {
-		serials = slices.AppendSeq(slices.Collect(maps.Keys(other.trees.bySerial)), maps.Keys(other.fates.applied))
+		serials = slices.AppendSeq(slices.Collect(other.trees.bySerial.Keys()), other.fates.applied.Keys())
 		for _, settled := range other.fates.Settled {
 			serials = append(serials, settled.Serial)
 		}
 	} else if root == l.name {
-		serials = slices.Collect(maps.Keys(l.rooted.bySerial))
+		serials = slices.Collect(l.rooted.bySerial.Keys())
 		for _, c := range l.unapplied {
 			serials = append(serials, c.Serial)
 		}
@@ -211,9 +212,8 @@ func (l *Ledger) knownSerials(root string) (serials []uint64) {
 }
 
 func (f *fates) of(serial uint64) wire.Fate {
-	_, applied := f.applied[serial]
 	switch place, settled := f.findSettled(serial); {
-	case applied, settled && f.Settled[place].Commit:
+	case f.applied.Get(serial), settled && f.Settled[place].Commit:
 		return wire.Fate_FATE_COMMITTED
 	case settled:
 		return wire.Fate_FATE_ABORTED

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"harbourline.example/calltree/internal/ledger/flat"
 	"harbourline.example/calltree/internal/ledger/hold"
 )
 
@@ -8,7 +9,7 @@ import (
 type forest struct {
 	// root is nil for the trees that are rooted here.
 	root     *peer
-	bySerial map[uint64]*presence
+	bySerial flat.Map[uint64, *presence]
 	// The ends of a list in the order of arrival.
 	first, last *presence
 	quota       hold.Quota
@@ -19,13 +20,14 @@ type forest struct {
 	sent []sentCommit
 }
 
-func newForest(root *peer) *forest { return &forest{root: root, bySerial: map[uint64]*presence{}} }
+func newForest(root *peer) *forest { return &forest{root: root} }
 
 func (f *forest) add(p *presence) {
 	if p.Attempt.GetPostponed() {
 		f.postponed++
 	}
-	f.bySerial[p.Tree.Serial], p.forest, p.previous = p, f, f.last
+	f.bySerial.Set(p.Tree.Serial, p)
+	p.forest, p.previous = f, f.last
 	if f.last == nil {
 		f.first = p
 	} else {
@@ -38,7 +40,7 @@ func (f *forest) remove(p *presence) {
 	if p.Attempt.GetPostponed() {
 		f.postponed--
 	}
-	delete(f.bySerial, p.Tree.Serial)
+	f.bySerial.Delete(p.Tree.Serial)
 	before, after := &f.first, &f.last
 	if p.previous != nil {
 		before = &p.previous.next
@@ -73,7 +75,7 @@ func (l *Ledger) forestOf(root string) *forest {
 // presenceOf returns nil if the tree is not present.
 func (l *Ledger) presenceOf(root string, serial uint64) *presence {
 	if f := l.forestOf(root); f != nil {
-		return f.bySerial[serial]
+		return f.bySerial.Get(serial)
 	}
 	return nil
 }

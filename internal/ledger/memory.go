@@ -29,8 +29,6 @@ type records struct {
 	calls     reuse.Pool[callRecord]
 	// borrowing are the segments that have begun since the last tidying.
 	borrowing []*segment
-	// warmth keeps the compiler from dropping reads that only fetch memory.
-	warmth byte
 }
 
 // callRecord is a call that this ledger has made, or has kept.

@@ -170,4 +170,4 @@ func (l *Ledger) countUndecided(submitter string, change int) {
 	}
 }
 
-func (l *Ledger) undecided() int { return len(l.rooted.bySerial) }
+func (l *Ledger) undecided() int { return l.rooted.bySerial.Len() }

@@ -15,7 +15,7 @@ import (
 // receive acts on one certified batch, whose every field is within its limits. Its sender may be lying about all the rest.
 func (l *Ledger) receive(from *peer, batch *stream.Inbound) {
 	// An expelled ledger's stamp matters only if something here is about to depend on it. It could delay others' batches.
-	inDoubt := func(serial uint64) bool { return from.trees.bySerial[serial] != nil }
+	inDoubt := func(serial uint64) bool { return from.trees.bySerial.Get(serial) != nil }
 	if !from.Expelled || l.format() < 3 || slices.ContainsFunc(batch.Commits, inDoubt) {
 		l.clock.Horizon = max(l.clock.Horizon, batch.Stamp)
 	}
@@ -29,13 +29,13 @@ func (l *Ledger) receive(from *peer, batch *stream.Inbound) {
 		l.onCall(from, call)
 		l.settle()
 	}
-	for _, result := range warmed(l, batch.Results, func(r *ledgerpb.Result) *presence { return l.presenceOf(r.Root, r.Serial) }) {
+	for _, result := range warmed(l, batch.Results, func(r *ledgerpb.Result) (*forest, uint64) { return l.forestOf(r.Root), r.Serial }) {
 		if !from.Expelled {
 			l.onResult(from.Peer(), result)
 			l.settle()
 		}
 	}
-	for _, vote := range warmed(l, batch.Votes, func(v *ledgerpb.Vote) *presence { return l.rooted.bySerial[v.Serial] }) {
+	for _, vote := range warmed(l, batch.Votes, func(v *ledgerpb.Vote) (*forest, uint64) { return l.rooted, v.Serial }) {
 		l.onVote(from, vote)
 	}
 	for _, failure := range batch.Failures {
@@ -54,6 +54,9 @@ func (l *Ledger) receive(from *peer, batch *stream.Inbound) {
 // it on. A faulty ledger therefore cannot use this one to flood a third.
 func (l *Ledger) onCall(from *peer, call *ledgerpb.Call) {
 	t := call.Tree
+	if root := l.streams[t.Root]; root != nil {
+		root.fates.applied.Warm(t.Serial)
+	}
 	p := l.presenceOf(t.Root, t.Serial)
 	if p == nil && t.Root == l.name || p != nil && p.Failed {
 		return

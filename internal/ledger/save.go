@@ -84,6 +84,9 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 	l.store.sample = l.sample
 	l.holds = hold.NewTable(l.store)
 	l.holds.Post = l.post
+	if store, warms := config.Store.(warmer); warms {
+		l.holds.WarmRead, l.holds.WarmWrite = store.WarmRead, store.WarmWrite
+	}
 	l.setMembers(l.charter.Members)
 	for _, active := range l.charter.Contracts {
 		l.program(active.Name, active.Version)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/warm"
 )
 
 // A root must know that every segment of a tree has finished before it commits, and it cannot take one ledger's word for
@@ -31,9 +32,7 @@ func (l *Ledger) touch(p *presence) {
 // report casts the block's votes. A tree that must wait sends a notice instead, so that an abort can find it.
 func (l *Ledger) report() {
 	for i, p := range l.touched {
-		if i%warmedTogether == 0 {
-			l.records.warmth += warmPresences(l.touched[i:min(i+warmedTogether, len(l.touched))])
-		}
+		warm.Record(l.touched[min(i+entriesLead, len(l.touched)-1)])
 		p.touched = false
 		switch root := p.forest.root; {
 		case p.left:
@@ -66,7 +65,7 @@ func (l *Ledger) sendNotice(p *presence) {
 // onNotice learns of a participant, and returns the tree if it is still undecided. A commit has been sent to all that it
 // concerns already, so any other participant is told to abort.
 func (l *Ledger) onNotice(from *peer, serial uint64) *presence {
-	p := l.rooted.bySerial[serial]
+	p := l.rooted.bySerial.Get(serial)
 	if p == nil {
 		sendAbort(from, serial)
 		return nil

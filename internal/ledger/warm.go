@@ -3,67 +3,121 @@ package ledger
 import (
 	"iter"
 
-	"harbourline.example/calltree/internal/ledger/hold"
-	"harbourline.example/calltree/internal/ledger/reuse"
+	"harbourline.example/calltree/internal/warm"
 )
 
 // A result, a vote or a decision comes blocks after its tree was last touched, so the tree has left the processor's cache. Acting
-// on it follows some twenty pointers, and each waits for memory in turn. But the processor can wait for many at once, if none
-// depends on another. So the trees of several messages are read first, one level of pointers at a time. That changes no result.
+// on it follows some twenty pointers, and would wait for memory at each. So while one message is acted on, the trees of the next
+// few are fetched: the furthest ahead at its first level of pointers, and the nearest at its last. That changes no result.
 
-// warmedTogether is as many trees as fit the nearest cache.
-const warmedTogether = 12
+// warmer is a Store that can fetch into the processor's cache what it will need for a key.
+type warmer interface {
+	WarmRead(key string)
+	WarmWrite(key string)
+}
 
-// warmed yields some messages, each once its tree is in the cache. The tree may be nil.
-func warmed[M any](l *Ledger, messages []M, treeOf func(M) *presence) iter.Seq2[int, M] {
+// How many messages ahead each level is fetched.
+const (
+	slotLead    = 9
+	treeLead    = 7
+	partsLead   = 5
+	entriesLead = 3
+	textsLead   = 2
+	keysLead    = 1
+)
+
+// warmed yields some messages, each once its tree is in the cache. The forest may be nil, and may lack the tree.
+func warmed[M any](l *Ledger, messages []M, treeOf func(M) (*forest, uint64)) iter.Seq2[int, M] {
 	return func(yield func(int, M) bool) {
-		for i, message := range messages {
-			if i%warmedTogether == 0 {
-				trees := make([]*presence, 0, warmedTogether)
-				for _, next := range messages[i:min(i+warmedTogether, len(messages))] {
-					if p := treeOf(next); p != nil {
-						trees = append(trees, p)
+		var found [treeLead + 1]*presence
+		for i := -slotLead; i < len(messages); i++ {
+			// A tree may have ended since it was found, and its record may have been wiped or used again.
+			ahead := func(lead int) *presence {
+				if n := i + lead; n >= 0 && n < len(messages) {
+					if p := found[n%len(found)]; p != nil && p.Presence != nil {
+						return p
 					}
 				}
-				l.records.warmth += warm(trees)
+				return nil
 			}
-			if !yield(i, message) {
+			if n := i + slotLead; n < len(messages) {
+				if f, serial := treeOf(messages[n]); f != nil {
+					f.bySerial.Warm(serial)
+				}
+			}
+			if n := i + treeLead; n >= 0 && n < len(messages) {
+				found[n%len(found)] = warmTree(treeOf(messages[n]))
+			}
+			if p := ahead(partsLead); p != nil {
+				p.warmParts()
+			}
+			if p := ahead(entriesLead); p != nil {
+				p.warmEntries()
+			}
+			if p := ahead(textsLead); p != nil {
+				p.warmTexts()
+			}
+			if p := ahead(keysLead); p != nil {
+				l.holds.WarmKeys(&p.owner)
+			}
+			if i >= 0 && !yield(i, messages[i]) {
 				return
 			}
 		}
 	}
 }
 
-func warmPresences(trees []*presence) (sum byte) {
-	for _, p := range trees {
-		sum += reuse.Warm(p)
+func warmTree(f *forest, serial uint64) (p *presence) {
+	if f != nil {
+		if p = f.bySerial.Get(serial); p != nil {
+			warm.Record(p)
+		}
 	}
-	return sum
+	return p
 }
 
-func warm(trees []*presence) byte {
-	sum := warmPresences(trees)
-	owners := make([]*hold.Owner, 0, warmedTogether)
-	for _, p := range trees {
-		owners = append(owners, &p.owner)
-		sum += reuse.Warm(p.account) + reuse.WarmText(p.Tree.Id)
-		if p.isRoot() {
-			sum += reuse.Warm(p.Attempt) + reuse.WarmText(p.Trace) + reuse.WarmText(p.key)
-		}
-		for _, s := range p.segments[:min(len(p.segments), usual)] {
-			sum += reuse.Warm(s)
-		}
-		for _, e := range p.events[:min(len(p.events), usual)] {
-			sum += reuse.Warm(e)
-		}
+func first[T any](list []T) []T { return list[:min(len(list), usual)] }
+
+func (p *presence) warmParts() {
+	p.owner.WarmHolds()
+	warm.Record(p.account)
+	warm.String(p.Tree.Id)
+	if p.isRoot() {
+		warm.Record(p.Attempt)
+		warm.Bytes(p.Trace)
+		warm.String(p.key)
+	} else {
+		p.forest.root.fates.applied.Warm(p.Tree.Serial)
 	}
-	for _, p := range trees {
-		for _, s := range p.segments[:min(len(p.segments), usual)] {
-			sum += reuse.Warm(s.Call) + reuse.WarmText(s.Log) + reuse.WarmText(s.method)
-		}
-		for _, e := range p.events[:min(len(p.events), usual)] {
-			sum += reuse.WarmText(e.Data) + reuse.WarmText(e.Name)
-		}
+	for _, s := range first(p.segments) {
+		warm.Record(s)
 	}
-	return sum + hold.Warm(owners)
+	for _, e := range first(p.events) {
+		warm.Record(e)
+	}
+}
+
+func (p *presence) warmEntries() {
+	p.owner.WarmEntries()
+	if p.isRoot() {
+		warm.Bytes(p.Attempt.Intent)
+		warm.Bytes(p.Attempt.Token)
+		warm.Bytes(p.Attempt.Value)
+	}
+	for _, s := range first(p.segments) {
+		warm.Record(s.kept)
+		warm.Bytes(s.Log)
+		warm.String(s.method)
+	}
+	for _, e := range first(p.events) {
+		warm.Bytes(e.Data)
+		warm.String(e.Name)
+	}
+}
+
+func (p *presence) warmTexts() {
+	p.owner.WarmTexts()
+	for _, s := range first(p.segments) {
+		warm.Bytes(s.Call.Args)
+	}
 }

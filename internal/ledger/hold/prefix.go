@@ -34,13 +34,13 @@ func (t *Table) neighbours(e *entry) iter.Seq[*entry] {
 		switch {
 		case e.Prefix:
 			t.beneath(e, yield)
-		case len(t.prefixes) > 0:
+		case t.prefixes.Len() > 0:
 			for end := range len(e.Key) {
 				if t.prefixLengths[end+1] == 0 {
 					continue
 				}
 				t.count(1 + end/hashedBytes)
-				if other := t.prefixes[e.Key[:end+1]]; other != nil && !yield(other) {
+				if other := t.prefixes.Get(e.Key[:end+1]); other != nil && !yield(other) {
 					return
 				}
 			}
@@ -61,8 +61,8 @@ func (t *Table) underPrefix(e *entry) bool {
 func (t *Table) beneath(prefix *entry, yield func(*entry) bool) {
 	if t.obstacles == nil {
 		t.obstacles = btree.NewG(degree, func(a, b *entry) bool { return a.Key < b.Key })
-		for _, e := range t.keys {
-			t.index(e)
+		for key := range t.keys.Keys() {
+			t.index(t.keys.Get(key))
 		}
 	}
 	t.obstacles.AscendGreaterOrEqual(prefix, func(e *entry) bool {

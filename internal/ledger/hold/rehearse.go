@@ -23,7 +23,7 @@ func (t *Table) rehearse(owner *Owner, private *entry, own *Hold, mode Mode, amo
 
 func (t *Table) foresee(owner *Owner, private *entry, mode Mode, own *Hold, amount int64) Verdict {
 	others := &entry{}
-	if shared := t.entries(private.Target)[private.Key]; shared != nil {
+	if shared := t.entries(private.Target).Get(private.Key); shared != nil {
 		others = shared
 	}
 	changing := mode.conflicts() &^ Shared

@@ -18,6 +18,7 @@ import (
 
 	"github.com/google/btree"
 
+	"harbourline.example/calltree/internal/ledger/flat"
 	"harbourline.example/calltree/internal/ledger/reuse"
 	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -110,9 +111,11 @@ type Table struct {
 	TimeMs, ActiveMs int64
 	// Post, if it is set, is told of each change that is committed to a balance, and returns the value to store.
 	Post func(key string, before Value, amount int64) Value
+	// WarmRead and WarmWrite, if they are set, are told of keys that the store may soon be asked for, or be given.
+	WarmRead, WarmWrite func(key string)
 
 	store          Store
-	keys, prefixes map[string]*entry
+	keys, prefixes flat.Map[string, *entry]
 	// obstacles is built by the first scan.
 	obstacles *btree.BTreeG[*entry]
 	// prefixLengths counts the prefixes of each length.
@@ -130,7 +133,7 @@ type Table struct {
 func NewTable(store Store) *Table {
 	older := func(a, b *Owner) bool { return a.Compare(b.Age) < 0 }
 	return &Table{
-		store: store, keys: map[string]*entry{}, prefixes: map[string]*entry{}, waiting: btree.NewG(degree, older),
+		store: store, waiting: btree.NewG(degree, older),
 		spareNodes: btree.NewFreeListG[*Waiter](btree.DefaultFreeListSize),
 	}
 }
@@ -143,21 +146,21 @@ func (t *Table) Recycle() {
 	t.spareHolds.Recycle()
 }
 
-func (t *Table) entries(target Target) map[string]*entry {
+func (t *Table) entries(target Target) *flat.Map[string, *entry] {
 	if target.Prefix {
-		return t.prefixes
+		return &t.prefixes
 	}
-	return t.keys
+	return &t.keys
 }
 
 func (t *Table) insert(e *entry) {
-	if t.entries(e.Target)[e.Key] = e; e.Prefix {
+	if t.entries(e.Target).Set(e.Key, e); e.Prefix {
 		t.prefixLengths[len(e.Key)]++
 	}
 }
 
 func (t *Table) remove(e *entry) {
-	if delete(t.entries(e.Target), e.Key); e.Prefix {
+	if t.entries(e.Target).Delete(e.Key); e.Prefix {
 		t.prefixLengths[len(e.Key)]--
 	}
 	t.spareEntries.Retire(e)
@@ -178,7 +181,10 @@ func (t *Table) findWhole(owner *Owner, target Target) (*entry, *Hold) {
 	if own := owner.find(target); own != nil {
 		return own.entry, own
 	}
-	if found := t.entries(target)[target.Key]; found != nil && !owner.Private {
+	if t.WarmRead != nil {
+		t.WarmRead(target.Key)
+	}
+	if found := t.entries(target).Get(target.Key); found != nil && !owner.Private {
 		return found, nil
 	}
 	fresh := t.spareEntries.New()

@@ -1,22 +1,39 @@
 package hold
 
-import "harbourline.example/calltree/internal/ledger/reuse"
+import "harbourline.example/calltree/internal/warm"
 
-// Warm reads the first holds of several trees into the processor's cache, one level of pointers at a time. It returns a sum that
-// means nothing, and that the caller must keep.
-func Warm(owners []*Owner) (sum byte) {
-	holds := make([]*Hold, 0, 64)
-	for _, o := range owners {
-		holds = append(holds, o.holds[:min(len(o.holds), len(o.firstHolds), cap(holds)-len(holds))]...)
+// These fetch into the processor's cache what releasing a tree's first holds will read. Each needs what the one before has fetched.
+
+func (o *Owner) usualHolds() []*Hold { return o.holds[:min(len(o.holds), len(o.firstHolds))] }
+
+// WarmHolds fetches the holds.
+func (o *Owner) WarmHolds() {
+	for _, h := range o.usualHolds() {
+		warm.Record(h)
 	}
-	for _, h := range holds {
-		sum += reuse.Warm(h)
+}
+
+// WarmEntries fetches their entries, and what they will write.
+func (o *Owner) WarmEntries() {
+	for _, h := range o.usualHolds() {
+		warm.Record(h.entry)
+		warm.Bytes(h.provisional)
 	}
-	for _, h := range holds {
-		sum += reuse.Warm(h.entry) + reuse.WarmText(h.provisional)
+}
+
+// WarmTexts fetches the entries' keys and values.
+func (o *Owner) WarmTexts() {
+	for _, h := range o.usualHolds() {
+		warm.String(h.entry.Key)
+		warm.Bytes(h.entry.committed)
 	}
-	for _, h := range holds {
-		sum += reuse.WarmText(h.entry.Key) + reuse.WarmText(h.entry.committed)
+}
+
+// WarmKeys fetches the places of those keys in the table and in the store.
+func (t *Table) WarmKeys(o *Owner) {
+	for _, h := range o.usualHolds() {
+		if t.keys.Warm(h.entry.Key); t.WarmWrite != nil && (h.written || h.net != 0) {
+			t.WarmWrite(h.entry.Key)
+		}
 	}
-	return sum
 }

@@ -1,19 +1,20 @@
 // Package reuse hands out records again, so that a steady load makes little garbage.
 package reuse
 
+import (
+	"harbourline.example/calltree/internal/warm"
+)
+
 // spare is how many records a pool keeps for later. What a burst needed beyond that is left to the collector.
 const spare = 8192
 
 // Pool is the records of one type. The zero value is ready for use.
 type Pool[T any] struct {
 	free, retired []*T
-	// cold counts the free records that may have left the processor's cache, which are the first in the list.
-	cold   int
-	warmth byte
 }
 
-// warmedTogether is how many cold records are fetched at once.
-const warmedTogether = 8
+// warmLead is how many turns before it is handed out a record is fetched into the processor's cache.
+const warmLead = 2
 
 // New returns a zero record.
 func (p *Pool[T]) New() *T {
@@ -21,12 +22,7 @@ func (p *Pool[T]) New() *T {
 	if last < 0 {
 		return new(T)
 	}
-	if last < p.cold {
-		p.cold = max(len(p.free)-warmedTogether, 0)
-		for _, record := range p.free[p.cold:] {
-			p.warmth += Warm(record)
-		}
-	}
+	warm.Record(p.free[max(last-warmLead, 0)])
 	record := p.free[last]
 	p.free[last], p.free = nil, p.free[:last]
 	return record
@@ -45,7 +41,6 @@ func (p *Pool[T]) Recycle() {
 		*record = zero
 		p.free = append(p.free, record)
 	}
-	p.cold = max(p.cold, len(p.free)-warmedTogether)
 	clear(p.retired)
 	p.retired = p.retired[:0]
 }

@@ -69,6 +69,9 @@ func (l *layer) entry(at place) (key, value []byte) {
 	return cutEntry(l.chunks[at>>chunkBits][at%chunkBytes:])
 }
 
+// home is the slot at which the search for a key begins.
+func (l *layer) home(hash uint64) *uint64 { return &l.slots[hash>>32&uint64(len(l.slots)-1)] }
+
 // find returns the slot of a key and its value, or else the empty slot in which it belongs.
 func (l *layer) find(hash uint64, key string) (slot *uint64, value []byte) {
 	for i := hash >> 32; ; i++ {

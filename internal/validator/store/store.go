@@ -16,6 +16,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"harbourline.example/calltree/internal/warm"
 )
 
 const (
@@ -109,6 +111,24 @@ func (s *Store) Get(key string) []byte {
 	s.must(err)
 	return bytes.Clone(value)
 }
+
+// WarmRead begins to fetch into the processor's cache the places where Get would look for a key, so that Get waits for them
+// all at once and not in turn.
+func (s *Store) WarmRead(key string) {
+	hash := hashOf(key)
+	warm.Record(s.active.home(hash))
+	for _, frozen := range s.frozen {
+		warm.Record(frozen.home(hash))
+	}
+	warm.Bytes(s.cache.bucket(hash))
+	if s.cache.known != nil {
+		word, _ := s.cache.known.bits(hash)
+		warm.Record(word)
+	}
+}
+
+// WarmWrite is WarmRead for Set.
+func (s *Store) WarmWrite(key string) { warm.Record(s.active.home(hashOf(key))) }
 
 // Set copies the value.
 func (s *Store) Set(key string, value []byte) {

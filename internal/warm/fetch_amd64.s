@@ -1,0 +1,18 @@
+#include "textflag.h"
+
+// func fetch(from unsafe.Pointer, bytes uintptr)
+TEXT ·fetch(SB), NOSPLIT, $0-16
+	MOVQ from+0(FP), AX
+	MOVQ bytes+8(FP), BX
+	ADDQ AX, BX
+	ANDQ $-64, AX
+	JMP  check
+
+next:
+	PREFETCHT0 (AX)
+	ADDQ       $64, AX
+
+check:
+	CMPQ AX, BX
+	JCS  next
+	RET
