@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 
 	"harbourline.example/calltree/contract"
@@ -89,7 +88,7 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 		DeadlineMs: deadline, ExpiresMs: expiresMs, Token: l.randomBytes(limits.TokenBytes),
 	}
 	if call.DryRun && l.format() >= 3 {
-		p.Attempt.Nonce = bytes.Clone(call.Nonce)
+		p.Attempt.Nonce = call.Nonce
 	}
 	ownRequest(p)
 	l.join(p)

@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"bytes"
 	"crypto/sha256"
+
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger/stream"
@@ -37,11 +40,13 @@ type Block struct {
 
 // Decode does all the work on a payload that needs no state, so it may run ahead of execution, on any goroutine.
 // Where formats differ it goes by the payload's own, and the ledger executes only payloads of the format that it is in.
+// The block points into the payload, which must not change.
 func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier) *Block {
 	block := &Block{Hash: sha256.Sum256(payload)}
 	_, block.Unchecked = verifier.(Credulous)
 	in := &wire.Payload{}
-	if untrusted.Unmarshal(payload, in) != nil || in.Version < oldestFormat || in.Version > limits.Format {
+	if (untrusted.Options{DiscardUnknown: true, Borrow: true}).Unmarshal(payload, in) != nil ||
+		 in.Version < oldestFormat || in.Version > limits.Format {
 		block.Forged = len(payload) > 0
 		return block
 	}
@@ -49,6 +54,7 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 		block.Forged = true
 		return block
 	}
+	ownLasting(in)
 	block.Format, block.Handover = in.Version, in.Handover
 	block.unpack(in.Deliveries, consortium, ledger)
 
@@ -74,6 +80,19 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 	block.Forged = block.Forged || len(genuine) < len(in.Readings)+len(in.Calls)+len(in.Queries)+len(in.Decrees)
 	block.passed = !block.Forged
 	return block
+}
+
+// ownLasting copies the parts of a payload that may be kept for longer than their block, so that they do not keep all of it.
+func ownLasting(in *wire.Payload) {
+	in.Handover = proto.CloneOf(in.Handover)
+	for _, delivery := range in.Deliveries[:min(len(in.Deliveries), limits.Deliveries)] {
+		delivery.Certificate = proto.CloneOf(delivery.Certificate)
+	}
+	for _, requests := range [...][][]byte{in.Queries, in.Decrees} {
+		for i, raw := range requests {
+			requests[i] = bytes.Clone(raw)
+		}
+	}
 }
 
 func (b *Block) hasInputs() bool {

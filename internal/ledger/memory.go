@@ -12,13 +12,13 @@ import (
 
 // Most segments run to their end at once, and most trees end within a few blocks. Two rules make that cheap.
 //
-// A block's messages are borrowed. Their strings and bytes point into the batch that brought them, and a contract's own may
-// point into its arguments. Whatever has to wait is copied, since one borrowed byte would keep a whole batch in memory.
+// A block's messages are borrowed. Their strings and bytes point into the payload that brought them, and a contract's own may
+// point into its arguments. Whatever has to wait is copied, since one borrowed byte would keep a whole payload in memory.
 //
 // Presences, segments, calls and holds are flat records, with room inside for the short lists that most of them have. One that
 // has ended is used again, so nothing that leaves the ledger may point into one.
 //
-// The testbed wipes every batch after its block, and records are wiped too, so tests notice a breach of either rule.
+// The testbed wipes every payload after its block, and records are wiped too, so tests notice a breach of either rule.
 
 // usual is the length of list that a record has room for.
 const usual = 4

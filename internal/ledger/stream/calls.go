@@ -22,24 +22,71 @@ type Inbound struct {
 	irregular bool
 }
 
-var callsField = (&ledgerpb.Batch{}).ProtoReflect().Descriptor().Fields().ByName("calls").Number()
+var (
+	batchFields  = (&ledgerpb.Batch{}).ProtoReflect().Descriptor().Fields()
+	callsField   = batchFields.ByName("calls").Number()
+	resultsField = batchFields.ByName("results").Number()
+	votesField   = batchFields.ByName("votes").Number()
+)
 
-// split decodes all of a regular encoding but its calls.
-func (in *Inbound) split(encoded []byte) error {
-	start := 0
-	for at := 0; at < len(encoded); {
-		number, kind, tag := protowire.ConsumeTag(encoded[at:])
-		end := at + tag + protowire.ConsumeFieldValue(number, kind, encoded[at+tag:])
-		if number == callsField {
-			if err := in.UnmarshalVTUnsafe(encoded[start:at]); err != nil {
-				return err
-			}
-			call, _ := protowire.ConsumeBytes(encoded[at+tag:])
-			in.calls, start = append(in.calls, call), end
+// split decodes all of a regular encoding but its calls. Results and votes are many, so each kind is allocated together.
+func (in *Inbound) split(encoded []byte) (err error) {
+	var calls, results, votes int
+	for number := range fieldsOf(encoded) {
+		switch number {
+		case callsField:
+			calls++
+		case resultsField:
+			results++
+		case votesField:
+			votes++
 		}
-		at = end
 	}
-	return in.UnmarshalVTUnsafe(encoded[start:])
+	in.calls, in.Results, in.Votes = make([][]byte, 0, calls), listOf[ledgerpb.Result](results), listOf[ledgerpb.Vote](votes)
+	results, votes = 0, 0
+	for number, field := range fieldsOf(encoded) {
+		switch number {
+		case callsField:
+			in.calls = append(in.calls, messageIn(field))
+		case resultsField:
+			err, results = in.Results[results].UnmarshalVTUnsafe(messageIn(field)), results+1
+		case votesField:
+			err, votes = in.Votes[votes].UnmarshalVTUnsafe(messageIn(field)), votes+1
+		default:
+			err = in.UnmarshalVTUnsafe(field)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fieldsOf yields each field of a regular encoding, with its tag.
+func fieldsOf(encoded []byte) iter.Seq2[protowire.Number, []byte] {
+	return func(yield func(protowire.Number, []byte) bool) {
+		for len(encoded) > 0 {
+			number, _, size := protowire.ConsumeField(encoded)
+			if !yield(number, encoded[:size]) {
+				return
+			}
+			encoded = encoded[size:]
+		}
+	}
+}
+
+func messageIn(field []byte) []byte {
+	_, _, tag := protowire.ConsumeTag(field)
+	message, _ := protowire.ConsumeBytes(field[tag:])
+	return message
+}
+
+func listOf[M any](count int) []*M {
+	list, room := make([]*M, count), make([]M, count)
+	for i := range list {
+		list[i] = &room[i]
+	}
+	return list
 }
 
 // EachCall yields the calls that are sound. Each lasts only until the next.

@@ -90,7 +90,8 @@ func ParseLoggedCall(consortium, raw []byte) (*Call, error) {
 	if err := followPaths(claims, signed.Paths); err != nil {
 		return nil, err
 	}
-	call := &Call{Call: body, Attempt: signed.Attempt, Intent: Intent(body), Claims: claims, Nonce: signed.Nonce, Raw: raw}
+	call := &Call{Call: body, Attempt: signed.Attempt, Intent: Intent(body), Claims: claims, Raw: raw}
+	call.Nonce = bytes.Clone(signed.Nonce)
 	call.Ledger, _, _, _ = SplitMethod(body.Method)
 	return call, nil
 }

@@ -74,12 +74,7 @@ func (l *Ledger) Replay(payload *wire.Payload) (*ledger.Result, error) {
 	l.Decoding = time.Since(began)
 	result, err := l.Ledger.Execute(block)
 	l.Executing = time.Since(began) - l.Decoding
-	// A ledger may keep nothing that points into a batch.
-	for _, delivery := range block.Deliveries {
-		for _, batch := range delivery.Batches {
-			clear(batch)
-		}
-	}
+	clear(encoded) // A ledger may keep nothing that points into a payload.
 	return result, err
 }
 
