@@ -67,14 +67,15 @@ func (l *Ledger) checkSigners(call *request.Call) (stranger string, genuine bool
 }
 
 func (l *Ledger) emitOutcome(outcome *wire.Outcome) []byte {
-	return l.emit(&wire.Leaf{Statement: &wire.Leaf_Outcome{Outcome: outcome}})
+	leaf, statement := newLeaf[wire.Leaf_Outcome]()
+	leaf.Statement, statement.Outcome = statement, outcome
+	return l.emit(leaf)
 }
 
 func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *presence {
 	p, deadline := l.newPresence(l.name), l.clock.TimeMs+int64(cmp.Or(call.DeadlineMs, limits.DefaultDeadlineMs))
 	t := p.Tree
-	t.Id, t.Signers, t.DryRun, t.SealingKey = call.Id, call.Signers, call.DryRun, call.SealingKey
-	t.Root, t.Priority = l.name, priority
+	t.Root, t.Priority, t.DryRun = l.name, priority, call.DryRun
 	t.StartedMs, t.LeaseEnd, t.Keys = l.clock.TimeMs, deadline+limits.LeaseGraceMs, p.room.keys[:0]
 	for t.Serial = l.random.Uint64(); l.rooted.bySerial.Get(t.Serial) != nil; {
 		t.Serial = l.random.Uint64()
@@ -82,15 +83,13 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 	for i, signer := range call.Signers {
 		t.Keys = append(t.Keys, l.fingerprintOf(signer, call.Claims[i].Signature)...)
 	}
-	p.Trace = make([]byte, 0, usualTraceBytes) // It leaves the ledger in the outcome.
-	p.Attempt = &ledgerpb.Attempt{
-		Number: call.Attempt, Intent: call.Intent[:], Method: call.Method,
-		DeadlineMs: deadline, ExpiresMs: expiresMs, Token: l.randomBytes(limits.TokenBytes),
-	}
+	ownRequest(p, call)
+	a := p.Attempt
+	a.Number, a.DeadlineMs, a.ExpiresMs = call.Attempt, deadline, expiresMs
+	a.Token = appendRandom(a.Token, l.random, limits.TokenBytes)
 	if call.DryRun && l.format() >= 3 {
-		p.Attempt.Nonce = call.Nonce
+		a.Nonce = call.Nonce
 	}
-	ownRequest(p)
 	l.join(p)
 	return p
 }

@@ -46,7 +46,7 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 	_, block.Unchecked = verifier.(Credulous)
 	in := &wire.Payload{}
 	if (untrusted.Options{DiscardUnknown: true, Borrow: true}).Unmarshal(payload, in) != nil ||
-		 in.Version < oldestFormat || in.Version > limits.Format {
+		in.Version < oldestFormat || in.Version > limits.Format {
 		block.Forged = len(payload) > 0
 		return block
 	}

@@ -6,6 +6,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/warm"
 	"harbourline.example/calltree/wire"
 )
 
@@ -121,8 +122,8 @@ func (l *Ledger) sendCommits(p *presence, outcome *wire.Outcome) {
 		return
 	}
 	t := p.Tree
-	c := &committed{key: p.key}
-	c.Committed = &c.room.state
+	c := l.records.commits.New()
+	c.Committed, c.key = &c.room.state, p.key
 	c.Serial, c.Submitter, c.Id, c.Number = t.Serial, t.Signers[0], t.Id, l.chain.Commits
 	c.Holders, c.Sequences = appendNames(c.room.holders[:0], p.peers), c.room.sequences[:0]
 	for i, holder := range p.peers {
@@ -154,7 +155,8 @@ func (l *Ledger) onAcknowledged(holder *peer, dropped []uint64) {
 	if done < 0 {
 		done = len(holder.owed)
 	}
-	for _, c := range holder.owed[:done] {
+	for i, c := range holder.owed[:done] {
+		warm.Record(holder.owed[min(i+partsLead, done-1)].committed)
 		c.Sequences[c.holder] = 0
 		if _, found := slices.BinarySearch(dropped, c.Serial); found && l.format() >= 3 {
 			c.DroppedBy = append(c.DroppedBy, holder.Peer())

@@ -57,10 +57,9 @@ func (h *host) EmitTo(members []string, name string, data []byte) {
 // emitEvent states an event of a tree that has committed. Parties who did not sign get a copy of their own, since they may
 // not learn who signed besides the submitter, whose name is part of the call's id.
 func (l *Ledger) emitEvent(t *ledgerpb.Tree, e *ledgerpb.Emitted) {
-	signers := slices.Clone(t.Signers)
-	l.emit(eventLeaf(t, e, signers, nil))
+	l.emit(eventLeaf(t, e, t.Signers, nil))
 	if len(e.Parties) > 0 {
-		l.emit(eventLeaf(t, e, signers[:1:1], e.Parties))
+		l.emit(eventLeaf(t, e, t.Signers[:1], e.Parties))
 	}
 }
 
@@ -70,9 +69,11 @@ func eventLeaf(t *ledgerpb.Tree, e *ledgerpb.Emitted, signers, parties []string)
 		leaf      wire.Leaf
 		statement wire.Leaf_Event
 		event     wire.Event
+		signers   [2]string
 	}{event: wire.Event{
-		Root: t.Root, Signers: signers, Id: t.Id, Contract: e.Contract, Name: e.Name, Data: e.Data, Parties: parties,
+		Root: t.Root, Id: t.Id, Contract: e.Contract, Name: e.Name, Data: e.Data, Parties: parties,
 	}}
 	room.leaf.Statement, room.statement.Event = &room.statement, &room.event
+	room.event.Signers = append(room.signers[:0], signers...)
 	return &room.leaf
 }

@@ -143,15 +143,15 @@ func (l *Ledger) closeBlock(result *Result) {
 	l.leaves = slices.Delete(l.leaves, 0, len(l.leaves))
 }
 
-func (l *Ledger) randomBytes(size int) []byte { return randomBytes(l.random, size) }
+func (l *Ledger) randomBytes(size int) []byte { return appendRandom(nil, l.random, size) }
 
-// randomBytes uses only the generator's words, whose sequence is specified. The size is a multiple of eight.
-func randomBytes(generator *rand.ChaCha8, size int) []byte {
-	random := make([]byte, 0, size)
-	for len(random) < size {
-		random = binary.LittleEndian.AppendUint64(random, generator.Uint64())
+// appendRandom uses only the generator's words, whose sequence is specified. The size is a multiple of eight.
+func appendRandom(to []byte, generator *rand.ChaCha8, size int) []byte {
+	to = slices.Grow(to, size)
+	for range size / 8 {
+		to = binary.LittleEndian.AppendUint64(to, generator.Uint64())
 	}
-	return random
+	return to
 }
 
 // emit adds a leaf to the block, and returns its encoding.

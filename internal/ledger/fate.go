@@ -138,8 +138,11 @@ const finishedTogether = 1024
 // finishCommit states that every participant has taken a commit, and has them forget it.
 func (l *Ledger) finishCommit(c *committed) {
 	delete(l.unapplied, c.key)
+	l.records.commits.Retire(c)
 	applied := &wire.Applied{Submitter: c.Submitter, Id: c.Id, DroppedBy: c.DroppedBy}
-	l.emit(&wire.Leaf{Statement: &wire.Leaf_Applied{Applied: applied}})
+	leaf, statement := newLeaf[wire.Leaf_Applied]()
+	leaf.Statement, statement.Applied = statement, applied
+	l.emit(leaf)
 	if l.format() < 3 {
 		return
 	}

@@ -25,6 +25,8 @@ type host struct {
 	written    []byte
 	operations int
 	at         tree.Position
+	// lastKey is the latest key or prefix that the run has named, in full.
+	lastKey string
 	// until is the count of the block's work at which the run is suspended.
 	until int
 	// inside is set while the ledger's own code runs. A panic there is not the contract's, and must stop the node.

@@ -114,10 +114,15 @@ func (h *host) fullKey(key string) string {
 }
 
 func (h *host) fullPrefix(prefix string) string {
+	// A key is often read and then written.
+	if h.lastKey != "" && h.lastKey[len(h.segment.contract)+1:] == prefix {
+		return h.lastKey
+	}
 	full := h.segment.contract + "/" + prefix
 	if len(full) > limits.KeyBytes || !utf8.ValidString(prefix) {
 		h.reject(contract.Invalid, reason.BadKey, limits.KeyBytes)
 	}
+	h.lastKey = full
 	return full
 }
 

@@ -4,9 +4,11 @@ import (
 	"slices"
 	"strings"
 
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/reuse"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
@@ -15,8 +17,8 @@ import (
 // A block's messages are borrowed. Their strings and bytes point into the payload that brought them, and a contract's own may
 // point into its arguments. Whatever has to wait is copied, since one borrowed byte would keep a whole payload in memory.
 //
-// Presences, segments, calls and holds are flat records, with room inside for the short lists that most of them have. One that
-// has ended is used again, so nothing that leaves the ledger may point into one.
+// Presences, segments, calls, commits and holds are flat records, with room inside for the short lists that most of them
+// have. One that has ended is used again, so nothing that leaves the ledger may point into one.
 //
 // The testbed wipes every payload after its block, and records are wiped too, so tests notice a breach of either rule.
 
@@ -27,6 +29,7 @@ type records struct {
 	presences reuse.Pool[presence]
 	segments  reuse.Pool[segment]
 	calls     reuse.Pool[callRecord]
+	commits   reuse.Pool[committed]
 	// borrowing are the segments that have begun since the last tidying.
 	borrowing []*segment
 }
@@ -64,6 +67,7 @@ func (l *Ledger) tidy() {
 	r.presences.Recycle()
 	r.segments.Recycle()
 	r.calls.Recycle()
+	r.commits.Recycle()
 	l.holds.Recycle()
 }
 
@@ -122,15 +126,37 @@ func (l *Ledger) ownTree(p *presence, lent *ledgerpb.Tree) {
 	}
 }
 
-// ownRequest copies what a root has taken from a signed call, whose arguments would otherwise stay as long as the tree.
-func ownRequest(p *presence) {
-	t := p.Tree
-	t.Signers = slices.Clone(t.Signers)
-	texts := append(make([]*string, 0, 8), &t.Id, &p.Attempt.Method)
+// attemptRecord is what only a root has of a tree. It is never used again, since parts of it leave the ledger in the outcome.
+type attemptRecord struct {
+	ledgerpb.Attempt
+	signers [2]string
+	votes   [usual]uint32
+	intent  identity.Digest
+	token   [limits.TokenBytes]byte
+	trace   [usualTraceBytes]byte
+}
+
+// ownRequest gives a root its attempt, and copies what it needs of a signed call, whose arguments would otherwise stay as long
+// as the tree.
+func ownRequest(p *presence, call *request.Call) {
+	t, a := p.Tree, &attemptRecord{intent: call.Intent}
+	a.Method, a.Intent, a.Token, a.Votes = call.Method, a.intent[:], a.token[:0], a.votes[:0]
+	t.Id, t.Signers, t.SealingKey = call.Id, append(a.signers[:0], call.Signers...), call.SealingKey
+	p.Attempt, p.Trace = &a.Attempt, a.trace[:0]
+	texts := append(make([]*string, 0, 8), &t.Id, &a.Method)
 	for i := range t.Signers {
 		texts = append(texts, &t.Signers[i])
 	}
-	copyTogether(texts, []*[]byte{&p.Attempt.Intent, &t.SealingKey})
+	copyTogether(texts, []*[]byte{&t.SealingKey})
+}
+
+// newLeaf returns a leaf and room for its statement, in one allocation.
+func newLeaf[S any]() (*wire.Leaf, *S) {
+	room := new(struct {
+		leaf      wire.Leaf
+		statement S
+	})
+	return &room.leaf, &room.statement
 }
 
 func ownFault(lent *wire.Fault) *wire.Fault { return decodeStored(encode(lent), &wire.Fault{}) }

@@ -29,7 +29,8 @@ func (l *Ledger) receive(from *peer, batch *stream.Inbound) {
 		l.onCall(from, call)
 		l.settle()
 	}
-	for _, result := range warmed(l, batch.Results, func(r *ledgerpb.Result) (*forest, uint64) { return l.forestOf(r.Root), r.Serial }) {
+	answered := func(r *ledgerpb.Result) (*forest, uint64) { return l.forestOf(r.Root), r.Serial }
+	for _, result := range warmed(l, batch.Results, answered) {
 		if !from.Expelled {
 			l.onResult(from.Peer(), result)
 			l.settle()

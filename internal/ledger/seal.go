@@ -70,7 +70,7 @@ func (r *Result) Seal() {
 }
 
 func (s *seal) commitToLeaves(r *Result) {
-	salts := randomBytes(s.random, saltBytes*len(r.Leaves))
+	salts := appendRandom(nil, s.random, saltBytes*len(r.Leaves))
 	var listed uint32
 	hashes := make([][32]byte, len(r.Leaves))
 	for i := range r.Leaves {

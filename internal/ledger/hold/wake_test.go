@@ -137,7 +137,8 @@ func TestARecordThatIsNotReadIsPaidForAndNotKept(t *testing.T) {
 
 	table, first, second := newPayingTable(memory{"c/k": large}), &Owner{}, &Owner{Age: tree.Age{Priority: 1}}
 	for _, owner := range []*Owner{first, first, second} {
-		if got, _ := table.Read(owner, at, "c/k", Shared); !bytes.Equal(got, large) || len(table.keys.Get("c/k").committed) > keptBytes {
+		got, _ := table.Read(owner, at, "c/k", Shared)
+		if !bytes.Equal(got, large) || len(table.keys.Get("c/k").committed) > keptBytes {
 			t.Errorf("read %d bytes, and kept %d", len(got), len(table.keys.Get("c/k").committed))
 		}
 	}

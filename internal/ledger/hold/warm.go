@@ -2,7 +2,8 @@ package hold
 
 import "harbourline.example/calltree/internal/warm"
 
-// These fetch into the processor's cache what releasing a tree's first holds will read. Each needs what the one before has fetched.
+// These fetch into the processor's cache what releasing a tree's first holds will read. Each needs what the one before
+// has fetched.
 
 func (o *Owner) usualHolds() []*Hold { return o.holds[:min(len(o.holds), len(o.firstHolds))] }
 
