@@ -40,6 +40,10 @@ const (
 	wasteAllowed  = 10
 	leastDebt     = 400 * time.Millisecond
 	mostDoublings = 10
+	// A leader that has lasted for probation may owe slowSpell more. Until that has passed, nothing tells a few slow seconds
+	// from a leader that has become slow for good.
+	probation = 10 * time.Second
+	slowSpell = 3 * time.Second
 	// calmFor is how long without much debt undoes one doubling.
 	calmFor = time.Minute
 )
@@ -64,28 +68,31 @@ type judge struct {
 	lag, lastLag time.Duration
 	catchingUp   bool
 	complainedAt time.Time
+	// uncertifiedAt is when a certificate was last long overdue.
+	uncertifiedAt time.Time
 
 	// leader is that of the last block.
-	leader, doublings    int
-	calmSince, chargedAt time.Time
+	leader, doublings              int
+	calmSince, chargedAt, wastedAt time.Time
 	// A change of leader forgets these. Of the blocks, own were proposed by this validator, and the first few, the backlog,
 	// were final already when it began to execute them.
 	blocks, own, backlog int
 	debt                 time.Duration
-	// began is the height at which the term began. By the ledger's time, its padded blocks will be forgiven at forgivenMs.
+	// The term began at a height and a time. By the ledger's time, its padded blocks will be forgiven at forgivenMs.
 	began      uint64
+	beganAt    time.Time
 	forgivenMs int64
 }
 
 // past reports whether the present leader has had more than so many blocks.
 func (j *judge) past(blocks int) bool { return j.blocks-j.backlog > blocks }
 
-func (j *judge) newTerm(height uint64) {
+func (j *judge) newTerm(now time.Time, height uint64) {
 	if j.debt > leastDebt<<j.doublings/2 {
 		j.doublings = min(j.doublings+1, mostDoublings)
 	}
 	j.fedAt, j.complainedAt, j.blocks, j.own, j.backlog, j.debt = time.Time{}, time.Time{}, 0, 0, 0, 0
-	j.began, j.forgivenMs = height, 0
+	j.began, j.beganAt, j.forgivenMs = height, now, 0
 }
 
 // inputs is what a block brought.
@@ -205,14 +212,25 @@ func (m *Machine) isForged(block *ledger.Block) bool {
 // charge adds waste to the leader's debt, and complains if that is more than is allowed.
 func (m *Machine) charge(waste time.Duration, fault string) {
 	j := &m.judge
-	j.debt = max(j.debt-m.now.Sub(j.chargedAt)/wasteAllowed, 0) + min(max(waste, 0), leastDebt/2)
+	if m.now.Sub(j.uncertifiedAt) < m.patience() {
+		waste = 0
+	}
+	// One delay can show in several blocks, and in several ways.
+	if waste = min(waste, m.now.Sub(j.wastedAt), leastDebt/2); waste > 0 {
+		j.wastedAt = m.now
+	}
+	j.debt = max(j.debt-m.now.Sub(j.chargedAt)/wasteAllowed, 0) + max(waste, 0)
 	j.chargedAt = m.now
 	if j.debt > leastDebt {
 		j.calmSince = m.now
 	} else if m.now.Sub(j.calmSince) >= calmFor {
 		j.doublings, j.calmSince = max(j.doublings-1, 0), m.now
 	}
-	if allowed := leastDebt << j.doublings; waste > 0 && j.debt > allowed {
+	allowed := leastDebt << j.doublings
+	if m.now.Sub(j.beganAt) >= probation {
+		allowed += slowSpell
+	}
+	if waste > 0 && j.debt > allowed {
 		j.debt = allowed
 		m.complain(fault)
 	}
@@ -257,6 +275,11 @@ func (m *Machine) watchOwed() {
 		return
 	}
 	m.spread()
+	// A leader proposes only a few blocks ahead of the certificates, and it cannot keep those from a follower that has asked
+	// everyone. So while they stay away, as they may after a restart, nothing is its fault.
+	if waiting := m.certifier.executed; len(waiting) > 0 && m.due(waiting[0].at.Add(2*m.patience()+m.queueing())) {
+		m.judge.uncertifiedAt = m.now
+	}
 	var oldest *pool.Wait
 	expected := m.expectsBlock()
 	for wait := range m.owed {
@@ -269,7 +292,7 @@ func (m *Machine) watchOwed() {
 		m.wake()
 	}
 	if oldest != nil && m.view.Height >= oldest.Height+overdueBlocks && m.caughtUp && m.Lag() == 0 &&
-		m.due(oldest.Since.Add(overduePatiences*m.patience())) {
+		m.due(later(oldest.Since, m.judge.uncertifiedAt).Add(overduePatiences*m.patience())) {
 		m.complain(censoring)
 	}
 }

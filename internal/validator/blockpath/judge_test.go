@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -90,6 +92,51 @@ func TestHonestLeadersStay(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFewSlowSecondsDeposeNobodyButLastingSlownessDoes(t *testing.T) {
+	for name, slow := range map[string]func(l *toy, by time.Duration){
+		"to propose": func(l *toy, by time.Duration) { l.pause = by },
+		"to order":   func(l *toy, by time.Duration) { l.ordering = by + ms },
+		"to execute": func(l *toy, by time.Duration) { l.seat(0).slow = by },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			spell := func(length time.Duration) {
+				slow(w.cash, 150*ms)
+				for ; length > 0 && w.cash.changes == 0; length -= 50 * ms {
+					w.cash.load(50*ms, "put")
+				}
+				slow(w.cash, 0)
+			}
+			for range 2 {
+				w.run(30 * time.Second)
+				spell(3 * time.Second)
+			}
+			w.run(30 * time.Second)
+			w.wantNoComplaint()
+			if spell(8 * time.Second); w.cash.changes != 1 {
+				t.Fatalf("%d changes of leader", w.cash.changes)
+			}
+		})
+	}
+}
+
+// No share arrives for a while, as happens when validators wait for stragglers after a restart.
+func TestALeaderIsNotBlamedWhileNobodyCanCertify(t *testing.T) {
+	w := newWorld(t)
+	w.cash.load(time.Second, "put")
+	w.tamper = func(_, _ *validator, message proto.Message) bool { return sharesIn(message) == nil }
+	for range 40 {
+		for _, member := range members {
+			w.cash.seat(3).submit(member, "put")
+		}
+		w.run(50 * ms)
+	}
+	w.tamper = nil
+	w.cash.await(w.cash.seat(3).submit("alice", "put"), 2*time.Second)
+	w.cash.load(time.Second, "put")
+	w.wantNoComplaint()
 }
 
 func TestASlowLeaderResignsHoweverFewPartiesFeedIt(t *testing.T) {
@@ -194,7 +241,7 @@ func TestLeadersSeldomChangeIfAllSeemSlowAndPatienceReturns(t *testing.T) {
 	w.cash.pause = 0
 	w.run(15 * time.Minute)
 	changes := w.cash.changes
-	if dawdle(1500 * ms); w.cash.changes == changes {
+	if dawdle(1500*ms + 2*slowSpell); w.cash.changes == changes {
 		t.Error("after a long calm, a dawdler stays")
 	}
 }

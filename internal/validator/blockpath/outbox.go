@@ -63,9 +63,12 @@ func (o *outbox) advance(executed *ledger.Peer) (bytes int) {
 	return bytes
 }
 
-// seat forgets what was known of a seat when it has changed hands.
+// seat forgets what was known of a seat when it has changed hands. A newcomer does not inherit the lead.
 func (o *outbox) seat(destination *wire.ValidatorSet, n int) *seat {
 	if key := keyOf(destination, n); o.seats[n].key != key {
+		if n == o.leader && o.seats[n].key != (mesh.Key{}) {
+			o.leader = -1
+		}
 		o.seats[n] = seat{key: key}
 	}
 	return &o.seats[n]

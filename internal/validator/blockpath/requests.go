@@ -62,16 +62,34 @@ func (m *Machine) forward(requests []pool.Request, to []mesh.Key) {
 // spread shows every validator the front of each queue that is late, since a leader is replaced only if several want that.
 // One request would not do, because the leader could take each as it is shown. No leader takes a request whose keys have been
 // replaced since it came, so those are dropped instead.
+//
+// All queues are late together when a leader stalls, and the votes that would end the stall wait behind whatever is shown. So
+// the oldest go first, a little at a time, and take no more than a quarter of a slow uplink.
 func (m *Machine) spread() {
-	var late []pool.Request
+	type lateQueue struct {
+		*pool.Queue
+		since time.Time
+	}
+	var queues []lateQueue
 	for q, wait := range m.pool.Oldest {
 		waited := max(wait.ShownAt.Sub(wait.Since), 0)
-		if next := 2*waited + m.patience(); m.due(wait.Since.Add(next)) {
-			m.beware() // The leader may have found it to be a repeat.
-			late = append(late, q.Show(m.now, pool.LeastRoom)...)
-			m.due(wait.Since.Add(2*m.now.Sub(wait.Since) + m.patience()))
+		if m.due(later(wait.Since.Add(2*waited+m.patience()), m.links.showAt)) {
+			queues = append(queues, lateQueue{q, wait.Since})
 		}
 	}
+	if len(queues) == 0 {
+		return
+	}
+	m.beware() // The leader may have found them to be repeats.
+	slices.SortStableFunc(queues, func(a, b lateQueue) int { return a.since.Compare(b.since) })
+	var late []pool.Request
+	bytes := 0
+	for ; len(queues) > 0 && bytes < pool.LeastRoom; queues = queues[1:] {
+		for _, r := range queues[0].Show(m.now, pool.LeastRoom) {
+			late, bytes = append(late, r), bytes+len(r.Raw)
+		}
+	}
+	m.links.showAt = m.after(time.Duration(bytes) * 2 * perLargeByte)
 	outdated := func(r pool.Request) bool {
 		_, ok := m.parse(r.Kind, r.Raw, m.view)
 		return !ok
@@ -103,11 +121,14 @@ func (m *Machine) takeOffer(from mesh.Peer, offer *nodepb.Offer) {
 	}
 	view := m.view
 	var offered, forged []claimed
+	refused := 0
 	m.start(func() {
 		for kind, raws := range kinds {
 			for _, raw := range raws {
 				if c, ok := m.parse(pool.Kind(kind), raw, view); ok {
 					offered = append(offered, c)
+				} else {
+					refused++
 				}
 			}
 		}
@@ -116,6 +137,7 @@ func (m *Machine) takeOffer(from mesh.Peer, offer *nodepb.Offer) {
 		if len(forged) > 0 {
 			m.shun(from, errFalseRequest)
 		}
+		m.bill(budget.Cost(refused) * budget.Signature)
 		for _, c := range offered {
 			// A block may have brought it meanwhile.
 			if known(c.Raw) || !m.pool.Add(m.now, origin, c.Request) {

@@ -23,6 +23,9 @@ import (
 // perLargeByte is the stretch for each byte of a warning. It is twice what a byte takes on an uplink of 100 Mbit/s.
 const perLargeByte = time.Microsecond
 
+// longestSending keeps the few blocks of a round trip well within the time after which another ledger suspects this one.
+const longestSending = limits.SuspectAfterMs * time.Millisecond / 7
+
 // links is what a validator knows of how long blocks take to send.
 type links struct {
 	// room is how many bytes of requests it would put in a block, and also how many of deliveries.
@@ -32,7 +35,10 @@ type links struct {
 	latency, sending time.Duration
 	sent             int
 
-	// ordered is about how many bytes the blocks of the last two patiences have had, as of executedAt.
+	// showAt is when late requests may next be shown to the other validators.
+	showAt time.Time
+
+	// ordered is about how many bytes the present leader's blocks have had in the last two patiences, as of executedAt.
 	ordered    int
 	executedAt time.Time
 
@@ -62,14 +68,15 @@ func (m *Machine) queueing() time.Duration {
 // been tried, since a short burst passes a shaped link at any rate. One slow block counts for little, since it may have met
 // a stall.
 func (m *Machine) measure(b Block, bytes int) {
-	l, allowed := &m.links, leastPatience/5+m.usualStretch()
+	l, allowed := &m.links, leastPatience/5+min(m.usualStretch(), longestSending)
 	took := b.Began.Sub(later(b.Seen, l.executedAt))
 	if bytes <= 2*pool.LeastRoom {
 		// Its sending took anything from no time to that of a slow uplink, so it corrects only a latency outside that range.
 		least := max(took-time.Duration(bytes)*perLargeByte/2, 1)
 		l.latency = smooth(l.latency, max(min(l.latency, took), least))
 	}
-	if took = min(took-l.latency, 3*allowed); 2*bytes < l.room && (took < allowed || bytes < pool.LeastRoom) {
+	// A block that followed close on the last spent its latency while that one was still on its way.
+	if took = min(took, b.Began.Sub(b.Seen)-l.latency, 3*allowed); 2*bytes < l.room && (took < allowed || bytes < pool.LeastRoom) {
 		return
 	}
 	// The usual payload is halved by compression. One that shrinks more says little about the room for one that does not.
@@ -135,7 +142,9 @@ func (m *Machine) warnedStretch() (stretch time.Duration) {
 func (m *Machine) followLinks(b Block, requests []pool.Request, in inputs) {
 	l, memory := &m.links, 2*m.patience()
 	l.ordered = int(int64(l.ordered) * int64(max(memory-m.now.Sub(l.executedAt), 0)) / int64(memory))
-	l.ordered, l.executedAt = l.ordered+len(b.Payload), m.now
+	if l.executedAt = m.now; m.judge.past(settledBlocks) { // The last leader's links may have been much faster.
+		l.ordered += len(b.Payload)
+	}
 	if len(l.warnings) == 0 {
 		return
 	}

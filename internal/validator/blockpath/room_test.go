@@ -174,3 +174,51 @@ func TestSlowSyncsDoNotPassForSlowLinks(t *testing.T) {
 		t.Fatalf("a block may have only %d bytes", v.links.room)
 	}
 }
+
+// Votes wait behind whatever a follower sends, and it takes them to replace a leader that has stalled.
+func TestAStalledLeaderDoesNotMakeFollowersFillTheirUplinks(t *testing.T) {
+	w := newWorld(t)
+	l := w.cash
+	l.pause = time.Hour
+	for n := range 60 {
+		l.seat(1+n%6).submit(members[n/6%3], "put "+strings.Repeat("x", 60_000))
+	}
+	const every, uplink = 100 * ms, 1_250_000 // That is 100 Mbit/s.
+	for sent := 0; sent < 10; sent++ {
+		w.forget()
+		if w.run(every); w.bytes[mesh.Pool]/6 > uplink/2 {
+			t.Fatalf("each follower has sent %d bytes in %v", w.bytes[mesh.Pool]/6, every)
+		}
+	}
+}
+
+func TestANewLeaderIsNotSentAsMuchAsAFasterOneTook(t *testing.T) {
+	w := newWorld(t)
+	l, v := w.cash, w.cash.seat(3)
+	w.cash.load(100*ms, "put")
+	for range 3000 {
+		v.submit("alice", "put "+strings.Repeat("x", 2000))
+	}
+	w.until("the window has grown", time.Second, func() bool { return v.pool.Proposed() > 1<<20 })
+	l.elect(1)
+	l.pause = time.Hour
+	if w.run(5 * leastGap); v.pool.Proposed() > 5*pool.LeastRoom {
+		t.Fatalf("%d bytes are on their way", v.pool.Proposed())
+	}
+}
+
+// Each block is proposed while the one before is being sent, so it has no latency of its own to take off.
+func TestBlocksThatFollowCloseOnEachOtherStayShortOnSlowMachines(t *testing.T) {
+	const latency = 150 * ms
+	w := newWorld(t)
+	v := w.cash.seat(0)
+	v.links.latency, v.pace.stretch = latency, greatestStretch
+	var sending time.Duration
+	for range 30 {
+		sending, v.links.executedAt = time.Duration(v.links.room)*perLargeByte/2, w.now
+		v.measure(Block{Seen: w.now.Add(-latency), Began: w.now.Add(sending)}, v.links.room)
+	}
+	if sending > limits.SuspectAfterMs*ms/5 {
+		t.Fatalf("a block takes %v to send", sending)
+	}
+}

@@ -111,6 +111,9 @@ func (m *Machine) carry(p *peer) {
 		return
 	}
 	destination := m.Validators(p.name)
+	if p.out.leader >= 0 {
+		p.out.seat(destination, p.out.leader)
+	}
 	for n := range limits.Seats {
 		if p.out.leader == n || p.out.leader < 0 {
 			m.push(p, p.out.seat(destination, n))

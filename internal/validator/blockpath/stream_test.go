@@ -182,6 +182,17 @@ func TestCarriersFollowANewLeaderAtOnce(t *testing.T) {
 	w.settle()
 }
 
+// Nobody tells a ledger that has sent nothing yet who leads, and a newcomer may have no links yet.
+func TestACarrierDoesNotTakeANewcomerForTheLeader(t *testing.T) {
+	w := newWorld(t)
+	w.fx.rotate(3)
+	w.run(time.Second)
+	out := &w.cash.seat(0).Machine.peer("fx").out
+	out.leader, out.seats[3].key = 3, mesh.Key{1}
+	w.tamper = func(from, to *validator, _ proto.Message) bool { return from.l == to.l || to != w.fx.seat(3) }
+	w.cross(crossing)
+}
+
 func TestTwoLiarsCannotDivertOrStopAStream(t *testing.T) {
 	w := newWorld(t)
 	lie := func() {

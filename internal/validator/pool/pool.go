@@ -345,7 +345,8 @@ func (q *Queue) excuse(now time.Time, own, bytes int) {
 	if own > 0 {
 		q.passedOver = 0
 	} else {
-		grace = max(min(Grace(bytes)/turnGraces, turnGraces*Grace(len(q.items[0].Raw))-q.passedOver), 0)
+		oldest := q.items[0]
+		grace = max(min(Grace(bytes)/turnGraces, turnGraces*Grace(len(oldest.Raw))-q.passedOver, now.Sub(oldest.wait.Since)), 0)
 		q.passedOver += grace
 	}
 	for n := 0; n < len(q.items) && grace > 0; n++ {

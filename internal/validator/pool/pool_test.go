@@ -185,7 +185,7 @@ func TestALargeCallMayWaitForItsTurnButNoLonger(t *testing.T) {
 		now = now.Add(30 * time.Millisecond)
 		p.Delivered(now, n+1, []pool.Request{{Submitter: fmt.Sprint("b", n), Raw: fmt.Appendf(nil, "%60000d", n)}})
 		for _, wait := range p.Oldest {
-			if waited := now.Sub(wait.Since); n < 15 && waited > 0 || n == 299 && waited < 5*time.Second {
+			if waited := now.Sub(wait.Since); n < 120 && waited > 0 || n == 299 && waited < 5*time.Second {
 				t.Fatalf("after %d others' calls, %v counts against the leader", n+1, waited)
 			}
 		}

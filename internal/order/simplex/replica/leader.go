@@ -84,13 +84,13 @@ func (r *Replica) hear(seat int, m *Message) {
 // too, and each change meanwhile would only double the timeout.
 func (r *Replica) shareWish() {
 	if r.inStep() {
-		r.wish = max(r.wish, r.towardsPreferred(r.wishOf(limits.Faulty+1)))
+		r.wish = max(r.wish, r.wishOf(limits.Faulty+1))
 	}
 }
 
 // withdrawWish is called when there is a new leader, or when the present one has had a block finalized.
 func (r *Replica) withdrawWish() {
-	if !r.firm && r.wish > r.term && r.wish != r.peers[r.seat].welcome {
+	if !r.firm && r.wish > r.term && r.wish != r.peers[r.seat].welcomed {
 		r.wish = r.term
 		r.shareWish()
 	}

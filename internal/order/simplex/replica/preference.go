@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
@@ -11,8 +12,11 @@ import (
 // a way back, every restart and every bad moment would undo that choice for good.
 //
 // So the first seat bids for the lead whenever it has kept up with the ledger for a while. Each validator that agrees
-// welcomes it to its next term, and wishes for that term once it has heard five welcomes. Three wishes would be enough
-// to change the leader, but two of those could be lies.
+// welcomes it to its next term, and five must. Three wishes would be enough to change the leader, but two of those could be lies.
+//
+// A wish for that term also counts for every term before it. If only some honest validators had it, two liars could join them
+// at any time, and move the lead to any seat on the way. So either all wish for it or none does, as in Bracha's reliable
+// broadcast (1987): a validator says so when it has heard five welcomes, or three others that say so, and wishes once five have.
 //
 // A liar in the first seat can behave until it leads. Each removal therefore doubles the time until it is welcome
 // again, and after a forgery it never is.
@@ -69,20 +73,13 @@ func (r *Replica) preferredTerm() uint64 {
 	return r.term - r.term%limits.Seats + limits.Seats + preferredSeat
 }
 
-// towardsPreferred returns the term to wish for when three others wish for one. A wish for the preferred term also counts
-// for every term before it, so two liars and one early wish could otherwise stop the lead at any seat on the way.
-func (r *Replica) towardsPreferred(term uint64) uint64 {
-	if term > r.term {
-		return max(term, r.peers[r.seat].welcome)
-	}
-	return term
-}
-
 func (r *Replica) receiveWelcome(seat int, m *Message) {
-	if m.Welcome == 0 {
+	if m.Welcome == 0 && m.Welcomed == 0 {
 		return
 	}
-	if r.peers[seat].welcome = m.Welcome; seat == preferredSeat && m.Welcome == r.preferredTerm() {
+	p := &r.peers[seat]
+	p.welcome, p.welcomed = cmp.Or(m.Welcome, p.welcome), cmp.Or(m.Welcomed, p.welcomed)
+	if seat == preferredSeat && m.Welcome == r.preferredTerm() {
 		r.welcome(steadyFor / 2)
 	}
 	r.countWelcomes()
@@ -96,17 +93,27 @@ func (r *Replica) welcome(every time.Duration) {
 		return
 	}
 	p.spokeAt, r.peers[r.seat].welcome = r.now, r.preferredTerm()
-	r.broadcast(&simplexpb.Message{Welcome: r.preferredTerm()})
+	r.broadcast(&simplexpb.Message{Welcome: r.preferredTerm(), Welcomed: r.peers[r.seat].welcomed})
 }
 
 func (r *Replica) countWelcomes() {
-	term, welcomes := r.preferredTerm(), 0
+	if !r.inStep() {
+		return
+	}
+	term, welcomes, welcomed := r.preferredTerm(), 0, 0
 	for _, p := range r.peers {
 		if p.welcome == term {
 			welcomes++
 		}
+		if p.welcomed == term {
+			welcomed++
+		}
 	}
-	if welcomes >= limits.Quorum && r.inStep() {
+	if own := &r.peers[r.seat]; own.welcomed != term && (welcomes >= limits.Quorum || welcomed > limits.Faulty) {
+		own.welcomed, welcomed = term, welcomed+1
+		r.broadcast(&simplexpb.Message{Welcomed: term})
+	}
+	if welcomed >= limits.Quorum {
 		r.wish = max(r.wish, term)
 		r.elect()
 	}

@@ -116,6 +116,31 @@ func TestThePreferredSeatStaysAway(t *testing.T) {
 	}
 }
 
+// Two liars could join such a wish at any time. Seat 1 has not seen the forgery, and the liars show it enough welcomes.
+func TestWelcomesThatLeadNowhereLeaveNoWish(t *testing.T) {
+	for _, distrusting := range []int{4, 2} {
+		play(t, settledWorld(1, 0, 6), func(w *world) {
+			w.filter = func(from, to *node, m *Message) *Message {
+				if m.Welcome+m.Welcomed != 0 && (from == w.seats[6] || from == w.seats[0] && m.Welcomed != 0) && to != w.seats[1] {
+					return nil
+				}
+				return m
+			}
+			w.load()
+			w.depose()
+			distrust(w.nodes[6-distrusting : 6])
+			w.run(4 * time.Second)
+			w.depose()
+			w.run(time.Second)
+			for _, n := range w.nodes[1:6] {
+				if r := n.replica; r.wish != r.term || r.term != 2 {
+					t.Errorf("with %d against, seat %d is in term %d, and wishes for %d", distrusting, r.seat, r.term, r.wish)
+				}
+			}
+		})
+	}
+}
+
 func distrust(nodes []*node) {
 	for _, n := range nodes {
 		n.take(func(r *Replica) { r.Distrust(preferredSeat) })

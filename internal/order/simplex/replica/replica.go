@@ -96,8 +96,8 @@ type peer struct {
 	abstaining  bool
 	// heard is when it last spoke without abstaining, and calledAt when it was first nudged since, or 0.
 	heard, calledAt time.Duration
-	// welcome is the last term to which it has welcomed the preferred seat.
-	welcome uint64
+	// welcome is the last term to which it has welcomed the preferred seat, and welcomed the last to which it knows that five have.
+	welcome, welcomed uint64
 	// copyUntil is how long it is sent the votes that would otherwise go only to the leader.
 	copyUntil time.Duration
 	// turnAt ranks it as a source of blocks: the earliest is asked first.

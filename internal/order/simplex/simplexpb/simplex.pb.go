@@ -393,7 +393,9 @@ type Message struct {
 	Fetched  *Block    `protobuf:"bytes,15,opt,name=fetched,proto3" json:"fetched,omitempty"`
 	FetchEnd *FetchEnd `protobuf:"bytes,16,opt,name=fetch_end,json=fetchEnd,proto3" json:"fetch_end,omitempty"`
 	// The sender agrees that the preferred seat should lead again, in this term. From that seat it is a bid.
-	Welcome       uint64 `protobuf:"varint,17,opt,name=welcome,proto3" json:"welcome,omitempty"`
+	Welcome uint64 `protobuf:"varint,17,opt,name=welcome,proto3" json:"welcome,omitempty"`
+	// The sender knows that five have welcomed the preferred seat to this term.
+	Welcomed      uint64 `protobuf:"varint,18,opt,name=welcomed,proto3" json:"welcomed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +545,13 @@ func (x *Message) GetFetchEnd() *FetchEnd {
 func (x *Message) GetWelcome() uint64 {
 	if x != nil {
 		return x.Welcome
+	}
+	return 0
+}
+
+func (x *Message) GetWelcomed() uint64 {
+	if x != nil {
+		return x.Welcomed
 	}
 	return 0
 }
@@ -1142,7 +1151,7 @@ const file_calltree_simplex_v1_simplex_proto_rawDesc = "" +
 	"\asigners\x18\x02 \x01(\rR\asigners\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x03 \x01(\fR\n" +
-	"signatures\"\x82\x06\n" +
+	"signatures\"\x9e\x06\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -1163,7 +1172,8 @@ const file_calltree_simplex_v1_simplex_proto_rawDesc = "" +
 	"\x05fetch\x18\x0e \x01(\v2\x1a.calltree.simplex.v1.FetchR\x05fetch\x124\n" +
 	"\afetched\x18\x0f \x01(\v2\x1a.calltree.simplex.v1.BlockR\afetched\x12:\n" +
 	"\tfetch_end\x18\x10 \x01(\v2\x1d.calltree.simplex.v1.FetchEndR\bfetchEnd\x12\x18\n" +
-	"\awelcome\x18\x11 \x01(\x04R\awelcome\"V\n" +
+	"\awelcome\x18\x11 \x01(\x04R\awelcome\x12\x1a\n" +
+	"\bwelcomed\x18\x12 \x01(\x04R\bwelcomed\"V\n" +
 	"\x05Nudge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x10\n" +
 	"\x03due\x18\x02 \x01(\x04R\x03due\x12%\n" +
