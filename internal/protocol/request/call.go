@@ -224,10 +224,14 @@ func WithNonce(signed, nonce []byte) []byte {
 // empty fields that an encoder may write out. It returns anything else whole. What it is given is therefore a valid request
 // exactly if what it returns is.
 func WithoutNonce(signed []byte) []byte {
+	const mostFields = 2 + 2*limits.Signers // before the nonce: the call, its attempt, and a signature and a path for each signer
 	var last protowire.Number
-	for rest := signed; len(rest) > 0; {
+	for rest, fields := signed, 0; len(rest) > 0 && fields <= mostFields; fields++ {
 		if (last == signaturesField || last == pathsField) && unsigned(rest) {
 			return signed[:len(signed)-len(rest)]
+		}
+		if protowire.Type(rest[0]&7) == protowire.StartGroupType { // It could hold any number of fields.
+			break
 		}
 		number, _, size := protowire.ConsumeField(rest)
 		if size < 0 {

@@ -57,6 +57,7 @@ func TestEveryCostlyMessageIsChargedToItsSender(t *testing.T) {
 		"tiny batches":        {mesh.Relay, fromFx(tiny), 10_000 * budget.Item},
 		"a false certificate": {mesh.Relay, fromFx(w.deliveryFromFx(1, []byte{1})), budget.Certificate},
 		"a false request":     {mesh.Pool, encode(&nodepb.Offer{Calls: [][]byte{spoiled.Raw}}), budget.Forgery},
+		"malformed requests":  {mesh.Pool, encode(&nodepb.Offer{Calls: slices.Repeat([][]byte{{1}}, 100)}), 100 * budget.Signature},
 		"a call for readings": {mesh.Clock, encode(&nodepb.Pulse{WantsReadings: true}), budget.Signing},
 		"old certificates":    {mesh.Shares, encode(&nodepb.Notice{Wanted: 1}), budget.Lookup},
 	} {

@@ -134,6 +134,7 @@ func (m *Machine) takeOffer(from mesh.Peer, offer *nodepb.Offer) {
 		}
 		offered, forged = identity.Sift(m.Verifier.Signatures, offered, func(c claimed) []identity.Claim { return c.claims })
 	}, func() {
+		m.bill(budget.Cost(len(kinds[pool.Call])+len(kinds[pool.Query])+len(kinds[pool.Decree])-len(offered)) * budget.Signature)
 		if len(forged) > 0 {
 			m.shun(from, errFalseRequest)
 		}
