@@ -35,6 +35,17 @@ type Block struct {
 	Behind uint64
 }
 
+// Anticipation is the block after the last one that was delivered, before it is final. It is on this validator's disk.
+//
+// If five validators, liars included, anticipate one payload at a height, then no other can become final there. So a
+// validator may execute it and sign the result, and five such signatures are as good as five of a final block. If fewer
+// anticipate it, another block may be delivered in its place.
+type Anticipation struct {
+	Payload []byte
+	// ID names the block in a Signed.
+	ID []byte
+}
+
 // Application is what an engine orders blocks for. Its methods are safe for concurrent use.
 type Application interface {
 	// Propose returns the payload for the next block, or nil if there is no reason for one yet. It does not block.
@@ -95,6 +106,8 @@ type Config struct {
 	Key         crypto.Signer
 	Network     Network
 	Application Application
+	// Anticipate, if set, may be called between two calls of Deliver, and never during one. An error stops the engine.
+	Anticipate func(Anticipation) error
 	// Signed is what the engine must record. It may be nil.
 	Signed *SignedQueue
 	// Opened, if set, is told the highest height that is final in the engine's log, or Height if that is higher. It is

@@ -3,6 +3,7 @@ package validator
 import (
 	"context"
 	"errors"
+	"time"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/validator/archive"
@@ -11,7 +12,13 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-var errNoReplica = errors.New("this validator is rebuilding its state; ask another")
+// finalWithin is how long an answer waits for the block that it rests on.
+const finalWithin = 2 * time.Second
+
+var (
+	errNoReplica = errors.New("this validator is rebuilding its state; ask another")
+	errNotFinal  = errors.New("this validator's last block is not final yet; ask another, or restart it if its ledger has stopped")
+)
 
 // backend implements api.Backend.
 type backend struct{ *node }
@@ -59,12 +66,12 @@ func (b backend) Submit(requests []pool.Request) []bool {
 }
 
 func (b backend) Inspect(context.Context) (inspection *wire.Inspection, err error) {
-	err = b.inspect(func(r *replica) { inspection = r.ledger.Inspect() })
+	err = b.peek(func(r *replica) { inspection = r.ledger.Inspect() })
 	return inspection, err
 }
 
 func (b backend) Holds(_ context.Context, asked *wire.HoldsRequest) (holds []*wire.HoldDetail, err error) {
-	err = b.inspect(func(r *replica) {
+	err = b.peek(func(r *replica) {
 		if asked.Id != "" {
 			holds = r.ledger.Follow(asked.Id)
 		} else {
@@ -81,11 +88,13 @@ func (b backend) Export(_ context.Context, yield func(key string, json []byte) b
 		source, state.snapshot = r, r.store.Present()
 		r.readers.Add(1)
 	})
+	if source != nil {
+		defer source.readers.Done()
+		defer state.snapshot.Close()
+	}
 	if err != nil {
 		return err
 	}
-	defer source.readers.Done()
-	defer state.snapshot.Close()
 	ledger.Export(&state, func(key string, json []byte) bool { return source.ctx.Err() == nil && yield(key, json) })
 	if source.ctx.Err() != nil {
 		return errNoReplica
@@ -103,8 +112,29 @@ func (e *exported) Scan(prefix, after string, yield func(key string, value []byt
 	e.err = errors.Join(e.err, e.snapshot.Scan(prefix, after, yield))
 }
 
-// inspect calls a function between two blocks.
-func (n *node) inspect(look func(*replica)) (err error) {
+// inspect calls a function between two blocks. What that has seen is final, unless there is an error.
+func (n *node) inspect(look func(*replica)) error {
+	var final, stopped <-chan struct{}
+	err := n.peek(func(r *replica) {
+		look(r)
+		final, stopped = r.final, r.ctx.Done()
+	})
+	if err != nil || final == nil {
+		return err
+	}
+	select {
+	case <-final:
+		return nil
+	case <-stopped:
+		return errNoReplica
+	case <-time.After(finalWithin):
+		return errNotFinal
+	}
+}
+
+// peek calls a function between two blocks, of which the first may not be final yet. A ledger that has lost its quorum
+// can stay like that, and operators must still be able to look at it.
+func (n *node) peek(look func(*replica)) (err error) {
 	r := n.current.Load()
 	if r == nil {
 		return errNoReplica

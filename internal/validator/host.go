@@ -53,7 +53,7 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, delivered time.Ti
 		return nil, err
 	}
 	done = &driver.Executed{Result: result, At: time.Now(), Work: work}
-	done.Contention = r.contention.read(done.At)
+	done.Contention, r.final = r.contention.read(done.At), make(chan struct{})
 	if result.Checkpoint {
 		done.State = &checkpoint{
 			replica: r, writes: r.store.Freeze(), handovers: len(result.View.Handovers),
@@ -62,6 +62,9 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, delivered time.Ti
 	}
 	return done, nil
 }
+
+// Final implements driver.Host.
+func (r *replica) Final(*driver.Executed) { close(r.final) }
 
 func (r *replica) starts(call *request.Call) bool {
 	r.executing.Lock()

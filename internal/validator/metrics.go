@@ -120,7 +120,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	s.put("check_seconds_total", "Time spent checking signatures.", certificates.Time.Seconds(), "of", "certificates")
 	s.put("check_seconds_total", "Time spent checking signatures.", signatures.Time.Seconds(), "of", "signatures")
 
-	_ = g.inspect(func(r *replica) { // Without a replica there is nothing more to report.
+	_ = g.peek(func(r *replica) { // Without a replica there is nothing more to report.
 		var load blockpath.Load
 		var gap time.Duration
 		r.driver.Look(func(m *blockpath.Machine) { load, gap = m.Load(), m.Gap() })

@@ -53,6 +53,8 @@ type node struct {
 	fetcher    *snapshot.Fetcher
 	stop       context.CancelCauseFunc
 
+	// cautiousUntil is the driver's. It changes only between two replicas.
+	cautiousUntil time.Time
 	// door stands in for the replica's while there is none.
 	door    driver.Door
 	current atomic.Pointer[replica]

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -71,6 +72,9 @@ func (n *node) advance(ctx context.Context) (uint64, error) {
 	case errors.Is(err, store.ErrDamaged):
 		n.Log.Error("discarding the state, to rebuild it", "error", err)
 		err = n.folder.void(stateDir)
+	case errors.Is(err, driver.ErrAbandoned):
+		n.Log.Warn("going back to the last checkpoint", "height", height, "reason", err)
+		n.cautiousUntil, err = time.Now().Add(driver.CautiousFor), nil
 	case driver.Behind(err):
 		n.Log.Info("too far behind to replay blocks", "height", height, "reason", err)
 		err = n.fetch(ctx, height)

@@ -42,6 +42,8 @@ type replica struct {
 	executing  sync.Mutex
 	ledger     *replicated
 	contention contention
+	// final is closed once the last block that was executed is final. It is nil before the first.
+	final chan struct{}
 	// readers are the exports that still read the store.
 	readers sync.WaitGroup
 }
@@ -88,7 +90,7 @@ func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 			LeastGap: r.BlockInterval, RestoredMs: r.folder.restoredMs.Load(), DiskFull: r.space.refusing.Load, Log: r.Log,
 			SplitAt: r.SplitAt, Observe: r.metrics.record, Starts: r.starts,
 		},
-		FixFirstNew: r.folder.fixFirstNew, Role: r.noteRole, Overhear: r.api.Overhear,
+		FixFirstNew: r.folder.fixFirstNew, Role: r.noteRole, Overhear: r.api.Overhear, CautiousUntil: r.cautiousUntil,
 		NewEngine: r.newEngine, Order: order.Config{Dir: r.folder.path(orderDir), Network: r.channel(mesh.Order), Log: r.Log},
 	})
 	if err != nil {

@@ -143,6 +143,12 @@ func (e *engine) execute(ctx context.Context) error {
 		if final.epoch != epoch {
 			continue
 		}
+		if final.anticipation != nil {
+			if err := e.config.Anticipate(*final.anticipation); err != nil {
+				return err
+			}
+			continue
+		}
 		next, err := e.config.Application.Deliver(final.Block)
 		if err != nil {
 			return err

@@ -17,10 +17,11 @@ type host struct {
 	finals chan final
 }
 
-// final is a block on its way to the application.
+// final is a block on its way to the application, or else the anticipation of one.
 type final struct {
 	order.Block
-	epoch uint64
+	anticipation *order.Anticipation
+	epoch        uint64
 }
 
 func newHost(config order.Config, verify func([]identity.Claim) []bool) *host {
@@ -29,8 +30,8 @@ func newHost(config order.Config, verify func([]identity.Claim) []bool) *host {
 		config:  config,
 		verify:  verify,
 		origin:  config.Runtime.Now().Add(-time.Nanosecond),
-		// The blocks that an epoch ordered past its end may still be queued when the next one's arrive.
-		finals: make(chan final, 2*replica.Deliveries),
+		// The blocks that an epoch ordered past its end may still be queued when the next one's arrive, each after its anticipation.
+		finals: make(chan final, 4*(replica.Deliveries+1)),
 	}
 }
 
@@ -47,4 +48,12 @@ func (h *host) Propose() []byte { return h.config.Application.Propose() }
 
 func (h *host) Preview(payload []byte) { h.config.Application.Preview(payload) }
 
-func (h *host) Deliver(epoch uint64, block order.Block) { h.finals <- final{block, epoch} }
+func (h *host) Deliver(epoch uint64, block order.Block) {
+	h.finals <- final{Block: block, epoch: epoch}
+}
+
+func (h *host) Anticipate(epoch uint64, block order.Anticipation) {
+	if h.config.Anticipate != nil {
+		h.finals <- final{anticipation: &block, epoch: epoch}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -194,6 +195,10 @@ func (f *Fleet) sever(from, to []*machine, lasts time.Duration) {
 // split parts some machines from all the others, in one direction or in both.
 func (g *group) split(lasts time.Duration) {
 	g.Tally["partitions"]++
+	if 2*g.near >= order.FarTrip && g.chance(50) {
+		g.strandUntil = g.Now() + lasts
+		return
+	}
 	side := g.some()
 	rest := slices.DeleteFunc(slices.Clone(g.machines), func(m *machine) bool { return slices.Contains(side, m) })
 	const in, out, both = 0, 1, 2
@@ -204,6 +209,18 @@ func (g *group) split(lasts time.Duration) {
 	if direction != out {
 		g.sever(rest, side, lasts)
 	}
+}
+
+// strand has a leader's proposal notarized for itself and one follower, and for nobody else. Those two execute it, and the
+// others go on without it.
+func (g *group) strand(leader *machine) {
+	lasts, rest := g.strandUntil-g.Now(), slices.DeleteFunc(g.seated(), func(m *machine) bool { return m.key == leader.key })
+	g.strandUntil = 0
+	g.tell("%s is stranded with its proposal", leader.member.Name)
+	g.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	g.sever(rest[:1], rest[1:], lasts)
+	g.sever([]*machine{leader}, rest[1:1+limits.Faulty], lasts)
+	g.After(min(3*g.near/2, lasts), func() { g.sever([]*machine{leader}, rest[1:], max(lasts-3*g.near/2, 0)) })
 }
 
 // Cut loses all that one ledger's validators send to another's.

@@ -125,6 +125,8 @@ type group struct {
 	largestBlock int
 	// ambushes are the faults that wait for a step of a rotation. Each lasts for a time.
 	ambushes []time.Duration
+	// strandUntil is the end of a partition that waits for the next proposal.
+	strandUntil time.Duration
 }
 
 type block struct {

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ type process struct {
 	directory mesh.Directory
 	// seatedIn is the last set in which it knows that it had a seat, or nil.
 	seatedIn *wire.ValidatorSet
+	// cautiousUntil is the driver's.
+	cautiousUntil time.Time
 }
 
 func (m *machine) boot() {
@@ -69,10 +72,15 @@ func (m *machine) replicate() {
 			m.replica = nil
 			return nil
 		})
-		if err := context.Cause(ctx); !driver.Behind(err) {
+		switch err := context.Cause(ctx); {
+		case errors.Is(err, driver.ErrAbandoned):
+			m.Tally["abandoned blocks"]++
+			m.process.cautiousUntil = r.runtime.Now().Add(driver.CautiousFor)
+		case driver.Behind(err):
+			m.fetch(max(r.driver.View().Height, 1))
+		default:
 			m.Violate(Running, "%s stopped: %v", m.member.Name, err)
 		}
-		m.fetch(max(r.driver.View().Height, 1))
 	}
 }
 

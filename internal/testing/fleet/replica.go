@@ -31,6 +31,9 @@ type replica struct {
 	ledger  *ledger.Ledger
 	store   testbed.Store
 
+	// payload and block are what it has executed last.
+	payload []byte
+	block   *ledger.Block
 	// unsealed are the results whose headers have yet to be checked.
 	unsealed []*ledger.Result
 	// certified is the last height that has been published, and saved are those of the checkpoints since the start.
@@ -70,8 +73,8 @@ func (m *machine) newReplica(ctx context.Context, stop context.CancelCauseFunc) 
 			Archived: r.archived, Validators: m.process.directory.Validators, RoundTrip: m.RoundTrip, Clock: m.clock,
 			LeastGap: m.leastGap, RestoredMs: m.disk.restoredMs, Log: log, Starts: r.ledger.Starts,
 		},
-		FixFirstNew: m.disk.fixFirstNew,
-		NewEngine:   r.newEngine, Order: order.Config{Network: orderNetwork{r}, Log: log},
+		FixFirstNew: m.disk.fixFirstNew, CautiousUntil: m.process.cautiousUntil,
+		NewEngine: r.newEngine, Order: order.Config{Network: orderNetwork{r}, Log: log},
 	}))
 	return r
 }
@@ -178,32 +181,37 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, _ time.Time) (*dr
 	}
 	before := r.upTo(work)
 	r.threads.sleep(before)
-	height := r.driver.View().Height + 1
 	if block.Unchecked {
 		r.Tally["blocks that others had checked"]++
 	}
-	r.record(height, payload, block)
 	result := must(r.ledger.Run(block))
-	r.unsealed = append(r.unsealed, result)
+	r.payload, r.block = payload, block
 	done := &driver.Executed{Result: result, Work: work, Contention: max(r.unit+r.starved-leastUnit, 0)}
 	if !r.heavyBlocks {
 		done.Work = min(work, executeUnits*leastUnit)
-	} else if result.HeaderBytes == nil && len(r.unsealed) > 1 {
+	} else if result.HeaderBytes == nil && len(r.unsealed) > 0 {
 		r.Tally["blocks run while the last was being sealed"]++
 	}
 	if result.Checkpoint {
-		done.State = checkpoint{r, height}
-		if _, saved := r.checkpoints[height]; !saved {
-			r.checkpoints[height] = testbed.Checkpoint{Store: maps.Clone(r.store), Saved: r.ledger.Save()}
-		}
+		done.State = checkpoint{r, result.View.Height}
 	}
-	r.checkOffence(block)
 	r.threads.sleep(work - before)
-	if done.At = r.wall(); r.liar != nil {
-		r.liar.forward(block)
-		r.liar.keep(block)
-	}
+	done.At = r.wall()
 	return done, nil
+}
+
+// Final implements driver.Host.
+func (r *replica) Final(done *driver.Executed) {
+	height := done.View.Height
+	r.record(height, r.payload, r.block)
+	r.unsealed = append(r.unsealed, done.Result)
+	if _, saved := r.checkpoints[height]; done.Checkpoint && !saved {
+		r.checkpoints[height] = testbed.Checkpoint{Store: maps.Clone(r.store), Saved: r.ledger.Save()}
+	}
+	if r.checkOffence(r.block); r.liar != nil {
+		r.liar.forward(r.block)
+		r.liar.keep(r.block)
+	}
 }
 
 // Publish implements driver.Host.
@@ -254,6 +262,9 @@ func (p proposer) Propose() []byte {
 	}
 	payload := p.Application.Propose()
 	r.largestBlock = max(r.largestBlock, len(payload)) // An engine reads a block before anyone has executed it.
+	if payload != nil && r.Now() < r.strandUntil {
+		r.strand(r.machine)
+	}
 	if payload != nil && r.liar != nil {
 		payload = r.liar.tamper(payload, r.driver.View())
 		if r.liar.does(proposesForgeries) {

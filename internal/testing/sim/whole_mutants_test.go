@@ -104,6 +104,8 @@ var rareEngineMutants = []mutant{
 }
 
 var rareDriverMutants = []mutant{
+	breaking(fleet.OneHeader, "an abandoned block's result is taken for that of the final one", "anticipate.go",
+		"return e, ErrAbandoned", "return e, nil"),
 	breaking(fleet.OneHeader, "a certificate that vouches for a block is not checked", "decode.go",
 		"Certificates(voucher.Claims)[0]; !holds", "Certificates(voucher.Claims)[0] || true; !holds"),
 	breaking(fleet.OneHeader, "checks that were put off are never made", "decode.go", "&& begun.late {", "&& false {"),

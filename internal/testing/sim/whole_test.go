@@ -25,7 +25,7 @@ var wholeCases = []string{
 	"partitions", "changes of leader", "shunnings", "forged blocks", "skipped blocks", "a liar has a twin",
 	"blocks run while the last was being sealed", "restarts of a whole ledger", "crashes around a handover",
 	"a liar behaves until it leads", "a liar floods", "a liar pads messages", "a liar replays messages",
-	"hoards that were sent again",
+	"hoards that were sent again", "abandoned blocks",
 }
 
 func runCheap(seed uint64) (Tally, error) { return RunWhole(seed, fleet.Cheap(), story()) }

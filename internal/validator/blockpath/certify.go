@@ -59,6 +59,8 @@ type certifier struct {
 	executed []*round
 	recent   [recentCertificates]*wire.Certificate
 	checking bool
+	// anticipated is the last height whose share took the shortcut before its block was final.
+	anticipated uint64
 
 	// askedAt is when the last question was sent, and asked the highest height that it covered.
 	askedAt   time.Time
@@ -134,8 +136,8 @@ func (m *Machine) share(r *round, reading *wire.Reading) {
 		to = m.audience()
 	}
 	m.send(to, mesh.Shares, &nodepb.Notice{Shares: []*nodepb.Share{r.own}, Reading: reading, Prompt: m.hurried()})
-	if m.far() && m.caughtUp {
-		m.sendShortcuts(r)
+	if m.far() && m.caughtUp && r.height != m.certifier.anticipated {
+		m.sendShortcuts(r.result, r.own.GetSignature())
 	}
 }
 

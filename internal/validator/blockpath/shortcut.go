@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
@@ -19,6 +20,9 @@ import (
 // Distant validators save a delay between ledgers. Each sends its share straight to the destination's leader, and their own
 // leader adds the block's batches. The destination's leader then has the certificate as soon as the source has, and treats
 // the result like any other delivery. Nothing relies on this, since the certified batches follow as usual.
+//
+// They save another delay by sending that share before the block is final, when the engine anticipates it. Five shares
+// then prove that it will be. Such a share never goes to their own ledger, which keeps only one from each seat for a height.
 
 const (
 	// shortcuts is how many headers of one source are being joined at once.
@@ -37,19 +41,42 @@ type shortcut struct {
 	failed bool
 }
 
-func (m *Machine) sendShortcuts(r *round) {
+// Anticipates reports whether the next block is worth executing before it is final. It is not while the share might have
+// to be held back, after a restart, a restore or a handover.
+func (m *Machine) Anticipates() bool {
+	return m.far() && m.caughtUp && m.seat >= 0 && !m.replay.underWay() && m.RestoredMs == 0 && m.view.Unsealed == nil
+}
+
+// Anticipated sends the share of the next block by the shortcut, and changes nothing else. The block may yet be abandoned.
+func (m *Machine) Anticipated(now time.Time, id []byte, result *ledger.Result, signed Signed) {
+	if m.now = now; !m.Anticipates() || result.Header.GetNext() != nil {
+		return
+	}
+	digest := certify.HeaderDigest(result.HeaderBytes)
+	m.certifier.anticipated = result.View.Height
+	m.out.Signed = append(m.out.Signed, order.Signed{Height: result.View.Height, Digest: digest[:], Anticipated: id})
+	m.sendShortcuts(result, signed.share)
+}
+
+func (m *Machine) sendShortcuts(result *ledger.Result, share []byte) {
+	block, digest := certified{result, &wire.Certificate{Header: result.HeaderBytes}}, certify.HeaderDigest(result.HeaderBytes)
 	for _, p := range m.peers {
-		first := slices.IndexFunc(r.result.Batches, func(b ledger.Batch) bool { return b.Destination == p.name })
-		if first < 0 || p.out.leader < 0 {
+		var own outbox
+		for _, batch := range result.Batches {
+			if batch.Destination == p.name {
+				own.batches = append(own.batches, batch)
+			}
+		}
+		if len(own.batches) == 0 || p.out.leader < 0 {
 			continue
 		}
 		message := &relaypb.Message{}
 		if m.leads() {
-			block := certified{r.result, &wire.Certificate{Header: r.header}}
-			message = block.message(p, &seat{pushed: r.result.Batches[first].Sequence - 1})
+			own.acknowledged = own.batches[0].Sequence - 1
+			message = block.message(&peer{name: p.name, out: own}, &seat{})
 		}
 		if message != nil {
-			message.Share = &relaypb.Share{Digest: r.own.GetDigest(), Signature: r.own.GetSignature()}
+			message.Share = &relaypb.Share{Digest: digest[:], Signature: share}
 			m.send([]mesh.Key{keyOf(m.Validators(p.name), p.out.leader)}, mesh.Relay, message)
 		}
 	}

@@ -48,8 +48,10 @@ type Host interface {
 	Decode(payload []byte, verifier ledger.Verifier) *ledger.Block
 	// Prepare is shown a block when its checks have ended, usually before it is final.
 	Prepare(*ledger.Block)
-	// Execute runs the next block, which was delivered at a time. It leaves the result unsealed.
+	// Execute runs the next block, which was handed over at a time and may not be final yet. It leaves the result unsealed.
 	Execute(payload []byte, block *ledger.Block, delivered time.Time) (*Executed, error)
+	// Final says that the block which was executed last is final.
+	Final(*Executed)
 	// Publish hands the next block to those who may be told of it, now that it is certified.
 	Publish(*Executed, *wire.Certificate) error
 	// Confirmed is called when a restored ledger may sign again.
@@ -70,6 +72,8 @@ type Config struct {
 	// FixFirstNew is called after a restore with the first height that the engine's log lacks. It saves that durably if no
 	// earlier start has saved one, and returns the saved one, which becomes Path.FirstNew.
 	FixFirstNew func(uint64) (uint64, error)
+	// CautiousUntil is CautiousFor after the host's last driver stopped with ErrAbandoned, if one has.
+	CautiousUntil time.Time
 	// Role, if it is set, is told at every step whether the validator has a seat and has caught up, and whether it also
 	// leads. It does not block.
 	Role func(follows, leads bool)
@@ -95,8 +99,10 @@ type Driver struct {
 	// signed takes the digests of what it signs to the engine's log.
 	signed order.SignedQueue
 	// Only the engine's thread touches these.
-	replay replay
-	ended  []endedEpoch
+	replay        replay
+	ended         []endedEpoch
+	ahead         execution
+	cautiousUntil time.Time
 
 	// sealing is the one block that may be being sealed behind the executor.
 	sealing  thread.Group
@@ -131,7 +137,7 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 	engine := config.Order
 	engine.Consortium, engine.Key, engine.Runtime = d.config.Consortium, d.config.Keys.Node, d.runtime
 	engine.Height, engine.Validators, engine.Application, engine.Pace = config.View.Height, config.View.Validators, d, d
-	engine.Signed = &d.signed
+	engine.Signed, engine.Anticipate, d.cautiousUntil = &d.signed, d.anticipate, config.CautiousUntil
 	if config.Path.RestoredMs != 0 {
 		engine.Opened = func(final uint64) (err error) {
 			first := final + 1

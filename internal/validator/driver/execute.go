@@ -46,13 +46,13 @@ func (d *Driver) Gap() time.Duration { return time.Duration(d.path.stretch.Load(
 // Deliver implements order.Application.
 func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	began := d.runtime.Now()
-	decoded := d.finishDecoding(ordered.Payload)
-
 	signers := d.View().Validators
-	done, err := d.host.Execute(ordered.Payload, decoded.block, began)
+	e, err := d.execute(ordered.Payload, began)
 	if err != nil {
 		return nil, err
 	}
+	done, decoded := e.Executed, e.decoded
+	d.host.Final(done)
 	done.PayloadBytes, done.signed = len(ordered.Payload), d.Seat() >= 0
 	done.current = ordered.Behind <= behindBlocks && d.engine.CaughtUp()
 	if done.Header.GetNext() != nil {
@@ -66,8 +66,8 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	}
 	seen := blockpath.Block{
 		Payload: ordered.Payload, Decoded: decoded.block, Result: done.Result, Record: d.recordOf(ordered), Behind: ordered.Behind,
-		Packed: ordered.Packed,
-		Seen:   decoded.seen, Began: began, Work: done.Work, Effort: decoded.took + ordered.Sync, Contention: done.Contention,
+		Packed: ordered.Packed, Seen: decoded.seen, Began: began.Add(-e.took),
+		Work: done.Work, Effort: decoded.took + ordered.Sync, Contention: done.Contention,
 	}
 	next := done.Header.GetNext()
 	if d.sealing.Wait(); done.Work < sealBehind || next != nil {

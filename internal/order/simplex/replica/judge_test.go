@@ -26,6 +26,9 @@ type judge struct {
 	forgot map[*node]said
 	// lost is all that each validator had signed on its lost disks.
 	lost map[*node][]said
+	// anticipators has a bit for each seat that has anticipated a payload, and promised is what five could have, by height.
+	anticipators map[anticipation]uint32
+	promised     map[uint64][]byte
 	// onNotarizable is called, if it is set, when a block has enough votes.
 	onNotarizable func()
 }
@@ -43,6 +46,7 @@ func newJudge() judge {
 	return judge{
 		blocks: map[blocklog.Hash]*simplexpb.Block{}, signers: map[said]uint32{}, certified: map[uint64]*[kinds][]statement{},
 		votes: map[*node][]said{}, forgot: map[*node]said{}, lost: map[*node][]said{},
+		anticipators: map[anticipation]uint32{}, promised: map[uint64][]byte{},
 	}
 }
 
@@ -55,6 +59,7 @@ func (w *world) witness(n *node, block order.Block) {
 	case !bytes.Equal(w.chain[block.Height-1], block.Payload):
 		violate("agreement: two blocks were delivered at height %d", block.Height)
 	}
+	w.checkPromise(block.Height)
 }
 
 func (w *world) overhear(m *Message) {

@@ -49,6 +49,8 @@ type Host interface {
 	// Deliver queues a final block, of which at most Deliveries are outstanding. The host executes them in order, and
 	// calls Delivered for each. It drops those that are still queued when their epoch ends.
 	Deliver(epoch uint64, block order.Block)
+	// Anticipate queues the block after those, at most once for each height. The host may drop it.
+	Anticipate(epoch uint64, block order.Anticipation)
 }
 
 // Config starts a replica.
@@ -116,6 +118,8 @@ type epoch struct {
 	finalized, notarized, skipped certificate
 	// pending are the later ones that cannot be adopted yet, in the order of their slots.
 	pending []certificate
+	// anticipated is the last height that the host was shown before it was final.
+	anticipated uint64
 
 	voter
 	proposer
@@ -241,6 +245,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 		r.now = r.host.Now()
 		r.adoptPending()
 		r.deliver()
+		r.anticipate()
 		r.considerRejoining()
 		r.propose()
 		r.spread()

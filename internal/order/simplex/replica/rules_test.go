@@ -45,7 +45,11 @@ func TestEachRuleWithstandsItsAttack(t *testing.T) {
 				n.replica.offers[0] = o
 			}
 		}},
-		"distant validators vote to everyone": {nil, spreadOut, "pace", ignorePace},
+		"a block is anticipated only with a vote to finalize it": {
+			[]int{0, 1}, notarizeASkippedSlot, "pledge", anticipateWhatIsNotarized,
+		},
+		"and only in the slot after a final one": {[]int{0, 1}, gatherSignaturesAcrossSlots, "agreement", anticipateInAnySlot},
+		"distant validators vote to everyone":    {nil, spreadOut, "pace", ignorePace},
 	}
 	for name, rule := range rules {
 		t.Run(name, func(t *testing.T) {
@@ -91,7 +95,11 @@ func (w *world) cutPower() {
 
 // offer has the leader, who lies, propose a new block on a parent. It returns the statement that would notarize it.
 func (w *world) offer(slot uint64, parent statement, skipped *simplexpb.Certificate) statement {
-	block := &simplexpb.Block{Slot: slot, Height: parent.height + 1, Parent: parent.hash[:], Payload: w.junk()}
+	return w.offerPayload(w.junk(), slot, parent, skipped)
+}
+
+func (w *world) offerPayload(payload []byte, slot uint64, parent statement, skipped *simplexpb.Certificate) statement {
+	block := &simplexpb.Block{Slot: slot, Height: parent.height + 1, Parent: parent.hash[:], Payload: payload}
 	for _, n := range w.seats[1:] {
 		w.tell(w.seats[0], n, &simplexpb.Message{Proposal: block, Notarized: w.certify(said{0, parent}), Skipped: skipped})
 	}

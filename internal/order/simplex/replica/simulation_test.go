@@ -132,15 +132,17 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		check  string
 		meddle func(*node)
 	}{
-		"forgets that it voted":    {"pledge", func(n *node) { n.replica.voted = min(n.replica.voted, n.replica.slot()-1) }},
-		"forgets that it skipped":  {"pledge", func(n *node) { n.replica.skippedSlot = 0 }},
-		"forgets its reservation":  {"pledge", func(n *node) { n.replica.forfeited = 0 }},
-		"adopts without the block": {"progress", adoptBlindly},
-		"never abstains":           {"abstention", func(n *node) { n.replica.rejoin.horizon = 0 }},
-		"never times out":          {"progress", func(n *node) { n.replica.restartTimer() }},
-		"always expects a block":   {"silence", func(n *node) { n.replica.expect(n.replica.slot()) }},
-		"does not sync":            {"durability", func(n *node) { n.disk.ignoresSyncs = true }},
-		"checks no signature":      {"agreement", func(n *node) { n.credulous = true }},
+		"forgets that it voted":      {"pledge", func(n *node) { n.replica.voted = min(n.replica.voted, n.replica.slot()-1) }},
+		"forgets that it skipped":    {"pledge", func(n *node) { n.replica.skippedSlot = 0 }},
+		"forgets its reservation":    {"pledge", func(n *node) { n.replica.forfeited = 0 }},
+		"adopts without the block":   {"progress", adoptBlindly},
+		"anticipates too soon":       {"durability", anticipateWhatIsNotarized},
+		"anticipates a skipped slot": {"pledge", anticipateWhatIsSynced},
+		"never abstains":             {"abstention", func(n *node) { n.replica.rejoin.horizon = 0 }},
+		"never times out":            {"progress", func(n *node) { n.replica.restartTimer() }},
+		"always expects a block":     {"silence", func(n *node) { n.replica.expect(n.replica.slot()) }},
+		"does not sync":              {"durability", func(n *node) { n.disk.ignoresSyncs = true }},
+		"checks no signature":        {"agreement", func(n *node) { n.credulous = true }},
 	}
 	for name, bug := range bugs {
 		t.Run(name, func(t *testing.T) {

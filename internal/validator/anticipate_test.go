@@ -1,0 +1,87 @@
+package validator_test
+
+import (
+	"bytes"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/simplex"
+	"harbourline.example/calltree/internal/testing/devnet/faultproxy"
+)
+
+// distantCluster starts seven validators that are far apart. Every engine that one of them opens is shown to a function first.
+func distantCluster(t *testing.T, meddle func(*order.Config)) (c *cluster, subject *seated) {
+	t.Parallel()
+	c = newCluster(t, "simplex")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	c.must(err)
+	proxy := faultproxy.Serve(listener)
+	t.Cleanup(proxy.Close)
+	proxy.Delay(order.FarTrip, 0)
+	for seat, v := range c.seats {
+		v.Proxy = proxy.Address()
+		proxy.Admit(v.Name, v.PeerListen, faultproxy.Place{Ledger: "main", Seat: seat})
+	}
+	subject = c.seats[3]
+	subject.Engines = map[string]order.Factory{"simplex": func(config order.Config) (order.Engine, error) {
+		meddle(&config)
+		return simplex.New(config)
+	}}
+	c.start(c.seats...)
+	c.ready(c.seats...)
+	return c, subject
+}
+
+func TestValidatorGoesBackOnceFromABlockThatIsAbandoned(t *testing.T) {
+	var starts atomic.Int32
+	c, subject := distantCluster(t, func(config *order.Config) {
+		starts.Add(1)
+		anticipate := config.Anticipate
+		config.Anticipate = func(block order.Anticipation) error {
+			return anticipate(order.Anticipation{Payload: []byte("a block that nobody else will see"), ID: make([]byte, len(block.ID))})
+		}
+	})
+	c.until("it has gone back", func() bool { c.add(0); return starts.Load() > 1 })
+	c.ready(subject)
+	c.stop(c.seats[5:]...) // Every certificate now needs its share.
+	for range 10 {
+		c.add(0)
+	}
+	if starts.Load() != 2 {
+		t.Errorf("it started %d times", starts.Load())
+	}
+}
+
+func TestStateIsNotExportedFromABlockThatIsNotFinal(t *testing.T) {
+	var held atomic.Bool
+	released := make(chan struct{})
+	release := sync.OnceFunc(func() { close(released) })
+	defer release()
+	c, subject := distantCluster(t, func(config *order.Config) {
+		anticipate := config.Anticipate
+		config.Anticipate = func(block order.Anticipation) error {
+			err := anticipate(block)
+			if bytes.Contains(block.Payload, []byte("padding")) && !held.Swap(true) {
+				<-released
+			}
+			return err
+		}
+	})
+	c.until("it follows the ledger", func() bool { return subject.health().Height > 3 })
+	c.until("it has executed a call early", func() bool { c.add(0); return held.Load() })
+	validators, err := c.client.Validators("main")
+	c.must(err)
+	export := func() error { return validators[3].Export(c.ctx, alice, func(string, []byte) error { return nil }) }
+	if err := export(); err == nil || !strings.Contains(err.Error(), "not final") {
+		t.Errorf("the export ended with %v", err)
+	}
+	if _, err := validators[3].Inspect(c.ctx, alice); err != nil {
+		t.Errorf("an operator cannot look at it: %v", err)
+	}
+	release()
+	c.must(export())
+}
