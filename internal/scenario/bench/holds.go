@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,9 +22,14 @@ const (
 	inspectTime = 5 * time.Second
 )
 
-// sampleHolds asks one validator of each ledger, and keeps to that seat for as long as it answers.
+// sampleHolds asks one validator of each ledger, and keeps to that seat for as long as it answers. An answer takes a walk over
+// all the trees in flight, between two blocks. So only the first of several drivers asks, and it begins with a middle seat, which
+// seldom leads.
 func (d *driver) sampleHolds(ctx context.Context) {
-	seats := make([]int, len(d.network.ledgers))
+	if d.options.Share.Index > 0 {
+		return
+	}
+	seats := slices.Repeat([]int{limits.Seats / 2}, len(d.network.ledgers))
 	for atMs := d.nowMs(); ctx.Err() == nil; atMs = d.nowMs() {
 		lying := d.network.lyingSeats()
 		holds, _ := d.network.gather(ctx, sampleTime, func(ctx context.Context, i int, ledger string) (*wire.Inspection, error) {

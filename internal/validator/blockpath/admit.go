@@ -51,5 +51,6 @@ func (m *Machine) admit(b Block) {
 	}
 	farthest = min(farthest, limits.SlowestRoundTrip*time.Millisecond)
 	a.judgedAt, a.strain = m.now, a.gauge.Read(m.now)
+	a.throttle.Size(int(b.Result.View.Limits.GetTrees()))
 	a.throttle.Judge(m.now, a.strain, crossingsPerTree*(farthest/2+2*m.pace.trip), crossingsPerTree*m.Gap()/2)
 }

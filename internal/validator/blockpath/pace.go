@@ -30,6 +30,8 @@ const (
 	// gap goes further only while a block takes most of that to be certified. The waits stretch up to greatestStretch.
 	greatestGap     = 70 * time.Millisecond
 	greatestStretch = time.Second
+	// greatestWork bounds the patience that a leader can win by filling its blocks with costly calls.
+	greatestWork = 100 * time.Millisecond
 	// fullBlock is the size from which so many trees wait for a block that spare cores are better used on a shorter gap.
 	// Readings and certificates alone take half of it.
 	fullBlock = 4 << 10
@@ -44,8 +46,10 @@ type pace struct {
 	stretch   time.Duration
 	// reported is unset when some validator may not have heard this one's contention.
 	reported bool
-	// These are moving averages of the time that this validator takes over a block, and of the CPU time of executing one.
-	effort, work time.Duration
+	// effort is a moving average of the time that this validator takes over a block.
+	effort time.Duration
+	// work is the CPU time of executing one. It rises at once, since a backlog makes blocks large at once, and falls slowly.
+	work time.Duration
 	// turnaround is a moving average of the time from proposing a block until it is certified. It is zero on a follower.
 	turnaround time.Duration
 	// trip is the round trip within which a quorum can be reached.
@@ -69,6 +73,10 @@ func (m *Machine) spare() bool { return m.pace.stretch < min(2*m.LeastGap, great
 // Stretch is the gap without its upper limit, or more while a large block is on its way. Timeouts follow it.
 func (m *Machine) Stretch() time.Duration { return max(m.usualStretch(), m.warnedStretch()) }
 
+// Interval is how long an honest leader may take from one block to the next. The engine's timeout follows it. A leader proposes
+// only a few blocks past the last that it has executed, so large ones hold it up for about as long as they take here.
+func (m *Machine) Interval() time.Duration { return m.Stretch() + m.pace.work }
+
 func (m *Machine) usualStretch() time.Duration { return max(m.pace.stretch, m.LeastGap) }
 
 func (m *Machine) far() bool { return m.pace.trip >= order.FarTrip }
@@ -83,7 +91,8 @@ func (m *Machine) window() int { return 3 + int(min(2*m.pace.trip/m.Gap(), Windo
 
 func (m *Machine) learn(b Block) {
 	p := &m.pace
-	p.effort, p.work = smooth(p.effort, b.Effort+m.now.Sub(b.Began)), smooth(p.work, b.Work)
+	work := min(b.Work, greatestWork)
+	p.effort, p.work = smooth(p.effort, b.Effort+m.now.Sub(b.Began)), max(smooth(p.work, work), work)
 	p.bytes += (min(len(b.Payload), 2*fullBlock) - p.bytes) / 8
 	var trips [limits.Seats]time.Duration
 	for seat, key := range m.otherSeats() {

@@ -14,8 +14,9 @@ import (
 	"harbourline.example/calltree/internal/validator/blockpath"
 )
 
-// previews is how many payloads are kept decoded ahead of their delivery.
-const previews = 8
+// previews is how many payloads are kept decoded ahead of their delivery. It is as many as an engine votes for ahead. With fewer,
+// a validator that is behind would drop the next one that it needs, and decode every block again on its executing thread.
+const previews = 12
 
 // decoder has the payloads that are decoded while the engine is still ordering them.
 type decoder struct {

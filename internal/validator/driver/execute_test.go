@@ -2,6 +2,7 @@ package driver_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -122,5 +123,45 @@ func TestOnlyATrueCertificatePutsOffTheChecksOfTheNextBlock(t *testing.T) {
 		if putOff != want {
 			t.Errorf("after a certificate by seats %b, checks were put off: %v", signers, putOff)
 		}
+	}
+}
+
+// countingHost counts the payloads that it decodes.
+type countingHost struct {
+	slowHost
+	decoded  *atomic.Int32
+	prepared chan struct{}
+}
+
+func (h countingHost) Decode([]byte, ledger.Verifier) *ledger.Block {
+	h.decoded.Add(1)
+	return &ledger.Block{}
+}
+
+func (h countingHost) Prepare(*ledger.Block) { h.prepared <- struct{}{} }
+
+func TestAValidatorAsFarBehindAsItMayVoteDecodesEachBlockOnce(t *testing.T) {
+	const behind = 12
+	ledgers, err := testbed.New(testbed.Config{Ledgers: []testbed.LedgerConfig{{Name: "cash"}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := ledgers[0]
+	host := &countingHost{decoded: new(atomic.Int32), prepared: make(chan struct{}, 2*behind)}
+	d := newDriver(t, host, l.View())
+	for n := range byte(behind) {
+		d.Preview([]byte{n})
+		<-host.prepared
+	}
+	for n := range byte(behind) {
+		if host.result, err = l.Execute(&wire.Payload{Readings: l.Readings(testbed.StartMs)}); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := d.Deliver(order.Block{Height: l.View().Height, Payload: []byte{n}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := host.decoded.Load(); got != behind {
+		t.Errorf("%d blocks were decoded %d times", behind, got)
 	}
 }

@@ -142,7 +142,7 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 	p.arm(now, out.Next)
 	p.noteRole(d.CaughtUp() && d.Seat() >= 0)
 	p.gap.Store(int64(p.machine.Gap()))
-	p.stretch.Store(int64(p.machine.Stretch()))
+	p.stretch.Store(int64(p.machine.Interval()))
 	p.nextBlock.Store(max(p.machine.NextBlock().UnixMicro(), 0))
 	p.tasks.Add(len(out.Tasks))
 	p.mu.Unlock()

@@ -21,10 +21,12 @@ import (
 const Period = 200 * time.Millisecond
 
 const (
-	// longestTree is how long trees take under overload, besides waiting. The limit assumes at least leastRate
-	// decisions a second, so that a ledger that has been idle takes a burst.
+	// longestTree is how long trees take under overload, besides waiting.
 	longestTree = 700 * time.Millisecond
-	leastRate   = 2500
+	// A ledger that has been idle must take a burst before it knows its own rate. So the limit assumes at least leastRate
+	// decisions a second, or one for each placesPerRate trees that the ledger's governance has made room for, if that is more.
+	leastRate     = 2500
+	placesPerRate = 16
 
 	// The limit on a dominant submitter settles where blocks take NoticeableStrain.
 	NoticeableStrain = 1500 * time.Microsecond
@@ -59,6 +61,7 @@ type Throttle struct {
 	// flood far sooner, as soon as the others would notice it.
 	all, quickRate, slowRate float64
 	dominant                 limit
+	assumedRate              float64
 	// others is how many calls all but the largest submitter have lately had.
 	others float64
 	// accustomed is how many the largest submitter usually had when the load through this validator last fitted, and
@@ -81,10 +84,13 @@ type Throttle struct {
 // New returns a Throttle that has seen no strain.
 func New() *Throttle {
 	return &Throttle{
-		all: leastRate * longestTree.Seconds(), dominant: limit{calls: restingCalls},
+		all: leastRate * longestTree.Seconds(), assumedRate: leastRate, dominant: limit{calls: restingCalls},
 		calls: map[string]int{}, fresh: map[string]int{}, fits: true,
 	}
 }
+
+// Size says for how many undecided trees the ledger has room. It counts from the next judgement.
+func (t *Throttle) Size(places int) { t.assumedRate = max(leastRate, float64(places)/placesPerRate) }
 
 // Limit returns how many calls may be in flight before submitters are held to equal shares.
 func (t *Throttle) Limit() int { return int(t.all) }
@@ -144,7 +150,7 @@ func (t *Throttle) Judge(now time.Time, strain, distance, gaps time.Duration) {
 	decided := float64(max(t.ordered+t.judgedTotal-t.total, 0)) / (periods * Period.Seconds())
 	t.quickRate = decided + (t.quickRate-decided)*math.Pow(memory, periods)
 	t.slowRate, t.judgedTotal = decided+(t.slowRate-decided)*math.Pow(peakFade, periods), t.total
-	t.all = max(max(t.quickRate, t.slowRate)*(longestTree+distance+gaps).Seconds(), leastRate*(longestTree+distance).Seconds())
+	t.all = max(max(t.quickRate, t.slowRate)*(longestTree+distance+gaps).Seconds(), t.assumedRate*(longestTree+distance).Seconds())
 	// Calls that came through other validators make trees seem slow, so a flood gains nothing by moving to this one.
 	if t.pressed || !t.brisk(t.taken, periods) {
 		t.unfitAt = now
