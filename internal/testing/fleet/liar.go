@@ -116,6 +116,9 @@ func (g *group) drawLies() (chosen []lie) {
 	if g.chance(30) { // The other lies may help it to get away with these.
 		chosen = append(chosen, pick(g.Fleet, censorsRequests, censorsRotations, deniesHistory))
 	}
+	if slices.Contains(chosen, misstatesPosition) && g.chance(50) { // It says that it has what it keeps from its ledger.
+		chosen = append(chosen, censorsStreams)
+	}
 	return chosen
 }
 
@@ -148,6 +151,19 @@ func (l *liar) turn() {
 	}
 	if l.does(floods) {
 		l.After(0, l.flood)
+	}
+	if l.does(misstatesPosition) {
+		l.After(tick, l.boast)
+	}
+}
+
+// boast tells the other ledgers' validators its position unasked, before any of them has a reason to ask the honest seats.
+func (l *liar) boast() {
+	position := testbed.Encode(&relaypb.Message{Body: &relaypb.Message_Position{Position: &relaypb.Position{}}})
+	for _, peer := range l.machines {
+		if peer.group != l.group && l.process != nil {
+			l.send(mesh.Message{To: peer.key, Channel: mesh.Relay, Bytes: position})
+		}
 	}
 }
 
