@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// period is how often the patterns are found afresh, from up to mostSamples reads.
-	period      = 500 * time.Millisecond
-	mostSamples = 192
+	// period is how often the patterns are found afresh, from leastSamples to mostSamples reads.
+	period                    = 500 * time.Millisecond
+	leastSamples, mostSamples = 48, 192
 	// Guessing is on while reads from the disk take at least one part in timePerWait of the time.
 	timePerWait = 16
 	// mostKeys bounds the guesses for one block, and argsBytes how much of a call's arguments is looked at.
@@ -80,7 +80,7 @@ func (r *Reader) Block(block *ledger.Block) {
 func (r *Reader) guess(block *ledger.Block) (keys []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if now := r.now(); now.Sub(r.began) >= period {
+	if now := r.now(); r.due(now) {
 		r.review(now)
 	}
 	if !r.on.Load() {
@@ -112,12 +112,18 @@ func (r *Reader) guess(block *ledger.Block) (keys []string) {
 	return keys
 }
 
+// due cuts a period short when a load begins. Blocks that are read one key at a time soon grow so long that each takes a period.
+func (r *Reader) due(now time.Time) bool {
+	return now.Sub(r.began) >= period || !r.on.Load() && (r.store.Waited()-r.waited)*timePerWait >= period ||
+		r.patterns == nil && len(r.samples) >= leastSamples
+}
+
 func (r *Reader) review(now time.Time) {
 	waited := r.store.Waited()
 	r.on.Store((waited-r.waited)*timePerWait >= now.Sub(r.began))
 	r.began, r.waited = now, waited
 	// A slow disk allows few reads, so their samples may take several periods to gather.
-	if len(r.samples) >= mostSamples/4 {
+	if len(r.samples) >= leastSamples {
 		r.patterns = learn(r.samples, r.calls, r.sampled*ledger.ReadsPerSample)
 	} else if r.on.Load() && len(r.calls) <= mostSamples {
 		return

@@ -60,8 +60,8 @@ func (d *disk) Get(key string) []byte {
 	return d.Store.Get(key)
 }
 
-// shop runs blocks of random orders, and returns the disk's counts for the second half of them.
-func shop(t *testing.T, latency time.Duration, spoil func(args string) string) *disk {
+// shop runs blocks of random orders, and returns the disk's counts from one of them on.
+func shop(t *testing.T, from int, latency time.Duration, spoil func(args string) string) *disk {
 	program := contract.Native{Methods: map[string]contract.Handler{"buy": contract.Func(buy, contract.AnyMember)}}
 	ledgers, err := testbed.New(testbed.Config{Members: []string{"alice"}, Ledgers: []testbed.LedgerConfig{
 		{Name: "a", Contracts: []contract.Definition{{Name: "shop", Version: 1, Program: program}}},
@@ -78,7 +78,7 @@ func shop(t *testing.T, latency time.Duration, spoil func(args string) string) *
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for height := range 40 {
-		if now, d.guessed = now.Add(100*time.Millisecond), map[string]bool{}; height == 20 {
+		if now, d.guessed = now.Add(100*time.Millisecond), map[string]bool{}; height == from {
 			d.hits, d.misses, d.asks = 0, 0, 0
 		}
 		payload := &wire.Payload{Version: limits.Format, Readings: ledgers[0].Readings(now.UnixMilli())}
@@ -102,21 +102,27 @@ func shop(t *testing.T, latency time.Duration, spoil func(args string) string) *
 func unspoilt(args string) string { return args }
 
 func TestASlowDiskIsReadAheadWithLittleWaste(t *testing.T) {
-	d := shop(t, 200*time.Microsecond, unspoilt)
+	d := shop(t, 20, 200*time.Microsecond, unspoilt)
 	if d.hits < 20*60*7 || d.misses > d.hits/20 || d.asks > d.hits+d.hits/10 {
 		t.Errorf("%d guesses foresaw %d reads, and missed %d", d.asks, d.hits, d.misses)
 	}
 }
 
+func TestReadingAheadBeginsWithinThreeBlocksOfALoad(t *testing.T) {
+	if d := shop(t, 3, 200*time.Microsecond, unspoilt); d.misses > d.hits/20 {
+		t.Errorf("the guesses foresaw %d reads, and missed %d", d.hits, d.misses)
+	}
+}
+
 func TestAQuickDiskIsLeftAlone(t *testing.T) {
-	if d := shop(t, 2*time.Microsecond, unspoilt); d.asks > 0 || d.misses == 0 {
+	if d := shop(t, 20, 2*time.Microsecond, unspoilt); d.asks > 0 || d.misses == 0 {
 		t.Errorf("%d guesses for %d reads", d.asks, d.hits+d.misses)
 	}
 }
 
 func TestBadArgumentsDoNotSpoilTheGuessesForOthers(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
-	d := shop(t, 200*time.Microsecond, func(args string) string {
+	d := shop(t, 20, 200*time.Microsecond, func(args string) string {
 		bad := []string{
 			args[:random.IntN(len(args))], `"`, `"":""`, strings.Repeat(`"buyer":1,`, 900), `{"buyer":"` + strings.Repeat("x", 3000),
 		}

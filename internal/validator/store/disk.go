@@ -61,6 +61,8 @@ type disk struct {
 	records recordFiles
 	// bottomFilters says whether the bottom level's Bloom filters are worth reading.
 	bottomFilters atomic.Bool
+	// fetching counts the goroutines that are reading ahead.
+	fetching atomic.Int32
 }
 
 // MostCacheBytes is the largest cache that fits within a limit on the process's memory.
@@ -68,7 +70,7 @@ func MostCacheBytes(memoryBytes int64) int64 { return memoryBytes / memoryPerCac
 
 func newDisk(files vfs.FS, dir string, log *slog.Logger, failed func(error)) *disk {
 	d := &disk{files: files, dir: dir, log: log, failed: failed}
-	d.fuse = NewFuse(files, func(err error) { _ = d.fail(err) })
+	d.fuse = NewFuse(overlapping(files, &d.fetching), func(err error) { _ = d.fail(err) })
 	return d
 }
 

@@ -137,7 +137,11 @@ func (s *Store) Prefetch(keys []string) {
 	}
 	var group sync.WaitGroup
 	for run := range slices.Chunk(keys, max(share, keysPerReader)) {
-		group.Go(func() { s.fetch(run) })
+		s.fetching.Add(1)
+		group.Go(func() {
+			defer s.fetching.Add(-1)
+			s.fetch(run)
+		})
 	}
 	group.Wait()
 }
