@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -57,6 +58,7 @@ type field struct {
 // layout is what is known of a whole type.
 type layout struct {
 	*shape
+	goType reflect.Type
 	// unfit says why the type cannot be an argument or a result. It can still be a record.
 	unfit string
 	// endless is set if it holds a map or a slice that is its own element, on which the encoder would overflow its stack.
@@ -72,7 +74,21 @@ type layout struct {
 
 var layouts sync.Map // reflect.Type to *layout
 
+// recentLayouts has a place for each type, which other types may share. It spares nearly every search of layouts.
+var recentLayouts [256]atomic.Pointer[layout]
+
 func layoutOf(t reflect.Type) *layout {
+	const typeAlignment = 32
+	recent := &recentLayouts[reflect.ValueOf(t).Pointer()/typeAlignment%uintptr(len(recentLayouts))]
+	found := recent.Load()
+	if found == nil || found.goType != t {
+		found = findLayout(t)
+		recent.Store(found)
+	}
+	return found
+}
+
+func findLayout(t reflect.Type) *layout {
 	known, ok := layouts.Load(t)
 	if !ok {
 		s := shaper{begun: map[reflect.Type]*shape{}}
@@ -82,6 +98,7 @@ func layoutOf(t reflect.Type) *layout {
 		if s.rivals {
 			s.format2 = &layout{shape: (&shaper{begun: map[reflect.Type]*shape{}, takesFirst: true}).of(t)}
 		}
+		s.goType = t
 		known, _ = layouts.LoadOrStore(t, &s.layout)
 	}
 	return known.(*layout)

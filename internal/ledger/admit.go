@@ -83,7 +83,7 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 	for i, signer := range call.Signers {
 		t.Keys = append(t.Keys, l.fingerprintOf(signer, call.Claims[i].Signature)...)
 	}
-	ownRequest(p, call)
+	l.ownRequest(p, call)
 	a := p.Attempt
 	a.Number, a.DeadlineMs, a.ExpiresMs = call.Attempt, deadline, expiresMs
 	a.Token = appendRandom(a.Token, l.random, limits.TokenBytes)

@@ -138,14 +138,18 @@ type attemptRecord struct {
 
 // ownRequest gives a root its attempt, and copies what it needs of a signed call, whose arguments would otherwise stay as long
 // as the tree.
-func ownRequest(p *presence, call *request.Call) {
+func (l *Ledger) ownRequest(p *presence, call *request.Call) {
 	t, a := p.Tree, &attemptRecord{intent: call.Intent}
 	a.Method, a.Intent, a.Token, a.Votes = call.Method, a.intent[:], a.token[:0], a.votes[:0]
 	t.Id, t.Signers, t.SealingKey = call.Id, append(a.signers[:0], call.Signers...), call.SealingKey
 	p.Attempt, p.Trace = &a.Attempt, a.trace[:0]
 	texts := append(make([]*string, 0, 8), &t.Id, &a.Method)
-	for i := range t.Signers {
-		texts = append(texts, &t.Signers[i])
+	for i, signer := range t.Signers {
+		if member := l.members[signer]; member != nil {
+			t.Signers[i] = member.Name // Maps compare a name with itself without reading it.
+		} else {
+			texts = append(texts, &t.Signers[i])
+		}
 	}
 	copyTogether(texts, []*[]byte{&t.SealingKey})
 }

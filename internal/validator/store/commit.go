@@ -64,7 +64,9 @@ func (s *Store) write(to writer, l *layer, record [][]byte, between func() error
 		err = errors.Join(err, s.addRecord(to, record))
 	}
 	var key, last []byte
-	for _, at := range l.sorted() {
+	places := l.sorted()
+	for i, at := range places {
+		l.warmAhead(places, i)
 		name, value := l.entry(at)
 		if next := family(name); last == nil || string(next) != string(last) {
 			last, err = next, errors.Join(err, between())

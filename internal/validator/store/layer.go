@@ -7,6 +7,8 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+
+	"harbourline.example/calltree/internal/warm"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	leastSlots = 64
 	// An entry is the sizes of its key and its value, and then those two.
 	headBytes = 8
+	// usualEntryBytes is enough for most entries.
+	usualEntryBytes = 64
 	// noValue is the size of the value of a key that has none.
 	noValue = math.MaxUint32
 )
@@ -67,6 +71,18 @@ func overwrite(old, value []byte) bool {
 
 func (l *layer) entry(at place) (key, value []byte) {
 	return cutEntry(l.chunks[at>>chunkBits][at%chunkBytes:])
+}
+
+// warmLead is how far ahead a walk over entries fetches them into the processor's cache.
+const warmLead = 8
+
+// warmAhead fetches the entry that a walk will soon come to.
+func (l *layer) warmAhead(places []place, i int) {
+	if i+warmLead < len(places) {
+		at := places[i+warmLead]
+		rest := l.chunks[at>>chunkBits][at%chunkBytes:]
+		warm.Bytes(rest[:min(len(rest), usualEntryBytes)])
+	}
 }
 
 // home is the slot at which the search for a key begins.
@@ -158,6 +174,7 @@ func (l *layer) sort(places []place, scratch []uint64, depth int) {
 	longer := false
 	for i, at := range places {
 		var next [step]byte
+		l.warmAhead(places, i)
 		key, _ := l.entry(at)
 		longer = copy(next[:], key[min(depth, len(key)):]) > 0 || longer
 		scratch[i] = uint64(binary.BigEndian.Uint32(next[:]))<<32 | uint64(at)
