@@ -20,10 +20,12 @@ type Result struct {
 	Header      *wire.Header
 	HeaderBytes []byte
 	// Leaves end with a StreamHead for every stream that has been used, so any certificate covers a whole backlog.
-	Leaves  []Leaf
-	Tree    *merkle.Tree
-	Batches []Batch
-	View    *View
+	Leaves []Leaf
+	Tree   *merkle.Tree
+	// SaltSeed gives the leaves' salts, and is as secret as they are. It is nil before format 3.
+	SaltSeed *[32]byte
+	Batches  []Batch
+	View     *View
 	// Checkpoint marks the blocks after which every validator saves its ledger.
 	Checkpoint bool
 	// Skipped is set if the block's deliveries and requests were ignored, because too few seats vouch for its time,

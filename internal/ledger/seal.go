@@ -37,6 +37,10 @@ func (l *Ledger) beginSeal(result *Result, next *wire.ValidatorSet) {
 	}
 	writes := l.store.writes
 	result.seal = &seal{ledger: l, previous: l.store.last, random: l.random, seed: l.chain.Seed, writes: writes}
+	if l.format() >= 3 {
+		seed := identity.Hash("calltree salts", l.chain.Seed)
+		result.SaltSeed = &seed
+	}
 	l.chain.BytesSinceCheckpoint += uint64(len(writes))
 	l.store.last, l.store.writes = result, nil
 	if spare := l.store.spare.Swap(nil); spare != nil {
@@ -69,13 +73,26 @@ func (r *Result) Seal() {
 	})
 }
 
+// Salts returns the salts of a block's first leaves, by their places in it.
+func Salts(seed [32]byte, leaves int) func(place int) []byte {
+	return drawSalts(rand.NewChaCha8(seed), leaves)
+}
+
+func drawSalts(random *rand.ChaCha8, leaves int) func(place int) []byte {
+	salts := appendRandom(nil, random, saltBytes*leaves)
+	return func(place int) []byte { return salts[place*saltBytes:][:saltBytes:saltBytes] }
+}
+
 func (s *seal) commitToLeaves(r *Result) {
-	salts := appendRandom(nil, s.random, saltBytes*len(r.Leaves))
+	if r.SaltSeed != nil {
+		s.random = rand.NewChaCha8(*r.SaltSeed)
+	}
+	salt := drawSalts(s.random, len(r.Leaves))
 	var listed uint32
 	hashes := make([][32]byte, len(r.Leaves))
 	for i := range r.Leaves {
 		leaf := &r.Leaves[i]
-		leaf.Salt = salts[i*saltBytes:][:saltBytes:saltBytes]
+		leaf.Salt = salt(i)
 		hashes[i] = merkle.LeafHash(leaf.Salt, leaf.Bytes)
 		if request.Kept(leaf.Leaf) {
 			listed++

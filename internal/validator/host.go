@@ -8,7 +8,6 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/request"
-	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -77,7 +76,7 @@ func (r *replica) starts(call *request.Call) bool {
 func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate) error {
 	r.metrics.observe(phaseCertify, block.At)
 	defer r.metrics.observe(phasePublish, time.Now())
-	if err := r.archive.Append(archive.Block(block.Result, certificate)); err != nil {
+	if err := r.archive.AppendExecuted(block.Result, certificate); err != nil {
 		return fmt.Errorf("writing the archive: %w", err)
 	}
 	r.api.Publish(block.Result, certificate)

@@ -22,7 +22,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/wire"
 )
 
 const (
@@ -194,14 +196,21 @@ func (a *Archive) fills(segments []segment) bool {
 }
 
 // Append adds the next block. One that the archive has already, since it is being replayed, is only compared.
-func (a *Archive) Append(block *nodepb.Archived) (err error) {
+func (a *Archive) Append(block *nodepb.Archived) error { return a.append(block, nil) }
+
+// AppendExecuted is Append for a block that this validator has executed.
+func (a *Archive) AppendExecuted(result *ledger.Result, certificate *wire.Certificate) error {
+	return a.append(Block(result, certificate), result.SaltSeed)
+}
+
+func (a *Archive) append(block *nodepb.Archived, saltSeed *[seedBytes]byte) error {
 	if block.GetHeight() < a.next {
 		if held, err := a.Header(block.GetHeight()); err == nil && !bytes.Equal(held, block.GetCertificate().GetHeader()) {
 			return fmt.Errorf("%s has another block %d than the ledger has certified: move that folder away", a.dir, block.GetHeight())
 		}
 		return nil
 	}
-	size, err := a.records.WriteRecord(a.packer.pack(block))
+	size, err := a.records.WriteRecord(a.packer.pack(block, saltSeed))
 	if err = errors.Join(err, a.buffer.Flush()); err != nil {
 		return err
 	}

@@ -60,7 +60,7 @@ func (a *Archive) prepend(blocks []*nodepb.Archived) error {
 	records := record.NewWriter(&file)
 	var p packer
 	for _, block := range blocks {
-		if _, err := records.WriteRecord(p.pack(block)); err != nil {
+		if _, err := records.WriteRecord(p.pack(block, nil)); err != nil {
 			return err
 		}
 	}

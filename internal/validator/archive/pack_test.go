@@ -2,16 +2,18 @@ package archive
 
 import (
 	"bytes"
+	"encoding/hex"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/validator/nodepb"
 )
 
 func TestARecordIsReadWhetherItIsPackedOrNot(t *testing.T) {
 	block := &nodepb.Archived{Height: 300, Leaves: [][]byte{bytes.Repeat([]byte("a posting "), 1000)}}
-	packed := new(packer).pack(block)
+	packed := new(packer).pack(block, nil)
 	if len(packed) > proto.Size(block)/10 {
 		t.Errorf("the record has %d bytes", len(packed))
 	}
@@ -40,5 +42,30 @@ func TestARunForAnotherValidatorIsBoundedByItsUnpackedSize(t *testing.T) {
 	}
 	if read < 89*blockBytes { // They take less than the limit on disk.
 		t.Errorf("it owns up to reading only %d bytes", read)
+	}
+}
+
+func TestARecordWithASeedInPlaceOfItsSaltsIsReadWhole(t *testing.T) {
+	seed := [seedBytes]byte{1, 2, 3}
+	salt := ledger.Salts(seed, 1000)
+	// Archives are kept for good, so no release of Go may change what a seed gives.
+	if got := hex.EncodeToString(salt(999)); got != "505991e8ba9bf3594a86398cf7ec7727" {
+		t.Errorf("the last salt is %s", got)
+	}
+	for _, step := range []int{1, 3} {
+		block := &nodepb.Archived{Height: 300}
+		for place := 0; place < 1000; place += step {
+			block.Leaves, block.Salts = append(block.Leaves, []byte("a posting")), append(block.Salts, salt(place))
+			if step > 1 {
+				block.Indexes = append(block.Indexes, uint32(place))
+			}
+		}
+		record := new(packer).pack(block, &seed)
+		if got, err := unpack(record, block.Height); err != nil || !proto.Equal(got, block) {
+			t.Errorf("with one leaf in %d kept, got %d salts and %v", step, len(got.GetSalts()), err)
+		}
+		if len(record) > 4*len(block.Leaves) {
+			t.Errorf("the record of %d leaves has %d bytes", len(block.Leaves), len(record))
+		}
 	}
 }
