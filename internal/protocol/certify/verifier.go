@@ -20,7 +20,7 @@ import (
 // How much a Verifier remembers.
 const (
 	rememberedRosters      = 512
-	rememberedQuorums      = 256 // of 17 KiB each; a set has 21 quorums of five
+	rememberedQuorums      = 1024 // of 17 KiB each. A set has 21 quorums of five, so this serves 48 ledgers.
 	rememberedCertificates = 4096
 	rememberedSignatures   = 28_000
 )
