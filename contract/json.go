@@ -18,6 +18,11 @@ import (
 const usualBytes = 128
 
 func decode[T any](host Host, encoded []byte, from source) (value T, err *fault.Fault) {
+	if t := reflect.TypeFor[T](); t == reflect.TypeFor[verbatim.Value]() || t == reflect.TypeFor[verbatim.Object]() {
+		data, err := decodeUntyped(host, encoded, from, t)
+		value, _ = data.(T)
+		return value, err
+	}
 	if fault.Format1(host) {
 		return decodeFormat1[T](encoded, from)
 	}

@@ -17,7 +17,7 @@ const (
 	contextType = "context"
 	pendingType = "pending call"
 
-	records  = contract.Records[any]("")
+	records  = contract.Records[verbatim.Value]("")
 	written  = contract.Records[verbatim.JSON]("")
 	balances = contract.Balances("")
 
@@ -43,7 +43,7 @@ type context struct {
 
 type pending struct {
 	handle
-	contract.Pending[any]
+	contract.Pending[verbatim.Value]
 }
 
 var properties = map[string]func(contract.Context) starlark.Value{
@@ -155,7 +155,7 @@ func asking(ask func(contract.Context, string) bool) operation {
 	}
 }
 
-func reading(read func(contract.Context, string) (any, bool)) operation {
+func reading(read func(contract.Context, string) (verbatim.Value, bool)) operation {
 	return func(call *invocation, ctx contract.Context, key string) (starlark.Value, error) {
 		if err := call.unpack(); err != nil {
 			return nil, err
@@ -244,7 +244,7 @@ func start(call *invocation, ctx contract.Context, method string) (starlark.Valu
 	if err != nil {
 		return nil, err
 	}
-	return &pending{pendingType, contract.Remote[verbatim.JSON, any](method).Start(ctx, args)}, nil
+	return &pending{pendingType, contract.Remote[verbatim.JSON, verbatim.Value](method).Start(ctx, args)}, nil
 }
 
 func wait(call *invocation) (starlark.Value, error) {
@@ -259,7 +259,7 @@ func callAndWait(call *invocation, ctx contract.Context, method string) (starlar
 	if err != nil {
 		return nil, err
 	}
-	return call.fromJSON(contract.Remote[verbatim.JSON, any](method).Call(ctx, args))
+	return call.fromJSON(contract.Remote[verbatim.JSON, verbatim.Value](method).Call(ctx, args))
 }
 
 // forward does not return, unless its arguments are wrong.
@@ -269,7 +269,7 @@ func forward(call *invocation, ctx contract.Context, method string) (starlark.Va
 	if err := call.unpack("args?", &args, "fields?", &fields); err != nil {
 		return nil, err
 	}
-	remote := contract.Remote[verbatim.JSON, any](method)
+	remote := contract.Remote[verbatim.JSON, verbatim.Value](method)
 	data, err := call.toJSON(args)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package script
 
 import (
 	"errors"
+	"maps"
 	"math/big"
 	"slices"
 	"strconv"
@@ -45,8 +46,24 @@ func (m *machine) fromJSON(data any) (starlark.Value, error) {
 		return starlark.NewList(elements), nil
 	case map[string]any:
 		return m.fromObject(data)
+	case *verbatim.Flat:
+		return m.dictOf(len(data.Members), func(i int) (string, starlark.Value, error) {
+			value, err := m.fromMember(&data.Members[i])
+			return data.Members[i].Name, value, err
+		})
 	}
 	return starlark.None, nil
+}
+
+// fromMember charges as fromJSON does.
+func (m *machine) fromMember(member *verbatim.Member) (starlark.Value, error) {
+	if err := m.charge(1); err != nil {
+		return nil, err
+	}
+	if member.IsText {
+		return starlark.String(member.Text), m.charge(len(member.Text) / bytesPerStep)
+	}
+	return starlark.MakeInt64(member.Integer), nil
 }
 
 func integer(number json.Number) (starlark.Value, error) {
@@ -65,17 +82,21 @@ func integer(number json.Number) (starlark.Value, error) {
 }
 
 func (m *machine) fromObject(object map[string]any) (starlark.Value, error) {
-	if err := m.charge(fillSteps(len(object))); err != nil {
+	names := slices.AppendSeq(make([]string, 0, usualMembers), maps.Keys(object))
+	slices.Sort(names)
+	return m.dictOf(len(names), func(i int) (string, starlark.Value, error) {
+		value, err := m.fromJSON(object[names[i]])
+		return names[i], value, err
+	})
+}
+
+func (m *machine) dictOf(size int, member func(int) (string, starlark.Value, error)) (starlark.Value, error) {
+	if err := m.charge(fillSteps(size)); err != nil {
 		return nil, err
 	}
-	names := make([]string, 0, usualMembers)
-	for name := range object {
-		names = append(names, name)
-	}
-	slices.Sort(names)
 	dict := m.newDict()
-	for _, name := range names {
-		value, err := m.fromJSON(object[name])
+	for i := range size {
+		name, value, err := member(i)
 		if err == nil {
 			err = errors.Join(m.charge(len(name)/bytesPerStep), dict.SetKey(starlark.String(name), value))
 		}

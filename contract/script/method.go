@@ -163,7 +163,7 @@ func spend(host contract.Host, steps int) {
 }
 
 // runMethod is the machine's method as a Go function.
-func (m *machine) runMethod(ctx contract.Context, args map[string]any) (verbatim.JSON, error) {
+func (m *machine) runMethod(ctx contract.Context, args verbatim.Object) (verbatim.JSON, error) {
 	m.context.Context = ctx
 	if err := m.pushArguments(args); err != nil {
 		fault.At("arguments", err).Reject(m.context.host, contract.Invalid)
@@ -183,21 +183,29 @@ func (m *machine) runMethod(ctx contract.Context, args map[string]any) (verbatim
 }
 
 // pushArguments checks a call's arguments as strictly as a Go method's.
-func (m *machine) pushArguments(args map[string]any) error {
-	if args == nil {
+func (m *machine) pushArguments(args verbatim.Object) error {
+	object, _ := args.(map[string]any)
+	var members []verbatim.Member
+	if flat, isFlat := args.(*verbatim.Flat); isFlat {
+		members = flat.Members
+	} else if object == nil {
 		return fault.New(reason.JSONNotObject)
 	}
 	m.stack = append(m.stack, &m.context)
-	unknown := len(args)
+	unknown := len(object) + len(members)
 	for _, p := range m.method.parameters {
-		data, given := args[p.name]
-		if !given && p.byDefault != nil {
+		var value starlark.Value
+		var err error
+		if i := slices.IndexFunc(members, func(given verbatim.Member) bool { return given.Name == p.name }); i >= 0 {
+			value, err = m.fromMember(&members[i])
+		} else if data, given := object[p.name]; given {
+			value, err = m.fromJSON(data)
+		} else if p.byDefault != nil {
 			m.stack = append(m.stack, p.byDefault)
 			continue
-		} else if !given {
+		} else {
 			return fault.New(reason.JSONMissingField, fault.Quote(p.name))
 		}
-		value, err := m.fromJSON(data)
 		if err != nil {
 			return fault.At(fault.Quote(p.name), err)
 		}
@@ -210,8 +218,14 @@ func (m *machine) pushArguments(args map[string]any) error {
 	if unknown == 0 {
 		return nil
 	}
-	for _, p := range m.method.parameters {
-		delete(args, p.name)
+	if object == nil {
+		object = map[string]any{}
 	}
-	return fault.New(reason.JSONUnknownField, fault.Quote(slices.Min(slices.Collect(maps.Keys(args)))))
+	for _, given := range members {
+		object[given.Name] = nil
+	}
+	for _, p := range m.method.parameters {
+		delete(object, p.name)
+	}
+	return fault.New(reason.JSONUnknownField, fault.Quote(slices.Min(slices.Collect(maps.Keys(object)))))
 }

@@ -4,6 +4,7 @@ import (
 	"go.starlark.net/starlark"
 
 	"harbourline.example/calltree/contract/internal/fault"
+	"harbourline.example/calltree/contract/internal/verbatim"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 )
@@ -66,7 +67,7 @@ func (p *program) judge(rule callable, member, key string, value func() []byte) 
 	args := starlark.Tuple{starlark.String(member), starlark.String(key)}
 	if takes(rule, byRecord) {
 		var decoded any
-		keep := records.ReadableBy(func(_, _ string, record any) bool { decoded = record; return true })
+		keep := records.ReadableBy(func(_, _ string, record verbatim.Value) bool { decoded = record; return true })
 		readable := keep(member, key, value) || value() == nil
 		record, err := m.fromJSON(decoded)
 		if args, steps = append(args, record), len(value())/decodedBytesPerStep+m.spent(); !readable || err != nil {
