@@ -15,7 +15,8 @@ import (
 )
 
 func (app App) backupCommand() *cobra.Command {
-	return &cobra.Command{
+	var asJSON *bool
+	command := &cobra.Command{
 		Use:   "backup FOLDER FILE",
 		Short: "Write a validator's data to a file",
 		Long: `Write a validator's data to a file, and say up to which block it goes. The folder is not changed.
@@ -44,6 +45,9 @@ The file holds all of the ledger's business, and none of the validator's keys.`,
 			if err := errors.Join(file.CloseAtomicallyReplace(), store.SyncDir(dir)); err != nil {
 				return err
 			}
+			if *asJSON {
+				return printJSON(command.OutOrStdout(), map[string]any{"validator": cfg.Name, "height": taken.Height, "running": taken.Running})
+			}
 			later := ", and the blocks after it"
 			if taken.Running {
 				later = ""
@@ -53,10 +57,13 @@ The file holds all of the ledger's business, and none of the validator's keys.`,
 			return nil
 		},
 	}
+	asJSON = jsonFlag(command)
+	return command
 }
 
 func (app App) verifyBackupCommand() *cobra.Command {
-	return &cobra.Command{
+	var asJSON *bool
+	command := &cobra.Command{
 		Use:   "verify-backup FOLDER FILE",
 		Short: "Check that a backup can be restored, and show what it holds",
 		Long: `Check that a backup can be restored, and show what it holds. The validator may be running, and its data is not touched.
@@ -79,11 +86,18 @@ The backup is unpacked beside FILE, which takes as much space as the validator's
 			if err != nil {
 				return fmt.Errorf("verifying %s: %w", args[0], err)
 			}
+			if *asJSON {
+				return printJSON(out, map[string]any{
+					"validator": found.Source, "height": found.Height, "keys": found.Keys, "history_from": found.HistoryFrom,
+				})
+			}
 			fmt.Fprintf(out, "%s is a sound backup of %s: the checkpoint of block %d, with %d keys, and the history from block %d.\n",
 				args[0], plain(found.Source), found.Height, found.Keys, found.HistoryFrom)
 			return nil
 		}),
 	}
+	asJSON = jsonFlag(command)
+	return command
 }
 
 func (app App) restoreCommand() *cobra.Command {

@@ -184,7 +184,7 @@ func (s *session) printSource(ctx context.Context, now *wire.Inspection, contrac
 }
 
 // showChanges compares a proposed source with the one that a ledger runs. With no connection, it only says so.
-func (s *session) showChanges(ctx context.Context, ledger string, proposed *wire.Activation) {
+func (s *session) showChanges(ctx context.Context, out io.Writer, ledger string, proposed *wire.Activation) {
 	ctx, cancel := context.WithTimeout(ctx, handoverPatience)
 	defer cancel()
 	name := proposed.GetContract().GetName()
@@ -192,14 +192,14 @@ func (s *session) showChanges(ctx context.Context, ledger string, proposed *wire
 	case err != nil:
 		fmt.Fprintf(s.notes, "It has not been compared with the version that runs now: %s\n", plain(err.Error()))
 	case active.Version == 0:
-		fmt.Fprintf(s.out, "Ledger %s has no contract of this name yet.\n", ledger)
+		fmt.Fprintf(out, "Ledger %s has no contract of this name yet.\n", ledger)
 	case active.Source == "":
-		fmt.Fprintf(s.out, "It replaces version %d, which is built into the validators' program.\n", active.Version)
+		fmt.Fprintf(out, "It replaces version %d, which is built into the validators' program.\n", active.Version)
 	case active.Source == proposed.Source:
-		fmt.Fprintf(s.out, "It is the same as version %d, which runs now.\n", active.Version)
+		fmt.Fprintf(out, "It is the same as version %d, which runs now.\n", active.Version)
 	default:
 		changes := diff.Diff(fmt.Sprint("version ", active.Version), []byte(active.Source), "proposed", []byte(proposed.Source))
-		fmt.Fprintf(s.out, "It differs from version %d, which runs now:\n%s\n", active.Version, plainLines(string(changes)))
+		fmt.Fprintf(out, "It differs from version %d, which runs now:\n%s\n", active.Version, plainLines(string(changes)))
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/durable"
+	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -42,6 +43,7 @@ func (app App) prepareCommand() *cobra.Command {
 	command.Flags().StringVarP(&file, "out", "o", "", "the `file` to write")
 	command.Flags().DurationVar(&lifetime, "valid-for", client.DraftLifetime, "how long the call can be submitted")
 	require(command, "signers", "out")
+	asJSON := jsonFlag(command)
 	command.RunE = app.targetFlags(command).run(func(ctx context.Context, s *session, args []string) error {
 		if lifetime <= 0 || lifetime > milliseconds(limits.LifetimeMs) {
 			return usageError("--valid-for must be positive, and at most %v", milliseconds(limits.LifetimeMs))
@@ -63,7 +65,7 @@ func (app App) prepareCommand() *cobra.Command {
 		if err := create(file, draft); err != nil {
 			return err
 		}
-		return s.showDraft(draft)
+		return s.printDraft(draft, *asJSON)
 	})
 	return command
 }
@@ -89,12 +91,13 @@ func (app App) showCommand() *cobra.Command {
 		Use: "show FILE", Short: "Show a prepared call in plain words",
 		Example: app.examples("show sale.call"), Args: cobra.ExactArgs(1),
 	}
+	asJSON := jsonFlag(command)
 	command.RunE = app.targetFlags(command).run(func(_ context.Context, s *session, args []string) error {
 		draft, err := load(s, args[0], client.ParseDraft)
 		if err != nil {
 			return err
 		}
-		return s.showDraft(draft)
+		return s.printDraft(draft, *asJSON)
 	})
 	return command
 }
@@ -104,7 +107,7 @@ func (app App) signCommand() *cobra.Command {
 		Use: "sign FILE", Short: "Add a signature to a prepared call, with no connection",
 		Example: app.examples("sign sale.call --as inst01"), Args: cobra.ExactArgs(1),
 	}
-	target := app.signerFlags(command, "the `members` who sign")
+	asJSON, target := jsonFlag(command), app.signerFlags(command, "the `members` who sign")
 	command.RunE = target.run(func(_ context.Context, s *session, args []string) error {
 		draft, err := load(s, args[0], client.ParseDraft)
 		if err != nil {
@@ -122,7 +125,7 @@ func (app App) signCommand() *cobra.Command {
 		if err := replace(args[0], draft); err != nil {
 			return err
 		}
-		return s.showDraft(draft)
+		return s.printDraft(draft, *asJSON)
 	})
 	return command
 }
@@ -176,6 +179,17 @@ func boundVersion(call *wire.Call) string {
 		return "the version that was active at " + timestamp(call.PreparedMs)
 	}
 	return "whichever version is active when it runs"
+}
+
+func (s *session) printDraft(draft *client.Draft, asJSON bool) error {
+	if !asJSON {
+		return s.showDraft(draft)
+	}
+	shown, err := view.OfDraft(draft)
+	if err != nil {
+		return err
+	}
+	return printJSON(s.out, shown)
 }
 
 func (s *session) showDraft(draft *client.Draft, more ...[2]string) error {

@@ -98,6 +98,7 @@ func testCosigning(u user, dir string) {
 	changed := write(u.T, file+"-changed", strings.Replace(read(u.T, file), `"amount":100`, `"amount":900`, 1))
 	bob.try("sign %s", changed).exits(1).says("has been changed")
 
+	bob.run("show %s --json", file).says(`"missing":["bob"]`, `"args":{"ledger":"west","amount":100}`)
 	bob.run("sign %s", file).says("nobody")
 	bob.run("submit %s", file).says("committed", "signed by alice, bob")
 	bob.run("status east joint --submitter alice")

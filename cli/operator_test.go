@@ -232,6 +232,7 @@ func TestLostDisksRunbook(t *testing.T) {
 			backup := c.path("backup.tar.gz")
 			c.try("validator backup %s %s", c.path("east0"), backup).exits(0).says("the checkpoint of block")
 			c.try("validator verify-backup %s %s", c.path("east1"), backup).exits(0).says("is a sound backup of east0")
+			c.run("validator verify-backup %s %s --json", c.path("east1"), backup).says(`"validator":"east0"`, `"history_from":1`)
 
 			c.kill(all...)
 			c.loseDisks(all[4:]...)

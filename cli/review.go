@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -28,8 +29,8 @@ func (app App) reviewCommand() *cobra.Command {
 		copies, err := s.loadMotions(args)
 		for _, c := range copies {
 			err = errors.Join(err, s.showMotion(ctx, c.Motion, *asJSON))
-			if proposed := c.GetActivation(); proposed.GetSource() != "" && !*asJSON {
-				s.showChanges(ctx, c.Ledger, proposed)
+			if proposed := c.GetActivation(); proposed.GetSource() != "" {
+				s.showChanges(ctx, map[bool]io.Writer{false: s.out, true: s.notes}[*asJSON], c.Ledger, proposed)
 			}
 		}
 		return err

@@ -1233,7 +1233,7 @@ type HistoryResponse struct {
 	// The reply was full before it reached the validator's newest block.
 	More bool `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
 	// Instead of excerpts, for count_blocks: one count for each block before next.
-	BlockCounts   []uint32 `protobuf:"varint,6,rep,packed,name=block_counts,json=blockCounts,proto3" json:"block_counts,omitempty"`
+	BlockCounts   []uint32 `protobuf:"varint,6,rep,name=block_counts,json=blockCounts,proto3" json:"block_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2042,14 +2042,14 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	" \x01(\bR\vcountBlocks\"8\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\xd3\x01\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\xd7\x01\n" +
 	"\x0fHistoryResponse\x120\n" +
 	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x12)\n" +
 	"\x04next\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04next\x12\x16\n" +
 	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\x04R\x05count\x12\x12\n" +
-	"\x04more\x18\x05 \x01(\bR\x04more\x12!\n" +
-	"\fblock_counts\x18\x06 \x03(\rR\vblockCounts\"\x9e\x02\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\x12%\n" +
+	"\fblock_counts\x18\x06 \x03(\rB\x02\x10\x00R\vblockCounts\"\x9e\x02\n" +
 	"\x0fPostingsRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12&\n" +
 	"\x04head\x18\x02 \x01(\v2\x12.calltree.v1.ProofR\x04head\x12\x1f\n" +

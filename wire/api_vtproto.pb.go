@@ -1121,24 +1121,11 @@ func (m *HistoryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if len(m.BlockCounts) > 0 {
-		var pksize2 int
-		for _, num := range m.BlockCounts {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		for iNdEx := len(m.BlockCounts) - 1; iNdEx >= 0; iNdEx-- {
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockCounts[iNdEx]))
+			i--
+			dAtA[i] = 0x30
 		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.BlockCounts {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x32
 	}
 	if m.More {
 		i--
@@ -2234,11 +2221,9 @@ func (m *HistoryResponse) SizeVT() (n int) {
 		n += 2
 	}
 	if len(m.BlockCounts) > 0 {
-		l = 0
 		for _, e := range m.BlockCounts {
-			l += protohelpers.SizeOfVarint(uint64(e))
+			n += 1 + protohelpers.SizeOfVarint(uint64(e))
 		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n

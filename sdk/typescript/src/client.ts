@@ -3,6 +3,7 @@ import pLimit, { type LimitFunction } from "p-limit";
 import { type Sign, signTogether } from "./batch.js";
 import { Books, type Bound, type Sheet } from "./books.js";
 import { Courier } from "./courier.js";
+import { type Description, readDescription } from "./description.js";
 import { Draft, type Terms } from "./draft.js";
 import { describe, invalid, noVerdict, quote } from "./errors.js";
 import { fly } from "./flight.js";
@@ -206,6 +207,11 @@ export class Client {
   /** Returns what a root ledger knows now of a call, which may be running or unknown. It is for signers and auditors. */
   async status(signer: Signer, call: CallRef, options: WaitOptions = {}): Promise<Outcome> {
     return this.#askingAbout(signer, call.ledger, options, (asker) => readStatus(asker, call.submitter ?? signer.name, call.id));
+  }
+
+  /** Returns a ledger's members and keys, limits, peers and contracts, as three of its validators report them alike. */
+  async describe(signer: Signer, ledger: string, options: WaitOptions = {}): Promise<Description> {
+    return this.#asking(signer, ledger, options, readDescription);
   }
 
   /** Waits for a call that someone else submits to be applied, and throws if it is rejected. A refusal may be retried. */

@@ -4,7 +4,8 @@ import { Code, ConnectError } from "@connectrpc/connect";
 import { Connection } from "./connection.js";
 import { ascending, foreignCursor, heightOf, parseCursor, type Place, placeOf, positionOf } from "./cursor.js";
 import { describe } from "./errors.js";
-import { decode, hex } from "./format.js";
+import { Feeds } from "./feeds.js";
+import { decode, hex, same } from "./format.js";
 import { type Excerpt, type HistoryRequest, HistoryRequestSchema } from "./gen/calltree/v1/api_pb.js";
 import { HeaderSchema } from "./gen/calltree/v1/block_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
@@ -26,6 +27,8 @@ interface Round {
   /** The union of their pages, and where each page ends. */
   entries: Map<Place, Statement>;
   ends: Place[];
+  /** The validators that gave those pages. */
+  senders: Validator[];
   /** The oldest heights of those that have not kept it. */
   pruned: bigint[];
   denials: string[];
@@ -72,9 +75,11 @@ export class History {
         const round = await this.#poll();
         yield* this.#advance(round);
         if (this.#place !== from) {
+          if (height === undefined && !round.more && heightOf(this.#place) >= present) {
+            yield* this.#listen(round.senders);
+            await sleep(Math.max(0, began + followGapMs - performance.now()));
+          }
           progressAt = performance.now();
-          const caughtUp = height === undefined && !round.more && heightOf(this.#place) >= present;
-          if (caughtUp) await sleep(Math.max(0, began + followGapMs - progressAt));
           continue;
         }
         if (height !== undefined && performance.now() - progressAt > patienceMs) {
@@ -86,6 +91,52 @@ export class History {
     } finally {
       for (const connection of this.#connections.values()) connection.close();
     }
+  }
+
+  /**
+   * Follows the streams of three validators, drawn at random, for as long as they agree and keep up with each other. Every entry
+   * is proved, so a stretch with as many as an honest validator counts is whole.
+   */
+  async *#listen(candidates: Validator[]): AsyncGenerator<Statement, void> {
+    const { trust, ledger } = this.asker.courier;
+    if (positionOf(this.#place).index > 0) return;
+    const request = await this.#request();
+    const present = trust.validators(ledger).validators;
+    const panel = candidates
+      .filter((validator) => present.some(({ nodeKey }) => same(nodeKey, validator.nodeKey)))
+      .map((validator) => ({ connection: this.#connection(validator), rank: Math.random() }))
+      .sort((a, b) => a.rank - b.rank)
+      .slice(0, limits.witnesses)
+      .map(({ connection }) => connection);
+    if (panel.length < limits.witnesses) return;
+    const feeds = new Feeds(panel, request, this.asker.signal);
+    const sent = new Map<Place, Statement>();
+    try {
+      for (let stretch; (stretch = await feeds.next(heightOf(this.#place)));) {
+        if (stretch.excerpts.length > 0) sent.clear();
+        try {
+          trust.prepare(ledger, stretch.excerpts);
+          for (const excerpt of stretch.excerpts) this.#add(excerpt, sent);
+        } catch {
+          return; // The sender has lied, so every validator is asked.
+        }
+        const next = placeOf({ height: stretch.next, index: 0 });
+        const entries = this.#upTo(next, sent);
+        if (entries.length < stretch.count || trust.validators(ledger).epoch !== request.epoch) return;
+        this.#place = next;
+        yield* entries;
+      }
+    } finally {
+      feeds.close();
+    }
+  }
+
+  /** Returns the signer's entries from the present place up to another, in order. */
+  #upTo(next: Place, entries: Map<Place, Statement>): Statement[] {
+    return [...entries]
+      .filter(([place, entry]) => place >= this.#place && place < next && this.#belongs(entry))
+      .sort(([a], [b]) => ascending(a, b))
+      .map(([, entry]) => entry);
   }
 
   /** Waits out any outage for an answer, which shows with a certificate how far the ledger has come. */
@@ -110,11 +161,9 @@ export class History {
     const from = this.#place;
     const next = ends.sort(ascending).at(-limits.witnesses);
     if (next !== undefined) {
+      const stretch = this.#upTo(next, entries);
       [this.#place, this.#mark, this.#anywhere] = [next, new Uint8Array(), false];
-      return [...entries]
-        .filter(([place, entry]) => place < next && this.#belongs(entry))
-        .sort(([a], [b]) => ascending(a, b))
-        .map(([, entry]) => entry);
+      return stretch;
     }
     const denial = denials.at(limits.witnesses - 1);
     if (denial !== undefined) throw new CalltreeError("rejected", "unauthorized", denial, { ledger });
@@ -134,7 +183,7 @@ export class History {
   async #poll(): Promise<Round> {
     const { trust, ledger } = this.asker.courier;
     const request = await this.#request();
-    const round: Round = { entries: new Map(), ends: [], pruned: [], denials: [], unlike: 0, behind: 0 };
+    const round: Round = { entries: new Map(), ends: [], senders: [], pruned: [], denials: [], unlike: 0, behind: 0 };
     const over = new AbortController();
     const end = () => over.abort();
     const timers = [setTimeout(end, 2 * pageWaitMs)];
@@ -167,9 +216,7 @@ export class History {
   }
 
   async #fetch(validator: Validator, request: HistoryRequest, round: Round, signal: AbortSignal): Promise<void> {
-    const key = hex(validator.nodeKey);
-    const connection = this.#connections.get(key) ?? new Connection(validator.apiAddress, validator.nodeKey);
-    this.#connections.set(key, connection);
+    const connection = this.#connection(validator);
     try {
       const { excerpts, next, oldest, more } = await connection.service.history(request, { signal });
       if (next && placeOf(next) > this.#place) {
@@ -180,6 +227,7 @@ export class History {
           if (this.asker.signal.aborted) return;
         }
         round.ends.push(placeOf(next));
+        round.senders.push(validator);
         if (more) round.more = true;
       } else if (oldest > heightOf(this.#place)) {
         round.pruned.push(oldest);
@@ -192,8 +240,14 @@ export class History {
       if (code === Code.FailedPrecondition) round.unlike++;
       if (code === Code.OutOfRange) round.behind++;
       connection.close();
-      this.#connections.delete(key);
+      this.#connections.delete(hex(validator.nodeKey));
     }
+  }
+
+  #connection({ nodeKey, apiAddress }: Validator): Connection {
+    const connection = this.#connections.get(hex(nodeKey)) ?? new Connection(apiAddress, nodeKey);
+    this.#connections.set(hex(nodeKey), connection);
+    return connection;
   }
 
   /** Checks only what was asked for, and no other validator has proved already. */

@@ -3,6 +3,7 @@ export type { Bound, Change, Sheet } from "./books.js";
 export { type Call, type CallOptions, type CallRef, Client, type ClientOptions } from "./client.js";
 export type { HistoryOptions, ListOptions, StatementOptions, WaitOptions } from "./client.js";
 export type { Moment } from "./cursor.js";
+export type { Description } from "./description.js";
 export { Draft, type Terms } from "./draft.js";
 export { ProofError } from "./errors.js";
 export type { SharedDraft } from "./inbox.js";

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Feeds } from "../src/feeds.js";
 import type { Client, Signer } from "../src/index.js";
 import { collect, Devnet } from "./devnet.js";
 
@@ -36,6 +37,32 @@ describe("history", () => {
     const rest = await ids(first.statement.next);
     assert.equal(rest[0], "second");
     assert.deepEqual(await ids(`${first.statement.height}.${first.statement.index + 1}`), rest);
+  });
+
+  test("streams every entry to followers, while two validators leave blocks out and another is replaced", async (t) => {
+    const streamed = t.mock.method(Feeds.prototype, "next");
+    for (const seat of ["5", "6"]) await devnet.cli("devnet", "lie", "home", seat, "censor");
+    const from = (await write("home", "start")).statement.next;
+    const wanted = Array.from({ length: 12 }, (_, n) => `followed-${n}`);
+    const followers = Array.from({ length: 8 }, async () => {
+      const seen: string[] = [];
+      for await (const { event } of client.history(alice, "home", {
+        from,
+        follow: true,
+        signal: AbortSignal.timeout(patient.timeoutMs),
+      })) {
+        if (event && event.id !== "start" && seen.push(event.id) === wanted.length) break;
+        if (event?.id === wanted.at(-1)) break;
+      }
+      return seen;
+    });
+    for (const id of wanted) {
+      await Promise.all([write("home", id), sleep(300)]);
+      if (id === "followed-8") await devnet.cli("devnet", "rotate", "home", "2");
+    }
+    for (const seen of await Promise.all(followers)) assert.deepEqual(seen, wanted);
+    const stretches = await Promise.all(streamed.mock.calls.map(async ({ result }) => result));
+    assert.ok(stretches.some((stretch) => stretch && stretch.count > 0));
   });
 
   test("waits out an outage at the start of following", async () => {

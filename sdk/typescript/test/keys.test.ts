@@ -39,10 +39,16 @@ describe("deals across two ledgers", () => {
       await copy(signer, `deal-${deals++}`);
     }
     for (const ledger of ["away", "home"]) await dealWhile(old, enact("key", ledger, join(folder, "members", "alice.json")));
+    const { members, contracts, peers } = await client.describe(renewed, "home");
+    const [key, oldKey] = [renewed, old].map(({ publicKey }) => Buffer.from(publicKey).toString("hex"));
+    assert.deepEqual(members.at(-1), { name: "alice", key, oldKey, auditor: false });
+    assert.match(contracts.find(({ name }) => name === "notes")?.source ?? "", /def copy/);
+    assert.deepEqual(peers, [{ ledger: "away", expelled: false }]);
     const first = await copy(old, "once");
     assert.equal((await copy(renewed, "once")).height, first.height);
     for (const ledger of ["away", "home"]) await dealWhile(renewed, enact("retirement", ledger, "alice"));
     await assert.rejects(copy(old, "stolen"), { code: "unauthorized" });
+    await assert.rejects(client.describe(old, "home"), { kind: "rejected", code: "unauthorized" });
     client.trust.verify(first.statement.receipt());
   });
 

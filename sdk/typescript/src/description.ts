@@ -1,0 +1,96 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { isDeepStrictEqual } from "node:util";
+import { Code, ConnectError } from "@connectrpc/connect";
+import { Connection } from "./connection.js";
+import { describe } from "./errors.js";
+import { hex } from "./format.js";
+import type { SignedPermit } from "./gen/calltree/v1/api_pb.js";
+import * as limits from "./limits.js";
+import { signPermit } from "./permit.js";
+import type { Asker } from "./query.js";
+import { CalltreeError } from "./results.js";
+
+const replyMs = 2000;
+const pauseMs = 200;
+
+/** What a ledger's governance has decided. Keys are in hexadecimal. */
+export interface Description {
+  /** A member has an `oldKey`, which is accepted too, only while it replaces its key. */
+  members: { name: string; key: string; oldKey?: string; auditor: boolean }[];
+  limits: {
+    idRetentionMs: bigint;
+    trees: number;
+    locksPerRoot: number;
+    holdsPerRoot: number;
+    bytesPerRoot: number;
+    streamWindowBytes: number;
+    blockSteps: number;
+  };
+  peers: { ledger: string; expelled: boolean }[];
+  /** A contract that is built into the validators' program has no source. */
+  contracts: { name: string; version: number; source?: string }[];
+}
+
+export async function readDescription(asker: Asker): Promise<Description> {
+  const described = await agreed(asker, "Inspect", async (service, permit, signal) => {
+    const inspection = await service.inspect({ permit }, { signal });
+    if (!inspection.limits) throw new Error("it gave no limits");
+    const { idRetentionMs, trees, locksPerRoot, holdsPerRoot, bytesPerRoot, streamWindowBytes, blockSteps } = inspection.limits;
+    return {
+      members: inspection.members.map(({ name, publicKey, oldKey, auditor }) => ({
+        name,
+        key: hex(publicKey),
+        ...(oldKey.length > 0 && { oldKey: hex(oldKey) }),
+        auditor,
+      })),
+      limits: { idRetentionMs, trees, locksPerRoot, holdsPerRoot, bytesPerRoot, streamWindowBytes, blockSteps },
+      peers: inspection.peers.map(({ ledger, expelled }) => ({ ledger, expelled })),
+      contracts: inspection.contracts.map(({ name }) => name),
+    };
+  });
+  const contracts: Description["contracts"] = [];
+  for (const name of described.contracts) {
+    const contract = await agreed(asker, "Source", async (service, permit, signal) => {
+      const { version, source } = await service.source({ permit, contract: name }, { signal });
+      return { name, version, ...(source !== "" && { source }) };
+    });
+    contracts.push(contract);
+  }
+  return { ...described, contracts };
+}
+
+type Question<T> = (service: Connection["service"], permit: SignedPermit, signal: AbortSignal) => Promise<T>;
+
+/** Returns what three validators report alike, so that an honest one does. It asks again until the wait ends. */
+async function agreed<T>(asker: Asker, method: string, question: Question<T>): Promise<T> {
+  const { trust, ledger, discovery } = asker.courier;
+  for (let trouble = "their answers differ"; ;) {
+    if (asker.signal.aborted) {
+      const reason = `${describe(asker.signal.reason)}, and no three validators agree: ${trouble}`;
+      throw new CalltreeError("refused", "unavailable", reason, { ledger });
+    }
+    const permit = await signPermit(asker, method);
+    const over = new AbortController();
+    const signal = AbortSignal.any([asker.signal, over.signal, AbortSignal.timeout(replyMs)]);
+    const [reports, denials]: [T[], string[]] = [[], []];
+    const common = () => reports.find((a) => reports.filter((b) => isDeepStrictEqual(a, b)).length >= limits.witnesses);
+    await Promise.all(
+      trust.validators(ledger).validators.map(async ({ name, apiAddress, nodeKey }) => {
+        const connection = new Connection(apiAddress, nodeKey);
+        try {
+          if (reports.push(await question(connection.service, permit, signal)) >= limits.quorum && common()) over.abort();
+        } catch (error) {
+          trouble = `validator ${name} at ${apiAddress}: ${describe(error)}`;
+          if (ConnectError.from(error).code === Code.Unauthenticated) denials.push(trouble);
+        } finally {
+          connection.close();
+        }
+      }),
+    );
+    const [report, denial] = [common(), denials.at(limits.witnesses - 1)];
+    if (report !== undefined) return report;
+    if (denial !== undefined) throw new CalltreeError("rejected", "unauthorized", denial, { ledger });
+    discovery.prompt();
+    await sleep(pauseMs);
+  }
+}
