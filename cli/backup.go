@@ -46,7 +46,9 @@ The file holds all of the ledger's business, and none of the validator's keys.`,
 				return err
 			}
 			if *asJSON {
-				return printJSON(command.OutOrStdout(), map[string]any{"validator": cfg.Name, "height": taken.Height, "running": taken.Running})
+				return printJSON(command.OutOrStdout(), map[string]any{
+					"validator": cfg.Name, "height": taken.Height, "running": taken.Running,
+				})
 			}
 			later := ", and the blocks after it"
 			if taken.Running {

@@ -53,7 +53,8 @@ func (app App) proposeRetirement() *cobra.Command {
 			if len(known.OldKey) == 0 {
 				return fmt.Errorf("%s has no old key, so %w", known.Name, errNoChange)
 			}
-			proposal.Change = &wire.Proposal_Member{Member: &wire.Member{Name: known.Name, PublicKey: known.PublicKey, Auditor: known.Auditor}}
+			member := &wire.Member{Name: known.Name, PublicKey: known.PublicKey, Auditor: known.Auditor}
+			proposal.Change = &wire.Proposal_Member{Member: member}
 			return nil
 		})
 }

@@ -45,7 +45,8 @@ func TestAKeyIsReplacedUnderLoadWithNoFailedDeal(t *testing.T) {
 	newLoad.await(1)
 	oldLoad.await(1)
 	const viaGateway = `{"id":"both","method":"west/wallet.pay","args":{"ledger":"east","amount":1}}`
-	if first, again := oldGateway.post("/v1/calls", viaGateway, 200), newGateway.post("/v1/calls", viaGateway, 200); first["height"] != again["height"] {
+	first, again := oldGateway.post("/v1/calls", viaGateway, 200), newGateway.post("/v1/calls", viaGateway, 200)
+	if first["height"] != again["height"] {
 		t.Errorf("one id ran under each key: %v and %v", first, again)
 	}
 	sign := func(who user, id string) result {
@@ -56,7 +57,8 @@ func TestAKeyIsReplacedUnderLoadWithNoFailedDeal(t *testing.T) {
 	sign(bob, "during").says("committed")
 	oldLoad.stop()
 
-	u.run("propose retirement east alice --out %s --json", path("retire")).says(`"ledger":"east"`, `"member":{"name":"alice"`).omits("oldKey")
+	u.run("propose retirement east alice --out %s --json", path("retire")).
+		says(`"ledger":"east"`, `"member":{"name":"alice"`).omits("oldKey")
 	u.run("devnet approve %s", path("retire"))
 	u.run("enact %s --json", path("retire")).says(`"enacted":true`)
 	newLoad.await(1)

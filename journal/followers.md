@@ -3,9 +3,9 @@
 ## The problem
 
 Members who follow their events must not slow deals. Followers had been made cheap to serve from memory, but 400 of them had never been run beside a load.
-All 42 validators ran on one machine of eight cores, whose peak was between 2,600 and 3,500 deals a second, and the driver with its followers on another.
+All 42 validators ran on one machine of eight cores, whose peak was about 3,000 deals a second, and the driver with its followers on another.
 
-At 2,000 deals a second the followers took p50 from 524 ms to 2,005 ms. At 1,300 they took p99 from about 650 ms to 1,047 ms.
+At 2,000 deals a second the followers took p50 from 524 ms to 2,005 ms, although that machine was then still paying for its first use of each page. At 1,300 they took p99 from about 650 ms to 1,047 ms.
 
 I expected the cost to be in proofs. The profile said otherwise: serving followers took 9.6 s of the validators' 60 s of CPU, and making the pages only 0.6 s of that.
 Each follower made three requests every 400 ms, which is 3,000 a second. Each took about 0.3 ms in headers, goroutines, checking the permit, and several reads and
@@ -22,13 +22,13 @@ writes of a socket. The work also came as thousands of short wake-ups, which val
 | **One validator pushes entries, and two push a count for each block** | Chosen |
 
 The three streams end their pages at different blocks, which is why the counts are for each block and not for each page. Serving the same followers now takes
-about 2.6 s of CPU in place of 9.6 s, although at 1,300 deals a second and not 2,000. [Performance](../docs/performance.md#followers) has the latencies.
+under 3 s of CPU in place of 9.6 s, although at 1,300 deals a second and not 2,000. [Performance](../docs/performance.md#followers) has the latencies.
 
 Asking for pages stays, for history that is not at the tip and whenever the streams disagree.
 
 ## A slow liar
 
-A first design read each stream only when it was needed, and gave it a time limit. A liar could then send one block just inside each limit, and the follower
+The first idea was to read each stream only when it was needed, and to give it a time limit. A liar could then send one block just inside each limit, and the follower
 would fall behind without bound while no limit was ever missed. So a few pages are read ahead and stamped as they arrive, and the limit runs from the time when an
 honest stream's page came. A liar can pile up only those few pages.
 

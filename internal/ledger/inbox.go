@@ -89,7 +89,8 @@ func (l *Ledger) sendDraft(member string, sent sharedDraft) *wire.Answer {
 	if fault != nil {
 		return &wire.Answer{Fault: fault}
 	}
-	return &wire.Answer{Inbox: &wire.InboxPage{Drafts: []*wire.SharedDraft{l.shown(kept, outcome)}}, Outcomes: []*wire.Outcome{outcome}}
+	page := &wire.InboxPage{Drafts: []*wire.SharedDraft{l.shown(kept, outcome)}}
+	return &wire.Answer{Inbox: page, Outcomes: []*wire.Outcome{outcome}}
 }
 
 func (l *Ledger) checkDraft(call *request.Call) *wire.Fault {
@@ -114,7 +115,8 @@ func (l *Ledger) addSignatures(call *request.Call, encoded []byte, kept, given [
 	digest := request.CallDigest(encoded)
 	for i, signer := range call.Signers {
 		renewed := l.signedByOldKey(signer, kept[i]) && l.signedBy(signer, given[i]) && !l.signedByOldKey(signer, given[i])
-		if len(given[i].Signature) == 0 || l.signedBy(signer, kept[i]) && !renewed || bytes.Equal(given[i].Signature, kept[i].Signature) {
+		stands := l.signedBy(signer, kept[i]) && !renewed
+		if len(given[i].Signature) == 0 || stands || bytes.Equal(given[i].Signature, kept[i].Signature) {
 			continue
 		}
 		l.meter.spent += signatureSteps

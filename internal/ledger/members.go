@@ -20,8 +20,8 @@ import (
 // member then moves its programs over, and every ledger finally retires the old one. At each step, all accept the key in use.
 
 func (l *Ledger) changeMember(member *wire.Member) *wire.Fault {
-	known := l.members[member.Name]
-	if old := member.OldKey; len(old) > 0 && (!known.HasKey(old) || len(member.PublicKey) == 0 || bytes.Equal(old, member.PublicKey)) {
+	known, old := l.members[member.Name], member.OldKey
+	if len(old) > 0 && (!known.HasKey(old) || len(member.PublicKey) == 0 || bytes.Equal(old, member.PublicKey)) {
 		return l.fault(contract.Invalid, reason.BadOldKey, member.Name)
 	}
 	others := slices.DeleteFunc(slices.Clone(l.charter.Members), func(m *wire.Member) bool { return m.Name == member.Name })

@@ -101,8 +101,8 @@ func TestAnOldKeyMustBeOneThatTheMemberHas(t *testing.T) {
 	} {
 		w := newWorld(t, "", nil)
 		w.setMember("a", member)
-		members := w.ledger("a").View().Members
-		if !strings.Contains(strings.Join(w.log, "\n"), "the old key of member") || members["alice"].OldKey != nil || members["carol"] != nil {
+		members, log := w.ledger("a").View().Members, strings.Join(w.log, "\n")
+		if !strings.Contains(log, "the old key of member") || members["alice"].OldKey != nil || members["carol"] != nil {
 			t.Errorf("%s: %q", name, w.log)
 		}
 	}
