@@ -28,7 +28,7 @@ func (w *world) audit() {
 	busy := slices.ContainsFunc(w.calls, func(c *call) bool { return !c.final })
 	for _, n := range w.nodes {
 		holds := n.Holds("", "")
-		if w.blockSteps == 0 { // A small budget also rations the review of waits.
+		if w.blockSteps == 0 && !n.skipped { // A small budget also rations the review of waits.
 			n.checkQueues(holds)
 		}
 		if w.faulty {

@@ -36,6 +36,8 @@ type node struct {
 	inbox *wire.Payload
 	// dueMs is when the next block is scheduled, or zero. No block is made before stalledUntilMs.
 	dueMs, stalledUntilMs int64
+	// skipped says that the last block did nothing but move the time, as a lying leader's may.
+	skipped bool
 
 	// Every block, and the points between blocks from which a restart may begin.
 	log         []logged
@@ -210,6 +212,7 @@ func (n *node) beginBlock() { n.before, n.begun, n.debited = n.View(), nil, nil 
 func (n *node) endBlock(payload *wire.Payload, result *ledger.Result) {
 	w := n.world
 	w.tally["blocks"]++
+	n.skipped = result.Skipped
 	if result.View.WakeAtMs == result.View.TimeMs {
 		w.tally["blocks that left work waiting"]++
 	}

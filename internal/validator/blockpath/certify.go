@@ -275,8 +275,9 @@ func (m *Machine) certify() {
 		m.checkRounds()
 	}
 	oldest := c.executed[0]
-	waited := max(c.askedAt.Sub(oldest.at), 0)
-	askAt := oldest.at.Add(waited + min(waited, stuckAfter/2) + m.patience() + m.queueing())
+	since := later(oldest.at, m.replay.releasedAt)
+	waited := max(c.askedAt.Sub(since), 0)
+	askAt := since.Add(waited + min(waited, stuckAfter/2) + m.patience() + m.queueing())
 	replaying := (len(c.executed) >= replayBacklog || !m.caughtUp || c.asked == 0) && oldest.height > c.asked
 	if oldest.candidate() == nil && !c.checking && (replaying || m.due(askAt)) {
 		m.ask(oldest)

@@ -53,6 +53,8 @@ type replay struct {
 	answered map[mesh.Key]uint64
 	// quorumAt is when a quorum had first answered, and askAt when to ask again.
 	quorumAt, askAt time.Time
+	// releasedAt is when shares were last let go. The wait for their certificates begins only then.
+	releasedAt time.Time
 }
 
 type withheld struct {
@@ -118,6 +120,7 @@ func (m *Machine) checkReplay() {
 	if released {
 		// The leader may not be known yet. To ask again at every block would use up this validator's budget with its peers.
 		m.showShares(&nodepb.Notice{})
+		p.releasedAt = m.now
 	}
 }
 

@@ -215,3 +215,14 @@ func TestARepairedValidatorTakesASnapshotIfTheCertificateIsGone(t *testing.T) {
 	v.execute()
 	w.until("it has given up", 2*stuckAfter, func() bool { return errors.Is(v.err, ErrGone) })
 }
+
+// One seat is down, so the others wait for it. The shares that they then show each other do not reach the leader.
+func TestTheTimeSpentWithholdingDoesNotPutOffTheNextQuestion(t *testing.T) {
+	r := newReplayed(t)
+	r.seat(6).dead = true
+	r.replay(Record{}, 0, 1, 2, 3, 4, 5)
+	r.w.tamper = func(_, to *validator, message proto.Message) bool { return to != r.seat(0) || sharesIn(message) == nil }
+	r.w.run(stragglersFor + 50*ms)
+	r.w.tamper = nil
+	r.w.until("the leader has the certificate", r.seat(0).patience(), func() bool { return r.seat(0).certified == r.View().Height })
+}

@@ -75,6 +75,8 @@ func (m *Machine) measure(b Block, bytes int) {
 		least := max(took-time.Duration(bytes)*perLargeByte/2, 1)
 		l.latency = smooth(l.latency, max(min(l.latency, took), least))
 	}
+	// The latency may have been learned during a stall, and no small block comes to correct it in a burst.
+	l.latency = min(l.latency, b.Began.Sub(b.Seen)*3/2)
 	// A block that followed close on the last spent its latency while that one was still on its way.
 	if took = min(took, b.Began.Sub(b.Seen)-l.latency, 3*allowed); 2*bytes < l.room && (took < allowed || bytes < pool.LeastRoom) {
 		return

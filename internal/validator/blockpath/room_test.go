@@ -222,3 +222,15 @@ func TestBlocksThatFollowCloseOnEachOtherStayShortOnSlowMachines(t *testing.T) {
 		t.Fatalf("a block takes %v to send", sending)
 	}
 }
+
+func TestAStallBeforeABurstIsNotTakenForTheLatencyOfItsBlocks(t *testing.T) {
+	w := newWorld(t)
+	v := w.cash.seat(0)
+	v.links.latency = 150 * ms
+	for range 10 {
+		sending := time.Duration(v.links.room) * perLargeByte / 2
+		if v.measure(Block{Seen: w.now, Began: w.now.Add(sending)}, v.links.room); sending > leastPatience {
+			t.Fatalf("a block takes %v to send", sending)
+		}
+	}
+}

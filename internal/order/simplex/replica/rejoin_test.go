@@ -175,3 +175,45 @@ func TestLongReplayDoesNotLengthenTheTimeout(t *testing.T) {
 		})
 	}
 }
+
+// Its first nudges are lost, since nobody else is up yet.
+func TestTheFirstToStartDoesNotAbstainAlone(t *testing.T) {
+	play(t, newWorld(1), func(w *world) {
+		w.filter = func(*node, *node, *Message) *Message { return nil }
+		w.seats[2].start()
+		w.run(time.Millisecond)
+		w.filter = func(from, _ *node, m *Message) *Message {
+			if from == w.seats[2] && m.Echo == 0 {
+				return nil
+			}
+			return m
+		}
+		for _, n := range w.nodes {
+			if n != w.seats[2] {
+				n.start()
+			}
+		}
+		w.run(leastTimeout / 4)
+		if r := w.seats[2].replica; !r.maySign(r.slot()) {
+			t.Errorf("it abstains: %+v", r.rejoin)
+		}
+	})
+}
+
+func TestStartersWaitLongerForTheirFirstBlock(t *testing.T) {
+	play(t, newWorld(1), func(w *world) {
+		w.filter = func(_, _ *node, m *Message) *Message {
+			if m.Proposal != nil {
+				return nil
+			}
+			return m
+		}
+		for _, n := range w.nodes {
+			n.start()
+		}
+		w.submit(w.nodes...)
+		if w.run(3 * leastTimeout / 2); w.seats[3].replica.wish != 0 {
+			t.Error("it wishes for another leader")
+		}
+	})
+}

@@ -138,6 +138,7 @@ func New(config Config) (*Replica, error) {
 		config.Budget = budget.New(func() time.Time { return time.Time{}.Add(config.Host.Now()) })
 	}
 	r := &Replica{config: config, host: config.Host, log: config.Log, now: config.Host.Now(), delivered: config.Height}
+	r.backoff = 1 // It knows nothing yet of how fast its peers start.
 	r.enter(config.Validators)
 	return r, r.err
 }

@@ -134,6 +134,10 @@ func (r *Replica) answerNudge(from order.NodeKey, seat int, m *Message) {
 	answer := r.status()
 	if r.showsItsVotes() {
 		answer.Echo = m.Nudge.Nonce
+		// A peer that has started later has missed this starter's own nudge. Waiting to repeat it would leave it to abstain alone.
+		if !r.rejoin.proved && m.Echo == 0 && r.rejoin.answered&(1<<seat) == 0 {
+			answer.Nudge = &simplexpb.Nudge{Nonce: r.config.Nonce}
+		}
 	}
 	r.send(from, answer)
 	if m.Epoch != r.number {
