@@ -121,14 +121,11 @@ func (m *Machine) takeOffer(from mesh.Peer, offer *nodepb.Offer) {
 	}
 	view := m.view
 	var offered, forged []claimed
-	refused := 0
 	m.start(func() {
 		for kind, raws := range kinds {
 			for _, raw := range raws {
 				if c, ok := m.parse(pool.Kind(kind), raw, view); ok {
 					offered = append(offered, c)
-				} else {
-					refused++
 				}
 			}
 		}
@@ -138,7 +135,6 @@ func (m *Machine) takeOffer(from mesh.Peer, offer *nodepb.Offer) {
 		if len(forged) > 0 {
 			m.shun(from, errFalseRequest)
 		}
-		m.bill(budget.Cost(refused) * budget.Signature)
 		for _, c := range offered {
 			// A block may have brought it meanwhile.
 			if known(c.Raw) || !m.pool.Add(m.now, origin, c.Request) {
