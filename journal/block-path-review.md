@@ -86,14 +86,6 @@ A model that did not write this fix read it. The allowance is bounded by blocks 
 | A newcomer owes certificates only from its seat | Right, since nobody needs its share before. |
 | A dawdler must go only while the load lasts | It matches the rule, which needs a crowd. So nothing checks a leader that dawdles over fewer than three parties. |
 
-Of seeds 20001 to 30000 of the whole validators, these eight fail, with or without the fix, and are not mended. In none is an answer wrong.
-
-| seed | what happens |
-| --- | --- |
-| 21990 | A follower executed seat 0's forgery only after that term, so it alone welcomed the seat back. At the next election it wished for seat 0's term, and such a wish is never withdrawn. Two liars joined it later, and deposed an honest leader. Withdrawing at a finalization would not do, since the ledger was idle. |
-| 23558, 26470, 27269, 28201 | An honest leader loses its term during a burst on 100 Mbit/s, in a ledger with liars. In the two that were traced, followers timed out. A full uplink is a guess. |
-| 29052 | After a burst of 12 MB, five followers accuse an honest leader of leaving something out. The cause is not known. |
-| 22701 | During a burst of 12 MB on the slowest machines, a ledger that is only slow has a call refused. |
-| 23502 | A batch is late just after its destination's tenth handover. |
+Of seeds 20001 to 30000 of the whole validators, eight failed, with or without the fix. [They have since been traced and mended](honest-leaders.md).
 
 The question about a tree's fate gives away one byte of its serial and a hash, so a faulty ledger outside the tree could find the rest with 2^56 hashes.

@@ -41,7 +41,7 @@ still pass through another seat for a few delays, so the simulator excuses a cha
 flaw was that a newcomer in seat 0 had a clean record, and took the lead 0.4 s after a removal, before it had links to other ledgers.
 
 We had planned to give a leader with a good record a credit of a few seconds, so that a slow spell would depose nobody. With priorities, the
-runs without a fault had no change of leader to prevent, and a credit would have let a leader that is slow for good stay longer. It is not built.
+runs without a fault had no change of leader to prevent, and a credit would have let a leader that is slow for good stay longer. It was [built later](honest-leaders.md#a-few-slow-seconds).
 
 ## A late leader
 
