@@ -6,11 +6,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/client/internal/dial"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 	"harbourline.example/calltree/wire/wireconnect"
 )
@@ -168,4 +172,40 @@ func TestAStreamEndsWhenItsKeyIsRetired(t *testing.T) {
 		})
 	}
 	wantError(t, last, client.ErrRejected, "unauthorized")
+}
+
+// The SDK passes over entries that are not its member's, so this reads the streams themselves.
+func TestAStreamShowsAndCountsOnlyItsOwnMembersEntries(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	must(s.client().Do(patient(t), pay("secret", alice)))
+	conn := dial.Validator(s.committee.Set.Validators[0])
+	defer conn.Close()
+	firstPage := func(signer client.Signer, asked *wire.HistoryRequest) (shown int, err error) {
+		ctx, cancel := context.WithCancel(patient(t))
+		defer cancel()
+		asked.From, asked.AsParty, asked.Permit = &wire.Position{Height: 1}, true, must(request.SignPermit(&wire.Permit{
+			Version: limits.Version, Consortium: s.genesis.ID, Ledger: "cash", Signer: signer.Name, Method: "History",
+			ExpiresMs: time.Now().Add(limits.PermitLife / 2).UnixMilli(),
+		}, signer.Key))
+		stream := must(conn.Follow(ctx, connect.NewRequest(asked)))
+		stream.Receive()
+		for _, count := range stream.Msg().BlockCounts {
+			shown += int(count)
+		}
+		return shown + len(stream.Msg().Excerpts), stream.Err()
+	}
+	for _, counting := range []bool{false, true} {
+		if must(firstPage(alice, &wire.HistoryRequest{CountBlocks: counting})) == 0 {
+			t.Error("alice is shown nothing, so this proves nothing about bob")
+		}
+		if shown := must(firstPage(bob, &wire.HistoryRequest{CountBlocks: counting})); shown > 0 {
+			t.Errorf("bob is shown %d of alice's entries", shown)
+		}
+		_, everyone := firstPage(bob, &wire.HistoryRequest{CountBlocks: counting, Everyone: true})
+		_, impostor := firstPage(client.Signer{Name: "alice", Key: bob.Key}, &wire.HistoryRequest{CountBlocks: counting})
+		if connect.CodeOf(everyone) != connect.CodePermissionDenied || connect.CodeOf(impostor) != connect.CodeUnauthenticated {
+			t.Errorf("asking for everyone gave %v, and asking as alice gave %v", everyone, impostor)
+		}
+	}
 }
