@@ -228,6 +228,29 @@ func testGatewayEvents(c caller) {
 	next := c.get(fmt.Sprint("/v1/events?ledger=west&wait_ms=100000&from=", quiet["cursor"]), 200)
 	<-paid
 	c.want(at(next["entries"].([]any)[0], "event", "id"), "awaited")
+	testGatewayStream(c, quiet["cursor"])
+}
+
+func testGatewayStream(c caller, from any) {
+	path := fmt.Sprint("/v1/events/stream?ledger=west&timeout_ms=100000&from=", from)
+	request, err := http.NewRequestWithContext(c.Context(), http.MethodGet, c.url+path, nil)
+	must(c.T, err)
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	response, err := c.client.Do(request)
+	must(c.T, err)
+	defer response.Body.Close()
+	c.want(response.Header.Get("Content-Type"), "application/x-ndjson")
+	lines := json.NewDecoder(response.Body)
+	for n, id := range []string{"awaited", "streamed-1", "streamed-2"} {
+		if n > 0 {
+			c.post("/v1/calls", payment7(id, ""), 200)
+		}
+		var entry object
+		must(c.T, lines.Decode(&entry))
+		c.want([]any{at(entry, "event", "id"), c.misfit(entry, at(c.description, "components", "schemas", "Entry"))}, "["+id+" ]")
+	}
+	c.want(c.get("/v1/events/stream?ledger=west&from=99999999.0", 400)["code"], "foreign_cursor")
+	c.get("/v1/events/stream?ledger=west&everyone=true", 403)
 }
 
 func testGatewayMistakes(alice, bob caller) {

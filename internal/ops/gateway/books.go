@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"slices"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/view"
@@ -98,16 +99,21 @@ type stretch struct {
 	More bool `json:"more"`
 }
 
-// events gives what there is up to the present. If that is nothing, it may wait for one entry.
-func (g *gateway) events(r *request) (any, error) {
-	ledger, span := r.required("ledger"), client.Range{Everyone: r.flag("everyone")}
-	limit, wait := int(r.number("limit", usualEntries, 1, mostEntries)), r.duration("wait_ms", 0, 0)
+func (r *request) span() (span client.Range) {
+	span.Everyone = r.flag("everyone")
 	if from := r.query.Get("from"); from != "" {
 		var err error
 		if span.From, err = client.ParseCursor(from); err != nil {
 			r.fail("from: %v", err)
 		}
 	}
+	return span
+}
+
+// events gives what there is up to the present. If that is nothing, it may wait for one entry.
+func (g *gateway) events(r *request) (any, error) {
+	ledger, span := r.required("ledger"), r.span()
+	limit, wait := int(r.number("limit", usualEntries, 1, mostEntries)), r.duration("wait_ms", 0, 0)
 	if r.err != nil {
 		return nil, r.err
 	}
@@ -134,6 +140,32 @@ func (g *gateway) events(r *request) (any, error) {
 		more = len(found) > 0
 	}
 	return stretch{found, span.From.String(), more}, nil
+}
+
+// follow sends entries as they come, until the request's time is up. That costs the ledger far less than asking for each stretch.
+// A failure after the first entry just ends the reply, and the request that resumes it is told why.
+func (g *gateway) follow(r *request) (any, error) {
+	ledger, span := r.required("ledger"), r.span()
+	if span.Follow = true; r.err != nil {
+		return nil, r.err
+	}
+	// A follower waits out an outage, which the program could not tell from a quiet spell.
+	if _, err := g.Client.Status(r.ctx, g.Member, ledger, g.Member.Name, "-"); err != nil {
+		return nil, err
+	}
+	for entry, err := range g.Client.History(r.ctx, g.Member, ledger, span) {
+		if errors.Is(err, client.ErrRejected) && !r.lines.begun {
+			return nil, err
+		}
+		if err != nil {
+			break
+		}
+		if slices.ContainsFunc(view.OfEntry(entry), func(shown view.Entry) bool { return r.lines.send(shown) != nil }) {
+			break // The program has hung up.
+		}
+	}
+	r.lines.begin()
+	return r.lines, nil
 }
 
 // read moves the span's start past the entries that it returns.

@@ -62,6 +62,7 @@ var routes = map[string]route{
 	"/v1/listing":         {http.MethodGet, (*gateway).listing, []string{"prefix", "cursor", "limit"}},
 	"/v1/statement":       {http.MethodGet, (*gateway).statement, []string{"key", "from", "to"}},
 	"/v1/events":          {http.MethodGet, (*gateway).events, []string{"ledger", "from", "limit", "wait_ms", "everyone"}},
+	"/v1/events/stream":   {http.MethodGet, (*gateway).follow, []string{"ledger", "from", "everyone"}},
 	"/v1/drafts":          {http.MethodPost, (*gateway).prepare, nil},
 	"/v1/drafts/show":     {http.MethodPost, (*gateway).show, nil},
 	"/v1/drafts/sign":     {http.MethodPost, (*gateway).sign, nil},
@@ -98,7 +99,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		turnAway(http.StatusMethodNotAllowed, contract.Invalid, "this path takes only "+route.method)
 	default:
 		r.Body = http.MaxBytesReader(w, r.Body, bodyBytes)
-		body, err := g.serve(route, r)
+		body, err := g.serve(route, r, w)
 		answer(w, body, err)
 	}
 }
@@ -109,7 +110,7 @@ func (g *gateway) authorized(r *http.Request) bool {
 	return strings.EqualFold(scheme, "Bearer") && g.Token != "" && subtle.ConstantTimeCompare(given, []byte(g.Token)) == 1
 }
 
-func (g *gateway) serve(route route, r *http.Request) (any, error) {
+func (g *gateway) serve(route route, r *http.Request, w http.ResponseWriter) (any, error) {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return nil, invalid("the query: %v", err)
@@ -122,7 +123,7 @@ func (g *gateway) serve(route route, r *http.Request) (any, error) {
 			return nil, invalid("the parameter %s is given twice", name)
 		}
 	}
-	asked := &request{query: query, body: r.Body}
+	asked := &request{query: query, body: r.Body, lines: &lines{ResponseWriter: w}}
 	timeout := asked.duration("timeout_ms", defaultTimeout, time.Millisecond)
 	timeout += asked.duration("wait_ms", 0, 0) + asked.duration("patience_ms", 0, 0)
 	if asked.err != nil {
@@ -139,6 +140,7 @@ type request struct {
 	ctx   context.Context
 	query url.Values
 	body  io.Reader
+	lines *lines
 	err   error
 }
 

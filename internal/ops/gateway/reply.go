@@ -34,6 +34,9 @@ var questionStatuses = map[string]int{
 
 // answer never gives a status of success for a call that has not committed, even if it may yet.
 func answer(w http.ResponseWriter, body any, err error) {
+	if _, streamed := body.(*lines); streamed {
+		return
+	}
 	if err == nil {
 		reply(w, http.StatusOK, body)
 		return
@@ -60,6 +63,22 @@ func answer(w http.ResponseWriter, body any, err error) {
 		body = problem{view.KindOf(failure), failure.Code, failure.Ledger, failure.Reason}
 	}
 	reply(w, status, body)
+}
+
+// lines is a reply that has a JSON value on each line, and is sent as those come. A route that has begun one returns it.
+type lines struct {
+	http.ResponseWriter
+	begun bool
+}
+
+func (l *lines) begin() {
+	l.begun = true
+	l.Header().Set("Content-Type", "application/x-ndjson")
+}
+
+func (l *lines) send(value any) error {
+	l.begin()
+	return errors.Join(json.NewEncoder(l).Encode(value), http.NewResponseController(l.ResponseWriter).Flush())
 }
 
 func reply(w http.ResponseWriter, status int, body any) {
