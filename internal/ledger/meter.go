@@ -128,6 +128,9 @@ func (m *meter) beginBlock(budget int) {
 		forgotten := min(ln.Served, ln.Served>>forgetShift+1)
 		ln.Served -= forgotten
 		*ln.sourceServed -= forgotten
+		if len(ln.jobs) == 0 {
+			ln.OutlastedMs = 0
+		}
 		if ln.ended = ln.Served == 0 && len(ln.jobs) == 0; ln.ended {
 			delete(m.byName, hold.Payer{Ledger: ln.Source, Member: ln.Member})
 		}

@@ -42,7 +42,7 @@ func (l *Ledger) Save() []byte {
 	slices.SortFunc(saved.Committed, func(a, b *ledgerpb.Committed) int { return cmp.Compare(a.Number, b.Number) })
 	for _, ln := range l.meter.lanes {
 		saved.Lanes = append(saved.Lanes, &ledgerpb.Lane{
-			Source: ln.Source, Member: ln.Member, Served: ln.Served, Requests: ln.savedRequests(),
+			Source: ln.Source, Member: ln.Member, Served: ln.Served, OutlastedMs: ln.OutlastedMs, Requests: ln.savedRequests(),
 		})
 	}
 	encoded := encode(saved)

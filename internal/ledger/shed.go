@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 )
@@ -8,10 +9,14 @@ import (
 // A lane runs its oldest tree first. Under lasting overload each tree would therefore begin just before its deadline and miss
 // it, and the ledger would work flat out and commit nothing. So a tree that has done nothing here yet is refused when its turn
 // comes, if it has waited twice as long as it has left. Those that do begin have time to finish.
+//
+// That much patience suits a burst. But once a lane has refused a tree, a long queue only keeps more clients waiting, and they
+// cost the validators work too. So until it has emptied, trees that have no more time than that one wait for an eighth of it.
 
 // takeTurn runs a segment that has waited in its lane, or refuses it.
 func (l *Ledger) takeTurn(ln *lane, s *segment) {
-	if l.format() >= 3 && l.tooLateToBegin(s) {
+	if l.format() >= 3 && l.tooLateToBegin(ln, s) {
+		ln.OutlastedMs = max(ln.OutlastedMs, allowedMs(s.presence.Tree))
 		defer l.charge(ln, l.spent())
 		l.failSegment(s, l.overloaded(reason.QueueFull, s.presence.Tree.Signers[0]))
 		return
@@ -19,10 +24,12 @@ func (l *Ledger) takeTurn(ln *lane, s *segment) {
 	l.runSegment(ln, s)
 }
 
-// tooLateToBegin also asks for a wait of an eighth of the tree's time, because the deadline is by the root's clock.
-func (l *Ledger) tooLateToBegin(s *segment) bool {
+func allowedMs(t *ledgerpb.Tree) int64 { return t.LeaseEnd - limits.LeaseGraceMs - t.StartedMs }
+
+// tooLateToBegin always asks for a wait of an eighth of the tree's time, because the deadline is by the root's clock.
+func (l *Ledger) tooLateToBegin(ln *lane, s *segment) bool {
 	p := s.presence
-	deadline, waited := p.Tree.LeaseEnd-limits.LeaseGraceMs, l.clock.ActiveMs-p.JoinedMs
-	return p.SegmentsRun == 1 && len(s.Log) == 0 && !s.Returned &&
-		waited > 2*(deadline-l.clock.TimeMs) && waited > (deadline-p.Tree.StartedMs)/8
+	allowed, waited := allowedMs(p.Tree), l.clock.ActiveMs-p.JoinedMs
+	return p.SegmentsRun == 1 && len(s.Log) == 0 && !s.Returned && waited > allowed/8 &&
+		(waited > 2*(p.Tree.StartedMs+allowed-l.clock.TimeMs) || allowed <= ln.OutlastedMs)
 }

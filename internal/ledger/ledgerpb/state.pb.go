@@ -1915,8 +1915,10 @@ type Lane struct {
 	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	Member string                 `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
 	// The steps that it has lately been given.
-	Served        int64      `protobuf:"varint,3,opt,name=served,proto3" json:"served,omitempty"`
-	Requests      []*Request `protobuf:"bytes,4,rep,name=requests,proto3" json:"requests,omitempty"`
+	Served   int64      `protobuf:"varint,3,opt,name=served,proto3" json:"served,omitempty"`
+	Requests []*Request `protobuf:"bytes,4,rep,name=requests,proto3" json:"requests,omitempty"`
+	// The most time that was allowed to any tree which it has refused as too late, since it last had nothing waiting.
+	OutlastedMs   int64 `protobuf:"varint,5,opt,name=outlasted_ms,json=outlastedMs,proto3" json:"outlasted_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1977,6 +1979,13 @@ func (x *Lane) GetRequests() []*Request {
 		return x.Requests
 	}
 	return nil
+}
+
+func (x *Lane) GetOutlastedMs() int64 {
+	if x != nil {
+		return x.OutlastedMs
+	}
+	return 0
 }
 
 // Request is a query, or the repeat of a large outcome, that waits for its turn.
@@ -2261,12 +2270,13 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
 	"dropped_by\x18\n" +
-	" \x03(\tR\tdroppedBy\"\x87\x01\n" +
+	" \x03(\tR\tdroppedBy\"\xaa\x01\n" +
 	"\x04Lane\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x16\n" +
 	"\x06served\x18\x03 \x01(\x03R\x06served\x127\n" +
-	"\brequests\x18\x04 \x03(\v2\x1b.calltree.ledger.v1.RequestR\brequests\"}\n" +
+	"\brequests\x18\x04 \x03(\v2\x1b.calltree.ledger.v1.RequestR\brequests\x12!\n" +
+	"\foutlasted_ms\x18\x05 \x01(\x03R\voutlastedMs\"}\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x03R\bpriority\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\fR\x05query\x12\x18\n" +
