@@ -57,11 +57,16 @@ func (m *Mesh) connect(l *link, pause time.Duration) {
 	failures := make(chan error)
 	soonest := time.Now().Add(pause)
 	atLeisure, wait, leisure, complained := soonest, firstRedialAfter, redialEvery, false
+	var patientAt time.Time
 	start := func(release func()) {
+		connectWithin := l.connectWithin()
+		if time.Since(patientAt) >= greetingTimeout {
+			connectWithin, patientAt = greetingTimeout, time.Now()
+		}
 		soonest, atLeisure = time.Now().Add(redialEvery), time.Now().Add(greetingTimeout)
 		m.workers.Go(func() {
 			time.AfterFunc(leisurelyTurn, release)
-			err := m.dial(ctx, l)
+			err := m.dial(ctx, l, connectWithin)
 			if release(); err != nil {
 				select {
 				case failures <- err:
@@ -108,11 +113,25 @@ func (m *Mesh) connect(l *link, pause time.Duration) {
 	}
 }
 
-func (m *Mesh) dial(ctx context.Context, l *link) error {
+// connectWithin is how long all attempts but one wait for the other end to accept. If they all went on, the system would repeat
+// their first packets, and a partition would end in several handshakes for each link.
+func (l *link) connectWithin() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return max(redialEvery*9/10, 2*l.trips.usual)
+}
+
+func (m *Mesh) dial(ctx context.Context, l *link, connectWithin time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
 	known := l.lastToken()
-	raw, err := m.dialer.DialContext(ctx, "tcp", l.address)
+	giveUpAt := time.Now().Add(connectWithin)
+	connecting, connected := context.WithDeadline(ctx, giveUpAt)
+	defer connected()
+	raw, err := m.dialer.DialContext(connecting, "tcp", l.address)
+	if err != nil && connectWithin < greetingTimeout && !time.Now().Before(giveUpAt) {
+		return nil // The link may only be slow, which the patient attempt will show.
+	}
 	if err != nil {
 		return err
 	}
