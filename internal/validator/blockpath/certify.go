@@ -311,7 +311,7 @@ func (m *Machine) checkRounds() {
 	for _, r := range m.certifier.executed {
 		if w := r.candidate(); w != nil {
 			waits := !m.hurried() && m.isLeader(w.from) && r.at.After(m.certifier.askedAt)
-			urgent = urgent || !waits || m.due(w.at.Add(m.Gap()))
+			urgent = urgent || !waits || m.due(w.at.Add(m.longestGap()))
 		} else if j, err := r.join(); j != nil {
 			joins = append(joins, j)
 		} else {

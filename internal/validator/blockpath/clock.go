@@ -62,7 +62,7 @@ type rotation struct {
 	wait     pool.Wait
 }
 
-func (m *Machine) fresh(h *heard) bool { return h != nil && m.now.Sub(h.at) < m.Gap()+freshFor }
+func (m *Machine) fresh(h *heard) bool { return h != nil && m.now.Sub(h.at) < m.longestGap()+freshFor }
 
 // choose returns the readings for a block, or nil if too few are fresh. Every validator must check each one, so it leaves
 // out those that are below the third highest and near it: they change neither the time nor anyone's contentment.

@@ -32,9 +32,6 @@ const (
 	greatestStretch = time.Second
 	// greatestWork bounds the patience that a leader can win by filling its blocks with costly calls.
 	greatestWork = 100 * time.Millisecond
-	// fullBlock is the size from which so many trees wait for a block that spare cores are better used on a shorter gap.
-	// Readings and certificates alone take half of it.
-	fullBlock = 4 << 10
 	// leastPatience covers the hiccups of a healthy machine.
 	leastPatience = 100 * time.Millisecond
 )
@@ -54,15 +51,10 @@ type pace struct {
 	turnaround time.Duration
 	// trip is the round trip within which a quorum can be reached.
 	trip time.Duration
-	// bytes is a moving average of the size of a block.
-	bytes int
 }
 
-// Gap is the least time that this validator would leave between two proposals.
+// Gap is the usual time that this validator would leave between two proposals.
 func (m *Machine) Gap() time.Duration {
-	if m.spare() && m.pace.bytes >= fullBlock {
-		return m.usualStretch() - m.LeastGap/2
-	}
 	most := min(max(m.pace.turnaround*3/2, greatestGap), 3*greatestGap)
 	return max(min(m.usualStretch(), most), m.LeastGap)
 }
@@ -93,7 +85,6 @@ func (m *Machine) learn(b Block) {
 	p := &m.pace
 	work := min(b.Work, greatestWork)
 	p.effort, p.work = smooth(p.effort, b.Effort+m.now.Sub(b.Began)), max(smooth(p.work, work), work)
-	p.bytes += (min(len(b.Payload), 2*fullBlock) - p.bytes) / 8
 	var trips [limits.Seats]time.Duration
 	for seat, key := range m.otherSeats() {
 		trips[seat] = m.RoundTrip(key)

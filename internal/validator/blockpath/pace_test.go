@@ -2,7 +2,6 @@ package blockpath
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 )
@@ -31,28 +30,5 @@ func TestOnlyALeaderWithCoresToSpareChecksDeliveriesBeforeItsBlockOpens(t *testi
 		if len(checks) == 0 || slices.Min(checks) < checkTakes != early {
 			t.Errorf("with a contention of %v, open blocks waited %v for checks", contention, checks)
 		}
-	}
-}
-
-func TestFullBlocksComeSoonerOnlyWhileThereAreCoresToSpare(t *testing.T) {
-	long := "put " + strings.Repeat("x", fullBlock)
-	for name, c := range map[string]struct {
-		contention time.Duration
-		args       string
-		want       time.Duration
-	}{
-		"thin blocks":      {0, "put", leastGap},
-		"full blocks":      {0, long, leastGap / 2},
-		"crowded machines": {crowdedWait, long, greatestGap},
-	} {
-		w := newWorld(t)
-		w.crowd(c.contention)
-		w.cash.load(2*time.Second, c.args)
-		w.cash.each(func(v *validator) {
-			if v.Gap() != c.want {
-				t.Errorf("%s: the gap of seat %d is %v, not %v", name, v.seat, v.Gap(), c.want)
-			}
-		})
-		w.wantNoComplaint()
 	}
 }

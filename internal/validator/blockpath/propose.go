@@ -43,14 +43,6 @@ type proposal struct {
 	ends map[*peer]progress
 }
 
-// NextBlock returns when this validator will next gather a block's inputs, or the zero time if it does not lead.
-func (m *Machine) NextBlock() time.Time {
-	if !m.leads() {
-		return time.Time{}
-	}
-	return m.proposer.cutAt.Add(m.Gap())
-}
-
 // wantsBlock reports whether a leader has a reason for a block, or will have once its deliveries are checked.
 func (m *Machine) wantsBlock() bool {
 	p := &m.proposer
@@ -83,7 +75,8 @@ func (m *Machine) mayPropose() bool {
 	if m.view.WakeAtMs != 0 && m.view.WakeAtMs == m.view.TimeMs {
 		return len(p.proposals) == 0
 	}
-	return m.due(p.cutAt.Add(m.Gap()))
+	_, at := m.opening()
+	return m.due(at)
 }
 
 // prepare starts the checks that are due, and wakes the engine once a proposal is ready.
@@ -120,7 +113,7 @@ func (m *Machine) prepare() {
 
 func (m *Machine) prepared() bool {
 	p := &m.proposer
-	stale := func(h *heard) bool { return m.now.Sub(h.at) >= m.Gap()+2*freshFor }
+	stale := func(h *heard) bool { return m.now.Sub(h.at) >= m.longestGap()+2*freshFor }
 	return p.checked && len(p.readings) > 0 && !slices.ContainsFunc(p.readings, stale)
 }
 

@@ -187,6 +187,9 @@ func (m *Machine) takeDeliveries(limit int) (deliveries []*wire.Delivery, ends m
 	ends = map[*peer]progress{}
 	room := min(m.links.room, limit*3/4)
 	first := min(1, len(m.peers))
+	for _, p := range m.peers {
+		p.usualBytes = p.usualBytes * 7 / 8
+	}
 	for n, p := range m.peers {
 		if room <= 0 || len(deliveries) == limits.Deliveries {
 			first = n // Those that have had no turn begin the next block.
@@ -195,6 +198,9 @@ func (m *Machine) takeDeliveries(limit int) (deliveries []*wire.Delivery, ends m
 		delivery, end := p.in.delivery(p.in.proposed, room)
 		if size := delivery.SizeVT() + framing; delivery != nil && size <= limit {
 			room, limit = room-size, limit-size
+			for _, batch := range delivery.GetBatches() {
+				p.usualBytes += len(batch) / 8
+			}
 			deliveries, ends[p], p.in.proposed = append(deliveries, delivery), end, end
 		}
 	}

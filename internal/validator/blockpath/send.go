@@ -47,7 +47,9 @@ type peer struct {
 	checkedAt uint64
 	// urgentSince is when the first delivery that a tree waits for came, since the last proposal. It is zero if none has.
 	urgentSince time.Time
-	out         outbox
+	// usualBytes is a moving average of the size of its batches in this validator's proposals.
+	usualBytes int
+	out        outbox
 }
 
 func (m *Machine) peer(name string) *peer {

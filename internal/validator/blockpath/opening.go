@@ -1,0 +1,42 @@
+package blockpath
+
+import "time"
+
+// A tree crosses ledgers in steps, and half of each step would be the wait for the next block if blocks opened by the clock. But
+// a busy ledger's input comes in a few large deliveries, one for each block of each source. So its leader opens a block as soon
+// as the sources that usually bring two thirds of the bytes have delivered. Ledgers that feed each other then fall into a
+// rhythm in which each block opens just after its input has come, with no common clock and no more blocks than before.
+//
+// The gap bounds this on both sides, so a source that is faulty or has stopped costs a block at most half a gap.
+
+// busyBytes is how much of other ledgers' batches a block must usually have for its leader to wait for them. Thinner streams
+// come too irregularly.
+const busyBytes = 2 << 10
+
+func (m *Machine) longestGap() time.Duration { return m.Gap() * 3 / 2 }
+
+// opening returns the soonest that the next block can open, and when it does if no further delivery comes.
+func (m *Machine) opening() (soonest, at time.Time) {
+	usual, missing, last := 0, 0, m.proposer.cutAt
+	for _, p := range m.peers {
+		if usual += p.usualBytes; p.urgentSince.IsZero() {
+			missing += p.usualBytes
+		}
+	}
+	if usual < busyBytes {
+		return last.Add(m.Gap()), last.Add(m.Gap())
+	}
+	soonest = last.Add(m.Gap() * 2 / 5)
+	if 3*missing > usual {
+		return soonest, last.Add(m.longestGap())
+	}
+	return soonest, soonest
+}
+
+// NextBlock returns when this validator will next gather a block's inputs at the soonest, or the zero time if it does not lead.
+func (m *Machine) NextBlock() (soonest time.Time) {
+	if m.leads() {
+		soonest, _ = m.opening()
+	}
+	return soonest
+}
