@@ -36,6 +36,7 @@ type linkState struct {
 	sound  bool // it has a connection that is not in doubt
 	needed bool // something is waiting to be sent, or to be answered
 	cloned bool
+	queued uint64
 }
 
 func (l *link) state() linkState {
@@ -45,12 +46,14 @@ func (l *link) state() linkState {
 		sound:  l.current != nil && !l.current.doubted,
 		needed: l.current != nil || len(l.frames) > 0 || l.sounded,
 		cloned: l.last != nil && l.last.cloned,
+		queued: l.queued,
 	}
 }
 
 // connect dials until the link is sound, by either end's doing. An attempt that hangs may be on a slow link or may have been
 // swallowed by a partition, so it is left to run while new ones start beside it. A link to another ledger that nothing
-// needs yet is dialled at leisure: a few such at a time, and ever more rarely.
+// needs yet is dialled at leisure: a few such at a time, and ever more rarely. So is one whose last attempt hangs, until
+// something more is sent on it. Otherwise all the links to a ledger would come back in one second, and stall small machines.
 func (m *Mesh) connect(l *link, pause time.Duration) {
 	ctx, cancel := context.WithCancel(l.ended)
 	defer cancel()
@@ -58,7 +61,9 @@ func (m *Mesh) connect(l *link, pause time.Duration) {
 	soonest := time.Now().Add(pause)
 	atLeisure, wait, leisure, complained := soonest, firstRedialAfter, redialEvery, false
 	var patientAt time.Time
+	hangs, queued := false, uint64(0)
 	start := func(release func()) {
+		hangs, queued = true, l.state().queued
 		connectWithin := l.connectWithin()
 		if time.Since(patientAt) >= greetingTimeout {
 			connectWithin, patientAt = greetingTimeout, time.Now()
@@ -76,7 +81,7 @@ func (m *Mesh) connect(l *link, pause time.Duration) {
 		})
 	}
 	for state := l.state(); !state.sound; state = l.state() {
-		urgent, due := state.needed || l.Ledger == m.ledger, atLeisure
+		urgent, due := state.needed && (!hangs || state.queued > queued) || l.Ledger == m.ledger, atLeisure
 		if urgent {
 			due = soonest
 		}
@@ -99,7 +104,7 @@ func (m *Mesh) connect(l *link, pause time.Duration) {
 		case turn <- struct{}{}:
 			start(sync.OnceFunc(func() { <-m.leisurely }))
 		case err := <-failures:
-			if !errors.Is(err, errNotChosen) {
+			if hangs = false; !errors.Is(err, errNotChosen) {
 				l.discard()
 			}
 			m.noteMismatch(l.Peer, err)

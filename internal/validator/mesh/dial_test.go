@@ -36,3 +36,20 @@ func TestAPartitionPilesUpNoAttemptsToConnect(t *testing.T) {
 		m.workers.Wait()
 	})
 }
+
+func TestASilentLedgerIsDialledAgainOnlyForANewMessage(t *testing.T) {
+	simulate(t, func(t *testing.T, _ *network) {
+		dialer := &silence{}
+		m, l := &Mesh{dialer: dialer, ledger: "cash"}, newLink(entry{}, "cash")
+		m.workers.Go(func() { m.connect(l, 0) })
+		for sent := range int32(3) {
+			l.push(Message{Channel: Relay})
+			l.flush()
+			if time.Sleep(4 * redialEvery); dialer.begun.Load() != sent+1 {
+				t.Errorf("%d messages led to %d attempts", sent+1, dialer.begun.Load())
+			}
+		}
+		l.end()
+		m.workers.Wait()
+	})
+}

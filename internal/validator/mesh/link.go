@@ -30,6 +30,7 @@ type link struct {
 	mu      sync.Mutex
 	frames  []frame
 	bytes   int
+	queued  uint64    // how many messages it has ever had
 	dueAt   time.Time // when the first of the messages that may wait must leave, or zero
 	due     *time.Timer
 	current *session // nil while there is no connection
@@ -88,6 +89,9 @@ func (l *link) push(message Message) bool {
 	}
 	l.frames = append(l.frames, frame{message.Channel, message.Bytes})
 	l.bytes += len(message.Bytes) + frameCost
+	if l.queued++; l.current != nil && l.current.doubted {
+		l.signal()
+	}
 	if message.Within > 0 {
 		l.flushWithin(message.Within)
 	}
