@@ -62,6 +62,17 @@ func (o Options) Unmarshal(encoded []byte, message proto.Message) error {
 		return ErrSwarm
 	case !wellFormed:
 		return ErrMalformed
+	case found.dense(encoded):
+		if found.packedRuns > 1 {
+			encoded = found.unpacked(encoded, shapeOf(message))
+		}
+		proto.Reset(message)
+		return mergeDense(encoded, message, func(part []byte, into proto.Message) error {
+			if quick, ok := into.(generated); ok && isGenerated && !found.unknown {
+				return o.decode(part, quick)
+			}
+			return proto.UnmarshalOptions{DiscardUnknown: o.DiscardUnknown, RecursionLimit: depth, Merge: true}.Unmarshal(part, into)
+		})
 	case found.unknown || !isGenerated:
 		if found.copiesMuch(encoded) {
 			encoded = found.unpacked(encoded, shapeOf(message))
