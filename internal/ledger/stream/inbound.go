@@ -54,7 +54,7 @@ func Unpack(format uint32, delivery *wire.Delivery, consortium []byte, destinati
 // decoded on a carrier's word.
 const (
 	decodedBytes = 512
-	spareBatches = 16
+	spareBatches = 8
 )
 
 // certifiedParts is more messages than any sound batch has, however small they are.

@@ -127,7 +127,8 @@ func (l *layer) set(key string, value []byte) {
 func (l *layer) add(key string, value []byte) place {
 	size, last := headBytes+len(key)+len(value), len(l.chunks)-1
 	if last == 0 || len(l.chunks[last])+size > chunkBytes {
-		l.chunks, last = append(l.chunks, make([]byte, 0, max(size, chunkBytes))), last+1
+		// The first chunk grows as it fills, so that one small write after a checkpoint does not take a whole one.
+		l.chunks, last = append(l.chunks, make([]byte, 0, max(size, min(last, 1)*chunkBytes))), last+1
 	}
 	at := place(last<<chunkBits | len(l.chunks[last]))
 	l.chunks[last], l.bytes = appendEntry(l.chunks[last], key, value), l.bytes+size
