@@ -53,7 +53,8 @@ counts are from the formulas, and the times are of each step alone.
 | the weights of its two points | 750 | 32 | about 40 |
 
 Six certificates thus have a floor of about 1,900, and take 2,540. The difference is mostly additions and calls in the
-tower of extension fields. Going below that floor would take vector assembly for the field, which we will not write.
+tower of extension fields. Going below that floor takes vector assembly for the field. We ruled that out, and
+[later wrote it](cost-of-a-block.md). This page's figures are for processors without it.
 
 The fixed part of a call is 650, and a further certificate adds about 290. So **callers matter more than arithmetic**: six
 checked as they arrive cost 5,900, and six in one call cost 2,540.
@@ -69,14 +70,14 @@ Each row times one step both ways, and gives the gain on a batch of six.
 | our own loop over those lines. The library's overwrites them, so it needs a copy of 24 KiB for each pair | 1,570 | 1,390 | 180 |
 | the hash's cofactor is folded into the generator, once | 28 a hash | 0 | 170 |
 | the map to the curve does not divide, uses an addition chain, and applies the isogeny once | 93 a hash | 58 | 210 |
-| 64-bit weights in 32 doublings, through the cube root of one | 41 a point | 25 | 160, and more since signatures share doublings |
+| 64-bit weights in 32 doublings, through the cube root of one | 41 a point | 25 | 160 |
 | a header is hashed once, for its share and its certificate | 197 + 58 | 162 + 58 | 35 |
 | certificates by the same signers share a pairing | 125 each | 0 | none here, and 2,400 on the twenty |
 | a false one is sought by halves, and half of the ratios come from a division | 2,540 + 6 × 990 | 5,090 | 3,400 when one is false |
 
-Preparing a quorum takes 190, which is twice what its lines then save on one check. A verifier keeps the last 256 quorums,
-at 13 KiB each, so it holds at most 3.3 MiB however many ledgers there are. Six ledgers have 126 quorums of five. A
-validator that heard from 48 ledgers, each using all of its 21, would mostly miss, and pay about 100 more for each
+Preparing a quorum takes 190, which is twice what its lines then save on one check. A verifier keeps the last 1,024 quorums,
+at up to 17 KiB each, so it holds at most 17 MiB however many ledgers there are. Six ledgers have 126 quorums of five. A
+validator that heard from many more than 48 ledgers, each using all of its 21, would mostly miss, and pay more for each
 certificate than with no lines at all.
 
 ## Why the verdicts are the same
