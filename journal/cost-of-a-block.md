@@ -84,7 +84,7 @@ one takes longer than checking its certificate. The checks of such a block took 
 
 A stream of acknowledgements alone was already cheap at short gaps. Of the deliveries in blocks, 1 to 2% had nothing that a tree waited for.
 But the leader held such a delivery for a fixed 100 ms, and then checked it by itself. With a longer gap, as in an overloaded consortium of
-three regions, those were 14% of the deliveries, and a leader made 1.8 checks between one proposal and the next. The wait is now at least one gap,
+three regions, those were 14% of the deliveries, and a leader made 1.8 checks between one proposal and the next. The wait is now at least the longest gap,
 and its end is a reason for a block, whose batch then has the check. In `thin_test.go`, at a gap of 150 ms, such a stream was in all of 20 blocks and is now in
 at most every second. We counted that, and did not time it. The earlier test used only a gap of 10 ms.
 

@@ -18,7 +18,7 @@ type Batch struct {
 	Sequence    uint64
 	Bytes       []byte
 	Digest      [32]byte
-	// Urgent is set if a tree waits for something in it. Any other batch may wait for company, up to limits.PatienceMs.
+	// Urgent is set if a tree waits for something in it. Any other batch may wait for company: see limits.PatienceMs.
 	Urgent bool
 }
 

@@ -111,7 +111,7 @@ const (
 	FundsWaitMs       = 2000   // a reservation that depends on undecided trees waits this long
 	WoundAfterMs      = 250    // before format 3, an older tree waited this long and two round trips to wound a younger one
 	TickMs            = 200    // a ledger with anything in flight makes a block at least this often
-	PatienceMs        = 100    // carriers may hold back a batch that is not urgent for this long
+	PatienceMs        = 100    // a leader holds back a batch that is not urgent for this long, or for one block
 	SweepMs           = 50     // timers are looked at no more often than this
 	StampSlackMs      = 1000   // a batch waits while its stamp is further ahead than this
 	ClockLeadMs       = 30_000 // a call is refused if its root's time is further ahead than this

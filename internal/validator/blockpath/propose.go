@@ -51,7 +51,7 @@ func (m *Machine) wantsBlock() bool {
 	}
 	// Anyone can make the engine order empty blocks. Followers count those against the leader once the time is old.
 	wantsTime := !m.clock.wait.Since.IsZero() || m.wantsTime(0)
-	return m.pool.Unproposed() || slices.ContainsFunc(m.peers, (*peer).deliverable) ||
+	return m.pool.Unproposed() || slices.ContainsFunc(m.peers, m.deliverable) ||
 		len(p.proposals) == 0 && (m.rotation.pending() || !p.dueAt.IsZero() && m.due(p.dueAt) || wantsTime)
 }
 

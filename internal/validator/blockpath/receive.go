@@ -64,23 +64,31 @@ func (m *Machine) arrive(p *peer, a *arrival) {
 }
 
 // deliverable reports whether a source has given a reason for a block.
-func (p *peer) deliverable() bool {
-	return p.in.unproposed() || !p.in.early() && p.urgent()
+func (m *Machine) deliverable(p *peer) bool {
+	return p.in.unproposed() || !p.in.early() && m.pressing(p)
 }
 
-func (p *peer) urgent() bool {
-	return slices.ContainsFunc(p.arrivals, func(a *arrival) bool { return !a.patient })
+// pressing reports whether a source's deliveries belong in the next block. Patient ones are left for a while, and let at least
+// one block go by, since each costs every validator a pairing unless a later delivery's certificate covers it.
+func (m *Machine) pressing(p *peer) bool {
+	return slices.ContainsFunc(p.arrivals, func(a *arrival) bool { return !a.patient }) || m.hasWaited(p, 1)
 }
 
-// mustCheck reports whether a source's deliveries should be checked now. A leader with cores to spare checks urgent ones as
-// they come. Any other leaves them until it is about to propose, when it can check them all in one batch.
+// hasWaited reports whether a source's oldest delivery has waited some multiple of the time for which a patient one is left.
+func (m *Machine) hasWaited(p *peer, times int) bool {
+	left := max(limits.PatienceMs*time.Millisecond, m.longestGap())
+	return len(p.arrivals) > 0 && m.due(p.arrivals[0].at.Add(time.Duration(times)*left))
+}
+
+// mustCheck reports whether a source's deliveries should be checked now. A leader with cores to spare checks pressing ones as
+// they come. Any other leaves them until it is about to propose, when it can check them all in one batch. If it cannot propose,
+// it checks them before their carriers would take it to have lost them.
 //
-// Patient ones are left for as long as the protocol allows, since each costs every validator a pairing, unless a later
-// delivery's certificate covers it. A root with no trees under way takes them with a query, so that a client that has heard
-// an acknowledgement, and then asks for the status, is not told that it is still awaited.
+// A root with no trees under way takes patient ones with a query, so that a client that has heard an acknowledgement, and then
+// asks for the status, is not told that it is still awaited.
 func (m *Machine) mustCheck(p *peer, proposing bool) bool {
-	return len(p.arrivals) > 0 && (!m.leads() || (proposing || m.spare()) && p.urgent() ||
-		proposing && len(m.view.Undecided) == 0 && m.pool.Asks() || m.due(p.arrivals[0].at.Add(limits.PatienceMs*time.Millisecond)))
+	return len(p.arrivals) > 0 && (!m.leads() || (proposing || m.spare()) && m.pressing(p) ||
+		proposing && len(m.view.Undecided) == 0 && m.pool.Asks() || m.hasWaited(p, 2))
 }
 
 func (m *Machine) takeArrivals(proposing bool) (streams []*streamCheck) {
