@@ -276,6 +276,9 @@ func (m *Machine) Advance(now time.Time) Output {
 	m.certify()
 	m.pulse()
 	m.sift()
+	for _, p := range m.peers {
+		m.followShortcuts(p)
+	}
 	m.prepare()
 	m.passRequests()
 	m.watchOwed()

@@ -37,6 +37,8 @@ type shortcut struct {
 	round
 	delivery *arrival
 	joining  bool
+	// joined is the delivery once it has its certificate, while it waits for the batches before it.
+	joined *arrival
 	// failed says that the last join made no certificate.
 	failed bool
 }
@@ -124,9 +126,28 @@ func (m *Machine) joinShortcut(p *peer, s *shortcut) {
 				m.joinShortcut(p, s)
 				return
 			}
-			s.delivery.Certificate, s.delivery.at = j.certificate, m.now
-			m.arrive(p, s.delivery)
-			s.delivery = nil
+			s.joined, s.delivery = s.delivery, nil
+			s.joined.Certificate = j.certificate
 		})
 	}
+}
+
+// followShortcuts lets the joined deliveries arrive in order. Each has only its own block's batches, and can overtake the
+// certified ones of two earlier blocks. If it were dropped for that gap, so would every later one be.
+func (m *Machine) followShortcuts(p *peer) {
+	for _, s := range p.shortcuts {
+		if a := s.joined; a != nil && a.GetFirst() <= p.expected() {
+			a.at, s.joined = m.now, nil
+			m.arrive(p, a)
+		}
+	}
+}
+
+// expected is the first batch that has not come, whether or not those before it have been checked.
+func (p *peer) expected() uint64 {
+	next := p.in.held().sequence + 1
+	for _, a := range p.arrivals {
+		next = max(next, a.GetFirst()+uint64(len(a.GetBatches())))
+	}
+	return next
 }
