@@ -18,7 +18,7 @@ func (r *Replica) proposeEarly() {
 	}
 	parent := r.offers[r.seat]
 	if r.early[r.seat].GetSlot() > r.slot() || parent.GetSlot() != r.slot() || r.voted != r.slot() || r.givesUp(r.slot()) ||
-		parent.Height >= r.delivered+leadWindow || !r.mayHaveInput || !r.far() {
+		parent.Height >= r.delivered+leadWindow || !r.mayHaveInput || !r.gainsByProposingEarly() {
 		return
 	}
 	block := &simplexpb.Block{Epoch: r.number, Slot: parent.Slot + 1, Height: parent.Height + 1, Parent: parent.hash[:]}
@@ -30,6 +30,10 @@ func (r *Replica) proposeEarly() {
 	r.broadcast(m)
 	r.early[r.seat] = offer{Block: block, hash: hashBlock(block)}
 }
+
+// gainsByProposingEarly reports whether the machines have room for a block in every delay. Otherwise an early proposal only waits for
+// its parent, and its votes for the parent's sync.
+func (r *Replica) gainsByProposingEarly() bool { return r.far() && r.config.Pace.Gap() < r.roundTrip()/2 }
 
 // isEarly reports whether a proposal comes with no claim that its parent is notarized.
 func isEarly(m *Message) bool {

@@ -275,6 +275,21 @@ func TestDistantLeaderMakesABlockInEveryDelay(t *testing.T) {
 	})
 }
 
+func TestBusyDistantLeaderProposesNothingEarly(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		w.delay = 40 * time.Millisecond
+		w.seats[0].gap = w.delay
+		w.filter = func(_, _ *node, m *Message) *Message {
+			if m.Proposal != nil && isEarly(m) {
+				violate("pace: slot %d was proposed early", m.Proposal.Slot)
+			}
+			return m
+		}
+		w.load()
+		w.run(time.Second)
+	})
+}
+
 func TestTwoLiarsCannotLengthenTheTimeoutByTheirPings(t *testing.T) {
 	w := settledWorld(1, 0, 1)
 	r := w.seats[3].replica
