@@ -260,6 +260,12 @@ func sequences(trees, keys int) target {
 		for _, g := range in {
 			story = append(story, s.act(g))
 		}
+		for last := 0; last < s.caused.charged && s.caused.charged < sampleSteps; {
+			last = s.caused.charged
+			for _, g := range in {
+				s.act(g)
+			}
+		}
 		return s.end(strings.Join(story, "; "))
 	}
 }

@@ -20,6 +20,9 @@ import (
 const (
 	// blockSteps is added to the charge of a block that is judged alone. It is a twentieth of the default budget.
 	blockSteps = 20_000
+	// A sequence is repeated until it has been charged sampleSteps, and is first judged then. What a ledger does only once, such
+	// as making a buffer, would otherwise seem the cost of whichever small call came first. No work is left out.
+	sampleSteps = 20_000
 	// patience is the CPU time after which a trial makes no more blocks.
 	patience = 2 * time.Second
 )
@@ -73,10 +76,14 @@ func newWorld(program contract.Program) *world {
 }
 
 func (w *world) end(what string) cost {
-	check(w.store.Close())
+	if check(w.store.Close()); w.caused.charged > 0 {
+		w.judgeTotal()
+	}
 	w.worst.what = what
 	return w.worst
 }
+
+func (w *world) judgeTotal() { w.worst.raise(w.caused.against(standard().blocks)) }
 
 // block makes a block of a's, and more until nothing waits for its turn.
 func (w *world) block(payload *wire.Payload) {
@@ -84,7 +91,9 @@ func (w *world) block(payload *wire.Payload) {
 		payload.Readings = w.a.Readings(w.nowMs)
 		took, result := execute(w.a, payload)
 		w.caused.add(work{took.cpu - min(took.cpu, w.empty.cpu), took.allocated - min(took.allocated, w.empty.allocated), took.charged})
-		w.worst.raise(w.caused.against(standard().blocks))
+		if w.caused.charged >= sampleSteps {
+			w.judgeTotal()
+		}
 		took.charged += blockSteps
 		lacking := int(float64(took.charged) * (took.against(standard().blocks).worst()/(limit/2) - 1))
 		drawn := min(max(lacking, 0), *w.prepaid)
