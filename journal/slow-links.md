@@ -73,7 +73,18 @@ In the ledger's test, a participant under overload went from 1 commit to 200. Wi
 ran at a low priority. At the same priority they starved the validators of an already overloaded machine, blocks took fifteen times as long, and only
 21 to 103 calls committed, of 246 to 444.
 
-Under lasting overload by costly calls, those that commit take about two thirds of their deadline.
+We blamed the busy machine for that, wrongly. On a quiet one of 8 cores the script failed every time, at 30 to 38% of what the ledger could commit, where it asks for half. No work
+was wasted. But a call that was going to be refused first waited two thirds of its deadline, so 200 clients waited at once, each with several sessions, and the validators got three cores.
+The ledger's own test has no clients, so it could not see that.
+
+| option | share committed |
+| --- | --- |
+| run the clients at the lowest priority | 43% |
+| one thread for each command line | 49% |
+| have a waiting SDK wake a third as often | 37% and 45%. It would also have been slower to leave a silent validator |
+| **once a lane has refused a tree, refuse after an eighth of the time until it empties** | 54% and 64%. Chosen |
+
+A burst still gets the long wait, and so does a call with a longer deadline than the one that was refused. The lane keeps one number for it.
 
 ## A slow follower
 

@@ -134,6 +134,14 @@ So an input is now judged twice. After each of its blocks, all the work so far, 
 no allowance, and no later charge can pay for earlier work. The old judgement of each block alone stays beside it, because cheap blocks dilute a costly one. A message's
 4,096 spare bytes became the 2,500 that a validator really charges for any message.
 
+The running total then failed on sequences of one or two small calls, at 20 to 26 times, for well under a millisecond of work. One cause was real and is gone: the first write after
+each checkpoint took a chunk of 64 KiB. For the rest, a short sequence is now repeated until it has been charged 20,000 steps, with all its work counted. The three such inputs then
+cost under 4 times the mix, so theirs was work that a ledger does once.
+
+The yardstick moves too. When the standard mix came to allocate 1.5 bytes for each byte decoded in place of 2.7, lists of tiny elements went from 17 times to 30 without changing.
+Decoders grow a list by a quarter at a time, so `untrusted` now counts the elements of a dense message and makes each list once. Eight tiny batches of a delivery are decoded on a carrier's
+word, where sixteen were. Whoever makes the mix cheaper should run the searches again.
+
 ## The handlers
 
 A peer pays in time and not in steps, so the sixth search has a different yardstick. One validator of a simulated fleet floods another for 0.3 s, through the real door,
