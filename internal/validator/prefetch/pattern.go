@@ -95,7 +95,7 @@ func learn(samples []sample, calls map[string]int, reads int) map[string][]patte
 		least := max(calls[method]*len(samples)/(reads*callsPerHit), 2)
 		if method != "" {
 			patterns[method] = cover(own, least)
-		} else if len(own) >= least {
+		} else if patterns[method] = nil; len(own) >= least {
 			patterns[method] = []pattern{nil} // The ledger itself says which keys an id has.
 		}
 	}

@@ -9,6 +9,7 @@ package prefetch
 
 import (
 	"bytes"
+	"maps"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,8 @@ const (
 	// period is how often the patterns are found afresh, from leastSamples to mostSamples reads.
 	period                    = 500 * time.Millisecond
 	leastSamples, mostSamples = 48, 192
+	// strangerSamples is how many reads of methods that have no patterns yet are enough to learn from at once.
+	strangerSamples = 16
 	// Guessing is on while reads from the disk take at least one part in timePerWait of the time.
 	timePerWait = 16
 	// mostKeys bounds the guesses for one block, and argsBytes how much of a call's arguments is looked at.
@@ -43,6 +46,8 @@ type Reader struct {
 
 	mu       sync.Mutex
 	patterns map[string][]pattern
+	// strangers are those of the samples whose methods have not been studied.
+	strangers []sample
 	// The rest is of the period that began at began, when the store had waited for waited.
 	began   time.Time
 	waited  time.Duration
@@ -53,7 +58,7 @@ type Reader struct {
 
 // New returns a Reader that knows no patterns.
 func New(store Store, now func() time.Time) *Reader {
-	return &Reader{store: store, now: now, began: now(), calls: map[string]int{}}
+	return &Reader{store: store, now: now, began: now(), patterns: map[string][]pattern{}, calls: map[string]int{}}
 }
 
 // Sampled is for ledger.Config.
@@ -67,6 +72,9 @@ func (r *Reader) Sampled(key string, by ledger.Invocation) {
 		by.Args = bytes.Clone(by.Args[:min(len(by.Args), argsBytes)])
 		by.Method, by.Submitter, by.ID = strings.Clone(by.Method), strings.Clone(by.Submitter), strings.Clone(by.ID)
 		r.samples = append(r.samples, sample{key: strings.Clone(key), by: by})
+		if _, studied := r.patterns[by.Method]; !studied {
+			r.strangers = append(r.strangers, r.samples[len(r.samples)-1])
+		}
 	}
 }
 
@@ -80,8 +88,13 @@ func (r *Reader) Block(block *ledger.Block) {
 func (r *Reader) guess(block *ledger.Block) (keys []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if now := r.now(); r.due(now) {
+	if now := r.now(); now.Sub(r.began) >= period {
 		r.review(now)
+	} else if len(r.strangers) >= strangerSamples {
+		r.learnStrangers()
+	}
+	if !r.on.Load() && (r.store.Waited()-r.waited)*timePerWait >= period {
+		r.on.Store(true)
 	}
 	if !r.on.Load() {
 		return nil
@@ -112,10 +125,11 @@ func (r *Reader) guess(block *ledger.Block) (keys []string) {
 	return keys
 }
 
-// due cuts a period short when a load begins. Blocks that are read one key at a time soon grow so long that each takes a period.
-func (r *Reader) due(now time.Time) bool {
-	return now.Sub(r.began) >= period || !r.on.Load() && (r.store.Waited()-r.waited)*timePerWait >= period ||
-		r.patterns == nil && len(r.samples) >= leastSamples
+// learnStrangers gives new methods their patterns without waiting for the period to end. Blocks that are read one key at a time
+// soon grow so long that each takes a period. Far more calls have then been seen than run, so they are not counted against a pattern.
+func (r *Reader) learnStrangers() {
+	maps.Copy(r.patterns, learn(r.strangers, nil, len(r.strangers)))
+	r.strangers = nil
 }
 
 func (r *Reader) review(now time.Time) {
@@ -128,5 +142,5 @@ func (r *Reader) review(now time.Time) {
 	} else if r.on.Load() && len(r.calls) <= mostSamples {
 		return
 	}
-	r.samples, r.sampled, r.calls = nil, 0, map[string]int{}
+	r.samples, r.strangers, r.sampled, r.calls = nil, nil, 0, map[string]int{}
 }
