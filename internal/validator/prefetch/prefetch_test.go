@@ -60,9 +60,14 @@ func (d *disk) Get(key string) []byte {
 	return d.Store.Get(key)
 }
 
+// rebuyFrom is the block from which the orders call another method.
+const rebuyFrom = 10
+
 // shop runs blocks of random orders, and returns the disk's counts from one of them on.
 func shop(t *testing.T, from int, latency time.Duration, spoil func(args string) string) *disk {
-	program := contract.Native{Methods: map[string]contract.Handler{"buy": contract.Func(buy, contract.AnyMember)}}
+	program := contract.Native{Methods: map[string]contract.Handler{
+		"buy": contract.Func(buy, contract.AnyMember), "rebuy": contract.Func(buy, contract.AnyMember),
+	}}
 	ledgers, err := testbed.New(testbed.Config{Members: []string{"alice"}, Ledgers: []testbed.LedgerConfig{
 		{Name: "a", Contracts: []contract.Definition{{Name: "shop", Version: 1, Program: program}}},
 	}})
@@ -82,11 +87,15 @@ func shop(t *testing.T, from int, latency time.Duration, spoil func(args string)
 			d.hits, d.misses, d.asks = 0, 0, 0
 		}
 		payload := &wire.Payload{Version: limits.Format, Readings: ledgers[0].Readings(now.UnixMilli())}
+		method := "a/shop.buy"
+		if height >= rebuyFrom {
+			method = "a/shop.rebuy"
+		}
 		for range 60 {
 			args := fmt.Sprintf(`{"buyer": "b:%d", "currency":%q,"shelf":%d,"items":["i%d","i%d"]}`,
 				random.Uint32(), []string{"USD", "EUR"}[random.IntN(2)], random.IntN(1e6), random.Uint32(), random.Uint32())
 			payload.Calls = append(payload.Calls, testbed.SignCall(&wire.Call{
-				Id: fmt.Sprint(random.Uint32()), Signers: []string{"alice"}, Method: "a/shop.buy", Args: []byte(spoil(args)),
+				Id: fmt.Sprint(random.Uint32()), Signers: []string{"alice"}, Method: method, Args: []byte(spoil(args)),
 				ExpiresMs: now.UnixMilli() + 1000,
 			}, 1))
 		}
@@ -110,6 +119,12 @@ func TestASlowDiskIsReadAheadWithLittleWaste(t *testing.T) {
 
 func TestReadingAheadBeginsWithinThreeBlocksOfALoad(t *testing.T) {
 	if d := shop(t, 3, 200*time.Microsecond, unspoilt); d.misses > d.hits/20 {
+		t.Errorf("the guesses foresaw %d reads, and missed %d", d.hits, d.misses)
+	}
+}
+
+func TestANewMethodIsLearnedFromItsFirstBlock(t *testing.T) {
+	if d := shop(t, rebuyFrom+1, 200*time.Microsecond, unspoilt); d.misses > d.hits/20 {
 		t.Errorf("the guesses foresaw %d reads, and missed %d", d.hits, d.misses)
 	}
 }
