@@ -72,7 +72,7 @@ END
 }
 
 found() {
-  local folder=$1 workload=$2 addresses=("${@:3}") leaders=() regions region position member validator
+  local folder=$1 workload=$2 addresses=("${@:3}") leaders=() founded=0 regions region kind member validator
   mkdir "$folder"
   sed '/"at_ms"/Q' "$workload" >"$folder/first.jsonl"
   cd "$folder"
@@ -84,11 +84,11 @@ found() {
     echo 'name = "harbourline"'
     echo "members = $(toml_list "${members[@]/#/driver/members/}")"
     echo 'auditors = ["driver/members/auditor.json"]'
-    for ((region = 0; region < ${regions:-1}; region++)); do
-      for position in "${!kinds[@]}"; do
-        # Each region begins with another kind, so that no host gets only the busiest.
-        local kind=$(((position + region) % ${#kinds[@]})) suffix=-$((region + 1))
-        found_ledger "${kinds[kind]}${suffix%-1}" "${contracts[kind]}" $(((region * ${#kinds[@]} + position) * seats))
+    # Each kind goes round the hosts before the next, so that no host gets more than its share of the busiest.
+    for kind in "${!kinds[@]}"; do
+      for ((region = 1; region <= ${regions:-1}; region++)); do
+        local suffix=-$region
+        found_ledger "${kinds[kind]}${suffix%-1}" "${contracts[kind]}" $((founded++ * seats))
       done
     done
   } >plan.toml
