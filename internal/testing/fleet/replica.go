@@ -152,7 +152,7 @@ func (r *replica) Follow(roster mesh.Roster) {
 // Confirmed implements driver.Host.
 func (r *replica) Confirmed() error {
 	r.Tally["confirmed restores"]++
-	r.disk.restoredMs = 0
+	r.confirmedMs, r.disk.restoredMs = r.disk.restoredMs, 0
 	return nil
 }
 

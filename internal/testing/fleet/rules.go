@@ -107,7 +107,7 @@ func (r *replica) checkCertificate(height uint64, certificate *wire.Certificate)
 		// A twin that was not restored may have kept shares from before.
 		d, executedMs := signer.disk, testbed.StartMs+(b.at+signer.offset).Milliseconds()
 		isNew := b.View.TimeMs >= d.restoredMs || d.firstNew != 0 && height >= d.firstNew && executedMs > d.restoredMs
-		if signer.honest() && d.restoredMs != 0 && isNew {
+		if signer.honest() && d.restoredMs != 0 && d.restoredMs != signer.confirmedMs && isNew {
 			r.Violate(Restored, "%s has signed block %d", signer.member.Name, height)
 		}
 	}

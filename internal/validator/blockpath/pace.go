@@ -120,7 +120,11 @@ func (m *Machine) stretchFor(contention uint32) time.Duration {
 
 func (m *Machine) takeContention(seat int, contention uint32) {
 	m.pace.stretches[seat] = m.stretchFor(contention)
-	m.pace.stretch = thirdHighest(m.pace.stretches)
+	stretches := m.pace.stretches
+	for n, reported := range stretches {
+		stretches[n] = cmp.Or(reported, greatestGap) // A machine is taken for a crowded one until it has said otherwise.
+	}
+	m.pace.stretch = thirdHighest(stretches)
 }
 
 func thirdHighest(values [limits.Seats]time.Duration) time.Duration {

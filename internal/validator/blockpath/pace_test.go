@@ -32,3 +32,18 @@ func TestOnlyALeaderWithCoresToSpareChecksDeliveriesBeforeItsBlockOpens(t *testi
 		}
 	}
 }
+
+func TestWaitsDoNotShrinkBeforeTheOtherSeatsHaveReported(t *testing.T) {
+	w := newWorld(t)
+	w.cash.restart(0)
+	v := w.cash.seat(3)
+	for seat := range 5 {
+		if v.Stretch() < greatestGap {
+			t.Fatalf("after %d reports the stretch is %v", seat, v.Stretch())
+		}
+		v.takeContention(seat, 0)
+	}
+	if v.Stretch() != leastGap {
+		t.Fatalf("after five reports the stretch is %v", v.Stretch())
+	}
+}

@@ -24,7 +24,7 @@ import (
 const perLargeByte = time.Microsecond
 
 // longestSending keeps the few blocks of a round trip well within the time after which another ledger suspects this one.
-const longestSending = limits.SuspectAfterMs * time.Millisecond / 7
+const longestSending = limits.SuspectAfterMs * time.Millisecond / 11
 
 // links is what a validator knows of how long blocks take to send.
 type links struct {
@@ -68,7 +68,8 @@ func (m *Machine) queueing() time.Duration {
 // been tried, since a short burst passes a shaped link at any rate. One slow block counts for little, since it may have met
 // a stall.
 func (m *Machine) measure(b Block, bytes int) {
-	l, allowed := &m.links, leastPatience/5+min(m.usualStretch(), longestSending)
+	// However small they are, distance and slow disks keep blocks some time apart, and that says nothing about the links.
+	l, allowed := &m.links, max(leastPatience/5+min(m.usualStretch(), longestSending), m.pace.trip*3/2+3*b.Effort)
 	took := b.Began.Sub(later(b.Seen, l.executedAt))
 	if bytes <= 2*pool.LeastRoom {
 		// Its sending took anything from no time to that of a slow uplink, so it corrects only a latency outside that range.

@@ -234,3 +234,20 @@ func TestAStallBeforeABurstIsNotTakenForTheLatencyOfItsBlocks(t *testing.T) {
 		}
 	}
 }
+
+func TestBlocksGrowOnFastLinksHoweverFarApartDistanceOrSyncsKeepThem(t *testing.T) {
+	for name, c := range map[string]struct{ trip, sync, apart time.Duration }{
+		"24 ms away": {24 * ms, 0, 15 * ms}, "80 ms away": {80 * ms, 0, 45 * ms}, "slow syncs": {0, 40 * ms, 42 * ms},
+	} {
+		w := newWorld(t)
+		v := w.cash.seat(0)
+		v.pace.trip, v.pace.stretch, v.links.executedAt = c.trip, 0, w.now
+		for range 20 { // The calls have 60 kB each.
+			block := Block{Seen: w.now.Add(-2 * c.apart), Began: w.now.Add(c.apart), Effort: c.sync}
+			v.measure(block, max(v.links.room/60_000, 1)*60_000)
+		}
+		if v.links.room < 1<<20 {
+			t.Errorf("%s: a block may have only %d bytes", name, v.links.room)
+		}
+	}
+}

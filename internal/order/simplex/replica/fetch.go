@@ -68,10 +68,13 @@ func (r *Replica) fetch() {
 	r.peers[f.asked].epoch = 0 // Its claim is spent until it speaks again.
 	f.fruitless++
 	f.at, f.askedAt, f.gained = r.now+r.usualTimeout(), r.now, 0
-	if r.Leader() == r.seat { // Its predecessor may have kept blocks from it, and two silent sources must not cost it its term.
+	if r.isAwaited() { // The last leader may have kept blocks from it, and two silent sources must not cost the next one its term.
 		f.at = r.now + r.usualTimeout()/3
 	}
 }
+
+// isAwaited reports whether the replica leads, or is a newcomer that may be needed for a quorum at any moment.
+func (r *Replica) isAwaited() bool { return r.Leader() == r.seat || r.seat == guest && r.caughtUp }
 
 // rankSource ends a request.
 func (r *Replica) rankSource() {
@@ -83,7 +86,7 @@ func (r *Replica) rankSource() {
 // nextSource returns the seat to ask. With no proof that it lacks anything, a replica asks only those who claim to be in
 // a later epoch. It passes over silent and slow seats unless it is having no luck.
 func (r *Replica) nextSource(lacking bool) int {
-	// A newcomer may be needed for a quorum at any moment. If the leader leaves it waiting, the right seat gets the blame.
+	// If the leader leaves a newcomer waiting, the right seat gets the blame.
 	if r.seat == guest && r.caughtUp && r.fetcher.fruitless == 0 {
 		return r.Leader()
 	}

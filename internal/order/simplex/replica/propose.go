@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 const (
@@ -11,6 +12,8 @@ const (
 	leadWindow = 4
 	// forcedGap is the least time between blocks that are made only because a peer asked, as a liar may do all day.
 	forcedGap = 20 * time.Millisecond
+	// largePayload takes so long to send on a slow link that certificates go ahead of it, in a message of their own.
+	largePayload = 128 << 10
 )
 
 // proposer is a replica's state as leader.
@@ -44,6 +47,9 @@ func (r *Replica) propose() {
 		r.proposeEarly()
 		return
 	}
+	if r.notarized.slot > r.finalized.slot && r.ballots.skipping(r.notarized.slot) > limits.Faulty {
+		r.demand(slot) // Only a child can make that block final now.
+	}
 	block := &simplexpb.Block{Epoch: r.number, Slot: slot, Height: r.base + 1}
 	if parent := r.notarized; parent.slot > 0 {
 		block.Height, block.Parent = parent.height+1, parent.hash[:]
@@ -67,6 +73,9 @@ func (r *Replica) propose() {
 		}
 	}
 	r.proposal, r.proposedAt = &simplexpb.Message{Proposal: block, Notarized: r.notarized.proof, Skipped: skipped}, r.now
+	if len(block.Payload) >= largePayload {
+		r.spread()
+	}
 	r.proposal.Finalized = r.unspread().Finalized
 	r.broadcast(r.proposal)
 	r.offers[r.seat] = offer{block, hashBlock(block), skipped != nil}

@@ -42,9 +42,10 @@ func (unmeasured) RoundTrip(order.NodeKey) time.Duration { return 0 }
 // leader goes only when the others time out too.
 type timer struct {
 	// due is the slot that the replica waits to see finalized.
-	due    uint64
-	alarm  time.Duration
-	nudged bool
+	due uint64
+	// The half that began at since ends at alarm.
+	since, alarm time.Duration
+	nudged       bool
 	// headStart is how long the leader had been quiet at the last finalization, until it speaks. The followers can
 	// finish a dead leader's last block among themselves, and that must not win it half a timeout more.
 	headStart time.Duration
@@ -89,6 +90,10 @@ func (r *Replica) waiting() bool {
 	return r.seat == guest || !r.rejoin.proved || r.due > r.finalized.slot && r.delivered == r.tip
 }
 
+func (r *Replica) arm(since time.Duration, nudged bool) {
+	r.since, r.alarm, r.nudged = since, since+r.halfTimeout(), nudged
+}
+
 func (r *Replica) watch() {
 	if r.greet {
 		r.greet = false
@@ -98,15 +103,17 @@ func (r *Replica) watch() {
 	case !r.waiting():
 		r.restartTimer()
 	case r.alarm == 0 && r.headStart < r.halfTimeout():
-		r.alarm = r.now + r.halfTimeout() - r.headStart
+		r.arm(r.now-r.headStart, r.nudged)
 	case r.now < r.alarm:
+	case r.alarm != 0 && r.now < r.since+r.halfTimeout(): // The timeout has grown meanwhile.
+		r.arm(r.since, r.nudged)
 	case r.nudged && r.inStep() && r.delivered >= r.finalized.height:
 		r.skipWanted = r.slot()
-		r.alarm, r.nudged = r.now+r.halfTimeout(), false
+		r.arm(r.now, false)
 		r.wishForNextLeader()
 	default:
 		// The second half counts from now, so a replica that was itself stalled gives its peers time to answer.
-		r.alarm, r.nudged = r.now+r.halfTimeout(), true
+		r.arm(r.now, true)
 		if r.due > r.finalized.slot {
 			r.demand(max(r.due, r.slot())) // A notarized block that some have skipped needs a child to make it final.
 		}
@@ -178,7 +185,7 @@ func (r *Replica) noteFinalization() {
 }
 
 func (r *Replica) noteNewTerm() {
-	if r.Leader() == r.seat { // It cannot wait out a request for blocks that it made as a follower.
+	if r.isAwaited() { // It cannot wait out a request for blocks that it made before.
 		r.fetcher.at = min(r.fetcher.at, r.now+fetchGrace)
 	}
 	r.backoff = min(r.backoff+1, greatestBackoff)

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+)
+
+func TestATimeoutThatGrowsWhileItRunsIsWaitedOut(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		w.seats[0].kill()
+		w.submit(w.nodes...)
+		w.run(leastTimeout * 3 / 4)
+		for _, n := range w.nodes {
+			n.gap = time.Second
+		}
+		if w.run(time.Second); w.seats[3].replica.wish != 0 {
+			t.Error("it wishes for another leader")
+		}
+	})
+}
+
+func TestABlockThatThreeHaveSkippedGetsAChildAtOnce(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		r := w.seats[0].replica
+		slot := r.slot()
+		w.filter = func(_, _ *node, m *Message) *Message {
+			if m.Finalize.GetStatement().GetSlot() == slot {
+				return nil
+			}
+			return m
+		}
+		w.submit(w.nodes...)
+		w.await("a notarization", func() bool { return r.notarized.slot == slot })
+		w.seats[0].take(func(r *Replica) {
+			for seat := 1; seat <= 3; seat++ {
+				r.tally(seat, &simplexpb.Vote{Statement: &simplexpb.Statement{Kind: skip, Slot: slot, Since: slot - 1}})
+			}
+		})
+		if w.run(2 * forcedGap); r.finalized.slot <= slot {
+			t.Error("it is still not final")
+		}
+	})
+}
+
+func TestANotarizationDoesNotWaitForTheLargeProposalAfterIt(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		w.padding = largePayload
+		known, large := w.seats[3].replica.notarized.slot, 0
+		w.filter = func(from, to *node, m *Message) *Message {
+			if from != w.seats[0] || to != w.seats[3] {
+				return m
+			}
+			slot := max(m.Notarized.GetStatement().GetSlot(), m.Finalized.GetStatement().GetSlot())
+			if len(m.Proposal.GetPayload()) < largePayload {
+				known = max(known, slot)
+			} else if large++; slot > known {
+				t.Errorf("the notarization of slot %d comes with the next proposal", slot)
+			}
+			return m
+		}
+		w.every(100*time.Microsecond, func() { w.submit(w.nodes...) })
+		w.await("ten proposals", func() bool { return large >= 10 })
+	})
+}
+
+func TestANewcomerSoonPassesOverSourcesThatSendNothing(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		newcomer := w.newNode(w.newKey())
+		newcomer.start()
+		w.load()
+		w.await("it has caught up", func() bool { return newcomer.replica.CaughtUp() })
+		var askedAt []time.Duration
+		w.filter = func(from, _ *node, m *Message) *Message {
+			if from == newcomer && m.Fetch != nil {
+				askedAt = append(askedAt, w.now)
+				return nil
+			}
+			return m
+		}
+		w.await("three requests", func() bool { return len(askedAt) >= 3 })
+		if took := askedAt[2] - askedAt[0]; took > newcomer.replica.usualTimeout() {
+			t.Errorf("two silent sources cost it %v", took)
+		}
+	})
+}
