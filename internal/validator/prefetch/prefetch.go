@@ -126,7 +126,8 @@ func (r *Reader) guess(block *ledger.Block) (keys []string) {
 }
 
 // learnStrangers gives new methods their patterns without waiting for the period to end. Blocks that are read one key at a time
-// soon grow so long that each takes a period. Far more calls have then been seen than run, so they are not counted against a pattern.
+// soon grow so long that each takes a period. Far more calls have then been seen than run, so they do not count
+// against a pattern.
 func (r *Reader) learnStrangers() {
 	maps.Copy(r.patterns, learn(r.strangers, nil, len(r.strangers)))
 	r.strangers = nil
