@@ -80,6 +80,13 @@ func TestAKeyIsReplacedUnderLoadWithNoFailedDeal(t *testing.T) {
 	sign(bob, "after").lineWith("Yet to sign").says("alice")
 	sign(renewed, "after").says("committed")
 
+	// A change whose new key has been lost is taken back.
+	u.decree("key @all %s", third)
+	u.decree("key @all %s", public)
+	u.decree("retirement @all alice")
+	u.try("propose member @all %s --out %s", public, path("same")).exits(1).says("nothing to change")
+	newLoad.await(1)
+
 	newLoad.stop()
 	newLoad.commits = append(newLoad.commits, oldLoad.commits...)
 	newLoad.audit(u, "west")

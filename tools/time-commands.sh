@@ -49,13 +49,13 @@ echo '| --- | --- | --- | --- | --- |'
 row '`batch --check`, lines' 2000 200000 check
 small_batch=$(median send 2000)
 young=$(median statement 2000) small_events=$(median events 2000)
-events 2000 --receipts >2000.receipts
+events 2000 --receipts >2000.receipts 2>/dev/null
 small_backup=$(median backup) small_verify=$(median verify_backup) small_size=$(du -m backup | cut -f1)
 echo "| \`batch\`, lines | 2000 | $small_batch s | 200000 | $(median send 200000) s |"
 row '`batch` of a file that has been paid, lines' 2000 200000 send_again
 row '`statement`, changes' 2000 200000 statement
 echo "| \`events\`, entries | 2000 | $small_events s | 200000 | $(median events 200000) s |"
-events 200000 --receipts >200000.receipts
+events 200000 --receipts >200000.receipts 2>/dev/null
 verify() { calltree verify "$1.receipts"; }
 row '`verify`, receipts' 2000 200000 verify
 large_backup=$(median backup)
@@ -102,7 +102,7 @@ row '`withdraw`, drafts' 10 1000 withdraw
 
 for size in 20 2000; do
   { seq -f 'LIMIT_%.0f = 1' "$size"; printf 'def ask(ctx):\n    return 1\n\nmethod(ask, any_member = True)\n'; } >"lines$size.star"
-  calltree devnet deploy pool "lines$size.star" >/dev/null 2>&1
+  calltree devnet deploy pool "lines$size.star" --name "lines$size" >/dev/null
   sed -i 's/0 = 1/0 = 2/' "lines$size.star"
 done
 for size in 20 2000; do calltree propose contract pool "lines$size" --source "lines$size.star" --out "$size.proposal" >/dev/null; done
