@@ -6,9 +6,14 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/receipt"
 )
 
 func TestWaysIn(t *testing.T) {
@@ -62,6 +67,27 @@ func testKillingABatch(u user, dir string) {
 	}
 	if got := u.balance("west", "bob") - before; got != 3*payments || len(outcomes) != payments || repeats == payments {
 		u.Errorf("bob got %d, with %d outcomes and %d repeats", got, len(outcomes), repeats)
+	}
+	testAPaidFileIsNotSentAgain(u, dir, line, outcomes)
+}
+
+// A ledger takes only a few repeats in each block. It would note the later expiry of any call that was sent again.
+func testAPaidFileIsNotSentAgain(u user, dir, line string, paid []lineOutcome) {
+	trust, err := receipt.Load(filepath.Join(dir, "genesis.pb"))
+	must(u.T, err)
+	key, err := identity.ReadKey(filepath.Join(dir, "members", "alice.key"))
+	must(u.T, err)
+	c := client.New(client.Config{Trust: trust})
+	defer c.Close()
+	expiries := func() (times []int64) {
+		known, err := c.Statuses(u.Context(), client.Signer{Name: "alice", Key: key}, "east", "alice", paid[0].ID, paid[len(paid)-1].ID)
+		must(u.T, err)
+		return []int64{known[0].ExpiresMs, known[1].ExpiresMs}
+	}
+	before := expiries()
+	u.run("%s --parallel 300", line).says(fmt.Sprintf("%d of those are repeats", len(paid)))
+	if after := expiries(); !slices.Equal(before, after) {
+		u.Errorf("the expiries have gone from %v to %v", before, after)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
@@ -97,15 +98,35 @@ func (c *Client) read(signer Signer, key string, until time.Time, done func(rece
 // Status returns what a root ledger has certified about a submitter's call, for one of its signers or an auditor.
 // The error is about asking, and says nothing of the call. The outcome's Err is about the call, which may be running or unknown.
 func (c *Client) Status(ctx context.Context, signer Signer, ledger, submitter, id string) (*Outcome, error) {
-	call := &wire.CallRef{Submitter: submitter, Id: id}
-	if err := request.CheckCallRef(call); err != nil {
-		return nil, rejected(contract.Invalid, "", err)
-	}
-	answer, err := c.query(ctx, ledger, signer, &wire.Query{Calls: []*wire.CallRef{call}})
+	outcomes, err := c.Statuses(ctx, signer, ledger, submitter, id)
 	if err != nil {
 		return nil, err
 	}
-	return &Outcome{Outcome: answer.GetAnswer().Outcomes[0], Statement: answer}, nil
+	return outcomes[0], nil
+}
+
+// Statuses is Status for up to 1,000 ids in one query. They share one statement, so a receipt of any of them shows them all.
+func (c *Client) Statuses(ctx context.Context, signer Signer, ledger, submitter string, ids ...string) ([]*Outcome, error) {
+	if len(ids) > limits.QueryItems {
+		return nil, rejected(contract.Invalid, "", fmt.Errorf("there are %d ids, and the limit is %d", len(ids), limits.QueryItems))
+	}
+	query := new(wire.Query)
+	for _, id := range ids {
+		call := &wire.CallRef{Submitter: submitter, Id: id}
+		if err := request.CheckCallRef(call); err != nil {
+			return nil, rejected(contract.Invalid, "", err)
+		}
+		query.Calls = append(query.Calls, call)
+	}
+	answer, err := c.query(ctx, ledger, signer, query)
+	if err != nil {
+		return nil, err
+	}
+	outcomes := make([]*Outcome, len(ids))
+	for n := range outcomes {
+		outcomes[n] = &Outcome{Outcome: answer.GetAnswer().Outcomes[n], Statement: answer}
+	}
+	return outcomes, nil
 }
 
 // query asks a question that travels alone, and waits for its answer.

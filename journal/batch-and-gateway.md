@@ -7,7 +7,10 @@ of payments had to write a program around an SDK, and get its retries right.
 
 The obvious design keeps a journal of the lines that are done. It has a window between the commit and the journal's sync, so it needs ids
 anyway, and then the journal adds only a way to be wrong: stale, lost, or on another machine. So neither command keeps state, and a second
-run sends everything again. The price is that it costs about as much as the first.
+run could send everything again. That cost about as much as the first run, until validators began to [ration repeats](old-requests.md). Timing the commands
+then showed a paid file of 200,000 lines taking 25 s where its first run took 12 s, and over four times as long as the first on a machine whose blocks were further apart. No test
+had noticed, since every answer was right. A run now asks about 256 lines in one query for as long as it keeps finding lines that are done, and sends whatever the certified answer does
+not show to be this very call, applied everywhere. Asking about every line would slow a first run for nothing, and raising the ration would undo what it is for.
 
 Ids for lines that have none were the hard choice.
 
@@ -46,9 +49,10 @@ must now be narrower than the header.
 "Not known" is 504 and not 202, although the call may well be on its way. Most HTTP clients treat any 2xx as success, and a program that books
 a payment on that would be wrong. For the same reason a call without an id is refused.
 
-Events are a long poll and not a stream, since every language has a client for that, and a reply is a natural unit to store with its cursor.
+Events were at first only a long poll, since every language has a client for that, and a reply is a natural unit to store with its cursor.
 The SDK gives a cursor only with an entry, so a quiet member's would never move, and each poll would cover more of the ledger until the history
-was pruned under it. The gateway therefore asks one ordered question first, and moves the cursor to that answer.
+was pruned under it. The gateway therefore asks one ordered question first, and moves the cursor to that answer. On a busy ledger those questions
+add up, so there is now [a stream](followers.md) as well.
 
 The OpenAPI description is written by hand, which spares a framework. The test checks every reply against it, and that every path is used.
 

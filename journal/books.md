@@ -49,7 +49,11 @@ of them and counted in blocks, since cachegrind has no SHA instructions.
 | keys written | | the same | the same |
 
 So execution grew by a tenth. At 34 µs for execution and 40 ns for a block of SHA-256, that is about 4 µs for one replica of each ledger, and 30 µs of the
-1,300 that a deal costs over all validators: **a little over 2% by calculation. It has not been timed.**
+1,300 that a deal costs over all validators: a little over 2% by calculation.
+
+It was later timed against a build in which `post` takes the path of format 2 and Harbourline's two `announce` methods do nothing. Six alternating pairs at 2,500 deals a second on
+eight cores gave ratios of 1.00, 1.09, 0.98, 1.10, 1.06 and 1.00, so **3% at the median**, and the machine's own changes of speed are larger than that. To cancel those, the two builds were also run side
+by side at 1,500 a second on four cores each. That overloaded both, with a p99 of 1.6 to 15 s, so it is no figure: the ratios were 1.04, 0.95, 1.08, 0.95, 1.13 and 1.20, and mostly followed which cores a build had.
 
 I expected the postings to be the costly part. The events cost more, since they go through JSON, the segment's log and a decoded leaf, and the postings go
 through none of those. A posting is built as bytes in reused memory, and a result holds one shared, empty stand-in for its decoded form.

@@ -42,4 +42,5 @@ gives right answers. A fallback hides the failure of what it stands behind. The 
 
 ## What is still weak
 
-A program that follows through the gateway makes two or three ordered queries for each poll, besides its pages. Hundreds of those have not been timed.
+A program that polls the gateway makes two or three ordered queries for each poll, besides its pages. The gateway therefore has a stream too, but nothing makes a program
+use it. Only followers in Go have been timed in their hundreds.

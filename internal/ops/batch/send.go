@@ -145,7 +145,9 @@ type run struct {
 	lines             []*Line
 	started, reported int
 	underWay          int
-	results           map[int]*progress
+	// doubted is how many more lines are looked up before they are sent.
+	doubted int
+	results map[int]*progress
 	// repeated has the numbers of the lines that later ones repeat, with their results once those have been reported.
 	repeated map[int]*Result
 }
@@ -156,7 +158,9 @@ type progress struct {
 }
 
 func (s Sender) send(ctx context.Context, lines []*Line, report func(Result) error) error {
-	r := &run{lines: lines, results: map[int]*progress{}, repeated: map[int]*Result{}}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := &run{lines: lines, doubted: s.Parallel, results: map[int]*progress{}, repeated: map[int]*Result{}}
 	for _, line := range lines {
 		r.repeated[line.Repeats] = nil
 	}
@@ -165,17 +169,15 @@ func (s Sender) send(ctx context.Context, lines []*Line, report func(Result) err
 	var cut error
 	ticks, heardAt := time.Tick(time.Second), time.Now()
 	for r.reported < len(lines) {
-		for ; r.started < len(lines) && r.underWay < s.Parallel && ctx.Err() == nil; r.started++ {
-			if line := lines[r.started]; line.Repeats == 0 {
-				r.results[r.started], r.underWay = &progress{Result: Result{Line: line}}, r.underWay+1
-				s.start(line, r.started, arrivals)
-			}
-		}
+		s.fill(ctx, r, arrivals)
 		if r.underWay > 0 || r.started < len(lines) {
 			select {
 			case arrival := <-arrivals:
 				if r.take(arrival); !errors.Is(arrival.err, client.ErrRefused) {
 					heardAt = time.Now()
+				}
+				if arrival.err == nil && arrival.outcome.Repeated {
+					r.doubted = s.Parallel
 				}
 			case <-ctx.Done():
 				cut = context.Cause(ctx)
@@ -195,6 +197,31 @@ func (s Sender) send(ctx context.Context, lines []*Line, report func(Result) err
 		}
 	}
 	return nil
+}
+
+// fill begins as many lines as may be under way.
+func (s Sender) fill(ctx context.Context, r *run, arrivals chan<- news) {
+	for r.started < len(r.lines) && ctx.Err() == nil {
+		together, asking := 1, r.doubted > 0 && !s.Terms.DryRun
+		if asking {
+			together = min(askedTogether, (s.Parallel+1)/2)
+		}
+		if r.underWay+together > s.Parallel {
+			return
+		}
+		var places []int
+		for ; r.started < len(r.lines) && len(places) < together; r.started++ {
+			if line := r.lines[r.started]; line.Repeats == 0 {
+				r.results[r.started], places = &progress{Result: Result{Line: line}}, append(places, r.started)
+			}
+		}
+		r.underWay, r.doubted = r.underWay+len(places), r.doubted-len(places)
+		if asking {
+			s.lookUp(ctx, r.lines, places, arrivals)
+		} else if len(places) > 0 {
+			s.start(r.lines[places[0]], places[0], arrivals)
+		}
+	}
 }
 
 func (s Sender) start(line *Line, place int, arrivals chan<- news) {
