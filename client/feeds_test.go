@@ -83,8 +83,9 @@ func followRounds(t *testing.T, s *script, followers, rounds int, before func(ro
 		before(round)
 		s.with(func() {
 			for n := range blocks {
+				id := fmt.Sprint(round*blocks + n)
 				event := func(signer string) *wire.Leaf {
-					return &wire.Leaf{Statement: &wire.Leaf_Event{Event: &wire.Event{Signers: []string{signer}, Id: fmt.Sprint(round*blocks + n)}}}
+					return &wire.Leaf{Statement: &wire.Leaf_Event{Event: &wire.Event{Signers: []string{signer}, Id: id}}}
 				}
 				s.seal(nil, event("bob"), event("alice"))
 			}
