@@ -33,7 +33,9 @@ func (r *Replica) proposeEarly() {
 
 // gainsByProposingEarly reports whether the machines have room for a block in every delay. Otherwise an early proposal only waits for
 // its parent, and its votes for the parent's sync.
-func (r *Replica) gainsByProposingEarly() bool { return r.far() && r.config.Pace.Gap() < r.roundTrip()/2 }
+func (r *Replica) gainsByProposingEarly() bool {
+	return r.far() && r.config.Pace.Gap() < r.roundTrip()/2
+}
 
 // isEarly reports whether a proposal comes with no claim that its parent is notarized.
 func isEarly(m *Message) bool {

@@ -21,6 +21,8 @@ type rejoin struct {
 	// answered has a bit for each seat that has echoed this start's nonce, and for the starter's own.
 	answered uint
 	proved   bool
+	// askedBack has a bit for each seat that has been nudged in answer to its own nudge.
+	askedBack uint
 	// fellows has a bit for each seat that abstained before that. They started together, even if some have resumed since.
 	fellows uint
 	// height is the finalized height that they proved, and horizon the last slot to abstain in.

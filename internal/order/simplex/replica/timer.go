@@ -142,7 +142,8 @@ func (r *Replica) answerNudge(from order.NodeKey, seat int, m *Message) {
 	if r.showsItsVotes() {
 		answer.Echo = m.Nudge.Nonce
 		// A peer that has started later has missed this starter's own nudge. Waiting to repeat it would leave it to abstain alone.
-		if !r.rejoin.proved && m.Echo == 0 && r.rejoin.answered&(1<<seat) == 0 {
+		if j := &r.rejoin; !j.proved && (j.answered|j.askedBack)&(1<<seat) == 0 {
+			j.askedBack |= 1 << seat
 			answer.Nudge = &simplexpb.Nudge{Nonce: r.config.Nonce}
 		}
 	}
