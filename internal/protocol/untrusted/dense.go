@@ -20,6 +20,11 @@ func (v *survey) dense(encoded []byte) bool {
 	return len(encoded) >= 4*denseBytes && 3*(v.words+v.listedNumbers) > len(encoded)
 }
 
+// piecemeal reports whether an encoding is mostly small numbers, which may come in many runs.
+func (v *survey) piecemeal(encoded []byte) bool {
+	return len(encoded) >= 4*denseBytes && 3*v.listedNumbers > len(encoded)
+}
+
 // mergeDense decodes a well-formed encoding. Merging its fields into a message in runs equals decoding them at once.
 func mergeDense(encoded []byte, message proto.Message, merge func([]byte, proto.Message) error) error {
 	reflected, s, from := message.ProtoReflect(), shapeOf(message), 0

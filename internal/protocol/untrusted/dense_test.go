@@ -64,3 +64,11 @@ func TestListsOfTinyElementsAreMadeOnce(t *testing.T) {
 		t.Errorf("it took %d bytes for each, and gave %v", each, err)
 	}
 }
+
+func TestALongListOfNumbersIsPutInOnePiece(t *testing.T) {
+	piece, _ := proto.Marshal(&ledgerpb.Batch{Counted: make([]uint32, 100)})
+	whole, _ := proto.Marshal(&ledgerpb.Batch{Counted: make([]uint32, 100*100)})
+	if got, err := (untrusted.Options{}).Regular(bytes.Repeat(piece, 100), new(ledgerpb.Batch)); !bytes.Equal(got, whole) {
+		t.Errorf("got %d bytes for %d, and %v", len(got), len(whole), err)
+	}
+}

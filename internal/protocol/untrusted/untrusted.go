@@ -84,10 +84,10 @@ func (o Options) Unmarshal(encoded []byte, message proto.Message) error {
 }
 
 // Regular returns an encoding that the generated decoders of an empty message may be given, whole or field by field. It is the
-// input, unless that has unknown fields to drop.
+// input, unless that has unknown fields to drop, or long lists of numbers to put in one piece.
 func (o Options) Regular(encoded []byte, message proto.Message) ([]byte, error) {
 	var found survey
-	if found.walk(encoded, shapeOf(message), depth) && !found.unknown && !o.swarm(found, encoded) {
+	if found.walk(encoded, shapeOf(message), depth) && !found.unknown && !found.piecemeal(encoded) && !o.swarm(found, encoded) {
 		return encoded, nil
 	}
 	o.DiscardUnknown, message = true, message.ProtoReflect().New().Interface()
