@@ -140,7 +140,8 @@ cost under 4 times the mix, so theirs was work that a ledger does once.
 
 The yardstick moves too. When the standard mix came to allocate 1.5 bytes for each byte decoded in place of 2.7, lists of tiny elements went from 17 times to 30 without changing.
 Decoders grow a list by a quarter at a time, so `untrusted` now counts the elements of a dense message and makes each list once. Eight tiny batches of a delivery are decoded on a carrier's
-word, where sixteen were. Whoever makes the mix cheaper should run the searches again.
+word, where sixteen were. With no allowance, the search also found a certified batch whose calls had lists of numbers in many runs, at 36 times. Such a batch is now encoded again, and pays for that.
+Whoever makes the mix cheaper should run the searches again.
 
 ## The handlers
 
@@ -157,7 +158,8 @@ stand-ins, is set against the sender's share of that time. That needs no look at
 All are under twenty, but thirteen times the budget would have let another ledger's validators take thirteen cores.
 
 With the charge for fetches taken out, the search first found nothing in 100 s. The simulated disk took simulated time, and so slowed the flood as the budget should have.
-The victim's work now takes no simulated time, and that fault was found after 134 trials, at 216 times in memory.
+The victim's work now takes no simulated time, and that fault was found after 134 trials, at 216 times in memory. A fetch that reads
+one block which it does not send was not found in 150 s, so that fault is left to the simulator, which counts the reads.
 
 ## What is still outside
 

@@ -25,11 +25,6 @@ var faults = []struct{ name, search, file, text, wrong string }{
 	},
 	{"a peer is not charged for what is read and sent for it", "Handlers", "internal/order/simplex/replica/replica.go",
 		"r.config.Budget.Charge(from, r.spent)", ""},
-	{
-		"a fetch reads a block that it does not send", "Handlers", "internal/order/simplex/replica/fetch.go",
-		" && r.log.Height(hash) >= f.From; {\n\t\tblock := r.log.Block(hash)\n\t\tif block == nil {",
-		"; {\n\t\tblock := r.log.Block(hash)\n\t\tif block == nil || block.Height < f.From {",
-	},
 	{"a scan walks over deleted keys", "State", "internal/validator/store/store.go", "&s.gaps, prefix", "nil, prefix"},
 	{"brackets on the left of an assignment", "Starlark", "contract/script/guard.go", "if !g.format2 {", "if false {"},
 	{
