@@ -186,9 +186,8 @@ func (r *Replica) noteFinalization() {
 }
 
 func (r *Replica) noteNewTerm() {
-	if r.isAwaited() { // It cannot wait out a request for blocks that it made before.
-		r.fetcher.at = min(r.fetcher.at, r.now+fetchGrace)
-	}
+	// The new leader may need this replica's votes, and the old one may have stretched its wait for the blocks that it lacks.
+	r.fetcher.at = min(r.fetcher.at, r.now+fetchGrace)
 	r.backoff = min(r.backoff+1, greatestBackoff)
 	r.headStart = 0
 	r.greet = true // The old leader may have kept votes or certificates to itself.

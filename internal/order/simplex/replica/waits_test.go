@@ -85,3 +85,24 @@ func TestANewcomerSoonPassesOverSourcesThatSendNothing(t *testing.T) {
 		}
 	})
 }
+
+// A lying leader can stretch every wait for a moment, by warning of a large block.
+func TestARequestForBlocksIsRepeatedInANewTerm(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		n, asked := w.seats[4], false
+		n.gap = time.Second
+		w.filter = func(from, to *node, m *Message) *Message {
+			if asked = asked || m.Fetch != nil; to == n && m.Proposal != nil || from == n && m.Fetch != nil {
+				return nil
+			}
+			return m
+		}
+		w.submit(w.nodes...)
+		w.await("a request", func() bool { return asked })
+		n.gap, w.filter = 0, nil
+		w.depose()
+		if w.run(leastTimeout); n.state.input != w.input {
+			t.Error("it still waits for the answer")
+		}
+	})
+}
