@@ -17,20 +17,27 @@ func (m *Machine) longestGap() time.Duration { return m.Gap() * 3 / 2 }
 
 // opening returns the soonest that the next block can open, and when it does if no further delivery comes.
 func (m *Machine) opening() (soonest, at time.Time) {
-	usual, missing, last := 0, 0, m.proposer.cutAt
+	least, most := m.gaps()
+	last, pause := m.proposer.cutAt, m.pause()
+	return last.Add(max(least, pause)), last.Add(max(most, pause))
+}
+
+// gaps returns those two times as they follow from the gap and the deliveries, counted from the last block.
+func (m *Machine) gaps() (least, most time.Duration) {
+	usual, missing := 0, 0
 	for _, p := range m.peers {
 		if usual += p.usualBytes; p.urgentSince.IsZero() {
 			missing += p.usualBytes
 		}
 	}
 	if usual < busyBytes {
-		return last.Add(m.Gap()), last.Add(m.Gap())
+		return m.Gap(), m.Gap()
 	}
-	soonest = last.Add(m.Gap() * 2 / 5)
+	least = m.Gap() * 2 / 5
 	if 3*missing > usual {
-		return soonest, last.Add(m.longestGap())
+		return least, m.longestGap()
 	}
-	return soonest, soonest
+	return least, least
 }
 
 // NextBlock returns when this validator will next gather a block's inputs at the soonest, or the zero time if it does not lead.

@@ -46,7 +46,8 @@ type pace struct {
 	// effort is a moving average of the time that this validator takes over a block.
 	effort time.Duration
 	// work is the CPU time of executing one. It rises at once, since a backlog makes blocks large at once, and falls slowly.
-	work time.Duration
+	work    time.Duration
+	cadence cadence
 	// turnaround is a moving average of the time from proposing a block until it is certified. It is zero on a follower.
 	turnaround time.Duration
 	// trip is the round trip within which a quorum can be reached.
@@ -83,6 +84,7 @@ func (m *Machine) window() int { return 3 + int(min(2*m.pace.trip/m.Gap(), Windo
 
 func (m *Machine) learn(b Block) {
 	p := &m.pace
+	p.cadence.learn(b)
 	work := min(b.Work, greatestWork)
 	p.effort, p.work = smooth(p.effort, b.Effort+m.now.Sub(b.Began)), max(smooth(p.work, work), work)
 	var trips [limits.Seats]time.Duration

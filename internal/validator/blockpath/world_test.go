@@ -70,6 +70,8 @@ type toy struct {
 	complaints   map[*validator]bool
 	// ordering is what a block takes besides its three messages, and work what it then takes to execute.
 	ordering, work time.Duration
+	// perByte is added to the work for each byte of a block.
+	perByte time.Duration
 	// censor changes what the first leader proposes, and pause is the least time that it leaves between blocks.
 	censor     func(*wire.Payload)
 	pause      time.Duration
@@ -428,12 +430,13 @@ func (v *validator) execute() {
 	}
 	v.busy = true
 	b := *l.blocks[v.next]
-	w.after(v.slow+l.work, func() {
+	work := l.work + time.Duration(len(b.Payload))*l.perByte
+	w.after(v.slow+work, func() {
 		if claims := v.Unchecked(); len(claims) > 0 {
 			v.step(func() { v.Checked(w.now, claims, testbed.Verifier{}.Certificates(claims)) })
 		}
 		var err error
-		b.Began, b.Work, b.Effort, b.Contention = w.now.Add(-l.work), l.work, v.slow, v.contention
+		b.Began, b.Work, b.Effort, b.Contention = w.now.Add(-work), work, v.slow, v.contention
 		b.Signed, err = v.Sign(b.Result, v.view.Validators)
 		w.must(err)
 		b.Behind = uint64(len(l.blocks) - v.next - 1)
