@@ -8,9 +8,14 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/devnet/faultproxy"
+	"harbourline.example/calltree/wire"
 )
 
 // distantCluster starts seven validators that are far apart. Every engine that one of them opens is shown to a function first.
@@ -84,4 +89,28 @@ func TestStateIsNotExportedFromABlockThatIsNotFinal(t *testing.T) {
 	}
 	release()
 	c.must(export())
+}
+
+func TestDecreeIsNotExecutedBeforeItIsFinal(t *testing.T) {
+	var starts, shown atomic.Int32
+	c, _ := distantCluster(t, func(config *order.Config) {
+		starts.Add(1)
+		decree, err := request.SignDecree(&wire.Proposal{
+			Version: limits.Version, Consortium: config.Consortium, Ledger: "main",
+			Change: &wire.Proposal_Activation{Activation: &wire.Activation{Contract: &wire.ContractVersion{Name: "counter", Version: 1}}},
+		}, config.Key)
+		if err != nil {
+			t.Error(err)
+		}
+		payload, _ := proto.Marshal(&wire.Payload{Version: limits.Format, Decrees: [][]byte{decree}})
+		anticipate := config.Anticipate
+		config.Anticipate = func(block order.Anticipation) error {
+			shown.Add(1)
+			return anticipate(order.Anticipation{Payload: payload, ID: block.ID})
+		}
+	})
+	c.until("it has been shown some", func() bool { c.add(0); return shown.Load() > 10 })
+	if starts.Load() != 1 {
+		t.Error("it executed the decree, and had to go back")
+	}
 }

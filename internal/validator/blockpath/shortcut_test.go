@@ -27,3 +27,35 @@ func TestShortcutsWorkAgainAfterSomeWereLost(t *testing.T) {
 		t.Errorf("two crossings took %v", took)
 	}
 }
+
+func TestShareOfAnAnticipatedBlockIsRecordedAndGoesOnlyToTheOtherLedger(t *testing.T) {
+	for name, c := range map[string]struct {
+		prepare func(*validator)
+		shares  int
+	}{
+		"usually":               {func(*validator) {}, 1},
+		"after a restore":       {func(v *validator) { v.RestoredMs = 1 }, 0},
+		"while shares may wait": {func(v *validator) { v.replay.behind = true }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.delay = 40 * ms
+			w.cross(time.Second)
+			w.settle()
+			v := w.cash.seat(3)
+			w.cash.seat(0).submit("alice", "fx put")
+			w.until("a block is proposed", time.Second, func() bool { return len(w.cash.blocks) > v.next })
+			result, height := w.cash.blocks[v.next].Result, v.view.Height
+			signed, err := v.Sign(result, v.view.Validators)
+			w.must(err)
+			c.prepare(v)
+			v.Anticipated(w.now, []byte("id"), result, signed)
+			if len(v.out.Sends) != c.shares || len(v.out.Signed) != c.shares || v.view.Height != height {
+				t.Fatalf("it sent %d messages, recorded %d, and is at height %d", len(v.out.Sends), len(v.out.Signed), v.view.Height)
+			}
+			if c.shares > 0 && (v.out.Sends[0].To != w.fx.seat(0).Self || string(v.out.Signed[0].Anticipated) != "id") {
+				t.Errorf("it wrote to %s, and recorded %+v", w.byKey[v.out.Sends[0].To].peer.Name, v.out.Signed[0])
+			}
+		})
+	}
+}
