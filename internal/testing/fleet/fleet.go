@@ -123,6 +123,8 @@ type group struct {
 	repeating int
 	// largestBlock is the size of the largest payload so far.
 	largestBlock int
+	// returns counts how often an honest validator has seen the first seat take the lead.
+	returns int
 	// ambushes are the faults that wait for a step of a rotation. Each lasts for a time.
 	ambushes []time.Duration
 	// strandUntil is the end of a partition that waits for the next proposal.

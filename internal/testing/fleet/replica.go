@@ -46,10 +46,10 @@ type replica struct {
 	beforeSync func()
 	term
 	// exiledAt is when it last saw the first seat lose the lead, unless it was catching up, and exiledFrom the height at
-	// which that term had begun. exiles and returns count how often it has gone and come back.
-	exiledAt        time.Duration
-	exiledFrom      uint64
-	exiles, returns int
+	// which that term had begun. exiles counts how often it has gone.
+	exiledAt   time.Duration
+	exiledFrom uint64
+	exiles     int
 }
 
 // term is what a replica has seen of its leader.
@@ -246,7 +246,11 @@ func (c checkpoint) Save() (driver.Retention, error) {
 	}
 	c.threads.work(4 * syncUnits)
 	c.disk.checkpoint, c.saved = c.height, append(c.saved, c.height)
-	return driver.Retention{Offered: c.saved[max(len(c.saved)-c.keptCheckpoints, 0)]}, nil
+	oldest := max(len(c.saved)-c.keptCheckpoints, 0)
+	for oldest > 0 && c.Now()-c.chain[c.saved[oldest]].at < c.Usual() { // No real log is so short that a step outlasts it.
+		oldest--
+	}
+	return driver.Retention{Offered: c.saved[oldest]}, nil
 }
 
 // proposer stands between an engine and its driver, where it sees what is proposed.

@@ -190,6 +190,7 @@ func (r *replica) checkDeposed(seat int) {
 
 // unlessWelcomingBack excuses the end of a term if the lead is on its way back to the first seat. That must not come before
 // the wait that each removal doubles, which validators see at slightly different times, and must take only a few delays.
+// A liar may give the lead up again before every validator has seen it there.
 func (r *replica) unlessWelcomingBack(seat int, violate func()) {
 	const journey = 500 * time.Millisecond
 	if seat == 0 || r.Now() < r.exiledAt+time.Second<<max(r.exiles, 1)-journey && !r.changedHands(0, r.exiledFrom) {
@@ -205,7 +206,7 @@ func (r *replica) unlessWelcomingBack(seat int, violate func()) {
 }
 
 func (r *replica) followFirstSeat(former, leader int) {
-	if leader == 0 {
+	if leader == 0 && r.honest() {
 		r.returns++
 	} else if former == 0 && r.driver.CaughtUp() && r.driver.Seat() >= 0 {
 		if r.changedHands(0, r.exiledFrom) {

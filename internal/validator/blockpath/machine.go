@@ -181,7 +181,7 @@ func (m *Machine) greetLeader() {
 	m.pool.NewLeader(m.now)
 	m.admission.throttle.NewLeader()
 	m.judge.newTerm(m.now, m.view.Height)
-	m.links.warnings, m.links.ordered = nil, 0
+	m.forgetLinks()
 	m.pace.reported = false
 	m.clock.wait, m.rotation.wait, m.proposer.wokenAt = pool.Wait{}, pool.Wait{}, time.Time{}
 	m.shareAgain()

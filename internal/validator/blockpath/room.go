@@ -2,6 +2,7 @@ package blockpath
 
 import (
 	"crypto/sha256"
+	"maps"
 	"slices"
 	"time"
 
@@ -44,6 +45,9 @@ type links struct {
 
 	// warnings are those of the present leader that are in force, or that no block has borne out, largest first.
 	warnings []warning
+	// leader gave them, and unborne has what earlier leaders still owe, which counts again if they return.
+	leader  mesh.Key
+	unborne map[mesh.Key][]warning
 }
 
 type warning struct {
@@ -54,6 +58,20 @@ type warning struct {
 
 func (w warning) stretch() time.Duration {
 	return min(time.Duration(w.bytes)*perLargeByte, greatestStretch)
+}
+
+// forgetLinks is called for each new leader.
+func (m *Machine) forgetLinks() {
+	l := &m.links
+	if l.unborne == nil {
+		l.unborne = map[mesh.Key][]warning{}
+	}
+	l.unborne[l.leader] = slices.DeleteFunc(l.warnings, func(w warning) bool { return w.borne })
+	maps.DeleteFunc(l.unborne, func(key mesh.Key, _ []warning) bool { return m.view.Validators.Seat(key[:]) < 0 })
+	if m.leader >= 0 {
+		l.leader = keyOf(m.view.Validators, m.leader)
+	}
+	l.warnings, l.ordered = l.unborne[l.leader], 0
 }
 
 // window is how many bytes of requests a follower may have forwarded that are in no block yet.
@@ -69,7 +87,7 @@ func (m *Machine) queueing() time.Duration {
 // a stall.
 func (m *Machine) measure(b Block, bytes int) {
 	// However small they are, distance and slow disks keep blocks some time apart, and that says nothing about the links.
-	l, allowed := &m.links, max(leastPatience/5+min(m.usualStretch(), longestSending), m.pace.trip*3/2+3*b.Effort)
+	l, allowed := &m.links, max(leastPatience/5+min(m.usualStretch(), longestSending), m.pace.trip*5/2+3*b.Effort)
 	took := b.Began.Sub(later(b.Seen, l.executedAt))
 	if bytes <= 2*pool.LeastRoom {
 		// Its sending took anything from no time to that of a slow uplink, so it corrects only a latency outside that range.

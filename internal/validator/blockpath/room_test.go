@@ -118,6 +118,21 @@ func TestWarningsOfLargeBlocksAreBelievedOnlyOfTheLeaderAndNotForEver(t *testing
 	}
 }
 
+func TestALeaderThatReturnsStillOwesItsFalseWarnings(t *testing.T) {
+	w := newWorld(t)
+	v, warning := w.cash.seat(3), encode(&nodepb.Pulse{Large: 2 * limits.LargestBatch})
+	for _, c := range []struct {
+		seat     int
+		believed bool
+	}{{0, true}, {1, true}, {0, false}} {
+		w.cash.elect(c.seat)
+		w.run(5 * time.Second)
+		if v.hearFrom(w.cash.seat(c.seat), mesh.Clock, warning); v.Stretch() > leastGap != c.believed {
+			t.Fatalf("after a warning of seat %d, the stretch is %v", c.seat, v.Stretch())
+		}
+	}
+}
+
 func TestSmallWarningsDoNotProlongALargeOne(t *testing.T) {
 	w := newWorld(t)
 	v := w.cash.seat(3)
@@ -237,7 +252,7 @@ func TestAStallBeforeABurstIsNotTakenForTheLatencyOfItsBlocks(t *testing.T) {
 
 func TestBlocksGrowOnFastLinksHoweverFarApartDistanceOrSyncsKeepThem(t *testing.T) {
 	for name, c := range map[string]struct{ trip, sync, apart time.Duration }{
-		"24 ms away": {24 * ms, 0, 15 * ms}, "80 ms away": {80 * ms, 0, 45 * ms}, "slow syncs": {0, 40 * ms, 42 * ms},
+		"24 ms away": {24 * ms, 0, 26 * ms}, "80 ms away": {80 * ms, 0, 82 * ms}, "slow syncs": {0, 40 * ms, 42 * ms},
 	} {
 		w := newWorld(t)
 		v := w.cash.seat(0)
