@@ -7,6 +7,7 @@
 package fleet
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"hash/crc32"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/testing/agenda"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
@@ -108,6 +110,8 @@ type group struct {
 	chain       []*block
 	sets        []*wire.ValidatorSet
 	checkpoints map[uint64]testbed.Checkpoint
+	// ahead is the last payload that an honest validator has executed past the end of the chain.
+	ahead []byte
 	// faulty has the validators that lie or have lost a disk.
 	faulty []*wire.Validator
 	lied   bool
@@ -192,6 +196,11 @@ func (g *group) record(height uint64, payload []byte, decoded *ledger.Block) {
 	if height < uint64(len(g.chain)) {
 		return
 	}
+	for _, delivery := range decoded.Deliveries {
+		for _, source := range g.groups {
+			source.recordIfCertified(delivery.GetCertificate())
+		}
+	}
 	result := g.Execute(g.name, payload, ledger.Decode(testbed.Consortium, g.name, payload, g.Keys))
 	g.chain = append(g.chain, &block{Result: result, at: g.Now()})
 	g.tell("%s orders block %d: %d readings, %d calls, %d deliveries, skipped %t",
@@ -205,6 +214,21 @@ func (g *group) record(height uint64, payload []byte, decoded *ledger.Block) {
 	}
 	if newcomer := result.View.Rotation.GetNewcomer(); newcomer != nil && g.find(newcomer) == nil {
 		g.After(g.upTo(time.Second), g.add(newcomer).boot)
+	}
+}
+
+// recordIfCertified takes a block into the history that distant validators have certified before any has seen it become
+// final. Every validator's header is then compared with that one.
+func (g *group) recordIfCertified(certificate *wire.Certificate) {
+	header, err := certify.ParseHeader(testbed.Consortium, g.name, certificate.GetHeader())
+	if err != nil || header.Height != uint64(len(g.chain)) || header.Epoch >= uint64(len(g.sets)) ||
+		!g.Keys.Certificates([]certify.Claim{{Set: g.sets[header.Epoch], Certificate: certificate}})[0] {
+		return
+	}
+	g.Tally["blocks that were delivered before they were final"]++
+	g.record(header.Height, g.ahead, ledger.Decode(testbed.Consortium, g.name, g.ahead, g.Keys))
+	if !bytes.Equal(g.tip().HeaderBytes, certificate.GetHeader()) {
+		g.Violate(OneHeader, "%s has certified another header for block %d than it has executed", g.name, header.Height)
 	}
 }
 

@@ -185,7 +185,9 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, _ time.Time) (*dr
 		r.Tally["blocks that others had checked"]++
 	}
 	result := must(r.ledger.Run(block))
-	r.payload, r.block = payload, block
+	if r.payload, r.block = payload, block; r.honest() && result.View.Height == uint64(len(r.chain)) {
+		r.ahead = payload
+	}
 	done := &driver.Executed{Result: result, Work: work, Contention: max(r.unit+r.starved-leastUnit, 0)}
 	if !r.heavyBlocks {
 		done.Work = min(work, executeUnits*leastUnit)

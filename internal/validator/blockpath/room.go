@@ -135,13 +135,15 @@ func (m *Machine) warnIfLarge(requests []pool.Request, deliveries []*wire.Delive
 }
 
 func (m *Machine) takeWarning(bytes uint32) {
-	l, owed := &m.links, 0
+	l, owed, lapsed := &m.links, 0, time.Duration(0)
 	for _, w := range l.warnings {
 		if !w.borne {
-			owed += w.bytes
+			if owed += w.bytes; !m.now.Before(w.until) {
+				lapsed += w.stretch()
+			}
 		}
 	}
-	if bytes > pool.LeastRoom && owed <= limits.LargestBatch {
+	if bytes > pool.LeastRoom && owed <= limits.LargestBatch && lapsed < greatestStretch {
 		w := warning{bytes: int(bytes), borne: m.leads()}
 		w.until = m.now.Add(3*w.stretch() + leastPatience)
 		l.warnings = append(l.warnings, w)

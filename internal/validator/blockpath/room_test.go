@@ -120,7 +120,7 @@ func TestWarningsOfLargeBlocksAreBelievedOnlyOfTheLeaderAndNotForEver(t *testing
 
 func TestALeaderThatReturnsStillOwesItsFalseWarnings(t *testing.T) {
 	w := newWorld(t)
-	v, warning := w.cash.seat(3), encode(&nodepb.Pulse{Large: 2 * limits.LargestBatch})
+	v, warning := w.cash.seat(3), encode(&nodepb.Pulse{Large: limits.BatchBytes})
 	for _, c := range []struct {
 		seat     int
 		believed bool
