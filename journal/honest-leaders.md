@@ -14,7 +14,7 @@ hundred seeds said as much about bursts as 20,000 usual ones. Seeds shift with e
 | 23558, 28201 | A liar with a fast uplink had grown the followers' windows to 2 MB, and they sent that much to its successor at once. | A term starts with the least window. | `TestANewLeaderIsNotSentAsMuchAsAFasterOneTook` |
 | 26470, 27269 | After a start, validators withhold their shares for 500 ms if a seat does not answer. The leader may not run ahead of the certificates, and was blamed for standing still. | Nothing counts against a leader while a certificate is two patiences overdue. A leader cannot bring that about, since the followers have asked everyone by then. | `TestALeaderIsNotBlamedWhileNobodyCanCertify` |
 | 23558, once the above were mended | A large call may wait 3.8 s for its turn, but each block used up 240 ms of that although only 30 ms had passed. The test demanded only the first 15 blocks. | It is charged what it gets. | `TestALargeCallMayWaitForItsTurnButNoLonger`, now for 120 blocks |
-| 22701 | The leader took its latency off every block's time, although a block that follows close on another spends its latency meanwhile. Its blocks took twice what it allowed, and it allowed up to a second on slow machines. Three of them passed the 1.4 s after which a ledger is suspected. | The latency comes off only the time since the proposal, and the allowance is at most 220 ms. Capping it alone did not mend the seed. | `TestBlocksThatFollowCloseOnEachOtherStayShortOnSlowMachines` |
+| 22701 | The leader took its latency off every block's time, although a block that follows close on another spends its latency meanwhile. Its blocks took twice what it allowed, and it allowed up to a second on slow machines. Three of them passed the 1.4 s after which a ledger is suspected. | The latency comes off only the time since the proposal, and the allowance has a cap. Capping it alone did not mend the seed. | `TestBlocksThatFollowCloseOnEachOtherStayShortOnSlowMachines` |
 | 23502 | A carrier remembered which seat led, and sent the batch to that seat's newcomer, to which it had no link yet. | A seat that changes hands is no longer taken for the leader. | `TestACarrierDoesNotTakeANewcomerForTheLeader` |
 | 21990 | One validator kept a wish for the preferred seat's term, and two liars joined it later. | See below. | `TestWelcomesThatLeadNowhereLeaveNoWish` |
 
@@ -38,9 +38,25 @@ would take a second connection or an option that not every system has. The bytes
 | On the slowest machines, a burst at the very start made the leader's own start take most of a timeout. | The first timeout is doubled, as a new leader's is. | `TestStartersWaitLongerForTheirFirstBlock` |
 | The 500 ms of withholding counted as asking in vain, so a leader that missed a certificate waited 1.1 s to ask again. | The wait begins when the shares are released. | `TestTheTimeSpentWithholdingDoesNotPutOffTheNextQuestion` |
 | A slow first block set the latency to 120 ms, and the burst had no small block to correct it. | The latency is at most one and a half times what any block takes in all. | `TestAStallBeforeABurstIsNotTakenForTheLatencyOfItsBlocks` |
+| The fix for 22701 took the time between two blocks for sending. Distance and slow syncs keep even small blocks apart, so a burst on fast links went one call to a block. | The allowance is at least two and a half round trips and three syncs. | `TestBlocksGrowOnFastLinksHoweverFarApartDistanceOrSyncsKeepThem` |
+| A slow ledger was still suspected, since a round trip took eight blocks. A notarization travelled in one message with the next large proposal. | Certificates go ahead of a large proposal, and the allowance is at most about 150 ms. | `TestANotarizationDoesNotWaitForTheLargeProposalAfterIt` |
+| After its first block, a validator took the seats that had not reported for idle machines, and an alarm that was set then did not follow the timeout as it grew. | They count as crowded, and the alarm follows. | `TestWaitsDoNotShrinkBeforeTheOtherSeatsHaveReported`, `TestATimeoutThatGrowsWhileItRunsIsWaitedOut` |
+| A slot was notarized and also skipped by four. Its leader waited half of its own timeout to add a child, which was longer than the others' whole one. | It adds the child at once. | `TestABlockThatThreeHaveSkippedGetsAChildAtOnce` |
+| A validator that the quorum needed waited for blocks from a silent liar, in one case for 3 s, because the last leader's false warning had stretched that wait. | A newcomer waits a third as long, and everyone asks again in a new term. | `TestANewcomerSoonPassesOverSourcesThatSendNothing`, `TestARequestForBlocksIsRepeatedInANewTerm` |
+| Each term gave a liar three fresh seconds for a false warning. | What it owes is remembered when it returns. | `TestALeaderThatReturnsStillOwesItsFalseWarnings` |
+| The new ration of 128 repeats let 7 MB of large ones onto a follower's uplink. | It counts bytes too. | `TestFewRepeatsAreUnderWayAndFewerIfTheyAreLarge` |
 
-One failure was the simulator's. It demands that nothing waits behind a suspected root for more than a tick, but a lying leader's skipped blocks had moved the time without
-running anything. That check now waits for a block that runs.
+The first version of the nudge in answer to a nudge stopped only when an answer had its nonce. The engine's simulator strips nonces, so two starters nudged each other without end. Every seed
+still passed, twenty times more slowly.
+
+Five failures were the simulator's own.
+
+- It blamed a validator for a share that it had rightly signed after a restore was confirmed, because a rewound disk had since forgotten the confirmation.
+- It demanded that each validator see the first seat's return, but a liar there gave the lead up within 20 ms. Now some honest validator must.
+- It pruned logs within 30 ms of a handover, so that a newcomer needed a snapshot. A real log has at least 64 MiB, and the simulator's now lasts for one step.
+- It recorded a block only once it was final, but distant validators can certify one before that, and another ledger applied its decision. It now records that block, and compares every later header with it.
+- It demands that nothing waits behind a suspected root for more than a tick, but a lying leader's skipped blocks had moved the time without
+  running anything. That check now waits for a block that runs.
 
 Seed 1281 fails only if a checkpoint is made to cost 20 syncs, which is 0.6 s on its machines. Two rotations within a second call for three checkpoints, and all
 seven validators then wait 1.1 s for their disks, because only two may be unwritten. That is the bound on memory at work, so nothing was changed.

@@ -284,7 +284,7 @@ func (p *Pool) mark(i *item, proposed bool) {
 		change = -1
 	}
 	if i.queue.repeats {
-		p.proposedRepeats += change
+		p.proposedRepeats += change * (1 + len(i.Raw)/turnBytes)
 	} else {
 		p.proposed += change * len(i.Raw)
 	}

@@ -218,3 +218,16 @@ func TestMemoryIsBoundedHoweverManySubmit(t *testing.T) {
 		t.Fatalf("took %d bytes", total)
 	}
 }
+
+func TestFewRepeatsAreUnderWayAndFewerIfTheyAreLarge(t *testing.T) {
+	for bytes, want := range map[int]int{100: pool.Repeats, 60_000: 3} {
+		p := pool.New(0)
+		for n := range 200 {
+			p.Add(start, pool.Origin(n%7), pool.Request{Submitter: "a", Raw: fmt.Appendf(nil, "%*d", bytes, n)})
+		}
+		p.Sift(p.Unsifted(plenty))
+		if got := len(p.Propose(plenty, plenty)); got != want || p.Unproposed() {
+			t.Errorf("%d repeats of %d bytes are under way, want %d", got, bytes, want)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 // sifted, and moves the repeats to queues of their own. Those have their own room, and only a few are under way at a time.
 
 // Repeats is how many requests that are known to be repeats a pool proposes before it waits for them to be delivered.
+// A large one counts once more for each KiB.
 const Repeats = 128
 
 // Verdict is what a request has turned out to be.
