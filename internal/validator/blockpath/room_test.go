@@ -199,7 +199,7 @@ func TestAStalledLeaderDoesNotMakeFollowersFillTheirUplinks(t *testing.T) {
 		l.seat(1+n%6).submit(members[n/6%3], "put "+strings.Repeat("x", 60_000))
 	}
 	const every, uplink = 100 * ms, 1_250_000 // That is 100 Mbit/s.
-	for sent := 0; sent < 10; sent++ {
+	for range 10 {
 		w.forget()
 		if w.run(every); w.bytes[mesh.Pool]/6 > uplink/2 {
 			t.Fatalf("each follower has sent %d bytes in %v", w.bytes[mesh.Pool]/6, every)
