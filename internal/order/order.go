@@ -134,6 +134,8 @@ type Engine interface {
 	Receive(from NodeKey, message []byte)
 	// Connected reports a fresh link to or from a peer, after which earlier messages may have been lost.
 	Connected(peer NodeKey)
+	// Lost reports that the link to a peer has broken, after the last message that came on it.
+	Lost(peer NodeKey)
 	// Wake says that this validator has something for a block. A leader calls Propose; the others expect progress.
 	Wake()
 	// Complain says that the leader's blocks are wanting, so it should be replaced.

@@ -125,6 +125,9 @@ func (e *engine) Wake() { e.wakes.raise() }
 
 func (e *engine) Complain() { e.complaints.raise() }
 
+// Lost has nothing to do, since this engine passes over no seat.
+func (e *engine) Lost(order.NodeKey) {}
+
 // Distrust has nothing to do, since this engine prefers no seat.
 func (e *engine) Distrust(int) {}
 

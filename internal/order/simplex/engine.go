@@ -171,6 +171,10 @@ func (e *engine) Receive(from order.NodeKey, encoded []byte) {
 
 func (e *engine) Connected(peer order.NodeKey) { e.inbox.connected(peer) }
 
+func (e *engine) Lost(peer order.NodeKey) {
+	e.inbox.putFrom(peer, 0, func(r *replica.Replica) { r.Lost(peer) })
+}
+
 func (e *engine) Wake() { e.inbox.raise(&e.inbox.woken) }
 
 func (e *engine) Complain() { e.inbox.raise(&e.inbox.complained) }

@@ -67,6 +67,7 @@ func (d *Driver) Connected(peer mesh.Key) {
 
 // Lost reports that such a link has broken.
 func (d *Driver) Lost(peer mesh.Key) {
+	d.engine.Lost(peer)
 	d.step(func(now time.Time) { d.path.machine.Lost(now, peer) })
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/limits"
 )
 
@@ -36,6 +37,21 @@ func (r *Replica) Complain() {
 	}
 }
 
+// Lost says that the link to a peer has broken. A seat counts as absent from then until it speaks, so validators that crash
+// together cost no timeout.
+func (r *Replica) Lost(key order.NodeKey) {
+	if seat := r.seatOf(key); seat != guest && seat != r.seat {
+		r.peers[seat].unlinked = true
+	}
+}
+
+// passOverUnlinked gives up on a leader whose link has broken, however new it is.
+func (r *Replica) passOverUnlinked() {
+	if r.peers[r.Leader()].unlinked && r.inStep() {
+		r.wishForNextLeader()
+	}
+}
+
 func (r *Replica) wishForNextLeader() {
 	if r.seat == guest || r.wish > r.term {
 		return
@@ -60,15 +76,15 @@ func (r *Replica) isSilent(seat int) bool {
 	return seat != r.seat && (r.peers[seat].heard == 0 || r.peers[seat].calledAt != 0)
 }
 
-// isAbsent reports whether a silent seat has had time to answer. Two liars could join a wish to pass over a live one.
+// isAbsent reports whether a silent seat has had time to answer, or has lost its link. Two liars could join a wish to pass over a live one.
 func (r *Replica) isAbsent(seat int) bool {
 	calledAt := r.peers[seat].calledAt
-	return seat != r.seat && calledAt != 0 && r.now-calledAt >= r.usualTimeout()/3
+	return r.peers[seat].unlinked || seat != r.seat && calledAt != 0 && r.now-calledAt >= r.usualTimeout()/3
 }
 
 func (r *Replica) hear(seat int, m *Message) {
 	p := &r.peers[seat]
-	p.epoch, p.wish, p.abstaining = m.Epoch, m.Wish, m.Abstaining
+	p.epoch, p.wish, p.abstaining, p.unlinked = m.Epoch, m.Wish, m.Abstaining, false
 	if !m.Abstaining {
 		p.heard, p.calledAt = r.now, 0
 	} else if !r.rejoin.proved {

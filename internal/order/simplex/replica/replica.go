@@ -96,6 +96,8 @@ type Replica struct {
 type peer struct {
 	epoch, wish uint64
 	abstaining  bool
+	// unlinked says that its link has broken since it last spoke.
+	unlinked bool
 	// heard is when it last spoke without abstaining, and calledAt when it was first nudged since, or 0.
 	heard, calledAt time.Duration
 	// welcome is the last term to which it has welcomed the preferred seat, and welcomed the last to which it knows that five have.
@@ -248,6 +250,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 		r.deliver()
 		r.anticipate()
 		r.considerRejoining()
+		r.passOverUnlinked()
 		r.propose()
 		r.spread()
 		r.watch()
