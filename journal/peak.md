@@ -53,6 +53,13 @@ The block path's tests had missed it because their blocks all took the same time
 
 These four were made together, beside changes that made a deal cheaper, and were not timed one by one.
 
+## Two leaders at once
+
+At 27,000 deals a second we killed each ledger's leader and the seat after it. Everyone saw both links break, and still elected the second, which then cost a timeout
+of 400 ms. Only the block path was told of a broken link, and only the leader's mattered to it. The engine passed over a seat only if that had left a nudge unanswered,
+and followers do not otherwise hear each other. Now the engine is told too, and counts a seat as absent from then until it speaks. The engine's test of this case had killed
+the two silently, as a power cut does, and rightly allowed a timeout for that.
+
 ## Fewer bytes from the leader
 
 [This patch](paths/coded-pieces.patch) sends a large proposal as six Reed-Solomon pieces. Each follower passes its own on, and any four give the payload

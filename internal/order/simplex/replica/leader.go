@@ -76,7 +76,8 @@ func (r *Replica) isSilent(seat int) bool {
 	return seat != r.seat && (r.peers[seat].heard == 0 || r.peers[seat].calledAt != 0)
 }
 
-// isAbsent reports whether a silent seat has had time to answer, or has lost its link. Two liars could join a wish to pass over a live one.
+// isAbsent reports whether a silent seat has had time to answer, or has lost its link. Two liars could join a wish to pass
+// over a live one.
 func (r *Replica) isAbsent(seat int) bool {
 	calledAt := r.peers[seat].calledAt
 	return r.peers[seat].unlinked || seat != r.seat && calledAt != 0 && r.now-calledAt >= r.usualTimeout()/3
