@@ -38,7 +38,7 @@ would take a second connection or an option that not every system has. The bytes
 | On the slowest machines, a burst at the very start made the leader's own start take most of a timeout. | The first timeout is doubled, as a new leader's is. | `TestStartersWaitLongerForTheirFirstBlock` |
 | The 500 ms of withholding counted as asking in vain, so a leader that missed a certificate waited 1.1 s to ask again. | The wait begins when the shares are released. | `TestTheTimeSpentWithholdingDoesNotPutOffTheNextQuestion` |
 | A slow first block set the latency to 120 ms, and the burst had no small block to correct it. | The latency is at most one and a half times what any block takes in all. | `TestAStallBeforeABurstIsNotTakenForTheLatencyOfItsBlocks` |
-| The fix for 22701 took the time between two blocks for sending. Distance and slow syncs keep even small blocks apart, so a burst on fast links went one call to a block. | The allowance is at least two and a half round trips and three syncs. | `TestBlocksGrowOnFastLinksHoweverFarApartDistanceOrSyncsKeepThem` |
+| The fix for 22701 took the time between two blocks for sending. Distance and slow syncs keep even small blocks apart, so a burst on fast links went one call to a block. | The allowance is at least a round trip, three syncs and up to 50 ms, and a block always gets what 50 Mbit/s carry in that time. Two and a half round trips were too many: followers took that for dawdling. | `TestBlocksGrowOnFastLinksHoweverFarApartDistanceOrSyncsKeepThem` |
 | A slow ledger was still suspected, since a round trip took eight blocks. A notarization travelled in one message with the next large proposal. | Certificates go ahead of a large proposal, and the allowance is at most about 150 ms. | `TestANotarizationDoesNotWaitForTheLargeProposalAfterIt` |
 | After its first block, a validator took the seats that had not reported for idle machines, and an alarm that was set then did not follow the timeout as it grew. | They count as crowded, and the alarm follows. | `TestWaitsDoNotShrinkBeforeTheOtherSeatsHaveReported`, `TestATimeoutThatGrowsWhileItRunsIsWaitedOut` |
 | A slot was notarized and also skipped by four. Its leader waited half of its own timeout to add a child, which was longer than the others' whole one. | It adds the child at once. | `TestABlockThatThreeHaveSkippedGetsAChildAtOnce` |

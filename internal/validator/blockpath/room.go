@@ -87,7 +87,8 @@ func (m *Machine) queueing() time.Duration {
 // a stall.
 func (m *Machine) measure(b Block, bytes int) {
 	// However small they are, distance and slow disks keep blocks some time apart, and that says nothing about the links.
-	l, allowed := &m.links, max(leastPatience/5+min(m.usualStretch(), longestSending), m.pace.trip*5/2+3*b.Effort)
+	apart := m.pace.trip + min(m.pace.trip*3/2, leastPatience/2) + 3*b.Effort
+	l, allowed := &m.links, max(leastPatience/5+min(m.usualStretch(), longestSending), apart)
 	took := b.Began.Sub(later(b.Seen, l.executedAt))
 	if bytes <= 2*pool.LeastRoom {
 		// Its sending took anything from no time to that of a slow uplink, so it corrects only a latency outside that range.
@@ -107,6 +108,8 @@ func (m *Machine) measure(b Block, bytes int) {
 	}
 	l.sent, l.sending = l.sent*3/4+sent, l.sending*3/4+max(took, time.Microsecond)
 	fits := int(int64(l.sent) * int64(allowed) / int64(l.sending))
+	// The slowest uplink that is allowed carries this much while the leader would be waiting anyway.
+	fits = max(fits, int(min(apart, longestSending)/perLargeByte))
 	l.room = max(min(fits, max(l.room, 2*bytes), deliveryBytes), pool.LeastRoom)
 }
 

@@ -257,12 +257,26 @@ func TestBlocksGrowOnFastLinksHoweverFarApartDistanceOrSyncsKeepThem(t *testing.
 		w := newWorld(t)
 		v := w.cash.seat(0)
 		v.pace.trip, v.pace.stretch, v.links.executedAt = c.trip, 0, w.now
-		for range 20 { // The calls have 60 kB each.
+		for range 25 { // The calls have 60 kB each.
 			block := Block{Seen: w.now.Add(-2 * c.apart), Began: w.now.Add(c.apart), Effort: c.sync}
 			v.measure(block, max(v.links.room/60_000, 1)*60_000)
 		}
 		if v.links.room < 1<<20 {
 			t.Errorf("%s: a block may have only %d bytes", name, v.links.room)
 		}
+	}
+}
+
+func TestADistantLeadersBlocksAreSentWellWithinTheLullThatItIsAllowed(t *testing.T) {
+	w := newWorld(t)
+	v := w.cash.seat(0)
+	v.pace.trip, v.links.latency, v.links.executedAt = 80*ms, 120*ms, w.now
+	var sending time.Duration
+	for range 30 {
+		sending = time.Duration(v.links.room) * perLargeByte / 2
+		v.measure(Block{Seen: w.now.Add(-120 * ms), Began: w.now.Add(sending)}, v.links.room)
+	}
+	if sending > v.lull()*3/4 {
+		t.Fatalf("a block takes %v to send, and followers allow %v", sending, v.lull())
 	}
 }
