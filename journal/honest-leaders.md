@@ -49,14 +49,18 @@ would take a second connection or an option that not every system has. The bytes
 The first version of the nudge in answer to a nudge stopped only when an answer had its nonce. The engine's simulator strips nonces, so two starters nudged each other without end. Every seed
 still passed, twenty times more slowly.
 
-Five failures were the simulator's own.
+Six failures were the simulator's own.
 
 - It blamed a validator for a share that it had rightly signed after a restore was confirmed, because a rewound disk had since forgotten the confirmation.
 - It demanded that each validator see the first seat's return, but a liar there gave the lead up within 20 ms. Now some honest validator must.
 - It pruned logs within 30 ms of a handover, so that a newcomer needed a snapshot. A real log has at least 64 MiB, and the simulator's now lasts for one step.
 - It recorded a block only once it was final, but distant validators can certify one before that, and another ledger applied its decision. It now records that block, and compares every later header with it.
+- It excuses an election for passing over a seat that has made no block, but took a liar's block that arrived in those 4 ms for that seat's own.
 - It demands that nothing waits behind a suspected root for more than a tick, but a lying leader's skipped blocks had moved the time without
   running anything. That check now waits for a block that runs.
+
+One cause is not mended, and showed in one of 2,000 worlds that were all bursts. A liar with an unlimited uplink left a notarized block of 2.3 MB that its successor lacked. Fetching it
+took longer than the new term's timeout. Followers could wait longer after a large block, but then so they would for every dead successor under a heavy load.
 
 Seed 1281 fails only if a checkpoint is made to cost 20 syncs, which is 0.6 s on its machines. Two rotations within a second call for three checkpoints, and all
 seven validators then wait 1.1 s for their disks, because only two may be unwritten. That is the bound on memory at work, so nothing was changed.

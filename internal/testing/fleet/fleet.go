@@ -137,7 +137,8 @@ type group struct {
 
 type block struct {
 	*ledger.Result
-	at time.Duration
+	at     time.Duration
+	byLiar bool
 	// certificate is the first that an honest validator had.
 	certificate *wire.Certificate
 }
@@ -202,7 +203,7 @@ func (g *group) record(height uint64, payload []byte, decoded *ledger.Block) {
 		}
 	}
 	result := g.Execute(g.name, payload, ledger.Decode(testbed.Consortium, g.name, payload, g.Keys))
-	g.chain = append(g.chain, &block{Result: result, at: g.Now()})
+	g.chain = append(g.chain, &block{Result: result, at: g.Now(), byLiar: len(payload) > 0 && !g.honest[decoded.Hash]})
 	g.tell("%s orders block %d: %d readings, %d calls, %d deliveries, skipped %t",
 		g.name, height, len(decoded.Readings), len(decoded.Calls), len(decoded.Deliveries), result.Skipped)
 	g.checkBlock(decoded, result)

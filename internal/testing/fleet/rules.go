@@ -170,7 +170,7 @@ func (f *Fleet) hasFalseHandover(delivery *wire.Delivery) bool {
 	})
 }
 
-// checkDeposed allows an election to pass over a seat, which then has made no block.
+// checkDeposed allows an election to pass over a seat, which then has made no block. A liar's may still be arriving.
 func (r *replica) checkDeposed(seat int) {
 	view := r.driver.View()
 	if !r.honest() || !r.driver.CaughtUp() || r.driver.Seat() < 0 {
@@ -181,9 +181,10 @@ func (r *replica) checkDeposed(seat int) {
 		r.upsets++
 	}
 	leader := r.find(view.Validators.Validators[seat])
+	led := slices.ContainsFunc(r.chain[min(r.ledFrom, view.Height)+1:view.Height+1], func(b *block) bool { return !b.byLiar })
 	// A newcomer gives up the lead as it executes its handover, which may be after its term has begun.
 	replaced := r.changedHands(seat, min(r.ledFrom, max(leader.published, 1)-1))
-	if r.calmAt == 0 && leader.honest() && (view.Height > r.ledFrom || r.Calm()) && !replaced {
+	if r.calmAt == 0 && leader.honest() && (led || r.Calm()) && !replaced {
 		r.unlessWelcomingBack(seat, func() { r.Violate(Tenure, "%s no longer follows %s", r.member.Name, leader.member.Name) })
 	}
 }
