@@ -17,7 +17,8 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 )
 
-const healthEvery = 200 * time.Millisecond
+// A wait asks again after a pause that doubles, since every round costs the validators new connections.
+const firstHealthPause, lastHealthPause = 250 * time.Millisecond, 2 * time.Second
 
 func (app App) healthCommand() *cobra.Command {
 	var wait time.Duration
@@ -48,8 +49,9 @@ but that of a disk which is filling.`,
 		if err != nil {
 			return err
 		}
-		for until := time.Now().Add(wait); ; time.Sleep(healthEvery) {
-			s.Refresh(ctx)
+		until := time.Now().Add(wait)
+		for pause := firstHealthPause; ; pause = min(2*pause, lastHealthPause) {
+			s.RefreshLedgers(ctx, ledgers...)
 			report := watch.Ledgers(ctx, s.Client, asker, ledgers)
 			if err := problems(report); err == nil || ctx.Err() != nil || time.Now().After(until) {
 				headings := []any{
@@ -58,6 +60,7 @@ but that of a disk which is filling.`,
 				defer printWarnings(command.ErrOrStderr(), report)
 				return errors.Join(printRows(s.out, *asJSON, report, headings, healthCells), err)
 			}
+			time.Sleep(min(pause, time.Until(until)))
 		}
 	})
 	return command

@@ -57,7 +57,7 @@ func (s *session) showMotion(ctx context.Context, motion *govern.Motion, asJSON 
 	if motion.Strangers(s.Trust().Validators(motion.Ledger)) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, handoverPatience)
 		defer cancel()
-		s.Refresh(ctx)
+		s.RefreshLedgers(ctx, motion.Ledger)
 	}
 	set := s.Trust().Validators(motion.Ledger)
 	approvers := []string{}

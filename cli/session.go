@@ -168,7 +168,7 @@ func (s *session) standing(ctx context.Context, ledger string) (standing, error)
 	if err := cmp.Or(err, askerErr); err != nil {
 		return standing{}, err
 	}
-	s.Refresh(ctx)
+	s.RefreshLedgers(ctx, ledger)
 	charter, err := watch.Charter(ctx, s.Client, asker, ledger)
 	return standing{charter, s, ctx}, err
 }

@@ -59,9 +59,12 @@ func (c *Client) conn(validator *wire.Validator) *dial.Conn {
 }
 
 // Refresh looks for handovers that the client has not seen, on every ledger. Calls and reads do this by themselves.
-func (c *Client) Refresh(ctx context.Context) {
+func (c *Client) Refresh(ctx context.Context) { c.RefreshLedgers(ctx, c.Trust().Ledgers()...) }
+
+// RefreshLedgers is Refresh for some ledgers. Each costs a new connection to all of its validators.
+func (c *Client) RefreshLedgers(ctx context.Context, ledgers ...string) {
 	var group sync.WaitGroup
-	for _, ledger := range c.Trust().Ledgers() {
+	for _, ledger := range ledgers {
 		group.Go(func() { c.discover(ctx, ledger) })
 	}
 	group.Wait()

@@ -117,7 +117,7 @@ func (m *Motion) Strangers(set *wire.ValidatorSet) int {
 // Enact submits the approvals of the ledger's current validators, and waits for its certified answer.
 func (m *Motion) Enact(ctx context.Context, c *client.Client) error {
 	if len(m.Approvers(c.Trust().Validators(m.Ledger))) < limits.Quorum {
-		c.Refresh(ctx)
+		c.RefreshLedgers(ctx, m.Ledger)
 	}
 	decree := &wire.Decree{Proposal: m.decree.Proposal}
 	for _, approver := range m.Approvers(c.Trust().Validators(m.Ledger)) {
