@@ -89,7 +89,7 @@ func (m *Machine) learn(b Block) {
 	p.effort, p.work = smooth(p.effort, b.Effort+m.now.Sub(b.Began)), max(smooth(p.work, work), work)
 	var trips [limits.Seats]time.Duration
 	for seat, key := range m.otherSeats() {
-		trips[seat] = m.RoundTrip(key)
+		trips[seat] = Distance(m.RoundTrip(key), m.Crowding())
 	}
 	p.trip = thirdHighest(trips)
 	if m.seat < 0 {

@@ -38,7 +38,12 @@ func (d *Driver) Propose() (payload []byte) {
 }
 
 // RoundTrip implements order.Pace.
-func (d *Driver) RoundTrip(peer order.NodeKey) time.Duration { return d.config.RoundTrip(peer) }
+func (d *Driver) RoundTrip(peer order.NodeKey) time.Duration {
+	return blockpath.Distance(d.config.RoundTrip(peer), d.Crowding())
+}
+
+// Crowding is as in blockpath.Machine.
+func (d *Driver) Crowding() time.Duration { return time.Duration(d.path.crowding.Load()) }
 
 // Gap implements order.Pace.
 func (d *Driver) Gap() time.Duration { return time.Duration(d.path.stretch.Load()) }

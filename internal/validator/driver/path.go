@@ -17,7 +17,7 @@ import (
 // then does what that asks.
 type path struct {
 	// These are the machine's, as of its last step.
-	gap, stretch, nextBlock atomic.Int64
+	gap, stretch, crowding, nextBlock atomic.Int64
 
 	overhear func(string, *wire.Delivery)
 
@@ -144,6 +144,7 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 	p.noteRole(d.CaughtUp() && d.Seat() >= 0)
 	p.gap.Store(int64(p.machine.Gap()))
 	p.stretch.Store(int64(p.machine.Interval()))
+	p.crowding.Store(int64(p.machine.Crowding()))
 	p.nextBlock.Store(max(p.machine.NextBlock().UnixMicro(), 0))
 	p.tasks.Add(len(out.Tasks))
 	p.mu.Unlock()
