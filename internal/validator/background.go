@@ -1,8 +1,6 @@
 package validator
 
 import (
-	"time"
-
 	"harbourline.example/calltree/internal/validator/process"
 )
 
@@ -18,6 +16,3 @@ func (n *node) noteRole(follows, leads bool) {
 		n.Prioritise(process.Waiting)
 	}
 }
-
-// crowding is how much the gap between blocks has been widened for want of CPU. Work that can wait rests in proportion.
-func (r *replica) crowding() time.Duration { return max(r.driver.Gap()-r.BlockInterval, 0) }

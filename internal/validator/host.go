@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -84,6 +85,10 @@ func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate)
 	r.space.noteWork(block.Steps)
 	if state, due := block.State.(*checkpoint); due {
 		state.syncArchive = r.archive.Seal()
+		if newcomer := block.View.Rotation.GetNewcomer().GetNodeKey(); newcomer != nil && !bytes.Equal(newcomer, r.newcomer) {
+			r.newcomer = newcomer
+			r.snapshots.Expect(block.View.Height)
+		}
 	}
 	return nil
 }

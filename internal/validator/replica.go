@@ -37,6 +37,8 @@ type replica struct {
 
 	// savedEpoch counts the handovers in the last checkpoint that is on disk.
 	savedEpoch atomic.Uint64
+	// newcomer is the last one whose approval has been published. Only Publish uses it.
+	newcomer []byte
 
 	// executing guards the ledger, the store and contention. The ledger is nil once the replica has stopped.
 	executing  sync.Mutex
@@ -80,6 +82,7 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 	view := r.ledger.View()
 	r.savedEpoch.Store(uint64(len(view.Handovers)))
+	r.newcomer = view.Rotation.GetNewcomer().GetNodeKey()
 	r.space.fullAt, r.space.due = map[mesh.Key]time.Time{}, thread.NewSignal()
 	r.driver, err = driver.New(r.ctx, stop, driver.Config{
 		Host: r, View: view, Outbox: r.ledger.Outbox(),
@@ -99,11 +102,11 @@ func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 	r.backfill = archive.NewBackfill(archive.BackfillConfig{
 		Archive: r.archive, Consortium: r.consortium, Verifier: r.verifier, Network: r.channel(mesh.Archive),
 		Peers: r.otherSeats, Keepers: r.keepers, AskKeeper: r.askKeeper, Full: r.space.full.Load, Filled: r.space.noteFull,
-		Crowding:   r.crowding,
+		Crowding:   r.driver.Crowding,
 		Validators: r.validatorsOf, Handovers: func() []*wire.Certificate { return r.driver.View().Handovers }, Log: r.Log,
 	})
 	serving := r.snapshotConfig()
-	serving.Cramped, serving.Crowding = r.space.filling.Load, r.crowding
+	serving.Cramped, serving.Crowding = r.space.filling.Load, r.driver.Crowding
 	r.snapshots = snapshot.NewServer(serving)
 	if view.Height > 0 {
 		r.snapshots.Add(view.Height, r.store.Snapshot())

@@ -45,6 +45,8 @@ type Server struct {
 	held   []*checkpoint // oldest first
 	pins   map[order.NodeKey]*pin
 	buffer []byte
+	// floor is the height below which no checkpoint is listed.
+	floor uint64
 }
 
 type checkpoint struct {
@@ -106,6 +108,14 @@ func (s *Server) Add(height uint64, state *store.Snapshot) (oldest uint64) {
 	return s.held[0].height
 }
 
+// Expect stops listing the checkpoints below one that is about to be added. An asker then waits a moment for that one, and has
+// fewer blocks to replay.
+func (s *Server) Expect(height uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.floor = height
+}
+
 // Receive answers a validator of this ledger, which may be lying. It may take as long as reading one part does.
 func (s *Server) Receive(from order.NodeKey, message []byte) {
 	var request nodepb.Transfer
@@ -144,7 +154,9 @@ func (s *Server) pinnable() []*checkpoint { return s.held[max(0, len(s.held)-hel
 func (s *Server) list(to order.NodeKey) {
 	held := &nodepb.Held{}
 	for _, c := range s.pinnable() {
-		held.Heights = append(held.Heights, c.height)
+		if c.height >= s.floor {
+			held.Heights = append(held.Heights, c.height)
+		}
 	}
 	if p := s.pins[to]; p != nil {
 		held.Heights, p.used = append(held.Heights, p.height), time.Now()
