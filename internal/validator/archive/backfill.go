@@ -23,6 +23,10 @@ import (
 const (
 	// leastRest follows each answer, which leaves both ends free for their real work.
 	leastRest = 50 * time.Millisecond
+	// On crowded machines, checking blocks is followed by a rest that is many times as long: once more for each crowdingPerRest,
+	// up to mostRests. History is safe meanwhile with those who have it, and deals cannot wait.
+	crowdingPerRest = 3 * time.Millisecond
+	mostRests       = 40
 	// A source is given as long for an answer as it has taken so far, within these bounds. So is the pause after a round in
 	// which none had anything.
 	firstPatience = time.Second
@@ -129,9 +133,9 @@ func (b *Backfill) Run(ctx context.Context) error {
 	return nil
 }
 
-func (b *Backfill) rest(ctx context.Context) {
-	if sleep(ctx, leastRest); b.Crowding != nil {
-		sleep(ctx, b.Crowding())
+func (b *Backfill) rest(ctx context.Context, worked time.Duration) {
+	if b.Crowding != nil {
+		sleep(ctx, worked*min(b.Crowding()/crowdingPerRest, mostRests))
 	}
 }
 
@@ -179,7 +183,7 @@ func (b *Backfill) find(ctx context.Context, anchors *anchor.Prover, missing gap
 		}
 		began := time.Now()
 		blocks := copier{b, anchors, func(ctx context.Context, asked *nodepb.Past) *nodepb.Run {
-			defer b.rest(ctx)
+			defer sleep(ctx, leastRest)
 			ctx, cancel := context.WithTimeout(ctx, min(firstPatience+b.spent[source], lastPatience))
 			defer cancel()
 			return ask(ctx, source, asked)
