@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -41,6 +42,8 @@ func (c *Config) dialer() keeper.Dialer { return keeper.Dialer{Proxy: c.Proxy, N
 func (n *node) awaitRetirement(ctx context.Context) error {
 	ticker := time.NewTicker(retirementCheckEvery)
 	defer ticker.Stop()
+	poller := keeper.Poller{Dialer: n.dialer()}
+	defer poller.Close()
 	for {
 		select {
 		case <-ctx.Done():
@@ -48,7 +51,7 @@ func (n *node) awaitRetirement(ctx context.Context) error {
 		case <-ticker.C:
 		}
 		seated, newest := n.seatedIn.Load(), n.newestValidators()
-		if seated == nil || newest.GetEpoch() <= seated.GetEpoch() || newest.Seat(n.self[:]) >= 0 || !n.dialer().Sealed(ctx, newest) {
+		if seated == nil || newest.GetEpoch() <= seated.GetEpoch() || newest.Seat(n.self[:]) >= 0 || !poller.Sealed(ctx, newest) {
 			continue
 		}
 		record, err := proto.Marshal(&nodepb.Retirement{Validators: newest, Seat: uint32(seated.Seat(n.self[:]))})
@@ -79,6 +82,7 @@ func keep(ctx context.Context, config Config) error {
 		return fmt.Errorf("reading %s: %w", f.path(retiredFile), err)
 	}
 	config.Log.Info("replaced by another validator; the keys have been erased", "epoch", retirement.GetValidators().GetEpoch())
+	debug.FreeOSMemory() // A keeper makes too little garbage to be collected soon, and its successor may need the memory.
 	past, err := archive.OpenOn(config.Files, f.path(archiveDir), 0, 0)
 	if err != nil {
 		return fmt.Errorf("opening the archive: %w", err)

@@ -8,26 +8,18 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"sync"
-	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/pin"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
-	"harbourline.example/calltree/wire/wireconnect"
 )
 
-const (
-	pollTimeout = 3 * time.Second
-	// shownHandovers is the most that fit in a question.
-	shownHandovers = 256
-)
+// shownHandovers is the most that fit in a question.
+const shownHandovers = 256
 
 // Dialer reaches validators outside the mesh, which links only those who have seats.
 type Dialer struct {
@@ -36,62 +28,13 @@ type Dialer struct {
 }
 
 func (d Dialer) client(config *tls.Config) *http.Client {
-	transport := &http.Transport{TLSClientConfig: config, DisableKeepAlives: true, DisableCompression: true}
+	transport := &http.Transport{TLSClientConfig: config, DisableCompression: true}
 	if d.Proxy != "" {
 		transport.Proxy = http.ProxyURL(&url.URL{Scheme: "socks5", Host: d.Proxy, User: url.UserPassword(d.Name, "-")})
 	}
 	return &http.Client{
 		Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-}
-
-// Sealed reports whether the handover to a set will outlast any power cut. Its certificate does not show that, since liars
-// can make one with shares that they keep from the others. Nor does its place in the log, since certificates reach the disk
-// only with a checkpoint. Three seats' word that they have written that checkpoint does.
-func (d Dialer) Sealed(ctx context.Context, set *wire.ValidatorSet) bool {
-	return len(d.poll(ctx, set, func(ctx context.Context, seat wireconnect.ValidatorServiceClient) bool {
-		health, err := seat.Health(ctx, connect.NewRequest(&wire.HealthRequest{}))
-		return err == nil && health.Msg.GetSavedEpoch() >= set.GetEpoch()
-	})) > limits.Faulty
-}
-
-// poll puts a question to every seat's public API, and returns the seats that say yes.
-func (d Dialer) poll(
-	ctx context.Context, set *wire.ValidatorSet, ask func(context.Context, wireconnect.ValidatorServiceClient) bool,
-) (ayes []int) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	var asking sync.WaitGroup
-	var mu sync.Mutex
-	for seat, v := range set.GetValidators() {
-		asking.Go(func() {
-			service := wireconnect.NewValidatorServiceClient(d.client(pin.Client(v.GetNodeKey())), "https://"+v.GetApiAddress(),
-				connect.WithCodec(untrusted.Codec{}), connect.WithReadMaxBytes(limits.APIReplyBytes))
-			if ask(ctx, service) {
-				mu.Lock()
-				defer mu.Unlock()
-				ayes = append(ayes, seat)
-			}
-		})
-	}
-	asking.Wait()
-	return ayes
-}
-
-func handoversAfter(ctx context.Context, seat wireconnect.ValidatorServiceClient, epoch uint64) []*wire.Certificate {
-	reply, err := seat.Handovers(ctx, connect.NewRequest(&wire.HandoversRequest{Epoch: epoch}))
-	if err != nil {
-		return nil
-	}
-	return reply.Msg.GetHandovers()
-}
-
-func healthOf(ctx context.Context, seat wireconnect.ValidatorServiceClient) *wire.HealthResponse {
-	reply, err := seat.Health(ctx, connect.NewRequest(&wire.HealthRequest{}))
-	if err != nil {
-		return nil
-	}
-	return reply.Msg
 }
 
 // Ask puts a seat's question to the keeper at an address, and returns nil if no answer comes. The handovers begin with the
@@ -109,6 +52,7 @@ func (d Dialer) Ask(
 	if err != nil {
 		return nil
 	}
+	request.Close = true
 	response, err := d.client(&tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate},
 		InsecureSkipVerify: true, // A keeper has no key. The question is no secret, and the answer proves itself.

@@ -35,7 +35,10 @@ import (
 )
 
 const (
-	pollEvery     = time.Second
+	// The copy may take hours, so polls become rarer as the wait goes on.
+	firstPoll, lastPoll = time.Second, 30 * time.Second
+	waitPerPoll         = 3
+
 	connections   = 64
 	questionBytes = 1 << 20
 	readTimeout   = 5 * time.Second
@@ -57,6 +60,7 @@ type keeper struct {
 	Config
 	lender   archive.Lender
 	verifier *certify.Verifier
+	poller   Poller
 
 	mu    sync.Mutex
 	seats *wire.ValidatorSet
@@ -65,10 +69,11 @@ type keeper struct {
 // Run returns when the history is safe with the seats, or the context ends.
 func Run(ctx context.Context, config Config) error {
 	k := &keeper{
-		Config: config, lender: archive.Lender{Archive: config.Archive},
+		Config: config, lender: archive.Lender{Archive: config.Archive}, poller: Poller{Dialer: config.Dialer},
 		verifier: certify.NewVerifier(), seats: config.Retirement.GetValidators(),
 	}
 	defer k.Listener.Close()
+	defer k.poller.Close()
 	certificate, err := pin.Certificate(identity.GenerateKey())
 	if err != nil {
 		return err
@@ -85,14 +90,14 @@ func Run(ctx context.Context, config Config) error {
 		}))
 	}()
 	k.Log.Info("keeping the history until five seats have it; leave this running, and do not delete its data")
-	for !k.safe(ctx) {
+	for began := time.Now(); !k.safe(ctx); {
 		select {
 		case <-ctx.Done():
 			k.Log.Warn("stopped before five seats had the history; start it again, and do not delete its data")
 			return nil
 		case err := <-failed:
 			return err
-		case <-time.After(pollEvery):
+		case <-time.After(min(firstPoll+time.Since(began)/waitPerPoll, lastPoll)):
 		}
 	}
 	k.Log.Info("the history is safe with the seats; this validator's data may be deleted")
@@ -113,7 +118,7 @@ func (k *keeper) safe(ctx context.Context) bool {
 		return true
 	}
 	seats := k.follow(nil)
-	holders := k.Dialer.poll(ctx, seats, func(ctx context.Context, seat wireconnect.ValidatorServiceClient) bool {
+	holders := k.poller.poll(ctx, seats, func(ctx context.Context, seat wireconnect.ValidatorServiceClient) bool {
 		k.follow(handoversAfter(ctx, seat, seats.GetEpoch()))
 		health := healthOf(ctx, seat)
 		return health.GetReady() && health.GetHeight()+1 >= next && (health.GetHistoryWhole() || health.GetHistoryFrom() <= first)

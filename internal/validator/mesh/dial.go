@@ -54,6 +54,7 @@ func (l *link) state() linkState {
 // swallowed by a partition, so it is left to run while new ones start beside it. A link to another ledger that nothing
 // needs yet is dialled at leisure: a few such at a time, and ever more rarely. So is one whose last attempt hangs, until
 // something more is sent on it. Otherwise all the links to a ledger would come back in one second, and stall small machines.
+// Other ledgers know only this one's seats, so a newcomer or a leaver does not dial them at all.
 func (m *Mesh) connect(l *link, pause time.Duration) {
 	ctx, cancel := context.WithCancel(l.ended)
 	defer cancel()
@@ -88,6 +89,7 @@ func (m *Mesh) connect(l *link, pause time.Duration) {
 		var later <-chan time.Time
 		var turn chan<- struct{}
 		switch left := time.Until(due); {
+		case l.Ledger != m.ledger && m.seatless.Load():
 		case left > 0:
 			later = time.After(left)
 		case urgent:

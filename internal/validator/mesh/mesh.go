@@ -151,6 +151,8 @@ type Mesh struct {
 	// All greetings' handovers are checked one at a time, so that strangers cannot take more than a core.
 	following sync.Mutex
 	followers atomic.Int32 // that hold or await that lock
+	// seatless says that the newest proven set of this ledger lacks this validator.
+	seatless atomic.Bool
 
 	mu    sync.RWMutex
 	links map[id]*link
@@ -242,10 +244,13 @@ func (m *Mesh) Validators(ledger string) *wire.ValidatorSet {
 func (m *Mesh) reconcile() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.seatless.Store(m.Validators(m.ledger).Seat(m.self[:]) < 0)
 	for who, l := range m.links {
 		if entry, _ := m.directory.find(who); entry != l.entry {
 			l.end()
 			delete(m.links, who)
+		} else {
+			l.signal() // This validator may have got its seat.
 		}
 	}
 	maps.DeleteFunc(m.processes, func(who id, _ [2]uint64) bool {
