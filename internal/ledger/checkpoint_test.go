@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
 )
 
 func TestABusyLedgerMakesFewerCheckpoints(t *testing.T) {
@@ -23,6 +25,24 @@ func TestABusyLedgerMakesFewerCheckpoints(t *testing.T) {
 		// The first interval is cut short, and may end before the ledger counts as busy.
 		if want := seconds * 1000 / beatMs; made < want || made > want+1 {
 			t.Errorf("writing %d bytes a second made %d checkpoints, not %d", recordBytes, made, want)
+		}
+	}
+}
+
+func TestNoCheckpointFollowsCloselyOnThatOfARotation(t *testing.T) {
+	for phaseMs := int64(0); phaseMs < limits.CheckpointEveryMs; phaseMs += 1000 {
+		w := newWorld(t, "", nil)
+		w.submit(w.fresh("first", "a", ""))
+		w.nowMs += phaseMs
+		a := w.ledger("a")
+		w.decree(a, &wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: 2, Newcomer: testbed.Validator("new")}}})
+		waitedMs := 0
+		for made := false; !made && waitedMs <= 2*limits.CheckpointEveryMs; made = w.executed[len(w.executed)-1].result.Checkpoint {
+			w.nowMs, waitedMs = w.nowMs+1000, waitedMs+1000
+			w.submit(w.fresh(fmt.Sprint("t", waitedMs), "a", ""))
+		}
+		if waitedMs <= limits.CheckpointEveryMs || waitedMs > 2*limits.CheckpointEveryMs {
+			t.Errorf("the next checkpoint came after %d ms", waitedMs)
 		}
 	}
 }

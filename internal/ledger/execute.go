@@ -169,6 +169,7 @@ func (l *Ledger) emit(leaf *wire.Leaf) []byte {
 //
 // A busy ledger makes fewer. Each saves all that is in flight and writes the popular keys again, however short its interval,
 // and the store takes a large one far more cheaply than several small ones. The price is a longer replay after a restart.
+// A rotation calls for two at moments of its own, so the beat rests after each of those.
 func (l *Ledger) checkpoint(wanted bool) bool {
 	l.chain.BlocksSinceCheckpoint++
 	beatMs := int64(limits.CheckpointEveryMs)
@@ -177,11 +178,15 @@ func (l *Ledger) checkpoint(wanted bool) bool {
 	}
 	// Each ledger has its own beat, since validators of several may share a machine.
 	offsetMs := int64(crc32.ChecksumIEEE([]byte(l.name)))
-	due := (l.clock.TimeMs+offsetMs)/beatMs != (l.chain.CheckpointMs+offsetMs)/beatMs ||
+	resting := l.format() >= 3 && l.clock.TimeMs < l.chain.CheckpointMs
+	due := !resting && (l.clock.TimeMs+offsetMs)/beatMs != (l.chain.CheckpointMs+offsetMs)/beatMs ||
 		l.chain.BlocksSinceCheckpoint >= limits.CheckpointBlocks || l.chain.BytesSinceCheckpoint >= limits.CheckpointBytes
 	if l.charter.Unsealed != nil || !wanted && !due {
 		return false
 	}
 	l.chain.CheckpointMs, l.chain.BlocksSinceCheckpoint, l.chain.BytesSinceCheckpoint = l.clock.TimeMs, 0, 0
+	if wanted && l.format() >= 3 && l.chain.Height > 1 {
+		l.chain.CheckpointMs += limits.CheckpointEveryMs
+	}
 	return true
 }
