@@ -34,8 +34,8 @@ func TestNoCheckpointFollowsCloselyOnThatOfARotation(t *testing.T) {
 		w := newWorld(t, "", nil)
 		w.submit(w.fresh("first", "a", ""))
 		w.nowMs += phaseMs
-		a := w.ledger("a")
-		w.decree(a, &wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: 2, Newcomer: testbed.Validator("new")}}})
+		rotation := &wire.Rotation{Seat: 2, Newcomer: testbed.Validator("new")}
+		w.decree(w.ledger("a"), &wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: rotation}})
 		waitedMs := 0
 		for made := false; !made && waitedMs <= 2*limits.CheckpointEveryMs; made = w.executed[len(w.executed)-1].result.Checkpoint {
 			w.nowMs, waitedMs = w.nowMs+1000, waitedMs+1000

@@ -135,7 +135,8 @@ func (b *Backfill) Run(ctx context.Context) error {
 
 func (b *Backfill) rest(ctx context.Context, worked time.Duration) {
 	if b.Crowding != nil {
-		sleep(ctx, worked*min(b.Crowding()/crowdingPerRest, mostRests))
+		rests := min(float64(b.Crowding())/float64(crowdingPerRest), mostRests)
+		sleep(ctx, time.Duration(rests*float64(worked)))
 	}
 }
 

@@ -122,7 +122,8 @@ func (d *download) request(s *source, index uint32) {
 	d.send(s.key, &nodepb.Transfer{Step: &nodepb.Transfer_Fetch{Fetch: &nodepb.Part{Height: d.GetHeight(), Index: index}}})
 }
 
-// renew keeps the pins, looks for more sources if the download is a long one, and forgets the requests that a broken link may have lost.
+// renew keeps the pins, looks for more sources if the download is a long one, and forgets the requests that
+// a broken link may have lost.
 func (d *download) renew() {
 	for _, seat := range d.seats() {
 		if d.source(seat) == nil && time.Since(d.began) >= widenEvery {
