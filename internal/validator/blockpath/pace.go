@@ -63,6 +63,9 @@ func (m *Machine) Gap() time.Duration {
 // spare reports whether the validators have cores to spare, which are then spent on shorter waits.
 func (m *Machine) spare() bool { return m.pace.stretch < min(2*m.LeastGap, greatestGap) }
 
+// Crowding is how much the validators' waits for cores have stretched the gap. It is about zero with cores to spare.
+func (m *Machine) Crowding() time.Duration { return m.usualStretch() - m.LeastGap }
+
 // Stretch is the gap without its upper limit, or more while a large block is on its way. Timeouts follow it.
 func (m *Machine) Stretch() time.Duration { return max(m.usualStretch(), m.warnedStretch()) }
 
@@ -89,7 +92,7 @@ func (m *Machine) learn(b Block) {
 	p.effort, p.work = smooth(p.effort, b.Effort+m.now.Sub(b.Began)), max(smooth(p.work, work), work)
 	var trips [limits.Seats]time.Duration
 	for seat, key := range m.otherSeats() {
-		trips[seat] = Distance(m.RoundTrip(key), m.Crowding())
+		trips[seat] = m.RoundTrip(key)
 	}
 	p.trip = thirdHighest(trips)
 	if m.seat < 0 {

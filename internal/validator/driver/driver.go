@@ -126,6 +126,8 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 		executed: make(chan *Executed, uncertifiedBlocks), certified: make(chan *wire.Certificate, blockpath.Window),
 		checkpoints: make(chan checkpoint, 1), unwritten: make(chan struct{}, UnwrittenCheckpoints),
 	}
+	d.config.RoundTrip = discounted(config.Path.RoundTrip, d.Crowding)
+	config.Path.RoundTrip = d.config.RoundTrip
 	d.Door = NewDoor(config.View.Validators.GetLedger(), d.runtime)
 	config.Path.Budget, config.Order.Budget = d.accounts, d.accounts
 	d.sealing.Runtime, d.path.tasks.Runtime = d.runtime, d.runtime

@@ -38,9 +38,7 @@ func (d *Driver) Propose() (payload []byte) {
 }
 
 // RoundTrip implements order.Pace.
-func (d *Driver) RoundTrip(peer order.NodeKey) time.Duration {
-	return blockpath.Distance(d.config.RoundTrip(peer), d.Crowding())
-}
+func (d *Driver) RoundTrip(peer order.NodeKey) time.Duration { return d.config.RoundTrip(peer) }
 
 // Crowding is as in blockpath.Machine.
 func (d *Driver) Crowding() time.Duration { return time.Duration(d.path.crowding.Load()) }
