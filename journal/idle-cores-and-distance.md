@@ -79,7 +79,7 @@ mostly that start, in which p50 is 2 to 3 s and p99 4 to 5 s. These are the p50s
 The shortcut gains about 18%, so it is back. Its joined deliveries now also give clients their acknowledgements. The early proposal gains about 4%,
 and stays. Two of the four runs that lacked one or the other refused deals, 777 and 3,468 of them. We did not find out why. None of the runs with both did.
 
-**The target of 1.4 s is missed by 6%.** A hop takes about 210 ms, of which 160 are four delays. Most of the rest is the wait for a slot. Validators
+[Later work](three-delays.md) took a delay out of each hop. At this point, **the target of 1.4 s was missed by 6%.** A hop takes about 210 ms, of which 160 are four delays. Most of the rest is the wait for a slot. Validators
 vote for a block only when its parent is notarized, so there is one block in each delay however early it is proposed. These are calculated, not measured:
 
 | | a hop | p50 | what it needs |

@@ -103,7 +103,7 @@ It would still need a slot in the signed header, a way to hold back every effect
 path for handovers, and undo. The simple undo is to load a checkpoint and replay. A lying leader can force that on two honest
 validators, by showing a notarization to them alone, and if the two liars then fall silent the ledger has no quorum until
 the replay ends. None of that was built or simulated. Three rounds never executes a block that is not final, and we kept
-it. Two rounds is worth another look once execution no longer fills the small machines.
+it. [A later look](three-delays.md) gave distant validators most of its gain in another way.
 
 ## How it was tested
 

@@ -31,8 +31,8 @@ func (r *Replica) proposeEarly() {
 	r.early[r.seat] = offer{Block: block, hash: hashBlock(block)}
 }
 
-// gainsByProposingEarly reports whether the machines have room for a block in every delay. Otherwise an early proposal only waits for
-// its parent, and its votes for the parent's sync.
+// gainsByProposingEarly reports whether the machines have room for a block in every delay. Otherwise an early proposal only
+// waits for its parent, and its votes for the parent's sync.
 func (r *Replica) gainsByProposingEarly() bool {
 	return r.far() && r.config.Pace.Gap() < r.roundTrip()/2
 }
