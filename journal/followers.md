@@ -44,3 +44,6 @@ gives right answers. A fallback hides the failure of what it stands behind. The 
 
 A program that polls the gateway makes two or three ordered queries for each poll, besides its pages. The gateway therefore has a stream too, but nothing makes a program
 use it. Only followers in Go have been timed in their hundreds.
+
+At about half the peak, followers lengthened p99 by 14%, and at three fifths of it by 43%. What is left is a write and its wake-ups for each of 3,000 pages a second. Leaving out pages
+with no entries, or sending the counts less often than the entries, would cut that further. Neither has been tried.
