@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -18,6 +19,8 @@ const (
 	firstPort  = 10240
 	blockPorts = 64
 	blocks     = 350
+	// Some systems give ports to outgoing connections from 16384 on, so the blocks below that are tried first.
+	lowBlocks = (16384 - firstPort) / blockPorts
 )
 
 // Pool hands out ports. Its zero value is ready, and it is safe for concurrent use.
@@ -62,7 +65,9 @@ func (p *Pool) Take(host string) (string, error) {
 }
 
 func (p *Pool) grow() bool {
-	for _, index := range rand.Perm(blocks) {
+	order := rand.Perm(blocks)
+	slices.SortStableFunc(order, func(a, b int) int { return a/lowBlocks - b/lowBlocks })
+	for _, index := range order {
 		if block := firstPort + index*blockPorts; p.own(block) == nil {
 			for port := block + 1; port < block+blockPorts; port++ {
 				p.unused = append(p.unused, port)
