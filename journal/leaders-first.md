@@ -46,8 +46,19 @@ runs without a fault had no change of leader to prevent, and a credit would have
 ## A late leader
 
 We meant to let followers carry batches and answer clients while the leader's own execution is late. We first measured how long after five
-others the leader finishes a block. The mean was 5.0 ms with no priority, and 0.03 to 0.3 ms with it, in a step of 65 to 80 ms. So there is
-nothing left to gain where priorities are allowed, and the route is not built. Where they are not allowed, the problem remains.
+others the leader finishes a block. The mean was 5.0 ms with no priority, and 0.03 to 0.3 ms with it, in a step of 65 to 80 ms. We built
+the route later all the same ([the patch](paths/late-leader.patch)). A leader that has five shares before it has executed the block hands them to the follower that was
+first. That one makes the certificate and carries the batches, and the leader goes on proposing.
+
+| within one run | p50 | p90 | p99 | how late the leader is |
+| --- | --- | --- | --- | --- |
+| with priority | 337 | 425 | 530 | 0.1 |
+| with priority, and a follower that stands in | 350 | 456 | 633 | 0.1 |
+| without priority | 375 | 482 | 595 | 0.7 |
+| without priority, and a follower that stands in | 363 | 478 | 649 | 0.7 |
+
+That is no gain beyond the noise, so it is not kept. Blocks had become cheaper by then, and even without priority the leader was seldom last. The patch does not
+answer clients from the follower. That would need a second session for each client, for a gain of at most the last column in each step.
 
 ## What did not work
 
@@ -74,10 +85,10 @@ that a block takes to be certified does show real overload, so the limit is now 
 | 55 ms, or more while blocks are slow | 62 | 702 | 891 | 1,057 | 7.7 |
 
 Half of a step is the wait for the next block. In a model of the deals' paths with the same number of blocks, cutting a block as soon as
-the usual amount of input has arrived gave 15% at p50 and 5% at p99. The best fixed phases between ledgers gave 15% and 9%. Neither is built: the
-first defeats the clients' timetable, and the second needs one period for all ledgers.
+the usual amount of input has arrived gave 15% at p50 and 5% at p99. The best fixed phases between ledgers gave 15% and 9%. We put both aside, because the
+first defeats the clients' timetable, and the second needs one period for all ledgers. That was a mistake: [when we built them](opening-a-block.md), the first gained far more.
 
-## What is left
+## What was left
 
 Going from 11.7 to 16.3 blocks a second cost 1.3 cores, which is 6.8 ms for each block on each validator. At 14 blocks a second that is 4 cores,
 and the deals themselves take 3.4. Pairings are about half of it. A p99 of 0.5 s needs a gap of about 45 ms, and so 6.3 cores for blocks alone, of the
