@@ -55,3 +55,25 @@ The form that we kept takes its bounds from the gap, and replaces the shorter ga
 | from 0.2 to 1.5 gaps | 375 | 516 | 740 |
 | from 0.4 to 2.2 gaps | 368 | 460 | 549 |
 | from 0.4 to 1.5 gaps, for 58% of the bytes | 397 | 519 | 662 |
+
+A longer wait keeps the wave whole through a slow moment. A second run, with twice the deals for each variant, gave 436, 600 and 738 for 1.5 gaps, and 404, 541 and 728 for two.
+Three gaps were no better than 2.2. A leader may not leave much more than two, or its followers would count the lull against it.
+
+On 32 idle cores the best choice differs, because more blocks cost nothing there. These are medians of three alternating runs of 15 s.
+
+| | p50 | p99 | CPU-ms a deal |
+| --- | --- | --- | --- |
+| by the clock | 184 | 231 | 4.9 |
+| **at most 1.5 gaps** | 143 | 195 | 5.3 |
+| at most 2.5 gaps | 178 | 243 | 3.6 |
+| 84d74fa | 140 | 189 | 6.4 |
+| 93253d6 | 200 | 247 | 5.5 |
+
+So the limit is two gaps, and one and a half while there are cores to spare.
+
+## What it depends on
+
+The share of two thirds was chosen on one scenario. A load with one source, or with many even ones, forms a simpler wave or none, and then the gap is somewhere between the bounds.
+If blocks become too frequent, contention widens the gap and both bounds with it. A ledger with thin streams goes by the clock as before.
+
+One thread for each follower's Go code takes 6% less CPU, but gave 408, 637 and 885 against about 370, 500 and 650 here, so it is not used.

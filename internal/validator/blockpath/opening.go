@@ -7,13 +7,19 @@ import "time"
 // as the sources that usually bring two thirds of the bytes have delivered. Ledgers that feed each other then fall into a
 // rhythm in which each block opens just after its input has come, with no common clock and no more blocks than before.
 //
-// The gap bounds this on both sides, so a source that is faulty or has stopped costs a block at most half a gap.
+// The gap bounds this on both sides, so a source that is faulty or has stopped costs a block at most one more gap.
 
 // busyBytes is how much of other ledgers' batches a block must usually have for its leader to wait for them. Thinner streams
 // come too irregularly.
 const busyBytes = 2 << 10
 
-func (m *Machine) longestGap() time.Duration { return m.Gap() * 3 / 2 }
+// longestGap is shorter where there are cores to spare, since a further block then costs less than a wait.
+func (m *Machine) longestGap() time.Duration {
+	if m.spare() {
+		return m.Gap() * 3 / 2
+	}
+	return 2 * m.Gap()
+}
 
 // opening returns the soonest that the next block can open, and when it does if no further delivery comes.
 func (m *Machine) opening() (soonest, at time.Time) {

@@ -32,7 +32,7 @@ func TestABusyLedgerOpensABlockWhenItsUsualInputHasCome(t *testing.T) {
 	w.wantNoComplaint()
 }
 
-func TestASourceThatStopsCostsABlockAtMostHalfAGap(t *testing.T) {
+func TestASourceThatStopsCostsABlockAtMostOneMoreGap(t *testing.T) {
 	w := busyWorld(t)
 	height := len(w.fx.blocks) + 1
 	w.fx.load(5*time.Second, "put")
@@ -40,7 +40,7 @@ func TestASourceThatStopsCostsABlockAtMostHalfAGap(t *testing.T) {
 	for n := height; n < len(w.fx.blocks); n++ {
 		gaps = append(gaps, w.fx.blocks[n].Seen.Sub(w.fx.blocks[n-1].Seen).Round(10*ms))
 	}
-	if slices.Max(gaps) > greatestGap*3/2+10*ms || gaps[len(gaps)-1] != greatestGap {
+	if slices.Max(gaps) > 2*greatestGap+10*ms || gaps[len(gaps)-1] != greatestGap {
 		t.Errorf("the gaps were %v", gaps)
 	}
 	w.wantNoComplaint()
