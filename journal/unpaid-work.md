@@ -168,5 +168,5 @@ one block which it does not send was not found in 150 s, so that fault is left t
 - Compiling a deployed source is not charged. It needs five of the ledger's own validators.
 - The handlers of CometBFT, of snapshots and of the archive's copying are not in the simulator, so only the decoding of their messages is searched.
 - The lying validator of the sixth search does not propose blocks of its own making. The other five search those.
-- The search for messages still passes twenty. After 575 s it found 24.5 times the mix's memory: uncertified deliveries of tiny batches with unknown fields. Each such
-  batch is probably decoded twice on a carrier's word. Leaving those until they are certified should close it, and was not tried.
+- The search for messages passed twenty once more. After 575 s it found 24.5 times the mix's memory: uncertified deliveries of tiny batches with unknown fields. Each such
+  batch was decoded twice on a carrier's word, so those are now left until they are certified. A longer search may find more of this kind.

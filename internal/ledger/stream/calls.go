@@ -18,8 +18,6 @@ type Inbound struct {
 	*ledgerpb.Batch
 	calls               [][]byte
 	source, destination string
-	// irregular is set if it had unknown fields, and so has been decoded and encoded once more.
-	irregular bool
 }
 
 var (

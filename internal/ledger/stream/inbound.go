@@ -27,7 +27,7 @@ type Parcel struct {
 	format uint32
 	// The digests of the delivered batches and of the later ones.
 	digests [][sha256.Size]byte
-	// A batch that is too dense to decode on a carrier's word is nil, and so is one of a great many tiny ones.
+	// A batch that is too dense or irregular to decode on a carrier's word is nil, and so is one of a great many tiny ones.
 	decoded []*Inbound
 }
 
@@ -44,7 +44,7 @@ func Unpack(format uint32, delivery *wire.Delivery, consortium []byte, destinati
 	room := spareBatches * decodedBytes
 	for i, encoded := range delivery.Batches {
 		if room += len(encoded); room >= decodedBytes {
-			p.decoded[i], room = p.decode(encoded, 0), room-decodedBytes
+			p.decoded[i], room = p.decode(encoded, false), room-decodedBytes
 		}
 	}
 	return p, nil
@@ -60,19 +60,24 @@ const (
 // certifiedParts is more messages than any sound batch has, however small they are.
 const certifiedParts = limits.LargestBatch / 64
 
-func (p *Parcel) decode(encoded []byte, smallParts int) *Inbound {
+// decode returns nil for a batch that is malformed. Until the batch is certified, it does so too for one that is dense, or
+// that would have to be encoded again.
+func (p *Parcel) decode(encoded []byte, certified bool) *Inbound {
 	if len(encoded) > limits.LargestBatch {
 		return ignored() // It is of format 1.
 	}
-	batch := &Inbound{Batch: &ledgerpb.Batch{}, source: p.Header.Ledger, destination: p.head.Destination}
-	encoded = p.inFormat(encoded, batch.Batch)
-	regular, err := untrusted.Options{SmallParts: smallParts}.Regular(encoded, batch.Batch)
-	if err != nil || batch.split(regular) != nil {
+	message := (*ledgerpb.Batch)(nil)
+	var err error
+	if encoded = p.inFormat(encoded, message); certified {
+		encoded, err = untrusted.Options{SmallParts: certifiedParts}.Regular(encoded, message)
+	} else if !(untrusted.Options{}).IsRegular(encoded, message) {
 		return nil
 	}
-	batch = screen(batch)
-	batch.irregular = !bytes.Equal(regular, encoded) // That takes no time if they are the same memory.
-	return batch
+	batch := &Inbound{Batch: &ledgerpb.Batch{}, source: p.Header.Ledger, destination: p.head.Destination}
+	if err != nil || batch.split(encoded) != nil {
+		return nil
+	}
+	return screen(batch)
 }
 
 // inFormat returns a message without the fields that are newer than the payload.
@@ -210,11 +215,9 @@ func (s *Stream) Consume(certified Certified, latest int64, fits func(*Inbound) 
 		}
 		n := len(p.Batches) - len(links) + i
 		batch := p.decoded[n]
-		if batch == nil || batch.irregular {
-			decoded += decodedBytes + denseFactor*len(p.Batches[n])
-		}
 		if batch == nil {
-			batch = cmp.Or(p.decode(p.Batches[n], certifiedParts), ignored())
+			decoded += decodedBytes + denseFactor*len(p.Batches[n])
+			batch = cmp.Or(p.decode(p.Batches[n], true), ignored())
 		}
 		if batch.Stamp > latest {
 			s.WaitsUntilMs = batch.Stamp

@@ -86,8 +86,7 @@ func (o Options) Unmarshal(encoded []byte, message proto.Message) error {
 // Regular returns an encoding that the generated decoders of an empty message may be given, whole or field by field. It is the
 // input, unless that has unknown fields to drop, or long lists of numbers to put in one piece.
 func (o Options) Regular(encoded []byte, message proto.Message) ([]byte, error) {
-	var found survey
-	if found.walk(encoded, shapeOf(message), depth) && !found.unknown && !found.piecemeal(encoded) && !o.swarm(found, encoded) {
+	if o.IsRegular(encoded, message) {
 		return encoded, nil
 	}
 	o.DiscardUnknown, message = true, message.ProtoReflect().New().Interface()
@@ -95,6 +94,12 @@ func (o Options) Regular(encoded []byte, message proto.Message) ([]byte, error) 
 		return nil, err
 	}
 	return proto.Marshal(message)
+}
+
+// IsRegular reports whether Regular would return its input. It decodes nothing.
+func (o Options) IsRegular(encoded []byte, message proto.Message) bool {
+	var found survey
+	return found.walk(encoded, shapeOf(message), depth) && !found.unknown && !found.piecemeal(encoded) && !o.swarm(found, encoded)
 }
 
 // Accepts reports whether Unmarshal would succeed. It decodes nothing, and only the message's type is used.
