@@ -79,8 +79,12 @@ func (l *Ledger) fingerprintOf(member string, signature *wire.Signature) []byte 
 	return prints.key
 }
 
-// acceptsSigner reports whether one of a tree's signers is a member here, under the key that it used.
+// acceptsSigner reports whether one of a tree's signers is a member here, under the key that it used. A tree of format 1
+// does not say which that was.
 func (l *Ledger) acceptsSigner(t *ledgerpb.Tree, place int) bool {
+	if len(t.Keys) != len(t.Signers)*limits.FingerprintBytes {
+		return false
+	}
 	prints, used := l.fingerprints[t.Signers[place]], t.Keys[place*limits.FingerprintBytes:][:limits.FingerprintBytes]
 	return bytes.Equal(prints.key, used) || bytes.Equal(prints.oldKey, used)
 }
