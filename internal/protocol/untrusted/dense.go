@@ -33,7 +33,7 @@ func mergeDense(encoded []byte, message proto.Message, merge func([]byte, proto.
 	counts.reserve(reflected)
 	for at := 0; at < len(encoded); {
 		number, value, size := nextField(encoded[at:])
-		if at += size; s.field(number).message == nil || len(value) < denseBytes {
+		if at += size; s.field(number).message == nil || s.field(number).mapped || len(value) < denseBytes {
 			continue
 		}
 		if err := merge(encoded[from:at-size], message); err != nil {
@@ -80,7 +80,7 @@ func (c *census) add(encoded []byte, s *shape) {
 		switch field := s.field(number); {
 		case field.list:
 			(*c)[number].elements++
-		case field.message != nil && len(value) > 0:
+		case field.message != nil && !field.mapped && len(value) > 0:
 			(*c)[number].inner.add(value, field.message)
 		}
 		encoded = encoded[size:]

@@ -5,11 +5,14 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/untrusted"
@@ -50,6 +53,18 @@ func TestADenseEncodingIsDecodedAsTheLibraryDoes(t *testing.T) {
 		if err != nil || wanted != nil || !proto.Equal(got, want) {
 			t.Fatalf("encoding %d gives %v and %v, or another message", n, err, wanted)
 		}
+	}
+}
+
+func TestADenseEncodingMayHaveAMap(t *testing.T) {
+	want := &structpb.Struct{Fields: map[string]*structpb.Value{strings.Repeat("k", 2000): structpb.NewBoolValue(true)}}
+	for n := range 200 {
+		want.Fields[strconv.Itoa(n)] = structpb.NewBoolValue(true)
+	}
+	encoded, _ := proto.Marshal(want)
+	got := new(structpb.Struct)
+	if err := (untrusted.Options{SmallParts: 1000}).Unmarshal(encoded, got); err != nil || !proto.Equal(got, want) {
+		t.Errorf("got %d entries of %d, and %v", len(got.Fields), len(want.Fields), err)
 	}
 }
 

@@ -16,6 +16,8 @@ type fieldShape struct {
 	known, list, text bool
 	kind              protowire.Type
 	message           *shape
+	// mapped is set for a map, whose entries are encoded as messages but cannot be reached as such.
+	mapped bool
 }
 
 func (s *shape) field(number protowire.Number) fieldShape {
@@ -49,7 +51,7 @@ func newShape(message protoreflect.MessageDescriptor, begun map[protoreflect.Ful
 		field := message.Fields().Get(i)
 		f := fieldShape{known: true, list: field.IsList(), text: field.Kind() == protoreflect.StringKind, kind: wireType(field.Kind())}
 		if field.Message() != nil {
-			f.message = newShape(field.Message(), begun)
+			f.message, f.mapped = newShape(field.Message(), begun), field.IsMap()
 		}
 		s.fields = append(s.fields, make([]fieldShape, max(0, int(field.Number())+1-len(s.fields)))...)
 		s.fields[field.Number()] = f
