@@ -255,7 +255,7 @@ func sequences(trees, keys int) target {
 		}
 		funds := plan{Operations: [2]uint8{6, 9}, Keys: 1, Bytes: 1024}
 		s.submit(s.newCalls(1, func(int) []byte { return funds.encoded() }))
-		s.caused, s.worst = work{}, cost{} // The input begins here.
+		s.caused = work{} // The input begins here.
 		var story []string
 		for _, g := range in {
 			story = append(story, s.act(g))

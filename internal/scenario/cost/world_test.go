@@ -67,11 +67,13 @@ func newWorld(program contract.Program) *world {
 	w.a.Config.Store = w.store
 	w.a.Ledger, err = ledger.New(w.a.Config)
 	check(err)
-	w.empty, _ = execute(w.a, &wire.Payload{Readings: w.a.Readings(w.nowMs)})
+	w.block(&wire.Payload{})
+	w.empty = w.caused
 	// A ledger's first call makes the buffers that all later ones share. This one is rejected before it runs.
 	first := w.newCalls(1, func(int) []byte { return nil })[0]
 	first.Method = "a/missing.run"
-	execute(w.a, &wire.Payload{Readings: w.a.Readings(w.nowMs), Calls: [][]byte{testbed.SignCall(first, 1)}})
+	w.block(&wire.Payload{Calls: [][]byte{testbed.SignCall(first, 1)}})
+	w.caused = work{}
 	return w
 }
 
