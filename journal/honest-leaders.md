@@ -82,3 +82,11 @@ A leader that turns slow for good after that goes in about 6 s, where it went in
 that returns after a long calm now allows for those seconds.
 
 The same delay used to be charged twice, as a late block and as a late certificate, so three slow seconds could run up more than three seconds of debt. Waste is now at most the time that has passed.
+
+## What 100,000 seeds of the ledger found meanwhile
+
+In seed 68280, a faulty ledger's call was the first of its tree on a ledger, so it had nothing to prove, and it claimed to come after every branch. It then waited, an honest method
+began and waited too, and the first call wrote that method's key in between. An honest write after that would have aborted the tree, so nothing could be paid twice, but the method was no longer whole. A
+call is now also refused if an unfinished segment claims to have awaited its branch (`TestACallThatCameFirstCannotWaitAndThenWriteWhatAnotherIsUsing`).
+
+Seed 64081 was the simulator's. It tells attempts apart by their times, and after a setback of the clocks two began in the same millisecond.

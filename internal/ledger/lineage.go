@@ -132,6 +132,14 @@ func (l *Ledger) proves(p *presence, call *ledgerpb.Call) bool {
 		if bytes.HasPrefix(call.Path, s.Call.Path) && !bytes.HasPrefix(own, s.childPlace(room[1][:0], int(call.Path[len(s.path)]))) {
 			return false
 		}
+		// A segment that came first had nothing to prove, and may have claimed to come after this call's branch.
+		level := 0
+		for level < len(s.path) && level < len(call.Path) && s.path[level] == call.Path[level] {
+			level++
+		}
+		if level < len(s.path) && s.Call.Awaited[level]>>call.Path[level]&1 == 1 {
+			return false
+		}
 	}
 	for rest := p.Finished; len(rest) > 0; {
 		depth, end := int(rest[0]), 2+int(rest[1])*levelBytes

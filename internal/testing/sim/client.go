@@ -165,9 +165,11 @@ func (w *world) replayForgottenCalls() {
 	}
 }
 
-// attemptOf tells the attempts of an id apart by when they started. A client retries only once the clock has moved on.
-func (w *world) attemptOf(c *call, startedMs int64) *attempt {
-	if a := c.attemptAt(startedMs); a != nil {
+// attemptOf tells the attempts of an id apart by when they started. A client retries only once the clock has moved on, but
+// a clock that is set back passes the same times again.
+func (w *world) attemptOf(s *script, startedMs int64) *attempt {
+	c := s.call
+	if a := c.attemptAt(startedMs); a != nil && !(s == c.top && a.decided && w.jumps && len(c.sent) > len(c.outcomes)) {
 		return a
 	}
 	if c.final || slices.ContainsFunc(c.attempts, func(a *attempt) bool { return !a.decided }) || len(c.attempts) == len(c.sent) {
@@ -186,8 +188,10 @@ func (w *world) attemptOf(c *call, startedMs int64) *attempt {
 }
 
 func (c *call) attemptAt(startedMs int64) *attempt {
-	if i := slices.IndexFunc(c.attempts, func(a *attempt) bool { return a.startedMs == startedMs }); i >= 0 {
-		return c.attempts[i]
+	for _, a := range slices.Backward(c.attempts) {
+		if a.startedMs == startedMs {
+			return a
+		}
 	}
 	return nil
 }

@@ -105,7 +105,7 @@ func (p program) Run(host contract.Host, args []byte) []byte {
 		if s.graft != nil {
 			r.attempt = s.graft.attempt
 		} else {
-			r.attempt = n.world.attemptOf(s.call, host.TimeMs())
+			r.attempt = n.world.attemptOf(s, host.TimeMs())
 		}
 		n.checkCaller(r.attempt, s, host)
 		r.segment = r.attempt.segmentOf(s, p)
