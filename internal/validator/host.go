@@ -54,6 +54,7 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, delivered time.Ti
 	}
 	done = &driver.Executed{Result: result, At: time.Now(), Work: work}
 	done.Contention, r.final = r.contention.read(done.At), make(chan struct{})
+	r.store.Crowded(r.driver.Crowding())
 	if result.Checkpoint {
 		done.State = &checkpoint{
 			replica: r, writes: r.store.Freeze(), handovers: len(result.View.Handovers),

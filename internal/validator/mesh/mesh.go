@@ -244,13 +244,14 @@ func (m *Mesh) Validators(ledger string) *wire.ValidatorSet {
 func (m *Mesh) reconcile() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.seatless.Store(m.Validators(m.ledger).Seat(m.self[:]) < 0)
+	seatless := m.Validators(m.ledger).Seat(m.self[:]) < 0
+	newlySeated := m.seatless.Swap(seatless) && !seatless
 	for who, l := range m.links {
 		if entry, _ := m.directory.find(who); entry != l.entry {
 			l.end()
 			delete(m.links, who)
-		} else {
-			l.signal() // This validator may have got its seat.
+		} else if newlySeated {
+			l.signal()
 		}
 	}
 	maps.DeleteFunc(m.processes, func(who id, _ [2]uint64) bool {

@@ -56,6 +56,7 @@ type disk struct {
 	failed   func(error)
 	failure  atomic.Pointer[error]
 	fuse     *Fuse
+	resting  resting
 	// links counts the commits since the store was made.
 	links   uint64
 	records recordFiles
@@ -70,7 +71,8 @@ func MostCacheBytes(memoryBytes int64) int64 { return memoryBytes / memoryPerCac
 
 func newDisk(files vfs.FS, dir string, log *slog.Logger, failed func(error)) *disk {
 	d := &disk{files: files, dir: dir, log: log, failed: failed}
-	d.fuse = NewFuse(overlapping(files, &d.fetching), func(err error) { _ = d.fail(err) })
+	d.resting.FS = overlapping(files, &d.fetching)
+	d.fuse = NewFuse(&d.resting, func(err error) { _ = d.fail(err) })
 	return d
 }
 
@@ -162,13 +164,17 @@ func (d *disk) metrics() *pebble.Metrics {
 }
 
 // weighFilters notes whether the bottom level's Bloom filters can stay in the cache. Each is read whole, so once they
-// cannot, they cost far more than the reads that they save.
+// cannot, they cost far more than the reads that they save. It also notes whether compactions are overdue.
 func (d *disk) weighFilters() {
 	levels := d.metrics().Levels
 	d.bottomFilters.Store(levels[len(levels)-1].TablesSize < 4*d.settings.CacheSize)
+	d.resting.overdue.Store(int(levels[0].Sublevels) >= d.settings.L0CompactionThreshold/2+restlessDepth)
 }
 
-func (d *disk) close() error { return d.fuse.Do(d.db.Close) }
+func (d *disk) close() error {
+	d.Crowded(0)
+	return d.fuse.Do(d.db.Close)
+}
 
 // fail records a failure, and returns the first one.
 func (d *disk) fail(err error) error {
