@@ -5,11 +5,13 @@ import (
 )
 
 // noteRole lets the validators that a ledger waits for run before the others on their machine.
-func (n *node) noteRole(follows, leads bool) {
+func (n *node) noteRole(follows, needed, leads bool) {
 	switch {
 	case n.Prioritise == nil:
 	case leads:
 		n.Prioritise(process.Leading)
+	case needed:
+		n.Prioritise(process.Needed)
 	case follows:
 		n.Prioritise(process.Following)
 	default:

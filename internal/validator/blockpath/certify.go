@@ -66,6 +66,8 @@ type certifier struct {
 	askedAt   time.Time
 	asked     uint64
 	clientsAt time.Time
+	// neededUntil is until when this validator counts as needed.
+	neededUntil time.Time
 	// prompt is until when each follower is sent certificates at once.
 	prompt map[mesh.Key]time.Time
 }
@@ -106,6 +108,7 @@ func (m *Machine) beginRound(b Block, set *wire.ValidatorSet) {
 	r.result, r.set, r.seen, r.at = b.Result, set, b.Seen, m.now
 	r.header, r.digest = b.Result.HeaderBytes, certify.HeaderDigest(b.Result.HeaderBytes)
 	c.executed = append(c.executed, r)
+	m.noteNeeded(r)
 	if handovers := m.view.Handovers; len(handovers) > 0 {
 		// The leaver may be gone before it has signed, so the log's certificate may be the only one.
 		last := handovers[len(handovers)-1]

@@ -74,9 +74,9 @@ type Config struct {
 	FixFirstNew func(uint64) (uint64, error)
 	// CautiousUntil is CautiousFor after the host's last driver stopped with ErrAbandoned, if one has.
 	CautiousUntil time.Time
-	// Role, if it is set, is told at every step whether the validator has a seat and has caught up, and whether it also
-	// leads. It does not block.
-	Role func(follows, leads bool)
+	// Role, if it is set, is told at every step whether the validator has a seat and has caught up, whether its ledger has
+	// lately waited for it, and whether it leads. It does not block.
+	Role func(follows, needed, leads bool)
 	// Overhear, if it is set, is shown each delivery that a ledger's validator sends, before that has been checked.
 	Overhear func(source string, delivery *wire.Delivery)
 }

@@ -23,7 +23,7 @@ type path struct {
 
 	mu      sync.Mutex
 	machine *blockpath.Machine
-	role    func(follows, leads bool)
+	role    func(follows, needed, leads bool)
 	timer   thread.Timer
 	armed   time.Time
 	stopped bool
@@ -175,7 +175,7 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 
 func (p *path) noteRole(follows bool) {
 	if p.role != nil {
-		p.role(follows, follows && !p.machine.NextBlock().IsZero())
+		p.role(follows, follows && p.machine.Needed(), follows && !p.machine.NextBlock().IsZero())
 	}
 }
 

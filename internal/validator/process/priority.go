@@ -9,10 +9,12 @@ import (
 // Urgency is how much a ledger waits for a validator, in points of niceness below that of a follower.
 type Urgency int32
 
-// A ledger needs any four of its followers, but waits for its leader at every step. It seldom waits for a validator
+// A ledger needs any four of its followers, but waits for its leader at every step, and for a slow follower if two others are
+// slower still. It seldom waits for a validator
 // that is catching up or has no seat. Each five points are a factor of three in the share of a busy core.
 const (
 	Leading   Urgency = 10
+	Needed    Urgency = 7
 	Following Urgency = 0
 	Waiting   Urgency = -5
 )

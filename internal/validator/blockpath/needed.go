@@ -1,0 +1,20 @@
+package blockpath
+
+import "time"
+
+// On a full machine, all followers are slow. Most do no harm, since five others make their ledgers' certificates. But a ledger
+// with three slow followers goes at the pace of the quickest of them, and that one should have the cores first.
+
+// neededFor is how long a follower counts as needed after its ledger has waited for it.
+const neededFor = time.Second
+
+// noteNeeded is called once a block has been executed. The ledger has waited if that was late, and nobody has sent a certificate.
+// Liars can sway this either way, but gain only a change in this validator's priority.
+func (m *Machine) noteNeeded(r *round) {
+	if r.candidate() == nil && r.at.Sub(r.seen) > greatestGap+2*m.pace.trip {
+		m.certifier.neededUntil = m.now.Add(neededFor)
+	}
+}
+
+// Needed reports whether the ledger has lately been held up by this validator.
+func (m *Machine) Needed() bool { return m.now.Before(m.certifier.neededUntil) }
