@@ -26,6 +26,7 @@ None forks a ledger while at most two validators are faulty. Each has a test tha
 | A starter that had lost its disk could abstain too little. It counted the answer of a validator that was replaying an earlier epoch, and as a guest took four answers of seven | reading the argument against restarts and handovers | such a validator does not echo, and a guest needs five |
 | With only five up, leaders kept timing out while one of them replayed, and the timeout doubled to 5 s. The first block then took up to 10 s more | the independent check's runs with four disks lost, then a scripted test | a validator that is catching up shares no wish. Not backing off for a seat that had never spoken was tried first, and did not help |
 | A replica signed a vote that its disk did not cover. A sync for delivery failed after the slot had been reserved in memory, so the vote seemed to need no sync. The earlier error then kept the signature from being sent | seed 20,622 | a slot is reserved only once the sync has succeeded |
+| **A validator voted for two blocks in one slot.** A power cut tore a write just after the salt, in a reused file that had an old vote record at that very place. The checksum did not cover the salt, so that record came back, and as the last one it replaced the true one | seed 26,816 | the checksum covers the salt. New salts are even, so the files of 93253d6, whose salts are odd, are still read as they were written |
 
 ## Tests that were wrong
 

@@ -66,7 +66,7 @@ func (l *Log) startFile() {
 	for _, f := range l.files {
 		next.number, preface.EarlierTop = f.number+1, max(preface.EarlierTop, f.top)
 	}
-	binary.BigEndian.PutUint64(next.salt[:], rand.NewPCG(l.Seed, next.number).Uint64()|1)
+	binary.BigEndian.PutUint64(next.salt[:], rand.NewPCG(l.Seed, next.number).Uint64()&^1|2)
 	if l.err != nil {
 		return
 	}

@@ -25,6 +25,15 @@ const (
 
 type salt [checksumAt]byte
 
+// checksum covers the salt too. Otherwise a write that was torn just after it would revive whichever frame a reused file once
+// had in that place. Files with an odd salt are from before format 3, when it did not.
+func (s salt) checksum(rest []byte) (sum uint32) {
+	if s[len(s)-1]%2 == 0 {
+		sum = crc32.Checksum(s[:], castagnoli)
+	}
+	return crc32.Update(sum, castagnoli, rest)
+}
+
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -53,7 +62,7 @@ func encodeFrame(buffer []byte, f *file, record *simplexpb.Record) ([]byte, erro
 	copy(buffer, f.salt[:])
 	binary.LittleEndian.PutUint32(buffer[lengthAt:], uint32(len(buffer)-headBytes))
 	binary.LittleEndian.PutUint32(buffer[syncedAt:], uint32(f.synced))
-	binary.LittleEndian.PutUint32(buffer[checksumAt:], crc32.Checksum(buffer[lengthAt:], castagnoli))
+	binary.LittleEndian.PutUint32(buffer[checksumAt:], f.salt.checksum(buffer[lengthAt:]))
 	return buffer, nil
 }
 
@@ -69,7 +78,7 @@ func frameBytes(data []byte, s salt) int {
 func parseFrame(data []byte, s salt) frame {
 	size := frameBytes(data, s)
 	if size == 0 || size > len(data) ||
-		binary.LittleEndian.Uint32(data[checksumAt:]) != crc32.Checksum(data[lengthAt:size], castagnoli) {
+		binary.LittleEndian.Uint32(data[checksumAt:]) != s.checksum(data[lengthAt:size]) {
 		return nil
 	}
 	return data[:size]
