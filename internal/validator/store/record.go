@@ -66,6 +66,7 @@ func (d *disk) addRecord(to writer, record [][]byte) error {
 	if err != nil {
 		return err
 	}
+	description := describeRecord(d.links, record...) // A vfs.File may change what it is given to write.
 	for _, part := range record {
 		_, failure := file.Write(part)
 		err = errors.Join(err, failure)
@@ -73,7 +74,7 @@ func (d *disk) addRecord(to writer, record [][]byte) error {
 	if err = errors.Join(err, file.Sync(), file.Close(), syncFolder(d.files, d.dir)); err != nil {
 		return err
 	}
-	return errors.Join(to.Delete([]byte(recordKey), nil), to.Set([]byte(recordFileKey), describeRecord(d.links, record...), nil))
+	return errors.Join(to.Delete([]byte(recordKey), nil), to.Set([]byte(recordFileKey), description, nil))
 }
 
 func sizeOf(record [][]byte) (size int) {
