@@ -33,7 +33,7 @@ over 1% of a validator's time, apart from the one that fetches memory.
 
 Each seat of every ledger ran another build, as before, on one machine of eight cores at 4,000 to 5,000 deals a second. The figure is
 the CPU time of the followers without the change, over that of their twins with it. Twins of one build usually agree within 1%. In overload they do not: each
-seat then took about 2.5% less than the one before it, so the builds were placed symmetrically or swapped.
+seat then took about 2.5% less than the one before it, so the builds were placed symmetrically or swapped. In the later runs seat 3 took about 4% more whatever it ran, for a cause that was not found, and is left out.
 
 Twins must have the same rules. Two runs halted and failed their audits because one build had a newer rule of format 3, and were thrown away.
 
@@ -44,6 +44,7 @@ Twins must have the same rules. Two runs halted and failed their audits because 
 | the payload is decoded without a copy, and results and votes are allocated together | 0.5% and 2% |
 | a root allocates less: one record for its attempt, commits used again, a key built once | 3.1% and 2.8% |
 | fewer samples of the heap, prefetching in checkpoints, and a cache of contracts' layouts | not timed with twins. The profile had shown 0.6%, 0.6% and 0.7% there |
+| the profile is renewed | 3% and 4%. With no profile at all, 5% and 6% |
 | a seed in place of the archive's salts | not timed. The archive of `cash` went from 186 to 143 bytes a deal |
 
 ### The profile made every hash allocate
@@ -77,12 +78,19 @@ sorted list. As with plain structs, that reader decides nothing: it gives up at 
 both builds running at once on one core. In five alternating runs it takes 0.36 of its time at 84d74fa (0.29 to 0.39), so **the goal of a third is narrowly missed**.
 A booking in Go takes 0.6 of one in Starlark, so most of what is left is the ledger's.
 
+## Other workloads
+
+`steep`, `resale`, `millions`, `reads`, `contention` and `hot-dry` all have a lower median latency and less CPU than at 84d74fa; [the figures](../docs/performance.md#other-traffic-on-eight-cores)
+are in the manual. **The ones that gained least were not improved.** At 2,000 deals a second that is `hot-dry`, whose p99 stays near 360 ms however fast the machine is,
+and was not looked into. In one run each at 3,000 it was `millions`, with 0.76 of the old CPU where the others had 0.44 to 0.68. Its balances do not fit the cache of keys, and in a short
+run 30% of the time of `cash` goes to Pebble's point reads, half of that to loading blocks for the first time.
+
 ## What did not work
 
 | | result |
 | --- | --- |
-| [fetching only what a message needs](paths/fetch-by-use.patch), on 98b1e60. A root's holds are fetched for each vote, though only the last releases them | nothing (0.9% more, in one run). The prefetches took 5.7% of the profile, which looked like waste, but that time seems to be the wait for memory that is needed anyway |
-| [huge pages for the heap and the store's cache](paths/huge-pages.patch), collapsed after each collection, on the same commit | 2.3% less in one run, and 3% to 5% more in two runs in overload. These virtual machines pay for each page that they touch for the first time, and collapsing touches new ones |
+| [fetching only what a message needs](paths/fetch-by-use.patch), on 98b1e60. A root's holds are fetched for each vote, though only the last releases them | nothing (2% more, in one run). The prefetches took 5.7% of the profile, which looked like waste, but that time seems to be the wait for memory that is needed anyway |
+| [huge pages for the heap and the store's cache](paths/huge-pages.patch), collapsed after each collection, on the same commit | 0.9% less in one run, and 3% to 5% more in two runs in overload. These virtual machines pay for each page that they touch for the first time, and collapsing touches new ones |
 
 That price of a first touch also distorts short runs. In one overloaded run it was about a tenth of the validators' time and a quarter of the driver's, and it
 shows in a profile as copying and clearing memory.
