@@ -169,7 +169,7 @@ func (w *world) replayForgottenCalls() {
 // a clock that is set back passes the same times again.
 func (w *world) attemptOf(s *script, startedMs int64) *attempt {
 	c := s.call
-	if a := c.attemptAt(startedMs); a != nil && !(s == c.top && a.decided && w.jumps && len(c.sent) > len(c.outcomes)) {
+	if a := c.attemptAt(startedMs); a != nil && (s != c.top || !a.decided || !w.jumps || len(c.sent) <= len(c.outcomes)) {
 		return a
 	}
 	if c.final || slices.ContainsFunc(c.attempts, func(a *attempt) bool { return !a.decided }) || len(c.attempts) == len(c.sent) {
