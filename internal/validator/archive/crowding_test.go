@@ -12,13 +12,19 @@ import (
 type slowChecker struct {
 	*certify.Verifier
 	busy time.Duration
+	last time.Time
+	// hurried counts the batches that closely followed another.
+	hurried int
 }
 
 func (c *slowChecker) Certificates(claims []certify.Claim) []bool {
 	before, _ := c.Work()
 	verdicts := c.Verifier.Certificates(claims)
 	if after, _ := c.Work(); after.Checks > before.Checks {
-		c.busy += time.Millisecond
+		if time.Since(c.last) < 30*time.Millisecond {
+			c.hurried++
+		}
+		c.busy, c.last = c.busy+time.Millisecond, time.Now()
 		time.Sleep(time.Millisecond)
 	}
 	return verdicts
@@ -30,15 +36,8 @@ func TestACopyChecksInBatchesAndLeavesCrowdedMachinesTheirTime(t *testing.T) {
 		newcomer, checker := n.add(holding(t, blocks), 0), &slowChecker{Verifier: certify.NewVerifier()}
 		newcomer.Verifier, newcomer.Crowding = checker, func() time.Duration { return 120 * time.Millisecond }
 		n.add(holding(t, 0), 1)
-		const brief = 400 * time.Millisecond
-		done := time.AfterFunc(brief, func() {
-			if newcomer.Holding().Whole {
-				t.Error("it has not rested")
-			}
-		})
-		defer done.Stop()
-		if wantHistory(t, newcomer, 1); checker.busy > blocks/8*time.Millisecond {
-			t.Errorf("%d blocks took %v to check", blocks, checker.busy)
+		if wantHistory(t, newcomer, 1); checker.busy > blocks/8*time.Millisecond || checker.hurried > 0 {
+			t.Errorf("%d blocks took %v to check, and %d batches had no rest", blocks, checker.busy, checker.hurried)
 		}
 	})
 }
