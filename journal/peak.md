@@ -106,6 +106,16 @@ The rest of the thread is holds, trees and messages, and most of it waits for me
 a batch for each part, and with holds granted in a serial phase between parallel ones. Holds and the store are about 30% of `cash`'s thread, so three free cores could give at most
 1.9 times. That changes the rules and rewrites the core, and the leader has one free core, not three. It was not built.
 
+## Whole minutes, on a third set of machines
+
+The audited runs were made on 11a529d, on machines where `cash` took 26 to 30 µs a deal instead of 22. There 25,000 a second held easily, and so did 22,500 with twelve
+validators killed: `cash` had its new leader 5 ms after the link broke. But 33,000 held for only 24 s and 30,000, some minutes later, for 15 s. Neither recovered. So the short runs above
+overstate what holds for a minute, by how much we do not know.
+
+Overload feeds itself. More trees in flight make every one colder and every checkpoint longer, and clients send overdue calls again through other validators. At 30,000 the
+ledgers were deciding about 21,000 a second, which is less than the 25,000 that they could carry. Our raised floor on the limit on calls probably makes that worse, since with `trees = 400000` each root admits
+17,500 calls however slow it has become. The floor should lapse once a ledger has measured its own rate under load. That was not built or tried.
+
 ## What did not work
 
 | | result |

@@ -114,6 +114,6 @@ At that cost it fills at about 38,000. It would be the first to fill, since in m
 thread is about 85% trees, holds and contracts, 7% reads of the store, and 7% saving what is in flight, which grows with the latency. So moving all
 remaining storage away could gain at most a sixth.
 
-Parallel execution was not built. Decoding arguments and running contracts could be spread, but streams, the random generator, the meter and
+Parallel execution was not built then; [it has since been tried](peak.md#parallel-execution). Decoding arguments and running contracts could be spread, but streams, the random generator, the meter and
 hot balances are shared by most calls. If half of the thread could be spread over four cores, that limit would rise 1.6 times, and every small machine would
 pay for the bookkeeping. That half is a guess, not a measurement.
