@@ -2,6 +2,7 @@ package validator_test
 
 import (
 	"bytes"
+	"io"
 	"net"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/devnet/faultproxy"
+	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/wire"
 )
 
@@ -61,12 +63,11 @@ func TestValidatorGoesBackOnceFromABlockThatIsAbandoned(t *testing.T) {
 	}
 }
 
-func TestStateIsNotExportedFromABlockThatIsNotFinal(t *testing.T) {
+// strandedCluster has a validator that has executed a block, and does not learn that it is final until it is released.
+func strandedCluster(t *testing.T) (c *cluster, subject *seated, release func()) {
 	var held atomic.Bool
 	released := make(chan struct{})
-	release := sync.OnceFunc(func() { close(released) })
-	defer release()
-	c, subject := distantCluster(t, func(config *order.Config) {
+	c, subject = distantCluster(t, func(config *order.Config) {
 		anticipate := config.Anticipate
 		config.Anticipate = func(block order.Anticipation) error {
 			err := anticipate(block)
@@ -76,8 +77,24 @@ func TestStateIsNotExportedFromABlockThatIsNotFinal(t *testing.T) {
 			return err
 		}
 	})
+	release = sync.OnceFunc(func() { close(released) })
+	t.Cleanup(release)
 	c.until("it follows the ledger", func() bool { return subject.health().Height > 3 })
 	c.until("it has executed a call early", func() bool { c.add(0); return held.Load() })
+	return c, subject, release
+}
+
+func TestValidatorIsBackedUpWhileItsLastBlockIsNotFinal(t *testing.T) {
+	c, subject, release := strandedCluster(t)
+	if _, err := validator.Backup(c.ctx, subject.Config, io.Discard); err != nil {
+		t.Error(err)
+	}
+	release()
+	c.stop(subject) // This waits for every reader of the state.
+}
+
+func TestStateIsNotExportedFromABlockThatIsNotFinal(t *testing.T) {
+	c, _, release := strandedCluster(t)
 	validators, err := c.client.Validators("main")
 	c.must(err)
 	export := func() error { return validators[3].Export(c.ctx, alice, func(string, []byte) error { return nil }) }

@@ -82,24 +82,36 @@ func (b backend) Holds(_ context.Context, asked *wire.HoldsRequest) (holds []*wi
 }
 
 func (b backend) Export(_ context.Context, yield func(key string, json []byte) bool) error {
-	var source *replica
-	var state exported
-	err := b.inspect(func(r *replica) {
-		source, state.snapshot = r, r.store.Present()
-		r.readers.Add(1)
-	})
-	if source != nil {
-		defer source.readers.Done()
-		defer state.snapshot.Close()
-	}
+	source, snapshot, release, err := readState(b.inspect, (*store.Store).Present)
 	if err != nil {
 		return err
 	}
+	defer release()
+	state := exported{snapshot: snapshot}
 	ledger.Export(&state, func(key string, json []byte) bool { return source.ctx.Err() == nil && yield(key, json) })
 	if source.ctx.Err() != nil {
 		return errNoReplica
 	}
 	return state.err
+}
+
+// readState takes a snapshot between two blocks. Its replica cannot stop until it is released, so after an error it has been.
+func readState(
+	between func(func(*replica)) error, take func(*store.Store) *store.Snapshot,
+) (source *replica, state *store.Snapshot, release func(), err error) {
+	release = func() {}
+	err = between(func(r *replica) {
+		source, state = r, take(r.store)
+		r.readers.Add(1)
+		release = func() {
+			state.Close()
+			r.readers.Done()
+		}
+	})
+	if err != nil {
+		release()
+	}
+	return source, state, release, err
 }
 
 // exported is a snapshot as a ledger.Scanner.

@@ -56,18 +56,13 @@ func (n *node) serveBackups(ctx context.Context) error {
 }
 
 func (n *node) sendBackup(w http.ResponseWriter) {
-	var source *replica
-	var state *store.Snapshot
-	err := n.inspect(func(r *replica) {
-		source, state = r, r.store.Snapshot()
-		r.readers.Add(1)
-	})
+	// A checkpoint is of a certified block, so it does not matter whether the last one is final.
+	source, state, release, err := readState(n.peek, (*store.Store).Snapshot)
 	if err != nil {
 		http.Error(w, "it has no state yet", http.StatusServiceUnavailable)
 		return
 	}
-	defer source.readers.Done()
-	defer state.Close()
+	defer release()
 	// A reader that has stalled must not keep the replica from stopping.
 	defer context.AfterFunc(source.ctx, func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })()
 
