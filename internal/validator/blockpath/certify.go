@@ -183,6 +183,10 @@ func (m *Machine) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
 		m.bill(2 * budget.Lookup)
 		m.answer(from.Key, notice.GetWanted())
 	}
+	// The leader may be keeping blocks from this validator, so that the others lack its shares. Its engine then has to ask.
+	if notice.GetWanted() > m.view.Height && !m.leads() {
+		m.wake()
+	}
 }
 
 func (m *Machine) answer(to mesh.Key, from uint64) {
