@@ -31,8 +31,9 @@ type Result struct {
 	// Skipped is set if the block's deliveries and requests were ignored, because too few seats vouch for its time,
 	// it is of another format, or the ledger awaits the certificate of a handover.
 	Skipped bool
-	// Started counts the block's calls that began a tree. The rest were repeats, or not their signers'.
-	Started int
+	// Started counts the block's calls that began a tree. The rest were repeats, or not their signers', and had
+	// RepeatedBytes in all.
+	Started, RepeatedBytes int
 	// Steps is the work that the meter counted.
 	Steps int
 
@@ -74,7 +75,8 @@ func (l *Ledger) Run(block *Block) (*Result, error) {
 	var next *wire.ValidatorSet
 	if l.charter.Unsealed == nil {
 		if timed := l.readClocks(block.Readings); l.clock.TimeMs > 0 && (timed || !block.hasInputs()) {
-			result.Skipped, result.Started = foreign, l.executeInputs(block)
+			result.Skipped = foreign
+			result.Started, result.RepeatedBytes = l.executeInputs(block)
 			result.Steps, next = l.spent(), l.nextValidators(block.Readings)
 		}
 	}
@@ -97,7 +99,7 @@ func (l *Ledger) Run(block *Block) (*Result, error) {
 // searchPart divides a block's budget, and gives what it may spend on searching for waiters that can go on.
 const searchPart = 4
 
-func (l *Ledger) executeInputs(block *Block) (started int) {
+func (l *Ledger) executeInputs(block *Block) (started, repeatedBytes int) {
 	l.holds.TimeMs, l.holds.ActiveMs = l.clock.TimeMs, l.clock.ActiveMs
 	set := l.charter.Limits
 	l.holds.Caps = hold.Amounts{
@@ -114,6 +116,8 @@ func (l *Ledger) executeInputs(block *Block) (started int) {
 	for _, call := range block.Calls {
 		if l.admit(call) {
 			started++
+		} else {
+			repeatedBytes += len(call.Raw)
 		}
 		l.settle()
 	}
@@ -129,7 +133,7 @@ func (l *Ledger) executeInputs(block *Block) (started int) {
 	l.reviseAnswers()
 	l.emitPostings()
 	l.writePages()
-	return started
+	return started, repeatedBytes
 }
 
 func (l *Ledger) closeBlock(result *Result) {

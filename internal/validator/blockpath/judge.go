@@ -100,6 +100,8 @@ type inputs struct {
 	// fresh counts the calls that started a tree, the batches that came next in their streams, the decrees that took their
 	// numbers, and the new queries. stale counts the rest, of which staleBatches are batches.
 	fresh, stale, staleBatches int
+	// staleBytes is the size of the stale calls and queries, and of the batches that an earlier block had. It is part of bytes.
+	staleBytes, bytes int
 	// parties counts the submitters and the other ledgers, but no further than matters.
 	parties int
 	// deferred says that the ledger left some batches for later, so they had to be delivered again.
@@ -124,6 +126,9 @@ func countInputs(b Block, before *ledger.View) (in inputs) {
 		}
 	}
 	in.fresh, in.stale = taken+len(b.Decoded.Queries), offered-taken
+	if in.staleBytes, in.bytes = b.Result.RepeatedBytes, len(b.Payload); in.staleBatches > 0 && !in.deferred {
+		in.staleBytes += replayedBatchBytes(b.Decoded.Deliveries, before)
+	}
 	submitters := make([]string, 0, crowd)
 	for _, call := range b.Decoded.Calls {
 		if len(submitters) < crowd && !slices.Contains(submitters, call.Signers[0]) {

@@ -183,6 +183,7 @@ func (m *Machine) greetLeader() {
 	m.judge.newTerm(m.now, m.view.Height)
 	m.forgetLinks()
 	m.pace.reported = false
+	m.certifier.askedAt = time.Time{} // The last leader may have stretched the wait between two questions.
 	m.clock.wait, m.rotation.wait, m.proposer.wokenAt = pool.Wait{}, pool.Wait{}, time.Time{}
 	m.shareAgain()
 	for _, p := range m.peers {
@@ -234,14 +235,14 @@ func (m *Machine) Executed(now time.Time, b Block) {
 	}
 	m.adopt(view, b.Result.Batches)
 	requests := executedRequests(b)
-	replayed := m.replayedQueries(b)
+	replayed, replayedBytes := m.replayedQueries(b)
 	m.pool.Delivered(m.now, view.Height, requests)
 	m.learn(b)
 	m.admit(b)
 	m.followClock(b)
 	m.followRotation()
 	in := countInputs(b, before)
-	in.fresh, in.stale = in.fresh-replayed, in.stale+replayed
+	in.fresh, in.stale, in.staleBytes = in.fresh-replayed, in.stale+replayed, in.staleBytes+replayedBytes
 	m.beginRound(b, before.Validators)
 	m.review(b, in)
 	m.followRepeats(in)

@@ -5,9 +5,12 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/budget"
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/wire"
 )
 
 // Old requests cost every validator as much to check as new ones, and a block does not show who sent them again. So a leader
@@ -32,12 +35,29 @@ type sifter struct {
 	sifting   bool
 }
 
-// padded reports whether a block has more old inputs than a wary leader would have put in it.
+// padded reports whether a block has more old inputs than a wary leader would have put in it, by number or by size.
 func (in inputs) padded() bool {
 	if in.deferred {
 		in.stale -= in.staleBatches
 	}
-	return in.stale > in.fresh+pool.Repeats
+	return in.stale > in.fresh+pool.Repeats || 2*in.staleBytes > in.bytes+pool.RepeatedBytes
+}
+
+// replayedBatchBytes is the size of the batches that had been received before a block.
+func replayedBatchBytes(deliveries []*wire.Delivery, before *ledger.View) (bytes int) {
+	for _, delivery := range deliveries {
+		var header wire.Header
+		if untrusted.Unmarshal(delivery.GetCertificate().GetHeader(), &header) != nil {
+			continue
+		}
+		source := before.Peers[header.GetLedger()]
+		for n, batch := range delivery.GetBatches() {
+			if source == nil || delivery.GetFirst()+uint64(n) <= source.Received {
+				bytes += len(batch)
+			}
+		}
+	}
+	return bytes
 }
 
 func (m *Machine) beware() {
@@ -57,18 +77,18 @@ func (m *Machine) followRepeats(in inputs) {
 
 // replayedQueries counts a block's queries that have expired, or that this leader is sure to remember from an earlier block.
 // The ledger does not remember them.
-func (m *Machine) replayedQueries(b Block) (count int) {
+func (m *Machine) replayedQueries(b Block) (count, bytes int) {
 	if b.Result.Skipped {
-		return 0
+		return 0, 0
 	}
 	seen := map[[32]byte]bool{}
 	for _, query := range b.Decoded.Queries {
 		if query.ExpiresMs < b.Result.View.TimeMs || seen[query.Claim.Digest] || m.pool.LatelyDelivered(query.Raw, m.judge.began) {
-			count++
+			count, bytes = count+1, bytes+len(query.Raw)
 		}
 		seen[query.Claim.Digest] = true
 	}
-	return count
+	return count, bytes
 }
 
 // sift starts a Task that gives a wary validator's requests their verdicts.

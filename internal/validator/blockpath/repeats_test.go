@@ -132,3 +132,66 @@ func TestALeaderThatReplaysEachCallOnlyOnceGoes(t *testing.T) {
 		t.Fatalf("%d changes of leader\n%s", l.changes, &w.log)
 	}
 }
+
+func TestALeaderThatReplaysAFewLargeInputsGoes(t *testing.T) {
+	large := "put " + strings.Repeat("x", 60_000)
+	for name, old := range map[string]func(*world) *wire.Payload{
+		"calls": func(w *world) *wire.Payload {
+			call, _ := w.cash.call("alice", large)
+			return &wire.Payload{Calls: [][]byte{call.Raw}}
+		},
+		"queries": func(*world) *wire.Payload {
+			query := &wire.Query{Ledger: "cash", Signer: "alice", ExpiresMs: 1, Keys: slices.Repeat([]string{"s/" + large[4:200]}, 100)}
+			return &wire.Payload{Queries: [][]byte{testbed.SignQuery(query)}}
+		},
+		"batches": func(w *world) (old *wire.Payload) {
+			w.cash.censor = func(p *wire.Payload) {
+				if p.SizeVT() > len(large) {
+					old = &wire.Payload{Deliveries: p.Deliveries}
+				}
+			}
+			w.fx.await(w.fx.seat(0).submit("alice", "cash "+large), time.Second)
+			return old
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			l, old := w.cash, old(w)
+			l.censor = func(p *wire.Payload) {
+				for range 20 {
+					p.Calls, p.Queries = append(p.Calls, old.Calls...), append(p.Queries, old.Queries...)
+					p.Deliveries = append(p.Deliveries, old.Deliveries...)
+				}
+			}
+			if l.load(3*mostPadded*leastGap, "put"); l.changes != 1 || !strings.Contains(w.log.String(), replaying) {
+				t.Fatalf("%d changes of leader\n%s", l.changes, &w.log)
+			}
+		})
+	}
+}
+
+func TestLargeOldCallsDeposeNobodyAndAreRationed(t *testing.T) {
+	w := newWorld(t)
+	l, v := w.cash, w.cash.seat(0)
+	var calls []pool.Request
+	for range 20 {
+		call, _ := l.call("alice", "put "+strings.Repeat("x", 60_000))
+		calls = append(calls, call)
+	}
+	resend := func() (largest int) {
+		first := len(l.blocks)
+		for range 2 * mostPadded {
+			v.step(func() { v.Submit(w.now, calls) })
+			w.run(leastGap)
+		}
+		for _, b := range l.blocks[first:] {
+			largest = max(largest, b.Result.RepeatedBytes)
+		}
+		return largest
+	}
+	resend()
+	largest := resend()
+	if w.wantNoComplaint(); largest == 0 || largest > pool.RepeatedBytes {
+		t.Errorf("a block has %d bytes of old calls", largest)
+	}
+}

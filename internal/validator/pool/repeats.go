@@ -3,6 +3,8 @@ package pool
 import (
 	"sort"
 	"time"
+
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // Anyone who has seen a request can send it again, and only the ledger's state tells such a repeat from a new request. A repeat
@@ -12,6 +14,9 @@ import (
 // Repeats is how many requests that are known to be repeats a pool proposes before it waits for them to be delivered.
 // A large one counts once more for each KiB.
 const Repeats = 128
+
+// RepeatedBytes is more than those can add up to, since the last may be of any size.
+const RepeatedBytes = Repeats*turnBytes + limits.RequestBytes
 
 // Verdict is what a request has turned out to be.
 type Verdict struct {
