@@ -56,7 +56,7 @@ type Config struct {
 	ArchiveBytes int64
 	// Files holds the archive, and says how full the disk is. It is the machine's own file system if nil.
 	Files vfs.FS
-	// BlockInterval is the least time between two blocks that this validator proposes. Full blocks may come after half of it.
+	// BlockInterval is the least gap between the blocks that this validator proposes. A busy ledger's may open sooner.
 	BlockInterval time.Duration
 	// SplitAt, if it is not zero, is a height at which the operators know that no header was certified, so that the validator may
 	// sign another header there than it did before.

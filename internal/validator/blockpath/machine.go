@@ -66,7 +66,7 @@ type Config struct {
 	Budget *budget.Accounts
 	// DiskFull says whether this validator refuses calls for want of space. It may be nil, and is called on any goroutine.
 	DiskFull func() bool
-	// LeastGap is the least time between two proposals, unless the blocks are full and there are cores to spare.
+	// LeastGap is the shortest that Gap can be.
 	LeastGap time.Duration
 	// RestoredMs is when this validator was restored from a backup, if other ledgers have yet to confirm that.
 	// FirstNew is then the first height that the backup did not hold.
