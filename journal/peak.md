@@ -113,7 +113,7 @@ validators killed: `cash` had its new leader 5 ms after the link broke. But 33,0
 overstate what holds for a minute, by how much we do not know.
 
 Overload feeds itself. More trees in flight make every one colder and every checkpoint longer, and clients send overdue calls again through other validators. At 30,000 the
-ledgers were deciding about 21,000 a second, which is less than the 25,000 that they could carry. Our raised floor on the limit on calls probably makes that worse, since with `trees = 400000` each root admits
+ledgers were deciding about 22,000 a second, which is less than the 25,000 that they could carry. Our raised floor on the limit on calls probably makes that worse, since with `trees = 400000` each root admits
 17,500 calls however slow it has become. The floor should lapse once a ledger has measured its own rate under load. That was not built or tried.
 
 ## What did not work
