@@ -60,7 +60,7 @@ Links to other ledgers were at first dialled on demand. With 400 ms between ledg
 suspicion came at 1.4 s, and 36% of a 20 s run was refused. Links then stood ready in consortia of up to eight ledgers, and larger ones kept the
 fault. An idle link now has no buffers of the mesh's own and no pings, so all links stand, and the second mechanism is gone. A validator dials eight
 at a time, which paces a cold start to what the machines can do. A link with something to send goes ahead of those. One that is down
-and not needed is tried ever more rarely, down to twice a minute, since its validator may be unable to dial in. This was not run with hundreds of validators.
+and not needed is tried ever more rarely, down to twice a minute, since its validator may be unable to dial in. It was later [run with 336 validators](growth.md#eight-regions).
 
 ## Who may connect
 

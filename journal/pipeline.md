@@ -84,7 +84,7 @@ given 2,000 deals a second for 25 s. Each was run once, and both histories passe
 | with | none | 1.1 s | 2.2 s | 5.3 s |
 
 `BenchmarkColdBlock` reads 150 cold records in 10 to 14 ms instead of 20 to 22, on two cores. A state of four times a validator's
-capped memory has not been run.
+capped memory [needed two more changes](growth.md#four-times-a-validators-memory).
 
 ## Memory
 
