@@ -41,7 +41,7 @@ time service, and two minutes later we measured them up to 176 ms apart, past th
 The Go client released the retries that had waited for a ledger at 1,000 a second for each root. On small machines that was more than they had to spare, and deals
 that were due just before the heal took up to 2.7 s. The pace now follows how long a tree takes.
 
-## Rotation is still too costly
+## Rotation was still too costly
 
 With a rotation on every ledger every 15 s at 3,400 deals a second, the machines are overloaded within ten seconds.
 
@@ -55,4 +55,4 @@ With a rotation on every ledger every 15 s at 3,400 deals a second, the machines
 On an idle ledger, a rotation of `title` takes 1.1 CPU-seconds for the operators' commands and 2 for the newcomer, and six validators each read and hash the state.
 Under load the newcomer then replays 10 to 15 s of blocks and copies the whole history, and its 300 MB of new pages are costly in a virtual machine. We estimate 0.6 of a core on its
 machine, which has 0.2 to 0.4 to spare, and the state and the history grow with every minute. Nothing stands out in the profile of the other validators. The
-next things to try are to have only three validators hash the state, and to let a newcomer on the leaver's machine take over its files.
+next things to try are to have only three validators hash the state, and to let a newcomer on the leaver's machine take over its files. [What came of that](rotation.md) is in its own entry.

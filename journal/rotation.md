@@ -3,7 +3,7 @@
 ## The problem
 
 Six 2-core machines should carry 3,400 deals a second with a p99 of 1.5 s while every ledger rotates a validator every 15 s. They fell behind
-within ten seconds, sank to 2,500 a second, and refused thousands. [The first attempt](catching-up.md#rotation-is-still-too-costly) had found nothing
+within ten seconds, sank to 2,500 a second, and refused thousands. [The first attempt](catching-up.md#rotation-was-still-too-costly) had found nothing
 in the profile of a single validator.
 
 This time we sampled whole machines with `perf`, the kernel and the operators' commands included, and logged each block's stages and signers. The
@@ -47,3 +47,54 @@ is three times the messages, at the worst moment. The simulator could not show i
 
 The kernel's own round trip would ignore the wait for a core, but it ends at the first proxy. So a peer that has once been near now stays near while crowding can explain
 its pings. Our first version excused all peers, and a test of distant validators then failed on a busy machine.
+
+### The follower that a ledger waits for
+
+The signers of each certificate showed the next cause. `cash` had two validators on the fullest machine, both seconds behind. So it went at the pace of a third, which shared a
+busy machine equally with followers that nobody was waiting for. Its leader waited 200 to 800 ms for that share, while other machines had half a core idle.
+
+A follower now runs seven points of niceness sooner for a second after a share of its own was late and was needed all the same. We first judged this by the deals' latency in
+windows of 7 s, saw nothing, and took it out: a backlog lasts longer than such a window. The leader's time for each block has no such memory.
+
+| switched every 3 to 5 s within one run; mean ms from executed to certified | `cash` | `title` |
+| --- | --- | --- |
+| no such priority; with it | 149; 86 | 56; 32 |
+| for any late follower that has seen no certificate; only for a signer | 80; 54 | 13; 14 |
+| seven points; ten, like a leader (not kept: `title`'s leader then executed in 50 ms, not 38) | 50; 42 | 11; 12 |
+| as it is; all but leaders four points lower (not kept) | 40; 61 | 19; 26 |
+
+The looser rule raised too many, since a leader may keep a certificate for two gaps. In two of three runs with it, a leader was deposed as slower than its followers.
+
+## Whole runs
+
+Each row is one run at 3,400 on the same six machines, whose speeds changed by up to two times from minute to minute. Other work on the cost of a block and a new
+compiler's profile came in between. So the rows show the direction, and only the table above times a change by itself.
+
+| each on top of the last | seconds with rotations | committed a second | p50 | p99 | refused |
+| --- | --- | --- | --- | --- | --- |
+| before, with rotations only from the 40th second of 70 | 30 | 2,801 | 0.8 s | over 16 s | 5.6% |
+| commands, snapshots, history and dialling | 60 | 2,837 | 2.5 s | over 16 s | 5.0% |
+| near peers stay near, and a first try at needed followers | 60 | 3,001 | 1.7 s | 20 s | 1.0% |
+| fewer checkpoints and a keeper's connections, without needed followers | 45 | 3,350 | 1.0 s | 3.2 s | none |
+| the same for longer, while three other ideas were switched on and off | 100 | 3,097 | 2.6 s | over 14 s | 4.0% |
+| compactions rest, and needed followers half the time | 85 | 3,366 | 2.1 s | 8.1 s | none |
+| needed followers all the time, in three runs with variants | 85 | 3,332 to 3,379 | 0.9 to 1.0 s | 2.4 to 3.6 s | none |
+
+## What did not work
+
+| tried | result |
+| --- | --- |
+| Four threads for Go code on two cores | A trace showed a leader's executor waiting 2 s of 14 for a thread. But a block took 132 ms against 175 on `cash`, and 106 against 96 on `title` |
+| Not tying the executor to its thread | No difference |
+| A leader that preempts others on waking | 82 ms against 72, and 75 against 61 |
+| Widening the gap half as much under overload | The wait for `cash`'s certificates rose from 93 ms to 139 |
+| No gap over 100 ms | p99 was under 1.5 s for the first 45 s, and then the run fell behind and refused 0.4% |
+
+## What is left
+
+The machines now carry the load, but p99 is not within 1.5 s.
+
+- A leader's execution takes up to ten times its CPU time while a rotation is under way on its own machine, sometimes with a third of a core idle. We did not find what it waits for.
+- The leaver and its successor share a machine here, which doubles that ledger's load on it for half of the time. Letting the newcomer take over the leaver's files is not built.
+- Every command spends about 0.1 s on starting, and on checking the keys in its checkpoint again.
+- A slow copy keeps keepers running for longer. If rotations never pause on crowded machines, their number and their data grow until the load eases.
