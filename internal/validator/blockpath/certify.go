@@ -108,7 +108,6 @@ func (m *Machine) beginRound(b Block, set *wire.ValidatorSet) {
 	r.result, r.set, r.seen, r.at = b.Result, set, b.Seen, m.now
 	r.header, r.digest = b.Result.HeaderBytes, certify.HeaderDigest(b.Result.HeaderBytes)
 	c.executed = append(c.executed, r)
-	m.noteNeeded(r)
 	if handovers := m.view.Handovers; len(handovers) > 0 {
 		// The leaver may be gone before it has signed, so the log's certificate may be the only one.
 		last := handovers[len(handovers)-1]
@@ -349,6 +348,7 @@ func (m *Machine) publish(r *round) {
 	c := &m.certifier
 	delete(c.rounds, r.height)
 	m.learnTurnaround(r)
+	m.noteNeeded(r)
 	c.height, c.recent[r.height%recentCertificates] = r.height, r.certificate
 	if m.judge.lastLag = 0; !r.quorumAt.IsZero() {
 		m.judge.lastLag = max(r.at.Sub(r.quorumAt), 0)

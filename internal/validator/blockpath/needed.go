@@ -8,10 +8,10 @@ import "time"
 // neededFor is how long a follower counts as needed after its ledger has waited for it.
 const neededFor = time.Second
 
-// noteNeeded is called once a block has been executed. The ledger has waited if that was late, and nobody has sent a certificate.
-// Liars can sway this either way, but gain only a change in this validator's priority.
+// noteNeeded is called once a block has been certified. The ledger has waited for this validator if its share was late, and is
+// in the certificate all the same. A lying leader can sway that, but gains only a change in this validator's priority.
 func (m *Machine) noteNeeded(r *round) {
-	if r.candidate() == nil && r.at.Sub(r.seen) > greatestGap+2*m.pace.trip {
+	if m.seat >= 0 && r.certificate.GetSigners()&(1<<m.seat) != 0 && r.at.Sub(r.seen) > greatestGap+2*m.pace.trip {
 		m.certifier.neededUntil = m.now.Add(neededFor)
 	}
 }
