@@ -79,6 +79,7 @@ compiler's profile came in between. So the rows show the direction, and only the
 | the same for longer, while three other ideas were switched on and off | 100 | 3,097 | 2.6 s | over 14 s | 4.0% |
 | compactions rest, and needed followers half the time | 85 | 3,366 | 2.1 s | 8.1 s | none |
 | needed followers all the time, in three runs with variants | 85 | 3,332 to 3,379 | 0.9 to 1.0 s | 2.4 to 3.6 s | none |
+| only signers count as needed: commit 3e76320, with no switches or logging | 100 | 3,384 | 0.60 s | 1.47 s | none |
 
 ## What did not work
 
@@ -92,7 +93,8 @@ compiler's profile came in between. So the rows show the direction, and only the
 
 ## What is left
 
-The machines now carry the load, but p99 is not within 1.5 s.
+The machines now carry the load. One run had a p99 just within 1.5 s, and we cannot say how much of its gain came from quicker machines. In that run, a ledger
+changed its leader twice, and rotations of `cash` took up to 20 s. The goal of 0.7 s is not met.
 
 - A leader's execution takes up to ten times its CPU time while a rotation is under way on its own machine, sometimes with a third of a core idle. We did not find what it waits for.
 - The leaver and its successor share a machine here, which doubles that ledger's load on it for half of the time. Letting the newcomer take over the leaver's files is not built.
