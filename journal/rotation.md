@@ -93,8 +93,8 @@ compiler's profile came in between. So the rows show the direction, and only the
 
 ## What is left
 
-The machines now carry the load. One run had a p99 just within 1.5 s, and we cannot say how much of its gain came from quicker machines. In that run, a ledger
-changed its leader twice, and rotations of `cash` took up to 20 s. The goal of 0.7 s is not met.
+The machines now carry the load. One run had a p99 just within 1.5 s, and we cannot say how much of its gain came from quicker machines. In that run,
+rotations of `cash` took up to 20 s. The goal of 0.7 s is not met.
 
 - A leader's execution takes up to ten times its CPU time while a rotation is under way on its own machine, sometimes with a third of a core idle. We did not find what it waits for.
 - The leaver and its successor share a machine here, which doubles that ledger's load on it for half of the time. Letting the newcomer take over the leaver's files is not built.
