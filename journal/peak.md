@@ -110,7 +110,10 @@ a batch for each part, and with holds granted in a serial phase between parallel
 
 The audited runs were made on 11a529d, on machines where `cash` took 26 to 30 µs a deal instead of 22. There 25,000 a second held easily, and so did 22,500 with twelve
 validators killed: `cash` had its new leader 5 ms after the link broke. But 33,000 held for only 24 s and 30,000, some minutes later, for 15 s. Neither recovered. So the short runs above
-overstate what holds for a minute, by how much we do not know.
+overstate what holds for a minute, by how much we do not know. The scenario's own checker found no violation in either audited run.
+
+The ledger had not become slower in between: replayed side by side four times, `cash` took 23.3 µs a deal on 825397f and 23.2 on 11a529d. The two builds' block paths were
+not compared on one set of machines.
 
 Overload feeds itself. More trees in flight make every one colder and every checkpoint longer, and clients send overdue calls again through other validators. At 30,000 the
 ledgers were deciding about 22,000 a second, which is less than the 25,000 that they could carry. Our raised floor on the limit on calls probably makes that worse, since with `trees = 400000` each root admits
