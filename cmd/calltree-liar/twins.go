@@ -34,6 +34,7 @@ func openTwins(open order.Factory, config order.Config) (_ order.Engine, err err
 	first, second := config, config
 	first.Application, first.Network = original{t.application, t}, side{config.Network, t, false}
 	second.Application, second.Network, second.Dir = shadow{t}, side{config.Network, t, true}, config.Dir+"-twin"
+	second.Anticipate = nil // It would execute blocks beside the first, on the same ledger.
 	if err := os.RemoveAll(second.Dir); err != nil {
 		return nil, err
 	}
