@@ -56,7 +56,8 @@ func (w *spanWriter) appendTo(trace []byte) []byte {
 
 func (l *Ledger) appendSpan(trace []byte, s *segment, ended bool) []byte {
 	span := l.spans.begin(s.Call.Path, s.Call.Method, s.StartedMs)
-	span.WaitedMs = l.waited(s)
+	// A ledger whose time is behind the root's shows the span as beginning later than it did.
+	span.WaitedMs = min(l.waited(s), uint32(max(l.sinceStart(s.presence)-s.StartedMs, 0)))
 	if ended {
 		l.spans.endedMs, span.EndedMs = l.sinceStart(s.presence), &l.spans.endedMs
 		if s.presence.Tree.DryRun {
