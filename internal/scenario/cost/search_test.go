@@ -215,8 +215,12 @@ func search(t *testing.T, run target) {
 		t.Log(run.confirm(in, run(in)))
 	case *searchFor == 0:
 		for range quickTrials {
-			if in := randomInput(random); run(in).memory > limit {
-				t.Errorf("-input %s: %v", in.encoded(), run(in))
+			in := randomInput(random)
+			if took := run(in); took.memory > limit {
+				// A run on another core finds the pool of interpreters empty, so a measurement is confirmed as the search does.
+				if took = run.confirm(in, took); took.memory > limit {
+					t.Errorf("-input %s: %v", in.encoded(), took)
+				}
 			}
 		}
 	default:
