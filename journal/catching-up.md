@@ -56,3 +56,22 @@ On an idle ledger, a rotation of `title` takes 1.1 CPU-seconds for the operators
 Under load the newcomer then replays 10 to 15 s of blocks and copies the whole history, and its 300 MB of new pages are costly in a virtual machine. We estimate 0.6 of a core on its
 machine, which has 0.2 to 0.4 to spare, and the state and the history grow with every minute. Nothing stands out in the profile of the other validators. The
 next things to try are to have only three validators hash the state, and to let a newcomer on the leaver's machine take over its files. [What came of that](rotation.md) is in its own entry.
+
+## The heal of a partition
+
+With `pool` cut off for 30 s, every other deal stalled for a second at the heal. We blamed the clients' retries, wrongly. The validators' own CPU time fell in that second, while the
+machines accepted about 1,700 connections for 245 links. Each link began an attempt to connect every second and left it for twenty, and they all got through together.
+
+| one run each, on one set unless noted | the bystanders' p99 |
+| --- | --- |
+| before | 1,469 and 2,259 ms |
+| only one attempt hangs on each link | 1,203 ms |
+| a silent ledger is also dialled again only for a new message, with other changes, on another set | 784 ms |
+
+The deals that are still slow wait at the cut, behind a change of tariff, which waits for trees that need `pool`. We considered making that writer give way. It would
+save about 1.5 s for half a percent of the deals, and needs a new rule against starving it, so it is not built.
+
+## Oldest first
+
+The Go client paused for longer after each bounce while newer calls took the room, and released its retries in the order of a map. It now sends a submitter's backlog oldest
+first. We did not time that by itself. Ten seconds at 9,000 deals a second, which is nearly twice what the machines carry, then cleared in 13 s with none refused.
