@@ -100,3 +100,9 @@ rotations of `cash` took up to 20 s. The goal of 0.7 s is not met.
 - The leaver and its successor share a machine here, which doubles that ledger's load on it for half of the time. Letting the newcomer take over the leaver's files is not built.
 - Every command spends about 0.1 s on starting, and on checking the keys in its checkpoint again.
 - A slow copy keeps keepers running for longer. If rotations never pause on crowded machines, their number and their data grow until the load eases.
+
+## Three hashers were taken out again
+
+With only three validators asked to vouch, an empty validator on a link of 4 Mbit/s began a snapshot of 60 MB three times, and had none after 380 s. With all of them asked, as before,
+it had the state after 162 s. Each is one run, on different machines, and we have not found the cause. A validator that cannot rejoin is worse than a slow rotation, so all are asked again.
+The figures above were taken with three.

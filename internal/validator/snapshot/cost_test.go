@@ -1,7 +1,6 @@
 package snapshot_test
 
 import (
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,32 +8,6 @@ import (
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/validator/nodepb"
 )
-
-func TestOnlyThreeHonestValidatorsReadTheirStates(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var vouchers sync.Map
-		l := &ledger{t: t, delay: func(from order.NodeKey, transfer *nodepb.Transfer) {
-			if transfer.GetVouch() != nil {
-				vouchers.Store(from, true)
-			}
-			if transfer.GetPart() != nil {
-				time.Sleep(200 * time.Millisecond)
-			}
-		}}
-		for seat := 1; seat < 7; seat++ {
-			l.serve(seat, height, "good", nil)
-		}
-		l.wantGoodState()
-		time.Sleep(time.Minute)
-		count := 0
-		for range vouchers.Range {
-			count++
-		}
-		if count != 3 {
-			t.Errorf("%d validators vouched", count)
-		}
-	})
-}
 
 func TestOthersAreAskedIfTheFirstLieOrSayNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

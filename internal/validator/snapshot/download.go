@@ -44,13 +44,12 @@ type download struct {
 	// The parts below next have been used, and those from asked on have never been asked for.
 	next, asked uint32
 	arrived     map[uint32][]byte
-	began       time.Time
 }
 
 // download hands over the parts in order.
 func (f *Fetcher) download(ctx context.Context, o *offer, use func(index uint32, part []byte) error) error {
 	hashes := slices.Collect(slices.Chunk(o.GetParts(), sha256.Size))
-	d := &download{Fetcher: f, offer: o, hashes: hashes, arrived: map[uint32][]byte{}, began: time.Now()}
+	d := &download{Fetcher: f, offer: o, hashes: hashes, arrived: map[uint32][]byte{}}
 	for _, key := range o.vouchers {
 		d.addSource(key)
 	}
@@ -122,11 +121,10 @@ func (d *download) request(s *source, index uint32) {
 	d.send(s.key, &nodepb.Transfer{Step: &nodepb.Transfer_Fetch{Fetch: &nodepb.Part{Height: d.GetHeight(), Index: index}}})
 }
 
-// renew keeps the pins, looks for more sources if the download is a long one, and forgets the requests that
-// a broken link may have lost.
+// renew keeps the pins, looks for more sources, and forgets the requests that a broken link may have lost.
 func (d *download) renew() {
 	for _, seat := range d.seats() {
-		if d.source(seat) == nil && time.Since(d.began) >= widenEvery {
+		if d.source(seat) == nil {
 			d.send(seat, pinOf(d.GetHeight()))
 		}
 	}

@@ -27,8 +27,6 @@ const (
 	listPatience = 3 * time.Second
 	// vouchPatience lets the others read a very large state. It counts only while three of them hold the checkpoint.
 	vouchPatience = time.Hour
-	// widenEvery is how long an asker waits for three equal vouches before it has one more seat read its whole state.
-	widenEvery    = 3 * time.Second
 	listedHeights = heldCheckpoints + 1
 	// aloneAfter is how long after it starts a validator counts seats without a checkpoint, such as its own, among the five that
 	// must answer. They know no better than a kept key whether their set is the present one, but by then any later set has had
@@ -115,8 +113,6 @@ func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 	defer ticker.Stop()
 	held, vouches := map[order.NodeKey][]uint64{}, map[order.NodeKey][]byte{}
 	var height uint64
-	var pinned []order.NodeKey
-	var firstPin time.Time
 	warning := rate.Sometimes{Interval: reportEvery}
 	for began := time.Now(); ; {
 		select {
@@ -146,17 +142,9 @@ func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 			if !slices.Contains(common, height) {
 				height = slices.Max(append(common, 0))
 				clear(vouches)
-				pinned = nil
 			}
-			if height > 0 && firstPin.IsZero() {
-				firstPin = time.Now()
-			}
-			for _, seat := range slices.Backward(seats) { // The first seat usually leads.
-				wanted := vouchers + int(time.Since(firstPin)/widenEvery)
-				if height > 0 && len(pinned) < wanted && slices.Contains(held[seat], height) && !slices.Contains(pinned, seat) {
-					pinned = append(pinned, seat)
-				}
-				if f.send(seat, listing); slices.Contains(pinned, seat) && vouches[seat] == nil {
+			for _, seat := range seats {
+				if f.send(seat, listing); height > 0 && vouches[seat] == nil {
 					f.send(seat, pinOf(height))
 				}
 			}
