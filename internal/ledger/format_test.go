@@ -32,7 +32,11 @@ func TestFormatRisesOnceOnThreeSeatsReadings(t *testing.T) {
 		{"the new readings of two seats", 3, 3, []int{0, 1, 1}, 2, false},
 		{"the new readings of three seats", 3, 3, []int{0, 1, 2}, 3, true},
 		{"an old payload afterwards", 2, 2, []int{0, 1, 2}, 3, false},
-		{"a payload of a later format", limits.Format + 1, 3, []int{0, 1, 2}, 3, false},
+		{"a payload of format 4 with readings of format 3", 4, 3, []int{0, 1, 2}, 3, false},
+		{"two seats' readings of format 4", 4, 4, []int{0, 1, 1}, 3, false},
+		{"three seats' readings of format 4", 4, 4, []int{0, 1, 2}, 4, true},
+		{"a payload of format 3 afterwards", 3, 3, []int{0, 1, 2}, 4, false},
+		{"a payload of a later format", limits.Format + 1, 4, []int{0, 1, 2}, 4, false},
 	} {
 		w.nowMs += 100
 		payload := &wire.Payload{}

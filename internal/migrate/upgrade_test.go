@@ -149,10 +149,10 @@ func (n *network) repeat(c *client.Client, kept map[string]*wire.Outcome, paid m
 	}
 }
 
-// eachRelease tests the folders of some kinds, as 84d74fa left them and as 93253d6 did.
+// eachRelease tests the folders of some kinds, as 84d74fa, 93253d6 and e5075f8 left them.
 func eachRelease(t *testing.T, kinds []string, test func(*network)) {
 	for _, kind := range kinds {
-		for _, name := range []string{kind, kind + "-2"} {
+		for _, name := range []string{kind, kind + "-2", kind + "-3"} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				test(open(t, name))
@@ -175,7 +175,7 @@ func TestFoldersWithTreesInFlightAreUpgradedWhole(t *testing.T) {
 		n.repeat(c, kept, paid)
 
 		n.stop(n.of("")...)
-		if _, err := os.Stat(filepath.Join(n.nodes["a-v1"].Dir, "format-3")); err != nil {
+		if _, err := os.Stat(filepath.Join(n.nodes["a-v1"].Dir, "format-4")); err != nil {
 			n.t.Error("the old binary would open the folder:", err)
 		}
 		// A founder replays both formats from the genesis.

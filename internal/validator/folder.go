@@ -21,7 +21,7 @@ import (
 // format is the version of everything in a validator's folder. It is kept in a file's name, where no damage to the
 // contents of files can make a newer folder look like a broken one.
 const (
-	format       = 3
+	format       = 4
 	formatPrefix = "format-"
 )
 

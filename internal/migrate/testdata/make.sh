@@ -3,6 +3,7 @@
 #
 #   make.sh BINARY_OF_84d74fa [simplex|comet|handover|deals]...
 #   make.sh BINARY_OF_93253d6 [simplex-2|comet-2|handover-2]...
+#   make.sh BINARY_OF_e5075f8 [simplex-3|comet-3|handover-3]...
 #
 # Each but deals is a devnet's folder, killed at a bad moment, with what its members and operators had made in papers/.
 # The keys are throwaway ones.
@@ -42,7 +43,7 @@ pack() {
 
 # Two ledgers pay each other over a slow link, so that at the kill there is a tree at every stage.
 in_flight() {
-  start --ledgers a,b --engine "${1%-2}" --scheme "$2"
+  start --ledgers a,b --engine "${1%-*}" --scheme "$2"
   found a
   found b
   pay a b early 1

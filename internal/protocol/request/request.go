@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -60,13 +61,10 @@ func ReadingDigest(consortium []byte, ledger string, height uint64, timeMs int64
 	return ReadingDigestIn(limits.Format, consortium, ledger, height, timeMs)
 }
 
-// ReadingDigestIn is ReadingDigest in format 2 or 3. Each has its own domain, so readings also show which rules their
-// signers follow.
+// ReadingDigestIn is ReadingDigest in any format from 2 on. Each has its own domain, so readings also show which rules
+// their signers follow.
 func ReadingDigestIn(format uint32, consortium []byte, ledger string, height uint64, timeMs int64) identity.Digest {
-	domain := "calltree/v3/reading"
-	if format == 2 {
-		domain = "calltree/v2/reading"
-	}
+	domain := "calltree/v" + strconv.Itoa(int(format)) + "/reading"
 	numbers := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, height), uint64(timeMs))
 	return identity.Hash(domain, consortium, []byte(ledger), numbers)
 }
