@@ -24,7 +24,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// releasedLog is one ledger's life under 93253d6, as testdata/format2/record.sh wrote it down.
+// releasedLog is one ledger's life under 93253d6 or e5075f8, as testdata/released/record.sh wrote it down.
 type releasedLog struct {
 	Genesis, Ledger []byte
 	State           testbed.Store
@@ -36,9 +36,12 @@ type releasedLog struct {
 
 // A failure means that a rule has changed for a format that is released. The logs are never recorded again: the change
 // belongs behind l.format().
-func TestFormat2LogsReplayToTheirHeaders(t *testing.T) {
+func TestFormat2LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format2") }
+func TestFormat3LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format3") }
+
+func replayReleased(t *testing.T, format string) {
 	t.Parallel()
-	logs := os.DirFS(fixture.Unpack(t, "testdata/format2/logs.tar.zst"))
+	logs := os.DirFS(fixture.Unpack(t, "testdata/released/"+format+".tar.zst"))
 	names := must(fs.Glob(logs, "*"))
 	if len(names) == 0 {
 		t.Fatal("there are no logs")
@@ -89,7 +92,7 @@ func (log *releasedLog) replay(t *testing.T, restartEvery int) {
 	}
 }
 
-// simulatedVerifier is the verifier that the simulator of 93253d6 had.
+// simulatedVerifier is the verifier that the simulators of both releases had.
 type simulatedVerifier struct{ testbed.Verifier }
 
 func (simulatedVerifier) Validator(v *wire.Validator) error {
@@ -99,7 +102,7 @@ func (simulatedVerifier) Validator(v *wire.Validator) error {
 	return request.CheckName("validator", v.Name)
 }
 
-// simulated is the contract that the simulator of 93253d6 had. A call's argument names the steps that it takes.
+// simulated is the contract that the simulators of both releases had. A call's argument names the steps that it takes.
 type simulated map[string][]struct {
 	Operation  uint8
 	Key, Child string

@@ -1,18 +1,18 @@
 #!/bin/bash
-# Writes into a folder every log that the tests and the simulator of commit 93253d6 make, one file for each ledger.
+# Writes into a folder every log that the tests and the simulator of a released commit make, one file for each ledger.
 #
-#   record.sh FOLDER
+#   record.sh COMMIT FOLDER
 #
-# logs.tar.zst holds some of those files: the fewest bytes that reach every statement that any of them reaches, and then a
-# sample of the rest. A log of a contract that released_test.go does not have is of no use.
+# format2.tar.zst holds some of the files of 93253d6, and format3.tar.zst some of e5075f8: the fewest bytes that reach every
+# statement that any of them reaches, and then a sample of the rest. A log of a contract that released_test.go does not have is of no use.
 set -euo pipefail
-export LOGS=$(realpath "$1")
+export LOGS=$(realpath "$2")
 here=$(dirname "$(realpath "$0")") work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
-git -C "$here/../../../.." archive 93253d6 | tar -x -C "$work"
+git -C "$here/../../../.." archive "$1" | tar -x -C "$work"
 cd "$work"
 cp "$here/record.go.txt" internal/testing/testbed/record.go
-sed -i 's|^\tbegan := time.Now()|\tl.begin()\n&|; s|^\t// A ledger may keep nothing|\tl.record(Encode(payload), result)\n&|' internal/testing/testbed/ledger.go
+sed -i 's|^\tbegan := time.Now()|\tl.begin()\n&|; s|^\tl.Executing = .*|&\n\tl.record(Encode(payload), result)|' internal/testing/testbed/ledger.go
 
 for package in internal/ledger contract/script contracttest harbourline internal/scenario/workload examples/booking examples/bridge; do
   cat >"$package/record_test.go" <<END
