@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ops/batch"
 	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -31,6 +33,8 @@ as text. A column named NAME:text, NAME:int, NAME:bool or NAME:json says which i
 The whole file is checked first, and nothing is sent if a line is bad. Each id commits at most once, so after any failure
 run the same file again. Lines that were decided before are marked as repeats.
 
+An --id-prefix belongs to one file, whose lines may be in any order, and is used up once a run of that file has ended.
+
 The exit code is 0 if every line has committed. Otherwise it is the first that applies of 5 (not known), 4 (refused),
 6 (an id was used for another call) and 3 (rejected). After 5 or 4, run it again.`
 
@@ -38,6 +42,7 @@ type batchFlags struct {
 	batch.Defaults
 	sender           batch.Sender
 	check, asJSON    bool
+	reusePrefix      bool
 	csvFile, subject string
 }
 
@@ -54,6 +59,7 @@ func (app App) batchCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&b.Method, "method", "", "the `ledger/contract.method` of lines that name none")
 	flags.StringVar(&b.IDPrefix, "id-prefix", "", "make ids for lines that have none, from this `name` and what they say")
+	flags.BoolVar(&b.reusePrefix, "reuse-prefix", false, "count lines that were sent under the prefix before as those payments")
 	flags.BoolVar(&b.check, "check", false, "print each line as it is read, with no connection, and send nothing")
 	flags.BoolVar(&b.sender.Terms.DryRun, "dry-run", false, "rehearse each line by itself, and change nothing")
 	flags.Uint32Var(&b.sender.Terms.ContractVersion, "contract-version", 0, "the only `version` of the root's contract that may run")
@@ -67,6 +73,9 @@ func (app App) batchCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("check", "dry-run")
 	target := app.signerFlags(command, "the `members` who sign lines that name none, the submitter first")
 	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
+		if err := removeReport(b.csvFile); err != nil {
+			return usageError("%w\nNothing was sent", err)
+		}
 		lines, err := b.read(s, args[0], command.InOrStdin())
 		switch {
 		case err != nil:
@@ -75,19 +84,48 @@ func (app App) batchCommand() *cobra.Command {
 			return printRows(s.out, true, lines, nil, nil)
 		}
 		b.sender.Client, b.sender.Terms.Patience = s.Client, cmp.Or(b.sender.Terms.Patience, client.OneAttempt)
-		if b.csvFile == "" || b.csvFile == "-" {
-			return b.send(ctx, s, lines, s.out)
-		}
-		var verdict error
-		err = writeWhole(b.csvFile, func(out io.Writer) error {
-			if verdict = b.send(ctx, s, lines, out); errors.As(verdict, new(unfinishedError)) {
-				return nil
-			}
-			return verdict
-		})
-		return cmp.Or(err, verdict)
+		return b.run(ctx, s, lines)
 	})
 	return command
+}
+
+func (b *batchFlags) run(ctx context.Context, s *session, lines []*batch.Line) (err error) {
+	prefix, count := batch.PrefixOf(b.IDPrefix, lines), newBatchCount(len(lines))
+	send := func(out io.Writer) error { return b.send(ctx, s, lines, prefix, count, out) }
+	if b.csvFile == "" || b.csvFile == "-" {
+		err = send(s.out)
+	} else {
+		err = writeWhole(b.csvFile, send)
+	}
+	if err != nil {
+		return err
+	}
+	if count.isFinal() && !b.sender.Terms.DryRun {
+		if err := b.sender.End(ctx, prefix); err != nil && !errors.Is(err, batch.ErrPrefixUsed) {
+			fmt.Fprintf(s.notes, "The end of the run could not be recorded, so do not use its prefix again: %s\n", plain(err.Error()))
+		}
+	}
+	return count.verdict()
+}
+
+var reportColumns = []string{"line", "id", "outcome", "repeat", "applied", "height", "code", "reason", "result"}
+
+// removeReport removes the outcomes of an earlier run, which would pass for those of this one if it failed or was killed. Any
+// other file is kept, since it may be the file of calls, whichever way that is being read.
+func removeReport(path string) error {
+	info, err := os.Lstat(path)
+	if path == "-" || err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return nil //nolint:nilerr // If the path is unusable, that is reported when it is written.
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if header, _ := csv.NewReader(io.LimitReader(file, 1<<10)).Read(); !slices.Equal(header, reportColumns) {
+		return fmt.Errorf("--csv would replace %s, which is not a file of outcomes: name another file", path)
+	}
+	return errors.Join(os.Remove(path), durable.SyncDir(filepath.Dir(path)))
 }
 
 func (b *batchFlags) read(s *session, path string, stdin io.Reader) ([]*batch.Line, error) {
@@ -126,39 +164,56 @@ func (b *batchFlags) read(s *session, path string, stdin io.Reader) ([]*batch.Li
 		return nil, err
 	}
 	defer file.Close()
-	given, _ := file.Stat()
-	if written, err := os.Stat(b.csvFile); err == nil && os.SameFile(given, written) {
-		return nil, errors.New("--csv names the file of calls, which it would replace")
-	}
 	return batch.Read(path, file, b.Defaults)
 }
 
-func (b *batchFlags) send(ctx context.Context, s *session, lines []*batch.Line, out io.Writer) error {
-	err := b.sender.Check(ctx, b.subject, lines)
-	if failure, ok := errors.AsType[*client.Error](err); ok {
-		unasked := &client.Error{Kind: client.ErrRefused, Code: failure.Code, Ledger: failure.Ledger, Reason: failure.Reason}
-		return fmt.Errorf("the file could not be checked, so nothing was sent: %w", unasked)
+// clear returns an error unless the lines may be sent.
+func (b *batchFlags) clear(ctx context.Context, lines []*batch.Line, prefix batch.Prefix) error {
+	if err := b.sender.Check(ctx, b.subject, lines); err != nil || b.sender.Terms.DryRun {
+		return err
 	}
-	if err != nil {
-		return usageError("%w\nNothing was sent", err)
+	if !b.reusePrefix {
+		if err := b.sender.CheckPrefix(ctx, prefix); err != nil {
+			return err
+		}
+	}
+	if err := b.sender.Begin(ctx, prefix); !b.reusePrefix || !errors.Is(err, batch.ErrPrefixUsed) {
+		return err
+	}
+	return nil
+}
+
+// send reports every line, unless it returns an error.
+func (b *batchFlags) send(
+	ctx context.Context, s *session, lines []*batch.Line, prefix batch.Prefix, count *batchCount, out io.Writer,
+) error {
+	unclear := b.clear(ctx, lines, prefix)
+	if _, unanswered := errors.AsType[*client.Error](unclear); unclear != nil && !unanswered {
+		return usageError("%w\nNothing was sent", unclear)
 	}
 	buffered := bufio.NewWriter(out)
-	printer, count := b.printer(buffered), newBatchCount(len(lines))
+	printer := b.printer(buffered)
 	b.sender.Progress = func() error {
 		fmt.Fprintf(s.notes, "%v.\n", count)
 		return buffered.Flush()
 	}
-	err = b.sender.Send(ctx, lines, func(r batch.Result) error {
+	report := func(r batch.Result) error {
 		line := lineOutcome{r.Number, r.Repeat, view.OfCall(r.ID, r.Outcome, r.Err, r.Unapplied)}
 		line.Call = r.Method
 		count.add(line, r.Err)
 		return printer(line)
-	})
-	if err := cmp.Or(notAsked(err), buffered.Flush()); err != nil {
+	}
+	var err error
+	if unclear != nil {
+		err = batch.GiveUp(lines, fmt.Errorf("the file could not be checked, so nothing was sent: %w", unclear), report)
+	} else {
+		err = b.sender.Send(ctx, lines, report)
+	}
+	if err := cmp.Or(err, buffered.Flush()); err != nil {
 		return err
 	}
 	fmt.Fprintf(s.notes, "%v.\n", count)
-	return count.verdict()
+	return nil
 }
 
 // lineOutcome is what became of one line of a batch.
@@ -188,7 +243,7 @@ func (b *batchFlags) printer(out io.Writer) func(lineOutcome) error {
 	}
 	writer := csv.NewWriter(noFlush{out})
 	writer.UseCRLF = true
-	rows := [][]string{{"line", "id", "outcome", "repeat", "applied", "height", "code", "reason", "result"}}
+	rows := [][]string{reportColumns}
 	return func(line lineOutcome) error {
 		var height string
 		if line.Height != 0 {
@@ -245,19 +300,17 @@ func (c *batchCount) String() string {
 	return strings.Join(parts, ", ")
 }
 
-// unfinishedError means that every line has been reported, and that some have not committed.
-type unfinishedError struct{ error }
-
-func (e unfinishedError) Unwrap() error { return e.error }
+// isFinal reports whether running the file again could change no outcome.
+func (c *batchCount) isFinal() bool { return c.byOutcome[view.Unknown]+c.byOutcome[view.Refused] == 0 }
 
 func (c *batchCount) verdict() error {
 	for _, outcome := range worstFirst {
 		switch first := c.firsts[outcome]; {
 		case first == nil:
 		case outcome == view.Unknown || outcome == view.Refused:
-			return unfinishedError{fmt.Errorf("%w\nRun the same file again to finish it. No line can commit twice", first)}
+			return fmt.Errorf("%w\nRun the same file again to finish it. No line can commit twice", first)
 		default:
-			return unfinishedError{first}
+			return first
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -22,6 +23,7 @@ func TestWaysIn(t *testing.T) {
 	testKillingABatch(u, dir)
 	testABatchWithFailures(u)
 	testGateway(u)
+	testAPrefixBelongsToOneRun(u)
 	testABatchWhoseLedgerGoes(u)
 }
 
@@ -85,7 +87,7 @@ func testAPaidFileIsNotSentAgain(u user, dir, line string, paid []lineOutcome) {
 		return []int64{known[0].ExpiresMs, known[1].ExpiresMs}
 	}
 	before := expiries()
-	u.run("%s --parallel 300", line).says(fmt.Sprintf("%d of those are repeats", len(paid)))
+	u.run("%s --parallel 300 --reuse-prefix", line).says(fmt.Sprintf("%d of those are repeats", len(paid)))
 	if after := expiries(); !slices.Equal(before, after) {
 		u.Errorf("the expiries have gone from %v to %v", before, after)
 	}
@@ -103,6 +105,8 @@ func testABatchWithFailures(u user) {
 	batch("id,method\na,north/wallet.pay", "").exits(2).says("line 2", "no ledger")
 	batch("id,signers\na,zed", "").exits(2).says("line 2", "no key")
 	batch("id,ledger,amount\na,west,1", "--csv "+file).exits(2).says("would replace")
+	batch("id,ledger,amount\na,west,1", "--contract-version 2").exits(2).says("line 2", "version 2", "Nothing was sent")
+	u.try(`call east/wallet.pay {"ledger":"west","amount":1} --as alice --id=`).exits(2).says("--id", "empty")
 	batch("id,ledger,amount\na,west,1", "--check").exits(0).says(`"args":{"amount":1,"ledger":"west"}`)
 	batch("id,ledger,amount\na,west,1", "--dry-run").exits(0).says("2  a  rehearsed")
 	u.run("events east --as alice").says("dry run a of alice to east/wallet.pay: rejected").omits("call a of alice")
@@ -118,7 +122,36 @@ func testABatchWithFailures(u user) {
 	batch(strings.Replace(mixed, "c,west,4", "c,west,8", 1), "--csv "+report).exits(6).says("line 5")
 	result{T: u.T, stdout: read(u.T, report)}.
 		says("2,a,committed,true,true,", "3,'=b,rejected,true,", "5,c,invalid,false,false,,id_reused")
+	batch("id,ledger,amount\na,west,x,y", "--csv "+report).exits(2)
+	if _, err := os.Stat(report); err == nil {
+		u.Errorf("an old report has survived a failed run")
+	}
+	copied := write(u.T, report, mixed)
+	batch(mixed, "--csv "+copied).exits(2).says("would replace")
 	if got := u.balance("west", "bob") - before; got != 5 {
+		u.Errorf("bob got %d", got)
+	}
+}
+
+func testAPrefixBelongsToOneRun(u user) {
+	before, file := u.balance("west", "bob"), filepath.Join(u.TempDir(), "f.csv")
+	batch := func(rows, flags string) result {
+		return u.try("batch %s %s --id-prefix %s", write(u.T, file, "ledger,amount\n"+rows), asAlice, flags)
+	}
+	const march = "west,10\nwest,10\nwest,100\n"
+	batch(march, "pay --dry-run").exits(0)
+	batch(march, "pay").exits(0)
+	batch(march, "pay").exits(2).says("which has ended", "Nothing was sent")
+	for _, other := range []string{"west,10\n", "west,10\nwest,10\nwest,101\n", "west,7\n"} {
+		batch(other, "pay").exits(2).says("a file with other lines", "Nothing was sent")
+	}
+	batch(march+"west,1000\n", "pay --reuse-prefix").exits(0).says("4 committed, and 3 of those are repeats")
+
+	// An earlier release sent its lines with no mark.
+	id := batch("west,10000\n", "old --check").outcomes()[0].ID
+	u.run(`call east/wallet.pay {"amount":10000,"ledger":"west"} --as alice --id %s`, id)
+	batch("west,10000\nwest,3\n", "old").exits(2).says("for some of these lines")
+	if got := u.balance("west", "bob") - before; got != 11120 {
 		u.Errorf("bob got %d", got)
 	}
 }
@@ -144,6 +177,11 @@ func testABatchWhoseLedgerGoes(u user) {
 	outcomes := result{T: u.T, stdout: string(text)}.outcomes()
 	if code := cut.ProcessState.ExitCode(); code != 5 || len(outcomes) != payments || outcomes[payments-1].Code != "not_sent" {
 		u.Fatalf("exit code %d, with %d outcomes", code, len(outcomes))
+	}
+	report := filepath.Join(u.TempDir(), "report.csv")
+	u.try("batch %s %s --id-prefix cut --timeout 1s --csv %s", file, asAlice, report).exits(5).says("nothing was sent")
+	if got := strings.Count(read(u.T, report), "not_sent"); got != payments {
+		u.Errorf("a run that gave up in its check has reported %d lines", got)
 	}
 	u.run("devnet recover east")
 	u.awaitHealth()

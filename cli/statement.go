@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ops/view"
 )
 
@@ -163,5 +164,5 @@ func writeWhole(path string, write func(io.Writer) error) error {
 	if err := write(file); err != nil {
 		return errors.Join(err, file.Cleanup())
 	}
-	return errors.Join(file.CloseAtomicallyReplace(), file.Cleanup())
+	return errors.Join(file.CloseAtomicallyReplace(), file.Cleanup(), durable.SyncDir(filepath.Dir(path)))
 }

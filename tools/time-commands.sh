@@ -36,7 +36,7 @@ height() { calltree read cash/bank/balance/inst01:0/USD --json | sed -E 's/.*"he
 
 check() { pay "$1" check --check; }
 send() { pay "$1" "run$run" && height >"height-$1-$run"; }
-send_again() { pay "$1" run1; }
+send_again() { pay "$1" run1 --reuse-prefix; }
 statement() { as_payee "$1" statement "cash/bank/balance/${payee[$1]}/USD" --from "$(<"height-$1-2")" --to "$(<"height-$1-3")"; }
 events() { as_payee "$1" events cash --from "$(($(<"height-$1-2") + 1)).0" "${@:2}"; }
 
@@ -72,7 +72,7 @@ row '`statement`, changes in a block each' 10 1000 statement
 sed -i "s/${payee[200000]}/${payee[2000]}/" 200000.csv
 sed -i "s/${payee[1000]}/${payee[2000]}/" 1000.csv
 pay 200000 later >/dev/null 2>&1
-pay 1000 later --parallel 1 >/dev/null 2>&1
+pay 1000 later-slow --parallel 1 >/dev/null 2>&1
 echo "| the \`statement\` of 2000 changes, by the ledger's calls | 6000 | $young s | 809000 | $(median statement 2000) s |"
 
 list() { calltree list cash/bank/balance/ --limit "$1"; }

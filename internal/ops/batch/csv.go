@@ -2,6 +2,7 @@ package batch
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -28,9 +29,6 @@ const (
 	// kindSkip is for a column that is not sent, such as a remark.
 	kindSkip = "skip"
 )
-
-// titleRows is how far down the names of the columns are looked for.
-const titleRows = 20
 
 var (
 	wholeNumber = regexp.MustCompile(`^(0|-?[1-9]\d*)$`)
@@ -72,32 +70,6 @@ func isOwn(name string) bool {
 	return slices.Contains(ownColumns, strings.ToLower(strings.TrimSpace(name)))
 }
 
-// findHeader returns the row that names the columns, and a reader of the rest. That is the first row to name one of ownColumns
-// under any separator, if only a narrower title comes before it. Otherwise it is the first row, split into the most columns.
-func findHeader(text []byte) (header []string, rest *csv.Reader) {
-	for _, separator := range ",;\t|" {
-		reader, widest := newCSV(text, separator), 0
-		for range titleRows {
-			row, _ := reader.Read()
-			if slices.ContainsFunc(row, isOwn) && filled(row) > widest {
-				return row, reader
-			}
-			widest = max(widest, filled(row))
-		}
-	}
-	for _, separator := range ",;\t|" {
-		reader := newCSV(text, separator)
-		row, err := reader.Read()
-		for err == nil && filled(row) == 0 {
-			row, err = reader.Read()
-		}
-		if rest == nil || len(row) > len(header) {
-			header, rest = row, reader
-		}
-	}
-	return header, rest
-}
-
 func parseColumns(header []string) ([]column, error) {
 	columns, seen := make([]column, len(header)), map[[2]string]bool{}
 	for i, name := range header {
@@ -111,63 +83,77 @@ func parseColumns(header []string) ([]column, error) {
 		case !slices.Contains([]string{"", kindText, kindInt, kindBool, kindJSON, kindSkip}, c.kind):
 			return nil, fmt.Errorf("the first row must name the columns, and %.80q is not a name, or one that ends in "+
 				":text, :int, :bool, :json or :skip", name)
+		case wholeNumber.MatchString(name):
+			return nil, fmt.Errorf("the first row must name the columns, and %.80q is a number", name)
 		case name != "" && seen[[2]string{c.own, c.argument}]:
 			return nil, fmt.Errorf("two columns are named %.80q", name)
 		}
 		seen[[2]string{c.own, c.argument}], c.firsts = true, map[string]cell{}
 	}
+	for len(columns) > 0 && columns[len(columns)-1].own+columns[len(columns)-1].argument == "" {
+		columns = columns[:len(columns)-1]
+	}
 	return columns, nil
 }
 
+var errTotals = errors.New("this looks like a row of totals, which would be paid too: delete it, or if it is a call, " +
+	"send it in a file of its own")
+
 func (f *file) readCSV(text []byte) {
-	header, reader := findHeader(text)
-	if len(header) == 0 {
+	t := findHeader(text)
+	if len(t.header.cells) == 0 {
 		if len(bytes.TrimSpace(text)) > 0 {
 			f.fail(1, errors.New("this is neither a JSON object nor a row of CSV that names the columns"))
 		}
 		return
 	}
-	number, _ := reader.FieldPos(0)
-	columns, err := parseColumns(header)
-	if err != nil {
-		f.fail(number, err)
+	columns, err := parseColumns(t.header.cells)
+	if err = cmp.Or(t.header.err, err, checkQuotes(t.header.cells, columns, t.rest.Comma)); err != nil {
+		f.fail(t.header.line, err)
 		return
 	}
+	for _, row := range t.above {
+		if err := t.checkTitle(row, columns); err != nil && !f.hopeless() {
+			f.fail(row.line, err)
+		}
+	}
+	f.readRows(t, columns)
+}
+
+func (f *file) readRows(t top, columns []column) {
+	sums := totals{columns: columns}
 	for !f.hopeless() {
-		row, err := reader.Read()
-		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-			f.fail(bad.StartLine, bad.Err)
+		row := readRecord(t.rest)
+		if errors.Is(row.err, io.EOF) {
+			break
+		}
+		if row.err == nil && (filled(row.cells) == 0 || slices.Equal(row.cells, t.header.cells)) {
 			continue
 		}
-		if errors.Is(err, io.EOF) {
-			return
-		}
-		if filled(row) == 0 || slices.Equal(row, header) {
-			continue
-		}
-		line := new(Line)
-		line.Number, _ = reader.FieldPos(0)
-		if err := fill(line, columns, row); err != nil {
-			f.fail(line.Number, err)
-		} else {
+		line := &Line{Number: row.line}
+		switch err := cmp.Or(row.err, checkQuotes(row.cells, columns, t.rest.Comma), fill(line, columns, row.cells)); {
+		case err != nil:
+			f.fail(row.line, err)
+		case sums.add(row):
+			f.fail(row.line, errTotals)
+		default:
 			f.add(line)
 		}
+	}
+	if number := sums.atEnds(); number != 0 && len(f.faults) == 0 {
+		f.fail(number, errTotals)
 	}
 }
 
 // fill takes a line's parts from a row. An empty cell gives nothing.
 func fill(line *Line, columns []column, row []string) (err error) {
-	named := len(columns)
-	for named > 0 && columns[named-1].own+columns[named-1].argument == "" {
-		named--
-	}
-	if len(row) < named {
-		return fmt.Errorf("the row has %d cells, and there are %d columns", len(row), named)
+	if len(row) < len(columns) {
+		return fmt.Errorf("the row has %d cells, and there are %d columns", len(row), len(columns))
 	}
 	for i, text := range row {
 		switch text = strings.TrimSpace(text); {
 		case text == "":
-		case i >= named || columns[i].own+columns[i].argument == "":
+		case i >= len(columns) || columns[i].own+columns[i].argument == "":
 			return fmt.Errorf("%.80q is in a column with no name; a cell that holds the separator needs quotes", text)
 		case columns[i].own == "id":
 			line.ID = text
@@ -180,7 +166,7 @@ func fill(line *Line, columns []column, row []string) (err error) {
 		}
 	}
 	args := map[string]jsontext.Value{}
-	for i, c := range columns[:named] {
+	for i, c := range columns {
 		if text := strings.TrimSpace(row[i]); c.argument != "" && c.kind != kindSkip && text != "" {
 			if args[c.argument], err = c.read(line, text); err != nil {
 				return fmt.Errorf("column %.80s: %w", c.argument, err)

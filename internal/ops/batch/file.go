@@ -46,6 +46,8 @@ type Line struct {
 	Args    jsontext.Value `json:"args"`
 	// Repeats is the number of an earlier line that is the same call, or zero.
 	Repeats int `json:"repeats,omitzero"`
+
+	madeID bool
 }
 
 // Ledger is the call's root.
@@ -127,6 +129,11 @@ func (f *file) isText(text []byte) bool {
 			f.fail(number, errors.New("this is not text in UTF-8: save the file as JSON Lines or CSV, in UTF-8"))
 			return false
 		}
+		// That is also what bad UTF-16 has become by now.
+		if bytes.ContainsRune(line, utf8.RuneError) {
+			f.fail(number, errors.New("a character here is damaged, or is the replacement character U+FFFD: type it again"))
+			return false
+		}
 	}
 	return true
 }
@@ -192,7 +199,7 @@ func (f *file) complete(line *Line) (err error) {
 	case line.ID == "" && f.IDPrefix == "":
 		return errors.New("the call has no id, so it could be paid twice: give each line one, or use --id-prefix")
 	case line.ID == "":
-		line.ID = f.makeID(request.Intent(call))
+		line.ID, line.madeID = f.makeID(request.Intent(call)), true
 	}
 	call.Id = line.ID
 	if err := request.CheckCall(call); err != nil || f.Check == nil {
@@ -201,7 +208,7 @@ func (f *file) complete(line *Line) (err error) {
 	return f.Check(line)
 }
 
-// makeID depends on what a line says and not on where it is, so that a file can be corrected, sorted or added to between runs.
+// makeID depends on what a line says and not on where it is, so that a file can be sorted between runs.
 // Lines that say the same are different calls.
 func (f *file) makeID(intent identity.Digest) string {
 	f.alike[intent]++

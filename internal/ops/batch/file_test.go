@@ -37,6 +37,7 @@ func TestAFileReadsTheSameHoweverItWasSaved(t *testing.T) {
 		"tabs":            separated("\t"),
 		"spaces":          separated(", "),
 		"a title":         "Payments, March\n\n" + separated(";"),
+		"a padded title":  "Payments of March,,,\n,,,\n" + clean,
 		"a remark":        "id,payee,amount,urgent,note:skip\nA1,Müller,500,true,1.5\nA2,\"b, c\",9223372036854775807,,",
 		"padding":         ",,,,,\n" + strings.ReplaceAll(clean, "\n", ",,\n,,,,,\n\n"),
 		"other columns":   "urgent:bool,args.amount:int, ID ,payee:text\nTRUE,500,A1,Müller\n,9223372036854775807,A2,\"b, c\"",
@@ -114,5 +115,62 @@ func TestARowThatSaysIDIsNotTakenForTheHeader(t *testing.T) {
 	named.IDPrefix = "p"
 	if got, err := read("payee,country\nann,NL\nben,ID\ncy,SG\n", named); len(got) != 3 {
 		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestNoRowIsPassedOver(t *testing.T) {
+	named := defaults
+	named.IDPrefix = "p"
+	const header = "id,payee,amount,note:skip\n"
+	for text, want := range map[string]string{
+		"A1,ann,100,\nA2,ann,200,\n" + header + "p3,bob,300,urgent":                 "line 2: this row is above the names",
+		"A1,ann,100\n" + header + "p3,bob,300,":                                     "line 1: this row is above the names",
+		"A1,\nid,note:skip\np2,":                                                    "line 1: this row is above the names",
+		"Ann Lee,\npayee,id\nzed,":                                                  "line 1: this row is above the names",
+		"\"March\nA1,ann,100,x\"\n" + header + "p3,bob,300,":                        "line 1: this row is above the names",
+		"ann,x\"y,1\n" + header + "p3,bob,300,":                                     "line 1: bare",
+		"ann,100\nzed,200":                                                          "line 1: the first row must name the columns",
+		"id,to,amount,\"note:skip\np1,bob,100,\np2,bob,300,\"a, b\"\np3,bob,400,":   "line 1: extraneous or missing",
+		"id,to,amount,\"note\np1,bob,100,\np2,bob,300,x\"\np3,bob,400,":             "line 1: the quoted cell",
+		header + "p1,bob,100,rent\np2,bob,200,\"\np3,bob,400,\"\np4,bob,800,a deal": "line 3: the quoted cell",
+		"\xff\xfei\x00d\x00,\x00a\x00\n\x00x\x00,\x00\x00\xd8b\x00":                 "line 2: a character here is damaged",
+	} {
+		if got, err := read(text, named); got != nil || err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %q and %v, want %q", text, got, err, want)
+		}
+	}
+	if got, err := read(header+"p1,bob,100,\"rent,\nMarch\"\np2,bob,5,", named); len(got) != 2 {
+		t.Errorf("a remark of two lines: got %q, %v", got, err)
+	}
+}
+
+func TestARowOfTotalsIsNotACall(t *testing.T) {
+	named := defaults
+	named.IDPrefix = "p"
+	const payments = "payee,amount\nann,100\nben,200\n"
+	for text, line := range map[string]int{
+		payments + "Total,300":                                4,
+		payments + "Sum of March,300":                         4,
+		payments + ",300":                                     4,
+		payments + "\nGrand total:,299":                       5,
+		payments + "Subtotal,300\ncy,5":                       4,
+		"payee,amount\nann,100\nSumme,100\nben,5":             3,
+		"payee,amount\nTOTAL,300\nann,100\nben,200":           2,
+		"note,amount\nrent,100\n,200\n,300":                   4,
+		"id,payee,amount\na,ann,1\nb,ben,2\nTotal,,3":         4,
+		"id,payee,amount\na,ann,1\nb,ben,2\nc,Total,3":        4,
+		"payee,amount,currency\nann,1,USD\nben,2,USD\n,3,USD": 4,
+
+		payments + "cy,300":                       0,
+		"payee,amount\nTotal,300":                 0,
+		"amount\n1\n1\n2":                         0,
+		"id,note,amount\na,x,1\nb,y,2\nc,,3":      0,
+		"id,payee,amount\na,ann,1\nb,Total,7":     0,
+		"kind,amount\ntotal,1\npart,2\ntotal,400": 0,
+	} {
+		_, err := read(text, named)
+		if want := fmt.Sprintf("f, line %d: %v", line, errTotals); (err == nil) != (line == 0) || err != nil && err.Error() != want {
+			t.Errorf("%q: got %v, want a fault on line %d", text, err, line)
+		}
 	}
 }

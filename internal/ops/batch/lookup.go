@@ -29,7 +29,7 @@ func (s Sender) lookUp(ctx context.Context, lines []*Line, places []int, arrival
 				ids = append(ids, lines[place].ID)
 			}
 			// If the question fails, sending the lines finds out what is wrong.
-			outcomes, err := s.Client.Statuses(ctx, s.Keys[asker.submitter], asker.ledger, asker.submitter, ids...)
+			outcomes, err := s.statuses(ctx, asker, ids...)
 			for n, place := range places {
 				if err == nil && lines[place].isDone(outcomes[n]) {
 					arrivals <- news{place, outcomes[n], nil, false}
@@ -42,9 +42,23 @@ func (s Sender) lookUp(ctx context.Context, lines []*Line, places []int, arrival
 	}
 }
 
+// statuses asks about some ids of one submitter on one ledger.
+func (s Sender) statuses(ctx context.Context, owner idKey, ids ...string) ([]*client.Outcome, error) {
+	if s.Silence > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, s.Silence)
+		defer cancel()
+	}
+	return s.Client.Statuses(ctx, s.Keys[owner.submitter], owner.ledger, owner.submitter, ids...)
+}
+
 // isDone reports whether an outcome shows that this very call has been applied on every ledger.
 func (l *Line) isDone(outcome *client.Outcome) bool {
+	return outcome.Status == wire.Status_STATUS_COMMITTED && outcome.Applied && len(outcome.DroppedBy) == 0 && l.isOf(outcome)
+}
+
+// isOf reports whether an outcome is of this very call.
+func (l *Line) isOf(outcome *client.Outcome) bool {
 	intent := request.Intent(&wire.Call{Method: l.Method, Args: l.Args, Signers: l.Signers})
-	return outcome.Status == wire.Status_STATUS_COMMITTED && outcome.Applied && len(outcome.DroppedBy) == 0 &&
-		string(outcome.Intent) == string(intent[:])
+	return string(outcome.Intent) == string(intent[:])
 }

@@ -3,17 +3,9 @@ package batch
 import (
 	"context"
 	"errors"
-	"fmt"
-	"maps"
-	"slices"
-	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
-
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/protocol/reason"
 )
 
 // CodeNotSent is the code of a line that a run did not reach. An earlier run may have.
@@ -48,64 +40,11 @@ type Result struct {
 
 var errSilence = errors.New("no call has got through in the time allowed")
 
-// Check rehearses one line of each shape, and names those that their contracts cannot take. A rejection uses up an id, so a
-// misnamed column must be found before it has had every line rejected. Whatever depends on the ledger's state is left to the run.
-func (s Sender) Check(ctx context.Context, name string, lines []*Line) error {
-	var samples []*Line
-	shapes := map[string]bool{}
-	for _, line := range lines {
-		if shape := shapeOf(line); !shapes[shape] {
-			shapes[shape], samples = true, append(samples, line)
-		}
-	}
-	s.Terms.DryRun, s.Terms.Patience, s.Progress = true, client.OneAttempt, nil
-	var faults []error
-	err := s.send(ctx, samples, func(r Result) error {
-		if unfit := r.unfit(); unfit != nil {
-			faults = append(faults, blame(name, r.Number, unfit))
-		}
-		if len(faults) >= mostFaults {
-			return errors.New("the check stopped there")
-		}
-		return nil
-	})
-	return errors.Join(append(faults, err)...)
-}
-
-// shapeOf is a line's method and signers, with the names and the kinds of its arguments.
-func shapeOf(line *Line) string {
-	parts := append([]string{line.Method, line.Args.Kind().String()}, line.Signers...)
-	var args map[string]jsontext.Value
-	_ = json.Unmarshal(line.Args, &args) // Arguments that are not an object have only their kind.
-	for _, name := range slices.Sorted(maps.Keys(args)) {
-		parts = append(parts, name, strings.Replace(args[name].Kind().String(), "false", "true", 1))
-	}
-	return strings.Join(parts, "\x00")
-}
-
-// unfit returns why a rehearsal shows that its line is wrong, or shows nothing. It returns nil if the line can be sent.
-func (r Result) unfit() error {
-	if r.Outcome == nil {
-		return r.Err
-	}
-	fault := r.Outcome.Fault
-	misread := len(fault.GetDetails()) > 0 && strings.HasPrefix(fault.Details[0], "arguments")
-	misaddressed := slices.Contains(
-		[]reason.Cause{reason.NoContract, reason.NoMethod, reason.SignersBarred, reason.NotAMember}, reason.Cause(fault.GetCause()))
-	switch {
-	case len(fault.GetPath()) > 0 || fault.GetMethod() != r.Method || !misread && !misaddressed:
-		return nil
-	case fault.Cause == string(reason.JSONUnknownField):
-		return fmt.Errorf("%s cannot take this call: %s; in CSV, a column named NAME:skip is not sent", r.Method, fault.Reason)
-	}
-	return fmt.Errorf("%s cannot take this call: %s", r.Method, fault.Reason)
-}
-
 // Send sends the lines, and reports each one's result in their order. If it is cut short, it reports the rest as not known.
 func (s Sender) Send(ctx context.Context, lines []*Line, report func(Result) error) error {
 	began, err := s.heights(ctx, lines)
 	if err != nil {
-		return err
+		return GiveUp(lines, err, report)
 	}
 	return s.send(ctx, lines, func(r Result) error {
 		if o := r.Outcome; o != nil && o.Height != 0 && o.Height <= began[r.Ledger()] {
@@ -115,17 +54,27 @@ func (s Sender) Send(ctx context.Context, lines []*Line, report func(Result) err
 	})
 }
 
+// GiveUp reports every line as not sent.
+func GiveUp(lines []*Line, cause error, report func(Result) error) error {
+	for _, line := range lines {
+		if err := report(Result{Line: line, Err: unknown(CodeNotSent, cause)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // heights returns how far each root ledger has come. An outcome's own mark of a repeat will not do, since a call that the
 // client sends to a second validator is repeated too.
 func (s Sender) heights(ctx context.Context, lines []*Line) (map[string]uint64, error) {
 	heights := map[string]uint64{}
 	for _, line := range lines {
 		if ledger := line.Ledger(); heights[ledger] == 0 {
-			known, err := s.Client.Status(ctx, s.Keys[line.Signers[0]], ledger, line.Signers[0], line.ID)
+			known, err := s.statuses(ctx, idKey{ledger: ledger, submitter: line.Signers[0]}, line.ID)
 			if err != nil {
 				return nil, err
 			}
-			heights[ledger] = known.Statement.Header().Height
+			heights[ledger] = known[0].Statement.Header().Height
 		}
 	}
 	return heights, nil

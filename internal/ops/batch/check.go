@@ -1,0 +1,91 @@
+package batch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/reason"
+)
+
+// Check rehearses one line of each shape, and names those that their contracts cannot take. A rejection uses up an id, so a
+// misnamed column must be found before it has had every line rejected. Whatever depends on the ledger's state is left to the run.
+// The error is a client.Error if a rehearsal showed nothing, in which case the file may be right.
+func (s Sender) Check(ctx context.Context, name string, lines []*Line) error {
+	var samples []*Line
+	shapes := map[string]bool{}
+	for _, line := range lines {
+		if shape := shapeOf(line); !shapes[shape] {
+			shapes[shape], samples = true, append(samples, line)
+		}
+	}
+	s.Terms.DryRun, s.Progress = true, nil
+	var faults []error
+	var unchecked error
+	err := s.send(ctx, samples, func(r Result) error {
+		if unfit := r.unfit(); unfit != nil {
+			faults = append(faults, blame(name, r.Number, unfit))
+		} else if !r.reachedMethod() && unchecked == nil {
+			unchecked = blame(name, r.Number, r.Err)
+		}
+		if len(faults) >= mostFaults {
+			return errors.New("the check stopped there")
+		}
+		return nil
+	})
+	if len(faults) == 0 && err == nil {
+		return unchecked
+	}
+	return errors.Join(append(faults, err)...)
+}
+
+// shapeOf is a line's method and signers, with the names and the kinds of its arguments.
+func shapeOf(line *Line) string {
+	parts := append([]string{line.Method, line.Args.Kind().String()}, line.Signers...)
+	var args map[string]jsontext.Value
+	_ = json.Unmarshal(line.Args, &args) // Arguments that are not an object have only their kind.
+	for _, name := range slices.Sorted(maps.Keys(args)) {
+		parts = append(parts, name, strings.Replace(args[name].Kind().String(), "false", "true", 1))
+	}
+	return strings.Join(parts, "\x00")
+}
+
+// unfit returns why a rehearsal shows that its line is wrong, or nil.
+func (r Result) unfit() error {
+	if r.Outcome == nil || r.Outcome.Brief || !errors.Is(r.Err, client.ErrRejected) {
+		return nil
+	}
+	fault := r.Outcome.Fault
+	atRoot := len(fault.GetPath()) == 0 && fault.GetMethod() == r.Method
+	misread := len(fault.GetDetails()) > 0 && strings.HasPrefix(fault.Details[0], "arguments")
+	misaddressed := slices.Contains(
+		[]reason.Cause{reason.NoContract, reason.NoMethod, reason.SignersBarred, reason.NotAMember}, reason.Cause(fault.GetCause()))
+	switch {
+	case atRoot && misread && fault.Cause == string(reason.JSONUnknownField):
+		return fmt.Errorf("%s cannot take this call: %s; in CSV, a column named NAME:skip is not sent", r.Method, fault.Reason)
+	case atRoot && (misread || misaddressed), r.Outcome.ContractVersion == 0:
+		return fmt.Errorf("%s cannot take this call: %s", r.Method, fault.GetReason())
+	}
+	return nil
+}
+
+// reachedMethod reports whether a rehearsal that was not unfit shows that the method has read its arguments. A refusal shows
+// that only if the method got as far as another tree's hold, or another ledger.
+func (r Result) reachedMethod() bool {
+	switch {
+	case r.Err == nil:
+		return true
+	case r.Outcome == nil || r.Outcome.Brief || r.Outcome.ContractVersion == 0:
+		return false
+	}
+	fault := r.Outcome.Fault
+	return errors.Is(r.Err, client.ErrRejected) || fault.GetCode() == contract.Conflict || fault.GetLedger() != r.Ledger()
+}

@@ -1,0 +1,95 @@
+package batch
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"harbourline.example/calltree/internal/protocol/request"
+)
+
+const (
+	separators = ",;\t|"
+	// titleRows is how far down the names of the columns are looked for.
+	titleRows = 20
+)
+
+// record is one row of a CSV file, as far as it could be read.
+type record struct {
+	line  int
+	cells []string
+	// err is io.EOF after the last row.
+	err error
+}
+
+func readRecord(reader *csv.Reader) (r record) {
+	r.cells, r.err = reader.Read()
+	if bad, ok := errors.AsType[*csv.ParseError](r.err); ok {
+		r.line, r.err = bad.StartLine, bad.Err
+	} else if r.err == nil {
+		r.line, _ = reader.FieldPos(0)
+	}
+	return r
+}
+
+// top is the start of a CSV file.
+type top struct {
+	above  []record
+	header record
+	rest   *csv.Reader
+}
+
+// findHeader finds the row that names the columns. That is the first row to name one of ownColumns under any separator, if
+// only narrower rows come before it. Otherwise it is the first row, split into the most columns.
+func findHeader(text []byte) (found top) {
+	for _, separator := range separators {
+		t, widest := top{rest: newCSV(text, separator)}, 0
+		for range titleRows {
+			t.header = readRecord(t.rest)
+			if slices.ContainsFunc(t.header.cells, isOwn) && filled(t.header.cells) > widest {
+				return t
+			}
+			t.above, widest = append(t.above, t.header), max(widest, filled(t.header.cells))
+		}
+	}
+	for _, separator := range separators {
+		t := top{rest: newCSV(text, separator)}
+		for t.header = readRecord(t.rest); t.header.err == nil && filled(t.header.cells) == 0; {
+			t.header = readRecord(t.rest)
+		}
+		if found.rest == nil || len(t.header.cells) > len(found.header.cells) {
+			found = t
+		}
+	}
+	return found
+}
+
+// checkTitle refuses a row above the header, unless it cannot have been meant as a call. Sorting a file can put calls there.
+func (t top) checkTitle(row record, columns []column) error {
+	if row.err != nil || filled(row.cells) == 0 {
+		return row.err
+	}
+	first := strings.TrimSpace(row.cells[0])
+	alone := filled(row.cells) == 1 && first != "" && !strings.Contains(first, "\n")
+	// A spreadsheet pads a title with empty cells, to the width of a call.
+	noCall := len(row.cells) < len(columns) || columns[0].own == "id" && !request.ValidID(first)
+	if alone && noCall {
+		return nil
+	}
+	return fmt.Errorf("this row is above the names of the columns, which are on line %d: move it below them if it is a call, "+
+		"or delete it if it is a title", t.header.line)
+}
+
+// checkQuotes refuses a cell that may hold whole rows, as it does when one stray quote is closed by another on a later line.
+func checkQuotes(row []string, columns []column, separator rune) error {
+	for i, text := range row[:min(len(row), len(columns))] {
+		isJSON := columns[i].own == "args" || columns[i].kind == kindJSON
+		if !isJSON && strings.Contains(text, "\n") && strings.Count(text, string(separator)) >= len(columns)-1 {
+			return fmt.Errorf("the quoted cell %.80q runs over several lines, and may hold other rows: "+
+				"take out the stray quote, or the line break", text)
+		}
+	}
+	return nil
+}
