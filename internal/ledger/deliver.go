@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -41,6 +43,9 @@ func (b *Block) Claims(view *View) []certify.Claim {
 	return claims
 }
 
+// keptHandovers is how many of a peer's handovers are kept. It is enough for every seat to change hands twice.
+const keptHandovers = 2 * limits.Seats
+
 func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {
 	followed := map[*peer]int{}
 	for _, delivery := range deliveries {
@@ -57,6 +62,10 @@ func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {
 				next, err := certify.Follow(l.config.Verifier, l.config.Consortium, from.Validators, []*wire.Certificate{handover})
 				if err != nil || next != from.Validators {
 					followed[from]++
+				}
+				if next != from.Validators && l.format() >= 4 {
+					kept := from.Handovers[max(0, len(from.Handovers)+1-keptHandovers):]
+					from.Handovers = append(slices.Clip(kept), handover)
 				}
 				from.Validators = next
 			}

@@ -24,15 +24,26 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
 	case known == nil:
 		fresh := stream.New(validators)
 		fresh.Ask() // The greeting that outOfReach waits for.
+		l.announceRegistration()
 		l.addPeer(fresh)
 	case validators.Epoch > known.Validators.Epoch:
-		known.Validators, known.Expelled = validators, false
+		known.Validators, known.Handovers, known.Expelled = validators, nil, false
 	case known.Expelled:
 		known.Expelled = false
 	default:
 		return l.fault(contract.Invalid, reason.Registered, validators.Ledger, known.Validators.Epoch)
 	}
 	return nil
+}
+
+// announceRegistration sends a batch to every peer that would take one. A backup from before this block does not know that it
+// must ask the new peer what that has seen, so the others must be able to tell it that it lacks this block.
+func (l *Ledger) announceRegistration() {
+	for _, p := range l.peers {
+		if l.format() >= 4 && !l.outOfReach(p) {
+			p.Ask()
+		}
+	}
 }
 
 // expel stops all business with a ledger. It decides none of that ledger's trees, since it may have committed them

@@ -57,7 +57,9 @@ type Peer struct {
 	Chain []byte
 	// Latest is the peer's certificate for the last batch received.
 	Latest *wire.Certificate
-	Clash  Clash
+	// Handovers are the last few that the peer has made.
+	Handovers []*wire.Certificate
+	Clash     Clash
 }
 
 // View returns the ledger as of its last block.
@@ -75,7 +77,7 @@ func (l *Ledger) View() *View {
 		view.Peers[p.Peer()] = &peers[i]
 		peers[i] = Peer{
 			Validators: p.Validators, Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received,
-			Suspected: p.Suspected, RoundTripMs: p.RoundTripMs, Chain: p.ReceivedChain, Latest: p.Latest,
+			Suspected: p.Suspected, RoundTripMs: p.RoundTripMs, Chain: p.ReceivedChain, Latest: p.Latest, Handovers: p.Handovers,
 			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), Deferred: p.Deferred, Clash: p.fates.clash(),
 		}
 	}

@@ -198,6 +198,7 @@ func (n *node) link(listener net.Listener) (err error) {
 		Verifier:   n.verifier,
 		Roster:     mesh.Roster{Validators: founders},
 		Lost:       n.lost,
+		Witness:    witness{n},
 		Log:        n.Log,
 	})
 	if err != nil {

@@ -508,7 +508,9 @@ type Stream struct {
 	// It is filled only in a saved ledger.
 	Fates *Fates `protobuf:"bytes,20,opt,name=fates,proto3" json:"fates,omitempty"`
 	// How many of the next batch's commits have been applied, though the batch has not been consumed.
-	EarlyCommits  uint32 `protobuf:"varint,21,opt,name=early_commits,json=earlyCommits,proto3" json:"early_commits,omitempty"`
+	EarlyCommits uint32 `protobuf:"varint,21,opt,name=early_commits,json=earlyCommits,proto3" json:"early_commits,omitempty"`
+	// The peer's last few handovers, oldest first, from format 4 on. They show it the way if it is put back to before one.
+	Handovers     []*wire.Certificate `protobuf:"bytes,30,rep,name=handovers,proto3" json:"handovers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,6 +648,13 @@ func (x *Stream) GetEarlyCommits() uint32 {
 		return x.EarlyCommits
 	}
 	return 0
+}
+
+func (x *Stream) GetHandovers() []*wire.Certificate {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
 }
 
 type SentBatch struct {
@@ -2120,7 +2129,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\vactivations\x18\t \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12\x18\n" +
 	"\aenacted\x18\n" +
 	" \x01(\x04R\aenacted\x122\n" +
-	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\"\xc8\x04\n" +
+	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\"\x80\x05\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2141,7 +2150,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\vanswered_at\x18\r \x01(\x04R\n" +
 	"answeredAt\x12/\n" +
 	"\x05fates\x18\x14 \x01(\v2\x19.calltree.ledger.v1.FatesR\x05fates\x12#\n" +
-	"\rearly_commits\x18\x15 \x01(\rR\fearlyCommits\"\x89\x01\n" +
+	"\rearly_commits\x18\x15 \x01(\rR\fearlyCommits\x126\n" +
+	"\thandovers\x18\x1e \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\x89\x01\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
@@ -2350,22 +2360,23 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	21, // 18: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
 	5,  // 19: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
 	26, // 20: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
-	27, // 21: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	8,  // 22: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	11, // 23: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	14, // 24: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	10, // 25: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	7,  // 26: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	28, // 27: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	9,  // 28: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	13, // 29: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	12, // 30: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	17, // 31: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	21, // 21: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
+	27, // 22: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	8,  // 23: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	11, // 24: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	14, // 25: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	10, // 26: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	7,  // 27: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	28, // 28: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	9,  // 29: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	13, // 30: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	12, // 31: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	17, // 32: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }

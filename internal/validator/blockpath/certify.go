@@ -102,10 +102,10 @@ func (m *Machine) Sign(result *ledger.Result, set *wire.ValidatorSet) (signed Si
 }
 
 // beginRound shares an executed block's header.
-func (m *Machine) beginRound(b Block, set *wire.ValidatorSet) {
+func (m *Machine) beginRound(b Block, before *ledger.View) {
 	c := &m.certifier
 	r := c.round(m.view.Height)
-	r.result, r.set, r.seen, r.at = b.Result, set, b.Seen, m.now
+	r.result, r.set, r.seen, r.at = b.Result, before.Validators, b.Seen, m.now
 	r.header, r.digest = b.Result.HeaderBytes, certify.HeaderDigest(b.Result.HeaderBytes)
 	c.executed = append(c.executed, r)
 	if handovers := m.view.Handovers; len(handovers) > 0 {
@@ -118,7 +118,7 @@ func (m *Machine) beginRound(b Block, set *wire.ValidatorSet) {
 		}
 	}
 	if b.Signed.share != nil {
-		m.holdIfRestored(r)
+		m.holdIfRestored(r, before)
 		m.clock.readAt = m.now
 		m.hear(mesh.Peer{Key: m.Self}, b.Signed.reading)
 		share := &nodepb.Share{Height: r.height, Digest: r.digest[:], Signature: b.Signed.share}

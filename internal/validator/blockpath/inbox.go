@@ -2,6 +2,7 @@ package blockpath
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -49,6 +50,11 @@ func (in *inbox) received() progress {
 
 func (in *inbox) held() progress {
 	return progress{in.executed.Received + uint64(len(in.batches)), in.validators.GetEpoch()}
+}
+
+// latest is the source's newest certificate that has been checked here.
+func (in *inbox) latest() *wire.Certificate {
+	return cmp.Or(in.evidence.certificate, in.executed.Latest)
 }
 
 func (in *inbox) holding() bool {

@@ -60,6 +60,9 @@ type Config struct {
 	Validators func(ledger string) *wire.ValidatorSet
 	// RoundTrip returns the least recent round trip to a validator, or zero.
 	RoundTrip func(mesh.Key) time.Duration
+	// Unregistered reports whether a validator of another ledger has lately said that its ledger never registered this one.
+	// It may be nil.
+	Unregistered func(ledger string, validator mesh.Key) bool
 	// Clock is the time that this validator reports. Waits are measured by the time that the inputs carry.
 	Clock func() time.Time
 	// Budget is charged for the work that peers' messages cause. If it is nil, the machine keeps accounts of its own.
@@ -243,7 +246,7 @@ func (m *Machine) Executed(now time.Time, b Block) {
 	m.followRotation()
 	in := countInputs(b, before)
 	in.fresh, in.stale, in.staleBytes = in.fresh-replayed, in.stale+replayed, in.staleBytes+replayedBytes
-	m.beginRound(b, before.Validators)
+	m.beginRound(b, before)
 	m.review(b, in)
 	m.followRepeats(in)
 	m.settle(b, in)

@@ -75,7 +75,8 @@ func (o *outbox) seat(destination *wire.ValidatorSet, n int) *seat {
 }
 
 // arrived reports whether an honest seat has executed the stream up to a point. Seats are asked even when there is an
-// acknowledgement, until some have answered: a rolled-back ledger learns of it from their answers.
+// acknowledgement, or nothing has been sent, until some that have caught up have answered: a rolled-back ledger learns of it
+// from their answers.
 func (o *outbox) arrived(point progress) bool {
 	count := 0
 	for _, s := range o.seats {
@@ -83,7 +84,7 @@ func (o *outbox) arrived(point progress) bool {
 			count++
 		}
 	}
-	return point == progress{} || count >= witnesses
+	return count >= witnesses
 }
 
 // back counts a seat's word on who leads, and reports whether that has changed the leader.

@@ -38,7 +38,7 @@ func (m *Machine) takeRelayed(from mesh.Peer, message *relaypb.Message, size int
 	switch p, position := m.peer(source), message.GetPosition(); {
 	case p == nil:
 	case position != nil:
-		m.checkRollback(from, position.GetLatest(), func() { m.takePosition(from, p, position) })
+		m.checkRollback(from, cmp.Or(position.GetHandover(), position.GetLatest()), func() { m.takePosition(from, p, position) })
 	case message.GetShare() != nil:
 		m.takeShortcut(p, message.GetShare(), a)
 	case a.Delivery != nil:
@@ -148,7 +148,9 @@ func (m *Machine) position(p *peer, wants bool) *relaypb.Position {
 	position := &relaypb.Position{
 		Received: &relaypb.Progress{Sequence: received.sequence, Epoch: received.epoch},
 		Leader:   uint32(m.leader),
-		Latest:   p.in.executed.Latest,
+		Latest:   p.in.latest(),
+		Current:  m.Current(),
+		Epoch:    m.view.Validators.GetEpoch(),
 	}
 	if wants {
 		position.WantsAfter = new(p.in.held().sequence)

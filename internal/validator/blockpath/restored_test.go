@@ -1,9 +1,17 @@
 package blockpath
 
 import (
+	"errors"
+	"fmt"
+	"math"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
 )
 
@@ -36,5 +44,147 @@ func TestALyingLeaderCannotMakeARestoredLedgerSign(t *testing.T) {
 				t.Fatalf("from height %d, it has ordered up to %d and certified up to %d", height, l.View().Height, l.seat(4).certified)
 			}
 		})
+	}
+}
+
+// wantRolledBack checks that every seat has stopped, with no certificate past a height.
+func (l *toy) wantRolledBack(certified uint64) {
+	l.w.t.Helper()
+	for seat := range limits.Seats {
+		if v := l.seat(seat); !errors.Is(v.err, ErrRolledBack) || v.confirmed || v.certified > certified {
+			l.w.t.Errorf("%s has certified block %d, and ended with %v", v.peer.Name, v.certified, v.err)
+		}
+	}
+}
+
+func (l *toy) enact(proposal *wire.Proposal) {
+	l.w.t.Helper()
+	v, before := l.seat(l.leader), l.View().Enacted
+	v.step(func() { v.Submit(l.w.now, []pool.Request{{Kind: pool.Decree, Raw: l.Decree(proposal)}}) })
+	l.w.until("the proposal is enacted", time.Second, func() bool { return l.View().Enacted > before })
+	l.w.run(time.Second)
+}
+
+func TestAPeerThatIsStillReplayingConfirmsNoRestore(t *testing.T) {
+	w := newWorld(t)
+	rollBack, checkpoint, replayed := w.cash.rollBack(), w.fx.View(), len(w.fx.blocks)
+	w.cross(crossing)
+	w.settle()
+	rollBack()
+	w.fx.each(func(v *validator) {
+		v.Machine, v.next, v.certified = New(v.Config, checkpoint, nil), replayed, checkpoint.Height
+		v.behind, v.busy = true, true
+	})
+	height := w.cash.View().Height
+	w.cash.restart(w.now.UnixMilli())
+	w.run(3 * time.Second)
+	if v := w.cash.seat(0); v.confirmed || v.certified > height {
+		t.Fatal("it has believed validators that had yet to replay the blocks after their checkpoint")
+	}
+	w.fx.each(func(v *validator) { v.behind, v.busy = false, false; v.execute() })
+	w.run(time.Second)
+	w.cash.wantRolledBack(height)
+}
+
+func TestAPeerThatHoldsALostBatchForABlockConfirmsNoRestore(t *testing.T) {
+	w := newWorld(t)
+	rollBack := w.cash.rollBack()
+	w.fx.pause = time.Hour // No block is made there.
+	w.fx.proposedAt = w.now
+	w.tamper = func(from, to *validator, _ proto.Message) bool { return from.l != w.fx || to.l != w.fx }
+	w.cash.seat(0).submit("alice", "fx put")
+	w.fx.each(func(v *validator) { v.busy = true })
+	w.run(3 * time.Second)
+	rollBack()
+	height := w.cash.View().Height
+	w.cash.restart(w.now.UnixMilli())
+	w.run(time.Second)
+	w.cash.wantRolledBack(height)
+}
+
+func TestARestoredLedgerWaitsForAPeerThatItsBackupHasAsExpelled(t *testing.T) {
+	w := newWorld(t)
+	w.cash.enact(&wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: "fx"}})
+	w.cash.rollBack()()
+	height := w.cash.View().Height
+	w.tamper = partition
+	w.cash.restart(w.now.UnixMilli())
+	if w.run(3 * time.Second); w.cash.seat(0).confirmed || w.cash.seat(0).certified > height {
+		t.Fatal("it has not asked a ledger that a lost block may have let back")
+	}
+	w.tamper = nil
+	w.until("it is confirmed", time.Second, func() bool { return w.cash.seat(0).confirmed })
+}
+
+func TestABackupFromBeforeARegistrationDoesNotRunOn(t *testing.T) {
+	w := newWorld(t)
+	rollBack := w.cash.rollBack()
+	later := &wire.ValidatorSet{Ledger: "later", Scheme: w.fx.View().Validators.GetScheme()}
+	for seat := range limits.Seats {
+		later.Validators = append(later.Validators, testbed.Validator(fmt.Sprint("later", seat)))
+	}
+	w.cash.each(func(v *validator) {
+		known := v.Validators
+		v.Validators = func(name string) *wire.ValidatorSet {
+			if name == "later" {
+				return later
+			}
+			return known(name)
+		}
+	})
+	w.cash.enact(&wire.Proposal{Change: &wire.Proposal_Peer{Peer: later}})
+	if w.cash.View().Peers["later"] == nil {
+		t.Fatal("the ledger was not registered")
+	}
+	rollBack()
+	height := w.cash.View().Height
+	w.cash.restart(w.now.UnixMilli())
+	w.run(2 * time.Second)
+	w.cash.wantRolledBack(height)
+}
+
+func TestALedgerThatWasPutBackToBeforeARotationStops(t *testing.T) {
+	w := newWorld(t)
+	rollBack := w.cash.rollBack()
+	w.cash.rotate(6)
+	w.cross(slowCrossing)
+	w.settle()
+	rollBack()
+	w.cash.restart(0)
+	w.run(2 * time.Second)
+	w.cash.wantRolledBack(math.MaxUint64)
+}
+
+func TestALedgerThatWasPutBackToBeforeItsFirstBatchStops(t *testing.T) {
+	w := newWorld(t)
+	first, err := testbed.New(testbed.Config{Members: members, Ledgers: []testbed.LedgerConfig{{Name: "cash"}, {Name: "fx"}}})
+	w.must(err)
+	w.cash.rollBack()()
+	w.cash.Ledger, w.cash.blocks = first[0], nil
+	w.cash.restart(0)
+	w.run(2 * time.Second)
+	w.cash.wantRolledBack(math.MaxUint64)
+}
+
+// The backup's log had blocks past the end of an epoch, and the validator starts for a second time, from the handover.
+func TestARestoredValidatorSignsNoBlockOfAnEpochThatBeginsAfterItsCheckpoint(t *testing.T) {
+	w := newWorld(t)
+	var rollBack func()
+	w.tamper = func(*validator, *validator, proto.Message) bool {
+		if rollBack == nil && w.cash.View().Unsealed != nil {
+			rollBack = w.cash.rollBack()
+		}
+		return true
+	}
+	w.cash.rotate(6)
+	handover := w.cash.View().Handovers[0]
+	rollBack()
+	height := w.cash.View().Height
+	w.tamper = partition
+	w.cash.restart(w.now.Add(time.Hour).UnixMilli()) // As if its leader kept the time where the backup left it.
+	w.cash.each(func(v *validator) { v.FirstNew = height + 10 })
+	w.cash.order(encode(&wire.Payload{Version: limits.Format, Handover: handover}))
+	if w.run(time.Second); w.cash.View().Height == height || w.cash.seat(1).certified > height {
+		t.Fatalf("from height %d, it has ordered up to %d and certified up to %d", height, w.cash.View().Height, w.cash.seat(1).certified)
 	}
 }

@@ -1,7 +1,6 @@
 package blockpath
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
 )
@@ -65,7 +63,9 @@ func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn f
 	}
 	m.start(func() { _, err = certify.Open(m.Verifier, m.Consortium, validators, latest) }, func() {
 		if err != nil {
-			m.shun(from, err)
+			if from.Key != (mesh.Key{}) {
+				m.shun(from, err)
+			}
 			goOn()
 			return
 		}
@@ -74,71 +74,31 @@ func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn f
 	})
 }
 
-// restoration holds back the shares of a validator that was restored from a backup, from the first height that the backup
-// did not hold. The lost history may have used those heights. It goes by height because a lying leader can keep the time
-// where the backup left it.
-//
-// The wait ends when a quorum of every other ledger that is not expelled has shown a position that is in this history, since
-// any quorum has an honest validator that knows the last position that its ledger certified.
-type restoration struct {
-	holding         bool
-	askAt, warnedAt time.Time
+// Shown takes a certificate of this ledger from a validator to which there is no link, such as one of a ledger that was
+// registered in a lost block. The mesh bounds how many of those are checked at once.
+func (m *Machine) Shown(now time.Time, ledger string, seen *wire.Certificate) {
+	m.now = now
+	m.checkRollback(mesh.Peer{Ledger: ledger}, seen, func() {})
 }
 
-const warnEvery = 10 * time.Second
-
-func (m *Machine) holdIfRestored(r *round) {
-	if m.RestoredMs == 0 || m.restoration.holding {
-		return
+// LatestOf returns the newest certificate of another ledger that this validator has, or nil.
+func (m *Machine) LatestOf(ledger string) *wire.Certificate {
+	if p := m.peer(ledger); p != nil {
+		return p.in.latest()
 	}
-	if r.height >= m.FirstNew || m.view.TimeMs >= m.RestoredMs {
-		m.FirstNew, m.restoration = r.height, restoration{holding: true, warnedAt: m.now}
-	} else if r.result.Header.GetNext() != nil {
-		m.FirstNew = r.height + 1 // The old epoch may have ordered blocks past its end, which the backup's log counted.
-	}
+	return nil
 }
 
-// inHistory reports whether a peer's latest certificate of this ledger is known to be of no block that a restore has lost.
-func (m *Machine) inHistory(latest *wire.Certificate) bool {
-	if latest == nil {
-		return true
+// HandoverOf returns the handover that ended an epoch of another ledger, or nil if none is kept. A ledger that is put back
+// to that epoch can check no later certificate.
+func (m *Machine) HandoverOf(ledger string, epoch uint64) *wire.Certificate {
+	p := m.peer(ledger)
+	if p == nil || epoch >= p.in.validators.GetEpoch() {
+		return nil
 	}
-	header, err := certify.ParseHeader(m.Consortium, m.name, latest.GetHeader())
-	if err != nil {
-		return false
+	kept := slices.Concat(p.in.executed.Handovers, p.in.handovers)
+	if back := p.in.validators.GetEpoch() - epoch; back <= uint64(len(kept)) {
+		return kept[uint64(len(kept))-back]
 	}
-	r := m.certifier.rounds[header.GetHeight()]
-	return header.GetHeight() < m.FirstNew || header.GetHeight() <= m.certifier.height ||
-		r != nil && bytes.Equal(r.header, latest.GetHeader())
-}
-
-func (m *Machine) confirmRestore() {
-	r := &m.restoration
-	if !r.holding || !m.due(r.askAt) {
-		return
-	}
-	r.askAt = m.after(retryEvery)
-	var silent []string
-	for _, p := range m.peers {
-		if p.in.executed.Expelled {
-			continue
-		}
-		unheard := 0
-		for n, s := range p.out.seats {
-			if !s.confirms {
-				unheard++
-				m.offer(p, n)
-			}
-		}
-		if unheard > limits.Faulty {
-			silent = append(silent, p.name)
-		}
-	}
-	if len(silent) == 0 {
-		m.RestoredMs, r.holding, m.out.Confirmed = 0, false, true
-		m.shareAgain()
-	} else if m.now.Sub(r.warnedAt) >= warnEvery {
-		r.warnedAt = m.now
-		m.Log.Warn("restored from a backup: signing nothing until other ledgers have confirmed it", "silent", silent)
-	}
+	return nil
 }

@@ -194,12 +194,16 @@ func (m *Machine) takePosition(from mesh.Peer, p *peer, position *relaypb.Positi
 	}
 	if offer := position.GetOffer(); offer != nil {
 		lacks := !p.in.held().covers(progress{offer.GetSequence(), offer.GetEpoch()})
-		m.tell(from.Key, m.position(p, lacks && !p.in.holding()))
+		answer := m.position(p, lacks && !p.in.holding())
+		answer.Handover = m.HandoverOf(p.name, position.GetEpoch())
+		m.tell(from.Key, answer)
 	}
 	o := &p.out
 	s := o.seat(destination, n)
-	s.heard, s.received = true, progress{position.GetReceived().GetSequence(), position.GetReceived().GetEpoch()}
-	o.unanswered, s.confirms = 0, m.restoration.holding && m.inHistory(position.GetLatest())
+	s.received = progress{position.GetReceived().GetSequence(), position.GetReceived().GetEpoch()}
+	// A seat that knows of a later epoch is asked until it shows the handover, or this validator gets there.
+	s.heard = position.GetCurrent() && s.received.epoch <= m.view.Validators.GetEpoch()
+	o.unanswered, s.confirms = 0, m.confirms(position)
 	if position.WantsAfter != nil {
 		if n == o.leader && n == int(position.GetLeader()) && position.GetWantsAfter() < o.awaited.sequence {
 			o.neglectedAt = m.now

@@ -59,6 +59,11 @@ func (d *Driver) Receive(from mesh.Peer, channel mesh.Channel, message []byte) {
 	}
 }
 
+// Shown is as in mesh.Witness.
+func (d *Driver) Shown(ledger string, seen *wire.Certificate) {
+	d.stepAndWait(func(now time.Time) { d.path.machine.Shown(now, ledger, seen) })
+}
+
 // Connected reports a fresh link to a validator of this ledger.
 func (d *Driver) Connected(peer mesh.Key) {
 	d.engine.Connected(peer)

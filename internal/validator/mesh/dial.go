@@ -149,6 +149,9 @@ func (m *Mesh) dial(ctx context.Context, l *link, connectWithin time.Duration) e
 	if err = c.Handshake(); err == nil {
 		err = m.introduce(c, l.Ledger)
 	}
+	if errors.Is(err, errUnregistered) {
+		l.noteUnregistered()
+	}
 	var chosen token
 	if err == nil && !m.chooses(l) {
 		if err = c.send(frame{choice, known[:]}); err == nil {

@@ -10,6 +10,7 @@ import (
 
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/internal/validator/mesh/meshpb"
 	"harbourline.example/calltree/wire"
@@ -18,6 +19,7 @@ import (
 var (
 	errOtherGenesis = errors.New("it belongs to another consortium: its genesis differs from this validator's")
 	errOtherFormat  = errors.New("validators of two formats cannot talk, so all must run the same release")
+	errUnregistered = errors.New("its ledger has not registered this one")
 	errCloned       = errors.New("its node key is in use by two processes, such as a validator and a copy of it")
 )
 
@@ -33,11 +35,17 @@ type greeting struct {
 	heard  *meshpb.Hello
 	cloned bool
 	futile int
+	// seen and unregistered are for the next hello.
+	seen         *wire.Certificate
+	unregistered bool
 }
 
 // introduce is the dialler's half.
 func (m *Mesh) introduce(c *conn, ledger string) error {
 	g := greeting{mesh: m, conn: c, theirs: m.directory.newest(ledger)}
+	if m.config.Witness != nil && ledger != m.ledger {
+		g.seen = m.config.Witness.LatestOf(ledger)
+	}
 	for !g.finished() {
 		if err := g.say(false); err != nil {
 			return err
@@ -48,16 +56,21 @@ func (m *Mesh) introduce(c *conn, ledger string) error {
 			return err
 		}
 	}
-	if c.cloned = g.heard.GetCloned(); !g.heard.GetAdmitted() {
-		return errors.New("it does not know this validator's node key")
+	if c.cloned = g.heard.GetCloned(); g.heard.GetAdmitted() {
+		return nil
 	}
-	return nil
+	if g.showWitness(); g.heard.GetUnregistered() {
+		return errUnregistered
+	}
+	return errors.New("it does not know this validator's node key")
 }
 
 // admit is the listener's half.
 func (m *Mesh) admit(c *conn, key Key) (Peer, error) {
 	g := greeting{mesh: m, conn: c}
 	var dialler entry
+	witness := m.config.Witness
+	current := witness != nil && witness.Current() // Asked before the roster is, which may be about to change.
 	for !g.finished() {
 		if err := g.hear(); err != nil {
 			if known, listed := m.directory.find(id{g.heard.GetLedger(), key}); listed {
@@ -70,14 +83,32 @@ func (m *Mesh) admit(c *conn, key Key) (Peer, error) {
 		if dialler, listed = m.directory.find(id{g.theirs.GetLedger(), key}); listed && !g.said.GetAdmitted() {
 			g.cloned = m.returns(dialler.Peer, g.heard.GetProcess())
 		}
+		if g.unregistered = current && g.theirs == nil; !listed && witness != nil {
+			g.seen = witness.HandoverOf(g.heard.GetLedger(), g.heard.GetEpoch())
+		}
 		if err := g.say(listed); err != nil {
 			return Peer{}, err
 		}
 	}
-	if !g.said.GetAdmitted() {
-		return Peer{}, fmt.Errorf("node key %x is not a validator of %s", key, g.theirs.GetLedger())
+	if g.said.GetAdmitted() {
+		return dialler.Peer, nil
 	}
-	return dialler.Peer, nil
+	if g.showWitness(); g.theirs == nil {
+		return Peer{}, fmt.Errorf("its ledger %.64q is not registered here", g.heard.GetLedger())
+	}
+	return Peer{}, fmt.Errorf("node key %x is not a validator of %s", key, g.theirs.GetLedger())
+}
+
+// showWitness passes on what the other side has seen of this ledger, since no link will carry that.
+func (g *greeting) showWitness() {
+	witness, ledger := g.mesh.config.Witness, g.heard.GetLedger()
+	if witness != nil && g.heard.GetSeen() != nil && request.ValidName(ledger) {
+		// A refusal does no harm, since the other side dials again.
+		_ = g.mesh.inTurn(func() error {
+			witness.Shown(ledger, g.heard.GetSeen())
+			return nil
+		})
+	}
 }
 
 // returns reports whether a process has come back after another had taken over its key, which no restart explains.
@@ -104,16 +135,21 @@ func (g *greeting) finished() bool {
 func (g *greeting) say(admitted bool) error {
 	handovers := g.mesh.directory.handovers()
 	g.said = &meshpb.Hello{
-		Version:    limits.Format,
-		Consortium: g.mesh.config.Consortium,
-		Ledger:     g.mesh.ledger,
-		Epoch:      uint64(len(handovers)),
-		YourEpoch:  g.theirs.GetEpoch(),
-		Admitted:   admitted,
-		Process:    g.mesh.process,
-		Cloned:     g.cloned,
+		Version:      limits.Format,
+		Consortium:   g.mesh.config.Consortium,
+		Ledger:       g.mesh.ledger,
+		Epoch:        uint64(len(handovers)),
+		YourEpoch:    g.theirs.GetEpoch(),
+		Admitted:     admitted,
+		Process:      g.mesh.process,
+		Cloned:       g.cloned,
+		Unregistered: g.unregistered,
+		Seen:         g.seen,
 	}
 	if g.heard != nil {
+		if g.theirs == nil { // A ledger that is not registered has no handovers that could be followed.
+			g.said.YourEpoch = g.heard.GetEpoch()
+		}
 		missed := handovers[min(g.heard.GetYourEpoch(), g.said.GetEpoch()):]
 		g.said.Handovers = missed[:min(len(missed), helloHandovers)]
 	}
@@ -158,7 +194,7 @@ func (g *greeting) take(message []byte) error {
 	case !bytes.Equal(g.heard.GetConsortium(), g.mesh.config.Consortium):
 		return errOtherGenesis
 	case g.theirs == nil:
-		return fmt.Errorf("its ledger %.64q is not registered here", g.heard.GetLedger())
+		return nil // It is still shown this ledger's handovers, so that it can hear the same from the other seats.
 	case g.theirs.GetLedger() != g.heard.GetLedger():
 		return fmt.Errorf("it is a validator of %.64q, though %s lists it", g.heard.GetLedger(), g.theirs.GetLedger())
 	}
@@ -168,17 +204,22 @@ func (g *greeting) take(message []byte) error {
 	if len(g.heard.GetHandovers()) > helloHandovers {
 		return fmt.Errorf("its hello has %d handovers, and the limit is %d", len(g.heard.GetHandovers()), helloHandovers)
 	}
-	if g.mesh.followers.Add(1) > maxGreetings {
-		g.mesh.followers.Add(-1)
+	return g.mesh.inTurn(func() (err error) {
+		g.theirs, err = certify.Follow(g.mesh.config.Verifier, g.mesh.config.Consortium, g.theirs, g.heard.GetHandovers())
+		if g.mesh.directory.learn(g.theirs) {
+			g.mesh.reconcile()
+		}
+		return err
+	})
+}
+
+// inTurn checks a greeting's certificates, when no other greeting's are being checked.
+func (m *Mesh) inTurn(check func() error) error {
+	defer m.followers.Add(-1)
+	if m.followers.Add(1) > maxGreetings {
 		return errors.New("too many handovers are waiting to be checked")
 	}
-	defer g.mesh.followers.Add(-1)
-	g.mesh.following.Lock()
-	defer g.mesh.following.Unlock()
-	var err error
-	g.theirs, err = certify.Follow(g.mesh.config.Verifier, g.mesh.config.Consortium, g.theirs, g.heard.GetHandovers())
-	if g.mesh.directory.learn(g.theirs) {
-		g.mesh.reconcile()
-	}
-	return err
+	m.following.Lock()
+	defer m.following.Unlock()
+	return check()
 }

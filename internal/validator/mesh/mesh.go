@@ -132,7 +132,20 @@ type Config struct {
 	Roster   Roster
 	// Lost, if it is set, is told as soon as a link to a validator of this ledger has broken. It must not block.
 	Lost func(peer Key)
-	Log  *slog.Logger
+	// Witness, if it is set, is what the validator knows of other ledgers' histories.
+	Witness Witness
+	Log     *slog.Logger
+}
+
+// Witness lets two ledgers compare what they know of each other even when they refuse a link, as they may after a restore.
+type Witness interface {
+	// Current reports whether the roster is that of a validator that has caught up.
+	Current() bool
+	// LatestOf and HandoverOf return another ledger's newest certificate, and the one that ended an epoch of it, or nil.
+	LatestOf(ledger string) *wire.Certificate
+	HandoverOf(ledger string, epoch uint64) *wire.Certificate
+	// Shown takes a certificate of this ledger, which has not been checked, and returns once it has been.
+	Shown(ledger string, seen *wire.Certificate)
 }
 
 // Mesh is one validator's links. Its methods are safe for concurrent use.

@@ -41,7 +41,12 @@ type Hello struct {
 	// Drawn at random when the sender's process started.
 	Process uint64 `protobuf:"fixed64,8,opt,name=process,proto3" json:"process,omitempty"`
 	// From the listener: the dialler and another process are taking turns with one node key.
-	Cloned        bool `protobuf:"varint,9,opt,name=cloned,proto3" json:"cloned,omitempty"`
+	Cloned bool `protobuf:"varint,9,opt,name=cloned,proto3" json:"cloned,omitempty"`
+	// From a listener that has caught up: its ledger has never registered the dialler's.
+	Unregistered bool `protobuf:"varint,10,opt,name=unregistered,proto3" json:"unregistered,omitempty"`
+	// A certificate of the receiver's ledger, from which one that has been rolled back learns that even if no link is made.
+	// The dialler shows the newest that it has. The listener shows the handover that ended the dialler's epoch.
+	Seen          *wire.Certificate `protobuf:"bytes,11,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,11 +144,25 @@ func (x *Hello) GetCloned() bool {
 	return false
 }
 
+func (x *Hello) GetUnregistered() bool {
+	if x != nil {
+		return x.Unregistered
+	}
+	return false
+}
+
+func (x *Hello) GetSeen() *wire.Certificate {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 var File_calltree_mesh_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_calltree_mesh_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcalltree/mesh/v1/mesh.proto\x12\x10calltree.mesh.v1\x1a\x17calltree/v1/block.proto\"\x94\x02\n" +
+	"\x1bcalltree/mesh/v1/mesh.proto\x12\x10calltree.mesh.v1\x1a\x17calltree/v1/block.proto\"\xe6\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -156,7 +175,10 @@ const file_calltree_mesh_v1_mesh_proto_rawDesc = "" +
 	"\thandovers\x18\x06 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x12\x1a\n" +
 	"\badmitted\x18\a \x01(\bR\badmitted\x12\x18\n" +
 	"\aprocess\x18\b \x01(\x06R\aprocess\x12\x16\n" +
-	"\x06cloned\x18\t \x01(\bR\x06clonedB=Z;harbourline.example/calltree/internal/validator/mesh/meshpbb\x06proto3"
+	"\x06cloned\x18\t \x01(\bR\x06cloned\x12\"\n" +
+	"\funregistered\x18\n" +
+	" \x01(\bR\funregistered\x12,\n" +
+	"\x04seen\x18\v \x01(\v2\x18.calltree.v1.CertificateR\x04seenB=Z;harbourline.example/calltree/internal/validator/mesh/meshpbb\x06proto3"
 
 var (
 	file_calltree_mesh_v1_mesh_proto_rawDescOnce sync.Once
@@ -177,11 +199,12 @@ var file_calltree_mesh_v1_mesh_proto_goTypes = []any{
 }
 var file_calltree_mesh_v1_mesh_proto_depIdxs = []int32{
 	1, // 0: calltree.mesh.v1.Hello.handovers:type_name -> calltree.v1.Certificate
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 1: calltree.mesh.v1.Hello.seen:type_name -> calltree.v1.Certificate
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_calltree_mesh_v1_mesh_proto_init() }

@@ -248,10 +248,16 @@ type Position struct {
 	WantsAfter *uint64 `protobuf:"varint,2,opt,name=wants_after,json=wantsAfter,proto3,oneof" json:"wants_after,omitempty"`
 	// The seat that leads the sender's ledger.
 	Leader uint32 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	// The newest certificate of the receiver's ledger that the sender has executed.
+	// The newest certificate of the receiver's ledger that the sender has executed, or holds for a block.
 	Latest *wire.Certificate `protobuf:"bytes,4,opt,name=latest,proto3" json:"latest,omitempty"`
 	// What the receiver should have by now of the opposite stream. It asks for a position in return.
-	Offer         *Progress `protobuf:"bytes,5,opt,name=offer,proto3" json:"offer,omitempty"`
+	Offer *Progress `protobuf:"bytes,5,opt,name=offer,proto3" json:"offer,omitempty"`
+	// The sender has caught up with its own ledger since it started, so it has forgotten nothing that it had executed.
+	Current bool `protobuf:"varint,6,opt,name=current,proto3" json:"current,omitempty"`
+	// The epoch that the sender's ledger is in.
+	Epoch uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// In answer to an offer from an epoch that has ended: the handover that ended it.
+	Handover      *wire.Certificate `protobuf:"bytes,8,opt,name=handover,proto3" json:"handover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +327,27 @@ func (x *Position) GetOffer() *Progress {
 	return nil
 }
 
+func (x *Position) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
+}
+
+func (x *Position) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Position) GetHandover() *wire.Certificate {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
+}
+
 var File_calltree_relay_v1_relay_proto protoreflect.FileDescriptor
 
 const file_calltree_relay_v1_relay_proto_rawDesc = "" +
@@ -338,14 +365,17 @@ const file_calltree_relay_v1_relay_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"<\n" +
 	"\bProgress\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf6\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xdc\x02\n" +
 	"\bPosition\x127\n" +
 	"\breceived\x18\x01 \x01(\v2\x1b.calltree.relay.v1.ProgressR\breceived\x12$\n" +
 	"\vwants_after\x18\x02 \x01(\x04H\x00R\n" +
 	"wantsAfter\x88\x01\x01\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\rR\x06leader\x120\n" +
 	"\x06latest\x18\x04 \x01(\v2\x18.calltree.v1.CertificateR\x06latest\x121\n" +
-	"\x05offer\x18\x05 \x01(\v2\x1b.calltree.relay.v1.ProgressR\x05offerB\x0e\n" +
+	"\x05offer\x18\x05 \x01(\v2\x1b.calltree.relay.v1.ProgressR\x05offer\x12\x18\n" +
+	"\acurrent\x18\x06 \x01(\bR\acurrent\x12\x14\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\x124\n" +
+	"\bhandover\x18\b \x01(\v2\x18.calltree.v1.CertificateR\bhandoverB\x0e\n" +
 	"\f_wants_afterB?Z=harbourline.example/calltree/internal/validator/relay/relaypbb\x06proto3"
 
 var (
@@ -376,11 +406,12 @@ var file_calltree_relay_v1_relay_proto_depIdxs = []int32{
 	2, // 3: calltree.relay.v1.Position.received:type_name -> calltree.relay.v1.Progress
 	5, // 4: calltree.relay.v1.Position.latest:type_name -> calltree.v1.Certificate
 	2, // 5: calltree.relay.v1.Position.offer:type_name -> calltree.relay.v1.Progress
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 6: calltree.relay.v1.Position.handover:type_name -> calltree.v1.Certificate
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_calltree_relay_v1_relay_proto_init() }

@@ -1,0 +1,87 @@
+package blockpath
+
+import (
+	"bytes"
+	"time"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/relay/relaypb"
+	"harbourline.example/calltree/wire"
+)
+
+// restoration holds back the shares of a validator that was restored from a backup, from the first height that the backup
+// did not hold. The lost history may have used those heights. It goes by height because a lying leader can keep the time
+// where the backup left it.
+//
+// The wait ends when a quorum of every other ledger has shown a position that is in this history, or has said that it never
+// registered this one. Any quorum has an honest validator that has executed its ledger's last certified block, and only
+// those that have caught up since they started are counted. A ledger that the backup has as expelled is asked too, since a lost
+// block may have let it back. One that a lost block registered cannot be asked, but the others have been sent that block's news.
+type restoration struct {
+	holding         bool
+	askAt, warnedAt time.Time
+}
+
+const warnEvery = 10 * time.Second
+
+// holdIfRestored also begins to hold at a new epoch. The old one may have ordered blocks past its end, which the backup's log
+// counted, so FirstNew may be too high.
+func (m *Machine) holdIfRestored(r *round, before *ledger.View) {
+	isNew := r.height >= m.FirstNew || m.view.TimeMs >= m.RestoredMs || before.Unsealed != nil
+	if m.RestoredMs != 0 && !m.restoration.holding && isNew {
+		m.FirstNew, m.restoration = r.height, restoration{holding: true, warnedAt: m.now}
+	}
+}
+
+// Current reports whether this validator has executed again all that it had executed before it started.
+func (m *Machine) Current() bool { return m.caughtUp && !m.replay.behind }
+
+// confirms reports whether a position shows that its sender has seen nothing that a restore has lost.
+func (m *Machine) confirms(position *relaypb.Position) bool {
+	return m.restoration.holding && position.GetCurrent() && m.inHistory(position.GetLatest()) && m.inHistory(position.GetHandover())
+}
+
+// inHistory reports whether a peer's latest certificate of this ledger is known to be of no block that a restore has lost.
+func (m *Machine) inHistory(latest *wire.Certificate) bool {
+	if latest == nil {
+		return true
+	}
+	header, err := certify.ParseHeader(m.Consortium, m.name, latest.GetHeader())
+	if err != nil {
+		return false
+	}
+	r := m.certifier.rounds[header.GetHeight()]
+	return header.GetHeight() < m.FirstNew || header.GetHeight() <= m.certifier.height ||
+		r != nil && bytes.Equal(r.header, latest.GetHeader())
+}
+
+func (m *Machine) confirmRestore() {
+	r := &m.restoration
+	if !r.holding || !m.due(r.askAt) {
+		return
+	}
+	r.askAt = m.after(retryEvery)
+	var silent []string
+	for _, p := range m.peers {
+		unheard, destination := 0, m.Validators(p.name)
+		for n := range limits.Seats {
+			s := p.out.seat(destination, n)
+			if !s.confirms && (m.Unregistered == nil || !m.Unregistered(p.name, s.key)) {
+				unheard++
+				m.offer(p, n)
+			}
+		}
+		if unheard > limits.Faulty {
+			silent = append(silent, p.name)
+		}
+	}
+	if len(silent) == 0 {
+		m.RestoredMs, r.holding, m.out.Confirmed = 0, false, true
+		m.shareAgain()
+	} else if m.now.Sub(r.warnedAt) >= warnEvery {
+		r.warnedAt = m.now
+		m.Log.Warn("restored from a backup: signing nothing until other ledgers have confirmed it", "silent", silent)
+	}
+}
