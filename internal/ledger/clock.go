@@ -45,11 +45,22 @@ func (l *Ledger) readClocks(readings []*wire.Reading) (timed bool) {
 	switch now := sorted[limits.Seats-1-limits.Faulty]; {
 	case now > c.TimeMs:
 		c.ActiveMs += min(now-c.TimeMs, limits.StallMs)
-		c.TimeMs, c.ChangedAt = now, l.chain.Height
+		l.setTime(now)
 	case l.seatsFarBehind() >= limits.Quorum:
 		l.setBack(now)
 	}
 	return bits.OnesCount(seats) > limits.Faulty
+}
+
+// setTime also forgets how far the highest readings were ahead. Their seats may be in no later block, and three clocks that
+// were each wrong at another time must not add up to a leap.
+func (l *Ledger) setTime(now int64) {
+	c := l.clock
+	if c.TimeMs, c.ChangedAt = now, l.chain.Height; l.format() >= 4 {
+		for seat, reading := range c.Readings {
+			c.Readings[seat] = min(reading, now)
+		}
+	}
 }
 
 func (l *Ledger) seatsFarBehind() (seats int) {
@@ -65,7 +76,7 @@ func (l *Ledger) seatsFarBehind() (seats int) {
 // setBack also ends the trees rooted here, whose deadlines were counted from the wrong time.
 func (l *Ledger) setBack(now int64) {
 	c := l.clock
-	c.TimeMs, c.ChangedAt = now, l.chain.Height
+	l.setTime(now)
 	c.Setbacks++
 	l.chain.SweepMs, l.chain.CheckpointMs, l.chain.Priority = 0, 0, 0
 	l.rooted.each(func(p *presence) { p.Attempt.DeadlineMs = 0 })
