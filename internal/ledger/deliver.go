@@ -43,8 +43,17 @@ func (b *Block) Claims(view *View) []certify.Claim {
 	return claims
 }
 
-// keptHandovers is how many of a peer's handovers are kept. It is enough for every seat to change hands twice.
-const keptHandovers = 2 * limits.Seats
+// keptHandoverBytes bounds what is kept of a peer's handovers. It is enough for every seat to change hands twice.
+const keptHandoverBytes = 48 << 10
+
+func (p *peer) keepHandover(handover *wire.Certificate) {
+	kept, room := append(slices.Clip(p.Handovers), handover), keptHandoverBytes
+	first := len(kept)
+	for ; first > 0 && kept[first-1].SizeVT() <= room; first-- {
+		room -= kept[first-1].SizeVT()
+	}
+	p.Handovers = slices.Clone(kept[first:])
+}
 
 func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {
 	followed := map[*peer]int{}
@@ -64,8 +73,7 @@ func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {
 					followed[from]++
 				}
 				if next != from.Validators && l.format() >= 4 {
-					kept := from.Handovers[max(0, len(from.Handovers)+1-keptHandovers):]
-					from.Handovers = append(slices.Clip(kept), handover)
+					from.keepHandover(handover)
 				}
 				from.Validators = next
 			}

@@ -8,14 +8,14 @@
 A ledger that was put back to before its first batch never asked its peers anything. And a restored validator kept only in memory that a handover had
 lowered the first height that its backup lacked, so it forgot that at a second start.
 
-**Fix.** From format 4, a ledger keeps each peer's last 14 handovers. It shows a validator the one that ended that validator's epoch, in a position, or
+**Fix.** From format 4, a ledger keeps each peer's last handovers, which are about 14 or more. It shows a validator the one that ended that validator's epoch, in a position, or
 in its hello if the keys are no longer admitted. Every validator asks its peers after it starts, whether or not it has sent anything. A restored
 validator holds its shares from the first block of any new epoch, which needs no memory.
 
 A first attempt stopped only two of seven validators. The others had counted positions that were not answers to their offers, and so had no handover.
 A seat that knows of a later epoch is now asked until it shows one.
 
-**Cost.** Up to about 30 kB of state for each peer, and a few messages at each start.
+**Cost.** The simulator's faulty ledger bloated every checkpoint while the limit was a count, so it is now 48 KiB of state for each peer. There are also a few messages at each start.
 
 **Tests.** `TestALedgerThatWasPutBackToBeforeARotationStops`, `TestALedgerThatWasPutBackToRetiredKeysIsShownItsHandover`,
 `TestALedgerThatWasPutBackToBeforeItsFirstBatchStops` and `TestARestoredValidatorSignsNoBlockOfAnEpochThatBeginsAfterItsCheckpoint`.

@@ -62,7 +62,7 @@ func (l *toy) enact(proposal *wire.Proposal) {
 	v, before := l.seat(l.leader), l.View().Enacted
 	v.step(func() { v.Submit(l.w.now, []pool.Request{{Kind: pool.Decree, Raw: l.Decree(proposal)}}) })
 	l.w.until("the proposal is enacted", time.Second, func() bool { return l.View().Enacted > before })
-	l.w.run(time.Second)
+	l.w.run(300 * ms)
 }
 
 func TestAPeerThatIsStillReplayingConfirmsNoRestore(t *testing.T) {
@@ -185,6 +185,6 @@ func TestARestoredValidatorSignsNoBlockOfAnEpochThatBeginsAfterItsCheckpoint(t *
 	w.cash.each(func(v *validator) { v.FirstNew = height + 10 })
 	w.cash.order(encode(&wire.Payload{Version: limits.Format, Handover: handover}))
 	if w.run(time.Second); w.cash.View().Height == height || w.cash.seat(1).certified > height {
-		t.Fatalf("from height %d, it has ordered up to %d and certified up to %d", height, w.cash.View().Height, w.cash.seat(1).certified)
+		t.Fatalf("from height %d, it has ordered to %d and certified to %d", height, w.cash.View().Height, w.cash.seat(1).certified)
 	}
 }
