@@ -24,7 +24,8 @@ import (
 const callHelp = `METHOD is ledger/contract.method. ARGS is JSON, or @FILE, or - for standard input; the default is {}.`
 
 const exitHelp = `The exit code is 0 for a commit, 3 for a rejection, which is final, 4 for a refusal, after which the
-same call may work, 5 if the outcome is not known yet, and 6 if the id has been used for another call.`
+same call may work, 5 if the outcome is not known yet, 6 if the id has been used for another call,
+and 8 if the call is split: it has committed on only some of its ledgers.`
 
 func (app App) callCommand() *cobra.Command {
 	command := &cobra.Command{

@@ -74,6 +74,7 @@ const (
 	exitUnknown  = 5 // the outcome is not known
 	exitIDReused = 6 // the id has been used for another call, which may have committed
 	exitTooLate  = 7 // the call had committed before it could be withdrawn
+	exitSplit    = 8 // the call has committed on only some of its ledgers
 )
 
 type misuseError struct{ error }
@@ -120,6 +121,8 @@ func exitCode(err error) int {
 	switch {
 	case misused:
 		return exitUsage
+	case errors.Is(err, client.ErrSplit):
+		return exitSplit
 	case errors.Is(err, client.ErrInvalid):
 		if failure, ok := errors.AsType[*client.Error](err); ok {
 			return cmp.Or(map[string]int{client.CodeIDReused: exitIDReused, view.CodeCommitted: exitTooLate}[failure.Code], exitUsage)

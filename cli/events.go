@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/view"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
 )
 
@@ -26,7 +28,9 @@ that name the member are shown too, such as a payment to it. Of their calls, it 
 
 An outcome is on its call's root ledger, and an event on the ledger of the contract that emitted it. Each line has the
 cursor that resumes after it. A cursor that is not of this ledger's history is refused.
-Validators keep everything, unless their operators have chosen a retention.`,
+Validators keep everything, unless their operators have chosen a retention.
+
+If a call that committed is split later, its root's history says so in a further line, and the exit code is 8.`,
 		Example: app.examples(
 			"events title --as inst02 --follow",
 			"events title --as inst02 --from 1042.7.9f3c01d27be4a650 --json",
@@ -57,6 +61,7 @@ Validators keep everything, unless their operators have chosen a retention.`,
 		if err != nil {
 			return err
 		}
+		var split error
 		next := span.From
 		defer func() {
 			if next != (client.Cursor{}) {
@@ -65,7 +70,7 @@ Validators keep everything, unless their operators have chosen a retention.`,
 		}()
 		for entry, err := range s.History(ctx, asker, ledger, span) {
 			if err != nil && span.Follow && ctx.Err() != nil {
-				return nil
+				break
 			}
 			if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == client.CodeForeignCursor {
 				next = client.Cursor{}
@@ -77,8 +82,11 @@ Validators keep everything, unless their operators have chosen a retention.`,
 				return err
 			}
 			next = entry.Next()
+			if entry.GetEvent().GetName() == request.SplitEvent {
+				split = cmp.Or(split, view.OfEntry(entry)[0].Split())
+			}
 		}
-		return nil
+		return split
 	})
 	return command
 }

@@ -21,8 +21,8 @@ func showOutcome(out io.Writer, v view.Outcome) error {
 	switch {
 	case v.Outcome == view.Rehearsed:
 		table.row("Outcome", "would commit; this was a dry run, and nothing changed")
-	case len(v.DroppedBy) > 0:
-		table.row("Outcome", "committed, but SPLIT: it was settled as an abort on "+strings.Join(v.DroppedBy, ", "))
+	case v.Outcome == view.Split:
+		table.row("Outcome", "SPLIT: it was settled as an abort on "+strings.Join(v.DroppedBy, ", ")+", and committed elsewhere")
 	case v.Outcome == view.Committed && v.Applied:
 		table.row("Outcome", "committed, and applied on every ledger")
 	case v.Outcome == view.Committed:

@@ -26,9 +26,15 @@ func describeEntry(v view.Entry) string {
 	where := fmt.Sprintf("%s %s  %s  ", v.Ledger, cmp.Or(v.Cursor, fmt.Sprint("block ", v.Height)), timestamp(v.TimeMs))
 	if e := v.Event; e != nil {
 		signers := strings.Join(e.Signers, ", ")
+		if v.Split() != nil {
+			return where + plain(fmt.Sprintf("call %s of %s: SPLIT %s", e.ID, signers, e.Data))
+		}
 		return where + plain(fmt.Sprintf("event %s.%s %s, in call %s of %s", e.Contract, e.Name, e.Data, e.ID, signers))
 	}
 	c, signers := v.Call, strings.Join(v.Call.Signers, ", ")
+	if c.Outcome == view.Split {
+		return where + plain(fmt.Sprintf("call %s of %s to %s: SPLIT: %s", c.ID, signers, c.Call, c.Reason))
+	}
 	kind := "call"
 	if c.DryRun {
 		kind = "dry run"
@@ -51,7 +57,7 @@ func (app App) verifyCommand() *cobra.Command {
 		Short: "Check receipts, and show what they prove",
 		Long: `Check receipts, and show what they prove. FILE has one receipt on each line.
 
-The exit code is 0 if every receipt is genuine, even one that proves a rejection.
+The exit code is 0 if every receipt is genuine, even one that proves a rejection. It is 8 if one shows that a call is split.
 
 ` + termsHelp + `
 
@@ -67,8 +73,10 @@ receipt needs a connection. The genesis accepts any receipt as it is, on the wor
 	asJSON, deal, target := jsonFlag(command), dealFlags(command), app.targetFlags(command)
 	command.MarkFlagsMutuallyExclusive("trust", "network", "profile")
 	command.RunE = func(command *cobra.Command, args []string) error {
+		var split error
 		show := func(entry view.Entry) error {
 			deal.consider(entry)
+			split = cmp.Or(split, entry.Split())
 			return printEntry(command.OutOrStdout(), entry, *asJSON)
 		}
 		verify := func(ctx context.Context, c *client.Client) error {
@@ -83,7 +91,7 @@ receipt needs a connection. The genesis accepts any receipt as it is, on the wor
 			if err != nil {
 				return err
 			}
-			return deal.verdict(command)
+			return errors.Join(split, deal.verdict(command))
 		}
 		if trustFile == "" {
 			return target.run(func(ctx context.Context, s *session, _ []string) error { return verify(ctx, s.Client) })(command, args)

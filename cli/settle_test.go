@@ -101,7 +101,11 @@ func TestSettlingTheTreesOfARootThatIsGone(t *testing.T) {
 
 	u.run("devnet heal")
 	u.run("devnet recover shop")
-	u.await("SPLIT: it was settled as an abort on tax", "status shop "+lone.ID+" --as bob").omits("applied on every ledger")
+	u.await("SPLIT: it was settled as an abort on tax", "status shop "+lone.ID+" --as bob").exits(8).omits("applied on every ledger")
+	u.try(`call shop/shop.sell {"ledgers":["tax"]} --as bob --id %s --saved --receipt %s/split`, lone.ID, files).
+		exits(8).says("SPLIT")
+	u.try("verify %s/split", files).exits(8).says("SPLIT")
+	u.try("events shop --as bob").exits(8).says("call " + lone.ID + ` of bob: SPLIT {"dropped_by":"tax"}`)
 	u.await("applied on every ledger", "status shop "+shared.ID+" --as bob")
 	u.await("shop has decided its tree "+lone.Serial+" otherwise", "health tax").exits(1)
 }

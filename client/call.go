@@ -61,7 +61,8 @@ type Callbacks struct {
 	// Saved is called once. With no error, the call has committed, or its dry run would have. With an error, the
 	// outcome is nil unless the ledger certified one.
 	Saved func(*Outcome, error)
-	// Applied is called once, after Saved has had no error: every ledger in the tree has applied the commit.
+	// Applied is called once, after Saved has had no error: every ledger in the tree has applied the commit. Either is
+	// given ErrSplit once it is known that some ledger never will.
 	Applied func(*Outcome, error)
 }
 
@@ -219,13 +220,14 @@ func (p *Pending) Saved(ctx context.Context) (*Outcome, error) {
 }
 
 // Applied is Saved, and then waits until every ledger in the tree has applied a commit. If it returns both a commit
-// and an error, the commit stands: only the wait was cut short.
+// and an error other than ErrSplit, the commit stands: only the wait was cut short.
 func (p *Pending) Applied(ctx context.Context) (*Outcome, error) {
 	outcome, err := p.Saved(ctx)
-	if err == nil {
-		_, err = p.applied.wait(ctx)
+	if err != nil {
+		return outcome, err
 	}
-	return outcome, err
+	last, err := p.applied.wait(ctx)
+	return cmp.Or(last, outcome), err
 }
 
 // Do submits a call and waits until it is applied. If the context ends first, no further attempt is begun.

@@ -2,7 +2,8 @@
 //
 // One Client serves any number of signers and goroutines over one connection to each ledger. It trusts no single
 // validator: it checks every certificate, moves on when a validator is dead, silent or lying, follows rotations, and
-// retries what is retryable. Every failure is an *Error that is one of ErrRejected, ErrRefused, ErrUnknown and ErrInvalid.
+// retries what is retryable. Every failure is an *Error that is one of ErrRejected, ErrRefused, ErrUnknown, ErrInvalid
+// and ErrSplit.
 package client
 
 import (

@@ -30,9 +30,13 @@ func TestTheWaitAfterACommitEndsWithoutTheNotice(t *testing.T) {
 		if outcome.Status != wire.Status_STATUS_COMMITTED || code == "" && err != nil {
 			t.Errorf("got %v, %v", outcome, err)
 		}
-		if code != "" {
-			wantError(t, err, client.ErrUnknown, code)
+		if code == "" {
+			continue
 		}
+		wantError(t, err, client.ErrSplit, code)
+		wantError(t, outcome.Err(), client.ErrSplit, code)
+		_, err = s.client().Submit(pay("d", alice)).Saved(patient(t))
+		wantError(t, err, client.ErrSplit, code)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"harbourline.example/calltree/contract"
@@ -11,7 +12,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// The four kinds of Error, for errors.Is.
+// The five kinds of Error, for errors.Is.
 var (
 	// ErrRejected is final: the same call will never commit. For a call, only a certified outcome says so.
 	ErrRejected = errors.New("rejected")
@@ -22,6 +23,9 @@ var (
 	// ErrInvalid means that the call cannot be taken as it was made, so nothing ran this time. It is no verdict on the id,
 	// which may have committed before or may commit later: put the call right, and keep the id.
 	ErrInvalid = errors.New("not taken")
+	// ErrSplit means that the call has committed on some of its ledgers, and that others will never apply it, because they have
+	// expelled its root and settled it as an abort. Sending it again changes nothing: its parties must put it right.
+	ErrSplit = errors.New("done only in part")
 )
 
 // Codes that no contract gives. The others are in package contract, or are a contract's own.
@@ -36,8 +40,7 @@ const (
 	CodeTooOld = "too_old"
 	// CodeIDReused means that the submitter has used the id for another call. See Outcome.Standing for what became of that.
 	CodeIDReused = request.IDReused
-	// CodeSplit ends the wait for a commit that some ledger will never apply, because it has expelled the root and settled
-	// the tree as an abort. The commit stands on the other ledgers.
+	// CodeSplit is the code of every ErrSplit. The outcome's DroppedBy names the ledgers that lack the commit.
 	CodeSplit = "split"
 	// CodeNoDetail is the code of a rejection or a refusal so old that its ledger keeps only its status and height.
 	CodeNoDetail = "no_detail"
@@ -49,7 +52,7 @@ const (
 
 // Error says why a call did not commit, or why a question was not answered.
 type Error struct {
-	// Kind is ErrRejected, ErrRefused, ErrUnknown or ErrInvalid.
+	// Kind is ErrRejected, ErrRefused, ErrUnknown, ErrInvalid or ErrSplit.
 	Kind error
 	Code string
 	// Ledger caused it. For unavailable, it is the missing one.
@@ -109,6 +112,11 @@ func refused(code, ledger string, cause error) *Error {
 }
 func unknown(code, ledger string, cause error) *Error {
 	return newError(ErrUnknown, code, ledger, cause)
+}
+
+func splitError(droppedBy []string) *Error {
+	cause := fmt.Errorf("the call committed, but was settled as an abort on %s", strings.Join(droppedBy, ", "))
+	return newError(ErrSplit, CodeSplit, droppedBy[0], cause)
 }
 
 func faultError(fault *wire.Fault) *Error {

@@ -7,8 +7,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/client/internal/courier"
 	"harbourline.example/calltree/contract"
@@ -163,12 +164,12 @@ func (f *flight) finishedBy(outcome *Outcome) bool {
 }
 
 func (f *flight) finish(droppedBy []string) {
-	var split *Error
 	if len(droppedBy) > 0 {
-		cause := fmt.Errorf("the call committed, but was settled as an abort on %s", strings.Join(droppedBy, ", "))
-		split = unknown(CodeSplit, droppedBy[0], cause)
+		split := *f.outcome
+		split.Outcome = proto.CloneOf(split.Outcome)
+		split.DroppedBy, f.outcome = droppedBy, &split
 	}
-	f.end(f.outcome, split)
+	f.end(f.outcome, f.outcome.failure())
 }
 
 func (f *flight) retry(now time.Time, refusal *Error) {

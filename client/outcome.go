@@ -46,7 +46,7 @@ func (o *Outcome) unseal(span *wire.Span) {
 	}
 }
 
-// Err returns nil for a commit or a successful dry run, and otherwise the *Error that the outcome stands for.
+// Err returns nil for a successful dry run or a commit that is not split, and otherwise the *Error that the outcome stands for.
 func (o *Outcome) Err() error {
 	if failure := o.failure(); failure != nil {
 		return failure
@@ -59,7 +59,10 @@ func (o *Outcome) failure() *Error {
 	ledger := o.Statement.Header().Ledger
 	switch o.Status {
 	case wire.Status_STATUS_COMMITTED, wire.Status_STATUS_REHEARSED:
-		return nil
+		if len(o.DroppedBy) == 0 {
+			return nil
+		}
+		failure = splitError(o.DroppedBy)
 	case wire.Status_STATUS_REJECTED, wire.Status_STATUS_REFUSED:
 		failure = o.faultError()
 	case wire.Status_STATUS_TOO_OLD:

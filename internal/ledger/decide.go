@@ -160,6 +160,7 @@ func (l *Ledger) onAcknowledged(holder *peer, dropped []uint64) {
 		c.Sequences[c.holder] = 0
 		if _, found := slices.BinarySearch(dropped, c.Serial); found && l.format() >= 3 {
 			c.DroppedBy = append(c.DroppedBy, holder.Peer())
+			l.announceSplit(c.committed, holder)
 		}
 		if c.waiting--; c.waiting == 0 {
 			l.finishCommit(c.committed)

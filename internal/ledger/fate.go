@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger/flat"
@@ -152,6 +153,14 @@ func (l *Ledger) finishCommit(c *committed) {
 	for _, name := range c.Holders {
 		f := &l.streams[name].fates
 		f.Finished = append(f.Finished, c.Serial)
+	}
+}
+
+// announceSplit puts a split in the history of the call's signers, which otherwise says only that the call committed.
+func (l *Ledger) announceSplit(c *committed, dropper *peer) {
+	if l.format() >= 4 {
+		t := &ledgerpb.Tree{Root: l.name, Id: c.Id, Signers: l.lookUp(c.Submitter, c.Id).outcome.Signers}
+		l.emitEvent(t, &ledgerpb.Emitted{Name: request.SplitEvent, Data: fmt.Appendf(nil, `{"dropped_by":%q}`, dropper.Peer())})
 	}
 }
 

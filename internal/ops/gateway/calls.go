@@ -93,7 +93,11 @@ func (g *gateway) status(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return withReceipt(view.OfOutcome(id, known, known.Err()), known, wantsReceipt), nil
+	shown := view.OfOutcome(id, known, known.Err())
+	if shown.Outcome == view.Split {
+		err = known.Err()
+	}
+	return withReceipt(shown, known, wantsReceipt), err
 }
 
 // versionWait is how long a draft waits to learn its contract's version by number. Otherwise it binds the same by its date.

@@ -50,6 +50,8 @@ func answer(w http.ResponseWriter, body any, err error) {
 	case errors.Is(kind, client.ErrRefused):
 		status = http.StatusServiceUnavailable
 		w.Header().Set("Retry-After", strconv.Itoa(int(failure.RetryAfter/time.Second)+1))
+	case errors.Is(kind, client.ErrSplit):
+		status = http.StatusFailedDependency
 	case errors.Is(kind, client.ErrUnknown):
 		status = http.StatusGatewayTimeout
 	case errors.Is(kind, client.ErrInvalid) && (failure.Code == client.CodeIDReused || failure.Code == view.CodeCommitted):

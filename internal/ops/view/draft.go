@@ -67,11 +67,13 @@ func OfSharedDraft(shared *client.SharedDraft) (SharedDraft, error) {
 	return view, err
 }
 
-// StateOf returns waiting, signed, running, refused, committed, rejected, withdrawn or too_old.
+// StateOf returns waiting, signed, running, refused, committed, split, rejected, withdrawn or too_old.
 func StateOf(shared *client.SharedDraft) string {
 	switch outcome := shared.Outcome; {
 	case outcome.Fault.GetCause() == string(reason.Withdrawn):
 		return client.CodeWithdrawn
+	case len(outcome.DroppedBy) > 0:
+		return Split
 	case outcome.Status != wire.Status_STATUS_UNKNOWN:
 		return statusName(outcome.Status)
 	case len(shared.Missing()) > 0:
@@ -89,6 +91,9 @@ func Unwithdrawn(stands *client.Outcome) error {
 	case wire.Status_STATUS_REJECTED:
 		return nil
 	case wire.Status_STATUS_COMMITTED:
+		if split := stands.Err(); split != nil {
+			return split
+		}
 		return &client.Error{Kind: client.ErrInvalid, Code: CodeCommitted, Reason: "the call had committed, so it cannot be withdrawn"}
 	}
 	return stands.Err()

@@ -2,8 +2,10 @@ package view
 
 import (
 	"encoding/json"
+	"fmt"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -20,7 +22,7 @@ type Entry struct {
 	Event  *Event   `json:"event,omitempty"`
 }
 
-// Event is something that a contract emitted.
+// Event is something that a contract emitted. One with no contract is the ledger's own word that a call is split.
 type Event struct {
 	Contract string          `json:"contract"`
 	Name     string          `json:"name"`
@@ -30,6 +32,18 @@ type Event struct {
 	ID       string          `json:"id"`
 	// Parties is set if the reader did not sign. Signers then has only the submitter.
 	Parties []string `json:"parties,omitempty"`
+}
+
+// Split returns an error if the entry shows that its call is split.
+func (e Entry) Split() error {
+	switch {
+	case e.Call != nil && e.Call.Outcome == Split:
+		return fmt.Errorf("call %s: %w", e.Call.ID, e.Call.Certified.Err())
+	case e.Event != nil && e.Event.Contract == "" && e.Event.Name == request.SplitEvent:
+		reason := fmt.Sprintf("a ledger has settled it as an abort: %s", e.Event.Data)
+		return fmt.Errorf("call %s: %w", e.Event.ID, &client.Error{Kind: client.ErrSplit, Code: client.CodeSplit, Reason: reason})
+	}
+	return nil
 }
 
 // OfStatement returns a view of each outcome or event in a statement.

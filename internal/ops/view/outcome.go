@@ -20,10 +20,12 @@ const (
 	Refused   = "refused"
 	Unknown   = "unknown"
 	Invalid   = "invalid"
+	Split     = "split"
 )
 
 var kinds = map[error]string{
 	client.ErrRejected: Rejected, client.ErrRefused: Refused, client.ErrUnknown: Unknown, client.ErrInvalid: Invalid,
+	client.ErrSplit: Split,
 }
 
 // KindOf names a failure's kind.
@@ -34,7 +36,7 @@ type Outcome struct {
 	ID      string   `json:"id"`
 	Call    string   `json:"call,omitempty"`
 	Signers []string `json:"signers,omitempty"`
-	// Outcome is committed, rehearsed, rejected, refused, unknown or invalid.
+	// Outcome is committed, rehearsed, rejected, refused, unknown, invalid or split.
 	Outcome  string          `json:"outcome"`
 	Applied  bool            `json:"applied,omitempty"`
 	Attempts int             `json:"attempts,omitempty"`
@@ -135,6 +137,9 @@ func statusName(status wire.Status) string {
 
 // OfCall is OfOutcome for a call that was then awaited until it was applied, or until that wait failed.
 func OfCall(id string, outcome *client.Outcome, err, unapplied error) Outcome {
+	if errors.Is(unapplied, client.ErrSplit) {
+		err = unapplied
+	}
 	view := OfOutcome(id, outcome, err)
 	if view.Outcome == Committed {
 		if view.Applied = unapplied == nil; !view.Applied {
@@ -144,14 +149,14 @@ func OfCall(id string, outcome *client.Outcome, err, unapplied error) Outcome {
 	return view
 }
 
-// Follow waits until a call is saved, and perhaps until it is applied. Nothing that fails after a commit is an error.
+// Follow waits until a call is saved, and perhaps until it is applied. After a commit, only a split is an error.
 func Follow(ctx context.Context, pending *client.Pending, untilApplied bool) (Outcome, *client.Outcome, error) {
 	outcome, err := pending.Saved(ctx)
 	if err != nil || !untilApplied {
 		return OfOutcome(pending.ID(), outcome, err), outcome, err
 	}
-	_, unapplied := pending.Applied(ctx)
-	return OfCall(pending.ID(), outcome, nil, unapplied), outcome, nil
+	outcome, unapplied := pending.Applied(ctx)
+	return OfCall(pending.ID(), outcome, nil, unapplied), outcome, outcome.Err()
 }
 
 func ofSegment(label string, segment *trace.Segment) Segment {

@@ -214,7 +214,7 @@ export class Client {
     return this.#asking(signer, ledger, options, readDescription);
   }
 
-  /** Waits for a call that someone else submits to be applied, and throws if it is rejected. A refusal may be retried. */
+  /** Waits for a call that someone else submits to be applied, and throws if it is rejected or split. A refusal may be retried. */
   async wait(signer: Signer, call: CallRef, options: WaitOptions = {}): Promise<Outcome> {
     return this.#askingAbout(signer, call.ledger, options, async (asker) => {
       for (let outcome: Outcome | undefined; ;) {
@@ -227,8 +227,8 @@ export class Client {
           throw new CalltreeError("unknown", "pending", reason, { ledger: call.ledger, outcome, cause });
         }
         const { applied, error } = outcome;
-        if (applied || outcome.droppedBy.length > 0) return outcome;
-        if (error?.kind === "rejected") throw error;
+        if (applied) return outcome;
+        if (error?.kind === "rejected" || error?.kind === "split") throw error;
         await sleep(pollMs);
       }
     });

@@ -48,7 +48,7 @@ export class CertifiedOutcome implements Outcome {
     this.brief = certified.brief;
     this.#certified = certified;
     this.#statement = statement;
-    this.status = statuses[certified.status];
+    this.status = certified.droppedBy.length > 0 ? "split" : statuses[certified.status];
     this.id = certified.id;
     this.method = certified.method;
     this.signers = certified.signers;
@@ -80,6 +80,10 @@ export class CertifiedOutcome implements Outcome {
       retryAfterMs: Number(fault?.retryAfterMs ?? 0),
       outcome: this,
     };
+    if (this.status === "split") {
+      const reason = `the call committed, but was settled as an abort on ${this.droppedBy.join(", ")}`;
+      return new CalltreeError("split", "split", reason, { ...details, ledger: this.droppedBy[0] });
+    }
     if (this.brief && (this.status === "rejected" || this.status === "refused")) {
       const reason = `it was decided in block ${this.height}, which has the reason`;
       return new CalltreeError(this.status, fault?.code ?? "no_detail", reason, details);
@@ -119,7 +123,7 @@ export class CertifiedOutcome implements Outcome {
 
 function describeStanding(standing?: Outcome): string {
   if (!standing) return "that call may have committed, which its submitter can ask";
-  if (standing.status === "committed") return `that call committed in block ${standing.height}`;
+  if (standing.status === "committed" || standing.status === "split") return `that call committed in block ${standing.height}`;
   if (standing.status === "rejected") return `that call was rejected in block ${standing.height}`;
   return "that call may yet commit";
 }

@@ -41,7 +41,7 @@ export interface ContractEvent {
 
 /** What a root ledger has certified about the latest attempt of a call. */
 export interface Outcome {
-  readonly status: "committed" | "rehearsed" | "rejected" | "refused" | "running" | "too_old" | "unknown";
+  readonly status: "committed" | "split" | "rehearsed" | "rejected" | "refused" | "running" | "too_old" | "unknown";
   readonly id: string;
   readonly method: string;
   /** The submitter first. */
@@ -68,7 +68,7 @@ export interface Outcome {
   readonly result: Json | undefined;
   /** With the code `id_reused`: what became of the other call, if all of this one's signers may see that. */
   readonly standing: Outcome | undefined;
-  /** Why it did not commit. It is undefined for a commit, and for a dry run that would have been one. */
+  /** Why it did not commit, or did so only in part. It is undefined for a whole commit, and for a dry run that would have been one. */
   readonly error: CalltreeError | undefined;
   /** The calls of the tree that its root heard of, each before those that it made. */
   readonly segments: Segment[];
@@ -93,8 +93,9 @@ export interface Segment {
  * - `refused`: nothing changed, and the same call may work later.
  * - `unknown`: the call may have committed. Submitting it again under the same id finds out.
  * - `invalid`: the call cannot be taken as it was made. That is no verdict on its id: put it right, and keep the id.
+ * - `split`: the call has committed on some of its ledgers, and others will never apply it. Its parties must put it right.
  */
-export type Kind = "rejected" | "refused" | "unknown" | "invalid";
+export type Kind = "rejected" | "refused" | "unknown" | "invalid" | "split";
 
 interface Details {
   ledger?: string;

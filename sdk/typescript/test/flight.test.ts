@@ -9,7 +9,7 @@ import { Draft } from "../src/index.js";
 import { ask } from "../src/query.js";
 import { reasonOf } from "../src/reason.js";
 import { foundingTrust, seededSigner } from "./vectors.js";
-import type { Statement } from "../src/results.js";
+import type { CalltreeError, Statement } from "../src/results.js";
 
 test("an old outcome does not answer a call that expires later", async (t) => {
   const draft = Draft.prepare(foundingTrust(), { method: "cash/bank.transfer", signers: ["alice"] });
@@ -71,9 +71,18 @@ test("a commit whose id has been forgotten since has been applied", async (t) =>
   assert.deepEqual({ status, applied }, { status: "committed", applied: true });
 });
 
-test("a commit that a ledger has dropped is not applied, and is not waited for", async (t) => {
-  const { applied, droppedBy } = await flyAgainst(() => [commit, { ...commit, droppedBy: ["tax"] }], t.signal);
-  assert.deepEqual({ applied, droppedBy }, { applied: false, droppedBy: ["tax"] });
+test("a commit that a ledger has dropped fails as split, whether that is known at once or later", async (t) => {
+  const dropped = { ...commit, droppedBy: ["tax"] };
+  for (const outcomes of [[commit, dropped], [dropped]]) {
+    await assert.rejects(
+      flyAgainst(() => outcomes, t.signal),
+      (error: CalltreeError) => {
+        const { status, applied, droppedBy } = error.outcome ?? {};
+        assert.deepEqual([error.kind, status, applied, droppedBy], ["split", "split", false, ["tax"]]);
+        return true;
+      },
+    );
+  }
 });
 
 test("a key that hangs takes no room from other calls, and its own call ends with its wait", async () => {
