@@ -22,21 +22,31 @@ import (
 type restoration struct {
 	holding         bool
 	askAt, warnedAt time.Time
+	// shortAt is when some ledger last lacked a quorum of answers. The other seats then get a moment more, since one of them
+	// may be alone in holding a batch.
+	shortAt time.Time
 }
 
-const warnEvery = 10 * time.Second
+const (
+	warnEvery        = 10 * time.Second
+	standsStillAfter = 2*heartbeatEvery + time.Second
+)
 
 // holdIfRestored also begins to hold at a new epoch. The old one may have ordered blocks past its end, which the backup's log
 // counted, so FirstNew may be too high.
 func (m *Machine) holdIfRestored(r *round, before *ledger.View) {
 	isNew := r.height >= m.FirstNew || m.view.TimeMs >= m.RestoredMs || before.Unsealed != nil
 	if m.RestoredMs != 0 && !m.restoration.holding && isNew {
-		m.FirstNew, m.restoration = r.height, restoration{holding: true, warnedAt: m.now}
+		m.FirstNew, m.restoration = r.height, restoration{holding: true, warnedAt: m.now, shortAt: m.now}
 	}
 }
 
-// Current reports whether this validator has executed again all that it had executed before it started.
-func (m *Machine) Current() bool { return m.caughtUp && !m.replay.behind }
+// Current reports whether this validator has executed again all that it had executed before it started, and its ledger
+// is making blocks. One that stands still may have a block under way with batches that this validator has never seen.
+// A ledger that is waiting after a restore of its own soon stands still, and two such must not wait for each other.
+func (m *Machine) Current() bool {
+	return m.caughtUp && !m.replay.behind && (m.restoration.holding || m.now.Sub(m.judge.executedAt) < standsStillAfter)
+}
 
 // confirms reports whether a position shows that its sender has seen nothing that a restore has lost.
 func (m *Machine) confirms(position *relaypb.Position) bool {
@@ -64,6 +74,7 @@ func (m *Machine) confirmRestore() {
 	}
 	r.askAt = m.after(retryEvery)
 	var silent []string
+	whole := true
 	for _, p := range m.peers {
 		unheard, destination := 0, m.Validators(p.name)
 		for n := range limits.Seats {
@@ -73,14 +84,17 @@ func (m *Machine) confirmRestore() {
 				m.offer(p, n)
 			}
 		}
-		if unheard > limits.Faulty {
+		if whole = whole && unheard == 0; unheard > limits.Faulty {
 			silent = append(silent, p.name)
 		}
 	}
-	if len(silent) == 0 {
+	if len(silent) > 0 {
+		r.shortAt = m.now
+	}
+	if whole || m.now.Sub(r.shortAt) >= stragglersFor {
 		m.RestoredMs, r.holding, m.out.Confirmed = 0, false, true
 		m.shareAgain()
-	} else if m.now.Sub(r.warnedAt) >= warnEvery {
+	} else if len(silent) > 0 && m.now.Sub(r.warnedAt) >= warnEvery {
 		r.warnedAt = m.now
 		m.Log.Warn("restored from a backup: signing nothing until other ledgers have confirmed it", "silent", silent)
 	}

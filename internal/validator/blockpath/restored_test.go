@@ -11,6 +11,7 @@ import (
 
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
 )
@@ -187,4 +188,36 @@ func TestARestoredValidatorSignsNoBlockOfAnEpochThatBeginsAfterItsCheckpoint(t *
 	if w.run(time.Second); w.cash.View().Height == height || w.cash.seat(1).certified > height {
 		t.Fatalf("from height %d, it has ordered to %d and certified to %d", height, w.cash.View().Height, w.cash.seat(1).certified)
 	}
+}
+
+// A block that is not final there yet may have a lost batch in it, of which those who answer know nothing.
+func TestAPeerThatMakesNoBlocksConfirmsNoRestore(t *testing.T) {
+	w := newWorld(t)
+	w.fx.each(func(v *validator) { v.busy = true })
+	w.cash.rollBack()()
+	w.run(3 * time.Second)
+	w.cash.restart(w.now.UnixMilli())
+	if w.run(3 * time.Second); w.cash.seat(0).confirmed {
+		t.Fatal("it has believed a ledger that stands still")
+	}
+	w.fx.each(func(v *validator) { v.busy = false; v.execute() })
+	w.until("it is confirmed", 5*time.Second, func() bool { return w.cash.seat(0).confirmed })
+}
+
+func TestARestoreWaitsAMomentForTheLastTwoSeatsOfAPeer(t *testing.T) {
+	w := newWorld(t)
+	rollBack, holder := w.cash.rollBack(), w.fx.seat(6)
+	w.tamper = func(from, to *validator, _ proto.Message) bool { return from.l == to.l && from != holder }
+	w.cash.seat(0).submit("alice", "fx put")
+	w.run(100 * ms)
+	sender := w.cash.seat(0)
+	holder.hearFrom(sender, mesh.Relay, encode(sender.tip.message(sender.Machine.peer("fx"), &seat{})))
+	rollBack()
+	height, slowUntil := w.cash.View().Height, w.now.Add(200*ms)
+	w.tamper = func(from, to *validator, _ proto.Message) bool {
+		return from != holder || to.l == w.cash && w.now.After(slowUntil)
+	}
+	w.cash.restart(w.now.UnixMilli())
+	w.run(time.Second)
+	w.cash.wantRolledBack(height)
 }
