@@ -91,11 +91,13 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) *wire.Fault {
 	if name := activation.Contract.GetName(); !request.ValidName(name) {
 		return l.fault(contract.Invalid, reason.BadName, "contract", name, limits.NameBytes)
 	}
+	key := programKey{name: activation.Contract.Name, version: activation.Contract.Version}
 	if activation.Source != "" {
-		key := programKey{name: activation.Contract.Name, version: activation.Contract.Version}
 		if fault := l.deploy(key, activation.Source); fault != nil {
 			return fault
 		}
+	} else if l.format() >= 4 && l.store.Get(key.sourceKey()) != nil { // That source would run, and not what was approved.
+		return l.fault(contract.Invalid, reason.VersionExists, key.name, key.version)
 	}
 	// A later activation of a contract replaces one that is still to come.
 	c := l.charter

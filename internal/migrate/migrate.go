@@ -57,7 +57,7 @@ func (l *Ledger) Run(payload []byte, block *ledger.Block) (*ledger.Result, error
 	case !block.Vouched(l.old.View().Validators):
 		return l.old.Execute(payload)
 	}
-	core, err := l.converted()
+	core, err := l.converted(block.Format)
 	if err != nil {
 		return nil, err
 	}
@@ -71,10 +71,15 @@ func (l *Ledger) Run(payload []byte, block *ledger.Block) (*ledger.Result, error
 	return result, err
 }
 
-func (l *Ledger) converted() (*ledger.Ledger, error) {
+// converted returns the ledger as it leaves format 1 for another.
+func (l *Ledger) converted(format uint32) (*ledger.Ledger, error) {
 	saved, err := convert(l.old.Save())
 	if err != nil {
 		return nil, fmt.Errorf("converting the ledger from format 1: %w", err)
+	}
+	if format >= 4 { // A ledger that joins an old consortium may set the limits that format 1 did not have.
+		planned := limits.WithDefaults(l.config.Ledger.GetLimits())
+		saved.Charter.Limits.BytesPerRoot, saved.Charter.Limits.BlockSteps = planned.BytesPerRoot, planned.BlockSteps
 	}
 	encoded, err := proto.Marshal(saved)
 	if err != nil {
@@ -120,7 +125,7 @@ func (l *Ledger) inspected() *ledger.Ledger {
 	if l.old == nil {
 		return l.core
 	}
-	core, err := l.converted()
+	core, err := l.converted(limits.Format)
 	if err != nil {
 		panic(err) // The state is this program's own, and its contracts have been loaded once.
 	}

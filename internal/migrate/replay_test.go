@@ -120,3 +120,19 @@ func TestOnlyThreeSeatsTakeALedgerOutOfFormatOne(t *testing.T) {
 		}
 	}
 }
+
+func TestALedgerThatJoinsAConsortiumOfFormatOneKeepsItsLimits(t *testing.T) {
+	t.Parallel()
+	planned := &wire.Limits{BytesPerRoot: 1_000_000, BlockSteps: 50_000}
+	ledgers, err := testbed.New(testbed.Config{Ledgers: []testbed.LedgerConfig{{Name: "a", Limits: planned}}})
+	must(t, err)
+	a := ledgers[0]
+	a.Config.Genesis.Version = limits.FirstVersion
+	r := &recording{config: a.Config}
+	r.Ledger, err = migrate.Open(r.config, nil)
+	must(t, err)
+	payload := &wire.Payload{Version: limits.Format, Readings: a.Readings(testbed.StartMs)}
+	if got := r.execute(t, testbed.Encode(payload)).View.Limits; !proto.Equal(got, limits.WithDefaults(planned)) {
+		t.Errorf("it runs with %v", got)
+	}
+}
