@@ -86,7 +86,7 @@ func strandedCluster(t *testing.T) (c *cluster, subject *seated, release func())
 
 func TestValidatorIsBackedUpWhileItsLastBlockIsNotFinal(t *testing.T) {
 	c, subject, release := strandedCluster(t)
-	if _, err := validator.Backup(c.ctx, subject.Config, io.Discard); err != nil {
+	if _, err := validator.Backup(c.ctx, subject.Config, io.Discard, 0); err != nil {
 		t.Error(err)
 	}
 	release()

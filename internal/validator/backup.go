@@ -15,6 +15,7 @@ import (
 	"path"
 	"strconv"
 
+	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/store"
 )
 
@@ -25,10 +26,20 @@ const (
 	backupConsortium = "CALLTREE.consortium"
 	backupLedger     = "CALLTREE.ledger"
 	backupValidator  = "CALLTREE.validator"
+	backupHistory    = "CALLTREE.history"
 
 	checkpointDir = "checkpoint"
 	recordEntry   = checkpointDir + "/record"
 )
+
+// label is what a backup's header says of it.
+type label struct {
+	source string
+	format int
+	// historyFrom is the height from which it should have all history: 1, unless its operator has chosen to do without
+	// older blocks. It is zero in the backups of earlier releases.
+	historyFrom uint64
+}
 
 // Taken describes a backup.
 type Taken struct {
@@ -40,10 +51,13 @@ type Taken struct {
 
 // Backup writes a validator's data, and changes nothing in its folder. The backup holds all of the ledger's business, and
 // none of the validator's keys.
-func Backup(ctx context.Context, config Config, out io.Writer) (Taken, error) {
+//
+// A running validator gives all the history that it is meant to keep, but for what it lacks below historyFrom, or it fails.
+// A stopped one's folder is copied as it is, since even a damaged one may be all that is left. Verify then finds its faults.
+func Backup(ctx context.Context, config Config, out io.Writer, historyFrom uint64) (Taken, error) {
 	f, err := lockFolder(config.Dir)
 	if errors.Is(err, errInUse) {
-		return askForBackup(ctx, config.Dir, out)
+		return askForBackup(ctx, config.Dir, out, historyFrom)
 	}
 	if err != nil {
 		return Taken{}, err
@@ -53,7 +67,12 @@ func Backup(ctx context.Context, config Config, out io.Writer) (Taken, error) {
 		return Taken{}, errors.Join(err, fmt.Errorf("%s holds no state to back up", config.Dir))
 	}
 	last, _ := f.peek() // The blocks and the archive are worth saving even if the state is damaged.
-	return Taken{Height: last.GetHeight()}, config.writeBackup(out, cmp.Or(f.format, format), func(files *tar.Writer) error {
+	holding, err := archive.Survey(f.path(archiveDir), config.ArchiveBytes)
+	if err != nil {
+		return Taken{}, err
+	}
+	about := label{config.Name, cmp.Or(f.format, format), wantedHistory(holding, historyFrom)}
+	return Taken{Height: last.GetHeight()}, config.writeBackup(out, about, func(files *tar.Writer) error {
 		for _, part := range parts {
 			if err := addPart(files, part, f.path(part)); err != nil {
 				return err
@@ -63,13 +82,22 @@ func Backup(ctx context.Context, config Config, out io.Writer) (Taken, error) {
 	})
 }
 
-func (cfg Config) writeBackup(out io.Writer, format int, fill func(*tar.Writer) error) error {
+// wantedHistory returns the height from which a backup should have every block, if the operator accepts a loss below another.
+func wantedHistory(holding archive.Holding, accepted uint64) uint64 {
+	if holding.Whole {
+		return holding.From
+	}
+	return max(min(holding.From, accepted), 1)
+}
+
+func (cfg Config) writeBackup(out io.Writer, about label, fill func(*tar.Writer) error) error {
 	buffered := bufio.NewWriter(out)
 	zipped, _ := gzip.NewWriterLevel(buffered, gzip.BestSpeed) // The level is valid.
 	files := tar.NewWriter(zipped)
 	err := files.WriteHeader(&tar.Header{Typeflag: tar.TypeXGlobalHeader, PAXRecords: map[string]string{
-		backupFormat: strconv.Itoa(format), backupConsortium: hex.EncodeToString(cfg.Genesis.ID),
-		backupLedger: cfg.Ledger.GetValidators().GetLedger(), backupValidator: cfg.Name,
+		backupFormat: strconv.Itoa(about.format), backupConsortium: hex.EncodeToString(cfg.Genesis.ID),
+		backupLedger: cfg.Ledger.GetValidators().GetLedger(), backupValidator: about.source,
+		backupHistory: strconv.FormatUint(about.historyFrom, 10),
 	}})
 	if err == nil {
 		err = fill(files)

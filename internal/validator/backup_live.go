@@ -29,6 +29,10 @@ import (
 const (
 	doorFile     = "backup-door"
 	heightHeader = "Calltree-Height"
+	// historyHeader carries the height below which the asker accepts that history is missing.
+	historyHeader = "Calltree-History-From"
+	// failureTrailer says why a backup that had begun is not whole.
+	failureTrailer = "Calltree-Failure"
 	// backupRunBytes is how many bytes of keys go into one file of a backup.
 	backupRunBytes = 4 << 20
 )
@@ -51,11 +55,16 @@ func (n *node) serveBackups(ctx context.Context) error {
 			http.Error(w, "the secret is wrong", http.StatusForbidden)
 			return
 		}
-		n.sendBackup(w)
+		historyFrom, err := strconv.ParseUint(request.Header.Get(historyHeader), 10, 64)
+		if err != nil { // An earlier release's command would not read the trailer, and would keep half a backup.
+			http.Error(w, "it runs a later release: use that binary", http.StatusBadRequest)
+			return
+		}
+		n.sendBackup(w, historyFrom)
 	}))
 }
 
-func (n *node) sendBackup(w http.ResponseWriter) {
+func (n *node) sendBackup(w http.ResponseWriter, historyFrom uint64) {
 	// A checkpoint is of a certified block, so it does not matter whether the last one is final.
 	source, state, release, err := readState(n.peek, (*store.Store).Snapshot)
 	if err != nil {
@@ -68,21 +77,32 @@ func (n *node) sendBackup(w http.ResponseWriter) {
 
 	var last nodepb.Checkpoint
 	record, err := state.Record()
-	if err = errors.Join(err, proto.Unmarshal(record, &last)); err == nil {
-		w.Header().Set(heightHeader, fmt.Sprint(last.GetHeight()))
-		err = n.writeBackup(w, format, func(files *tar.Writer) error {
-			err := source.archive.Export(last.GetHeight(), func(name string, size int64, contents io.Reader) error {
-				return addFile(files, path.Join(archiveDir, name), size, contents)
-			})
-			if err != nil {
-				return err
-			}
-			return addCheckpoint(files, state, record)
-		})
+	holding := source.archive.Holding()
+	about := label{n.Name, format, wantedHistory(holding, historyFrom)}
+	if err = errors.Join(err, proto.Unmarshal(record, &last)); err == nil && about.historyFrom < holding.From {
+		err = fmt.Errorf("its history below block %d is missing or damaged, and it has yet to copy that from the others: try again later, "+
+			"or accept a backup without that with --history-from %[1]d", holding.From)
 	}
 	if err != nil {
 		n.Log.Warn("a backup has failed", "error", err)
-		panic(http.ErrAbortHandler) // The asker then sees that the answer is cut short.
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	w.Header().Set(heightHeader, fmt.Sprint(last.GetHeight()))
+	w.Header().Set("Trailer", failureTrailer)
+	err = n.writeBackup(w, about, func(files *tar.Writer) error {
+		err := source.archive.Export(about.historyFrom, last.GetHeight(), func(name string, size int64, contents io.Reader) error {
+			return addFile(files, path.Join(archiveDir, name), size, contents)
+		})
+		if err != nil {
+			return err
+		}
+		return addCheckpoint(files, state, record)
+	})
+	if err != nil {
+		n.Log.Warn("a backup has failed", "error", err)
+		w.Header().Set(failureTrailer, err.Error())
+		return
 	}
 	n.Log.Info("made a backup", "height", last.GetHeight())
 }
@@ -102,7 +122,7 @@ func addCheckpoint(files *tar.Writer, state *store.Snapshot, record []byte) (err
 	}
 }
 
-func askForBackup(ctx context.Context, dir string, out io.Writer) (Taken, error) {
+func askForBackup(ctx context.Context, dir string, out io.Writer, historyFrom uint64) (Taken, error) {
 	door, err := os.ReadFile(filepath.Join(dir, doorFile))
 	if err != nil {
 		return Taken{}, fmt.Errorf("%s is %w, which offers no backup while it runs: stop it first", dir, errInUse)
@@ -113,6 +133,7 @@ func askForBackup(ctx context.Context, dir string, out io.Writer) (Taken, error)
 		return Taken{}, err
 	}
 	request.Header.Set("Authorization", secret)
+	request.Header.Set(historyHeader, strconv.FormatUint(historyFrom, 10))
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return Taken{}, fmt.Errorf("asking the validator that runs on %s: %w", dir, err)
@@ -120,11 +141,14 @@ func askForBackup(ctx context.Context, dir string, out io.Writer) (Taken, error)
 	defer response.Body.Close()
 	height, err := strconv.ParseUint(response.Header.Get(heightHeader), 10, 64)
 	if err != nil {
-		why, _ := io.ReadAll(io.LimitReader(response.Body, 200))
+		why, _ := io.ReadAll(io.LimitReader(response.Body, 500))
 		return Taken{}, fmt.Errorf("the validator that runs on %s makes no backup: %s", dir, bytes.TrimSpace(why))
 	}
 	if _, err := io.Copy(out, response.Body); err != nil {
 		return Taken{}, fmt.Errorf("copying the backup of the running validator: %w", err)
+	}
+	if why := response.Trailer.Get(failureTrailer); why != "" {
+		return Taken{}, fmt.Errorf("the validator that runs on %s could not finish the backup: %s", dir, why)
 	}
 	return Taken{Height: height, Running: true}, nil
 }

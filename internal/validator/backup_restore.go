@@ -2,6 +2,7 @@ package validator
 
 import (
 	"archive/tar"
+	"cmp"
 	"compress/gzip"
 	"encoding/hex"
 	"errors"
@@ -15,70 +16,102 @@ import (
 	"strings"
 
 	"harbourline.example/calltree/internal/durable"
-	"harbourline.example/calltree/internal/validator/archive"
-	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/store"
 )
 
 var errNoBackup = errors.New("not a validator's backup")
 
-// Restore fills the folder of a validator that has no state, and returns the name of the one that made the backup. The
+// Restore fills the folder of a validator that has no data, and returns the name of the one that made the backup. The
 // folder gets the backup's format, so the binary that wrote that can open it.
 func Restore(config Config, in io.Reader) (source string, err error) {
+	about, err := restoreBackup(config, in, nil)
+	return about.source, err
+}
+
+// restoreBackup lets a function, if it is given one, rewrite the staged parts in this binary's format.
+func restoreBackup(config Config, in io.Reader, rewrite func(*folder) error) (about label, err error) {
 	f, err := lockFolder(config.Dir)
 	if err != nil {
-		return "", err
+		return about, err
 	}
 	defer f.close()
-	if present, err := f.hasState(); err != nil || present {
-		return "", errors.Join(err, fmt.Errorf("%s holds a state, which may be newer than the backup: move it away first", config.Dir))
+	if err := f.refuseData(); err != nil {
+		return about, err
 	}
 	zipped, err := gzip.NewReader(in)
 	if err != nil {
-		return "", errNoBackup
+		return about, errNoBackup
 	}
 	files := tar.NewReader(zipped)
-	source, found, err := checkBackup(config, files)
-	if err != nil {
-		return "", err
+	if about, err = checkBackup(config, files); err != nil {
+		return about, err
+	}
+	if rewrite != nil {
+		about.format = format
 	}
 	defer func() {
 		for _, part := range parts {
 			err = errors.Join(err, os.RemoveAll(f.path(part, stagingDir)))
 		}
 	}()
-	if err := errors.Join(f.prepare(found), f.unpack(files)); err != nil {
-		return "", fmt.Errorf("unpacking the backup: %w", err)
+	if err := errors.Join(f.prepare(about.format), f.unpack(files)); err != nil {
+		return about, fmt.Errorf("unpacking the backup: %w", err)
 	}
 	if _, err := io.Copy(io.Discard, zipped); err != nil { // The checksum comes last.
-		return "", fmt.Errorf("the backup is damaged: %w", err)
+		return about, fmt.Errorf("the backup is damaged: %w", err)
+	}
+	if rewrite != nil {
+		if err := rewrite(f); err != nil {
+			return about, err
+		}
 	}
 	if err := f.noteRestored(config.Clock); err != nil {
-		return "", err
+		return about, err
 	}
 	for _, part := range parts {
 		if err := f.adopt(part); err != nil {
-			return "", err
+			return about, err
 		}
 	}
-	return source, nil
+	return about, nil
 }
 
-func checkBackup(config Config, files *tar.Reader) (source string, found int, err error) {
+// refuseData fails if a restore would replace anything. Each part may have outlived the others, on a disk of its own.
+func (f *folder) refuseData() error {
+	contents := map[string]string{
+		stateDir:   "a state, which may be newer than the backup",
+		orderDir:   "a block log, which may have blocks that the backup lacks",
+		archiveDir: "an archive, which may have history that the backup lacks",
+	}
+	for _, part := range slices.Backward(parts) {
+		if held, err := f.holds(part); err != nil {
+			return err
+		} else if held {
+			return fmt.Errorf("%s holds %s: move the contents of %s away first, and keep them", f.dir, contents[part], f.path(part))
+		}
+	}
+	return nil
+}
+
+func checkBackup(config Config, files *tar.Reader) (about label, err error) {
 	header, err := files.Next()
 	if err != nil || header.PAXRecords[backupFormat] == "" {
-		return "", 0, errNoBackup
+		return about, errNoBackup
 	}
-	about, ledger := header.PAXRecords, config.Ledger.GetValidators().GetLedger()
-	switch found, err = strconv.Atoi(about[backupFormat]); {
-	case err != nil || found > format:
-		return "", 0, fmt.Errorf("the backup is of format %.20s, and this binary reads up to %d", about[backupFormat], format)
-	case about[backupConsortium] != hex.EncodeToString(config.Genesis.ID):
-		return "", 0, errors.New("the backup is of another consortium")
-	case about[backupLedger] != ledger:
-		return "", 0, fmt.Errorf("the backup is of ledger %.80q, not %s", about[backupLedger], ledger)
+	records, ledger := header.PAXRecords, config.Ledger.GetValidators().GetLedger()
+	switch about.format, err = strconv.Atoi(records[backupFormat]); {
+	case err != nil || about.format > format:
+		return about, fmt.Errorf("the backup is of format %.20s, and this binary reads up to %d", records[backupFormat], format)
+	case records[backupConsortium] != hex.EncodeToString(config.Genesis.ID):
+		return about, errors.New("the backup is of another consortium")
+	case records[backupLedger] != ledger:
+		return about, fmt.Errorf("the backup is of ledger %.80q, not %s", records[backupLedger], ledger)
 	}
-	return about[backupValidator], found, nil
+	about.source = records[backupValidator]
+	if about.historyFrom, err = strconv.ParseUint(cmp.Or(records[backupHistory], "0"), 10, 64); err != nil {
+		return about, errNoBackup
+	}
+	return about, nil
 }
 
 // unpack stages and syncs folders and plain files, none of which can land outside the parts.
@@ -151,48 +184,4 @@ func writeSynced(path string, contents io.Reader) error {
 	}
 	_, err = io.Copy(file, contents)
 	return errors.Join(err, file.Sync(), file.Close(), store.SyncDir(filepath.Dir(path)))
-}
-
-// Verified is what a backup was found to hold.
-type Verified struct {
-	Source string
-	// Height is that of its checkpoint, and Keys counts what is stored there.
-	Height, Keys uint64
-	// Its history is whole from HistoryFrom up to the checkpoint at least.
-	HistoryFrom uint64
-}
-
-// Verify restores a backup into an empty scratch folder, and reads all of it back: every key and every archived block
-// against its checksum, and the checkpoint into a ledger with this binary's contracts.
-func Verify(config Config, in io.Reader, scratch string) (found Verified, err error) {
-	config.Dir = scratch
-	if found.Source, err = Restore(config, in); err != nil {
-		return found, err
-	}
-	n, err := newNode(config)
-	if err != nil {
-		return found, err
-	}
-	r := &replica{node: n}
-	if r.store, err = openQuietly(filepath.Join(scratch, stateDir)); err != nil {
-		return found, err
-	}
-	defer func() { err = errors.Join(err, r.store.Close()) }()
-	last, err := r.restore()
-	if err != nil {
-		return found, err
-	}
-	found.Height = last.GetHeight()
-	state := r.store.Snapshot()
-	defer state.Close()
-	if err := state.Walk(nil, func(_, _ []byte) bool { found.Keys++; return true }); err != nil {
-		return found, err
-	}
-	past, err := archive.Open(filepath.Join(scratch, archiveDir), found.Height, 0)
-	if err != nil {
-		return found, err
-	}
-	defer past.Close()
-	found.HistoryFrom = past.WholeFrom()
-	return found, past.Read(found.HistoryFrom, func(*nodepb.Archived) bool { return true })
 }

@@ -22,9 +22,13 @@ import (
 func (c *cluster) backUp(v *seated) (validator.Taken, []byte) {
 	c.t.Helper()
 	var backup bytes.Buffer
-	taken, err := validator.Backup(c.ctx, v.Config, &backup)
+	taken, err := validator.Backup(c.ctx, v.Config, &backup, 0)
 	c.must(err)
 	return taken, backup.Bytes()
+}
+
+func (c *cluster) verify(backup []byte, historyFrom uint64) (validator.Verified, error) {
+	return validator.Verify(c.seats[1].Config, bytes.NewReader(backup), validator.Trial{Scratch: c.t.TempDir(), HistoryFrom: historyFrom})
 }
 
 // restore gives validators new disks, with a backup on them.
@@ -70,13 +74,13 @@ func TestALedgerComesBackFromTheBackupOfARunningValidator(t *testing.T) {
 		taken, backup = c.backUp(up[0])
 		return taken.Height >= added
 	})
-	found, err := validator.Verify(up[1].Config, bytes.NewReader(backup), t.TempDir())
+	found, err := c.verify(backup, 0)
 	c.must(err)
-	want := validator.Verified{Source: up[0].Name, Height: taken.Height, Keys: max(found.Keys, 1), HistoryFrom: 1}
+	want := validator.Verified{Source: up[0].Name, Height: taken.Height, Last: taken.Height, Keys: max(found.Keys, 1), HistoryFrom: 1}
 	if !taken.Running || found != want {
 		t.Fatalf("it took %+v, and found %+v", taken, found)
 	}
-	if _, err := validator.Verify(up[1].Config, bytes.NewReader(backup[:len(backup)-9]), t.TempDir()); err == nil {
+	if _, err := c.verify(backup[:len(backup)-9], 0); err == nil {
 		t.Error("a backup that was cut short passed")
 	}
 

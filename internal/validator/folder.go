@@ -110,8 +110,11 @@ func (f *folder) path(names ...string) string { return filepath.Join(f.dir, file
 
 func (f *folder) close() { _ = f.lock.Close() }
 
-func (f *folder) hasState() (bool, error) {
-	names, err := store.Contents(f.path(stateDir), stagingDir)
+func (f *folder) hasState() (bool, error) { return f.holds(stateDir) }
+
+// holds reports whether a part has contents that are of use.
+func (f *folder) holds(part string) (bool, error) {
+	names, err := store.Contents(f.path(part), stagingDir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -135,14 +138,12 @@ func (f *folder) void(part string) error {
 // adopt replaces a part's contents with those that were staged.
 func (f *folder) adopt(part string) error {
 	staged := f.path(part, stagingDir)
-	names, err := store.Contents(staged)
+	_, err := os.Stat(staged)
 	if err == nil {
 		err = f.void(part)
 	}
-	for _, name := range names {
-		if err == nil {
-			err = os.Rename(filepath.Join(staged, name), f.path(part, name))
-		}
+	if err == nil {
+		err = moveContents(staged, f.path(part))
 	}
 	if err == nil {
 		err = errors.Join(os.Remove(staged), store.SyncDir(f.path(part)))
@@ -151,6 +152,20 @@ func (f *folder) adopt(part string) error {
 		return err
 	}
 	return errors.Join(os.Remove(f.path(part, voidFile)), store.SyncDir(f.path(part)))
+}
+
+// moveContents moves what a folder holds into another, which it makes if need be.
+func moveContents(from, to string) error {
+	names, err := store.Contents(from)
+	if err == nil {
+		err = os.MkdirAll(to, 0o700)
+	}
+	for _, name := range names {
+		if err == nil {
+			err = os.Rename(filepath.Join(from, name), filepath.Join(to, name))
+		}
+	}
+	return err
 }
 
 func (f *folder) sync() error { return store.SyncDir(f.dir) }

@@ -22,7 +22,7 @@ func (c *cluster) forgetCertificates(validators ...*seated) {
 		dir, synced := filepath.Join(v.Dir, "archive"), c.t.TempDir()
 		past, err := archive.Open(dir, checkpoint.Height, 0)
 		c.must(err)
-		c.must(past.Export(checkpoint.Height, func(name string, _ int64, contents io.Reader) error {
+		c.must(past.Export(1, checkpoint.Height, func(name string, _ int64, contents io.Reader) error {
 			data, err := io.ReadAll(contents)
 			return errors.Join(err, os.WriteFile(filepath.Join(synced, name), data, 0o600))
 		}))

@@ -2,73 +2,108 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"io"
-	"io/fs"
+	"os"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// closed lists an archive that is not open, and changes nothing in it.
+func closed(files vfs.FS, dir string, limit int64) (*Archive, error) {
+	a := &Archive{files: files, dir: dir, limit: limit}
+	return a, a.list()
+}
 
 // Trim drops the oldest segments of a closed archive that a limit has no room for. It writes nothing, so it can make room on
 // a full disk.
 func Trim(files vfs.FS, dir string, limit int64) error {
-	a := &Archive{files: files, dir: dir, limit: limit}
-	if err := a.list(); err != nil {
+	a, err := closed(files, dir, limit)
+	if err != nil {
 		return err
 	}
 	return a.trim()
 }
 
-// WholeFrom returns the height from which the archive has no gap that it knows of.
-func (a *Archive) WholeFrom() uint64 {
-	missing, _ := a.wanted()
-	return missing.end
+// Survey says how far back a closed archive reaches by its own account, without reading it. An empty one has no Holding.
+func Survey(dir string, limit int64) (Holding, error) {
+	a, err := closed(vfs.Default, dir, limit)
+	if err != nil || len(a.segments) == 0 {
+		return Holding{}, err
+	}
+	return a.Holding(), nil
 }
 
-// Export yields the files of an archive that ends at a height, while this one goes on growing.
-func (a *Archive) Export(height uint64, yield func(name string, size int64, contents io.Reader) error) error {
+// Cut drops the blocks above a height from a closed archive.
+func Cut(dir string, height uint64) error {
+	a, err := closed(vfs.Default, dir, 0)
+	if err != nil {
+		return err
+	}
+	kept := a.after(height)
+	for _, s := range a.segments[kept:] {
+		err = errors.Join(err, os.Remove(a.path(s.first)))
+	}
+	if err != nil || kept == 0 {
+		return errors.Join(err, a.syncDir())
+	}
+	last := a.segments[kept-1].first
+	file, err := os.OpenFile(a.path(last), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	read, err := readRecords(file, last, height+1)
+	if err == nil && read.end > height {
+		err = errors.Join(file.Truncate(read.bytes), file.Sync())
+	}
+	return errors.Join(err, file.Close(), a.syncDir())
+}
+
+// Export yields the files of an archive that ends at a height, while this one goes on growing. It fails unless they have
+// every block from another height on. Older segments are given as far as they can be read.
+func (a *Archive) Export(from, height uint64, yield func(name string, size int64, contents io.Reader) error) error {
 	a.mu.Lock()
 	segments := slices.Clone(a.segments[:a.after(height)])
 	a.mu.Unlock()
+	if from <= height && (len(segments) == 0 || segments[0].first > from) {
+		return errOvertaken(from)
+	}
 	for i, s := range segments {
-		file, err := a.files.Open(a.path(s.first))
-		if errors.Is(err, fs.ErrNotExist) { // The limit has dropped it meanwhile.
-			continue
-		} else if err != nil {
-			return err
+		end := height + 1
+		if i+1 < len(segments) {
+			end = segments[i+1].first
 		}
-		info, err := file.Stat()
-		if err == nil {
-			size := info.Size()
-			if i == len(segments)-1 {
-				size = endOfRecords(io.NewSectionReader(file, 0, size), height-s.first+1)
-			}
-			err = yield(a.files.PathBase(a.path(s.first)), size, io.NewSectionReader(file, 0, size))
-		}
-		if err = errors.Join(err, file.Close()); err != nil {
+		if err := a.exportSegment(s.first, end, end > from, yield); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// endOfRecords returns the offset after the first few records of a segment, or after the last that can be read.
-func endOfRecords(segment io.Reader, count uint64) (offset int64) {
-	records := record.NewReader(segment, 0)
-	for range count {
-		if skipRecord(records) != nil {
-			break
-		}
-		offset = records.Offset()
-	}
-	return offset
+func errOvertaken(height uint64) error {
+	return fmt.Errorf("archive_mib has dropped block %d before it was copied: back up to a faster disk, or stop the validator", height)
 }
 
-func skipRecord(records *record.Reader) error {
-	reader, err := records.Next()
-	if err == nil {
-		_, err = io.Copy(io.Discard, reader)
+func (a *Archive) exportSegment(first, end uint64, needed bool, yield func(string, int64, io.Reader) error) error {
+	file, err := a.files.Open(a.path(first))
+	if oldest, _ := a.Span(); err != nil && oldest > first {
+		if !needed {
+			return nil
+		}
+		return errOvertaken(first)
+	} else if err != nil {
+		return err
 	}
-	return err
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	read, err := readRecords(io.NewSectionReader(file, 0, info.Size()), first, end)
+	if needed && read.end < end {
+		a.noteDamage(first)
+		return errors.Join(fmt.Errorf("block %d of its history is damaged, and will be copied from the others", read.end), err)
+	}
+	return yield(a.files.PathBase(a.path(first)), read.bytes, io.NewSectionReader(file, 0, read.bytes))
 }

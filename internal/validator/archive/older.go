@@ -54,6 +54,17 @@ func (a *Archive) wanted() (missing gap, ok bool) {
 	return missing, missing.first < missing.end && !a.fills(a.segments[after:])
 }
 
+// Holding says how far back the archive reaches without a gap or damage that it knows of. Copying is never set.
+func (a *Archive) Holding() Holding {
+	missing, more := a.wanted()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.last().damaged { // It is wanted only once the next block has closed it.
+		return Holding{From: a.next}
+	}
+	return Holding{From: missing.end, Whole: !more}
+}
+
 // prepend adds a segment of blocks from the end of a gap, unless what follows them has been dropped meanwhile.
 func (a *Archive) prepend(blocks []*nodepb.Archived) error {
 	var file bytes.Buffer

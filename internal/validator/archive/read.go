@@ -37,22 +37,47 @@ func (x index) upTo(height uint64) index {
 	return x[:sort.Search(len(x), func(i int) bool { return x[i].height > height })]
 }
 
-// scan indexes a segment as far as it can be read, and returns the height after that.
-func (a *Archive) scan(first uint64) (marks index, end uint64) {
-	marks = marks.with(first, 0)
+// readable is the records with which a segment begins, as far as the first that is torn or damaged.
+type readable struct {
+	marks index
+	// end is the height after the last of them, and bytes the offset.
+	end   uint64
+	bytes int64
+}
+
+// readRecords reads a segment that begins at one height, and stops short of another. An error says that the disk would not
+// answer, so that there may be more.
+func readRecords(segment io.Reader, first, stop uint64) (readable, error) {
+	read, records := readable{marks: index{{height: first}}, end: first}, record.NewReader(segment, 0)
+	for ; read.end < stop; read.end++ {
+		reader, err := records.Next()
+		if err == nil {
+			_, err = io.Copy(io.Discard, reader)
+		}
+		if errors.Is(err, io.EOF) || errors.Is(err, record.ErrUnexpectedEOF) ||
+			errors.Is(err, record.ErrInvalidChunk) || errors.Is(err, record.ErrZeroedChunk) {
+			break
+		} else if err != nil {
+			return read, err
+		}
+		read.marks, read.bytes = read.marks.with(read.end, read.bytes), records.Offset()
+	}
+	return read, nil
+}
+
+// walk is readRecords for the whole of a segment's file.
+func (a *Archive) walk(first uint64) (readable, error) {
 	file, err := a.files.Open(a.path(first))
 	if err != nil {
-		return marks, first
+		return readable{marks: index{{height: first}}, end: first}, err
 	}
 	defer file.Close()
-	records := record.NewReader(file, 0)
-	for end = first; ; end++ {
-		size := records.Offset()
-		if skipRecord(records) != nil {
-			return marks, end
-		}
-		marks = marks.with(end, size)
-	}
+	return readRecords(file, first, math.MaxUint64)
+}
+
+func (a *Archive) scan(first uint64) (marks index, end uint64) {
+	read, _ := a.walk(first)
+	return read.marks, read.end
 }
 
 // extent is the heights from first up to end, which are those of one segment.
@@ -73,8 +98,8 @@ func (a *Archive) locate(height uint64) (found extent, ok bool) {
 	}
 	a.mu.Unlock()
 	if found.marks == nil && height < found.end {
-		var end uint64
-		if found.marks, end = a.scan(found.first); end >= found.end {
+		read, _ := a.walk(found.first) // The read that follows meets the same error.
+		if found.marks = read.marks; read.end >= found.end {
 			a.indexes.Add(found.first, found.marks)
 		}
 	}

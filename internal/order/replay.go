@@ -1,0 +1,21 @@
+package order
+
+import (
+	"errors"
+
+	"harbourline.example/calltree/wire"
+)
+
+// ErrUnsound means that a log is damaged, or lacks blocks that it knows of. Peers can mend that, but validators that all
+// have a copy of such a log would wait for each other for ever, or order other blocks in the place of the lost ones.
+var ErrUnsound = errors.New("the block log is not whole")
+
+// Replayer is an Engine that can read its folder with no peers, as the check of a backup does.
+type Replayer interface {
+	// Replay is called in place of Run. It executes the final blocks that the folder holds without a gap, and returns the
+	// highest height whose block a ledger that started from this folder would keep.
+	//
+	// If salvage names an empty folder, Replay also writes there a sound log of the blocks that it has executed. It does
+	// so even if it then returns ErrUnsound.
+	Replay(execute func(Block) (next *wire.ValidatorSet, err error), salvage string) (kept uint64, err error)
+}

@@ -1,0 +1,165 @@
+package validator
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/wire"
+)
+
+// Verified is what a backup was found to hold.
+type Verified struct {
+	Source string
+	// Height is that of its checkpoint, and Keys counts what is stored there.
+	Height, Keys uint64
+	// Last is the last of the final blocks that follow the checkpoint, or Height if there is none.
+	Last uint64
+	// Its history is whole from HistoryFrom up to the checkpoint at least.
+	HistoryFrom uint64
+}
+
+// Trial says what is wanted of Verify.
+type Trial struct {
+	// Scratch is an empty folder.
+	Scratch string
+	// HistoryFrom is a height below which the operator accepts that history is missing.
+	HistoryFrom uint64
+	// Export, if it is set, is shown the committed state of a sound backup as of its last block, as by ledger.Export.
+	Export func(key string, json []byte) bool
+}
+
+// Verify does with a backup what restored validators do. It unpacks it, opens its checkpoint with this binary's contracts,
+// and executes the blocks after that. It also reads every key and every archived block against its checksum.
+func Verify(config Config, in io.Reader, trial Trial) (found Verified, err error) {
+	config.Dir = trial.Scratch
+	about, err := restoreBackup(config, in, nil)
+	if err != nil {
+		return found, err
+	}
+	found.Source = about.source
+	f := &folder{dir: trial.Scratch}
+	err = replayFolder(config, f.path(stateDir), func(r *replica) error {
+		found.Height = r.ledger.View().Height
+		state := r.store.Snapshot()
+		defer state.Close()
+		if err := state.Walk(nil, func(_, _ []byte) bool { found.Keys++; return true }); err != nil {
+			return err
+		}
+		// An earlier release's backup claims what its archive does, and opening that would turn damage into a gap.
+		listed, err := archive.Survey(f.path(archiveDir), 0)
+		if err != nil {
+			return err
+		}
+		past, err := archive.Open(f.path(archiveDir), found.Height, 0)
+		if err != nil {
+			return err
+		}
+		defer past.Close()
+		if found.HistoryFrom, err = readHistory(past, max(cmp.Or(about.historyFrom, listed.From), trial.HistoryFrom)); err != nil {
+			return err
+		}
+		if err := r.replayAgainst(f.path(orderDir), past); err != nil {
+			return err
+		}
+		if found.Last = r.ledger.View().Height; trial.Export == nil {
+			return nil
+		}
+		present := exported{snapshot: r.store.Present()}
+		defer present.snapshot.Close()
+		ledger.Export(&present, trial.Export)
+		return present.err
+	})
+	return found, err
+}
+
+// readHistory reads an archive through, and returns the height from which it is whole. That must be no higher than a
+// claim, unless the claim is zero.
+func readHistory(past *archive.Archive, claim uint64) (from uint64, err error) {
+	for {
+		from = past.Holding().From
+		err := past.Read(from, func(*nodepb.Archived) bool { return true })
+		if err == nil {
+			break
+		}
+		if past.Holding().From == from { // It has not found a damaged segment, above which there could be more.
+			return 0, err
+		}
+	}
+	if claim != 0 && from > claim {
+		return 0, fmt.Errorf("its history should be whole from block %d, but is damaged or missing below block %d: "+
+			"use another backup, or accept that with --history-from %[2]d", claim, from)
+	}
+	return from, nil
+}
+
+// replayFolder gives a function a replica that has only its state.
+func replayFolder(config Config, dir string, use func(*replica) error) (err error) {
+	n, err := newNode(config)
+	if err != nil {
+		return err
+	}
+	r := &replica{node: n}
+	if r.store, err = openQuietly(dir); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.store.Close()) }()
+	if _, err := r.restore(); err != nil {
+		return err
+	}
+	return use(r)
+}
+
+// replayAgainst executes the blocks of a log, which must have all that an archive has after the checkpoint, with the same headers.
+func (r *replica) replayAgainst(dir string, past *archive.Archive) error {
+	_, next := past.Span()
+	kept, err := r.replayLog(dir, "", func(result *ledger.Result) error {
+		if result.View.Height >= next {
+			return nil
+		}
+		header, err := past.Header(result.View.Height)
+		if err == nil && !bytes.Equal(header, result.HeaderBytes) {
+			err = fmt.Errorf("this binary gives block %d another header than the ledger certified", result.View.Height)
+		}
+		return err
+	})
+	if err == nil && kept+1 < next {
+		err = fmt.Errorf("%w: it ends at block %d, and block %d was certified", order.ErrUnsound, kept, next-1)
+	}
+	if errors.Is(err, order.ErrUnsound) {
+		return fmt.Errorf("%w. A ledger cannot be restored from it as it is: use another backup, "+
+			"or see \"No backup is sound\" in docs/operating.md", err)
+	}
+	return err
+}
+
+// replayLog is order.Replayer's Replay, and shows each result to a function. It commits nothing to the store.
+func (r *replica) replayLog(dir, salvage string, check func(*ledger.Result) error) (kept uint64, err error) {
+	view := r.ledger.View()
+	engine, err := r.newEngine(order.Config{
+		Dir: dir, Consortium: r.consortium, Height: view.Height, Validators: view.Validators, Key: r.Keys.Node,
+		Log: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		return 0, err
+	}
+	replayer, able := engine.(order.Replayer)
+	if !able {
+		return 0, fmt.Errorf("the %s engine cannot check its log", r.Ledger.GetEngine())
+	}
+	return replayer.Replay(func(block order.Block) (_ *wire.ValidatorSet, err error) {
+		defer r.survive(&err)
+		result, err := r.ledger.Execute(block.Payload, r.Decode(block.Payload, r.verifier))
+		if err != nil {
+			return nil, fmt.Errorf("executing block %d: %w", block.Height, err)
+		}
+		return result.Header.GetNext(), check(result)
+	}, salvage)
+}
