@@ -3,7 +3,9 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,13 +13,17 @@ import (
 	"harbourline.example/calltree/internal/protocol/firststate"
 )
 
+// staleAfter is longer than an idle ledger leaves between blocks.
+const staleAfter = 5 * time.Second
+
 func (app App) exportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export LEDGER",
 		Short: "Print a ledger's committed state, in the format of a first state",
 		Long: `Print a ledger's committed state, in the format of a first state. It is for auditors and operators.
 
-The state is one validator's, as of one block, and is not certified.`,
+The state is one validator's, as of one block, and is not certified. To found a ledger on it, compare the exports of three
+operators' own backups instead: see 'validator verify-backup --export'.`,
 		Example: app.examples("export cash > cash.jsonl"),
 		Args:    cobra.ExactArgs(1),
 	}
@@ -29,6 +35,10 @@ The state is one validator's, as of one block, and is not certified.`,
 			return err
 		}
 		ledger, _, _ := strings.Cut(args[0], "/")
+		if at := time.UnixMilli(witness.TimeMs); time.Since(at) > staleAfter {
+			fmt.Fprintf(s.notes, "This is the state of %s at block %d, of %s. It has no later block, and other validators may.\n",
+				plain(witness.Validator.Name), witness.Height, at.UTC().Format(time.RFC3339))
+		}
 		out := jsonl.NewWriter(s.out)
 		err = witness.Validator.Export(ctx, asker, func(key string, value []byte) error {
 			if !out.Write(firststate.Exported(ledger+"/"+key, value)) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -38,7 +39,7 @@ func (s *Server) History(
 		return nil, err
 	}
 	reply, err := s.historyPage(ctx, who, req.Msg)
-	if err != nil {
+	if err = cmp.Or(err, s.recheck(who, req.Msg.Everyone)); err != nil {
 		return nil, err
 	}
 	return connect.NewResponse(reply), nil

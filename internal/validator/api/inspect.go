@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -20,7 +21,7 @@ const exportBytes = 256 << 10
 func (s *Server) Inspect(
 	ctx context.Context, req *connect.Request[wire.InspectRequest],
 ) (*connect.Response[wire.Inspection], error) {
-	who, err := s.authorize(ctx, req.Msg.Permit, "Inspect", false)
+	who, err := s.authorizeBy(ctx, s.lastKnown, req.Msg.Permit, "Inspect", false)
 	if err != nil {
 		return nil, err
 	}
@@ -31,6 +32,9 @@ func (s *Server) Inspect(
 	})
 	if err != nil {
 		return nil, unavailable(err)
+	}
+	if err := s.recheck(who, false); err != nil {
+		return nil, err
 	}
 	return connect.NewResponse(inspection), nil
 }
@@ -52,7 +56,7 @@ func (s *Server) Holds(
 			return err
 		}
 		for part := range slices.Chunk(holds, limits.APIHolds) {
-			if err := sendPart(ctx, stream, &wire.HoldsResponse{Holds: part}); err != nil {
+			if err := sendPart(ctx, s, who, stream, &wire.HoldsResponse{Holds: part}); err != nil {
 				return err
 			}
 		}
@@ -64,7 +68,7 @@ func (s *Server) Holds(
 func (s *Server) Export(
 	ctx context.Context, req *connect.Request[wire.ExportRequest], stream *connect.ServerStream[wire.ExportResponse],
 ) error {
-	return s.list(ctx, req.Msg.Permit, "Export", func(viewer) error {
+	return s.list(ctx, req.Msg.Permit, "Export", func(who viewer) error {
 		var (
 			part    wire.ExportResponse
 			size    int
@@ -73,7 +77,7 @@ func (s *Server) Export(
 		err := s.config.Backend.Export(ctx, func(key string, json []byte) bool {
 			part.Entries = append(part.Entries, &wire.StateEntry{Key: key, Json: bytes.Clone(json)})
 			if size += len(key) + len(json); size >= exportBytes {
-				sendErr = sendPart(ctx, stream, &part)
+				sendErr = sendPart(ctx, s, who, stream, &part)
 				part.Entries, size = part.Entries[:0], 0
 			}
 			return sendErr == nil
@@ -81,24 +85,35 @@ func (s *Server) Export(
 		if err = errors.Join(err, sendErr); err != nil {
 			return err
 		}
-		return sendPart(ctx, stream, &part)
+		return sendPart(ctx, s, who, stream, &part)
 	})
 }
 
 // list serves a stream that shows everyone's business.
 func (s *Server) list(ctx context.Context, permit *wire.SignedPermit, method string, send func(viewer) error) error {
-	who, err := s.authorize(ctx, permit, method, true)
+	who, err := s.authorizeBy(ctx, s.lastKnown, permit, method, true)
 	if err != nil {
 		return err
 	}
-	if err := s.listing.of(method+string(who.key)).occupy(ctx, func() error { return send(who) }); err != nil {
+	err = s.listing.of(method+string(who.key)).occupy(ctx, func() error {
+		if time.Now().After(who.expires) {
+			return errors.New("the permit has expired behind this key's other requests")
+		}
+		return cmp.Or(send(who), s.recheck(who, true)) // An empty list says something too.
+	})
+	switch code := connect.CodeOf(err); {
+	case err == nil || code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied:
+		return err
+	default:
 		return unavailable(err)
 	}
-	return nil
 }
 
 // sendPart hangs up on a client that has stopped reading. A validator cannot close its store under an export.
-func sendPart[Part any](ctx context.Context, stream *connect.ServerStream[Part], part *Part) error {
+func sendPart[Part any](ctx context.Context, s *Server, who viewer, stream *connect.ServerStream[Part], part *Part) error {
+	if err := s.recheck(who, true); err != nil {
+		return err
+	}
 	defer time.AfterFunc(limits.APIWait, visitorOf(ctx).hangUp).Stop()
 	return stream.Send(part)
 }

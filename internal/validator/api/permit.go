@@ -21,6 +21,7 @@ type viewer struct {
 	key  []byte
 	// seesAll is set for an auditor, and for one of this ledger's validators, which has the data anyway.
 	seesAll bool
+	claim   identity.Claim
 	// judged is the view by which the permit was accepted.
 	judged  *ledger.View
 	expires time.Time
@@ -35,7 +36,13 @@ func (v viewer) stands(view *ledger.View) bool {
 // authorize checks a permit for one method, on a validator that has caught up.
 // If it is to see all, its signer must be one who does.
 func (s *Server) authorize(ctx context.Context, signed *wire.SignedPermit, method string, all bool) (viewer, error) {
-	view, err := s.ready()
+	return s.authorizeBy(ctx, s.ready, signed, method, all)
+}
+
+func (s *Server) authorizeBy(
+	ctx context.Context, judge func() (*ledger.View, error), signed *wire.SignedPermit, method string, all bool,
+) (viewer, error) {
+	view, err := judge()
 	if err != nil {
 		return viewer{}, err
 	}
@@ -44,11 +51,37 @@ func (s *Server) authorize(ctx context.Context, signed *wire.SignedPermit, metho
 		return viewer{}, connect.NewError(connect.CodeUnauthenticated, err)
 	}
 	visitorOf(ctx).vouch(who.key)
-	if all && !who.seesAll {
-		err := fmt.Errorf("only auditors and validators see other members' business, and %s is neither", who.name)
-		return viewer{}, connect.NewError(connect.CodePermissionDenied, err)
+	return who, who.maySee(all)
+}
+
+func (v viewer) maySee(all bool) error {
+	if all && !v.seesAll {
+		err := fmt.Errorf("only auditors and validators see other members' business, and %s is neither", v.name)
+		return connect.NewError(connect.CodePermissionDenied, err)
 	}
-	return who, nil
+	return nil
+}
+
+// recheck fails if a viewer has lost its access since its permit was accepted. A request may wait for long, so this comes
+// between reading anything and sending it.
+func (s *Server) recheck(who viewer, all bool) error {
+	view := s.config.Backend.View()
+	if view == nil {
+		return errNotReady()
+	}
+	if err := who.judgeBy(view); err != nil {
+		return connect.NewError(connect.CodeUnauthenticated, err)
+	}
+	return who.maySee(all)
+}
+
+// judgeBy gives a viewer the role that its key has in a view, if any.
+func (v *viewer) judgeBy(view *ledger.View) error {
+	if v.judged, v.seesAll = view, true; view.Validators.Seat(v.key) >= 0 {
+		return nil
+	}
+	v.seesAll = view.Members[v.name].GetAuditor()
+	return checkMember(view, v.name, v.claim)
 }
 
 func (s *Server) identify(view *ledger.View, signed *wire.SignedPermit, method string) (viewer, error) {
@@ -65,13 +98,11 @@ func (s *Server) identify(view *ledger.View, signed *wire.SignedPermit, method s
 	if left := time.Until(time.UnixMilli(permit.ExpiresMs)); left < 0 || left > limits.PermitLife {
 		return viewer{}, fmt.Errorf("the permit must expire within the next %v; check the clock", limits.PermitLife)
 	}
-	who := viewer{name: permit.Signer, key: permit.Claim.Signature.PublicKey, seesAll: true}
-	who.judged, who.expires = view, time.UnixMilli(permit.ExpiresMs)
-	if view.Validators.Seat(who.key) < 0 {
-		if err := checkMember(view, permit.Signer, permit.Claim); err != nil {
-			return viewer{}, err
-		}
-		who.seesAll = view.Members[permit.Signer].Auditor
+	who := viewer{
+		name: permit.Signer, key: permit.Claim.Signature.PublicKey, claim: permit.Claim, expires: time.UnixMilli(permit.ExpiresMs),
+	}
+	if err := who.judgeBy(view); err != nil {
+		return viewer{}, err
 	}
 	if !s.config.Verifier.Signatures([]identity.Claim{permit.Claim})[0] {
 		return viewer{}, errors.New("the permit's signature does not match")

@@ -54,6 +54,9 @@ func (s *Server) readArchive(
 	}
 	r := &reader{newExcerpter(view, past, epoch), past, oldest}
 	err = s.reading.take(ctx, who.key, func() error { return work(who, r) })
+	if err := s.recheck(who, false); err != nil {
+		return err
+	}
 	switch {
 	case errors.Is(err, errPruned) && s.config.Backend.Health().GetHistoryCopying():
 		return errCopying()
