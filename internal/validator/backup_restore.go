@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"harbourline.example/calltree/internal/durable"
+	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/store"
 )
 
@@ -84,7 +85,13 @@ func (f *folder) refuseData() error {
 		archiveDir: "an archive, which may have history that the backup lacks",
 	}
 	for _, part := range slices.Backward(parts) {
-		if held, err := f.holds(part); err != nil {
+		held, err := f.holds(part)
+		if held && part == archiveDir { // Its hidden files are of no use without its segments.
+			var holding archive.Holding
+			holding, err = archive.Survey(f.path(part), 0)
+			held = holding.From != 0
+		}
+		if err != nil {
 			return err
 		} else if held {
 			return fmt.Errorf("%s holds %s: move the contents of %s away first, and keep them", f.dir, contents[part], f.path(part))
