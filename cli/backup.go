@@ -117,7 +117,9 @@ back whole, and its last blocks are executed again.`,
 	return command
 }
 
-func verifyBackup(cfg validator.Config, path string, trial validator.Trial, exportTo string) (found validator.Verified, err error) {
+func verifyBackup(
+	cfg validator.Config, path string, trial validator.Trial, exportTo string,
+) (found validator.Verified, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return found, err

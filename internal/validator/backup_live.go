@@ -80,8 +80,8 @@ func (n *node) sendBackup(w http.ResponseWriter, historyFrom uint64) {
 	holding := source.archive.Holding()
 	about := label{n.Name, format, wantedHistory(holding, historyFrom)}
 	if err = errors.Join(err, proto.Unmarshal(record, &last)); err == nil && about.historyFrom < holding.From {
-		err = fmt.Errorf("its history below block %d is missing or damaged, and it has yet to copy that from the others: try again later, "+
-			"or accept a backup without that with --history-from %[1]d", holding.From)
+		err = fmt.Errorf("its history below block %d is missing or damaged, and it has yet to copy that from the others: "+
+			"try again later, or accept a backup without that with --history-from %[1]d", holding.From)
 	}
 	if err != nil {
 		n.Log.Warn("a backup has failed", "error", err)

@@ -28,7 +28,8 @@ func (c *cluster) backUp(v *seated) (validator.Taken, []byte) {
 }
 
 func (c *cluster) verify(backup []byte, historyFrom uint64) (validator.Verified, error) {
-	return validator.Verify(c.seats[1].Config, bytes.NewReader(backup), validator.Trial{Scratch: c.t.TempDir(), HistoryFrom: historyFrom})
+	trial := validator.Trial{Scratch: c.t.TempDir(), HistoryFrom: historyFrom}
+	return validator.Verify(c.seats[1].Config, bytes.NewReader(backup), trial)
 }
 
 // restore gives validators new disks, with a backup on them.
@@ -76,7 +77,9 @@ func TestALedgerComesBackFromTheBackupOfARunningValidator(t *testing.T) {
 	})
 	found, err := c.verify(backup, 0)
 	c.must(err)
-	want := validator.Verified{Source: up[0].Name, Height: taken.Height, Last: taken.Height, Keys: max(found.Keys, 1), HistoryFrom: 1}
+	want := validator.Verified{
+		Source: up[0].Name, Height: taken.Height, Last: taken.Height, Keys: max(found.Keys, 1), HistoryFrom: 1,
+	}
 	if !taken.Running || found != want {
 		t.Fatalf("it took %+v, and found %+v", taken, found)
 	}

@@ -117,7 +117,8 @@ func replayFolder(config Config, dir string, use func(*replica) error) (err erro
 	return use(r)
 }
 
-// replayAgainst executes the blocks of a log, which must have all that an archive has after the checkpoint, with the same headers.
+// replayAgainst executes the blocks of a log, which must have all that an archive has after the checkpoint, with the
+// same headers.
 func (r *replica) replayAgainst(dir string, past *archive.Archive) error {
 	_, next := past.Span()
 	kept, err := r.replayLog(dir, "", func(result *ledger.Result) error {

@@ -245,39 +245,36 @@ func TestARestoreReplacesNoPartThatHasSurvived(t *testing.T) {
 	}
 }
 
-// This follows "A ledger has lost three disks or more" in docs/operating.md. Two survivors alone have the blocks that the third lacks.
+// This follows "A ledger has lost three disks or more" in docs/operating.md. The engine is the one that prunes block by block.
 func TestTheLostDisksRunbookAllowsForASurvivorThatHadFallenBehind(t *testing.T) {
-	eachEngine(t, func(c *cluster) {
-		stale := c.seats[2]
-		c.start(c.seats...)
-		c.ready(c.seats...)
-		c.stop(stale)
-		c.until("the others have pruned what it lacks", func() bool {
-			c.add(0)
-			return min(c.seats[0].checkpoints(), c.seats[1].checkpoints()) > 5
-		})
-		c.stop(slices.Concat(c.seats[:2], c.seats[3:])...)
-
-		var newest validator.Verified
-		var newestBackup []byte
-		var lasts []uint64
-		for _, v := range c.seats[:3] {
-			_, backup := c.backUp(v)
-			found, err := c.verify(backup, 0)
-			if errors.Is(err, order.ErrUnsound) { // It had heard of a block just as it was stopped.
-				continue
-			}
-			if c.must(err); found.Last > newest.Last {
-				newest, newestBackup = found, backup
-			}
-			lasts = append(lasts, found.Last)
-		}
-		if current := slices.DeleteFunc(lasts, func(last uint64) bool { return last < newest.Height }); len(current) > limits.Faulty {
-			c.t.Fatalf("step 2 counts %d survivors", len(current))
-		}
-		c.restore(newestBackup, c.seats[3:limits.Quorum]...)
-		c.start(c.seats[:limits.Quorum]...)
+	t.Parallel()
+	c := newCluster(t, "comet")
+	stale := c.seats[2]
+	c.start(c.seats...)
+	c.ready(c.seats...)
+	c.stop(stale)
+	c.until("the others have pruned what it lacks", func() bool {
 		c.add(0)
-		c.wantInstalls(stale, 1)
+		return min(c.seats[0].checkpoints(), c.seats[1].checkpoints()) > 5
 	})
+	c.stop(slices.Concat(c.seats[:2], c.seats[3:])...)
+
+	var newest validator.Verified
+	var newestBackup []byte
+	var lasts []uint64
+	for _, v := range c.seats[:3] {
+		_, backup := c.backUp(v)
+		found, err := c.verify(backup, 0)
+		if c.must(err); found.Last > newest.Last {
+			newest, newestBackup = found, backup
+		}
+		lasts = append(lasts, found.Last)
+	}
+	if current := slices.DeleteFunc(lasts, func(last uint64) bool { return last < newest.Height }); len(current) > limits.Faulty {
+		c.t.Fatalf("step 2 counts %d survivors", len(current))
+	}
+	c.restore(newestBackup, c.seats[3:limits.Quorum]...)
+	c.start(c.seats[:limits.Quorum]...)
+	c.add(0)
+	c.wantInstalls(stale, 1)
 }

@@ -75,4 +75,6 @@ func (l *blockLog) endsAt(height uint64) error {
 	}
 }
 
-func isDamage(err error) bool { return errors.Is(err, store.ErrDamaged) || pebble.IsCorruptionError(err) }
+func isDamage(err error) bool {
+	return errors.Is(err, store.ErrDamaged) || pebble.IsCorruptionError(err)
+}

@@ -100,7 +100,8 @@ func TestAccessThatEndsWhileARequestWaitsGetsNoAnswer(t *testing.T) {
 	}
 	hers, his := must(identity.PublicKey(alice)), must(identity.PublicKey(bob))
 	for change, later := range map[string]*wire.Member{
-		"kept": {PublicKey: hers, Auditor: true}, "demoted": {PublicKey: hers}, "re-keyed": {PublicKey: his, Auditor: true}, "removed": nil,
+		"kept": {PublicKey: hers, Auditor: true}, "demoted": {PublicKey: hers},
+		"re-keyed": {PublicKey: his, Auditor: true}, "removed": nil,
 	} {
 		for method, ask := range methods {
 			b.later = later
