@@ -98,8 +98,8 @@ func (a *Archive) locate(height uint64) (found extent, ok bool) {
 	}
 	a.mu.Unlock()
 	if found.marks == nil && height < found.end {
-		read, _ := a.walk(found.first) // The read that follows meets the same error.
-		if found.marks = read.marks; read.end >= found.end {
+		var end uint64
+		if found.marks, end = a.scan(found.first); end >= found.end {
 			a.indexes.Add(found.first, found.marks)
 		}
 	}
