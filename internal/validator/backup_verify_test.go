@@ -245,7 +245,7 @@ func TestARestoreReplacesNoPartThatHasSurvived(t *testing.T) {
 	}
 }
 
-// This follows "A ledger has lost three disks or more" in docs/operating.md. The engine is the one that prunes block by block.
+// This follows "A ledger has lost three disks or more" in docs/operating.md.
 func TestTheLostDisksRunbookAllowsForASurvivorThatHadFallenBehind(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "comet")
@@ -253,11 +253,16 @@ func TestTheLostDisksRunbookAllowsForASurvivorThatHadFallenBehind(t *testing.T) 
 	c.start(c.seats...)
 	c.ready(c.seats...)
 	c.stop(stale)
-	c.until("the others have pruned what it lacks", func() bool {
-		c.add(0)
-		return min(c.seats[0].checkpoints(), c.seats[1].checkpoints()) > 5
-	})
+	c.add(0)
+	c.awaitCheckpoint(c.seats[0])
+	c.awaitCheckpoint(c.seats[1])
 	c.stop(slices.Concat(c.seats[:2], c.seats[3:])...)
+	for _, v := range c.seats[:2] { // A salvaged log begins at its checkpoint, so this prunes the blocks that the third lacks.
+		_, backup := c.backUp(v)
+		v.Dir = t.TempDir()
+		_, _, err := validator.Salvage(v.Config, bytes.NewReader(backup))
+		c.must(err)
+	}
 
 	var newest validator.Verified
 	var newestBackup []byte
