@@ -30,7 +30,8 @@ func (app App) prepareCommand() *cobra.Command {
 		Use:   "prepare METHOD [ARGS]",
 		Short: "Write a call to a file, for its parties to sign on their own machines",
 		Long: "Write a call to a file, for its parties to sign on their own machines. It needs no connection.\n\n" +
-			"The call binds the version of the root's contract that is active now, and is rejected if that has been replaced.\n\n" +
+			"The call binds the version of the root's contract that is active now, and is rejected if that has been replaced.\n" +
+			"With no connection, give --contract-version unless the contract has never been upgraded.\n\n" +
 			callHelp,
 		Example: app.examples(
 			"prepare title/registry.sell @sale.json --signers inst02,inst01 --out sale.call",
@@ -71,7 +72,7 @@ func (app App) prepareCommand() *cobra.Command {
 }
 
 // activeVersion lets a draft name the version that it binds. It returns 0 if the ledger does not say at once, and the
-// draft then binds the same version by its date.
+// draft then binds the contract's first version.
 func (s *session) activeVersion(ctx context.Context, method string) uint32 {
 	names := s.network.Signers()
 	if len(names) == 0 {
@@ -176,7 +177,7 @@ func boundVersion(call *wire.Call) string {
 	case call.ContractVersion != 0:
 		return fmt.Sprintf("version %d", call.ContractVersion)
 	case call.PreparedMs != 0:
-		return "the version that was active at " + timestamp(call.PreparedMs)
+		return "its first version; the call is rejected if the contract has ever been upgraded"
 	}
 	return "whichever version is active when it runs"
 }

@@ -14,7 +14,7 @@ func TestDraftsAndIDs(t *testing.T) {
 	genesis := write(t, filepath.Join(t.TempDir(), "genesis.pb"), read(t, filepath.Join(dir, "genesis.pb")))
 	keyless := user{T: t, flags: "-n " + filepath.Dir(genesis)}
 	u.run("prepare %s --signers alice --contract-version 1 --out %s", payWest, numbered).says("version 1")
-	keyless.run("prepare %s --signers alice --out %s", payWest, dated).says("the version that was active at")
+	keyless.run("prepare %s --signers alice --out %s", payWest, dated).says("its first version")
 	if info, err := os.Stat(dated); err != nil || info.Mode().Perm() != 0o600 {
 		t.Errorf("the draft has mode %v, %v", info.Mode(), err)
 	}
@@ -38,5 +38,7 @@ func TestDraftsAndIDs(t *testing.T) {
 	u.try("submit %s --as alice", numbered).exits(3).says("signed for version 1")
 	u.try("submit %s --as alice", dated).exits(3).says("after the call was prepared")
 	keyless.run("prepare %s --signers alice --out %s", payWest, later)
-	u.run("submit %s --as alice", later).says(`{"fee":2}`, "version 2")
+	u.try("submit %s --as alice", later).exits(3).says("must name its version")
+	keyless.run("prepare %s --signers alice --contract-version 2 --out %s", payWest, later+"2")
+	u.run("submit %s --as alice", later+"2").says(`{"fee":2}`, "version 2")
 }

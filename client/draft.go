@@ -35,8 +35,8 @@ type Draft struct {
 
 // Prepare returns a draft that nobody has signed. Of the signers it uses only the names.
 //
-// The draft binds the version of the root's contract: the one that the call names, or else the one that is active now.
-// If that has been replaced when the draft is submitted, it is rejected.
+// The draft binds the version of the root's contract: the one that the call names, or else the contract's first.
+// If that has been replaced when the draft is submitted, it is rejected. [Client.ContractVersion] asks which is active.
 func Prepare(consortium []byte, call Call) (*Draft, error) {
 	if call.Expires.IsZero() {
 		call.Expires = time.Now().Add(DraftLifetime)

@@ -17,12 +17,15 @@ type Context struct{ host Host }
 func (c Context) Ledger() string { return c.host.Ledger() }
 
 // ID is the id that the submitter gave the tree's call, escaped by [KeyPart] so that it is safe anywhere in a key. Two
-// submitters may choose the same one.
+// submitters may choose the same one. A version that was deployed before ids were escaped goes on seeing them as it did.
 func (c Context) ID() string { return c.host.ID() }
 
 // RawID is the id exactly as the submitter wrote it. It may hold slashes and other marks, so a submitter can make it look
 // like several parts of a key.
 func (c Context) RawID() string {
+	if host, ok := c.host.(interface{ RawID() string }); ok {
+		return host.RawID()
+	}
 	id, _ := url.PathUnescape(c.host.ID()) // No id holds a % of its own.
 	return id
 }

@@ -2,13 +2,19 @@ package contract
 
 import (
 	"iter"
+	"math"
 
 	"harbourline.example/calltree/contract/internal/fault"
 	"harbourline.example/calltree/internal/protocol/reason"
 )
 
-// scanPage is how many entries a scan fetches at a time.
-const scanPage = 100
+// A scan fetches a page of entries at a time, and the tree pays for all of it. So one that may stop at any entry begins with
+// a small page, and each is larger than the last.
+const (
+	firstScanPage = 2
+	scanGrowth    = 8
+	scanPage      = 100
+)
 
 // Records is the records of one type whose keys begin with this prefix, such as "cargo/". They are stored as JSON. A
 // stored field that T lacks is ignored, and a field that a stored record lacks is zero.
@@ -50,18 +56,31 @@ func (r Records[T]) Delete(ctx Context, key string) { ctx.host.Delete(string(r) 
 // Scan yields, in key order, the records whose keys begin with prefix and sort after the key after. It takes a shared
 // lock on the whole prefix, so that no other tree adds, changes or deletes one of them.
 func (r Records[T]) Scan(ctx Context, prefix, after string) iter.Seq2[string, T] {
+	return r.scan(ctx, prefix, after, firstScanPage, math.MaxInt)
+}
+
+// ScanUpTo is Scan for no more than limit records. It reads no others.
+func (r Records[T]) ScanUpTo(ctx Context, prefix, after string, limit int) iter.Seq2[string, T] {
+	return r.scan(ctx, prefix, after, scanPage, limit)
+}
+
+func (r Records[T]) scan(ctx Context, prefix, after string, firstPage, limit int) iter.Seq2[string, T] {
 	return func(yield func(string, T) bool) {
-		for last := string(r) + after; ; {
-			page := ctx.host.Scan(string(r)+prefix, last, scanPage)
-			for _, entry := range page {
+		last, size, left := string(r)+after, firstPage, limit
+		for left > 0 {
+			if size = min(size, left); fault.BeforeFormat4(ctx.host) {
+				size = scanPage
+			}
+			page := ctx.host.Scan(string(r)+prefix, last, size)
+			for _, entry := range page[:min(len(page), left)] {
 				if !yield(entry.Key[len(r):], stored[T](ctx, entry.Key, entry.Value)) {
 					return
 				}
 			}
-			if len(page) < scanPage {
+			if len(page) < size {
 				return
 			}
-			last = page[len(page)-1].Key
+			last, size, left = page[len(page)-1].Key, min(size*scanGrowth, scanPage), left-len(page)
 		}
 	}
 }

@@ -227,14 +227,12 @@ func scan(call *invocation, ctx contract.Context, prefix string) (starlark.Value
 		return nil, fault.New(reason.ScriptScanLimit, limits.ScanEntries)
 	}
 	var entries []starlark.Value
-	for key, record := range records.Scan(ctx, prefix, after) {
+	for key, record := range records.ScanUpTo(ctx, prefix, after, limit) {
 		entry, err := call.fromJSON([]any{key, record})
 		if err != nil {
 			return nil, err
 		}
-		if entries = append(entries, entry); len(entries) == limit {
-			break
-		}
+		entries = append(entries, entry)
 	}
 	return starlark.NewList(entries), nil
 }

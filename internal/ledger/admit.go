@@ -18,6 +18,10 @@ func (l *Ledger) admit(call *request.Call) (started bool) {
 	if !genuine || call.DryRun && l.rehearsing(call) {
 		return false
 	}
+	if l.isWithdrawn(call) {
+		l.emitOutcome(l.standing(call).outcome)
+		return false
+	}
 	memo := &ledgerpb.Memo{Priority: l.nextPriority(), ExpiresMs: call.ExpiresMs}
 	if !call.DryRun && !l.recall(call, memo) {
 		return false
@@ -52,12 +56,13 @@ func (l *Ledger) nextPriority() int64 {
 }
 
 // checkSigners returns a co-signer who is no member, if there is one. A call is not genuine if anyone could have put a
-// wrong key on it in transit. Such a call must get no outcome, which would stand for the real one.
+// wrong key on it in transit. Such a call must get no outcome, which would stand for the real one. Any key is wrong for one
+// who is no member, though the formats before 4 let that through.
 func (l *Ledger) checkSigners(call *request.Call) (stranger string, genuine bool) {
 	for i, name := range call.Signers {
 		switch {
 		case l.signedBy(name, call.Claims[i].Signature):
-		case i > 0 && l.members[name] == nil:
+		case i > 0 && l.members[name] == nil && l.format() < 4:
 			stranger = name
 		default:
 			return "", false

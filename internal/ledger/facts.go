@@ -1,17 +1,119 @@
 package ledger
 
-import "harbourline.example/calltree/contract"
+import (
+	"slices"
+	"strings"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/wire"
+)
 
 // What a contract is told about its call is chosen by the caller, or by another ledger, and contracts join it into keys.
 // The names of members, ledgers and contracts are checked at the door and hold no separator. An id may, so it is escaped.
+//
+// Format 1 had no marks in ids, format 2 showed them to contracts as they were, and format 3 escaped them for every contract.
+// A contract that is told another form than before misses its own keys, and may pay an invoice twice. So a version keeps the
+// form that it had when it came into format 4. The exception is one that was written for format 1 and ran in format 2: the
+// raw form could name its other keys and the escaped form could miss some, so it is told neither.
+//
+// A contract's keys can still be in both forms, since format 3 changed the form and a new version does so too. A method that
+// passes over a key in the other form is therefore stopped.
+
+// noteOldContracts runs once, as the ledger comes into format 4.
+func (l *Ledger) noteOldContracts() {
+	r := l.retention
+	inFormat2 := l.version == 2 && r.MovedMs > 0 // One that comes straight from format 1 has never moved its horizon.
+	if !inFormat2 && (l.version == 2 || l.chain.PostingsFrom == 0) {
+		return
+	}
+	for _, known := range l.charter.Known {
+		old := l.oldContract(known.Name)
+		if old == nil {
+			old = &ledgerpb.OldContract{Name: known.Name}
+			r.OldContracts = append(r.OldContracts, old)
+		}
+		if inFormat2 {
+			activated := slices.ContainsFunc(r.Activated, func(a *ledgerpb.Activated) bool { return a.Contract == known.Name })
+			old.Unescaped, old.ExpectsNoMarks = append(old.Unescaped, known.Version), r.UpgradedMs > 0 && !activated
+		}
+	}
+}
+
+func (l *Ledger) oldContract(name string) *ledgerpb.OldContract {
+	for _, old := range l.retention.OldContracts {
+		if old.Name == name {
+			return old
+		}
+	}
+	return nil
+}
+
+// idForms returns a tree's id in the form that a segment is told, and in the other.
+func (l *Ledger) idForms(s *segment) (told, other string) {
+	raw := s.presence.Tree.Id
+	if s.presence.Format < 3 || slices.Contains(l.oldContract(s.contract).GetUnescaped(), s.ContractVersion) {
+		return raw, contract.KeyPart(raw)
+	}
+	return contract.KeyPart(raw), raw
+}
 
 func (h *host) ID() string {
-	if h.BeforeFormat3() {
-		return h.segment.presence.Tree.Id
+	s := h.segment
+	told, other := h.ledger.idForms(s)
+	if told != other && told == h.RawID() && !h.BeforeFormat3() && h.ledger.oldContract(s.contract).ExpectsNoMarks {
+		h.reject(contract.Invalid, reason.MarkedID, s.ContractVersion, s.contract)
 	}
-	return contract.KeyPart(h.segment.presence.Tree.Id)
+	return told
+}
+
+// RawID is the id as its submitter wrote it.
+func (h *host) RawID() string { return h.segment.presence.Tree.Id }
+
+// checkOldKeys returns a fault if a method that has ended made a key from its id, found nothing there, and did not look under
+// the id's other form, where there is something.
+func (l *Ledger) checkOldKeys(s *segment) *wire.Fault {
+	if l.oldContract(s.contract) == nil {
+		return nil
+	}
+	told, other := l.idForms(s)
+	if told == other {
+		return nil
+	}
+	owner, base := &s.presence.owner, s.contract+"/"
+	l.meter.spent += len(owner.Holds())
+	for _, held := range owner.Holds() {
+		used := held.Target()
+		key, ours := strings.CutPrefix(used.Key, base)
+		if !ours || !held.TouchedBy(s.path) || !strings.Contains(key, told) {
+			continue
+		}
+		otherKey := strings.ReplaceAll(key, told, other)
+		switch twin := (hold.Target{Key: base + otherKey, Prefix: used.Prefix}); {
+		case owner.Has(twin) || l.isStored(used):
+		case l.isStored(twin):
+			return l.fault(contract.Invalid, reason.KeyMissed, key, otherKey)
+		case l.holds.IsHeld(twin):
+			return l.fault(contract.Conflict, reason.KeyMissed, key, otherKey)
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) isStored(target hold.Target) (found bool) {
+	l.meter.spent += operationSteps
+	if target.Prefix {
+		l.store.Scan(target.Key, "", func(string, []byte) bool { found = true; return false })
+		return found
+	}
+	return l.store.Get(target.Key) != nil
 }
 
 // BeforeFormat3 reports whether the tree came to this ledger in an earlier format. Its contracts then see ids and records
 // as they did in that format until the tree ends, so that a segment which is run again does what it did before.
 func (h *host) BeforeFormat3() bool { return h.segment.presence.Format < 3 }
+
+// BeforeFormat4 is the same for the pages of a scan.
+func (h *host) BeforeFormat4() bool { return h.segment.presence.Format < 4 }

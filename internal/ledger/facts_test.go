@@ -1,27 +1,129 @@
 package ledger_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/contract"
 	starlark "harbourline.example/calltree/contract/script"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
-func TestATreeSeesItsIDOneWayAcrossTheUpgrade(t *testing.T) {
+func TestATreeSeesItsIDOneWayAcrossTheUpgradeToFormat3(t *testing.T) {
 	w := newWorld(t, "", nil)
 	w.restarts = true
 	w.upgrade(2)
 	w.submit(w.call("old/1", "a", "claim call b [ ] claim"))
-	w.upgrade(limits.Format)
+	w.upgrade(3)
 	w.submit(w.call("new/1", "a", "claim call b [ ] claim"))
 	w.settle()
 	w.wantCommitted("old/1", "new/1")
 	if state := w.ledger("a").State(); len(state) != 2 || state["s/old/1"] == "" || state["s/new%2F1"] == "" {
 		t.Errorf("the state is %v", state)
 	}
+}
+
+// runIn has every ledger run for a while in a format.
+func (w *world) runIn(format uint32) {
+	w.upgrade(format)
+	for range 3 {
+		w.nowMs += 100
+		for _, l := range w.ledgers {
+			w.block(l, &wire.Payload{})
+		}
+	}
+}
+
+// runAs has a member run a script on a, and wants some words in the outcome.
+func (w *world) runAs(member, id, script, want string) {
+	w.t.Helper()
+	call := w.fresh(id, "a", script)
+	call.Signers = []string{member}
+	delete(w.outcomes, id)
+	w.submit(call)
+	w.wantEnding(id, want)
+}
+
+func (w *world) activate(version uint32) {
+	activation := &wire.Activation{Contract: &wire.ContractVersion{Name: "s", Version: version}}
+	w.decree(w.ledger("a"), &wire.Proposal{Change: &wire.Proposal_Activation{Activation: activation}})
+}
+
+func (w *world) wantKeys(ledger string, want ...string) {
+	w.t.Helper()
+	if got := slices.Sorted(maps.Keys(w.ledger(ledger).State())); !slices.Equal(got, want) {
+		w.t.Errorf("%s has the keys %q, want %q", ledger, got, want)
+	}
+}
+
+func TestAVersionFromFormat2KeepsItsIDs(t *testing.T) {
+	w := newWorld(t, "", nil)
+	w.restarts = true
+	w.runIn(2)
+	w.runAs("alice", "INV/7", "pay", "committed")
+	w.submit(w.fresh("flying/1", "a", "claim call b [ claim ]"))
+	w.runIn(limits.Format)
+	w.runAs("bob", "INV/7", "pay", "duplicate")
+	w.runAs("bob", "INV.8", "pay", "committed")
+	w.wantKeys("a", "s/flying/1", "s/paid/INV.8", "s/paid/INV/7")
+	w.wantKeys("b", "s/flying/1")
+}
+
+func TestAMethodCannotPassOverAKeyInTheOtherFormOfItsID(t *testing.T) {
+	for name, escape := range map[string]func(*world){
+		"by way of format 3": func(w *world) { w.runIn(3); w.runIn(limits.Format) },
+		"by a new version":   func(w *world) { w.runIn(limits.Format); w.activate(2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, "", nil)
+			w.restarts = true
+			w.runIn(2)
+			for _, id := range []string{"INV/1", "INV/2", "INV/3", "INV/4"} {
+				w.runAs("alice", id, "pay", "committed")
+			}
+			escape(w)
+			w.runAs("bob", "INV/1", "pay", "invalid at a: the contract looked for paid/INV%2F1, but an earlier call")
+			w.runAs("bob", "INV/2", "pay forward b [ ]", "has used paid/INV/2")
+			w.runAs("bob", "INV/3", "list", "has used paid/INV/3")
+			w.runAs("bob", "INV/4", "pay delete paid/INV/4", "committed")
+			w.runAs("bob", "INV/5", "pay", "committed")
+			w.wantKeys("a", "s/paid/INV%2F4", "s/paid/INV%2F5", "s/paid/INV/1", "s/paid/INV/2", "s/paid/INV/3")
+		})
+	}
+}
+
+func TestANewVersionWaitsForAKeyThatTheOldOneIsMakingFromTheSameID(t *testing.T) {
+	w := newWorld(t, "", nil)
+	w.runIn(2)
+	w.runIn(limits.Format)
+	w.submit(w.fresh("INV/7", "a", "pay call b [ ]"))
+	w.activate(2)
+	w.cut["a>b"] = true
+	w.runAs("bob", "INV/7", "pay", "refused conflict")
+}
+
+func TestAVersionFromFormat1ThatRanInFormat2IsToldNoIDWithAMark(t *testing.T) {
+	w := newWorld(t, "", nil)
+	a, saved := w.ledger("a"), &ledgerpb.Saved{}
+	converted := a.Checkpoint()
+	must(0, proto.Unmarshal(converted.Saved, saved))
+	saved.Retention.LostMs = 1
+	converted.Saved, w.restarts = testbed.Encode(saved), true
+	must(0, a.Restart(converted))
+	w.runIn(2)
+	w.runIn(limits.Format)
+	w.runAs("bob", "LC1/approved", "claim", "version 1 of contract s predates ids with any mark")
+	w.runAs("bob", "LC-1", "claim", "committed")
+	w.runAs("bob", "LC/2", "put k v", "committed")
+	w.activate(2)
+	w.runAs("bob", "LC/3", "claim", "committed")
+	w.wantKeys("a", "s/LC%2F3", "s/LC-1", "s/k")
 }
 
 func TestASourceIsJudgedByTheFormatThatDeploysIt(t *testing.T) {

@@ -24,6 +24,9 @@ func (l *Ledger) followFormat(block *Block) (_ *Block, foreign bool) {
 		if l.version < 3 && l.clock.TimeMs > 0 {
 			l.chain.PostingsFrom = l.chain.Height + 1
 		}
+		if l.version < 4 && block.Format >= 4 {
+			l.noteOldContracts()
+		}
 		l.version = block.Format
 		l.askAgain()
 	}

@@ -30,7 +30,7 @@ var passable = map[reason.Cause]string{
 // rootsOwn are the causes for which a root turns a call away.
 var rootsOwn = []reason.Cause{
 	reason.IDReused, reason.NotAMember, reason.CallExpired, reason.ExpiresTooLate, reason.TooManyTrees, reason.OtherVersion,
-	reason.UpgradedSince, reason.Withdrawn, reason.KeyChanging,
+	reason.UpgradedSince, reason.NoVersion, reason.Withdrawn, reason.KeyChanging,
 }
 
 func mayBePassedOn(fault *wire.Fault) bool {

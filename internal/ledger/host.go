@@ -60,6 +60,11 @@ func (l *Ledger) run(s *segment) ending {
 		return ending{fault: l.fault(contract.Failed, reason.NoContract, l.name, s.contract)}
 	}
 	value, panicked := h.call(program)
+	if !h.inside && h.fault == nil && (h.forward != nil || !h.over && panicked == nil) {
+		if fault := l.checkOldKeys(s); fault != nil {
+			return ending{fault: fault}
+		}
+	}
 	switch {
 	case h.inside:
 		panic(panicked)

@@ -33,6 +33,7 @@ func (h *host) Get(key string, lock contract.Lock) []byte {
 func (h *host) Put(key string, value []byte) {
 	if _, replayed := h.begin('p', key); !replayed {
 		h.checkValue(value)
+		h.keepFields(key, value)
 		h.obey(h.ledger.holds.Write(h.owner(), h.at, h.fullKey(key), hold.Record(value)), key)
 		h.end('p', key, nil, len(value))
 	}
@@ -40,6 +41,7 @@ func (h *host) Put(key string, value []byte) {
 
 func (h *host) Delete(key string) {
 	if _, replayed := h.begin('d', key); !replayed {
+		h.keepFields(key, nil)
 		h.obey(h.ledger.holds.Write(h.owner(), h.at, h.fullKey(key), nil), key)
 		h.end('d', key, nil, 0)
 	}

@@ -17,9 +17,9 @@ func (l *Ledger) Starts(call *request.Call) bool {
 		return l.format() < 3 || l.isInLifetime(call) && l.store.Get(key) == nil
 	}
 	spent := l.meter.spent
-	used := l.lookUp(call.Signers[0], call.Id)
-	if l.meter.spent = spent; used == nil {
-		return !l.tooOld(call)
+	used, withdrawn := l.lookUp(call.Signers[0], call.Id), l.isWithdrawn(call)
+	if l.meter.spent = spent; used == nil || withdrawn {
+		return !withdrawn && !l.tooOld(call)
 	}
 	return used.isOf(call) && used.isRetriedBy(call)
 }

@@ -90,6 +90,15 @@ func (r *scriptRun) step(verb string) {
 		r.Put(r.word(), []byte(strconv.Quote(r.word())))
 	case "claim":
 		r.Put(r.ID(), []byte("{}"))
+	case "store":
+		r.Put(r.word(), []byte(r.word()))
+	case "pay":
+		if r.Get("paid/"+r.ID(), contract.ForUpdate) != nil {
+			r.Reject("duplicate", "it has been paid")
+		}
+		r.Put("paid/"+r.ID(), []byte("{}"))
+	case "list":
+		r.see("%d", len(r.Scan("paid/"+r.ID(), "", 1)))
 	case "delete":
 		r.Delete(r.word())
 	case "scan":

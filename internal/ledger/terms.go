@@ -11,8 +11,9 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// A call binds the version of the root's contract by its number, or by the time at which the call was prepared. The time
-// serves those who prepare a draft with no connection, and so cannot know the number.
+// A call binds the version of the root's contract by its number. A draft that was prepared without one has only its date,
+// and no comparison of two machines' clocks can say which version its signers saw. So it runs only while the contract has had
+// no other version. The date can still turn it away, if the contract was not there at all by then.
 
 // noteActivation records that a version of a contract becomes active now.
 func (l *Ledger) noteActivation(name string) {
@@ -38,8 +39,26 @@ func (l *Ledger) checkTerms(call *request.Call) *wire.Fault {
 		fault.Details = append(fault.Details, strconv.FormatUint(uint64(call.ContractVersion), 10))
 	case call.PreparedMs != 0 && slices.ContainsFunc(l.retention.Activated, since):
 		fault.Cause = string(reason.UpgradedSince)
+	case call.ContractVersion == 0 && l.format() >= 4 && l.hasBeenUpgraded(name, active):
+		fault.Cause = string(reason.NoVersion)
 	default:
 		return nil
 	}
 	return fault
+}
+
+// hasBeenUpgraded reports whether a contract may ever have run another version than its active one.
+func (l *Ledger) hasBeenUpgraded(name string, active uint32) bool {
+	others := 0
+	for _, known := range l.charter.Known {
+		if known.Name == name && known.Version != active {
+			others++
+		}
+	}
+	for _, due := range l.charter.Activations {
+		if due.Contract.Name == name && due.Contract.Version != active {
+			others--
+		}
+	}
+	return others > 0
 }

@@ -13,8 +13,8 @@ import (
 
 // Any signer of a call can withdraw it until it is decided. An id belongs to its submitter, and anyone can make up a draft
 // that names another member as that. So a withdrawal does not use up the id. It bars only the id together with the intent,
-// which includes the signers, and it shows nothing of any other call with that id. An attempt that comes later is rejected, and
-// that uses up the id as any rejection does.
+// which includes the signers, and it shows nothing of any other call with that id. An attempt that comes later is told of the
+// withdrawal and leaves no memo, so the id stays free for corrected terms.
 //
 // A withdrawal is kept for good, as an id is, so that the promise rests on no clock.
 
@@ -28,8 +28,12 @@ func withdrawnKey(call *request.Call) string {
 // withdrawal returns who withdrew a call and at which height, as an outcome, or nil. An id that is higher than all of its
 // submitter's withdrawn ones needs no search.
 func (l *Ledger) withdrawal(call *request.Call) *wire.Outcome {
-	if higherID(call.Id, l.party(call.Signers[0]).GetHighestWithdrawn()) {
+	if higherID(call.Id, l.party(call.Signers[0]).GetHighestWithdrawn()) && higherID(call.Id, l.retention.HighestWithdrawn) {
 		return nil
+	}
+	if call.DryRun && l.format() >= 4 { // Consent to a rehearsal ends with the draft.
+		call = &request.Call{Call: &wire.Call{Id: call.Id, Method: call.Method, Args: call.Args, Signers: call.Signers}}
+		call.Intent = request.Intent(call.Call)
 	}
 	if stored := l.store.Get(withdrawnKey(call)); stored != nil {
 		return decodeStored(stored, &wire.Outcome{})
@@ -37,18 +41,32 @@ func (l *Ledger) withdrawal(call *request.Call) *wire.Outcome {
 	return nil
 }
 
+// isWithdrawn reports whether an attempt is of a withdrawn call that has no final outcome of its own.
+func (l *Ledger) isWithdrawn(call *request.Call) bool {
+	if call.DryRun || l.format() < 4 || l.withdrawal(call) == nil {
+		return false
+	}
+	used := l.lookUp(call.Signers[0], call.Id)
+	return used == nil || !used.isOf(call) || !request.Over(used.outcome)
+}
+
 // withdraw answers with the outcome that stands afterwards, which no later one can replace.
 func (l *Ledger) withdraw(member string, call *request.Call) *wire.Answer {
 	submitter := call.Signers[0]
-	if l.members[submitter] == nil && l.party(submitter) == nil {
+	stranger := l.members[submitter] == nil && l.party(submitter) == nil
+	if stranger && l.format() < 4 {
 		return &wire.Answer{Fault: l.fault(contract.Unauthorized, reason.NotAMember, submitter)}
 	}
 	if before := l.standing(call); !request.Over(before.outcome) {
 		fault := l.fault(request.Withdrawn, reason.Withdrawn, member)
 		fault.Method = call.Method
 		l.store.Set(withdrawnKey(call), encode(&wire.Outcome{Fault: fault, Height: l.chain.Height, DecidedMs: l.clock.TimeMs}))
-		if party := l.enrolParty(strings.Clone(submitter)); higherID(call.Id, party.HighestWithdrawn) {
-			party.HighestWithdrawn = strings.Clone(call.Id)
+		highest := &l.retention.HighestWithdrawn // Made-up names must not each take a party, which is kept in memory.
+		if !stranger {
+			highest = &l.enrolParty(strings.Clone(submitter)).HighestWithdrawn
+		}
+		if higherID(call.Id, *highest) {
+			*highest = strings.Clone(call.Id)
 		}
 		if before.running != nil {
 			l.abort(before.running, fault, nil)

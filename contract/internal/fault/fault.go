@@ -119,3 +119,9 @@ func BeforeFormat3(host Host) bool {
 	versioned, ok := host.(interface{ BeforeFormat3() bool })
 	return ok && versioned.BeforeFormat3() || Format1(host)
 }
+
+// BeforeFormat4 is BeforeFormat3 for the formats up to 3.
+func BeforeFormat4(host Host) bool {
+	versioned, ok := host.(interface{ BeforeFormat4() bool })
+	return ok && versioned.BeforeFormat4() || BeforeFormat3(host)
+}

@@ -38,7 +38,11 @@ func (t *Table) Add(owner *Owner, at tree.Position, key string, amount int64) Ve
 // Amount returns a balance as the tree sees it, under a shared lock.
 func (t *Table) Amount(owner *Owner, at tree.Position, key string) (int64, Verdict) {
 	e, own := t.find(owner, Target{Key: key})
+	unread := own != nil && own.modes == Reserved
 	h, verdict := t.acquire(owner, at, e, own, Shared, 0)
+	if verdict == Granted && unread {
+		verdict = t.refresh(h)
+	}
 	if verdict != Granted {
 		return 0, verdict
 	}

@@ -34,6 +34,12 @@ func (o *Owner) Holds() []*Hold { return o.holds }
 // Waiters returns the tree's waits in the order that they began.
 func (o *Owner) Waiters() []*Waiter { return o.waiters }
 
+// Has reports whether the tree has a hold on exactly this target.
+func (o *Owner) Has(target Target) bool { return o.find(target) != nil }
+
+// IsHeld reports whether any tree but a dry run holds exactly this target, or waits for it.
+func (t *Table) IsHeld(target Target) bool { return t.entries(target).Get(target.Key) != nil }
+
 func (o *Owner) find(target Target) *Hold {
 	if o.index != nil {
 		return o.index[target]
@@ -130,6 +136,9 @@ func (h *Hold) Kind() Kind { return h.kind }
 
 // Key is the key or prefix that is held.
 func (h *Hold) Key() string { return h.entry.Key }
+
+// Target is what is held.
+func (h *Hold) Target() Target { return h.entry.Target }
 
 // Net is the change that the tree has reserved on a balance.
 func (h *Hold) Net() int64 { return h.net }

@@ -85,9 +85,15 @@ func (t *Table) Scan(owner *Owner, at tree.Position, prefix, after string, limit
 	}
 	seen := map[string]Value{}
 	for _, h := range owner.holds {
-		if (h.written || h.net != 0) && h.Key() > after && strings.HasPrefix(h.Key(), prefix) {
-			seen[h.Key()] = h.value()
+		if !h.written && h.net == 0 || h.Key() <= after || !strings.HasPrefix(h.Key(), prefix) {
+			continue
 		}
+		if h.modes == Reserved {
+			if verdict := t.refresh(h); verdict != Granted {
+				return nil, verdict
+			}
+		}
+		seen[h.Key()] = h.value()
 	}
 	t.count(scannedWork / 4 * len(seen))
 	wanted := limit

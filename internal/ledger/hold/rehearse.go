@@ -21,7 +21,24 @@ func (t *Table) rehearse(owner *Owner, private *entry, own *Hold, mode Mode, amo
 	return verdict
 }
 
+// refresh brings up to date a balance that a dry run has changed and is about to read. A reservation waits for no other, so
+// trees that came earlier may have committed since. It fails if the dry run's changes no longer fit, as they then would have.
+func (t *Table) refresh(h *Hold) Verdict {
+	if !h.owner.Private || t.Format < 4 {
+		return Granted
+	}
+	h.entry.committed = t.store.Get(h.Key())
+	t.count(scannedWork)
+	if verdict := (&entry{committed: h.entry.committed}).covers(nil, h.low); verdict != Granted {
+		return verdict
+	}
+	return (&entry{committed: h.entry.committed}).covers(nil, h.high)
+}
+
 func (t *Table) foresee(owner *Owner, private *entry, mode Mode, own *Hold, amount int64) Verdict {
+	if mode == Reserved && own != nil && own.modes&Shared != 0 && t.Format >= 4 {
+		return private.covers(own, amount) // It has read the balance, and goes on from what it saw.
+	}
 	others := &entry{}
 	if shared := t.entries(private.Target).Get(private.Key); shared != nil {
 		others = shared

@@ -44,9 +44,13 @@ type Retention struct {
 	// The contracts that have been deployed or upgraded since the ledger has had format 2.
 	Activated []*Activated `protobuf:"bytes,9,rep,name=activated,proto3" json:"activated,omitempty"`
 	// The earliest expiry of a dry run that is noted, or zero if none is.
-	DryRunMs      int64 `protobuf:"varint,10,opt,name=dry_run_ms,json=dryRunMs,proto3" json:"dry_run_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DryRunMs int64 `protobuf:"varint,10,opt,name=dry_run_ms,json=dryRunMs,proto3" json:"dry_run_ms,omitempty"`
+	// The contracts that may have made keys from ids that were not escaped.
+	OldContracts []*OldContract `protobuf:"bytes,11,rep,name=old_contracts,json=oldContracts,proto3" json:"old_contracts,omitempty"`
+	// The same as a party's, for all submitters that were neither members nor parties when a draft of theirs was withdrawn.
+	HighestWithdrawn string `protobuf:"bytes,12,opt,name=highest_withdrawn,json=highestWithdrawn,proto3" json:"highest_withdrawn,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Retention) Reset() {
@@ -149,6 +153,83 @@ func (x *Retention) GetDryRunMs() int64 {
 	return 0
 }
 
+func (x *Retention) GetOldContracts() []*OldContract {
+	if x != nil {
+		return x.OldContracts
+	}
+	return nil
+}
+
+func (x *Retention) GetHighestWithdrawn() string {
+	if x != nil {
+		return x.HighestWithdrawn
+	}
+	return ""
+}
+
+// OldContract is a contract that came into format 4 on a ledger that had run a format before 3.
+type OldContract struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The versions that ran in format 2, and never in format 3.
+	Unescaped []uint32 `protobuf:"varint,2,rep,packed,name=unescaped,proto3" json:"unescaped,omitempty"`
+	// They were deployed in format 1, when no id had a mark.
+	ExpectsNoMarks bool `protobuf:"varint,3,opt,name=expects_no_marks,json=expectsNoMarks,proto3" json:"expects_no_marks,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *OldContract) Reset() {
+	*x = OldContract{}
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OldContract) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OldContract) ProtoMessage() {}
+
+func (x *OldContract) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OldContract.ProtoReflect.Descriptor instead.
+func (*OldContract) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OldContract) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *OldContract) GetUnescaped() []uint32 {
+	if x != nil {
+		return x.Unescaped
+	}
+	return nil
+}
+
+func (x *OldContract) GetExpectsNoMarks() bool {
+	if x != nil {
+		return x.ExpectsNoMarks
+	}
+	return false
+}
+
 // Activated says when a contract's present version became active.
 type Activated struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -160,7 +241,7 @@ type Activated struct {
 
 func (x *Activated) Reset() {
 	*x = Activated{}
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[1]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +253,7 @@ func (x *Activated) String() string {
 func (*Activated) ProtoMessage() {}
 
 func (x *Activated) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[1]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +266,7 @@ func (x *Activated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activated.ProtoReflect.Descriptor instead.
 func (*Activated) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{1}
+	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Activated) GetContract() string {
@@ -227,7 +308,7 @@ type Party struct {
 
 func (x *Party) Reset() {
 	*x = Party{}
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[2]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +320,7 @@ func (x *Party) String() string {
 func (*Party) ProtoMessage() {}
 
 func (x *Party) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[2]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +333,7 @@ func (x *Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Party.ProtoReflect.Descriptor instead.
 func (*Party) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{2}
+	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Party) GetName() string {
@@ -333,7 +414,7 @@ type Memo struct {
 
 func (x *Memo) Reset() {
 	*x = Memo{}
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[3]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +426,7 @@ func (x *Memo) String() string {
 func (*Memo) ProtoMessage() {}
 
 func (x *Memo) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[3]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +439,7 @@ func (x *Memo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memo.ProtoReflect.Descriptor instead.
 func (*Memo) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{3}
+	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Memo) GetLeaf() []byte {
@@ -399,7 +480,7 @@ type ExpiryList struct {
 
 func (x *ExpiryList) Reset() {
 	*x = ExpiryList{}
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[4]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +492,7 @@ func (x *ExpiryList) String() string {
 func (*ExpiryList) ProtoMessage() {}
 
 func (x *ExpiryList) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[4]
+	mi := &file_calltree_ledger_v1_ids_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +505,7 @@ func (x *ExpiryList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryList.ProtoReflect.Descriptor instead.
 func (*ExpiryList) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{4}
+	return file_calltree_ledger_v1_ids_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExpiryList) GetKeys() []string {
@@ -438,7 +519,7 @@ var File_calltree_ledger_v1_ids_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccalltree/ledger/v1/ids.proto\x12\x12calltree.ledger.v1\"\xdc\x02\n" +
+	"\x1ccalltree/ledger/v1/ids.proto\x12\x12calltree.ledger.v1\"\xcf\x03\n" +
 	"\tRetention\x12\x17\n" +
 	"\alost_ms\x18\x01 \x01(\x03R\x06lostMs\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x17\n" +
@@ -453,7 +534,13 @@ const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\tactivated\x18\t \x03(\v2\x1d.calltree.ledger.v1.ActivatedR\tactivated\x12\x1c\n" +
 	"\n" +
 	"dry_run_ms\x18\n" +
-	" \x01(\x03R\bdryRunMs\"@\n" +
+	" \x01(\x03R\bdryRunMs\x12D\n" +
+	"\rold_contracts\x18\v \x03(\v2\x1f.calltree.ledger.v1.OldContractR\foldContracts\x12+\n" +
+	"\x11highest_withdrawn\x18\f \x01(\tR\x10highestWithdrawn\"i\n" +
+	"\vOldContract\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\tunescaped\x18\x02 \x03(\rR\tunescaped\x12(\n" +
+	"\x10expects_no_marks\x18\x03 \x01(\bR\x0eexpectsNoMarks\"@\n" +
 	"\tActivated\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x98\x02\n" +
@@ -490,22 +577,24 @@ func file_calltree_ledger_v1_ids_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_ids_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_ids_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_calltree_ledger_v1_ids_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_calltree_ledger_v1_ids_proto_goTypes = []any{
-	(*Retention)(nil),  // 0: calltree.ledger.v1.Retention
-	(*Activated)(nil),  // 1: calltree.ledger.v1.Activated
-	(*Party)(nil),      // 2: calltree.ledger.v1.Party
-	(*Memo)(nil),       // 3: calltree.ledger.v1.Memo
-	(*ExpiryList)(nil), // 4: calltree.ledger.v1.ExpiryList
+	(*Retention)(nil),   // 0: calltree.ledger.v1.Retention
+	(*OldContract)(nil), // 1: calltree.ledger.v1.OldContract
+	(*Activated)(nil),   // 2: calltree.ledger.v1.Activated
+	(*Party)(nil),       // 3: calltree.ledger.v1.Party
+	(*Memo)(nil),        // 4: calltree.ledger.v1.Memo
+	(*ExpiryList)(nil),  // 5: calltree.ledger.v1.ExpiryList
 }
 var file_calltree_ledger_v1_ids_proto_depIdxs = []int32{
-	2, // 0: calltree.ledger.v1.Retention.parties:type_name -> calltree.ledger.v1.Party
-	1, // 1: calltree.ledger.v1.Retention.activated:type_name -> calltree.ledger.v1.Activated
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: calltree.ledger.v1.Retention.parties:type_name -> calltree.ledger.v1.Party
+	2, // 1: calltree.ledger.v1.Retention.activated:type_name -> calltree.ledger.v1.Activated
+	1, // 2: calltree.ledger.v1.Retention.old_contracts:type_name -> calltree.ledger.v1.OldContract
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_ids_proto_init() }
@@ -519,7 +608,7 @@ func file_calltree_ledger_v1_ids_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_ids_proto_rawDesc), len(file_calltree_ledger_v1_ids_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

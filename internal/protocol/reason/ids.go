@@ -5,4 +5,8 @@ var (
 	IDReused      = define("id_reused", "%s has already used the id %s for a call with another method, arguments or signers")
 	OtherVersion  = define("other_version", "contract %s is at version %s, and the call was signed for version %s")
 	UpgradedSince = define("upgraded_since", "contract %s is at version %s, which became active after the call was prepared")
+	NoVersion     = define("no_version", "contract %s has been upgraded to version %s, so a prepared call must name its version")
+	FieldsUnknown = define("fields_unknown", "%s has fields that version %s of its contract would lose, and that has been replaced")
+	MarkedID      = define("marked_id", "version %s of contract %s predates ids with any mark but - and _, and cannot use one")
+	KeyMissed     = define("key_missed", "the contract looked for %s, but an earlier call with this id has used %s")
 )

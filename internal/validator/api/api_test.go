@@ -165,6 +165,7 @@ func TestWhatIsDeclinedNeverReachesTheLedger(t *testing.T) {
 		"unauthorized: a signature does not": forged,
 		"is not the key of bob":              item(request.SignCall(call("d", "alice", "bob"), 1, alice, alice)),
 		"eve is not a member":                item(request.SignCall(call("d", "eve"), 1, alice)),
+		"frank is not a member":              item(request.SignCall(call("d", "alice", "frank"), 1, alice, alice)),
 		`is for ledger "fx"`:                 item(request.SignCall(elsewhere, 1, alice)),
 		"4 of the present validators":        {Signed: &wire.Item_Decree{Decree: decree}},
 		"the signed query is malformed":      {Signed: &wire.Item_Query{Query: []byte{0xff}}},

@@ -108,11 +108,8 @@ func (s *Server) screenCall(view *ledger.View, now time.Time, raw []byte) (*entr
 		return nil, err
 	}
 	for i, name := range call.Signers {
-		// The ledger itself rejects a call with a co-signer who is no member.
-		if i == 0 || view.Members[name] != nil {
-			if err := checkMember(view, name, call.Claims[i]); err != nil {
-				return nil, err
-			}
+		if err := checkMember(view, name, call.Claims[i]); err != nil {
+			return nil, err
 		}
 	}
 	return &entrant{

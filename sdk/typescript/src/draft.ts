@@ -193,7 +193,7 @@ export class Draft implements Required<Terms> {
     return this.#call.contractVersion;
   }
 
-  /** If it is set, the draft binds the version that was active at this time. */
+  /** It is set if the draft names no version, and so binds the contract's first. */
   get prepared(): Date | undefined {
     return this.#call.preparedMs ? new Date(Number(this.#call.preparedMs)) : undefined;
   }

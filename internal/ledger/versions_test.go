@@ -1,0 +1,51 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+func TestAReplacedVersionCannotDropAField(t *testing.T) {
+	for _, c := range []struct{ newer, older, want string }{
+		{`{"n":1,"frozen":true}`, `store k {"n":2}`, "refused conflict"},
+		{`{"n":{"a":1,"frozen":true}}`, `store k {"n":{"a":2}}`, "refused conflict"},
+		{`[{"a":1},{"a":1,"frozen":true}]`, `store k [{"a":1},{"a":2}]`, "refused conflict"},
+		{`{"n":1,"frozen":true}`, `store moved {"n":1} delete k`, "refused conflict"},
+		{`{"n":1,"l":[1,2]}`, `store k {"n":2,"l":[1],"more":1} store new {}`, "committed"},
+	} {
+		w := newWorld(t, "", nil)
+		w.restarts = true
+		w.submit(w.fresh("old", "a", "call b [ ] "+c.older))
+		w.activate(2)
+		w.submit(w.fresh("new", "a", "store k "+c.newer))
+		w.wantEnding("old", c.want)
+		if got := w.ledger("a").State()["s/k"]; !w.committed("old") && got != c.newer {
+			t.Errorf("%s became %s", c.newer, got)
+		}
+		w.runAs("alice", "current", "store k {}", "committed")
+	}
+}
+
+func TestADraftWithNoVersionNeverRunsOnAnUpgradedContract(t *testing.T) {
+	w := newWorld(t, "", nil)
+	w.runIn(limits.Format)
+	submit := func(id string, version uint32, want string) {
+		t.Helper()
+		call := w.fresh(id, "a", "version")
+		if call.ContractVersion = version; version == 0 {
+			call.PreparedMs = w.nowMs + 30_000 // The preparer's clock is ahead, so the date is after every activation.
+		}
+		w.submit(call)
+		w.wantEnding(id, want)
+	}
+	later := &wire.Activation{Contract: &wire.ContractVersion{Name: "s", Version: 2}, Height: 1000}
+	w.decree(w.ledger("a"), &wire.Proposal{Change: &wire.Proposal_Activation{Activation: later}})
+	submit("before", 0, "committed {v1}")
+	w.activate(2)
+	submit("after", 0, "must name its version")
+	submit("named", 2, "committed {v2}")
+	w.activate(1)
+	submit("back", 0, "must name its version")
+}
