@@ -117,7 +117,7 @@ func TestCountTellsFreshInputsFromStale(t *testing.T) {
 		Queries:    make([]*request.Query, 1),
 		Deliveries: []*wire.Delivery{{Batches: make([][]byte, 3)}, {Batches: make([][]byte, 4)}},
 	}
-	got := countInputs(Block{Decoded: block, Result: &ledger.Result{Started: 2, View: view(7, 9)}}, view(5, 9))
+	got := countInputs(Block{Decoded: block, Result: &ledger.Result{Started: 2, View: view(7, 9)}}, view(5, 9), view(5, 9))
 	if want := (inputs{fresh: 5, stale: 6, staleBatches: 5, parties: 3}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}

@@ -28,6 +28,8 @@ import (
 const (
 	overduePatiences = 5
 	overdueBlocks    = 8
+	// Late certificates are no excuse for an input that so many blocks have left out.
+	inexcusableBlocks = 8 * overdueBlocks
 
 	// settledBlocks is more than a leader has under way, so after that many the blocks are the present leader's own.
 	settledBlocks = 6
@@ -71,6 +73,9 @@ type judge struct {
 	// uncertifiedAt is when a certificate was last long overdue.
 	uncertifiedAt time.Time
 
+	// views has the ledger as it was before each of the last few blocks, by height.
+	views [settledBlocks]*ledger.View
+
 	// leader is that of the last block.
 	leader, doublings              int
 	calmSince, chargedAt, wastedAt time.Time
@@ -82,6 +87,16 @@ type judge struct {
 	began      uint64
 	beganAt    time.Time
 	forgivenMs int64
+}
+
+// remember takes the ledger as it was before a block, and returns it as it was settledBlocks earlier, or as early as is known.
+func (j *judge) remember(before *ledger.View) (settled *ledger.View) {
+	if j.views[0] == nil {
+		j.views = [settledBlocks]*ledger.View(slices.Repeat([]*ledger.View{before}, settledBlocks))
+	}
+	place := &j.views[before.Height%settledBlocks]
+	settled, *place = *place, before
+	return settled
 }
 
 // past reports whether the present leader has had more than so many blocks.
@@ -104,11 +119,12 @@ type inputs struct {
 	staleBytes, bytes int
 	// parties counts the submitters and the other ledgers, but no further than matters.
 	parties int
-	// deferred says that the ledger left some batches for later, so they had to be delivered again.
-	deferred bool
+	// deferred counts the stale batches that had to be delivered again, because the ledger had left some for later.
+	deferred int
 }
 
-func countInputs(b Block, before *ledger.View) (in inputs) {
+// countInputs is given the ledger as it was before the block, and as it was before any block that may have been under way with it.
+func countInputs(b Block, before, settled *ledger.View) (in inputs) {
 	if b.Result.Skipped {
 		return in
 	}
@@ -119,15 +135,14 @@ func countInputs(b Block, before *ledger.View) (in inputs) {
 	offered += in.staleBatches
 	for name, peer := range before.Peers {
 		after := b.Result.View.Peers[name]
-		in.deferred = in.deferred || peer.Deferred || after.Deferred || after.WaitsUntilMs != 0
 		if batches := after.Received - peer.Received; batches > 0 {
 			taken, in.staleBatches = taken+int(batches), in.staleBatches-int(batches)
 			in.parties++
 		}
 	}
 	in.fresh, in.stale = taken+len(b.Decoded.Queries), offered-taken
-	if in.staleBytes, in.bytes = b.Result.RepeatedBytes, len(b.Payload); in.staleBatches > 0 && !in.deferred {
-		in.staleBytes += replayedBatchBytes(b.Decoded.Deliveries, before)
+	if in.staleBytes, in.bytes = b.Result.RepeatedBytes, len(b.Payload); in.staleBatches > 0 {
+		in.weighStaleBatches(b, before, settled)
 	}
 	submitters := make([]string, 0, crowd)
 	for _, call := range b.Decoded.Calls {
@@ -280,8 +295,8 @@ func (m *Machine) watchOwed() {
 		return
 	}
 	m.spread()
-	// A leader proposes only a few blocks ahead of the certificates, and it cannot keep those from a follower that has asked
-	// everyone. So while they stay away, as they may after a restart, nothing is its fault.
+	// A leader proposes only a few blocks ahead of the certificates, so a wait begins again when they have stayed away, as they
+	// may after a restart. A leader with an accomplice can keep them away, so that excuse has a limit.
 	if waiting := m.certifier.executed; len(waiting) > 0 && m.due(waiting[0].at.Add(2*m.patience()+m.queueing())) {
 		m.judge.uncertifiedAt = m.now
 	}
@@ -296,8 +311,14 @@ func (m *Machine) watchOwed() {
 	if expected {
 		m.wake()
 	}
-	if oldest != nil && m.view.Height >= oldest.Height+overdueBlocks && m.caughtUp && m.Lag() == 0 &&
-		m.due(later(oldest.Since, m.judge.uncertifiedAt).Add(overduePatiences*m.patience())) {
+	if oldest == nil || m.view.Height < oldest.Height+overdueBlocks || !m.caughtUp || m.Lag() > 0 {
+		return
+	}
+	since := oldest.Since
+	if m.view.Height < oldest.Height+inexcusableBlocks {
+		since = later(since, m.judge.uncertifiedAt)
+	}
+	if m.due(since.Add(overduePatiences * m.patience())) {
 		m.complain(censoring)
 	}
 }

@@ -244,7 +244,7 @@ func (m *Machine) Executed(now time.Time, b Block) {
 	m.admit(b)
 	m.followClock(b)
 	m.followRotation()
-	in := countInputs(b, before)
+	in := countInputs(b, before, m.judge.remember(before))
 	in.fresh, in.stale, in.staleBytes = in.fresh-replayed, in.stale+replayed, in.staleBytes+replayedBytes
 	m.beginRound(b, before)
 	m.review(b, in)

@@ -1,6 +1,8 @@
 package blockpath
 
 import (
+	"cmp"
+	"math"
 	"strconv"
 	"time"
 
@@ -37,27 +39,39 @@ type sifter struct {
 
 // padded reports whether a block has more old inputs than a wary leader would have put in it, by number or by size.
 func (in inputs) padded() bool {
-	if in.deferred {
-		in.stale -= in.staleBatches
-	}
-	return in.stale > in.fresh+pool.Repeats || 2*in.staleBytes > in.bytes+pool.RepeatedBytes
+	return in.stale-in.deferred > in.fresh+pool.Repeats || 2*in.staleBytes > in.bytes+pool.RepeatedBytes
 }
 
-// replayedBatchBytes is the size of the batches that had been received before a block.
-func replayedBatchBytes(deliveries []*wire.Delivery, before *ledger.View) (bytes int) {
-	for _, delivery := range deliveries {
+// weighStaleBatches goes through the batches that a block did not consume. Those of a stream that the ledger has just held up
+// are excused, once each, unless they were consumed before the leader could have proposed the block. A batch that only follows
+// a gap has no weight, since the proposal before it may have been lost.
+func (in *inputs) weighStaleBatches(b Block, before, settled *ledger.View) {
+	type place struct {
+		source   string
+		sequence uint64
+	}
+	seen := map[place]bool{}
+	for _, delivery := range b.Decoded.Deliveries {
 		var header wire.Header
 		if untrusted.Unmarshal(delivery.GetCertificate().GetHeader(), &header) != nil {
 			continue
 		}
-		source := before.Peers[header.GetLedger()]
+		name := header.GetLedger()
+		source := cmp.Or(before.Peers[name], &ledger.Peer{Received: math.MaxUint64})
+		earlier, after := cmp.Or(settled.Peers[name], source), cmp.Or(b.Result.View.Peers[name], source)
+		heldUp := source.Deferred || after.Deferred || after.WaitsUntilMs != earlier.WaitsUntilMs && after.WaitsUntilMs != 0
 		for n, batch := range delivery.GetBatches() {
-			if source == nil || delivery.GetFirst()+uint64(n) <= source.Received {
-				bytes += len(batch)
+			at := place{name, delivery.GetFirst() + uint64(n)}
+			switch {
+			case !seen[at] && source.Received < at.sequence && at.sequence <= after.Received:
+			case !seen[at] && heldUp && at.sequence > earlier.Received:
+				in.deferred++
+			case at.sequence <= source.Received || after.WaitsUntilMs != 0:
+				in.staleBytes += len(batch)
 			}
+			seen[at] = true
 		}
 	}
-	return bytes
 }
 
 func (m *Machine) beware() {

@@ -96,6 +96,8 @@ type item struct {
 	// sifted is set once it has had a verdict. Those of a queue that have had one come first.
 	sifted  bool
 	subject string
+	// firstAt is when a repeat was first excused at the head of its queue, under the present leader.
+	firstAt time.Time
 }
 
 func (i *item) cost() int { return len(i.Raw) + itemOverhead }
@@ -430,7 +432,7 @@ func (q *Queue) Show(now time.Time, bytes int) (requests []Request) {
 // NewLeader starts every request's wait again.
 func (p *Pool) NewLeader(now time.Time) {
 	for _, waiting := range p.items {
-		waiting.wait = Wait{Since: now, Height: p.height}
+		waiting.wait, waiting.firstAt = Wait{Since: now, Height: p.height}, time.Time{}
 	}
 }
 

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"sort"
 	"time"
 
@@ -64,10 +65,15 @@ func (p *Pool) Sift(verdicts []Verdict) (repeats int, dropped [Client + 1]int) {
 	return repeats, dropped
 }
 
-// ExcuseRepeats starts the repeats' waits again, because a block has had others.
+// ExcuseRepeats starts the repeats' waits again, because a block has had others. The queues take turns, so that is no excuse
+// for one that has been at the head of its queue for mostGrace.
 func (p *Pool) ExcuseRepeats(now time.Time) {
 	for _, q := range p.queues {
-		if q.repeats {
+		if !q.repeats {
+			continue
+		}
+		first := q.items[0]
+		if first.firstAt = cmp.Or(first.firstAt, now); now.Sub(first.firstAt) < mostGrace {
 			q.excusedAt = Wait{Since: now, Height: p.height}
 		}
 	}
