@@ -13,7 +13,8 @@ in its hello if the keys are no longer admitted. Every validator asks its peers 
 validator holds its shares from the first block of any new epoch, which needs no memory.
 
 A first attempt stopped only two of seven validators. The others had counted positions that were not answers to their offers, and so had no handover.
-A seat that knows of a later epoch is now asked until it shows one.
+A seat that knows of a later epoch is now asked until it shows one. That attempt also asked by way of the wait for a stream's first batch, which it delayed:
+whole-validator seeds 140 and 384 failed. The question now has a timer of its own.
 
 **Cost.** The simulator's faulty ledger bloated every checkpoint while the limit was a count, so it is now 48 KiB of state for each peer. There are also a few messages at each start.
 

@@ -34,6 +34,9 @@ type outbox struct {
 	// turn counts the offers of what is awaited, rounds all offers, and unanswered those since the last answer.
 	turn, rounds int
 	unanswered   int
+	// askAt is when the next seat is asked what it has seen of this ledger, and asked counts those questions.
+	askAt time.Time
+	asked int
 }
 
 // seat is one validator of the destination.
@@ -44,6 +47,8 @@ type seat struct {
 
 	heard    bool
 	received progress
+	// informed says that it has shown all that it can of this ledger's history.
+	informed bool
 	// confirms says that it has seen nothing of this ledger that a restore has lost.
 	confirms bool
 	// backs is the leader that it names, if that is news.
@@ -75,8 +80,7 @@ func (o *outbox) seat(destination *wire.ValidatorSet, n int) *seat {
 }
 
 // arrived reports whether an honest seat has executed the stream up to a point. Seats are asked even when there is an
-// acknowledgement, or nothing has been sent, until some that have caught up have answered: a rolled-back ledger learns of it
-// from their answers.
+// acknowledgement, until some have answered.
 func (o *outbox) arrived(point progress) bool {
 	count := 0
 	for _, s := range o.seats {
@@ -84,7 +88,7 @@ func (o *outbox) arrived(point progress) bool {
 			count++
 		}
 	}
-	return count >= witnesses
+	return point == progress{} || count >= witnesses
 }
 
 // back counts a seat's word on who leads, and reports whether that has changed the leader.

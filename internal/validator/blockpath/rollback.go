@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
 )
@@ -72,6 +73,23 @@ func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn f
 		m.fail(fmt.Errorf("%w: %s has seen its block %d of %s, which is not in this history", ErrRolledBack,
 			from.Ledger, header.GetHeight(), time.UnixMilli(header.GetTimeMs()).UTC().Format(time.RFC3339)))
 	})
+}
+
+// askAboutRollback asks a peer's seats in turn, from this validator's start until an honest one that has caught up has
+// answered. A ledger that was put back by hand has nothing else to tell it so.
+func (m *Machine) askAboutRollback(p *peer) {
+	o, informed := &p.out, 0
+	for n := range o.seats {
+		if o.seats[n].informed {
+			informed++
+		}
+	}
+	if informed >= witnesses || !m.due(o.askAt) {
+		return
+	}
+	o.asked++
+	o.askAt = m.after(silentEvery)
+	m.offer(p, (m.seat+o.asked)%limits.Seats)
 }
 
 // Shown takes a certificate of this ledger from a validator to which there is no link, such as one of a ledger that was

@@ -152,6 +152,7 @@ func (m *Machine) watchStream(p *peer) {
 	if m.seat < 0 || m.tip == nil {
 		return
 	}
+	m.askAboutRollback(p)
 	if o.offerAt.IsZero() || o.arrived(o.awaited) {
 		if o.awaited, o.offerAt = m.tip.head(p.name), (time.Time{}); o.arrived(o.awaited) {
 			return
@@ -200,9 +201,9 @@ func (m *Machine) takePosition(from mesh.Peer, p *peer, position *relaypb.Positi
 	}
 	o := &p.out
 	s := o.seat(destination, n)
-	s.received = progress{position.GetReceived().GetSequence(), position.GetReceived().GetEpoch()}
+	s.heard, s.received = true, progress{position.GetReceived().GetSequence(), position.GetReceived().GetEpoch()}
 	// A seat that knows of a later epoch is asked until it shows the handover, or this validator gets there.
-	s.heard = position.GetCurrent() && s.received.epoch <= m.view.Validators.GetEpoch()
+	s.informed = s.informed || position.GetCurrent() && s.received.epoch <= m.view.Validators.GetEpoch()
 	o.unanswered, s.confirms = 0, m.confirms(position)
 	if position.WantsAfter != nil {
 		if n == o.leader && n == int(position.GetLeader()) && position.GetWantsAfter() < o.awaited.sequence {
