@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"log"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -74,10 +73,8 @@ func (g *gatewayFlags) serve(ctx context.Context, s *session, _ []string) error 
 	if err != nil {
 		return err
 	}
-	server := &http.Server{
-		Handler:           gateway.New(gateway.Config{Client: s.Client, Member: signers[0], Token: token}),
-		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Minute, ErrorLog: log.New(s.notes, "", log.LstdFlags),
-	}
+	server := gateway.NewServer(
+		gateway.Config{Client: s.Client, Member: signers[0], Token: token}, log.New(s.notes, "", log.LstdFlags))
 	fmt.Fprintf(s.out, "Gateway %s://%s\nToken   %s\nIt signs as %s. Ctrl-C stops it.\n",
 		scheme, listener.Addr(), tokenFile, signers[0].Name)
 	failed := make(chan error, 1)
@@ -105,15 +102,17 @@ func (g *gatewayFlags) open() (listener net.Listener, scheme string, err error) 
 	case g.certificate == "" && !address.IP.IsLoopback():
 		return nil, "", usageError("%.80q is not a loopback address, so the token needs TLS: give --tls-cert and --tls-key", g.listen)
 	case g.certificate == "":
-		listener, err = net.Listen("tcp", address.String())
+		listener, err = gateway.Listen(address.String())
 		return listener, "http", err
 	}
 	pair, err := tls.LoadX509KeyPair(g.certificate, g.key)
 	if err != nil {
 		return nil, "", err
 	}
-	listener, err = tls.Listen("tcp", address.String(), &tls.Config{Certificates: []tls.Certificate{pair}})
-	return listener, "https", err
+	if listener, err = gateway.Listen(address.String()); err != nil {
+		return nil, "", err
+	}
+	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{pair}}), "https", nil
 }
 
 var tokenPattern = regexp.MustCompile(`^[!-~]{16,}$`)
@@ -131,8 +130,8 @@ func loadToken(path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if info.Mode().Perm()&0o007 != 0 {
-		return "", fmt.Errorf("%s is open to all users; run: chmod o= %[1]s", path)
+	if info.Mode().Perm()&0o077 != 0 {
+		return "", fmt.Errorf("%s is open to other users; run: chmod go= %[1]s", path)
 	}
 	text, err := config.ReadText(path)
 	token := strings.TrimSpace(string(text))

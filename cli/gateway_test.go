@@ -151,6 +151,7 @@ func testGateway(u user) {
 	testGatewayCalls(alice)
 	testGatewayDrafts(alice, bob)
 	testGatewayEvents(alice)
+	testAQuietStreamMovesOn(bob)
 	testGatewayMistakes(alice, bob)
 	testGatewayInbox(alice, bob, auditor)
 
@@ -253,6 +254,18 @@ func testGatewayStream(c caller, from any) {
 	c.get("/v1/events/stream?ledger=west&everyone=true", 403)
 }
 
+func testAQuietStreamMovesOn(c caller) {
+	before := c.get("/v1/events?ledger=east", 200)["cursor"].(string)
+	place := c.get("/v1/events/stream?ledger=east&timeout_ms=3000&from="+before, 200)
+	c.want([]any{place["call"], place["event"], c.misfit(place, at(c.description, "components", "schemas", "Entry"))}, "[<nil> <nil> ]")
+	if after, _ := place["cursor"].(string); after == before || strings.Count(after, ".") != 2 {
+		c.Errorf("the cursor has gone from %s to %s", before, after)
+	}
+	c.post("/v1/calls", payment7("after-quiet", ""), 200)
+	next := c.get(fmt.Sprint("/v1/events/stream?ledger=east&timeout_ms=3000&from=", place["cursor"]), 200)
+	c.want(at(next, "call", "id"), "after-quiet")
+}
+
 func testGatewayMistakes(alice, bob caller) {
 	for _, token := range []string{"", "x", bob.token} {
 		stranger := alice
@@ -287,8 +300,10 @@ func testGatewayGuards(u user) {
 	u.try("gateway --as alice,bob").exits(2).says("one member")
 	token := write(u.T, filepath.Join(u.TempDir(), "token"), "short\n")
 	u.try("gateway --as alice --listen 127.0.0.1:0 --token-file %s", token).exits(1).says("at least 16")
-	must(u.T, os.Chmod(token, 0o644))
-	u.try("gateway --as alice --listen 127.0.0.1:0 --token-file %s", token).exits(1).says("open to all users")
+	for _, mode := range []os.FileMode{0o604, 0o640} {
+		must(u.T, os.Chmod(token, mode))
+		u.try("gateway --as alice --listen 127.0.0.1:0 --token-file %s", token).exits(1).says("open to other users")
+	}
 }
 
 // testGatewayUnderTLS borrows the certificate of Go's test server, whose client trusts it.

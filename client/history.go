@@ -40,6 +40,9 @@ type Range struct {
 	// Pace is a pause after each stretch. It makes following a busy ledger cheaper, and later. Without one, a follower
 	// that has caught up is sent a stretch at most every 400 ms.
 	Pace time.Duration
+	// Reached, if set, is told each cursor up to which every entry has been yielded. It moves on where there are no entries,
+	// so a reader that resumes from it does not search that stretch again. Pass it through Bookmark before storing it.
+	Reached func(Cursor)
 }
 
 // Entry is an outcome, on its root ledger, or an event, on the ledger whose contract emitted it.
@@ -108,6 +111,9 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 		}
 		switch {
 		case h.From != from:
+			if h.Reached != nil {
+				h.Reached(h.From)
+			}
 			if rest := h.rest(began, present); rest > 0 {
 				if err := h.pause(ctx, rest, nil); err != nil {
 					return err
@@ -232,21 +238,22 @@ func (h *history) advance(ctx context.Context, present uint64) ([]Entry, error) 
 		return nil, h.foreign("the ledger has another block at that height")
 	case t.behind >= limits.Quorum:
 		return nil, h.foreign("it is ahead of the ledger")
-	case len(t.pruned) < witnesses:
-		return nil, t.trouble
-	default:
+	case len(t.pruned) >= limits.Quorum:
 		return nil, h.skipPruned(t)
+	case len(t.pruned) >= witnesses:
+		const few = "%d validators do not have history at %v, and too few of the others have answered"
+		return nil, refused(contract.Unavailable, h.ledger, fmt.Errorf(few, len(t.pruned), h.From))
+	default:
+		return nil, t.trouble
 	}
 }
 
+// skipPruned is for when five validators lack a stretch. Only then can three never vouch for it: a silent one may have it.
 func (h *history) skipPruned(t tally) error {
 	oldest := prunedBelow(t.pruned)
 	if h.anywhere {
 		h.From = Cursor{Height: oldest}
 		return nil
-	}
-	if len(t.pruned)+len(t.covered) < limits.Quorum {
-		return t.trouble
 	}
 	return rejected(CodePruned, h.ledger, fmt.Errorf("history at %v is gone; it now begins at height %d", h.From, oldest))
 }
@@ -267,8 +274,13 @@ func (h *history) poll(ctx context.Context, validators []*Validator) (t tally) {
 		case <-grace:
 			return t
 		}
-		if grace == nil && (max(len(t.covered), len(t.denied), t.unlike) >= witnesses || len(t.pruned) >= limits.Quorum) {
+		switch {
+		case grace != nil:
+		case max(len(t.covered), len(t.denied), t.unlike) >= witnesses:
 			grace = time.After(pageGrace)
+		case len(t.pruned) >= limits.Quorum:
+			// Without the other two, quick liars could make a reader that skips what is pruned go one block at a time.
+			grace = time.After(hedgeAfter)
 		}
 	}
 	return t

@@ -13,8 +13,13 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// hedgeAfter is how long one validator is waited for before another is asked as well.
-const hedgeAfter = time.Second
+const (
+	// hedgeAfter is how long one validator is waited for before another is asked as well.
+	hedgeAfter = time.Second
+	// archiveWait is how long the last validators are waited for once five have pruned what is wanted. Saying that is quick,
+	// while the one that has kept it must read it from its disk.
+	archiveWait = 10 * time.Second
+)
 
 // sources are a ledger's validators, for answers that prove themselves, so that any one of them will do.
 type sources struct {
@@ -36,11 +41,10 @@ func (e prunedError) Error() string {
 	return fmt.Sprintf("that part of the ledger is no longer kept; it now begins after height %d", e.oldest-1)
 }
 
-// prunedBelow returns where history begins, by the word of at least three validators. Two more say as much or more, so it is
-// no higher than an honest validator's.
+// prunedBelow returns the height below which five validators, of the five or more that have claimed one, keep nothing.
 func prunedBelow(claims []uint64) uint64 {
 	slices.Sort(claims)
-	return claims[min(limits.Faulty, len(claims)-witnesses)]
+	return claims[len(claims)-limits.Quorum]
 }
 
 // source asks one validator, and checks its answer.
@@ -93,13 +97,14 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 	var pruned []uint64
 	var denied []error
 	trouble := error(refused(contract.Unavailable, s.ledger, errNoAnswer))
+	askedAt := time.Now()
 	for heard := 0; heard < len(validators); {
 		if asked < len(validators) {
 			go func(v *Validator) {
 				answer, err := ask(ctx, v, permit)
 				replies <- reply{answer, err}
 			}(validators[asked])
-			asked++
+			asked, askedAt = asked+1, time.Now()
 		}
 		select {
 		case r := <-replies:
@@ -118,7 +123,8 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 				trouble = r.err
 			}
 		case <-time.After(hedgeAfter):
-			if asked == len(validators) && max(len(pruned), len(denied)) >= limits.Quorum {
+			gone := len(pruned) >= limits.Quorum && time.Since(askedAt) >= archiveWait
+			if asked == len(validators) && (gone || len(denied) >= limits.Quorum) {
 				heard = asked
 			}
 		}
@@ -128,7 +134,7 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 	switch {
 	case len(denied) >= witnesses:
 		return none, denied[0]
-	case len(pruned) >= limits.Quorum:
+	case len(pruned) >= limits.Quorum && ctx.Err() == nil:
 		return none, rejected(CodePruned, s.ledger, prunedError{prunedBelow(pruned)})
 	}
 	return none, trouble

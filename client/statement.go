@@ -290,16 +290,14 @@ func (s *statement) locate(ctx context.Context, bound Bound, byDefault Moment) (
 	if cursor.Mark == "" {
 		return moment, nil
 	}
-	headers, err := s.headers(ctx, cursor.Height, nil, func(h []*wire.Header) bool {
-		return len(h) == 1 && h[0].Height == cursor.Height
-	})
+	header, err := s.header(ctx, cursor.Height)
 	switch {
 	case err != nil:
 		return Moment{}, err
-	case markOf(headers[0].LeafRoot) != cursor.Mark:
+	case markOf(header.LeafRoot) != cursor.Mark:
 		return Moment{}, foreign(s.ledger, cursor, "the ledger has another block at that height")
 	case cursor.Index > 0:
-		moment.Time = timeOf(headers[0])
+		moment.Time = timeOf(header)
 	}
 	return moment, nil
 }
@@ -319,31 +317,4 @@ func (s *statement) locateTime(ctx context.Context, at time.Time) (Moment, error
 		moment.Time = timeOf(headers[0])
 	}
 	return moment, nil
-}
-
-// headers returns the certified headers that a validator locates, if they are the ones that are wanted.
-func (s *statement) headers(
-	ctx context.Context, height uint64, timeMs *int64, wanted func([]*wire.Header) bool,
-) ([]*wire.Header, error) {
-	ask := func(ctx context.Context, v *Validator, permit *wire.SignedPermit) ([]*wire.Header, error) {
-		asked := &wire.LocateRequest{Permit: permit, Height: height, TimeMs: timeMs, Epoch: s.epoch()}
-		reply, err := unary(ctx, v, v.conn.Wary.Locate, asked)
-		if err != nil {
-			return nil, err
-		}
-		if len(reply.Excerpts) == 0 && reply.Oldest > 1 {
-			return nil, prunedError{reply.Oldest}
-		}
-		headers := make([]*wire.Header, min(len(reply.Excerpts), 2))
-		for i := range headers {
-			if headers[i], err = s.client.Trust().OpenHeader(s.ledger, reply.Excerpts[i]); err != nil {
-				return nil, v.failure(err)
-			}
-		}
-		if !wanted(headers) {
-			return nil, v.failure(ErrOmitted)
-		}
-		return headers, nil
-	}
-	return consult(ctx, &s.sources, "Locate", ask)
 }

@@ -115,6 +115,24 @@ func (t *Trust) Clone() *Trust {
 	return clone
 }
 
+// Merge learns the ledgers and the handovers that another Trust of the same consortium knows. It never forgets or replaces any,
+// and fails if the other's further handovers do not follow from its own.
+func (t *Trust) Merge(other *Trust) error {
+	for _, name := range other.Ledgers() {
+		theirs, _ := other.lineage(name)
+		if t.Validators(name) == nil {
+			if err := t.AddLedger(theirs.sets[0]); err != nil {
+				return err
+			}
+		}
+		ours, _ := t.lineage(name)
+		if err := t.Follow(name, theirs.handovers[min(len(ours.handovers), len(theirs.handovers)):]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // AddLedger trusts the first validators of a ledger that joined after the genesis.
 func (t *Trust) AddLedger(first *wire.ValidatorSet) error {
 	if err := certify.CheckSet(t.verifier, first); err != nil {

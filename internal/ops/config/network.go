@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/gofrs/flock"
+
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/protocol/genesis"
@@ -147,9 +149,22 @@ func (n *Network) Trust() (*receipt.Trust, error) {
 	return trust, err
 }
 
-// Remember makes the handovers that have been seen the folder's checkpoint, so that retired keys stay retired.
+// Remember adds the handovers that have been seen to the folder's checkpoint, so that retired keys stay retired. Other commands
+// may have saved more since this one read it, or be saving now, so the file is read again under a lock on the folder.
 func (n *Network) Remember(trust *receipt.Trust) error {
-	checkpoint, err := trust.Checkpoint()
+	lock := flock.New(n.Dir, flock.SetFlag(os.O_RDONLY))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer lock.Close()
+	saved, err := n.Trust()
+	if err != nil {
+		return err
+	}
+	if err := saved.Merge(trust); err != nil {
+		return err
+	}
+	checkpoint, err := saved.Checkpoint()
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"slices"
+	"time"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/view"
@@ -14,6 +15,8 @@ import (
 const (
 	usualEntries = 1000
 	mostEntries  = 10_000
+	// bookmarkWait is how long a request whose time is up may still take to say how far it has come.
+	bookmarkWait = 3 * time.Second
 )
 
 var errNoPage = errors.New("the client gave no page")
@@ -122,9 +125,14 @@ func (g *gateway) events(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	reached := span.From
+	span.Reached = func(cursor client.Cursor) { reached = cursor }
 	found, err := g.read(r.ctx, ledger, &span, limit)
 	more := err != nil || len(found) == limit
 	if len(found) == 0 && err != nil {
+		if place, moved := g.bookmark(r, ledger, span.From, reached); moved {
+			return stretch{found, place.Cursor, true}, nil
+		}
 		return nil, err
 	}
 	if present := (client.Entry{Statement: now.Statement}).Next(); !more && present.Compare(span.From) > 0 {
@@ -143,7 +151,8 @@ func (g *gateway) events(r *request) (any, error) {
 }
 
 // follow sends entries as they come, until the request's time is up. That costs the ledger far less than asking for each stretch.
-// A failure after the first entry just ends the reply, and the request that resumes it is told why.
+// It ends with a line that has only a place, if it has searched past its last entry.
+// A failure after the first line just ends the reply, and the request that resumes it is told why.
 func (g *gateway) follow(r *request) (any, error) {
 	ledger, span := r.required("ledger"), r.span()
 	if span.Follow = true; r.err != nil {
@@ -153,19 +162,41 @@ func (g *gateway) follow(r *request) (any, error) {
 	if _, err := g.Client.Status(r.ctx, g.Member, ledger, g.Member.Name, "-"); err != nil {
 		return nil, err
 	}
+	sent, reached, failure := span.From, span.From, error(nil)
+	span.Reached = func(cursor client.Cursor) { reached = cursor }
 	for entry, err := range g.Client.History(r.ctx, g.Member, ledger, span) {
-		if errors.Is(err, client.ErrRejected) && !r.lines.begun {
-			return nil, err
-		}
-		if err != nil {
+		if failure = err; err != nil {
 			break
 		}
 		if slices.ContainsFunc(view.OfEntry(entry), func(shown view.Entry) bool { return r.lines.send(shown) != nil }) {
-			break // The program has hung up.
+			return r.lines, nil // The program has hung up.
 		}
+		sent = entry.Next()
 	}
-	r.lines.begin()
+	if place, moved := g.bookmark(r, ledger, sent, reached); moved {
+		_ = r.lines.send(place) // Nobody is left to tell.
+	}
+	if !r.lines.begun {
+		return nil, failure
+	}
 	return r.lines, nil
+}
+
+// bookmark returns the place that a search has reached, if that is past the last cursor that the program has. Without it, a
+// member with no entries would search an ever longer stretch in each request, and in the end never reach the present.
+func (g *gateway) bookmark(r *request, ledger string, last, reached client.Cursor) (place view.Entry, moved bool) {
+	if reached.Compare(last) <= 0 || errors.Is(r.ctx.Err(), context.Canceled) {
+		return place, false
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), bookmarkWait)
+	defer cancel()
+	cursor, header, err := g.Client.Bookmark(ctx, g.Member, ledger, reached)
+	if err != nil {
+		return place, false
+	}
+	return view.Entry{
+		Ledger: ledger, Epoch: header.Epoch, Height: header.Height, TimeMs: header.TimeMs, Cursor: cursor.String(),
+	}, true
 }
 
 // read moves the span's start past the entries that it returns.

@@ -75,9 +75,6 @@ var routes = map[string]route{
 	"/v1/verify":          {http.MethodPost, (*gateway).verify, nil},
 }
 
-// New returns the service.
-func New(config Config) http.Handler { return &gateway{config} }
-
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header := w.Header()
 	header.Set("Content-Type", "application/json")
@@ -86,10 +83,11 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	turnAway := func(status int, code, reason string) {
 		reply(w, status, problem{Error: view.Invalid, Code: code, Reason: reason})
 	}
+	admitted := g.admit(w, r)
 	switch route, known := routes[r.URL.Path]; {
 	case r.URL.Path == "/openapi.json" && r.Method == http.MethodGet:
 		_, _ = w.Write(Description) // Nobody is left to tell.
-	case !g.authorized(r):
+	case !admitted:
 		header.Set("WWW-Authenticate", "Bearer")
 		turnAway(http.StatusUnauthorized, "token", "send the gateway's token in the header Authorization: Bearer TOKEN")
 	case !known:

@@ -17,6 +17,8 @@ import { CalltreeError, type Statement } from "./results.js";
 const pageWaitMs = 5000;
 /** How long more pages are awaited once there are enough, in case a liar's is short. */
 const graceMs = 30;
+/** The same once five have pruned. Without the other two, quick liars could make a reader skip one block at a time. */
+const prunedGraceMs = 1000;
 const pauseMs = 200;
 /** The least time between two stretches of a follower that has caught up. It lets a busy ledger be followed cheaply. */
 const followGapMs = 400;
@@ -169,11 +171,11 @@ export class History {
     if (denial !== undefined) throw new CalltreeError("rejected", "unauthorized", denial, { ledger });
     if (unlike >= limits.witnesses) throw this.#foreign("the ledger has another block at that height");
     if (behind >= limits.quorum) throw this.#foreign("it is ahead of the ledger");
-    // Two more say as much or more, so this is no higher than an honest validator's.
-    const oldest = pruned.sort(ascending).slice(0, limits.quorum).at(-limits.witnesses);
+    // Only what five validators lack can never have three witnesses. A silent one may have it.
+    const oldest = pruned.sort(ascending).at(-limits.quorum);
     if (oldest !== undefined && this.#anywhere) {
       this.#place = placeOf({ height: oldest, index: 0 });
-    } else if (oldest !== undefined && pruned.length + ends.length >= limits.quorum) {
+    } else if (oldest !== undefined) {
       const reason = `history at height ${heightOf(from)} is gone; it now begins at height ${oldest}`;
       throw new CalltreeError("rejected", "pruned", reason, { ledger });
     }
@@ -192,9 +194,8 @@ export class History {
       trust.validators(ledger).validators.map(async (validator) => {
         await this.#fetch(validator, request, round, over.signal);
         const agreed = Math.max(round.ends.length, round.denials.length, round.unlike);
-        if (agreed >= limits.witnesses || round.pruned.length >= limits.quorum) {
-          timers.push(setTimeout(end, graceMs));
-        }
+        if (agreed >= limits.witnesses) timers.push(setTimeout(end, graceMs));
+        else if (round.pruned.length >= limits.quorum) timers.push(setTimeout(end, prunedGraceMs));
       }),
     );
     this.asker.signal.removeEventListener("abort", end);

@@ -13,6 +13,8 @@ import { CalltreeError } from "./results.js";
 
 /** How long one validator is waited for before another is asked as well. */
 const hedgeMs = 1000;
+/** How long the last validators are waited for once five have pruned. The one that has kept it must read it from its disk. */
+const archiveMs = 10_000;
 const replyMs = 30_000;
 const pauseMs = 200;
 const patienceMs = 10_000;
@@ -89,10 +91,13 @@ export class Sources {
     const replies = new Map<Validator, Promise<Reply>>();
     const [pruned, denials]: [bigint[], string[]] = [[], []];
     let trouble = "the ledger has not answered";
+    let askedAt = performance.now();
+    const gone = () => pruned.length >= limits.quorum && performance.now() - askedAt >= archiveMs;
     try {
-      while (unasked.length > 0 || (asked.size > 0 && Math.max(pruned.length, denials.length) < limits.quorum)) {
+      while (unasked.length > 0 || (asked.size > 0 && denials.length < limits.quorum && !gone())) {
         const next = unasked.pop();
         if (next) {
+          askedAt = performance.now();
           const reply = source.fetch(this.#connection(next).service, permit, signal);
           replies.set(next, reply);
           asked.set(
@@ -120,9 +125,9 @@ export class Sources {
     }
     const denial = denials.at(limits.witnesses - 1);
     if (denial !== undefined) throw new CalltreeError("rejected", "unauthorized", denial, { ledger });
-    // Two more say as much or more, and two more as little or less, so this lies between honest validators' words.
-    const oldest = pruned.length >= limits.quorum ? pruned.sort(ascending)[limits.witnesses - 1] : undefined;
-    if (oldest !== undefined) throw new Pruned(oldest, ledger);
+    // Five keep nothing below this.
+    const oldest = pruned.sort(ascending).at(-limits.quorum);
+    if (oldest !== undefined && !this.asker.signal.aborted) throw new Pruned(oldest, ledger);
     throw new CalltreeError("refused", "unavailable", trouble, { ledger });
   }
 

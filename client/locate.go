@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"math"
+
+	"harbourline.example/calltree/wire"
+)
+
+// Bookmark returns a cursor for the same place as one that History has reached, with the mark that ties it to this ledger's
+// history. It also returns the header of the block that the mark is from.
+func (c *Client) Bookmark(ctx context.Context, signer Signer, ledger string, reached Cursor) (Cursor, *wire.Header, error) {
+	if reached.Index == 0 && reached.Height > 1 {
+		// That block may not have been made yet. The end of the one before is the same place.
+		reached = Cursor{Height: reached.Height - 1, Index: math.MaxInt32}
+	}
+	header, err := (&sources{client: c, signer: signer, ledger: ledger}).header(ctx, reached.Height)
+	if err != nil {
+		return Cursor{}, nil, err
+	}
+	reached.Mark = markOf(header.LeafRoot)
+	return reached, header, nil
+}
+
+// header returns the certified header at a height.
+func (s *sources) header(ctx context.Context, height uint64) (*wire.Header, error) {
+	headers, err := s.headers(ctx, height, nil, func(h []*wire.Header) bool { return len(h) == 1 && h[0].Height == height })
+	if err != nil {
+		return nil, err
+	}
+	return headers[0], nil
+}
+
+// headers returns the certified headers that a validator locates, if they are the ones that are wanted.
+func (s *sources) headers(
+	ctx context.Context, height uint64, timeMs *int64, wanted func([]*wire.Header) bool,
+) ([]*wire.Header, error) {
+	ask := func(ctx context.Context, v *Validator, permit *wire.SignedPermit) ([]*wire.Header, error) {
+		asked := &wire.LocateRequest{Permit: permit, Height: height, TimeMs: timeMs, Epoch: s.epoch()}
+		reply, err := unary(ctx, v, v.conn.Wary.Locate, asked)
+		if err != nil {
+			return nil, err
+		}
+		if len(reply.Excerpts) == 0 && reply.Oldest > 1 {
+			return nil, prunedError{reply.Oldest}
+		}
+		headers := make([]*wire.Header, min(len(reply.Excerpts), 2))
+		for i := range headers {
+			if headers[i], err = s.client.Trust().OpenHeader(s.ledger, reply.Excerpts[i]); err != nil {
+				return nil, v.failure(err)
+			}
+		}
+		if !wanted(headers) {
+			return nil, v.failure(ErrOmitted)
+		}
+		return headers, nil
+	}
+	return consult(ctx, s, "Locate", ask)
+}

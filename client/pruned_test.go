@@ -1,0 +1,110 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+	"harbourline.example/calltree/wire/wireconnect"
+)
+
+// partial keeps history only from a height, and fails its first few requests for it.
+type partial struct {
+	wireconnect.ValidatorServiceHandler
+	oldest   uint64
+	failures *atomic.Int64
+}
+
+func (p partial) History(
+	ctx context.Context, req *connect.Request[wire.HistoryRequest],
+) (*connect.Response[wire.HistoryResponse], error) {
+	switch {
+	case p.failures != nil && p.failures.Add(-1) >= 0:
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("down"))
+	case req.Msg.From.GetHeight() < p.oldest:
+		return connect.NewResponse(&wire.HistoryResponse{Oldest: p.oldest}), nil
+	}
+	return p.ValidatorServiceHandler.History(ctx, req)
+}
+
+func TestHistoryThatThreeValidatorsKeepIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	// The last two validators keep everything, and are down for the first rounds. Each call makes one block.
+	for name, c := range map[string]struct {
+		oldest [limits.Quorum]uint64
+		from   client.Cursor
+		want   []string
+	}{
+		"three have pruned":     {[...]uint64{3, 3, 3, 1, 1}, client.Cursor{}, []string{"a", "b", "c"}},
+		"the same, at a cursor": {[...]uint64{3, 3, 3, 1, 1}, client.Cursor{Height: 1}, []string{"a", "b", "c"}},
+		"five, but not as far":  {[...]uint64{3, 3, 3, 3, 2}, client.Cursor{}, []string{"b", "c"}},
+	} {
+		s := newScript(t)
+		for _, id := range []string{"a", "b", "c"} {
+			must(s.client().Do(patient(t), pay(id, alice)))
+		}
+		for seat, d := range s.doors {
+			role := partial{ValidatorServiceHandler: d.server, failures: new(atomic.Int64)}
+			if seat < limits.Quorum {
+				role.oldest = c.oldest[seat]
+			} else {
+				role.failures.Store(4)
+			}
+			d.become(role)
+		}
+		var got []string
+		for entry, err := range s.client().History(patient(t), alice, "cash", client.Range{From: c.from}) {
+			if err != nil {
+				t.Errorf("%s: %v", name, err)
+			} else if event := entry.GetEvent(); event != nil {
+				got = append(got, event.Id)
+			}
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestAStatementWaitsForTheOneValidatorThatHasKeptIt(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, 0)
+	for range 20 {
+		b.credit("bob", 1)
+	}
+	b.meddle(limits.Seats, meddler{hear: func(*wire.PostingsRequest) { time.Sleep(3 * time.Second) }})
+	b.meddle(limits.Seats-1, meddler{reply: func(r *wire.PostingsResponse) { r.Excerpts, r.Oldest = nil, 15 }})
+	b.expect(b.client(), between(1, 20), 1, 20)
+}
+
+func TestAQuietMembersPlaceMovesOnAndKeepsItsMark(t *testing.T) {
+	t.Parallel()
+	s, other := newScript(t), newScript(t)
+	c := s.client()
+	for _, id := range []string{"a", "b", "c"} {
+		must(c.Do(patient(t), pay(id, alice)))
+		must(other.client().Do(patient(t), pay("other-"+id, alice)))
+	}
+	var reached client.Cursor
+	readHistory(t, c, bob, client.Range{Reached: func(cursor client.Cursor) { reached = cursor }})
+	stored, _, err := c.Bookmark(patient(t), bob, "cash", reached)
+	if err != nil || stored.Height < 3 {
+		t.Fatalf("got %v from %v: %v", stored, reached, err)
+	}
+	must(c.Do(patient(t), pay("d", bob)))
+	if got, _ := readHistory(t, c, bob, client.Range{From: stored}); !slices.Equal(got, []string{"outcome d", "event d"}) {
+		t.Errorf("got %v", got)
+	}
+	for _, err = range other.client().History(patient(t), bob, "cash", client.Range{From: stored}) {
+		t.Log(err)
+	}
+	wantError(t, err, client.ErrRejected, client.CodeForeignCursor)
+}

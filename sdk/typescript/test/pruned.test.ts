@@ -1,0 +1,34 @@
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { collect, Devnet } from "./devnet.js";
+
+const patient = { patienceMs: 120_000, timeoutMs: 120_000 };
+const devnet = new Devnet();
+after(() => devnet.stop());
+
+test("history that four validators keep is neither skipped nor called pruned while two of them are down", async () => {
+  await devnet.startBridge();
+  const [client, alice] = await Promise.all([devnet.client(), devnet.signer("alice")]);
+  for (const seat of "012") {
+    const settings = join(devnet.dir, "validators", `away-v${seat}`, "validator.toml");
+    await writeFile(settings, (await readFile(settings, "utf8")).replace(/archive_mib = \d+/, "archive_mib = 1"));
+  }
+  await devnet.cli("devnet", "kill", "away", "all");
+  await devnet.cli("devnet", "recover", "away");
+  const args = { key: "filler", text: randomBytes(45_000).toString("base64") }; // It does not compress.
+  const ids = Array.from({ length: 40 }, (_, n) => `filler-${n}`);
+  for (const id of ids) await client.call({ id, method: "away/notes.write", args, signers: [alice] }, patient);
+
+  for (const seat of "56") await devnet.cli("devnet", "kill", "away", seat);
+  const unavailable = { kind: "refused", code: "unavailable" };
+  await Promise.all(
+    [{}, { from: "1.0" }].map((range) => assert.rejects(collect(client.history(alice, "away", range)), unavailable)),
+  );
+
+  await devnet.cli("devnet", "recover", "away");
+  const kept = (await collect(client.history(alice, "away"))).flatMap(({ outcome }) => outcome?.id ?? []);
+  assert.deepEqual([...new Set(kept)], ids);
+});
