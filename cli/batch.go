@@ -35,8 +35,8 @@ run the same file again. Lines that were decided before are marked as repeats.
 
 An --id-prefix belongs to one file, whose lines may be in any order, and is used up once a run of that file has ended.
 
-The exit code is 0 if every line has committed. Otherwise it is the first that applies of 5 (not known), 4 (refused),
-6 (an id was used for another call) and 3 (rejected). After 5 or 4, run it again.`
+The exit code is 0 if every line has committed. Otherwise it is the first that applies of 8 (split), 5 (not known),
+4 (refused), 6 (an id was used for another call) and 3 (rejected). After 5 or 4, run it again.`
 
 type batchFlags struct {
 	batch.Defaults
@@ -84,6 +84,7 @@ func (app App) batchCommand() *cobra.Command {
 			return printRows(s.out, true, lines, nil, nil)
 		}
 		b.sender.Client, b.sender.Terms.Patience = s.Client, cmp.Or(b.sender.Terms.Patience, client.OneAttempt)
+		b.sender.Silence = orNever(b.sender.Silence)
 		return b.run(ctx, s, lines)
 	})
 	return command
@@ -200,6 +201,9 @@ func (b *batchFlags) send(
 	report := func(r batch.Result) error {
 		line := lineOutcome{r.Number, r.Repeat, view.OfCall(r.ID, r.Outcome, r.Err, r.Unapplied)}
 		line.Call = r.Method
+		if line.Outcome.Outcome == view.Split {
+			r.Err = cmp.Or(r.Err, r.Unapplied)
+		}
 		count.add(line, r.Err)
 		return printer(line)
 	}
@@ -275,7 +279,7 @@ func newBatchCount(lines int) *batchCount {
 }
 
 // worstFirst is the order in which outcomes decide the exit code.
-var worstFirst = []string{view.Unknown, view.Refused, view.Invalid, view.Rejected, view.Rehearsed, view.Committed}
+var worstFirst = []string{view.Split, view.Unknown, view.Refused, view.Invalid, view.Rejected, view.Rehearsed, view.Committed}
 
 func (c *batchCount) add(line lineOutcome, err error) {
 	c.done++

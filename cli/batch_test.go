@@ -24,6 +24,8 @@ func TestWaysIn(t *testing.T) {
 	testABatchWithFailures(u)
 	testGateway(u)
 	testAPrefixBelongsToOneRun(u)
+	testReceiptsAreKept(u)
+	testADryRunProvesNoDeal(u)
 	testABatchWhoseLedgerGoes(u)
 }
 
@@ -183,7 +185,7 @@ func testABatchWhoseLedgerGoes(u user) {
 	if got := strings.Count(read(u.T, report), "not_sent"); got != payments {
 		u.Errorf("a run that gave up in its check has reported %d lines", got)
 	}
-	u.run("devnet recover east")
+	testSilenceIsNoVerdict(u)
 	u.awaitHealth()
 	u.run("%s", line)
 	if got := u.balance("west", "bob") - before; got != payments {

@@ -135,7 +135,7 @@ func (d *delivery) submit(ctx context.Context, s *session, call client.Call) err
 	case errors.Is(err, client.ErrUnknown):
 		err = fmt.Errorf("%w\nTo find out, send the same call again under its id, %s. It cannot commit twice", err, shown.ID)
 	}
-	d.report.write(s, shown, outcome)
+	d.report.writeOrNote(s, shown, outcome)
 	return err
 }
 
@@ -168,15 +168,15 @@ func (app App) statusCommand() *cobra.Command {
 		if err != nil {
 			return notAsked(err)
 		}
-		report.write(s, view.OfOutcome(args[1], outcome, outcome.Err()), outcome)
-		return outcome.Err()
+		return errors.Join(outcome.Err(), report.write(s, view.OfOutcome(args[1], outcome, outcome.Err()), outcome))
 	})
 	return command
 }
 
-// notAsked keeps a question that was rejected from passing for a call that was.
+// notAsked keeps a question that was rejected or refused from passing for a call that was.
 func notAsked(err error) error {
-	if failure, ok := errors.AsType[*client.Error](err); ok && errors.Is(err, client.ErrRejected) {
+	failure, ok := errors.AsType[*client.Error](err)
+	if ok && (errors.Is(err, client.ErrRejected) || errors.Is(err, client.ErrRefused)) {
 		return &client.Error{Kind: client.ErrUnknown, Code: failure.Code, Ledger: failure.Ledger, Reason: failure.Reason}
 	}
 	return err

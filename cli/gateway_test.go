@@ -203,6 +203,9 @@ func testGatewayDrafts(alice, bob caller) {
 	alice.want(alice.post("/v1/drafts/submit", file(signed), 200)["signers"], "[alice bob]")
 	bob.want(bob.get("/v1/status?ledger=east&id=joint&submitter=alice", 200)["outcome"], "committed")
 	bob.post("/v1/drafts/sign", file(alice.post("/v1/drafts", strings.Replace(terms, `,"bob"`, "", 1), 200)), 400)
+	dry := alice.post("/v1/drafts", strings.Replace(terms, `,"bob"]`, `],"dry_run":true`, 1), 200)
+	rehearsed := alice.post("/v1/drafts/submit?receipt=true", file(dry), 200)
+	alice.post("/v1/drafts/verify", text(object{"draft": dry["draft"], "receipt": rehearsed["receipt"]}), 400)
 	bob.post("/v1/drafts/show", `{"draft":"AAAA"}`, 400)
 	bob.post("/v1/drafts", strings.Replace(terms, "east/", "north/", 1), 400)
 }

@@ -88,7 +88,7 @@ func withdrawal(command *cobra.Command) draftAction {
 		if err != nil {
 			return fmt.Errorf("%w\nThe call is not known to be withdrawn", err)
 		}
-		report.write(s, view.OfOutcome(stands.Id, stands, stands.Err()), stands)
+		report.writeOrNote(s, view.OfOutcome(stands.Id, stands, stands.Err()), stands)
 		return view.Unwithdrawn(stands)
 	}
 }
@@ -217,7 +217,7 @@ func (app App) inInbox(
 		}
 		drafts, err := s.inboxes(ctx, member, *ledgers, true, fingerprinted)
 		if err != nil {
-			return err
+			return notAsked(err)
 		}
 		if i := slices.IndexFunc(drafts, fingerprinted); i >= 0 {
 			return action(ctx, s, member, drafts[i])

@@ -5,12 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"os/signal"
+	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/receipt"
 )
@@ -91,23 +97,51 @@ func reportFlags(command *cobra.Command) *outcomeReport {
 	r := new(outcomeReport)
 	command.Flags().BoolVar(&r.asJSON, "json", false, "print the outcome as one line of JSON")
 	command.Flags().StringVar(&r.receiptFile, "receipt", "", "add the outcome's receipt to this `file`")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		// The exit code is the outcome's, even if whoever reads the output has gone.
+		signal.Ignore(syscall.SIGPIPE)
+		return checkWritable(r.receiptFile)
+	}
 	return r
 }
 
-// write never turns a commit into a failure, lest a script that sees the exit code should send the call afresh.
-func (r *outcomeReport) write(s *session, shown view.Outcome, outcome *client.Outcome) {
-	var err error
-	if r.asJSON {
-		err = printJSON(s.out, shown)
-	} else if outcome != nil && (shown.Call != "" || shown.Brief) {
-		err = showOutcome(s.out, shown)
-	}
-	if r.receiptFile != "" && outcome != nil {
-		err = errors.Join(err, appendReceipt(r.receiptFile, outcome.Statement))
+// checkWritable finds a mistake in the name of a file of receipts, while the call can still be held back.
+func checkWritable(path string) error {
+	info, err := os.Stat(path)
+	switch {
+	case path == "":
+		return nil
+	case errors.Is(err, fs.ErrNotExist):
+		err = unix.Access(filepath.Dir(path), unix.W_OK)
+	case err == nil && info.IsDir():
+		err = syscall.EISDIR
+	case err == nil:
+		err = unix.Access(path, unix.W_OK)
 	}
 	if err != nil {
+		return usageError("--receipt: %s cannot be written, so nothing was sent: %w", path, err)
+	}
+	return nil
+}
+
+// writeOrNote never turns a commit into a failure, lest a script that sees the exit code should send the call afresh.
+func (r *outcomeReport) writeOrNote(s *session, shown view.Outcome, outcome *client.Outcome) {
+	if err := r.write(s, shown, outcome); err != nil {
 		fmt.Fprintf(s.notes, "Call %s is %s, but reporting it failed: %v\n", shown.ID, shown.Outcome, err)
 	}
+}
+
+// write saves the receipt first, so that it is there by the time that the outcome is read.
+func (r *outcomeReport) write(s *session, shown view.Outcome, outcome *client.Outcome) (err error) {
+	if r.receiptFile != "" && outcome != nil {
+		err = appendReceipt(r.receiptFile, outcome.Statement)
+	}
+	if r.asJSON {
+		err = errors.Join(err, printJSON(s.out, shown))
+	} else if outcome != nil && (shown.Call != "" || shown.Brief) {
+		err = errors.Join(err, showOutcome(s.out, shown))
+	}
+	return err
 }
 
 // appendReceipt keeps what the file has, since an earlier receipt may be the last proof of its deal.
@@ -116,10 +150,5 @@ func appendReceipt(path string, statement receipt.Statement) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(append(line, '\n'))
-	return errors.Join(err, file.Close())
+	return durable.AppendLine(path, line, 0o600)
 }

@@ -7,17 +7,14 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/jsonl"
 	"harbourline.example/calltree/internal/ops/view"
-	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -170,41 +167,4 @@ func verifyFile(ctx context.Context, c *client.Client, path string, show func(vi
 		return nil
 	})
 	return unanchored, err
-}
-
-func (app App) checkpointCommand() *cobra.Command {
-	var seeds []string
-	command := &cobra.Command{
-		Use:   "checkpoint",
-		Short: "Follow every ledger's handovers, and save them in the network folder",
-		Long: `Follow every ledger's handovers, and save them in the network folder. Other commands save those that they meet.
-
-If every validator that the folder knows has retired, name a current one with --seed. A seed is not trusted.`,
-		Example: app.examples("checkpoint", "checkpoint --seed cash=cash.inst09.example:7001"),
-		Args:    cobra.NoArgs,
-	}
-	command.Flags().StringSliceVar(&seeds, "seed", nil, "a validator's client address, as `ledger=host:port`")
-	target := app.targetFlags(command).orValidator(command).waits(command)
-	command.PreRunE = func(*cobra.Command, []string) error {
-		target.seeds = map[string][]string{}
-		for _, seed := range seeds {
-			ledger, address, _ := strings.Cut(seed, "=")
-			if _, err := genesis.SplitAddress(address); err != nil {
-				return usageError("--seed takes ledger=host:port, not %.200q", seed)
-			}
-			target.seeds[ledger] = append(target.seeds[ledger], address)
-		}
-		return nil
-	}
-	command.RunE = target.run(func(ctx context.Context, s *session, _ []string) error {
-		s.Refresh(ctx)
-		if err := s.network.Remember(s.Trust()); err != nil {
-			return err
-		}
-		fmt.Fprintln(s.out, "Wrote", filepath.Join(s.network.Dir, config.CheckpointFile))
-		return printRows(s.out, false, s.Trust().Ledgers(), []any{"LEDGER", "EPOCH"}, func(ledger string) []any {
-			return []any{ledger, s.Trust().Validators(ledger).Epoch}
-		})
-	})
-	return command
 }

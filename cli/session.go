@@ -46,9 +46,9 @@ func (t *target) run(body func(context.Context, *session, []string) error) func(
 		defer s.remember()
 		defer s.Close()
 		ctx := command.Context()
-		if t.timeout > 0 {
+		if t.timeout > 0 || t.mayWait {
 			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, t.timeout)
+			ctx, cancel = context.WithTimeout(ctx, orNever(t.timeout))
 			defer cancel()
 		}
 		return body(ctx, s, args)
@@ -57,8 +57,17 @@ func (t *target) run(body func(context.Context, *session, []string) error) func(
 
 // waits lets the user choose how long a command waits for the network.
 func (t *target) waits(command *cobra.Command) *target {
+	t.mayWait = true
 	command.Flags().DurationVar(&t.timeout, "timeout", 30*time.Second, "give up waiting after this long; 0 is never")
 	return t
+}
+
+// orNever makes a timeout of zero a very long one. With no deadline at all, the client gives up on a question after ten seconds.
+func orNever(timeout time.Duration) time.Duration {
+	if timeout <= 0 {
+		return 100 * 365 * 24 * time.Hour
+	}
+	return timeout
 }
 
 func handovers(trust *receipt.Trust) (count uint64) {

@@ -25,6 +25,8 @@ type target struct {
 	validator string
 	seeds     map[string][]string
 	timeout   time.Duration
+	// mayWait is set if a timeout of zero means never.
+	mayWait bool
 }
 
 func (app App) targetFlags(command *cobra.Command) *target {

@@ -15,7 +15,7 @@ import (
 const termsHelp = `With a deal's terms, it also checks that the file proves that very call: its id, method,
 arguments and signers. Give the prepared call with --draft, or else METHOD, ARGS, --id and --signers as they were given
 to 'call'. The exit code is then 0 only for a commit, 3 for a rejection, 4 for a refusal, and 1 if no receipt is of
-that call.`
+that call, or it is a dry run.`
 
 // deal is the terms against which receipts are checked, if any are.
 type deal struct {
@@ -74,6 +74,8 @@ func (d *deal) verdict(command *cobra.Command) error {
 	switch {
 	case d.draft == nil:
 		return nil
+	case d.draft.Call().DryRun:
+		return view.ErrDryRun
 	case d.proved == nil:
 		return fmt.Errorf("the receipts are genuine, but none is of that call: %w", cmp.Or(d.mismatch, errors.New("all are events")))
 	}

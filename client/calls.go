@@ -28,23 +28,27 @@ type calls struct {
 	route   *route
 	begun   uint64
 	flights map[flightKey]*flight
-	resting *backlog
+	// applying has the flight that has committed under each id, even if it is a rival.
+	applying map[flightKey]*flight
+	resting  *backlog
 	// slow has the flights that wait for a key which is not in memory, and since when.
 	slow    map[*flight]time.Time
 	lanes   map[string]*lane
 	outages outages
 	toSign  []*flight
 	sent    []sentCommit
+	closed  bool
 }
 
 func newCalls(r *route) calls {
 	return calls{
-		route:   r,
-		flights: map[flightKey]*flight{},
-		resting: newBacklog(),
-		slow:    map[*flight]time.Time{},
-		lanes:   map[string]*lane{},
-		outages: outages{},
+		route:    r,
+		flights:  map[flightKey]*flight{},
+		applying: map[flightKey]*flight{},
+		resting:  newBacklog(),
+		slow:     map[*flight]time.Time{},
+		lanes:    map[string]*lane{},
+		outages:  outages{},
 	}
 }
 
@@ -52,10 +56,9 @@ func (c *calls) busy() bool     { return len(c.flights) > 0 }
 func (c *calls) unsigned() bool { return len(c.toSign) > 0 }
 
 func (c *calls) add(now time.Time, f *flight) {
-	// Another call that has committed under the id may wait a while yet to be applied. The ledger can already say that it stands.
-	if first := c.flights[f.key()]; first != nil && first.stage == applying && first.intent != f.intent {
-		f.rival = true
-	}
+	// Only the ledger can say which of two different calls has an id, so both are sent.
+	first := c.flights[f.key()]
+	f.rival = first != nil && first.intent != f.intent || f.dryNonce == nil && c.flights[f.rivalKey()] != nil
 	key := f.key()
 	if first := c.flights[key]; first != nil {
 		first.join(f)
@@ -73,16 +76,28 @@ func (c *calls) add(now time.Time, f *flight) {
 	c.admit(now, f)
 }
 
-// join lets a second submission of an id share the first one's fate.
+// join lets a second submission of a call wait for the first. That keeps its own expiry, keys, version and patience, so the
+// second shares only an ending that would have been its own too, and otherwise takes its turn afterwards.
 func (f *flight) join(second *flight) {
-	waiter := second.waiters[0]
-	if second.intent != f.intent {
-		waiter.saved(nil, newError(ErrInvalid, CodeIDReused, f.draft.ledger(), errors.New("another call with this id is under way")))
+	if f.stage != applying {
+		f.successors = append(f.successors, second)
 		return
 	}
-	f.waiters = append(f.waiters, waiter)
-	if f.stage == applying {
-		waiter.saved(f.outcome, nil)
+	f.waiters = append(f.waiters, second.waiters[0])
+	second.waiters[0].saved(f.outcome, nil)
+}
+
+// succeed passes a flight's failure on to the submissions that were waiting for it, or begins them.
+func (c *calls) succeed(successors []*flight, outcome *Outcome, err error) {
+	// A rejection from before the contract ran, as for a wrong key, may have been about the submission and not the call.
+	final := outcome != nil && errors.Is(err, ErrRejected) && outcome.ContractVersion != 0
+	for _, next := range successors {
+		if now := time.Now(); final || c.closed || errors.Is(err, ErrRefused) && !next.patientAt(now) {
+			next.waiters[0].saved(outcome, err)
+		} else {
+			next.rival = false
+			c.add(now, next)
+		}
 	}
 }
 
@@ -162,18 +177,20 @@ func (c *calls) decided(now time.Time, statement receipt.Statement) {
 }
 
 func (c *calls) applied(applied *wire.Applied) {
-	if f := c.flights[flightKey{applied.Submitter, applied.Id, ""}]; f != nil && f.stage == applying {
+	if f := c.applying[flightKey{applied.Submitter, applied.Id, ""}]; f != nil {
 		f.finish(applied.DroppedBy)
 	}
 }
 
 // release begins held flights while there is room, oldest first, and gives up on those that are out of patience.
 func (c *calls) release(now time.Time, l *lane) {
-	for ; l.held.Len() > 0; l.held.DeleteMin() {
+	for l.held.Len() > 0 {
 		switch f, _ := l.held.Min(); {
 		case !f.patientAt(now):
+			l.held.DeleteMin()
 			f.giveUp(now, c.overloaded())
 		case l.hasRoom(now):
+			l.held.DeleteMin()
 			c.begin(f)
 		default:
 			return
@@ -211,6 +228,7 @@ func (c *calls) sweep(now time.Time) {
 }
 
 func (c *calls) close() {
+	c.closed = true
 	for _, f := range c.flights {
 		if f.mayHaveCommitted() {
 			f.abandon(contract.Unavailable, errClosed)

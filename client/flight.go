@@ -61,9 +61,11 @@ type flight struct {
 	paths   [][]byte        // by signer, from the draft's digests to the batches that its signatures cover
 	intent  identity.Digest
 	waiters []*waiter
+	// successors are later submissions of the same call, which wait for this one until it commits or ends.
+	successors []*flight
 	// number counts the flights to its ledger, so an older one has a lower number.
 	number uint64
-	// rival is set if another flight had already committed under the id.
+	// rival is set if a different call was under way with the same id.
 	rival bool
 
 	stage   stage
@@ -85,9 +87,17 @@ type flight struct {
 
 func (f *flight) key() flightKey {
 	if f.rival {
-		return flightKey{f.draft.call.Signers[0], f.draft.call.Id, string(f.intent[:])}
+		return f.rivalKey()
 	}
+	return f.plainKey()
+}
+
+func (f *flight) plainKey() flightKey {
 	return flightKey{f.draft.call.Signers[0], f.draft.call.Id, string(f.dryNonce)}
+}
+
+func (f *flight) rivalKey() flightKey {
+	return flightKey{f.draft.call.Signers[0], f.draft.call.Id, string(f.intent[:])}
 }
 
 // patientAt reports whether any submission would still have an attempt begun at a time.
@@ -105,6 +115,9 @@ func (f *flight) Bounced(now, again time.Time) {
 // time. Both change, and a liar can keep the attempt until they have.
 func (f *flight) Denied(decline *wire.Decline, _ bool) {
 	cause := fmt.Errorf("%.1024s; keep the id, since the call can still run if that changes before it expires", decline.Reason)
+	if f.stage == applying {
+		cause = fmt.Errorf("the call has committed, but the validators will say no more about it: %.1024s", decline.Reason)
+	}
 	f.end(nil, unknown(decline.Code, f.calls.route.ledger, cause))
 }
 
@@ -145,6 +158,10 @@ func (f *flight) decided(now time.Time, outcome *Outcome) {
 
 func (f *flight) save() {
 	f.enter(applying)
+	for _, next := range f.successors {
+		f.waiters = append(f.waiters, next.waiters[0])
+	}
+	f.successors, f.calls.applying[f.plainKey()] = nil, f
 	for _, waiter := range f.waiters {
 		waiter.saved(f.outcome, nil)
 	}
@@ -261,6 +278,9 @@ func (f *flight) end(outcome *Outcome, failure *Error) {
 	saved := f.stage == applying
 	f.enter(ended)
 	delete(f.calls.flights, f.key())
+	if saved {
+		delete(f.calls.applying, f.plainKey())
+	}
 	for _, waiter := range f.waiters {
 		if saved {
 			waiter.applied(f.outcome, err)
@@ -268,4 +288,5 @@ func (f *flight) end(outcome *Outcome, failure *Error) {
 			waiter.saved(outcome, err)
 		}
 	}
+	f.calls.succeed(f.successors, outcome, err)
 }

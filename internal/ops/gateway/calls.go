@@ -215,6 +215,9 @@ func (g *gateway) verifyDraft(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if d.Call().DryRun {
+		return nil, invalid("%v", view.ErrDryRun)
+	}
 	shown, err := g.openReceipt(r, given.Receipt)
 	if err != nil {
 		return nil, err

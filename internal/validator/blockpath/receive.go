@@ -84,11 +84,11 @@ func (m *Machine) hasWaited(p *peer, times int) bool {
 // they come. Any other leaves them until it is about to propose, when it can check them all in one batch. If it cannot propose,
 // it checks them before their carriers would take it to have lost them.
 //
-// A root with no trees under way takes patient ones with a query, so that a client that has heard an acknowledgement, and then
+// A root takes patient ones with a query, so that a client that has heard an acknowledgement, and then
 // asks for the status, is not told that it is still awaited.
 func (m *Machine) mustCheck(p *peer, proposing bool) bool {
 	return len(p.arrivals) > 0 && (!m.leads() || (proposing || m.spare()) && m.pressing(p) ||
-		proposing && len(m.view.Undecided) == 0 && m.pool.Asks() || m.hasWaited(p, 2))
+		proposing && m.pool.Asks() || m.hasWaited(p, 2))
 }
 
 func (m *Machine) takeArrivals(proposing bool) (streams []*streamCheck) {

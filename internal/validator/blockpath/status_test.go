@@ -8,7 +8,12 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-func TestAQuietRootTakesAnAcknowledgementBeforeItAnswersAQuery(t *testing.T) {
+func TestARootTakesAnAcknowledgementBeforeItAnswersAQuery(t *testing.T) {
+	t.Run("quiet", func(t *testing.T) { testAcknowledgementBeforeQuery(t, nil) })
+	t.Run("busy", func(t *testing.T) { testAcknowledgementBeforeQuery(t, map[string]int{"bob": 1}) })
+}
+
+func testAcknowledgementBeforeQuery(t *testing.T, undecided map[string]int) {
 	w := newWorld(t)
 	w.cross(crossing)
 	w.until("fx has the commit", crossing, func() bool {
@@ -16,6 +21,8 @@ func TestAQuietRootTakesAnAcknowledgementBeforeItAnswersAQuery(t *testing.T) {
 	})
 	w.run(3 * leastGap / 2)
 	height, leader := len(w.cash.blocks), w.cash.seat(w.cash.leader)
+	view := *leader.view
+	view.Undecided, leader.view = undecided, &view
 	query := testbed.SignQuery(&wire.Query{Ledger: "cash", Signer: "alice", ExpiresMs: w.now.UnixMilli() + 60_000})
 	leader.step(func() { leader.Submit(w.now, []pool.Request{{Kind: pool.Query, Submitter: "alice", Raw: query}}) })
 	w.until("the query is answered", crossing, func() bool { return len(w.cash.blocks) > height })

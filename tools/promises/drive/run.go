@@ -122,7 +122,7 @@ func (r *run) play(ctx context.Context, trouble func(context.Context, *run) erro
 
 // awaitHealth first tells the command line where each ledger is, since it may know none of its validators by now.
 func (r *run) awaitHealth(ctx context.Context) error {
-	args := []string{"checkpoint"}
+	args := []string{"checkpoint", "--timeout", answerWithin.String()}
 	for _, ledger := range r.main.Trust().Ledgers() {
 		args = append(args, "--seed", ledger+"="+r.main.Trust().Validators(ledger).Validators[0].ApiAddress)
 	}

@@ -1,0 +1,49 @@
+package cli_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+)
+
+const oneUnit = `east/wallet.pay {"ledger":"west","amount":1} --as alice`
+
+func testReceiptsAreKept(u user) {
+	receipts, before := filepath.Join(u.TempDir(), "receipts"), u.balance("west", "bob")
+	u.try("call %s --receipt %s/missing/file", oneUnit, u.TempDir()).exits(2).says("nothing was sent")
+	if u.balance("west", "bob") != before {
+		u.Errorf("a call was sent whose receipt could not be kept")
+	}
+	u.run("call %s --id kept-1 --receipt %s", oneUnit, receipts)
+	write(u.T, receipts, strings.TrimSpace(read(u.T, receipts)))
+
+	reader, closed, err := os.Pipe()
+	must(u.T, err)
+	defer closed.Close()
+	must(u.T, reader.Close())
+	call := exec.CommandContext(u.Context(), os.Args[0], strings.Fields("call "+oneUnit+" --id kept-2 --receipt "+receipts+" "+u.flags)...)
+	call.Stdout, call.Stderr = closed, closed
+	_, err = call.StdinPipe()
+	must(u.T, err)
+	must(u.T, call.Run())
+	u.run("verify %s", receipts).says("kept-1", "kept-2")
+	u.try("status east kept-1 --as alice --receipt /dev/full").exits(1)
+}
+
+func testADryRunProvesNoDeal(u user) {
+	draft, proof := filepath.Join(u.TempDir(), "draft"), filepath.Join(u.TempDir(), "receipt")
+	u.run(`prepare east/wallet.pay {"ledger":"west","amount":1} --signers alice --dry-run --out %s`, draft)
+	u.run("submit %s --as alice --receipt %s", draft, proof)
+	u.try("verify %s --draft %s", proof, draft).exits(1).says("dry run")
+}
+
+// testSilenceIsNoVerdict needs the ledger east to be down.
+func testSilenceIsNoVerdict(u user) {
+	u.try("checkpoint --timeout 2s").exits(4).says("east")
+	ended := make(chan result, 1)
+	go func() { ended <- u.try("status east kept-1 --as alice --timeout 0") }()
+	u.try("status east kept-1 --as alice --timeout 11s").exits(5)
+	u.run("devnet recover east")
+	(<-ended).exits(0)
+}
