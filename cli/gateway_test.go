@@ -260,7 +260,8 @@ func testGatewayStream(c caller, from any) {
 func testAQuietStreamMovesOn(c caller) {
 	before := c.get("/v1/events?ledger=east", 200)["cursor"].(string)
 	place := c.get("/v1/events/stream?ledger=east&timeout_ms=3000&from="+before, 200)
-	c.want([]any{place["call"], place["event"], c.misfit(place, at(c.description, "components", "schemas", "Entry"))}, "[<nil> <nil> ]")
+	misfit := c.misfit(place, at(c.description, "components", "schemas", "Entry"))
+	c.want([]any{place["call"], place["event"], misfit}, "[<nil> <nil> ]")
 	if after, _ := place["cursor"].(string); after == before || strings.Count(after, ".") != 2 {
 		c.Errorf("the cursor has gone from %s to %s", before, after)
 	}

@@ -22,7 +22,8 @@ func testReceiptsAreKept(u user) {
 	must(u.T, err)
 	defer closed.Close()
 	must(u.T, reader.Close())
-	call := exec.CommandContext(u.Context(), os.Args[0], strings.Fields("call "+oneUnit+" --id kept-2 --receipt "+receipts+" "+u.flags)...)
+	line := "call " + oneUnit + " --id kept-2 --receipt " + receipts + " " + u.flags
+	call := exec.CommandContext(u.Context(), os.Args[0], strings.Fields(line)...)
 	call.Stdout, call.Stderr = closed, closed
 	_, err = call.StdinPipe()
 	must(u.T, err)

@@ -31,14 +31,14 @@ func TestAnotherCallUnderWayIsNoVerdictOnAnID(t *testing.T) {
 	s.with(func() { s.slowApply = true })
 	s.ignore(func(call *request.Call) bool { return call.Method == "cash/bank.mistaken" })
 	c := s.client()
-	c.Submit(client.Call{ID: "d", Method: "cash/bank.mistaken", Signers: []client.Signer{alice}})
-	right := c.Submit(pay("d", alice))
+	c.Submit(client.Call{ID: "d", Method: "cash/bank.mistaken", Signers: []client.Signer{bob}})
+	right := c.Submit(pay("d", bob))
 	if _, err := right.Saved(patient(t)); err != nil {
 		t.Fatal(err)
 	}
 	// From here on, only the notice can end the wait.
-	s.with(func() { s.outcomes["alice/d"].Intent = nil })
-	s.apply("alice", "d")
+	s.with(func() { s.outcomes["bob/d"].Intent = nil })
+	s.apply("bob", "d")
 	if _, err := right.Applied(patient(t)); err != nil {
 		t.Error(err)
 	}

@@ -1,6 +1,6 @@
 # A quiet member's gateway stream never reached its next payment
 
-**Found by** a model that tested the clients under long runs and slow links.
+**Found by** a model that tested followers.
 
 **How it showed.** Every stream ended with 200 and an empty body, and a poll from the same cursor got 503.
 

@@ -22,7 +22,8 @@ func TestCommandsDoNotUndoEachOthersCheckpoints(t *testing.T) {
 	var ledgers []*wire.LedgerGenesis
 	for _, name := range []string{"a", "b", "c", "d"} {
 		committee := certifytest.New(name, wire.Scheme_SCHEME_ED25519)
-		committees, ledgers = append(committees, committee), append(ledgers, &wire.LedgerGenesis{Validators: committee.Set, Engine: "simplex"})
+		committees = append(committees, committee)
+		ledgers = append(ledgers, &wire.LedgerGenesis{Validators: committee.Set, Engine: "simplex"})
 	}
 	key, err := identity.PublicKey(certifytest.Key("ann"))
 	check(err)
