@@ -55,7 +55,7 @@ func (app App) callCommand() *cobra.Command {
 // termsFlags are the parts of a call that its signers agree on.
 func termsFlags(command *cobra.Command) *client.Call {
 	call, flags := new(client.Call), command.Flags()
-	flags.StringVar(&call.ID, "id", "", "the submitter's name for the call, which commits at most once (default a new UUID)")
+	flags.StringVar(&call.ID, "id", "", "the submitter's name for the call, which its root commits at most once (default a UUID)")
 	flags.Uint32Var(&call.ContractVersion, "contract-version", 0, "the only `version` of the root's contract that may run the call")
 	flags.DurationVar(&call.Deadline, "deadline", milliseconds(limits.DefaultDeadlineMs), "how long one attempt may take")
 	flags.BoolVar(&call.DryRun, "dry-run", false, "show the tree, its result and its holds, and change nothing")

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -26,6 +29,8 @@ type session struct {
 	out, notes io.Writer
 	// remembered counts the handovers that the folder is known to have.
 	remembered uint64
+	// recalled is the checkpoint as recall last found it. Checking all its handovers again would be costly.
+	recalled []byte
 }
 
 // run makes the body of a command that needs a consortium.
@@ -86,6 +91,22 @@ func (s *session) remember() {
 	s.remembered = seen
 	if err := s.network.Remember(s.Trust()); err != nil {
 		fmt.Fprintf(s.notes, "Validators have been replaced, but the checkpoint could not be saved: %v\n", err)
+	}
+}
+
+// recall learns the handovers that other commands have saved since this one began.
+func (s *session) recall() {
+	file, err := os.ReadFile(filepath.Join(s.network.Dir, config.CheckpointFile))
+	if err != nil || bytes.Equal(file, s.recalled) {
+		return
+	}
+	s.recalled = file
+	saved, err := s.network.Trust()
+	if err == nil {
+		err = s.Trust().Merge(saved)
+	}
+	if err != nil {
+		fmt.Fprintf(s.notes, "The checkpoint has changed, but could not be followed: %v\n", err)
 	}
 }
 

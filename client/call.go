@@ -30,9 +30,9 @@ var errUnsigned = errors.New("has not signed the call")
 
 // Call is a deal to submit.
 type Call struct {
-	// ID is the submitter's name for the call, such as INV/2027/0001.1, which commits at most once. Submitting the same call
-	// again gives the first outcome, or retries a refusal. The default is a new UUID. A UUIDv7 is too old after about 90
-	// minutes, and any other id is remembered for good.
+	// ID is the submitter's name for the call, such as INV/2027/0001.1, which its root ledger commits at most once.
+	// Submitting the same call again gives the first outcome, or retries a refusal. The default is a new UUID. A UUIDv7 is too
+	// old after about 90 minutes, and any other id is remembered for good.
 	ID string
 	// Method is ledger/contract.method.
 	Method string

@@ -164,7 +164,8 @@ func (f *file) add(line *Line) {
 		f.fail(line.Number, err)
 		return
 	}
-	key := idKey{line.Ledger(), line.Signers[0], line.ID}
+	// Each root remembers only its own ids, so two roots would both commit one.
+	key := idKey{submitter: line.Signers[0], id: line.ID}
 	switch first := f.byID[key]; {
 	case first == nil:
 		f.byID[key] = line

@@ -174,3 +174,10 @@ func TestARowOfTotalsIsNotACall(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIDIsOneCallWhateverItsRoot(t *testing.T) {
+	_, err := read("id,method\nA1,cash/bank.transfer\nA1,fx/desk.remit", defaults)
+	if err == nil || !strings.Contains(err.Error(), "line 3: line 2 has the id A1 too") {
+		t.Errorf("got %v", err)
+	}
+}
