@@ -71,6 +71,9 @@ func TestOperating(t *testing.T) {
 		}
 	}
 
+	// A leaver erases its keys only once it has seen the handover on three seats' disks, which no command waits for.
+	script += `for _ in $(seq 600); do [[ -e $TMPDIR/inst07/cash/node.key ]] || break; sleep 0.1; done`
+
 	shell := exec.CommandContext(t.Context(), "bash", "-e", "-c", script)
 	shell.Env = append(os.Environ(), "TMPDIR="+root, "SHARED="+t.TempDir())
 	output, err := shell.CombinedOutput()

@@ -2,6 +2,7 @@ package validator
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -17,7 +18,7 @@ func CheckData(cfg Config) error {
 	if err != nil || last == nil {
 		return err
 	}
-	return cfg.checkOwner(last)
+	return cmp.Or(cfg.checkOwner(last), (&folder{dir: cfg.Dir}).checkFounding(cfg.founding()))
 }
 
 // peek returns the last checkpoint without changing the state, or nil if there is none.

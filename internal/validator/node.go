@@ -85,7 +85,7 @@ func validate(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.folder.close()
-	if err := n.folder.refuseRollback(); err != nil {
+	if err := errors.Join(n.folder.refuseRollback(), n.folder.noteFounding(config.founding())); err != nil {
 		return err
 	}
 	if err := archive.Trim(n.Files, n.folder.path(archiveDir), n.ArchiveBytes); err != nil {
@@ -191,6 +191,7 @@ func (n *node) link(listener net.Listener) (err error) {
 	n.noteSeat(founders)
 	n.mesh, err = mesh.New(mesh.Config{
 		Consortium: n.consortium,
+		Founding:   n.founding(),
 		Name:       n.Name,
 		Key:        n.Keys.Node,
 		Listener:   listener,

@@ -17,10 +17,11 @@ import (
 )
 
 var (
-	errOtherGenesis = errors.New("it belongs to another consortium: its genesis differs from this validator's")
-	errOtherFormat  = errors.New("validators of two formats cannot talk, so all must run the same release")
-	errUnregistered = errors.New("its ledger has not registered this one")
-	errCloned       = errors.New("its node key is in use by two processes, such as a validator and a copy of it")
+	errOtherGenesis  = errors.New("it belongs to another consortium: its genesis differs from this validator's")
+	errOtherFounding = errors.New("its ledger_genesis differs from this validator's")
+	errOtherFormat   = errors.New("validators of two formats cannot talk, so all must run the same release")
+	errUnregistered  = errors.New("its ledger has not registered this one")
+	errCloned        = errors.New("its node key is in use by two processes, such as a validator and a copy of it")
 )
 
 // greeting is one end of an exchange of hellos, in which each side shows the handovers that the other has missed.
@@ -137,6 +138,7 @@ func (g *greeting) say(admitted bool) error {
 	g.said = &meshpb.Hello{
 		Version:      limits.Format,
 		Consortium:   g.mesh.config.Consortium,
+		Founding:     g.mesh.config.Founding,
 		Ledger:       g.mesh.ledger,
 		Epoch:        uint64(len(handovers)),
 		YourEpoch:    g.theirs.GetEpoch(),
@@ -193,6 +195,8 @@ func (g *greeting) take(message []byte) error {
 		return fmt.Errorf("it runs format %d, and this validator format %d: %w", g.heard.GetVersion(), limits.Format, errOtherFormat)
 	case !bytes.Equal(g.heard.GetConsortium(), g.mesh.config.Consortium):
 		return errOtherGenesis
+	case g.heard.GetLedger() == g.mesh.ledger && !bytes.Equal(g.heard.GetFounding(), g.mesh.config.Founding):
+		return errOtherFounding
 	case g.theirs == nil:
 		return nil // It is still shown this ledger's handovers, so that it can hear the same from the other seats.
 	case g.theirs.GetLedger() != g.heard.GetLedger():

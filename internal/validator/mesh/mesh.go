@@ -121,8 +121,10 @@ type Handler interface {
 // Config sets up a validator's links.
 type Config struct {
 	Consortium []byte
-	Name       string
-	Key        crypto.Signer
+	// Founding is what all the validators of this ledger must agree on besides the consortium.
+	Founding []byte
+	Name     string
+	Key      crypto.Signer
 	// Listener accepts other validators. Run closes it.
 	Listener net.Listener
 	// Proxy is the address of a SOCKS5 proxy to dial through, with Name as the user, or empty.

@@ -101,8 +101,9 @@ func TestStrangersAreNeitherHeardNorSpokenTo(t *testing.T) {
 	minority := cash.committees[0].Seal(consortium, &wire.Header{Next: usurped.Set})
 	minority = cash.committees[0].Certify(minority.Header, 0, 1, 2, 3)
 	for name, change := range map[string]func(*Config){
-		"another key":        func(c *Config) { c.Key = certifytest.Key("stranger") },
-		"another consortium": func(c *Config) { c.Consortium = []byte("other") },
+		"another key":                func(c *Config) { c.Key = certifytest.Key("stranger") },
+		"another consortium":         func(c *Config) { c.Consortium = []byte("other") },
+		"another genesis of its own": func(c *Config) { c.Founding = []byte("other") },
 		"a handover that four signed": func(c *Config) {
 			c.Key, c.Roster = usurped.Keys[1].Node, Roster{Validators: usurped.Set, Handovers: []*wire.Certificate{minority}}
 		},

@@ -33,7 +33,7 @@ func (m *Mesh) noteTrouble(with Peer, fault error) {
 
 // noteMismatch notes why a link has failed, if that will not pass by itself.
 func (m *Mesh) noteMismatch(with Peer, err error) {
-	if errors.Is(err, errOtherGenesis) || errors.Is(err, errOtherFormat) {
+	if errors.Is(err, errOtherGenesis) || errors.Is(err, errOtherFounding) || errors.Is(err, errOtherFormat) {
 		m.noteTrouble(with, err)
 	}
 }

@@ -46,7 +46,9 @@ type Hello struct {
 	Unregistered bool `protobuf:"varint,10,opt,name=unregistered,proto3" json:"unregistered,omitempty"`
 	// A certificate of the receiver's ledger, from which one that has been rolled back learns that even if no link is made.
 	// The dialler shows the newest that it has. The listener shows the handover that ended the dialler's epoch.
-	Seen          *wire.Certificate `protobuf:"bytes,11,opt,name=seen,proto3" json:"seen,omitempty"`
+	Seen *wire.Certificate `protobuf:"bytes,11,opt,name=seen,proto3" json:"seen,omitempty"`
+	// The digest of the own genesis of a ledger that joined later. Validators of one ledger must have the same.
+	Founding      []byte `protobuf:"bytes,12,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,11 +160,18 @@ func (x *Hello) GetSeen() *wire.Certificate {
 	return nil
 }
 
+func (x *Hello) GetFounding() []byte {
+	if x != nil {
+		return x.Founding
+	}
+	return nil
+}
+
 var File_calltree_mesh_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_calltree_mesh_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcalltree/mesh/v1/mesh.proto\x12\x10calltree.mesh.v1\x1a\x17calltree/v1/block.proto\"\xe6\x02\n" +
+	"\x1bcalltree/mesh/v1/mesh.proto\x12\x10calltree.mesh.v1\x1a\x17calltree/v1/block.proto\"\x82\x03\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -178,7 +187,8 @@ const file_calltree_mesh_v1_mesh_proto_rawDesc = "" +
 	"\x06cloned\x18\t \x01(\bR\x06cloned\x12\"\n" +
 	"\funregistered\x18\n" +
 	" \x01(\bR\funregistered\x12,\n" +
-	"\x04seen\x18\v \x01(\v2\x18.calltree.v1.CertificateR\x04seenB=Z;harbourline.example/calltree/internal/validator/mesh/meshpbb\x06proto3"
+	"\x04seen\x18\v \x01(\v2\x18.calltree.v1.CertificateR\x04seen\x12\x1a\n" +
+	"\bfounding\x18\f \x01(\fR\bfoundingB=Z;harbourline.example/calltree/internal/validator/mesh/meshpbb\x06proto3"
 
 var (
 	file_calltree_mesh_v1_mesh_proto_rawDescOnce sync.Once

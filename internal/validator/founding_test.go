@@ -1,0 +1,36 @@
+package validator
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/wire"
+)
+
+func TestAStateIsNotOpenedUnderAnotherGenesisOfItsLedger(t *testing.T) {
+	with := func(member string) []byte {
+		ledger := &wire.LedgerGenesis{Validators: &wire.ValidatorSet{Ledger: "later"}, Members: []*wire.Member{{Name: member}}}
+		return Config{Genesis: &genesis.File{Genesis: &wire.Genesis{}}, Ledger: ledger}.founding()
+	}
+	f, err := openFolder(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.close()
+	for _, member := range []string{"ann", "bob"} {
+		if err := f.noteFounding(with(member)); err != nil {
+			t.Fatal("with no state yet:", err)
+		}
+	}
+	if err := os.WriteFile(f.path(stateDir, "table"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := f.noteFounding(with("ann")); err == nil || !strings.Contains(err.Error(), "another ledger_genesis") {
+		t.Error("the other genesis got", err)
+	}
+	if err := f.noteFounding(with("bob")); err != nil {
+		t.Error("its own genesis got", err)
+	}
+}
