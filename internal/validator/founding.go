@@ -13,7 +13,8 @@ import (
 	"harbourline.example/calltree/internal/durable"
 )
 
-// foundingFile holds the digest of the genesis with which a later ledger's data was begun. The consortium's id does not cover that.
+// foundingFile holds the digest of the genesis with which a later ledger's data was begun.
+// The consortium's id does not cover that.
 const foundingFile = "founding"
 
 // founding returns the digest of a later ledger's own genesis, or nil for a founder.
@@ -40,7 +41,7 @@ func (f *folder) checkFounding(founding []byte) error {
 		return nil
 	}
 	if err == nil && !bytes.Equal(noted, founding) {
-		err = fmt.Errorf("%s was begun with another ledger_genesis: put that file back, or, if it was the wrong one, empty the folder", f.dir)
+		err = fmt.Errorf("%s was begun with another ledger_genesis: put that back, or empty the folder if it was wrong", f.dir)
 	}
 	return err
 }

@@ -127,7 +127,7 @@ func (m *Machine) pulse() {
 	var to []mesh.Key
 	every, wantsBlock := m.patience()/2, false
 	switch {
-	case m.isNewcomer() && m.caughtUp:
+	case m.isNewcomer() && m.caughtUp && m.RestoredMs == 0:
 		to = m.otherSeats()
 	case m.seat < 0:
 		return

@@ -123,7 +123,7 @@ type inputs struct {
 	deferred int
 }
 
-// countInputs is given the ledger as it was before the block, and as it was before any block that may have been under way with it.
+// countInputs is given the ledger as it was before the block, and before any that may have been under way with it.
 func countInputs(b Block, before, settled *ledger.View) (in inputs) {
 	if b.Result.Skipped {
 		return in

@@ -69,6 +69,10 @@ func (m *Machine) inHistory(latest *wire.Certificate) bool {
 
 func (m *Machine) confirmRestore() {
 	r := &m.restoration
+	// No other ledger talks to a newcomer. It needs none, once the seats have certified a block that is newer than its restore.
+	if m.RestoredMs != 0 && m.seat < 0 && !r.holding && m.tip != nil && m.tip.Header.GetTimeMs() >= m.RestoredMs {
+		m.RestoredMs, m.out.Confirmed = 0, true
+	}
 	if !r.holding || !m.due(r.askAt) {
 		return
 	}

@@ -221,3 +221,17 @@ func TestARestoreWaitsAMomentForTheLastTwoSeatsOfAPeer(t *testing.T) {
 	w.run(time.Second)
 	w.cash.wantRolledBack(height)
 }
+
+func TestANewcomerThatWasGivenABackupSignsOnceItHasItsSeat(t *testing.T) {
+	w := newWorld(t)
+	l, newcomer := w.cash, testbed.Validator("newcomer")
+	w.tamper = partition
+	l.seat(4).dead, l.seat(5).dead = true, true
+	leaver := l.seat(6)
+	l.start(newcomer.GetName(), w.now.UnixMilli())
+	l.enact(&wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: 6, Newcomer: newcomer}}})
+	w.until("the handover is sealed", 5*time.Second, func() bool { return l.seat(6) != leaver && l.View().Unsealed == nil })
+	leaver.dead = true
+	height := l.View().Height
+	w.until("the new seats certify a block", 5*time.Second, func() bool { return l.seat(0).certified > height })
+}
