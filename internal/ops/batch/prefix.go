@@ -65,23 +65,31 @@ func (p Prefix) used(how string) error {
 
 const forAnotherFile = "belongs to a file with other lines"
 
-// CheckPrefix returns ErrPrefixUsed unless the prefix is new, or belongs to an unfinished run of this very file.
+// CheckPrefix returns ErrPrefixUsed if the prefix is seen to belong to another file, or to a run that has ended.
 func (s Sender) CheckPrefix(ctx context.Context, p Prefix) error {
 	for owner, ids := range p.made {
-		begun := p.mark(owner, markBegun)
-		marks, err := s.statuses(ctx, owner, begun.ID, p.name+markEnded)
+		marks, err := s.statuses(ctx, owner, p.name+markBegun, p.name+markEnded)
 		switch {
 		case err != nil:
-			return err
-		case !isKnown(marks[0]):
-			if err := s.checkUnsent(ctx, p, owner, ids); err != nil {
-				return err
-			}
-		case !begun.isOf(marks[0]):
-			return p.used(forAnotherFile)
-		case isKnown(marks[1]):
-			return p.used("belongs to a run of these same lines, which has ended")
+		case isKnown(marks[0]):
+			err = p.checkMarks(owner, marks[0], marks[1])
+		default:
+			err = s.checkUnsent(ctx, p, owner, ids)
 		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p Prefix) checkMarks(owner idKey, begun, ended *client.Outcome) error {
+	switch {
+	// The status of an old id does not say which call had it. Begin finds that out, by sending the mark again.
+	case len(begun.Intent) > 0 && !p.mark(owner, markBegun).isOf(begun):
+		return p.used(forAnotherFile)
+	case isKnown(ended):
+		return p.used("belongs to a run which has ended")
 	}
 	return nil
 }
