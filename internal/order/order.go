@@ -25,7 +25,8 @@ type NodeKey = [32]byte
 type Block struct {
 	Height  uint64
 	Payload []byte
-	// Sync is how long a sync of this validator's own log has lately taken, or 0 if the engine does not know.
+	// Sync is how long a sync of this validator's own log has lately taken, or 0 if the engine does not know. While a quorum
+	// needs a slower or more distant seat, it is what that seat adds.
 	Sync time.Duration
 	// Signed is the digest that was recorded for this height before the engine was opened, or nil.
 	Signed []byte

@@ -94,6 +94,14 @@ func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate)
 	return nil
 }
 
+// SyncPublished implements driver.Host.
+func (r *replica) SyncPublished() error {
+	if err := r.archive.Seal()(); err != nil {
+		return fmt.Errorf("syncing the archive: %w", err)
+	}
+	return nil
+}
+
 func (r *replica) archivedCertificates(from uint64, count int) (certificates []*wire.Certificate, read int) {
 	// Whatever is missing, another validator may have.
 	_ = r.archive.Read(from, func(block *nodepb.Archived) bool {
@@ -128,6 +136,9 @@ func (c *checkpoint) Save() (keep driver.Retention, err error) {
 	}
 	if err := commit(c.store, c.writes, c.record); err != nil {
 		return keep, err
+	}
+	if err := c.archive.Checkpointed(c.record.GetHeight()); err != nil {
+		return keep, fmt.Errorf("writing the archive: %w", err)
 	}
 	c.record.Saved = nil // The block may be referred to for some time yet.
 	c.savedEpoch.Store(uint64(c.handovers))

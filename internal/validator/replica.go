@@ -50,7 +50,7 @@ type replica struct {
 	readers sync.WaitGroup
 }
 
-// runReplica returns the last height that was executed, and why it stopped.
+// runReplica returns the height that the driver reached, and why it stopped.
 func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -72,11 +72,14 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 		return 0, fmt.Errorf("opening the archive: %w", err)
 	}
 	defer func() { err = errors.Join(err, r.archive.Close()) }()
+	if err := r.archive.Checkpointed(last.GetHeight()); err != nil {
+		return 0, fmt.Errorf("writing the archive: %w", err)
+	}
 	if err := r.assemble(stop); err != nil {
 		return 0, err
 	}
 	r.run()
-	return r.driver.View().Height, context.Cause(ctx)
+	return r.driver.Reached(), context.Cause(ctx)
 }
 
 func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
@@ -91,7 +94,7 @@ func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 			Gather:   func(set *wire.ValidatorSet, header []byte) blockpath.Gathering { return r.verifier.Gather(set, header) },
 			Archived: r.archivedCertificates, Validators: r.mesh.Validators, RoundTrip: r.mesh.RoundTrip, Clock: r.Clock,
 			LeastGap: r.BlockInterval, RestoredMs: r.folder.restoredMs.Load(), DiskFull: r.space.refusing.Load, Log: r.Log,
-			SplitAt: r.SplitAt, Observe: r.metrics.record, Starts: r.starts,
+			SplitAt: r.SplitAt, Observe: r.metrics.record, Starts: r.starts, Unregistered: r.mesh.Unregistered,
 		},
 		FixFirstNew: r.folder.fixFirstNew, Role: r.noteRole, Overhear: r.api.Overhear, CautiousUntil: r.cautiousUntil,
 		NewEngine: r.newEngine, Order: order.Config{Dir: r.folder.path(orderDir), Network: r.channel(mesh.Order), Log: r.Log},

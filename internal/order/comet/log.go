@@ -211,10 +211,12 @@ func (l *blockLog) prune(below uint64) error {
 	return nil
 }
 
-// drop deletes a range of heights, and makes its end the base.
+// drop deletes a range of heights, and raises the base to its end. A validator that rebuilds its state starts below its base,
+// and must go on saying that it has pruned what lies between.
 func (l *blockLog) drop(from, below uint64) error {
-	l.base.Store(below)
-	header, err := binary.Append(nil, binary.BigEndian, logHeader{Version: limits.OrderVersion, Base: below})
+	base := max(l.base.Load(), below)
+	l.base.Store(base)
+	header, err := binary.Append(nil, binary.BigEndian, logHeader{Version: limits.OrderVersion, Base: base})
 	batch := l.db.NewBatch()
 	return l.sync(batch, err, batch.DeleteRange(entryKey(from, 0), entryKey(below, 0), nil), batch.Set(headerKey, header, nil))
 }

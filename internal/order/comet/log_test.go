@@ -96,3 +96,18 @@ func TestNewerFormatIsRefused(t *testing.T) {
 		t.Errorf("got %v, want an error that names the format", err)
 	}
 }
+
+// A founder that rebuilds its state opens its engine at height 0. A laggard takes a snapshot only if three say that they
+// have pruned.
+func TestAValidatorThatStartsBelowWhatItHasPrunedStillSaysSo(t *testing.T) {
+	d := drive(t, 0)
+	for height := uint64(1); height <= 9; height++ {
+		must(t, d.log.saveDecision(chainAt(height).decision(payloadAt(height))))
+	}
+	must(t, d.log.prune(7))
+	must(t, d.replay(t.Context()))
+	must(t, d.log.readHeader())
+	if base := d.log.base.Load(); base != 7 {
+		t.Errorf("it offers the blocks from %d on, and has those from 7 on", base)
+	}
+}

@@ -10,11 +10,13 @@ import (
 // ledger's history.
 type disk struct {
 	// instant has reads of the log take no time.
-	instant    bool
-	files      *vfs.MemFS
-	checkpoint uint64
-	// The archive has the certificates after one height and through another.
-	archivedAfter, archivedThrough uint64
+	instant bool
+	files   *vfs.MemFS
+	// previous is the checkpoint before the last, if the archive has a retention.
+	checkpoint, previous uint64
+	// The archive has the certificates after one height and through another. It is synced with each checkpoint, and was
+	// last synced without one at archiveSynced.
+	archivedAfter, archivedThrough, archiveSynced uint64
 	// restoredMs is when it was restored from a backup, until the other ledgers confirm that. firstNew is the first height
 	// that the backup lacked, or zero before the first start.
 	restoredMs int64

@@ -50,8 +50,8 @@ func (m *machine) cutPower(lasts time.Duration) {
 	m.Tally["power cuts"]++
 	m.kill(false)
 	m.disk = m.disk.synced()
-	if d := m.disk; d.archivedThrough > d.checkpoint { // The archive is synced only with a checkpoint.
-		d.archivedThrough -= m.Uint64N(d.archivedThrough - d.checkpoint + 1)
+	if d, synced := m.disk, max(m.disk.checkpoint, m.disk.archiveSynced); d.archivedThrough > synced {
+		d.archivedThrough -= m.Uint64N(d.archivedThrough - synced + 1)
 	}
 	m.After(m.upTo(lasts), m.boot)
 }

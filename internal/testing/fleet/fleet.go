@@ -83,6 +83,8 @@ type climate struct {
 	leastGap time.Duration
 	// keptCheckpoints is how many checkpoints' worth of blocks a log keeps.
 	keptCheckpoints int
+	// retention has archives keep only the certificates that a restart may need.
+	retention bool
 	// heavyBlocks counts all the time of executing a block as CPU time, and none as waiting for a core.
 	heavyBlocks bool
 }

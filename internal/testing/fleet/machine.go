@@ -20,7 +20,9 @@ type machine struct {
 	liar *liar
 	// offset is the error of its clock, and starved is added to the unit of its work.
 	offset, starved time.Duration
-	disk            *disk
+	// distance is added to the delay of its messages, both ways, and slowSync to each sync of its log.
+	distance, slowSync time.Duration
+	disk               *disk
 	// published is the last height that its latest replica had the certificate of, or a snapshot for.
 	published uint64
 	retired   bool

@@ -26,7 +26,7 @@ type link struct {
 
 func (m *machine) delayTo(peer *machine) time.Duration {
 	if peer.group == m.group {
-		return m.near
+		return m.near + max(m.distance, peer.distance)
 	}
 	return m.across
 }

@@ -77,7 +77,7 @@ func (m *machine) replicate() {
 			m.Tally["abandoned blocks"]++
 			m.process.cautiousUntil = r.runtime.Now().Add(driver.CautiousFor)
 		case driver.Behind(err):
-			m.fetch(max(r.driver.View().Height, 1))
+			m.fetch(max(r.driver.Reached(), 1))
 		default:
 			m.Violate(Running, "%s stopped: %v", m.member.Name, err)
 		}

@@ -91,7 +91,7 @@ func (r *replica) sync() {
 		r.beforeSync = nil
 		fault()
 	}
-	r.threads.work(syncUnits)
+	r.threads.sleep(r.takes(syncUnits) + r.slowSync)
 }
 
 func (r *replica) running() bool { return r.replica == r }
@@ -226,6 +226,13 @@ func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate)
 	return nil
 }
 
+// SyncPublished implements driver.Host.
+func (r *replica) SyncPublished() error {
+	r.threads.work(2 * syncUnits)
+	r.disk.archiveSynced = r.certified
+	return nil
+}
+
 func (r *replica) archived(from uint64, count int) (certificates []*wire.Certificate, _ int) {
 	r.threads.work(syncUnits)
 	for height := from; from > r.disk.archivedAfter && height <= r.disk.archivedThrough && len(certificates) < count; height++ {
@@ -247,6 +254,9 @@ func (c checkpoint) Save() (driver.Retention, error) {
 		c.Violate(Certified, "%s saves block %d, which it has not published", c.member.Name, c.height)
 	}
 	c.threads.work(4 * syncUnits)
+	if d := c.disk; c.retention {
+		d.archivedAfter, d.previous = max(d.archivedAfter, min(d.previous, c.height)), d.checkpoint
+	}
 	c.disk.checkpoint, c.saved = c.height, append(c.saved, c.height)
 	oldest := max(len(c.saved)-c.keptCheckpoints, 0)
 	for oldest > 0 && c.Now()-c.chain[c.saved[oldest]].at < c.Usual() { // No real log is so short that a step outlasts it.

@@ -6,7 +6,7 @@
 // that the replay can be compared with it. A restart begins a new segment, and never serves the torn end of an old
 // one. An empty segment marks a gap, which a snapshot has left.
 //
-// Nothing is deleted unless the archive is opened with a limit.
+// Nothing is deleted unless the archive is opened with a limit, and never what a restart may need (replayed.go).
 package archive
 
 import (
@@ -56,13 +56,17 @@ type Archive struct {
 	packer  packer
 	// unsynced are the files of closed segments.
 	unsynced []vfs.File
-	indexes  *lru.Cache[uint64, index]
+	// sealed is what Seal last returned, or nil.
+	sealed  func() error
+	indexes *lru.Cache[uint64, index]
 
 	mu       sync.Mutex
 	segments []segment
 	next     uint64
 	// tip is the index of the last segment.
 	tip index
+	// checkpoints is nil in an archive that has never been told of one.
+	checkpoints *checkpoints
 }
 
 // Open is OpenOn for the machine's own file system.
@@ -105,6 +109,7 @@ func (a *Archive) list() error {
 	for _, name := range names {
 		first, err := strconv.ParseUint(name, 10, 64)
 		if err != nil {
+			a.noteName(name)
 			continue
 		}
 		info, err := a.files.Stat(a.path(first))
@@ -176,7 +181,7 @@ func (a *Archive) begin() error {
 func (a *Archive) trim() (err error) {
 	a.mu.Lock()
 	var dropped []segment
-	for len(a.segments) > 1 && (a.segments[0].bytes == 0 || a.fills(a.segments[1:])) {
+	for len(a.segments) > 1 && (a.segments[0].bytes == 0 || a.fills(a.segments[1:]) && !a.mayBeReplayed(a.segments[1].first)) {
 		dropped, a.segments = append(dropped, a.segments[0]), a.segments[1:]
 	}
 	a.mu.Unlock()
@@ -226,16 +231,19 @@ func (a *Archive) append(block *nodepb.Archived, saltSeed *[seedBytes]byte) erro
 }
 
 // Seal returns a function that makes every block so far durable. That one may run beside Append.
-func (a *Archive) Seal() (sync func() error) {
-	closed, open := a.unsynced, a.file
-	a.unsynced = nil
-	return func() error {
-		err := a.syncDir()
+func (a *Archive) Seal() func() error {
+	closed, open, earlier := a.unsynced, a.file, a.sealed
+	a.unsynced, a.sealed = nil, sync.OnceValue(func() (err error) {
+		if earlier != nil { // It has the files that were closed before it, and may not have been called yet.
+			err = earlier()
+		}
+		err = errors.Join(err, a.syncDir())
 		for _, file := range closed {
 			err = errors.Join(err, file.Sync(), file.Close())
 		}
 		return errors.Join(err, open.Sync())
-	}
+	})
+	return a.sealed
 }
 
 // write makes a whole segment durable, or leaves it as it was.

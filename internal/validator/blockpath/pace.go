@@ -138,7 +138,7 @@ func thirdHighest(values [limits.Seats]time.Duration) time.Duration {
 }
 
 func smooth(usual, sample time.Duration) time.Duration {
-	sample = min(sample, greatestStretch) // One stall should not teach much.
+	sample = min(sample, max(greatestStretch, 2*usual)) // One stall should not teach much, but a disk that stays slow must.
 	usual = cmp.Or(usual, sample)
 	return usual + (sample-usual)/8
 }

@@ -54,6 +54,8 @@ type Host interface {
 	Final(*Executed)
 	// Publish hands the next block to those who may be told of it, now that it is certified.
 	Publish(*Executed, *wire.Certificate) error
+	// SyncPublished makes the certificates that have been published durable. It is never called during Publish.
+	SyncPublished() error
 	// Confirmed is called when a restored ledger may sign again.
 	Confirmed() error
 }
@@ -126,6 +128,8 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 		executed: make(chan *Executed, uncertifiedBlocks), certified: make(chan *wire.Certificate, blockpath.Window),
 		checkpoints: make(chan checkpoint, 1), unwritten: make(chan struct{}, UnwrittenCheckpoints),
 	}
+	d.progress.height.Store(config.View.Height)
+	d.progress.moved = thread.NewSignal()
 	d.config.RoundTrip = discounted(config.Path.RoundTrip, d.Crowding)
 	config.Path.RoundTrip = d.config.RoundTrip
 	d.Door = NewDoor(config.View.Validators.GetLedger(), d.runtime)
@@ -165,6 +169,15 @@ func (d *Driver) Run(hosts ...func(context.Context) error) {
 
 // View is the ledger as of the last block that was executed.
 func (d *Driver) View() *ledger.View { return d.view.Load() }
+
+// Reached is the least height of a snapshot that is of use to a driver that has stopped. That is the last height that it
+// executed, unless it lacks an earlier certificate. The others may then be unable to make any later checkpoint without it.
+func (d *Driver) Reached() uint64 {
+	if errors.Is(context.Cause(d.ctx), blockpath.ErrGone) {
+		return d.progress.height.Load() + 1
+	}
+	return d.View().Height
+}
 
 // Seat is this validator's seat as of that block, or -1.
 func (d *Driver) Seat() int { return d.View().Validators.Seat(d.config.Self[:]) }

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"context"
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
@@ -59,6 +60,9 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	done.PayloadBytes, done.signed = len(ordered.Payload), d.Seat() >= 0
 	done.current = ordered.Behind <= behindBlocks && d.engine.CaughtUp()
 	if done.Header.GetNext() != nil {
+		if err := d.secure(done.View.Height - 1); err != nil {
+			return nil, err
+		}
 		d.ended = append(d.ended, endedEpoch{signers, done.View.Height})
 	}
 	d.follow(done.View)
@@ -82,6 +86,17 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 		}
 	})
 	return nil, nil
+}
+
+// secure waits until the certificates up to a height are on disk. That comes before the signing of a handover, since
+// only the old set could make them again, and five of those may never be up together once it has ended.
+func (d *Driver) secure(height uint64) error {
+	for d.progress.height.Load() < height {
+		if _, running := thread.Receive(d.ctx, d.runtime, d.progress.moved); !running {
+			return context.Cause(d.ctx)
+		}
+	}
+	return d.host.SyncPublished()
 }
 
 // seal hashes and signs a block, and passes it on.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/internal/validator/blockpath"
 )
 
@@ -19,6 +20,7 @@ const (
 // executor all work, so one test of it covers every way in which those can fail.
 type progress struct {
 	height atomic.Uint64
+	moved  thread.Signal
 	// currentAt is when the last block that was current had been executed.
 	currentAt atomic.Pointer[time.Time]
 }
@@ -28,6 +30,7 @@ func (p *progress) note(block *Executed) {
 		at := block.At
 		p.currentAt.Store(&at)
 	}
+	p.moved.Raise()
 }
 
 // Stalled says why the ledger cannot count on this validator for its next block. It returns "" if it can.

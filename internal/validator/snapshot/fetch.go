@@ -27,6 +27,8 @@ const (
 	listPatience = 3 * time.Second
 	// vouchPatience lets the others read a very large state. It counts only while three of them hold the checkpoint.
 	vouchPatience = time.Hour
+	// forgetAfter is how many questions in a row a seat may leave unanswered before its list no longer counts.
+	forgetAfter   = 50
 	listedHeights = heldCheckpoints + 1
 	// aloneAfter is how long after it starts a validator counts seats without a checkpoint, such as its own, among the five that
 	// must answer. They know no better than a kept key whether their set is the present one, but by then any later set has had
@@ -112,6 +114,7 @@ func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 	ticker := time.NewTicker(askEvery)
 	defer ticker.Stop()
 	held, vouches := map[order.NodeKey][]uint64{}, map[order.NodeKey][]byte{}
+	unanswered := map[order.NodeKey]int{}
 	var height uint64
 	warning := rate.Sometimes{Interval: reportEvery}
 	for began := time.Now(); ; {
@@ -119,6 +122,7 @@ func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		case m := <-f.inbox:
+			unanswered[m.from] = 0
 			if heights := m.GetHeld().GetHeights(); m.GetHeld() != nil && len(heights) <= listedHeights {
 				held[m.from] = heights
 			}
@@ -129,7 +133,11 @@ func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 			}
 		case <-ticker.C:
 			seats := f.seats()
-			common := commonHeights(held, seats, atLeast)
+			// A seat that has died must not keep the asker waiting for a checkpoint that too few of the living hold.
+			living := slices.DeleteFunc(slices.Clone(seats), func(seat order.NodeKey) bool {
+				return unanswered[seat] > forgetAfter && vouches[seat] == nil
+			})
+			common := commonHeights(held, living, atLeast)
 			if waited := time.Since(began); len(common) == 0 && waited > listPatience || waited > vouchPatience {
 				return nil, ErrUnavailable
 			}
@@ -144,6 +152,7 @@ func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 				clear(vouches)
 			}
 			for _, seat := range seats {
+				unanswered[seat]++
 				if f.send(seat, listing); height > 0 && vouches[seat] == nil {
 					f.send(seat, pinOf(height))
 				}

@@ -3,6 +3,7 @@ import { generateKeyPairSync, randomBytes } from "node:crypto";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { type Call, CalltreeError, type Client, createSigner, Draft, type Signer, Trust } from "../src/index.js";
 import { collect, Devnet } from "./devnet.js";
 
@@ -292,7 +293,14 @@ for (const scheme of ["ed25519", "bls"]) {
       for (const id of ids) await write(id);
 
       const pruned = { kind: "rejected", code: "pruned" };
-      await assert.rejects(collect(client.history(carol, "away", { from: dropped.statement.next })), pruned);
+      // A retention spares the blocks after the third-newest checkpoint, so it takes a few more of those.
+      const follow = async () => {
+        for (const end = Date.now() + patient.timeoutMs; Date.now() < end;) {
+          await sleep(500);
+          await collect(client.history(carol, "away", { from: dropped.statement.next }));
+        }
+      };
+      await assert.rejects(follow(), pruned);
       const kept = (await collect(client.history(carol, "away"))).flatMap(({ outcome }) => outcome?.id ?? []);
       assert.ok(kept.length >= 15 && kept.length < ids.length, `${kept.length} outcomes are kept`);
       assert.deepEqual(kept, ids.slice(-kept.length));

@@ -13,7 +13,11 @@ import (
 // Every message carries the term that its sender wishes for. A replica shares the third-highest wish, which some honest
 // validator holds, and enters the fifth-highest, which three do. Those three bring everyone else along. This is the view
 // synchronizer of Bravo, Chockler and Gotsman (2020), except that a term also falls back when no three wishes hold it
-// up, as happens when most of a ledger restarts.
+// up, as happens when most of a ledger has lost its record of the term.
+//
+// Terms only pass one timeout at a time, so validators must never be left in terms that are far apart. Two rules see to that.
+// The pledge has the term, so a restart is like a pause, and any five honest validators include three that reached the latest.
+// And the wishes of seats that have gone silent are forgotten, so that they hold up no term which the living have lost.
 //
 // A wish ends with its reason, or else two liars could join it at any later time, and replace a leader that had done nothing
 // wrong. Two kinds are firm for the whole term: a complaint, and a wish for a term that the replica has fallen back from.
@@ -21,6 +25,34 @@ import (
 type election struct {
 	term, wish uint64
 	firm       bool
+}
+
+// resumeTerm takes everyone to be where they were before a restart, until they say otherwise.
+func (r *Replica) resumeTerm(term uint64) {
+	r.term, r.wish = term, term
+	for seat := range r.keys {
+		r.peers[seat].wish = term
+	}
+}
+
+// forgetSilentWishes is called at a timeout. A replica that hears fewer than four others may be the one that is cut off, and
+// stays where it is.
+func (r *Replica) forgetSilentWishes() {
+	present := 1
+	for _, p := range r.peers {
+		if p.answered {
+			present++
+		}
+	}
+	if present < limits.Quorum {
+		return
+	}
+	for seat := range r.keys {
+		if p := &r.peers[seat]; !p.answered {
+			p.wish = 0
+		}
+	}
+	r.elect()
 }
 
 // Leader returns the seat that leads, as far as this replica knows.
@@ -85,7 +117,8 @@ func (r *Replica) isAbsent(seat int) bool {
 
 func (r *Replica) hear(seat int, m *Message) {
 	p := &r.peers[seat]
-	p.epoch, p.wish, p.abstaining, p.unlinked = m.Epoch, m.Wish, m.Abstaining, false
+	p.epoch, p.wish, p.abstaining, p.syncMs = m.Epoch, m.Wish, m.Abstaining, m.SyncMs
+	p.unlinked, p.answered = false, true
 	if !m.Abstaining {
 		p.heard, p.calledAt = r.now, 0
 	} else if !r.rejoin.proved {

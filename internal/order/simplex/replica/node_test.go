@@ -44,6 +44,8 @@ type node struct {
 	pausedUntil time.Duration
 	// gap is what its application says that it would leave between blocks.
 	gap time.Duration
+	// distance is added to the delay of its messages, both ways, and each of its syncs takes syncTime.
+	distance, syncTime time.Duration
 	// checks counts the signatures that it has verified, all of which pass if it is credulous.
 	checks    int
 	credulous bool
@@ -59,6 +61,9 @@ type process struct {
 	inbox    []func(*Replica)
 	stepping bool
 	alarm    time.Duration
+	// advancing is set while the replica acts. The disk had then been synced syncsBefore times.
+	advancing   bool
+	syncsBefore int
 	// sealing is true from an epoch's last block to the next one, which is where a validator checkpoints.
 	sealing bool
 	// busyUntil is when the last block that it was given will have been executed.
@@ -162,7 +167,10 @@ func (n *node) step() {
 	if n.meddle != nil && !n.liar {
 		n.meddle(n)
 	}
+	n.advancing, n.syncsBefore = true, n.disk.syncs
 	next, err := n.replica.Advance()
+	n.pausedUntil = max(n.pausedUntil, n.now+n.syncing())
+	n.advancing = false
 	switch {
 	case err != nil:
 		n.stopWith(err)
@@ -197,7 +205,15 @@ func (n *node) remind() {
 
 func (n *node) beginWaiting() { n.waitingSince, n.waitingFrom = n.now, n.state.height }
 
-func (n *node) Now() time.Duration { return n.now + n.clock }
+func (n *node) Now() time.Duration { return n.now + n.clock + n.syncing() }
+
+// syncing is how long the present step has waited for the disk.
+func (n *node) syncing() time.Duration {
+	if !n.advancing {
+		return 0
+	}
+	return time.Duration(n.disk.syncs-n.syncsBefore) * n.syncTime
+}
 
 func (n *node) Gap() time.Duration { return n.gap }
 
@@ -209,7 +225,7 @@ func (n *node) RoundTrip(peer order.NodeKey) time.Duration {
 	case !other.running():
 		return 0
 	default:
-		return 2 * n.delay
+		return 2 * (n.delay + max(n.distance, other.distance))
 	}
 }
 

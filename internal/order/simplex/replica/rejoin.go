@@ -90,7 +90,7 @@ func (r *Replica) considerRejoining() {
 		j.resumed, j.resumeAt = true, 0
 	case j.stuckIn != r.slot():
 		r.greet = r.greet || j.stuckIn == 0
-		j.stuckIn, j.resumeAt = r.slot(), r.now+2*r.timeout()
+		j.stuckIn, j.resumeAt = r.slot(), r.now+2*min(r.timeout(), greatestTimeout)
 		r.grant(j.horizon)
 	}
 }

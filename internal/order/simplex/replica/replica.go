@@ -16,7 +16,7 @@
 // there (pending.go). docs/ordering.md says why that is enough. Votes usually travel through the leader (route.go).
 //
 // The argument never mentions who proposes. Choosing the leader is a separate matter (leader.go), which can cost time
-// but never safety, and so needs no signature and no disk.
+// but never safety, and so needs no signature and no sync of its own.
 package replica
 
 import (
@@ -96,8 +96,11 @@ type Replica struct {
 type peer struct {
 	epoch, wish uint64
 	abstaining  bool
+	syncMs      uint32
 	// unlinked says that its link has broken since it last spoke.
 	unlinked bool
+	// answered says that it has spoken since everyone was last nudged.
+	answered bool
 	// heard is when it last spoke without abstaining, and calledAt when it was first nudged since, or 0.
 	heard, calledAt time.Duration
 	// welcome is the last term to which it has welcomed the preferred seat, and welcomed the last to which it knows that five have.
@@ -142,6 +145,7 @@ func New(config Config) (*Replica, error) {
 	r := &Replica{config: config, host: config.Host, log: config.Log, now: config.Host.Now(), delivered: config.Height}
 	r.backoff = 1 // It knows nothing yet of how fast its peers start.
 	r.enter(config.Validators)
+	r.resumeTerm(r.log.Pledge().GetTerm())
 	return r, r.err
 }
 
@@ -246,6 +250,7 @@ func (r *Replica) Delivered(next *wire.ValidatorSet) {
 func (r *Replica) Advance() (time.Duration, error) {
 	for again := true; again && r.err == nil; {
 		r.now = r.host.Now()
+		r.lag = r.measureLag()
 		r.adoptPending()
 		r.deliver()
 		r.anticipate()

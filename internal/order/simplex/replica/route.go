@@ -23,10 +23,11 @@ const copyFor = time.Second
 type standing struct {
 	wish       uint64
 	abstaining bool
+	syncMs     uint32
 }
 
 func (r *Replica) standing() standing {
-	return standing{r.wish, !r.maySign(r.slot())}
+	return standing{r.wish, !r.maySign(r.slot()), r.reportedSyncMs()}
 }
 
 func (r *Replica) far() bool {
@@ -89,7 +90,7 @@ func (r *Replica) broadcast(m *simplexpb.Message) {
 
 func (r *Replica) encode(m *simplexpb.Message) []byte {
 	own := r.standing()
-	m.Version, m.Epoch, m.Wish, m.Abstaining = limits.OrderVersion, r.number, own.wish, own.abstaining
+	m.Version, m.Epoch, m.Wish, m.Abstaining, m.SyncMs = limits.OrderVersion, r.number, own.wish, own.abstaining, own.syncMs
 	encoded, err := proto.Marshal(m)
 	if err != nil {
 		panic(fmt.Sprintf("simplex: encoding a message: %v", err))

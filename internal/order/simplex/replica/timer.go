@@ -8,8 +8,8 @@ import (
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 )
 
-// Half the timeout allows for what a block needs: the gap before it, three round trips and a sync. The gap also shows
-// how busy the machines are, so it and the sync count for more. The timeout doubles with each change of leader, and
+// Half the timeout allows for what a block needs: the gap before it, three round trips and a sync (lag.go). The gap also
+// shows how busy the machines are, so it and the sync count for more. The timeout doubles with each change of leader, and
 // halves again with each finalization.
 //
 // It is never learned from how long blocks take. A leader that gathers the votes could draw out any such wait, and so
@@ -17,15 +17,16 @@ import (
 const (
 	leastTimeout    = 120 * time.Millisecond
 	greatestTimeout = 5 * time.Second
-	// greatestSample keeps one stall of the disk from teaching much.
-	greatestSample  = time.Second
-	greatestBackoff = 5
+	// The first usualBackoff doublings stop at greatestTimeout. Only when that has run out too do further ones go past it.
+	usualBackoff    = 5
+	greatestBackoff = usualBackoff + 4
 )
 
 // pace is what a replica has learned of how fast its ledger is.
 type pace struct {
-	syncTime time.Duration
-	backoff  int
+	// syncTime is that of its own disk, and lag is from measureLag.
+	syncTime, lag time.Duration
+	backoff       int
 }
 
 // unmeasured is the Pace of a host that gives none.
@@ -46,6 +47,8 @@ type timer struct {
 	// The half that began at since ends at alarm.
 	since, alarm time.Duration
 	nudged       bool
+	// expired says that a timeout has led to the present wish.
+	expired bool
 	// headStart is how long the leader had been quiet at the last finalization, until it speaks. The followers can
 	// finish a dead leader's last block among themselves, and that must not win it half a timeout more.
 	headStart time.Duration
@@ -59,19 +62,19 @@ func (r *Replica) expect(slot uint64) {
 }
 
 func (r *Replica) timeout() time.Duration {
-	return min(r.usualTimeout()<<r.backoff, greatestTimeout)
+	doubled := min(r.usualTimeout()<<r.backoff, greatestTimeout)
+	if r.backoff > usualBackoff {
+		doubled = greatestTimeout << (r.backoff - usualBackoff)
+	}
+	return max(doubled, 6*r.lag)
 }
 
 func (r *Replica) usualTimeout() time.Duration {
-	return min(leastTimeout+3*r.config.Pace.Gap()+6*(r.roundTrip()+r.syncTime), greatestTimeout)
+	return min(leastTimeout+3*r.config.Pace.Gap()+6*(r.roundTrip()+r.lag), greatestTimeout)
 }
 
 func (r *Replica) roundTrip() time.Duration {
 	return order.QuorumTrip(r.config.Pace, r.keys[:], r.config.Self)
-}
-
-func (r *Replica) noteSync(took time.Duration) {
-	r.syncTime += (min(took, greatestSample) - r.syncTime) / 8
 }
 
 func (r *Replica) halfTimeout() time.Duration {
@@ -90,8 +93,9 @@ func (r *Replica) waiting() bool {
 	return r.seat == guest || !r.rejoin.proved || r.due > r.finalized.slot && r.delivered == r.tip
 }
 
+// arm looks again during a long wait, whose reason may have gone.
 func (r *Replica) arm(since time.Duration, nudged bool) {
-	r.since, r.alarm, r.nudged = since, since+r.halfTimeout(), nudged
+	r.since, r.alarm, r.nudged = since, min(since+r.halfTimeout(), r.now+greatestTimeout/2), nudged
 }
 
 func (r *Replica) watch() {
@@ -105,12 +109,13 @@ func (r *Replica) watch() {
 	case r.alarm == 0 && r.headStart < r.halfTimeout():
 		r.arm(r.now-r.headStart, r.nudged)
 	case r.now < r.alarm:
-	case r.alarm != 0 && r.now < r.since+r.halfTimeout(): // The timeout has grown meanwhile.
+	case r.alarm != 0 && r.now < r.since+r.halfTimeout(): // The timeout is long, or has grown meanwhile.
 		r.arm(r.since, r.nudged)
 	case r.nudged && r.inStep() && r.delivered >= r.finalized.height:
-		r.skipWanted = r.slot()
+		r.skipWanted, r.expired = r.slot(), true
 		r.arm(r.now, false)
 		r.wishForNextLeader()
+		r.forgetSilentWishes()
 	default:
 		// The second half counts from now, so a replica that was itself stalled gives its peers time to answer.
 		r.arm(r.now, true)
@@ -123,7 +128,8 @@ func (r *Replica) watch() {
 
 func (r *Replica) nudgeEveryone(missed bool) {
 	for seat := range r.keys {
-		r.peers[seat].calledAt = cmp.Or(r.peers[seat].calledAt, r.now)
+		p := &r.peers[seat]
+		p.calledAt, p.answered = cmp.Or(p.calledAt, r.now), false
 	}
 	r.broadcast(r.nudge(missed))
 }
@@ -178,7 +184,7 @@ func (r *Replica) noteNotarization() {
 func (r *Replica) noteFinalization() {
 	r.withdrawWish()
 	r.bid()
-	r.backoff = max(r.backoff-1, 0)
+	r.backoff, r.expired = max(r.backoff-1, 0), r.expired && r.wish > r.term
 	r.restartTimer()
 	if r.Leader() != r.seat {
 		r.headStart = r.now - r.peers[r.Leader()].heard
@@ -188,8 +194,10 @@ func (r *Replica) noteFinalization() {
 func (r *Replica) noteNewTerm() {
 	// The new leader may need this replica's votes, and the old one may have stretched its wait for the blocks that it lacks.
 	r.fetcher.at = min(r.fetcher.at, r.now+fetchGrace)
-	r.backoff = min(r.backoff+1, greatestBackoff)
-	r.headStart = 0
+	if r.backoff < usualBackoff || r.expired {
+		r.backoff = min(r.backoff+1, greatestBackoff)
+	}
+	r.headStart, r.expired = 0, false
 	r.greet = true // The old leader may have kept votes or certificates to itself.
 	r.restartTimer()
 }

@@ -172,6 +172,7 @@ func (r *Replica) sync() bool {
 		reserved = max(reserved, r.slot())
 		r.log.SetPledge(&simplexpb.Pledge{
 			Epoch: r.number, Voted: reserved, Skipped: r.skippedSlot, Notarization: r.notarized.proof, Skip: r.skipCertificate(),
+			Term: r.term,
 		})
 	}
 	began := r.host.Now()

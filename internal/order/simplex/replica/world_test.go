@@ -178,7 +178,8 @@ func (w *world) carry(from *node, to order.NodeKey, sent *Message) {
 		if m == nil {
 			continue
 		}
-		w.arrivals[link] = max(w.arrivals[link], w.now+w.delay+w.upTo(w.jitter))
+		left := w.now + from.syncing()
+		w.arrivals[link] = max(w.arrivals[link], left+w.delay+max(from.distance, n.distance)+w.upTo(w.jitter))
 		w.after(w.arrivals[link]-w.now, n.guard(func() { n.take(func(r *Replica) { r.Receive(from.key, m) }) }))
 	}
 }

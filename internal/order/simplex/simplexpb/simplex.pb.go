@@ -395,7 +395,9 @@ type Message struct {
 	// The sender agrees that the preferred seat should lead again, in this term. From that seat it is a bid.
 	Welcome uint64 `protobuf:"varint,17,opt,name=welcome,proto3" json:"welcome,omitempty"`
 	// The sender knows that five have welcomed the preferred seat to this term.
-	Welcomed      uint64 `protobuf:"varint,18,opt,name=welcomed,proto3" json:"welcomed,omitempty"`
+	Welcomed uint64 `protobuf:"varint,18,opt,name=welcomed,proto3" json:"welcomed,omitempty"`
+	// About how long a sync of the sender's log takes, or 0 if that is short.
+	SyncMs        uint32 `protobuf:"varint,19,opt,name=sync_ms,json=syncMs,proto3" json:"sync_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +554,13 @@ func (x *Message) GetWelcome() uint64 {
 func (x *Message) GetWelcomed() uint64 {
 	if x != nil {
 		return x.Welcomed
+	}
+	return 0
+}
+
+func (x *Message) GetSyncMs() uint32 {
+	if x != nil {
+		return x.SyncMs
 	}
 	return 0
 }
@@ -753,7 +762,9 @@ type Pledge struct {
 	// Its latest notarized block, which is no older than any that it has voted to finalize.
 	Notarization *Certificate `protobuf:"bytes,4,opt,name=notarization,proto3" json:"notarization,omitempty"`
 	// How it entered its slot, if not by that notarization.
-	Skip          *Certificate `protobuf:"bytes,5,opt,name=skip,proto3" json:"skip,omitempty"`
+	Skip *Certificate `protobuf:"bytes,5,opt,name=skip,proto3" json:"skip,omitempty"`
+	// The leader's term. It binds the validator to nothing, and only says where to begin after a restart.
+	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -821,6 +832,13 @@ func (x *Pledge) GetSkip() *Certificate {
 		return x.Skip
 	}
 	return nil
+}
+
+func (x *Pledge) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // Record is one entry of a validator's log.
@@ -1151,7 +1169,7 @@ const file_calltree_simplex_v1_simplex_proto_rawDesc = "" +
 	"\asigners\x18\x02 \x01(\rR\asigners\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x03 \x01(\fR\n" +
-	"signatures\"\x9e\x06\n" +
+	"signatures\"\xb7\x06\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -1173,7 +1191,8 @@ const file_calltree_simplex_v1_simplex_proto_rawDesc = "" +
 	"\afetched\x18\x0f \x01(\v2\x1a.calltree.simplex.v1.BlockR\afetched\x12:\n" +
 	"\tfetch_end\x18\x10 \x01(\v2\x1d.calltree.simplex.v1.FetchEndR\bfetchEnd\x12\x18\n" +
 	"\awelcome\x18\x11 \x01(\x04R\awelcome\x12\x1a\n" +
-	"\bwelcomed\x18\x12 \x01(\x04R\bwelcomed\"V\n" +
+	"\bwelcomed\x18\x12 \x01(\x04R\bwelcomed\x12\x17\n" +
+	"\async_ms\x18\x13 \x01(\rR\x06syncMs\"V\n" +
 	"\x05Nudge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x10\n" +
 	"\x03due\x18\x02 \x01(\x04R\x03due\x12%\n" +
@@ -1186,13 +1205,14 @@ const file_calltree_simplex_v1_simplex_proto_rawDesc = "" +
 	"\bFetchEnd\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
-	"\x04gone\x18\x03 \x01(\bR\x04gone\"\xca\x01\n" +
+	"\x04gone\x18\x03 \x01(\bR\x04gone\"\xde\x01\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\x04R\x05voted\x12\x18\n" +
 	"\askipped\x18\x03 \x01(\x04R\askipped\x12D\n" +
 	"\fnotarization\x18\x04 \x01(\v2 .calltree.simplex.v1.CertificateR\fnotarization\x124\n" +
-	"\x04skip\x18\x05 \x01(\v2 .calltree.simplex.v1.CertificateR\x04skip\"\xc1\x02\n" +
+	"\x04skip\x18\x05 \x01(\v2 .calltree.simplex.v1.CertificateR\x04skip\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\"\xc1\x02\n" +
 	"\x06Record\x128\n" +
 	"\apreface\x18\x01 \x01(\v2\x1c.calltree.simplex.v1.PrefaceH\x00R\apreface\x128\n" +
 	"\x05block\x18\x02 \x01(\v2 .calltree.simplex.v1.StoredBlockH\x00R\x05block\x12F\n" +
