@@ -38,7 +38,7 @@ It exits with 0 when it is stopped or has handed its seat over, and with 1 when 
 			if err != nil {
 				return err
 			}
-			cfg.SplitAt = splitAt
+			cfg.SplitAt, cfg.Relaunch = splitAt, process.Relaunch
 			return runValidator(command.Context(), cfg)
 		},
 	}

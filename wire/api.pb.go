@@ -24,9 +24,12 @@ const (
 )
 
 type HealthRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A validator that has been replaced sets this before it gives up its own copy of the history. The seat then reads its
+	// archive through in the background, unless it began to do so within this many milliseconds.
+	HistoryReadWithinMs uint32 `protobuf:"varint,1,opt,name=history_read_within_ms,json=historyReadWithinMs,proto3" json:"history_read_within_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HealthRequest) Reset() {
@@ -57,6 +60,13 @@ func (x *HealthRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use HealthRequest.ProtoReflect.Descriptor instead.
 func (*HealthRequest) Descriptor() ([]byte, []int) {
 	return file_calltree_v1_api_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *HealthRequest) GetHistoryReadWithinMs() uint32 {
+	if x != nil {
+		return x.HistoryReadWithinMs
+	}
+	return 0
 }
 
 // HealthResponse is one validator's own word.
@@ -90,7 +100,11 @@ type HealthResponse struct {
 	// The release of its binary.
 	Version string `protobuf:"bytes,16,opt,name=version,proto3" json:"version,omitempty"`
 	// The other ledgers of which no validator has answered it for some seconds.
-	Unreachable   []string `protobuf:"bytes,17,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Unreachable []string `protobuf:"bytes,17,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// How many bytes of history its operator has chosen to keep, or 0 for all.
+	HistoryLimit int64 `protobuf:"varint,18,opt,name=history_limit,json=historyLimit,proto3" json:"history_limit,omitempty"`
+	// It has read its archive through as lately as the request asks, and history_from allows for any damage that it found.
+	HistoryRead   bool `protobuf:"varint,19,opt,name=history_read,json=historyRead,proto3" json:"history_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +256,20 @@ func (x *HealthResponse) GetUnreachable() []string {
 		return x.Unreachable
 	}
 	return nil
+}
+
+func (x *HealthResponse) GetHistoryLimit() int64 {
+	if x != nil {
+		return x.HistoryLimit
+	}
+	return 0
+}
+
+func (x *HealthResponse) GetHistoryRead() bool {
+	if x != nil {
+		return x.HistoryRead
+	}
+	return false
 }
 
 type HandoversRequest struct {
@@ -1945,8 +1973,9 @@ var File_calltree_v1_api_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"\x0f\n" +
-	"\rHealthRequest\"\xf0\x03\n" +
+	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"D\n" +
+	"\rHealthRequest\x123\n" +
+	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\"\xb8\x04\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -1966,7 +1995,9 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"savedEpoch\x12\x18\n" +
 	"\astalled\x18\x0f \x01(\tR\astalled\x12\x18\n" +
 	"\aversion\x18\x10 \x01(\tR\aversion\x12 \n" +
-	"\vunreachable\x18\x11 \x03(\tR\vunreachable\"(\n" +
+	"\vunreachable\x18\x11 \x03(\tR\vunreachable\x12#\n" +
+	"\rhistory_limit\x18\x12 \x01(\x03R\fhistoryLimit\x12!\n" +
+	"\fhistory_read\x18\x13 \x01(\bR\vhistoryRead\"(\n" +
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"K\n" +
 	"\x11HandoversResponse\x126\n" +

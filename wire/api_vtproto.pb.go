@@ -48,6 +48,11 @@ func (m *HealthRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryReadWithinMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryReadWithinMs))
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -80,6 +85,25 @@ func (m *HealthResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryRead {
+		i--
+		if m.HistoryRead {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.HistoryLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryLimit))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.Unreachable) > 0 {
 		for iNdEx := len(m.Unreachable) - 1; iNdEx >= 0; iNdEx-- {
@@ -1764,6 +1788,9 @@ func (m *HealthRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.HistoryReadWithinMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryReadWithinMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1834,6 +1861,12 @@ func (m *HealthResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HistoryLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryLimit))
+	}
+	if m.HistoryRead {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2475,6 +2508,25 @@ func (m *HealthRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: HealthRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryReadWithinMs", wireType)
+			}
+			m.HistoryReadWithinMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryReadWithinMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2931,6 +2983,45 @@ func (m *HealthResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Unreachable = append(m.Unreachable, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryLimit", wireType)
+			}
+			m.HistoryLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryLimit |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryRead", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HistoryRead = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

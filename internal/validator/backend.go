@@ -32,9 +32,15 @@ func (b backend) Health() *wire.HealthResponse {
 	if r := b.current.Load(); r != nil {
 		holding := r.backfill.Holding()
 		reply.HistoryFrom, reply.HistoryWhole, reply.HistoryCopying = holding.From, holding.Whole, holding.Copying
+		reply.HistoryLimit = b.ArchiveBytes
 		reply.DiskFull, reply.SavedEpoch = r.space.refusing.Load(), r.savedEpoch.Load()
 	}
 	return reply
+}
+
+func (b backend) HistoryRead(within time.Duration) bool {
+	r := b.current.Load()
+	return r != nil && len(r.driver.View().Handovers) > 0 && r.backfill.ReadThrough(within) // Until then nobody has left.
 }
 
 func (b backend) View() *ledger.View {

@@ -36,6 +36,8 @@ type Config struct {
 	Keys      certify.Keys
 	// EraseKeys is called when the validator has been replaced, and at each start after that.
 	EraseKeys func() error
+	// Relaunch, if it is set, is called once Keys have been erased. It starts the process afresh, and returns only if it cannot.
+	Relaunch func() error
 
 	PeerListen, APIListen string
 	// AdminListen serves health, metrics and profiles. It may be empty.

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/validator/archive"
@@ -25,6 +24,8 @@ const (
 	retirementCheckEvery = 500 * time.Millisecond
 	// retiredFile holds a nodepb.Retirement. It is written before the keys are erased, so that a restart needs none.
 	retiredFile = "retired"
+	// reservedFile becomes retiredFile. It takes its room beforehand, since the disk may be full by then.
+	reservedFile, reservedBytes = "retired.reserved", 32 << 10
 )
 
 var errRetired = errors.New("this validator has been replaced")
@@ -44,7 +45,8 @@ func (n *node) awaitRetirement(ctx context.Context) error {
 	defer ticker.Stop()
 	poller := keeper.Poller{Dialer: n.dialer()}
 	defer poller.Close()
-	for {
+	_ = overwrite(n.folder.path(reservedFile), make([]byte, reservedBytes)) // There may be room when it is needed.
+	for warned := false; ; {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -56,13 +58,35 @@ func (n *node) awaitRetirement(ctx context.Context) error {
 		}
 		record, err := proto.Marshal(&nodepb.Retirement{Validators: newest, Seat: uint32(seated.Seat(n.self[:]))})
 		if err == nil {
-			err = errors.Join(renameio.WriteFile(n.folder.path(retiredFile), record, 0o600), n.folder.sync())
+			err = n.folder.noteRetired(record)
 		}
-		if err != nil {
-			return errors.Join(fmt.Errorf("recording that this validator has been replaced: %w", err), n.EraseKeys())
+		if err == nil {
+			return errRetired
 		}
-		return errRetired
+		if !warned { // With neither the record nor its keys, it could never start again to lend its history.
+			n.Log.Error("this validator has been replaced, but keeps its keys until it can record that: fix its disk", "error", err)
+			warned = true
+		}
 	}
+}
+
+func (f *folder) noteRetired(record []byte) error {
+	if err := overwrite(f.path(reservedFile), record); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(f.path(reservedFile), f.path(retiredFile)), f.sync())
+}
+
+// overwrite gives a file new contents in the room that it has, and syncs it.
+func overwrite(path string, contents []byte) error {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(contents); err == nil {
+		err = file.Truncate(int64(len(contents)))
+	}
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // keep erases the keys, which to anyone who has not seen the handover would still be a vote. It then lends the archive to
@@ -70,6 +94,9 @@ func (n *node) awaitRetirement(ctx context.Context) error {
 func keep(ctx context.Context, config Config) error {
 	if err := config.EraseKeys(); err != nil {
 		return fmt.Errorf("%w, but its keys could not be erased: %w", errRetired, err)
+	}
+	if config.Keys.Node != nil && config.Relaunch != nil && ctx.Err() == nil { // Nothing else reaches every copy in memory.
+		config.Log.Warn("the erased keys stay in memory until this validator is restarted", "error", config.Relaunch())
 	}
 	f, err := openFolder(config.Dir)
 	if err != nil {
@@ -93,8 +120,8 @@ func keep(ctx context.Context, config Config) error {
 		return err
 	}
 	return keeper.Run(ctx, keeper.Config{
-		Consortium: config.Genesis.ID, Retirement: &retirement, Archive: past, Listener: listener,
-		Dialer: config.dialer(), Log: config.Log,
+		Consortium: config.Genesis.ID, Retirement: &retirement, Archive: past, Limit: config.ArchiveBytes, Listener: listener,
+		Clock: time.Now, Dialer: config.dialer(), Log: config.Log,
 	})
 }
 

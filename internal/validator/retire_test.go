@@ -2,8 +2,11 @@ package validator_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -153,4 +156,47 @@ func TestALeaverKeepsItsKeysUntilItsHandoverIsOnDisk(t *testing.T) {
 	}
 	unblock()
 	c.until("the leaver has erased its keys", leaver.erased.Load)
+}
+
+func TestALeaverThatCannotRecordItsRetirementKeepsItsKeysUntilItCan(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	leaver := c.seats[3]
+	failed, relaunches := make(chan struct{}), 0
+	leaver.Log = slog.New(slog.NewTextHandler(watcher{"can record that", failed}, nil))
+	leaver.Relaunch = func() error {
+		if relaunches++; !leaver.erased.Load() {
+			t.Error("it would load its keys again")
+		}
+		return errors.ErrUnsupported
+	}
+	obstacle := filepath.Join(leaver.Dir, "retired.reserved")
+	c.must(os.Mkdir(obstacle, 0o700))
+	c.start(c.seats...)
+	c.ready(c.seats...)
+	c.rotate(3)
+	select {
+	case <-failed:
+	case <-leaver.ended:
+	}
+	if leaver.erased.Load() {
+		t.Fatal("it has erased the keys without which it cannot start")
+	}
+	c.must(os.Remove(obstacle))
+	if c.must(leaver.wait()); relaunches != 1 {
+		t.Errorf("it left its memory behind %d times", relaunches)
+	}
+}
+
+// watcher closes a channel at the one line of a log that has some text.
+type watcher struct {
+	text string
+	seen chan struct{}
+}
+
+func (w watcher) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), w.text) {
+		close(w.seen)
+	}
+	return len(line), nil
 }

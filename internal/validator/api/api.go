@@ -24,6 +24,8 @@ import (
 type Backend interface {
 	// Health is asked for every batch, and must be cheap.
 	Health() *wire.HealthResponse
+	// HistoryRead reports whether the archive has been read through lately, and has that done if not. It does not block.
+	HistoryRead(within time.Duration) bool
 	// View returns the ledger as of its last block, and Archive its past blocks. Both are nil until there is a state.
 	View() *ledger.View
 	Archive() *archive.Archive
@@ -83,8 +85,14 @@ func (s *Server) Publish(result *ledger.Result, certificate *wire.Certificate) {
 }
 
 // Health implements the service.
-func (s *Server) Health(context.Context, *connect.Request[wire.HealthRequest]) (*connect.Response[wire.HealthResponse], error) {
-	return connect.NewResponse(s.config.Backend.Health()), nil
+func (s *Server) Health(
+	_ context.Context, req *connect.Request[wire.HealthRequest],
+) (*connect.Response[wire.HealthResponse], error) {
+	within := time.Duration(req.Msg.GetHistoryReadWithinMs()) * time.Millisecond
+	read := within > 0 && s.config.Backend.HistoryRead(within) // This comes first, so that the health allows for what was found.
+	health := s.config.Backend.Health()
+	health.HistoryRead = read
+	return connect.NewResponse(health), nil
 }
 
 // Handovers implements the service.

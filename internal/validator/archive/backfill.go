@@ -61,6 +61,7 @@ type BackfillConfig struct {
 type Backfill struct {
 	BackfillConfig
 	lender  Lender
+	scrub   scrub
 	holding atomic.Pointer[Holding]
 	spent   map[order.NodeKey]time.Duration
 	// asksKeepers is set once the seats have failed it.
@@ -99,7 +100,8 @@ func NewBackfill(config BackfillConfig) *Backfill {
 // survey returns the gap to be filled next, if any.
 func (b *Backfill) survey(failed bool) (missing gap, more bool) {
 	missing, more = b.Archive.wanted()
-	now := &Holding{From: missing.end, Whole: !more, Copying: more && !failed}
+	now := new(b.Archive.Holding())
+	now.Copying = !now.Whole && !failed
 	if before := b.holding.Swap(now); before == nil || before.Copying != now.Copying {
 		b.Log.Info("history", "from_height", now.From, "whole", now.Whole, "copying", now.Copying)
 	}
@@ -111,6 +113,11 @@ func (b *Backfill) Holding() Holding { return *b.holding.Load() }
 
 // Run returns when the context ends, or a write fails.
 func (b *Backfill) Run(ctx context.Context) error {
+	var scrubs sync.WaitGroup
+	defer scrubs.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	scrubs.Go(func() { b.runScrubs(ctx) })
 	for pause := firstPatience; ctx.Err() == nil; {
 		missing, more := b.survey(pause > firstPatience)
 		if !more || b.Full() {

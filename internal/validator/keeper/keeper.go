@@ -5,8 +5,10 @@
 // may hold the old blocks. They have erased their keys by then, and need none. What they send is checked against its
 // certificates, so a keeper does not prove who it is. The asker does, by a node key that has a seat.
 //
-// A keeper stops once five seats, its own old one among them, say that they have all that it has. Three of those are
-// honest, and each becomes a keeper in its turn, so history outlasts any number of rotations.
+// A keeper stops once five seats, its own old one among them, have read their archives through, and say that they want
+// nothing that it has. Three of those are honest, and each becomes a keeper in its turn, so history outlasts any number of
+// rotations. A seat with a retention may want less than the keeper has, so all of that must also be with the keeper's
+// successor, which leaves as many copies as before, or with three seats, which is as many as a reader needs.
 package keeper
 
 import (
@@ -16,7 +18,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -24,14 +25,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/pin"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
-	"harbourline.example/calltree/wire/wireconnect"
 )
 
 const (
@@ -41,8 +41,10 @@ const (
 
 	connections   = 64
 	questionBytes = 1 << 20
-	readTimeout   = 5 * time.Second
-	writeTimeout  = 30 * time.Second
+	// questionHeld lets a seat have two questions open: its own, and one that it has given up on.
+	questionHeld = budget.HeldBytes / 2
+	readTimeout  = 5 * time.Second
+	writeTimeout = 30 * time.Second
 )
 
 // Config describes a keeper.
@@ -50,6 +52,10 @@ type Config struct {
 	Consortium []byte
 	Retirement *nodepb.Retirement
 	Archive    *archive.Archive
+	// Limit is how many bytes of history its operator has chosen to keep, or zero for all.
+	Limit int64
+	// Clock times the seats' budgets.
+	Clock func() time.Time
 	// Listener is at the validator's old peer address. Run closes it.
 	Listener net.Listener
 	Dialer   Dialer
@@ -61,6 +67,11 @@ type keeper struct {
 	lender   archive.Lender
 	verifier *certify.Verifier
 	poller   Poller
+	accounts *budget.Accounts
+
+	// claimedAt is when the seats first claimed to have the history.
+	claimedAt time.Time
+	warned    sync.Once
 
 	mu    sync.Mutex
 	seats *wire.ValidatorSet
@@ -70,7 +81,7 @@ type keeper struct {
 func Run(ctx context.Context, config Config) error {
 	k := &keeper{
 		Config: config, lender: archive.Lender{Archive: config.Archive}, poller: Poller{Dialer: config.Dialer},
-		verifier: certify.NewVerifier(), seats: config.Retirement.GetValidators(),
+		verifier: certify.NewVerifier(), seats: config.Retirement.GetValidators(), accounts: budget.New(config.Clock),
 	}
 	defer k.Listener.Close()
 	defer k.poller.Close()
@@ -112,20 +123,6 @@ func (k *keeper) follow(handovers []*wire.Certificate) *wire.ValidatorSet {
 	return k.seats
 }
 
-func (k *keeper) safe(ctx context.Context) bool {
-	first, next := k.Archive.Span()
-	if first == next {
-		return true
-	}
-	seats := k.follow(nil)
-	holders := k.poller.poll(ctx, seats, func(ctx context.Context, seat wireconnect.ValidatorServiceClient) bool {
-		k.follow(handoversAfter(ctx, seat, seats.GetEpoch()))
-		health := healthOf(ctx, seat)
-		return health.GetReady() && health.GetHeight()+1 >= next && (health.GetHistoryWhole() || health.GetHistoryFrom() <= first)
-	})
-	return len(holders) >= limits.Quorum && slices.Contains(holders, int(k.Retirement.GetSeat())) && k.follow(nil) == seats
-}
-
 func (k *keeper) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	var asked nodepb.Past
 	body, err := io.ReadAll(io.LimitReader(request.Body, questionBytes))
@@ -133,11 +130,30 @@ func (k *keeper) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		http.Error(w, "this validator has been replaced, and only lends its history", http.StatusBadRequest)
 		return
 	}
-	if key, err := pin.Key(*request.TLS); err != nil || k.follow(asked.GetHandovers()).Seat(key) < 0 {
+	key, err := pin.Key(*request.TLS)
+	if err != nil || k.follow(asked.GetHandovers()).Seat(key) < 0 {
 		http.Error(w, "only the ledger's validators may copy its history", http.StatusForbidden)
 		return
 	}
-	run, _ := k.lender.Answer(&asked)
+	seat := budget.Peer(key)
+	if !k.accounts.Hold(seat, questionHeld) {
+		http.Error(w, "this seat has too many questions open", http.StatusTooManyRequests)
+		return
+	}
+	defer k.accounts.Release(seat, questionHeld)
+	for {
+		wait := k.accounts.Admit(seat, budget.Seat, budget.Lookup)
+		if wait <= 0 {
+			break
+		}
+		select {
+		case <-request.Context().Done():
+			return
+		case <-time.After(wait):
+		}
+	}
+	run, read := k.lender.Answer(&asked)
+	k.accounts.Charge(seat, budget.Read(read))
 	answer, _ := proto.Marshal(run) // It has no strings, which alone can make this fail.
 	_, _ = w.Write(answer)          // The asker will try again.
 }

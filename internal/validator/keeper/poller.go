@@ -46,7 +46,7 @@ func (p polled) close() {
 // can make one with shares that they keep from the others. Nor does its place in the log, since certificates reach the disk
 // only with a checkpoint. Three seats' word that they have written that checkpoint does.
 func (p *Poller) Sealed(ctx context.Context, set *wire.ValidatorSet) bool {
-	return len(p.poll(ctx, set, func(ctx context.Context, seat wireconnect.ValidatorServiceClient) bool {
+	return len(p.poll(ctx, set, func(ctx context.Context, _ int, seat wireconnect.ValidatorServiceClient) bool {
 		health, err := seat.Health(ctx, connect.NewRequest(&wire.HealthRequest{}))
 		return err == nil && health.Msg.GetSavedEpoch() >= set.GetEpoch()
 	})) > limits.Faulty
@@ -54,7 +54,7 @@ func (p *Poller) Sealed(ctx context.Context, set *wire.ValidatorSet) bool {
 
 // poll puts a question to every seat's public API, and returns the seats that say yes.
 func (p *Poller) poll(
-	ctx context.Context, set *wire.ValidatorSet, ask func(context.Context, wireconnect.ValidatorServiceClient) bool,
+	ctx context.Context, set *wire.ValidatorSet, ask func(context.Context, int, wireconnect.ValidatorServiceClient) bool,
 ) (ayes []int) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
@@ -68,7 +68,7 @@ func (p *Poller) poll(
 		asking.Go(func() {
 			service := wireconnect.NewValidatorServiceClient(p.seats[seat].client, "https://"+v.GetApiAddress(),
 				connect.WithCodec(untrusted.Codec{}), connect.WithReadMaxBytes(limits.APIReplyBytes))
-			if ask(ctx, service) {
+			if ask(ctx, seat, service) {
 				mu.Lock()
 				defer mu.Unlock()
 				ayes = append(ayes, seat)
@@ -87,8 +87,8 @@ func handoversAfter(ctx context.Context, seat wireconnect.ValidatorServiceClient
 	return reply.Msg.GetHandovers()
 }
 
-func healthOf(ctx context.Context, seat wireconnect.ValidatorServiceClient) *wire.HealthResponse {
-	reply, err := seat.Health(ctx, connect.NewRequest(&wire.HealthRequest{}))
+func healthOf(ctx context.Context, seat wireconnect.ValidatorServiceClient, asked *wire.HealthRequest) *wire.HealthResponse {
+	reply, err := seat.Health(ctx, connect.NewRequest(asked))
 	if err != nil {
 		return nil
 	}

@@ -18,15 +18,20 @@ import (
 	"harbourline.example/calltree/wire/wireconnect"
 )
 
+// seat answers Health as a function says.
 type seat struct {
 	wireconnect.UnimplementedValidatorServiceHandler
+	health func(*wire.HealthRequest) *wire.HealthResponse
 }
 
-func (seat) Health(context.Context, *connect.Request[wire.HealthRequest]) (*connect.Response[wire.HealthResponse], error) {
-	return connect.NewResponse(&wire.HealthResponse{}), nil
+func (s seat) Health(_ context.Context, req *connect.Request[wire.HealthRequest]) (*connect.Response[wire.HealthResponse], error) {
+	return connect.NewResponse(s.health(req.Msg)), nil
 }
 
-func TestPollsShareConnectionsOnlyWhileASeatKeepsItsKey(t *testing.T) {
+// serveSeats returns a committee whose seats answer Health, and a count of their connections.
+func serveSeats(
+	t *testing.T, health func(seat int, asked *wire.HealthRequest) *wire.HealthResponse,
+) (*certifytest.Committee, *atomic.Int32) {
 	committee := certifytest.New("cash", wire.Scheme_SCHEME_ED25519)
 	var connections atomic.Int32
 	for n, validator := range committee.Set.Validators {
@@ -34,7 +39,9 @@ func TestPollsShareConnectionsOnlyWhileASeatKeepsItsKey(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		_, handler := wireconnect.NewValidatorServiceHandler(seat{})
+		_, handler := wireconnect.NewValidatorServiceHandler(seat{
+			health: func(asked *wire.HealthRequest) *wire.HealthResponse { return health(n, asked) },
+		})
 		server := httptest.NewUnstartedServer(handler)
 		server.TLS = &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}}
 		server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
@@ -43,9 +50,14 @@ func TestPollsShareConnectionsOnlyWhileASeatKeepsItsKey(t *testing.T) {
 			}
 		}
 		server.StartTLS()
-		defer server.Close()
+		t.Cleanup(server.Close)
 		validator.ApiAddress = server.Listener.Addr().String()
 	}
+	return committee, &connections
+}
+
+func TestPollsShareConnectionsOnlyWhileASeatKeepsItsKey(t *testing.T) {
+	committee, connections := serveSeats(t, func(int, *wire.HealthRequest) *wire.HealthResponse { return &wire.HealthResponse{} })
 	var poller keeper.Poller
 	defer poller.Close()
 	for range 5 {

@@ -1,0 +1,70 @@
+package archive
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// scrubRests is how many times as long as it has worked a scrub rests. Anyone may ask for one, so it must never cost much.
+const scrubRests = 9
+
+// scrub is the state of reading an archive through. Damage is otherwise found only when someone wants those blocks, which
+// may be after the last good copy has been deleted.
+type scrub struct {
+	mu sync.Mutex
+	// wantedFrom is the time after which a pass should have begun, and began is when the last whole one did.
+	wantedFrom, began time.Time
+}
+
+// ReadThrough reports whether every block that Holding claims has been read since some time ago. If not, that is put in hand.
+func (b *Backfill) ReadThrough(within time.Duration) bool {
+	s, from := &b.scrub, time.Now().Add(-within)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if from.After(s.wantedFrom) {
+		s.wantedFrom = from
+	}
+	return s.began.After(from) && b.Archive.Holding().From <= b.Holding().From
+}
+
+// runScrubs returns when the context ends.
+func (b *Backfill) runScrubs(ctx context.Context) {
+	for s := &b.scrub; ctx.Err() == nil; sleep(ctx, firstPatience) {
+		s.mu.Lock()
+		due := s.wantedFrom.After(s.began)
+		s.mu.Unlock()
+		if !due {
+			continue
+		}
+		began := time.Now()
+		height, next := b.Archive.Span()
+		for height < next && ctx.Err() == nil {
+			at := time.Now()
+			height = b.Archive.check(height)
+			worked := time.Since(at)
+			sleep(ctx, scrubRests*worked)
+			b.rest(ctx, worked)
+		}
+		if height >= next {
+			s.mu.Lock()
+			s.began = began
+			s.mu.Unlock()
+		}
+	}
+}
+
+// check reads the segment that has a height, notes any damage, and returns the height after it.
+func (a *Archive) check(height uint64) (end uint64) {
+	a.mu.Lock()
+	after := max(a.after(height), 1)
+	s := a.segments[after-1]
+	if end = a.next; after < len(a.segments) {
+		end = a.segments[after].first
+	}
+	a.mu.Unlock()
+	if read, _ := a.walk(s.first); s.bytes > 0 && read.end < end { // An error leaves it short too.
+		a.noteDamage(s.first)
+	}
+	return end
+}

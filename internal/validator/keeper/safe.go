@@ -1,0 +1,58 @@
+package keeper
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+	"harbourline.example/calltree/wire/wireconnect"
+)
+
+// safe reports whether the seats can do without this archive. Once they say so, each must read its own copy through, and
+// say so again, since a copy may have rotted unread.
+func (k *keeper) safe(ctx context.Context) bool {
+	first, next := k.Archive.Span()
+	if first == next {
+		return true
+	}
+	asked := new(wire.HealthRequest)
+	if !k.claimedAt.IsZero() {
+		asked.HistoryReadWithinMs = uint32(min(time.Since(k.claimedAt).Milliseconds()+1, math.MaxUint32))
+	}
+	var inherits [limits.Seats]bool
+	seats := k.follow(nil)
+	content := k.poller.poll(ctx, seats, func(ctx context.Context, n int, seat wireconnect.ValidatorServiceClient) bool {
+		k.follow(handoversAfter(ctx, seat, seats.GetEpoch()))
+		health := healthOf(ctx, seat, asked)
+		if !health.GetReady() || health.GetHeight()+1 < next || asked.HistoryReadWithinMs != 0 && !health.GetHistoryRead() {
+			return false
+		}
+		inherits[n] = k.inherits(health, first)
+		return inherits[n] || health.GetHistoryWhole()
+	})
+	successor := int(k.Retirement.GetSeat())
+	if len(content) < limits.Quorum || !slices.Contains(content, successor) || k.follow(nil) != seats {
+		return false
+	}
+	heirs := slices.DeleteFunc(content, func(n int) bool { return !inherits[n] })
+	if len(heirs) <= limits.Faulty && !inherits[successor] {
+		k.warned.Do(func() {
+			k.Log.Warn("too few seats keep as much history as this validator: it stays until its successor raises archive_mib",
+				"seats", len(heirs), "from_height", first)
+		})
+		return false
+	}
+	if k.claimedAt.IsZero() {
+		k.claimedAt = time.Now()
+		return false
+	}
+	return true
+}
+
+// inherits reports whether a seat has all that this validator would still have if it had stayed.
+func (k *keeper) inherits(seat *wire.HealthResponse, first uint64) bool {
+	return seat.GetHistoryFrom() <= first || seat.GetHistoryWhole() && 0 < k.Limit && k.Limit <= seat.GetHistoryLimit()
+}
