@@ -76,8 +76,7 @@ deleted its whole archive as being ahead of the state. And a damaged segment was
 ## What is still weak
 
 - Trees that are rooted elsewhere still call a ledger whose disks are full, and use up its reserve.
-- A keeper's process still has the erased keys in its memory until it is restarted or exits.
-- Damage is found only when it is read. Nothing scrubs the archive, so a seat may vouch for blocks that have rotted.
+- Damage is found only when it is read, by a member, a backup, or the scrub that a keeper asks for before it leaves.
 - A keeper that was down while all seven seats changed learns of the new ones only if they ask it for blocks. Otherwise it
   never exits by itself.
 - A cursor without a mark is checked only for being ahead of the ledger.

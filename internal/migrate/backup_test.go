@@ -26,6 +26,17 @@ func TestOldBackupsAndBackupsOfOldFoldersVerify(t *testing.T) {
 			if err != nil || found.Last == 0 || found.HistoryFrom != 1 {
 				n.t.Errorf("the backup of %s holds %+v: %v", v.Name, found, err)
 			}
+
+			// A sound log loses nothing by being salvaged, even if an epoch ends in it.
+			v.Dir = n.t.TempDir()
+			_, _, err = validator.Salvage(v.Config, bytes.NewReader(backup))
+			must(n.t, err)
+			var salvaged bytes.Buffer
+			_, err = validator.Backup(n.ctx, v.Config, &salvaged, 0)
+			must(n.t, err)
+			if again, err := validator.Verify(v.Config, &salvaged, validator.Trial{Scratch: n.t.TempDir()}); err != nil || again != found {
+				n.t.Errorf("the backup of %s holds %+v, and once salvaged %+v: %v", v.Name, found, again, err)
+			}
 		}
 	})
 }
