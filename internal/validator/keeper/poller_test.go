@@ -24,7 +24,9 @@ type seat struct {
 	health func(*wire.HealthRequest) *wire.HealthResponse
 }
 
-func (s seat) Health(_ context.Context, req *connect.Request[wire.HealthRequest]) (*connect.Response[wire.HealthResponse], error) {
+func (s seat) Health(
+	_ context.Context, req *connect.Request[wire.HealthRequest],
+) (*connect.Response[wire.HealthResponse], error) {
 	return connect.NewResponse(s.health(req.Msg)), nil
 }
 
