@@ -333,9 +333,10 @@ func (s *script) rotate(seat int) {
 // backend names seat 0 as the leader, so that a client is drawn to it.
 type backend struct{ *door }
 
-func (backend) Health() *wire.HealthResponse { return &wire.HealthResponse{Ready: true} }
-func (b backend) View() *ledger.View         { return b.view.Load() }
-func (b backend) Archive() *archive.Archive  { return b.archive }
+func (backend) Health() *wire.HealthResponse   { return &wire.HealthResponse{Ready: true} }
+func (backend) HistoryRead(time.Duration) bool { return false }
+func (b backend) View() *ledger.View           { return b.view.Load() }
+func (b backend) Archive() *archive.Archive    { return b.archive }
 
 func (b backend) Submit(requests []pool.Request) []bool {
 	return slices.Repeat([]bool{b.take(requests)}, len(requests))
