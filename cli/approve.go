@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,7 +76,7 @@ func (app App) approveCommand() *cobra.Command {
 	}
 	target := app.targetFlags(command).orValidator(command)
 	require(command, "validator")
-	asJSON := jsonFlag(command)
+	asJSON, consent := jsonFlag(command), consentFlag(command)
 	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
 		copies, err := s.loadToApprove(args[0])
 		if err != nil {
@@ -90,6 +91,9 @@ func (app App) approveCommand() *cobra.Command {
 			others := abridge(slices.Sorted(maps.Keys(copies)))
 			return fmt.Errorf("the proposal is for %s, and %s validates %s", others, operator.Name, ledger)
 		}
+		if err := consent(ours); err != nil {
+			return err
+		}
 		if activation := ours.GetActivation(); activation != nil && activation.Source == "" {
 			if err := app.checkContracts([]*wire.ContractVersion{activation.Contract}); err != nil {
 				return err
@@ -103,6 +107,17 @@ func (app App) approveCommand() *cobra.Command {
 		return s.approve(ctx, ours, *asJSON, operator)
 	})
 	return command
+}
+
+// consentFlag returns a check that refuses a guess unless the approver has said that it knows it for one.
+func consentFlag(command *cobra.Command) func(motionCopy) error {
+	given := command.Flags().Bool("guess", false, "approve a settlement, or a fence for one, that may split a deal")
+	return func(c motionCopy) error {
+		if c.IsGuess() && !*given {
+			return fmt.Errorf("%s is part of a guess: %s. See it with review, and give --guess to approve it", c.path, guessRisk)
+		}
+		return nil
+	}
 }
 
 // checkSeat refuses a set in which a validator could not sign. A ledger under Ed25519 never uses its BLS keys, so one
@@ -135,11 +150,12 @@ func (app App) devnetApproveCommand() *cobra.Command {
 		Use: "approve FILE|FOLDER", Short: "Add the approvals of all of a ledger's validators to a proposal",
 		Example: app.examples("devnet approve admit.proposal"), Args: cobra.ExactArgs(1),
 	}
+	consent := consentFlag(command)
 	command.RunE = app.targetFlags(command).run(func(ctx context.Context, s *session, args []string) error {
 		copies, err := s.loadToApprove(args[0])
 		for _, ledger := range slices.Sorted(maps.Keys(copies)) {
 			approvers, err := devnet.Approvers(s.network.Dir, ledger)
-			if err != nil {
+			if err := cmp.Or(err, consent(copies[ledger])); err != nil {
 				return err
 			}
 			if err := s.approve(ctx, copies[ledger], false, approvers...); err != nil {

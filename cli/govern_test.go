@@ -137,11 +137,14 @@ func TestExpulsionRunbook(t *testing.T) {
 	u.decree("expel west east").says("expel ledger east")
 	u.run("holds west").says(held[0].Serial, held[1].Serial, held[2].Serial)
 	for _, tree := range []heldTree{held[0], held[len(held)-1]} {
-		decision := "abort"
 		if u.try("status east %s --as alice", tree.ID).code == 0 {
-			decision = "commit"
+			u.decree("settle west east %s commit", tree.Serial).says("COMMIT", tree.Serial)
+		} else {
+			abort := filepath.Join(t.TempDir(), "abort")
+			u.await("ABORT", fmt.Sprintf("propose settle west east %s abort --guess --out %s", tree.Serial, abort))
+			u.run("devnet approve %s --guess", abort).says(tree.Serial)
+			u.run("enact %s", abort)
 		}
-		u.decree("settle west east %s %s", tree.Serial, decision).says(strings.ToUpper(decision), tree.Serial)
 		u.run("holds west").says(held[1].Serial).omits(tree.Serial)
 	}
 

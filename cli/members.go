@@ -30,7 +30,9 @@ func (app App) memberListCommand() *cobra.Command {
 		var rows []*membership
 		for _, ledger := range ledgers {
 			now, unanswered := s.standing(ctx, ledger)
-			err = errors.Join(err, unanswered)
+			if err = errors.Join(err, unanswered); s.target.validator == "" {
+				err = errors.Join(err, now.checkFolder())
+			}
 			for _, member := range now.GetMembers() {
 				if len(args) > 0 && args[0] != member.Name {
 					continue

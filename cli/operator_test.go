@@ -183,6 +183,7 @@ func TestALedgerJoinsAndValidatorsChangeUnderLoad(t *testing.T) {
 	c.start(seats("west")...)
 	c.alice.try("read west/wallet/of/alice").exits(3).says("member") // It has only the members of its own plan.
 	c.govern("ledger east %s", c.path("shared/west.pb"))
+	c.testProposalsSeeEveryLedger()
 	c.alice.try("call %s", payWest).exits(3).says("alice is not a member of ledger west")
 	c.govern("member west %s", c.path("shared/alice.json"))
 	load := startLoad(t, c.path("alice"), "west")
@@ -201,6 +202,8 @@ func TestALedgerJoinsAndValidatorsChangeUnderLoad(t *testing.T) {
 	c.pass("shared/genesis.pb", "heir/genesis.pb")
 	c.run("validator check %s", c.path("heir")).says("only take a seat by rotation")
 	c.govern("rotation east 0 %s", c.path("shared/heir.json"))
+	c.auditor.try("propose rotation east 1 %s --out %s", c.path("shared/heir.json"), c.path("p")).
+		exits(1).says("still waits for heir")
 	c.start("heir")
 	c.auditor.await(`"ledger":"east","epoch":1`, "health --json")
 	c.auditor.awaitHealth()
@@ -212,6 +215,20 @@ func TestALedgerJoinsAndValidatorsChangeUnderLoad(t *testing.T) {
 	}
 	load.await(1)
 	load.audit(c.auditor, "west")
+}
+
+// testProposalsSeeEveryLedger is for when east has registered west.
+func (c *consortium) testProposalsSeeEveryLedger() {
+	c.pass("shared/genesis.pb", "stale/genesis.pb")
+	c.pass("auditor/members/auditor.key", "stale/members/auditor.key")
+	stale := user{c.T, "-n " + c.path("stale")}
+	stale.try("propose removal @all alice --out %s", c.path("p")).exits(1).says("east has registered the ledger west")
+	stale.try("member list alice").exits(1).says("east has registered the ledger west")
+
+	other := c.path("shared/namesake.toml")
+	write(c.T, other, strings.Replace(read(c.T, c.path("shared/west.toml")), "west0.json", "east0.json", 1))
+	c.run("genesis assemble --joining %s %s", other, other+".pb")
+	c.auditor.try("propose ledger east %s --out %s", other+".pb", c.path("p")).exits(1).says("a new ledger needs a new name")
 }
 
 // TestLostDisksRunbook kills a ledger in mid-block, and follows the runbook for three disks lost and for six.

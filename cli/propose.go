@@ -51,6 +51,17 @@ func (now standing) peer(name string) (*wire.PeerState, error) {
 	return nil, usageError("%.80q is not a peer of %s", name, now.Ledger)
 }
 
+// checkFolder refuses to speak of every ledger if this one trades with a ledger that the network folder does not know.
+func (now standing) checkFolder() error {
+	for _, peer := range now.GetPeers() {
+		if !peer.Expelled && now.session.Trust().Validators(peer.Ledger) == nil {
+			return fmt.Errorf("%s has registered the ledger %s, which this folder does not know: put its genesis in %s/",
+				now.Ledger, peer.Ledger, config.LedgersFolder)
+		}
+	}
+	return nil
+}
+
 func (now standing) note(format string, args ...any) {
 	fmt.Fprintf(now.session.notes, "On %s, %s.\n", now.Ledger, fmt.Sprintf(format, args...))
 }
@@ -91,7 +102,7 @@ func (app App) proposal(use, short, example string, arguments int, fill change) 
 		}
 		var motions []*govern.Motion
 		for _, ledger := range ledgers {
-			motion, err := s.propose(ctx, ledger, args[1:], fill)
+			motion, err := s.propose(ctx, ledger, args[0] == everyLedger, args[1:], fill)
 			switch {
 			case err == nil:
 				motions = append(motions, motion)
@@ -106,8 +117,11 @@ func (app App) proposal(use, short, example string, arguments int, fill change) 
 	return command
 }
 
-func (s *session) propose(ctx context.Context, ledger string, args []string, fill change) (*govern.Motion, error) {
+func (s *session) propose(ctx context.Context, ledger string, ofAll bool, args []string, fill change) (*govern.Motion, error) {
 	now, err := s.standing(ctx, ledger)
+	if err == nil && ofAll {
+		err = now.checkFolder()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +163,7 @@ func (s *session) writeMotions(ctx context.Context, motions []*govern.Motion, ou
 func (app App) proposeRotation() *cobra.Command {
 	return app.proposal("rotation LEDGER SEAT PUBLIC-FILE", "Give a seat to a new validator, once it has caught up",
 		"rotation cash 3 newcomer.json --out rotate.proposal", 2,
-		func(proposal *wire.Proposal, args []string, _ standing) error {
+		func(proposal *wire.Proposal, args []string, now standing) error {
 			seat, err := strconv.ParseUint(args[0], 10, 32)
 			if err != nil || seat >= limits.Seats {
 				return usageError("the seat is %.80q, not a number from 0 to %d", args[0], limits.Seats-1)
@@ -157,6 +171,14 @@ func (app App) proposeRotation() *cobra.Command {
 			newcomer, err := config.ReadPublicValidator(args[1])
 			if err != nil {
 				return err
+			}
+			switch waiting := now.Rotation; {
+			case waiting == nil:
+			case waiting.Seat != uint32(seat):
+				return fmt.Errorf("seat %d still waits for %s to take it: start that validator, and then propose again",
+					waiting.Seat, waiting.Newcomer.GetName())
+			default:
+				now.note("%s is waiting for this seat, and will not get it", waiting.Newcomer.GetName())
 			}
 			proposal.Change = &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: uint32(seat), Newcomer: newcomer}}
 			return certify.NewVerifier().Validator(newcomer)
@@ -221,30 +243,52 @@ func (app App) proposeRemoval() *cobra.Command {
 
 func (app App) proposeLedger() *cobra.Command {
 	return app.proposal("ledger LEDGER LEDGER-GENESIS|PEER",
-		"Register another ledger so that the two can call each other, or let an expelled one back",
+		"Register another ledger so that the two can call each other, let an expelled one back, or tell of its new validators",
 		"ledger cash freight.pb --out freight.proposal", 1,
 		func(proposal *wire.Proposal, args []string, now standing) error {
-			if peer, _ := now.peer(args[0]); peer != nil || args[0] == now.Ledger {
-				validators := now.session.Trust().Validators(args[0])
-				switch {
-				case !peer.GetExpelled():
-					return fmt.Errorf("%s is not expelled, so %w", args[0], errNoChange)
-				case validators == nil:
-					return usageError("this folder does not know the validators of %s: put its genesis in %s/", args[0], config.LedgersFolder)
-				}
-				proposal.Change = &wire.Proposal_Peer{Peer: validators}
-				return nil
+			if peer, _ := now.peer(args[0]); peer != nil {
+				return renewPeer(proposal, peer, now)
+			}
+			if args[0] == now.Ledger {
+				return errOwnPeer
 			}
 			joining, err := genesis.LoadLedger(args[0])
 			if err != nil {
 				return err
 			}
-			if joining.Validators.Ledger == now.Ledger {
-				return fmt.Errorf("a ledger does not register itself, so %w", errNoChange)
+			name := joining.Validators.Ledger
+			if name == now.Ledger {
+				return errOwnPeer
+			}
+			if peer, _ := now.peer(name); peer != nil {
+				if known, _ := now.session.Trust().Epochs(name); len(known) > 0 && proto.Equal(known[0], joining.Validators) {
+					return renewPeer(proposal, peer, now)
+				}
+				return fmt.Errorf("%s has registered a ledger named %s already, and this folder does not know %s as its genesis; "+
+					"a new ledger needs a new name", now.Ledger, name, args[0])
 			}
 			proposal.Change = &wire.Proposal_Peer{Peer: joining.Validators}
 			return cmp.Or(genesis.Verify(joining), now.session.network.Genesis.CheckNames(joining))
 		})
+}
+
+var errOwnPeer = fmt.Errorf("a ledger does not register itself, so %w", errNoChange)
+
+// renewPeer proposes the newest validators of a registered ledger, if it is expelled or is known there by older ones.
+func renewPeer(proposal *wire.Proposal, peer *wire.PeerState, now standing) error {
+	now.session.RefreshLedgers(now.ctx, peer.Ledger)
+	switch validators := now.session.Trust().Validators(peer.Ledger); {
+	case !peer.Expelled && validators.GetEpoch() <= peer.Epoch:
+		return fmt.Errorf("%s is registered and not expelled, so %w", peer.Ledger, errNoChange)
+	case validators == nil:
+		return usageError("this folder does not know the validators of %s: put its genesis in %s/", peer.Ledger, config.LedgersFolder)
+	case validators.Epoch < peer.Epoch:
+		return fmt.Errorf("%s knows epoch %d of %s, and this folder only epoch %d: use `checkpoint --seed` first",
+			now.Ledger, peer.Epoch, peer.Ledger, validators.Epoch)
+	default:
+		proposal.Change = &wire.Proposal_Peer{Peer: validators}
+		return nil
+	}
 }
 
 func (app App) proposeExpulsion() *cobra.Command {

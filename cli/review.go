@@ -96,6 +96,7 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 		if seat < len(set.GetValidators()) {
 			t.row("  in place of", set.Validators[seat].Name)
 		}
+		t.row("  and of", "any newcomer that is still waiting for this seat")
 		describeValidator(t, newcomer)
 	case *wire.Proposal_Member:
 		describeMember(t, change.Member)
@@ -120,6 +121,11 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 		t.row("  holds", "its trees keep their holds until it shows its certified decision, or a settlement decides them")
 	case *wire.Proposal_Settlement:
 		describeSettlement(t, proposal.Ledger, change.Settlement)
+	case *wire.Proposal_Fence:
+		t.row("Change", "FENCE a tree of the expelled ledger "+change.Fence.Root+", so that another ledger can guess that it aborted")
+		t.row("  serial", serialText(change.Fence.Serial))
+		t.row("  on "+proposal.Ledger, "that root's commit of it, and all that follows, waits until the tree is settled")
+		t.row("  A GUESS", guessRisk)
 	}
 }
 
@@ -178,5 +184,17 @@ func describeSettlement(t table, ledger string, settlement *wire.Settlement) {
 	t.row("Change", verdict+" a tree of the expelled ledger "+settlement.Root)
 	t.row("  serial", serialText(settlement.Serial))
 	t.row("  on "+ledger, effect+", for good")
-	t.row("  elsewhere", "nothing changes; the tree stays atomic only if every other ledger in it ends it the same way")
+	if len(settlement.Proof) > 0 {
+		t.row("  root's proof", fmt.Sprintf("%x, which the ledger checks", settlement.Proof))
+	}
+	if settlement.Guess {
+		t.row("  A GUESS", guessRisk)
+	}
+	t.row("  only if", map[bool]string{true: "the tree is fenced there", false: "the tree is not fenced there"}[settlement.Fenced])
+	if len(settlement.Without) > 0 {
+		t.row("  not asked", fmt.Sprintf("%q, which may have ended it otherwise", settlement.Without))
+	}
+	t.row("  elsewhere", "nothing changes; each other ledger that holds for the tree needs a settlement of its own")
 }
+
+const guessRisk = "the root may have decided otherwise, and the deal is then split for good"

@@ -16,24 +16,34 @@ import (
 )
 
 const settleHelp = `It shows what the tree holds, and asks every other ledger what became of the tree there. It refuses a
-decision that could differ from theirs, and enact asks them again. A tree can be committed only if a ledger has
-applied it, or its root or a receipt says that it committed. Otherwise it can only be aborted.`
+decision that could differ from theirs, and enact asks them again.
 
-// settler is the evidence that an operator brings to a settlement.
+A tree can be committed if the root's proof of its commit is found: on the root, on a ledger that has applied it, or in a receipt.
+Otherwise nobody knows what the root decided, and the tree stays in doubt until the root returns. To abort it is a guess, which
+splits the deal if the root had committed. That takes --guess, here and from each who approves.
+
+If several ledgers hold for the tree, they guess one at a time, and all but the first are fenced beforehand. Run the same command
+again after each round of approvals, and it writes the next step.`
+
+// settler is what an operator brings to a settlement.
 type settler struct {
+	govern.Choice
 	receiptFile string
-	checked     bool
+	without     []string
 }
 
 func (app App) proposeSettlement() *cobra.Command {
 	var s settler
 	command := app.proposal("settle LEDGER ROOT SERIAL commit|abort",
 		"Decide one tree of an expelled root, by the serial that holds shows",
-		"settle cash freight 7265a1c09be4f3bd abort --out settle.proposal", 3, s.fill)
+		"settle cash freight 7265a1c09be4f3bd commit --out settle.proposal", 3, s.fill)
 	command.Long += "\n\n" + settleHelp
-	command.Flags().StringVar(&s.receiptFile, "receipt", "", "a `file` with a signer's receipt of the tree's commit")
-	command.Flags().BoolVar(&s.checked, "checked", false,
+	flags := command.Flags()
+	flags.StringVar(&s.receiptFile, "receipt", "", "a `file` with a signer's receipt of the tree's commit")
+	flags.BoolVar(&s.Guess, "guess", false, "accept that the root may have decided otherwise, which would split the deal")
+	flags.BoolVar(&s.Checked, "checked", false,
 		"where a ledger has kept no record: its operators have checked this decision against their books")
+	flags.StringSliceVar(&s.without, "without", nil, "do not ask these `ledgers`, which are gone and were never registered here")
 	return command
 }
 
@@ -52,58 +62,62 @@ func (s *settler) fill(proposal *wire.Proposal, args []string, now standing) err
 	case !root.Expelled:
 		return fmt.Errorf("%s has not expelled %s, so only %[2]s can decide its trees", now.Ledger, args[0])
 	}
-	settlement := &wire.Settlement{Root: args[0], Serial: serial, Commit: args[2] == "commit"}
-	proposal.Change = &wire.Proposal_Settlement{Settlement: settlement}
-	return s.check(settlement, now)
-}
-
-func (s *settler) check(settlement *wire.Settlement, now standing) error {
-	tree := watch.Tree{Root: settlement.Root, Serial: settlement.Serial}
-	found, err := govern.Investigate(now.ctx, now.session.Client, now.Ledger, tree)
-	if errors.Is(err, govern.ErrNotInDoubt) {
-		return fmt.Errorf("no tree of %s with the serial %s is in doubt, so %w", tree.Root, serialText(tree.Serial), errNoChange)
-	}
+	s.Commit = args[2] == "commit"
+	found, err := s.investigate(watch.Tree{Root: args[0], Serial: serial}, now)
 	if err != nil {
 		return err
+	}
+	switch err := found.Step(s.Choice, proposal); {
+	case errors.Is(err, govern.ErrUnrecorded):
+		return fmt.Errorf("%w: have its operators look for it in their books, and then give --checked", err)
+	case errors.Is(err, govern.ErrGuess):
+		return fmt.Errorf("%w. To take the risk of splitting the deal, give --guess", err)
+	case errors.Is(err, govern.ErrNotYet):
+		return fmt.Errorf("%w, so for now %w", err, errNoChange)
+	default:
+		return err
+	}
+}
+
+func (s *settler) investigate(tree watch.Tree, now standing) (*govern.Findings, error) {
+	inquiry := govern.NewInquiry(now.ctx, now.session.Client, now.Ledger, tree)
+	inquiry.Without = s.without
+	found, err := inquiry.Investigate()
+	if errors.Is(err, govern.ErrNotInDoubt) {
+		return nil, fmt.Errorf("no tree of %s with the serial %s is in doubt, so %w", tree.Root, serialText(tree.Serial), errNoChange)
+	}
+	if err != nil {
+		return nil, err
 	}
 	asker, err := now.session.asker()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	holds, err := watch.TreeHolds(now.ctx, now.session.Client, asker, now.Ledger, tree)
-	if err != nil {
-		return err
+	if err == nil {
+		err = showDoubt(now, holds, found)
 	}
-	if err := showDoubt(now, holds, found); err != nil {
-		return err
+	if err == nil && s.receiptFile != "" && len(holds) > 0 {
+		err = s.takeReceipt(now, holds[0], found)
 	}
-	if s.receiptFile != "" && len(holds) > 0 {
-		if err := s.checkReceipt(now, holds[0], found.Here.StartedMs); err != nil {
-			return err
-		}
-		found.RootCommitted = true
-	}
-	if err = found.Check(settlement.Commit); !errors.Is(err, govern.ErrUnrecorded) {
-		return err
-	}
-	if s.checked {
-		return nil
-	}
-	return fmt.Errorf("%w: have its operators look for it in their books, and then give --checked", err)
+	return found, err
 }
 
-// checkReceipt demands a receipt of this very attempt. An earlier attempt of an id that committed was aborted.
-func (s *settler) checkReceipt(now standing, tree *wire.HoldDetail, startedMs int64) error {
+// takeReceipt demands a receipt of this very attempt. An earlier attempt of an id that committed was aborted.
+func (s *settler) takeReceipt(now standing, tree *wire.HoldDetail, found *govern.Findings) error {
 	var matched bool
 	_, err := verifyFile(now.ctx, now.session.Client, s.receiptFile, func(entry view.Entry) error {
 		c := entry.Call
-		matched = matched || c != nil && entry.Ledger == tree.Root && c.Outcome == view.Committed &&
-			c.ID == tree.Id && slices.Equal(c.Signers, tree.Signers) && c.StartedMs == startedMs
-		return nil
+		if c == nil || entry.Ledger != tree.Root || c.Certified.Status != wire.Status_STATUS_COMMITTED ||
+			c.ID != tree.Id || !slices.Equal(c.Signers, tree.Signers) || c.StartedMs != found.Here.StartedMs {
+			return nil
+		}
+		matched, found.RootCommitted = true, true
+		return found.Consider(c.Certified.CommitProof)
 	})
 	if err == nil && !matched {
 		err = fmt.Errorf("%s has no receipt that %s committed the attempt of %s that began at %s",
-			s.receiptFile, tree.Root, tree.Id, timestamp(startedMs))
+			s.receiptFile, tree.Root, tree.Id, timestamp(found.Here.StartedMs))
 	}
 	return err
 }
@@ -124,8 +138,8 @@ func showDoubt(now standing, holds []*wire.HoldDetail, found *govern.Findings) e
 			table.row(label, strings.Join(ledgers, ", "))
 		}
 	}
-	elsewhere("  applied on", found.Committed)
-	elsewhere("  aborted on", found.Aborted)
-	elsewhere("  also in doubt on", found.InDoubt)
+	elsewhere("  applied on", found.With(wire.Fate_FATE_COMMITTED))
+	elsewhere("  aborted on", found.With(wire.Fate_FATE_ABORTED))
+	elsewhere("  also in doubt on", found.With(wire.Fate_FATE_IN_DOUBT))
 	return table.Flush()
 }

@@ -3,6 +3,7 @@ package cli_test
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -28,6 +29,14 @@ def may_read(member, key):
 method(pay, takes = {}, called_by = ["shop/shop"])
 `
 )
+
+func deployShop(u user, files string) {
+	u.run("devnet deploy shop %s", write(u.T, filepath.Join(files, "shop.star"), shopSource))
+	leg := write(u.T, filepath.Join(files, "leg.star"), legSource)
+	u.run("devnet deploy bank %s", leg)
+	u.run("devnet deploy tax %s", leg)
+	u.run(`call shop/shop.sell {"ledgers":["bank","tax"]} --as bob`)
+}
 
 // strandTwo commits two trees of shop's, and cuts tax off before it hears of either. Bank has applied the shared one, and has no
 // part in the other. It returns their ids and their serials.
@@ -66,11 +75,7 @@ func strandTwo(u user, receipts string) (shared, lone heldTree) {
 func TestSettlingTheTreesOfARootThatIsGone(t *testing.T) {
 	_, dir := startDevnet(t, "--ledgers", "shop,bank,tax", "--members", "bob")
 	u, files := user{t, "-n " + dir}, t.TempDir()
-	u.run("devnet deploy shop %s", write(t, filepath.Join(files, "shop.star"), shopSource))
-	leg := write(t, filepath.Join(files, "leg.star"), legSource)
-	u.run("devnet deploy bank %s", leg)
-	u.run("devnet deploy tax %s", leg)
-	u.run(`call shop/shop.sell {"ledgers":["bank","tax"]} --as bob`)
+	deployShop(u, files)
 	shared, lone := strandTwo(u, files)
 	u.run("devnet kill shop all")
 	u.run("devnet delay 0")
@@ -82,17 +87,20 @@ func TestSettlingTheTreesOfARootThatIsGone(t *testing.T) {
 	}
 	propose(heldTree{Serial: "0123456789abcdef"}, "abort").exits(1).says("no tree of shop")
 	propose(shared, "abort").exits(1).says(shared.ID, "reservation of +5 on tax/leg/takings", "it has been applied on bank")
-	propose(lone, "commit").exits(1).says("no ledger has applied it")
+	propose(lone, "commit").exits(1).says("no ledger has the root's proof")
 	propose(lone, "commit --receipt "+filepath.Join(files, shared.ID)).exits(1).says("has no receipt that")
-	propose(lone, "abort --receipt "+filepath.Join(files, lone.ID)).exits(1).says("its root has committed it")
-	propose(lone, "commit --receipt "+filepath.Join(files, lone.ID)).exits(0)
+	propose(lone, "abort --guess --receipt "+filepath.Join(files, lone.ID)).exits(1).says("its root has committed it")
+	propose(lone, "commit --receipt "+filepath.Join(files, lone.ID)).exits(0).omits("GUESS")
 	u.decree("settle bank,tax shop %s commit", shared.Serial).says("of ledger tax").omits("of ledger bank")
 	u.run("read tax/leg/paid/%s", shared.ID).says("{}")
 
 	// Nobody brings the receipt of the other tree. It is not aborted while a ledger that may have applied it is away.
+	propose(lone, "abort").exits(1).says("safe only to wait", "--guess")
 	abort := filepath.Join(files, "abort")
-	u.run("propose settle tax shop %s abort --out %s", lone.Serial, abort)
-	u.run("devnet approve %s", abort)
+	u.await("A GUESS", fmt.Sprintf("propose settle tax shop %s abort --guess --out %s", lone.Serial, abort))
+	u.try("devnet approve %s", abort).exits(1).says("give --guess")
+	u.try("approve %s --validator %s", abort, filepath.Join(dir, "validators", "tax-v0")).exits(1).says("give --guess")
+	u.run("devnet approve %s --guess", abort)
 	u.run("devnet kill bank all")
 	u.try("enact %s", abort).exits(4).says("may have ended the tree")
 	u.run("devnet recover bank")
@@ -105,7 +113,59 @@ func TestSettlingTheTreesOfARootThatIsGone(t *testing.T) {
 	u.try(`call shop/shop.sell {"ledgers":["tax"]} --as bob --id %s --saved --receipt %s/split`, lone.ID, files).
 		exits(8).says("SPLIT")
 	u.try("verify %s/split", files).exits(8).says("SPLIT")
+	line := fmt.Sprintf(`{"id":%q,"method":"shop/shop.sell","args":{"ledgers":["tax"]}}`, lone.ID)
+	u.try("batch %s --as bob", write(t, filepath.Join(files, "deal.jsonl"), line)).exits(8).says("1 split")
+	gateway := startGateway(u, "bob")
+	gateway.post("/v1/calls", line, http.StatusFailedDependency)
+	gateway.get("/v1/status?ledger=shop&id="+lone.ID, http.StatusFailedDependency)
+	gateway.post("/v1/verify", read(t, filepath.Join(files, "split")), http.StatusFailedDependency)
 	u.try("events shop --as bob").exits(8).says("call " + lone.ID + ` of bob: SPLIT {"dropped_by":"tax"}`)
 	u.await("applied on every ledger", "status shop "+shared.ID+" --as bob")
 	u.await("shop has decided its tree "+lone.Serial+" otherwise", "health tax").exits(1)
+}
+
+// The root returns between the two ledgers' settlements, with a commit that neither has heard of.
+func TestTwoLedgersThatGuessEndOnOneSide(t *testing.T) {
+	_, dir := startDevnet(t, "--ledgers", "shop,bank,tax", "--members", "bob")
+	u, files := user{t, "-n " + dir}, t.TempDir()
+	deployShop(u, files)
+	u.run("devnet delay 700 ledgers")
+	var tree heldTree
+	for round, deadline := 0, time.Now().Add(patience); tree.Serial == ""; round++ {
+		if time.Now().After(deadline) {
+			t.Fatal("no tree was left in doubt")
+		}
+		u.run("devnet heal")
+		u.await("None.", "holds tax")
+		u.await("None.", "holds bank")
+		sale := u.try(`call shop/shop.sell {"ledgers":["bank","tax"]} --as bob --id sale%d --saved`, round)
+		u.run("devnet isolate shop")
+		atBank, _, _ := strings.Cut(u.run("holds bank --json").stdout, "\n")
+		if id := fmt.Sprint("sale", round); sale.code == 0 && atBank != "" && strings.Contains(u.run("holds tax").stdout, id) {
+			must(t, json.Unmarshal([]byte(atBank), &tree))
+		}
+	}
+	u.run("devnet kill shop all")
+	u.run("devnet delay 0")
+	u.decree("expel bank,tax shop")
+	guess := func(want string) {
+		step := filepath.Join(t.TempDir(), "step")
+		u.await(want, fmt.Sprintf("propose settle bank,tax shop %s abort --guess --out %s", tree.Serial, step))
+		u.run("devnet approve %s --guess", step)
+		u.run("enact %s", step)
+	}
+	guess("the tree must first be fenced on tax")
+	guess("bank must settle the tree first")
+
+	u.run("devnet heal")
+	u.run("devnet recover shop")
+	u.await("committed", "status shop "+tree.ID+" --as bob")
+	u.await("trees of shop are fenced", "health tax").exits(1)
+	u.run("holds tax").says(tree.Serial, "a settlement, since it is fenced")
+	u.try("propose settle tax shop %s commit --out %s/p", tree.Serial, files).exits(1).says("settled as an abort on bank")
+	guess("ABORT")
+	for _, ledger := range []string{"bank", "tax"} {
+		u.await(fmt.Sprintf(`SPLIT {"dropped_by":%q}`, ledger), "events shop --as bob").exits(8)
+	}
+	u.run("read bank/leg/paid/%s tax/leg/paid/%[1]s", tree.ID).omits("{}")
 }

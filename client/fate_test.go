@@ -28,7 +28,8 @@ func TestALedgerOutsideATreeCannotClaimToHaveAppliedIt(t *testing.T) {
 	const serial = 0x7265a1c09be4f3bd
 	s, asked := newScript(t), make(chan []byte, 1)
 	s.doors[0].become(pretender{s.doors[0].server, asked})
-	if fate, err := must(s.client().Validators("cash"))[0].Fate(patient(t), "freight", serial); err == nil {
+	question := &wire.FateRequest{Root: "freight"}
+	if fate, err := must(s.client().Validators("cash"))[0].Fate(patient(t), question, serial); err == nil {
 		t.Errorf("it was believed when it said %v", fate)
 	}
 	if bytes.Contains(<-asked, binary.LittleEndian.AppendUint64(nil, serial)) {

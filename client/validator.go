@@ -136,11 +136,13 @@ func (v *Validator) holds(ctx context.Context, signer Signer, asked *wire.HoldsR
 	return all, nil
 }
 
-// Fate asks what became of a tree, named by its root and its serial. It needs no key, since only the ledgers in a tree know that
-// serial. The question does not give it away.
-func (v *Validator) Fate(ctx context.Context, root string, serial uint64) (*wire.FateResponse, error) {
-	clue, proof := request.FateTokens(v.ledger, serial)
-	fate, err := unary(ctx, v, v.conn.Fate, &wire.FateRequest{Root: root, Clue: clue})
+// Fate asks what became of a tree, named by the question's root and a serial. It needs no key, since only the ledgers in a tree
+// know that serial. The question does not give it away.
+func (v *Validator) Fate(ctx context.Context, question *wire.FateRequest, serial uint64) (*wire.FateResponse, error) {
+	var proof []byte
+	question = proto.CloneOf(question)
+	question.Clue, proof = request.FateTokens(v.ledger, serial)
+	fate, err := unary(ctx, v, v.conn.Fate, question)
 	if err == nil && fate.Fate != wire.Fate_FATE_UNSPECIFIED && string(fate.Proof) != string(proof) {
 		return nil, v.failure(errors.New("it claims a part in a tree whose serial it does not know"))
 	}

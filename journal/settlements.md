@@ -40,13 +40,12 @@ in a tree can learn which other ledgers are in it, while the tree is unfinished.
 At first the question held the serial itself, and went to every registered ledger. A faulty one that had no part in the tree could then
 answer "committed", and the command would allow nothing else, although the healthy ledgers had aborted. Now the question holds half of a
 hash of the serial and of the ledger that is asked, and the answer must hold the other half. Asking with part of the serial, or among decoys,
-fails because the liar can put the same question to an honest ledger. A faulty ledger that did take part can still lie. To stop that, every
-participant would have to keep the root's certified batch for each unfinished commit, and show other members' deals to an operator.
+fails because the liar can put the same question to an honest ledger. A faulty ledger that did take part could still lie, until format 4 demanded the root's proof.
 
 That question also began with the serial's lowest byte, which spared a validator 255 hashes in 256. It spared a stranger as many, so 2^56 hashes
 found the serial: about 40 days of one graphics card, by our estimate. No hint and no slower hash changes the ratio between the two searches, which is 2^64 to the
 number of serials that the ledger knows. So the byte is gone, and the validator hashes them all, at most 262,144, with the ledger unlocked. A stranger now needs
-the serial's full 2^64 before the settlement is enacted, and would then be believed as a faulty participant is. To leave it nothing to test guesses against would take a
+the serial's full 2^64 before the settlement is enacted, and could then only hold it up, as a faulty participant can. To leave it nothing to test guesses against would take a
 password-authenticated exchange for each known serial, and a longer serial would cost bytes in every deal. Neither was built.
 
 A faulty participant could also call a ledger again under the serial of a tree that had ended there. The new presence made that ledger say "in
@@ -55,13 +54,41 @@ look into a small map for each new presence.
 
 The first sketch only warned. A warning is no fix, so the command refuses, and `enact` asks again, because approvals take hours.
 
-## A fence that was not built
+## Fences, guesses and proofs
 
-Between the last question and the settlement, the root's commit can still reach another ledger that was in doubt. A first round of
-proposals, which makes each ledger deaf to the root, would close that gap. But in that case the root has committed its own part, so the
-tree is split whichever side the other ledger lands on. The fence would double the operators' work, and only move the line. No protocol
-closes this case, which is why two-phase commit blocks. So it is reported instead: the participant warns, and tells the root, which never
-calls the commit applied. Only the root's first decision is compared, since it answers any later question with a presumed abort.
+Format 3 had no fence. The reason given was that a root whose commit reaches one ledger has committed its own part, so that the tree is split anyway. That is false of a
+root that writes nothing, and two healthy participants on different sides are worse than a root against them all. A model designed what follows, and another reviewed it before it was built.
+[The manual](../docs/protocol.md#settlements) has the rules, and `internal/ops/govern/settle.go` the argument.
+
+**The invariant.** Two healthy ledgers that have not expelled each other, and whose votes the root counted, never end a tree on different sides. A settlement that is no guess
+also agrees with the root. Two-phase commit cannot end a tree safely while its root is away and nobody knows the decision, so by default that tree stays in doubt.
+
+| option | why not |
+| --- | --- |
+| fence every holder, and then let all abort at once | a commit that turns up between the two rounds could not be used, and a faulty holder could show a proof to one ledger and hide it from another |
+| each fence names a deputy, whom it then follows | two ledgers can name each other. Ordering them by name needs no choice |
+| the fenced ledgers all follow the first in one round | a faulty first ledger could tell them different things |
+| a fenced ledger consumes the commit and puts it aside | the root takes the acknowledgement for the end of the tree, and has the first ledger forget that it committed |
+| ledgers check each other's certificates | participants need not have registered each other. The facts are permanent, so the command can check them |
+| participants keep the root's certified batch as the proof | it holds other members' deals, and gives only its receiver's count of votes |
+| the serial is the hash of a secret that the commit reveals | it does not say how many votes were counted |
+
+**What the review changed.** "This ledger is not fenced" is the one fact that is not permanent, so a settlement now states it, and the ledger refuses a mismatch. A root cannot be let back
+while a tree of its is fenced. `health` and `holds` tell of a fence. Tests show that a ledger with an unfinished segment, or with a call on its way, never votes after it has said that it has no part.
+
+**Format 3.** Its blocks replay as they were. A settlement that was approved for it has neither a proof nor consent, and format 4 refuses it unless the tree never voted. A tree that began in it
+has no proof, so its commit is a guess that takes all its votes, and its other ledgers are found only through the folder and the holders' peers.
+
+**Costs.** A vote grows by 9 bytes. A commit and its outcome grow by 9 bytes and the name for each participant, and the root hashes once for each. This was not timed. Participants learn each other's names.
+A guess with several holders takes one round of approvals more than there are holders, and every ledger must first have expelled the root.
+
+**What is left.**
+
+- A guess can differ from a root that saved a commit and told no healthy ledger. No protocol closes that, and it is reported as a split.
+- The secrets are known to the validators of the root and of the voter, as the votes' shares are. One liar among them can help a faulty ledger to a proof for that voter.
+- A faulty caller can describe a tree to a ledger without a latecomer's name. The latecomer is still asked if the folder, or any holder, knows it.
+- A faulty root that sends one ledger a commit with a false proof holds up the others until they expel that ledger, since they cannot tell which of the two lies.
+- A tree that began while both its root's and a holder's clocks were far ahead cannot be guessed at until that time, unless the other ledgers are expelled.
 
 ## Old trees
 

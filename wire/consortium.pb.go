@@ -633,6 +633,7 @@ type Proposal struct {
 	//	*Proposal_Expulsion
 	//	*Proposal_Settlement
 	//	*Proposal_Successors
+	//	*Proposal_Fence
 	Change        isProposal_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -775,6 +776,15 @@ func (x *Proposal) GetSuccessors() *ValidatorSet {
 	return nil
 }
 
+func (x *Proposal) GetFence() *Fence {
+	if x != nil {
+		if x, ok := x.Change.(*Proposal_Fence); ok {
+			return x.Fence
+		}
+	}
+	return nil
+}
+
 type isProposal_Change interface {
 	isProposal_Change()
 }
@@ -816,6 +826,10 @@ type Proposal_Successors struct {
 	Successors *ValidatorSet `protobuf:"bytes,12,opt,name=successors,proto3,oneof"`
 }
 
+type Proposal_Fence struct {
+	Fence *Fence `protobuf:"bytes,13,opt,name=fence,proto3,oneof"`
+}
+
 func (*Proposal_Rotation) isProposal_Change() {}
 
 func (*Proposal_Member) isProposal_Change() {}
@@ -832,13 +846,23 @@ func (*Proposal_Settlement) isProposal_Change() {}
 
 func (*Proposal_Successors) isProposal_Change() {}
 
+func (*Proposal_Fence) isProposal_Change() {}
+
 // Settlement decides, on this ledger alone, one tree whose root has been expelled.
 type Settlement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	// As in HoldDetail.
-	Serial        uint64 `protobuf:"fixed64,2,opt,name=serial,proto3" json:"serial,omitempty"`
-	Commit        bool   `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	Serial uint64 `protobuf:"fixed64,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Commit bool   `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	// For a commit: the root's proof, as in Outcome.
+	Proof []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The approvers accept that the root may have decided otherwise. Any settlement of a tree that has voted needs this or a proof.
+	Guess bool `protobuf:"varint,5,opt,name=guess,proto3" json:"guess,omitempty"`
+	// Whether the tree is fenced on this ledger. What the other ledgers had to have done first depends on that.
+	Fenced bool `protobuf:"varint,6,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// Ledgers that may have taken part and were not asked, since they are gone and this ledger has never registered them.
+	Without       []string `protobuf:"bytes,7,rep,name=without,proto3" json:"without,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,6 +918,87 @@ func (x *Settlement) GetCommit() bool {
 	return false
 }
 
+func (x *Settlement) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *Settlement) GetGuess() bool {
+	if x != nil {
+		return x.Guess
+	}
+	return false
+}
+
+func (x *Settlement) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
+func (x *Settlement) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+// Fence keeps this ledger from applying an expelled root's commit of one tree, so that another ledger can guess how it ended.
+type Fence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Root          string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Serial        uint64                 `protobuf:"fixed64,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Fence) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
+func (x *Fence) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
 // Rotation gives a seat to a newcomer, as soon as the newcomer reports that it has caught up.
 type Rotation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -905,7 +1010,7 @@ type Rotation struct {
 
 func (x *Rotation) Reset() {
 	*x = Rotation{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1022,7 @@ func (x *Rotation) String() string {
 func (*Rotation) ProtoMessage() {}
 
 func (x *Rotation) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1035,7 @@ func (x *Rotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rotation.ProtoReflect.Descriptor instead.
 func (*Rotation) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{9}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Rotation) GetSeat() uint32 {
@@ -961,7 +1066,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1078,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1091,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{10}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Activation) GetContract() *ContractVersion {
@@ -1021,7 +1126,7 @@ type Decree struct {
 
 func (x *Decree) Reset() {
 	*x = Decree{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1138,7 @@ func (x *Decree) String() string {
 func (*Decree) ProtoMessage() {}
 
 func (x *Decree) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1151,7 @@ func (x *Decree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decree.ProtoReflect.Descriptor instead.
 func (*Decree) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{11}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Decree) GetProposal() []byte {
@@ -1074,7 +1179,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1191,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1204,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{12}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Signature) GetPublicKey() []byte {
@@ -1168,7 +1273,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x13stream_window_bytes\x18\x05 \x01(\rR\x11streamWindowBytes\x12\x1f\n" +
 	"\vblock_steps\x18\x06 \x01(\rR\n" +
 	"blockSteps\x12$\n" +
-	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\x95\x04\n" +
+	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xc1\x04\n" +
 	"\bProposal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1190,13 +1295,21 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"settlement\x12;\n" +
 	"\n" +
 	"successors\x18\f \x01(\v2\x19.calltree.v1.ValidatorSetH\x00R\n" +
-	"successorsB\b\n" +
-	"\x06change\"P\n" +
+	"successors\x12*\n" +
+	"\x05fence\x18\r \x01(\v2\x12.calltree.v1.FenceH\x00R\x05fenceB\b\n" +
+	"\x06change\"\xae\x01\n" +
 	"\n" +
 	"Settlement\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x16\n" +
-	"\x06commit\x18\x03 \x01(\bR\x06commit\"R\n" +
+	"\x06commit\x18\x03 \x01(\bR\x06commit\x12\x14\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\x12\x14\n" +
+	"\x05guess\x18\x05 \x01(\bR\x05guess\x12\x16\n" +
+	"\x06fenced\x18\x06 \x01(\bR\x06fenced\x12\x18\n" +
+	"\awithout\x18\a \x03(\tR\awithout\"3\n" +
+	"\x05Fence\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x06R\x06serial\"R\n" +
 	"\bRotation\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x122\n" +
 	"\bnewcomer\x18\x02 \x01(\v2\x16.calltree.v1.ValidatorR\bnewcomer\"v\n" +
@@ -1231,7 +1344,7 @@ func file_calltree_v1_consortium_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_v1_consortium_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_calltree_v1_consortium_proto_goTypes = []any{
 	(Scheme)(0),             // 0: calltree.v1.Scheme
 	(*Genesis)(nil),         // 1: calltree.v1.Genesis
@@ -1243,10 +1356,11 @@ var file_calltree_v1_consortium_proto_goTypes = []any{
 	(*Limits)(nil),          // 7: calltree.v1.Limits
 	(*Proposal)(nil),        // 8: calltree.v1.Proposal
 	(*Settlement)(nil),      // 9: calltree.v1.Settlement
-	(*Rotation)(nil),        // 10: calltree.v1.Rotation
-	(*Activation)(nil),      // 11: calltree.v1.Activation
-	(*Decree)(nil),          // 12: calltree.v1.Decree
-	(*Signature)(nil),       // 13: calltree.v1.Signature
+	(*Fence)(nil),           // 10: calltree.v1.Fence
+	(*Rotation)(nil),        // 11: calltree.v1.Rotation
+	(*Activation)(nil),      // 12: calltree.v1.Activation
+	(*Decree)(nil),          // 13: calltree.v1.Decree
+	(*Signature)(nil),       // 14: calltree.v1.Signature
 }
 var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	3,  // 0: calltree.v1.Genesis.members:type_name -> calltree.v1.Member
@@ -1257,21 +1371,22 @@ var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	3,  // 5: calltree.v1.LedgerGenesis.members:type_name -> calltree.v1.Member
 	0,  // 6: calltree.v1.ValidatorSet.scheme:type_name -> calltree.v1.Scheme
 	4,  // 7: calltree.v1.ValidatorSet.validators:type_name -> calltree.v1.Validator
-	10, // 8: calltree.v1.Proposal.rotation:type_name -> calltree.v1.Rotation
+	11, // 8: calltree.v1.Proposal.rotation:type_name -> calltree.v1.Rotation
 	3,  // 9: calltree.v1.Proposal.member:type_name -> calltree.v1.Member
 	5,  // 10: calltree.v1.Proposal.peer:type_name -> calltree.v1.ValidatorSet
 	7,  // 11: calltree.v1.Proposal.limits:type_name -> calltree.v1.Limits
-	11, // 12: calltree.v1.Proposal.activation:type_name -> calltree.v1.Activation
+	12, // 12: calltree.v1.Proposal.activation:type_name -> calltree.v1.Activation
 	9,  // 13: calltree.v1.Proposal.settlement:type_name -> calltree.v1.Settlement
 	5,  // 14: calltree.v1.Proposal.successors:type_name -> calltree.v1.ValidatorSet
-	4,  // 15: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
-	6,  // 16: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
-	13, // 17: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 15: calltree.v1.Proposal.fence:type_name -> calltree.v1.Fence
+	4,  // 16: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
+	6,  // 17: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
+	14, // 18: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_consortium_proto_init() }
@@ -1288,6 +1403,7 @@ func file_calltree_v1_consortium_proto_init() {
 		(*Proposal_Expulsion)(nil),
 		(*Proposal_Settlement)(nil),
 		(*Proposal_Successors)(nil),
+		(*Proposal_Fence)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1295,7 +1411,7 @@ func file_calltree_v1_consortium_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_consortium_proto_rawDesc), len(file_calltree_v1_consortium_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -82,7 +82,11 @@ type FateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	// The first half of a hash of the tree's serial and of the ledger that is asked.
-	Clue          []byte `protobuf:"bytes,2,opt,name=clue,proto3" json:"clue,omitempty"`
+	Clue []byte `protobuf:"bytes,2,opt,name=clue,proto3" json:"clue,omitempty"`
+	// The end of the tree's lease, by the root's time.
+	LeaseEnd int64 `protobuf:"varint,3,opt,name=lease_end,json=leaseEnd,proto3" json:"lease_end,omitempty"`
+	// A commit's proof, for a ledger that has the tree in doubt to judge.
+	CommitProof   []byte `protobuf:"bytes,4,opt,name=commit_proof,json=commitProof,proto3" json:"commit_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +135,20 @@ func (x *FateRequest) GetClue() []byte {
 	return nil
 }
 
+func (x *FateRequest) GetLeaseEnd() int64 {
+	if x != nil {
+		return x.LeaseEnd
+	}
+	return 0
+}
+
+func (x *FateRequest) GetCommitProof() []byte {
+	if x != nil {
+		return x.CommitProof
+	}
+	return nil
+}
+
 // FateResponse is one validator's own word.
 type FateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -138,15 +156,30 @@ type FateResponse struct {
 	// A tree of this root that began by this time may have been committed here without a record. It is nearly always zero.
 	ForgotMs int64 `protobuf:"varint,6,opt,name=forgot_ms,json=forgotMs,proto3" json:"forgot_ms,omitempty"`
 	// Unless the fate is unspecified: the second half of the clue's hash, which only a ledger in the tree can know.
-	Proof []byte `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"` // The rest is only for a tree in doubt whose root this ledger has expelled.
+	Proof []byte `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The tree can no longer vote here: its lease has ended by this ledger's time, and its root is expelled or not registered.
+	Closed bool `protobuf:"varint,8,opt,name=closed,proto3" json:"closed,omitempty"`
+	// For a commit: its proof, if it came with one.
+	CommitProof []byte `protobuf:"bytes,9,opt,name=commit_proof,json=commitProof,proto3" json:"commit_proof,omitempty"` // The rest is only for a tree in doubt whose root this ledger has expelled.
 	// The tree has finished here, so its root may have committed it.
 	Voted bool `protobuf:"varint,2,opt,name=voted,proto3" json:"voted,omitempty"`
 	// It came here before format 3, so another ledger may have applied it and kept no record of that.
 	Unrecorded bool `protobuf:"varint,3,opt,name=unrecorded,proto3" json:"unrecorded,omitempty"`
 	// By the root's time. This tells one attempt of an id from another.
 	StartedMs int64 `protobuf:"varint,4,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
-	// The ledgers that this one has registered and not expelled.
-	Peers         []string `protobuf:"bytes,5,rep,name=peers,proto3" json:"peers,omitempty"`
+	LeaseEnd  int64 `protobuf:"varint,10,opt,name=lease_end,json=leaseEnd,proto3" json:"lease_end,omitempty"`
+	// Its lease has lapsed here, so a root with sound clocks can no longer decide to commit it.
+	Lapsed bool `protobuf:"varint,11,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	Fenced bool `protobuf:"varint,12,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// If its root has committed it, there is a proof of that. Trees from before format 4 have none.
+	Provable bool `protobuf:"varint,13,opt,name=provable,proto3" json:"provable,omitempty"`
+	// The request's proof is the root's, and counts a vote of this ledger's.
+	Proved bool `protobuf:"varint,14,opt,name=proved,proto3" json:"proved,omitempty"`
+	// The ledgers that this one has registered and not expelled, and those that it has expelled.
+	Peers    []string `protobuf:"bytes,5,rep,name=peers,proto3" json:"peers,omitempty"`
+	Expelled []string `protobuf:"bytes,15,rep,name=expelled,proto3" json:"expelled,omitempty"`
+	// The ledgers besides the founders that the tree says its root had registered.
+	Latecomers    []string `protobuf:"bytes,16,rep,name=latecomers,proto3" json:"latecomers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +235,20 @@ func (x *FateResponse) GetProof() []byte {
 	return nil
 }
 
+func (x *FateResponse) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *FateResponse) GetCommitProof() []byte {
+	if x != nil {
+		return x.CommitProof
+	}
+	return nil
+}
+
 func (x *FateResponse) GetVoted() bool {
 	if x != nil {
 		return x.Voted
@@ -223,9 +270,58 @@ func (x *FateResponse) GetStartedMs() int64 {
 	return 0
 }
 
+func (x *FateResponse) GetLeaseEnd() int64 {
+	if x != nil {
+		return x.LeaseEnd
+	}
+	return 0
+}
+
+func (x *FateResponse) GetLapsed() bool {
+	if x != nil {
+		return x.Lapsed
+	}
+	return false
+}
+
+func (x *FateResponse) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
+func (x *FateResponse) GetProvable() bool {
+	if x != nil {
+		return x.Provable
+	}
+	return false
+}
+
+func (x *FateResponse) GetProved() bool {
+	if x != nil {
+		return x.Proved
+	}
+	return false
+}
+
 func (x *FateResponse) GetPeers() []string {
 	if x != nil {
 		return x.Peers
+	}
+	return nil
+}
+
+func (x *FateResponse) GetExpelled() []string {
+	if x != nil {
+		return x.Expelled
+	}
+	return nil
+}
+
+func (x *FateResponse) GetLatecomers() []string {
+	if x != nil {
+		return x.Latecomers
 	}
 	return nil
 }
@@ -234,21 +330,35 @@ var File_calltree_v1_fate_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\n" +
-	"\x16calltree/v1/fate.proto\x12\vcalltree.v1\"5\n" +
+	"\x16calltree/v1/fate.proto\x12\vcalltree.v1\"u\n" +
 	"\vFateRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x12\n" +
-	"\x04clue\x18\x02 \x01(\fR\x04clue\"\xd3\x01\n" +
+	"\x04clue\x18\x02 \x01(\fR\x04clue\x12\x1b\n" +
+	"\tlease_end\x18\x03 \x01(\x03R\bleaseEnd\x12!\n" +
+	"\fcommit_proof\x18\x04 \x01(\fR\vcommitProof\"\xcb\x03\n" +
 	"\fFateResponse\x12%\n" +
 	"\x04fate\x18\x01 \x01(\x0e2\x11.calltree.v1.FateR\x04fate\x12\x1b\n" +
 	"\tforgot_ms\x18\x06 \x01(\x03R\bforgotMs\x12\x14\n" +
-	"\x05proof\x18\a \x01(\fR\x05proof\x12\x14\n" +
+	"\x05proof\x18\a \x01(\fR\x05proof\x12\x16\n" +
+	"\x06closed\x18\b \x01(\bR\x06closed\x12!\n" +
+	"\fcommit_proof\x18\t \x01(\fR\vcommitProof\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x1e\n" +
 	"\n" +
 	"unrecorded\x18\x03 \x01(\bR\n" +
 	"unrecorded\x12\x1d\n" +
 	"\n" +
-	"started_ms\x18\x04 \x01(\x03R\tstartedMs\x12\x14\n" +
-	"\x05peers\x18\x05 \x03(\tR\x05peers*U\n" +
+	"started_ms\x18\x04 \x01(\x03R\tstartedMs\x12\x1b\n" +
+	"\tlease_end\x18\n" +
+	" \x01(\x03R\bleaseEnd\x12\x16\n" +
+	"\x06lapsed\x18\v \x01(\bR\x06lapsed\x12\x16\n" +
+	"\x06fenced\x18\f \x01(\bR\x06fenced\x12\x1a\n" +
+	"\bprovable\x18\r \x01(\bR\bprovable\x12\x16\n" +
+	"\x06proved\x18\x0e \x01(\bR\x06proved\x12\x14\n" +
+	"\x05peers\x18\x05 \x03(\tR\x05peers\x12\x1a\n" +
+	"\bexpelled\x18\x0f \x03(\tR\bexpelled\x12\x1e\n" +
+	"\n" +
+	"latecomers\x18\x10 \x03(\tR\n" +
+	"latecomers*U\n" +
 	"\x04Fate\x12\x14\n" +
 	"\x10FATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rFATE_IN_DOUBT\x10\x01\x12\x12\n" +

@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/format2"
+	"harbourline.example/calltree/internal/protocol/format3"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/untrusted"
@@ -69,6 +70,8 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 	parseCall, parseQuery, parseDecree := request.ParseCall, request.ParseQuery, request.ParseDecree
 	if in.Version < 3 {
 		parseCall, parseQuery, parseDecree = request.ParseLoggedCall, format2.ParseQuery, format2.ParseDecree
+	} else if in.Version == 3 {
+		parseDecree = format3.Fields.ParseDecree
 	}
 	items = parseAll(items, consortium, in.Calls, parseCall, func(c *request.Call) bool { return c.Ledger == ledger })
 	items = parseAll(items, consortium, in.Queries, parseQuery, func(q *request.Query) bool { return q.Ledger == ledger })

@@ -32,6 +32,9 @@ func (l *Ledger) makeRoom() {
 
 // roomFor reports whether a batch may be consumed now. If its commits do not fit, it applies as many of them as do.
 func (l *Ledger) roomFor(root *peer, batch *stream.Inbound) bool {
+	if l.heldByFence(root, batch) {
+		return false
+	}
 	size := func(i int) int {
 		if p := root.trees.bySerial.Get(batch.Commits[i]); p != nil {
 			return int(p.BytesUsed)
@@ -50,7 +53,7 @@ func (l *Ledger) roomFor(root *peer, batch *stream.Inbound) bool {
 	l.clock.Horizon = max(l.clock.Horizon, batch.Stamp)
 	for ; next < len(batch.Commits) && root.Room > 0; next++ {
 		if root.Room -= size(next); root.trees.bySerial.Get(batch.Commits[next]) != nil {
-			l.onDecision(root, batch.Commits[next], batch.Counted[next])
+			l.onDecision(root, batch.Commits[next], batch.Counted[next], batch.Proof(next))
 		}
 	}
 	root.EarlyCommits = uint32(next)
@@ -64,7 +67,7 @@ func (l *Ledger) takeCommits(root *peer, batch *stream.Inbound) {
 		if i < int(root.EarlyCommits) {
 			l.compareWithSettlement(root, serial, batch.Counted[i] > 0)
 		} else {
-			l.onDecision(root, serial, batch.Counted[i])
+			l.onDecision(root, serial, batch.Counted[i], batch.Proof(i))
 		}
 	}
 	root.EarlyCommits = 0

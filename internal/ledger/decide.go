@@ -51,9 +51,14 @@ func (l *Ledger) conclude(p *presence) {
 		return
 	}
 	absent := slices.IndexFunc(p.peers, (*peer).absent)
+	unnamed := slices.IndexFunc(p.peers, func(other *peer) bool {
+		return p.Tree.Provable && !other.founder && !slices.Contains(p.Tree.Latecomers, other.Peer())
+	})
 	switch {
 	case absent >= 0:
 		l.abort(p, l.unavailable(p.peers[absent]), nil)
+	case unnamed >= 0: // A settlement would not know to ask that ledger.
+		l.abort(p, l.fault(contract.Conflict, reason.RegisteredSince, l.name, p.peers[unnamed].Peer()), nil)
 	case l.overdue(p):
 		l.abort(p, l.deadlinePassed(), nil)
 	case l.postpone(p):
@@ -126,8 +131,13 @@ func (l *Ledger) sendCommits(p *presence, outcome *wire.Outcome) {
 	c.Committed, c.key = &c.room.state, p.key
 	c.Serial, c.Submitter, c.Id, c.Number = t.Serial, t.Signers[0], t.Id, l.chain.Commits
 	c.Holders, c.Sequences = appendNames(c.room.holders[:0], p.peers), c.room.sequences[:0]
+	c.Proof = p.commitProof()
+	outcome.CommitProof = c.Proof
 	for i, holder := range p.peers {
-		batch := holder.Open(serialBytes)
+		batch := holder.Open(serialBytes + len(c.Proof))
+		if l.format() >= 4 {
+			batch.Proofs = append(batch.Proofs, c.Proof)
+		}
 		batch.Commits, batch.Counted = append(batch.Commits, t.Serial), append(batch.Counted, p.counted(i))
 		c.Sequences = append(c.Sequences, holder.Filling())
 	}

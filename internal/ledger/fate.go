@@ -17,7 +17,7 @@ import (
 // that the tree is finished, which means that every participant has applied it. That word travels in a batch that the root was
 // sending anyway. What is remembered is therefore little more than what is in flight, however long any ledger is away.
 //
-// A root may also have committed and told nobody. If the tree is settled as an abort and the root returns, the tree is split,
+// A root may also have committed and told nobody. If operators then guess an abort and the root returns, the tree is split,
 // and no protocol can prevent that. So settlements are remembered for good. A participant that is sent a decision which
 // contradicts one warns its operators, and tells the root of a commit that it has dropped, so that the root never
 // certifies the tree as applied.
@@ -27,27 +27,47 @@ const droppedPrefix = "#k/"
 
 // fates is what is remembered of the trees that this ledger has shared with one peer.
 type fates struct {
-	// The message's own Applied is filled only while it is being saved.
+	// The message's own Applied and Proofs are filled only while it is being saved.
 	*ledgerpb.Fates
-	applied flat.Map[uint64, bool]
+	applied flat.Map[uint64, appliedCommit]
+	// weight is how many commits those count as, with their proofs.
+	weight int
 	// dropped are the peer's commits that the present block has not applied, because they had been settled as aborts.
 	dropped []uint64
 }
 
+// appliedCommit is the zero value for a tree that is not remembered.
+type appliedCommit struct {
+	weight int
+	proof  string
+}
+
 func restoreFates(saved *ledgerpb.Fates) fates {
 	f := fates{Fates: cmp.Or(saved, &ledgerpb.Fates{})}
-	for _, serial := range f.Applied {
-		f.applied.Set(serial, true)
+	f.Proofs = append(f.Proofs, make([][]byte, len(f.Applied)-len(f.Proofs))...)
+	for i, serial := range f.Applied {
+		f.keep(serial, f.Proofs[i])
 	}
-	f.Applied = nil
+	f.Applied, f.Proofs = nil, nil
 	return f
+}
+
+func (f *fates) keep(serial uint64, proof []byte) {
+	commit := appliedCommit{1 + len(proof)/limits.ProofUnitBytes, string(proof)}
+	f.applied.Set(serial, commit)
+	f.weight += commit.weight
 }
 
 // saved returns nil if there is nothing to keep.
 func (f *fates) saved() *ledgerpb.Fates {
 	saved := &ledgerpb.Fates{
 		Applied: slices.Sorted(f.applied.Keys()), Settled: f.Settled, Finished: f.Finished,
-		Clashes: f.Clashes, ClashSerial: f.ClashSerial, ClashMs: f.ClashMs, ForgotMs: f.ForgotMs,
+		Clashes: f.Clashes, ClashSerial: f.ClashSerial, ClashMs: f.ClashMs, ForgotMs: f.ForgotMs, AdmittedMs: f.AdmittedMs,
+	}
+	for i, serial := range saved.Applied {
+		if proof := f.applied.Get(serial).proof; proof != "" {
+			saved.Proofs = append(append(saved.Proofs, make([][]byte, i-len(saved.Proofs))...), []byte(proof))
+		}
 	}
 	if saved.SizeVT() == 0 {
 		return nil
@@ -55,11 +75,12 @@ func (f *fates) saved() *ledgerpb.Fates {
 	return saved
 }
 
-// remember keeps the serial of a commit. With no room for it, it keeps only that trees so old may have been committed. Refusing
-// calls instead would let one faulty participant, by acknowledging late, stop the trade between the root and this ledger.
-func (f *fates) remember(t *ledgerpb.Tree) {
-	if f.applied.Len() < limits.Unfinished {
-		f.applied.Set(t.Serial, true)
+// remember keeps the serial and the proof of a commit. With no room for it, it keeps only that trees so old may have been
+// committed. Refusing calls instead would let one faulty participant, by acknowledging late, stop the trade between the root
+// and this ledger.
+func (f *fates) remember(t *ledgerpb.Tree, proof []byte) {
+	if f.weight < limits.Unfinished {
+		f.keep(t.Serial, proof)
 	} else {
 		f.ForgotMs = max(f.ForgotMs, t.StartedMs)
 	}
@@ -71,14 +92,14 @@ func (f *fates) findSettled(serial uint64) (place int, found bool) {
 }
 
 // onDecision applies a root's decision. Counting no votes is an abort.
-func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32) {
+func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32, proof []byte) {
 	p := root.trees.bySerial.Get(serial)
 	if p == nil {
 		l.compareWithSettlement(root, serial, counted > 0)
 		return
 	}
 	if counted = min(counted, p.Votes); counted > 0 && l.format() >= 3 {
-		root.fates.remember(p.Tree)
+		root.fates.remember(p.Tree, proof)
 	}
 	l.leave(p, counted)
 }
@@ -102,16 +123,18 @@ func (l *Ledger) compareWithSettlement(root *peer, serial uint64, commit bool) {
 }
 
 // rememberSettlement passes over a tree that has not voted here, since no commit can count on this ledger then.
-func (l *Ledger) rememberSettlement(p *presence, commit bool) {
+func (l *Ledger) rememberSettlement(p *presence, s *wire.Settlement) {
 	f := &p.forest.root.fates
 	if place, found := f.findSettled(p.Tree.Serial); !found && p.Votes > 0 && l.format() >= 3 {
-		f.Settled = slices.Insert(f.Settled, place, &ledgerpb.Settled{Serial: p.Tree.Serial, Commit: commit})
+		settled := &ledgerpb.Settled{Serial: p.Tree.Serial, Commit: s.Commit, Proof: slices.Clone(s.Proof)}
+		f.Settled = slices.Insert(f.Settled, place, settled)
 	}
 }
 
 func (f *fates) forget(finished []uint64) {
 	for i, serial := range finished {
 		f.applied.Warm(finished[min(i+slotLead, len(finished)-1)])
+		f.weight -= f.applied.Get(serial).weight
 		f.applied.Delete(serial)
 	}
 }
@@ -176,75 +199,14 @@ func (l *Ledger) noteApplied(key string, outcome *wire.Outcome) {
 	outcome.Applied = len(outcome.DroppedBy) == 0
 }
 
-// AnswerFate says what became of a tree here. It reads the ledger only through look, which it calls twice, so that blocks
-// can go on while it hashes.
-func AnswerFate(asked *wire.FateRequest, look func(func(*Ledger)) error) (*wire.FateResponse, error) {
-	var name string
-	var serials []uint64
-	answer := &wire.FateResponse{}
-	err := look(func(l *Ledger) {
-		name, serials = l.name, l.knownSerials(asked.Root)
-		if root := l.streams[asked.Root]; root != nil {
-			answer.ForgotMs = root.fates.ForgotMs
-		}
-	})
-	if serial, found := request.FindSerial(name, serials, asked.Clue); found {
-		err = look(func(l *Ledger) { answer = l.fateOf(asked.Root, serial) })
-		_, answer.Proof = request.FateTokens(name, serial)
-	}
-	return answer, err
-}
-
-func (l *Ledger) fateOf(root string, serial uint64) *wire.FateResponse {
-	switch p, other := l.presenceOf(root, serial), l.streams[root]; {
-	case p != nil:
-		return l.describeDoubt(p)
-	case other != nil:
-		return &wire.FateResponse{Fate: other.fates.of(serial), ForgotMs: other.fates.ForgotMs}
-	case slices.Contains(l.knownSerials(root), serial):
-		return &wire.FateResponse{Fate: wire.Fate_FATE_COMMITTED}
-	}
-	return &wire.FateResponse{}
-}
-
-// knownSerials returns those of a root's trees that are here or are remembered, in no order.
-func (l *Ledger) knownSerials(root string) (serials []uint64) {
-	if other := l.streams[root]; other != nil {
-		serials = slices.AppendSeq(slices.Collect(other.trees.bySerial.Keys()), other.fates.applied.Keys())
-		for _, settled := range other.fates.Settled {
-			serials = append(serials, settled.Serial)
-		}
-	} else if root == l.name {
-		serials = slices.Collect(l.rooted.bySerial.Keys())
-		for _, c := range l.unapplied {
-			serials = append(serials, c.Serial)
-		}
-	}
-	return serials
-}
-
 func (f *fates) of(serial uint64) wire.Fate {
 	switch place, settled := f.findSettled(serial); {
-	case f.applied.Get(serial), settled && f.Settled[place].Commit:
+	case f.applied.Get(serial).weight > 0, settled && f.Settled[place].Commit:
 		return wire.Fate_FATE_COMMITTED
 	case settled:
 		return wire.Fate_FATE_ABORTED
 	}
 	return wire.Fate_FATE_UNSPECIFIED
-}
-
-func (l *Ledger) describeDoubt(p *presence) *wire.FateResponse {
-	doubt := &wire.FateResponse{Fate: wire.Fate_FATE_IN_DOUBT}
-	if p.isRoot() || !p.forest.root.Expelled {
-		return doubt
-	}
-	doubt.Voted, doubt.Unrecorded, doubt.StartedMs = p.Votes > 0, !p.Recorded, p.Tree.StartedMs
-	for _, other := range l.peers {
-		if !other.Expelled {
-			doubt.Peers = append(doubt.Peers, other.Peer())
-		}
-	}
-	return doubt
 }
 
 // Clash is a root's latest decision that contradicts a settlement.

@@ -54,10 +54,16 @@ func (w *world) wantFates(serial uint64, want string) {
 	}
 }
 
+// expelAndSettle waits for the tree's lease to lapse. A commit brings the root's proof, if it has one.
 func (w *world) expelAndSettle(at, root string, serial uint64, commit bool) {
-	w.decree(w.ledger(at), &wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: root}})
-	settlement := &wire.Settlement{Root: root, Serial: serial, Commit: commit}
-	w.decree(w.ledger(at), &wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}})
+	w.t.Helper()
+	w.wantAnswer(at, expulsion(root), "")
+	w.pass(limits.DefaultDeadlineMs + 2*limits.LeaseGraceMs)
+	guess := &wire.Settlement{Root: root, Serial: serial, Commit: commit, Guess: true}
+	if commit {
+		guess.Proof = fateOn(w.ledger(root), root, serial).CommitProof
+	}
+	w.wantAnswer(at, settlement(guess), "")
 }
 
 func TestACommitIsRememberedForJustAsLongAsItIsInDoubtElsewhere(t *testing.T) {
@@ -97,6 +103,9 @@ func TestACommitThatWasSettledAsAnAbortIsNeverCalledApplied(t *testing.T) {
 		outcome, clash := w.outcomes["t"], w.ledger("c").View().Peers["a"].Clash
 		if outcome.Applied != commit || slices.Equal(outcome.DroppedBy, []string{"c"}) == commit || (clash.Serial == serial) == commit {
 			t.Errorf("settled as a commit: %t; the root says %v, and c says %+v", commit, outcome, clash)
+		}
+		if told := slices.Contains(w.log, "a: event split of t"); told == commit {
+			t.Errorf("settled as a commit: %t; the root's history tells of a split: %t", commit, told)
 		}
 	}
 }

@@ -16,6 +16,8 @@ type forest struct {
 	alarm       alarm
 	// At the root, room is the bytes that the block may still commit, and postponed counts the trees that found none.
 	room, postponed int
+	// fences counts the trees that are fenced. Their root stays expelled for as long as there are any.
+	fences int
 	// sent has the commits that the block has sent, in the order of their outcomes.
 	sent []sentCommit
 }
@@ -25,6 +27,9 @@ func newForest(root *peer) *forest { return &forest{root: root} }
 func (f *forest) add(p *presence) {
 	if p.Attempt.GetPostponed() {
 		f.postponed++
+	}
+	if p.Fenced {
+		f.fences++
 	}
 	f.bySerial.Set(p.Tree.Serial, p)
 	p.forest, p.previous = f, f.last
@@ -39,6 +44,9 @@ func (f *forest) add(p *presence) {
 func (f *forest) remove(p *presence) {
 	if p.Attempt.GetPostponed() {
 		f.postponed--
+	}
+	if p.Fenced {
+		f.fences--
 	}
 	f.bySerial.Delete(p.Tree.Serial)
 	before, after := &f.first, &f.last

@@ -64,6 +64,8 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 		return l.expel(change.Expulsion)
 	case *wire.Proposal_Settlement:
 		return l.settleTree(change.Settlement)
+	case *wire.Proposal_Fence:
+		return l.fence(change.Fence)
 	}
 	return l.fault(contract.Invalid, reason.NoChange)
 }

@@ -28,6 +28,9 @@ func (l *Ledger) approveRotation(rotation *wire.Rotation) *wire.Fault {
 	if rotation.Seat >= limits.Seats {
 		return l.fault(contract.Invalid, reason.NoSeat, rotation.Seat)
 	}
+	if waiting := l.charter.Rotation; waiting != nil && waiting.Seat != rotation.Seat && l.format() >= 4 {
+		return l.fault(contract.Invalid, reason.RotationWaits, waiting.Seat, waiting.Newcomer.GetName())
+	}
 	if certify.CheckSet(l.config.Verifier, l.rotated(rotation)) != nil || certify.CheckAddresses(rotation.Newcomer) != nil {
 		return l.fault(contract.Invalid, reason.BadValidators)
 	}

@@ -172,6 +172,8 @@ func waitingFor(p *presence) string {
 		return "the votes of its participants"
 	case p.isRoot():
 		return "the result of its last call"
+	case p.Fenced:
+		return "a settlement, since it is fenced"
 	}
 	return "the decision of " + p.Tree.Root
 }

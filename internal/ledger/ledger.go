@@ -16,6 +16,7 @@
 //	vote.go      each participant tells the root when it has finished
 //	decide.go    the root commits or aborts; participants apply that, and the root hears that they have
 //	fate.go      participants remember a commit until then, in case the root goes for good
+//	settle.go    governance then ends its trees
 //	sweep.go     deadlines, leases, wounds and suspicion end the trees that do not end by themselves
 //
 // memory.go says who owns the bytes and the records along the way. docs/protocol.md gives the rules and the reasons for them.
@@ -85,6 +86,8 @@ type Ledger struct {
 	// Peers by name, and in the order of their names.
 	streams map[string]*peer
 	peers   []*peer
+	// latecomers names the peers that are not in the genesis, in order. It is replaced, and never changed.
+	latecomers []string
 
 	holds *hold.Table
 	meter meter
@@ -123,8 +126,9 @@ type peer struct {
 	// trees are those that are rooted there.
 	trees *forest
 	// The commits that it has not acknowledged, in the order in which they were sent.
-	owed  []owedCommit
-	fates fates
+	owed    []owedCommit
+	fates   fates
+	founder bool
 }
 
 func (c Config) firstMembers() []*wire.Member {
@@ -162,6 +166,12 @@ func (l *Ledger) addPeer(s *stream.Stream) {
 	s.Window = int(l.charter.Limits.StreamWindowBytes)
 	added := &peer{Stream: s, fates: restoreFates(s.Fates)}
 	added.trees = newForest(added)
+	added.founder = slices.ContainsFunc(l.config.Genesis.Ledgers, func(g *wire.LedgerGenesis) bool {
+		return g.Validators.Ledger == s.Peer()
+	})
+	if !added.founder {
+		l.latecomers = slices.Sorted(slices.Values(append(slices.Clip(l.latecomers), s.Peer())))
+	}
 	l.streams[s.Peer()], l.peers = added, append(l.peers, added)
 	slices.SortFunc(l.peers, func(a, b *peer) int { return strings.Compare(a.Peer(), b.Peer()) })
 }

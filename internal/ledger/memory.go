@@ -124,6 +124,11 @@ func (l *Ledger) ownTree(p *presence, lent *ledgerpb.Tree) {
 	for _, signer := range lent.Signers {
 		t.Signers = append(t.Signers, l.members[signer].Name)
 	}
+	t.Provable = lent.Provable
+	for _, ledger := range lent.Latecomers {
+		t.Latecomers = append(t.Latecomers, strings.Clone(ledger))
+		p.BytesKept += uint32(serialBytes + len(ledger))
+	}
 }
 
 // attemptRecord is what only a root has of a tree. It is never used again, since parts of it leave the ledger in the outcome.
@@ -131,6 +136,7 @@ type attemptRecord struct {
 	ledgerpb.Attempt
 	signers [2]string
 	votes   [usual]uint32
+	secrets [usual]uint64
 	intent  identity.Digest
 	token   [limits.TokenBytes]byte
 	trace   [usualTraceBytes]byte
@@ -142,7 +148,10 @@ func (l *Ledger) ownRequest(p *presence, call *request.Call) {
 	t, a := p.Tree, &attemptRecord{intent: call.Intent}
 	a.Method, a.Intent, a.Token, a.Votes = call.Method, a.intent[:], a.token[:0], a.votes[:0]
 	t.Id, t.Signers, t.SealingKey = call.Id, append(a.signers[:0], call.Signers...), call.SealingKey
-	p.Attempt, p.Trace = &a.Attempt, a.trace[:0]
+	p.Attempt, p.Trace, a.Secrets = &a.Attempt, a.trace[:0], a.secrets[:0]
+	if l.format() >= 4 {
+		t.Provable, t.Latecomers = true, l.latecomers
+	}
 	texts := append(make([]*string, 0, 8), &t.Id, &a.Method)
 	for i, signer := range t.Signers {
 		if member := l.members[signer]; member != nil {

@@ -1,8 +1,9 @@
 package ledger
 
 import (
-	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/stream"
@@ -26,12 +27,19 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
 		fresh.Ask() // The greeting that outOfReach waits for.
 		l.announceRegistration()
 		l.addPeer(fresh)
+	case known.trees.fences > 0:
+		return l.fault(contract.Invalid, reason.StillFenced, validators.Ledger)
 	case validators.Epoch > known.Validators.Epoch:
 		known.Validators, known.Handovers, known.Expelled = validators, nil, false
+	case known.Expelled && l.format() >= 4 && !proto.Equal(validators, known.Validators):
+		return l.fault(contract.Invalid, reason.OtherPeer, validators.Ledger, known.Validators.Epoch)
 	case known.Expelled:
 		known.Expelled = false
 	default:
 		return l.fault(contract.Invalid, reason.Registered, validators.Ledger, known.Validators.Epoch)
+	}
+	if f := &l.streams[validators.Ledger].fates; l.format() >= 4 {
+		f.AdmittedMs = max(f.AdmittedMs, l.clock.TimeMs)
 	}
 	return nil
 }
@@ -55,25 +63,5 @@ func (l *Ledger) expel(name string) *wire.Fault {
 	}
 	other.Expelled = true
 	l.lose(other)
-	return nil
-}
-
-// settleTree stands in for the decision of an expelled root. A commit applies what this ledger has voted for.
-func (l *Ledger) settleTree(settlement *wire.Settlement) *wire.Fault {
-	root, p := l.streams[settlement.Root], l.presenceOf(settlement.Root, settlement.Serial)
-	switch {
-	case root == nil || !root.Expelled:
-		return l.fault(contract.Invalid, reason.NotExpelled, settlement.Root)
-	case p == nil:
-		return l.fault(contract.Invalid, reason.NoTree, settlement.Root, fmt.Sprintf("%016x", settlement.Serial))
-	case settlement.Commit && p.Votes == 0:
-		return l.fault(contract.Invalid, reason.NeverVoted)
-	}
-	l.rememberSettlement(p, settlement.Commit)
-	if settlement.Commit {
-		l.leave(p, p.Votes)
-	} else {
-		l.leave(p, 0)
-	}
 	return nil
 }

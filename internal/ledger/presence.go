@@ -34,6 +34,7 @@ type presence struct {
 		peers    [usual]*peer
 		events   [1]*ledgerpb.Emitted
 		signers  [2]string
+		secrets  [2]uint64
 		keys     [2 * limits.FingerprintBytes]byte
 		span     [48]byte
 		finished [2 + usual*levelBytes]byte
@@ -48,7 +49,7 @@ func (l *Ledger) newPresence(payer string) *presence {
 	if l.format() >= 3 {
 		p.Format = l.format()
 	}
-	p.Finished = p.room.finished[:0]
+	p.Finished, p.Secrets = p.room.finished[:0], p.room.secrets[:0]
 	return p
 }
 

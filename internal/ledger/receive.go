@@ -43,7 +43,7 @@ func (l *Ledger) receive(from *peer, batch *stream.Inbound) {
 		l.onFailure(from, failure)
 	}
 	for _, serial := range batch.Aborts {
-		l.onDecision(from, serial, 0)
+		l.onDecision(from, serial, 0, nil)
 	}
 	if acknowledged {
 		l.onAcknowledged(from, batch.Dropped)
@@ -92,6 +92,8 @@ func (l *Ledger) checkCall(from *peer, p *presence, t *ledgerpb.Tree) *wire.Faul
 	case l.clock.Horizon >= t.LeaseEnd || p != nil && p.LeaseOver:
 		return l.fault(contract.Deadline, reason.CallTooLate)
 	case p == nil && root.fates.of(t.Serial) != wire.Fate_FATE_UNSPECIFIED: // A new presence would hide how the tree has ended.
+		return l.fault(contract.Deadline, reason.CallTooLate)
+	case p == nil && t.LeaseEnd <= root.fates.AdmittedMs: // This ledger may have told a settlement that it has no part.
 		return l.fault(contract.Deadline, reason.CallTooLate)
 	case t.StartedMs > l.clock.TimeMs+limits.ClockLeadMs:
 		return l.fault(contract.Deadline, reason.ClocksDiffer, t.Root, l.name)

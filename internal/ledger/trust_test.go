@@ -399,14 +399,13 @@ func TestExpulsionDecidesNothing(t *testing.T) {
 			t.Fatalf("got %q, want %q", w.log, want)
 		}
 	}
-	settlement := func(serial uint64, commit bool) *wire.Proposal {
-		settlement := &wire.Settlement{Root: "d", Serial: serial, Commit: commit}
-		return &wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}}
+	guess := func(serial uint64, commit bool) *wire.Proposal {
+		return settlement(&wire.Settlement{Root: "d", Serial: serial, Commit: commit, Guess: true})
 	}
 	for serial, amount := range []int{1, 2, 4, 8} {
 		d.start(d.call(d.tree(uint64(serial)), "b/s.run", fmt.Sprint("add f ", -amount), 0))
 	}
-	propose(settlement(0, true), "only it may decide its trees")
+	propose(guess(0, true), "only it may decide its trees")
 	propose(&wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: "d"}}, "answer")
 	w.pass(60_000)
 	d.start(d.call(d.tree(9), "b/s.run", "add f -16", 0))
@@ -415,9 +414,9 @@ func TestExpulsionDecidesNothing(t *testing.T) {
 		t.Fatalf("after the expulsion: %q, %v", w.holds(), w.outcomes["t"])
 	}
 	d.send("b", &ledgerpb.Batch{Commits: []uint64{0}, Counted: []uint32{1}, Aborts: []uint64{1}})
-	propose(settlement(2, true), "answer")
-	propose(settlement(3, false), "answer")
-	propose(settlement(3, true), "is in doubt here")
+	propose(guess(2, true), "answer")
+	propose(guess(3, false), "answer")
+	propose(guess(3, true), "is in doubt here")
 	if d.send("b", &ledgerpb.Batch{Commits: []uint64{3}, Counted: []uint32{1}}); w.balance("b", "f") != 95 || len(w.holds()) > 0 {
 		t.Fatalf("b has %d, and %q", w.balance("b", "f"), w.holds())
 	}

@@ -60,6 +60,8 @@ type Peer struct {
 	// Handovers are the last few that the peer has made.
 	Handovers []*wire.Certificate
 	Clash     Clash
+	// Fences counts the peer's trees that are fenced here.
+	Fences int
 }
 
 // View returns the ledger as of its last block.
@@ -79,6 +81,7 @@ func (l *Ledger) View() *View {
 			Validators: p.Validators, Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received,
 			Suspected: p.Suspected, RoundTripMs: p.RoundTripMs, Chain: p.ReceivedChain, Latest: p.Latest, Handovers: p.Handovers,
 			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), Deferred: p.Deferred, Clash: p.fates.clash(),
+			Fences: p.trees.fences,
 		}
 	}
 	return view

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/warm"
 )
 
@@ -44,7 +45,12 @@ func (l *Ledger) report() {
 		case root.Jammed():
 			l.halt(p)
 		default:
-			root.Send(&ledgerpb.Batch{Votes: []*ledgerpb.Vote{{Serial: p.Tree.Serial, Tally: p.Tally, Trace: p.Trace}}}, messageBytes)
+			vote := &ledgerpb.Vote{Serial: p.Tree.Serial, Tally: p.Tally, Trace: p.Trace}
+			if l.format() >= 4 {
+				vote.Secret = l.random.Uint64()
+				p.Secrets = append(p.Secrets, vote.Secret)
+			}
+			root.Send(&ledgerpb.Batch{Votes: []*ledgerpb.Vote{vote}}, messageBytes)
 			p.charge(-len(p.Trace))
 			p.Votes++
 			p.owner.Votes, p.Tally, p.Trace, p.Known = p.Votes, 0, nil, true
@@ -84,7 +90,12 @@ func (l *Ledger) onVote(from *peer, vote *ledgerpb.Vote) {
 	}
 	attempt := p.Attempt
 	attempt.Votes = append(attempt.Votes, make([]uint32, len(p.peers)-len(attempt.Votes))...)
-	attempt.Votes[slices.Index(p.peers, from)]++
+	voter := slices.Index(p.peers, from)
+	attempt.Votes[voter]++
+	if p.Tree.Provable {
+		attempt.Secrets = append(attempt.Secrets, make([]uint64, len(p.peers)-len(attempt.Secrets))...)
+		attempt.Secrets[voter] = vote.Secret
+	}
 	p.Tally ^= vote.Tally
 	if longer := extendTrace(p.Trace, vote.Trace); l.keep(p, len(longer)-len(p.Trace)) {
 		p.Trace = longer
@@ -98,4 +109,18 @@ func (p *presence) counted(peer int) uint32 {
 		return p.Attempt.Votes[peer]
 	}
 	return 0
+}
+
+// commitProof returns nil for a tree that began before format 4.
+func (p *presence) commitProof() []byte {
+	if !p.Tree.Provable {
+		return nil
+	}
+	names, secrets := make([]string, 0, usual), make([]uint64, 0, usual)
+	for i, other := range p.peers {
+		if p.counted(i) > 0 {
+			names, secrets = append(names, other.Peer()), append(secrets, p.Attempt.Secrets[i])
+		}
+	}
+	return request.CommitProof(names, secrets)
 }

@@ -19,11 +19,15 @@ func (n *node) fate(asked *wire.FateRequest) (*wire.FateResponse, error) {
 	})
 }
 
-func clashWarnings(view *ledger.View) (warnings []string) {
+func settlementWarnings(view *ledger.View) (warnings []string) {
 	for _, name := range slices.Sorted(maps.Keys(view.Peers)) {
 		if clash := view.Peers[name].Clash; clash.Count > 0 && view.TimeMs-clash.TimeMs < clashWarnedFor.Milliseconds() {
 			warnings = append(warnings, fmt.Sprintf("a tree is split: %s has decided its tree %016x otherwise than it was "+
 				"settled here, so its parties must put it right; such trees so far: %d", name, clash.Serial, clash.Count))
+		}
+		if fences := view.Peers[name].Fences; fences > 0 {
+			warnings = append(warnings, fmt.Sprintf("trees of %s are fenced, and may hold up its later decisions: `holds` shows them, "+
+				"and `propose settle` writes the next step for each; fenced trees: %d", name, fences))
 		}
 	}
 	return warnings

@@ -41,7 +41,7 @@ func (n *node) warnings() []string {
 	}
 	if r.driver.CaughtUp() {
 		warnings = append(warnings, clockWarnings(r.driver.View(), n.Clock(), ahead)...)
-		warnings = append(warnings, clashWarnings(r.driver.View())...)
+		warnings = append(warnings, settlementWarnings(r.driver.View())...)
 	}
 	return warnings
 }

@@ -50,7 +50,9 @@ type Batch struct {
 	// Serials of committed trees rooted at the sender that every participant has applied.
 	Finished []uint64 `protobuf:"fixed64,15,rep,packed,name=finished,proto3" json:"finished,omitempty"`
 	// Serials of commits that this batch acknowledges, but that the sender has not applied, having settled them as aborts.
-	Dropped       []uint64 `protobuf:"fixed64,20,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped []uint64 `protobuf:"fixed64,20,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
+	// For each of the commits, its proof, which the receiver keeps for the other participants. Format 3 sent none.
+	Proofs        [][]byte `protobuf:"bytes,21,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +192,13 @@ func (x *Batch) GetDropped() []uint64 {
 	return nil
 }
 
+func (x *Batch) GetProofs() [][]byte {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
 // Tree is what every segment knows of its tree.
 type Tree struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -207,7 +216,11 @@ type Tree struct {
 	// The fingerprints of the keys that signed, end to end in the order of the signers.
 	Keys []byte `protobuf:"bytes,9,opt,name=keys,proto3" json:"keys,omitempty"`
 	// As in the signed call.
-	SealingKey    []byte `protobuf:"bytes,10,opt,name=sealing_key,json=sealingKey,proto3" json:"sealing_key,omitempty"`
+	SealingKey []byte `protobuf:"bytes,10,opt,name=sealing_key,json=sealingKey,proto3" json:"sealing_key,omitempty"`
+	// The tree began in format 4 or later, so its commit will have a proof, and it has the next field.
+	Provable bool `protobuf:"varint,11,opt,name=provable,proto3" json:"provable,omitempty"`
+	// The ledgers besides the founders that the root had registered. No others can take part.
+	Latecomers    []string `protobuf:"bytes,12,rep,name=latecomers,proto3" json:"latecomers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +321,20 @@ func (x *Tree) GetKeys() []byte {
 func (x *Tree) GetSealingKey() []byte {
 	if x != nil {
 		return x.SealingKey
+	}
+	return nil
+}
+
+func (x *Tree) GetProvable() bool {
+	if x != nil {
+		return x.Provable
+	}
+	return false
+}
+
+func (x *Tree) GetLatecomers() []string {
+	if x != nil {
+		return x.Latecomers
 	}
 	return nil
 }
@@ -607,7 +634,9 @@ type Vote struct {
 	// The exclusive or of the shares of the calls that the sender has sent and received since its last vote.
 	Tally uint64 `protobuf:"fixed64,2,opt,name=tally,proto3" json:"tally,omitempty"`
 	// The spans of those segments.
-	Trace         []byte `protobuf:"bytes,3,opt,name=trace,proto3" json:"trace,omitempty"`
+	Trace []byte `protobuf:"bytes,3,opt,name=trace,proto3" json:"trace,omitempty"`
+	// A random number that only the sender and the root know. The root makes the commit's proof from it.
+	Secret        uint64 `protobuf:"fixed64,4,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,6 +690,13 @@ func (x *Vote) GetTrace() []byte {
 		return x.Trace
 	}
 	return nil
+}
+
+func (x *Vote) GetSecret() uint64 {
+	if x != nil {
+		return x.Secret
+	}
+	return 0
 }
 
 // Failure asks a root to abort a tree. A participant passes it on to the root.
@@ -736,7 +772,7 @@ var File_calltree_ledger_v1_batch_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\x95\x04\n" +
+	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\xad\x04\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +
@@ -753,7 +789,8 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	" \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
 	"\apatient\x18\r \x01(\bR\apatient\x12\x1a\n" +
 	"\bfinished\x18\x0f \x03(\x06R\bfinished\x12\x18\n" +
-	"\adropped\x18\x14 \x03(\x06R\adropped\"\x82\x02\n" +
+	"\adropped\x18\x14 \x03(\x06R\adropped\x12\x16\n" +
+	"\x06proofs\x18\x15 \x03(\fR\x06proofs\"\xbe\x02\n" +
 	"\x04Tree\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x0e\n" +
@@ -767,7 +804,11 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x04keys\x18\t \x01(\fR\x04keys\x12\x1f\n" +
 	"\vsealing_key\x18\n" +
 	" \x01(\fR\n" +
-	"sealingKey\"\xf2\x02\n" +
+	"sealingKey\x12\x1a\n" +
+	"\bprovable\x18\v \x01(\bR\bprovable\x12\x1e\n" +
+	"\n" +
+	"latecomers\x18\f \x03(\tR\n" +
+	"latecomers\"\xf2\x02\n" +
 	"\x04Call\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +
@@ -793,11 +834,12 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x12+\n" +
 	"\x04hops\x18\b \x03(\v2\x17.calltree.ledger.v1.HopR\x04hops\x12\x14\n" +
 	"\x05token\x18\t \x01(\fR\x05token\x12\x14\n" +
-	"\x05value\x18\x05 \x01(\fR\x05valueJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"J\n" +
+	"\x05value\x18\x05 \x01(\fR\x05valueJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"b\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x14\n" +
 	"\x05tally\x18\x02 \x01(\x06R\x05tally\x12\x14\n" +
-	"\x05trace\x18\x03 \x01(\fR\x05trace\"u\n" +
+	"\x05trace\x18\x03 \x01(\fR\x05trace\x12\x16\n" +
+	"\x06secret\x18\x04 \x01(\x06R\x06secret\"u\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12(\n" +

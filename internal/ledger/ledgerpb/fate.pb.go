@@ -37,7 +37,11 @@ type Fates struct {
 	ClashSerial uint64 `protobuf:"fixed64,5,opt,name=clash_serial,json=clashSerial,proto3" json:"clash_serial,omitempty"`
 	ClashMs     int64  `protobuf:"varint,6,opt,name=clash_ms,json=clashMs,proto3" json:"clash_ms,omitempty"`
 	// When the latest tree began that was committed while there was no room in applied, by the peer's time.
-	ForgotMs      int64 `protobuf:"varint,7,opt,name=forgot_ms,json=forgotMs,proto3" json:"forgot_ms,omitempty"`
+	ForgotMs int64 `protobuf:"varint,7,opt,name=forgot_ms,json=forgotMs,proto3" json:"forgot_ms,omitempty"`
+	// The proof of each commit in applied, from format 4 on. It may be shorter than that list.
+	Proofs [][]byte `protobuf:"bytes,8,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	// When a proposal last registered the peer or let it back, from format 4 on.
+	AdmittedMs    int64 `protobuf:"varint,9,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,12 +125,27 @@ func (x *Fates) GetForgotMs() int64 {
 	return 0
 }
 
+func (x *Fates) GetProofs() [][]byte {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
+func (x *Fates) GetAdmittedMs() int64 {
+	if x != nil {
+		return x.AdmittedMs
+	}
+	return 0
+}
+
 type Settled struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Serial uint64                 `protobuf:"fixed64,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	Commit bool                   `protobuf:"varint,2,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The root's own decision has come since.
-	Answered      bool `protobuf:"varint,3,opt,name=answered,proto3" json:"answered,omitempty"`
+	Answered      bool   `protobuf:"varint,3,opt,name=answered,proto3" json:"answered,omitempty"`
+	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,11 +201,18 @@ func (x *Settled) GetAnswered() bool {
 	return false
 }
 
+func (x *Settled) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 var File_calltree_ledger_v1_fate_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dcalltree/ledger/v1/fate.proto\x12\x12calltree.ledger.v1\"\xe9\x01\n" +
+	"\x1dcalltree/ledger/v1/fate.proto\x12\x12calltree.ledger.v1\"\xa2\x02\n" +
 	"\x05Fates\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\x06R\aapplied\x125\n" +
 	"\asettled\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SettledR\asettled\x12\x1a\n" +
@@ -194,11 +220,15 @@ const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
 	"\aclashes\x18\x04 \x01(\rR\aclashes\x12!\n" +
 	"\fclash_serial\x18\x05 \x01(\x06R\vclashSerial\x12\x19\n" +
 	"\bclash_ms\x18\x06 \x01(\x03R\aclashMs\x12\x1b\n" +
-	"\tforgot_ms\x18\a \x01(\x03R\bforgotMs\"U\n" +
+	"\tforgot_ms\x18\a \x01(\x03R\bforgotMs\x12\x16\n" +
+	"\x06proofs\x18\b \x03(\fR\x06proofs\x12\x1f\n" +
+	"\vadmitted_ms\x18\t \x01(\x03R\n" +
+	"admittedMs\"k\n" +
 	"\aSettled\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12\x1a\n" +
-	"\banswered\x18\x03 \x01(\bR\bansweredB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\banswered\x18\x03 \x01(\bR\banswered\x12\x14\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proofB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_fate_proto_rawDescOnce sync.Once

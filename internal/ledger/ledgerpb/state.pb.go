@@ -767,7 +767,11 @@ type Presence struct {
 	// The ledger's format when the presence began, or zero for format 2.
 	Format uint32 `protobuf:"varint,25,opt,name=format,proto3" json:"format,omitempty"`
 	// It began here in format 3 or later, so any other participant that commits the tree remembers that.
-	Recorded      bool `protobuf:"varint,30,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	Recorded bool `protobuf:"varint,30,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	// The secret of each vote that this ledger has cast from format 4 on, oldest first.
+	Secrets []uint64 `protobuf:"fixed64,31,rep,packed,name=secrets,proto3" json:"secrets,omitempty"`
+	// The root's commit does not end the tree here. Only its abort or a settlement does.
+	Fenced        bool `protobuf:"varint,32,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,6 +988,20 @@ func (x *Presence) GetRecorded() bool {
 	return false
 }
 
+func (x *Presence) GetSecrets() []uint64 {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
+func (x *Presence) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
 type Attempt struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Number     uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1004,7 +1022,9 @@ type Attempt struct {
 	// The same attempt of a dry run has been seen before.
 	Rerun bool `protobuf:"varint,16,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	// The tree is ready to commit, and waits for a block with room for that.
-	Postponed     bool `protobuf:"varint,17,opt,name=postponed,proto3" json:"postponed,omitempty"`
+	Postponed bool `protobuf:"varint,17,opt,name=postponed,proto3" json:"postponed,omitempty"`
+	// The secret of each peer's last vote, from format 4 on. It may be shorter than they are.
+	Secrets       []uint64 `protobuf:"fixed64,25,rep,packed,name=secrets,proto3" json:"secrets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1128,6 +1148,13 @@ func (x *Attempt) GetPostponed() bool {
 		return x.Postponed
 	}
 	return false
+}
+
+func (x *Attempt) GetSecrets() []uint64 {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
 }
 
 // Segment is a method that has not sent its result.
@@ -1835,6 +1862,7 @@ type Committed struct {
 	Number uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	// The holders that have acknowledged it without applying it.
 	DroppedBy     []string `protobuf:"bytes,10,rep,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
+	Proof         []byte   `protobuf:"bytes,11,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1914,6 +1942,13 @@ func (x *Committed) GetNumber() uint64 {
 func (x *Committed) GetDroppedBy() []string {
 	if x != nil {
 		return x.DroppedBy
+	}
+	return nil
+}
+
+func (x *Committed) GetProof() []byte {
+	if x != nil {
+		return x.Proof
 	}
 	return nil
 }
@@ -2156,7 +2191,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
 	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
-	"\apatient\x18\x04 \x01(\bR\apatient\"\xc4\x06\n" +
+	"\apatient\x18\x04 \x01(\bR\apatient\"\xf6\x06\n" +
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SegmentR\bsegments\x12.\n" +
@@ -2188,7 +2223,9 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"park_at_ms\x18\x17 \x01(\x03R\bparkAtMs\x12\x1a\n" +
 	"\bfinished\x18\x18 \x01(\fR\bfinished\x12\x16\n" +
 	"\x06format\x18\x19 \x01(\rR\x06format\x12\x1a\n" +
-	"\brecorded\x18\x1e \x01(\bR\brecorded\"\xea\x02\n" +
+	"\brecorded\x18\x1e \x01(\bR\brecorded\x12\x18\n" +
+	"\asecrets\x18\x1f \x03(\x06R\asecrets\x12\x16\n" +
+	"\x06fenced\x18  \x01(\bR\x06fenced\"\x84\x03\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +
@@ -2205,7 +2242,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x10contract_version\x18\v \x01(\rR\x0fcontractVersion\x12\x14\n" +
 	"\x05nonce\x18\x0f \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05rerun\x18\x10 \x01(\bR\x05rerun\x12\x1c\n" +
-	"\tpostponed\x18\x11 \x01(\bR\tpostponedJ\x04\b\x06\x10\a\"\x86\x04\n" +
+	"\tpostponed\x18\x11 \x01(\bR\tpostponed\x12\x18\n" +
+	"\asecrets\x18\x19 \x03(\x06R\asecretsJ\x04\b\x06\x10\a\"\x86\x04\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +
@@ -2270,7 +2308,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\rR\x04mode\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x12R\x06amount\x12\x1b\n" +
 	"\tfor_funds\x18\x06 \x01(\bR\bforFunds\x12\x19\n" +
-	"\bsince_ms\x18\a \x01(\x03R\asinceMs\"\xc0\x01\n" +
+	"\bsince_ms\x18\a \x01(\x03R\asinceMs\"\xd6\x01\n" +
 	"\tCommitted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x1c\n" +
 	"\tsubmitter\x18\x02 \x01(\tR\tsubmitter\x12\x0e\n" +
@@ -2280,7 +2318,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
 	"dropped_by\x18\n" +
-	" \x03(\tR\tdroppedBy\"\xaa\x01\n" +
+	" \x03(\tR\tdroppedBy\x12\x14\n" +
+	"\x05proof\x18\v \x01(\fR\x05proof\"\xaa\x01\n" +
 	"\x04Lane\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x16\n" +

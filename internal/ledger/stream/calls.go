@@ -27,6 +27,14 @@ var (
 	votesField   = batchFields.ByName("votes").Number()
 )
 
+// Proof returns the proof of one of the commits, or nil if it came with none.
+func (in *Inbound) Proof(commit int) []byte {
+	if commit < len(in.Proofs) {
+		return in.Proofs[commit]
+	}
+	return nil
+}
+
 // split decodes all of a regular encoding but its calls. Results and votes are many, so each kind is allocated together.
 func (in *Inbound) split(encoded []byte) (err error) {
 	var calls, results, votes int

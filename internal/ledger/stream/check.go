@@ -20,6 +20,9 @@ func screen(batch *Inbound) *Inbound {
 	if batch.Version != limits.Version || len(batch.Counted) != len(batch.Commits) {
 		return ignored()
 	}
+	if slices.ContainsFunc(batch.Proofs, func(proof []byte) bool { return len(proof) > limits.ProofBytes }) {
+		batch.Proofs = nil
+	}
 	batch.Results = slices.DeleteFunc(batch.Results, func(r *ledgerpb.Result) bool { return !soundResult(r) })
 	batch.Votes = slices.DeleteFunc(batch.Votes, func(v *ledgerpb.Vote) bool { return !soundTrace(v.Trace) })
 	batch.Failures = slices.DeleteFunc(batch.Failures, func(f *ledgerpb.Failure) bool {
@@ -50,6 +53,10 @@ func soundTree(t *ledgerpb.Tree) bool {
 		if !request.ValidName(signer) || slices.Contains(t.Signers[:i], signer) {
 			return false
 		}
+	}
+	misnamed := func(ledger string) bool { return !request.ValidName(ledger) }
+	if len(t.Latecomers) > limits.Latecomers || slices.ContainsFunc(t.Latecomers, misnamed) {
+		return false
 	}
 	deadline := t.LeaseEnd - t.StartedMs - limits.LeaseGraceMs
 	return request.ValidName(t.Root) && request.ValidID(t.Id) && len(t.SealingKey) <= limits.SealingKeyLimit &&

@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/format2"
+	"harbourline.example/calltree/internal/protocol/format3"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/untrusted"
@@ -82,8 +83,11 @@ func (p *Parcel) decode(encoded []byte, certified bool) *Inbound {
 
 // inFormat returns a message without the fields that are newer than the payload.
 func (p *Parcel) inFormat(encoded []byte, message proto.Message) []byte {
-	if p.format < 3 {
+	switch {
+	case p.format < 3:
 		return format2.Hide(encoded, message)
+	case p.format == 3:
+		return format3.Fields.Hide(encoded, message)
 	}
 	return encoded
 }

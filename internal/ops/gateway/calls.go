@@ -201,7 +201,10 @@ func (g *gateway) verify(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return entries{shown}, nil
+	for _, entry := range shown {
+		err = cmp.Or(err, entry.Split())
+	}
+	return entries{shown}, err
 }
 
 // verifyDraft answers as a call does, if the receipt is of the draft's very call.

@@ -2,32 +2,112 @@ package govern_test
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/ops/govern"
+	"harbourline.example/calltree/internal/ops/watch"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
+type fates = map[string]*wire.FateResponse
+
+var (
+	proof  = request.CommitProof([]string{"bank", "fx", "tax"}, []uint64{1, 2, 3})
+	forged = request.CommitProof([]string{"bank", "fx", "tax"}, []uint64{1, 0, 3})
+
+	absent  = &wire.FateResponse{Closed: true}
+	aborted = &wire.FateResponse{Fate: wire.Fate_FATE_ABORTED}
+	holder  = &wire.FateResponse{
+		Fate: wire.Fate_FATE_IN_DOUBT, Closed: true, Voted: true, Lapsed: true, Provable: true, StartedMs: 1, LeaseEnd: 2,
+	}
+	fenced = changed(holder, func(f *wire.FateResponse) { f.Fenced = true })
+	old    = changed(holder, func(f *wire.FateResponse) { f.Provable = false })
+)
+
+func changed(fate *wire.FateResponse, change func(*wire.FateResponse)) *wire.FateResponse {
+	fate = proto.CloneOf(fate)
+	change(fate)
+	return fate
+}
+
+func committed(proof []byte) *wire.FateResponse {
+	return &wire.FateResponse{Fate: wire.Fate_FATE_COMMITTED, CommitProof: proof}
+}
+
+// step returns what fx may do next about a tree of shop's: commit, guess, abort, fence or nothing. Unless the fates say
+// otherwise, fx holds for the tree, bank and tax have no part in it, and nobody else answers.
+func step(said fates, choice govern.Choice) string {
+	ask := func(ledger string, question *wire.FateRequest) (*wire.FateResponse, error) {
+		fate, given := said[ledger]
+		if !given {
+			fate = fates{"bank": absent, "fx": holder, "tax": absent}[ledger]
+		}
+		if fate == nil {
+			return nil, errors.New("no answer")
+		}
+		return changed(fate, func(f *wire.FateResponse) { f.Proved = f.Provable && slices.Equal(question.CommitProof, proof) }), nil
+	}
+	found, err := govern.Inquiry{Tree: watch.Tree{Root: "shop"}, Ledger: "fx", Known: []string{"bank", "tax"}, Ask: ask}.Investigate()
+	var next wire.Proposal
+	switch {
+	case err != nil || found.Step(choice, &next) != nil:
+		return "-"
+	case next.GetFence() != nil:
+		return "fence"
+	case next.GetSettlement().Guess:
+		return "guess"
+	case next.GetSettlement().Commit:
+		return "commit"
+	}
+	return "abort"
+}
+
 func TestASettlementMustAgreeWithWhatIsKnown(t *testing.T) {
-	peers, bank, silence := []string{"bank", "fx"}, []string{"bank"}, []error{errors.New("fx is down")}
-	voted := &wire.FateResponse{Voted: true}
+	naming := changed(holder, func(f *wire.FateResponse) { f.Latecomers = []string{"late"} })
+	expelling := changed(holder, func(f *wire.FateResponse) { f.Expelled = []string{"tax"} })
 	for name, c := range map[string]struct {
-		found         govern.Findings
-		commit, abort bool
+		said fates
+		// The steps towards a commit and an abort, and then towards each with consent to a guess.
+		want string
 	}{
-		"nothing is known":             {govern.Findings{Here: voted}, false, true},
-		"others are in doubt":          {govern.Findings{Here: voted, InDoubt: peers}, false, true},
-		"another has applied it":       {govern.Findings{Here: voted, Committed: bank, Silence: silence}, true, false},
-		"the root has committed":       {govern.Findings{Here: voted, RootCommitted: true}, true, false},
-		"another has aborted it":       {govern.Findings{Here: voted, Aborted: bank, RootCommitted: true}, false, true},
-		"another is silent":            {govern.Findings{Here: voted, Silence: silence}, false, false},
-		"it never voted here":          {govern.Findings{Here: &wire.FateResponse{}, Committed: bank, Silence: silence}, false, true},
-		"it is split already":          {govern.Findings{Here: voted, Committed: bank, Aborted: peers[1:]}, true, true},
-		"another may have forgotten":   {govern.Findings{Here: voted, Unsure: bank}, false, false},
-		"it is old, and has a receipt": {govern.Findings{Here: voted, Unsure: bank, RootCommitted: true}, true, false},
+		"nothing is known":         {nil, "- - - guess"},
+		"it never voted here":      {fates{"fx": changed(holder, func(f *wire.FateResponse) { f.Voted = false })}, "- abort - abort"},
+		"the root may yet commit":  {fates{"fx": changed(holder, func(f *wire.FateResponse) { f.Lapsed = false })}, "- - - -"},
+		"another is silent":        {fates{"tax": nil}, "- - - -"},
+		"another may yet vote":     {fates{"tax": {}}, "- - - -"},
+		"another may have no room": {fates{"tax": {Closed: true, ForgotMs: 1}}, "- - - -"},
+
+		"another has applied it":         {fates{"tax": committed(proof), "bank": nil}, "commit - commit -"},
+		"the root has committed":         {fates{"shop": committed(proof)}, "commit - commit -"},
+		"another claims so":              {fates{"tax": committed(forged)}, "- - - -"},
+		"the root claims so":             {fates{"shop": committed(forged)}, "- - - guess"},
+		"the commit left this out":       {fates{"tax": committed(request.CommitProof([]string{"tax"}, []uint64{3}))}, "- - - guess"},
+		"a latecomer has applied it":     {fates{"fx": naming, "late": committed(proof)}, "commit - commit -"},
+		"one that tax names is silent":   {fates{"tax": changed(naming, func(f *wire.FateResponse) { f.Fenced = true })}, "- - - -"},
+		"an expelled one is not asked":   {fates{"fx": expelling, "tax": nil}, "- - - guess"},
+		"a later holder is not fenced":   {fates{"tax": holder}, "- - - -"},
+		"a later holder is fenced":       {fates{"tax": fenced}, "- - - guess"},
+		"an earlier one holds":           {fates{"bank": holder}, "- - - fence"},
+		"the earlier one has its turn":   {fates{"bank": holder, "fx": fenced, "shop": committed(proof)}, "- - - -"},
+		"the earlier one has committed":  {fates{"bank": committed(proof), "fx": fenced}, "commit - commit -"},
+		"the earlier one has guessed":    {fates{"bank": aborted, "fx": fenced, "shop": committed(proof)}, "- - - guess"},
+		"the earlier one is silent":      {fates{"bank": nil, "fx": fenced, "shop": committed(proof)}, "- - - -"},
+		"one of the two others lies":     {fates{"bank": aborted, "fx": fenced, "tax": committed(proof)}, "- - - -"},
+		"it is old, and was applied":     {fates{"fx": old, "tax": committed(nil)}, "- - guess -"},
+		"it is old, and was committed":   {fates{"fx": old, "shop": committed(nil)}, "- - guess -"},
+		"it is old, and is split anyway": {fates{"fx": old, "bank": aborted, "tax": committed(nil)}, "- - guess guess"},
 	} {
-		if commit, abort := c.found.Check(true), c.found.Check(false); (commit == nil) != c.commit || (abort == nil) != c.abort {
-			t.Errorf("%s: a commit gives %v, and an abort %v", name, commit, abort)
+		var got []string
+		for _, choice := range []govern.Choice{{Commit: true}, {}, {Commit: true, Guess: true}, {Guess: true}} {
+			got = append(got, step(c.said, choice))
+		}
+		if strings.Join(got, " ") != c.want {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
 		}
 	}
 }

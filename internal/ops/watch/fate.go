@@ -19,9 +19,11 @@ type Tree struct {
 
 // Fate returns what became of a tree on a ledger. Three validators are enough to show that it has ended there, since one of
 // them is honest. It takes five to show anything else: five executed any certified block, so an honest validator is in both sets.
-func Fate(ctx context.Context, c *client.Client, ledger string, tree Tree) (*wire.FateResponse, error) {
+func Fate(
+	ctx context.Context, c *client.Client, ledger string, question *wire.FateRequest, serial uint64,
+) (*wire.FateResponse, error) {
 	replies, err := askAll(ctx, c, ledger, limits.Seats, func(v *client.Validator, ctx context.Context) (*wire.FateResponse, error) {
-		return v.Fate(ctx, tree.Root, tree.Serial)
+		return v.Fate(ctx, question, serial)
 	})
 	reports, err := answers(replies, err)
 	if fate := agreedFate(reports); fate != nil {

@@ -17,8 +17,11 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
+// LastFields has the highest field that a format knew of each message. It knew all the fields of any other.
+type LastFields map[protoreflect.FullName]protowire.Number
+
 // lastField has the highest field of each message that could be in a batch, a leaf or a query.
-var lastField = map[protoreflect.FullName]protowire.Number{
+var lastField = LastFields{
 	"calltree.ledger.v1.Batch": 13, "calltree.ledger.v1.Call": 17, "calltree.ledger.v1.Tree": 10, "calltree.ledger.v1.Hop": 2,
 	"calltree.ledger.v1.Result": 9, "calltree.ledger.v1.Vote": 3, "calltree.ledger.v1.Failure": 4, "calltree.v1.Fault": 8,
 	"calltree.v1.Leaf": 5, "calltree.v1.Outcome": 19, "calltree.v1.Applied": 2, "calltree.v1.Event": 6, "calltree.v1.Answer": 4,
@@ -29,14 +32,17 @@ var lastField = map[protoreflect.FullName]protowire.Number{
 const depth = 32
 
 // Hide returns a copy of a message's encoding in which the later fields are unknown ones. Only the message's type is used.
-func Hide(encoded []byte, message proto.Message) []byte {
+func Hide(encoded []byte, message proto.Message) []byte { return lastField.Hide(encoded, message) }
+
+// Hide does the same for any format.
+func (f LastFields) Hide(encoded []byte, message proto.Message) []byte {
 	hidden := bytes.Clone(encoded)
-	hide(hidden, message.ProtoReflect().Descriptor(), depth)
+	f.hide(hidden, message.ProtoReflect().Descriptor(), depth)
 	return hidden
 }
 
-func hide(encoded []byte, message protoreflect.MessageDescriptor, depth int) {
-	last := lastField[message.FullName()]
+func (f LastFields) hide(encoded []byte, message protoreflect.MessageDescriptor, depth int) {
+	last, grown := f[message.FullName()]
 	for len(encoded) > 0 && depth > 0 {
 		number, kind, size := protowire.ConsumeField(encoded)
 		if size < 0 {
@@ -45,11 +51,11 @@ func hide(encoded []byte, message protoreflect.MessageDescriptor, depth int) {
 		_, _, tagSize := protowire.ConsumeTag(encoded)
 		switch field := message.Fields().ByNumber(number); {
 		case field == nil || kind == protowire.StartGroupType: // It is unknown as it is.
-		case number > last:
+		case grown && number > last:
 			putPadded(encoded[:tagSize], protowire.EncodeTag(unusedNumber(message), kind))
 		case field.Message() != nil && kind == protowire.BytesType:
 			inner, _ := protowire.ConsumeBytes(encoded[tagSize:])
-			hide(inner, field.Message(), depth-1)
+			f.hide(inner, field.Message(), depth-1)
 		}
 		encoded = encoded[size:]
 	}
@@ -84,11 +90,20 @@ func ParseQuery(consortium, raw []byte) (*request.Query, error) {
 	return query, nil
 }
 
-// ParseDecree is request.ParseDecree, but it refuses a member with an old key, even an empty one.
+// ParseDecree is request.ParseDecree, but it refuses a proposal that has a later field, even an empty one.
 func ParseDecree(consortium, raw []byte) (*request.Decree, error) {
+	return LastFields{"calltree.v1.Proposal": 12, "calltree.v1.Settlement": 3, "calltree.v1.Member": 3}.ParseDecree(consortium, raw)
+}
+
+// ParseDecree does the same for any format.
+func (f LastFields) ParseDecree(consortium, raw []byte) (*request.Decree, error) {
 	decree, err := request.ParseDecree(consortium, raw)
-	if err == nil && decree.GetMember().GetOldKey() != nil {
-		return nil, errors.New("the proposal has a field that format 2 does not know")
+	if err != nil {
+		return nil, err
 	}
-	return decree, err
+	var signed wire.Decree
+	if signed.UnmarshalVT(raw) != nil || !bytes.Equal(f.Hide(signed.Proposal, decree.Proposal), signed.Proposal) {
+		return nil, errors.New("the proposal has a field that its format does not know")
+	}
+	return decree, nil
 }

@@ -4,3 +4,12 @@ package limits
 // that it has forgotten some. Among sound ledgers there are only those that were in flight when one of their
 // other ledgers went missing.
 const Unfinished = 1 << 18
+
+// A commit's proof may have ProofBytes. One that a ledger remembers counts as one more commit for each ProofUnitBytes.
+const (
+	ProofBytes     = 16 << 10
+	ProofUnitBytes = 64
+)
+
+// Latecomers is how many ledgers that joined after the genesis a tree can name.
+const Latecomers = 1024

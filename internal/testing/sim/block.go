@@ -41,9 +41,13 @@ func (n *node) checkBlock(payload *wire.Payload, result *ledger.Result) {
 		case *wire.Leaf_Applied:
 			applied = append(applied, statement.Applied.Id)
 		case *wire.Leaf_Event:
+			if isSplit(leaf) {
+				n.checkSplit(statement.Event)
+				continue
+			}
 			events, anyEvents = append(events, statement.Event), true
 			a, _ := w.sourceOf(statement.Event)
-			if i+1 < len(result.Leaves) && result.Leaves[i+1].GetEvent() != nil {
+			if i+1 < len(result.Leaves) && result.Leaves[i+1].GetEvent() != nil && !isSplit(result.Leaves[i+1]) {
 				if next, _ := w.sourceOf(result.Leaves[i+1].GetEvent()); next == a {
 					continue
 				}
@@ -64,6 +68,15 @@ func (n *node) checkBlock(payload *wire.Payload, result *ledger.Result) {
 	}
 	for _, id := range applied {
 		w.checkApplied(w.byID[id])
+	}
+}
+
+func isSplit(leaf ledger.Leaf) bool { return leaf.GetEvent().GetName() == request.SplitEvent }
+
+// checkSplit demands that only the rogue drops a commit, since no healthy root is expelled in these worlds.
+func (n *node) checkSplit(event *wire.Event) {
+	if w := n.world; w.rogue == nil || !strings.Contains(string(event.Data), strconv.Quote(w.rogue.Name)) {
+		w.violate(Atomic, "%s says that call %s is split: %s", n.Name, event.Id, event.Data)
 	}
 }
 
@@ -124,8 +137,9 @@ func (n *node) onAnswer(answer *wire.Answer) {
 	if delete(n.unanswered, string(answer.Digest)); repeated && answer.Fault != nil && n.world.fleet != nil {
 		return // Validators may order a decree twice.
 	}
-	// A settlement may come after the decision, or commit what never voted.
-	if cause := reason.Cause(answer.Fault.GetCause()); cause == reason.NoTree || cause == reason.NeverVoted {
+	// A settlement may come after the decision, before the deadline, or commit what never voted or has no proof.
+	unsettled := []reason.Cause{reason.NoTree, reason.RootMayAct, reason.NeverVoted, reason.NoProof}
+	if slices.Contains(unsettled, reason.Cause(answer.Fault.GetCause())) {
 		return
 	}
 	if answer.Fault.GetCause() == string(reason.QueueFull) && n.world.queueBytes != 0 {

@@ -29,6 +29,7 @@ const (
 	Lease        Promise = "a shared lock lapses with its lease, and nothing final is decided after that"
 	Cap          Promise = "a foreign root holds no more than its caps"
 	Handover     Promise = "every approved rotation takes effect"
+	Settled      Promise = "whatever operators settle, healthy participants end a tree on one side, and a split is told"
 	Liveness     Promise = "ledgers keep running, and fall idle when there is nothing to do"
 )
 

@@ -182,7 +182,7 @@ func (n *node) settle(holds []*wire.HoldDetail) {
 	if i < 0 || n.expelledAt == nil || len(n.decrees) > 0 {
 		return
 	}
-	settlement := &wire.Settlement{Root: holds[i].Root, Serial: holds[i].Serial, Commit: w.chance(50)}
+	settlement := &wire.Settlement{Root: holds[i].Root, Serial: holds[i].Serial, Commit: w.chance(50), Guess: true}
 	w.tally["settlements"]++
 	w.treeNamed(settlement.Root, settlement.Serial).show(n, settlement.Commit)
 	n.decree(&wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}})

@@ -50,6 +50,13 @@ func TestSeeds(t *testing.T) {
 	runSeeds(t, *seedCount, 500, Run, slices.Concat(cases, mutations((&ledgerpb.Batch{}).ProtoReflect().Descriptor())))
 }
 
+func TestSettlementSeeds(t *testing.T) {
+	runSeeds(t, *seedCount, 500, RunSettlement, []string{
+		"fences", "guesses", "commits by a proof", "commits behind a fence", "steps that a ledger refused",
+		"blocks in which a fence held up a commit", "guesses that split a tree from its root",
+	})
+}
+
 // runSeeds runs some seeds on all cores. If there are enough of them, they must reach every case.
 func runSeeds(t *testing.T, count uint64, enough int, run func(seed uint64) (Tally, error), cases []string) {
 	var (

@@ -154,7 +154,8 @@ export class Draft implements Required<Terms> {
       throw new ProofError("the receipt is genuine, but is not of a call with this id, method, arguments and signers");
     }
     const outcome = new CertifiedOutcome(own, statement);
-    if (outcome.status === "committed" && this.contractVersion !== 0 && outcome.contractVersion !== this.contractVersion) {
+    const committed = outcome.status === "committed" || outcome.status === "split";
+    if (committed && this.contractVersion !== 0 && outcome.contractVersion !== this.contractVersion) {
       throw new ProofError(`the receipt does not show that version ${this.contractVersion} of the contract ran`);
     }
     return outcome;

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/consortium.proto.
  */
 export const file_calltree_v1_consortium: GenFile = /*@__PURE__*/
-  fileDesc("ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIt4BCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIkCgdtZW1iZXJzGAYgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyIkwKBk1lbWJlchIMCgRuYW1lGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSDwoHYXVkaXRvchgDIAEoCBIPCgdvbGRfa2V5GAQgASgMIn8KCVZhbGlkYXRvchIMCgRuYW1lGAEgASgJEhAKCG5vZGVfa2V5GAIgASgMEg8KB2Jsc19rZXkYAyABKAwSFgoOYmxzX3Bvc3Nlc3Npb24YBCABKAwSFAoMcGVlcl9hZGRyZXNzGAUgASgJEhMKC2FwaV9hZGRyZXNzGAYgASgJIn4KDFZhbGlkYXRvclNldBIOCgZsZWRnZXIYASABKAkSDQoFZXBvY2gYAiABKAQSIwoGc2NoZW1lGAMgASgOMhMuY2FsbHRyZWUudjEuU2NoZW1lEioKCnZhbGlkYXRvcnMYBCADKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3IiMAoPQ29udHJhY3RWZXJzaW9uEgwKBG5hbWUYASABKAkSDwoHdmVyc2lvbhgCIAEoDSKqAQoGTGltaXRzEhcKD2lkX3JldGVudGlvbl9tcxgBIAEoAxINCgV0cmVlcxgCIAEoDRIWCg5sb2Nrc19wZXJfcm9vdBgDIAEoDRIWCg5ob2xkc19wZXJfcm9vdBgEIAEoDRIbChNzdHJlYW1fd2luZG93X2J5dGVzGAUgASgNEhMKC2Jsb2NrX3N0ZXBzGAYgASgNEhYKDmJ5dGVzX3Blcl9yb290GAcgASgNIqEDCghQcm9wb3NhbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBm51bWJlchgEIAEoBBIpCghyb3RhdGlvbhgFIAEoCzIVLmNhbGx0cmVlLnYxLlJvdGF0aW9uSAASJQoGbWVtYmVyGAYgASgLMhMuY2FsbHRyZWUudjEuTWVtYmVySAASKQoEcGVlchgHIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldEgAEiUKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0c0gAEi0KCmFjdGl2YXRpb24YCSABKAsyFy5jYWxsdHJlZS52MS5BY3RpdmF0aW9uSAASEwoJZXhwdWxzaW9uGAogASgJSAASLQoKc2V0dGxlbWVudBgLIAEoCzIXLmNhbGx0cmVlLnYxLlNldHRsZW1lbnRIABIvCgpzdWNjZXNzb3JzGAwgASgLMhkuY2FsbHRyZWUudjEuVmFsaWRhdG9yU2V0SABCCAoGY2hhbmdlIjoKClNldHRsZW1lbnQSDAoEcm9vdBgBIAEoCRIOCgZzZXJpYWwYAiABKAYSDgoGY29tbWl0GAMgASgIIkIKCFJvdGF0aW9uEgwKBHNlYXQYASABKA0SKAoIbmV3Y29tZXIYAiABKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3IiXAoKQWN0aXZhdGlvbhIuCghjb250cmFjdBgBIAEoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhIOCgZoZWlnaHQYAiABKAQSDgoGc291cmNlGAMgASgJIkUKBkRlY3JlZRIQCghwcm9wb3NhbBgBIAEoDBIpCglhcHByb3ZhbHMYAiADKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUiMgoJU2lnbmF0dXJlEhIKCnB1YmxpY19rZXkYASABKAwSEQoJc2lnbmF0dXJlGAIgASgMKkQKBlNjaGVtZRIWChJTQ0hFTUVfVU5TUEVDSUZJRUQQABIOCgpTQ0hFTUVfQkxTEAESEgoOU0NIRU1FX0VEMjU1MTkQAkIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
+  fileDesc("ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIt4BCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIkCgdtZW1iZXJzGAYgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyIkwKBk1lbWJlchIMCgRuYW1lGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSDwoHYXVkaXRvchgDIAEoCBIPCgdvbGRfa2V5GAQgASgMIn8KCVZhbGlkYXRvchIMCgRuYW1lGAEgASgJEhAKCG5vZGVfa2V5GAIgASgMEg8KB2Jsc19rZXkYAyABKAwSFgoOYmxzX3Bvc3Nlc3Npb24YBCABKAwSFAoMcGVlcl9hZGRyZXNzGAUgASgJEhMKC2FwaV9hZGRyZXNzGAYgASgJIn4KDFZhbGlkYXRvclNldBIOCgZsZWRnZXIYASABKAkSDQoFZXBvY2gYAiABKAQSIwoGc2NoZW1lGAMgASgOMhMuY2FsbHRyZWUudjEuU2NoZW1lEioKCnZhbGlkYXRvcnMYBCADKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3IiMAoPQ29udHJhY3RWZXJzaW9uEgwKBG5hbWUYASABKAkSDwoHdmVyc2lvbhgCIAEoDSKqAQoGTGltaXRzEhcKD2lkX3JldGVudGlvbl9tcxgBIAEoAxINCgV0cmVlcxgCIAEoDRIWCg5sb2Nrc19wZXJfcm9vdBgDIAEoDRIWCg5ob2xkc19wZXJfcm9vdBgEIAEoDRIbChNzdHJlYW1fd2luZG93X2J5dGVzGAUgASgNEhMKC2Jsb2NrX3N0ZXBzGAYgASgNEhYKDmJ5dGVzX3Blcl9yb290GAcgASgNIsYDCghQcm9wb3NhbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBm51bWJlchgEIAEoBBIpCghyb3RhdGlvbhgFIAEoCzIVLmNhbGx0cmVlLnYxLlJvdGF0aW9uSAASJQoGbWVtYmVyGAYgASgLMhMuY2FsbHRyZWUudjEuTWVtYmVySAASKQoEcGVlchgHIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldEgAEiUKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0c0gAEi0KCmFjdGl2YXRpb24YCSABKAsyFy5jYWxsdHJlZS52MS5BY3RpdmF0aW9uSAASEwoJZXhwdWxzaW9uGAogASgJSAASLQoKc2V0dGxlbWVudBgLIAEoCzIXLmNhbGx0cmVlLnYxLlNldHRsZW1lbnRIABIvCgpzdWNjZXNzb3JzGAwgASgLMhkuY2FsbHRyZWUudjEuVmFsaWRhdG9yU2V0SAASIwoFZmVuY2UYDSABKAsyEi5jYWxsdHJlZS52MS5GZW5jZUgAQggKBmNoYW5nZSJ5CgpTZXR0bGVtZW50EgwKBHJvb3QYASABKAkSDgoGc2VyaWFsGAIgASgGEg4KBmNvbW1pdBgDIAEoCBINCgVwcm9vZhgEIAEoDBINCgVndWVzcxgFIAEoCBIOCgZmZW5jZWQYBiABKAgSDwoHd2l0aG91dBgHIAMoCSIlCgVGZW5jZRIMCgRyb290GAEgASgJEg4KBnNlcmlhbBgCIAEoBiJCCghSb3RhdGlvbhIMCgRzZWF0GAEgASgNEigKCG5ld2NvbWVyGAIgASgLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yIlwKCkFjdGl2YXRpb24SLgoIY29udHJhY3QYASABKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SDgoGaGVpZ2h0GAIgASgEEg4KBnNvdXJjZRgDIAEoCSJFCgZEZWNyZWUSEAoIcHJvcG9zYWwYASABKAwSKQoJYXBwcm92YWxzGAIgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlIjIKCVNpZ25hdHVyZRISCgpwdWJsaWNfa2V5GAEgASgMEhEKCXNpZ25hdHVyZRgCIAEoDCpECgZTY2hlbWUSFgoSU0NIRU1FX1VOU1BFQ0lGSUVEEAASDgoKU0NIRU1FX0JMUxABEhIKDlNDSEVNRV9FRDI1NTE5EAJCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM");
 
 /**
  * Genesis founds a consortium. The consortium's id is the SHA-256 of these bytes as distributed.
@@ -403,6 +403,12 @@ export type Proposal = Message<"calltree.v1.Proposal"> & {
      */
     value: ValidatorSet;
     case: "successors";
+  } | {
+    /**
+     * @generated from field: calltree.v1.Fence fence = 13;
+     */
+    value: Fence;
+    case: "fence";
   } | { case: undefined; value?: undefined };
 };
 
@@ -435,6 +441,34 @@ export type Settlement = Message<"calltree.v1.Settlement"> & {
    * @generated from field: bool commit = 3;
    */
   commit: boolean;
+
+  /**
+   * For a commit: the root's proof, as in Outcome.
+   *
+   * @generated from field: bytes proof = 4;
+   */
+  proof: Uint8Array;
+
+  /**
+   * The approvers accept that the root may have decided otherwise. Any settlement of a tree that has voted needs this or a proof.
+   *
+   * @generated from field: bool guess = 5;
+   */
+  guess: boolean;
+
+  /**
+   * Whether the tree is fenced on this ledger. What the other ledgers had to have done first depends on that.
+   *
+   * @generated from field: bool fenced = 6;
+   */
+  fenced: boolean;
+
+  /**
+   * Ledgers that may have taken part and were not asked, since they are gone and this ledger has never registered them.
+   *
+   * @generated from field: repeated string without = 7;
+   */
+  without: string[];
 };
 
 /**
@@ -443,6 +477,30 @@ export type Settlement = Message<"calltree.v1.Settlement"> & {
  */
 export const SettlementSchema: GenMessage<Settlement> = /*@__PURE__*/
   messageDesc(file_calltree_v1_consortium, 8);
+
+/**
+ * Fence keeps this ledger from applying an expelled root's commit of one tree, so that another ledger can guess how it ended.
+ *
+ * @generated from message calltree.v1.Fence
+ */
+export type Fence = Message<"calltree.v1.Fence"> & {
+  /**
+   * @generated from field: string root = 1;
+   */
+  root: string;
+
+  /**
+   * @generated from field: fixed64 serial = 2;
+   */
+  serial: bigint;
+};
+
+/**
+ * Describes the message calltree.v1.Fence.
+ * Use `create(FenceSchema)` to create a new message.
+ */
+export const FenceSchema: GenMessage<Fence> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 9);
 
 /**
  * Rotation gives a seat to a newcomer, as soon as the newcomer reports that it has caught up.
@@ -466,7 +524,7 @@ export type Rotation = Message<"calltree.v1.Rotation"> & {
  * Use `create(RotationSchema)` to create a new message.
  */
 export const RotationSchema: GenMessage<Rotation> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 9);
+  messageDesc(file_calltree_v1_consortium, 10);
 
 /**
  * Activation makes a contract version the one that new segments run.
@@ -499,7 +557,7 @@ export type Activation = Message<"calltree.v1.Activation"> & {
  * Use `create(ActivationSchema)` to create a new message.
  */
 export const ActivationSchema: GenMessage<Activation> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 10);
+  messageDesc(file_calltree_v1_consortium, 11);
 
 /**
  * Decree is a proposal with its approvals, which are signatures by node keys.
@@ -523,7 +581,7 @@ export type Decree = Message<"calltree.v1.Decree"> & {
  * Use `create(DecreeSchema)` to create a new message.
  */
 export const DecreeSchema: GenMessage<Decree> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 11);
+  messageDesc(file_calltree_v1_consortium, 12);
 
 /**
  * Signature is a signature with the key that made it.
@@ -547,7 +605,7 @@ export type Signature = Message<"calltree.v1.Signature"> & {
  * Use `create(SignatureSchema)` to create a new message.
  */
 export const SignatureSchema: GenMessage<Signature> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 12);
+  messageDesc(file_calltree_v1_consortium, 13);
 
 /**
  * Scheme is how a validator set signs headers.

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/fate.proto.
  */
 export const file_calltree_v1_fate: GenFile = /*@__PURE__*/
-  fileDesc("ChZjYWxsdHJlZS92MS9mYXRlLnByb3RvEgtjYWxsdHJlZS52MSIpCgtGYXRlUmVxdWVzdBIMCgRyb290GAEgASgJEgwKBGNsdWUYAiABKAwilwEKDEZhdGVSZXNwb25zZRIfCgRmYXRlGAEgASgOMhEuY2FsbHRyZWUudjEuRmF0ZRIRCglmb3Jnb3RfbXMYBiABKAMSDQoFcHJvb2YYByABKAwSDQoFdm90ZWQYAiABKAgSEgoKdW5yZWNvcmRlZBgDIAEoCBISCgpzdGFydGVkX21zGAQgASgDEg0KBXBlZXJzGAUgAygJKlUKBEZhdGUSFAoQRkFURV9VTlNQRUNJRklFRBAAEhEKDUZBVEVfSU5fRE9VQlQQARISCg5GQVRFX0NPTU1JVFRFRBACEhAKDEZBVEVfQUJPUlRFRBADQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z");
+  fileDesc("ChZjYWxsdHJlZS92MS9mYXRlLnByb3RvEgtjYWxsdHJlZS52MSJSCgtGYXRlUmVxdWVzdBIMCgRyb290GAEgASgJEgwKBGNsdWUYAiABKAwSEQoJbGVhc2VfZW5kGAMgASgDEhQKDGNvbW1pdF9wcm9vZhgEIAEoDCK4AgoMRmF0ZVJlc3BvbnNlEh8KBGZhdGUYASABKA4yES5jYWxsdHJlZS52MS5GYXRlEhEKCWZvcmdvdF9tcxgGIAEoAxINCgVwcm9vZhgHIAEoDBIOCgZjbG9zZWQYCCABKAgSFAoMY29tbWl0X3Byb29mGAkgASgMEg0KBXZvdGVkGAIgASgIEhIKCnVucmVjb3JkZWQYAyABKAgSEgoKc3RhcnRlZF9tcxgEIAEoAxIRCglsZWFzZV9lbmQYCiABKAMSDgoGbGFwc2VkGAsgASgIEg4KBmZlbmNlZBgMIAEoCBIQCghwcm92YWJsZRgNIAEoCBIOCgZwcm92ZWQYDiABKAgSDQoFcGVlcnMYBSADKAkSEAoIZXhwZWxsZWQYDyADKAkSEgoKbGF0ZWNvbWVycxgQIAMoCSpVCgRGYXRlEhQKEEZBVEVfVU5TUEVDSUZJRUQQABIRCg1GQVRFX0lOX0RPVUJUEAESEgoORkFURV9DT01NSVRURUQQAhIQCgxGQVRFX0FCT1JURUQQA0IjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
 
 /**
  * @generated from message calltree.v1.FateRequest
@@ -29,6 +29,20 @@ export type FateRequest = Message<"calltree.v1.FateRequest"> & {
    * @generated from field: bytes clue = 2;
    */
   clue: Uint8Array;
+
+  /**
+   * The end of the tree's lease, by the root's time.
+   *
+   * @generated from field: int64 lease_end = 3;
+   */
+  leaseEnd: bigint;
+
+  /**
+   * A commit's proof, for a ledger that has the tree in doubt to judge.
+   *
+   * @generated from field: bytes commit_proof = 4;
+   */
+  commitProof: Uint8Array;
 };
 
 /**
@@ -59,11 +73,25 @@ export type FateResponse = Message<"calltree.v1.FateResponse"> & {
   /**
    * Unless the fate is unspecified: the second half of the clue's hash, which only a ledger in the tree can know.
    *
-   * The rest is only for a tree in doubt whose root this ledger has expelled.
-   *
    * @generated from field: bytes proof = 7;
    */
   proof: Uint8Array;
+
+  /**
+   * The tree can no longer vote here: its lease has ended by this ledger's time, and its root is expelled or not registered.
+   *
+   * @generated from field: bool closed = 8;
+   */
+  closed: boolean;
+
+  /**
+   * For a commit: its proof, if it came with one.
+   *
+   * The rest is only for a tree in doubt whose root this ledger has expelled.
+   *
+   * @generated from field: bytes commit_proof = 9;
+   */
+  commitProof: Uint8Array;
 
   /**
    * The tree has finished here, so its root may have committed it.
@@ -87,11 +115,54 @@ export type FateResponse = Message<"calltree.v1.FateResponse"> & {
   startedMs: bigint;
 
   /**
-   * The ledgers that this one has registered and not expelled.
+   * @generated from field: int64 lease_end = 10;
+   */
+  leaseEnd: bigint;
+
+  /**
+   * Its lease has lapsed here, so a root with sound clocks can no longer decide to commit it.
+   *
+   * @generated from field: bool lapsed = 11;
+   */
+  lapsed: boolean;
+
+  /**
+   * @generated from field: bool fenced = 12;
+   */
+  fenced: boolean;
+
+  /**
+   * If its root has committed it, there is a proof of that. Trees from before format 4 have none.
+   *
+   * @generated from field: bool provable = 13;
+   */
+  provable: boolean;
+
+  /**
+   * The request's proof is the root's, and counts a vote of this ledger's.
+   *
+   * @generated from field: bool proved = 14;
+   */
+  proved: boolean;
+
+  /**
+   * The ledgers that this one has registered and not expelled, and those that it has expelled.
    *
    * @generated from field: repeated string peers = 5;
    */
   peers: string[];
+
+  /**
+   * @generated from field: repeated string expelled = 15;
+   */
+  expelled: string[];
+
+  /**
+   * The ledgers besides the founders that the tree says its root had registered.
+   *
+   * @generated from field: repeated string latecomers = 16;
+   */
+  latecomers: string[];
 };
 
 /**

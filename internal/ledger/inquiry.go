@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"slices"
+
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
+)
+
+// AnswerFate says what became of a tree here. It reads the ledger only through look, which it calls twice, so that blocks
+// can go on while it hashes.
+func AnswerFate(asked *wire.FateRequest, look func(func(*Ledger)) error) (*wire.FateResponse, error) {
+	var name string
+	var serials []uint64
+	answer := &wire.FateResponse{}
+	err := look(func(l *Ledger) {
+		name, serials = l.name, l.knownSerials(asked.Root)
+		l.describeRoot(asked, answer)
+	})
+	if serial, found := request.FindSerial(name, serials, asked.Clue); found {
+		err = look(func(l *Ledger) {
+			answer = l.fateOf(asked, serial)
+			l.describeRoot(asked, answer)
+		})
+		_, answer.Proof = request.FateTokens(name, serial)
+	}
+	return answer, err
+}
+
+// describeRoot adds what holds for any tree of the root.
+func (l *Ledger) describeRoot(asked *wire.FateRequest, answer *wire.FateResponse) {
+	root := l.streams[asked.Root]
+	answer.Closed = asked.LeaseEnd > 0 && l.clock.TimeMs >= asked.LeaseEnd && l.format() >= 4 && (root == nil || root.Expelled)
+	if root != nil {
+		answer.ForgotMs = root.fates.ForgotMs
+	}
+}
+
+func (l *Ledger) fateOf(asked *wire.FateRequest, serial uint64) *wire.FateResponse {
+	if p := l.presenceOf(asked.Root, serial); p != nil {
+		return l.describeDoubt(p, asked.CommitProof)
+	}
+	if root := l.streams[asked.Root]; root != nil {
+		fate := &wire.FateResponse{Fate: root.fates.of(serial), CommitProof: []byte(root.fates.applied.Get(serial).proof)}
+		if place, settled := root.fates.findSettled(serial); settled {
+			fate.CommitProof = root.fates.Settled[place].Proof
+		}
+		return fate
+	}
+	for _, c := range l.unapplied {
+		if c.Serial == serial {
+			return &wire.FateResponse{Fate: wire.Fate_FATE_COMMITTED, CommitProof: c.Proof}
+		}
+	}
+	return &wire.FateResponse{}
+}
+
+// knownSerials returns those of a root's trees that are here or are remembered, in no order.
+func (l *Ledger) knownSerials(root string) (serials []uint64) {
+	if other := l.streams[root]; other != nil {
+		serials = slices.AppendSeq(slices.Collect(other.trees.bySerial.Keys()), other.fates.applied.Keys())
+		for _, settled := range other.fates.Settled {
+			serials = append(serials, settled.Serial)
+		}
+	} else if root == l.name {
+		serials = slices.Collect(l.rooted.bySerial.Keys())
+		for _, c := range l.unapplied {
+			serials = append(serials, c.Serial)
+		}
+	}
+	return serials
+}
+
+func (l *Ledger) describeDoubt(p *presence, proof []byte) *wire.FateResponse {
+	doubt := &wire.FateResponse{Fate: wire.Fate_FATE_IN_DOUBT}
+	if p.isRoot() || !p.forest.root.Expelled {
+		return doubt
+	}
+	doubt.Voted, doubt.Unrecorded, doubt.Fenced = p.mayHaveCommitted(), !p.Recorded, p.Fenced
+	doubt.StartedMs, doubt.LeaseEnd, doubt.Lapsed = p.Tree.StartedMs, p.Tree.LeaseEnd, p.LeaseOver
+	doubt.Provable, doubt.Proved, doubt.Latecomers = p.provable(), l.provedVotes(p, proof) > 0, p.Tree.Latecomers
+	for _, other := range l.peers {
+		if other.Expelled {
+			doubt.Expelled = append(doubt.Expelled, other.Peer())
+		} else {
+			doubt.Peers = append(doubt.Peers, other.Peer())
+		}
+	}
+	return doubt
+}

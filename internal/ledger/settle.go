@@ -1,0 +1,110 @@
+package ledger
+
+import (
+	"fmt"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
+)
+
+// A settlement ends one tree of an expelled root on this ledger. A commit needs the root's proof, which also says how many votes
+// were counted. An abort of a tree that has voted is a guess, since the root may have committed and told nobody.
+//
+// While one ledger guesses, the root's commit could reach another. So the ledgers that hold for a tree guess one at a time, in
+// the order of their names, and all but the first are fenced beforehand: they leave the root's commit unconsumed, and end the
+// tree as the ledgers before them did. Package govern checks that order, since a ledger cannot see the others. This file checks
+// all that a ledger can know by itself.
+//
+// Having a fenced ledger consume the commit and put it aside would be simpler, and would free the batches behind it. But the
+// root would take that acknowledgement for the end of the tree, and have the first ledger forget that it had committed.
+
+// fenceRetryMs is how often a batch that a fence holds up is delivered again.
+const fenceRetryMs = 1000
+
+// orphan returns a tree whose root has been expelled, or why governance may not touch it.
+func (l *Ledger) orphan(root string, serial uint64) (*presence, *wire.Fault) {
+	if other := l.streams[root]; other == nil || !other.Expelled {
+		return nil, l.fault(contract.Invalid, reason.NotExpelled, root)
+	}
+	if p := l.presenceOf(root, serial); p != nil {
+		return p, nil
+	}
+	return nil, l.fault(contract.Invalid, reason.NoTree, root, fmt.Sprintf("%016x", serial))
+}
+
+func (l *Ledger) fence(fence *wire.Fence) *wire.Fault {
+	p, fault := l.orphan(fence.Root, fence.Serial)
+	if fault == nil && !p.Fenced {
+		p.Fenced = true
+		p.forest.fences++
+	}
+	return fault
+}
+
+// heldByFence reports whether a batch must wait, because it would commit a fenced tree.
+func (l *Ledger) heldByFence(root *peer, batch *stream.Inbound) bool {
+	for i := 0; i < len(batch.Commits) && root.trees.fences > 0; i++ {
+		if p := root.trees.bySerial.Get(batch.Commits[i]); p != nil && p.Fenced && batch.Counted[i] > 0 {
+			root.WaitsUntilMs = l.latestStamp() + fenceRetryMs
+			return true
+		}
+	}
+	return false
+}
+
+// settleTree stands in for the decision of an expelled root.
+func (l *Ledger) settleTree(settlement *wire.Settlement) *wire.Fault {
+	p, fault := l.orphan(settlement.Root, settlement.Serial)
+	if fault != nil {
+		return fault
+	}
+	counted, cause := l.judgeSettlement(p, settlement)
+	if cause != "" {
+		return l.fault(contract.Invalid, cause)
+	}
+	l.rememberSettlement(p, settlement)
+	l.leave(p, counted)
+	return nil
+}
+
+// judgeSettlement returns how many votes a settlement commits, or why it is refused.
+func (l *Ledger) judgeSettlement(p *presence, s *wire.Settlement) (counted uint32, refusal reason.Cause) {
+	switch {
+	case s.Commit && p.Votes == 0:
+		return 0, reason.NeverVoted
+	case s.Commit && l.format() < 4:
+		return p.Votes, ""
+	case !s.Commit && (l.format() < 4 || !p.mayHaveCommitted()):
+		return 0, ""
+	case s.Fenced != p.Fenced:
+		return 0, reason.FencedSince
+	case s.Commit && p.provable():
+		if counted = l.provedVotes(p, s.Proof); counted == 0 {
+			return 0, reason.NoProof
+		}
+		return counted, ""
+	case !s.Guess:
+		return 0, reason.NoConsent
+	case s.Commit:
+		return p.Votes, ""
+	case !p.LeaseOver:
+		return 0, reason.RootMayAct
+	}
+	return 0, ""
+}
+
+func (p *presence) mayHaveCommitted() bool { return p.Votes > 0 && !p.Tree.DryRun }
+
+// provable reports whether a commit of the tree would have a proof that this ledger can check.
+func (p *presence) provable() bool { return p.Tree.Provable && len(p.Secrets) == int(p.Votes) }
+
+// provedVotes returns how many of this ledger's votes a proof shows that the root has committed.
+func (l *Ledger) provedVotes(p *presence, proof []byte) uint32 {
+	if !p.provable() {
+		return 0
+	}
+	return uint32(request.ProvedVote(proof, l.name, p.Secrets) + 1)
+}

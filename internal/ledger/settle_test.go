@@ -1,0 +1,155 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+const leaseMs = limits.DefaultDeadlineMs + 2*limits.LeaseGraceMs
+
+func settlement(s *wire.Settlement) *wire.Proposal {
+	return &wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: s}}
+}
+
+func fence(root string, serial uint64) *wire.Proposal {
+	return &wire.Proposal{Change: &wire.Proposal_Fence{Fence: &wire.Fence{Root: root, Serial: serial}}}
+}
+
+func TestAnAbortNeedsConsentAndWaitsForTheDeadline(t *testing.T) {
+	w := newWorld(t, "b f 0\nc f 0", nil)
+	serial := w.strand("t")
+	w.wantAnswer("c", expulsion("a"), "")
+	w.wantAnswer("c", settlement(&wire.Settlement{Root: "a", Serial: serial, Guess: true}), "may yet commit it")
+	w.pass(leaseMs)
+	w.wantAnswer("c", settlement(&wire.Settlement{Root: "a", Serial: serial}), "was not approved as one")
+	w.wantAnswer("c", settlement(&wire.Settlement{Root: "a", Serial: serial, Guess: true}), "")
+}
+
+func TestAFenceHoldsUpTheRootsCommitUntilTheTreeIsSettled(t *testing.T) {
+	w := newWorld(t, "b f 0\nc f 0", nil)
+	w.restarts = true
+	serial := w.strand("t")
+	commit := &wire.Settlement{Root: "a", Serial: serial, Commit: true, Proof: w.outcomes["t"].CommitProof}
+	w.wantAnswer("c", fence("a", serial), "has not been expelled")
+	w.wantAnswer("c", expulsion("a"), "")
+	w.wantAnswer("c", fence("a", serial), "")
+	w.cut["a>c"] = false
+	w.pass(leaseMs)
+	w.wantFates(serial, "COMMITTED COMMITTED IN_DOUBT")
+	if peer := w.ledger("c").View().Peers["a"]; peer.Fences != 1 || peer.WaitsUntilMs == 0 {
+		t.Errorf("c says %+v", peer)
+	}
+	w.wantAnswer("c", registration(w.ledger("a").View().Validators), "is fenced here")
+	w.wantAnswer("c", settlement(commit), "fenced here since")
+	commit.Fenced = true
+	w.wantAnswer("c", settlement(commit), "")
+	w.pass(2000)
+	if !slices.Contains(w.log, "a: t applied everywhere") || w.balance("c", "f") != 1 {
+		t.Errorf("c has %d after %q", w.balance("c", "f"), w.log)
+	}
+}
+
+// d takes part in a's tree. Once a has committed it, d calls c again, and c votes a second time.
+func TestASettlementCommitsOnlyWhatTheRootsProofCounts(t *testing.T) {
+	w := newWorld(t, "c f 0", nil)
+	w.restarts = true
+	d := newRogue(w)
+	w.submit(w.fresh("t", "a", "start c [ add f 1 ] start d [ ] join 0 join 1"))
+	w.settle()
+	w.cut["a>c"] = true
+	call := d.calls("a")[0]
+	d.answer(call)
+	d.start(d.call(call.Tree, "c/s.run", "add f 10", 1, 0))
+	serial, proof := call.Tree.Serial, w.outcomes["t"].CommitProof
+	if holds := w.ledger("c").Holds("", "a"); len(holds) == 0 || holds[0].Amount != 11 {
+		t.Fatalf("c holds %q", w.holds())
+	}
+	w.wantAnswer("c", expulsion("a"), "")
+
+	// d knows the names, its own secret and c's tag, but not c's secret.
+	renamed := slices.Concat([]byte("c/"), proof[len("c,d/"):][:8])
+	for _, forged := range [][]byte{nil, renamed, request.CommitProof([]string{"c", "d"}, []uint64{0, 0}), proof[:len(proof)-1]} {
+		commit := &wire.Settlement{Root: "a", Serial: serial, Commit: true, Guess: true, Proof: forged}
+		w.wantAnswer("c", settlement(commit), "nothing shows")
+	}
+	w.wantAnswer("c", settlement(&wire.Settlement{Root: "a", Serial: serial, Commit: true, Proof: proof}), "")
+	if kept := fateOn(w.ledger("c"), "a", serial).CommitProof; w.balance("c", "f") != 1 || !slices.Equal(kept, proof) {
+		t.Errorf("c has a balance of %d, and the proof %q", w.balance("c", "f"), kept)
+	}
+}
+
+func TestATreeOfFormatThreeIsCommittedOnlyAsAGuess(t *testing.T) {
+	w := newWorld(t, "b f 0\nc f 0", nil)
+	w.upgrade(3)
+	serial := w.strand("t")
+	w.upgrade(limits.Format)
+	w.wantAnswer("c", expulsion("a"), "")
+	w.wantAnswer("c", settlement(&wire.Settlement{Root: "a", Serial: serial, Commit: true}), "was not approved as one")
+	w.wantAnswer("c", settlement(&wire.Settlement{Root: "a", Serial: serial, Commit: true, Guess: true}), "")
+	if w.balance("c", "f") != 1 {
+		t.Errorf("c has %d", w.balance("c", "f"))
+	}
+}
+
+// The tree has begun on a, and b's call to c is under way, when those two expel its root. They let it back after its lease.
+func TestALedgerThatHasSaidThatItHasNoPartNeverVotes(t *testing.T) {
+	w := newWorld(t, "", nil)
+	d := newRogue(w)
+	w.cut["b>c"] = true
+	tree := d.tree(1)
+	d.start(d.call(tree, "b/s.run", "call c [ put k v ]", 0))
+	d.start(d.call(tree, "a/s.run", "call d [ ]", 1))
+	w.wantAnswer("a", expulsion("d"), "")
+	w.wantAnswer("c", expulsion("d"), "")
+	w.nowMs += leaseMs
+	for _, name := range []string{"a", "c"} {
+		w.wantAnswer(name, registration(w.ledger("d").View().Validators), "")
+	}
+	w.deliver(w.ledger("b"), w.ledger("c"))
+	if w.pass(1000); len(d.heard("a").Votes)+len(d.heard("c").Votes) > 0 {
+		t.Errorf("a and c have voted: %v, %v", d.heard("a").Votes, d.heard("c").Votes)
+	}
+}
+
+func TestATreeCommitsOnNoLedgerThatItDoesNotName(t *testing.T) {
+	w := newWorld(t, "b f 0\ne f 0", nil)
+	w.submit(w.fresh("early", "a", "call b [ add f 1 ] call e [ add f 1 ]"))
+	w.wantAnswer("a", registration(w.ledger("e").View().Validators), "")
+	if w.settle(); w.outcomes["early"].Fault.GetCause() != "registered_since" {
+		t.Errorf("got %v", w.outcomes["early"])
+	}
+	w.submit(w.fresh("t", "a", "call b [ add f 1 ] call e [ add f 1 ]"))
+	w.cut["b>a"] = true
+	w.settle()
+	w.wantAnswer("b", expulsion("a"), "")
+	if named := fateOn(w.ledger("b"), "a", w.ledger("b").Holds("", "a")[0].Serial).Latecomers; !slices.Equal(named, []string{"e"}) {
+		t.Errorf("b names %q", named)
+	}
+}
+
+func TestFormatThreeKnowsNoFieldOfASettlement(t *testing.T) {
+	w := newWorld(t, "", nil)
+	w.upgrade(3)
+	d, b := newRogue(w), w.ledger("b")
+	call := d.call(d.tree(1), "b/s.run", "put k v", 0)
+	call.Tree.Latecomers = []string{"not a name"}
+	batch := testbed.Encode(&ledgerpb.Batch{Version: limits.Version, Calls: []*ledgerpb.Call{call}})
+	d.offerBytes("b", protowire.AppendVarint(protowire.AppendTag(batch, 21, protowire.VarintType), 1))
+	if votes := d.heard("b").Votes; len(votes) != 1 || votes[0].Secret != 0 {
+		t.Fatalf("b has voted %v", votes)
+	}
+	w.wantAnswer("b", expulsion("d"), "")
+	w.decree(b, fence("d", 1))
+	w.decree(b, settlement(&wire.Settlement{Root: "d", Serial: 1, Guess: true}))
+	if enacted := b.View().Enacted; enacted != 1 {
+		t.Errorf("b has taken %d proposals", enacted)
+	}
+}

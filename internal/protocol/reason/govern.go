@@ -1,0 +1,20 @@
+package reason
+
+// Why a proposal was not enacted, where it would have done other than its approvers saw.
+var (
+	RotationWaits = define("rotation_waits", "seat %s still waits for %s to take it, and only one seat can change hands at a time")
+	OtherPeer     = define("other_peer",
+		"ledger %s is known here under other validators, at epoch %s: name those or later ones, or give a new ledger a new name")
+)
+
+// Why a tree was not settled.
+var (
+	NoConsent   = define("no_consent", "the root may have decided otherwise, so this is a guess, and it was not approved as one")
+	RootMayAct  = define("root_may_act", "the tree's deadline has not passed, so its root may yet commit it")
+	NoProof     = define("no_proof", "nothing shows that the root committed the tree with a vote of this ledger's")
+	FencedSince = define("fenced_since", "the tree has been fenced here since this was proposed")
+	StillFenced = define("still_fenced", "a tree of ledger %s is fenced here, and must be settled before that ledger comes back")
+)
+
+// RegisteredSince refuses a tree that reaches a ledger which its root had not registered when the tree began.
+var RegisteredSince = define("registered_since", "ledger %s registered ledger %s after the tree had begun")
