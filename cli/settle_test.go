@@ -114,7 +114,7 @@ func TestSettlingTheTreesOfARootThatIsGone(t *testing.T) {
 		exits(8).says("SPLIT")
 	u.try("verify %s/split", files).exits(8).says("SPLIT")
 	line := fmt.Sprintf(`{"id":%q,"method":"shop/shop.sell","args":{"ledgers":["tax"]}}`, lone.ID)
-	u.try("batch %s --as bob", write(t, filepath.Join(files, "deal.jsonl"), line)).exits(8).says("1 split")
+	u.try("batch %s --as bob --patience 0", write(t, filepath.Join(files, "deal.jsonl"), line)).exits(8).says("1 split")
 	gateway := startGateway(u, "bob")
 	gateway.post("/v1/calls", line, http.StatusFailedDependency)
 	gateway.get("/v1/status?ledger=shop&id="+lone.ID, http.StatusFailedDependency)

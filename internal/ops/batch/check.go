@@ -14,6 +14,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/wire"
 )
 
 // Check rehearses one line of each shape, and names those that their contracts cannot take. A rejection uses up an id, so a
@@ -33,7 +34,7 @@ func (s Sender) Check(ctx context.Context, name string, lines []*Line) error {
 	err := s.send(ctx, samples, func(r Result) error {
 		if unfit := r.unfit(); unfit != nil {
 			faults = append(faults, blame(name, r.Number, unfit))
-		} else if !r.reachedMethod() && unchecked == nil {
+		} else if !r.reachedMethod() && unchecked == nil && !s.hasRun(ctx, r) {
 			unchecked = blame(name, r.Number, r.Err)
 		}
 		if len(faults) >= mostFaults {
@@ -45,6 +46,17 @@ func (s Sender) Check(ctx context.Context, name string, lines []*Line) error {
 		return unchecked
 	}
 	return errors.Join(append(faults, err)...)
+}
+
+// hasRun reports whether a line whose rehearsal showed nothing has committed before, on the same version of its contract. That
+// checks its shape as well. It also lets a split be reported, though the other ledger still refuses the root's calls.
+func (s Sender) hasRun(ctx context.Context, r Result) bool {
+	if r.Outcome == nil || r.Outcome.ContractVersion == 0 {
+		return false
+	}
+	known, err := s.statuses(ctx, idKey{ledger: r.Ledger(), submitter: r.Signers[0]}, r.ID)
+	return err == nil && known[0].Status == wire.Status_STATUS_COMMITTED && r.isOf(known[0]) &&
+		known[0].ContractVersion == r.Outcome.ContractVersion
 }
 
 // shapeOf is a line's method and signers, with the names and the kinds of its arguments.
