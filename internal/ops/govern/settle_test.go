@@ -52,7 +52,8 @@ func step(said fates, choice govern.Choice) string {
 		}
 		return changed(fate, func(f *wire.FateResponse) { f.Proved = f.Provable && slices.Equal(question.CommitProof, proof) }), nil
 	}
-	found, err := govern.Inquiry{Tree: watch.Tree{Root: "shop"}, Ledger: "fx", Known: []string{"bank", "tax"}, Ask: ask}.Investigate()
+	inquiry := govern.Inquiry{Tree: watch.Tree{Root: "shop"}, Ledger: "fx", Known: []string{"bank", "tax"}, Ask: ask}
+	found, err := inquiry.Investigate()
 	var next wire.Proposal
 	switch {
 	case err != nil || found.Step(choice, &next) != nil:

@@ -20,8 +20,8 @@ import (
 )
 
 // RunSettlement simulates one tree of a healthy root that goes away, and may come back at any moment. Meanwhile each ledger's
-// operators expel it, let it back, and propose whatever package govern allows them, on answers that may be long out of date. Their
-// proposals are enacted in any order, under any number, and with no second look.
+// operators expel it, let it back, and propose whatever package govern allows them, on answers that may be long out of date.
+// Their proposals are enacted in any order, under any number, and with no second look.
 func RunSettlement(seed uint64) (Tally, error) {
 	s := newSettling(seed)
 	s.begin()
