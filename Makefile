@@ -1,4 +1,4 @@
-.PHONY: build test soak mutants profile lint generate release sdk test-web
+.PHONY: build test race soak mutants profile lint generate release sdk test-web
 
 VERSION = $(shell git describe --tags --always --dirty --match 'v[0-9]*')
 RELEASE = calltree-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
@@ -8,6 +8,16 @@ build:
 
 test:
 	go test -timeout 30m ./...
+
+CONCURRENT = ./client/... ./internal/budget ./internal/thread ./internal/ops/... ./internal/order/comet ./internal/order/simplex \
+	$(filter-out %/blockpath,$(shell go list ./internal/validator/...))
+
+# Runs the packages that have goroutines under the race detector. That makes them too slow for some tests' deadlines, so this
+# is judged by the detector's reports alone. make test judges the tests.
+race:
+	go test -race -run '^$$' $(CONCURRENT) >/dev/null
+	dir=$$(mktemp -d) && trap 'rm -r $$dir' EXIT && \
+		{ GORACE=log_path=$$dir/race go test -race -count 1 -timeout 10m $(CONCURRENT) | grep -E '^(ok|FAIL|--- FAIL)'; ! grep -rh '' $$dir; }
 
 FIRST = 1
 SEEDS = 100000

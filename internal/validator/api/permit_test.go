@@ -24,7 +24,7 @@ import (
 type changing struct {
 	api.Backend
 	past    *archive.Archive
-	later   *wire.Member
+	later   atomic.Pointer[wire.Member]
 	changed atomic.Bool
 }
 
@@ -33,7 +33,7 @@ func (c *changing) Health() *wire.HealthResponse { return &wire.HealthResponse{R
 func (c *changing) View() *ledger.View {
 	member := &wire.Member{PublicKey: must(identity.PublicKey(alice)), Auditor: true}
 	if c.changed.Load() {
-		member = c.later
+		member = c.later.Load()
 	}
 	return &ledger.View{Height: 1, Validators: committee.Set, Members: map[string]*wire.Member{"alice": member}}
 }
@@ -104,7 +104,7 @@ func TestAccessThatEndsWhileARequestWaitsGetsNoAnswer(t *testing.T) {
 		"re-keyed": {PublicKey: his, Auditor: true}, "removed": nil,
 	} {
 		for method, ask := range methods {
-			b.later = later
+			b.later.Store(later)
 			b.changed.Store(false)
 			err := ask(must(request.SignPermit(&wire.Permit{
 				Version: 1, Consortium: consortium, Ledger: "cash", Signer: "alice", Method: method,
