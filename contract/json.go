@@ -70,6 +70,10 @@ func encodeAny[T any](ctx Context, value T) []byte {
 	}
 	switch {
 	case t != nil && layoutOf(t).endless:
+	case t != nil && layoutOf(t).delicate && !fault.BeforeFormat4(ctx.host):
+		if encoded, err := encodeDelicate(&value); err == nil {
+			return encoded
+		}
 	case t != nil && layoutOf(t).rivals && !fault.BeforeFormat3(ctx.host):
 		if encoded, err := standard.Marshal(&value); err == nil {
 			return encoded

@@ -68,6 +68,9 @@ type layout struct {
 	// rivals is set if some struct in it has two fields of one name. Such a type is written by encoding/json, because the
 	// quicker library does not always choose between them as Go does.
 	rivals bool
+	// delicate is set if it holds, or might hold, something else that the quicker library gets wrong: an embedded pointer, an
+	// array, an interface, a duration as a map's key, or a type with methods of its own for JSON or text.
+	delicate bool
 	// format2 is the layout by which format 2 read a type that has rivals. It took the first of the least deeply embedded.
 	format2 *layout
 }
@@ -169,13 +172,22 @@ func (b *shaper) of(t reflect.Type) *shape {
 		s.kind, s.element = listKind, b.of(t.Elem())
 	case t.Kind() == reflect.Map:
 		s.kind, s.key, s.element = mapKind, b.inString(t.Key()), b.of(t.Elem())
+		b.delicate = b.delicate || s.key.kind == scalarKind || isDelicate(t.Key(), s.key.kind)
 	case t.Kind() == reflect.Struct:
 		s.kind, s.fields = structKind, b.distinct(t, b.fields(t, nil))
 	default:
 		s.kind = scalarKind
 		b.refuse("a %v cannot be an argument or a result", t)
 	}
+	b.delicate = b.delicate || isDelicate(t, s.kind)
 	return s
+}
+
+func isDelicate(t reflect.Type, k kind) bool {
+	pointer := reflect.PointerTo(t)
+	writesItself := pointer.Implements(reflect.TypeFor[json.Marshaler]()) ||
+		pointer.Implements(reflect.TypeFor[encoding.TextMarshaler]())
+	return writesItself && k != timeKind || k == anyKind || k == customKind || k == textKind || t.Kind() == reflect.Array
 }
 
 func isOwnElement(t reflect.Type) bool {
@@ -210,6 +222,7 @@ func (b *shaper) fields(t reflect.Type, outer []reflect.Type) (fields []field) {
 		switch {
 		case embeds && tag[0] == "":
 			if inner != f.Type {
+				b.delicate = true
 				b.refuse("%v embeds a pointer; embed %v itself", t, inner)
 			}
 			if slices.Contains(outer, inner) {
