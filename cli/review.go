@@ -169,6 +169,7 @@ func describeActivation(t table, activation *wire.Activation) {
 	if activation.Height > 0 {
 		t.row("  from block", activation.Height)
 	}
+	t.row("  in place of", "any version of it that is due from then on")
 	if activation.Source == "" {
 		t.row("  built in", "a validator whose program lacks this version will stop")
 	} else {

@@ -99,11 +99,12 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) *wire.Fault {
 	} else if l.format() >= 4 && l.store.Get(key.sourceKey()) != nil { // That source would run, and not what was approved.
 		return l.fault(contract.Invalid, reason.VersionExists, key.name, key.version)
 	}
-	// A later activation of a contract replaces one that is still to come.
+	// The new version runs from its height on, so it replaces what was due then or later, and its own earlier schedule.
 	c := l.charter
 	c.Known = append(c.Known, activation.Contract)
 	c.Activations = slices.DeleteFunc(c.Activations, func(a *wire.Activation) bool {
-		return a.Contract.Name == activation.Contract.Name
+		stands := l.format() >= 4 && a.Height < activation.Height && a.Contract.Version != key.version
+		return a.Contract.Name == key.name && !stands
 	})
 	c.Activations = append(c.Activations, &wire.Activation{Contract: activation.Contract, Height: activation.Height})
 	l.activateContracts()

@@ -284,3 +284,18 @@ func testIDsOfFormatOne(t *testing.T, format uint32) {
 	w.send(w.payment(drafted), 1, wire.Status_STATUS_COMMITTED)
 	w.wantPaid(3)
 }
+
+func TestIDsAreTooOldAgainOnceClocksThatWereBehindArePutRight(t *testing.T) {
+	w := newIDWorld(t)
+	w.idle(4000)
+	w.skew["a"] = -idYearMs
+	w.setBack("a")
+	w.idle(4000)
+	if behind := w.nowMs - w.ledger("a").View().TimeMs; behind < idYearMs {
+		t.Fatalf("the ledger is only %d ms behind", behind)
+	}
+	w.skew["a"] = 0
+	w.idle(4000)
+	w.send(w.payment(uuidAt(w.nowMs-24*idHourMs, 1)), 1, wire.Status_STATUS_TOO_OLD)
+	w.send(w.payment(uuidAt(w.nowMs, 2)), 1, wire.Status_STATUS_COMMITTED)
+}

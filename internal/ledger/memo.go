@@ -80,12 +80,16 @@ func (l *Ledger) prolong(key string, m *memo, expiresMs int64) {
 }
 
 // moveHorizon keeps the horizon one retention behind the ledger's time. It advances at a pace set by active time, so
-// that clocks which jump a year ahead do not make every id old.
+// that clocks which jump a year ahead do not make every id old. Only new ground is paced: after clocks that were behind, it
+// returns at once to where it has been.
 func (l *Ledger) moveHorizon() {
 	r := l.retention
 	horizon := l.clock.TimeMs - l.charter.Limits.IdRetentionMs
+	if l.format() >= 4 {
+		r.ReachedMs = max(r.ReachedMs, r.HorizonMs)
+	}
 	if r.MovedMs > 0 {
-		horizon = min(horizon, r.HorizonMs+limits.HorizonPace*(l.clock.ActiveMs-r.MovedMs))
+		horizon = min(horizon, max(r.ReachedMs, r.HorizonMs+limits.HorizonPace*(l.clock.ActiveMs-r.MovedMs)))
 	} else if r.LostMs > 0 {
 		r.UpgradedMs = l.clock.TimeMs
 	}

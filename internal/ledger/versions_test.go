@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -48,4 +49,31 @@ func TestADraftWithNoVersionNeverRunsOnAnUpgradedContract(t *testing.T) {
 	submit("named", 2, "committed {v2}")
 	w.activate(1)
 	submit("back", 0, "must name its version")
+}
+
+func TestAVersionThatIsScheduledForLaterLeavesAnEarlierOneStanding(t *testing.T) {
+	w := newWorld(t, "", nil)
+	w.restarts = true
+	w.runIn(limits.Format)
+	a := w.ledger("a")
+	schedule := func(version uint32, height uint64) {
+		activation := &wire.Activation{Contract: &wire.ContractVersion{Name: "s", Version: version}, Height: height}
+		w.decree(a, &wire.Proposal{Change: &wire.Proposal_Activation{Activation: activation}})
+	}
+	wantAt := func(height uint64, version string) {
+		t.Helper()
+		for a.View().Height+1 < height {
+			w.block(a, &wire.Payload{})
+		}
+		w.runAs("alice", fmt.Sprint("at", height), "version", "{"+version+"}")
+	}
+	schedule(2, 10)
+	schedule(2, 15) // It is put off.
+	schedule(1, 20)
+	wantAt(10, "v1")
+	wantAt(15, "v2")
+	wantAt(20, "v1")
+	schedule(2, 30)
+	schedule(1, 0) // It is called off.
+	wantAt(30, "v1")
 }

@@ -49,8 +49,10 @@ type Retention struct {
 	OldContracts []*OldContract `protobuf:"bytes,11,rep,name=old_contracts,json=oldContracts,proto3" json:"old_contracts,omitempty"`
 	// The same as a party's, for all submitters that were neither members nor parties when a draft of theirs was withdrawn.
 	HighestWithdrawn string `protobuf:"bytes,12,opt,name=highest_withdrawn,json=highestWithdrawn,proto3" json:"highest_withdrawn,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The highest that the horizon has been in format 4.
+	ReachedMs     int64 `protobuf:"varint,13,opt,name=reached_ms,json=reachedMs,proto3" json:"reached_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Retention) Reset() {
@@ -165,6 +167,13 @@ func (x *Retention) GetHighestWithdrawn() string {
 		return x.HighestWithdrawn
 	}
 	return ""
+}
+
+func (x *Retention) GetReachedMs() int64 {
+	if x != nil {
+		return x.ReachedMs
+	}
+	return 0
 }
 
 // OldContract is a contract that came into format 4 on a ledger that had run a format before 3.
@@ -519,7 +528,7 @@ var File_calltree_ledger_v1_ids_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccalltree/ledger/v1/ids.proto\x12\x12calltree.ledger.v1\"\xcf\x03\n" +
+	"\x1ccalltree/ledger/v1/ids.proto\x12\x12calltree.ledger.v1\"\xee\x03\n" +
 	"\tRetention\x12\x17\n" +
 	"\alost_ms\x18\x01 \x01(\x03R\x06lostMs\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x17\n" +
@@ -536,7 +545,9 @@ const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"dry_run_ms\x18\n" +
 	" \x01(\x03R\bdryRunMs\x12D\n" +
 	"\rold_contracts\x18\v \x03(\v2\x1f.calltree.ledger.v1.OldContractR\foldContracts\x12+\n" +
-	"\x11highest_withdrawn\x18\f \x01(\tR\x10highestWithdrawn\"i\n" +
+	"\x11highest_withdrawn\x18\f \x01(\tR\x10highestWithdrawn\x12\x1d\n" +
+	"\n" +
+	"reached_ms\x18\r \x01(\x03R\treachedMs\"i\n" +
 	"\vOldContract\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tunescaped\x18\x02 \x03(\rR\tunescaped\x12(\n" +

@@ -48,6 +48,11 @@ func (m *Retention) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReachedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReachedMs))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.HighestWithdrawn) > 0 {
 		i -= len(m.HighestWithdrawn)
 		copy(dAtA[i:], m.HighestWithdrawn)
@@ -491,6 +496,9 @@ func (m *Retention) SizeVT() (n int) {
 	l = len(m.HighestWithdrawn)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReachedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReachedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -945,6 +953,25 @@ func (m *Retention) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HighestWithdrawn = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachedMs", wireType)
+			}
+			m.ReachedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReachedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
