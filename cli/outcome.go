@@ -43,7 +43,9 @@ func showOutcome(out io.Writer, v view.Outcome) error {
 		table.row("Result", string(v.Result))
 	}
 	table.row("Id", v.ID)
-	if v.Call != "" {
+	if v.Named != nil {
+		table.row("Call", v.Call+", "+unsignedDraft(v.Named))
+	} else if v.Call != "" {
 		table.row("Call", v.Call+", signed by "+strings.Join(v.Signers, ", "))
 	}
 	if v.ContractVersion != 0 {

@@ -32,11 +32,19 @@ func describeEntry(v view.Entry) string {
 	if c.Outcome == view.Split {
 		return where + plain(fmt.Sprintf("call %s of %s to %s: SPLIT: %s", c.ID, signers, c.Call, c.Reason))
 	}
+	if c.Named != nil {
+		const format = "%s: %s, with the id %s, to %s. This says nothing of any other call with that id"
+		return where + plain(fmt.Sprintf(format, cmp.Or(c.Reason, c.Outcome), unsignedDraft(c.Named), c.ID, c.Call))
+	}
 	kind := "call"
 	if c.DryRun {
 		kind = "dry run"
 	}
 	return where + plain(fmt.Sprintf("%s %s of %s to %s: %s %s", kind, c.ID, signers, c.Call, c.Outcome, c.Code+string(c.Result)))
+}
+
+func unsignedDraft(parties []string) string {
+	return "a draft that names " + strings.Join(parties, ", ") + ", and that nobody is known to have signed"
 }
 
 func printEntry(out io.Writer, v view.Entry, asJSON bool) error {

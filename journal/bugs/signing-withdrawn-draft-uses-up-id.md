@@ -13,3 +13,5 @@ The fix is in the ledger, since a co-signer can submit a draft in more ways than
 **Test.** `TestAWithdrawnDraftNeitherRunsNorRehearsesNorUsesUpItsID` in `internal/ledger`.
 
 **Cost.** `status` and history no longer show an attempt that came after its withdrawal. The inbox, `withdraw` and `submit` do.
+
+The outside check expected every rejection in history. It now excuses one only if the attempt never started, and was told the very decision that its withdrawal had certified.

@@ -65,6 +65,8 @@ type Outcome struct {
 	SignedBy  []string  `json:"signed_by,omitempty"`
 	Tree      []Segment `json:"tree,omitempty"`
 
+	// Named has the parties of a draft that was not submitted, in place of Signers. Nothing shows that they signed it.
+	Named []string `json:"-"`
 	// Certified is what this describes, if the ledger has certified anything.
 	Certified *client.Outcome `json:"-"`
 }
@@ -113,6 +115,9 @@ func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 		return view
 	}
 	view.Call, view.Signers, view.Attempts = outcome.Method, outcome.Signers, int(outcome.Attempt)
+	if outcome.Attempt == 0 && len(outcome.Intent) > 0 { // It answers a question about a draft, which anyone can make up.
+		view.Signers, view.Named = nil, outcome.Signers
+	}
 	view.Result, view.Applied, view.DroppedBy = outcome.Result, outcome.Applied, outcome.DroppedBy
 	view.Height, view.StartedMs, view.DecidedMs = outcome.Height, outcome.StartedMs, outcome.DecidedMs
 	view.Brief, view.ContractVersion, view.DryRun = outcome.Brief, outcome.ContractVersion, outcome.DryRun

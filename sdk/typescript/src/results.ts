@@ -44,7 +44,7 @@ export interface Outcome {
   readonly status: "committed" | "split" | "rehearsed" | "rejected" | "refused" | "running" | "too_old" | "unknown";
   readonly id: string;
   readonly method: string;
-  /** The submitter first. */
+  /** The submitter first. If `attempt` is 0, as in a withdrawal, they are only named in a draft, and need not have signed. */
   readonly signers: readonly string[];
   /** A digest of the method, arguments and signers, which equals the draft's. */
   readonly intent: string;

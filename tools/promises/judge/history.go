@@ -72,7 +72,7 @@ func (j *judge) checkAttempts(call *record.Call, listed []*wire.Outcome) {
 	for _, outcome := range told {
 		// A call that takes a used id has no attempt that ran, and a dry run that ran again is listed only once.
 		rerun := call.DryRun && outcome.Repeated
-		if !slices.ContainsFunc(listed, decidedAs(outcome)) && !call.Plan.Impostor && !rerun {
+		if !slices.ContainsFunc(listed, decidedAs(outcome)) && !call.Plan.Impostor && !rerun && !repeatsWithdrawal(call, outcome) {
 			j.fail(record.Durable, "the history lacks %v", outcome)
 		}
 	}
@@ -87,6 +87,16 @@ func (j *judge) checkAttempts(call *record.Call, listed []*wire.Outcome) {
 			j.fail(record.Once, "%v was followed by %v", listed[i-1], outcome)
 		}
 	}
+}
+
+// repeatsWithdrawal reports whether an attempt never started, and was told of the very withdrawal that its signer had certified.
+func repeatsWithdrawal(call *record.Call, outcome *wire.Outcome) bool {
+	if call.Withdrawal == nil || !outcome.Repeated || outcome.StartedMs != 0 {
+		return false
+	}
+	certified := call.Withdrawal.Outcome
+	return certified.GetFault().GetCode() == withdrawnCode && certified.Attempt == 0 && certified.Height == outcome.Height &&
+		sameDecision(certified, outcome)
 }
 
 func decidedAs(outcome *wire.Outcome) func(*wire.Outcome) bool {
