@@ -61,6 +61,8 @@ type Ledger struct {
 	Name string
 	// Contracts names the contracts that are active at the start, each at its lowest version.
 	Contracts []string
+	// Newest begins each at its highest version instead.
+	Newest bool
 	// State, if not nil, writes the first state as lines of {"key": "ledger/contract/rest", "value": JSON}.
 	State func(io.Writer) error
 }

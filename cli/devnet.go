@@ -99,7 +99,7 @@ func (app App) devnetConfig(o devnetOptions) (devnet.Config, error) {
 		}
 	}
 	for i, ledger := range layout.Ledgers {
-		contracts, err := app.firstVersions(ledger.Contracts)
+		contracts, err := app.firstVersions(ledger)
 		if err != nil {
 			return cfg, err
 		}
@@ -110,14 +110,18 @@ func (app App) devnetConfig(o devnetOptions) (devnet.Config, error) {
 	return cfg, errors.Join(layoutErr, schemeErr)
 }
 
-func (app App) firstVersions(names []string) ([]*wire.ContractVersion, error) {
+func (app App) firstVersions(ledger Ledger) ([]*wire.ContractVersion, error) {
 	var first []*wire.ContractVersion
-	for _, name := range names {
+	for _, name := range ledger.Contracts {
 		versions := app.versions(name)
 		if versions == nil {
 			return nil, fmt.Errorf("this program has no contract named %q", name)
 		}
-		first = append(first, &wire.ContractVersion{Name: name, Version: slices.Min(versions)})
+		version := slices.Min(versions)
+		if ledger.Newest {
+			version = slices.Max(versions)
+		}
+		first = append(first, &wire.ContractVersion{Name: name, Version: version})
 	}
 	return first, nil
 }

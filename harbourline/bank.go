@@ -13,14 +13,14 @@ const (
 	bankCharge contract.Remote[charge, none]           = "cash/bank.charge"
 )
 
-func bank() contract.Program {
+func (v version) bank() contract.Program {
 	return contract.Native{
 		Methods: map[string]contract.Handler{
-			"finance":      contract.Func(finance, contract.AnyMember),
+			"finance":      contract.Func(v.finance, contract.AnyMember),
 			"transfer":     contract.Func(transfer, contract.AnyMember),
 			"open_account": contract.Func(openAccount, contract.AnyMember),
 			"deposit":      contract.Func(deposit, contract.SignedBy(Treasury)),
-			"settle":       contract.Func(settle, anyRegion(Customs), ownRegion(Title)),
+			"settle":       contract.Func(v.settle, anyRegion(Customs), ownRegion(Title)),
 			"charge":       contract.Func(collect, anyRegion(Insurance)),
 		},
 		Readable:   ownAccount,
@@ -63,13 +63,18 @@ type Financed struct {
 	Premium int64 `json:"premium"`
 }
 
-func finance(ctx contract.Context, deal Financing) (Financed, error) {
+func (v version) finance(ctx contract.Context, deal Financing) (Financed, error) {
 	deal.check(ctx)
 	requirePositive(ctx, "advance", deal.Advance)
 	if deal.Advance > deal.Price {
 		ctx.Reject(contract.Invalid, "the advance of %d is above the price of %d", deal.Advance, deal.Price)
 	}
 	requireTrade(ctx, deal.Seller, deal.Buyer, deal.Price)
+	unpaid := deal.Price - deal.Advance
+	if v.paysFirst(deal.Price) {
+		balances.Debit(ctx, balanceKey(deal.Buyer, USD), unpaid)
+		unpaid = 0
+	}
 
 	pledging := routed(registryPledge, ctx.Ledger(), deal.Route).Start(ctx, pledge{
 		Seller: deal.Seller,
@@ -82,7 +87,7 @@ func finance(ctx contract.Context, deal Financing) (Financed, error) {
 	assessing := routed(officeAssess, ctx.Ledger(), deal.Route).Start(ctx, goods{deal.Country, deal.Price})
 	pledged, assessed := pledging.Wait(), assessing.Wait()
 
-	balances.Debit(ctx, balanceKey(deal.Buyer, USD), sum(ctx, deal.Price-deal.Advance, pledged.Premium, assessed.Duty))
+	balances.Debit(ctx, balanceKey(deal.Buyer, USD), sum(ctx, unpaid, pledged.Premium, assessed.Duty))
 	balances.Credit(ctx, balanceKey(deal.Seller, USD), deal.Price)
 	Paid{deal.Buyer, deal.Seller, deal.Price, USD}.announce(ctx)
 	return Financed{pledged.Version, assessed.Duty, assessed.Edition, pledged.Premium}, nil
@@ -151,19 +156,38 @@ type settlement struct {
 	Amount int64  `json:"amount,omitempty"`
 }
 
-func settle(ctx contract.Context, s settlement) (conversion, error) {
-	if s.Amount != 0 {
+// settle credits the payee last. A credit that would overflow is rejected, which tells the signers about the payee's balance,
+// so only a payer who has the money may get that far.
+func (v version) settle(ctx contract.Context, s settlement) (conversion, error) {
+	if s.Amount != 0 && v == 1 {
 		balances.Credit(ctx, balanceKey(s.Payee, USD), s.Amount)
 	}
-	paid := conversion{Cost: s.Due}
-	if s.Currency != USD {
-		paid = routed(deskConvert, ctx.Ledger(), s.Route).Call(ctx, exchange{Due: s.Due, Currency: s.Currency})
+	paid := v.pay(ctx, s)
+	if s.Amount == 0 {
+		return paid, nil
+	}
+	if v > 1 {
+		balances.Credit(ctx, balanceKey(s.Payee, USD), s.Amount)
+	}
+	Paid{s.Payer, s.Payee, s.Amount, USD}.announce(ctx)
+	return paid, nil
+}
+
+func (v version) pay(ctx contract.Context, s settlement) conversion {
+	paid, wanted := conversion{Cost: s.Due}, exchange{Due: s.Due, Currency: s.Currency}
+	converting, quoted := routed(deskConvert, ctx.Ledger(), s.Route), false
+	switch {
+	case s.Currency == USD:
+	case v.paysFirst(s.Due):
+		paid, quoted = routed(deskQuote, ctx.Ledger(), s.Route).Call(ctx, wanted), true
+	default:
+		paid = converting.Call(ctx, order{exchange: wanted})
 	}
 	balances.Debit(ctx, balanceKey(s.Payer, s.Currency), paid.Cost)
-	if s.Amount != 0 {
-		Paid{s.Payer, s.Payee, s.Amount, USD}.announce(ctx)
+	if quoted {
+		converting.Call(ctx, order{exchange: wanted, Paid: paid.Cost})
 	}
-	return paid, nil
+	return paid
 }
 
 type charge struct {

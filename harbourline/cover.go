@@ -11,18 +11,18 @@ const (
 	coverUnderwrite contract.Remote[Policy, underwriting]  = "insurance/cover.underwrite"
 )
 
-// Policy is the record insurance/cover/policy/ID.
+// Policy is the record insurance/cover/policy/ROOT/SUBMITTER/ID.
 type Policy struct {
 	Cargo   string `json:"cargo"`
 	Insurer string `json:"insurer"`
 	Value   int64  `json:"value"`
 }
 
-func cover() contract.Program {
+func (v version) cover() contract.Program {
 	return contract.Native{
 		Methods: map[string]contract.Handler{
-			"underwrite": contract.Func(underwrite, anyRegion(Pool)),
-			"bind":       contract.Func(bind, anyRegion(Title)),
+			"underwrite": contract.Func(v.underwrite, anyRegion(Pool)),
+			"bind":       contract.Func(v.bind, anyRegion(Title)),
 		},
 	}
 }
@@ -31,15 +31,15 @@ type underwriting struct {
 	Premium int64 `json:"premium"`
 }
 
-func underwrite(ctx contract.Context, policy Policy) (underwriting, error) {
-	return insure(ctx, policy), nil
+func (v version) underwrite(ctx contract.Context, policy Policy) (underwriting, error) {
+	return insure(ctx, v.deal(ctx, Cash), policy), nil
 }
 
-func insure(ctx contract.Context, policy Policy) underwriting {
+func insure(ctx contract.Context, deal string, policy Policy) underwriting {
 	premium := up(ctx, policy.Value, premiumBps, basisPoints)
 	capacities.Debit(ctx, policy.Insurer, policy.Value)
 	premiums.Credit(ctx, policy.Insurer, premium)
-	policies.Insert(ctx, ctx.RawID(), policy)
+	policies.Insert(ctx, deal, policy)
 	return underwriting{premium}
 }
 
@@ -48,8 +48,8 @@ type binding struct {
 	Payer string `json:"payer"`
 }
 
-func bind(ctx contract.Context, b binding) (underwriting, error) {
-	insured := insure(ctx, b.Policy)
+func (v version) bind(ctx contract.Context, b binding) (underwriting, error) {
+	insured := insure(ctx, v.deal(ctx, Title), b.Policy)
 	charging := routed(bankCharge, callerLedger(ctx), Route{})
 	return contract.ForwardWith[underwriting](ctx, charging, charge{Payer: b.Payer, Amount: insured.Premium}, insured)
 }

@@ -10,7 +10,8 @@ const (
 	rates     contract.Records[Rate] = "rate/"
 	positions contract.Balances      = "position/"
 
-	deskConvert contract.Remote[exchange, conversion] = "fx/desk.convert"
+	deskConvert contract.Remote[order, conversion]    = "fx/desk.convert"
+	deskQuote   contract.Remote[exchange, conversion] = "fx/desk.quote"
 )
 
 // Rate is the record fx/desk/rate/CURRENCY.
@@ -20,15 +21,16 @@ type Rate struct {
 	Tick int64 `json:"tick"`
 }
 
-func desk() contract.Program {
-	return contract.Native{
-		Methods: map[string]contract.Handler{
-			"remit":    contract.Func(remit, contract.AnyMember),
-			"set_rate": contract.Func(setRate, contract.SignedBy(RateFeed)),
-			"convert":  contract.Func(convert, anyRegion(Cash)),
-		},
-		Readable: func(_, key string) bool { return strings.HasPrefix(key, string(rates)) },
+func (v version) desk() contract.Program {
+	methods := map[string]contract.Handler{
+		"remit":    contract.Func(remit, contract.AnyMember),
+		"set_rate": contract.Func(setRate, contract.SignedBy(RateFeed)),
+		"convert":  contract.Func(convert, anyRegion(Cash)),
 	}
+	if v > 1 {
+		methods["quote"], methods["convert"] = contract.Func(quote, anyRegion(Cash)), contract.Func(fill, anyRegion(Cash))
+	}
+	return contract.Native{Methods: methods, Readable: func(_, key string) bool { return strings.HasPrefix(key, string(rates)) }}
 }
 
 // Remittance is the arguments of fx/desk.remit.
@@ -85,11 +87,27 @@ type conversion struct {
 	Tick int64 `json:"tick"`
 }
 
-// convert takes the rate as a quote, without a lock, so that no deal holds up the rate feed.
+// order is an exchange that may have been quoted and paid for already.
+type order struct {
+	exchange
+	Paid int64 `json:"paid,omitempty"`
+}
+
+// quote reads the rate without a lock, so that no deal holds up the rate feed.
+func quote(ctx contract.Context, e exchange) (conversion, error) {
+	rate := existing(ctx, rates.Peek, "rate for", e.Currency)
+	return conversion{Cost: up(ctx, e.Due, rate.Rate, rateScale), Tick: rate.Tick}, nil
+}
+
 func convert(ctx contract.Context, e exchange) (conversion, error) {
-	quote := existing(ctx, rates.Peek, "rate for", e.Currency)
-	cost := up(ctx, e.Due, quote.Rate, rateScale)
-	positions.Debit(ctx, USD, e.Due)
-	positions.Credit(ctx, e.Currency, cost)
-	return conversion{Cost: cost, Tick: quote.Tick}, nil
+	return fill(ctx, order{exchange: e})
+}
+
+func fill(ctx contract.Context, o order) (price conversion, err error) {
+	if price.Cost = o.Paid; o.Paid == 0 {
+		price, err = quote(ctx, o.exchange)
+	}
+	positions.Debit(ctx, USD, o.Due)
+	positions.Credit(ctx, o.Currency, price.Cost)
+	return price, err
 }

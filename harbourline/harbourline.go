@@ -19,17 +19,45 @@ const (
 	Treasury = "treasury"
 )
 
-// Contracts returns the six contracts. Each ledger runs the one that [ContractOf] names.
-func Contracts() []contract.Definition {
-	return []contract.Definition{
-		{Name: ContractOf(Cash), Version: 1, Program: bank()},
-		{Name: ContractOf(Title), Version: 1, Program: registry()},
-		{Name: ContractOf(Customs), Version: 1, Program: office()},
-		{Name: ContractOf(Insurance), Version: 1, Program: cover()},
-		{Name: ContractOf(FX), Version: 1, Program: desk()},
-		{Name: ContractOf(Pool), Version: 1, Program: fund()},
+// Version is the contracts' newest version, on which a new ledger should begin.
+const Version = 2
+
+// Contracts returns every version of the six contracts, newest first. Each ledger runs the contract that [ContractOf] names.
+func Contracts() (all []contract.Definition) {
+	for v := version(Version); v > 0; v-- {
+		all = append(all,
+			contract.Definition{Name: ContractOf(Cash), Version: uint32(v), Program: v.bank()},
+			contract.Definition{Name: ContractOf(Title), Version: uint32(v), Program: v.registry()},
+			contract.Definition{Name: ContractOf(Customs), Version: uint32(v), Program: v.office()},
+			contract.Definition{Name: ContractOf(Insurance), Version: uint32(v), Program: v.cover()},
+			contract.Definition{Name: ContractOf(FX), Version: uint32(v), Program: v.desk()},
+			contract.Definition{Name: ContractOf(Pool), Version: uint32(v), Program: fund()},
+		)
 	}
+	return all
 }
+
+// version is the receiver of the methods that differ between versions. Ledgers replay their blocks, so what an earlier
+// version does must never change.
+type version uint32
+
+// deal names the records that a deal writes. An id belongs to one submitter on one root, so the name has all three. A caller
+// is always in the deal's own region, and each method is part of only one kind of deal.
+func (v version) deal(ctx contract.Context, rootKind string) string {
+	if v == 1 {
+		return ctx.RawID()
+	}
+	_, home, _ := splitLedger(callerLedger(ctx))
+	return ledgerName(rootKind, home) + "/" + ctx.Submitter() + "/" + ctx.RawID()
+}
+
+// largeAmount is a million dollars.
+const largeAmount = 100_000_000
+
+// paysFirst reports whether a deal must take its payer's money before it draws on an FX position or an insurer's capacity.
+// Whether those suffice shows in the rejection, so a member could otherwise measure them with dry runs of any size. Paying
+// first costs a round trip, and a smaller deal can show only that one of them is nearly empty.
+func (v version) paysFirst(amount int64) bool { return v > 1 && amount > largeAmount }
 
 // none is the result of a method that has nothing to say.
 type none struct{}

@@ -95,11 +95,11 @@ var deals = []struct {
 	{
 		"title/registry.sell", sale, `{"version":1,"duty":25001,"edition":3,"cost":943002,"tick":7,"premium":3001}`,
 		map[string]string{
-			"title/registry/cargo/c0":       `{"owner":"b:1","lien":false,"version":1}`,
-			"customs/office/declaration/d1": `{"country":"NL","value":1000001,"duty":25001}`,
-			"insurance/cover/policy/d1":     `{"cargo":"c0","insurer":"ins1","value":1000001}`,
-			"customs/office/duty/NL":        "25001",
-			"insurance/cover/capacity/ins1": "998999999", "insurance/cover/premiums/ins1": "3001",
+			"title/registry/cargo/c0":               `{"owner":"b:1","lien":false,"version":1}`,
+			"customs/office/declaration/title/b/d1": `{"country":"NL","value":1000001,"duty":25001}`,
+			"insurance/cover/policy/title/b/d1":     `{"cargo":"c0","insurer":"ins1","value":1000001}`,
+			"customs/office/duty/NL":                "25001",
+			"insurance/cover/capacity/ins1":         "998999999", "insurance/cover/premiums/ins1": "3001",
 			"cash/bank/balance/b:1/EUR": "999056998", "cash/bank/balance/b:1/USD": "999996999", "cash/bank/balance/a:0/USD": "1001000001",
 			"fx/desk/position/USD": "998974998", "fx/desk/position/EUR": "1000943002",
 		},
@@ -108,12 +108,12 @@ var deals = []struct {
 	{
 		"cash/bank.finance", financing, `{"version":1,"duty":125,"edition":3,"premium":15}`,
 		map[string]string{
-			"title/registry/cargo/c0":       `{"owner":"b:1","lien":true,"version":1}`,
-			"customs/office/declaration/d1": `{"country":"NL","value":5000,"duty":125}`,
-			"insurance/cover/policy/d1":     `{"cargo":"c0","insurer":"ins1","value":5000}`,
-			"pool/fund/loan/c0":             `{"pool":"main","borrower":"b:1","amount":4000}`,
-			"customs/office/duty/NL":        "125",
-			"insurance/cover/capacity/ins1": "999995000", "insurance/cover/premiums/ins1": "15",
+			"title/registry/cargo/c0":              `{"owner":"b:1","lien":true,"version":1}`,
+			"customs/office/declaration/cash/b/d1": `{"country":"NL","value":5000,"duty":125}`,
+			"insurance/cover/policy/cash/b/d1":     `{"cargo":"c0","insurer":"ins1","value":5000}`,
+			"pool/fund/loan/c0":                    `{"pool":"main","borrower":"b:1","amount":4000}`,
+			"customs/office/duty/NL":               "125",
+			"insurance/cover/capacity/ins1":        "999995000", "insurance/cover/premiums/ins1": "15",
 			"cash/bank/balance/b:1/USD": "999998860", "cash/bank/balance/a:0/USD": "1000005000",
 			"pool/fund/funds/main": "999996000", "pool/fund/line/b": "999996000",
 		},
@@ -132,8 +132,8 @@ var deals = []struct {
 	{
 		"fx/desk.remit", remittance, `{"edition":3,"cost":46000,"tick":7}`,
 		map[string]string{
-			"customs/office/declaration/d1": `{"country":"NL","value":50000,"duty":0}`,
-			"cash/bank/balance/b:1/EUR":     "999954000", "cash/bank/balance/a:0/USD": "1000050000",
+			"customs/office/declaration/fx/b/d1": `{"country":"NL","value":50000,"duty":0}`,
+			"cash/bank/balance/b:1/EUR":          "999954000", "cash/bank/balance/a:0/USD": "1000050000",
 			"fx/desk/position/USD": "999950000", "fx/desk/position/EUR": "1000046000",
 		},
 		[]string{"customs/office.screen", "cash/bank.settle", "fx/desk.convert"},
@@ -141,8 +141,8 @@ var deals = []struct {
 	{
 		"fx/desk.remit", string(with(remittance, "EUR", "USD")), `{"edition":3,"cost":50000,"tick":0}`,
 		map[string]string{
-			"customs/office/declaration/d1": `{"country":"NL","value":50000,"duty":0}`,
-			"cash/bank/balance/b:1/USD":     "999950000", "cash/bank/balance/a:0/USD": "1000050000",
+			"customs/office/declaration/fx/b/d1": `{"country":"NL","value":50000,"duty":0}`,
+			"cash/bank/balance/b:1/USD":          "999950000", "cash/bank/balance/a:0/USD": "1000050000",
 		},
 		[]string{"customs/office.screen", "cash/bank.settle"},
 	},
@@ -261,6 +261,7 @@ func TestRejections(t *testing.T) {
 
 func TestDealCannotOverwriteAnothersDeclaration(t *testing.T) {
 	network := start(t)
+	network.Activate(harbourline.Customs, "office", 1) // Only there can two deals have one name.
 	network.CallWithID("d1", "fx/desk.remit", with(remittance), "b").MustCommit(nil)
 	network.CallWithID("d1", "title/registry.sell", with(sale), "a", "b").MustAbort(contract.Invalid)
 }
@@ -281,7 +282,7 @@ func TestViaMovesOneLedgerToAnotherRegion(t *testing.T) {
 				if !strings.HasPrefix(key, abroad+"/") {
 					key = strings.Replace(key, "/", "-2/", 1)
 				}
-				want[key] = value
+				want[strings.Replace(key, "/b/d1", "-2/b/d1", 1)] = value
 			}
 			before, args := network.State(), with(deal.args, "}", `,"via":"`+abroad+`"}`)
 			network.CallWithID("d1", strings.Replace(deal.method, "/", "-2/", 1), args, everybody...).MustCommit(nil)

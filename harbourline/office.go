@@ -23,20 +23,20 @@ type Tariff struct {
 	Edition   int64 `json:"edition"`
 }
 
-// Declaration is the record customs/office/declaration/ID.
+// Declaration is the record customs/office/declaration/ROOT/SUBMITTER/ID.
 type Declaration struct {
 	Country string `json:"country"`
 	Value   int64  `json:"value"`
 	Duty    int64  `json:"duty"`
 }
 
-func office() contract.Program {
+func (v version) office() contract.Program {
 	return contract.Native{
 		Methods: map[string]contract.Handler{
 			"set_tariff": contract.Func(setTariff, contract.SignedBy(CustomsService)),
-			"assess":     contract.Func(assess, anyRegion(Cash)),
-			"clear":      contract.Func(clearShipment, anyRegion(Title)),
-			"screen":     contract.Func(screen, anyRegion(FX)),
+			"assess":     contract.Func(v.assess, anyRegion(Cash)),
+			"clear":      contract.Func(v.clearShipment, anyRegion(Title)),
+			"screen":     contract.Func(v.screen, anyRegion(FX)),
 		},
 		Readable: func(_, key string) bool { return strings.HasPrefix(key, string(tariffs)) },
 	}
@@ -82,14 +82,20 @@ type assessment struct {
 	Edition int64 `json:"edition"`
 }
 
-func assess(ctx contract.Context, g goods) (assessment, error) { return levy(ctx, g), nil }
+func (v version) assess(ctx contract.Context, g goods) (assessment, error) {
+	assessed := dutyOn(ctx, g)
+	levy(ctx, v.deal(ctx, Cash), g, assessed.Duty)
+	return assessed, nil
+}
 
-func levy(ctx contract.Context, g goods) assessment {
+func dutyOn(ctx contract.Context, g goods) assessment {
 	tariff := tradingTariff(ctx, g.Country)
-	duty := up(ctx, g.Value, tariff.Bps, basisPoints)
+	return assessment{Duty: up(ctx, g.Value, tariff.Bps, basisPoints), Edition: tariff.Edition}
+}
+
+func levy(ctx contract.Context, deal string, g goods, duty int64) {
 	duties.Credit(ctx, g.Country, duty)
-	declarations.Insert(ctx, ctx.RawID(), Declaration{Country: g.Country, Value: g.Value, Duty: duty})
-	return assessment{Duty: duty, Edition: tariff.Edition}
+	declarations.Insert(ctx, deal, Declaration{Country: g.Country, Value: g.Value, Duty: duty})
 }
 
 // shipment is goods or money crossing a border, for which the payee gets their value.
@@ -108,15 +114,19 @@ type cleared struct {
 	conversion
 }
 
-func clearShipment(ctx contract.Context, s shipment) (cleared, error) {
-	assessed := levy(ctx, s.goods)
+func (v version) clearShipment(ctx contract.Context, s shipment) (cleared, error) {
+	assessed := dutyOn(ctx, s.goods)
+	if v > 1 {
+		sum(ctx, s.Value, assessed.Duty) // A duty that nobody could pay must not be tried against what has been collected.
+	}
+	levy(ctx, v.deal(ctx, Title), s.goods, assessed.Duty)
 	due := sum(ctx, s.Value, assessed.Duty)
 	return contract.ForwardWith[cleared](ctx, routed(bankSettle, callerLedger(ctx), Route{}), s.settlement(due), assessed)
 }
 
-func screen(ctx contract.Context, s shipment) (Remitted, error) {
+func (v version) screen(ctx contract.Context, s shipment) (Remitted, error) {
 	tariff := tradingTariff(ctx, s.Country)
-	declarations.Insert(ctx, ctx.RawID(), Declaration{Country: s.Country, Value: s.Value})
+	declarations.Insert(ctx, v.deal(ctx, FX), Declaration{Country: s.Country, Value: s.Value})
 	settle := routed(bankSettle, callerLedger(ctx), Route{})
 	return contract.ForwardWith[Remitted](ctx, settle, s.settlement(s.Value), edition{tariff.Edition})
 }

@@ -21,10 +21,10 @@ type CargoTitle struct {
 	Version int64  `json:"version"`
 }
 
-func registry() contract.Program {
+func (v version) registry() contract.Program {
 	return contract.Native{
 		Methods: map[string]contract.Handler{
-			"sell":           contract.Func(sell, contract.AnyMember),
+			"sell":           contract.Func(v.sell, contract.AnyMember),
 			"inspect":        contract.Func(inspect, contract.AnyMember),
 			"register_cargo": contract.Func(registerCargo, contract.SignedBy(CustomsService)),
 			"pledge":         contract.Func(takePledge, ownRegion(Cash)),
@@ -93,7 +93,7 @@ type uninsured struct {
 	Premium int64 `json:"premium"`
 }
 
-func sell(ctx contract.Context, sale Sale) (Sold, error) {
+func (v version) sell(ctx contract.Context, sale Sale) (Sold, error) {
 	sale.check(ctx)
 	requireTrade(ctx, sale.Seller, sale.Buyer, sale.Price)
 	version := convey(ctx, sale.Cargo, sale.Seller, sale.Buyer, false)
@@ -108,6 +108,9 @@ func sell(ctx contract.Context, sale Sale) (Sold, error) {
 		return contract.ForwardWith[Sold](ctx, clearance, shipped, uninsured{Version: version})
 	}
 	clearing := clearance.Start(ctx, shipped)
+	if v.paysFirst(sale.Price) {
+		clearing.Wait()
+	}
 	insured := routed(coverBind, ctx.Ledger(), sale.Route).Call(ctx, binding{
 		Policy: Policy{Cargo: sale.Cargo, Insurer: *sale.Insurer, Value: sale.Price},
 		Payer:  sale.Buyer,

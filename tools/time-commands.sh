@@ -80,7 +80,7 @@ row '`list`, keys' 1000 100000 list
 
 draft() {
   calltree prepare cash/bank.transfer "{\"payer\": \"${payer[$1]}\", \"payee\": \"${payee[$1]}\", \"amount\": 1, \"currency\": \"USD\"}" \
-    --signers "${payer[$1]%:*},${payee[$1]%:*}" --id "draft-$2" --contract-version 1 --out "draft-$1-$2"
+    --signers "${payer[$1]%:*},${payee[$1]%:*}" --id "draft-$2" --contract-version 2 --out "draft-$1-$2"
   calltree send "draft-$1-$2" --as "${payer[$1]%:*}"
 }
 for size in 10 1000; do

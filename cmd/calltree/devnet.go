@@ -34,6 +34,7 @@ func scenarioDevnet() (*pflag.FlagSet, func() (cli.Layout, error)) {
 			layout.Ledgers = append(layout.Ledgers, cli.Ledger{
 				Name:      name,
 				Contracts: []string{harbourline.ContractOf(name)},
+				Newest:    true,
 				State:     func(w io.Writer) error { return first.WriteState(name, w) },
 			})
 		}

@@ -37,6 +37,9 @@ type Violation struct {
 
 // Auditor audits one run.
 type Auditor struct {
+	// ShortNames is for a run on version 1 of the contracts, which names a deal's records by its id alone.
+	ShortNames bool
+
 	workload *workload.Workload
 	slackMs  float64
 	books    *books

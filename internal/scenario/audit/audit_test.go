@@ -15,30 +15,33 @@ import (
 )
 
 // run is the text of a run's three files.
-type run struct{ workload, history, state string }
+type run struct {
+	workload, history, state string
+	shortNames               bool
+}
 
 // smallState is what the small run changes, worked out from the scenario's rules.
 var smallState = map[string]string{
-	"cash/bank/balance/inst01:0/USD":  "10000000010000",
-	"cash/bank/balance/inst02:1/USD":  "10000000000970",
-	"cash/bank/balance/inst02:1/EUR":  "9999999990570",
-	"cash/bank/balance/inst03:2/USD":  "9999999999772",
-	"cash/bank/balance/inst03:2/EUR":  "9999999999196",
-	"title/registry/cargo/c0":         `{"owner":"inst02:1","lien":false,"version":1}`,
-	"title/registry/cargo/c1":         `{"owner":"inst03:2","lien":false,"version":2}`,
-	"customs/office/tariff/NL":        `{"bps":0,"embargoed":true,"edition":1}`,
-	"customs/office/duty/NL":          "250",
-	"customs/office/duty/SG":          "25",
-	"customs/office/declaration/sale": `{"country":"NL","value":10000,"duty":250}`,
-	"customs/office/declaration/loan": `{"country":"SG","value":1000,"duty":25}`,
-	"insurance/cover/capacity/ins1":   "999999999989000",
-	"insurance/cover/premiums/ins1":   "33",
-	"insurance/cover/policy/sale":     `{"cargo":"c0","insurer":"ins1","value":10000}`,
-	"insurance/cover/policy/loan":     `{"cargo":"c1","insurer":"ins1","value":1000}`,
-	"fx/desk/rate/EUR":                `{"rate":1000000,"tick":1}`,
-	"fx/desk/position/USD":            "999999999988946",
-	"fx/desk/position/EUR":            "1000000000010234",
-	"pool/fund/funds/p1":              "1004",
+	"cash/bank/balance/inst01:0/USD":               "10000000010000",
+	"cash/bank/balance/inst02:1/USD":               "10000000000970",
+	"cash/bank/balance/inst02:1/EUR":               "9999999990570",
+	"cash/bank/balance/inst03:2/USD":               "9999999999772",
+	"cash/bank/balance/inst03:2/EUR":               "9999999999196",
+	"title/registry/cargo/c0":                      `{"owner":"inst02:1","lien":false,"version":1}`,
+	"title/registry/cargo/c1":                      `{"owner":"inst03:2","lien":false,"version":2}`,
+	"customs/office/tariff/NL":                     `{"bps":0,"embargoed":true,"edition":1}`,
+	"customs/office/duty/NL":                       "250",
+	"customs/office/duty/SG":                       "25",
+	"customs/office/declaration/title/inst02/sale": `{"country":"NL","value":10000,"duty":250}`,
+	"customs/office/declaration/cash/inst03/loan":  `{"country":"SG","value":1000,"duty":25}`,
+	"insurance/cover/capacity/ins1":                "999999999989000",
+	"insurance/cover/premiums/ins1":                "33",
+	"insurance/cover/policy/title/inst02/sale":     `{"cargo":"c0","insurer":"ins1","value":10000}`,
+	"insurance/cover/policy/cash/inst03/loan":      `{"cargo":"c1","insurer":"ins1","value":1000}`,
+	"fx/desk/rate/EUR":                             `{"rate":1000000,"tick":1}`,
+	"fx/desk/position/USD":                         "999999999988946",
+	"fx/desk/position/EUR":                         "1000000000010234",
+	"pool/fund/funds/p1":                           "1004",
 }
 
 func smallRun(t *testing.T) run {
@@ -47,7 +50,7 @@ func smallRun(t *testing.T) run {
 	for _, ledger := range workload.Kinds {
 		must(t, workload.Genesis{Accounts: 3, Cargoes: 2}.WriteState(ledger, &state))
 	}
-	r := run{testdata(t, "small.workload.jsonl"), testdata(t, "small.history.jsonl"), state.String()}
+	r := run{testdata(t, "small.workload.jsonl"), testdata(t, "small.history.jsonl"), state.String(), false}
 	for _, key := range slices.Sorted(maps.Keys(smallState)) {
 		r.state = regexp.MustCompile(`.*"`+key+`".*\n`).ReplaceAllString(r.state, "")
 		r.state += `{"key":"` + key + `","value":` + smallState[key] + "}\n"
@@ -75,7 +78,7 @@ func (r run) audit(t *testing.T, roundAnswers int) (kinds []string, mostHeld int
 	w, err := workload.Read("workload", strings.NewReader(r.workload), strings.NewReader(r.workload))
 	must(t, err)
 	a := New(w, 0)
-	a.roundAnswers = roundAnswers
+	a.roundAnswers, a.ShortNames = roundAnswers, r.shortNames
 	must(t, history.Join(w, []*jsonl.Reader{jsonl.NewReader("history", strings.NewReader(r.history))}, func(pair history.Pair) {
 		a.Add(pair)
 		mostHeld = max(mostHeld, len(a.commits))
@@ -183,7 +186,7 @@ var plantedFaults = []struct {
 	{"groundless rejection", []string{`"USD","country":"NL"`, `"USD","country":"SG"`}},
 	{"groundless rejection", []string{`9223372036854775807`, `9223362036854775807`}},
 	{"wrong final state", []string{"9999999999772", "9999999999773"}},
-	{"wrong final state", []string{`\{"key":"insurance/cover/policy/sale".*\n`, ""}},
+	{"wrong final state", []string{`\{"key":"insurance/cover/policy/title/inst02/sale".*\n`, ""}},
 	{"wrong final state", []string{`\{"key":"cash/bank/balance/inst01:0/JPY".*\n`, ""}},
 	{"wrong final state", []string{`\{"key":"pool/fund/funds/p1".*\n`, `$0{"key":"pool/fund/loan/c1","value":{}}` + "\n"}},
 }
@@ -211,7 +214,7 @@ func TestEachRegionIsAudited(t *testing.T) {
 		t.Errorf("with the duty paid at home: %q", kinds)
 	}
 	r = r.edited(t, `duty/SG","value":0`, `duty/SG","value":25`, `(customs/office/duty/SG","value"):25`, `$1:0`,
-		`customs/office/declaration/loan`, `customs-2/office/declaration/loan`)
+		`customs/office/declaration/cash/inst03/loan`, `customs-2/office/declaration/cash/inst03/loan`)
 	if kinds, _ := r.audit(t, 1); kinds != nil {
 		t.Errorf("with the duty paid abroad: %q", kinds)
 	}
@@ -220,5 +223,17 @@ func TestEachRegionIsAudited(t *testing.T) {
 func TestOnlyWhatIsInFlightIsHeld(t *testing.T) {
 	if _, mostHeld := smallRun(t).audit(t, 1); mostHeld > 1 {
 		t.Errorf("%d commits were held at once, and no two overlap", mostHeld)
+	}
+}
+
+func TestARunOnVersion1OfTheContracts(t *testing.T) {
+	r, short := smallRun(t), strings.NewReplacer("title/inst02/", "", "cash/inst03/", "")
+	r.workload, r.state = short.Replace(r.workload), short.Replace(r.state)
+	if kinds, _ := r.audit(t, 1); kinds == nil {
+		t.Error("it passes for a run on version 2")
+	}
+	r.shortNames = true
+	if kinds, _ := r.audit(t, 1); kinds != nil {
+		t.Error(kinds)
 	}
 }

@@ -135,7 +135,11 @@ func (a *Auditor) replay(c *commit) {
 }
 
 func (a *Auditor) insert(c *commit, prefix, text string) {
-	key := c.key(prefix, c.id)
+	deal := c.id
+	if !a.ShortNames {
+		deal = workload.DealName(c.home.Name(c.method), c.signers[0], c.id)
+	}
+	key := c.key(prefix, deal)
 	a.books.inserts.get(key).write(c, fingerprintOf(text))
 	a.books.note(key, true)
 }

@@ -62,7 +62,7 @@ func Start(ctx context.Context, w *workload.Workload, options Devnet) (*Network,
 	for i, name := range w.Genesis.Ledgers() {
 		ledger := devnet.Ledger{
 			Name: name, Scheme: options.Scheme,
-			Contracts: []*wire.ContractVersion{{Name: harbourline.ContractOf(name), Version: 1}},
+			Contracts: []*wire.ContractVersion{{Name: harbourline.ContractOf(name), Version: harbourline.Version}},
 			State:     func(to io.Writer) error { return w.Genesis.WriteState(name, to) },
 		}
 		if len(options.Engines) > 0 {

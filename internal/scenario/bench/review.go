@@ -1,11 +1,14 @@
 package bench
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 
 	"harbourline.example/calltree/internal/ops/jsonl"
@@ -58,6 +61,7 @@ func Review(ctx context.Context, w *workload.Workload, record Record) (*Report, 
 		}
 	}
 	auditor, tally := audit.New(w, record.SlackMs), figures.NewTally(w)
+	auditor.ShortNames = hasShortNames(record.State)
 	err := history.Join(w, histories, func(pair history.Pair) {
 		auditor.Add(pair)
 		tally.Add(pair)
@@ -76,6 +80,24 @@ func Review(ctx context.Context, w *workload.Workload, record Record) (*Report, 
 		}
 	}
 	return &Report{Figures: tally.Figures(), Seed: w.Seed, Violations: auditor.Violations(), StateChecked: record.State != ""}, nil
+}
+
+var declaration = regexp.MustCompile(`/office/declaration/([^"]*)"`)
+
+// hasShortNames reports whether the first declaration of a state file is named by its id alone. The audit proper reports a
+// file that cannot be read.
+func hasShortNames(state string) bool {
+	file, err := os.Open(state)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	for lines := bufio.NewScanner(file); lines.Scan(); {
+		if found := declaration.FindSubmatch(lines.Bytes()); found != nil {
+			return !bytes.ContainsRune(found[1], '/')
+		}
+	}
+	return false
 }
 
 // Err is not nil if anything was wrong with the run.

@@ -125,6 +125,11 @@ func SplitRegion(name string) (Region, string) {
 	return 0, name
 }
 
+// DealName is the last part of the keys of a deal's declaration and policy.
+func DealName(method, submitter, id string) string {
+	return LedgerOf(method) + "/" + submitter + "/" + id
+}
+
 // Locate names a key or ledger of the first region as a deal uses it. The deal's "via" argument, if it has one, names
 // a ledger that takes the place of the home region's ledger of that kind.
 func Locate(name string, home Region, via string) string {

@@ -132,8 +132,9 @@ func (g *generator) sell(home *region, from holding, buyer int, insurer string) 
 	args = args.text("currency", currency).text("insurer", insurer).text("via", route.via)
 	id := g.call(home.Name(Sell), args, signer(to.owner), signer(from.owner))
 	g.readBack(func() []string {
+		deal := DealName(home.Name(Sell), signer(to.owner), id)
 		return []string{
-			route.name(CargoKey + cargoName(to.cargo)), route.name(DeclarationKey + id), route.name(PositionKey + currency),
+			route.name(CargoKey + cargoName(to.cargo)), route.name(DeclarationKey + deal), route.name(PositionKey + currency),
 			route.balance(to.owner, currency), route.balance(from.owner, USD),
 		}
 	})
@@ -146,8 +147,9 @@ func (g *generator) finance(home *region, from holding, buyer int) holding {
 	args = args.number("advance", price*advancePercent/100).text("pool", pool).text("insurer", g.insurer()).text("via", route.via)
 	id := g.call(home.Name(Finance), args, signer(to.owner), signer(from.owner))
 	g.readBack(func() []string {
+		deal := DealName(home.Name(Finance), signer(to.owner), id)
 		return []string{
-			route.name(CargoKey + cargoName(to.cargo)), route.name(LoanKey + cargoName(to.cargo)), route.name(PolicyKey + id),
+			route.name(CargoKey + cargoName(to.cargo)), route.name(LoanKey + cargoName(to.cargo)), route.name(PolicyKey + deal),
 			route.name(FundsKey + pool), route.balance(to.owner, USD),
 		}
 	})
@@ -171,7 +173,8 @@ func (g *generator) remit(home *region, payer, payee int) {
 	args := payment(payer, payee, g.amount(), currency).text("country", g.country()).text("via", route.via)
 	id := g.call(home.Name(Remit), args, signer(payer))
 	g.readBack(func() []string {
-		return []string{route.name(DeclarationKey + id), route.balance(payer, currency), route.balance(payee, USD)}
+		deal := DealName(home.Name(Remit), signer(payer), id)
+		return []string{route.name(DeclarationKey + deal), route.balance(payer, currency), route.balance(payee, USD)}
 	})
 }
 

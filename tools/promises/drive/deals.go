@@ -3,6 +3,7 @@ package drive
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"harbourline.example/calltree/tools/promises/record"
 )
@@ -45,16 +46,22 @@ func (a *author) payment(payee int) payment {
 
 func (p payment) cost() int64 { return up(p.amount+p.duty, rates[p.currency], 1_000_000) }
 
+// deal names the records of a deal, which its payer submits.
+func (p payment) deal(root, id string) string {
+	return root + "/" + member(p.payer%institutions) + "/" + id
+}
+
 func (p payment) call(id, method string, args, result fields) *record.Call {
 	args["currency"], args["country"] = p.currency, p.country
 	result["cost"], result["edition"], result["tick"] = p.cost(), 0, 0
+	root, _, _ := strings.Cut(method, "/")
 	return &record.Call{
 		ID: id, Method: method, Args: encode(args), Deadline: longDeadline,
 		Signers: slices.Compact([]string{member(p.payer % institutions), member(p.payee % institutions)}),
 		Plan: record.Plan{
 			Result: encode(result),
 			Writes: record.State{
-				"customs/office/declaration/" + id: encode(fields{"country": p.country, "value": p.amount, "duty": p.duty}),
+				"customs/office/declaration/" + p.deal(root, id): encode(fields{"country": p.country, "value": p.amount, "duty": p.duty}),
 			},
 			Moves: map[string]int64{
 				balances + account(p.payer) + "/" + p.currency: -p.cost(),
@@ -118,7 +125,8 @@ func (a *author) sale(number int, insurer string) *record.Call {
 	call.Drafted = a.chance(40)
 	call.Plan.Writes["title/registry/cargo/"+cargo] = encode(fields{"owner": account(p.payer), "lien": false, "version": 1})
 	if insurer != "" {
-		call.Plan.Writes["insurance/cover/policy/"+id] = encode(fields{"cargo": cargo, "insurer": insurer, "value": p.amount})
+		policy := encode(fields{"cargo": cargo, "insurer": insurer, "value": p.amount})
+		call.Plan.Writes["insurance/cover/policy/"+p.deal("title", id)] = policy
 		call.Plan.Moves["insurance/cover/capacity/"+insurer] = -p.amount
 		call.Plan.Moves["insurance/cover/premiums/"+insurer] = premium
 		call.Plan.Moves[balances+account(p.payer)+"/USD"] = -premium

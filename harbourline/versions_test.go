@@ -1,0 +1,87 @@
+package harbourline_test
+
+import (
+	"maps"
+	"math"
+	"strconv"
+	"strings"
+	"testing"
+
+	"harbourline.example/calltree/harbourline"
+)
+
+func TestAnIDBelongsToOneSubmitterOnOneRoot(t *testing.T) {
+	network := start(t)
+	network.CallWithID("INV/1", "fx/desk.remit", with(remittance), "b").MustCommit(nil)
+	network.CallWithID("INV/1", "fx/desk.remit", with(remittance, "a:0", "b:1", "b:1", "a:0"), "a").MustCommit(nil)
+	network.CallWithID("INV/1", "fx-2/desk.remit", with(remittance, "}", `,"via":"customs"}`), "b").MustCommit(nil)
+	network.CallWithID("INV/1", "title/registry.sell", with(sale), "b", "a").MustCommit(nil)
+	network.CallWithID("INV/1", "cash-2/bank.finance", with(financing, "}", `,"via":"insurance"}`), "b", "a").MustCommit(nil)
+	state := network.State()
+	for _, key := range []string{
+		"customs/office/declaration/fx/b", "customs/office/declaration/fx/a", "customs/office/declaration/fx-2/b",
+		"customs/office/declaration/title/b", "insurance/cover/policy/title/b", "insurance/cover/policy/cash-2/b",
+	} {
+		if state[key+"/INV/1"] == "" {
+			t.Errorf("there is no %s/INV/1", key)
+		}
+	}
+}
+
+// Each amount is on one side or the other of something that the signers may not read.
+func TestARejectionTellsAPayerWithoutTheMoneyNothing(t *testing.T) {
+	network := start(t)
+	network.Call("customs/office.set_tariff", with(`{"country":"BR","bps":10000,"embargoed":false}`), "customs").MustCommit(nil)
+	network.Call("title/registry.sell", with(sale, "NL", "BR", "1000001", "1000"), "b", "a").MustCommit(nil)
+	network.Call("title/registry.register_cargo", with(`{"cargo":"c1","owner":"a:0"}`), "customs", "a").MustCommit(nil)
+	network.Call("cash/bank.open_account", with(`{"account":"b:none"}`), "b").MustCommit(nil)
+	for _, c := range []struct {
+		secret, method, args string
+		below, above         int64
+	}{
+		{"a balance", "fx/desk.remit", string(with(remittance, "EUR", "USD", "50000", "N")), math.MaxInt64 / 2, math.MaxInt64},
+		{"the position", "fx/desk.remit", string(with(remittance, "50000", "N")), plenty / 2, 2 * plenty},
+		{"the capacity", "title/registry.sell", string(with(sale, "1000001", "N")), plenty / 2, 2 * plenty},
+		{"the capacity", "cash/bank.finance", string(with(financing, "5000", "N")), plenty / 2, 2 * plenty},
+		{"the duty", "title/registry.sell", string(with(sale, "NL", "BR", "1000001", "N")), math.MaxInt64 - 2000, math.MaxInt64},
+	} {
+		answer := func(amount int64) string {
+			args := with(c.args, "b:1", "b:none", "c0", "c1", ":N", ":"+strconv.FormatInt(amount, 10))
+			call := network.Call(c.method, args, "b", "a")
+			return call.Code + " in " + call.Method + ": " + call.Reason
+		}
+		if below, above := answer(c.below), answer(c.above); below != above {
+			t.Errorf("%s shows %s:\n%s\n%s", c.method, c.secret, below, above)
+		}
+	}
+}
+
+func TestALargeDealMovesWhatVersion1Did(t *testing.T) {
+	for method, args := range map[string][]byte{
+		"title/registry.sell": with(sale, "1000001", "300000001"),
+		"cash/bank.finance":   with(financing, "5000", "300000001"),
+		"fx/desk.remit":       with(remittance, "50000", "300000001"),
+	} {
+		var moved [2]map[string]string
+		var results [2]string
+		for i := range moved {
+			network := start(t)
+			for kind := range firstState {
+				network.Activate(kind, harbourline.ContractOf(kind), uint32(i+1))
+			}
+			before := network.State()
+			call := network.CallWithID("d1", method, with(string(args)), "b", "a")
+			call.MustCommit(nil)
+			results[i], moved[i] = string(call.Result), map[string]string{}
+			for key, value := range changes(network, before) {
+				if i == 1 {
+					key = strings.Replace(key, "/"+strings.Split(method, "/")[0]+"/b/d1", "/d1", 1)
+				}
+				moved[i][key] = value
+			}
+		}
+		if results[0] != results[1] || !maps.Equal(moved[0], moved[1]) {
+			t.Errorf("%s gave %v, and changed\n%v in version 1, and\n%v in version 2", method, results, moved[0], moved[1])
+		}
+	}
+}
