@@ -142,19 +142,24 @@ func (app App) validatorInitCommand() *cobra.Command {
 func (app App) validatorCheckCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "check FOLDER",
-		Short:   "Check a validator's settings, keys, contracts, first state and data against the genesis",
+		Short:   "Check a validator's settings, ports, keys, contracts, first state and data",
 		Example: app.examples("validator check /srv/calltree/cash"),
 		Args:    cobra.ExactArgs(1),
 		RunE: app.onFolder(func(out io.Writer, cfg validator.Config, _ []string) error {
+			dataErr := validator.CheckData(cfg)
 			if validator.Retired(cfg.Dir) {
+				if dataErr != nil {
+					return dataErr
+				}
 				fmt.Fprintf(out, "%s has been replaced. It runs only to lend its history, and exits once the seats have it.\n", cfg.Name)
 				return nil
 			}
 			seat, seatErr := foundingSeat(cfg)
-			dataErr := validator.CheckData(cfg)
 			if errors.Is(dataErr, store.ErrInUse) {
 				fmt.Fprintf(out, "The data in %s is not checked, since a validator is running on it.\n", cfg.Dir)
 				dataErr = nil
+			} else {
+				dataErr = errors.Join(dataErr, validator.CheckListeners(context.Background(), cfg))
 			}
 			if err := errors.Join(seatErr, dataErr, checkState(cfg), app.checkContracts(cfg.Ledger.Contracts)); err != nil {
 				return err

@@ -62,6 +62,18 @@ func lockFolder(dir string) (*folder, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
+	f, err := readFolder(dir)
+	if err != nil {
+		return nil, err
+	}
+	if f.lock, err = vfs.Default.Lock(f.path(lockFile)); err != nil {
+		return nil, fmt.Errorf("%s is %w: %w", dir, errInUse, err)
+	}
+	return f, nil
+}
+
+// readFolder finds a folder's format, and refuses a newer one than this binary's.
+func readFolder(dir string) (*folder, error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
@@ -75,9 +87,6 @@ func lockFolder(dir string) (*folder, error) {
 	}
 	if f.format > format {
 		return nil, fmt.Errorf("the data in %s is of format %d, and this binary reads up to %d: run a newer one", dir, f.format, format)
-	}
-	if f.lock, err = vfs.Default.Lock(f.path(lockFile)); err != nil {
-		return nil, fmt.Errorf("%s is %w: %w", dir, errInUse, err)
 	}
 	return f, nil
 }

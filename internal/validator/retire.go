@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/keeper"
@@ -56,7 +58,9 @@ func (n *node) awaitRetirement(ctx context.Context) error {
 		if seated == nil || newest.GetEpoch() <= seated.GetEpoch() || newest.Seat(n.self[:]) >= 0 || !poller.Sealed(ctx, newest) {
 			continue
 		}
-		record, err := proto.Marshal(&nodepb.Retirement{Validators: newest, Seat: uint32(seated.Seat(n.self[:]))})
+		retirement := &nodepb.Retirement{Validators: newest, Seat: uint32(seated.Seat(n.self[:]))}
+		retirement.NodeKey, retirement.BlsKey = n.publicKeys()
+		record, err := proto.Marshal(retirement)
 		if err == nil {
 			err = n.folder.noteRetired(record)
 		}
@@ -89,9 +93,39 @@ func overwrite(path string, contents []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
+// publicKeys returns nil for a key that the validator does not have.
+func (c *Config) publicKeys() (node, bls []byte) {
+	if c.Keys.Node != nil {
+		node, _ = identity.PublicKey(c.Keys.Node) // It was checked when it was read.
+	}
+	if c.Keys.BLS != nil {
+		bls, _ = c.Keys.BLS.Public().([]byte)
+	}
+	return node, bls
+}
+
+// readRetirement fails if the validator has keys that are not the retired ones, as when it has been given a leaver's disk.
+func (c *Config) readRetirement() (*nodepb.Retirement, error) {
+	path, retirement := filepath.Join(c.Dir, retiredFile), new(nodepb.Retirement)
+	record, err := os.ReadFile(path)
+	if err = errors.Join(err, proto.Unmarshal(record, retirement)); err != nil {
+		return nil, fmt.Errorf("reading %s: %w", path, err)
+	}
+	node, bls := c.publicKeys()
+	if node != nil && !bytes.Equal(node, retirement.GetNodeKey()) || bls != nil && !bytes.Equal(bls, retirement.GetBlsKey()) {
+		return nil, fmt.Errorf("%s is of a validator that has been replaced, and does not name the keys of %s, so they have not "+
+			"been erased: destroy them if they are the retired ones, or else delete %s", c.Dir, c.Name, path)
+	}
+	return retirement, nil
+}
+
 // keep erases the keys, which to anyone who has not seen the handover would still be a vote. It then lends the archive to
 // the seats until they have it.
 func keep(ctx context.Context, config Config) error {
+	retirement, err := config.readRetirement()
+	if err != nil {
+		return err
+	}
 	if err := config.EraseKeys(); err != nil {
 		return fmt.Errorf("%w, but its keys could not be erased: %w", errRetired, err)
 	}
@@ -103,11 +137,6 @@ func keep(ctx context.Context, config Config) error {
 		return err
 	}
 	defer f.close()
-	var retirement nodepb.Retirement
-	record, err := os.ReadFile(f.path(retiredFile))
-	if err = errors.Join(err, proto.Unmarshal(record, &retirement)); err != nil {
-		return fmt.Errorf("reading %s: %w", f.path(retiredFile), err)
-	}
 	config.Log.Info("replaced by another validator; the keys have been erased", "epoch", retirement.GetValidators().GetEpoch())
 	debug.FreeOSMemory() // A keeper makes too little garbage to be collected soon, and its successor may need the memory.
 	past, err := archive.OpenOn(config.Files, f.path(archiveDir), 0, 0)
@@ -120,7 +149,7 @@ func keep(ctx context.Context, config Config) error {
 		return err
 	}
 	return keeper.Run(ctx, keeper.Config{
-		Consortium: config.Genesis.ID, Retirement: &retirement, Archive: past, Limit: config.ArchiveBytes, Listener: listener,
+		Consortium: config.Genesis.ID, Retirement: retirement, Archive: past, Limit: config.ArchiveBytes, Listener: listener,
 		Clock: time.Now, Dialer: config.dialer(), Log: config.Log,
 	})
 }

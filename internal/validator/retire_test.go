@@ -19,6 +19,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
@@ -158,7 +159,7 @@ func TestALeaverKeepsItsKeysUntilItsHandoverIsOnDisk(t *testing.T) {
 	c.until("the leaver has erased its keys", leaver.erased.Load)
 }
 
-func TestALeaverThatCannotRecordItsRetirementKeepsItsKeysUntilItCan(t *testing.T) {
+func TestKeysAreErasedOnlyOnceARecordNamesThem(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")
 	leaver := c.seats[3]
@@ -185,6 +186,17 @@ func TestALeaverThatCannotRecordItsRetirementKeepsItsKeysUntilItCan(t *testing.T
 	c.must(os.Remove(obstacle))
 	if c.must(leaver.wait()); relaunches != 1 {
 		t.Errorf("it left its memory behind %d times", relaunches)
+	}
+
+	// Its successor is given its disk, with both of its own keys or with one.
+	heir := c.seats[3]
+	c.stop(heir)
+	heir.Dir = leaver.Dir
+	for _, heir.Keys = range []certify.Keys{heir.Keys, {BLS: heir.Keys.BLS}} {
+		c.start(heir)
+		if err := heir.wait(); err == nil || heir.erased.Load() || validator.CheckData(heir.Config) == nil {
+			t.Errorf("on a leaver's data it erased its own keys (%t), and ended with %v", heir.erased.Load(), err)
+		}
 	}
 }
 

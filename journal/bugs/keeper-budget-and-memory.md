@@ -10,7 +10,7 @@
 the same process once the files are erased, since overwriting the keys would miss the copies that the libraries and the collector have. The same
 search then found none.
 
-**Test.** `TestAKeeperLendsToEachSeatWithinABudget`. `TestALeaverThatCannotRecordItsRetirementKeepsItsKeysUntilItCan` checks when it starts afresh,
+**Test.** `TestAKeeperLendsToEachSeatWithinABudget`. `TestKeysAreErasedOnlyOnceARecordNamesThem` checks when it starts afresh,
 and `TestALedgerJoinsAndValidatorsChangeUnderLoad` runs that for real.
 
 **Cost and limits.** A devnet's validators do not start afresh.

@@ -9,6 +9,6 @@
 **Fix.** Each start reserves the room in `retired.reserved`, which is overwritten and renamed. If that fails too, the leaver keeps its keys, logs an
 error, and tries again.
 
-**Test.** `TestALeaverThatCannotRecordItsRetirementKeepsItsKeysUntilItCan`. The script shows the reserve at work on a full disk.
+**Test.** `TestKeysAreErasedOnlyOnceARecordNamesThem`. The script shows the reserve at work on a full disk.
 
 **Cost and limits.** A leaver whose disk takes no write at all keeps its keys until that is mended.

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/durable"
@@ -87,4 +88,10 @@ func (open Vault) erase(path string) error {
 	const moreThanAnyKey = 4096
 	_, err = file.Write(make([]byte, moreThanAnyKey))
 	return errors.Join(err, file.Sync(), file.Close(), os.Remove(path), durable.SyncDir(filepath.Dir(path)))
+}
+
+// erased reports whether a key's file is gone, or has been overwritten and is yet to be removed.
+func erased(path string) bool {
+	contents, err := os.ReadFile(path)
+	return errors.Is(err, fs.ErrNotExist) || err == nil && !slices.ContainsFunc(contents, func(b byte) bool { return b != 0 })
 }

@@ -10,6 +10,8 @@ import (
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet"
 	"harbourline.example/calltree/internal/order/simplex"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/certify/blskey"
 	"harbourline.example/calltree/internal/validator"
 )
 
@@ -18,10 +20,7 @@ var engines = map[string]order.Factory{"comet": comet.New, "simplex": simplex.Ne
 // Node reads the files that the settings name, and returns all that a validator needs to run. It logs JSON lines.
 func (v *Validator) Node(contracts []contract.Definition, log io.Writer) (validator.Config, error) {
 	file, ledger, foundingErr := v.Founding()
-	keys, keysErr := v.Keys()
-	if validator.Retired(v.Data) {
-		keysErr = nil
-	}
+	keys, keysErr := v.keysLeft()
 	return validator.Config{
 		Name: v.Name, Dir: v.Data, Genesis: file, Ledger: ledger, StateFile: v.State,
 		Keys: keys, EraseKeys: v.EraseKeys,
@@ -30,6 +29,23 @@ func (v *Validator) Node(contracts []contract.Definition, log io.Writer) (valida
 		CacheBytes: int64(v.CacheMiB) << 20, LogBytes: int64(v.BlockLogMiB) << 20, ArchiveBytes: int64(v.ArchiveMiB) << 20,
 		Log: slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: v.LogLevel})),
 	}, errors.Join(foundingErr, keysErr)
+}
+
+// keysLeft is Keys, but for those that a leaver has erased. It will erase whatever else is in their files, so it must be able
+// to tell whose that is.
+func (v *Validator) keysLeft() (keys certify.Keys, err error) {
+	if !validator.Retired(v.Data) {
+		return v.Keys()
+	}
+	if !erased(v.NodeKey) {
+		if keys.Node, err = v.Vault.read(v.NodeKey); err != nil {
+			return keys, blame("node_key", err)
+		}
+	}
+	if !erased(v.BLSKey) {
+		keys.BLS, err = blskey.Read(v.BLSKey)
+	}
+	return keys, blame("bls_key", err)
 }
 
 // EraseKeys overwrites and removes the validator's private keys, if it still has them.

@@ -76,7 +76,7 @@ func Open(dir string, height uint64, limit int64) (*Archive, error) {
 
 // OpenOn opens the archive in a folder, to go on after a checkpoint's height and the blocks that follow it without a gap.
 // With a limit, it keeps the newest limit bytes or a little more. At height 0 the state may have been lost, so it goes on
-// after whatever it has.
+// after whatever it has. It fails if the disk will not give it a segment, since it deletes and marks by what it has read.
 func OpenOn(files vfs.FS, dir string, height uint64, limit int64) (*Archive, error) {
 	a := &Archive{files: files, dir: dir, limit: limit, next: height + 1, buffer: bufio.NewWriterSize(nil, bufferBytes)}
 	a.indexes, _ = lru.New[uint64, index](indexedSegments) // The size is valid.
@@ -84,7 +84,11 @@ func OpenOn(files vfs.FS, dir string, height uint64, limit int64) (*Archive, err
 		return nil, err
 	}
 	if height == 0 && len(a.segments) > 0 {
-		_, a.next = a.scan(a.last().first)
+		read, err := a.walk(a.last().first)
+		if err != nil {
+			return nil, err
+		}
+		a.next = read.end
 	}
 	if err := a.keepTail(); err != nil {
 		return nil, err
@@ -127,12 +131,16 @@ func (a *Archive) keepTail() error {
 		if s.first > a.next {
 			break
 		}
-		if _, end := a.scan(s.first); end > a.next {
+		read, err := a.walk(s.first)
+		if err != nil {
+			return err
+		}
+		if read.end > a.next {
 			file, err := a.files.Open(a.path(s.first))
 			if err != nil {
 				return err
 			}
-			a.next, a.unsynced = end, append(a.unsynced, file)
+			a.next, a.unsynced = read.end, append(a.unsynced, file)
 		}
 	}
 	return nil
@@ -145,7 +153,11 @@ func (a *Archive) markGap() error {
 	if len(a.segments) == 0 || a.last().bytes == 0 {
 		return nil
 	}
-	_, end := a.scan(a.last().first)
+	read, err := a.walk(a.last().first)
+	if err != nil {
+		return err
+	}
+	end := read.end
 	if end == a.last().first {
 		a.last().damaged, end = true, end+1
 	}
@@ -222,8 +234,9 @@ func (a *Archive) append(block *nodepb.Archived, saltSeed *[seedBytes]byte) erro
 	a.mu.Lock()
 	a.tip = a.tip.with(block.GetHeight(), a.last().bytes)
 	a.next, a.last().bytes = block.GetHeight()+1, size
+	damaged := a.last().damaged // Only a closed segment can be copied again.
 	a.mu.Unlock()
-	if size < segmentBytes && (a.limit == 0 || size < a.limit/4) {
+	if !damaged && size < segmentBytes && (a.limit == 0 || size < a.limit/4) {
 		return nil
 	}
 	a.unsynced = append(a.unsynced, a.file)

@@ -75,11 +75,6 @@ func (a *Archive) walk(first uint64) (readable, error) {
 	return readRecords(file, first, math.MaxUint64)
 }
 
-func (a *Archive) scan(first uint64) (marks index, end uint64) {
-	read, _ := a.walk(first)
-	return read.marks, read.end
-}
-
 // extent is the heights from first up to end, which are those of one segment.
 type extent struct {
 	first, end uint64
@@ -98,8 +93,8 @@ func (a *Archive) locate(height uint64) (found extent, ok bool) {
 	}
 	a.mu.Unlock()
 	if found.marks == nil && height < found.end {
-		var end uint64
-		if found.marks, end = a.scan(found.first); end >= found.end {
+		read, _ := a.walk(found.first) // The read that follows meets the same error.
+		if found.marks = read.marks; read.end >= found.end {
 			a.indexes.Add(found.first, found.marks)
 		}
 	}

@@ -101,6 +101,9 @@ func Run(ctx context.Context, config Config) error {
 		}))
 	}()
 	k.Log.Info("keeping the history until five seats have it; leave this running, and do not delete its data")
+	if first, next := k.Archive.Span(); first == next {
+		k.Log.Warn("its archive is empty, so it can lend nothing: if that disk is not mounted, mount it and start again")
+	}
 	for began := time.Now(); !k.safe(ctx); {
 		select {
 		case <-ctx.Done():

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,9 +23,13 @@ const (
 )
 
 // keep runs a keeper whose budgets are never paid again. The channel is closed when it stops.
-func keep(t *testing.T, seats *wire.ValidatorSet, limit int64) (address string, stopped chan struct{}) {
-	past, err := archive.Open(t.TempDir(), firstKept-1, 0)
-	for height := uint64(firstKept); height <= lastKept && err == nil; height++ {
+func keep(t *testing.T, seats *wire.ValidatorSet, limit int64, mounted bool) (address string, stopped chan struct{}) {
+	var after uint64
+	if mounted {
+		after = firstKept - 1
+	}
+	past, err := archive.Open(t.TempDir(), after, 0)
+	for height := uint64(firstKept); mounted && height <= lastKept && err == nil; height++ {
 		err = past.Append(&nodepb.Archived{Height: height})
 	}
 	if err != nil {
@@ -52,7 +57,7 @@ func keep(t *testing.T, seats *wire.ValidatorSet, limit int64) (address string, 
 
 func TestAKeeperLeavesOnlyWhenItsHistoryWillBeKept(t *testing.T) {
 	// Each letter is a seat. It has all the history (a), or has it and never reads it through (u), or has only what fills a
-	// small retention (s) or a large one (l).
+	// small retention (s) or a large one (l). A ! says that the keeper's own archive is not mounted.
 	const small, large = 1 << 20, 1 << 30
 	var cases sync.WaitGroup
 	defer cases.Wait()
@@ -64,6 +69,7 @@ func TestAKeeperLeavesOnlyWhenItsHistoryWillBeKept(t *testing.T) {
 		{"aaaaaaa", 0, true}, {"ssssaas", 0, false}, {"sssaaas", 0, true}, {"ssssssa", 0, true}, {"lllllll", 0, false},
 		{"sssssss", small, true}, {"sssssss", large, false}, {"lllllll", small, true},
 		{"uuuaaaa", 0, false}, {"aaaaaau", 0, false}, {"uuaaaaa", 0, true},
+		{"sssssss!", 0, false}, {"aaaaaaa!", 0, true},
 	} {
 		var polls atomic.Int32
 		undecided := make(chan struct{})
@@ -79,7 +85,7 @@ func TestAKeeperLeavesOnlyWhenItsHistoryWillBeKept(t *testing.T) {
 			}
 			return health
 		})
-		_, stopped := keep(t, committee.Set, c.limit)
+		_, stopped := keep(t, committee.Set, c.limit, !strings.HasSuffix(c.seats, "!"))
 		cases.Go(func() {
 			left := true
 			select {
@@ -96,7 +102,7 @@ func TestAKeeperLeavesOnlyWhenItsHistoryWillBeKept(t *testing.T) {
 
 func TestAKeeperLendsToEachSeatWithinABudget(t *testing.T) {
 	committee, _ := serveSeats(t, func(int, *wire.HealthRequest) *wire.HealthResponse { return &wire.HealthResponse{} })
-	address, _ := keep(t, committee.Set, 0)
+	address, _ := keep(t, committee.Set, 0, true)
 	answered := func(seat int, patience time.Duration) bool {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()

@@ -15,9 +15,6 @@ import (
 // say so again, since a copy may have rotted unread.
 func (k *keeper) safe(ctx context.Context) bool {
 	first, next := k.Archive.Span()
-	if first == next {
-		return true
-	}
 	asked := new(wire.HealthRequest)
 	if !k.claimedAt.IsZero() {
 		asked.HistoryReadWithinMs = uint32(min(time.Since(k.claimedAt).Milliseconds()+1, math.MaxUint32))

@@ -1024,8 +1024,11 @@ func (x *Run) GetMore() bool {
 type Retirement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest set that it knew.
-	Validators    *wire.ValidatorSet `protobuf:"bytes,1,opt,name=validators,proto3" json:"validators,omitempty"`
-	Seat          uint32             `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
+	Validators *wire.ValidatorSet `protobuf:"bytes,1,opt,name=validators,proto3" json:"validators,omitempty"`
+	Seat       uint32             `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
+	// The public halves of the keys that may be erased. Earlier releases did not record them.
+	NodeKey       []byte `protobuf:"bytes,3,opt,name=node_key,json=nodeKey,proto3" json:"node_key,omitempty"`
+	BlsKey        []byte `protobuf:"bytes,4,opt,name=bls_key,json=blsKey,proto3" json:"bls_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1072,6 +1075,20 @@ func (x *Retirement) GetSeat() uint32 {
 		return x.Seat
 	}
 	return 0
+}
+
+func (x *Retirement) GetNodeKey() []byte {
+	if x != nil {
+		return x.NodeKey
+	}
+	return nil
+}
+
+func (x *Retirement) GetBlsKey() []byte {
+	if x != nil {
+		return x.BlsKey
+	}
+	return nil
 }
 
 var File_calltree_node_v1_node_proto protoreflect.FileDescriptor
@@ -1153,13 +1170,15 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\"M\n" +
 	"\x03Run\x122\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x1a.calltree.node.v1.ArchivedR\x06blocks\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"[\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\x8f\x01\n" +
 	"\n" +
 	"Retirement\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
 	"validators\x12\x12\n" +
-	"\x04seat\x18\x02 \x01(\rR\x04seatB8Z6harbourline.example/calltree/internal/validator/nodepbb\x06proto3"
+	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x19\n" +
+	"\bnode_key\x18\x03 \x01(\fR\anodeKey\x12\x17\n" +
+	"\abls_key\x18\x04 \x01(\fR\x06blsKeyB8Z6harbourline.example/calltree/internal/validator/nodepbb\x06proto3"
 
 var (
 	file_calltree_node_v1_node_proto_rawDescOnce sync.Once
