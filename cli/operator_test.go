@@ -304,4 +304,27 @@ func TestALedgerRestoredFromAnOldBackupStaysStopped(t *testing.T) {
 		running.stop(syscall.SIGKILL)
 	}
 	c.try("validator %s", c.path(east[stopped])).exits(1).says("has been rolled back")
+
+	// The runbook has operators export the states from backups, and compare them. Only west has the payment.
+	export := func(name, backup string) string {
+		c.run("validator verify-backup %s %s --export %s", c.path(name), backup, c.path(name+".jsonl"))
+		return read(t, c.path(name+".jsonl"))
+	}
+	if state := export("east1", backup); state != export("east2", backup) || state != firstState("east") {
+		t.Errorf("east exports %s", state)
+	}
+	c.try("validator verify-backup %s %s --export %[2]s", c.path("east1"), backup).exits(1).says("exists already")
+	agreeing := map[string]int{}
+	for _, name := range seats("west") {
+		c.run("validator backup %s %s", c.path(name), backup)
+		if c.try("validator verify-backup %s %s", c.path(name), backup).code == 0 { // It may have been killed in mid-block.
+			agreeing[export(name, backup)]++
+		}
+	}
+	for state, operators := range agreeing {
+		if operators > limits.Faulty && state != firstState("west") {
+			return
+		}
+	}
+	t.Errorf("west exports %v", agreeing)
 }
