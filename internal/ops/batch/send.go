@@ -38,6 +38,10 @@ type Result struct {
 	Repeat bool
 }
 
+// applyWait is how long a line that has committed keeps its place among those under way. A ledger that has gone never applies
+// it, and must not hold up the lines that do not need that ledger. Its holds keep the others in order.
+const applyWait = 2 * time.Second
+
 var errSilence = errors.New("no call has got through in the time allowed")
 
 // Send sends the lines, and reports each one's result in their order. If it is cut short, it reports the rest as not known.
@@ -93,7 +97,8 @@ type news struct {
 type run struct {
 	lines             []*Line
 	started, reported int
-	underWay          int
+	// open counts the lines that have begun and not ended, and underWay those of them that still have a place.
+	open, underWay int
 	// doubted is how many more lines are looked up before they are sent.
 	doubted int
 	results map[int]*progress
@@ -103,7 +108,9 @@ type run struct {
 
 type progress struct {
 	Result
-	ended bool
+	savedAt time.Time
+	// aside is set once it has given up its place.
+	aside, ended bool
 }
 
 func (s Sender) send(ctx context.Context, lines []*Line, report func(Result) error) error {
@@ -114,12 +121,12 @@ func (s Sender) send(ctx context.Context, lines []*Line, report func(Result) err
 		r.repeated[line.Repeats] = nil
 	}
 	// A call says at most two things, so no callback ever waits.
-	arrivals := make(chan news, 2*min(s.Parallel, len(lines)))
+	arrivals := make(chan news, 2*len(lines))
 	var cut error
 	ticks, heardAt := time.Tick(time.Second), time.Now()
 	for r.reported < len(lines) {
 		s.fill(ctx, r, arrivals)
-		if r.underWay > 0 || r.started < len(lines) {
+		if r.open > 0 || r.started < len(lines) {
 			select {
 			case arrival := <-arrivals:
 				if r.take(arrival); !errors.Is(arrival.err, client.ErrRefused) {
@@ -130,7 +137,8 @@ func (s Sender) send(ctx context.Context, lines []*Line, report func(Result) err
 				}
 			case <-ctx.Done():
 				cut = context.Cause(ctx)
-			case <-ticks:
+			case now := <-ticks:
+				r.makeWay(now)
 				if s.Silence > 0 && len(arrivals) == 0 && time.Since(heardAt) > s.Silence {
 					cut = errSilence
 				}
@@ -164,7 +172,7 @@ func (s Sender) fill(ctx context.Context, r *run, arrivals chan<- news) {
 				r.results[r.started], places = &progress{Result: Result{Line: line}}, append(places, r.started)
 			}
 		}
-		r.underWay, r.doubted = r.underWay+len(places), r.doubted-len(places)
+		r.open, r.underWay, r.doubted = r.open+len(places), r.underWay+len(places), r.doubted-len(places)
 		if asking {
 			s.lookUp(ctx, r.lines, places, arrivals)
 		} else if len(places) > 0 {
@@ -190,9 +198,26 @@ func (r *run) take(arrival news) {
 	if arrival.applied {
 		p.Unapplied = arrival.err
 	} else {
-		p.Outcome, p.Err = arrival.outcome, arrival.err
+		p.Outcome, p.Err, p.savedAt = arrival.outcome, arrival.err, time.Now()
 	}
 	if p.ended = arrival.applied || arrival.err != nil; p.ended {
+		r.open--
+		r.setAside(p)
+	}
+}
+
+// makeWay frees the places of lines that have long been waiting only to be applied.
+func (r *run) makeWay(now time.Time) {
+	for _, p := range r.results {
+		if p.Outcome != nil && now.Sub(p.savedAt) >= applyWait {
+			r.setAside(p)
+		}
+	}
+}
+
+func (r *run) setAside(p *progress) {
+	if !p.aside {
+		p.aside = true
 		r.underWay--
 	}
 }
