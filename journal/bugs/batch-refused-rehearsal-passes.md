@@ -6,8 +6,9 @@
 
 **Cause.** The check looked for a few known faults, and took anything else for a pass. It made one attempt.
 
-**Fix.** A rehearsal passes only if its outcome shows that the method ran. A refusal is retried, and one that lasts ends the run with nothing sent.
+**Fix.** A rehearsal passes only if its outcome shows that the method ran. Any other refusal is retried, and one that lasts ends the run with nothing sent.
 
 **Test.** `TestARehearsalPassesOnlyIfItReachedTheMethod` in `internal/ops/batch`, and `testABatchWithFailures` in `cli`.
 
-**Cost.** If a ledger that the first line of a shape needs is down, the check waits out `--patience` before the run begins.
+**A failed attempt.** At first every refused rehearsal was retried. A line that needed an expelled ledger then used up the run's timeout in the check, and the
+other lines were never sent.

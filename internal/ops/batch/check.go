@@ -29,23 +29,38 @@ func (s Sender) Check(ctx context.Context, name string, lines []*Line) error {
 		}
 	}
 	s.Terms.DryRun, s.Progress = true, nil
+	// Some refusals are as good as a pass, so only the others are retried.
+	hasty := s
+	hasty.Terms.Patience = client.OneAttempt
+	unchecked, err := hasty.rehearse(ctx, name, samples)
+	if err == nil && len(unchecked) > 0 && errors.Is(unchecked[0].Err, client.ErrRefused) {
+		samples = nil
+		for _, r := range unchecked {
+			samples = append(samples, r.Line)
+		}
+		unchecked, err = s.rehearse(ctx, name, samples)
+	}
+	if err == nil && len(unchecked) > 0 {
+		return blame(name, unchecked[0].Number, unchecked[0].Err)
+	}
+	return err
+}
+
+// rehearse returns the rehearsals that showed nothing, and an error that names the lines that are wrong.
+func (s Sender) rehearse(ctx context.Context, name string, samples []*Line) (unchecked []Result, _ error) {
 	var faults []error
-	var unchecked error
 	err := s.send(ctx, samples, func(r Result) error {
 		if unfit := r.unfit(); unfit != nil {
 			faults = append(faults, blame(name, r.Number, unfit))
-		} else if !r.reachedMethod() && unchecked == nil && !s.hasRun(ctx, r) {
-			unchecked = blame(name, r.Number, r.Err)
+		} else if !r.reachedMethod() && !s.hasRun(ctx, r) {
+			unchecked = append(unchecked, r)
 		}
 		if len(faults) >= mostFaults {
 			return errors.New("the check stopped there")
 		}
 		return nil
 	})
-	if len(faults) == 0 && err == nil {
-		return unchecked
-	}
-	return errors.Join(append(faults, err)...)
+	return unchecked, errors.Join(append(faults, err)...)
 }
 
 // hasRun reports whether a line whose rehearsal showed nothing has committed before, on the same version of its contract. That

@@ -64,6 +64,8 @@ type Backfill struct {
 	scrub   scrub
 	holding atomic.Pointer[Holding]
 	spent   map[order.NodeKey]time.Duration
+	// lacks has, for each seat that has answered that it does not have a block, the height just after that block.
+	lacks map[order.NodeKey]uint64
 	// asksKeepers is set once the seats have failed it.
 	asksKeepers bool
 
@@ -77,7 +79,7 @@ type Holding struct {
 	From uint64
 	// Whole means that it wants nothing older: it has every block, or as many as its limit allows.
 	Whole bool
-	// Copying means that it wants more, and that the sources did not all fail it when it last asked.
+	// Copying means that it wants more, and that some seat has not said that it lacks the next block. A silent one may have it.
 	Copying bool
 }
 
@@ -91,7 +93,7 @@ type question struct {
 func NewBackfill(config BackfillConfig) *Backfill {
 	b := &Backfill{
 		BackfillConfig: config, lender: Lender{Archive: config.Archive},
-		spent: map[order.NodeKey]time.Duration{},
+		spent: map[order.NodeKey]time.Duration{}, lacks: map[order.NodeKey]uint64{},
 	}
 	b.survey(false)
 	return b
@@ -101,7 +103,8 @@ func NewBackfill(config BackfillConfig) *Backfill {
 func (b *Backfill) survey(failed bool) (missing gap, more bool) {
 	missing, more = b.Archive.wanted()
 	now := new(b.Archive.Holding())
-	now.Copying = !now.Whole && !failed
+	mayHave := func(seat order.NodeKey) bool { return b.lacks[seat] != missing.end }
+	now.Copying = !now.Whole && (!failed || slices.ContainsFunc(b.Peers(), mayHave))
 	if before := b.holding.Swap(now); before == nil || before.Copying != now.Copying {
 		b.Log.Info("history", "from_height", now.From, "whole", now.Whole, "copying", now.Copying)
 	}
@@ -214,6 +217,9 @@ func (b *Backfill) askPeer(ctx context.Context, peer order.NodeKey, asked *nodep
 	case <-ctx.Done():
 		return nil
 	case run := <-answer:
+		if delete(b.lacks, peer); len(run.GetBlocks()) == 0 {
+			b.lacks[peer] = asked.GetBefore()
+		}
 		return run
 	}
 }

@@ -264,7 +264,7 @@ func TestNewcomerGoesOnAskingAndTurnsToThoseWhoHaveLeft(t *testing.T) {
 		if !newcomer.Holding().Copying {
 			t.Fatal("it calls history gone before it has asked")
 		}
-		n.add(holding(t, 200), 3, 4, 5, 6)
+		n.add(holding(t, 200), 1, 2, 3, 4, 5, 6)
 		n.add(holding(t, 50), 7)
 		wantHistory(t, newcomer, 51)
 		n.add(holding(t, 0), 9)
@@ -366,5 +366,17 @@ func FuzzBackfill(f *testing.F) {
 				t.Fatalf("one validator's bytes were archived as height %d", got.From)
 			}
 		})
+	})
+}
+
+func TestHistoryIsNotGoneWhileASeatThatMayHaveItIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		newcomer := n.add(holding(t, 200), 0, 1, 2, 3, 4, 5, 6)
+		if got := runFor(t, time.Minute, newcomer); !got.Copying {
+			t.Fatalf("with seat 7 down, it has %+v", got)
+		}
+		n.add(holding(t, 200), 7)
+		wantHistory(t, newcomer, 201)
 	})
 }
