@@ -89,7 +89,11 @@ func usageError(format string, args ...any) error {
 // otherwise differ from one validator's machine to the next.
 func Main(app App) {
 	time.Local = time.UTC
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	stops := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // To listen for it would undo nohup.
+		stops = append(stops, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), stops...)
 	context.AfterFunc(ctx, stop) // A second Ctrl-C ends the program at once.
 	os.Exit(Run(ctx, app, os.Args[1:], os.Stdout, os.Stderr))
 }

@@ -51,6 +51,7 @@ It exits with 0 when it is stopped or has handed its seat over, and with 1 when 
 
 // runValidator runs one that has the process to itself.
 func runValidator(ctx context.Context, cfg validator.Config) error {
+	defer process.Outlast(ctx)()
 	cfg.MemoryBytes, cfg.Version = process.Tune(ctx, cfg.Log), version()
 	cfg.Prioritise = process.NewPriority(cfg.Log).Set
 	return validator.Run(ctx, cfg)

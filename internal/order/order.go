@@ -109,11 +109,14 @@ type Config struct {
 	Application Application
 	// Anticipate, if set, may be called between two calls of Deliver, and never during one. An error stops the engine.
 	Anticipate func(Anticipation) error
-	// Signed is what the engine must record. It may be nil.
-	Signed *SignedQueue
+	// Recorded is told how many more of the digests that were given to Record are on disk, in their order. It does not block.
+	Recorded func(count int)
 	// Opened, if set, is told the highest height that is final in the engine's log, or Height if that is higher. It is
 	// called once, before the engine votes or delivers, and its error stops the engine.
 	Opened func(final uint64) error
+	// Kept, if set, may be told of some heights up to Height, oldest first, and how much disk the log takes from each to there.
+	// An engine that does not shorten a long log by itself says this before it delivers, so that it is told when to prune.
+	Kept func(height uint64, bytes int64)
 	// Budget is charged for what peers' messages cause. If it is nil, the engine keeps accounts of its own.
 	Budget *budget.Accounts
 	// Pace may be nil, which stands for idle machines side by side.
@@ -148,6 +151,9 @@ type Engine interface {
 	Leader() int
 	// CaughtUp reports whether, since it started, the engine has delivered up to a tip that its peers proved.
 	CaughtUp() bool
+	// Record syncs what the validator has signed to the log, even while a delivery is waiting, and then calls Config.Recorded.
+	// If one of those heights is delivered again, its digest comes back in Block.Signed.
+	Record([]Signed)
 	// Prune allows the engine to drop the blocks below a height that the application has checkpointed.
 	Prune(below uint64)
 }

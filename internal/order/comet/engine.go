@@ -57,6 +57,8 @@ type engine struct {
 	strangers  *mailbox[struct{}] // peers whose messages may have been lost
 	wakes      signal
 	complaints signal
+	signed     order.SignedQueue
+	unrecorded signal
 
 	next       atomic.Uint64 // the first height not yet delivered
 	pruneBelow atomic.Uint64
@@ -78,6 +80,7 @@ func New(config order.Config) (order.Engine, error) {
 		strangers:  newMailbox[struct{}](),
 		wakes:      newSignal(),
 		complaints: newSignal(),
+		unrecorded: newSignal(),
 	}
 	e.next.Store(config.Height + 1)
 	return e, nil
@@ -88,20 +91,50 @@ func (e *engine) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	log.signed = e.Signed
 	defer func() { err = errors.Join(err, log.close()) }()
 	if e.Opened != nil {
 		if err := e.Opened(log.top(e.Height)); err != nil {
 			return err
 		}
 	}
+	if e.Kept != nil {
+		log.measure(e.Height, e.Kept)
+	}
 
-	var server sync.WaitGroup
-	defer server.Wait()
+	var helpers sync.WaitGroup
+	var recording error
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	server.Go(func() { e.serveFetches(ctx, log) })
-	return newReplica(e, log).run(ctx)
+	helpers.Go(func() { e.serveFetches(ctx, log) })
+	helpers.Go(func() {
+		defer cancel()
+		recording = e.record(ctx, log)
+	})
+	err = newReplica(e, log).run(ctx)
+	cancel()
+	helpers.Wait()
+	return cmp.Or(err, recording)
+}
+
+// record has its own goroutine, since a delivery may be waiting for the certificates that these digests hold up.
+func (e *engine) record(ctx context.Context, log *blockLog) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-e.unrecorded:
+		}
+		if signed := e.signed.Take(); len(signed) > 0 {
+			if err := log.saveSigned(signed); err != nil {
+				return err
+			}
+			e.Recorded(len(signed))
+		}
+	}
+}
+
+func (e *engine) Record(signed []order.Signed) {
+	e.signed.Add(signed)
+	e.unrecorded.raise()
 }
 
 func (e *engine) Receive(from order.NodeKey, data []byte) {

@@ -33,15 +33,13 @@ func entryKey(height uint64, entry byte) []byte {
 	return append(binary.BigEndian.AppendUint64(nil, height), entry)
 }
 
-// blockLog keeps decisions and vote records. Writers take turns; decisions may be read at any time.
+// blockLog keeps decisions and vote records. Their writers take turns; decisions may be read, and digests
+// saved, at any time.
 type blockLog struct {
 	db     *pebble.DB
 	fuse   *store.Fuse
 	logger *slog.Logger
 	base   atomic.Uint64 // the lowest height that has not been pruned
-
-	// signed is written with whatever is synced next.
-	signed *order.SignedQueue
 
 	// The payload last written, so that a block is not written once as a lock and again as a decision.
 	payloadHeight uint64
@@ -51,7 +49,7 @@ type blockLog struct {
 // openLog starts afresh if the log is damaged: peers have the blocks, and startup allows for forgotten votes.
 func openLog(dir string, logger *slog.Logger) (*blockLog, error) {
 	log, err := openExisting(dir, logger)
-	if errors.Is(err, store.ErrDamaged) || pebble.IsCorruptionError(err) {
+	if isDamage(err) {
 		logger.Warn("the block log is damaged, and will be fetched again", "error", err)
 		if err = store.Empty(dir); err == nil {
 			log, err = openExisting(dir, logger)
@@ -105,9 +103,14 @@ func (l *blockLog) readHeader() error {
 	return nil
 }
 
-func (l *blockLog) close() error {
-	l.signed.Close()
-	return errors.Join(l.sync(l.db.NewBatch()), l.fuse.Do(l.db.Close))
+func (l *blockLog) close() error { return l.fuse.Do(l.db.Close) }
+
+func (l *blockLog) saveSigned(signed []order.Signed) (err error) {
+	batch := l.db.NewBatch()
+	for _, s := range signed {
+		err = errors.Join(err, batch.Set(entryKey(s.Height, signedEntry), s.Digest, nil))
+	}
+	return l.sync(batch, err)
 }
 
 // signedAt returns nil if no digest has been recorded for a height, or it cannot be read.
@@ -161,6 +164,16 @@ func (l *blockLog) top(height uint64) uint64 {
 		if decided, _ := l.get(entryKey(height+1, decisionEntry)); decided == nil {
 			return height
 		}
+	}
+}
+
+// measure tells of evenly spaced heights from the base on, and how much the tables hold from each to a later one.
+func (l *blockLog) measure(to uint64, tell func(height uint64, bytes int64)) {
+	const marks = 256
+	base := l.base.Load()
+	for height := base; height <= to; height += (to-base)/marks + 1 {
+		bytes, _ := l.db.EstimateDiskUsage(entryKey(height, 0), entryKey(to+1, 0)) // What cannot be read is only kept for longer.
+		tell(height, int64(bytes))
 	}
 }
 
@@ -224,9 +237,6 @@ func (l *blockLog) drop(from, below uint64) error {
 // sync commits a batch, unless filling it failed.
 func (l *blockLog) sync(batch *pebble.Batch, filling ...error) error {
 	err := errors.Join(filling...)
-	for _, s := range l.signed.Take() {
-		err = errors.Join(err, batch.Set(entryKey(s.Height, signedEntry), s.Digest, nil))
-	}
 	if err == nil {
 		err = l.fuse.Do(func() error { return errors.Join(batch.Commit(pebble.Sync), batch.Close()) })
 	}

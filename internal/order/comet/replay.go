@@ -31,7 +31,6 @@ func (e *engine) Replay(execute func(order.Block) (*wire.ValidatorSet, error), s
 		if salvaged, err = openExisting(salvage, e.Log); err != nil {
 			return 0, err
 		}
-		salvaged.signed = new(order.SignedQueue)
 		defer func() { err = cmp.Or(salvaged.close(), err) }()
 	}
 	for height, set := e.Height+1, e.Validators; ; height++ {
@@ -42,9 +41,9 @@ func (e *engine) Replay(execute func(order.Block) (*wire.ValidatorSet, error), s
 		next, err := execute(order.Block{Height: height, Payload: decision.Payload})
 		if err == nil && salvaged != nil {
 			if digest := log.signedAt(height); digest != nil {
-				salvaged.signed.Add([]order.Signed{{Height: height, Digest: digest}})
+				err = salvaged.saveSigned([]order.Signed{{Height: height, Digest: digest}})
 			}
-			err = salvaged.saveDecision(decision)
+			err = cmp.Or(err, salvaged.saveDecision(decision))
 		}
 		if err != nil {
 			return 0, err

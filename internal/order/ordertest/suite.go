@@ -135,8 +135,9 @@ func worksOverSlowLinks(l *ledger) {
 func replaysOwnLog(l *ledger) {
 	l.order(10)
 	v := l.seats[2]
+	var reached uint64
+	l.await("its digests to be recorded", func() bool { reached = v.current().Height; return v.unrecorded.Load() == 0 })
 	v.stop()
-	reached := v.current().Height
 	l.partition(func(a, _ *validator) bool { return a == v })
 	v.start(3)
 	l.await("the replay", func() bool { return v.current().Height >= reached })
@@ -147,7 +148,7 @@ func replaysOwnLog(l *ledger) {
 		l.t.Errorf("it had delivered %d blocks, and found %d in its log", reached, final)
 	}
 	v.mu.Lock()
-	if v.recalled != reached-3 {
+	if v.recalled < reached-3 {
 		l.t.Errorf("it replayed %d blocks, and %d came with what it had signed", reached-3, v.recalled)
 	}
 	v.mu.Unlock()

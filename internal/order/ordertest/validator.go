@@ -51,9 +51,9 @@ type validator struct {
 	state     state
 	offered   uint64
 	offeredAt time.Time
-	// signed takes a digest for each block, and recalled counts those that the present engine has given back.
-	signed   *order.SignedQueue
-	recalled uint64
+	// Its engine is given a digest for each block. recalled counts those that the present one has given back.
+	recalled   uint64
+	unrecorded atomic.Int64
 }
 
 // process is one run of an engine.
@@ -92,7 +92,7 @@ func (v *validator) Deliver(block order.Block) (*wire.ValidatorSet, error) {
 	if v.failing.Load() {
 		return nil, errDelivery
 	}
-	for v.certifies.Load() && v.running() && !v.isCertified(block.Height-1) {
+	for v.certifies.Load() && v.running() && (v.unrecorded.Load() > 0 || !v.isCertified(block.Height-1)) {
 		time.Sleep(time.Millisecond)
 	}
 	v.mu.Lock()
@@ -109,7 +109,8 @@ func (v *validator) Deliver(block order.Block) (*wire.ValidatorSet, error) {
 	} else if block.Signed != nil {
 		v.t.Errorf("block %d came with another block's digest", block.Height)
 	}
-	v.signed.Add([]order.Signed{{Height: block.Height, Digest: digest[:]}})
+	v.unrecorded.Add(1)
+	v.ifRunning(func(e order.Engine) { e.Record([]order.Signed{{Height: block.Height, Digest: digest[:]}}) })
 	if v.state.Epoch == before.Epoch {
 		return nil, nil
 	}
@@ -126,8 +127,8 @@ func (v *validator) current() state {
 func (v *validator) start(height uint64) {
 	v.t.Helper()
 	v.mu.Lock()
-	signed := new(order.SignedQueue)
-	v.state, v.offered, v.signed, v.recalled = v.stateAt(height), 0, signed, 0
+	v.state, v.offered, v.recalled = v.stateAt(height), 0, 0
+	v.unrecorded.Store(0)
 	v.mu.Unlock()
 	engine, err := v.factory(order.Config{
 		Dir:         v.dir,
@@ -137,7 +138,7 @@ func (v *validator) start(height uint64) {
 		Key:         v.private,
 		Network:     v,
 		Application: v,
-		Signed:      signed,
+		Recorded:    func(count int) { v.unrecorded.Add(-int64(count)) },
 		Opened:      func(final uint64) error { v.opened.Store(final); return nil },
 		Log:         slog.New(slog.NewTextHandler(v.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})

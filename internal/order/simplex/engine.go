@@ -34,6 +34,7 @@ type engine struct {
 	config order.Config
 	host   *host
 	inbox  *inbox
+	signed order.SignedQueue
 
 	// Only the ordering thread touches the replica and its log.
 	replica *replica.Replica
@@ -90,8 +91,6 @@ func (e *engine) Run(ctx context.Context) error {
 	e.config.Runtime.All(running, stop,
 		func(ctx context.Context) error { ordering = e.order(ctx); return ordering },
 		func(ctx context.Context) error { executing = e.execute(ctx); return executing })
-	e.config.Signed.Close()
-	e.log.AddSigned(e.config.Signed.Take())
 	return cmp.Or(ordering, executing, e.log.Close())
 }
 
@@ -116,13 +115,19 @@ func (e *engine) order(ctx context.Context) error {
 }
 
 func (e *engine) step() (next time.Duration, err error) {
-	e.log.AddSigned(e.config.Signed.Take())
+	signed := e.signed.Take()
+	e.log.AddSigned(signed)
 	e.inbox.drain(e.replica)
 	e.log.Prune(e.floor.Load())
 	e.publishLeader()
 	next, err = e.replica.Advance()
 	e.publishLeader()
 	e.caughtUp.Store(e.replica.CaughtUp())
+	if err == nil && len(signed) > 0 {
+		if err = e.log.Sync(); err == nil { // It costs nothing if a vote has just been synced.
+			e.config.Recorded(len(signed))
+		}
+	}
 	return next, err
 }
 
@@ -186,6 +191,11 @@ func (e *engine) Distrust(seat int) {
 func (e *engine) Leader() int { return int(e.leader.Load()) }
 
 func (e *engine) CaughtUp() bool { return e.caughtUp.Load() }
+
+func (e *engine) Record(signed []order.Signed) {
+	e.signed.Add(signed)
+	e.inbox.filled.Raise()
+}
 
 func (e *engine) Prune(below uint64) {
 	e.floor.Store(below)

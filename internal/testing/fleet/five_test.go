@@ -170,7 +170,9 @@ func TestAnyFiveValidatorsMakeProgress(t *testing.T) {
 			slow, far := pick(s.Fleet, s.up()...), pick(s.Fleet, s.up()...)
 			slow.slowSync, far.distance = pick(s.Fleet, 0, 100*ms, 1000*ms, 3000*ms), pick(s.Fleet, 0, 100*ms)
 			s.tell("five are left: %s syncs in %v, and %s is %v away", slow.member.Name, slow.slowSync, far.member.Name, far.distance)
-			s.commit(30*time.Second + 40*slow.slowSync)
+			for range 2 { // One that needs a snapshot for the first then starts again, and abstains for two timeouts.
+				s.commit(30*time.Second + 40*slow.slowSync)
+			}
 
 			const commits, mostChanges = 20, 3
 			for range commits {
@@ -184,5 +186,23 @@ func TestAnyFiveValidatorsMakeProgress(t *testing.T) {
 				t.Errorf("the leader changed %d times in %d commits: %v", changes, commits, s.Tally)
 			}
 		})
+	}
+}
+
+// At some distances, the far seat's reading would always reach the leader just when the others have grown old.
+func TestALeaderHasFiveFreshReadingsHoweverFarTheFifthSeatIs(t *testing.T) {
+	const ms = time.Millisecond
+	for distance := 20 * ms; distance <= 200*ms; distance += 20 * ms {
+		s := newSurvivors(t, 1)
+		s.near, s.unit, s.leastGap, s.uplink = 40*ms, leastUnit, 5*ms, 0
+		seats := s.seated()
+		for _, m := range seats[limits.Quorum:] {
+			m.retired = true
+			m.kill(true)
+		}
+		seats[4].distance, seats[0].slowSync = distance, time.Second // A quick leader could use the readings that come with shares.
+		for range 5 {
+			s.commit(20 * time.Second)
+		}
 	}
 }

@@ -87,10 +87,16 @@ func (m *Machine) choose() []*heard {
 	return slices.Concat(fresh[:limits.Faulty+1], slices.DeleteFunc(fresh[limits.Faulty+1:], near))
 }
 
+// askForReadings asks more often once a question has not been enough. A quorum may need a seat that is further away than
+// the rest, and its answers could otherwise always arrive when theirs have grown old.
 func (m *Machine) askForReadings() {
-	if c := &m.clock; m.due(c.askedAt.Add(m.Gap() + m.pace.trip + freshFor)) {
+	every := m.Gap() + m.pace.trip + freshFor
+	if m.now.Sub(m.proposer.openedAt) >= every {
+		every = m.Gap() + freshFor/2
+	}
+	if c := &m.clock; m.due(c.askedAt.Add(every)) {
 		c.askedAt = m.now
-		m.after(m.Gap() + m.pace.trip + freshFor)
+		m.after(every)
 		m.send(m.otherSeats(), mesh.Clock, &nodepb.Pulse{WantsReadings: true})
 		m.report(nil, false)
 	}

@@ -90,7 +90,7 @@ type Output struct {
 	Certified []*wire.Certificate
 	// Overheard has the deliveries that have come. They have not been checked.
 	Overheard []Overheard
-	// Signed must be given to the engine to record before anything is sent.
+	// Signed is for the engine to record. Those signatures wait until Recorded is called.
 	Signed []order.Signed
 	// Wake and Complain are for the engine.
 	Wake, Complain bool

@@ -25,7 +25,8 @@ import (
 //     that was split. Once five other seats say that they did not sign that header, three of them are honest, so it cannot
 //     have had five. Three or four may include liars who did sign it, so they count only with the operator's word.
 //
-// Each header commits to all those before it, so shares are released in the order of their heights.
+// Each header commits to all those before it, so shares are released in the order of their heights. No share is sent or used
+// until its digest is synced in the log, or else a power cut of five could erase every trace of a certificate.
 
 const (
 	// stragglersFor is how long a validator that has heard from a quorum waits for the other seats' certificates.
@@ -55,6 +56,10 @@ type replay struct {
 	quorumAt, askAt time.Time
 	// releasedAt is when shares were last let go. The wait for their certificates begins only then.
 	releasedAt time.Time
+	// lastReleased is the height of the last share that was let go after being withheld.
+	lastReleased uint64
+	// unrecorded has what is to follow each digest that is on its way to the disk, oldest first.
+	unrecorded []func()
 }
 
 type withheld struct {
@@ -78,20 +83,40 @@ func (m *Machine) withhold(r *round, record Record, share *nodepb.Share) bool {
 	return true
 }
 
-// release lets a round's share go, and has it recorded.
-func (m *Machine) release(r *round, share *nodepb.Share, reading *wire.Reading) {
-	m.out.Signed = append(m.out.Signed, order.Signed{Height: r.height, Digest: r.digest[:]})
-	if r.own = share; r.result.Header.GetNext() != nil && r != m.certifier.executed[0] {
-		r.own, r.deferred = nil, share
+// record has the engine sync a digest, and then goes on.
+func (m *Machine) record(signed order.Signed, then func()) {
+	m.out.Signed, m.replay.unrecorded = append(m.out.Signed, signed), append(m.replay.unrecorded, then)
+}
+
+// Recorded says that so many more of the digests in Output.Signed are on disk.
+func (m *Machine) Recorded(now time.Time, count int) {
+	m.now = now
+	for ; count > 0 && m.out.Err == nil; count-- {
+		then := m.replay.unrecorded[0]
+		m.replay.unrecorded = m.replay.unrecorded[1:]
+		then()
 	}
-	m.share(r, reading)
+}
+
+// release lets a round's share go, once it has been recorded.
+func (m *Machine) release(r *round, share *nodepb.Share, reading *wire.Reading) {
+	p := &m.replay
+	m.record(order.Signed{Height: r.height, Digest: r.digest[:]}, func() {
+		if r.own = share; r.result.Header.GetNext() != nil && r.height > m.certifier.height+1 {
+			r.own, r.deferred = nil, share
+		}
+		if m.share(r, reading); r.height == p.lastReleased {
+			// The leader may not be known yet. To ask again at every block would use up this validator's budget with its peers.
+			m.showShares(&nodepb.Notice{})
+			p.releasedAt = m.now
+		}
+	})
 }
 
 // checkReplay releases the shares that may go, and stops the validator if it has computed something else than before.
 func (m *Machine) checkReplay() {
 	p := &m.replay
 	p.behind = p.behind || !m.caughtUp
-	released := false
 	for ; len(p.withheld) > 0 && m.out.Err == nil; p.withheld = p.withheld[1:] {
 		w := p.withheld[0]
 		if w.certificate != nil {
@@ -100,7 +125,7 @@ func (m *Machine) checkReplay() {
 		heard, contradiction := m.heardPeers(w.round), m.contradiction(w)
 		if heard && contradiction == nil {
 			m.release(w.round, w.share, nil)
-			released = true
+			p.lastReleased, p.releasedAt = w.height, m.now
 			continue
 		}
 		stay := unheardFor
@@ -116,11 +141,6 @@ func (m *Machine) checkReplay() {
 			m.ask(w.round)
 		}
 		break
-	}
-	if released {
-		// The leader may not be known yet. To ask again at every block would use up this validator's budget with its peers.
-		m.showShares(&nodepb.Notice{})
-		p.releasedAt = m.now
 	}
 }
 

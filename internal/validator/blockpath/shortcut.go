@@ -56,8 +56,9 @@ func (m *Machine) Anticipated(now time.Time, id []byte, result *ledger.Result, s
 	}
 	digest := certify.HeaderDigest(result.HeaderBytes)
 	m.certifier.anticipated = result.View.Height
-	m.out.Signed = append(m.out.Signed, order.Signed{Height: result.View.Height, Digest: digest[:], Anticipated: id})
-	m.sendShortcuts(result, signed.share)
+	m.record(order.Signed{Height: result.View.Height, Digest: digest[:], Anticipated: id}, func() {
+		m.sendShortcuts(result, signed.share)
+	})
 }
 
 func (m *Machine) sendShortcuts(result *ledger.Result, share []byte) {

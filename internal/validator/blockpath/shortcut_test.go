@@ -50,6 +50,10 @@ func TestShareOfAnAnticipatedBlockIsRecordedAndGoesOnlyToTheOtherLedger(t *testi
 			w.must(err)
 			c.prepare(v)
 			v.Anticipated(w.now, []byte("id"), result, signed)
+			if len(v.out.Sends) > 0 {
+				t.Fatal("it sent its share before that was recorded")
+			}
+			v.Recorded(w.now, len(v.out.Signed))
 			if len(v.out.Sends) != c.shares || len(v.out.Signed) != c.shares || v.view.Height != height {
 				t.Fatalf("it sent %d messages, recorded %d, and is at height %d", len(v.out.Sends), len(v.out.Signed), v.view.Height)
 			}

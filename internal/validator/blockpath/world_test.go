@@ -315,6 +315,9 @@ func (v *validator) step(input func()) {
 		})
 	}
 	v.armed = out.Next
+	if len(out.Signed) > 0 {
+		v.step(func() { v.Recorded(w.now, len(out.Signed)) })
+	}
 }
 
 func (v *validator) transmit(message mesh.Message) {

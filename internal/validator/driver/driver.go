@@ -98,8 +98,6 @@ type Driver struct {
 	decoder decoder
 	view    atomic.Pointer[ledger.View]
 
-	// signed takes the digests of what it signs to the engine's log.
-	signed order.SignedQueue
 	// Only the engine's thread touches these.
 	replay        replay
 	ended         []endedEpoch
@@ -112,6 +110,8 @@ type Driver struct {
 	// certified has room for a certificate for every block that may be executed without one.
 	certified   chan *wire.Certificate
 	checkpoints chan checkpoint
+	// marks are where the log may be pruned, oldest first. Once the engine has delivered a block, only persist uses them.
+	marks []mark
 	// unwritten has a token for each checkpoint that is not on disk yet.
 	unwritten chan struct{}
 	// heavy says that the last of them was at least heavyState. Only Deliver uses it.
@@ -143,7 +143,10 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 	engine := config.Order
 	engine.Consortium, engine.Key, engine.Runtime = d.config.Consortium, d.config.Keys.Node, d.runtime
 	engine.Height, engine.Validators, engine.Application, engine.Pace = config.View.Height, config.View.Validators, d, d
-	engine.Signed, engine.Anticipate, d.cautiousUntil = &d.signed, d.anticipate, config.CautiousUntil
+	engine.Recorded, engine.Anticipate, d.cautiousUntil = d.recorded, d.anticipate, config.CautiousUntil
+	engine.Kept = func(height uint64, bytes int64) {
+		d.marks = append(d.marks, mark{height, -bytes - int64(engine.Height-height)*blockOverhead})
+	}
 	if config.Path.RestoredMs != 0 {
 		engine.Opened = func(final uint64) (err error) {
 			first := final + 1

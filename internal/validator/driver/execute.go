@@ -74,7 +74,8 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	seen := blockpath.Block{
 		Payload: ordered.Payload, Decoded: decoded.block, Result: done.Result, Record: d.recordOf(ordered), Behind: ordered.Behind,
 		Packed: ordered.Packed, Seen: decoded.seen, Began: began.Add(-e.took),
-		Work: done.Work, Effort: decoded.took + ordered.Sync, Contention: done.Contention,
+		Work: done.Work, Contention: done.Contention,
+		Effort: decoded.took + 2*ordered.Sync, // One sync is of the block, and one of its header's digest.
 	}
 	next := done.Header.GetNext()
 	if d.sealing.Wait(); done.Work < sealBehind || next != nil {

@@ -39,10 +39,11 @@ func (h slowHost) Execute([]byte, *ledger.Block, time.Time) (*driver.Executed, e
 
 type idleEngine struct{ order.Engine }
 
-func (idleEngine) Leader() int    { return 1 }
-func (idleEngine) CaughtUp() bool { return true }
-func (idleEngine) Wake()          {}
-func (idleEngine) Complain()      {}
+func (idleEngine) Leader() int           { return 1 }
+func (idleEngine) CaughtUp() bool        { return true }
+func (idleEngine) Record([]order.Signed) {}
+func (idleEngine) Wake()                 {}
+func (idleEngine) Complain()             {}
 
 func TestASlowHandoverStillEndsTheEnginesEpoch(t *testing.T) {
 	ledgers, err := testbed.New(testbed.Config{Ledgers: []testbed.LedgerConfig{{Name: "cash"}}})

@@ -76,6 +76,10 @@ func (d *Driver) Lost(peer mesh.Key) {
 	d.step(func(now time.Time) { d.path.machine.Lost(now, peer) })
 }
 
+func (d *Driver) recorded(count int) {
+	d.step(func(now time.Time) { d.path.machine.Recorded(now, count) })
+}
+
 // Submit offers clients' requests, and reports which were taken. Without room, the calls are left out.
 func (d *Driver) Submit(requests []pool.Request, room bool) []bool {
 	taken := make([]bool, len(requests))
@@ -138,9 +142,8 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 	p.machine.Follow(now, leader, d.engine.CaughtUp())
 	input(now)
 	out := p.machine.Advance(now)
-	if p.stopped = !d.signed.Add(out.Signed); p.stopped {
-		p.mu.Unlock()
-		return nil
+	if len(out.Signed) > 0 {
+		d.engine.Record(out.Signed)
 	}
 	for _, certificate := range out.Certified {
 		d.certified <- certificate

@@ -57,7 +57,7 @@ type Retention struct {
 // mark is a checkpoint's place in the engine's log.
 type mark struct {
 	height uint64
-	// logged is how much the log has grown since the driver started.
+	// logged is how much the log has grown since the driver started. It is negative for a place before that.
 	logged int64
 }
 
@@ -105,7 +105,6 @@ func (d *Driver) publish(ctx context.Context) error {
 
 // persist writes checkpoints, and lets the engine drop the blocks that neither a restart nor a peer is likely to need.
 func (d *Driver) persist(ctx context.Context) error {
-	var marks []mark
 	for {
 		next, running := thread.Receive(ctx, d.runtime, d.checkpoints)
 		if !running {
@@ -120,9 +119,9 @@ func (d *Driver) persist(ctx context.Context) error {
 			return err
 		}
 		<-d.unwritten
-		marks = append(marks, next.mark)
-		for ; marks[0].height < keep.Offered && next.logged-marks[0].logged >= keep.Bytes; marks = marks[1:] {
-			d.engine.Prune(marks[0].height)
+		d.marks = append(d.marks, next.mark)
+		for ; d.marks[0].height < keep.Offered && next.logged-d.marks[0].logged >= keep.Bytes; d.marks = d.marks[1:] {
+			d.engine.Prune(d.marks[0].height)
 		}
 	}
 }

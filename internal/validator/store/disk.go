@@ -129,6 +129,9 @@ func (f *Fuse) OpenPebble(dir string, settings *pebble.Options) (*pebble.DB, err
 	// this is the same one without that timer. A compaction that has to wait starts when a running one ends.
 	settings.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	settings.FS = f
+	if err := checkFooters(f.FS, dir, settings.FormatMajorVersion); err != nil {
+		return nil, err
+	}
 	var db *pebble.DB
 	err := f.Do(func() (err error) {
 		db, err = pebble.Open(dir, settings)

@@ -76,9 +76,13 @@ type Log struct {
 	damaged int
 	err     error
 
-	pledge *simplexpb.Pledge
-	blocks map[Hash]stored
-	finals map[Position]Final
+	// pledge is the latest, and pledged the file that has it.
+	pledge  *simplexpb.Pledge
+	pledged *file
+	// carried are the records that Open is to move into the new file.
+	carried []*simplexpb.Record
+	blocks  map[Hash]stored
+	finals  map[Position]Final
 	// gaps are the positions whose final block is known only by its hash.
 	gaps map[Position]struct{}
 	// signed has the digests that were recorded before the log was opened, for the heights above the checkpoint.
@@ -93,7 +97,10 @@ func Open(config Config) (*Log, error) {
 	l := &Log{Config: config, blocks: map[Hash]stored{}, finals: map[Position]Final{}, gaps: map[Position]struct{}{}}
 	l.signed = map[uint64]*simplexpb.SignedHeader{}
 	l.err = l.recover()
-	if l.startFile(); l.err != nil {
+	if l.startFile(); l.err == nil && len(l.carried) > 0 {
+		l.moveCarried(l.files[len(l.files)-2])
+	}
+	if l.err != nil {
 		return nil, fmt.Errorf("opening the block log: %w", l.Close())
 	}
 	return l, nil
@@ -265,7 +272,7 @@ func (l *Log) Prune(below uint64) {
 func (l *Log) index(record *simplexpb.Record, f *file, offset int64) {
 	switch entry := record.Entry.(type) {
 	case *simplexpb.Record_Pledge:
-		l.pledge = entry.Pledge
+		l.pledge, l.pledged = entry.Pledge, f
 	case *simplexpb.Record_Signed:
 		f.top = max(f.top, entry.Signed.GetHeight())
 	case *simplexpb.Record_Block:

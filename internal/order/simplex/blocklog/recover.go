@@ -34,7 +34,10 @@ func (l *Log) recover() error {
 	}
 	l.buffer = nil
 	// What a killed process wrote can be read back without having reached the disk.
-	return l.newest().SyncData()
+	if err := l.newest().SyncData(); err != nil {
+		return err
+	}
+	return l.dropEmptyFiles()
 }
 
 func (l *Log) openFiles() error {
@@ -140,5 +143,6 @@ func (l *Log) restore(record *simplexpb.Record, f *file, offset int64) error {
 		l.signed[signed.Height] = signed
 	}
 	l.index(record, f, offset)
+	l.carry(record, f, offset)
 	return nil
 }
