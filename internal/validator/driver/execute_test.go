@@ -26,14 +26,14 @@ type slowHost struct {
 	result *ledger.Result
 }
 
-func (slowHost) Send(...mesh.Message)                         {}
-func (slowHost) Follow(mesh.Roster)                           {}
-func (slowHost) Decode([]byte, ledger.Verifier) *ledger.Block { return &ledger.Block{} }
-func (slowHost) Final(*driver.Executed)                       {}
-func (slowHost) SyncPublished() error                         { return nil }
-func (slowHost) Prepare(*ledger.Block)                        {}
+func (*slowHost) Send(...mesh.Message)                         {}
+func (*slowHost) Follow(mesh.Roster)                           {}
+func (*slowHost) Decode([]byte, ledger.Verifier) *ledger.Block { return &ledger.Block{} }
+func (*slowHost) Final(*driver.Executed)                       {}
+func (*slowHost) SyncPublished() error                         { return nil }
+func (*slowHost) Prepare(*ledger.Block)                        {}
 
-func (h slowHost) Execute([]byte, *ledger.Block, time.Time) (*driver.Executed, error) {
+func (h *slowHost) Execute([]byte, *ledger.Block, time.Time) (*driver.Executed, error) {
 	return &driver.Executed{Result: h.result, Work: time.Second}, nil
 }
 
@@ -63,7 +63,7 @@ func TestASlowHandoverStillEndsTheEnginesEpoch(t *testing.T) {
 	before := block(&wire.Payload{Decrees: [][]byte{l.Decree(rotation)}}).View
 	handover := block(&wire.Payload{Readings: []*wire.Reading{l.Reading(newcomer, testbed.StartMs)}})
 
-	d := newDriver(t, slowHost{result: handover}, before)
+	d := newDriver(t, &slowHost{result: handover}, before)
 	if next, err := d.Deliver(order.Block{Height: handover.View.Height}); err != nil || next.GetEpoch() != 1 {
 		t.Fatalf("the engine was told to go on with %v: %v", next, err)
 	}
@@ -93,7 +93,7 @@ type watchingHost struct {
 	putOff *bool
 }
 
-func (h watchingHost) Decode(payload []byte, verifier ledger.Verifier) *ledger.Block {
+func (h *watchingHost) Decode(payload []byte, verifier ledger.Verifier) *ledger.Block {
 	block := ledger.Decode(testbed.Consortium, "cash", payload, verifier)
 	*h.putOff = *h.putOff || block.Unchecked
 	return block
@@ -135,12 +135,12 @@ type countingHost struct {
 	prepared chan struct{}
 }
 
-func (h countingHost) Decode([]byte, ledger.Verifier) *ledger.Block {
+func (h *countingHost) Decode([]byte, ledger.Verifier) *ledger.Block {
 	h.decoded.Add(1)
 	return &ledger.Block{}
 }
 
-func (h countingHost) Prepare(*ledger.Block) { h.prepared <- struct{}{} }
+func (h *countingHost) Prepare(*ledger.Block) { h.prepared <- struct{}{} }
 
 func TestAValidatorAsFarBehindAsItMayVoteDecodesEachBlockOnce(t *testing.T) {
 	const behind = 12
