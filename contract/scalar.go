@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strconv"
 	"time"
+	"unicode/utf16"
 	"unicode/utf8"
 	"unsafe"
 
@@ -20,25 +21,42 @@ import (
 // view is a string that shares the bytes, which a host has promised not to change.
 func view(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
 
-// escapes matches each escape of a JSON string. Its group is a surrogate that has no partner.
-var escapes = regexp.MustCompile(`\\u[dD][89abAB]..\\u[dD][c-fC-F]..|(\\u[dD][89a-fA-F]..)|\\.`)
-
 // unquote returns the text of the current token. Libraries turn every lone surrogate into U+FFFD, and so would make
 // one name of many.
 func (r *reader) unquote() ([]byte, *fault.Fault) {
-	text := r.content
-	if !r.escaped || !bytes.ContainsRune(text, utf8.RuneError) {
-		return text, nil
+	if r.escaped && bytes.ContainsRune(r.content, utf8.RuneError) && hasLoneSurrogate(r.token) {
+		return r.content, r.inexact(fault.New(reason.JSONHalfChar))
 	}
-	for rest := r.token; ; {
-		match := escapes.FindSubmatchIndex(rest)
-		if match == nil {
-			return text, nil
-		} else if match[2] >= 0 {
-			return text, r.inexact(fault.New(reason.JSONHalfChar))
+	return r.content, nil
+}
+
+// hasLoneSurrogate reports whether a JSON string escapes a surrogate that has no partner.
+func hasLoneSurrogate(token []byte) bool {
+	for i := 0; i < len(token); i++ {
+		if token[i] != '\\' {
+			continue
 		}
-		rest = rest[match[1]:]
+		switch first := escapedUnit(token[i:]); {
+		case !utf16.IsSurrogate(first):
+			i++
+		case utf16.DecodeRune(first, escapedUnit(token[i+escapeBytes:])) == utf8.RuneError:
+			return true
+		default:
+			i += 2*escapeBytes - 1
+		}
 	}
+	return false
+}
+
+const escapeBytes = len(`\u0000`)
+
+// escapedUnit returns the number in the \u escape with which a text begins, or 0 if it begins otherwise.
+func escapedUnit(text []byte) rune {
+	if len(text) < escapeBytes || text[0] != '\\' || text[1] != 'u' {
+		return 0
+	}
+	unit, _ := strconv.ParseUint(view(text[2:escapeBytes]), 16, 16) // The tokenizer has checked the digits.
+	return rune(unit)
 }
 
 func notOfType(v reflect.Value) *fault.Fault { return fault.New(reason.JSONNotOfType, v.Type()) }

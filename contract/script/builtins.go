@@ -138,6 +138,9 @@ func priced(name string, price price) *native {
 		if err != nil {
 			return nil, err
 		}
+		if dict, ok := call.receiver.(*starlark.Dict); ok && name == "clear" {
+			*dict = starlark.Dict{} // The library keeps the table, and would wipe all of it again at each later clear.
+		}
 		return result, checkInt(result)
 	})
 }

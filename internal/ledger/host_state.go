@@ -54,6 +54,7 @@ func (h *host) Scan(prefix, after string, limit int) []contract.Entry {
 			h.reject(contract.Failed, reason.BadScanLimit, limits.ScanEntries)
 		}
 		base := h.segment.contract + "/"
+		after = after[:min(len(after), limits.KeyBytes)] // The rest is beyond the end of any key, and so orders none.
 		room := limits.TreeBytes - int(h.segment.presence.BytesUsed)
 		found, verdict := h.ledger.holds.Scan(h.owner(), h.at, h.fullPrefix(prefix), base+after, limit, room)
 		h.obey(verdict, prefix)

@@ -116,7 +116,8 @@ func (s *Server) screenCall(view *ledger.View, now time.Time, raw []byte) (*entr
 		request: pool.Request{Kind: pool.Call, Submitter: call.Signers[0], Raw: raw},
 		claims:  call.Claims,
 		watch: watch{
-			subject: subject{call.Signers[0], call.Id, call.Intent}, attempt: call.Attempt, expiresMs: call.ExpiresMs, nonce: call.Nonce,
+			subject: subject{submitter: call.Signers[0], id: call.Id, digest: call.Intent},
+			attempt: call.Attempt, expiresMs: call.ExpiresMs, nonce: call.Nonce,
 			dryRun: call.DryRun,
 		},
 	}, nil

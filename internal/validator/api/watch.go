@@ -17,6 +17,8 @@ import (
 type subject struct {
 	submitter, id string
 	digest        identity.Digest
+	// rehearsal is the nonce of a dry run. Nobody signs that, so one dry run can have any number of them, and each has its own answer.
+	rehearsal string
 }
 
 func subjectOf(leaf *wire.Leaf) (about subject, ok bool) {
@@ -118,8 +120,11 @@ func (ws *watchers) watch(sn *session, entrants []*entrant, submit func([]pool.R
 }
 
 func (ws *watchers) add(w *watch) {
+	if w.dryRun {
+		w.rehearsal = string(w.nonce)
+	}
 	for _, same := range ws.bySubject[w.subject] {
-		if same.session == w.session && (!w.dryRun || bytes.Equal(same.nonce, w.nonce)) {
+		if same.session == w.session {
 			same.attempt, same.expiresMs, same.nonce = w.attempt, w.expiresMs, w.nonce
 			return
 		}
@@ -171,7 +176,7 @@ func (ws *watchers) publish(result *ledger.Result, certificate *wire.Certificate
 			continue
 		}
 		outcome := leaf.GetOutcome()
-		ws.sift(about, func(w *watch) bool {
+		show := func(w *watch) bool {
 			if !w.answeredBy(outcome) {
 				return false
 			}
@@ -181,7 +186,11 @@ func (ws *watchers) publish(result *ledger.Result, certificate *wire.Certificate
 				ws.add(&watch{subject: subject{submitter: w.submitter, id: w.id}, session: w.session, member: w.member})
 			}
 			return true
-		})
+		}
+		ws.sift(about, show)
+		if about.rehearsal = string(outcome.GetNonce()); about.rehearsal != "" {
+			ws.sift(about, show)
+		}
 	}
 	for sn, leaves := range shown {
 		sn.show(result, certificate, ws.await(sn, result, leaves))
