@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -138,6 +139,8 @@ func (l *Ledger) activateContracts() {
 		if next := activation.Contract; due(activation) {
 			replaced := func(old *wire.ContractVersion) bool { return old.Name == next.Name }
 			c.Contracts = append(slices.DeleteFunc(slices.Clone(c.Contracts), replaced), next)
+			// A segment that still needs an old version has it compiled again.
+			maps.DeleteFunc(l.programs, func(key programKey, _ contract.Program) bool { return key.name == next.Name })
 			l.program(next.Name, next.Version)
 			l.noteActivation(next.Name)
 		}
