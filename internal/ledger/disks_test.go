@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
@@ -61,5 +62,22 @@ func TestAnotherLedgersCallIsRefusedWhileDisksAreFull(t *testing.T) {
 	got := w.outcomes["crossing"]
 	if got.GetStatus() != wire.Status_STATUS_REFUSED || got.GetFault().GetCause() != string(reason.DisksFull) {
 		t.Errorf("it was %s", describe(got))
+	}
+}
+
+func TestMadeUpWithdrawalsCannotFillDisksThatAreFull(t *testing.T) {
+	w := newWorld(t, "", nil)
+	sent, running := w.joint("sent", "put k 1"), w.joint("running", "call b [ ]")
+	w.does("alice", sending(sent, "alice"), "sent#0")
+	w.submit(running)
+	for call, refused := range map[*wire.Call]bool{sent: false, running: false, w.joint("made-up", ""): true} {
+		payload := &wire.Payload{Readings: w.fullReadings("a", 3, 0), Queries: [][]byte{w.inboxQuery("bob", withdrawing(call))}}
+		var answer *wire.Answer
+		for _, leaf := range w.block(w.ledger("a"), payload).Leaves {
+			answer = cmp.Or(answer, leaf.GetAnswer())
+		}
+		if answer == nil || (answer.Fault.GetCause() == string(reason.DisksFull)) != refused {
+			t.Errorf("the withdrawal of %s got %v", call.Id, answer)
+		}
 	}
 }

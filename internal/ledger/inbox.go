@@ -59,7 +59,7 @@ func (l *Ledger) useInbox(query *request.Query) (answer *wire.Answer) {
 	case inbox.GetList() != nil:
 		answer = l.listDrafts(query.Signer, inbox.GetList())
 	default:
-		answer = l.withdraw(query.Signer, l.openDraft(&wire.SharedDraft{Call: inbox.GetWithdraw()}).call)
+		answer = l.withdraw(query.Signer, l.openDraft(&wire.SharedDraft{Call: inbox.GetWithdraw()}))
 	}
 	answer.Digest = query.Claim.Digest[:]
 	return answer

@@ -51,13 +51,17 @@ func (l *Ledger) isWithdrawn(call *request.Call) bool {
 }
 
 // withdraw answers with the outcome that stands afterwards, which no later one can replace.
-func (l *Ledger) withdraw(member string, call *request.Call) *wire.Answer {
-	submitter := call.Signers[0]
+func (l *Ledger) withdraw(member string, draft sharedDraft) *wire.Answer {
+	call, submitter := draft.call, draft.call.Signers[0]
 	stranger := l.members[submitter] == nil && l.party(submitter) == nil
 	if stranger && l.format() < 4 {
 		return &wire.Answer{Fault: l.fault(contract.Unauthorized, reason.NotAMember, submitter)}
 	}
 	if before := l.standing(call); !request.Over(before.outcome) {
+		// There is no end to the drafts that a member can make up. None of them can begin to run while disks are full.
+		if l.format() >= 4 && l.meter.disksFull && before.running == nil && l.store.Get(draftPrefix+draft.digest) == nil {
+			return &wire.Answer{Fault: l.overloaded(reason.DisksFull, l.name)}
+		}
 		fault := l.fault(request.Withdrawn, reason.Withdrawn, member)
 		fault.Method = call.Method
 		l.store.Set(withdrawnKey(call), encode(&wire.Outcome{Fault: fault, Height: l.chain.Height, DecidedMs: l.clock.TimeMs}))
