@@ -118,7 +118,7 @@ func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 
 func (l *Ledger) sendAborts(p *presence) {
 	for _, other := range p.peers {
-		sendAbort(other, p.Tree.Serial)
+		l.sendAbort(other, p.Tree.Serial)
 	}
 }
 

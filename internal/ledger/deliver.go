@@ -23,6 +23,7 @@ func (l *Ledger) deliver(block *Block) {
 			from.NoteBacklog(parcel, before, l.clock.ActiveMs)
 		}
 	}
+	l.recoverFromJams()
 }
 
 func (l *Ledger) validatorsOf(ledger string) *wire.ValidatorSet {

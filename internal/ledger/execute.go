@@ -106,7 +106,7 @@ func (l *Ledger) executeInputs(block *Block) (started, repeatedBytes int) {
 		hold.Locks: int(set.LocksPerRoot), hold.Others: int(set.HoldsPerRoot), hold.Bytes: int(set.BytesPerRoot),
 	}
 	l.holds.Work, l.holds.Allowance, l.holds.Format = 0, int(set.BlockSteps)/searchPart, l.format()
-	l.meter.beginBlock(int(set.BlockSteps))
+	l.meter.beginBlock(int(set.BlockSteps), l.heldBack)
 	l.meter.disksFull = l.format() >= 3 && l.disksFull(block.Readings)
 	l.activateContracts()
 	l.makeRoom()
@@ -139,8 +139,9 @@ func (l *Ledger) executeInputs(block *Block) (started, repeatedBytes int) {
 func (l *Ledger) closeBlock(result *Result) {
 	l.emitAwaited()
 	for _, p := range l.peers {
+		p.makeUpForJam()
 		p.tellFates()
-		result.Batches = p.Seal(result.Batches, l.clock.Horizon, l.clock.ActiveMs)
+		result.Batches = p.Seal(result.Batches, l.format(), l.clock.Horizon, l.clock.ActiveMs)
 		if p.Used() {
 			l.emit(&wire.Leaf{Statement: &wire.Leaf_StreamHead{StreamHead: l.head(p)}})
 		}

@@ -129,6 +129,8 @@ type peer struct {
 	owed    []owedCommit
 	fates   fates
 	founder bool
+	// saidWithheld is set from when a batch says that the peer has withheld messages until the block has acted on that.
+	saidWithheld bool
 }
 
 func (c Config) firstMembers() []*wire.Member {

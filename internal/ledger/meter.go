@@ -24,6 +24,9 @@ import (
 // of a lane that has had little run as they come. The others wait in the replicated state, oldest tree first. At the end
 // of each block, the ledger that has lately had least goes first, and within it the member that has had least.
 //
+// A job's result goes back to the ledger that called for it. So a lane waits while the stream to that ledger is full for it,
+// and it stays as heavy as it is meanwhile.
+//
 // Decisions, votes, results and acknowledgements are not jobs, and never wait. What they cost is bounded by the size of a
 // payload, and by the caps on what trees may hold.
 
@@ -122,9 +125,12 @@ func (m *meter) addLane(state *ledgerpb.Lane) *lane {
 	return added
 }
 
-func (m *meter) beginBlock(budget int) {
+func (m *meter) beginBlock(budget int, heldBack func(*lane) bool) {
 	m.budget, m.extra, m.spent = budget, 0, 0
 	m.lanes = slices.DeleteFunc(m.lanes, func(ln *lane) bool {
+		if len(ln.jobs) > 0 && heldBack(ln) {
+			return false
+		}
 		forgotten := min(ln.Served, ln.Served>>forgetShift+1)
 		ln.Served -= forgotten
 		*ln.sourceServed -= forgotten
@@ -142,9 +148,18 @@ func (m *meter) beginBlock(budget int) {
 func (m *meter) heavy(ln *lane) bool { return ln.Served > int64(m.budget) }
 
 // prompt reports whether a lane's next job may run as it comes.
-func (m *meter) prompt(ln *lane) bool {
-	return len(ln.jobs) == 0 && m.spent < m.budget/2+m.extra && !m.heavy(ln)
+func (l *Ledger) prompt(ln *lane) bool {
+	m := &l.meter
+	return len(ln.jobs) == 0 && m.spent < m.budget/2+m.extra && !m.heavy(ln) && !l.heldBack(ln)
 }
+
+// heldBack reports whether a lane must wait for room in the stream that takes its results.
+func (l *Ledger) heldBack(ln *lane) bool {
+	source := l.streams[ln.Source]
+	return source != nil && l.format() >= 4 && l.full(ln, source)
+}
+
+func (l *Ledger) runnable(ln *lane) bool { return len(ln.jobs) > 0 && !l.heldBack(ln) }
 
 func (l *Ledger) queueFull(ln *lane) bool {
 	return ln.bytes >= cmp.Or(l.config.QueueBytes, limits.QueueBytes)
@@ -166,10 +181,10 @@ func (m *meter) remove(j *job) {
 	}
 }
 
-// neediest returns the lane whose turn it is. There must be a job.
-func (m *meter) neediest() (best *lane) {
-	for _, ln := range m.lanes {
-		if len(ln.jobs) > 0 &&
+// neediest returns the lane whose turn it is, or nil if none has a job that can run.
+func (l *Ledger) neediest() (best *lane) {
+	for _, ln := range l.meter.lanes {
+		if l.runnable(ln) &&
 			(best == nil || cmp.Or(cmp.Compare(*ln.sourceServed, *best.sourceServed), cmp.Compare(ln.Served, best.Served)) < 0) {
 			best = ln
 		}
@@ -199,8 +214,11 @@ func (l *Ledger) runQueued() {
 	m := &l.meter
 	end := max(m.budget, l.spent()-m.extra+m.budget/2+1)
 	for began := m.spent; m.queued > 0 && l.spent()+(m.spent-began) < end+m.extra; {
-		ln := m.neediest()
-		for began = m.spent; len(ln.jobs) > 0 && m.spent <= began+m.budget/turns; {
+		ln := l.neediest()
+		if ln == nil {
+			return
+		}
+		for began = m.spent; l.runnable(ln) && m.spent <= began+m.budget/turns; {
 			next := ln.jobs[0]
 			if m.remove(next); next.segment != nil {
 				l.takeTurn(ln, next.segment)

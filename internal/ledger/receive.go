@@ -45,6 +45,7 @@ func (l *Ledger) receive(from *peer, batch *stream.Inbound) {
 	for _, serial := range batch.Aborts {
 		l.onDecision(from, serial, 0, nil)
 	}
+	from.saidWithheld = from.saidWithheld || batch.Withheld
 	if acknowledged {
 		l.onAcknowledged(from, batch.Dropped)
 	}
@@ -116,7 +117,9 @@ func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 	t := call.Tree
 	if p == nil {
 		p = l.newPresence(from.Peer())
-		p.AskAtMs, p.ParkAtMs = p.JoinedMs+t.LeaseEnd-t.StartedMs+limits.AskEveryMs, p.JoinedMs+limits.CheckpointEveryMs
+		p.ElapsedMs = uint32(min(int64(call.ElapsedMs), allowedMs(t)))
+		p.AskAtMs = p.JoinedMs - int64(p.ElapsedMs) + t.LeaseEnd - t.StartedMs + limits.AskEveryMs
+		p.ParkAtMs = p.JoinedMs + limits.CheckpointEveryMs
 		p.Recorded = l.format() >= 3
 		l.ownTree(p, t)
 		l.join(p)

@@ -34,7 +34,7 @@ func (r *pendingRequest) key(member string) string {
 func (l *Ledger) schedule(member string, r *pendingRequest) bool {
 	switch ln := l.meter.lane(l.name, member); {
 	case l.requested[r.key(member)]:
-	case l.meter.prompt(ln):
+	case l.prompt(ln):
 		l.runRequest(ln, r)
 	case l.queueFull(ln):
 		return false

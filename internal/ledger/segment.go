@@ -146,7 +146,7 @@ func (l *Ledger) runOrQueue(s *segment) (ran bool) {
 		s.WaitedMs, s.WaitingSinceMs = l.waited(s), 0
 	}
 	ln := l.laneOf(s)
-	if ran = l.meter.prompt(ln); ran {
+	if ran = l.prompt(ln); ran {
 		l.runSegment(ln, s)
 	} else {
 		l.queueSegment(ln, s)

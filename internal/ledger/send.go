@@ -73,11 +73,14 @@ func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 	p.need(to)
 	call.Share = l.random.Uint64()
 	p.Tally ^= call.Share
+	if l.format() >= 4 {
+		call.ElapsedMs = l.elapsedMs(p)
+	}
 	l.send(to, &ledgerpb.Batch{Calls: []*ledgerpb.Call{call}}, len(call.Hops))
 }
 
-// sendResult ends a segment with its result. A window holds back no result, unless a heavy lane sends it to a third ledger:
-// the caller chose that ledger, and may have done so only to fill the stream.
+// sendResult ends a segment with its result. One for the caller's ledger had room when its job began. One for a third ledger
+// is refused if that stream is full: the caller chose that ledger, and may have done so only to fill the stream.
 func (l *Ledger) sendResult(ln *lane, from *segment, result *ledgerpb.Result) {
 	destination := from.Call.ReplyTo
 	if destination == l.name {
@@ -87,7 +90,7 @@ func (l *Ledger) sendResult(ln *lane, from *segment, result *ledgerpb.Result) {
 	}
 	switch to := l.reach(from, destination); {
 	case to == nil:
-	case destination != from.Source && l.meter.heavy(ln) && l.full(ln, to):
+	case destination != from.Source && (l.format() >= 4 || l.meter.heavy(ln)) && l.full(ln, to):
 		l.failSegment(from, l.overloaded(reason.StreamFull, destination))
 	default:
 		l.finish(from, nil)
@@ -120,7 +123,7 @@ func (l *Ledger) failSegment(s *segment, fault *wire.Fault) {
 }
 
 // failTree stops a tree here, and has its root abort it. If the tree has nothing here that a commit could apply or an abort
-// could free, it is forgotten at once.
+// could free, it is forgotten at once, unless a jam has kept the root from hearing of it.
 func (l *Ledger) failTree(p *presence, fault *wire.Fault, trace []byte) {
 	if p.isRoot() {
 		l.abort(p, fault, trace)
@@ -128,7 +131,7 @@ func (l *Ledger) failTree(p *presence, fault *wire.Fault, trace []byte) {
 	}
 	l.halt(p)
 	l.tellRoot(p, fault, extendTrace(extendTrace(nil, p.Trace), trace))
-	if p.Votes == 0 && len(p.owner.Holds()) == 0 {
+	if p.Votes == 0 && len(p.owner.Holds()) == 0 && (p.Known || !p.forest.root.Withheld) {
 		l.leave(p, 0)
 	}
 }
@@ -157,19 +160,18 @@ func (l *Ledger) tellRoot(p *presence, fault *wire.Fault, trace []byte) {
 	l.sendFailure(to, &ledgerpb.Failure{Root: p.Tree.Root, Serial: p.Tree.Serial, Fault: fault, Trace: trace})
 }
 
-// sendFailure may leave out the trace, or on a jammed stream the whole failure: the root's deadline ends the tree anyway.
+// sendFailure may leave out the trace, or on a jammed stream the whole failure.
 func (l *Ledger) sendFailure(to *peer, failure *ledgerpb.Failure) {
 	if to.Backlog() > to.Window/4 {
 		failure.Trace = nil
 	}
-	if !to.Jammed() {
+	if !l.withholds(to) {
 		l.send(to, &ledgerpb.Batch{Failures: []*ledgerpb.Failure{failure}}, 0)
 	}
 }
 
-// sendAbort sends nothing on a jammed stream. A participant that still has the tree asks again.
-func sendAbort(to *peer, serial uint64) {
-	if !to.Jammed() {
+func (l *Ledger) sendAbort(to *peer, serial uint64) {
+	if !l.withholds(to) {
 		batch := to.Open(serialBytes)
 		batch.Aborts = append(batch.Aborts, serial)
 	}

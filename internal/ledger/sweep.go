@@ -94,7 +94,7 @@ func (l *Ledger) reviewSome(waiting []*hold.Owner) {
 
 // wakeAt returns when the next block is wanted, or 0 if there is nothing to run or to watch.
 func (l *Ledger) wakeAt() int64 {
-	if l.meter.queued > 0 || l.rooted.postponed > 0 {
+	if l.meter.queued > 0 && l.neediest() != nil || l.rooted.postponed > 0 {
 		return l.clock.TimeMs
 	}
 	awaited := func(p *peer) bool {
@@ -141,7 +141,16 @@ func (l *Ledger) timedOut(p *presence) bool {
 
 // shortestLease is the active time before which a participant's lease does not lapse.
 func (p *presence) shortestLease() int64 {
-	return p.JoinedMs + p.Tree.LeaseEnd - p.Tree.StartedMs - limits.LeaseGraceMs
+	return p.JoinedMs - int64(p.ElapsedMs) + allowedMs(p.Tree)
+}
+
+// elapsedMs is how much of a tree's time has surely passed. Only the root may read that off its clock.
+func (l *Ledger) elapsedMs(p *presence) uint32 {
+	elapsed := int64(p.ElapsedMs) + l.clock.ActiveMs - p.JoinedMs
+	if p.isRoot() {
+		elapsed = l.clock.TimeMs - p.Tree.StartedMs
+	}
+	return uint32(min(max(elapsed, 0), allowedMs(p.Tree)))
 }
 
 func (l *Ledger) timeOut(p *presence) {

@@ -42,7 +42,7 @@ func (l *Ledger) report() {
 			if !p.Known {
 				l.sendNotice(p)
 			}
-		case root.Jammed():
+		case l.withholds(root):
 			l.halt(p)
 		default:
 			vote := &ledgerpb.Vote{Serial: p.Tree.Serial, Tally: p.Tally, Trace: p.Trace}
@@ -62,10 +62,14 @@ func (l *Ledger) report() {
 }
 
 func (l *Ledger) sendNotice(p *presence) {
-	if root := p.forest.root; !root.Jammed() {
-		batch := root.Open(serialBytes)
-		batch.Notices, p.Known = append(batch.Notices, p.Tree.Serial), true
+	if !l.withholds(p.forest.root) {
+		p.notify()
 	}
+}
+
+func (p *presence) notify() {
+	batch := p.forest.root.Open(serialBytes)
+	batch.Notices, p.Known = append(batch.Notices, p.Tree.Serial), true
 }
 
 // onNotice learns of a participant, and returns the tree if it is still undecided. A commit has been sent to all that it
@@ -73,7 +77,7 @@ func (l *Ledger) sendNotice(p *presence) {
 func (l *Ledger) onNotice(from *peer, serial uint64) *presence {
 	p := l.rooted.bySerial.Get(serial)
 	if p == nil {
-		sendAbort(from, serial)
+		l.sendAbort(from, serial)
 		return nil
 	}
 	if p.need(from); from.absent() {

@@ -52,7 +52,9 @@ type Batch struct {
 	// Serials of commits that this batch acknowledges, but that the sender has not applied, having settled them as aborts.
 	Dropped []uint64 `protobuf:"fixed64,20,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
 	// For each of the commits, its proof, which the receiver keeps for the other participants. Format 3 sent none.
-	Proofs        [][]byte `protobuf:"bytes,21,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	Proofs [][]byte `protobuf:"bytes,21,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	// The stream has been jammed, and the sender has left out aborts, votes or failures. This stands for them all.
+	Withheld      bool `protobuf:"varint,22,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +199,13 @@ func (x *Batch) GetProofs() [][]byte {
 		return x.Proofs
 	}
 	return nil
+}
+
+func (x *Batch) GetWithheld() bool {
+	if x != nil {
+		return x.Withheld
+	}
+	return false
 }
 
 // Tree is what every segment knows of its tree.
@@ -362,7 +371,9 @@ type Call struct {
 	// A random number that only the sender and the receiver know. Both put it into their votes.
 	Share uint64 `protobuf:"fixed64,16,opt,name=share,proto3" json:"share,omitempty"`
 	// The spans of the segments that wait above this one, for the trace of a failure.
-	Trail         []byte `protobuf:"bytes,10,opt,name=trail,proto3" json:"trail,omitempty"`
+	Trail []byte `protobuf:"bytes,10,opt,name=trail,proto3" json:"trail,omitempty"`
+	// How much of the tree's time had passed when the call was sent. Format 3 did not say.
+	ElapsedMs     uint32 `protobuf:"varint,19,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +497,13 @@ func (x *Call) GetTrail() []byte {
 		return x.Trail
 	}
 	return nil
+}
+
+func (x *Call) GetElapsedMs() uint32 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
 }
 
 // Hop is one forward: the ledger that was to answer instead, and the fields that were added to its answer.
@@ -772,7 +790,7 @@ var File_calltree_ledger_v1_batch_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\xad\x04\n" +
+	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\xc9\x04\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +
@@ -790,7 +808,8 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\apatient\x18\r \x01(\bR\apatient\x12\x1a\n" +
 	"\bfinished\x18\x0f \x03(\x06R\bfinished\x12\x18\n" +
 	"\adropped\x18\x14 \x03(\x06R\adropped\x12\x16\n" +
-	"\x06proofs\x18\x15 \x03(\fR\x06proofs\"\xbe\x02\n" +
+	"\x06proofs\x18\x15 \x03(\fR\x06proofs\x12\x1a\n" +
+	"\bwithheld\x18\x16 \x01(\bR\bwithheld\"\xbe\x02\n" +
 	"\x04Tree\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x0e\n" +
@@ -808,7 +827,7 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\bprovable\x18\v \x01(\bR\bprovable\x12\x1e\n" +
 	"\n" +
 	"latecomers\x18\f \x03(\tR\n" +
-	"latecomers\"\xf2\x02\n" +
+	"latecomers\"\x91\x03\n" +
 	"\x04Call\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +
@@ -823,7 +842,9 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x05token\x18\x0e \x01(\fR\x05token\x12\x14\n" +
 	"\x05share\x18\x10 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05trail\x18\n" +
-	" \x01(\fR\x05trailJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	" \x01(\fR\x05trail\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x13 \x01(\rR\telapsedMsJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\v\x10\x0e\"5\n" +
 	"\x03Hop\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +

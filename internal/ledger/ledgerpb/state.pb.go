@@ -510,9 +510,12 @@ type Stream struct {
 	// How many of the next batch's commits have been applied, though the batch has not been consumed.
 	EarlyCommits uint32 `protobuf:"varint,21,opt,name=early_commits,json=earlyCommits,proto3" json:"early_commits,omitempty"`
 	// The peer's last few handovers, oldest first, from format 4 on. They show it the way if it is put back to before one.
-	Handovers     []*wire.Certificate `protobuf:"bytes,30,rep,name=handovers,proto3" json:"handovers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Handovers []*wire.Certificate `protobuf:"bytes,30,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	// What a jam has kept this ledger from sending, from format 4 on: an acknowledgement, and messages about trees.
+	OwesAcknowledgement bool `protobuf:"varint,31,opt,name=owes_acknowledgement,json=owesAcknowledgement,proto3" json:"owes_acknowledgement,omitempty"`
+	Withheld            bool `protobuf:"varint,32,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -657,6 +660,20 @@ func (x *Stream) GetHandovers() []*wire.Certificate {
 	return nil
 }
 
+func (x *Stream) GetOwesAcknowledgement() bool {
+	if x != nil {
+		return x.OwesAcknowledgement
+	}
+	return false
+}
+
+func (x *Stream) GetWithheld() bool {
+	if x != nil {
+		return x.Withheld
+	}
+	return false
+}
+
 type SentBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch []byte                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -771,7 +788,9 @@ type Presence struct {
 	// The secret of each vote that this ledger has cast from format 4 on, oldest first.
 	Secrets []uint64 `protobuf:"fixed64,31,rep,packed,name=secrets,proto3" json:"secrets,omitempty"`
 	// The root's commit does not end the tree here. Only its abort or a settlement does.
-	Fenced        bool `protobuf:"varint,32,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Fenced bool `protobuf:"varint,32,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// How much of the tree's time had passed when the presence began, as its first call said.
+	ElapsedMs     uint32 `protobuf:"varint,33,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1019,13 @@ func (x *Presence) GetFenced() bool {
 		return x.Fenced
 	}
 	return false
+}
+
+func (x *Presence) GetElapsedMs() uint32 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
 }
 
 type Attempt struct {
@@ -2164,7 +2190,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\vactivations\x18\t \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12\x18\n" +
 	"\aenacted\x18\n" +
 	" \x01(\x04R\aenacted\x122\n" +
-	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\"\x80\x05\n" +
+	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\"\xcf\x05\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2186,12 +2212,14 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"answeredAt\x12/\n" +
 	"\x05fates\x18\x14 \x01(\v2\x19.calltree.ledger.v1.FatesR\x05fates\x12#\n" +
 	"\rearly_commits\x18\x15 \x01(\rR\fearlyCommits\x126\n" +
-	"\thandovers\x18\x1e \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\x89\x01\n" +
+	"\thandovers\x18\x1e \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x121\n" +
+	"\x14owes_acknowledgement\x18\x1f \x01(\bR\x13owesAcknowledgement\x12\x1a\n" +
+	"\bwithheld\x18  \x01(\bR\bwithheld\"\x89\x01\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
 	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
-	"\apatient\x18\x04 \x01(\bR\apatient\"\xf6\x06\n" +
+	"\apatient\x18\x04 \x01(\bR\apatient\"\x95\a\n" +
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SegmentR\bsegments\x12.\n" +
@@ -2225,7 +2253,9 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x06format\x18\x19 \x01(\rR\x06format\x12\x1a\n" +
 	"\brecorded\x18\x1e \x01(\bR\brecorded\x12\x18\n" +
 	"\asecrets\x18\x1f \x03(\x06R\asecrets\x12\x16\n" +
-	"\x06fenced\x18  \x01(\bR\x06fenced\"\x84\x03\n" +
+	"\x06fenced\x18  \x01(\bR\x06fenced\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18! \x01(\rR\telapsedMs\"\x84\x03\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +

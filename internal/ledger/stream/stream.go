@@ -114,12 +114,14 @@ func (s *Stream) Send(message *ledgerpb.Batch, overhead int) int {
 // Filling is the sequence number of the batch that Open last returned.
 func (s *Stream) Filling() uint64 { return s.Sent + uint64(len(s.open)) }
 
-// Seal closes the block's batches, and appends them to sealed.
-func (s *Stream) Seal(sealed []Batch, stamp, activeMs int64) []Batch {
-	asks := len(s.open) > 0 && s.asks(activeMs)
-	if len(s.open) == 0 && s.owesAck && s.mayAcknowledge() {
+// Seal closes the block's batches, and appends them to sealed. An acknowledgement that may not be sent yet stays owed, since
+// the peer does not ask for it again.
+func (s *Stream) Seal(sealed []Batch, format uint32, stamp, activeMs int64) []Batch {
+	asks, owes := len(s.open) > 0 && s.asks(activeMs), s.owesAck || s.OwesAcknowledgement
+	if len(s.open) == 0 && owes && s.mayAcknowledge() {
 		s.open = append(s.open, &draft{})
 	}
+	s.OwesAcknowledgement = format >= 4 && owes && len(s.open) == 0
 	for i, batch := range s.open {
 		batch.Version, batch.Stamp = limits.Version, stamp
 		last := i == len(s.open)-1
