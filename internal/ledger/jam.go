@@ -1,7 +1,7 @@
 package ledger
 
 // A jammed stream takes no more aborts, notices, votes or failures, so that a peer which never acknowledges cannot make this
-// ledger keep more and more. But each of those would have ended a hold somewhere, and a list of them would grow as the stream did.
+// ledger keep more and more. But each of those would have ended a hold somewhere, and a list of them would grow too.
 //
 // So the sender remembers only that it has withheld something, and says that once the jam has ended. The receiver then fails
 // every tree that needs the sender, which stands for the votes and failures. It also asks about every tree of the sender's

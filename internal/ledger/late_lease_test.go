@@ -13,7 +13,8 @@ func TestALeaseEndsOnTimeThoughTheTreeCameLate(t *testing.T) {
 	const stepMs = 400
 	slow, read := strings.Repeat("call d [ ] ", 15), "call b [ get rate ]"
 	for where, script := range map[string]string{
-		"at the root": slow + read, "at the caller": "call c [ " + slow + read + " ]", "above the caller": slow + "call c [ " + read + " ]",
+		"at the root": slow + read, "at the caller": "call c [ " + slow + read + " ]",
+		"above the caller": slow + "call c [ " + read + " ]",
 	} {
 		w := newWorld(t, "", nil)
 		w.runIn(limits.Format)

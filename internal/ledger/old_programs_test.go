@@ -12,7 +12,7 @@ import (
 func TestReplacedVersionsLeaveMemory(t *testing.T) {
 	type compiled struct {
 		script
-		globals [64]byte
+		_ [64]byte // Tiny objects share an allocation, and are collected only together.
 	}
 	var programs []weak.Pointer[compiled]
 	w := newWorld(t, "", nil)

@@ -17,7 +17,7 @@ import (
 type subject struct {
 	submitter, id string
 	digest        identity.Digest
-	// rehearsal is the nonce of a dry run. Nobody signs that, so one dry run can have any number of them, and each has its own answer.
+	// rehearsal is the nonce of a dry run. Nobody signs that, so one dry run can have many, each with its own answer.
 	rehearsal string
 }
 

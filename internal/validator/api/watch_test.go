@@ -13,7 +13,8 @@ func TestNoncesOfOneDryRunDoNotPileUpOnOneSubject(t *testing.T) {
 	ws := newWatchers()
 	sn := ws.open(nil, &wire.SubmitRequest{})
 	for n := range 2 * nonces {
-		ws.add(&watch{subject: subject{submitter: "m", id: "t"}, session: sn, member: "m", dryRun: true, nonce: fmt.Append(nil, n%nonces)})
+		nonce := fmt.Append(nil, n%nonces)
+		ws.add(&watch{subject: subject{submitter: "m", id: "t"}, session: sn, member: "m", dryRun: true, nonce: nonce})
 	}
 	if len(sn.watches) != nonces {
 		t.Errorf("%d nonces have %d watches", nonces, len(sn.watches))
