@@ -163,7 +163,7 @@ one block which it does not send was not found in 150 s, so that fault is left t
 
 ## What is still outside
 
-- Aborts are charged but not spread over blocks. One batch can release all that a root may hold.
+- Aborts are charged but not spread over blocks. One batch can release all that a root may hold, which [takes 0.2 s](bugs/unpaid-work-leads.md).
 - A checkpoint encodes all that is in flight, up to 128 MiB for each root. Only trees that have voted can be parked.
 - Compiling a deployed source is not charged. It needs five of the ledger's own validators.
 - The handlers of CometBFT, of snapshots and of the archive's copying are not in the simulator, so only the decoding of their messages is searched.
