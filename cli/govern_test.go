@@ -47,6 +47,11 @@ func testMembershipEverywhere(u user, dir string) {
 	second.run("read east/wallet/of/erin west/wallet/of/erin")
 	first.try("read east/wallet/of/erin").says("unauthorized")
 
+	u.decree("removal east erin")
+	_, public = newcomer(u.T, dir, "erin")
+	u.decree("member @all %s", public).says("of ledger west").omits("of ledger east")
+	u.decree("member east %s", public)
+
 	u.decree("removal @all erin").says("of ledger east", "of ledger west")
 	u.run("member list erin").says("None.")
 	u.try("propose removal @all erin --out %s", filepath.Join(u.TempDir(), "p")).exits(1).says("nothing to change")

@@ -213,6 +213,14 @@ func (app App) proposeMember() *cobra.Command {
 				return err
 			}
 			known := now.member(member.Name)
+			if known == nil && command.Flags().Arg(0) == everyLedger {
+				if rekeying, err := now.hasOtherKey(member); rekeying || err != nil {
+					return cmp.Or(err, fmt.Errorf("%s is not a member, and a new key does not make it one, so %w", member.Name, errNoChange))
+				}
+			}
+			if known == nil {
+				now.note("%s is not a member, and this admits it", member.Name)
+			}
 			if known.GetAuditor() && !command.Flags().Changed("auditor") {
 				member.Auditor = true
 				now.note("%s is an auditor, and stays one; --auditor=false would end that", member.Name)
@@ -228,6 +236,21 @@ func (app App) proposeMember() *cobra.Command {
 		})
 	command.Flags().BoolVar(&auditor, "auditor", false, "let the member see every call and every key (default its present role)")
 	return command
+}
+
+// hasOtherKey reports whether any ledger knows a member without this key. A proposal for every ledger then replaces a key, and
+// must not also admit the member where it has been removed.
+func (now standing) hasOtherKey(member *wire.Member) (bool, error) {
+	for _, ledger := range now.session.Trust().Ledgers() {
+		there, err := now.session.standing(now.ctx, ledger)
+		if err != nil {
+			return false, err
+		}
+		if known := there.member(member.Name); known != nil && !known.HasKey(member.PublicKey) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 func (app App) proposeRemoval() *cobra.Command {

@@ -88,4 +88,7 @@ func TestAValidatorThatHasLostItsBLSKeyCannotApproveBLS(t *testing.T) {
 	c.govern("scheme east bls")
 	c.alice.run(`call east/wallet.pay {"ledger":"east","amount":1}`)
 	c.auditor.await(`"ledger":"east","epoch":1`, "health --json")
+
+	c.start("east0", "east1")
+	c.auditor.await("its BLS key is not that of its seat, so nothing that it signs counts", "health").exits(1)
 }

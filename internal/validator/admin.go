@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"harbourline.example/calltree/internal/validator/lobby"
+	"harbourline.example/calltree/wire"
 )
 
 const (
@@ -57,7 +58,9 @@ func (n *node) health() Health {
 		health.Height, health.Epoch, health.Seat = view.Height, view.Validators.GetEpoch(), view.Validators.Seat(n.self[:])
 		health.Leader, health.TimeMs = r.driver.Leader(), view.TimeMs
 		if health.Signing = r.driver.Signing(); health.Seat >= 0 && r.driver.CaughtUp() {
-			health.Stalled = r.driver.Stalled()
+			if health.Stalled = r.driver.Stalled(); view.Validators.Scheme == wire.Scheme_SCHEME_BLS && n.lacksBLSKey(view) {
+				health.Stalled = wrongBLSKey + ", so nothing that it signs counts"
+			}
 			health.Ready = health.Stalled == ""
 		}
 	}

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -42,8 +43,23 @@ func (n *node) warnings() []string {
 	if r.driver.CaughtUp() {
 		warnings = append(warnings, clockWarnings(r.driver.View(), n.Clock(), ahead)...)
 		warnings = append(warnings, settlementWarnings(r.driver.View())...)
+		if n.lacksBLSKey(r.driver.View()) {
+			warnings = append(warnings, wrongBLSKey+": restore that key, or replace this validator")
+		}
 	}
 	return warnings
+}
+
+const wrongBLSKey = "its BLS key is not that of its seat"
+
+// lacksBLSKey can be true for a long time unnoticed, since a ledger under Ed25519 never uses that key.
+func (n *node) lacksBLSKey(view *ledger.View) bool {
+	seat := view.Validators.Seat(n.self[:])
+	if seat < 0 || n.Keys.BLS == nil {
+		return false
+	}
+	key, _ := n.Keys.BLS.Public().([]byte)
+	return !bytes.Equal(key, view.Validators.Validators[seat].BlsKey)
 }
 
 func clockWarnings(view *ledger.View, now time.Time, seenAhead map[string]time.Duration) (warnings []string) {
