@@ -139,6 +139,8 @@ func TestExpulsionRunbook(t *testing.T) {
 	u.try("propose settle west east %s abort --out %s", held[0].Serial, filepath.Join(t.TempDir(), "p")).
 		exits(1).says("has not expelled east")
 
+	u.run("devnet rotate east 0")
+	u.decree("ledger west east").says("from epoch 1")
 	u.decree("expel west east").says("expel ledger east")
 	u.run("holds west").says(held[0].Serial, held[1].Serial, held[2].Serial)
 	for _, tree := range []heldTree{held[0], held[len(held)-1]} {
