@@ -113,7 +113,7 @@ func (s *settler) takeReceipt(now standing, tree *wire.HoldDetail, found *govern
 			return nil
 		}
 		matched, found.RootCommitted = true, true
-		return found.Consider(c.Certified.CommitProof)
+		return found.Consider(c.Certified.Nonce) // That of a commit is the root's proof.
 	})
 	if err == nil && !matched {
 		err = fmt.Errorf("%s has no receipt that %s committed the attempt of %s that began at %s",

@@ -76,6 +76,9 @@ also agrees with the root. Two-phase commit cannot end a tree safely while its r
 **What the review changed.** "This ledger is not fenced" is the one fact that is not permanent, so a settlement now states it, and the ledger refuses a mismatch. A root cannot be let back
 while a tree of its is fenced. `health` and `holds` tell of a fence. Tests show that a ledger with an unfinished segment, or with a call on its way, never votes after it has said that it has no part.
 
+**Where an outcome has the proof.** It first had a field of its own. The released SDKs refuse any statement with a field that they do not know, so their programs waited for ever for
+every commit. The trace is no better, since TypeScript reads that as strictly. The proof therefore takes the place of the nonce, which a commit never has.
+
 **Format 3.** Its blocks replay as they were. A settlement that was approved for it has neither a proof nor consent, and format 4 refuses it unless the tree never voted. A tree that began in it
 has no proof, so its commit is a guess that takes all its votes, and its other ledgers are found only through the folder and the holders' peers.
 

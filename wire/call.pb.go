@@ -595,15 +595,13 @@ type Outcome struct {
 	Brief bool `protobuf:"varint,17,opt,name=brief,proto3" json:"brief,omitempty"`
 	// With the code id_reused: what became of the call that has the id, in brief, if all these signers may see that.
 	Standing *Outcome `protobuf:"bytes,18,opt,name=standing,proto3" json:"standing,omitempty"`
-	// In a repeated refusal or a dry run: the nonce of the attempt that it answers.
+	// In a repeated refusal or a dry run: the nonce of the attempt that it answers. In a commit that has other ledgers, from format 4
+	// on: the root's proof of it, for a settlement. The SDKs of version 2 would refuse an outcome with a further field.
 	Nonce []byte `protobuf:"bytes,19,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// For a commit: the ledgers that will never apply it, because they have expelled the root and settled the tree as an abort.
 	DroppedBy []string `protobuf:"bytes,24,rep,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
 	// The call was a dry run, so a rejection or a refusal says nothing of its id. Outcomes from before format 3 do not show this.
-	DryRun bool `protobuf:"varint,25,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// For a commit that has other ledgers, from format 4 on: what shows each of them that the root has committed, if the root
-	// is no longer there to say so.
-	CommitProof   []byte `protobuf:"bytes,30,opt,name=commit_proof,json=commitProof,proto3" json:"commit_proof,omitempty"`
+	DryRun        bool `protobuf:"varint,25,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,13 +781,6 @@ func (x *Outcome) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
-}
-
-func (x *Outcome) GetCommitProof() []byte {
-	if x != nil {
-		return x.CommitProof
-	}
-	return nil
 }
 
 // Fault says why a tree did not commit.
@@ -1476,7 +1467,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"7\n" +
 	"\aCallRef\x12\x1c\n" +
 	"\tsubmitter\x18\x01 \x01(\tR\tsubmitter\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\x91\x05\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xee\x04\n" +
 	"\aOutcome\x12\x18\n" +
 	"\asigners\x18\x01 \x03(\tR\asigners\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1503,8 +1494,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\x05nonce\x18\x13 \x01(\fR\x05nonce\x12\x1d\n" +
 	"\n" +
 	"dropped_by\x18\x18 \x03(\tR\tdroppedBy\x12\x17\n" +
-	"\adry_run\x18\x19 \x01(\bR\x06dryRun\x12!\n" +
-	"\fcommit_proof\x18\x1e \x01(\fR\vcommitProof\"\xcd\x01\n" +
+	"\adry_run\x18\x19 \x01(\bR\x06dryRun\"\xcd\x01\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\tR\x06ledger\x12\x16\n" +

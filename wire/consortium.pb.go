@@ -855,7 +855,7 @@ type Settlement struct {
 	// As in HoldDetail.
 	Serial uint64 `protobuf:"fixed64,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	Commit bool   `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
-	// For a commit: the root's proof, as in Outcome.
+	// For a commit: the root's proof, which an Outcome has in its nonce.
 	Proof []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The approvers accept that the root may have decided otherwise. Any settlement of a tree that has voted needs this or a proof.
 	Guess bool `protobuf:"varint,5,opt,name=guess,proto3" json:"guess,omitempty"`

@@ -132,7 +132,7 @@ func (l *Ledger) sendCommits(p *presence, outcome *wire.Outcome) {
 	c.Serial, c.Submitter, c.Id, c.Number = t.Serial, t.Signers[0], t.Id, l.chain.Commits
 	c.Holders, c.Sequences = appendNames(c.room.holders[:0], p.peers), c.room.sequences[:0]
 	c.Proof = p.commitProof()
-	outcome.CommitProof = c.Proof
+	p.Attempt.Nonce = c.Proof // Only a dry run has one, and the outcome has no other room for the proof.
 	for i, holder := range p.peers {
 		batch := holder.Open(serialBytes + len(c.Proof))
 		if l.format() >= 4 {

@@ -37,7 +37,7 @@ func TestAFenceHoldsUpTheRootsCommitUntilTheTreeIsSettled(t *testing.T) {
 	w := newWorld(t, "b f 0\nc f 0", nil)
 	w.restarts = true
 	serial := w.strand("t")
-	commit := &wire.Settlement{Root: "a", Serial: serial, Commit: true, Proof: w.outcomes["t"].CommitProof}
+	commit := &wire.Settlement{Root: "a", Serial: serial, Commit: true, Proof: w.outcomes["t"].Nonce}
 	w.wantAnswer("c", fence("a", serial), "has not been expelled")
 	w.wantAnswer("c", expulsion("a"), "")
 	w.wantAnswer("c", fence("a", serial), "")
@@ -68,7 +68,7 @@ func TestASettlementCommitsOnlyWhatTheRootsProofCounts(t *testing.T) {
 	call := d.calls("a")[0]
 	d.answer(call)
 	d.start(d.call(call.Tree, "c/s.run", "add f 10", 1, 0))
-	serial, proof := call.Tree.Serial, w.outcomes["t"].CommitProof
+	serial, proof := call.Tree.Serial, w.outcomes["t"].Nonce
 	if holds := w.ledger("c").Holds("", "a"); len(holds) == 0 || holds[0].Amount != 11 {
 		t.Fatalf("c holds %q", w.holds())
 	}

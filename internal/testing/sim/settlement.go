@@ -307,7 +307,7 @@ func (s *settling) propose(l *testbed.Ledger, choice govern.Choice, withReceipt 
 		},
 	}.Investigate()
 	if err == nil && withReceipt {
-		err = found.Consider(s.commit.GetCommitProof())
+		err = found.Consider(s.commit.GetNonce())
 	}
 	proposal := &wire.Proposal{Ledger: l.Name}
 	if err != nil || found.Step(choice, proposal) != nil {

@@ -443,7 +443,7 @@ export type Settlement = Message<"calltree.v1.Settlement"> & {
   commit: boolean;
 
   /**
-   * For a commit: the root's proof, as in Outcome.
+   * For a commit: the root's proof, which an Outcome has in its nonce.
    *
    * @generated from field: bytes proof = 4;
    */

@@ -1,0 +1,25 @@
+package receipt_test
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"harbourline.example/calltree/wire"
+)
+
+// The released SDKs refuse a header or a statement with a field that they do not know. So what every client is sent can gain a
+// field only with a new version of the protocol.
+func TestWhatReleasedClientsVerifyHasNoNewField(t *testing.T) {
+	for _, c := range []struct {
+		message protoreflect.ProtoMessage
+		fields  int
+	}{
+		{&wire.Header{}, 13}, {&wire.Leaf{}, 7}, {&wire.Outcome{}, 21}, {&wire.Fault{}, 8}, {&wire.Trace{}, 1}, {&wire.Span{}, 8},
+		{&wire.Applied{}, 3}, {&wire.Event{}, 7}, {&wire.Answer{}, 7}, {&wire.Value{}, 2}, {&wire.StreamHead{}, 4},
+	} {
+		if described := c.message.ProtoReflect().Descriptor(); described.Fields().Len() != c.fields {
+			t.Errorf("%s has %d fields, and was released with %d", described.Name(), described.Fields().Len(), c.fields)
+		}
+	}
+}
