@@ -146,24 +146,27 @@ func TestARootHearsAfterAJamOfAPartThatItDidNotKnowOf(t *testing.T) {
 	}
 }
 
+// Each ledger takes the other's backlog in two parts, and so uses up its one acknowledgement on the first.
 func TestStreamsThatAreJammedBothWaysHeal(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, "", &wire.Limits{StreamWindowBytes: 4 << 20})
-	w.jam("a", "b")
-	w.jam("b", "a")
-	// Each takes the other's backlog in two parts, and so uses up its one acknowledgement on the first.
-	for _, last := range []uint64{limits.JamBatches - 100, limits.JamBatches} {
-		for _, pair := range []string{"ab", "ba"} {
-			from, to := w.ledger(pair), w.ledger(pair[1:])
-			for to.Received(from.Name) < last {
-				w.block(to, &wire.Payload{Deliveries: []*wire.Delivery{from.Delivery(to, to.Received(from.Name)+1, last)}})
+	for name, first := range map[string]uint64{"that ends the jam": limits.JamBatches - 100, "that frees too little": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, "", &wire.Limits{StreamWindowBytes: 4 << 20})
+			w.jam("a", "b")
+			w.jam("b", "a")
+			for _, last := range []uint64{first, limits.JamBatches} {
+				for _, pair := range []string{"ab", "ba"} {
+					for from, to := w.ledger(pair), w.ledger(pair[1:]); to.Received(from.Name) < last; {
+						w.block(to, &wire.Payload{Deliveries: []*wire.Delivery{from.Delivery(to, to.Received(from.Name)+1, last)}})
+					}
+				}
 			}
-		}
+			w.heal()
+			w.pass(limits.SuspectCapMs)
+			w.runAs("alice", "later", "call b [ ]", "committed")
+			w.wantNoHolds()
+		})
 	}
-	w.heal()
-	w.pass(limits.SuspectCapMs)
-	w.runAs("alice", "later", "call b [ ]", "committed")
-	w.wantNoHolds()
 }
 
 func TestResultsWaitForRoomInTheirStream(t *testing.T) {
