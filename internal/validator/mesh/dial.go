@@ -135,7 +135,7 @@ func (m *Mesh) dial(ctx context.Context, l *link, connectWithin time.Duration) e
 	giveUpAt := time.Now().Add(connectWithin)
 	connecting, connected := context.WithDeadline(ctx, giveUpAt)
 	defer connected()
-	raw, err := m.dialer.DialContext(connecting, "tcp", l.address)
+	raw, err := m.reach(connecting, l.entry)
 	if err != nil && connectWithin < greetingTimeout && !time.Now().Before(giveUpAt) {
 		return nil // The link may only be slow, which the patient attempt will show.
 	}

@@ -1,0 +1,74 @@
+package mesh
+
+import (
+	"errors"
+	"net"
+	"strings"
+	"testing"
+	"time"
+)
+
+// meshAt returns a mesh that is not running, whose validator is listed at an address. Nothing dials that address.
+func meshAt(t *testing.T, address string) *Mesh {
+	h := newHistory("cash", 0)
+	h.set(0).Validators[0].PeerAddress = address
+	m, err := New(h.seat(0, 0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func TestAnotherLedgerCannotHaveAServiceOnThisMachineDialled(t *testing.T) {
+	service, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer service.Close()
+	accepted := make(chan struct{}, 8)
+	go func() {
+		for c, err := service.Accept(); err == nil; c, err = service.Accept() {
+			accepted <- struct{}{}
+			c.Close()
+		}
+	}()
+	byNumber := service.Addr().String()
+	for _, c := range []struct {
+		own, ledger, address string
+		dialled              bool
+	}{
+		{"192.0.2.1:1", "title", byNumber, false},
+		{"10.0.0.1:1", "title", strings.Replace(byNumber, "127.0.0.1", "localhost", 1), false},
+		{"127.0.0.1:1", "title", byNumber, true},
+		{"192.0.2.1:1", "cash", byNumber, true},
+	} {
+		m := meshAt(t, c.own)
+		err := m.dial(t.Context(), newLink(entry{Peer{Ledger: c.ledger}, c.address}, m.ledger), time.Minute)
+		if dialled := len(accepted) > 0; dialled != c.dialled || errors.Is(err, errTooLocal) == dialled {
+			t.Errorf("%+v: dialled is %v, with %v", c, dialled, err)
+		}
+		if len(accepted) > 0 {
+			<-accepted
+		}
+	}
+}
+
+func TestOfAnyTwoValidatorsOneMayDialTheOther(t *testing.T) {
+	// These are only compared, from the most local to the most public.
+	scopes := [][]string{
+		{"[fe80::1]:1", "0.0.0.0:1", "224.0.0.1:1"},
+		{"127.0.0.1:1", "[::1]:1", "[::ffff:127.0.0.2]:1", "localhost:1"},
+		{"10.0.0.1:1", "[fd00::1]:1", "100.64.0.1:1"},
+		{"192.0.2.1:1", "[2001:db8::1]:1"},
+	}
+	for own := 1; own < len(scopes); own++ {
+		m := meshAt(t, scopes[own][0])
+		for theirs, addresses := range scopes {
+			for _, address := range addresses {
+				if err := m.checkScope(t.Context(), address); (err == nil) != (theirs >= own) {
+					t.Errorf("from %s to %s: %v", scopes[own][0], address, err)
+				}
+			}
+		}
+	}
+}
