@@ -61,17 +61,17 @@ With --id it follows one deal on a ledger: what the deal holds and waits for the
 		if err != nil {
 			return err
 		}
-		var listed *wire.HoldsResponse
+		var listed []*wire.HoldDetail
 		if following {
-			listed, err = witness.Validator.HoldsOfCall(ctx, asker, *id)
+			listed, err = witness.HoldsOfCall(ctx, asker, *id)
 		} else {
-			listed, err = witness.Validator.Holds(ctx, asker, key, "")
+			listed, err = witness.Holds(ctx, asker, key, "")
 		}
 		if err != nil {
 			return err
 		}
 		var views []heldView
-		for _, h := range listed.Holds {
+		for _, h := range listed {
 			held := view.Hold{Key: ledger + "/" + h.Key, Mode: h.Mode, Amount: h.Amount}
 			views = append(views, heldView{held, h.Root, serialText(h.Serial), h.Signers, h.Id, h.AgeMs, h.Queued, h.WaitingFor})
 		}

@@ -22,7 +22,7 @@ Only its signers and auditors are told. If several members have used the id, eac
 		Example: app.examples("trace sale-17", "trace sale-17 --as inst01 --json"),
 		Args:    cobra.ExactArgs(1),
 	}
-	command.Flags().StringSliceVar(&submitters, "submitter", nil, "`members` admitted since the genesis, whose id it may be")
+	command.Flags().StringSliceVar(&submitters, "submitter", nil, "former `members`, not in the genesis, whose id it may be")
 	asJSON, target := jsonFlag(command), app.signerFlags(command, askerUsage).waits(command)
 	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
 		asker, err := s.asker()
@@ -31,7 +31,7 @@ Only its signers and auditors are told. If several members have used the id, eac
 		}
 		found, err := watch.Find(ctx, s.Client, asker, append(submitters, memberNames(s.network.Genesis)...), args[0])
 		if err == nil && len(found) == 0 {
-			reason := fmt.Sprintf("no ledger remembers a call %s that %s may see", args[0], asker.Name)
+			reason := fmt.Sprintf("no ledger remembers a call %s that %s may see, of any present or founding member", args[0], asker.Name)
 			return &client.Error{Kind: client.ErrUnknown, Code: client.CodeNoRecord, Reason: reason}
 		}
 		for n, outcome := range found {

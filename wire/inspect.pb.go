@@ -44,7 +44,9 @@ type Inspection struct {
 	// Segments and requests that wait for a block with room for their work.
 	Queued uint32 `protobuf:"varint,14,opt,name=queued,proto3" json:"queued,omitempty"`
 	// Who may sign on this ledger.
-	Members       []*Member `protobuf:"bytes,15,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*Member `protobuf:"bytes,15,rep,name=members,proto3" json:"members,omitempty"`
+	// The validator's own clock. Ages are as of time_ms, which stands still while the ledger makes no block.
+	ClockMs       int64 `protobuf:"varint,16,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,17 +186,25 @@ func (x *Inspection) GetMembers() []*Member {
 	return nil
 }
 
+func (x *Inspection) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
 type PeerState struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Ledger       string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	Epoch        uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Suspected    bool                   `protobuf:"varint,3,opt,name=suspected,proto3" json:"suspected,omitempty"`
-	RoundTripMs  int64                  `protobuf:"varint,4,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
-	Sent         uint64                 `protobuf:"varint,5,opt,name=sent,proto3" json:"sent,omitempty"`
-	Acknowledged uint64                 `protobuf:"varint,6,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	Received     uint64                 `protobuf:"varint,7,opt,name=received,proto3" json:"received,omitempty"`
-	BacklogBytes uint64                 `protobuf:"varint,8,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
-	Expelled     bool                   `protobuf:"varint,9,opt,name=expelled,proto3" json:"expelled,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Ledger    string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Epoch     uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Suspected bool                   `protobuf:"varint,3,opt,name=suspected,proto3" json:"suspected,omitempty"`
+	// A running average, which changes only while the stream is in use.
+	RoundTripMs  int64  `protobuf:"varint,4,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	Sent         uint64 `protobuf:"varint,5,opt,name=sent,proto3" json:"sent,omitempty"`
+	Acknowledged uint64 `protobuf:"varint,6,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	Received     uint64 `protobuf:"varint,7,opt,name=received,proto3" json:"received,omitempty"`
+	BacklogBytes uint64 `protobuf:"varint,8,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	Expelled     bool   `protobuf:"varint,9,opt,name=expelled,proto3" json:"expelled,omitempty"`
 	// If not zero, the peer's next batch is stamped with this time, and waits until this ledger's time has reached it.
 	WaitsUntilMs  int64 `protobuf:"varint,10,opt,name=waits_until_ms,json=waitsUntilMs,proto3" json:"waits_until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -557,7 +567,7 @@ var File_calltree_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xdd\x04\n" +
+	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xf8\x04\n" +
 	"\n" +
 	"Inspection\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
@@ -577,7 +587,8 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\x05peers\x18\f \x03(\v2\x16.calltree.v1.PeerStateR\x05peers\x12,\n" +
 	"\x05roots\x18\r \x03(\v2\x16.calltree.v1.RootHoldsR\x05roots\x12\x16\n" +
 	"\x06queued\x18\x0e \x01(\rR\x06queued\x12-\n" +
-	"\amembers\x18\x0f \x03(\v2\x13.calltree.v1.MemberR\amembers\"\xb6\x02\n" +
+	"\amembers\x18\x0f \x03(\v2\x13.calltree.v1.MemberR\amembers\x12\x19\n" +
+	"\bclock_ms\x18\x10 \x01(\x03R\aclockMs\"\xb6\x02\n" +
 	"\tPeerState\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +

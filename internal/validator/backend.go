@@ -72,7 +72,10 @@ func (b backend) Submit(requests []pool.Request) []bool {
 }
 
 func (b backend) Inspect(context.Context) (inspection *wire.Inspection, err error) {
-	err = b.peek(func(r *replica) { inspection = r.ledger.Inspect() })
+	err = b.peek(func(r *replica) {
+		inspection = r.ledger.Inspect()
+		inspection.ClockMs = b.Clock().UnixMilli()
+	})
 	return inspection, err
 }
 

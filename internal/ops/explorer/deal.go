@@ -9,9 +9,13 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
+// split is the status of a commit that some ledger has settled as an abort.
+const split = "split"
+
 // deal is one attempt of a call. The result is text, since a page's numbers do not hold 64 bits.
 type deal struct {
 	ID      string   `json:"id"`
+	Root    string   `json:"root"`
 	Method  string   `json:"method"`
 	Signers []string `json:"signers"`
 	Status  string   `json:"status"`
@@ -27,6 +31,9 @@ type deal struct {
 	Epoch       uint64    `json:"epoch"`
 	CertifiedBy []string  `json:"certifiedBy"`
 	Tree        []segment `json:"tree"`
+
+	blockMs int64
+	dryRun  bool
 }
 
 type fault struct {
@@ -46,7 +53,7 @@ type segment struct {
 	Failed    bool   `json:"failed"`
 }
 
-func took(outcome *client.Outcome) int64 { return max(0, outcome.DecidedMs-outcome.StartedMs) }
+func took(outcome *wire.Outcome) int64 { return max(0, outcome.DecidedMs-outcome.StartedMs) }
 
 func describeAll(outcomes []*client.Outcome) []deal {
 	deals := make([]deal, len(outcomes))
@@ -60,10 +67,14 @@ func describe(outcome *client.Outcome) deal {
 	const resultRunes = 2000
 	header := outcome.Statement.Header()
 	d := deal{
-		ID: outcome.Id, Method: outcome.Method, Signers: outcome.Signers, Status: statusName(outcome.Status),
-		Attempt: outcome.Attempt, AtMs: outcome.DecidedMs, TookMs: took(outcome),
+		ID: outcome.Id, Root: header.Ledger, Method: outcome.Method, Signers: outcome.Signers, Status: statusName(outcome.Status),
+		Attempt: outcome.Attempt, AtMs: outcome.DecidedMs, TookMs: took(outcome.Outcome),
 		Result:    fmt.Sprintf("%.*s", resultRunes, outcome.Result),
 		DecidedIn: outcome.Height, Height: header.Height, Epoch: header.Epoch, CertifiedBy: outcome.Statement.SignedBy(),
+		blockMs: header.TimeMs, dryRun: outcome.DryRun || outcome.Status == wire.Status_STATUS_REHEARSED,
+	}
+	if len(outcome.DroppedBy) > 0 {
+		d.Status = split
 	}
 	if outcome.DryRun && outcome.Fault != nil {
 		d.Status = "rehearsed, " + d.Status

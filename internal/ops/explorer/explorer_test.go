@@ -102,3 +102,32 @@ func TestLinksToAStoppedLedgerAreDownAndCutNobodyOff(t *testing.T) {
 		t.Errorf("got %+v", a)
 	}
 }
+
+func TestALinkIsDownBothWaysWhicheverEndHasNoticed(t *testing.T) {
+	judged := judge([]ledger{
+		{Name: "a", Condition: healthy, Links: map[string]link{"b": {State: up}}},
+		{Name: "b", Condition: healthy, Links: map[string]link{"a": {State: down}}},
+	})
+	if there, back := judged[0].Links["b"].State, judged[1].Links["a"].State; there != down || back != down {
+		t.Errorf("the link is %s, and the one back is %s", there, back)
+	}
+}
+
+func TestSkippedBlocksAreReadNewestFirstAndAdmittedUntilThen(t *testing.T) {
+	var l lists
+	l.resume(11, 1000)
+	l.pause(20)
+	l.resume(31, 3000)
+	var read [][2]uint64
+	for from, to := l.wanted(8); from < to; from, to = l.wanted(8) {
+		_, _, unreadMs := l.recent()
+		if _, partial := latest(nil, unreadMs); !partial {
+			t.Errorf("the list passes for whole without blocks %d to %d", from, to)
+		}
+		l.fill(from, to, nil)
+		read = append(read, [2]uint64{from, to})
+	}
+	if _, _, unreadMs := l.recent(); unreadMs != 0 || !slices.Equal(read, [][2]uint64{{23, 31}, {20, 23}, {3, 11}, {1, 3}}) {
+		t.Errorf("it read %v, and lacks blocks until %d", read, unreadMs)
+	}
+}

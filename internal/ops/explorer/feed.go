@@ -1,11 +1,8 @@
 package explorer
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,106 +12,129 @@ import (
 )
 
 const (
-	listedDeals = 40
-	// lookBack is how many blocks before the present a feed begins.
-	lookBack = 300
 	// A feed that has read allowance entries within rest rests for as long, and then skips to the present. History
 	// comes from seven validators with proofs, so following all of a busy ledger would slow it.
 	allowance = 600
 	rest      = 3 * time.Second
 	// pace lets several blocks share one round of requests.
 	pace = 300 * time.Millisecond
+	// firstStride is how many blocks a feed first goes back by. Later strides are sized to hold a third of the allowance.
+	firstStride = 16
 )
 
-// feed follows the outcomes that the viewer may see on one root ledger.
+// feed follows the outcomes that the viewer may see on one root ledger. While the ledger is not busy it also goes back over
+// what it has not read, the newest blocks first, so that what it lacks is always older than what it has.
 type feed struct {
 	client *client.Client
 	viewer client.Signer
 	ledger string
 	meter  meter
+	lists  lists
 	// seesAll is set once the ledger has shown the viewer something that is only for auditors.
 	seesAll atomic.Bool
-	rested  bool
-
-	mu              sync.Mutex
-	deals, failures []*client.Outcome
+	// aheadMs is how far the ledger's clocks are from this machine's, if that is far enough to matter.
+	aheadMs atomic.Int64
+	// busyUntilMs is when the ledger will have been followed for long enough to show that it is no longer busy.
+	busyUntilMs atomic.Int64
+	stride      uint64
 }
 
-// follow reads history until that fails or has to rest.
+func newFeed(config Config, ledger string) *feed {
+	f := &feed{client: config.Client, viewer: config.Viewer, ledger: ledger, stride: firstStride}
+	f.meter.pause(0)
+	return f
+}
+
+// follow reads history from the present until that fails or has to rest.
 func (f *feed) follow(ctx context.Context) {
 	witness, err := watch.Inspect(ctx, f.client, f.viewer, f.ledger)
 	if err != nil {
 		return
 	}
 	// No tree has this root, so the answer tells only whether the viewer may ask.
-	_, err = witness.Validator.Holds(ctx, f.viewer, "", "/")
+	_, err = witness.Holds(ctx, f.viewer, "", "/")
 	if err != nil && !errors.Is(err, client.ErrRejected) {
 		return
 	}
 	f.seesAll.Store(err == nil)
-	span := client.Range{From: client.Cursor{Height: witness.Height + 1}, Follow: true, Pace: pace, Everyone: err == nil}
-	if !f.rested {
-		span.From.Height -= min(span.From.Height, lookBack)
-	}
+	f.lists.resume(witness.Height+1, witness.TimeMs)
 	f.meter.resume(time.Now().UnixMilli())
-	err = f.read(ctx, span)
-	if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == client.CodePruned {
-		span.From = client.Cursor{}
-		err = f.read(ctx, span)
-	}
-	if err == nil {
-		f.rested = true
+	last, busy := f.read(ctx, &wire.Header{Height: witness.Height, TimeMs: witness.TimeMs})
+	f.lists.pause(last.Height)
+	f.meter.pause(min(last.TimeMs-f.aheadMs.Load(), time.Now().UnixMilli())) // Clocks that are ahead may yet be set back.
+	if busy {
+		f.busyUntilMs.Store(time.Now().Add(2*rest + beat).UnixMilli())
 		time.Sleep(rest)
 	}
 }
 
-// read returns nil when it has used up its allowance.
-func (f *feed) read(ctx context.Context, span client.Range) error {
+// read follows the blocks after one. It returns the last from which it read anything, and whether it used up its allowance.
+func (f *feed) read(ctx context.Context, block *wire.Header) (last *wire.Header, busy bool) {
 	var count int
 	var since time.Time
-	block := &wire.Header{}
+	span := client.Range{From: client.Cursor{Height: block.Height + 1}, Follow: true, Pace: pace, Everyone: f.seesAll.Load()}
 	for entry, err := range f.client.History(ctx, f.viewer, f.ledger, span) {
 		if err != nil {
-			return err
+			break
 		}
 		if count++; time.Since(since) > rest {
 			count, since = 0, time.Now()
 		}
 		if count > allowance && entry.Header().Height > block.Height {
+			return block, true
+		}
+		block = entry.Header()
+		f.lists.add(entry)
+		if outcome := entry.GetOutcome(); outcome != nil && outcome.Status != wire.Status_STATUS_REHEARSED && !outcome.DryRun {
+			f.meter.add(sample{atMs: block.TimeMs - f.aheadMs.Load(), tookMs: took(outcome), failed: outcome.Fault != nil})
+		}
+	}
+	return block, false
+}
+
+// goBack reads unread blocks for as long as the lists want them, up to a beat's share of the allowance.
+func (f *feed) goBack(ctx context.Context) {
+	const share = allowance / uint64(rest/beat)
+	for count := uint64(0); count < share && time.Now().UnixMilli() >= f.busyUntilMs.Load(); {
+		from, to := f.lists.wanted(f.stride)
+		if from == to {
+			return
+		}
+		entries, err := f.reread(ctx, from, to)
+		if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == client.CodePruned {
+			if f.stride /= 2; f.stride > 0 {
+				continue
+			}
+			f.stride = firstStride
+			f.lists.giveUpBefore(to)
+		}
+		if err != nil {
+			return
+		}
+		f.lists.fill(from, to, entries)
+		count += uint64(len(entries))
+		f.stride = max(1, min(lookBack, 4*f.stride, (to-from)*share/uint64(len(entries)+1)))
+	}
+}
+
+// reread returns the entries of the blocks from one height until another.
+func (f *feed) reread(ctx context.Context, from, to uint64) (entries []client.Entry, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	whole := false
+	span := client.Range{From: client.Cursor{Height: from}, Everyone: f.seesAll.Load(), Reached: func(reached client.Cursor) {
+		if whole = reached.Height >= to; whole {
+			cancel()
+		}
+	}}
+	for entry, err := range f.client.History(ctx, f.viewer, f.ledger, span) {
+		if whole || err == nil && entry.Header().Height >= to {
 			break
 		}
-		if block = entry.Header(); entry.GetOutcome() != nil {
-			f.add(&client.Outcome{Outcome: entry.GetOutcome(), Statement: entry.Statement})
+		if err != nil {
+			return nil, err
 		}
+		entries = append(entries, entry)
 	}
-	f.meter.pause(min(block.TimeMs, time.Now().UnixMilli())) // A ledger whose clocks are ahead may yet set its time back.
-	return nil
-}
-
-func (f *feed) add(outcome *client.Outcome) {
-	failed := outcome.Fault != nil && !outcome.DryRun
-	if outcome.Status != wire.Status_STATUS_REHEARSED && !outcome.DryRun {
-		f.meter.add(sample{atMs: outcome.Statement.Header().TimeMs, tookMs: took(outcome), failed: failed})
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.deals = newest(append(f.deals, outcome), listedDeals); failed {
-		f.failures = newest(append(f.failures, outcome), listedDeals)
-	}
-}
-
-func (f *feed) recent() (deals, failures []*client.Outcome) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.deals, f.failures
-}
-
-// latest returns as many outcomes as are listed, newest first.
-func latest(outcomes []*client.Outcome) []*client.Outcome {
-	slices.SortStableFunc(outcomes, func(a, b *client.Outcome) int {
-		return cmp.Compare(a.Statement.Header().TimeMs, b.Statement.Header().TimeMs)
-	})
-	outcomes = newest(outcomes, listedDeals)
-	slices.Reverse(outcomes)
-	return outcomes
+	return entries, nil
 }

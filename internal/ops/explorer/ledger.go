@@ -3,7 +3,6 @@ package explorer
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +17,8 @@ const (
 	listedHolds  = 1000
 	listedKeys   = 12
 	listedEpochs = 12
+	// surveyPatience keeps a validator that never finishes its answer from freezing what the page shows.
+	surveyPatience = 10 * time.Second
 )
 
 // A ledger's conditions.
@@ -27,14 +28,7 @@ const (
 	troubled = "troubled"
 	cutOff   = "cut off"
 	stopped  = "stopped"
-)
-
-// A link's states.
-const (
-	unused  = "unused"
-	up      = "up"
-	down    = "down"
-	severed = "cut"
+	expelled = "expelled"
 )
 
 // ledger is what a ledger's validators say of it.
@@ -54,6 +48,22 @@ type ledger struct {
 	Abridged bool `json:"abridged"`
 	// Inspected is set if a validator has said what the ledger holds.
 	Inspected bool `json:"inspected"`
+	// KeysKnown is set if its keys have been listed, or it holds none. MoreKeys counts those that Keys has no room for.
+	KeysKnown  bool     `json:"keysKnown"`
+	MoreKeys   int      `json:"moreKeys"`
+	ExpelledBy []string `json:"expelledBy,omitempty"`
+
+	// aheadMs is how far its time was ahead of this machine's clock, if any validator has told.
+	aheadMs *int64
+}
+
+// skewMs is how far the ledger's clocks are ahead, if that is more than the time between two of its blocks could explain.
+func (l *ledger) skewMs() int64 {
+	const explained = 3000
+	if l.aheadMs == nil || l.Condition == stopped || max(*l.aheadMs, -*l.aheadMs) <= explained {
+		return 0
+	}
+	return *l.aheadMs
 }
 
 type seat struct {
@@ -68,14 +78,6 @@ type epoch struct {
 	Joined []string `json:"joined,omitempty"`
 	Left   []string `json:"left,omitempty"`
 }
-
-type link struct {
-	State        string `json:"state"`
-	RoundTripMs  int64  `json:"roundTripMs"`
-	BacklogBytes uint64 `json:"backlogBytes"`
-}
-
-func (l link) broken() bool { return l.State == down || l.State == severed }
 
 type rootHolds struct {
 	Root         string `json:"root"`
@@ -96,6 +98,9 @@ type keyHolds struct {
 }
 
 func survey(ctx context.Context, config Config, name string, auditor bool) ledger {
+	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+	defer cancel()
+	asked := time.Now()
 	health := watch.Ledger(ctx, config.Client, watch.Asker{Signer: config.Viewer}, name)
 	if health.Ready == 0 || health.Inspection.GetValidators().GetEpoch() > health.Epoch {
 		config.Client.Refresh(ctx)
@@ -104,6 +109,9 @@ func survey(ctx context.Context, config Config, name string, auditor bool) ledge
 	l := ledger{
 		Name: name, Condition: healthy, Problems: health.Problems, Height: health.Height, Trees: inspection.GetUndecided(),
 		Epochs: epochs(trust, name), Links: links(inspection, health.Unreachable), Inspected: inspection != nil,
+	}
+	if health.TimeMs != 0 {
+		l.aheadMs = new(health.TimeMs - asked.UnixMilli())
 	}
 	for n, validator := range trust.Validators(name).Validators {
 		l.Seats = append(l.Seats, seat{validator.Name, health.Seats[n], validator.Name == health.Leader})
@@ -117,37 +125,11 @@ func survey(ctx context.Context, config Config, name string, auditor bool) ledge
 	for _, r := range inspection.GetRoots() {
 		l.Roots = append(l.Roots, rootHolds{r.Root, r.All.GetLocks(), r.All.GetInserts(), r.All.GetReservations(), r.OldestMs})
 	}
-	if auditor && len(l.Roots) > 0 {
+	if l.KeysKnown = l.Inspected && len(l.Roots) == 0; auditor && len(l.Roots) > 0 {
 		l.Abridged = health.Flight.Holds > listedHolds
 		l.addKeys(ctx, config)
 	}
 	return l
-}
-
-func links(inspection *wire.Inspection, unreachable []string) map[string]link {
-	all := map[string]link{}
-	for _, peer := range inspection.GetPeers() {
-		state := up
-		if peer.Suspected || slices.Contains(unreachable, peer.Ledger) {
-			state = down
-		} else if peer.Acknowledged == 0 {
-			state = unused
-		}
-		all[peer.Ledger] = link{state, peer.RoundTripMs, peer.BacklogBytes}
-	}
-	return all
-}
-
-func (l *ledger) addFaults(isSevered func(from, to string) bool) {
-	for _, peer := range slices.Sorted(maps.Keys(l.Links)) {
-		if known := l.Links[peer]; known.State != down && isSevered(l.Name, peer) {
-			known.State = severed
-			l.Links[peer], l.Problems = known, append(l.Problems, "its link to "+peer+" is cut")
-		}
-	}
-	if isSevered(l.Name, l.Name) {
-		l.Condition, l.Problems = stopped, append(l.Problems, "the devnet has split its validators")
-	}
 }
 
 // addKeys lists the keys that have been held longest.
@@ -160,6 +142,7 @@ func (l *ledger) addKeys(ctx context.Context, config Config) {
 	if err != nil {
 		l.Problems = append(l.Problems, "its holds were not listed: "+err.Error())
 	}
+	l.KeysKnown, l.MoreKeys = err == nil, max(0, len(doubts)-listedKeys)
 	slices.SortStableFunc(doubts, func(a, b *watch.Doubt) int { return cmp.Compare(b.OldestMs, a.OldestMs) })
 	for _, d := range doubts[:min(len(doubts), listedKeys)] {
 		l.Keys = append(l.Keys, keyHolds{d.Key, d.Root, d.Mode, d.Trees, d.Debits.String(), d.Credits.String(), d.OldestMs})
@@ -186,34 +169,4 @@ func strangers(set, other *wire.ValidatorSet) (names []string) {
 		}
 	}
 	return names
-}
-
-// judge weighs each ledger's word against the others'. One is cut off if it has lost touch with most of those that
-// are running. A link to or from a ledger that has stopped carries nothing, whether or not a deal has found that out.
-func judge(surveyed []ledger) []ledger {
-	judged := slices.Clone(surveyed)
-	for i := range judged {
-		l, running, lost := &judged[i], 0, 0
-		l.Links = maps.Clone(l.Links)
-		for _, other := range surveyed {
-			if known, linked := l.Links[other.Name]; linked && (other.Condition == stopped || l.Condition == stopped) {
-				known.State = down
-				l.Links[other.Name] = known
-			}
-			if other.Condition == stopped || other.Name == l.Name {
-				continue
-			}
-			if running++; l.Links[other.Name].broken() || other.Links[l.Name].broken() {
-				lost++
-			}
-		}
-		switch {
-		case l.Condition != healthy:
-		case 2*lost > running:
-			l.Condition = cutOff
-		case lost > 0 || len(l.Problems) > 0:
-			l.Condition = troubled
-		}
-	}
-	return judged
 }

@@ -2,10 +2,9 @@ package explorer
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
-
-	"harbourline.example/calltree/client"
 )
 
 const (
@@ -23,6 +22,9 @@ type state struct {
 	Pulses   []pulse  `json:"pulses"`
 	Deals    []deal   `json:"deals"`
 	Failures []deal   `json:"failures"`
+	// These are set if blocks that have not been read may hold something that belongs in that list.
+	DealsPartial    bool `json:"dealsPartial"`
+	FailuresPartial bool `json:"failuresPartial"`
 }
 
 // monitor watches every ledger until its context ends.
@@ -39,18 +41,21 @@ func startMonitor(ctx context.Context, config Config) *monitor {
 	m := &monitor{Config: config, pulses: []pulse{}}
 	for _, name := range config.Client.Trust().Ledgers() {
 		m.ledgers = append(m.ledgers, ledger{Name: name, Condition: unasked})
-		m.feeds = append(m.feeds, &feed{client: config.Client, viewer: config.Viewer, ledger: name})
+		m.feeds = append(m.feeds, newFeed(config, name))
 	}
 	for i, f := range m.feeds {
 		go everyBeat(ctx, func() { f.follow(ctx) })
+		go everyBeat(ctx, func() { f.goBack(ctx) })
 		go everyBeat(ctx, func() {
 			surveyed := survey(ctx, config, f.ledger, f.seesAll.Load())
+			f.aheadMs.Store(surveyed.skewMs())
 			m.mu.Lock()
 			defer m.mu.Unlock()
+			surveyed.dropOldTrips(m.ledgers[i], time.Now())
 			m.ledgers[i] = surveyed
 		})
 	}
-	go everyBeat(ctx, m.takePulse)
+	time.AfterFunc(2*beat, func() { everyBeat(ctx, m.takePulse) }) // Until then nothing has been measured.
 	return m
 }
 
@@ -73,17 +78,28 @@ func (m *monitor) takePulse() {
 
 func (m *monitor) state() state {
 	s := state{Viewer: m.Viewer.Name}
-	var deals, failures []*client.Outcome
+	var unreadMs int64
 	for _, f := range m.feeds {
-		decided, failed := f.recent()
-		deals, failures = append(deals, decided...), append(failures, failed...)
+		deals, failures, untilMs := f.lists.recent()
+		s.Deals, s.Failures, unreadMs = append(s.Deals, deals...), append(s.Failures, failures...), max(unreadMs, untilMs)
 		s.Auditor = s.Auditor || f.seesAll.Load()
 	}
-	s.Deals, s.Failures = describeAll(latest(deals)), describeAll(latest(failures))
+	s.Deals, s.DealsPartial = latest(s.Deals, unreadMs)
+	s.Failures, s.FailuresPartial = latest(s.Failures, unreadMs)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	s.Ledgers, s.Pulses = judge(m.ledgers), m.pulses
 	return s
+}
+
+// listed returns what the feeds have read of the calls with an id, newest first.
+func (m *monitor) listed(id string) (found []deal) {
+	for _, f := range m.feeds {
+		deals, failures, _ := f.lists.recent()
+		found = append(found, slices.DeleteFunc(append(failures, deals...), func(d deal) bool { return d.ID != id })...)
+	}
+	found, _ = latest(found, 0)
+	return found
 }
 
 // newest returns the end of a list.

@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -35,7 +36,7 @@ var files embed.FS
 type Config struct {
 	Client *client.Client
 	Viewer client.Signer
-	// Members are those among whose ids a search looks.
+	// Members are those among whose ids a search looks, besides each ledger's present members.
 	Members []string
 	// Severed, if not nil, tells of a devnet's faults. Ledgers themselves notice a cut only once a deal needs the link.
 	Severed func(from, to string) bool
@@ -132,10 +133,16 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request) {
 		Deals   []deal `json:"deals"`
 		Trouble string `json:"trouble,omitempty"`
 	}
-	found, err := watch.Find(ctx, s.config.Client, s.config.Viewer, s.config.Members, r.FormValue("id"))
+	id, submitters := r.FormValue("id"), slices.Clone(s.config.Members)
+	for _, d := range s.monitor().listed(id) {
+		submitters = append(submitters, d.Signers[0])
+	}
+	found, err := watch.Find(ctx, s.config.Client, s.config.Viewer, submitters, id)
 	if answer.Deals = describeAll(found); err != nil {
 		answer.Trouble = err.Error()
 	}
+	// A ledger keeps nothing under the id of a dry run. The lists are read again, since a page that has just opened had none.
+	answer.Deals = append(answer.Deals, slices.DeleteFunc(s.monitor().listed(id), func(d deal) bool { return !d.dryRun })...)
 	reply(w, answer)
 }
 

@@ -36,11 +36,11 @@ func InDoubt(
 		if root != "" && held.Root != root || held.OldestMs < age.Milliseconds() {
 			continue
 		}
-		listed, err := witness.Validator.Holds(ctx, signer, "", held.Root)
+		listed, err := witness.Holds(ctx, signer, "", held.Root)
 		if err != nil {
 			return nil, err
 		}
-		doubts = append(doubts, sum(ledger, listed.Holds, age)...)
+		doubts = append(doubts, sum(ledger, listed, age)...)
 	}
 	return doubts, nil
 }

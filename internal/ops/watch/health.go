@@ -87,12 +87,12 @@ func Ledgers(ctx context.Context, c *client.Client, asker Asker, ledgers []strin
 		})
 	}
 	asking.Wait()
-	compareTimes(report)
+	CompareTimes(report)
 	return report
 }
 
-// compareTimes names the ledgers whose time is far from that of the middle one.
-func compareTimes(report []Health) {
+// CompareTimes names the ledgers whose time is far from that of the middle one.
+func CompareTimes(report []Health) {
 	timed := slices.DeleteFunc(slices.Clone(report), func(h Health) bool { return h.TimeMs == 0 })
 	if len(timed) == 0 {
 		return

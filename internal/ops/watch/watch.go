@@ -2,9 +2,7 @@
 package watch
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,7 +10,6 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/wire"
 )
 
 const patience = 2 * time.Second
@@ -48,31 +45,6 @@ func askAll[T any](
 	}
 	asking.Wait()
 	return replies, nil
-}
-
-// Witness is a validator that is up to date, with what it said.
-type Witness struct {
-	*wire.Inspection
-	Validator *client.Validator
-}
-
-// Inspect returns the inspection of a validator that is as far on as some honest one.
-func Inspect(ctx context.Context, c *client.Client, signer client.Signer, ledger string) (Witness, error) {
-	replies, err := askAll(ctx, c, ledger, limits.Quorum, func(v *client.Validator, ctx context.Context) (*wire.Inspection, error) {
-		return v.Inspect(ctx, signer)
-	})
-	var witnesses []Witness
-	for _, reply := range replies {
-		if err = cmp.Or(err, reply.err); reply.err == nil {
-			witnesses = append(witnesses, Witness{reply.value, reply.from})
-		}
-	}
-	if len(witnesses) == 0 {
-		return Witness{}, fmt.Errorf("no validator of %s answered: %w", ledger, err)
-	}
-	return thirdHighest(witnesses, func(a, b Witness) int {
-		return cmp.Or(cmp.Compare(a.NextProposal, b.NextProposal), cmp.Compare(a.Height, b.Height))
-	}), nil
 }
 
 // thirdHighest passes over whatever two liars may claim. Of fewer than three items it returns the lowest.

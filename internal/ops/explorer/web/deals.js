@@ -1,6 +1,6 @@
 import { badge, count, duration, html, list, note, show, table } from "./dom.js";
 
-const tones = { committed: "good", rejected: "bad", refused: "warning", rehearsed: "accent" };
+const tones = { committed: "good", rejected: "bad", split: "bad", refused: "warning", rehearsed: "accent" };
 const ledgerColours = 8;
 
 const status = (deal) => badge(tones[deal.status] ?? "quiet", deal.status.replace("_", " "));
@@ -8,7 +8,7 @@ const clock = (ms) => new Date(ms).toLocaleTimeString("en-GB");
 
 const keyOf = (deal) => [deal.method, deal.signers[0], deal.id, deal.attempt, deal.status, deal.atMs].join(" ");
 
-export function showDeals(deals, chosen, choose) {
+export function showDeals(deals, partial, chosen, choose) {
   const columns = [
     ["Time", (deal) => clock(deal.atMs)],
     ["Id", (deal) => html("button", { title: deal.id }, deal.id), "code"],
@@ -18,7 +18,11 @@ export function showDeals(deals, chosen, choose) {
     ["Took", (deal) => duration(deal.tookMs), "number"],
   ];
   const row = (deal) => ({ "aria-current": chosen.some((other) => keyOf(other) === keyOf(deal)), onclick: () => choose(deal) });
-  show("deals", deals.length > 0 ? table(columns, deals, row) : note("None yet. They appear here as they are decided."));
+  show(
+    "deals",
+    partial && note("Not every block has been read, so this list may lack some."),
+    deals.length > 0 ? table(columns, deals, row) : !partial && note("None yet. They appear here as they are decided."),
+  );
 }
 
 /** Draws each segment as a bar. One that the root never heard the end of is open, and runs until the decision. */
@@ -68,7 +72,7 @@ function account(deal, ledgers) {
     ),
     deal.result ? fact("Result", html("code", {}, html("bdi", {}, deal.result))) : [],
   ];
-  const heading = html("h2", {}, "Deal ", html("code", {}, deal.id), status(deal));
+  const heading = html("h2", {}, deal.overtaken ? "Earlier attempt of " : "Deal ", html("code", {}, deal.id), status(deal));
   return html("article", {}, heading, deal.fault && failure(deal.fault), timeline(deal, ledgers), html("dl", {}, facts.flat()));
 }
 

@@ -1,6 +1,6 @@
 import { badge, count, duration, html, list, note, show, table } from "./dom.js";
 
-const tones = { asking: "quiet", healthy: "good", troubled: "warning", "cut off": "bad", stopped: "bad" };
+const tones = { asking: "quiet", healthy: "good", troubled: "warning", "cut off": "bad", stopped: "bad", expelled: "bad" };
 const oldMs = 2000;
 
 export function showSummary(tone, text) {
@@ -11,10 +11,15 @@ export function showSummary(tone, text) {
 function summarize(ledgers) {
   const named = (condition) => ledgers.filter((ledger) => ledger.condition === condition).map((ledger) => ledger.name);
   const sentence = (names, state) => (names.length > 0 ? [`${list(names)} ${names.length > 1 ? "are" : "is"} ${state}.`] : []);
-  const grave = [...sentence(named("cut off"), "cut off from the other ledgers"), ...sentence(named("stopped"), "stopped")];
+  const grave = [
+    ...sentence(named("cut off"), "cut off from the other ledgers"),
+    ...sentence(named("stopped"), "stopped"),
+    ...ledgers.flatMap(({ name, expelledBy }) => (expelledBy ? sentence([name], `expelled by ${list(expelledBy)}`) : [])),
+  ];
   if (grave.length > 0) return ["bad", `${grave.join(" ")} Deals that need a missing ledger wait or are refused.`];
+  if (named("asking").length > 0) return ["quiet", "Asking the validators…"];
   if (named("troubled").length > 0) return ["warning", `Every ledger is running, but ${sentence(named("troubled"), "troubled")}`];
-  return named("asking").length > 0 ? ["quiet", "Asking the validators…"] : ["good", "Every ledger is healthy."];
+  return ["good", "Every ledger is healthy."];
 }
 
 function card({ name, condition, height, trees, seats = [], problems = [] }) {
@@ -37,8 +42,9 @@ function linkCell(from, to) {
   const [tone, text, meaning] = {
     up: ["good", link.roundTripMs || "up", `up, with ${count(link.backlogBytes)} bytes unacknowledged`],
     unused: ["quiet", "idle", "no deal has used it yet"],
-    down: ["bad", "down", `no answer, with ${count(link.backlogBytes)} bytes waiting`],
-    cut: ["bad", "cut", "cut by the devnet, which no deal has found out yet"],
+    down: ["bad", "down", `no round trip, with ${count(link.backlogBytes)} bytes waiting`],
+    cut: ["bad", "cut", "cut by the devnet, in this direction"],
+    expelled: ["bad", "expelled", `${from.name} has expelled ${to.name}`],
   }[link.state];
   return html("td", { class: tone, title: `${from.name} to ${to.name}: ${meaning}` }, text);
 }
@@ -62,8 +68,8 @@ const oldestFirst = (holds) => holds.toSorted((a, b) => b.oldestMs - a.oldestMs)
 const age = ["Oldest", ({ oldestMs }) => html("span", { class: oldestMs > oldMs ? "old" : "" }, duration(oldestMs)), "number"];
 
 /** Says which ledgers have not told what they hold, or else perhaps that none holds anything. */
-function caveat(ledgers, empty) {
-  const silent = ledgers.filter((ledger) => !ledger.inspected).map((ledger) => ledger.name);
+function caveat(ledgers, told, empty) {
+  const silent = ledgers.filter((ledger) => !ledger[told]).map((ledger) => ledger.name);
   return silent.length > 0 ? note(`What is held on ${list(silent)} is not known.`) : empty && note("Nothing is held.");
 }
 
@@ -72,7 +78,7 @@ function rootTable(ledgers) {
   const holds = (r) => count(r.locks + r.inserts + r.reservations);
   const kinds = (r) => ({ title: `${r.locks} locks, ${r.inserts} inserts, ${r.reservations} reservations` });
   const columns = [["Root", (r) => r.root], ["Held on", (r) => r.on], ["Holds", holds, "number"], age];
-  return [caveat(ledgers, roots.length === 0), roots.length > 0 && table(columns, roots, kinds)];
+  return [caveat(ledgers, "inspected", roots.length === 0), roots.length > 0 && table(columns, roots, kinds)];
 }
 
 function describeHold({ mode, debits, credits }) {
@@ -85,6 +91,7 @@ function keyTable(ledgers, auditor) {
   if (!auditor) return note("Keys name other members' accounts, so only auditors are shown them.");
   const keys = oldestFirst(gather(ledgers, "keys"));
   const abridged = ledgers.filter((ledger) => ledger.abridged).map((ledger) => ledger.name);
+  const more = ledgers.filter((ledger) => ledger.moreKeys > 0).map(({ name, moreKeys }) => `${count(moreKeys)} more on ${name}`);
   const columns = [
     ["Key", (k) => k.key, "code wraps"],
     ["Hold", describeHold],
@@ -93,8 +100,9 @@ function keyTable(ledgers, auditor) {
     age,
   ];
   return [
-    caveat(ledgers, keys.length + abridged.length === 0),
+    caveat(ledgers, "keysKnown", keys.length + abridged.length === 0),
     abridged.length > 0 && note(`Only holds over 2 s old are listed for ${list(abridged)}.`),
+    more.length > 0 && note(`Not listed: ${list(more)}.`),
     keys.length > 0 && table(columns, keys),
   ];
 }

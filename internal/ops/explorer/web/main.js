@@ -12,7 +12,7 @@ const findAgainMs = 5000;
 const onlyFailures = document.getElementById("only-failures");
 const search = document.getElementById("search");
 
-let state = { ledgers: [], deals: [], failures: [] };
+let state = { ledgers: [], deals: [], failures: [], dealsPartial: true, failuresPartial: true };
 /** The deals that are drawn, and what to say if there are none. Until the reader chooses, it is the newest. */
 let choice;
 
@@ -42,14 +42,15 @@ function arrive() {
 
 function pick(deal) {
   go("deal", deal.id);
-  choice = { id: deal.id, deals: [deal] };
+  choice = { id: deal.id, deals: [deal], picked: deal };
   showDealPanels();
+  follow(choice);
 }
 
 function showDealPanels() {
-  const listed = onlyFailures.checked ? state.failures : state.deals;
+  const [listed, partial] = onlyFailures.checked ? [state.failures, state.failuresPartial] : [state.deals, state.dealsPartial];
   const { deals, otherwise } = choice ?? { deals: listed.slice(0, 1), otherwise: "A deal is drawn here as its call tree." };
-  showDeals(listed, deals, pick);
+  showDeals(listed, partial, deals, pick);
   showChosen(
     deals,
     state.ledgers.map((ledger) => ledger.name),
@@ -61,7 +62,8 @@ async function refresh() {
   const next = await get("state", statePatienceMs);
   // The list holds still while the reader is picking from it.
   const picking = document.querySelector("#deals tbody:hover, #deals :focus-visible");
-  state = picking ? { ...next, deals: state.deals, failures: state.failures } : next;
+  const { deals, failures, dealsPartial, failuresPartial } = picking ? state : next;
+  state = { ...next, deals, failures, dealsPartial, failuresPartial };
   const sight = state.auditor ? "every member's deals" : "only the deals that it signed";
   show("viewer", "Viewing as ", html("strong", {}, state.viewer), `, who sees ${sight}`);
   showLedgers(state);
@@ -70,7 +72,15 @@ async function refresh() {
 }
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
-const mayCommit = (deal) => deal.status === "refused" || deal.status === "running";
+const mayCommit = (deal) => !deal.overtaken && (deal.status === "refused" || deal.status === "running");
+
+/** Returns how a picked attempt's deal stands now, and then that attempt if a later one has overtaken it. */
+function sequel(picked, found) {
+  const same = (deal) => deal.root === picked.root && deal.signers[0] === picked.signers[0];
+  const now = found.find((deal) => same(deal) && !deal.status.startsWith("rehearsed"));
+  const later = now && (now.attempt !== picked.attempt || now.status !== picked.status);
+  return later ? [now, { ...picked, overtaken: true }] : [picked];
+}
 
 /** Looks a choice up until the reader makes another, or its deals are final. A refused deal may commit when it is sent again. */
 async function follow(chosen) {
@@ -82,10 +92,11 @@ async function follow(chosen) {
       deals: [],
       trouble: error.message,
     }));
-    if (deals.length > 0) chosen.deals = deals;
-    chosen.otherwise = trouble ?? `No ledger remembers a deal ${chosen.id} that ${state.viewer} may see.`;
+    if (deals.length > 0) chosen.deals = chosen.picked ? sequel(chosen.picked, deals) : deals;
+    const none = `No ledger remembers a deal ${chosen.id} that ${state.viewer} may see, of any present or founding member.`;
+    chosen.otherwise = trouble ?? `${none} A dry run is found only while it is listed.`;
     showDealPanels();
-    if (chosen.deals.length === 0 && !trouble) return;
+    if (chosen.deals.length === 0 && !trouble && waitMs > 0) return; // The first look may come before the lists are read.
   }
 }
 

@@ -1,0 +1,69 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// Witness is a validator that is up to date, with what it said. A ledger counts ages by its own time, which stands still
+// while it makes no block. The ages that a Witness gives include the time for which it has stood.
+type Witness struct {
+	*wire.Inspection
+	Validator *client.Validator
+
+	stoodMs int64
+}
+
+// Inspect returns the inspection of a validator that is as far on as some honest one.
+func Inspect(ctx context.Context, c *client.Client, signer client.Signer, ledger string) (Witness, error) {
+	replies, err := askAll(ctx, c, ledger, limits.Quorum, func(v *client.Validator, ctx context.Context) (*wire.Inspection, error) {
+		return v.Inspect(ctx, signer)
+	})
+	var witnesses []Witness
+	for _, reply := range replies {
+		if err = cmp.Or(err, reply.err); reply.err == nil {
+			witnesses = append(witnesses, Witness{Inspection: reply.value, Validator: reply.from})
+		}
+	}
+	if len(witnesses) == 0 {
+		return Witness{}, fmt.Errorf("no validator of %s answered: %w", ledger, err)
+	}
+	return choose(witnesses), nil
+}
+
+// choose takes the third highest clock for the present, as the ledger's next block would.
+func choose(witnesses []Witness) Witness {
+	nowMs := thirdHighest(witnesses, func(a, b Witness) int { return cmp.Compare(a.ClockMs, b.ClockMs) }).ClockMs
+	w := thirdHighest(witnesses, func(a, b Witness) int {
+		return cmp.Or(cmp.Compare(a.NextProposal, b.NextProposal), cmp.Compare(a.Height, b.Height))
+	})
+	w.stoodMs = max(0, nowMs-w.TimeMs)
+	for _, root := range w.Roots {
+		if root.OldestMs += w.stoodMs; w.stoodMs > limits.OldHoldMs {
+			root.Old = root.All
+		}
+	}
+	return w
+}
+
+// Holds lists the holds on a key, and the waits for it, of the trees of a root. An empty key or root stands for any.
+func (w Witness) Holds(ctx context.Context, signer client.Signer, key, root string) ([]*wire.HoldDetail, error) {
+	return w.aged(w.Validator.Holds(ctx, signer, key, root))
+}
+
+// HoldsOfCall lists what the unfinished calls with an id hold and wait for, and who holds the keys that they want.
+func (w Witness) HoldsOfCall(ctx context.Context, signer client.Signer, id string) ([]*wire.HoldDetail, error) {
+	return w.aged(w.Validator.HoldsOfCall(ctx, signer, id))
+}
+
+func (w Witness) aged(listed *wire.HoldsResponse, err error) ([]*wire.HoldDetail, error) {
+	for _, hold := range listed.GetHolds() {
+		hold.AgeMs += w.stoodMs
+	}
+	return listed.GetHolds(), err
+}

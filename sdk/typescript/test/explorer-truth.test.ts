@@ -1,0 +1,132 @@
+import assert from "node:assert/strict";
+import { generateKeyPairSync } from "node:crypto";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import { type Client, createSigner, type Signer } from "../src/index.js";
+import { explorerIn, launchChromium } from "./browser.js";
+import { Devnet } from "./devnet.js";
+
+/** Far longer than anything should take. */
+const patienceMs = 60_000;
+
+describe("what the explorer says is so, in Chromium", () => {
+  const devnet = new Devnet();
+  const complaints: string[] = [];
+  let browser: Browser, page: Page, url: string;
+  let client: Client, alice: Signer;
+
+  const sees = (selector: string, hasText: string | RegExp) => page.locator(selector, { hasText }).first().waitFor();
+  const link = (from: string, to: string) => `#links td[title^="${from} to ${to}"]`;
+  const write = (id: string, signer = alice, dryRun = false) =>
+    client.call({ id, method: "home/notes.write", args: { key: id, text: "" }, signers: [signer], dryRun }, { patienceMs });
+  const copy = (id: string, to = "away/notes.write", patience = patienceMs) =>
+    client.call({ id, method: "home/notes.copy", args: { key: id, text: "", to }, signers: [alice] }, { patienceMs: patience });
+
+  async function search(id: string): Promise<void> {
+    await page.getByLabel("Deal id").fill(id);
+    await page.getByRole("button", { name: "Find" }).click();
+  }
+
+  async function decree(...args: string[]): Promise<void> {
+    const proposal = join(devnet.scratch, `${args[0] ?? ""}.proposal`);
+    await devnet.cli("propose", ...args, "--out", proposal);
+    await devnet.cli("devnet", "approve", proposal);
+    await devnet.cli("enact", proposal);
+  }
+
+  before(async () => {
+    url = explorerIn(await devnet.startBridge());
+    [client, alice, browser] = await Promise.all([devnet.client(), devnet.signer("alice"), launchChromium()]);
+    page = await browser.newPage();
+    page.setDefaultTimeout(patienceMs);
+    page.on("pageerror", (error) => complaints.push(error.message));
+  });
+  after(() => Promise.all([browser.close(), devnet.stop()]));
+
+  test("lists the newest deals and failures, though it opens after more than it may read at once", async () => {
+    await assert.rejects(copy("early-failure", "away/notes.refuse"));
+    for (let round = 0; round < 20; round++) await Promise.all(Array.from({ length: 50 }, (_, n) => write(`load-${round}-${n}`)));
+    await assert.rejects(copy("late-failure", "away/notes.refuse"));
+    await write("newest");
+    await page.goto(url);
+    await sees("#deals tbody tr:first-child", "newest");
+    await page.getByLabel("only failures").check();
+    await sees("#deals", /late-failure.*early-failure/);
+    await page.locator("#deals .note").waitFor({ state: "detached" });
+    await page.getByLabel("only failures").uncheck();
+  });
+
+  test("finds a dry run that it lists, and the deal of a member who came later", async () => {
+    await write("rehearsal", alice, true);
+    await sees("#deals", "rehearsal");
+    await search("rehearsal");
+    await sees("#deal h2", /rehearsal.*rehearsed/);
+
+    const dave = createSigner("dave", generateKeyPairSync("ed25519").privateKey);
+    const member = join(devnet.scratch, "dave.json");
+    await writeFile(member, JSON.stringify({ name: "dave", publicKey: Buffer.from(dave.publicKey).toString("base64") }));
+    await decree("member", "home", member);
+    await write("daves-deal", dave);
+    assert.match(await devnet.cli("trace", "daves-deal", "--as", "auditor"), /home\/notes.write/);
+    await search("daves-deal");
+    await sees("#deal h2", /daves-deal.*committed/);
+  });
+
+  test("tells which direction is cut, and shows that a refused deal that was picked has committed", async () => {
+    await devnet.cli("devnet", "isolate", "away", "out");
+    await assert.rejects(copy("picked", "away/notes.write", 0), { code: "unavailable" });
+    await sees(link("away", "home"), "cut");
+    await sees(link("home", "away"), "down");
+    await page.getByRole("button", { name: "picked" }).click();
+    await sees("#deal h2", /picked.*refused/);
+    await page.mouse.move(0, 0);
+    await devnet.cli("devnet", "heal");
+    await copy("picked");
+    await sees("#deal h2", /^Deal picked.*committed/);
+    await sees("#deal h2", /^Earlier attempt of picked.*refused/);
+  });
+
+  test("drops an old round trip, counts the keys that it leaves out, and ages a stopped ledger's holds", async () => {
+    await devnet.cli("devnet", "delay", "500", "ledgers");
+    const measured = page.locator(link("home", "away"), { hasText: /^\d{3,4}$/ });
+    for (let n = 0; (await measured.count()) === 0; n++) {
+      assert.ok(n < 60, "no round trip is shown while deals use the link");
+      await copy(`slow-${n}`);
+    }
+    await sees(link("home", "away"), /^up$/);
+
+    // Over slow links, a steady trickle of deals always holds something, which the cut then strands.
+    const deals: Promise<unknown>[] = [];
+    const trickle = setInterval(() => deals.push(copy(`held-${deals.length}`)), 25).unref();
+    await sees("#keys", /Not listed: .*\d+ more on away/);
+    await devnet.cli("devnet", "split", "away");
+    clearInterval(trickle);
+    await sees("#summary", "away is stopped");
+    for (const row of ["#roots tr:has-text('homeaway')", "#keys tr:has-text('away/notes')"]) {
+      const age = page.locator(row).first().locator("td").last();
+      const first = await age.innerText();
+      await age.filter({ hasNotText: first }).waitFor();
+      assert.match(await age.innerText(), /^\d+\.\d s$/);
+    }
+    await devnet.cli("devnet", "delay", "0");
+    await devnet.cli("devnet", "heal");
+    await Promise.all(deals);
+    await sees("#summary", "Every ledger is healthy");
+  });
+
+  test("does not call a ledger healthy whose clocks are wrong, or which has been expelled", async () => {
+    const skew = (ms: number) =>
+      Promise.all([0, 1, 2, 3, 4, 5, 6].map((seat) => devnet.cli("devnet", "skew", "away", `${seat}`, `${ms}`)));
+    await skew(60_000);
+    await sees("#ledgers li.warning", /away.*its time is .* ahead of home's/);
+    await skew(0);
+    await sees("#summary", "Every ledger is healthy");
+
+    await decree("expel", "home", "away");
+    await sees("#summary", "away is expelled by home");
+    await sees(link("home", "away"), "expelled");
+    assert.deepEqual(complaints, []);
+  });
+});
