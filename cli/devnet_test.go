@@ -1,8 +1,10 @@
 package cli_test
 
 import (
+	"fmt"
 	"math"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -74,6 +76,27 @@ func TestOperatorsSeeWhatAPartitionStrands(t *testing.T) {
 	u.run("devnet kill west 4")
 	u.run("devnet split west")
 	u.try("health").exits(1).says("6/7", "west-v4 (seat 4", "west: has certified no block")
+
+	// The time of west now stands still, and its holds grow older all the same.
+	var stranded struct {
+		OldestMs int64 `json:"oldest_ms"`
+	}
+	u.run("in-doubt east --json").lineWith("west/wallet").decode(&stranded)
+	u.await("west/wallet", fmt.Sprintf("in-doubt east --older-than %dms", stranded.OldestMs+1000))
+	var west struct {
+		Flight struct {
+			OldestMs int64 `json:"oldest_hold_ms"`
+		} `json:"in_flight"`
+	}
+	operator.try("health west --json").lineWith(`"ledger":"west"`).decode(&west)
+	if west.Flight.OldestMs <= stranded.OldestMs {
+		t.Errorf("a hold that was %d ms old is later %d ms old in health", stranded.OldestMs, west.Flight.OldestMs)
+	}
+	gateway := startGateway(u, "bob")
+	for _, question := range []string{"values?key=west/wallet/of/bob", "status?ledger=west&id=a", "inbox?ledger=west",
+		"listing?prefix=west/wallet/of/", "statement?key=west/wallet/of/bob", "events?ledger=west"} {
+		gateway.want(gateway.get("/v1/"+question+"&timeout_ms=100", http.StatusServiceUnavailable)["error"], "refused")
+	}
 
 	u.run("devnet delay 0")
 	u.run("devnet heal")

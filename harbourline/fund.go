@@ -34,7 +34,7 @@ func fund() contract.Program {
 			return strings.HasPrefix(key, string(loans)) || strings.HasPrefix(key, string(funds)) ||
 				ownLine(member, key)
 		},
-		// A statement of a pool's funds would show everyone's loans.
+		// A statement of a pool's funds would show everyone's past loans too.
 		Statements: ownLine,
 	}
 }

@@ -130,7 +130,12 @@ func (g *gateway) serve(route route, r *http.Request, w http.ResponseWriter) (an
 	var cancel context.CancelFunc
 	asked.ctx, cancel = context.WithTimeout(r.Context(), timeout)
 	defer cancel()
-	return route.serve(g, asked)
+	body, err := route.serve(g, asked)
+	if failure, ok := errors.AsType[*client.Error](err); ok && route.method == http.MethodGet && errors.Is(err, client.ErrUnknown) {
+		// A question changes nothing, so one that got no answer leaves nothing in doubt.
+		err = &client.Error{Kind: client.ErrRefused, Code: contract.Unavailable, Ledger: failure.Ledger, Reason: failure.Reason}
+	}
+	return body, err
 }
 
 // request keeps the first thing that is wrong with it in err, which a route checks once it has read all that it needs.

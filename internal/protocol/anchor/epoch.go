@@ -42,7 +42,8 @@ func Decode(encoded []byte) (Header, error) {
 // epoch had any such headers.
 func Check(handover, header Header, anchor []byte) error {
 	if header.Height > handover.Height {
-		return fmt.Errorf("block %d is signed by validators that retired at block %d", header.Height, handover.Height)
+		return fmt.Errorf("block %d is signed by validators that retired at block %d, so %w",
+			header.Height, handover.Height, ErrFalse)
 	}
 	var vouched bool
 	switch index, depth, covered := place(handover, header.Height); {

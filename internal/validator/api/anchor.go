@@ -14,6 +14,9 @@ import (
 func (s *Server) Anchor(
 	ctx context.Context, req *connect.Request[wire.AnchorRequest],
 ) (*connect.Response[wire.AnchorResponse], error) {
+	if _, err := anchor.Decode(req.Msg.Header); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
 	view, past := s.config.Backend.View(), s.config.Backend.Archive()
 	if view == nil || past == nil {
 		return nil, errNotReady()
