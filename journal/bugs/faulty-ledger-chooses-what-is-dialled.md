@@ -11,7 +11,8 @@ it was a service on its own machine or behind its firewall.
 public are the three steps, and link-local addresses are never dialled. The check is made on the resolved address, as the socket is about to connect, so a name
 cannot evade it. Of any two validators one may dial the other, and either end can open a link.
 
-**Tests.** `TestAnotherLedgerCannotHaveAServiceOnThisMachineDialled`, with a listener of its own, and `TestOfAnyTwoValidatorsOneMayDialTheOther`. It was not
+**Tests.** `TestAnotherLedgerCannotHaveAServiceOnThisMachineDialled`, with a listener of its own, `TestOfAnyTwoValidatorsOneMayDialTheOther` and
+`TestAPrivateValidatorOpensItsLinkWithAPublicOne`. It was not
 tried with a wholly faulty ledger of real processes.
 
 **What remains, and why.** A faulty ledger can still name a public host, or a private one where the validator is itself on a private network. An honest newcomer

@@ -72,3 +72,25 @@ func TestOfAnyTwoValidatorsOneMayDialTheOther(t *testing.T) {
 		}
 	}
 }
+
+func TestAPrivateValidatorOpensItsLinkWithAPublicOne(t *testing.T) {
+	for _, hosts := range [][2]string{{"10.0.0.1", "192.0.2.1"}, {"192.0.2.1", "10.0.0.1"}} {
+		simulate(t, func(t *testing.T, n *network) {
+			cash, fx := newHistory("cash", 0), newHistory("fx", 0)
+			cash.set(0).Validators[0].PeerAddress, fx.set(0).Validators[0].PeerAddress = hosts[0]+":1", hosts[1]+":1"
+			ofCash, ofFX := cash.seat(0, 0, fx.set(0)), fx.seat(0, 0, cash.set(0))
+			ofCash.Name, ofFX.Name = hosts[0], hosts[1] // The network in memory finds a listener by its name.
+			a, b := n.start(ofCash), n.start(ofFX)
+			time.Sleep(leisurelyRedialEvery)
+			a.Send(b.self, Relay, []byte("call"))
+			b.Send(a.self, Relay, []byte("result"))
+			expect(t, b, "call")
+			expect(t, a, "result")
+			n.set(func() {
+				if n.dials["10.0.0.1"] > 0 {
+					t.Error("the public validator dialled the private one")
+				}
+			})
+		})
+	}
+}
