@@ -49,7 +49,7 @@ func (r *records) newCall(at *ledgerpb.Call) *callRecord {
 	c := r.calls.New()
 	c.Path = append(c.path[:0], at.Path...)
 	c.Awaited, c.Lineage = append(c.awaited[:0], at.Awaited...), append(c.lineage[:0], at.Lineage...)
-	c.Marks = append(c.marks[:0], at.Marks...)
+	c.Marks, c.Beside = append(c.marks[:0], at.Marks...), at.Beside
 	return c
 }
 

@@ -81,7 +81,7 @@ func (l *Ledger) startSegment(p *presence, call *ledgerpb.Call, source string) *
 	s := l.records.segments.New()
 	s.Segment, s.lane = &s.room.state, ln
 	s.StartedMs, s.ContractVersion, s.Source, s.BytesKept = l.sinceStart(p), active.Version, source, uint32(size)
-	s.Children = s.room.children[:0]
+	s.Children, s.Revivals = s.room.children[:0], call.Revivals
 	p.addSegment(s, call)
 	l.records.borrowing = append(l.records.borrowing, s)
 	l.wake(s)
@@ -181,6 +181,7 @@ func (l *Ledger) runSegment(ln *lane, s *segment) {
 			return
 		}
 		for _, call := range ended.calls {
+			call.Beside = call.Beside || p.Tree.Provable && !s.runsAlone()
 			if l.sendCall(ln, s, &call.Call); p.Failed {
 				return
 			}
@@ -198,6 +199,9 @@ func (l *Ledger) runSegment(ln *lane, s *segment) {
 			l.reply(ln, s)
 		}
 	}
+	if !s.ended {
+		l.reportIfStuck(s)
+	}
 }
 
 // takeResult gives a segment the result of one of its calls.
@@ -205,6 +209,11 @@ func (l *Ledger) takeResult(from string, p *presence, result *ledgerpb.Result) {
 	last := len(result.Path) - 1
 	s, child := p.segmentAt(result.Path[:last]), int(result.Path[last])
 	if s == nil || s.Outstanding>>child&1 == 0 || !answers(from, result, s.Children[child].Method, s.Children[child].Token) {
+		return
+	}
+	if s.Revivals ^= result.Revivals; result.Stuck {
+		s.Children[child].StuckAt, s.Children[child].StuckToken = from, slices.Clone(result.Token)
+		l.reportIfStuck(s)
 		return
 	}
 	value, fault := l.resultValue(result)
@@ -228,6 +237,7 @@ func (l *Ledger) takeResult(from string, p *presence, result *ledgerpb.Result) {
 		s.Needed = 0 // Another result must not wake it again while it waits for its turn.
 		l.wake(s)
 	}
+	l.reportIfStuck(s)
 }
 
 // finish ends a segment that has nothing outstanding, or only the call that it forwards to.
@@ -244,10 +254,15 @@ func (l *Ledger) finish(s *segment, forward *ledgerpb.Call) {
 	l.touch(p)
 }
 
-func (l *Ledger) reply(ln *lane, s *segment) {
+func (l *Ledger) reply(ln *lane, s *segment) { l.sendResult(ln, s, s.result()) }
+
+// result addresses a segment's value to its caller, and hands over its revivals.
+func (s *segment) result() *ledgerpb.Result {
 	call, t := s.Call, s.presence.Tree
-	l.sendResult(ln, s, &ledgerpb.Result{
+	result := &ledgerpb.Result{
 		Root: t.Root, Serial: t.Serial, Path: call.Path[:len(call.Path)-len(call.Hops)],
-		Hops: call.Hops, Token: call.Token, Value: s.Value,
-	})
+		Hops: call.Hops, Token: call.Token, Value: s.Value, Revivals: s.Revivals,
+	}
+	s.Revivals = 0
+	return result
 }

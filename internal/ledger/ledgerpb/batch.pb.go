@@ -373,7 +373,11 @@ type Call struct {
 	// The spans of the segments that wait above this one, for the trace of a failure.
 	Trail []byte `protobuf:"bytes,10,opt,name=trail,proto3" json:"trail,omitempty"`
 	// How much of the tree's time had passed when the call was sent. Format 3 did not say.
-	ElapsedMs     uint32 `protobuf:"varint,19,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	ElapsedMs uint32 `protobuf:"varint,19,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// Another branch of the tree may run while this one does.
+	Beside bool `protobuf:"varint,25,opt,name=beside,proto3" json:"beside,omitempty"`
+	// In a forward, the revivals of the segment that it ends.
+	Revivals      uint64 `protobuf:"fixed64,26,opt,name=revivals,proto3" json:"revivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +510,20 @@ func (x *Call) GetElapsedMs() uint32 {
 	return 0
 }
 
+func (x *Call) GetBeside() bool {
+	if x != nil {
+		return x.Beside
+	}
+	return false
+}
+
+func (x *Call) GetRevivals() uint64 {
+	if x != nil {
+		return x.Revivals
+	}
+	return 0
+}
+
 // Hop is one forward: the ledger that was to answer instead, and the fields that were added to its answer.
 type Hop struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -566,9 +584,15 @@ type Result struct {
 	Serial uint64                 `protobuf:"fixed64,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	Path   []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	// As in the call that is answered last.
-	Hops          []*Hop `protobuf:"bytes,8,rep,name=hops,proto3" json:"hops,omitempty"`
-	Token         []byte `protobuf:"bytes,9,opt,name=token,proto3" json:"token,omitempty"`
-	Value         []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	Hops  []*Hop `protobuf:"bytes,8,rep,name=hops,proto3" json:"hops,omitempty"`
+	Token []byte `protobuf:"bytes,9,opt,name=token,proto3" json:"token,omitempty"`
+	Value []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	// The sender's revivals since it last reported any.
+	Revivals uint64 `protobuf:"fixed64,13,opt,name=revivals,proto3" json:"revivals,omitempty"`
+	// This is no answer: the branch cannot go on unless another changes a balance for it.
+	Stuck bool `protobuf:"varint,14,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// This is the caller's reply to that, with only the tree and the token: no branch is left that could.
+	GiveUp        bool `protobuf:"varint,15,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +667,27 @@ func (x *Result) GetValue() []byte {
 		return x.Value
 	}
 	return nil
+}
+
+func (x *Result) GetRevivals() uint64 {
+	if x != nil {
+		return x.Revivals
+	}
+	return 0
+}
+
+func (x *Result) GetStuck() bool {
+	if x != nil {
+		return x.Stuck
+	}
+	return false
+}
+
+func (x *Result) GetGiveUp() bool {
+	if x != nil {
+		return x.GiveUp
+	}
+	return false
 }
 
 // Vote tells a root that every segment that the sender has run for a tree has finished.
@@ -827,7 +872,7 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\bprovable\x18\v \x01(\bR\bprovable\x12\x1e\n" +
 	"\n" +
 	"latecomers\x18\f \x03(\tR\n" +
-	"latecomers\"\x91\x03\n" +
+	"latecomers\"\xc5\x03\n" +
 	"\x04Call\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +
@@ -844,18 +889,23 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x05trail\x18\n" +
 	" \x01(\fR\x05trail\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x13 \x01(\rR\telapsedMsJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"elapsed_ms\x18\x13 \x01(\rR\telapsedMs\x12\x16\n" +
+	"\x06beside\x18\x19 \x01(\bR\x06beside\x12\x1a\n" +
+	"\brevivals\x18\x1a \x01(\x06R\brevivalsJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\v\x10\x0e\"5\n" +
 	"\x03Hop\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
-	"\x06fields\x18\x02 \x01(\fR\x06fields\"\xb3\x01\n" +
+	"\x06fields\x18\x02 \x01(\fR\x06fields\"\xfe\x01\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x12+\n" +
 	"\x04hops\x18\b \x03(\v2\x17.calltree.ledger.v1.HopR\x04hops\x12\x14\n" +
 	"\x05token\x18\t \x01(\fR\x05token\x12\x14\n" +
-	"\x05value\x18\x05 \x01(\fR\x05valueJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"b\n" +
+	"\x05value\x18\x05 \x01(\fR\x05value\x12\x1a\n" +
+	"\brevivals\x18\r \x01(\x06R\brevivals\x12\x14\n" +
+	"\x05stuck\x18\x0e \x01(\bR\x05stuck\x12\x17\n" +
+	"\agive_up\x18\x0f \x01(\bR\x06giveUpJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"b\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x14\n" +
 	"\x05tally\x18\x02 \x01(\x06R\x05tally\x12\x14\n" +

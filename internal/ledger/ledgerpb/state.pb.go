@@ -1209,8 +1209,12 @@ type Segment struct {
 	// How long its past waits for holds took, and the ledger's time when the present one began, if there is one.
 	WaitedMs       uint32 `protobuf:"varint,16,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	WaitingSinceMs int64  `protobuf:"varint,17,opt,name=waiting_since_ms,json=waitingSinceMs,proto3" json:"waiting_since_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Why it cannot change a balance, while it waits for another branch of its tree to change that first.
+	Short *wire.Fault `protobuf:"bytes,25,opt,name=short,proto3" json:"short,omitempty"`
+	// The exclusive or of the revivals that it has had a part in, or has heard of from its calls, and has not passed on.
+	Revivals      uint64 `protobuf:"fixed64,26,opt,name=revivals,proto3" json:"revivals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -1348,6 +1352,20 @@ func (x *Segment) GetWaitingSinceMs() int64 {
 	return 0
 }
 
+func (x *Segment) GetShort() *wire.Fault {
+	if x != nil {
+		return x.Short
+	}
+	return nil
+}
+
+func (x *Segment) GetRevivals() uint64 {
+	if x != nil {
+		return x.Revivals
+	}
+	return 0
+}
+
 type Child struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Method    string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
@@ -1357,7 +1375,10 @@ type Child struct {
 	Token   []byte `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
 	Lineage uint64 `protobuf:"varint,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The segment's calls that it had awaited when it started this one.
-	Awaited       uint64 `protobuf:"varint,7,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Awaited uint64 `protobuf:"varint,7,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// The ledger that has reported it stuck, and the token of that report.
+	StuckAt       string `protobuf:"bytes,10,opt,name=stuck_at,json=stuckAt,proto3" json:"stuck_at,omitempty"`
+	StuckToken    []byte `protobuf:"bytes,11,opt,name=stuck_token,json=stuckToken,proto3" json:"stuck_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1432,6 +1453,20 @@ func (x *Child) GetAwaited() uint64 {
 		return x.Awaited
 	}
 	return 0
+}
+
+func (x *Child) GetStuckAt() string {
+	if x != nil {
+		return x.StuckAt
+	}
+	return ""
+}
+
+func (x *Child) GetStuckToken() []byte {
+	if x != nil {
+		return x.StuckToken
+	}
+	return nil
 }
 
 type Emitted struct {
@@ -2142,7 +2177,7 @@ var File_calltree_ledger_v1_state_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ecalltree/ledger/v1/state.proto\x12\x12calltree.ledger.v1\x1a\x1ecalltree/ledger/v1/batch.proto\x1a\x1dcalltree/ledger/v1/fate.proto\x1a\x1ccalltree/ledger/v1/ids.proto\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\"\xd6\x03\n" +
+	"\x1ecalltree/ledger/v1/state.proto\x12\x12calltree.ledger.v1\x1a\x1ecalltree/ledger/v1/batch.proto\x1a\x1dcalltree/ledger/v1/fate.proto\x1a\x1ccalltree/ledger/v1/ids.proto\x1a\x17calltree/v1/block.proto\x1a\x16calltree/v1/call.proto\x1a\x1ccalltree/v1/consortium.proto\"\xd6\x03\n" +
 	"\x05Saved\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12/\n" +
 	"\x05chain\x18\x02 \x01(\v2\x19.calltree.ledger.v1.ChainR\x05chain\x12/\n" +
@@ -2273,7 +2308,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05nonce\x18\x0f \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05rerun\x18\x10 \x01(\bR\x05rerun\x12\x1c\n" +
 	"\tpostponed\x18\x11 \x01(\bR\tpostponed\x12\x18\n" +
-	"\asecrets\x18\x19 \x03(\x06R\asecretsJ\x04\b\x06\x10\a\"\x86\x04\n" +
+	"\asecrets\x18\x19 \x03(\x06R\asecretsJ\x04\b\x06\x10\a\"\xcc\x04\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +
@@ -2291,8 +2326,10 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"bytes_kept\x18\x0e \x01(\rR\tbytesKept\x12,\n" +
 	"\x12bytes_since_queued\x18\x0f \x01(\rR\x10bytesSinceQueued\x12\x1b\n" +
 	"\twaited_ms\x18\x10 \x01(\rR\bwaitedMs\x12(\n" +
-	"\x10waiting_since_ms\x18\x11 \x01(\x03R\x0ewaitingSinceMsJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xa4\x01\n" +
+	"\x10waiting_since_ms\x18\x11 \x01(\x03R\x0ewaitingSinceMs\x12(\n" +
+	"\x05short\x18\x19 \x01(\v2\x12.calltree.v1.FaultR\x05short\x12\x1a\n" +
+	"\brevivals\x18\x1a \x01(\x06R\brevivalsJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xe0\x01\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1d\n" +
@@ -2300,7 +2337,11 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"started_ms\x18\x04 \x01(\x11R\tstartedMs\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\fR\x05token\x12\x18\n" +
 	"\alineage\x18\x06 \x01(\x04R\alineage\x12\x18\n" +
-	"\aawaited\x18\a \x01(\x04R\aawaitedJ\x04\b\x02\x10\x03\"}\n" +
+	"\aawaited\x18\a \x01(\x04R\aawaited\x12\x19\n" +
+	"\bstuck_at\x18\n" +
+	" \x01(\tR\astuckAt\x12\x1f\n" +
+	"\vstuck_token\x18\v \x01(\fR\n" +
+	"stuckTokenJ\x04\b\x02\x10\x03\"}\n" +
 	"\aEmitted\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2406,6 +2447,7 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*Fates)(nil),                // 26: calltree.ledger.v1.Fates
 	(*Tree)(nil),                 // 27: calltree.ledger.v1.Tree
 	(*Call)(nil),                 // 28: calltree.ledger.v1.Call
+	(*wire.Fault)(nil),           // 29: calltree.v1.Fault
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	1,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
@@ -2438,14 +2480,15 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	7,  // 27: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
 	28, // 28: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
 	9,  // 29: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	13, // 30: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	12, // 31: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	17, // 32: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	29, // 30: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	13, // 31: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	12, // 32: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	17, // 33: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }

@@ -1,0 +1,114 @@
+package ledger
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/reason"
+)
+
+// A tree's credits and debits add up across its branches, and the network decides which branch reaches a balance first. So a
+// debit that is not covered may be rejected only once no other branch can cover it. The same holds for a credit that overflows.
+//
+// A call says whether another branch may run beside it. If none may, the rejection is immediate. Otherwise the segment is short,
+// and waits until its own tree changes that balance. A segment is stuck if it is short or waits for a call, and all its calls
+// are stuck. It reports that to its caller. The reports end at the top of the parallel work, which has nothing beside it. If that
+// segment is stuck too, it sends word down to give up, and a short segment fails with its own fault.
+//
+// A report goes stale when a segment is revived. The reviver and the revived therefore both take one random number, which each
+// passes up with its next report or result. The top has heard from both ends of every revival exactly when the numbers cancel.
+//
+// Waiting for a fixed time is simpler, but a slow enough branch would still be too late, and every true rejection would wait too.
+
+// awaitOtherBranches does not return if another branch might yet make a change to a balance fit.
+func (h *host) awaitOtherBranches(verdict hold.Verdict, key string) {
+	s := h.segment
+	switch {
+	case !s.presence.Tree.Provable || !s.Call.Beside && s.Outstanding == 0: // Only a tree of format 4 is provable.
+		return
+	case verdict == hold.Insufficient:
+		s.Short = h.ledger.fault(contract.Insufficient, reason.TooLow, key)
+	case verdict == hold.Overflow:
+		s.Short = h.ledger.fault(contract.Invalid, reason.TooHigh, key)
+	default:
+		return
+	}
+	h.unwind()
+}
+
+// revive wakes the segments that are short on a balance which another of their tree has just changed.
+func (l *Ledger) revive(by *segment, key string) {
+	for _, s := range by.presence.segments {
+		if s.Short != nil && s.contract == by.contract && s.Short.Details[0] == key {
+			revival := l.random.Uint64()
+			s.Short, s.Revivals, by.Revivals = nil, s.Revivals^revival, by.Revivals^revival
+			l.wake(s)
+		}
+	}
+}
+
+// runsAlone reports whether a segment that has just run can do nothing until its one call has answered.
+func (s *segment) runsAlone() bool {
+	return bits.OnesCount64(s.Outstanding) == 1 && (s.Returned || s.Needed != 0)
+}
+
+func (s *segment) stuck() bool {
+	for calls := s.Outstanding; calls != 0; calls &= calls - 1 {
+		if s.Children[bits.TrailingZeros64(calls)].StuckAt == "" {
+			return false
+		}
+	}
+	return s.Short != nil || s.Needed != 0
+}
+
+// reportIfStuck follows each run of a segment that goes on waiting, and each word from one of its calls.
+func (l *Ledger) reportIfStuck(s *segment) {
+	switch {
+	case !s.stuck():
+	case s.Call.Beside:
+		report := s.result()
+		report.Stuck, report.Value = true, nil
+		l.sendReport(s, s.Call.ReplyTo, report)
+	case s.Revivals == 0:
+		l.giveUp(s)
+	}
+}
+
+func (l *Ledger) giveUp(s *segment) {
+	if s.Short != nil {
+		l.failSegment(s, s.Short)
+		return
+	}
+	child, t := s.Children[bits.TrailingZeros64(s.Outstanding)], s.presence.Tree
+	l.sendReport(s, child.StuckAt, &ledgerpb.Result{Root: t.Root, Serial: t.Serial, Token: child.StuckToken, GiveUp: true})
+}
+
+// onGiveUp needs the token, which only the segment's caller and those who forwarded to it know.
+func (l *Ledger) onGiveUp(from string, p *presence, token []byte) {
+	named := func(s *segment) bool {
+		return s.Call.Beside && s.Call.ReplyTo == from && bytes.Equal(s.Call.Token, token)
+	}
+	if i := slices.IndexFunc(p.segments, named); i >= 0 && p.segments[i].stuck() {
+		l.giveUp(p.segments[i])
+	}
+}
+
+// sendReport uses only half of a stream's window, since a faulty ledger can cause any number of reports.
+func (l *Ledger) sendReport(from *segment, destination string, report *ledgerpb.Result) {
+	if destination == l.name {
+		l.onResult(l.name, report)
+		return
+	}
+	switch to := l.reach(from, destination); {
+	case to == nil:
+	case to.Backlog() > to.Window/2:
+		l.failSegment(from, l.overloaded(reason.StreamFull, destination))
+	default:
+		from.presence.need(to)
+		l.send(to, &ledgerpb.Batch{Results: []*ledgerpb.Result{report}}, len(report.Hops))
+	}
+}

@@ -1,0 +1,63 @@
+package ledger_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+)
+
+// settleIn delivers everything, in an order that the seed chooses.
+func (w *world) settleIn(seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	for range 150 {
+		w.deliver(w.ledgers[random.IntN(4)], w.ledgers[random.IntN(4)])
+	}
+	w.settle()
+}
+
+func TestBranchesAddUpWhicheverComesFirst(t *testing.T) {
+	const (
+		committed = "committed"
+		short     = "rejected insufficient at b: f is too low"
+	)
+	for _, c := range []struct{ script, want string }{
+		{"start b [ add f -10 ] start b [ add f 10 ]", committed},
+		{"start b [ add f -10 ] start c [ call d [ call b [ add f 10 ] ] ]", committed},
+		{"start c [ forward b [ add f -10 ] ] start d [ start b [ add f 4 ] forward b [ add f 6 ] ]", committed},
+		{"start b [ call a [ add f 10 ] ] add f -10", committed},
+		{"start a [ add f -10 ] call b [ ] add f 10", committed},
+		{"start b [ add full 10 ] start c [ call b [ add full -10 ] ]", committed},
+		// The second branch is revived by the third, and then revives the first.
+		{"start b [ add f -10 ] start c [ add f -5 call d [ forward b [ add f 10 ] ] ] start d [ call c [ add f 5 ] ]", committed},
+		{"call d [ start b [ add f -10 ] start c [ start b [ add f -10 ] start b [ add f 20 ] ] ]", committed},
+
+		{"start b [ add f -10 ] start c [ ]", short},
+		{"start b [ add f -10 ] start c [ call b [ add f 9 ] ]", short},
+		{"start c [ call d [ forward b [ add f -10 ] ] ] start b [ add f 10 ] start d [ call b [ add f -1 ] ]", short},
+		{"start c [ ] call b [ add f -10 ] call b [ add f 10 ]", short},
+		{"call b [ start c [ ] add f -10 ]", short},
+		{"start c [ add f -5 call b [ add f -10 ] ] start d [ call c [ add f 5 ] ]", short},
+		{"start b [ add full 10 ] start c [ ]", "rejected invalid at b"},
+	} {
+		for seed := range uint64(8) {
+			w := newWorld(t, fmt.Sprintf("a f 0\nb f 0\nc f 0\nb full %d", math.MaxInt64), nil)
+			w.restarts = seed%2 == 0
+			w.submit(w.fresh("t", "a", c.script))
+			w.settleIn(seed)
+			if w.wantEnding("t", c.want); t.Failed() {
+				t.Fatalf("%s, with seed %d", c.script, seed)
+			}
+			w.wantIdle()
+		}
+	}
+}
+
+func TestADebitWaitsForASlowBranchAsLongAsItsTreeMay(t *testing.T) {
+	w := newWorld(t, "b f 0", nil)
+	w.cut["a>c"] = true
+	w.submit(w.fresh("t", "a", "start b [ add f -10 ] start c [ call b [ add f 10 ] ]"))
+	w.settle()
+	w.pass(20_000)
+	w.wantEnding("t", "refused")
+}
