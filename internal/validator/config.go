@@ -34,6 +34,8 @@ type Config struct {
 	// StateFile holds the ledger's first state. Without it, a validator with an empty disk waits for a snapshot.
 	StateFile string
 	Keys      certify.Keys
+	// EpochFile, if it is set, is where the latest epoch is noted. It is beside the keys, so that it outlasts Dir.
+	EpochFile string
 	// EraseKeys is called when the validator has been replaced, and at each start after that.
 	EraseKeys func() error
 	// Relaunch, if it is set, is called once Keys have been erased. It starts the process afresh, and returns only if it cannot.

@@ -142,6 +142,10 @@ func (c *checkpoint) Save() (keep driver.Retention, err error) {
 	}
 	c.record.Saved = nil // The block may be referred to for some time yet.
 	c.savedEpoch.Store(uint64(c.handovers))
+	if c.handovers > c.epochNoted {
+		c.epochNoted = c.handovers
+		c.noteEpoch(uint64(c.handovers))
+	}
 	c.metrics.observe(phaseCheckpoint, began)
 	return driver.Retention{
 		Offered: c.snapshots.Add(c.record.GetHeight(), c.store.Snapshot()), Bytes: max(c.LogBytes, int64(c.store.DiskBytes())),

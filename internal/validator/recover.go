@@ -85,6 +85,9 @@ func (n *node) advance(ctx context.Context) (uint64, error) {
 // begin gets a first state. A founder can import the genesis and replay from there, but asks for a snapshot first if the
 // file is large or gone.
 func (n *node) begin(ctx context.Context) error {
+	if err := n.awaitNotedEpoch(ctx); err != nil {
+		return err
+	}
 	needsFile := len(n.Ledger.GetStateHash()) > 0
 	if founder := n.Ledger.GetValidators().Seat(n.self[:]) >= 0; !founder || needsFile && n.StateFile == "" {
 		n.Log.Info("waiting for a snapshot from the ledger's validators", "founder", founder, "state_file", n.StateFile)

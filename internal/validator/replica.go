@@ -37,6 +37,8 @@ type replica struct {
 
 	// savedEpoch counts the handovers in the last checkpoint that is on disk.
 	savedEpoch atomic.Uint64
+	// epochNoted is the last epoch that was noted beside the keys. Only Save uses it.
+	epochNoted int
 	// newcomer is the last one whose approval has been published. Only Publish uses it.
 	newcomer []byte
 

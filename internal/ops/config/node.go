@@ -23,7 +23,7 @@ func (v *Validator) Node(contracts []contract.Definition, log io.Writer) (valida
 	keys, keysErr := v.keysLeft()
 	return validator.Config{
 		Name: v.Name, Dir: v.Data, Genesis: file, Ledger: ledger, StateFile: v.State,
-		Keys: keys, EraseKeys: v.EraseKeys,
+		Keys: keys, EraseKeys: v.EraseKeys, EpochFile: v.NodeKey + ".epoch",
 		PeerListen: v.PeerListen, APIListen: v.APIListen, AdminListen: v.AdminListen, Proxy: v.Proxy,
 		Contracts: contracts, Compile: script.Compile, Engines: engines,
 		CacheBytes: int64(v.CacheMiB) << 20, LogBytes: int64(v.BlockLogMiB) << 20, ArchiveBytes: int64(v.ArchiveMiB) << 20,
