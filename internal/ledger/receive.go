@@ -34,6 +34,8 @@ func (l *Ledger) receive(from *peer, batch *stream.Inbound) {
 		if !from.Expelled {
 			l.onResult(from.Peer(), result)
 			l.settle()
+		} else if p := l.presenceOf(result.Root, result.Serial); p != nil && !p.Failed && l.format() >= 4 {
+			l.failTree(p, l.unavailable(from), nil) // A third ledger has forwarded the call, and no other answer will come.
 		}
 	}
 	for _, vote := range warmed(l, batch.Votes, func(v *ledgerpb.Vote) (*forest, uint64) { return l.rooted, v.Serial }) {
