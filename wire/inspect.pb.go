@@ -206,9 +206,11 @@ type PeerState struct {
 	BacklogBytes uint64 `protobuf:"varint,8,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	Expelled     bool   `protobuf:"varint,9,opt,name=expelled,proto3" json:"expelled,omitempty"`
 	// If not zero, the peer's next batch is stamped with this time, and waits until this ledger's time has reached it.
-	WaitsUntilMs  int64 `protobuf:"varint,10,opt,name=waits_until_ms,json=waitsUntilMs,proto3" json:"waits_until_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitsUntilMs int64 `protobuf:"varint,10,opt,name=waits_until_ms,json=waitsUntilMs,proto3" json:"waits_until_ms,omitempty"`
+	// The last round trip that this validator has seen since it started, or 0.
+	LastRoundTripMs int64 `protobuf:"varint,11,opt,name=last_round_trip_ms,json=lastRoundTripMs,proto3" json:"last_round_trip_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PeerState) Reset() {
@@ -307,6 +309,13 @@ func (x *PeerState) GetExpelled() bool {
 func (x *PeerState) GetWaitsUntilMs() int64 {
 	if x != nil {
 		return x.WaitsUntilMs
+	}
+	return 0
+}
+
+func (x *PeerState) GetLastRoundTripMs() int64 {
+	if x != nil {
+		return x.LastRoundTripMs
 	}
 	return 0
 }
@@ -588,7 +597,7 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\x05roots\x18\r \x03(\v2\x16.calltree.v1.RootHoldsR\x05roots\x12\x16\n" +
 	"\x06queued\x18\x0e \x01(\rR\x06queued\x12-\n" +
 	"\amembers\x18\x0f \x03(\v2\x13.calltree.v1.MemberR\amembers\x12\x19\n" +
-	"\bclock_ms\x18\x10 \x01(\x03R\aclockMs\"\xb6\x02\n" +
+	"\bclock_ms\x18\x10 \x01(\x03R\aclockMs\"\xe3\x02\n" +
 	"\tPeerState\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
@@ -600,7 +609,8 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\rbacklog_bytes\x18\b \x01(\x04R\fbacklogBytes\x12\x1a\n" +
 	"\bexpelled\x18\t \x01(\bR\bexpelled\x12$\n" +
 	"\x0ewaits_until_ms\x18\n" +
-	" \x01(\x03R\fwaitsUntilMs\"\x92\x01\n" +
+	" \x01(\x03R\fwaitsUntilMs\x12+\n" +
+	"\x12last_round_trip_ms\x18\v \x01(\x03R\x0flastRoundTripMs\"\x92\x01\n" +
 	"\tRootHolds\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12)\n" +
 	"\x03all\x18\x02 \x01(\v2\x17.calltree.v1.HoldCountsR\x03all\x12)\n" +

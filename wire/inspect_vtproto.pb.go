@@ -211,6 +211,11 @@ func (m *PeerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastRoundTripMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRoundTripMs))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.WaitsUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitsUntilMs))
 		i--
@@ -603,6 +608,9 @@ func (m *PeerState) SizeVT() (n int) {
 	}
 	if m.WaitsUntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitsUntilMs))
+	}
+	if m.LastRoundTripMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRoundTripMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1424,6 +1432,25 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitsUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRoundTripMs", wireType)
+			}
+			m.LastRoundTripMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRoundTripMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -24,7 +24,7 @@ func (l *Ledger) Inspect() *wire.Inspection {
 		inspection.Peers = append(inspection.Peers, &wire.PeerState{
 			Ledger: p.Peer(), Epoch: p.Validators.Epoch, Suspected: p.Suspected, RoundTripMs: p.RoundTripMs,
 			Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received, BacklogBytes: uint64(p.Backlog()),
-			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p),
+			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), LastRoundTripMs: p.LastRoundTripMs,
 		})
 	}
 	roots := map[string]*wire.RootHolds{}

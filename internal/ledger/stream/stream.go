@@ -33,6 +33,8 @@ type Stream struct {
 	// Deferred is set once the block has left a batch for lack of room.
 	Room     int
 	Deferred bool
+	// LastRoundTripMs is only for operators to look at. It is not saved, so no block's result may depend on it.
+	LastRoundTripMs int64
 
 	// The batches that the current block is filling, and about how large the last is.
 	open      []*draft

@@ -42,6 +42,7 @@ func (s *Stream) NoteBacklog(certified Certified, before uint64, activeMs int64)
 }
 
 func (s *Stream) sample(sample int64) {
+	s.LastRoundTripMs = sample
 	switch {
 	case sample > limits.SlowestRoundTrip:
 	case sample > s.RoundTripMs:

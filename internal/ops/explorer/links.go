@@ -45,7 +45,7 @@ func links(inspection *wire.Inspection, unreachable []string) map[string]link {
 			state = unused
 		}
 		all[peer.Ledger] = link{
-			State: state, RoundTripMs: peer.RoundTripMs, BacklogBytes: peer.BacklogBytes, acknowledged: peer.Acknowledged,
+			State: state, RoundTripMs: peer.LastRoundTripMs, BacklogBytes: peer.BacklogBytes, acknowledged: peer.Acknowledged,
 		}
 	}
 	return all
