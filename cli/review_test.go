@@ -33,7 +33,13 @@ func vary(message protoreflect.Message, field protoreflect.FieldDescriptor, each
 		protoreflect.EnumKind: {protoreflect.EnumNumber(1), protoreflect.EnumNumber(2)},
 	}
 	for i, value := range values[field.Kind()] {
-		message.Set(field, protoreflect.ValueOf(value))
+		if field.IsList() {
+			list := message.Mutable(field).List()
+			list.Truncate(0)
+			list.Append(protoreflect.ValueOf(value))
+		} else {
+			message.Set(field, protoreflect.ValueOf(value))
+		}
 		each(field.FullName(), i > 0)
 	}
 }
