@@ -199,6 +199,8 @@ func TestNoBackupPassesWithHistoryThatIsDamagedOrYetToBeCopied(t *testing.T) {
 	rotted := c.seats[0]
 	c.awaitCheckpoint(rotted)
 	c.rotate(6)
+	c.stop(c.seats[1:3]...) // Each block now needs the votes of the two that are backed up, so neither log can lack one.
+	c.add(0)
 	c.rot(rotted, "archive", firstBlock)
 
 	for v, why := range map[*seated]string{rotted: "damaged", c.seats[6]: "yet to copy"} {
@@ -215,7 +217,7 @@ func TestNoBackupPassesWithHistoryThatIsDamagedOrYetToBeCopied(t *testing.T) {
 		}
 	}
 
-	c.start(c.seats[6])
+	c.start(rotted, c.seats[6])
 	c.ready(c.seats[6])
 	var partial bytes.Buffer
 	_, err := validator.Backup(c.ctx, c.seats[6].Config, &partial, 1<<20)
