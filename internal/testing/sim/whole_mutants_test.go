@@ -119,7 +119,7 @@ var scriptedPathMutants = []mutant{
 	{"a slow leader does not resign", "TestASlowLeaderResigns", "judge.go", "m.resign()", ""},
 	{"one seat's word shows that a certificate is gone", "TestThreeMustSay", "certify.go", "gone() > limits.Faulty", "gone() > 0"},
 	{"every question is answered", "TestLiarGetsFewAnswers", "certify.go", "2 * budget.Lookup", "0 * budget.Lookup"},
-	{"a handover is shared too early", "TestLiarsWhoKeep", "replay.go", "r != m.certifier.executed[0] {", "false {"},
+	{"a handover is shared too early", "TestLiarsWhoKeep", "replay.go", "r.height > m.certifier.height+1 {", "false {"},
 	{"a handover's certificate is not taken from the log", "TestLiarsWhoKeep", "certify.go", "len(handovers) > 0 {", "false {"},
 	{"a rollback goes unnoticed", "TestALedgerThatWasRolledBack", "rollback.go", "!m.timeline.excludes(header)", "true"},
 	{"followers do not stand in for a leader", "TestALeaderThatCarriesNothing", "send.go", "< standInFor", "< 0"},
