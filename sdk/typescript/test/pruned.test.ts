@@ -3,6 +3,7 @@ import { randomBytes } from "node:crypto";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { collect, Devnet } from "./devnet.js";
 
 const patient = { patienceMs: 120_000, timeoutMs: 120_000 };
@@ -23,6 +24,14 @@ test("history that four validators keep is neither skipped nor called pruned whi
   for (const id of ids) await client.call({ id, method: "away/notes.write", args, signers: [alice] }, patient);
 
   for (const seat of "56") await devnet.cli("devnet", "kill", "away", seat);
+  // A retention spares the blocks of the last few checkpoints, so the three drop the first block only some seconds later.
+  const served = (): Promise<boolean> => collect(client.history(alice, "away", { from: "1.0" })).then(Boolean, () => false);
+  while (ids.length < 160 && (await served())) {
+    const id = `filler-${ids.length}`;
+    ids.push(id);
+    await client.call({ id, method: "away/notes.write", args, signers: [alice] }, patient);
+    await sleep(1000);
+  }
   const unavailable = { kind: "refused", code: "unavailable" };
   await Promise.all(
     [{}, { from: "1.0" }].map((range) => assert.rejects(collect(client.history(alice, "away", range)), unavailable)),
