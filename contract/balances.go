@@ -11,18 +11,20 @@ import (
 type Balances string
 
 // Open creates a balance of zero, and reports false if it exists already.
-func (b Balances) Open(ctx Context, key string) bool { return ctx.host.Open(string(b) + key) }
+func (b Balances) Open(ctx Context, key string) bool {
+	return ctx.host.Open(ctx.changing(string(b) + key))
+}
 
 // Credit adds to a balance. The call is rejected as not_found if there is none, and as invalid if it would overflow
 // or the amount is negative.
 func (b Balances) Credit(ctx Context, key string, amount int64) {
-	ctx.host.Add(string(b)+key, nonNegative(ctx, amount))
+	ctx.host.Add(ctx.changing(string(b)+key), nonNegative(ctx, amount))
 }
 
 // Debit takes from a balance. The call is rejected as not_found if there is none, as insufficient if it is too low,
 // and as invalid if the amount is negative.
 func (b Balances) Debit(ctx Context, key string, amount int64) {
-	ctx.host.Add(string(b)+key, -nonNegative(ctx, amount))
+	ctx.host.Add(ctx.changing(string(b)+key), -nonNegative(ctx, amount))
 }
 
 // Get reads the exact balance. It waits for other trees' credits and debits to be decided and holds up new ones, so

@@ -11,7 +11,12 @@ import (
 )
 
 // Context is the segment that a method runs in. It is valid until the method returns.
-type Context struct{ host Host }
+type Context struct {
+	host  Host
+	scans *scans
+}
+
+func newContext(host Host) Context { return Context{host, new(scans)} }
 
 // Ledger is the name of the ledger that runs this segment.
 func (c Context) Ledger() string { return c.host.Ledger() }

@@ -42,11 +42,11 @@ type function[A, R any] struct {
 }
 
 func (f *function[A, R]) Allows(host Host) bool {
-	return slices.ContainsFunc(f.rules, func(allows Rule) bool { return allows(Context{host}) })
+	return slices.ContainsFunc(f.rules, func(allows Rule) bool { return allows(newContext(host)) })
 }
 
 func (f *function[A, R]) Run(host Host, encoded []byte) []byte {
-	ctx := Context{host}
+	ctx := newContext(host)
 	args, misfit := decode[A](host, encoded, fromCaller)
 	if misfit != nil {
 		fault.At("arguments", misfit).Reject(host, Invalid)

@@ -8,14 +8,6 @@ import (
 	"harbourline.example/calltree/internal/protocol/reason"
 )
 
-// A scan fetches a page of entries at a time, and the tree pays for all of it. So one that may stop at any entry begins with
-// a small page, and each is larger than the last.
-const (
-	firstScanPage = 2
-	scanGrowth    = 8
-	scanPage      = 100
-)
-
 // Records is the records of one type whose keys begin with this prefix, such as "cargo/". They are stored as JSON. A
 // stored field that T lacks is ignored, and a field that a stored record lacks is zero.
 type Records[T any] string
@@ -38,12 +30,13 @@ func (r Records[T]) Peek(ctx Context, key string) (record T, found bool) {
 
 // Put writes a record under an exclusive lock.
 func (r Records[T]) Put(ctx Context, key string, record T) {
-	ctx.host.Put(string(r)+key, operand(ctx, record))
+	key = ctx.changing(string(r) + key)
+	ctx.host.Put(key, operand(ctx, record))
 }
 
 // Insert writes a new record, and rejects the call as invalid if the key is taken.
 func (r Records[T]) Insert(ctx Context, key string, record T) {
-	key = string(r) + key
+	key = ctx.changing(string(r) + key)
 	if ctx.host.Get(key, ForUpdate) != nil {
 		ctx.fail(Invalid, reason.KeyTaken, key)
 	}
@@ -51,12 +44,14 @@ func (r Records[T]) Insert(ctx Context, key string, record T) {
 }
 
 // Delete removes a record under an exclusive lock.
-func (r Records[T]) Delete(ctx Context, key string) { ctx.host.Delete(string(r) + key) }
+func (r Records[T]) Delete(ctx Context, key string) { ctx.host.Delete(ctx.changing(string(r) + key)) }
 
 // Scan yields, in key order, the records whose keys begin with prefix and sort after the key after. It takes a shared
-// lock on the whole prefix, so that no other tree adds, changes or deletes one of them.
+// lock on the whole prefix, so that no other tree adds, changes or deletes one of them. Each hundred records are shown as
+// they were when the loop reached the first of them, so a loop that writes further on in the prefix should collect its
+// records first.
 func (r Records[T]) Scan(ctx Context, prefix, after string) iter.Seq2[string, T] {
-	return r.scan(ctx, prefix, after, firstScanPage, math.MaxInt)
+	return r.scan(ctx, prefix, after, firstScanPiece, math.MaxInt)
 }
 
 // ScanUpTo is Scan for no more than limit records. It reads no others.
@@ -64,23 +59,15 @@ func (r Records[T]) ScanUpTo(ctx Context, prefix, after string, limit int) iter.
 	return r.scan(ctx, prefix, after, scanPage, limit)
 }
 
-func (r Records[T]) scan(ctx Context, prefix, after string, firstPage, limit int) iter.Seq2[string, T] {
+func (r Records[T]) scan(ctx Context, prefix, after string, firstPiece, limit int) iter.Seq2[string, T] {
 	return func(yield func(string, T) bool) {
-		last, size, left := string(r)+after, firstPage, limit
-		for left > 0 {
-			if size = min(size, left); fault.BeforeFormat4(ctx.host) {
-				size = scanPage
-			}
-			page := ctx.host.Scan(string(r)+prefix, last, size)
-			for _, entry := range page[:min(len(page), left)] {
-				if !yield(entry.Key[len(r):], stored[T](ctx, entry.Key, entry.Value)) {
-					return
-				}
-			}
-			if len(page) < size {
+		s := &scan{host: ctx.host, prefix: string(r) + prefix, last: string(r) + after, piece: firstPiece, left: limit}
+		ctx.scans.open = append(ctx.scans.open, s)
+		defer ctx.scans.close(s)
+		for entry, ok := s.next(); ok; entry, ok = s.next() {
+			if !yield(entry.Key[len(r):], stored[T](ctx, entry.Key, entry.Value)) {
 				return
 			}
-			last, size, left = page[len(page)-1].Key, min(size*scanGrowth, scanPage), left-len(page)
 		}
 	}
 }

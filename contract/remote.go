@@ -16,6 +16,7 @@ func (r Remote[A, R]) Call(ctx Context, args A) R { return r.Start(ctx, args).Wa
 
 // Start begins a call that runs beside the caller. The tree commits only if it succeeds, even if nobody waits for it.
 func (r Remote[A, R]) Start(ctx Context, args A) Pending[R] {
+	ctx.calling()
 	return Pending[R]{ctx: ctx, method: string(r), call: ctx.host.Start(string(r), operand(ctx, args))}
 }
 

@@ -206,6 +206,9 @@ func (b *shaper) inString(t reflect.Type) *shape {
 	return (&shaper{begun: map[reflect.Type]*shape{}}).of(t)
 }
 
+// quotable reports whether the tag option string means anything for a type.
+func quotable(t reflect.Type) bool { return t.Kind() <= reflect.Float64 || t.Kind() == reflect.String }
+
 // usableName matches the names that the encoder takes from a tag.
 var usableName = regexp.MustCompile(`^[\pL\p{Nd}!#$%&()*+\-./:;<=>?@[\]^_{|}~ ]+$`)
 
@@ -238,7 +241,7 @@ func (b *shaper) fields(t reflect.Type, outer []reflect.Type) (fields []field) {
 				b.refuse("%v.%s is tagged omitzero; an optional field is tagged omitempty", t, f.Name)
 			}
 			each := field{name: name, index: f.Index, optional: slices.Contains(options, "omitempty"), tagged: name == tag[0]}
-			if slices.Contains(options, "string") && (inner.Kind() <= reflect.Float64 || inner.Kind() == reflect.String) {
+			if slices.Contains(options, "string") && quotable(inner) {
 				each.shape = &shape{kind: quotedKind, element: b.inString(f.Type)}
 			} else {
 				each.shape = b.of(f.Type)

@@ -84,7 +84,7 @@ type assessment struct {
 
 func (v version) assess(ctx contract.Context, g goods) (assessment, error) {
 	assessed := dutyOn(ctx, g)
-	levy(ctx, v.deal(ctx, Cash), g, assessed.Duty)
+	v.levy(ctx, v.deal(ctx, Cash), g, assessed.Duty)
 	return assessed, nil
 }
 
@@ -93,7 +93,10 @@ func dutyOn(ctx contract.Context, g goods) assessment {
 	return assessment{Duty: up(ctx, g.Value, tariff.Bps, basisPoints), Edition: tariff.Edition}
 }
 
-func levy(ctx contract.Context, deal string, g goods, duty int64) {
+func (v version) levy(ctx contract.Context, deal string, g goods, duty int64) {
+	if v > 1 {
+		sum(ctx, g.Value, duty) // A duty that nobody could pay must not be tried against what has been collected.
+	}
 	duties.Credit(ctx, g.Country, duty)
 	declarations.Insert(ctx, deal, Declaration{Country: g.Country, Value: g.Value, Duty: duty})
 }
@@ -116,10 +119,7 @@ type cleared struct {
 
 func (v version) clearShipment(ctx contract.Context, s shipment) (cleared, error) {
 	assessed := dutyOn(ctx, s.goods)
-	if v > 1 {
-		sum(ctx, s.Value, assessed.Duty) // A duty that nobody could pay must not be tried against what has been collected.
-	}
-	levy(ctx, v.deal(ctx, Title), s.goods, assessed.Duty)
+	v.levy(ctx, v.deal(ctx, Title), s.goods, assessed.Duty)
 	due := sum(ctx, s.Value, assessed.Duty)
 	return contract.ForwardWith[cleared](ctx, routed(bankSettle, callerLedger(ctx), Route{}), s.settlement(due), assessed)
 }

@@ -1,13 +1,16 @@
 package harbourline_test
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"strconv"
 	"strings"
 	"testing"
 
+	"harbourline.example/calltree/contracttest"
 	"harbourline.example/calltree/harbourline"
+	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 func TestAnIDBelongsToOneSubmitterOnOneRoot(t *testing.T) {
@@ -54,6 +57,32 @@ func TestARejectionTellsAPayerWithoutTheMoneyNothing(t *testing.T) {
 			t.Errorf("%s shows %s:\n%s\n%s", c.method, c.secret, below, above)
 		}
 	}
+}
+
+// A rejection shows how far each branch got, so it is not enough that the pool refuses the advance.
+func TestADutyThatNobodyCouldPayIsNotTriedInAFinancing(t *testing.T) {
+	network := start(t)
+	network.Call("customs/office.set_tariff", with(`{"country":"BR","bps":10000,"embargoed":false}`), "customs").MustCommit(nil)
+	price := strconv.Itoa(math.MaxInt64 - 2000)
+	call := network.Call("cash/bank.finance", with(financing, "NL", "BR", "5000", price, "4000", price), "b", "a")
+	if call.Ledger != "customs" {
+		t.Errorf("customs took the duty, and then %v", call)
+	}
+}
+
+func TestASmallDealTellsAPayerWithoutTheMoneyNothing(t *testing.T) {
+	network := start(t)
+	network.Call("cash/bank.open_account", with(`{"account":"b:none"}`), "b").MustCommit(nil)
+	remit := func(payer string, amount int) *contracttest.Submission {
+		return network.Call("fx/desk.remit", with(remittance, "b:1", payer, "50000", strconv.Itoa(amount)), "b")
+	}
+	remit("b:1", plenty/10*9).MustCommit(nil)
+	remit("b:1", plenty/20).MustCommit(nil)
+	var verdict error
+	if below, above := remit("b:none", plenty/1000), remit("b:none", plenty/12); below.Reason != above.Reason {
+		verdict = fmt.Errorf("the rejections differ: %s; %s", below.Reason, above.Reason)
+	}
+	knownbug.Expect(t, verdict, "position/USD is too low")
 }
 
 func TestALargeDealMovesWhatVersion1Did(t *testing.T) {

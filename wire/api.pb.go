@@ -1081,8 +1081,8 @@ type HistoryRequest struct {
 	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Not only the calls that the signer signed. This is for auditors and validators.
 	Everyone bool `protobuf:"varint,5,opt,name=everyone,proto3" json:"everyone,omitempty"`
-	// The first 8 bytes of the leaf root of the block at from.height, or empty. If that block has another root, the position
-	// is from another ledger or from before a restore, and the error is failed_precondition.
+	// The first 8 bytes of the leaf root of the block at from.height, or of its state digest if it has no leaves, or empty. If
+	// that block has another, the position is from another ledger or from before a restore, and the error is failed_precondition.
 	Mark []byte `protobuf:"bytes,6,opt,name=mark,proto3" json:"mark,omitempty"`
 	// The client can check a SharedPath.
 	SharedPaths bool `protobuf:"varint,7,opt,name=shared_paths,json=sharedPaths,proto3" json:"shared_paths,omitempty"`
@@ -1091,7 +1091,9 @@ type HistoryRequest struct {
 	// Also the events that name the signer as a party to a call that it did not sign.
 	AsParty bool `protobuf:"varint,9,opt,name=as_party,json=asParty,proto3" json:"as_party,omitempty"`
 	// Instead of count_until: the validator only counts the entries of each block that it has.
-	CountBlocks   bool `protobuf:"varint,10,opt,name=count_blocks,json=countBlocks,proto3" json:"count_blocks,omitempty"`
+	CountBlocks bool `protobuf:"varint,10,opt,name=count_blocks,json=countBlocks,proto3" json:"count_blocks,omitempty"`
+	// The page ends with the entry that takes it to this size. The default, and the limit, is 2 MiB.
+	PageBytes     uint32 `protobuf:"varint,11,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1194,6 +1196,13 @@ func (x *HistoryRequest) GetCountBlocks() bool {
 		return x.CountBlocks
 	}
 	return false
+}
+
+func (x *HistoryRequest) GetPageBytes() uint32 {
+	if x != nil {
+		return x.PageBytes
+	}
+	return 0
 }
 
 // Position is a leaf's place in its ledger, which is the same on every validator.
@@ -1349,7 +1358,9 @@ type PostingsRequest struct {
 	// The newest epoch that the client knows.
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The client can check a SharedPath.
-	SharedPaths   bool `protobuf:"varint,7,opt,name=shared_paths,json=sharedPaths,proto3" json:"shared_paths,omitempty"`
+	SharedPaths bool `protobuf:"varint,7,opt,name=shared_paths,json=sharedPaths,proto3" json:"shared_paths,omitempty"`
+	// The page ends with the posting that takes it to this size. The default, and the limit, is 2 MiB.
+	PageBytes     uint32 `protobuf:"varint,8,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1431,6 +1442,13 @@ func (x *PostingsRequest) GetSharedPaths() bool {
 		return x.SharedPaths
 	}
 	return false
+}
+
+func (x *PostingsRequest) GetPageBytes() uint32 {
+	if x != nil {
+		return x.PageBytes
+	}
+	return 0
 }
 
 type PostingsResponse struct {
@@ -2057,7 +2075,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\"\\\n" +
 	"\fSignedPermit\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\fR\x06permit\x124\n" +
-	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xe6\x02\n" +
+	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\x85\x03\n" +
 	"\x0eHistoryRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12)\n" +
 	"\x04from\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04from\x12\x14\n" +
@@ -2070,7 +2088,9 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"countUntil\x12\x19\n" +
 	"\bas_party\x18\t \x01(\bR\aasParty\x12!\n" +
 	"\fcount_blocks\x18\n" +
-	" \x01(\bR\vcountBlocks\"8\n" +
+	" \x01(\bR\vcountBlocks\x12\x1d\n" +
+	"\n" +
+	"page_bytes\x18\v \x01(\rR\tpageBytes\"8\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"\xd7\x01\n" +
@@ -2080,7 +2100,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\x04R\x05count\x12\x12\n" +
 	"\x04more\x18\x05 \x01(\bR\x04more\x12%\n" +
-	"\fblock_counts\x18\x06 \x03(\rB\x02\x10\x00R\vblockCounts\"\x9e\x02\n" +
+	"\fblock_counts\x18\x06 \x03(\rB\x02\x10\x00R\vblockCounts\"\xbd\x02\n" +
 	"\x0fPostingsRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12&\n" +
 	"\x04head\x18\x02 \x01(\v2\x12.calltree.v1.ProofR\x04head\x12\x1f\n" +
@@ -2089,7 +2109,9 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x04from\x18\x04 \x01(\v2\x15.calltree.v1.PositionR\x04from\x12+\n" +
 	"\x05until\x18\x05 \x01(\v2\x15.calltree.v1.PositionR\x05until\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12!\n" +
-	"\fshared_paths\x18\a \x01(\bR\vsharedPaths\"\\\n" +
+	"\fshared_paths\x18\a \x01(\bR\vsharedPaths\x12\x1d\n" +
+	"\n" +
+	"page_bytes\x18\b \x01(\rR\tpageBytes\"\\\n" +
 	"\x10PostingsResponse\x120\n" +
 	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x04R\x06oldest\"\x9a\x01\n" +

@@ -77,7 +77,9 @@ func (l *Ledger) seatsFarBehind() (seats int) {
 func (l *Ledger) setBack(now int64) {
 	c := l.clock
 	l.setTime(now)
-	c.Setbacks++
+	if c.Setbacks++; l.format() >= 4 {
+		c.SetBackMs = now
+	}
 	l.chain.SweepMs, l.chain.CheckpointMs, l.chain.Priority = 0, 0, 0
 	l.rooted.each(func(p *presence) { p.Attempt.DeadlineMs = 0 })
 	l.rooted.alarm = alarm{}

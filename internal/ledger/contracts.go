@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/contract/script"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -53,6 +55,14 @@ func (l *Ledger) program(name string, version uint32) contract.Program {
 	return program
 }
 
+// CheckScheduled fails if this binary lacks a version that has been approved, and is not active yet.
+func (l *Ledger) CheckScheduled() error {
+	for _, activation := range l.charter.Activations {
+		l.program(activation.Contract.Name, activation.Contract.Version)
+	}
+	return l.broken
+}
+
 // MissingContract is a version that the ledger needs and this binary does not have.
 type MissingContract struct { //nolint:errname // It reads better in errors.As without the suffix.
 	Name    string
@@ -88,11 +98,20 @@ func (l *Ledger) compile(name, source string) (contract.Program, error) {
 	return l.config.Compile(name, source)
 }
 
+func (k programKey) is(v *wire.ContractVersion) bool {
+	return v != nil && v.Name == k.name && v.Version == k.version
+}
+
 func (l *Ledger) scheduleActivation(activation *wire.Activation) *wire.Fault {
 	if name := activation.Contract.GetName(); !request.ValidName(name) {
 		return l.fault(contract.Invalid, reason.BadName, "contract", name, limits.NameBytes)
 	}
 	key := programKey{name: activation.Contract.Name, version: activation.Contract.Version}
+	sameContract := func(a *wire.Activation) bool { return a.Contract.Name == key.name }
+	if l.format() >= 4 && activation.Height > l.chain.Height && key.is(l.activeVersion(key.name)) &&
+		!slices.ContainsFunc(l.charter.Activations, sameContract) {
+		return l.fault(contract.Invalid, reason.RunsAlready, key.version, key.name)
+	}
 	if activation.Source != "" {
 		if fault := l.deploy(key, activation.Source); fault != nil {
 			return fault
@@ -105,7 +124,11 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) *wire.Fault {
 	c.Known = append(c.Known, activation.Contract)
 	c.Activations = slices.DeleteFunc(c.Activations, func(a *wire.Activation) bool {
 		stands := l.format() >= 4 && a.Height < activation.Height && a.Contract.Version != key.version
-		return a.Contract.Name == key.name && !stands
+		replaced := a.Contract.Name == key.name && !stands
+		if replaced && l.format() >= 4 {
+			c.Cancelled = append(c.Cancelled, a.Contract)
+		}
+		return replaced
 	})
 	c.Activations = append(c.Activations, &wire.Activation{Contract: activation.Contract, Height: activation.Height})
 	l.activateContracts()
@@ -113,11 +136,14 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) *wire.Fault {
 }
 
 // deploy stores a new version's source. A version's meaning never changes, since segments in flight depend on it.
+// One that is running or due may be named again with the same source, to call another off or to put itself off.
 func (l *Ledger) deploy(key programKey, source string) *wire.Fault {
-	for _, known := range l.charter.Known {
-		if known.Name == key.name && known.Version == key.version {
-			return l.fault(contract.Invalid, reason.VersionExists, key.name, key.version)
-		}
+	due := slices.ContainsFunc(l.charter.Activations, func(a *wire.Activation) bool { return key.is(a.Contract) })
+	if l.format() >= 4 && (due || key.is(l.activeVersion(key.name))) && string(l.store.Get(key.sourceKey())) == source {
+		return nil
+	}
+	if slices.ContainsFunc(l.charter.Known, key.is) {
+		return l.fault(contract.Invalid, reason.VersionExists, key.name, key.version)
 	}
 	var explained interface {
 		Because() (reason.Cause, []string)
@@ -136,7 +162,9 @@ func (l *Ledger) activateContracts() {
 	c := l.charter
 	due := func(a *wire.Activation) bool { return a.Height <= l.chain.Height }
 	for _, activation := range c.Activations {
-		if next := activation.Contract; due(activation) {
+		// A version that is running already is left as it is, so that the drafts which were prepared for it stay valid.
+		next := activation.Contract
+		if due(activation) && (l.format() < 4 || !proto.Equal(next, l.activeVersion(next.Name))) {
 			replaced := func(old *wire.ContractVersion) bool { return old.Name == next.Name }
 			c.Contracts = append(slices.DeleteFunc(slices.Clone(c.Contracts), replaced), next)
 			// A segment that still needs an old version has it compiled again.

@@ -25,10 +25,10 @@ import (
 // noteOldContracts runs once, as the ledger comes into format 4.
 func (l *Ledger) noteOldContracts() {
 	r := l.retention
-	inFormat2 := l.version == 2 && r.MovedMs > 0 // One that comes straight from format 1 has never moved its horizon.
-	if !inFormat2 && (l.version == 2 || l.chain.PostingsFrom == 0) {
+	if !l.hasRunFormat2() {
 		return
 	}
+	inFormat2 := l.version == 2
 	for _, known := range l.charter.Known {
 		old := l.oldContract(known.Name)
 		if old == nil {
@@ -42,13 +42,21 @@ func (l *Ledger) noteOldContracts() {
 	}
 }
 
+// hasRunFormat2 is for a ledger that has yet to come into format 4.
+func (l *Ledger) hasRunFormat2() bool {
+	if l.version == 2 {
+		return l.retention.MovedMs > 0 // One that comes straight from format 1 has never moved its horizon.
+	}
+	return l.chain.PostingsFrom != 0
+}
+
 func (l *Ledger) oldContract(name string) *ledgerpb.OldContract {
 	for _, old := range l.retention.OldContracts {
 		if old.Name == name {
 			return old
 		}
 	}
-	return nil
+	return l.predecessor.oldContracts[name]
 }
 
 // idForms returns a tree's id in the form that a segment is told, and in the other.

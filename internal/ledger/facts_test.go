@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	starlark "harbourline.example/calltree/contract/script"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -96,6 +98,21 @@ func TestAMethodCannotPassOverAKeyInTheOtherFormOfItsID(t *testing.T) {
 			w.wantKeys("a", "s/paid/INV%2F4", "s/paid/INV%2F5", "s/paid/INV/1", "s/paid/INV/2", "s/paid/INV/3")
 		})
 	}
+}
+
+func TestAnIDCannotProbeAKeyThatNoRawIDMade(t *testing.T) {
+	w := newWorld(t, "", nil)
+	w.runIn(2)
+	w.runIn(3)
+	w.runAs("alice", "approve", "put paid/LC1/approved yes", "committed")
+	w.runIn(limits.Format)
+	call := w.fresh("LC1/approved", "a", "pay")
+	w.submit(call)
+	var verdict error
+	if fault := w.outcomes[call.Id].GetFault(); fault != nil {
+		verdict = fmt.Errorf("the caller is told %s: %q", fault.Cause, fault.Details)
+	}
+	knownbug.Expect(t, verdict, "key_missed")
 }
 
 func TestANewVersionWaitsForAKeyThatTheOldOneIsMakingFromTheSameID(t *testing.T) {

@@ -46,12 +46,33 @@ func TestARotationThatWaitsGivesWayOnlyToOneOfTheSameSeat(t *testing.T) {
 		t.Fatalf("what waits is %v", waiting)
 	}
 
-	// Giving the seat to its present holder calls the rotation off.
+	w.wantAnswer("a", rotation(5, second), "")
+	if waiting := a.View().Rotation; waiting.Newcomer.Name != "second" {
+		t.Fatalf("after another was given that seat, what waits is %v", waiting)
+	}
+
+	// Giving the seat to its present holder calls the rotation off, even if that holder is dead.
 	holder := a.View().Validators.Validators[5]
 	w.wantAnswer("a", rotation(5, holder), "")
-	w.block(a, &wire.Payload{Readings: []*wire.Reading{a.Reading(holder, w.nowMs+1)}})
-	w.block(a, &wire.Payload{})
 	w.wantAnswer("a", rotation(6, second), "")
+}
+
+func TestAValidatorThatHasLeftIsGivenNoSeat(t *testing.T) {
+	w := newWorld(t, "", nil)
+	w.restarts = true
+	a := w.ledger("a")
+	var leavers []*wire.Validator
+	for range 3 {
+		leavers = append(leavers, a.View().Validators.Validators[5])
+		w.rotate(a, 5)
+	}
+	for _, leaver := range leavers {
+		w.wantAnswer("a", rotation(5, leaver), leaver.Name+" has already given up its seat")
+		w.wantAnswer("a", rotation(2, leaver), leaver.Name+" has already given up its seat")
+	}
+	if waiting := a.View().Rotation; waiting != nil {
+		t.Errorf("what waits is %v", waiting)
+	}
 }
 
 func TestAnExpelledLedgerComesBackOnlyUnderTheValidatorsThatWereApproved(t *testing.T) {

@@ -34,8 +34,25 @@ func (l *Ledger) approveRotation(rotation *wire.Rotation) *wire.Fault {
 	if certify.CheckSet(l.config.Verifier, l.rotated(rotation)) != nil || certify.CheckAddresses(rotation.Newcomer) != nil {
 		return l.fault(contract.Invalid, reason.BadValidators)
 	}
+	if l.format() >= 4 && l.hasLeft(rotation.Newcomer.NodeKey) {
+		return l.fault(contract.Invalid, reason.HasLeft, rotation.Newcomer.Name)
+	}
+	holder := l.charter.Validators.Validators[rotation.Seat]
+	if l.charter.Rotation != nil && l.format() >= 4 && proto.Equal(rotation.Newcomer, holder) {
+		rotation = nil // It is called off, which must not wait for a holder that may be dead.
+	}
 	l.charter.Rotation = rotation
 	return nil
+}
+
+// hasLeft reports whether a node key has had a seat, and has none now. Its validator may be erasing it at any moment.
+func (l *Ledger) hasLeft(key []byte) bool {
+	seats := func(handover *wire.Certificate) bool {
+		header, _ := certify.ParseHeader(l.config.Consortium, l.name, handover.Header) // This ledger made it.
+		return header.Next.Seat(key) >= 0
+	}
+	return l.charter.Validators.Seat(key) < 0 &&
+		(l.config.Ledger.Validators.Seat(key) >= 0 || slices.ContainsFunc(l.charter.Handovers, seats))
 }
 
 // changeScheme checks the set as those who follow the handover will, which includes every proof of a BLS key.

@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
@@ -34,6 +36,14 @@ func (l *Ledger) describeRoot(asked *wire.FateRequest, answer *wire.FateResponse
 	if root != nil {
 		answer.ForgotMs = root.fates.ForgotMs
 	}
+}
+
+// mayHaveDisowned reports whether this ledger may have told a settlement that it has no part in a tree, before it let the root
+// in. Clocks that were ahead made every lease look over, so that goes for any tree from before they were put right.
+func (l *Ledger) mayHaveDisowned(root *peer, t *ledgerpb.Tree) bool {
+	admitted, setBack := root.fates.AdmittedMs, l.clock.SetBackMs
+	return t.LeaseEnd <= min(admitted, l.clock.TimeMs) ||
+		0 < setBack && setBack <= admitted && t.StartedMs <= setBack+limits.ClockLeadMs
 }
 
 func (l *Ledger) fateOf(asked *wire.FateRequest, serial uint64) *wire.FateResponse {

@@ -38,7 +38,7 @@ func (l *Ledger) Inspect() *wire.Inspection {
 			roots[root.Root] = root
 		}
 		for _, h := range p.owner.Holds() {
-			age := l.clock.TimeMs - h.SinceMs
+			age := l.holdAge(p, h.SinceMs)
 			root.OldestMs = max(root.OldestMs, age)
 			if count(root.All, h.Kind()); age > limits.OldHoldMs {
 				count(root.Old, h.Kind())
@@ -49,6 +49,15 @@ func (l *Ledger) Inspect() *wire.Inspection {
 		inspection.Roots = append(inspection.Roots, roots[name])
 	}
 	return inspection
+}
+
+// holdAge gives a hold its tree's age here if the time has been set back since that came, which spoils the hold's own date.
+func (l *Ledger) holdAge(p *presence, sinceMs int64) int64 {
+	age, present := l.clock.TimeMs-sinceMs, l.clock.ActiveMs-p.JoinedMs
+	if age < 0 || present > l.clock.TimeMs-l.clock.SetBackMs {
+		return max(age, present)
+	}
+	return age
 }
 
 func holding(p *presence) bool {
@@ -140,7 +149,7 @@ func (l *Ledger) holdsOf(chosen func(*presence) bool, shown func(*wire.HoldDetai
 			continue
 		}
 		for _, h := range p.owner.Holds() {
-			add(&wire.HoldDetail{Key: h.Key(), Mode: h.Kind().String(), Amount: h.Net(), AgeMs: l.clock.TimeMs - h.SinceMs})
+			add(&wire.HoldDetail{Key: h.Key(), Mode: h.Kind().String(), Amount: h.Net(), AgeMs: l.holdAge(p, h.SinceMs)})
 		}
 		for _, w := range p.owner.Waiters() {
 			waited := l.clock.ActiveMs - w.SinceMs

@@ -70,7 +70,8 @@ type Ledger struct {
 	name   string
 	store  *digestingStore
 	// latecomer is set if the ledger is not in the genesis.
-	latecomer bool
+	latecomer   bool
+	predecessor predecessor
 
 	version   uint32
 	chain     *ledgerpb.Chain

@@ -42,7 +42,7 @@ func (l *Ledger) mayBeForgotten(submitter, id string) bool {
 // tooOld reports whether an id of which nothing is remembered may have run all the same.
 func (l *Ledger) tooOld(call *request.Call) bool {
 	r := l.retention
-	if call.ExpiresMs <= r.LostMs {
+	if call.ExpiresMs <= r.LostMs || l.usedByPredecessor(call.Signers[0], call.Id) {
 		return true
 	}
 	if dateMs, ok := l.forgettable(call.Id); ok {

@@ -96,7 +96,7 @@ func (l *Ledger) checkCall(from *peer, p *presence, t *ledgerpb.Tree) *wire.Faul
 		return l.fault(contract.Deadline, reason.CallTooLate)
 	case p == nil && root.fates.of(t.Serial) != wire.Fate_FATE_UNSPECIFIED: // A new presence would hide how the tree has ended.
 		return l.fault(contract.Deadline, reason.CallTooLate)
-	case p == nil && t.LeaseEnd <= root.fates.AdmittedMs: // This ledger may have told a settlement that it has no part.
+	case p == nil && l.mayHaveDisowned(root, t):
 		return l.fault(contract.Deadline, reason.CallTooLate)
 	case t.StartedMs > l.clock.TimeMs+limits.ClockLeadMs:
 		return l.fault(contract.Deadline, reason.ClocksDiffer, t.Root, l.name)

@@ -81,7 +81,7 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 	l.latecomer = !slices.ContainsFunc(config.Genesis.Ledgers, func(g *wire.LedgerGenesis) bool {
 		return g.Validators.Ledger == l.name
 	})
-	l.store.sample = l.sample
+	l.store.sample, l.predecessor = l.sample, readPredecessor(config.Store)
 	l.holds = hold.NewTable(l.store)
 	l.holds.Post = l.post
 	if store, warms := config.Store.(warmer); warms {

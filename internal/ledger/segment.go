@@ -211,11 +211,11 @@ func (l *Ledger) takeResult(from string, p *presence, result *ledgerpb.Result) {
 	if s == nil || s.Outstanding>>child&1 == 0 || !answers(from, result, s.Children[child].Method, s.Children[child].Token) {
 		return
 	}
-	if s.Revivals ^= result.Revivals; result.Stuck {
-		s.Children[child].StuckAt, s.Children[child].StuckToken = from, slices.Clone(result.Token)
-		l.reportIfStuck(s)
+	if result.Stuck {
+		l.takeReport(from, s, s.Children[child], result)
 		return
 	}
+	s.Revivals ^= s.Children[child].StuckRevivals ^ result.Revivals
 	value, fault := l.resultValue(result)
 	switch {
 	case fault != nil:
@@ -256,13 +256,11 @@ func (l *Ledger) finish(s *segment, forward *ledgerpb.Call) {
 
 func (l *Ledger) reply(ln *lane, s *segment) { l.sendResult(ln, s, s.result()) }
 
-// result addresses a segment's value to its caller, and hands over its revivals.
+// result addresses a segment's value to its caller.
 func (s *segment) result() *ledgerpb.Result {
 	call, t := s.Call, s.presence.Tree
-	result := &ledgerpb.Result{
+	return &ledgerpb.Result{
 		Root: t.Root, Serial: t.Serial, Path: call.Path[:len(call.Path)-len(call.Hops)],
 		Hops: call.Hops, Token: call.Token, Value: s.Value, Revivals: s.Revivals,
 	}
-	s.Revivals = 0
-	return result
 }

@@ -119,6 +119,67 @@ func TestALedgerThatHasSaidThatItHasNoPartNeverVotes(t *testing.T) {
 	}
 }
 
+func TestClocksThatWereAheadAdmitNoOldTreeAndKeepOutNoNewOne(t *testing.T) {
+	for _, letBackWhileAhead := range []bool{true, false} {
+		w := newWorld(t, "", nil)
+		d := newRogue(w)
+		w.cut["b>c"] = true
+		d.start(d.call(d.tree(1), "b/s.run", "call c [ put k v ]", 0))
+		w.skew["c"] = 3600_000
+		w.wantAnswer("c", expulsion("d"), "")
+		if !letBackWhileAhead {
+			w.skew["c"] = 0
+			w.setBack("c")
+		}
+		w.wantAnswer("c", registration(w.ledger("d").View().Validators), "")
+		w.skew["c"] = 0
+		w.setBack("c")
+		w.deliver(w.ledger("b"), w.ledger("c"))
+		if w.pass(1000); len(d.heard("c").Votes) > 0 {
+			t.Errorf("let back while ahead: %t; c has voted for a tree whose lease it had seen end", letBackWhileAhead)
+		}
+		w.nowMs += limits.ClockLeadMs
+		d.start(d.call(d.tree(2), "c/s.run", "put k v", 0))
+		if w.pass(1000); len(d.heard("c").Votes) == 0 {
+			t.Errorf("let back while ahead: %t; c refuses a new tree: %v", letBackWhileAhead, d.heard("c").Failures)
+		}
+	}
+}
+
+func TestClocksThatWereBehindAdmitNoOldTree(t *testing.T) {
+	w := newWorld(t, "", nil)
+	d := newRogue(w)
+	w.cut["b>c"] = true
+	d.start(d.call(d.tree(1), "b/s.run", "call c [ put k v ]", 0))
+	w.wantAnswer("c", expulsion("d"), "")
+	w.nowMs += leaseMs
+	w.wantAnswer("c", registration(w.ledger("d").View().Validators), "")
+	w.skew["c"] = -3600_000
+	w.setBack("c")
+	w.skew["c"] = 0
+	w.deliver(w.ledger("b"), w.ledger("c"))
+	if w.pass(1000); len(d.heard("c").Votes) > 0 {
+		t.Error("c has voted for a tree whose lease it had seen end")
+	}
+}
+
+func TestAHoldGoesOnAgeingOnceClocksThatWereAheadArePutRight(t *testing.T) {
+	w := newWorld(t, "", nil)
+	w.skew["b"], w.cut["b>a"] = 240_000, true
+	w.submit(w.fresh("t", "a", "call b [ put k v ]"))
+	w.settle()
+	w.skew["b"], w.cut["a>b"] = 0, true
+	w.setBack("b")
+	for range 50 {
+		w.pass(100)
+	}
+	b := w.ledger("b")
+	listed, oldest := b.Holds("", "a")[0].AgeMs, b.Inspect().Roots[0].OldestMs
+	if listed < 4000 || listed > 6000 || oldest != listed {
+		t.Errorf("after 5 s the hold is %d ms old, and the oldest is %d", listed, oldest)
+	}
+}
+
 func TestATreeCommitsOnNoLedgerThatItDoesNotName(t *testing.T) {
 	w := newWorld(t, "b f 0\ne f 0", nil)
 	w.submit(w.fresh("early", "a", "call b [ add f 1 ] call e [ add f 1 ]"))

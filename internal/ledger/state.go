@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -48,6 +49,13 @@ func RecordOf(value []byte) (record []byte, isRecord bool) {
 func Import(store interface {
 	Set(key string, value []byte)
 }, key string, value []byte) error {
+	if strings.HasPrefix(key, UsedPrefix) {
+		key, err := checkUsed(key, value)
+		if err == nil {
+			store.Set(key, bytes.Clone(value))
+		}
+		return err
+	}
 	if err := request.CheckKey(key); err != nil {
 		return err
 	}

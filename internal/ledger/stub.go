@@ -91,6 +91,15 @@ func (l *Ledger) readStub(submitter, id string) *stub {
 	if value == nil {
 		return nil
 	}
+	// A refusal can grow old while its retry is running. If the retry has since been forgotten, the stub is out of date.
+	s := decodeStub(value)
+	if s.status == wire.Status_STATUS_REFUSED && l.format() >= 3 && l.mayBeForgotten(submitter, id) {
+		return nil
+	}
+	return s
+}
+
+func decodeStub(value []byte) *stub {
 	s := &stub{salt: value[:stubSaltBytes], tag: value[stubSaltBytes:][:stubTagBytes]}
 	rest := value[stubSaltBytes+stubTagBytes:]
 	next := func() uint64 {
@@ -99,10 +108,6 @@ func (l *Ledger) readStub(submitter, id string) *stub {
 		return number
 	}
 	s.status, s.height, s.attempt = wire.Status(next()), next(), uint32(next())
-	// A refusal can grow old while its retry is running. If the retry has since been forgotten, the stub is out of date.
-	if s.status == wire.Status_STATUS_REFUSED && l.format() >= 3 && l.mayBeForgotten(submitter, id) {
-		return nil
-	}
 	for number := uint64(0); len(rest) > 0; {
 		number += next()
 		s.cosigners = append(s.cosigners, number)

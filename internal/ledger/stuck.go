@@ -20,7 +20,8 @@ import (
 // segment is stuck too, it sends word down to give up, and a short segment fails with its own fault.
 //
 // A report goes stale when a segment is revived. The reviver and the revived therefore both take one random number, which each
-// passes up with its next report or result. The top has heard from both ends of every revival exactly when the numbers cancel.
+// passes up in all its later reports and its result. The top has heard from both ends of every revival exactly when the numbers
+// cancel. Each word from a call replaces the last, since word that comes by way of a forward can overtake an earlier report.
 //
 // Waiting for a fixed time is simpler, but a slow enough branch would still be too late, and every true rejection would wait too.
 
@@ -76,6 +77,16 @@ func (l *Ledger) reportIfStuck(s *segment) {
 	case s.Revivals == 0:
 		l.giveUp(s)
 	}
+}
+
+func (l *Ledger) takeReport(from string, s *segment, child *ledgerpb.Child, report *ledgerpb.Result) {
+	hops := uint32(len(report.Hops))
+	if hops < child.StuckHops {
+		return
+	}
+	s.Revivals ^= child.StuckRevivals ^ report.Revivals
+	child.StuckAt, child.StuckToken, child.StuckHops, child.StuckRevivals = from, slices.Clone(report.Token), hops, report.Revivals
+	l.reportIfStuck(s)
 }
 
 func (l *Ledger) giveUp(s *segment) {

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 // settleIn delivers everything, in an order that the seed chooses.
@@ -31,7 +33,11 @@ func TestBranchesAddUpWhicheverComesFirst(t *testing.T) {
 		// The second branch is revived by the third, and then revives the first.
 		{"start b [ add f -10 ] start c [ add f -5 call d [ forward b [ add f 10 ] ] ] start d [ call c [ add f 5 ] ]", committed},
 		{"call d [ start b [ add f -10 ] start c [ start b [ add f -10 ] start b [ add f 20 ] ] ]", committed},
+		// Two branches forward to their caller's ledger, and so overtake their own reports.
+		{"start a [ add f -10 ] start b [ add f -10 call b [ call a [ ] call a [ add f 10 ] ] ] call b [ ] " +
+			"start b [ add f 10 add g -10 forward a [ ] ] start b [ add g 10 forward a [ ] ]", committed},
 
+		{"start b [ add f -10 forward a [ add f -1 ] ] start b [ add f 10 ]", "rejected insufficient at a"},
 		{"start b [ add f -10 ] start c [ ]", short},
 		{"start b [ add f -10 ] start c [ call b [ add f 9 ] ]", short},
 		{"start c [ call d [ forward b [ add f -10 ] ] ] start b [ add f 10 ] start d [ call b [ add f -1 ] ]", short},
@@ -41,7 +47,7 @@ func TestBranchesAddUpWhicheverComesFirst(t *testing.T) {
 		{"start b [ add full 10 ] start c [ ]", "rejected invalid at b"},
 	} {
 		for seed := range uint64(8) {
-			w := newWorld(t, fmt.Sprintf("a f 0\nb f 0\nc f 0\nb full %d", math.MaxInt64), nil)
+			w := newWorld(t, fmt.Sprintf("a f 0\nb f 0\nb g 0\nc f 0\nb full %d", math.MaxInt64), nil)
 			w.restarts = seed%2 == 0
 			w.submit(w.fresh("t", "a", c.script))
 			w.settleIn(seed)
@@ -51,6 +57,22 @@ func TestBranchesAddUpWhicheverComesFirst(t *testing.T) {
 			w.wantIdle()
 		}
 	}
+}
+
+// Both debits fit if the branch that pays its money back goes first.
+func TestCompetingDebitsOfOneTreeFitInAnyOrder(t *testing.T) {
+	var verdict error
+	for _, slow := range []string{"a>c", "a>d"} {
+		w := newWorld(t, "b f 10", nil)
+		w.cut[slow] = true
+		w.submit(w.fresh("t", "a", "start c [ call b [ add f -10 add f 10 ] ] start d [ call b [ add f -10 ] ]"))
+		w.settle()
+		w.heal()
+		if w.settle(); !w.committed("t") {
+			verdict = fmt.Errorf("with %s slow, the tree ended as %s", slow, w.outcomes["t"].GetFault().GetCode())
+		}
+	}
+	knownbug.Expect(t, verdict, "with a>c slow, the tree ended as insufficient")
 }
 
 func TestADebitWaitsForASlowBranchAsLongAsItsTreeMay(t *testing.T) {

@@ -49,16 +49,17 @@ func (l *Ledger) checkTerms(call *request.Call) *wire.Fault {
 
 // hasBeenUpgraded reports whether a contract may ever have run another version than its active one.
 func (l *Ledger) hasBeenUpgraded(name string, active uint32) bool {
-	others := 0
-	for _, known := range l.charter.Known {
-		if known.Name == name && known.Version != active {
-			others++
+	count := func(versions ...*wire.ContractVersion) (others int) {
+		for _, v := range versions {
+			if v.Name == name && v.Version != active {
+				others++
+			}
 		}
+		return others
 	}
+	others := count(l.charter.Known...) - count(l.charter.Cancelled...)
 	for _, due := range l.charter.Activations {
-		if due.Contract.Name == name && due.Contract.Version != active {
-			others--
-		}
+		others -= count(due.Contract)
 	}
 	return others > 0
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	starlark "harbourline.example/calltree/contract/script"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -49,6 +50,64 @@ func TestADraftWithNoVersionNeverRunsOnAnUpgradedContract(t *testing.T) {
 	submit("named", 2, "committed {v2}")
 	w.activate(1)
 	submit("back", 0, "must name its version")
+}
+
+func TestAVersionThatIsPutOffOrCalledOffIsNoUpgrade(t *testing.T) {
+	w := newWorld(t, "", nil)
+	w.restarts = true
+	w.runIn(limits.Format)
+	preparedMs := w.nowMs
+	for i, next := range []*wire.Activation{
+		activation(2, 1000, ""), activation(2, 2000, ""), activation(1, 0, ""), activation(2, 50, ""), activation(1, 50, ""),
+	} {
+		w.nowMs += 1000
+		w.wantAnswer("a", &wire.Proposal{Change: &wire.Proposal_Activation{Activation: next}}, "")
+		for next.Contract.Version == 1 && w.ledger("a").View().Height <= next.Height {
+			w.block(w.ledger("a"), &wire.Payload{})
+		}
+		draft := w.fresh(fmt.Sprint("d", i), "a", "version")
+		draft.PreparedMs = preparedMs
+		w.submit(draft)
+		w.wantEnding(draft.Id, "committed {v1}")
+	}
+}
+
+func TestAVersionCannotBePutOffOnceItRuns(t *testing.T) {
+	w := newWorld(t, "", nil)
+	w.runIn(limits.Format)
+	w.activate(2)
+	late := &wire.Proposal{Change: &wire.Proposal_Activation{Activation: activation(2, 1000, "")}}
+	w.wantAnswer("a", late, "version 2 of contract s is running already")
+}
+
+func activation(version uint32, height uint64, source string) *wire.Activation {
+	return &wire.Activation{Contract: &wire.ContractVersion{Name: "s", Version: version}, Height: height, Source: source}
+}
+
+func TestAStarlarkVersionCanBePutOffAndCalledOffButNotChanged(t *testing.T) {
+	w := newWorld(t, "", nil)
+	w.runIn(limits.Format)
+	a := w.ledger("a")
+	a.Config.Compile = starlark.Compile
+	must(0, a.Restart(a.Checkpoint()))
+	enact := func(version uint32, height uint64, result int, want string) {
+		t.Helper()
+		next := activation(version, height, fmt.Sprintf("def run(ctx):\n  return %d\nmethod(run)\n", result))
+		w.wantAnswer("a", &wire.Proposal{Change: &wire.Proposal_Activation{Activation: next}}, want)
+	}
+	enact(2, 0, 2, "")
+	enact(3, 20, 3, "")
+	enact(3, 30, 3, "")
+	enact(3, 30, 4, "version 3")
+	enact(2, 0, 4, "version 2")
+	enact(2, 0, 2, "")
+	for a.View().Height < 31 {
+		w.block(a, &wire.Payload{})
+	}
+	if got := a.View().Sources["s"].GetVersion(); got != 2 {
+		t.Errorf("version %d runs", got)
+	}
+	enact(3, 0, 4, "version 3")
 }
 
 func TestAVersionThatIsScheduledForLaterLeavesAnEarlierOneStanding(t *testing.T) {

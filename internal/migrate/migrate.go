@@ -120,6 +120,14 @@ func (l *Ledger) Holds(key, root string) []*wire.HoldDetail { return l.inspected
 // Follow lists what the unfinished calls with an id hold and wait for.
 func (l *Ledger) Follow(id string) []*wire.HoldDetail { return l.inspected().Follow(id) }
 
+// CheckScheduled fails if this binary lacks a version of a contract that is to become active.
+func (l *Ledger) CheckScheduled() error { return l.inspected().CheckScheduled() }
+
+// ExportUsed yields the ids that must never run again.
+func (l *Ledger) ExportUsed(yield func(key string, value []byte) bool) {
+	l.inspected().ExportUsed(yield)
+}
+
 // inspected shows a ledger of format 1 as it would be if it switched now.
 func (l *Ledger) inspected() *ledger.Ledger {
 	if l.old == nil {

@@ -587,7 +587,7 @@ type Result struct {
 	Hops  []*Hop `protobuf:"bytes,8,rep,name=hops,proto3" json:"hops,omitempty"`
 	Token []byte `protobuf:"bytes,9,opt,name=token,proto3" json:"token,omitempty"`
 	Value []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
-	// The sender's revivals since it last reported any.
+	// All the revivals of the call so far, its forwards' included.
 	Revivals uint64 `protobuf:"fixed64,13,opt,name=revivals,proto3" json:"revivals,omitempty"`
 	// This is no answer: the branch cannot go on unless another changes a balance for it.
 	Stuck bool `protobuf:"varint,14,opt,name=stuck,proto3" json:"stuck,omitempty"`

@@ -276,7 +276,9 @@ type Clock struct {
 	// The latest end of a lease that this ledger has let lapse, or has heard of another letting lapse.
 	Horizon int64 `protobuf:"varint,8,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// How often the time has been set back.
-	Setbacks      uint64 `protobuf:"varint,9,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
+	Setbacks uint64 `protobuf:"varint,9,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
+	// The time to which it was last set back, from format 4 on.
+	SetBackMs     int64 `protobuf:"varint,10,opt,name=set_back_ms,json=setBackMs,proto3" json:"set_back_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +362,13 @@ func (x *Clock) GetSetbacks() uint64 {
 	return 0
 }
 
+func (x *Clock) GetSetBackMs() int64 {
+	if x != nil {
+		return x.SetBackMs
+	}
+	return 0
+}
+
 // Charter is what governance decides.
 type Charter struct {
 	state       protoimpl.MessageState  `protogen:"open.v1"`
@@ -374,7 +383,9 @@ type Charter struct {
 	Activations []*wire.Activation      `protobuf:"bytes,9,rep,name=activations,proto3" json:"activations,omitempty"`
 	Enacted     uint64                  `protobuf:"varint,10,opt,name=enacted,proto3" json:"enacted,omitempty"`
 	// Every version that the genesis or a decree has named.
-	Known         []*wire.ContractVersion `protobuf:"bytes,11,rep,name=known,proto3" json:"known,omitempty"`
+	Known []*wire.ContractVersion `protobuf:"bytes,11,rep,name=known,proto3" json:"known,omitempty"`
+	// The activations that were put off or called off before they were due, from format 4.
+	Cancelled     []*wire.ContractVersion `protobuf:"bytes,12,rep,name=cancelled,proto3" json:"cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +493,13 @@ func (x *Charter) GetEnacted() uint64 {
 func (x *Charter) GetKnown() []*wire.ContractVersion {
 	if x != nil {
 		return x.Known
+	}
+	return nil
+}
+
+func (x *Charter) GetCancelled() []*wire.ContractVersion {
+	if x != nil {
+		return x.Cancelled
 	}
 	return nil
 }
@@ -1211,7 +1229,7 @@ type Segment struct {
 	WaitingSinceMs int64  `protobuf:"varint,17,opt,name=waiting_since_ms,json=waitingSinceMs,proto3" json:"waiting_since_ms,omitempty"`
 	// Why it cannot change a balance, while it waits for another branch of its tree to change that first.
 	Short *wire.Fault `protobuf:"bytes,25,opt,name=short,proto3" json:"short,omitempty"`
-	// The exclusive or of the revivals that it has had a part in, or has heard of from its calls, and has not passed on.
+	// The exclusive or of the revivals that it has had a part in, or has heard of from its calls.
 	Revivals      uint64 `protobuf:"fixed64,26,opt,name=revivals,proto3" json:"revivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1376,9 +1394,11 @@ type Child struct {
 	Lineage uint64 `protobuf:"varint,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The segment's calls that it had awaited when it started this one.
 	Awaited uint64 `protobuf:"varint,7,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	// The ledger that has reported it stuck, and the token of that report.
+	// The ledger that has reported it stuck, and the token, the forwards and the revivals of that report.
 	StuckAt       string `protobuf:"bytes,10,opt,name=stuck_at,json=stuckAt,proto3" json:"stuck_at,omitempty"`
 	StuckToken    []byte `protobuf:"bytes,11,opt,name=stuck_token,json=stuckToken,proto3" json:"stuck_token,omitempty"`
+	StuckHops     uint32 `protobuf:"varint,12,opt,name=stuck_hops,json=stuckHops,proto3" json:"stuck_hops,omitempty"`
+	StuckRevivals uint64 `protobuf:"fixed64,13,opt,name=stuck_revivals,json=stuckRevivals,proto3" json:"stuck_revivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1467,6 +1487,20 @@ func (x *Child) GetStuckToken() []byte {
 		return x.StuckToken
 	}
 	return nil
+}
+
+func (x *Child) GetStuckHops() uint32 {
+	if x != nil {
+		return x.StuckHops
+	}
+	return 0
+}
+
+func (x *Child) GetStuckRevivals() uint64 {
+	if x != nil {
+		return x.StuckRevivals
+	}
+	return 0
 }
 
 type Emitted struct {
@@ -2201,7 +2235,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"epochPeaks\x124\n" +
 	"\x16bytes_since_checkpoint\x18\n" +
 	" \x01(\x04R\x14bytesSinceCheckpoint\x12#\n" +
-	"\rpostings_from\x18\x0f \x01(\x04R\fpostingsFrom\"\xd4\x01\n" +
+	"\rpostings_from\x18\x0f \x01(\x04R\fpostingsFrom\"\xf4\x01\n" +
 	"\x05Clock\x12\x1a\n" +
 	"\breadings\x18\x01 \x03(\x03R\breadings\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
@@ -2210,7 +2244,9 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"changed_at\x18\a \x01(\x04R\tchangedAt\x12\x18\n" +
 	"\ahorizon\x18\b \x01(\x03R\ahorizon\x12\x1a\n" +
-	"\bsetbacks\x18\t \x01(\x04R\bsetbacksJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xa3\x04\n" +
+	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
+	"\vset_back_ms\x18\n" +
+	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xdf\x04\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2225,7 +2261,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\vactivations\x18\t \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12\x18\n" +
 	"\aenacted\x18\n" +
 	" \x01(\x04R\aenacted\x122\n" +
-	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\"\xcf\x05\n" +
+	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\x12:\n" +
+	"\tcancelled\x18\f \x03(\v2\x1c.calltree.v1.ContractVersionR\tcancelled\"\xcf\x05\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2329,7 +2366,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x10waiting_since_ms\x18\x11 \x01(\x03R\x0ewaitingSinceMs\x12(\n" +
 	"\x05short\x18\x19 \x01(\v2\x12.calltree.v1.FaultR\x05short\x12\x1a\n" +
 	"\brevivals\x18\x1a \x01(\x06R\brevivalsJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xe0\x01\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xa6\x02\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1d\n" +
@@ -2341,7 +2378,10 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\bstuck_at\x18\n" +
 	" \x01(\tR\astuckAt\x12\x1f\n" +
 	"\vstuck_token\x18\v \x01(\fR\n" +
-	"stuckTokenJ\x04\b\x02\x10\x03\"}\n" +
+	"stuckToken\x12\x1d\n" +
+	"\n" +
+	"stuck_hops\x18\f \x01(\rR\tstuckHops\x12%\n" +
+	"\x0estuck_revivals\x18\r \x01(\x06R\rstuckRevivalsJ\x04\b\x02\x10\x03\"}\n" +
 	"\aEmitted\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2467,28 +2507,29 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	24, // 14: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
 	25, // 15: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
 	24, // 16: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
-	19, // 17: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	21, // 18: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
-	5,  // 19: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	26, // 20: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
-	21, // 21: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
-	27, // 22: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	8,  // 23: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	11, // 24: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	14, // 25: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	10, // 26: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	7,  // 27: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	28, // 28: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	9,  // 29: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	29, // 30: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
-	13, // 31: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	12, // 32: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	17, // 33: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	24, // 17: calltree.ledger.v1.Charter.cancelled:type_name -> calltree.v1.ContractVersion
+	19, // 18: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	21, // 19: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	5,  // 20: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
+	26, // 21: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
+	21, // 22: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
+	27, // 23: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	8,  // 24: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	11, // 25: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	14, // 26: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	10, // 27: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	7,  // 28: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	28, // 29: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	9,  // 30: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	29, // 31: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	13, // 32: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	12, // 33: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	17, // 34: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }

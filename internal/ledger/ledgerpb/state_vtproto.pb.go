@@ -272,6 +272,11 @@ func (m *Clock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SetBackMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SetBackMs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Setbacks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Setbacks))
 		i--
@@ -370,6 +375,18 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Cancelled) > 0 {
+		for iNdEx := len(m.Cancelled) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Cancelled[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x62
+		}
 	}
 	if len(m.Known) > 0 {
 		for iNdEx := len(m.Known) - 1; iNdEx >= 0; iNdEx-- {
@@ -1376,6 +1393,17 @@ func (m *Child) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StuckRevivals != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StuckRevivals))
+		i--
+		dAtA[i] = 0x69
+	}
+	if m.StuckHops != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StuckHops))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.StuckToken) > 0 {
 		i -= len(m.StuckToken)
 		copy(dAtA[i:], m.StuckToken)
@@ -2199,6 +2227,9 @@ func (m *Clock) SizeVT() (n int) {
 	if m.Setbacks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Setbacks))
 	}
+	if m.SetBackMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SetBackMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2258,6 +2289,12 @@ func (m *Charter) SizeVT() (n int) {
 	}
 	if len(m.Known) > 0 {
 		for _, e := range m.Known {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Cancelled) > 0 {
+		for _, e := range m.Cancelled {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2646,6 +2683,12 @@ func (m *Child) SizeVT() (n int) {
 	l = len(m.StuckToken)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StuckHops != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StuckHops))
+	}
+	if m.StuckRevivals != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3852,6 +3895,25 @@ func (m *Clock) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetBackMs", wireType)
+			}
+			m.SetBackMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SetBackMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4267,6 +4329,40 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Known = append(m.Known, &wirepb.ContractVersion{})
 			if err := m.Known[len(m.Known)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cancelled", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cancelled = append(m.Cancelled, &wirepb.ContractVersion{})
+			if err := m.Cancelled[len(m.Cancelled)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6938,6 +7034,35 @@ func (m *Child) UnmarshalVT(dAtA []byte) error {
 				m.StuckToken = []byte{}
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StuckHops", wireType)
+			}
+			m.StuckHops = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StuckHops |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StuckRevivals", wireType)
+			}
+			m.StuckRevivals = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StuckRevivals = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

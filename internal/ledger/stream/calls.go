@@ -25,6 +25,7 @@ var (
 	callsField   = batchFields.ByName("calls").Number()
 	resultsField = batchFields.ByName("results").Number()
 	votesField   = batchFields.ByName("votes").Number()
+	proofsField  = batchFields.ByName("proofs").Number()
 )
 
 // Proof returns the proof of one of the commits, or nil if it came with none.
@@ -35,9 +36,9 @@ func (in *Inbound) Proof(commit int) []byte {
 	return nil
 }
 
-// split decodes all of a regular encoding but its calls. Results and votes are many, so each kind is allocated together.
+// split decodes all of a regular encoding but its calls. Results, votes and proofs are many, so each kind is allocated together.
 func (in *Inbound) split(encoded []byte) (err error) {
-	var calls, results, votes int
+	var calls, results, votes, proofs int
 	for number := range fieldsOf(encoded) {
 		switch number {
 		case callsField:
@@ -46,9 +47,12 @@ func (in *Inbound) split(encoded []byte) (err error) {
 			results++
 		case votesField:
 			votes++
+		case proofsField:
+			proofs++
 		}
 	}
 	in.calls, in.Results, in.Votes = make([][]byte, 0, calls), listOf[ledgerpb.Result](results), listOf[ledgerpb.Vote](votes)
+	in.Proofs = slices.Grow(in.Proofs, proofs)
 	results, votes = 0, 0
 	for number, field := range fieldsOf(encoded) {
 		switch number {

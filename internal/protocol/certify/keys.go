@@ -5,6 +5,7 @@
 package certify
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/rand"
 	"slices"
@@ -34,6 +35,15 @@ func (k Keys) Sign(scheme wire.Scheme, header []byte) ([]byte, error) {
 	}
 	signature, err := identity.Sign(k.Node, digest)
 	return signature.GetSignature(), err
+}
+
+// HasBLS reports whether these include the BLS key with which a validator is listed.
+func (k Keys) HasBLS(validator *wire.Validator) bool {
+	if k.BLS == nil {
+		return false
+	}
+	key, _ := k.BLS.Public().([]byte)
+	return bytes.Equal(key, validator.GetBlsKey())
 }
 
 // Possessed is what a proof of possession signs. It covers the node key, so that nobody can copy another's proof.

@@ -20,6 +20,7 @@ func Review(path, ledgerName string, has func(contract string) bool) ([]byte, er
 		empty = false
 		owner, _, _ := strings.Cut(key, "/")
 		switch _, isRecord := ledger.RecordOf(line.Value); {
+		case strings.HasPrefix(key, ledger.UsedPrefix):
 		case !has(owner):
 			return fmt.Errorf("%s belongs to contract %s, which the ledger lacks; "+
 				"a plan lists one that is deployed later in later_contracts", line.Key, owner)

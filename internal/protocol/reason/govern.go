@@ -3,6 +3,8 @@ package reason
 // Why a proposal was not enacted, where it would have done other than its approvers saw.
 var (
 	RotationWaits = define("rotation_waits", "seat %s still waits for %s to take it, and only one seat can change hands at a time")
+	HasLeft       = define("has_left", "%s has already given up its seat, and needs new keys to come back")
+	RunsAlready   = define("runs_already", "version %s of contract %s is running already, so it is too late to put it off")
 	OtherPeer     = define("other_peer",
 		"ledger %s is known here under other validators, at epoch %s: name those or later ones, or give a new ledger a new name")
 )

@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
+)
+
+// A ledger that is founded on another's state must not run that one's ids again. So a first state may list them, and each is
+// then too old for good. Their outcomes stay behind, since no certificate of the new ledger could vouch for those.
+//
+//	#used/HASH           true      an id that had a final outcome, by the hash in its stub's key
+//	#used/SUBMITTER/ID   true      the same, as a person writes it
+//	#used/uuids-until    a time    every UUIDv7 of that Unix millisecond or an earlier one
+//	#used/raw-ids:NAME   true      a contract that may have keys from ids that were not escaped, as facts.go explains
+//
+// Operators compare their exports, which are of different blocks. The list therefore says nothing that changes while an idle
+// ledger turns its memos into stubs, or forgets them.
+const (
+	// UsedPrefix begins those keys, in a first state and in the store.
+	UsedPrefix   = "#used/"
+	usedUUIDsKey = UsedPrefix + "uuids-until"
+	rawIDsPrefix = UsedPrefix + "raw-ids:"
+)
+
+// predecessor is what a ledger was told of the ids that were used before it was founded. It never changes.
+type predecessor struct {
+	exists  bool
+	untilMs int64
+	// oldContracts are treated as new versions of the predecessor's, since version numbers begin afresh.
+	oldContracts map[string]*ledgerpb.OldContract
+}
+
+func usedKey(submitter, id string) string {
+	return UsedPrefix + stubKey(submitter, id)[len(stubPrefix):]
+}
+
+func readPredecessor(store Store) (p predecessor) {
+	store.Scan(UsedPrefix, "", func(string, []byte) bool { p.exists = true; return false })
+	if p.exists {
+		p.untilMs, _ = strconv.ParseInt(string(store.Get(usedUUIDsKey)), 10, 64) // It is zero if there is none.
+		p.oldContracts = map[string]*ledgerpb.OldContract{}
+		store.Scan(rawIDsPrefix, "", func(key string, _ []byte) bool {
+			name := strings.Clone(key[len(rawIDsPrefix):])
+			p.oldContracts[name] = &ledgerpb.OldContract{Name: name}
+			return true
+		})
+	}
+	return p
+}
+
+func (l *Ledger) usedByPredecessor(submitter, id string) bool {
+	dateMs, dated := request.IDDate(id)
+	return l.predecessor.exists && (dated && dateMs <= l.predecessor.untilMs || l.store.Get(usedKey(submitter, id)) != nil)
+}
+
+// checkUsed returns the key under which a line about used ids is stored.
+func checkUsed(key string, value []byte) (string, error) {
+	if key == usedUUIDsKey {
+		if ms, err := strconv.ParseInt(string(value), 10, 64); err != nil || ms < 0 || ms > latestTime {
+			return "", fmt.Errorf("the value of %s is %.80s, which is not a time in Unix milliseconds", key, value)
+		}
+		return key, nil
+	}
+	if string(value) != "true" {
+		return "", fmt.Errorf("the value of %.200s must be true", key)
+	}
+	if name, raw := strings.CutPrefix(key, rawIDsPrefix); raw {
+		return key, request.CheckName("contract", name)
+	}
+	submitter, id, named := strings.Cut(key[len(UsedPrefix):], "/")
+	if named {
+		return usedKey(submitter, id), request.CheckCallRef(&wire.CallRef{Submitter: submitter, Id: id})
+	}
+	if hash, err := base64.RawURLEncoding.DecodeString(submitter); err != nil || len(hash) != stubHashBytes {
+		return "", fmt.Errorf("key %.200q must be %sSUBMITTER/ID, or as it was exported", key, UsedPrefix)
+	}
+	return key, nil
+}
+
+// ExportUsed yields, in a fixed order and in the form that Import takes, every id that must never run again.
+func (l *Ledger) ExportUsed(yield func(key string, value []byte) bool) {
+	untilMs := max(l.predecessor.untilMs, l.retention.LostMs)
+	for _, party := range l.retention.Parties {
+		untilMs = max(untilMs, party.ForgottenMs)
+	}
+	var keys []string
+	for _, known := range l.charter.Known {
+		if l.oldContract(known.Name) != nil || l.format() < 4 && l.hasRunFormat2() {
+			keys = append(keys, rawIDsPrefix+known.Name)
+		}
+	}
+	l.store.Scan(UsedPrefix, "", func(key string, _ []byte) bool {
+		if key != usedUUIDsKey {
+			keys = append(keys, strings.Clone(key))
+		}
+		return true
+	})
+	l.store.Scan(stubPrefix, "", func(key string, value []byte) bool {
+		if request.Over(&wire.Outcome{Status: decodeStub(value).status}) {
+			keys = append(keys, UsedPrefix+key[len(stubPrefix):])
+		}
+		return true
+	})
+	l.store.Scan(memoPrefix, "", func(key string, _ []byte) bool {
+		submitter, id := splitIDKey(key)
+		if dateMs, ok := l.forgettable(id); ok && dateMs <= l.clock.TimeMs {
+			untilMs = max(untilMs, dateMs)
+		} else if request.Over(memoOutcome(l.readMemo(key).Memo)) {
+			keys = append(keys, usedKey(submitter, id))
+		}
+		return true
+	})
+	slices.Sort(keys)
+	for _, key := range slices.Compact(keys) {
+		if !yield(key, []byte("true")) {
+			return
+		}
+	}
+	if untilMs > 0 {
+		yield(usedUUIDsKey, strconv.AppendInt(nil, untilMs, 10))
+	}
+}
