@@ -114,6 +114,8 @@ type Config struct {
 	// Opened, if set, is told the highest height that is final in the engine's log, or Height if that is higher. It is
 	// called once, before the engine votes or delivers, and its error stops the engine.
 	Opened func(final uint64) error
+	// KeepBytes is how much of its log an engine must keep, if it shortens a long one as it opens.
+	KeepBytes int64
 	// Kept, if set, may be told of some heights up to Height, oldest first, and how much disk the log takes from each to there.
 	// An engine that does not shorten a long log by itself says this before it delivers, so that it is told when to prune.
 	Kept func(height uint64, bytes int64)

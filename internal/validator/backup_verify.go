@@ -32,7 +32,7 @@ type Trial struct {
 	Scratch string
 	// HistoryFrom is a height below which the operator accepts that history is missing.
 	HistoryFrom uint64
-	// Export, if it is set, is shown the committed state of a sound backup as of its last block, as by ledger.Export.
+	// Export, if it is set, is shown the used ids and the committed state of a sound backup, as of its last block.
 	Export func(key string, json []byte) bool
 }
 
@@ -72,12 +72,21 @@ func Verify(config Config, in io.Reader, trial Trial) (found Verified, err error
 		if found.Last = r.ledger.View().Height; trial.Export == nil {
 			return nil
 		}
+		if err := r.exportUsed(trial.Export); err != nil {
+			return err
+		}
 		present := exported{snapshot: r.store.Present()}
 		defer present.snapshot.Close()
 		ledger.Export(&present, trial.Export)
 		return present.err
 	})
 	return found, err
+}
+
+func (r *replica) exportUsed(yield func(key string, json []byte) bool) (err error) {
+	defer r.survive(&err)
+	r.ledger.ExportUsed(yield)
+	return nil
 }
 
 // readHistory reads an archive through, and returns the height from which it is whole. That must be no higher than a
@@ -131,8 +140,8 @@ func (r *replica) replayAgainst(dir string, past *archive.Archive) error {
 		}
 		return err
 	})
-	if err == nil && kept+1 < next {
-		err = fmt.Errorf("%w: it ends at block %d, and block %d was certified", order.ErrUnsound, kept, next-1)
+	if certified := past.Highest(); err == nil && kept < certified {
+		err = fmt.Errorf("%w: it ends at block %d, and block %d was certified", order.ErrUnsound, kept, certified)
 	}
 	if errors.Is(err, order.ErrUnsound) {
 		return fmt.Errorf("%w. A ledger cannot be restored from it as it is: use another backup, "+

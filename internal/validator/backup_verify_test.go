@@ -136,7 +136,10 @@ func (c *cluster) countIn(v *seated) (count int64) {
 	_, backup := c.backUp(v)
 	_, err := validator.Verify(v.Config, bytes.NewReader(backup), validator.Trial{
 		Scratch: c.t.TempDir(),
-		Export: func(_ string, value []byte) bool {
+		Export: func(key string, value []byte) bool {
+			if key != "counter/count/main" {
+				return true
+			}
 			_, err := fmt.Sscan(string(value), &count)
 			return err == nil
 		},
@@ -193,6 +196,8 @@ func TestNoBackupPassesWithHistoryThatIsDamagedOrYetToBeCopied(t *testing.T) {
 	c := newCluster(t, "simplex")
 	for _, v := range c.seats {
 		v.WrapNetwork = func(network mesh.Sender) mesh.Sender { return archiveCut{network} }
+		// A keeper lends outside the mesh, and would make both archives whole sooner or later.
+		v.EraseKeys = func() error { return errors.New("the leaver ends here") }
 	}
 	c.start(c.seats...)
 	c.add(0)
@@ -202,6 +207,9 @@ func TestNoBackupPassesWithHistoryThatIsDamagedOrYetToBeCopied(t *testing.T) {
 	c.stop(c.seats[1:3]...) // Each block now needs the votes of the two that are backed up, so neither log can lack one.
 	c.add(0)
 	c.rot(rotted, "archive", firstBlock)
+	if note, err := os.ReadFile(filepath.Join(c.seats[6].Dir, "archive", "inheriting")); len(note) == 0 {
+		t.Errorf("the newcomer has not noted that its leaver may have history that others have pruned: %v", err)
+	}
 
 	for v, why := range map[*seated]string{rotted: "damaged", c.seats[6]: "yet to copy"} {
 		if _, err := validator.Backup(c.ctx, v.Config, io.Discard, 0); err == nil || !strings.Contains(err.Error(), why) {

@@ -8,20 +8,24 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/migrate"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/store"
 )
 
-// CheckData refuses a data folder on which the validator would not start, and changes nothing in it. While a validator runs
-// there, the error is store.ErrInUse.
+// CheckData refuses a data folder on which the validator would not start, or whose contracts it lacks, and changes nothing in
+// it. While a validator runs there, the error is store.ErrInUse.
 func CheckData(cfg Config) error {
 	f, err := readFolder(cfg.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return cfg.checkFirstContracts()
 	} else if err != nil {
 		return err
 	}
@@ -37,16 +41,58 @@ func CheckData(cfg Config) error {
 		return err
 	}
 	if last != nil {
-		return cmp.Or(cfg.checkOwner(last), f.checkFounding(cfg.founding()))
+		if err := cmp.Or(cfg.checkOwner(last), f.checkFounding(cfg.founding())); err != nil {
+			return err
+		}
+	}
+	if last.GetHeight() > 0 {
+		return cfg.checkContracts(f, last)
 	}
 	if _, err := os.Stat(f.path(lockFile)); err == nil { // A validator may be running, and waiting for its first state.
 		lock, err := vfs.Default.Lock(f.path(lockFile))
 		if err != nil {
 			return store.ErrInUse
 		}
-		return lock.Close()
+		return errors.Join(lock.Close(), cfg.checkFirstContracts())
+	}
+	return cfg.checkFirstContracts()
+}
+
+// checkFirstContracts allows a later version in place of the genesis's, since the validator then asks for a snapshot.
+func (cfg Config) checkFirstContracts() error {
+	for _, first := range cfg.Ledger.GetContracts() {
+		if !slices.ContainsFunc(cfg.Contracts, func(d contract.Definition) bool {
+			return d.Name == first.Name && d.Version >= first.Version
+		}) {
+			return fmt.Errorf("this program does not have version %d of contract %s", first.Version, first.Name)
+		}
 	}
 	return nil
+}
+
+// peeked is all of a store that is needed to open a ledger.
+type peeked struct {
+	hold.Store
+	get func(string) []byte
+}
+
+func (p peeked) Get(key string) []byte { return p.get(key) }
+
+// Scan finds nothing, which makes no difference to a ledger that runs no block.
+func (peeked) Scan(_, _ string, _ func(string, []byte) bool) {}
+
+// checkContracts opens the ledger as a start would, and tries the versions that are scheduled too.
+func (cfg Config) checkContracts(f *folder, last *nodepb.Checkpoint) (err error) {
+	unread := store.Peek(f.path(stateDir), func(_ []byte, get func(string) []byte) {
+		var l *replicated
+		if l, err = migrate.Open(cfg.ledgerConfig(peeked{get: get}), last.GetSaved()); err == nil {
+			err = l.CheckScheduled()
+		}
+	})
+	if unread == nil && err != nil {
+		return fmt.Errorf("as of block %d, %w", last.GetHeight(), err)
+	}
+	return unread
 }
 
 // CheckListeners fails if the validator could not listen at one of its addresses.

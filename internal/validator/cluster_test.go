@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -31,6 +32,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/internal/validator/keeper"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -67,6 +69,8 @@ type cluster struct {
 	port   int
 	seats  []*seated
 	client *client.Client
+	// watchdog ends ctx when the test has run out of patience. A test with many stages resets it after each.
+	watchdog *time.Timer
 	// count is what the counter should hold, and decrees how many have been enacted.
 	count   int64
 	decrees uint64
@@ -100,9 +104,9 @@ func eachEngine(t *testing.T, test func(*cluster)) {
 }
 
 func newCluster(t *testing.T, engine string) *cluster {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	t.Cleanup(cancel)
-	c := &cluster{t: t, ctx: ctx, count: firstCount}
+	ctx, cancel := context.WithCancelCause(t.Context())
+	c := &cluster{t: t, ctx: ctx, count: firstCount, watchdog: time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) })}
+	t.Cleanup(func() { c.watchdog.Stop() })
 	c.reservePorts()
 	stateFile := filepath.Join(t.TempDir(), "state.jsonl")
 	c.must(os.WriteFile(stateFile, fmt.Appendf(nil, `{"key": "main/counter/count/main", "value": %d.0}`, firstCount), 0o600))
@@ -187,7 +191,9 @@ func (c *cluster) stop(validators ...*seated) {
 	c.t.Helper()
 	for _, v := range validators {
 		v.cancel()
-		c.must(v.wait())
+		if err := v.wait(); !errors.Is(err, keeper.ErrStopped) {
+			c.must(err)
+		}
 	}
 }
 
@@ -254,6 +260,14 @@ func (c *cluster) add(padding int) {
 	}
 }
 
+// enact waits as long as add does. With no deadline it would give up after 10 s, which may go on starting the validators.
+func (c *cluster) enact(decree []byte) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.ctx, patience)
+	defer cancel()
+	c.must(c.client.Enact(ctx, decree))
+}
+
 // approve enacts a rotation with the keys of the other seats, and returns the newcomer, which has not been started.
 func (c *cluster) approve(seat int) *seated {
 	c.t.Helper()
@@ -268,7 +282,7 @@ func (c *cluster) approve(seat int) *seated {
 		Change: &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: uint32(seat), Newcomer: newcomer.public}},
 	}, keys...)
 	c.must(err)
-	c.must(c.client.Enact(c.ctx, decree))
+	c.enact(decree)
 	c.decrees++
 	return newcomer
 }

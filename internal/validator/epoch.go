@@ -1,24 +1,21 @@
 package validator
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"strconv"
 	"strings"
-	"time"
-
-	"golang.org/x/time/rate"
 
 	"harbourline.example/calltree/internal/durable"
+	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/store"
 )
 
 // A validator that has lost its data folder has forgotten every handover, and four kept keys of a past epoch look to it just like
-// the present set. So it notes its latest epoch outside that folder. With an empty folder, it takes no state and casts no vote
-// until its peers have shown handovers that lead at least that far.
+// the present set. So it notes its latest epoch outside that folder. Until its peers have shown handovers that lead that far, its
+// own seat does not count among the five that confirm a set. Five others still do, as after a restore from an older backup.
 
 // epochPrefix comes before the number in the note. Keys may serve again in a consortium that is founded anew.
 func (n *node) epochPrefix() string { return fmt.Sprintf("%x %s ", n.consortium, n.ledgerName) }
@@ -54,26 +51,17 @@ func (n *node) noteEpoch(epoch uint64) {
 	}
 }
 
-// awaitNotedEpoch does not wait if the engine's log is there, which leads through the same handovers.
-func (n *node) awaitNotedEpoch(ctx context.Context) error {
-	noted, err := n.notedEpoch()
-	if logged, _ := store.Contents(n.folder.path(orderDir)); err != nil || len(logged) > 0 {
-		return err
-	}
-	report := rate.Sometimes{Interval: 30 * time.Second}
-	const looksPerGreeting = 20
-	for looks := 1; n.newestValidators().GetEpoch() < noted; looks++ {
-		if looks%looksPerGreeting == 0 {
-			n.mesh.Regreet()
-		}
-		report.Do(func() {
-			n.Log.Info("waiting to hear from the validators of an epoch that it has been in", "epoch", noted, "noted_in", n.EpochFile)
-		})
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(100 * time.Millisecond):
-		}
-	}
-	return nil
+// hasForgotten reports whether this validator has been in a later epoch than any that it now knows.
+func (n *node) hasForgotten() bool { return n.newestValidators().GetEpoch() < n.forgottenEpoch.Load() }
+
+// agrees implements the snapshots' Agrees.
+func (n *node) agrees(asker mesh.Key) bool {
+	return !n.hasForgotten() && (asker == n.self || n.mesh.Knows(asker, n.forgottenEpoch.Load()))
+}
+
+// mayStartOver reports whether a founder with no state may replay from the genesis. It may if the engine's log is there, which
+// leads through the same handovers.
+func (n *node) mayStartOver() bool {
+	logged, _ := store.Contents(n.folder.path(orderDir))
+	return len(logged) > 0 || !n.hasForgotten()
 }

@@ -1,6 +1,7 @@
 package validator_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -37,4 +38,16 @@ func TestAnEmptyValidatorDoesNotGoBackToAnEpochThatItHasLeft(t *testing.T) {
 	c.stop(kept...)
 	c.start(c.seats[1:5]...)
 	c.add(0)
+}
+
+// Five are restored from before a rotation that no other ledger saw, so the epoch that a sixth has noted no longer exists.
+func TestAnEmptyValidatorRejoinsFiveThatWereRestoredToAnEarlierEpoch(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	wiped := c.seats[0]
+	wiped.EpochFile = filepath.Join(t.TempDir(), "epoch")
+	c.must(os.WriteFile(wiped.EpochFile, fmt.Appendf(nil, "%x main 1\n", wiped.Genesis.ID), 0o600))
+	c.start(c.seats[:6]...)
+	c.add(0)
+	c.ready(wiped)
 }

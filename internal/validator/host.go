@@ -85,7 +85,7 @@ func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate)
 	r.metrics.count(block)
 	r.space.noteWork(block.Steps)
 	if state, due := block.State.(*checkpoint); due {
-		state.syncArchive = r.archive.Seal()
+		state.syncArchive = r.SyncPublished()
 		if newcomer := block.View.Rotation.GetNewcomer().GetNodeKey(); newcomer != nil && !bytes.Equal(newcomer, r.newcomer) {
 			r.newcomer = newcomer
 			r.snapshots.Expect(block.View.Height)
@@ -95,11 +95,14 @@ func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate)
 }
 
 // SyncPublished implements driver.Host.
-func (r *replica) SyncPublished() error {
-	if err := r.archive.Seal()(); err != nil {
-		return fmt.Errorf("syncing the archive: %w", err)
+func (r *replica) SyncPublished() func() error {
+	syncArchive := r.archive.Seal()
+	return func() error {
+		if err := syncArchive(); err != nil {
+			return fmt.Errorf("syncing the archive: %w", err)
+		}
+		return nil
 	}
-	return nil
 }
 
 func (r *replica) archivedCertificates(from uint64, count int) (certificates []*wire.Certificate, read int) {
@@ -132,7 +135,7 @@ func (c *checkpoint) Capture() (bytes int) {
 func (c *checkpoint) Save() (keep driver.Retention, err error) {
 	began := time.Now()
 	if err := c.syncArchive(); err != nil {
-		return keep, fmt.Errorf("syncing the archive: %w", err)
+		return keep, err
 	}
 	if err := commit(c.store, c.writes, c.record); err != nil {
 		return keep, err

@@ -58,14 +58,16 @@ type node struct {
 	// door stands in for the replica's while there is none.
 	door    driver.Door
 	current atomic.Pointer[replica]
+	// forgottenEpoch is the noted epoch while this validator has no checkpoint from which to show handovers, and otherwise 0.
+	forgottenEpoch atomic.Uint64
 	// unreachable names the other ledgers that do not answer.
 	unreachable atomic.Pointer[[]string]
 	// seatedIn is the last set in which this validator is known to have had a seat, or nil.
 	seatedIn atomic.Pointer[wire.ValidatorSet]
 }
 
-// Run runs a validator until it cannot go on. It returns nil when the context ends, or when the validator has been replaced
-// and the seats have its history.
+// Run runs a validator until it cannot go on. It returns nil when the context ends. Once the validator has been replaced,
+// it returns nil only when the seats have its history, and keeper.ErrStopped if the context ends first.
 func Run(ctx context.Context, config Config) error {
 	config.Files = cmp.Or(config.Files, vfs.Default)
 	if !Retired(config.Dir) {
@@ -221,6 +223,7 @@ func (n *node) link(listener net.Listener) (err error) {
 func (n *node) snapshotConfig() snapshot.Config {
 	return snapshot.Config{
 		Consortium: n.consortium, Ledger: n.ledgerName, Key: n.Keys.Node, Network: n.channel(mesh.Snapshot), Log: n.Log,
+		Agrees: n.agrees,
 	}
 }
 

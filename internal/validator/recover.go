@@ -64,6 +64,10 @@ func (n *node) advance(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	noted, err := n.notedEpoch()
+	if n.forgottenEpoch.Store(noted); err != nil && !present {
+		return 0, err
+	}
 	if !present {
 		return 0, n.begin(ctx)
 	}
@@ -85,8 +89,10 @@ func (n *node) advance(ctx context.Context) (uint64, error) {
 // begin gets a first state. A founder can import the genesis and replay from there, but asks for a snapshot first if the
 // file is large or gone.
 func (n *node) begin(ctx context.Context) error {
-	if err := n.awaitNotedEpoch(ctx); err != nil {
-		return err
+	if !n.mayStartOver() {
+		n.Log.Info("waiting to hear from the validators of an epoch that it has been in", "epoch", n.forgottenEpoch.Load(),
+			"noted_in", n.EpochFile)
+		return n.fetch(ctx, 0)
 	}
 	needsFile := len(n.Ledger.GetStateHash()) > 0
 	if founder := n.Ledger.GetValidators().Seat(n.self[:]) >= 0; !founder || needsFile && n.StateFile == "" {

@@ -2,6 +2,7 @@ package validator_test
 
 import (
 	"crypto"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -25,7 +26,9 @@ func counterVersions(versions ...uint32) (definitions []contract.Definition) {
 	return definitions
 }
 
-func (c *cluster) activate(version uint32) {
+func (c *cluster) activate(version uint32) { c.schedule(version, 0) }
+
+func (c *cluster) schedule(version uint32, height uint64) {
 	var keys []crypto.Signer
 	for _, v := range c.seats {
 		keys = append(keys, v.Keys.Node)
@@ -33,11 +36,11 @@ func (c *cluster) activate(version uint32) {
 	decree, err := request.SignDecree(&wire.Proposal{
 		Version: limits.Version, Consortium: c.seats[0].Genesis.ID, Ledger: "main", Number: c.decrees,
 		Change: &wire.Proposal_Activation{Activation: &wire.Activation{
-			Contract: &wire.ContractVersion{Name: "counter", Version: version},
+			Contract: &wire.ContractVersion{Name: "counter", Version: version}, Height: height,
 		}},
 	}, keys...)
 	c.must(err)
-	c.must(c.client.Enact(c.ctx, decree))
+	c.enact(decree)
 	c.decrees++
 }
 
@@ -86,4 +89,33 @@ func TestBinaryThatLacksTheVersionInUseStopsAndNamesIt(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestCheckWantsTheContractsThatAreActiveOrScheduled(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	v := c.seats[0]
+	want := func(lacking string, versions ...uint32) {
+		t.Helper()
+		config := v.Config
+		config.Contracts = counterVersions(versions...)
+		if err := validator.CheckData(config); (err == nil) != (lacking == "") || !strings.Contains(fmt.Sprint(err), lacking) {
+			t.Errorf("with versions %v: %v", versions, err)
+		}
+	}
+	want("version 1 of contract counter")
+	want("", 2) // It would take a snapshot.
+
+	up := c.seats[:limits.Quorum]
+	for _, v := range up {
+		v.Contracts = counterVersions(1, 2, 3)
+	}
+	c.start(up...)
+	c.activate(2)
+	c.schedule(3, 1<<40)
+	c.awaitCheckpoint(v)
+	c.stop(v)
+	want("version 2 of contract counter", 1, 3)
+	want("version 3 of contract counter", 1, 2)
+	want("", 2, 3)
 }

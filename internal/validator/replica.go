@@ -74,7 +74,10 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 		return 0, fmt.Errorf("opening the archive: %w", err)
 	}
 	defer func() { err = errors.Join(err, r.archive.Close()) }()
-	if err := r.archive.Checkpointed(last.GetHeight()); err != nil {
+	if err = r.archive.Checkpointed(last.GetHeight()); err == nil && r.ledger.View().Validators.Seat(n.self[:]) < 0 {
+		err = r.archive.NoteNewcomer()
+	}
+	if err != nil {
 		return 0, fmt.Errorf("writing the archive: %w", err)
 	}
 	if err := r.assemble(stop); err != nil {
@@ -99,7 +102,9 @@ func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 			SplitAt: r.SplitAt, Observe: r.metrics.record, Starts: r.starts, Unregistered: r.mesh.Unregistered,
 		},
 		FixFirstNew: r.folder.fixFirstNew, Role: r.noteRole, Overhear: r.api.Overhear, CautiousUntil: r.cautiousUntil,
-		NewEngine: r.newEngine, Order: order.Config{Dir: r.folder.path(orderDir), Network: r.channel(mesh.Order), Log: r.Log},
+		NewEngine: r.newEngine, Order: order.Config{
+			Dir: r.folder.path(orderDir), KeepBytes: r.LogBytes, Network: r.channel(mesh.Order), Log: r.Log,
+		},
 	})
 	if err != nil {
 		return fmt.Errorf("opening the %s engine: %w", r.Ledger.GetEngine(), err)
@@ -110,10 +115,9 @@ func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 		Crowding:   r.driver.Crowding,
 		Validators: r.validatorsOf, Handovers: func() []*wire.Certificate { return r.driver.View().Handovers }, Log: r.Log,
 	})
-	serving := r.snapshotConfig()
-	serving.Cramped, serving.Crowding = r.space.filling.Load, r.driver.Crowding
-	r.snapshots = snapshot.NewServer(serving)
+	r.snapshots = snapshot.NewServer(r.servingConfig())
 	if view.Height > 0 {
+		r.forgottenEpoch.Store(0)
 		r.snapshots.Add(view.Height, r.store.Snapshot())
 	}
 	// An engine's folder is closed only by running it, so a failure here must not skip that.
@@ -123,12 +127,20 @@ func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 	return nil
 }
 
+// servingConfig lets a download outlast a disk that is only filling. All seven may be so for months, and an asker on a slow
+// link would then begin again every minute or two.
+func (r *replica) servingConfig() snapshot.Config {
+	serving := r.snapshotConfig()
+	serving.Cramped, serving.Crowding = r.space.full.Load, r.driver.Crowding
+	return serving
+}
+
 // run returns when every part has stopped, which all do when one does.
 func (r *replica) run() {
 	view := r.driver.View()
 	r.Log.Info("starting", "height", view.Height, "epoch", view.Validators.GetEpoch(), "seat", view.Validators.Seat(r.self[:]))
 	r.current.Store(r)
-	r.driver.Run(r.watchSpace, r.backfill.Run, func(ctx context.Context) error {
+	r.driver.Run(r.watchSpace, r.backfill.Run, r.showHandovers, func(ctx context.Context) error {
 		<-ctx.Done()
 		r.current.Store(nil)
 		return nil

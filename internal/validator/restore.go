@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/migrate"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/prefetch"
@@ -31,12 +32,17 @@ func (r *replica) restore() (last *nodepb.Checkpoint, err error) {
 		return nil, err
 	}
 	r.ahead = prefetch.New(r.store, time.Now)
-	config := ledger.Config{
-		Consortium: r.consortium, Genesis: r.Genesis.Genesis, Ledger: r.Ledger,
-		Store: r.store, Verifier: r.verifier, Contracts: r.Contracts, Compile: r.Compile, Sampled: r.ahead.Sampled,
-	}
+	config := r.ledgerConfig(r.store)
+	config.Verifier, config.Sampled = r.verifier, r.ahead.Sampled
 	r.ledger, err = migrate.Open(config, last.GetSaved())
 	return last, err
+}
+
+func (cfg Config) ledgerConfig(state hold.Store) ledger.Config {
+	return ledger.Config{
+		Consortium: cfg.Genesis.ID, Genesis: cfg.Genesis.Genesis, Ledger: cfg.Ledger,
+		Store: state, Contracts: cfg.Contracts, Compile: cfg.Compile,
+	}
 }
 
 // survive turns the store's failure into an error, whether its panic got here or a contract's guard caught it.

@@ -1,11 +1,31 @@
 package validator
 
 import (
+	"context"
+	"time"
+
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
 )
+
+const showHandoversEvery = time.Second
+
+// showHandovers tells laggards of the handovers that this validator has come to know since their links were made. One that knows
+// too few of the living seats would otherwise never ask for a snapshot. That resets links, so it is left alone while all is well.
+func (r *replica) showHandovers(ctx context.Context) error {
+	for {
+		if !r.driver.KeepsUp() {
+			r.mesh.Regreet()
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(showHandoversEvery):
+		}
+	}
+}
 
 func (n *node) noteSeat(set *wire.ValidatorSet) {
 	if set.Seat(n.self[:]) >= 0 {

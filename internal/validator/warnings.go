@@ -54,12 +54,11 @@ const wrongBLSKey = "its BLS key is not that of its seat"
 
 // lacksBLSKey can be true for a long time unnoticed, since a ledger under Ed25519 never uses that key.
 func (n *node) lacksBLSKey(view *ledger.View) bool {
-	seat := view.Validators.Seat(n.self[:])
-	if seat < 0 || n.Keys.BLS == nil {
-		return false
+	listed := view.Rotation.GetNewcomer()
+	if seat := view.Validators.Seat(n.self[:]); seat >= 0 {
+		listed = view.Validators.Validators[seat]
 	}
-	key, _ := n.Keys.BLS.Public().([]byte)
-	return !bytes.Equal(key, view.Validators.Validators[seat].BlsKey)
+	return n.Keys.BLS != nil && bytes.Equal(listed.GetNodeKey(), n.self[:]) && !n.Keys.HasBLS(listed)
 }
 
 func clockWarnings(view *ledger.View, now time.Time, seenAhead map[string]time.Duration) (warnings []string) {

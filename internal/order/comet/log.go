@@ -40,6 +40,9 @@ type blockLog struct {
 	fuse   *store.Fuse
 	logger *slog.Logger
 	base   atomic.Uint64 // the lowest height that has not been pruned
+	// dropped is the height below which the log is known to be empty. A validator that rebuilds its state fetches blocks from
+	// below its base again, so this may be lower than that.
+	dropped uint64
 
 	// The payload last written, so that a block is not written once as a lock and again as a decision.
 	payloadHeight uint64
@@ -217,17 +220,14 @@ func (l *blockLog) setPayload(batch *pebble.Batch, height uint64, payload []byte
 	return batch.Set(entryKey(height, payloadEntry), payload, nil)
 }
 
-func (l *blockLog) prune(below uint64) error {
-	if base := l.base.Load(); base < below {
-		return l.drop(base, below)
-	}
-	return nil
-}
-
-// drop deletes a range of heights, and raises the base to its end. A validator that rebuilds its state starts below its base,
+// prune deletes the heights below one, and raises the base to that. A validator that rebuilds its state starts below its base,
 // and must go on saying that it has pruned what lies between.
-func (l *blockLog) drop(from, below uint64) error {
-	base := max(l.base.Load(), below)
+func (l *blockLog) prune(below uint64) error {
+	if below <= l.dropped {
+		return nil
+	}
+	from, base := l.dropped, max(l.base.Load(), below)
+	l.dropped = below
 	l.base.Store(base)
 	header, err := binary.Append(nil, binary.BigEndian, logHeader{Version: limits.OrderVersion, Base: base})
 	batch := l.db.NewBatch()

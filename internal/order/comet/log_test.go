@@ -111,3 +111,26 @@ func TestAValidatorThatStartsBelowWhatItHasPrunedStillSaysSo(t *testing.T) {
 		t.Errorf("it offers the blocks from %d on, and has those from 7 on", base)
 	}
 }
+
+func TestBlocksFetchedAgainFromBelowTheBaseArePruned(t *testing.T) {
+	dir := t.TempDir()
+	log := openTestLog(t, dir)
+	must(t, log.prune(7))
+	must(t, log.close())
+	log = openTestLog(t, dir) // as a validator does that rebuilds its state
+	defer log.close()
+	for height := uint64(1); height <= 9; height++ {
+		must(t, log.saveDecision(chainAt(height).decision(payloadAt(height))))
+	}
+	for _, below := range []uint64{3, 8} {
+		must(t, log.prune(below))
+		for height := uint64(1); height <= 9; height++ {
+			if kept := log.decision(height) != nil; kept != (height >= below) {
+				t.Errorf("after pruning below %d, block %d is kept: %v", below, height, kept)
+			}
+		}
+		if base := log.base.Load(); base != max(7, below) {
+			t.Errorf("after pruning below %d, the base is %d", below, base)
+		}
+	}
+}

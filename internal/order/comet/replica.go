@@ -104,7 +104,7 @@ func (r *replica) replay(ctx context.Context) error {
 	if last := r.log.decision(r.Height); last != nil {
 		r.chain.leader, r.leaderKnown = int(last.Author), true
 		r.proposer.Store(int32(last.Author))
-	} else if err := r.log.drop(0, r.Height+1); err != nil {
+	} else if err := r.log.prune(r.Height + 1); err != nil {
 		return err
 	}
 	for ctx.Err() == nil {

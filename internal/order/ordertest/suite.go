@@ -148,8 +148,10 @@ func replaysOwnLog(l *ledger) {
 		l.t.Errorf("it had delivered %d blocks, and found %d in its log", reached, final)
 	}
 	v.mu.Lock()
-	if v.recalled < reached-3 {
-		l.t.Errorf("it replayed %d blocks, and %d came with what it had signed", reached-3, v.recalled)
+	for height := uint64(4); height <= reached; height++ {
+		if !v.recalled[height] {
+			l.t.Errorf("it replayed block %d of %d without what it had signed", height, reached)
+		}
 	}
 	v.mu.Unlock()
 	l.partition(nil)

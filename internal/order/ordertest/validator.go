@@ -51,8 +51,8 @@ type validator struct {
 	state     state
 	offered   uint64
 	offeredAt time.Time
-	// Its engine is given a digest for each block. recalled counts those that the present one has given back.
-	recalled   uint64
+	// Its engine is given a digest for each block. recalled has the heights of those that the present one has given back.
+	recalled   map[uint64]bool
 	unrecorded atomic.Int64
 }
 
@@ -105,7 +105,7 @@ func (v *validator) Deliver(block order.Block) (*wire.ValidatorSet, error) {
 	v.witness(block, v.state)
 	digest := sha256.Sum256(block.Payload)
 	if bytes.Equal(block.Signed, digest[:]) {
-		v.recalled++
+		v.recalled[block.Height] = true
 	} else if block.Signed != nil {
 		v.t.Errorf("block %d came with another block's digest", block.Height)
 	}
@@ -127,7 +127,7 @@ func (v *validator) current() state {
 func (v *validator) start(height uint64) {
 	v.t.Helper()
 	v.mu.Lock()
-	v.state, v.offered, v.recalled = v.stateAt(height), 0, 0
+	v.state, v.offered, v.recalled = v.stateAt(height), 0, map[uint64]bool{}
 	v.unrecorded.Store(0)
 	v.mu.Unlock()
 	engine, err := v.factory(order.Config{

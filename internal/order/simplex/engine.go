@@ -61,7 +61,8 @@ func (m Machine) New(config order.Config) (order.Engine, error) {
 		return nil, errors.New("a validator's node key must be Ed25519")
 	}
 	log, err := blocklog.Open(blocklog.Config{
-		FS: m.Files, Dir: config.Dir, FileBytes: m.FileBytes, Checkpoint: config.Height, Seed: config.Runtime.Uint64(),
+		FS: m.Files, Dir: config.Dir, FileBytes: m.FileBytes, Checkpoint: config.Height, KeepBytes: config.KeepBytes,
+		Seed: config.Runtime.Uint64(),
 	})
 	if err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -17,6 +16,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
@@ -176,10 +176,12 @@ func (s *Server) awaitBlock(ctx context.Context, past *archive.Archive, height u
 	}
 }
 
+func pageLimit(asked uint32) int { return int(min(cmp.Or(asked, pageBytes), pageBytes)) }
+
 // page gathers one reply.
 type page struct {
 	excerpter
-	// mark is what the first block's leaf root must begin with.
+	// mark is what the first block must have.
 	mark           []byte
 	member         string
 	asked          *wire.HistoryRequest
@@ -189,7 +191,7 @@ type page struct {
 }
 
 func (p *page) add(block *listing) (more bool) {
-	if !bytes.HasPrefix(block.header.LeafRoot, p.mark) {
+	if !request.HasMark(block.header, p.mark) {
 		p.err = errForeign
 		return false
 	}
@@ -204,11 +206,11 @@ func (p *page) add(block *listing) (more bool) {
 		p.reply.More = p.scanned >= scannedBytes
 		return !p.reply.More
 	}
-	n, pathBytes := 0, 0
+	n, pathBytes, full := 0, 0, pageLimit(p.asked.PageBytes)
 	if len(entries) > 0 {
 		pathBytes = block.tree().Depth() * sha256.Size
 	}
-	for ; n < len(entries) && p.shown < pageBytes; n++ {
+	for ; n < len(entries) && p.shown < full; n++ {
 		p.shown += entries[n].SizeVT() + pathBytes
 	}
 	if n > 0 {
@@ -219,7 +221,7 @@ func (p *page) add(block *listing) (more bool) {
 	} else {
 		next.Height, next.Index = block.header.Height+1, 0
 	}
-	p.reply.More = p.shown >= pageBytes || p.scanned >= scannedBytes
+	p.reply.More = p.shown >= full || p.scanned >= scannedBytes
 	return !p.reply.More
 }
 

@@ -198,7 +198,7 @@ func (w *walk) show(block *nodepb.Archived, proofs []*wire.Proof) (more bool, er
 	for more = true; more && n < len(proofs); n++ {
 		w.shown += proofs[n].SizeVT() + tree.Depth()*sha256.Size
 		inside := cmp.Or(cmp.Compare(block.Height, until.GetHeight()), cmp.Compare(proofs[n].Index, until.GetIndex())) < 0
-		more = inside && w.shown < pageBytes
+		more = inside && w.shown < pageLimit(w.asked.PageBytes)
 	}
 	excerpt := w.excerpt(header, block.Certificate)
 	prove(excerpt, tree, proofs[:n], w.asked.SharedPaths)

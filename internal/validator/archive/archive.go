@@ -6,7 +6,8 @@
 // that the replay can be compared with it. A restart begins a new segment, and never serves the torn end of an old
 // one. An empty segment marks a gap, which a snapshot has left.
 //
-// Nothing is deleted unless the archive is opened with a limit, and never what a restart may need (replayed.go).
+// Nothing that can be read is deleted unless the archive is opened with a limit, and never what a restart may need
+// (replayed.go). That goes too for blocks that lie above a gap, when the state is below it (ahead.go).
 package archive
 
 import (
@@ -59,6 +60,9 @@ type Archive struct {
 	// sealed is what Seal last returned, or nil.
 	sealed  func() error
 	indexes *lru.Cache[uint64, index]
+	// ahead are the segments above the next height, and aheadTo is the last block that they had when it was opened.
+	ahead   []segment
+	aheadTo uint64
 
 	mu       sync.Mutex
 	segments []segment
@@ -67,6 +71,8 @@ type Archive struct {
 	tip index
 	// checkpoints is nil in an archive that has never been told of one.
 	checkpoints *checkpoints
+	// These are explained in inherit.go.
+	inheriting, newcomer bool
 }
 
 // Open is OpenOn for the machine's own file system.
@@ -90,13 +96,16 @@ func OpenOn(files vfs.FS, dir string, height uint64, limit int64) (*Archive, err
 		}
 		a.next = read.end
 	}
-	if err := a.keepTail(); err != nil {
+	if err := a.beginInheriting(); err != nil {
 		return nil, err
 	}
-	for ; len(a.segments) > 0 && a.last().first >= a.next; a.segments = a.segments[:len(a.segments)-1] {
-		if err := files.Remove(a.path(a.last().first)); err != nil {
-			return nil, err
-		}
+	tail := max(a.after(a.next), 1) - 1
+	a.segments, a.ahead = a.segments[:tail], slices.Clone(a.segments[tail:])
+	if err := a.join(); err != nil {
+		return nil, err
+	}
+	if err := a.surveyAhead(); err != nil {
+		return nil, err
 	}
 	if err := a.markGap(); err != nil {
 		return nil, err
@@ -121,27 +130,6 @@ func (a *Archive) list() error {
 			return err
 		}
 		a.segments = append(a.segments, segment{first: first, bytes: info.Size()})
-	}
-	return nil
-}
-
-// keepTail moves past the blocks that can be read from the next height on. They may not have been synced yet.
-func (a *Archive) keepTail() error {
-	for _, s := range a.segments[max(a.after(a.next), 1)-1:] {
-		if s.first > a.next {
-			break
-		}
-		read, err := a.walk(s.first)
-		if err != nil {
-			return err
-		}
-		if read.end > a.next {
-			file, err := a.files.Open(a.path(s.first))
-			if err != nil {
-				return err
-			}
-			a.next, a.unsynced = read.end, append(a.unsynced, file)
-		}
 	}
 	return nil
 }
@@ -180,13 +168,18 @@ func (a *Archive) begin() error {
 	a.buffer.Reset(file)
 	a.file, a.records = file, record.NewWriter(a.buffer)
 
+	a.push(segment{first: a.next}, a.next)
+	return a.trim()
+}
+
+// push adds a last segment, whose blocks end just below a height.
+func (a *Archive) push(s segment, end uint64) {
 	a.mu.Lock()
+	defer a.mu.Unlock()
 	if len(a.tip) > 0 {
 		a.indexes.Add(a.last().first, a.tip)
 	}
-	a.segments, a.tip = append(a.segments, segment{first: a.next}), nil
-	a.mu.Unlock()
-	return a.trim()
+	a.segments, a.tip, a.next = append(a.segments, s), nil, end
 }
 
 // trim drops the marks of gaps that nothing precedes, and the oldest segments that the limit has no room for.
@@ -236,10 +229,13 @@ func (a *Archive) append(block *nodepb.Archived, saltSeed *[seedBytes]byte) erro
 	a.next, a.last().bytes = block.GetHeight()+1, size
 	damaged := a.last().damaged // Only a closed segment can be copied again.
 	a.mu.Unlock()
-	if !damaged && size < segmentBytes && (a.limit == 0 || size < a.limit/4) {
+	if !damaged && !a.meetsAhead() && size < segmentBytes && (a.limit == 0 || size < a.limit/4) {
 		return nil
 	}
 	a.unsynced = append(a.unsynced, a.file)
+	if err := a.join(); err != nil {
+		return err
+	}
 	return a.begin()
 }
 
@@ -261,6 +257,10 @@ func (a *Archive) Seal() func() error {
 
 // write makes a whole segment durable, or leaves it as it was.
 func (a *Archive) write(first uint64, contents []byte) error {
+	return a.replace(a.path(first), contents)
+}
+
+func (a *Archive) replace(path string, contents []byte) error {
 	staged := a.files.PathJoin(a.dir, "incoming")
 	file, err := a.files.Create(staged, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -270,7 +270,7 @@ func (a *Archive) write(first uint64, contents []byte) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return errors.Join(a.files.Rename(staged, a.path(first)), a.syncDir())
+	return errors.Join(a.files.Rename(staged, path), a.syncDir())
 }
 
 func (a *Archive) syncDir() error {
@@ -283,7 +283,7 @@ func (a *Archive) syncDir() error {
 
 // Close does not sync.
 func (a *Archive) Close() error {
-	err := a.file.Close()
+	err := errors.Join(a.file.Close(), a.markShortfall())
 	for _, file := range a.unsynced {
 		err = errors.Join(err, file.Close())
 	}

@@ -27,6 +27,9 @@ const (
 	// up to mostRests. History is safe meanwhile with those who have it, and deals cannot wait.
 	crowdingPerRest = 3 * time.Millisecond
 	mostRests       = 40
+	// Work is timed by the clock, so a stall of the disk or of the process counts as work. longestRest keeps a rest from
+	// multiplying that.
+	longestRest = 5 * time.Second
 	// A source is given as long for an answer as it has taken so far, within these bounds. So is the pause after a round in
 	// which none had anything.
 	firstPatience = time.Second
@@ -64,8 +67,10 @@ type Backfill struct {
 	scrub   scrub
 	holding atomic.Pointer[Holding]
 	spent   map[order.NodeKey]time.Duration
-	// lacks has, for each seat that has answered that it does not have a block, the height just after that block.
+	// lacks has, for each source that has answered that it does not have a block, the height just after that block.
 	lacks map[order.NodeKey]uint64
+	// givenUp has the height below which each source has said that it does without history.
+	givenUp map[order.NodeKey]uint64
 	// asksKeepers is set once the seats have failed it.
 	asksKeepers bool
 
@@ -79,7 +84,7 @@ type Holding struct {
 	From uint64
 	// Whole means that it wants nothing older: it has every block, or as many as its limit allows.
 	Whole bool
-	// Copying means that it wants more, and that some seat has not said that it lacks the next block. A silent one may have it.
+	// Copying means that it wants more, and that a seat or a keeper that has been silent may have the next block.
 	Copying bool
 }
 
@@ -93,7 +98,7 @@ type question struct {
 func NewBackfill(config BackfillConfig) *Backfill {
 	b := &Backfill{
 		BackfillConfig: config, lender: Lender{Archive: config.Archive},
-		spent: map[order.NodeKey]time.Duration{}, lacks: map[order.NodeKey]uint64{},
+		spent: map[order.NodeKey]time.Duration{}, lacks: map[order.NodeKey]uint64{}, givenUp: map[order.NodeKey]uint64{},
 	}
 	b.survey(false)
 	return b
@@ -104,7 +109,12 @@ func (b *Backfill) survey(failed bool) (missing gap, more bool) {
 	missing, more = b.Archive.wanted()
 	now := new(b.Archive.Holding())
 	mayHave := func(seat order.NodeKey) bool { return b.lacks[seat] != missing.end }
-	now.Copying = !now.Whole && (!failed || slices.ContainsFunc(b.Peers(), mayHave))
+	now.Copying = !now.Whole && (!failed || slices.ContainsFunc(b.Peers(), mayHave) || b.awaitsKeepers(missing))
+	if oldest, _ := b.Archive.Span(); now.Whole || !now.Copying && missing.end == oldest {
+		if err := b.Archive.endInheriting(); err != nil {
+			b.Log.Warn("could not note that the history has been copied", "error", err)
+		}
+	}
 	if before := b.holding.Swap(now); before == nil || before.Copying != now.Copying {
 		b.Log.Info("history", "from_height", now.From, "whole", now.Whole, "copying", now.Copying)
 	}
@@ -143,11 +153,12 @@ func (b *Backfill) Run(ctx context.Context) error {
 	return nil
 }
 
-func (b *Backfill) rest(ctx context.Context, worked time.Duration) {
+// rest waits some times as long as it has worked, and longer on crowded machines.
+func (b *Backfill) rest(ctx context.Context, worked time.Duration, rests float64) {
 	if b.Crowding != nil {
-		rests := min(float64(b.Crowding())/float64(crowdingPerRest), mostRests)
-		sleep(ctx, time.Duration(rests*float64(worked)))
+		rests += min(float64(b.Crowding())/float64(crowdingPerRest), mostRests)
 	}
+	sleep(ctx, min(time.Duration(rests*float64(worked)), longestRest))
 }
 
 func sleep(ctx context.Context, length time.Duration) {
@@ -197,7 +208,9 @@ func (b *Backfill) find(ctx context.Context, anchors *anchor.Prover, missing gap
 			defer sleep(ctx, leastRest)
 			ctx, cancel := context.WithTimeout(ctx, min(firstPatience+b.spent[source], lastPatience))
 			defer cancel()
-			return ask(ctx, source, asked)
+			run := ask(ctx, source, asked)
+			b.hear(source, asked, run)
+			return run
 		}}.fetch(ctx, missing)
 		if b.spent[source] += time.Since(began); len(blocks) > 0 {
 			return blocks
@@ -217,11 +230,19 @@ func (b *Backfill) askPeer(ctx context.Context, peer order.NodeKey, asked *nodep
 	case <-ctx.Done():
 		return nil
 	case run := <-answer:
-		if delete(b.lacks, peer); len(run.GetBlocks()) == 0 {
-			b.lacks[peer] = asked.GetBefore()
-		}
 		return run
 	}
+}
+
+// hear notes what an answer, which may be nil, says of its source.
+func (b *Backfill) hear(source order.NodeKey, asked *nodepb.Past, run *nodepb.Run) {
+	if run == nil {
+		return
+	}
+	if delete(b.lacks, source); len(run.GetBlocks()) == 0 {
+		b.lacks[source] = asked.GetBefore()
+	}
+	b.givenUp[source] = run.GetGivenUpBelow()
 }
 
 // Receive takes a message from a validator of this ledger, which may be lying, and returns how many bytes it read in answer.

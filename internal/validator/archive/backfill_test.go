@@ -266,7 +266,12 @@ func TestNewcomerGoesOnAskingAndTurnsToThoseWhoHaveLeft(t *testing.T) {
 		}
 		n.add(holding(t, 200), 1, 2, 3, 4, 5, 6)
 		n.add(holding(t, 50), 7)
-		wantHistory(t, newcomer, 51)
+		if got := runFor(t, time.Minute, newcomer); got != (archive.Holding{From: 51, Copying: true}) {
+			t.Fatalf("with both keepers down, it has %+v", got)
+		}
+		if next, err := read(t, newcomer.Archive, 51); next != blocks+1 || err != nil {
+			t.Fatalf("with both keepers down, reading stopped at %d: %v", next, err)
+		}
 		n.add(holding(t, 0), 9)
 		wantHistory(t, newcomer, 1)
 	})
@@ -372,11 +377,70 @@ func FuzzBackfill(f *testing.F) {
 func TestHistoryIsNotGoneWhileASeatThatMayHaveItIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNetwork(t)
-		newcomer := n.add(holding(t, 200), 0, 1, 2, 3, 4, 5, 6)
+		newcomer := n.add(holding(t, 200), 0, 1, 2, 3, 4, 5, 6, 8, 9)
 		if got := runFor(t, time.Minute, newcomer); !got.Copying {
 			t.Fatalf("with seat 7 down, it has %+v", got)
 		}
 		n.add(holding(t, 200), 7)
 		wantHistory(t, newcomer, 201)
+	})
+}
+
+// pruned returns an archive that has had every block, and has dropped those up to a height.
+func pruned(t *testing.T, upTo uint64) *archive.Archive {
+	dir := t.TempDir()
+	filled(t, dir, 0, upTo, 0, nil)
+	filled(t, dir, upTo, blocks, 0, nil)
+	paths, _ := filepath.Glob(filepath.Join(dir, "0*"))
+	must(t, os.Remove(paths[0]))
+	return filled(t, dir, blocks, blocks, 0, nil)
+}
+
+func TestHistoryIsNotGoneWhileAKeeperThatMayHaveItIsSilent(t *testing.T) {
+	for name, settle := range map[string]func(*network){
+		"the keeper lacks it too":    func(n *network) { n.add(holding(n.t, 200), 9) },
+		"a fifth seat has pruned it": func(n *network) { n.add(n.members[1].Archive, 5) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n, dir := newNetwork(t), t.TempDir()
+				n.add(pruned(t, 200), 1, 2, 3, 4)
+				n.add(holding(t, 200), 5, 6, 7, 8)
+				must(t, filled(t, dir, 200, blocks, 0, nil).NoteNewcomer())
+				restarted := n.add(filled(t, dir, blocks, blocks, 0, nil), 0)
+				if got := runFor(t, time.Hour, restarted); !got.Copying {
+					t.Fatalf("with a keeper down, it has %+v", got)
+				}
+				settle(n)
+				wantHistory(t, restarted, 201)
+
+				// It remembers that when the keepers have gone, and the seats have all changed hands.
+				n = newNetwork(t)
+				n.add(holding(t, 200), 1, 2, 3, 4, 5, 6, 7)
+				wantHistory(t, n.add(filled(t, dir, blocks, blocks, 0, nil), 0), 201)
+			})
+		})
+	}
+}
+
+func TestAValidatorWhoseRetentionIsLiftedWaitsForNoKeeper(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, dir := newNetwork(t), t.TempDir()
+		held := n.add(filled(t, dir, 100, blocks, limit, nil), 0).Holding()
+		n.add(holding(t, blocks), 1, 2, 3, 4, 5, 6, 7)
+		wantHistory(t, n.add(filled(t, dir, blocks, blocks, 0, nil), 0), held.From)
+	})
+}
+
+func TestAValidatorThatHasLostItsDiskBelievesThreeSurvivorsOfWhatIsPruned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		n.add(pruned(t, 200), 1, 2)
+		emptied := n.add(holding(t, 200), 0, 3, 4, 5, 6, 7)
+		if got := runFor(t, time.Hour, emptied); !got.Copying {
+			t.Fatalf("on the word of two, it has %+v", got)
+		}
+		n.add(n.members[1].Archive, 3)
+		wantHistory(t, emptied, 201)
 	})
 }

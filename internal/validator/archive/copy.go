@@ -37,7 +37,7 @@ func (c copier) fetch(ctx context.Context, missing gap) []*nodepb.Archived {
 		if !c.check(blocks[max(end-checkedTogether, 0):end], missing.end-uint64(len(blocks)-end)) {
 			return nil
 		}
-		c.rest(ctx, time.Since(began))
+		c.rest(ctx, time.Since(began), 0)
 	}
 	return blocks
 }

@@ -30,7 +30,8 @@ type sliced struct {
 
 // Answer returns the blocks that end just below a height, or the next slice of one that is too large for a message. It
 // also returns how many bytes it had to read.
-func (l *Lender) Answer(asked *nodepb.Past) (_ *nodepb.Run, read int) {
+func (l *Lender) Answer(asked *nodepb.Past) (run *nodepb.Run, read int) {
+	defer func() { run.GivenUpBelow = l.Archive.givenUpBelow() }()
 	large := l.large.Load()
 	if large == nil || large.block.GetHeight()+1 != asked.GetBefore() {
 		var blocks []*nodepb.Archived

@@ -2,6 +2,9 @@ package archive_test
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,5 +48,78 @@ func TestADamagedOpenSegmentIsClosedSoThatItCanBeCopiedAgain(t *testing.T) {
 	}
 	if next, err := read(t, a, 5); next != 7 || err != nil || a.Holding() != (archive.Holding{From: 5}) {
 		t.Errorf("it holds %+v, and reads up to %d: %v", a.Holding(), next, err)
+	}
+}
+
+// flaws are the ways in which an archive of blocks 1 to 60 can lack block 8, and have those from 30 on.
+var flaws = map[string]func(t *testing.T, dir string){
+	"a gap": func(t *testing.T, dir string) {
+		visit(t, dir, 0, 7, nil)
+		visit(t, dir, 29, 60, nil)
+	},
+	"two torn segments": func(t *testing.T, dir string) {
+		visit(t, dir, 0, 13, nil)
+		visit(t, dir, 13, 29, nil)
+		visit(t, dir, 29, 60, nil)
+		paths, _ := filepath.Glob(filepath.Join(dir, "0*"))
+		must(t, os.Truncate(paths[0], 8*leafBytes))
+		must(t, os.Truncate(paths[1], 8*leafBytes))
+	},
+}
+
+// visit opens an archive with no limit after one height, appends up to another, and closes it.
+func visit(t *testing.T, dir string, after, last uint64, look func(*archive.Archive)) {
+	t.Helper()
+	a, err := archive.Open(dir, after, 0)
+	must(t, err)
+	for height := after + 1; height <= last; height++ {
+		must(t, a.Append(&nodepb.Archived{Height: height, Leaves: [][]byte{leaf(height)}}))
+	}
+	if look != nil {
+		look(a)
+	}
+	must(t, a.Close())
+}
+
+func TestAStateThatIsFarBehindCostsTheArchiveNoBlock(t *testing.T) {
+	for name, flaw := range flaws {
+		for _, replayed := range []uint64{5, 10, 20} {
+			t.Run(fmt.Sprintf("%s, replayed to %d", name, replayed), func(t *testing.T) {
+				dir := t.TempDir()
+				flaw(t, dir)
+				visit(t, dir, 5, replayed, func(a *archive.Archive) {
+					if a.Highest() != 60 {
+						t.Errorf("it knows of block %d", a.Highest())
+					}
+				})
+				visit(t, dir, 60, 60, func(a *archive.Archive) { // It has been given a snapshot.
+					if held := a.Holding(); held != (archive.Holding{From: 30}) {
+						t.Errorf("it claims %+v", held)
+					}
+					if next, err := read(t, a, 30); next != 61 || err != nil {
+						t.Errorf("stopped at %d: %v", next, err)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAReplayJoinsUpWithTheBlocksAboveAFlaw(t *testing.T) {
+	for name, flaw := range flaws {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			flaw(t, dir)
+			visit(t, dir, 5, 29, func(a *archive.Archive) {
+				if next, err := read(t, a, 1); next != 61 || err != nil {
+					t.Errorf("stopped at %d: %v", next, err)
+				}
+			})
+			visit(t, dir, 29, 70, func(a *archive.Archive) {
+				if next, err := read(t, a, 1); next != 71 || err != nil || a.Holding() != (archive.Holding{From: 1, Whole: true}) {
+					t.Errorf("it holds %+v, and stopped at %d: %v", a.Holding(), next, err)
+				}
+			})
+		})
 	}
 }

@@ -42,9 +42,7 @@ func (b *Backfill) runScrubs(ctx context.Context) {
 		for height < next && ctx.Err() == nil {
 			at := time.Now()
 			height = b.Archive.check(height)
-			worked := time.Since(at)
-			sleep(ctx, scrubRests*worked)
-			b.rest(ctx, worked)
+			b.rest(ctx, time.Since(at), scrubRests)
 		}
 		if height >= next {
 			s.mu.Lock()

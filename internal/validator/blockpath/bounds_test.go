@@ -132,7 +132,7 @@ func TestFewLeadersGoInAnHourIfAllSeemSlow(t *testing.T) {
 		v.now = v.now.Add(work + pause)
 		if v.charge(pause-v.lull(), dawdling); v.out.Complain {
 			v.out.Complain, changes = false, changes+1
-			v.judge.newTerm(v.now, 0)
+			v.judge.newTerm(0)
 		}
 	}
 	if changes == 0 || changes > 13 {

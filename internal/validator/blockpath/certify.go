@@ -58,7 +58,9 @@ type certifier struct {
 	// executed are the rounds that have a header, oldest first.
 	executed []*round
 	recent   [recentCertificates]*wire.Certificate
-	checking bool
+	// answeredAt is when each seat last answered a question about certificates.
+	answeredAt [limits.Seats]time.Time
+	checking   bool
 	// anticipated is the last height whose share took the shortcut before its block was final.
 	anticipated uint64
 
@@ -132,7 +134,9 @@ func (m *Machine) share(r *round, reading *wire.Reading) {
 	if r.own == nil || m.restoration.holding {
 		return
 	}
-	r.keep(m.Self, r.own, m.now)
+	if r.keep(m.Self, r.own, m.now); !m.mayShowReadings() {
+		reading = nil
+	}
 	to := m.toLeader()
 	if m.far() || r.result.Header.GetNext() != nil {
 		to = m.audience()
@@ -178,6 +182,9 @@ func (m *Machine) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
 		}
 	}
 	m.replay.noteAnswer(from.Key, min(notice.GetAnswered(), c.height+Window+1))
+	if seat := m.view.Validators.Seat(from.Key[:]); seat >= 0 && notice.GetAnswered() > 0 {
+		c.answeredAt[seat] = m.now
+	}
 	if notice.GetWanted() > 0 {
 		m.bill(2 * budget.Lookup)
 		m.answer(from.Key, notice.GetWanted())

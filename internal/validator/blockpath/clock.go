@@ -133,7 +133,7 @@ func (m *Machine) pulse() {
 	var to []mesh.Key
 	every, wantsBlock := m.patience()/2, false
 	switch {
-	case m.isNewcomer() && m.caughtUp && m.RestoredMs == 0:
+	case m.isNewcomer() && m.caughtUp && m.couldSign():
 		to = m.otherSeats()
 	case m.seat < 0:
 		return
@@ -150,9 +150,22 @@ func (m *Machine) pulse() {
 	}
 }
 
+// mayShowReadings keeps a validator that was upgraded early from helping two liars. Three readings in a new format switch the
+// ledger to it, but seats on the old binary would certify that block as an empty one, and their replay would then differ. Only
+// validators of one format link, so once five seats have, too few are left on the old one to order anything.
+func (m *Machine) mayShowReadings() bool {
+	if m.view.Format >= limits.Format {
+		return true
+	}
+	unheard := slices.DeleteFunc(m.otherSeats(), func(seat mesh.Key) bool { return m.RoundTrip(seat) > 0 })
+	return len(unheard) <= limits.Faulty
+}
+
 // report signs the time, and sends it.
 func (m *Machine) report(to []mesh.Key, wantsBlock bool) {
-	m.clock.readAt = m.now
+	if m.clock.readAt = m.now; !m.mayShowReadings() {
+		return
+	}
 	var reading *wire.Reading
 	var err error
 	height := m.view.Height
@@ -237,6 +250,12 @@ func (m *Machine) followRotation() {
 }
 
 func (r *rotation) pending() bool { return r.newcomer != nil || r.handover != nil }
+
+// couldSign reports whether a newcomer's shares would count. Its first reading takes the seat from a leaver whose shares do.
+func (m *Machine) couldSign() bool {
+	needsBLS := m.view.Validators.GetScheme() == wire.Scheme_SCHEME_BLS
+	return m.RestoredMs == 0 && (!needsBLS || m.Keys.HasBLS(m.view.Rotation.GetNewcomer()))
+}
 
 func (m *Machine) isNewcomer() bool {
 	return bytes.Equal(m.view.Rotation.GetNewcomer().GetNodeKey(), m.Self[:])

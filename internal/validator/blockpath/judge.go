@@ -42,10 +42,6 @@ const (
 	wasteAllowed  = 10
 	leastDebt     = 400 * time.Millisecond
 	mostDoublings = 10
-	// A leader that has lasted for probation may owe slowSpell more. Until that has passed, nothing tells a few slow seconds
-	// from a leader that has become slow for good.
-	probation = 10 * time.Second
-	slowSpell = 3 * time.Second
 	// calmFor is how long without much debt undoes one doubling.
 	calmFor = time.Minute
 )
@@ -83,9 +79,8 @@ type judge struct {
 	// were final already when it began to execute them.
 	blocks, own, backlog int
 	debt                 time.Duration
-	// The term began at a height and a time. By the ledger's time, its padded blocks will be forgiven at forgivenMs.
+	// The term began at a height. By the ledger's time, its padded blocks will be forgiven at forgivenMs.
 	began      uint64
-	beganAt    time.Time
 	forgivenMs int64
 }
 
@@ -102,12 +97,12 @@ func (j *judge) remember(before *ledger.View) (settled *ledger.View) {
 // past reports whether the present leader has had more than so many blocks.
 func (j *judge) past(blocks int) bool { return j.blocks-j.backlog > blocks }
 
-func (j *judge) newTerm(now time.Time, height uint64) {
+func (j *judge) newTerm(height uint64) {
 	if j.debt > leastDebt<<j.doublings/2 {
 		j.doublings = min(j.doublings+1, mostDoublings)
 	}
 	j.fedAt, j.complainedAt, j.blocks, j.own, j.backlog, j.debt = time.Time{}, time.Time{}, 0, 0, 0, 0
-	j.began, j.beganAt, j.forgivenMs = height, now, 0
+	j.began, j.forgivenMs = height, 0
 }
 
 // inputs is what a block brought.
@@ -246,11 +241,7 @@ func (m *Machine) charge(waste time.Duration, fault string) {
 	} else if m.now.Sub(j.calmSince) >= calmFor {
 		j.doublings, j.calmSince = max(j.doublings-1, 0), m.now
 	}
-	allowed := leastDebt << j.doublings
-	if m.now.Sub(j.beganAt) >= probation {
-		allowed += slowSpell
-	}
-	if waste > 0 && j.debt > allowed {
+	if allowed := leastDebt << j.doublings; waste > 0 && j.debt > allowed {
 		j.debt = allowed
 		m.complain(fault)
 	}

@@ -94,7 +94,7 @@ func TestHonestLeadersStay(t *testing.T) {
 	}
 }
 
-func TestAFewSlowSecondsDeposeNobodyButLastingSlownessDoes(t *testing.T) {
+func TestASlowMomentDeposesNobodyButALongRecordExcusesNoSlowness(t *testing.T) {
 	for name, slow := range map[string]func(l *toy, by time.Duration){
 		"to propose": func(l *toy, by time.Duration) { l.pause = by },
 		"to order":   func(l *toy, by time.Duration) { l.ordering = by + ms },
@@ -111,11 +111,11 @@ func TestAFewSlowSecondsDeposeNobodyButLastingSlownessDoes(t *testing.T) {
 			}
 			for range 2 {
 				w.run(30 * time.Second)
-				spell(3 * time.Second)
+				spell(300 * ms)
 			}
 			w.run(30 * time.Second)
 			w.wantNoComplaint()
-			if spell(8 * time.Second); w.cash.changes != 1 {
+			if spell(1500 * ms); w.cash.changes != 1 {
 				t.Fatalf("%d changes of leader", w.cash.changes)
 			}
 		})
@@ -241,7 +241,7 @@ func TestLeadersSeldomChangeIfAllSeemSlowAndPatienceReturns(t *testing.T) {
 	w.cash.pause = 0
 	w.run(15 * time.Minute)
 	changes := w.cash.changes
-	if dawdle(1500*ms + 2*slowSpell); w.cash.changes == changes {
+	if dawdle(1500 * ms); w.cash.changes == changes {
 		t.Error("after a long calm, a dawdler stays")
 	}
 }

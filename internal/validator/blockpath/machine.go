@@ -183,7 +183,7 @@ func (m *Machine) greetLeader() {
 	m.reoffer()
 	m.pool.NewLeader(m.now)
 	m.admission.throttle.NewLeader()
-	m.judge.newTerm(m.now, m.view.Height)
+	m.judge.newTerm(m.view.Height)
 	m.forgetLinks()
 	m.pace.reported = false
 	m.certifier.askedAt = time.Time{} // The last leader may have stretched the wait between two questions.

@@ -82,8 +82,10 @@ func (m *Machine) patience() time.Duration {
 	return leastPatience + 3*(m.Stretch()+m.pace.trip) + 2*m.pace.effort
 }
 
+const leastWindow = 3
+
 // window is how many blocks a leader may have proposed that are not yet certified.
-func (m *Machine) window() int { return 3 + int(min(2*m.pace.trip/m.Gap(), Window/8)) }
+func (m *Machine) window() int { return leastWindow + int(min(2*m.pace.trip/m.Gap(), Window/8)) }
 
 func (m *Machine) learn(b Block) {
 	p := &m.pace

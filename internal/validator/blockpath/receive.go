@@ -75,8 +75,10 @@ func (m *Machine) pressing(p *peer) bool {
 }
 
 // hasWaited reports whether a source's oldest delivery has waited some multiple of the time for which a patient one is left.
+// Crowding stretches that only to a tick, because a probe and its answer are both left while their sender counts the silence.
 func (m *Machine) hasWaited(p *peer, times int) bool {
-	left := max(limits.PatienceMs*time.Millisecond, m.longestGap())
+	most := max(limits.TickMs*time.Millisecond, 2*m.LeastGap)
+	left := min(max(limits.PatienceMs*time.Millisecond, m.longestGap()), most)
 	return len(p.arrivals) > 0 && m.due(p.arrivals[0].at.Add(time.Duration(times)*left))
 }
 

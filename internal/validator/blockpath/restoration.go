@@ -30,12 +30,17 @@ type restoration struct {
 const (
 	warnEvery        = 10 * time.Second
 	standsStillAfter = 2*heartbeatEvery + time.Second
+	// orderedWhileWaiting bounds the blocks that a ledger orders with no certificate. A driver queues half a Window, and has two
+	// more in hand. A restored validator can execute no more than that unless it signs, so there is little to spare.
+	orderedWhileWaiting = Window/2 + 4
 )
 
 // holdIfRestored also begins to hold at a new epoch. The old one may have ordered blocks past its end, which the backup's log
-// counted, so FirstNew may be too high.
+// counted, so FirstNew may be too high. So it is if the backup was made while an earlier restore waited, since that went on
+// ordering blocks. Those follow a pause, and are the last of the log.
 func (m *Machine) holdIfRestored(r *round, before *ledger.View) {
-	isNew := r.height >= m.FirstNew || m.view.TimeMs >= m.RestoredMs || before.Unsealed != nil
+	mayHaveWaited := m.timeline[len(m.timeline)-1].afterPause && r.height+orderedWhileWaiting >= m.FirstNew
+	isNew := r.height >= m.FirstNew || m.view.TimeMs >= m.RestoredMs || before.Unsealed != nil || mayHaveWaited
 	if m.RestoredMs != 0 && !m.restoration.holding && isNew {
 		m.FirstNew, m.restoration = r.height, restoration{holding: true, warnedAt: m.now, shortAt: m.now}
 	}
@@ -45,7 +50,20 @@ func (m *Machine) holdIfRestored(r *round, before *ledger.View) {
 // is making blocks. One that stands still may have a block under way with batches that this validator has never seen.
 // A ledger that is waiting after a restore of its own soon stands still, and two such must not wait for each other.
 func (m *Machine) Current() bool {
-	return m.caughtUp && !m.replay.behind && (m.restoration.holding || m.now.Sub(m.judge.executedAt) < standsStillAfter)
+	moving := m.now.Sub(m.judge.executedAt) < standsStillAfter
+	return m.caughtUp && !m.replay.behind && (moving || m.restoration.holding || m.lacksOnlyShares())
+}
+
+// lacksOnlyShares is how a seat that was not restored can tell that others are holding back: a quorum is in touch, and has
+// ordered as many blocks as a leader may propose without their certificates.
+func (m *Machine) lacksOnlyShares() bool {
+	inTouch := 1
+	for seat, at := range m.certifier.answeredAt {
+		if seat != m.seat && m.now.Sub(at) < standsStillAfter {
+			inTouch++
+		}
+	}
+	return inTouch >= limits.Quorum && len(m.certifier.executed) >= leastWindow
 }
 
 // confirms reports whether a position shows that its sender has seen nothing that a restore has lost.

@@ -235,3 +235,25 @@ func TestANewcomerThatWasGivenABackupSignsOnceItHasItsSeat(t *testing.T) {
 	height := l.View().Height
 	w.until("the new seats certify a block", 5*time.Second, func() bool { return l.seat(0).certified > height })
 }
+
+// On each ledger two seats have kept their disks, and three are restored. Those that wait for nothing themselves must still
+// confirm the other ledger, however long theirs has stood.
+func TestTwoLedgersThatAreRestoredInPartConfirmEachOther(t *testing.T) {
+	w := newWorld(t)
+	w.cross(crossing)
+	w.settle()
+	w.tamper = partition
+	for _, l := range []*toy{w.cash, w.fx} {
+		l.seat(5).dead, l.seat(6).dead = true, true
+		for _, v := range l.View().Validators.GetValidators()[2:5] {
+			l.start(v.GetName(), w.now.UnixMilli())
+		}
+	}
+	w.run(10 * time.Second)
+	for _, l := range []*toy{w.cash, w.fx} {
+		l.each(func(v *validator) { v.busy = true }) // A driver executes only so many blocks that lack a certificate.
+	}
+	w.run(10 * time.Second)
+	w.tamper = nil
+	w.until("both are confirmed", 10*time.Second, func() bool { return w.cash.seat(4).confirmed && w.fx.seat(4).confirmed })
+}

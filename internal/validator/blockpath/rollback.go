@@ -1,12 +1,14 @@
 package blockpath
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
@@ -58,10 +60,35 @@ func (t timeline) excludes(header *wire.Header) bool {
 func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn func()) {
 	validators := m.view.Validators
 	header, err := certify.ParseHeader(m.Consortium, m.name, latest.GetHeader())
-	if err != nil || header.GetEpoch() != validators.GetEpoch() || !m.timeline.excludes(header) {
+	if err != nil || header.GetEpoch() != validators.GetEpoch() {
 		goOn()
 		return
 	}
+	prove := func() { m.proveRollback(from, validators, latest, header, goOn) }
+	switch p := m.peer(from.Ledger); {
+	case m.timeline.excludes(header):
+		prove()
+	case p == nil || header.GetHeight() > m.certifier.first || p.compared == certify.HeaderDigest(latest.GetHeader()):
+		goOn()
+	default: // The timeline begins at this validator's start, and a lost batch may have reached the peer since then.
+		var ours []*wire.Certificate
+		var read int
+		m.start(func() { ours, read = m.Archived(header.GetHeight(), 1) }, func() {
+			if m.bill(budget.Lookup + budget.Read(read)); len(ours) > 0 && !bytes.Equal(ours[0].GetHeader(), latest.GetHeader()) {
+				prove()
+				return
+			}
+			p.compared = certify.HeaderDigest(latest.GetHeader())
+			goOn()
+		})
+	}
+}
+
+// proveRollback checks the certificate of a header that is not in this history.
+func (m *Machine) proveRollback(
+	from mesh.Peer, validators *wire.ValidatorSet, latest *wire.Certificate, header *wire.Header, goOn func(),
+) {
+	var err error
 	m.start(func() { _, err = certify.Open(m.Verifier, m.Consortium, validators, latest) }, func() {
 		if err != nil {
 			if from.Key != (mesh.Key{}) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
@@ -49,7 +50,9 @@ type peer struct {
 	urgentSince time.Time
 	// usualBytes is a moving average of the size of its batches in this validator's proposals.
 	usualBytes int
-	out        outbox
+	// compared is the digest of the last header of this ledger that it has shown, and that the archive did not contradict.
+	compared identity.Digest
+	out      outbox
 }
 
 func (m *Machine) peer(name string) *peer {

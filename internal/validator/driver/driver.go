@@ -54,8 +54,8 @@ type Host interface {
 	Final(*Executed)
 	// Publish hands the next block to those who may be told of it, now that it is certified.
 	Publish(*Executed, *wire.Certificate) error
-	// SyncPublished makes the certificates that have been published durable. It is never called during Publish.
-	SyncPublished() error
+	// SyncPublished returns a function that makes the certificates so far durable. Only that function may run beside Publish.
+	SyncPublished() func() error
 	// Confirmed is called when a restored ledger may sign again.
 	Confirmed() error
 }
@@ -98,11 +98,16 @@ type Driver struct {
 	decoder decoder
 	view    atomic.Pointer[ledger.View]
 
+	following following
+	// syncing has the syncs of handovers, for which later blocks need not wait.
+	syncing thread.Group
+
 	// Only the engine's thread touches these.
 	replay        replay
 	ended         []endedEpoch
 	ahead         execution
 	cautiousUntil time.Time
+	lag           lag
 
 	// sealing is the one block that may be being sealed behind the executor.
 	sealing  thread.Group
@@ -134,7 +139,7 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 	config.Path.RoundTrip = d.config.RoundTrip
 	d.Door = NewDoor(config.View.Validators.GetLedger(), d.runtime)
 	config.Path.Budget, config.Order.Budget = d.accounts, d.accounts
-	d.sealing.Runtime, d.path.tasks.Runtime = d.runtime, d.runtime
+	d.sealing.Runtime, d.syncing.Runtime, d.path.tasks.Runtime = d.runtime, d.runtime, d.runtime
 	d.path.role, d.path.overhear = config.Role, config.Overhear
 	d.follow(config.View)
 	d.path.machine = blockpath.New(config.Path, config.View, config.Outbox)
@@ -168,6 +173,7 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 func (d *Driver) Run(hosts ...func(context.Context) error) {
 	d.runtime.All(d.ctx, d.stop, append(hosts, d.engine.Run, d.runPath, d.publish, d.persist, d.watchEpoch)...)
 	d.sealing.Wait()
+	d.syncing.Wait()
 }
 
 // View is the ledger as of the last block that was executed.

@@ -28,8 +28,10 @@ type Executed struct {
 	signed       bool
 	// current says that the ledger was not far past this block when it was executed.
 	current bool
-	// heavy says that its State is at least heavyState.
-	heavy bool
+	// lags says that it was executed more than stalledAfter behind the ledger.
+	lags bool
+	// heavy says that its State is at least heavyState, and rotating that it was saved for a step of a rotation.
+	heavy, rotating bool
 }
 
 // Propose implements order.Application.
@@ -50,7 +52,8 @@ func (d *Driver) Gap() time.Duration { return time.Duration(d.path.stretch.Load(
 // Deliver implements order.Application.
 func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	began := d.runtime.Now()
-	signers := d.View().Validators
+	before := d.View()
+	signers := before.Validators
 	e, err := d.execute(ordered.Payload, began)
 	if err != nil {
 		return nil, err
@@ -59,6 +62,7 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	d.host.Final(done)
 	done.PayloadBytes, done.signed = len(ordered.Payload), d.Seat() >= 0
 	done.current = ordered.Behind <= behindBlocks && d.engine.CaughtUp()
+	done.lags = d.lag.after(ordered, began) > stalledAfter
 	if done.Header.GetNext() != nil {
 		if err := d.secure(done.View.Height - 1); err != nil {
 			return nil, err
@@ -70,6 +74,7 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 		if err := d.capture(done); err != nil {
 			return nil, err
 		}
+		done.rotating = before.Unsealed != nil || before.Rotation == nil && done.View.Rotation != nil
 	}
 	seen := blockpath.Block{
 		Payload: ordered.Payload, Decoded: decoded.block, Result: done.Result, Record: d.recordOf(ordered), Behind: ordered.Behind,
@@ -97,7 +102,7 @@ func (d *Driver) secure(height uint64) error {
 			return context.Cause(d.ctx)
 		}
 	}
-	return d.host.SyncPublished()
+	return d.host.SyncPublished()()
 }
 
 // seal hashes and signs a block, and passes it on.

@@ -30,7 +30,7 @@ func (*slowHost) Send(...mesh.Message)                         {}
 func (*slowHost) Follow(mesh.Roster)                           {}
 func (*slowHost) Decode([]byte, ledger.Verifier) *ledger.Block { return &ledger.Block{} }
 func (*slowHost) Final(*driver.Executed)                       {}
-func (*slowHost) SyncPublished() error                         { return nil }
+func (*slowHost) SyncPublished() func() error                  { return func() error { return nil } }
 func (*slowHost) Prepare(*ledger.Block)                        {}
 
 func (h *slowHost) Execute([]byte, *ledger.Block, time.Time) (*driver.Executed, error) {

@@ -66,6 +66,9 @@ type checkpoint struct {
 	mark
 	// overtaken is raised when the next checkpoint is waiting.
 	overtaken thread.Signal
+	// A rotation calls for a checkpoint when it is approved and when it is sealed, and the next rotation may follow at once. So
+	// these are written without delay, or blocks would wait for them. They prune nothing, since the newcomer may still need it.
+	rotating bool
 }
 
 // publish waits for each block's certificate, and hands the block to those who may now be told of it.
@@ -87,13 +90,17 @@ func (d *Driver) publish(ctx context.Context) error {
 		if err := d.host.Publish(block, certificate); err != nil {
 			return err
 		}
+		if block.Header.GetNext() != nil {
+			d.keepHandover(certificate)
+		}
 		d.progress.note(block)
 		logged += int64(block.PayloadBytes) + blockOverhead
 		if block.State != nil {
 			overtaken.Raise()
 			overtaken = thread.NewSignal()
-			next := checkpoint{block.State, mark{block.View.Height, logged}, overtaken}
-			if block.heavy { // The next cannot overtake it, since that is not captured until this has been written.
+			next := checkpoint{block.State, mark{block.View.Height, logged}, overtaken, block.rotating}
+			// The next cannot overtake a heavy one, since it is not captured until that has been written.
+			if block.heavy || block.rotating {
 				overtaken.Raise()
 			}
 			if err := thread.Send(ctx, d.runtime, d.checkpoints, next); err != nil {
@@ -119,7 +126,9 @@ func (d *Driver) persist(ctx context.Context) error {
 			return err
 		}
 		<-d.unwritten
-		d.marks = append(d.marks, next.mark)
+		if d.marks = append(d.marks, next.mark); next.rotating {
+			continue
+		}
 		for ; d.marks[0].height < keep.Offered && next.logged-d.marks[0].logged >= keep.Bytes; d.marks = d.marks[1:] {
 			d.engine.Prune(d.marks[0].height)
 		}

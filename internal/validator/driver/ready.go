@@ -23,9 +23,11 @@ type progress struct {
 	moved  thread.Signal
 	// currentAt is when the last block that was current had been executed.
 	currentAt atomic.Pointer[time.Time]
+	lags      atomic.Bool
 }
 
 func (p *progress) note(block *Executed) {
+	p.lags.Store(block.lags)
 	if p.height.Store(block.View.Height); block.current {
 		at := block.At
 		p.currentAt.Store(&at)
@@ -33,15 +35,27 @@ func (p *progress) note(block *Executed) {
 	p.moved.Raise()
 }
 
+// KeepsUp reports whether a new block has lately been published.
+func (d *Driver) KeepsUp() bool {
+	at := d.progress.currentAt.Load()
+	return at != nil && d.runtime.Now().Sub(*at) <= stalledAfter
+}
+
 // Stalled says why the ledger cannot count on this validator for its next block. It returns "" if it can.
 func (d *Driver) Stalled() string {
-	at := d.progress.currentAt.Load()
-	if at == nil {
+	if d.progress.currentAt.Load() == nil {
 		return "it has not yet seen a new block certified"
 	}
-	if d.runtime.Now().Sub(*at) > stalledAfter {
+	if !d.KeepsUp() {
 		return fmt.Sprintf("it has not kept up with a new block for over %v: it is cut off, its disk or its CPU is stuck, "+
 			"or the ledger has no quorum", stalledAfter)
+	}
+	if d.progress.lags.Load() {
+		return fmt.Sprintf("it is over %v behind its ledger: it is catching up, or its disk or its CPU is too slow", stalledAfter)
+	}
+	// Until a newcomer's handover is certified, the ledger needs five of the old set, and its signature is of no use.
+	if !d.Signing() {
+		return "no block has been certified since it took its seat"
 	}
 	var withholds bool
 	if d.Look(func(m *blockpath.Machine) { withholds = m.Withholds() }); withholds {

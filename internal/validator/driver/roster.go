@@ -1,7 +1,9 @@
 package driver
 
 import (
+	"bytes"
 	"slices"
+	"sync"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/validator/mesh"
@@ -23,13 +25,49 @@ func rosterOf(view *ledger.View) mesh.Roster {
 	return roster
 }
 
+// following is what the host was last told to follow. The engine's thread and the one that publishes both add to it.
+type following struct {
+	mu     sync.Mutex
+	roster mesh.Roster
+	// certified is the last handover that has been published.
+	certified *wire.Certificate
+}
+
 func (d *Driver) follow(view *ledger.View) {
-	d.view.Store(view)
 	roster := rosterOf(view)
 	published := d.progress.height.Load()
 	d.ended = slices.DeleteFunc(d.ended, func(e endedEpoch) bool { return e.last <= published })
 	for _, e := range d.ended {
 		roster.Guests = slices.Concat(roster.Guests, e.validators.GetValidators())
+	}
+	d.following.mu.Lock()
+	defer d.following.mu.Unlock()
+	d.view.Store(view)
+	d.following.roster = roster
+	d.tellHost()
+}
+
+// keepHandover syncs a handover's certificate, and lets the mesh show it, without waiting until it is in the log. Getting it
+// there takes five of the new set. Those could not make it again after a power cut, and some of them may be so far behind that
+// they need a snapshot, for which they must know that the newcomer's word counts.
+func (d *Driver) keepHandover(certificate *wire.Certificate) {
+	syncArchive := d.host.SyncPublished()
+	d.syncing.Go(func() {
+		if err := syncArchive(); err != nil {
+			d.stop(err)
+		}
+	})
+	d.following.mu.Lock()
+	defer d.following.mu.Unlock()
+	d.following.certified = certificate
+	d.tellHost()
+}
+
+// tellHost is called with the lock.
+func (d *Driver) tellHost() {
+	roster, certified := d.following.roster, d.following.certified
+	if certified != nil && bytes.Equal(certified.GetHeader(), d.View().Unsealed) {
+		roster.Handovers = append(slices.Clip(roster.Handovers), certified)
 	}
 	d.host.Follow(roster)
 }

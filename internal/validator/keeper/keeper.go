@@ -14,6 +14,7 @@ package keeper
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -77,7 +78,10 @@ type keeper struct {
 	seats *wire.ValidatorSet
 }
 
-// Run returns when the history is safe with the seats, or the context ends.
+// ErrStopped means that a keeper's context ended while it was still needed.
+var ErrStopped = errors.New("stopped before five seats had the history; start it again, and do not delete its data")
+
+// Run returns nil only when the history is safe with the seats.
 func Run(ctx context.Context, config Config) error {
 	k := &keeper{
 		Config: config, lender: archive.Lender{Archive: config.Archive}, poller: Poller{Dialer: config.Dialer},
@@ -107,8 +111,7 @@ func Run(ctx context.Context, config Config) error {
 	for began := time.Now(); !k.safe(ctx); {
 		select {
 		case <-ctx.Done():
-			k.Log.Warn("stopped before five seats had the history; start it again, and do not delete its data")
-			return nil
+			return ErrStopped
 		case err := <-failed:
 			return err
 		case <-time.After(min(firstPoll+time.Since(began)/waitPerPoll, lastPoll)):

@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"strings"
@@ -47,8 +48,8 @@ func keep(t *testing.T, seats *wire.ValidatorSet, limit int64, mounted bool) (ad
 			Retirement: &nodepb.Retirement{Validators: seats, Seat: successor}, Archive: past, Limit: limit, Listener: listener,
 			Clock: func() time.Time { return now }, Log: slog.New(slog.DiscardHandler),
 		})
-		if err != nil {
-			t.Error(err)
+		if wasStopped := t.Context().Err() != nil; wasStopped != errors.Is(err, keeper.ErrStopped) || !wasStopped && err != nil {
+			t.Errorf("it ended with %v, and its context with %v", err, t.Context().Err())
 		}
 	}()
 	t.Cleanup(func() { <-stopped })

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 )
 
 const (
@@ -30,6 +31,9 @@ type conn struct {
 	process uint64
 	// cloned is set if the listener has heard this validator's key from two processes.
 	cloned bool
+	// knownEpoch is the newest epoch of this ledger that the other end knew of when its greeting ended, at greetedAt.
+	knownEpoch uint64
+	greetedAt  time.Time
 }
 
 func newConn(raw net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *conn {

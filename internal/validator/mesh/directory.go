@@ -15,7 +15,7 @@ type Roster struct {
 	Validators *wire.ValidatorSet
 	// Guests follow this ledger without a seat: an approved newcomer, or those who have yet to certify a handover.
 	Guests []*wire.Validator
-	// Handovers[n] ended this ledger's epoch n.
+	// Handovers[n] ended this ledger's epoch n. The last may be one that is certified and not yet in the log.
 	Handovers []*wire.Certificate
 	// Peers are the other ledgers.
 	Peers []*wire.ValidatorSet

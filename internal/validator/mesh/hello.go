@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -172,7 +173,7 @@ func (g *greeting) hear() error {
 	if err := g.take(f.message); err != nil {
 		return err
 	}
-	g.conn.process = g.heard.GetProcess()
+	g.conn.process, g.conn.knownEpoch, g.conn.greetedAt = g.heard.GetProcess(), g.heard.GetYourEpoch(), time.Now()
 	taken := last.GetYourEpoch() < g.heard.GetYourEpoch() && g.heard.GetYourEpoch() <= g.said.GetEpoch()
 	if last != nil && !taken && g.theirs.GetEpoch() == epoch && !g.finished() {
 		if g.futile++; g.futile > 1 {

@@ -1,19 +1,35 @@
 package mesh
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
-var errRegreeting = errors.New("it is being made again, to hear of handovers")
+var errRegreeting = errors.New("it is being made again, to show handovers")
 
-// Regreet makes the links to this ledger's validators again. Handovers are shown only as a link is made, and a validator
-// that was starting at that moment had none to show yet.
+// Knows reports whether a validator of this ledger has heard of an epoch, and of every handover that this one can show. If not,
+// their link is made again. Handovers are shown only as a link is made, and a validator that was starting had none to show yet.
+func (m *Mesh) Knows(peer Key, epoch uint64) bool {
+	l := m.link(id{m.ledger, peer})
+	if l == nil {
+		return false
+	}
+	epoch = max(epoch, uint64(len(m.directory.handovers())))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := l.current
+	knows := s != nil && s.knownEpoch >= epoch
+	if !knows && s != nil && time.Since(s.greetedAt) >= redialEvery {
+		l.drop(s, errRegreeting)
+	}
+	return knows
+}
+
+// Regreet makes those links within this ledger again on which a handover has not been shown.
 func (m *Mesh) Regreet() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for who, l := range m.links {
-		if who.ledger == m.ledger {
-			l.mu.Lock()
-			l.drop(l.current, errRegreeting)
-			l.mu.Unlock()
+	for _, e := range m.directory.all() {
+		if e.Ledger == m.ledger {
+			m.Knows(e.Key, 0)
 		}
 	}
 }

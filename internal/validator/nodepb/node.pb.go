@@ -971,7 +971,9 @@ type Run struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Blocks []*Archived            `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// The large block has more leaves.
-	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	More bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// The sender has done without the blocks below this height for good. It is zero while it still hopes to copy them.
+	GivenUpBelow  uint64 `protobuf:"varint,3,opt,name=given_up_below,json=givenUpBelow,proto3" json:"given_up_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1018,6 +1020,13 @@ func (x *Run) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *Run) GetGivenUpBelow() uint64 {
+	if x != nil {
+		return x.GivenUpBelow
+	}
+	return 0
 }
 
 // Retirement is what a validator that has been replaced needs in order to keep its history for the others.
@@ -1167,10 +1176,11 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x04skip\x18\x02 \x01(\rR\x04skip\x12'\n" +
 	"\x03run\x18\x03 \x01(\v2\x15.calltree.node.v1.RunR\x03run\x126\n" +
 	"\thandovers\x18\x04 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x12\x1b\n" +
-	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\"M\n" +
+	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\"s\n" +
 	"\x03Run\x122\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x1a.calltree.node.v1.ArchivedR\x06blocks\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x8f\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12$\n" +
+	"\x0egiven_up_below\x18\x03 \x01(\x04R\fgivenUpBelow\"\x8f\x01\n" +
 	"\n" +
 	"Retirement\x129\n" +
 	"\n" +

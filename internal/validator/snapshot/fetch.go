@@ -62,16 +62,14 @@ type message struct {
 }
 
 // Receive takes a message from a validator of this ledger, which may be lying. During a fetch it waits to be heard.
+// Nothing is answered before the first fetch, since a validator that is starting has yet to read what it knows.
 func (f *Fetcher) Receive(from order.NodeKey, encoded []byte) {
 	finished, transfer := f.finished.Load(), &nodepb.Transfer{}
-	if untrusted.UnmarshalPeer(encoded, transfer) != nil {
+	if finished == nil || untrusted.UnmarshalPeer(encoded, transfer) != nil {
 		return
 	}
 	if transfer.GetList() { // It has nothing to offer, but the asker may need its seat to make five.
-		f.send(from, &nodepb.Transfer{Step: &nodepb.Transfer_Held{Held: &nodepb.Held{}}})
-		return
-	}
-	if finished == nil {
+		f.answer(from, &nodepb.Held{})
 		return
 	}
 	select {
@@ -167,7 +165,8 @@ func (f *Fetcher) confirmed(held map[order.NodeKey][]uint64, seats []order.NodeK
 	answered := 0
 	for _, seat := range seats {
 		heights, heard := held[seat]
-		if len(heights) > 0 || (heard || bytes.Equal(seat[:], self)) && time.Since(f.began) >= aloneAfter {
+		heard = heard || bytes.Equal(seat[:], self) && f.Agrees(seat)
+		if len(heights) > 0 || heard && time.Since(f.began) >= aloneAfter {
 			answered++
 		}
 	}

@@ -18,7 +18,7 @@ import (
 
 // A pin keeps old state and old blocks on disk, and makes this validator read its whole state. So a peer has one pin at
 // a time, and both its rest between pins and the life of a pin grow with the time that the reading took. An asker on
-// a slow link keeps its pin beyond that life for as long as it makes progress, unless this validator's disk is filling.
+// a slow link keeps its pin beyond that life for as long as it makes progress, unless this validator's disk is nearly full.
 const (
 	pinIdle     = 30 * time.Second
 	pinLife     = time.Minute
@@ -161,7 +161,7 @@ func (s *Server) list(to order.NodeKey) {
 	if p := s.pins[to]; p != nil {
 		held.Heights, p.used = append(held.Heights, p.height), time.Now()
 	}
-	s.send(to, &nodepb.Transfer{Step: &nodepb.Transfer_Held{Held: held}})
+	s.answer(to, held)
 }
 
 func (s *Server) pin(peer order.NodeKey, height uint64) {

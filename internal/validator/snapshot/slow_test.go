@@ -79,9 +79,9 @@ func TestRequestsThatALinkHasLostAreMadeAgain(t *testing.T) {
 	})
 }
 
-func TestAPinLapsesWithoutProgressOrWhenTheDiskFills(t *testing.T) {
+func TestAPinLapsesWithoutProgressOrWhenTheDiskIsFull(t *testing.T) {
 	for name, test := range map[string]struct{ progress, cramped, kept bool }{
-		"progress": {true, false, true}, "no progress": {false, false, false}, "a filling disk": {true, true, false},
+		"progress": {true, false, true}, "no progress": {false, false, false}, "a full disk": {true, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -6,8 +6,8 @@
 //
 // That holds only if the signers are the ledger's present validators, and an asker with an old or empty disk may know only
 // a past set, of which four keys may have been kept. So it first waits until five seats of its set have answered. One of
-// them is then honest, and would have shown the handovers to a later set when its link was made. A seat that has no
-// checkpoint may know of none, so it counts only after a wait.
+// them is then honest, and an honest validator answers only an asker that knows all its handovers.
+// A seat that has no checkpoint may know of none, so it counts only after a wait.
 package snapshot
 
 import (
@@ -40,7 +40,9 @@ type Config struct {
 	Ledger     string
 	Key        crypto.Signer
 	Network    order.Network
-	// Cramped reports whether the disk is filling. It is only for a Server, and may be nil.
+	// Agrees reports whether an asker, which may be this validator, knows of the latest epoch that this one has been in.
+	Agrees func(asker order.NodeKey) bool
+	// Cramped reports whether the disk is down to its reserve. It is only for a Server, and may be nil.
 	Cramped func() bool
 	// Crowding is long while the machines are short of CPU. It is only for a Server, and may be nil.
 	Crowding func() time.Duration
@@ -54,6 +56,13 @@ func Digest(consortium []byte, ledger string, manifest []byte) identity.Digest {
 
 // listing asks which checkpoints a validator holds. It also keeps the asker's pin there.
 var listing = &nodepb.Transfer{Step: &nodepb.Transfer_List{List: true}}
+
+// answer says which checkpoints this validator holds, unless that would confirm a set which has been replaced.
+func (c *Config) answer(asker order.NodeKey, held *nodepb.Held) {
+	if c.Agrees(asker) {
+		c.send(asker, &nodepb.Transfer{Step: &nodepb.Transfer_Held{Held: held}})
+	}
+}
 
 func pinOf(height uint64) *nodepb.Transfer {
 	return &nodepb.Transfer{Step: &nodepb.Transfer_Pin{Pin: height}}

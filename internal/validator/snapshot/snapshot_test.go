@@ -88,6 +88,7 @@ func (l *ledger) config(seat int, tamper func([]byte) []byte) snapshot.Config {
 	return snapshot.Config{
 		Consortium: []byte("consortium"), Ledger: "cash", Key: committee.Keys[seat].Node,
 		Network: link{l, key(seat), tamper}, Log: slog.New(slog.DiscardHandler),
+		Agrees: func(order.NodeKey) bool { return true },
 	}
 }
 
@@ -118,9 +119,13 @@ func (l *ledger) fetcher() *snapshot.Fetcher {
 	return fetcher
 }
 
-// attend starts a seat that has no checkpoint.
+// attend starts a seat that has no checkpoint, and has looked for one in vain.
 func (l *ledger) attend(seat int) {
-	l.nodes.LoadOrStore(key(seat), snapshot.NewFetcher(l.config(seat, nil), nil))
+	fetcher := snapshot.NewFetcher(l.config(seat, nil), nil)
+	over, cancel := context.WithCancel(l.t.Context())
+	cancel()
+	_, _ = fetcher.Fetch(over, 0, nil)
+	l.nodes.LoadOrStore(key(seat), fetcher)
 }
 
 // witness is a seat that lists a checkpoint that too few hold, and vouches for nothing.

@@ -27,6 +27,8 @@ const (
 	// decisions a second, or one for each placesPerRate trees that the ledger's governance has made room for, if that is more.
 	leastRate     = 2500
 	placesPerRate = 16
+	// The second of those lapses once trees have taken over slowTree of their time for settledAfter, since the rate is then known.
+	slowTree = 0.75
 
 	// The limit on a dominant submitter settles where blocks take NoticeableStrain.
 	NoticeableStrain = 1500 * time.Microsecond
@@ -62,6 +64,8 @@ type Throttle struct {
 	all, quickRate, slowRate float64
 	dominant                 limit
 	assumedRate              float64
+	// slowFor grows while trees are slow, and shrinks as fast while they are not.
+	slowFor time.Duration
 	// others is how many calls all but the largest submitter have lately had.
 	others float64
 	// accustomed is how many the largest submitter usually had when the load through this validator last fitted, and
@@ -139,7 +143,8 @@ func (t *Throttle) floods(submitter string) bool {
 
 // Judge moves the limits, given this ledger's strain and the time that distance and the gaps between blocks may add to a tree.
 func (t *Throttle) Judge(now time.Time, strain, distance, gaps time.Duration) {
-	periods := float64(now.Sub(t.judgedAt)) / float64(Period)
+	passed := now.Sub(t.judgedAt)
+	periods := float64(passed) / float64(Period)
 	t.judgedAt = now
 	largest := 0
 	for _, count := range t.calls {
@@ -150,7 +155,8 @@ func (t *Throttle) Judge(now time.Time, strain, distance, gaps time.Duration) {
 	decided := float64(max(t.ordered+t.judgedTotal-t.total, 0)) / (periods * Period.Seconds())
 	t.quickRate = decided + (t.quickRate-decided)*math.Pow(memory, periods)
 	t.slowRate, t.judgedTotal = decided+(t.slowRate-decided)*math.Pow(peakFade, periods), t.total
-	t.all = max(max(t.quickRate, t.slowRate)*(longestTree+distance+gaps).Seconds(), t.assumedRate*(longestTree+distance).Seconds())
+	measured := max(t.quickRate, t.slowRate) * (longestTree + distance + gaps).Seconds()
+	t.all = max(measured, t.floorRate(passed, measured)*(longestTree+distance).Seconds())
 	// Calls that came through other validators make trees seem slow, so a flood gains nothing by moving to this one.
 	if t.pressed || !t.brisk(t.taken, periods) {
 		t.unfitAt = now
@@ -168,6 +174,20 @@ func (t *Throttle) Judge(now time.Time, strain, distance, gaps time.Duration) {
 		t.dominant.calls = min(t.dominant.calls, max(t.granted, leastCalls))
 	}
 	t.taken, t.ordered, t.pressed = 0, 0, false
+}
+
+// floorRate returns the least rate to assume. More trees in flight make each one dearer, so a ledger that went on assuming a
+// rate which it cannot reach would stay overloaded.
+func (t *Throttle) floorRate(passed time.Duration, measured float64) float64 {
+	if float64(t.total) > max(slowTree*measured, leastCalls) {
+		t.slowFor = min(t.slowFor+min(passed, settledAfter/3), 2*settledAfter) // One stall says little.
+	} else {
+		t.slowFor -= min(passed, t.slowFor)
+	}
+	if t.slowFor > settledAfter {
+		return leastRate
+	}
+	return t.assumedRate
 }
 
 // brisk judges how long trees take from how many have begun, by Little's law.

@@ -127,6 +127,19 @@ func TestOverloadKeepsTheRateAndShortBlocksAndThenEnds(t *testing.T) {
 	}
 }
 
+func TestRoomForManyTreesIsNoLongerAssumedOnceTheLedgerIsOverloaded(t *testing.T) {
+	n := newNetwork()
+	n.throttle.Size(1 << 20)
+	n.run(10*time.Second, evenly(3*capacity))
+	during := n.run(20*time.Second, evenly(3*capacity))
+	if rate := float64(sum(during.taken)) / 20; rate < 0.8*capacity || during.longestBlock > 150*time.Millisecond {
+		t.Fatalf("%.0f calls a second of %.0f, in blocks of up to %v", rate, capacity, during.longestBlock)
+	}
+	if n.run(10*time.Second, nil); n.throttle.Limit() < 45_000 {
+		t.Fatalf("after a rest, the limit is %d", n.throttle.Limit())
+	}
+}
+
 func TestOneStallNearCapacityIsSoonMadeUp(t *testing.T) {
 	n, rates := newNetwork(), evenly(0.85*capacity)
 	n.run(5*time.Second, rates)

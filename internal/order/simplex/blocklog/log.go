@@ -63,6 +63,8 @@ type Config struct {
 	FileBytes int64
 	// Checkpoint is the height of the application's state on disk. Open may drop blocks that are far below it.
 	Checkpoint uint64
+	// KeepBytes is how much of the log Open keeps in any case.
+	KeepBytes int64
 	// Seed chooses the salts of new files. Whoever can guess it could make a payload that passes for a record.
 	Seed uint64
 }

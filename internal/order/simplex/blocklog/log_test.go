@@ -268,6 +268,18 @@ func TestRestartReadsBackToTheCheckpointAndLittleFurther(t *testing.T) {
 	}
 }
 
+func TestRestartKeepsAsMuchAsTheOperatorHasAskedFor(t *testing.T) {
+	const blocks = 1000
+	l := must(Open(Config{FS: vfs.NewMem(), Dir: "log", FileBytes: 500, KeepBytes: 1 << 20}))
+	for height := uint64(1); height <= blocks; height++ {
+		l.Add(hashAt(height), blockAt(height))
+	}
+	l.Checkpoint = blocks
+	if l = reopen(t, l); len(l.blocks) != blocks {
+		t.Errorf("%d of %d blocks are left", len(l.blocks), blocks)
+	}
+}
+
 func TestFailedSyncIsNeverForgotten(t *testing.T) {
 	toggle := &errorfs.Toggle{Injector: errorfs.ErrInjected}
 	l := must(Open(Config{FS: errorfs.Wrap(vfs.NewMem(), toggle), Dir: "log", FileBytes: 1 << 20}))

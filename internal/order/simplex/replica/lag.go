@@ -34,8 +34,12 @@ func (r *Replica) reportedSyncMs() uint32 {
 	return 1 << bits.Len32(uint32(r.syncTime.Milliseconds()))
 }
 
-// measureLag returns how much longer than the usual round trip a quorum takes to vote.
+// measureLag returns how much longer than the usual round trip a quorum takes to vote. A guest deposes nobody, and its
+// timeout says only how often it asks. It hears nothing unasked, so it would never learn that a long wait had lost its reason.
 func (r *Replica) measureLag() time.Duration {
+	if r.seat == guest {
+		return r.syncTime
+	}
 	lags := make([]time.Duration, 0, limits.Seats)
 	for seat, key := range r.keys {
 		p := &r.peers[seat]

@@ -20,6 +20,9 @@ const (
 	// The first usualBackoff doublings stop at greatestTimeout. Only when that has run out too do further ones go past it.
 	usualBackoff    = 5
 	greatestBackoff = usualBackoff + 4
+	// A new leader may lack the last few blocks, and is given the time that they take on a link of 40 Mbit/s.
+	inheritedBlocks  = 4
+	perInheritedByte = 200 * time.Nanosecond
 )
 
 // pace is what a replica has learned of how fast its ledger is.
@@ -27,6 +30,9 @@ type pace struct {
 	// syncTime is that of its own disk, and lag is from measureLag.
 	syncTime, lag time.Duration
 	backoff       int
+	// inheritance is that time. It is granted until a block above inheritedHeight is final.
+	inheritance     time.Duration
+	inheritedHeight uint64
 }
 
 // unmeasured is the Pace of a host that gives none.
@@ -66,7 +72,7 @@ func (r *Replica) timeout() time.Duration {
 	if r.backoff > usualBackoff {
 		doubled = greatestTimeout << (r.backoff - usualBackoff)
 	}
-	return max(doubled, 6*r.lag)
+	return max(doubled, 6*r.lag) + r.inheritance
 }
 
 func (r *Replica) usualTimeout() time.Duration {
@@ -184,6 +190,9 @@ func (r *Replica) noteNotarization() {
 func (r *Replica) noteFinalization() {
 	r.withdrawWish()
 	r.bid()
+	if r.finalized.height > r.inheritedHeight {
+		r.inheritance = 0
+	}
 	r.backoff, r.expired = max(r.backoff-1, 0), r.expired && r.wish > r.term
 	r.restartTimer()
 	if r.Leader() != r.seat {
@@ -198,6 +207,12 @@ func (r *Replica) noteNewTerm() {
 		r.backoff = min(r.backoff+1, greatestBackoff)
 	}
 	r.headStart, r.expired = 0, false
+	r.inheritance, r.inheritedHeight = 0, r.notarized.height
+	for hash, n := r.notarized.hash, 0; n < inheritedBlocks; n++ {
+		size, _ := r.log.Size(hash)
+		r.inheritance = min(r.inheritance+time.Duration(size)*perInheritedByte, greatestTimeout/2)
+		hash, _ = r.log.Parent(hash)
+	}
 	r.greet = true // The old leader may have kept votes or certificates to itself.
 	r.restartTimer()
 }

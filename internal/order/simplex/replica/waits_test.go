@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -103,6 +104,30 @@ func TestARequestForBlocksIsRepeatedInANewTerm(t *testing.T) {
 		w.depose()
 		if w.run(leastTimeout); n.state.input != w.input {
 			t.Error("it still waits for the answer")
+		}
+	})
+}
+
+func TestALeaderThatMustFetchALargeBlockKeepsItsTerm(t *testing.T) {
+	const bytes, fetching = 4 << 20, 700 * time.Millisecond // That is 50 Mbit/s.
+	play(t, settledWorld(1), func(w *world) {
+		successor, watcher := w.seats[1], w.seats[3]
+		arrives, slot := time.Duration(math.MaxInt64), watcher.replica.slot()
+		w.padding = bytes
+		w.filter = func(_, to *node, m *Message) *Message {
+			lacks := to == successor && (m.Proposal != nil || m.Fetched != nil) && w.now < arrives
+			if lacks || m.Finalize.GetStatement().GetSlot() == slot {
+				return nil
+			}
+			return m
+		}
+		w.submit(w.nodes...)
+		w.await("the large block", func() bool { return watcher.replica.notarized.slot == slot })
+		w.padding, arrives = 0, w.now+fetching
+		w.depose()
+		w.seats[0].kill()
+		if w.order(); watcher.leader() != successor.replica.seat {
+			t.Errorf("seat %d leads", watcher.leader())
 		}
 	})
 }
