@@ -1,16 +1,20 @@
 package client_test
 
 import (
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/client/internal/dial"
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
 
@@ -19,11 +23,10 @@ type participants struct {
 	*script
 	client            *client.Client
 	title, port, idle *certifytest.Committee
-	applied           atomic.Bool
+	atLeader          atomic.Bool
 }
 
-// commitOnParticipants returns once the commit is saved. The root knows title in the given epoch.
-func commitOnParticipants(t *testing.T, titleEpoch uint64) *participants {
+func newParticipants(t *testing.T) *participants {
 	t.Helper()
 	p := &participants{script: newScript(t)}
 	p.slowApply, p.client = true, p.script.client()
@@ -36,17 +39,16 @@ func commitOnParticipants(t *testing.T, titleEpoch uint64) *participants {
 			t.Fatal(err)
 		}
 	}
-	var atLeader atomic.Bool
 	for seat, d := range p.doors {
 		d.take = func(requests []pool.Request) bool {
 			if requests[0].Kind != pool.Call {
-				atLeader.Store(seat == 0)
+				p.atLeader.Store(seat == 0)
 				return p.order(requests)
 			}
 			go p.with(func() {
 				leaves := p.execute(requests[0])
 				awaited := &wire.Awaited{Participants: make([]byte, len(leaves)), Streams: []*wire.AwaitedStream{
-					{Ledger: "idle", Sequence: 10}, {Ledger: "port", Sequence: 10}, {Ledger: "title", Sequence: 10, Epoch: titleEpoch},
+					{Ledger: "idle", Sequence: 10}, {Ledger: "port", Sequence: 10}, {Ledger: "title", Sequence: 10},
 				}}
 				request.SetParticipants(awaited, 0, leaves[0].GetOutcome(), func(ledger string) bool { return ledger != "idle" })
 				p.seal(nil, append(leaves, &wire.Leaf{Statement: &wire.Leaf_Awaited{Awaited: awaited}})...)
@@ -54,18 +56,23 @@ func commitOnParticipants(t *testing.T, titleEpoch uint64) *participants {
 			return true
 		}
 	}
-	for !atLeader.Load() { // From then on one session carries everything, in order.
+	return p
+}
+
+// commit returns once the client's call is saved.
+func (p *participants) commit() (applied *atomic.Bool) {
+	for !p.atLeader.Load() { // From then on one session carries everything, in order.
 		p.read()
 	}
-	saved := make(chan error, 1)
+	saved, applied := make(chan error, 1), new(atomic.Bool)
 	p.client.Go(client.Call{ID: "deal", Method: "cash/bank.pay", Signers: []client.Signer{alice}}, client.Callbacks{
 		Saved:   func(_ *client.Outcome, err error) { saved <- err },
-		Applied: func(_ *client.Outcome, err error) { p.applied.Store(err == nil) },
+		Applied: func(_ *client.Outcome, err error) { applied.Store(err == nil) },
 	})
 	if err := <-saved; err != nil {
-		t.Fatal(err)
+		p.t.Fatal(err)
 	}
-	return p
+	return applied
 }
 
 func (p *participants) read() { must(p.client.Read(patient(p.t), alice, "cash/bank/key")) }
@@ -77,15 +84,17 @@ func (p *participants) head(signers *certifytest.Committee, destination string, 
 	return &wire.Delivery{Certificate: signers.Seal(p.genesis.ID, &wire.Header{Height: 5, LeafRoot: root[:]}), Head: proof}
 }
 
-// hears has the root's validators receive a delivery, and reports whether the client then calls the commit applied.
-func (p *participants) hears(source string, delivery *wire.Delivery) bool {
+// hear has the root's validators receive a delivery.
+func (p *participants) hear(source string, delivery *wire.Delivery) {
 	for _, d := range p.doors {
 		d.server.Overhear(source, delivery)
 	}
-	for range 2 { // The first answer may share an update with the acknowledgement.
-		p.read()
-	}
-	return p.applied.Load()
+}
+
+// opens reports whether a client of the API would take a delivery for title's word.
+func (p *participants) opens(d *wire.Delivery) bool {
+	word := &wire.Acknowledgement{Ledger: "title", Certificate: d.Certificate, Head: d.Head}
+	return len(p.client.Trust().OpenAcknowledgements("cash", []*wire.Acknowledgement{word})) == 1
 }
 
 // rotateTitle shows the client a handover, and returns the next committee.
@@ -98,80 +107,106 @@ func (p *participants) rotateTitle() *certifytest.Committee {
 	return next
 }
 
-func TestACommitIsAppliedOnceEachOfItsParticipantsSaysSo(t *testing.T) {
-	p := commitOnParticipants(t, 0)
-	if p.hears("port", p.head(p.port, "cash", 10)) || p.hears("title", p.head(p.title, "cash", 9)) {
-		t.Fatal("applied before title has said so")
+// The leader may fail before it has put the acknowledgements in a block.
+func TestStatusNeverTakesBackApplied(t *testing.T) {
+	p := newParticipants(t)
+	applied := p.commit()
+	check := func() bool {
+		p.read() // Whatever the root's leader has sent by now has arrived.
+		p.read()
+		reported := applied.Load()
+		if reported && !must(p.client.Status(patient(t), alice, "cash", "alice", "deal")).Applied {
+			t.Fatal("the call was reported as applied, and its status then says that it is not")
+		}
+		return reported
 	}
-	if !p.hears("title", p.head(p.title, "cash", 11)) {
-		t.Error("both participants have applied it, and the client still waits")
+	p.hear("port", p.head(p.port, "cash", 10))
+	p.hear("title", p.head(p.title, "cash", 10))
+	check()
+	if p.apply("alice", "deal"); !check() {
+		t.Error("the root's own word does not count")
+	}
+}
+
+func TestASessionThatAsksIsPassedOneAcknowledgementOfEachParticipant(t *testing.T) {
+	p := newParticipants(t)
+	draft := must(client.Prepare(p.genesis.ID, pay("deal", alice)))
+	must(0, draft.Sign(alice))
+	conn := dial.Validator(p.committee.Set.Validators[0])
+	defer conn.Close()
+	stream := conn.Session(patient(t))
+	items := []*wire.Item{{Signed: &wire.Item_Call{Call: must(draft.Marshal())}}}
+	must(0, stream.Send(&wire.SubmitRequest{Items: items, Acknowledgements: true}))
+	var heard []string
+	readUntil := func(ends func(receipt.Statement) bool) {
+		for ended := false; !ended; {
+			update := must(stream.Receive())
+			for _, head := range p.client.Trust().OpenAcknowledgements("cash", update.Acknowledgements) {
+				heard = append(heard, fmt.Sprint(head.Header().Ledger, head.GetStreamHead().Applied))
+			}
+			ended = slices.ContainsFunc(must(p.client.Trust().OpenAll("cash", update.Excerpts)), ends)
+		}
+	}
+	readUntil(func(s receipt.Statement) bool { return s.GetAwaited() != nil })
+	p.hear("idle", p.head(p.idle, "cash", 10))
+	p.hear("port", p.head(p.port, "cash", 10))
+	// The first is too early. If the last were passed on, a participant's liar could send any number.
+	for _, applied := range []uint64{9, 11, 12} {
+		p.hear("title", p.head(p.title, "cash", applied))
+	}
+	p.apply("alice", "deal")
+	readUntil(func(s receipt.Statement) bool { return s.GetApplied() != nil })
+	if want := []string{"port10", "title11"}; !slices.Equal(heard, want) {
+		t.Errorf("the session heard %v, want %v", heard, want)
 	}
 }
 
 func TestAParticipantsNewValidatorsCanSayApplied(t *testing.T) {
-	for rootKnows := range uint64(2) {
-		p := commitOnParticipants(t, rootKnows)
-		p.hears("port", p.head(p.port, "cash", 10))
-		if !p.hears("title", p.head(p.rotateTitle(), "cash", 10)) {
-			t.Errorf("the root knows epoch %d, and the client still waits", rootKnows)
-		}
+	p := newParticipants(t)
+	if !p.opens(p.head(p.rotateTitle(), "cash", 10)) {
+		t.Error("their word does not count")
 	}
 }
 
 // The root's validators pass on what they are given, so each of these lies may as well be their own.
 func TestNoForgedAcknowledgementSaysApplied(t *testing.T) {
 	lies := []struct {
-		name       string
-		titleEpoch uint64
-		forge      func(*participants) *wire.Delivery
+		name  string
+		forge func(*participants) *wire.Delivery
 	}{
-		{"too few signers", 0, func(p *participants) *wire.Delivery {
+		{"too few signers", func(p *participants) *wire.Delivery {
 			d := p.head(p.title, "cash", 10)
 			d.Certificate = p.title.Certify(d.Certificate.Header, 0, 1, 2, 3)
 			return d
 		}},
-		{"another ledger's signatures", 0, func(p *participants) *wire.Delivery {
+		{"another ledger's signatures", func(p *participants) *wire.Delivery {
 			d := p.head(p.title, "cash", 10)
 			d.Certificate = p.port.Certify(d.Certificate.Header)
 			return d
 		}},
-		{"another ledger's head", 0, func(p *participants) *wire.Delivery { return p.head(p.idle, "cash", 10) }},
-		{"the head for another root", 0, func(p *participants) *wire.Delivery { return p.head(p.title, "port", 10) }},
-		{"a head that is not in the block", 0, func(p *participants) *wire.Delivery {
+		{"another ledger's head", func(p *participants) *wire.Delivery { return p.head(p.idle, "cash", 10) }},
+		{"the head for another root", func(p *participants) *wire.Delivery { return p.head(p.title, "port", 10) }},
+		{"a head that is not in the block", func(p *participants) *wire.Delivery {
 			return &wire.Delivery{Certificate: p.head(p.title, "cash", 9).Certificate, Head: p.head(p.title, "cash", 10).Head}
 		}},
-		{"no certificate", 0, func(p *participants) *wire.Delivery { return &wire.Delivery{Head: p.head(p.title, "cash", 10).Head} }},
-		{"keys that only the root knows to be retired", 1, func(p *participants) *wire.Delivery { return p.head(p.title, "cash", 10) }},
-		{"keys that only the client knows to be retired", 0, func(p *participants) *wire.Delivery {
+		{"no certificate", func(p *participants) *wire.Delivery { return &wire.Delivery{Head: p.head(p.title, "cash", 10).Head} }},
+		{"retired keys", func(p *participants) *wire.Delivery {
 			p.rotateTitle()
 			return p.head(p.title, "cash", 10)
 		}},
-		{"keys that nobody has appointed", 0, func(p *participants) *wire.Delivery { return p.head(p.title.Rotate(0), "cash", 10) }},
+		{"keys that nobody has appointed", func(p *participants) *wire.Delivery { return p.head(p.title.Rotate(0), "cash", 10) }},
 	}
 	for _, lie := range lies {
 		t.Run(lie.name, func(t *testing.T) {
-			p := commitOnParticipants(t, lie.titleEpoch)
-			if p.hears("port", p.head(p.port, "cash", 10)) || p.hears("title", lie.forge(p)) {
-				t.Fatal("the client says applied")
-			}
-			if p.apply("alice", "deal"); !p.hears("title", &wire.Delivery{}) {
-				t.Error("the root's own word does not count after a forgery")
+			if p := newParticipants(t); p.opens(lie.forge(p)) {
+				t.Error("it counts")
 			}
 		})
 	}
 }
 
-func TestAWaitForAParticipantIsAnsweredOnlyOnce(t *testing.T) {
-	p := commitOnParticipants(t, 0)
-	p.hears("port", p.head(p.port, "cash", 10))
-	p.hears("title", p.head(p.title, "port", 10))
-	if p.hears("title", p.head(p.title, "cash", 10)) {
-		t.Error("a second delivery was passed on, so a participant's liar could send any number")
-	}
-}
-
 func TestAcknowledgementsThatLackPartsArePassedOver(t *testing.T) {
-	p := commitOnParticipants(t, 0)
+	p := newParticipants(t)
 	good := p.head(p.title, "cash", 10)
 	heads := p.client.Trust().OpenAcknowledgements("cash", []*wire.Acknowledgement{
 		{}, {Ledger: "title"}, {Ledger: "title", Certificate: good.Certificate}, {Ledger: "nowhere", Certificate: good.Certificate},
@@ -183,7 +218,8 @@ func TestAcknowledgementsThatLackPartsArePassedOver(t *testing.T) {
 }
 
 func TestAReusedIDIsToldOfACommitThatIsNotAppliedYet(t *testing.T) {
-	p := commitOnParticipants(t, 0)
+	p := newParticipants(t)
+	p.commit()
 	for _, d := range p.doors {
 		d.take = func(requests []pool.Request) bool {
 			call := must(request.ParseCall(p.genesis.ID, requests[0].Raw))

@@ -232,7 +232,7 @@ func (m meddler) Locate(
 func (b *bank) meddle(seats int, m meddler) {
 	for _, d := range b.doors[:seats] {
 		m.ValidatorServiceHandler = d.server
-		d.ValidatorServiceHandler = m
+		d.become(m)
 	}
 }
 

@@ -141,7 +141,8 @@ func (c *Client) newFlight(call Call) (*flight, error) {
 		if err != nil {
 			return nil, err
 		}
-		f.keys[seat] = signer.Key
+		// A signature that the draft has for this signer may be from a key that has since been replaced.
+		f.keys[seat], f.draft.signatures[seat] = signer.Key, nil
 	}
 	for i, name := range f.draft.call.Signers {
 		if f.keys[i] == nil && !f.draft.signed(i) {

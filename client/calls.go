@@ -36,7 +36,6 @@ type calls struct {
 	lanes   map[string]*lane
 	outages outages
 	toSign  []*flight
-	sent    []sentCommit
 	closed  bool
 }
 
@@ -200,7 +199,6 @@ func (c *calls) release(now time.Time, l *lane) {
 
 func (c *calls) sweep(now time.Time) {
 	c.outages.sweep()
-	c.forgetEnded()
 	var due []*flight
 	for f := range c.resting.Ascend {
 		if !f.patientAt(now) || !now.Before(f.retryAt) && c.outages.allow(now, f) {

@@ -38,6 +38,7 @@ type Config struct {
 // Client is safe for concurrent use.
 type Client struct {
 	config Config
+	now    wallClock
 	ctx    context.Context
 	cancel context.CancelFunc
 	loops  sync.WaitGroup
@@ -50,7 +51,9 @@ type Client struct {
 // New returns a client, which connects to each ledger when it is first needed.
 func New(config Config) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Client{config: config, ctx: ctx, cancel: cancel, routes: map[string]*route{}, conns: map[string]*dial.Conn{}}
+	return &Client{
+		config: config, now: systemClock, ctx: ctx, cancel: cancel, routes: map[string]*route{}, conns: map[string]*dial.Conn{},
+	}
 }
 
 // Trust returns what the client knows about the consortium's validators.
@@ -70,6 +73,7 @@ var errClosed = errors.New("the client is closed")
 type route struct {
 	ledger     string
 	consortium []byte
+	now        wallClock
 	loop       *loop.Loop
 	courier    *courier.Courier
 	calls      calls
@@ -111,10 +115,10 @@ func (c *Client) route(ledger string) (*route, *Error) {
 }
 
 func (c *Client) startRoute(ledger string) *route {
-	r := &route{ledger: ledger, consortium: c.Trust().Consortium(), loop: loop.New()}
+	r := &route{ledger: ledger, consortium: c.Trust().Consortium(), now: c.now, loop: loop.New()}
 	r.calls, r.queries = newCalls(r), newQueries(r)
 	r.courier = courier.New(c.ctx, courier.Config{
-		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds, Loop: r.loop, Deliver: r.deliver, Acknowledge: r.calls.acknowledged,
+		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds, Loop: r.loop, Deliver: r.deliver,
 	})
 	c.loops.Go(func() {
 		r.loop.Run(c.ctx, r.endPass)
@@ -130,8 +134,6 @@ func (r *route) deliver(now time.Time, statement receipt.Statement) {
 		r.calls.decided(now, statement)
 	case statement.GetApplied() != nil:
 		r.calls.applied(statement.GetApplied())
-	case statement.GetAwaited() != nil:
-		r.calls.await(now, statement)
 	case statement.GetAnswer() != nil:
 		r.queries.answered(now, statement)
 	}

@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
 )
 
 // CodeForeignCursor rejects a cursor that is ahead of its ledger, from another ledger, or from before a restore.
 const CodeForeignCursor = "foreign_cursor"
-
-const markBytes = 8
 
 var cursorPattern = regexp.MustCompile(`^(\d+)(?:\.(\d+)(?:\.([0-9a-f]{16}))?)?$`)
 
@@ -19,7 +20,7 @@ var cursorPattern = regexp.MustCompile(`^(\d+)(?:\.(\d+)(?:\.([0-9a-f]{16}))?)?$
 type Cursor struct {
 	Height uint64
 	Index  uint32
-	// Mark is the start of the block's leaf root, in hex. It ties the cursor to one history, and may be empty.
+	// Mark is the start of a digest of the block, in hex. It ties the cursor to one history, and may be empty.
 	Mark string
 }
 
@@ -42,7 +43,13 @@ func (c Cursor) String() string {
 	return fmt.Sprintf("%d.%d.%s", c.Height, c.Index, c.Mark)
 }
 
-func markOf(leafRoot []byte) string { return hex.EncodeToString(leafRoot[:markBytes]) }
+func markOf(header *wire.Header) string { return hex.EncodeToString(request.Mark(header)) }
+
+// markBytes is for a cursor that is known to be well formed.
+func (c Cursor) markBytes() []byte {
+	mark, _ := hex.DecodeString(c.Mark)
+	return mark
+}
 
 // Compare orders cursors as cmp.Compare orders numbers.
 func (c Cursor) Compare(other Cursor) int {

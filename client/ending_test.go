@@ -8,6 +8,7 @@ import (
 	"io"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -81,6 +82,8 @@ func TestARefusalThatIsNotConfirmedDoesNotStandWhenTheKeyFails(t *testing.T) {
 	s, key := newScript(t), &failing{Signer: alice.Key}
 	key.left.Store(1)
 	s.with(func() { s.decide = func(*request.Call) *wire.Fault { return &wire.Fault{Code: "conflict"} } })
-	_, err := s.client().Do(patient(t), pay("d", client.Signer{Name: alice.Name, Key: key}))
+	call := pay("d", client.Signer{Name: alice.Name, Key: key})
+	call.Patience = time.Hour
+	_, err := s.client().Do(patient(t), call)
 	wantError(t, err, client.ErrUnknown, client.CodePending)
 }

@@ -193,9 +193,7 @@ func TestABusyLedgerIsSparedCallsThatWereNotSigned(t *testing.T) {
 	s := newScript(t)
 	var open atomic.Bool
 	for _, d := range s.doors {
-		d.take = func(requests []pool.Request) bool {
-			return (open.Load() || requests[0].Submitter == "bob") && s.order(requests)
-		}
+		d.room = func(r pool.Request) bool { return open.Load() || r.Submitter == "bob" }
 	}
 	c, ctx := s.client(), patient(t)
 	var signed []*client.Pending

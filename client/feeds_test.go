@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -98,23 +99,25 @@ func followRounds(t *testing.T, s *script, followers, rounds int, before func(ro
 	}
 }
 
+// On a real clock, a stall of the machine would look like a feed that has fallen behind, and rightly cost requests.
 func TestAFollowerThatHasCaughtUpAsksForNothingMore(t *testing.T) {
 	t.Parallel()
-	const settled, rounds = 3, 15
-	s := newScript(t)
-	var requests atomic.Int64
-	for _, d := range s.doors {
-		d.become(streamer{d.server, &requests, nil})
-	}
-	followRounds(t, s, 1, rounds, func(round int) {
-		if round == settled {
-			requests.Store(0)
+	synctest.Test(t, func(t *testing.T) {
+		const settled, rounds = 3, 15
+		s := newScriptOn(t, listenInMemory)
+		var requests atomic.Int64
+		for _, d := range s.doors {
+			d.become(streamer{d.server, &requests, nil})
+		}
+		followRounds(t, s, 1, rounds, func(round int) {
+			if synctest.Wait(); round == settled {
+				requests.Store(0)
+			}
+		})
+		if got := requests.Load(); got > 0 {
+			t.Errorf("%d rounds took %d requests", rounds-settled, got)
 		}
 	})
-	// A stall of the machine may cost it a panel or two. Asking for each round would take three requests at least.
-	if got := requests.Load(); got >= 2*(rounds-settled) {
-		t.Errorf("%d rounds took %d requests", rounds-settled, got)
-	}
 }
 
 func TestTwoLiarsCanHideNothingInTheirStreams(t *testing.T) {

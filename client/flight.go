@@ -167,8 +167,6 @@ func (f *flight) save() {
 	}
 	if f.finishedBy(f.outcome) || f.outcome.Status == wire.Status_STATUS_REHEARSED {
 		f.finish(f.outcome.DroppedBy)
-	} else if request.JustSent(f.outcome.Outcome) {
-		f.calls.sent = append(f.calls.sent, sentCommit{flight: f})
 	}
 }
 

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"iter"
@@ -25,8 +24,12 @@ const (
 	// pageGrace is how long more pages are awaited once there are enough, in case a liar's is short.
 	pageGrace = 30 * time.Millisecond
 	pageWait  = 5 * time.Second
+	pollTime  = 2 * pageWait
 	pagePause = 200 * time.Millisecond
 )
+
+// errAskAgain ends a round that may have failed only because of how it asked.
+var errAskAgain = errors.New("the round is to be repeated")
 
 // Range says which part of a ledger's history is wanted.
 type Range struct {
@@ -41,7 +44,8 @@ type Range struct {
 	// that has caught up is sent a stretch at most every 400 ms.
 	Pace time.Duration
 	// Reached, if set, is told each cursor up to which every entry has been yielded. It moves on where there are no entries,
-	// so a reader that resumes from it does not search that stretch again. Pass it through Bookmark before storing it.
+	// so a reader that resumes from it does not search that stretch again, and may go back a little after an outage. Pass it
+	// through Bookmark before storing it.
 	Reached func(Cursor)
 }
 
@@ -54,7 +58,7 @@ func (e Entry) cursor() Cursor { return Cursor{Height: e.Header().Height, Index:
 
 // Next is the cursor that resumes after this entry.
 func (e Entry) Next() Cursor {
-	return Cursor{Height: e.Header().Height, Index: e.Index() + 1, Mark: markOf(e.Header().LeafRoot)}
+	return Cursor{Height: e.Header().Height, Index: e.Index() + 1, Mark: markOf(e.Header())}
 }
 
 // History yields, in order and each once, the outcomes and events of the calls that a member signed, and the events that
@@ -63,9 +67,11 @@ func (e Entry) Next() Cursor {
 func (c *Client) History(ctx context.Context, signer Signer, ledger string, span Range) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		h := &history{client: c, signer: signer, ledger: ledger, Range: span, anywhere: span.From == Cursor{}}
+		h.pollSize, h.panel.size = firstPageBytes, firstPageBytes
 		if h.anywhere {
 			h.From.Height = 1 // No ledger has an earlier block.
 		}
+		h.foothold, h.sources = foothold{h.From, h.anywhere, c.now()}, sources{client: c, signer: signer, ledger: ledger}
 		defer h.unsubscribe()
 		if err := h.run(ctx, yield); err != nil {
 			yield(Entry{}, err)
@@ -85,6 +91,14 @@ type history struct {
 	panel panel
 	// feeds are the panel's streams, while a follower has caught up and they agree.
 	feeds *feeds
+	// pollSize is for the pages that every validator is asked for at once.
+	pollSize pageSize
+
+	foothold foothold
+	sources  sources
+	// asked is where the last request began. Its time is zero if it failed.
+	asked   Cursor
+	askedAt time.Time
 
 	permit   *wire.SignedPermit
 	signedAt time.Time
@@ -101,16 +115,21 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 	if h.From.Height > present {
 		return h.foreign(fmt.Sprintf("it is ahead of the ledger, which is at height %d", present))
 	}
-	for progressAt := time.Now(); h.Follow || h.From.Height < present || h.From.Mark != ""; {
-		from, began := h.From, time.Now()
+	for furthest, progressAt := h.From, time.Now(); h.Follow || h.From.Height < present || h.From.Mark != ""; {
+		began := time.Now()
 		entries, err := h.advance(ctx, present)
+		if h.From != h.asked {
+			h.keepFoothold(ctx, entries)
+		} else {
+			h.askedAt = time.Time{}
+		}
 		for _, entry := range entries {
 			if !yield(entry, nil) {
 				return nil
 			}
 		}
 		switch {
-		case h.From != from:
+		case h.From != h.asked:
 			if h.Reached != nil {
 				h.Reached(h.From)
 			}
@@ -119,11 +138,14 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 					return err
 				}
 			}
-			progressAt = time.Now()
+			if h.From.Compare(furthest) > 0 {
+				furthest, progressAt = h.From, time.Now()
+			}
 		case errors.Is(err, ErrRejected):
 			return err
 		case h.client.ctx.Err() != nil:
 			return refused(contract.Unavailable, h.ledger, errClosed)
+		case errors.Is(err, errAskAgain):
 		case !h.Follow && time.Since(progressAt) > DefaultPatience:
 			return cmp.Or(err, error(refused(contract.Unavailable, h.ledger, errNoAnswer)))
 		default:
@@ -207,16 +229,18 @@ type tally struct {
 
 // advance moves From as far as it safely can. It asks every validator, unless the panel can vouch for a stretch.
 func (h *history) advance(ctx context.Context, present uint64) ([]Entry, error) {
+	h.resume()
 	epoch := h.epoch()
 	validators, err := h.client.Validators(h.ledger)
 	if err != nil {
 		return nil, err
 	}
-	if time.Since(h.signedAt) > limits.PermitLife/10 {
+	if h.client.now.stale(h.signedAt) {
+		signedAt := h.client.now()
 		if h.permit, err = validators[0].permit(ctx, h.signer, "History"); err != nil {
 			return nil, err
 		}
-		h.signedAt = time.Now()
+		h.signedAt = signedAt
 	}
 	if h.panel.members == nil || h.panel.epoch != epoch {
 		h.panel.choose(validators, epoch)
@@ -228,18 +252,28 @@ func (h *history) advance(ctx context.Context, present uint64) ([]Entry, error) 
 	if entries, ok := vouch(ctx); ok {
 		return entries, nil
 	}
+	h.resume()
+	began := time.Now()
 	switch t := h.poll(ctx, validators); {
 	case len(t.covered) >= witnesses:
 		h.panel.choose(t.senders, epoch)
-		return h.merge(t.covered), nil
-	case len(t.denied) >= witnesses:
+		entries := h.merge(t.covered)
+		if h.more {
+			h.pollSize.fit(time.Since(began), pageWait)
+		}
+		return entries, nil
+	case len(t.denied) >= witnesses && !h.client.now.stale(h.signedAt):
 		return nil, t.denied[0]
+	case len(t.denied) >= witnesses:
+		return nil, errAskAgain
 	case t.unlike >= witnesses:
 		return nil, h.foreign("the ledger has another block at that height")
 	case t.behind >= limits.Quorum:
 		return nil, h.foreign("it is ahead of the ledger")
 	case len(t.pruned) >= limits.Quorum:
 		return nil, h.skipPruned(t)
+	case time.Since(began) >= pollTime && h.pollSize.shrink():
+		return nil, errAskAgain
 	case len(t.pruned) >= witnesses:
 		const few = "%d validators do not have history at %v, and too few of the others have answered"
 		return nil, refused(contract.Unavailable, h.ledger, fmt.Errorf(few, len(t.pruned), h.From))
@@ -259,11 +293,12 @@ func (h *history) skipPruned(t tally) error {
 }
 
 func (h *history) poll(ctx context.Context, validators []*Validator) (t tally) {
-	ctx, cancel := context.WithTimeout(ctx, 2*pageWait)
+	ctx, cancel := context.WithTimeout(ctx, pollTime)
 	defer cancel()
 	pages, from := make(chan page, len(validators)), h.From
 	for _, validator := range validators {
 		asked := h.request(pageWait)
+		asked.PageBytes = uint32(h.pollSize)
 		go func() { pages <- h.fetch(ctx, validator, asked) }()
 	}
 	var grace <-chan time.Time
@@ -306,14 +341,13 @@ func (t *tally) add(p page, from Cursor) {
 func (h *history) epoch() uint64 { return h.client.Trust().Validators(h.ledger).GetEpoch() }
 
 func (h *history) request(wait time.Duration) *wire.HistoryRequest {
-	mark, _ := hex.DecodeString(h.From.Mark) // run has checked it.
 	return &wire.HistoryRequest{
 		Permit:      h.permit,
 		From:        h.From.position(),
 		Epoch:       h.epoch(),
 		WaitMs:      uint32(wait.Milliseconds()),
 		Everyone:    h.Everyone,
-		Mark:        mark,
+		Mark:        h.From.markBytes(),
 		SharedPaths: true,
 		AsParty:     true,
 	}

@@ -35,7 +35,7 @@ func TestAnOldRefusalIsNotFinalForACommittedCall(t *testing.T) {
 			s := newScript(t)
 			s.decide = refuseBefore(2, "conflict")
 			call := pay("d", alice)
-			call.Expires = time.Now().Add(time.Hour)
+			call.Expires, call.Patience = time.Now().Add(time.Hour), time.Hour
 			once := call
 			once.Patience = client.OneAttempt
 			refusal, _ := s.client().Do(patient(t), once)

@@ -62,7 +62,7 @@ type Page struct {
 }
 
 // List yields the keys under a prefix that the signer may read, in pages. It ends at the first error. It waits for each page
-// until the context's deadline, or else for DefaultPatience.
+// until the context's deadline, or else for DefaultPatience, and longer for a page that is arriving.
 func (c *Client) List(ctx context.Context, signer Signer, listing Listing) iter.Seq2[*Page, error] {
 	return func(yield func(*Page, error) bool) {
 		for rest := listing; ; {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -96,11 +97,15 @@ func (o *Outcome) faultError() *Error {
 func describeStanding(standing *wire.Outcome) string {
 	switch standing.GetStatus() {
 	case wire.Status_STATUS_COMMITTED:
+		if len(standing.DroppedBy) > 0 {
+			const split = "that call is SPLIT: it committed in block %d, but was settled as an abort on %s"
+			return fmt.Sprintf(split, standing.Height, strings.Join(standing.DroppedBy, ", "))
+		}
 		return fmt.Sprintf("that call committed in block %d", standing.Height)
 	case wire.Status_STATUS_REJECTED:
 		return fmt.Sprintf("that call was rejected in block %d", standing.Height)
 	case wire.Status_STATUS_REFUSED, wire.Status_STATUS_RUNNING:
-		return "that call may yet commit"
+		return "that call may yet commit, unless it has been withdrawn"
 	default:
 		return "that call may have committed, which its submitter can ask"
 	}

@@ -21,6 +21,7 @@ type panel struct {
 	turn  int
 	// extra is the time that it is allowed because the network or this machine has been slow.
 	extra time.Duration
+	size  pageSize
 }
 
 // choose draws the members at random, so that followers spread over the validators.
@@ -42,11 +43,23 @@ func (p *panel) adapt(late bool) {
 // consult moves From past one stretch, if the panel agrees on it in time.
 func (h *history) consult(ctx context.Context) (entries []Entry, ok bool) {
 	p := &h.panel
-	ctx, cancel := context.WithTimeout(ctx, panelTime+p.extra)
+	began, allowed := time.Now(), panelTime+p.extra
+	ctx, cancel := context.WithTimeout(ctx, allowed)
 	defer cancel()
-	defer func() { p.adapt(ctx.Err() != nil) }()
+	defer func() {
+		// While there is a backlog, spare time goes to larger pages first.
+		switch took, full := time.Since(began), ok && h.more; {
+		case ctx.Err() != nil:
+			p.adapt(true)
+			p.size.shrink()
+		case !full || !p.size.fit(took, allowed) && took < allowed/4:
+			p.adapt(false)
+		}
+	}()
 	p.turn = (p.turn + 1) % witnesses
-	sent := h.fetch(ctx, p.members[p.turn], h.request(panelTime/2))
+	asked := h.request(panelTime / 2)
+	asked.PageBytes = uint32(p.size)
+	sent := h.fetch(ctx, p.members[p.turn], asked)
 	if sent.err != nil || sent.next.Compare(h.From) <= 0 {
 		return nil, false
 	}

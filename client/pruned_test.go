@@ -96,7 +96,7 @@ func TestAQuietMembersPlaceMovesOnAndKeepsItsMark(t *testing.T) {
 	var reached client.Cursor
 	readHistory(t, c, bob, client.Range{Reached: func(cursor client.Cursor) { reached = cursor }})
 	stored, _, err := c.Bookmark(patient(t), bob, "cash", reached)
-	if err != nil || stored.Height < 3 {
+	if err != nil || stored.Height < 3 || stored.Index >= 1e9 { // Released TypeScript SDKs read nine digits.
 		t.Fatalf("got %v from %v: %v", stored, reached, err)
 	}
 	must(c.Do(patient(t), pay("d", bob)))
@@ -107,4 +107,43 @@ func TestAQuietMembersPlaceMovesOnAndKeepsItsMark(t *testing.T) {
 		t.Log(err)
 	}
 	wantError(t, err, client.ErrRejected, client.CodeForeignCursor)
+}
+
+func TestAStatementBeginsWithTheLongestHistoryThatAnyValidatorKeeps(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, 0)
+	for range 40 {
+		b.credit("bob", 1)
+	}
+	var led atomic.Int64
+	for seat, d := range b.doors {
+		d.become(retaining{d.server, func(asked uint64) uint64 {
+			switch seat {
+			case 0: // It lies that its history begins just after whatever is asked.
+				led.Add(1)
+				return asked + 1
+			case 1:
+				return 20
+			}
+			return 35
+		}})
+	}
+	if b.expect(b.client(), client.Period{}, 19, 40); led.Load() > 6 {
+		t.Errorf("the liar was asked %d times", led.Load())
+	}
+}
+
+// retaining keeps postings only from some height.
+type retaining struct {
+	wireconnect.ValidatorServiceHandler
+	oldest func(asked uint64) uint64
+}
+
+func (r retaining) Postings(
+	ctx context.Context, req *connect.Request[wire.PostingsRequest],
+) (*connect.Response[wire.PostingsResponse], error) {
+	if oldest := r.oldest(req.Msg.From.GetHeight()); req.Msg.From.GetHeight() < oldest {
+		return connect.NewResponse(&wire.PostingsResponse{Oldest: oldest}), nil
+	}
+	return r.ValidatorServiceHandler.Postings(ctx, req)
 }

@@ -38,7 +38,7 @@ type question struct {
 	signer Signer
 	public string
 	until  time.Time
-	// retryAt is when it is asked again, after the ledger has said that it is overloaded.
+	// retryAt is when it is asked again, after the ledger has said that it is overloaded, or that its query has expired.
 	retryAt time.Time
 	// done gets the answer, and the question's place among its values or its outcomes.
 	done func(answer receipt.Statement, n int, err error)
@@ -46,12 +46,19 @@ type question struct {
 
 func (q *question) fail(err *Error) { q.done(receipt.Statement{}, 0, err) }
 
+// arrivalStall is how long an answer that was arriving may pause.
+const arrivalStall = 5 * time.Second
+
 // inquiry is a signed query or decree on its way.
 type inquiry struct {
-	queries   *queries
-	digest    identity.Digest
-	errand    *courier.Errand
-	questions []*question
+	queries *queries
+	digest  identity.Digest
+	errand  *courier.Errand
+	// signedAt is zero for a decree, which the client cannot sign again.
+	signedAt time.Time
+	// arrivingAt is when more of its answer last seemed to arrive.
+	arrivingAt time.Time
+	questions  []*question
 }
 
 // queries gathers one ledger's questions into signed queries, by signer.
@@ -93,6 +100,7 @@ func (qs *queries) add(q *question) {
 func (qs *queries) sign(now time.Time) {
 	for _, b := range qs.toSign {
 		qs.signing[&b] = struct{}{}
+		signedAt := qs.route.now()
 		go func() {
 			digest, item, err := b.sign(qs.route.consortium, qs.route.ledger, now)
 			qs.route.loop.Rush(func(now time.Time) {
@@ -105,6 +113,7 @@ func (qs *queries) sign(now time.Time) {
 					return
 				}
 				qs.send(now, digest, item, b.questions)
+				qs.inquiries[digest].signedAt = signedAt
 			})
 		}()
 	}
@@ -161,6 +170,10 @@ func (qs *queries) answered(now time.Time, statement receipt.Statement) {
 	qs.route.courier.Progress(now, in.errand, 0)
 	if answer.Fault.GetCode() == contract.Overloaded && !in.isDecree() {
 		in.postpone(now, faultError(answer.Fault))
+		return
+	}
+	if answer.Fault.GetCode() == contract.Expired && in.stale() {
+		in.postpone(now, refused(contract.Unavailable, qs.route.ledger, errNoAnswer))
 		return
 	}
 	if answer.Fault.GetCause() == string(reason.ProposalEarly) {
@@ -227,7 +240,11 @@ func (qs *queries) sweep(now time.Time) {
 		}
 	}
 	for _, in := range qs.inquiries {
-		if !awaited(in.questions, now) {
+		// A large answer on a slow link may take longer than a question has. A context's deadline still ends its own wait.
+		if in.errand.Arriving(now) && awaited(in.questions, now.Add(-courier.DownloadCap)) {
+			in.arrivingAt = now
+		}
+		if !awaited(in.questions, now) && now.Sub(in.arrivingAt) > arrivalStall {
 			in.abandon(errNoAnswer)
 		}
 	}
@@ -260,6 +277,10 @@ func (in *inquiry) Denied(decline *wire.Decline, taken bool) {
 }
 
 func (in *inquiry) isDecree() bool { return in.questions[0].key == "" && in.questions[0].alone == nil }
+
+func (in *inquiry) stale() bool {
+	return !in.signedAt.IsZero() && in.queries.route.now.stale(in.signedAt)
+}
 
 // abandon stops waiting. A query changes nothing, but a decree may yet be enacted.
 func (in *inquiry) abandon(cause error) {

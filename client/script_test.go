@@ -74,6 +74,8 @@ type door struct {
 	server *api.Server
 	stop   func()
 	take   func([]pool.Request) (taken bool)
+	// room is asked of each request, as a validator's queues are. Those that have none are not taken.
+	room func(pool.Request) bool
 	// The honest server answers whatever the role has no say in.
 	wireconnect.ValidatorServiceHandler
 	role atomic.Pointer[wireconnect.ValidatorServiceHandler]
@@ -107,7 +109,21 @@ func (d *door) Fate(ctx context.Context, req *connect.Request[wire.FateRequest])
 	return (*d.role.Load()).Fate(ctx, req)
 }
 
-func newScript(t testing.TB) *script {
+func (d *door) Postings(
+	ctx context.Context, req *connect.Request[wire.PostingsRequest],
+) (*connect.Response[wire.PostingsResponse], error) {
+	return (*d.role.Load()).Postings(ctx, req)
+}
+
+func (d *door) Locate(
+	ctx context.Context, req *connect.Request[wire.LocateRequest],
+) (*connect.Response[wire.LocateResponse], error) {
+	return (*d.role.Load()).Locate(ctx, req)
+}
+
+func newScript(t testing.TB) *script { return newScriptOn(t, listen) }
+
+func newScriptOn(t testing.TB, listen func(*wire.Validator) net.Listener) *script {
 	t.Helper()
 	s := &script{
 		t:         t,
@@ -151,7 +167,7 @@ func listen(validator *wire.Validator) net.Listener {
 }
 
 func (s *script) open(seat int, listener net.Listener) {
-	d := &door{script: s, take: s.order}
+	d := &door{script: s, take: s.order, room: func(pool.Request) bool { return true }}
 	d.server = api.New(api.Config{Consortium: s.genesis.ID, Ledger: "cash", Verifier: certify.NewVerifier(), Backend: backend{d}})
 	d.ValidatorServiceHandler = d.server
 	d.become(d.server)
@@ -339,11 +355,21 @@ func (b backend) View() *ledger.View           { return b.view.Load() }
 func (b backend) Archive() *archive.Archive    { return b.archive }
 
 func (b backend) Submit(requests []pool.Request) []bool {
-	return slices.Repeat([]bool{b.take(requests)}, len(requests))
+	var fitting []pool.Request
+	taken := make([]bool, len(requests))
+	for i, r := range requests {
+		if taken[i] = b.room(r); taken[i] {
+			fitting = append(fitting, r)
+		}
+	}
+	if len(fitting) > 0 && !b.take(fitting) {
+		clear(taken)
+	}
+	return taken
 }
 
 func (backend) Inspect(context.Context) (*wire.Inspection, error) {
-	return &wire.Inspection{Ledger: "cash"}, nil
+	return &wire.Inspection{Ledger: "cash", Contracts: []*wire.ContractVersion{{Name: "bank", Version: 2}}}, nil
 }
 
 func (backend) Holds(_ context.Context, asked *wire.HoldsRequest) ([]*wire.HoldDetail, error) {

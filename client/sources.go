@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,6 +17,10 @@ import (
 const (
 	// hedgeAfter is how long one validator is waited for before another is asked as well.
 	hedgeAfter = time.Second
+	// A reply is arriving while each such wait brings arrivingBytes of it. Copies would then only fill a slow link, so for up to
+	// arrivalWait nobody else is asked.
+	arrivingBytes = 2 << 10
+	arrivalWait   = 10 * time.Second
 	// archiveWait is how long the last validators are waited for once five have pruned what is wanted. Saying that is quick,
 	// while the one that has kept it must read it from its disk.
 	archiveWait = 10 * time.Second
@@ -30,7 +35,13 @@ type sources struct {
 	failed []string
 	// refuted has the failures that were lies.
 	refuted []error
+	// followed counts how often each validator's word on where its history begins has been followed.
+	followed map[string]int
+	// headAt is when a statement got the head that it shows to validators. It is zero if there is none.
+	headAt time.Time
 }
+
+func (s *sources) headIsStale() bool { return !s.headAt.IsZero() && s.client.now.stale(s.headAt) }
 
 func (s *sources) epoch() uint64 { return s.client.Trust().Validators(s.ledger).GetEpoch() }
 
@@ -47,6 +58,29 @@ func prunedBelow(claims []uint64) uint64 {
 	return claims[len(claims)-limits.Quorum]
 }
 
+// timesFollowed allows for a retention that moves on between two questions. Without a bound, a liar could lead a reader
+// through the past one block at a time.
+const timesFollowed = 2
+
+// keptFrom returns the lowest height from which some validator says that it keeps history, since any one of them will do.
+func (s *sources) keptFrom(claims map[string]uint64) uint64 {
+	oldest := prunedBelow(slices.Collect(maps.Values(claims)))
+	for name, claim := range claims {
+		if s.followed[name] < timesFollowed {
+			oldest = min(oldest, claim)
+		}
+	}
+	if s.followed == nil {
+		s.followed = map[string]int{}
+	}
+	for name, claim := range claims {
+		if claim == oldest {
+			s.followed[name]++
+		}
+	}
+	return oldest
+}
+
 // source asks one validator, and checks its answer.
 type source[T any] func(context.Context, *Validator, *wire.SignedPermit) (T, error)
 
@@ -57,7 +91,7 @@ func consult[T any](ctx context.Context, s *sources, method string, ask source[T
 		if failure == nil || ctx.Err() == nil || err == nil { // Being stopped says less than the round before did.
 			err = failure
 		}
-		if err == nil || errors.Is(err, ErrRejected) || time.Now().After(until) {
+		if err == nil || errors.Is(err, ErrRejected) || time.Now().After(until) || s.headIsStale() {
 			return answer, err
 		}
 		s.client.discover(ctx, s.ledger)
@@ -78,6 +112,7 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 	if err != nil {
 		return none, err
 	}
+	signedAt := s.client.now()
 	permit, err := validators[0].permit(ctx, s.signer, method)
 	if err != nil {
 		return none, err
@@ -90,30 +125,38 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 	ctx, cancel := context.WithTimeout(ctx, limits.APIWait)
 	defer cancel()
 	type reply struct {
+		from   string
 		answer T
 		err    error
 	}
 	replies, asked := make(chan reply, len(validators)), 0
-	var pruned []uint64
+	pruned := map[string]uint64{}
 	var denied []error
 	trouble := error(refused(contract.Unavailable, s.ledger, errNoAnswer))
-	askedAt := time.Now()
+	began, askedAt, arriving := time.Now(), time.Now(), false
+	received := func() (bytes int64) {
+		for _, v := range validators[:asked] {
+			bytes += v.conn.Received.Load()
+		}
+		return bytes
+	}
 	for heard := 0; heard < len(validators); {
-		if asked < len(validators) {
+		if asked < len(validators) && !arriving {
 			go func(v *Validator) {
 				answer, err := ask(ctx, v, permit)
-				replies <- reply{answer, err}
+				replies <- reply{v.Name, answer, err}
 			}(validators[asked])
 			asked, askedAt = asked+1, time.Now()
 		}
+		before := received()
 		select {
 		case r := <-replies:
-			heard++
+			heard, arriving = heard+1, false
 			switch gone, isGone := errors.AsType[prunedError](r.err); {
 			case r.err == nil:
 				return r.answer, nil
 			case isGone:
-				pruned = append(pruned, gone.oldest)
+				pruned[r.from] = gone.oldest
 			case errors.Is(r.err, ErrRejected):
 				denied = append(denied, r.err)
 			case errors.Is(r.err, ErrOmitted):
@@ -123,6 +166,7 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 				trouble = r.err
 			}
 		case <-time.After(hedgeAfter):
+			arriving = received()-before >= arrivingBytes && time.Since(began) < arrivalWait
 			gone := len(pruned) >= limits.Quorum && time.Since(askedAt) >= archiveWait
 			if asked == len(validators) && (gone || len(denied) >= limits.Quorum) {
 				heard = asked
@@ -132,10 +176,10 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 		s.failed = append(slices.DeleteFunc(s.failed, func(other string) bool { return other == name }), name)
 	}
 	switch {
-	case len(denied) >= witnesses:
+	case len(denied) >= witnesses && !s.client.now.stale(signedAt):
 		return none, denied[0]
 	case len(pruned) >= limits.Quorum && ctx.Err() == nil:
-		return none, rejected(CodePruned, s.ledger, prunedError{prunedBelow(pruned)})
+		return none, rejected(CodePruned, s.ledger, prunedError{s.keptFrom(pruned)})
 	}
 	return none, trouble
 }

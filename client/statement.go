@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -108,21 +109,22 @@ type statement struct {
 	sources
 	key string
 	// answer holds the balance's head. It is the signer's right to the postings, and shows where they end.
-	answer     receipt.Statement
-	answeredAt time.Time
-	from, to   Moment
+	answer   receipt.Statement
+	from, to Moment
 	// anywhere is set while from may still move up to what the validators keep.
 	anywhere bool
 	// last is the latest posting that has been checked.
 	last receipt.Statement
+	// size keeps a page from taking so long that other validators are asked for copies of it.
+	size pageSize
 }
 
 func (s *statement) head() *wire.BalanceHead { return s.answer.GetAnswer().GetHead() }
 
 func (s *statement) renewHead(ctx context.Context) (err error) {
-	if time.Since(s.answeredAt) > limits.PermitLife/10 {
+	if s.client.now.stale(s.headAt) {
 		s.answer, err = s.client.query(ctx, s.ledger, s.signer, &wire.Query{Head: s.key})
-		s.answeredAt = time.Now()
+		s.headAt = s.client.now()
 	}
 	return err
 }
@@ -168,6 +170,9 @@ func (s *statement) next(ctx context.Context) (*Sheet, error) {
 			s.from = momentBefore(gone.oldest)
 			continue
 		}
+		if errors.Is(err, ErrRefused) && ctx.Err() == nil && s.headIsStale() {
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -187,10 +192,13 @@ func (s *statement) fetch(ctx context.Context) ([]receipt.Statement, error) {
 		return nil, nil
 	}
 	head, height, until, last := s.answer.Receipt().Proof, s.answer.Header().Height, s.to.Cursor, s.last
+	size, began := cmp.Or(s.size, firstSheetBytes), time.Now()
+	s.size = size
+	defer func() { s.size.keepWithin(time.Since(began), hedgeAfter) }()
 	ask := func(ctx context.Context, v *Validator, permit *wire.SignedPermit) ([]receipt.Statement, error) {
 		reply, err := unary(ctx, v, v.conn.Wary.Postings, &wire.PostingsRequest{
 			Permit: permit, Head: head, HeadHeight: height, From: from.position(), Until: until.position(), Epoch: s.epoch(),
-			SharedPaths: true,
+			SharedPaths: true, PageBytes: uint32(size),
 		})
 		if err != nil {
 			return nil, err
@@ -294,7 +302,7 @@ func (s *statement) locate(ctx context.Context, bound Bound, byDefault Moment) (
 	switch {
 	case err != nil:
 		return Moment{}, err
-	case markOf(header.LeafRoot) != cursor.Mark:
+	case !request.HasMark(header, cursor.markBytes()):
 		return Moment{}, foreign(s.ledger, cursor, "the ledger has another block at that height")
 	case cursor.Index > 0:
 		moment.Time = timeOf(header)
@@ -313,7 +321,7 @@ func (s *statement) locateTime(ctx context.Context, at time.Time) (Moment, error
 	}
 	first := headers[len(headers)-1]
 	moment := momentBefore(first.Height)
-	if moment.Cursor.Mark = markOf(first.LeafRoot); len(headers) == 2 {
+	if moment.Cursor.Mark = markOf(first); len(headers) == 2 {
 		moment.Time = timeOf(headers[0])
 	}
 	return moment, nil

@@ -146,9 +146,7 @@ func TestAChangeThatIsLeftOutIsNoticed(t *testing.T) {
 			}
 			b.meddle(limits.Seats, lie)
 			for _, d := range b.doors {
-				d.ValidatorServiceHandler = meddler{
-					d.ValidatorServiceHandler, func(*wire.PostingsRequest) { count() }, nil, func(*wire.LocateRequest) { count() },
-				}
+				d.become(meddler{*d.role.Load(), func(*wire.PostingsRequest) { count() }, nil, func(*wire.LocateRequest) { count() }})
 			}
 			if got, _, err := statement(ctx, c, period); !errors.Is(err, client.ErrOmitted) {
 				t.Errorf("got %d changes and %v", len(got.Changes), err)
@@ -296,7 +294,7 @@ func TestAListingAndTheStatementAfterItAreExact(t *testing.T) {
 func TestAPartyIsShownItsEventsAndTwoValidatorsCannotHideOne(t *testing.T) {
 	b := newBank(t, 0)
 	for _, d := range b.doors[:limits.Faulty] {
-		d.ValidatorServiceHandler = censor{d.server}
+		d.become(censor{d.server})
 	}
 	for range 20 {
 		b.credit("bob", 1)

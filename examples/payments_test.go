@@ -133,6 +133,14 @@ func TestPythonPaysAFileOnceAndThePayeeReconcilesDespiteFaults(t *testing.T) {
 		t.Errorf("the payer has paid %d, want %d", paid, total)
 	}
 
+	// An account that is opened and paid between two runs has its payment booked.
+	o.run(o.calltree(`call cash/bank.open_account {"account":"inst02:9000"} --as inst02`))
+	const toNewAccount = `{"payer":"inst01:0","payee":"inst02:9000","amount":7,"currency":"USD"}`
+	o.run(o.calltree("call cash/bank.transfer " + toNewAccount + " --as inst01 --id NEW"))
+	file += "NEW,inst01:0,inst02:9000,7,USD\r\n"
+	o.must(os.WriteFile(filepath.Join(o.dir, "payments.csv"), []byte(file), 0o600))
+	o.run(o.python("reconcile.py", append(payee, "books.db", "payments.csv")...))
+
 	// The reconciliation would have noticed one cent.
 	o.must(os.WriteFile(filepath.Join(o.dir, "other.csv"), []byte(strings.Replace(file, ",1,USD", ",2,USD", 1)), 0o600))
 	if err := o.python("reconcile.py", append(payee, "books.db", "other.csv")...).Run(); err == nil {

@@ -16,15 +16,29 @@ from gateway import Gateway
 SCHEMA = """
 create table if not exists accounts (key text primary key, opening integer, cursor text);
 create table if not exists changes (key text, submitter text, id text, amount integer);
+create table if not exists listed (height integer);
 """
 BALANCES = "cash/bank/balance/"
 
 
+def open_accounts(gateway, books, pages):
+    """Opens the books at the present. An account that appears later is opened from before it existed, so no payment is missed."""
+    known = {key for (key,) in books.execute("select key from accounts")}
+    (listed,) = books.execute("select max(height) from listed").fetchone()
+    new = [value for page in pages for value in page["values"] if value["key"] not in known]
+    if known or listed is not None:
+        for value in new:
+            opening = next(gateway.sheets(value["key"], listed or ""))["opening"]
+            value.update(value=opening["balance"], cursor=opening["cursor"])
+    with books:
+        books.executemany("insert into accounts values (:key, :value, :cursor)", new)
+        books.execute("delete from listed")
+        books.execute("insert into listed values (:height - 1)", pages[0])
+
+
 def update(gateway, books):
     member = gateway.ask("/v1/member")["member"]
-    for page in gateway.pages(f"{BALANCES}{member}:"):
-        with books:
-            books.executemany("insert or ignore into accounts values (:key, :value, :cursor)", page["values"])
+    open_accounts(gateway, books, list(gateway.pages(f"{BALANCES}{member}:")))
     for key, cursor in books.execute("select key, cursor from accounts").fetchall():
         for sheet in gateway.sheets(key, cursor):
             with books:  # The changes and the cursor are saved together, so a crash neither loses nor repeats one.

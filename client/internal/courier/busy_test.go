@@ -37,7 +37,11 @@ func TestErrandsLeaveOldestFirst(t *testing.T) {
 		s.pending = append(s.pending, &Errand{item: &wire.Item{Tag: tag}, holder: s})
 	}
 	s.flush()
-	for n, item := range s.unsent {
+	items, _ := s.take()
+	if len(items) != 3 {
+		t.Fatalf("%d errands leave", len(items))
+	}
+	for n, item := range items {
 		if item.Tag != uint64(n+1) {
 			t.Errorf("errand %d leaves in place %d", item.Tag, n+1)
 		}

@@ -11,6 +11,7 @@ package courier
 import (
 	"context"
 	"math/bits"
+	"sync/atomic"
 	"time"
 
 	"harbourline.example/calltree/client/internal/dial"
@@ -30,8 +31,6 @@ const (
 	blameAfter   = overdueAfter / 2
 	busyCap      = time.Second
 	discoverGap  = time.Second
-	// A client need not be able to reach the ledgers that it does not call.
-	peerDiscoverGap = time.Minute
 )
 
 // Owner is told what becomes of an errand, short of its certified answer.
@@ -50,7 +49,9 @@ type Errand struct {
 
 	leftAt time.Time // when it began to be signed
 	holder *session  // nil while it waits for sendAt
-	sendAt time.Time
+	// queuedAt is the session whose writer is yet to take it. Writers pass over an errand that has since ended or moved.
+	queuedAt atomic.Pointer[session]
+	sendAt   time.Time
 	// The present wait began at since, and is overdue at overdueAt.
 	since, overdueAt time.Time
 	seat             int
@@ -76,8 +77,6 @@ type Config struct {
 	Loop *loop.Loop
 	// Deliver is given every statement of the current epoch that a validator proves.
 	Deliver func(now time.Time, statement receipt.Statement)
-	// Acknowledge is given the certified heads of other ledgers' streams to this one.
-	Acknowledge func(head receipt.Statement)
 }
 
 // Courier carries one ledger's errands.
@@ -97,16 +96,18 @@ type Courier struct {
 	// tolerance is the sweeps of silence that false alarms have added to the usual allowance.
 	tolerance   int
 	toleratedAt time.Time
-	// discoverAt is when each ledger may next be asked for handovers.
-	discoverAt map[string]time.Time
+	// discoverAt is when the ledger may next be asked for handovers.
+	discoverAt time.Time
 	trouble    error
+	// slowUntil is how long the client's own uplink is still known to be slow.
+	slowUntil time.Time
 }
 
 // New returns a courier that connects when it first has an errand, and hangs up when the context ends.
 func New(ctx context.Context, config Config) *Courier {
 	return &Courier{
 		Config: config, ctx: ctx, seats: newSeats(config.Trust.Validators(config.Ledger)),
-		errands: map[uint64]*Errand{}, discoverAt: map[string]time.Time{},
+		errands: map[uint64]*Errand{},
 	}
 }
 
@@ -159,6 +160,7 @@ func (c *Courier) End(e *Errand) {
 
 func (e *Errand) release() {
 	if e.holder != nil {
+		e.queuedAt.Store(nil)
 		e.holder.owed--
 		e.holder = nil
 	}
@@ -229,6 +231,7 @@ func (c *Courier) Flush() {
 // Sweep leaves silent validators, and sends again what is due.
 func (c *Courier) Sweep(now time.Time) {
 	c.followRotation(now)
+	c.watchLinks(now)
 	for seat := range c.seats.records {
 		if s := c.seats.records[seat].session; s != nil {
 			c.listen(now, s)
@@ -240,6 +243,9 @@ func (c *Courier) Sweep(now time.Time) {
 	c.dueAt = now.Add(overdueCap)
 	for _, e := range c.errands {
 		switch {
+		case now.After(e.overdueAt) && c.inTransit(now, e):
+			e.overdueAt = now.Add(c.overdue(0))
+			c.note(e)
 		case now.After(e.overdueAt):
 			e.rescues++
 			e.slow |= 1 << e.seat
@@ -296,17 +302,10 @@ func (c *Courier) followRotation(now time.Time) {
 	}
 }
 
-// FollowPeer looks for the handovers of another ledger, if that has reached an epoch which the client does not know.
-func (c *Courier) FollowPeer(now time.Time, ledger string, epoch uint64) {
-	if known := c.Trust.Validators(ledger); known != nil && known.Epoch < epoch {
-		c.discover(now, ledger, peerDiscoverGap)
-	}
-}
-
-// discover looks for a ledger's handovers in the background, and then not again for a time.
-func (c *Courier) discover(now time.Time, ledger string, gap time.Duration) {
-	if now.After(c.discoverAt[ledger]) {
-		c.discoverAt[ledger] = now.Add(gap)
-		go dial.Discover(c.ctx, c.Trust, ledger, c.Seeds[ledger])
+// discover looks for the ledger's handovers in the background, and then not again for a time.
+func (c *Courier) discover(now time.Time) {
+	if now.After(c.discoverAt) {
+		c.discoverAt = now.Add(discoverGap)
+		go dial.Discover(c.ctx, c.Trust, c.Ledger, c.Seeds[c.Ledger])
 	}
 }

@@ -33,7 +33,9 @@ func (c *Courier) listen(now time.Time, s *session) {
 		s.quiet = 0
 		return
 	}
-	s.quiet++
+	if s.quiet++; s.greeted && !s.silent && (s.receiving(now) || c.uploading(now, s)) {
+		s.quiet = 0
+	}
 	switch {
 	case s.quiet > deadSweeps:
 		c.fail(now, s, errSilent)
@@ -72,6 +74,7 @@ func (c *Courier) heard(now time.Time, s *session, update *wire.Update, statemen
 	} else if c.tolerance > 0 && now.Sub(c.toleratedAt) > toleranceHalfLife {
 		c.tolerance, c.toleratedAt = c.tolerance/2, now
 	}
+	s.finishUpdate()
 	s.greeted, s.silent, s.quiet, s.leads = true, false, 0, int(update.Leader) == s.seat
 	for _, decline := range update.Declines {
 		c.decline(now, s, decline)
@@ -113,5 +116,5 @@ func (c *Courier) leave(now time.Time, s *session, cause error) {
 	c.seats.records[s.seat].failed(now)
 	c.seats.shun(now, s.seat)
 	c.reassign(now, s)
-	c.discover(now, c.Ledger, discoverGap) // It may have failed because it has retired.
+	c.discover(now) // It may have failed because it has retired.
 }

@@ -18,7 +18,7 @@ func TestAValidatorThatTalksButReadsNothingIsLeft(t *testing.T) {
 		s := &session{greeted: true, hangUp: func() {}}
 		c.seats.records[0].session = s
 		for range 2 * deadSweeps {
-			s.unsent = append(s.unsent, new(wire.Item))
+			s.unsent = append(s.unsent, &Errand{item: new(wire.Item)})
 			if c.listen(time.Time{}, s); reads {
 				s.take()
 			}
@@ -29,7 +29,9 @@ func TestAValidatorThatTalksButReadsNothingIsLeft(t *testing.T) {
 	}
 }
 
-func TestAQuietLeaderIsLeftAsSoonAsAnotherIsNamed(t *testing.T) {
+// greetedCourier has a session with every validator, and dials nobody. It talks to the first.
+func greetedCourier(t *testing.T) (*Courier, time.Time) {
+	t.Helper()
 	set := certifytest.New("cash", wire.Scheme_SCHEME_ED25519).Set
 	for seat, validator := range set.Validators {
 		validator.ApiAddress, validator.PeerAddress = fmt.Sprint("api.invalid:", seat+1), fmt.Sprint("peer.invalid:", seat+1)
@@ -44,10 +46,15 @@ func TestAQuietLeaderIsLeftAsSoonAsAnotherIsNamed(t *testing.T) {
 		t.Fatal(err)
 	}
 	now, c := time.Unix(1000, 0), New(t.Context(), Config{Trust: trust, Ledger: "cash"})
-	c.seats.current, c.discoverAt["cash"] = 0, now
+	c.seats.current, c.discoverAt = 0, now.Add(time.Hour)
 	for seat := range c.seats.records {
-		c.seats.records[seat].session = &session{seat: seat, validator: set.Validators[seat], greeted: true}
+		c.seats.records[seat].session = &session{seat: seat, validator: set.Validators[seat], greeted: true, hangUp: func() {}}
 	}
+	return c, now
+}
+
+func TestAQuietLeaderIsLeftAsSoonAsAnotherIsNamed(t *testing.T) {
+	c, now := greetedCourier(t)
 	leader, scout := c.seats.records[0].session, c.seats.records[1].session
 	c.heard(now, leader, &wire.Update{Leader: 0}, nil)
 	errand := c.Send(now, new(wire.Item), nil)

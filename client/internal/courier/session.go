@@ -19,8 +19,8 @@ import (
 // unreadUpdates bounds what a validator can pile up ahead of the loop.
 const unreadUpdates = 8
 
-// mostHeads bounds the acknowledgements that are checked in one update. Passing over one costs only time.
-const mostHeads = 64
+// requestBytes is small enough that a validator hears from the client often, even on a slow link.
+const requestBytes = 64 << 10
 
 var errRetiredKeys = errors.New("it answers with the keys of an epoch that has ended")
 
@@ -38,10 +38,11 @@ type session struct {
 	quiet           int // sweeps since it spoke
 	greeted, silent bool
 	leads           bool // by its own last word
+	link
 
 	wake   chan struct{}
 	mu     sync.Mutex
-	unsent []*wire.Item
+	unsent []*Errand
 	asking bool // who leads, which an empty request does
 	stuck  int  // sweeps since the writer last took any
 }
@@ -60,8 +61,9 @@ func (c *Courier) open(seat int) *session {
 	ctx, hangUp := context.WithCancel(c.ctx)
 	s := &session{seat: seat, validator: c.seats.set.Validators[seat], hangUp: hangUp, wake: make(chan struct{}, 1)}
 	epoch := c.seats.set.Epoch
+	conn := dial.Validator(s.validator)
+	s.received = conn.Received
 	go func() {
-		conn := dial.Validator(s.validator)
 		defer conn.Close()
 		stream := conn.Wary.Session(ctx)
 		var writer sync.WaitGroup
@@ -84,7 +86,8 @@ func (s *session) flush() {
 	s.mu.Lock()
 	for _, e := range s.pending {
 		if e.holder == s {
-			s.unsent, e.sent = append(s.unsent, e.item), e.sent|1<<s.seat
+			s.unsent, e.sent = append(s.unsent, e), e.sent|1<<s.seat
+			e.queuedAt.Store(s)
 			e.sends++
 		}
 	}
@@ -112,7 +115,7 @@ func (s *session) rouse() {
 // write leaves errors to the reader, which gets the better account of them. Its first request is empty.
 func (s *session) write(ctx context.Context, stream *stream, epoch uint64) {
 	defer func() { _ = stream.CloseRequest() }()
-	for next := (&wire.SubmitRequest{Epoch: epoch, SharedPaths: true, Acknowledgements: true}); stream.Send(next) == nil; {
+	for next := (&wire.SubmitRequest{Epoch: epoch, SharedPaths: true}); stream.Send(next) == nil; {
 		var due bool
 		for next.Items, due = s.take(); !due; next.Items, due = s.take() {
 			select {
@@ -128,10 +131,13 @@ func (s *session) take() (items []*wire.Item, due bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	n := 0
-	for size := 0; n < min(len(s.unsent), limits.APIItems) && size < limits.APIRequestBytes/2; n++ {
-		size += s.unsent[n].SizeVT()
+	for size := 0; n < len(s.unsent) && len(items) < limits.APIItems && size < requestBytes; n++ {
+		if e := s.unsent[n]; e.queuedAt.CompareAndSwap(s, nil) {
+			items, size = append(items, e.item), size+e.item.SizeVT()
+		}
 	}
-	items, due = s.unsent[:n:n], n > 0 || s.asking
+	clear(s.unsent[:n])
+	due = len(items) > 0 || s.asking
 	s.stuck, s.asking = 0, false
 	if s.unsent = s.unsent[n:]; len(s.unsent) == 0 {
 		s.unsent = nil
@@ -150,7 +156,6 @@ func (c *Courier) read(ctx context.Context, s *session, stream *stream) error {
 		if err != nil {
 			return err
 		}
-		heads := c.Trust.OpenAcknowledgements(c.Ledger, update.Acknowledgements[:min(len(update.Acknowledgements), mostHeads)])
 		select {
 		case unread <- struct{}{}:
 		case <-ctx.Done():
@@ -159,9 +164,6 @@ func (c *Courier) read(ctx context.Context, s *session, stream *stream) error {
 		c.Loop.Rush(func(now time.Time) {
 			<-unread
 			c.heard(now, s, update, statements)
-			for _, head := range heads {
-				c.Acknowledge(head)
-			}
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -37,6 +38,8 @@ type Conn struct {
 	Wary wireconnect.ValidatorServiceClient
 	// Close hangs up, which fails the requests that are under way.
 	Close context.CancelFunc
+	// Received counts the bytes that have arrived.
+	Received *atomic.Int64
 }
 
 // Validator returns a connection that talks only to the holder of the validator's node key.
@@ -46,9 +49,10 @@ func Validator(validator *wire.Validator) *Conn {
 
 func open(address string, config *tls.Config) *Conn {
 	life, hangUp := context.WithCancel(context.Background())
+	received := new(atomic.Int64)
 	transport := &http.Transport{
 		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
-			return dial(life, network, address)
+			return dial(life, network, address, received)
 		},
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: handshakeTimeout,
@@ -65,23 +69,34 @@ func open(address string, config *tls.Config) *Conn {
 		ValidatorServiceClient: wireconnect.NewValidatorServiceClient(client, url, options),
 		Wary:                   wireconnect.NewValidatorServiceClient(client, url, options, connect.WithCodec(untrusted.Codec{})),
 		Close:                  hangUp,
+		Received:               received,
 	}
 }
 
 func noRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
+// Connect opens a socket. Tests that count requests on a clock of their own put pipes in its place.
+var Connect = (&net.Dialer{Timeout: handshakeTimeout}).DialContext
+
 // dial ties a socket to a context. The transport by itself closes only those that it knows to be idle.
-func dial(life context.Context, network, address string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(life, network, address)
+func dial(life context.Context, network, address string, received *atomic.Int64) (net.Conn, error) {
+	conn, err := Connect(life, network, address)
 	if err != nil {
 		return nil, err
 	}
-	return socket{conn, context.AfterFunc(life, func() { _ = conn.Close() })}, nil
+	return socket{conn, context.AfterFunc(life, func() { _ = conn.Close() }), received}, nil
 }
 
 type socket struct {
 	net.Conn
-	untie func() bool
+	untie    func() bool
+	received *atomic.Int64
+}
+
+func (s socket) Read(buffer []byte) (int, error) {
+	n, err := s.Conn.Read(buffer)
+	s.received.Add(int64(n))
+	return n, err
 }
 
 func (s socket) Close() error {

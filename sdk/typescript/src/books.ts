@@ -1,17 +1,26 @@
 import { setImmediate } from "node:timers/promises";
-import { foreignCursor, heightOf, markOf, type Moment, momentAfter, parseCursor, placeOf, positionOf } from "./cursor.js";
+import {
+  foreignCursor,
+  hasMark,
+  heightOf,
+  markOf,
+  type Moment,
+  momentAfter,
+  parseCursor,
+  placeOf,
+  positionOf,
+} from "./cursor.js";
 import { invalid, ProofError } from "./errors.js";
-import { hex } from "./format.js";
-import type { Header } from "./gen/calltree/v1/block_pb.js";
 import type { BalanceHead, Posting } from "./gen/calltree/v1/books_pb.js";
 import * as limits from "./limits.js";
 import { ask, type Asker } from "./query.js";
 import { CalltreeError, type Statement } from "./results.js";
-import { Omitted, Pruned, Sources } from "./sources.js";
+import { hedgeMs, Omitted, Pruned, Sources } from "./sources.js";
+import { staleness, within } from "./wait.js";
 
-/** A head is good for ten minutes. */
-const headLifeMs = 60_000;
 const headWaitMs = 30_000;
+/** Pages are kept from taking so long that other validators are asked for copies of them. */
+const sheetBytes = { least: 16 << 10, first: 256 << 10, most: 2 << 20 };
 
 /**
  * One end of a period: the cursor of a read, a listing, an event or an earlier statement; a height, which means the end of
@@ -54,7 +63,8 @@ interface Posted {
 
 interface Head extends BalanceHead {
   leaf: Statement;
-  readAt: number;
+  /** A head is good for ten minutes. */
+  stale: () => boolean;
 }
 
 const momentBefore = (height: bigint): Moment => ({ height: height - 1n, cursor: `${height}.0` });
@@ -70,6 +80,7 @@ export class Books {
   readonly #ledger: string;
   /** The latest posting that has been checked. */
   #last?: Posted;
+  #pageBytes = sheetBytes.first;
 
   /** @param key The balance, as contract/rest. */
   constructor(
@@ -86,7 +97,7 @@ export class Books {
       const [start, to] = await this.#resolve(head, period);
       let [from, anywhere] = [start, period.from === undefined];
       for (let more = true; more;) {
-        if (performance.now() - head.readAt > headLifeMs) head = await this.#head();
+        if (head.stale()) head = await this.#head();
         const postings = await this.#fetch(head, from, to).catch((error: unknown) => {
           if (!(error instanceof Pruned) || !anywhere || error.oldest > to.height) throw error;
           from = momentBefore(error.oldest);
@@ -103,10 +114,10 @@ export class Books {
 
   /** The head is the signer's right to the postings, and shows where they end. */
   async #head(): Promise<Head> {
-    const signal = AbortSignal.any([this.asker.signal, AbortSignal.timeout(headWaitMs)]);
-    const { head, statement } = await ask({ ...this.asker, signal }, { head: this.key });
+    const asking = (signal: AbortSignal) => ask({ ...this.asker, signal }, { head: this.key });
+    const { head, statement } = await within(this.asker.signal, headWaitMs, asking);
     if (!head) throw new ProofError("the ledger's answer holds no head");
-    return { ...head, leaf: statement, readAt: performance.now() };
+    return { ...head, leaf: statement, stale: staleness() };
   }
 
   async #resolve(head: Head, period: { from?: Bound; to?: Bound }): Promise<[Moment, Moment]> {
@@ -136,8 +147,8 @@ export class Books {
     }
     const moment = { height: index > 0 ? height : height - 1n, cursor };
     if (mark.length === 0) return moment;
-    const header = await this.#headers({ height }, ([only]) => (only?.height === height ? only : undefined));
-    if (markOf(header) !== hex(mark)) throw foreignCursor(this.#ledger, "the ledger has another block at that height");
+    const header = await this.#sources.headers({ height }, ([only]) => (only?.height === height ? only : undefined));
+    if (!hasMark(header, mark)) throw foreignCursor(this.#ledger, "the ledger has another block at that height");
     return index > 0 ? { ...moment, time: new Date(Number(header.timeMs)) } : moment;
   }
 
@@ -145,7 +156,7 @@ export class Books {
     if (Number.isNaN(time.getTime())) throw invalid("a bound of the period is an invalid Date");
     if (time > present.time) return momentAfter(present);
     const timeMs = BigInt(time.getTime());
-    return this.#headers({ height: present.height, timeMs }, (headers) => {
+    return this.#sources.headers({ height: present.height, timeMs }, (headers) => {
       const [first, before] = headers.reverse();
       if (!first || first.timeMs < timeMs || first.height > present.height) return undefined;
       if (first.height !== (before?.height ?? 0n) + 1n || (before && before.timeMs >= timeMs)) return undefined;
@@ -157,34 +168,22 @@ export class Books {
     });
   }
 
-  /** Has a validator locate some headers, which `take` must accept once they are known to be certified. */
-  #headers<T>(wanted: { height: bigint; timeMs?: bigint }, take: (headers: Header[]) => T | undefined): Promise<T> {
-    const { trust } = this.asker.courier;
-    return this.#sources.consult({
-      method: "Locate",
-      fetch: (service, permit, signal) =>
-        service.locate({ permit, ...wanted, epoch: trust.validators(this.#ledger).epoch }, { signal }),
-      check: ({ excerpts, oldest }) => {
-        if (excerpts.length === 0 && oldest > 1n) throw new Pruned(oldest, this.#ledger);
-        const taken = take(excerpts.slice(0, 2).map((excerpt) => trust.openHeader(this.#ledger, excerpt)));
-        if (taken === undefined) throw new Omitted();
-        return taken;
-      },
-    });
-  }
-
   /** Returns the next postings, or none if the head shows that the balance has not changed since the period began. */
   async #fetch(head: Head, start: Moment, to: Moment): Promise<Posted[]> {
     const { trust } = this.asker.courier;
     const from = this.#last ? positionOf(placeOf(this.#last.leaf) + 1n) : { height: heightOf(placeAt(start)), index: 0 };
     if (!this.#last && latest(head.earlier) < from.height) return [];
     const asked = { head: head.leaf.proof, headHeight: head.leaf.height, from, until: positionOf(placeAt(to)) };
+    const [pageBytes, began] = [this.#pageBytes, performance.now()];
     return this.#sources.consult({
       method: "Postings",
       fetch: (service, permit, signal) =>
-        service.postings({ permit, ...asked, epoch: trust.validators(this.#ledger).epoch }, { signal }),
+        service.postings({ permit, ...asked, pageBytes, epoch: trust.validators(this.#ledger).epoch }, { signal }),
       check: async ({ excerpts, oldest }) => {
         if (excerpts.length === 0 && oldest > from.height) throw new Pruned(oldest, this.#ledger);
+        const tookMs = performance.now() - began;
+        if (tookMs < hedgeMs / 2) this.#pageBytes = Math.min(2 * pageBytes, sheetBytes.most);
+        else if (tookMs > hedgeMs) this.#pageBytes = Math.max(pageBytes / 2, sheetBytes.least);
         const postings: Posted[] = [];
         for (const [n, excerpt] of excerpts.entries()) {
           if (n % limits.certificatesTogether === 0)

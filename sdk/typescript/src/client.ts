@@ -17,10 +17,10 @@ import { renew } from "./renew.js";
 import { CalltreeError, type Json, type Outcome, type Statement } from "./results.js";
 import type { Signer } from "./signer.js";
 import type { Trust } from "./trust.js";
+import { beginWait, type Wait } from "./wait.js";
 
 const defaultPatienceMs = 10_000;
 const defaultTimeoutMs = 30_000;
-const longestTimerMs = 2 ** 31 - 1;
 /** How long a call is valid beyond its patience. It lets a call outlast an outage of its ledger. */
 const lifetimeMs = 30 * 60_000;
 const pollMs = 200;
@@ -92,7 +92,7 @@ export class Client {
   readonly trust: Trust;
   readonly #seeds: Map<string, readonly string[]>;
   readonly #routes = new Map<string, { courier: Courier; windows: Map<string, LimitFunction>; sign: Sign }>();
-  readonly #waits = new Set<AbortController>();
+  readonly #waits = new Set<Pick<Wait, "end">>();
   #closed = false;
 
   constructor({ trust, seeds = {} }: ClientOptions) {
@@ -196,7 +196,7 @@ export class Client {
   async *statement(signer: Signer, key: string, options: StatementOptions = {}): AsyncGenerator<Sheet, void> {
     checkKey(key);
     const { courier } = this.#route(ledgerOf(key));
-    const { signal, end } = this.#begin({ signal: options.signal, timeoutMs: Infinity });
+    const { signal, end } = this.#begin(options.signal);
     try {
       yield* new Books({ courier, signer, signal }, withinLedger(key)).read(options);
     } finally {
@@ -237,7 +237,7 @@ export class Client {
   /** Yields, in order and each once, a ledger's outcomes and events of the calls that a member signed, and the events that name it. */
   async *history(signer: Signer, ledger: string, options: HistoryOptions = {}): AsyncGenerator<Statement, void> {
     const { courier } = this.#route(ledger);
-    const { signal, end } = this.#begin({ signal: options.signal, timeoutMs: Infinity });
+    const { signal, end } = this.#begin(options.signal);
     try {
       const history = new History({ courier, signer, signal }, options.everyone ?? false, options.from);
       // Any answer shows, with a certificate, how far the ledger has come and who its validators are.
@@ -259,7 +259,7 @@ export class Client {
   /** Hangs up, and fails whatever is still waiting. An idle client does not keep its process alive. */
   close(): void {
     this.#closed = true;
-    for (const wait of this.#waits) wait.abort(new Error("the client is closed"));
+    for (const wait of this.#waits) wait.end(new Error("the client is closed"));
     for (const { courier } of this.#routes.values()) courier.close();
   }
 
@@ -291,22 +291,24 @@ export class Client {
     }
   }
 
+  /** The work's signal ends with the user's, with the timeout, or when the client is closed. */
   async #within<T>(options: WaitOptions, work: (signal: AbortSignal) => Promise<T>): Promise<T> {
-    const { signal, end } = this.#begin(options);
-    return work(signal).finally(end);
+    const wait = beginWait(options.signal, options.timeoutMs ?? defaultTimeoutMs);
+    this.#waits.add(wait);
+    try {
+      return await work(wait.signal);
+    } finally {
+      wait.end();
+      this.#waits.delete(wait);
+    }
   }
 
-  /** Returns a signal that ends with the user's, with the timeout, or when the client is closed. */
-  #begin({ signal, timeoutMs = defaultTimeoutMs }: WaitOptions) {
-    const wait = new AbortController();
-    const expire = () => wait.abort(new Error(`${timeoutMs} ms have passed`));
-    const timer = timeoutMs <= longestTimerMs ? setTimeout(expire, timeoutMs) : undefined;
+  /** Is `#within` for a generator. It has no timer, so one that its reader has left does not keep the process alive. */
+  #begin(outer?: AbortSignal) {
+    const own = new AbortController();
+    const wait = { outer, end: (reason?: Error) => own.abort(reason) };
     this.#waits.add(wait);
-    const end = () => {
-      clearTimeout(timer);
-      this.#waits.delete(wait);
-    };
-    return { signal: signal ? AbortSignal.any([signal, wait.signal]) : wait.signal, end };
+    return { signal: outer ? AbortSignal.any([outer, own.signal]) : own.signal, end: () => this.#waits.delete(wait) };
   }
 }
 

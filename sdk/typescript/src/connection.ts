@@ -15,6 +15,8 @@ import { wireKey } from "./signer.js";
 /** One HTTP/2 connection to a validator. It never keeps the process alive. */
 export class Connection {
   readonly service: Client<typeof ValidatorService>;
+  /** Counts the bytes of replies that have arrived. */
+  received = 0;
   readonly #socket = new Socket().unref();
 
   /** @param nodeKey The key that the server must hold, or null for answers that are public and prove themselves. */
@@ -27,9 +29,13 @@ export class Connection {
         (await (session ??= this.#open(authority, address, nodeKey))).request({ ...headers, ":method": method, ":path": path }),
       notifyResponseByteRead: () => undefined,
     };
+    const send = createNodeHttpClient({ httpVersion: "2", sessionProvider: () => sessions });
     const transport = createTransport({
       baseUrl: authority,
-      httpClient: screened(createNodeHttpClient({ httpVersion: "2", sessionProvider: () => sessions })),
+      httpClient: screened(async (request) => {
+        const response = await send(request);
+        return { ...response, body: this.#counted(response.body) };
+      }),
       useBinaryFormat: true,
       binaryOptions: { readUnknownFields: false },
       interceptors: [],
@@ -38,6 +44,13 @@ export class Connection {
       ...validateReadWriteMaxBytes(limits.replyBytes, undefined, undefined),
     });
     this.service = createClient(ValidatorService, transport);
+  }
+
+  async *#counted(body: AsyncIterable<Uint8Array>): AsyncIterable<Uint8Array> {
+    for await (const chunk of body) {
+      this.received += chunk.length;
+      yield chunk;
+    }
   }
 
   /** HTTP/2 is given the socket only once the key has been checked, so a stranger is sent nothing. */

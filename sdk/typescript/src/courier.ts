@@ -11,6 +11,12 @@ import type { Trust } from "./trust.js";
 const firstSilenceMs = 1000;
 const firstOverdueMs = 2000;
 const longestWaitMs = 8000;
+/**
+ * Copies would only fill a slow link. So a query is not sent to another validator while a large answer is arriving, nor is
+ * anything while those ahead of it are being answered at a fair rate. A liar can play at both, so that lasts only for a time.
+ */
+const slowLinkMs = 30_000;
+const fairBytesPerMs = 24;
 const busyPauseMs = 50;
 /** The pause after a setback, once every validator has been tried. */
 const roundPauseMs = 100;
@@ -70,6 +76,7 @@ export class Courier {
     let timer: NodeJS.Timeout | undefined;
     let overdueMs = firstOverdueMs;
     let sends = 0;
+    const began = performance.now();
     let trouble = "the ledger has not answered";
 
     return new Promise((resolve, reject) => {
@@ -115,14 +122,20 @@ export class Courier {
         sends++;
         lines.add(line);
         line.send(item, (setback) => setBack(seat, setback));
+        let settled = line.settledBytes;
         timer = setTimeout(() => {
+          const queued = line.isNext(item) && line.settledBytes - settled >= fairBytesPerMs * overdueMs;
+          settled = line.settledBytes;
+          if ((queued || (!isCall && line.receiving)) && performance.now() - began < slowLinkMs) return void timer?.refresh();
           overdueMs = Math.min(2 * overdueMs, longestWaitMs);
+          line.recall(item);
           moveOn(seat, 0);
         }, overdueMs);
       };
       const stopListening = this.#listen(subject, (statement) => {
         const answer = settle(statement);
         if (answer === undefined) return;
+        for (const line of lines) line.settle(item);
         end();
         resolve(answer);
       });

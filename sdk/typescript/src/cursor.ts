@@ -10,12 +10,21 @@ export const placeOf = ({ height, index }: { height: bigint; index: number }): P
 export const heightOf = (place: Place) => place >> 32n;
 export const positionOf = (place: Place) => ({ height: heightOf(place), index: Number(BigInt.asUintN(32, place)) });
 export const ascending = (a: bigint, b: bigint) => Number(a > b) - Number(a < b);
-export const markOf = ({ leafRoot }: Header) => hex(leafRoot.subarray(0, 8));
+const markBytes = 8;
 
-/** A cursor's mark is the start of its block's leaf root. It ties the cursor to one history, and may be left out. */
+/** Every block with no leaves has a root of zeros, so such a block is marked by its state digest, which covers all before it. */
+export const markOf = ({ leafRoot, stateDigest }: Header) =>
+  hex((leafRoot.subarray(0, markBytes).some((byte) => byte > 0) ? leafRoot : stateDigest).subarray(0, markBytes));
+
+/** Stored cursors may have zeros for a block with no leaves, which fit any such block. */
+export const hasMark = (header: Header, mark: Uint8Array) =>
+  [markOf(header), hex(header.leafRoot.subarray(0, markBytes))].includes(hex(mark));
+
+/** A cursor's mark is the start of a digest of its block. It ties the cursor to one history, and may be left out. */
 export function parseCursor(cursor: string): [Place, mark: Uint8Array] {
-  const [, height, index = "0", mark = ""] = /^(\d{1,19})(?:\.(\d{1,9})(?:\.([0-9a-f]{16}))?)?$/.exec(cursor) ?? [];
-  if (height === undefined) throw invalid(`cursor ${quote(cursor)} is not HEIGHT.INDEX.MARK or HEIGHT.INDEX`);
+  const [, height, index = "0", mark = ""] = /^(\d{1,19})(?:\.(\d{1,10})(?:\.([0-9a-f]{16}))?)?$/.exec(cursor) ?? [];
+  if (height === undefined || Number(index) >= 2 ** 32)
+    throw invalid(`cursor ${quote(cursor)} is not HEIGHT.INDEX.MARK or HEIGHT.INDEX`);
   return [placeOf({ height: BigInt(height), index: Number(index) }), Buffer.from(mark, "hex")];
 }
 

@@ -9,8 +9,11 @@ import * as limits from "./limits.js";
 import { signPermit } from "./permit.js";
 import type { Asker } from "./query.js";
 import { CalltreeError } from "./results.js";
+import { beginWait, staleness } from "./wait.js";
 
+/** The time for a round doubles each time, since large answers may be on a slow link. */
 const replyMs = 2000;
+const longestReplyMs = 16_000;
 const pauseMs = 200;
 
 /** What a ledger's governance has decided. Keys are in hexadecimal. */
@@ -64,21 +67,21 @@ type Question<T> = (service: Connection["service"], permit: SignedPermit, signal
 /** Returns what three validators report alike, so that an honest one does. It asks again until the wait ends. */
 async function agreed<T>(asker: Asker, method: string, question: Question<T>): Promise<T> {
   const { trust, ledger, discovery } = asker.courier;
-  for (let trouble = "their answers differ"; ;) {
+  for (let trouble = "their answers differ", allowedMs = replyMs; ; allowedMs = Math.min(2 * allowedMs, longestReplyMs)) {
     if (asker.signal.aborted) {
       const reason = `${describe(asker.signal.reason)}, and no three validators agree: ${trouble}`;
       throw new CalltreeError("refused", "unavailable", reason, { ledger });
     }
+    const stale = staleness();
     const permit = await signPermit(asker, method);
-    const over = new AbortController();
-    const signal = AbortSignal.any([asker.signal, over.signal, AbortSignal.timeout(replyMs)]);
+    const { signal, end } = beginWait(asker.signal, allowedMs);
     const [reports, denials]: [T[], string[]] = [[], []];
     const common = () => reports.find((a) => reports.filter((b) => isDeepStrictEqual(a, b)).length >= limits.witnesses);
     await Promise.all(
       trust.validators(ledger).validators.map(async ({ name, apiAddress, nodeKey }) => {
         const connection = new Connection(apiAddress, nodeKey);
         try {
-          if (reports.push(await question(connection.service, permit, signal)) >= limits.quorum && common()) over.abort();
+          if (reports.push(await question(connection.service, permit, signal)) >= limits.quorum && common()) end();
         } catch (error) {
           trouble = `validator ${name} at ${apiAddress}: ${describe(error)}`;
           if (ConnectError.from(error).code === Code.Unauthenticated) denials.push(trouble);
@@ -87,9 +90,10 @@ async function agreed<T>(asker: Asker, method: string, question: Question<T>): P
         }
       }),
     );
+    end();
     const [report, denial] = [common(), denials.at(limits.witnesses - 1)];
     if (report !== undefined) return report;
-    if (denial !== undefined) throw new CalltreeError("rejected", "unauthorized", denial, { ledger });
+    if (denial !== undefined && !stale()) throw new CalltreeError("rejected", "unauthorized", denial, { ledger });
     discovery.prompt();
     await sleep(pauseMs);
   }

@@ -23,12 +23,17 @@ export function ledgerOf(name: string): string {
 }
 
 /** Decodes a message that is signed or hashed, and refuses one that holds anything besides its fields. */
-export function decode<Schema extends DescMessage>(what: string, schema: Schema, bytes: Uint8Array): MessageShape<Schema> {
+export function decode<Schema extends DescMessage>(
+  what: string,
+  schema: Schema,
+  bytes: Uint8Array,
+  certified = false,
+): MessageShape<Schema> {
   // A newer format is refused for its version, which encoders write first, rather than for its new fields.
   const [tag, version = 0] = bytes;
   if ("version" in schema.field && tag === 0x08 && version > 0) checkVersion(what, { version });
   return reading(what, () => {
-    scan(schema, bytes, true);
+    scan(schema, bytes, true, certified);
     return fromBinary(schema, bytes);
   });
 }

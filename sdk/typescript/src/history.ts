@@ -2,7 +2,7 @@ import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import { Connection } from "./connection.js";
-import { ascending, foreignCursor, heightOf, parseCursor, type Place, placeOf, positionOf } from "./cursor.js";
+import { ascending, foreignCursor, heightOf, markOf, parseCursor, type Place, placeOf, positionOf } from "./cursor.js";
 import { describe } from "./errors.js";
 import { Feeds } from "./feeds.js";
 import { decode, hex, same } from "./format.js";
@@ -13,6 +13,8 @@ import * as limits from "./limits.js";
 import { signPermit } from "./permit.js";
 import { ask, type Asker } from "./query.js";
 import { CalltreeError, type Statement } from "./results.js";
+import { Sources } from "./sources.js";
+import { staleness, within } from "./wait.js";
 
 const pageWaitMs = 5000;
 /** How long more pages are awaited once there are enough, in case a liar's is short. */
@@ -23,6 +25,15 @@ const pauseMs = 200;
 /** The least time between two stretches of a follower that has caught up. It lets a busy ledger be followed cheaply. */
 const followGapMs = 400;
 const patienceMs = 10_000;
+/** A page has a fixed time to arrive, or a liar could hold a reader by sending slowly. So its size is fitted to the link. */
+const pollMs = 2 * pageWaitMs;
+const pageBytes = { least: 4 << 10, first: 64 << 10, most: 2 << 20 };
+
+/** It is less time than a ledger takes to be stopped, restored and run past its old height. */
+const lapseMs = 6000;
+/** It bounds what a reader with no entries searches again. */
+const markEveryMs = 10_000;
+const markWaitMs = 5000;
 
 /** What the validators said of the stretch that begins at one place. */
 interface Round {
@@ -40,6 +51,8 @@ interface Round {
   /** Some page ended before its validator's newest block. */
   more?: boolean;
   trouble?: string;
+  /** It may have failed only because its permit was stale, or its pages too large. */
+  again?: boolean;
 }
 
 /**
@@ -52,6 +65,12 @@ export class History {
   #mark: Uint8Array;
   /** Set while the place may still move up to what the validators keep. */
   #anywhere: boolean;
+  #pageBytes = pageBytes.first;
+  /** The newest marked place, after which no entry has been yielded. */
+  #foothold: { place: Place; mark: Uint8Array; anywhere: boolean };
+  #footholdAt = Date.now();
+  /** When the last request began, or zero if it failed. */
+  #askedAt = 0;
 
   constructor(
     private readonly asker: Asker,
@@ -60,6 +79,7 @@ export class History {
   ) {
     [this.#place, this.#mark] = parseCursor(cursor);
     this.#anywhere = this.#place === 0n;
+    this.#foothold = { place: this.#place, mark: this.#mark, anywhere: this.#anywhere };
   }
 
   /** Yields the entries below a height, or with no height for ever. */
@@ -70,20 +90,25 @@ export class History {
       const present = height ?? (await this.#present());
       if (heightOf(this.#place) > present) throw this.#foreign(`it is ahead of the ledger, which is at height ${present}`);
       const goesOn = () => height === undefined || heightOf(this.#place) < height || this.#mark.length > 0;
-      for (let progressAt = performance.now(); goesOn();) {
+      for (let furthest = this.#place, progressAt = performance.now(); goesOn();) {
         if (signal.aborted) throw unavailable(describe(signal.reason));
+        this.#resume();
         const from = this.#place;
         const began = performance.now();
         const round = await this.#poll();
-        yield* this.#advance(round);
+        const entries = this.#advance(round);
+        if (this.#place === from) this.#askedAt = 0;
+        else await this.#keepFoothold(entries);
+        yield* entries;
         if (this.#place !== from) {
           if (height === undefined && !round.more && heightOf(this.#place) >= present) {
             yield* this.#listen(round.senders);
             await sleep(Math.max(0, began + followGapMs - performance.now()));
           }
-          progressAt = performance.now();
+          if (this.#place > furthest) [furthest, progressAt] = [this.#place, performance.now()];
           continue;
         }
+        if (round.again) continue;
         if (height !== undefined && performance.now() - progressAt > patienceMs) {
           throw unavailable(round.trouble ?? "the ledger has not answered");
         }
@@ -96,12 +121,47 @@ export class History {
   }
 
   /**
+   * A restore may put other blocks under a reader. It stops every validator, so the reader either sees a round fail, or stands
+   * still for a while. After either it goes back to its foothold, and this returns true. If that mark is gone the reader is
+   * then told, and otherwise it finds whatever the restored ledger has after it.
+   */
+  #resume(): boolean {
+    const lapsed = Math.abs(Date.now() - this.#askedAt) > lapseMs;
+    if (lapsed) [this.#place, this.#mark, this.#anywhere] = [this.#foothold.place, this.#foothold.mark, this.#foothold.anywhere];
+    this.#askedAt = Date.now();
+    return lapsed;
+  }
+
+  async #keepFoothold(entries: Statement[]): Promise<void> {
+    const last = entries.at(-1);
+    // From its first stretch on, a reader must pass over nothing that has been pruned.
+    if (this.#foothold.anywhere && !this.#anywhere) [this.#foothold.anywhere, this.#footholdAt] = [false, 0];
+    if (!last && !this.#anywhere && Math.abs(Date.now() - this.#footholdAt) <= markEveryMs) return;
+    this.#footholdAt = Date.now();
+    const cursor = last ? last.next : this.#anywhere ? `${heightOf(this.#place)}` : await this.#bookmark();
+    if (cursor === undefined) return;
+    const [place, mark] = parseCursor(cursor);
+    this.#foothold = { place, mark, anywhere: this.#anywhere };
+  }
+
+  /** Returns a marked cursor for the present place, unless that takes so long that its mark may be of another history. */
+  async #bookmark(): Promise<string | undefined> {
+    // At the start of a block, which may not have been made yet, the end of the one before is the same place.
+    const { height, index } = positionOf(positionOf(this.#place).index > 0 ? this.#place : this.#place - 1n);
+    const header = await within(this.asker.signal, markWaitMs, (signal) => {
+      const sources = new Sources({ ...this.asker, signal });
+      return sources.headers({ height }, ([only]) => (only?.height === height ? only : undefined)).finally(() => sources.close());
+    }).catch(() => undefined);
+    return header && Date.now() - this.#askedAt < pollMs + markWaitMs ? `${height}.${index}.${markOf(header)}` : undefined;
+  }
+
+  /**
    * Follows the streams of three validators, drawn at random, for as long as they agree and keep up with each other. Every entry
    * is proved, so a stretch with as many as an honest validator counts is whole.
    */
   async *#listen(candidates: Validator[]): AsyncGenerator<Statement, void> {
     const { trust, ledger } = this.asker.courier;
-    if (positionOf(this.#place).index > 0) return;
+    if (this.#resume() || positionOf(this.#place).index > 0) return;
     const request = await this.#request();
     const present = trust.validators(ledger).validators;
     const panel = candidates
@@ -126,7 +186,9 @@ export class History {
         const entries = this.#upTo(next, sent);
         if (entries.length < stretch.count || trust.validators(ledger).epoch !== request.epoch) return;
         this.#place = next;
+        await this.#keepFoothold(entries);
         yield* entries;
+        if (this.#resume()) return;
       }
     } finally {
       feeds.close();
@@ -145,8 +207,7 @@ export class History {
   async #present(): Promise<bigint> {
     for (;;) {
       try {
-        const signal = AbortSignal.any([this.asker.signal, AbortSignal.timeout(patienceMs)]);
-        return (await ask({ ...this.asker, signal }, {})).statement.height;
+        return (await within(this.asker.signal, patienceMs, (signal) => ask({ ...this.asker, signal }, {}))).statement.height;
       } catch (error) {
         if (this.asker.signal.aborted || !(error instanceof CalltreeError) || error.kind === "rejected") throw error;
         await sleep(pauseMs);
@@ -184,11 +245,13 @@ export class History {
 
   async #poll(): Promise<Round> {
     const { trust, ledger } = this.asker.courier;
-    const request = await this.#request();
+    const stale = staleness();
+    const request = { ...(await this.#request()), pageBytes: this.#pageBytes };
+    const began = performance.now();
     const round: Round = { entries: new Map(), ends: [], senders: [], pruned: [], denials: [], unlike: 0, behind: 0 };
     const over = new AbortController();
     const end = () => over.abort();
-    const timers = [setTimeout(end, 2 * pageWaitMs)];
+    const timers = [setTimeout(end, pollMs)];
     this.asker.signal.addEventListener("abort", end);
     await Promise.all(
       trust.validators(ledger).validators.map(async (validator) => {
@@ -200,7 +263,17 @@ export class History {
     );
     this.asker.signal.removeEventListener("abort", end);
     timers.forEach(clearTimeout);
-    return round;
+    this.#fitPages(round, performance.now() - began);
+    return stale() ? { ...round, denials: [], again: true } : round;
+  }
+
+  #fitPages(round: Round, tookMs: number): void {
+    if (round.ends.length >= limits.witnesses) {
+      if (round.more && tookMs < pageWaitMs / 3) this.#pageBytes = Math.min(2 * this.#pageBytes, pageBytes.most);
+    } else if (tookMs > pollMs - pauseMs) {
+      round.again = this.#pageBytes > pageBytes.first;
+      this.#pageBytes = Math.max(Math.min(this.#pageBytes / 4, pageBytes.first), pageBytes.least);
+    }
   }
 
   async #request(): Promise<HistoryRequest> {

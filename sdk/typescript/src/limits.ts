@@ -22,8 +22,8 @@ export const deadlineMs = 10 * 60_000;
 export const lifetimeMs = 7 * 24 * 3600_000;
 
 export const requestItems = 4096;
-/** Half of what a validator reads at once, which leaves room for the last item. */
-export const requestBytes = 512 << 10;
+/** It is small enough that a validator hears from the client often, even on a slow link. */
+export const requestBytes = 32 << 10;
 export const replyBytes = 8 << 20;
 /** So many of the largest values fit in one answer. */
 export const keysTogether = 60;

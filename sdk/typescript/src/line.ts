@@ -9,6 +9,9 @@ import type { Trust } from "./trust.js";
 
 /** Silence is counted in ticks, so that a busy event loop is not held against the validator. */
 const tickMs = 100;
+/** An update is on its way, over a slow link, while each second brings so much more of it. */
+const arrivingBytes = 2 << 10;
+const arrivingMs = 1000;
 
 export interface Item {
   tag: bigint;
@@ -38,6 +41,12 @@ export class Line {
   readonly #queue = new Set<Item>();
   #wake?: () => void;
   #quietMs = 0;
+  /** What had been received at the last whole update, or when more of the next one last arrived. */
+  #counted = 0;
+  #arrivedAt = -Infinity;
+  /** The size of the items that have been settled, and the newest of them. */
+  settledBytes = 0;
+  #newestSettled = 0n;
 
   constructor(options: Options) {
     this.#options = options;
@@ -51,6 +60,27 @@ export class Line {
     this.#owed.set(item.tag, onSetback);
     this.#queue.add(item);
     this.#wake?.();
+  }
+
+  get receiving(): boolean {
+    return performance.now() - this.#arrivedAt < arrivingMs;
+  }
+
+  /** Takes back an item that has not left yet, so that a slow link is not filled with copies. */
+  recall(item: Item): void {
+    if (this.#queue.has(item)) this.forget(item);
+  }
+
+  /** Notes that an item has had its answer. */
+  settle({ tag, signed }: Item): void {
+    if (!this.#owed.has(tag)) return;
+    this.settledBytes += signed.value.length;
+    if (tag > this.#newestSettled) this.#newestSettled = tag;
+  }
+
+  /** Reports whether no later item has been answered, so that this one may only be waiting for its turn. */
+  isNext({ tag }: Item): boolean {
+    return tag > this.#newestSettled;
   }
 
   forget(item: Item): void {
@@ -68,7 +98,7 @@ export class Line {
   async #listen(): Promise<never> {
     const { trust, ledger, onStatement } = this.#options;
     for await (const update of this.#connection.service.session(this.#batches(), { signal: this.#hangUp.signal })) {
-      this.#quietMs = 0;
+      [this.#quietMs, this.#counted, this.#arrivedAt] = [0, this.#connection.received, -Infinity];
       for (const excerpt of update.excerpts) trust.openFresh(ledger, excerpt).forEach(onStatement);
       for (const decline of update.declines) {
         this.#owed.get(decline.tag)?.({ decline });
@@ -95,6 +125,9 @@ export class Line {
   }
 
   #tick(): void {
+    const { received } = this.#connection;
+    if (received - this.#counted >= arrivingBytes)
+      [this.#quietMs, this.#counted, this.#arrivedAt] = [0, received, performance.now()];
     this.#quietMs = this.#owed.size > 0 ? this.#quietMs + tickMs : 0;
     if (this.#quietMs > this.#options.silenceMs) this.break(`it said nothing for ${this.#options.silenceMs} ms`, true);
   }

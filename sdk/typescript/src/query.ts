@@ -14,6 +14,7 @@ import * as limits from "./limits.js";
 import { CertifiedOutcome } from "./outcome.js";
 import type { Json, Outcome, Statement } from "./results.js";
 import { signatureOf, signedInTime, type Signer } from "./signer.js";
+import { staleness } from "./wait.js";
 
 /** It has to cover the difference between the client's clock and the ledger's. */
 const lifetimeMs = 10 * 60_000;
@@ -33,11 +34,13 @@ export interface Questions {
   inbox?: MessageInitShape<typeof InboxQuerySchema>;
 }
 
-/** Has a ledger order a query and certify its answer. While it is overloaded, it is asked again until the wait ends. */
+/** Has a ledger order a query and certify its answer. It asks again if the ledger is overloaded, or the query has run out. */
 export async function ask(asker: Asker, questions: Questions) {
   for (;;) {
+    const stale = staleness();
     const answer = await askOnce(asker, questions);
     if (!answer.fault) return answer;
+    if (answer.fault.code === "expired" && stale()) continue;
     const error = faultError(answer.fault);
     if (error.code !== "overloaded") throw error;
     const pauseMs = Math.max(error.retryAfterMs, shortestPauseMs) * (1 + Math.random());

@@ -9,6 +9,9 @@ import { type Receipt, ReceiptSchema } from "./gen/calltree/v1/receipt_pb.js";
 import * as limits from "./limits.js";
 import { CalltreeError } from "./results.js";
 import type { Trust } from "./trust.js";
+import { within } from "./wait.js";
+
+const searchMs = 3000;
 
 /** Returns a receipt with its anchor, or as it was if it needs none. Handovers and anchors prove themselves, so no key is pinned. */
 export async function renew(
@@ -33,13 +36,14 @@ export async function renew(
     return connection;
   };
   try {
-    // One liar must not hide a handover, so all are heard unless they are slow.
-    const brief = AbortSignal.any([signal, AbortSignal.timeout(3000)]);
     const addresses = [...(seeds.get(ledger) ?? []), ...known()];
     if (verifies(trust, text)) {
-      const searches = addresses.map((address) => followAt(trust, ledger, at(address), brief));
-      await Promise.allSettled(searches);
-      await Promise.any(searches);
+      // One liar must not hide a handover, so all are heard unless they are slow.
+      await within(signal, searchMs, async (brief) => {
+        const searches = addresses.map((address) => followAt(trust, ledger, at(address), brief));
+        await Promise.allSettled(searches);
+        await Promise.any(searches);
+      });
       if (verifies(trust, text)) return text;
     }
     const ask = async (address: string) => {

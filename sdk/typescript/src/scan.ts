@@ -12,9 +12,10 @@ const deepest = 16;
  * if a field has the wrong wire type, which the decoder does not check.
  *
  * @param exact Also refuse what a decoder would pass over: unknown fields, a single field given twice, and spare bits.
+ * @param certified A quorum has signed it, so it may have any number of small parts, such as the empty signatures of drafts.
  */
-export function scan(schema: DescMessage, bytes: Uint8Array, exact: boolean): void {
-  new Scanner(bytes, exact).message(schema, bytes.length, deepest);
+export function scan(schema: DescMessage, bytes: Uint8Array, exact: boolean, certified = false): void {
+  new Scanner(bytes, exact, certified).message(schema, bytes.length, deepest);
 }
 
 class Scanner {
@@ -24,8 +25,9 @@ class Scanner {
   constructor(
     private readonly bytes: Uint8Array,
     private readonly exact: boolean,
+    certified: boolean,
   ) {
-    this.#parts = spareParts + bytes.length / bytesPerPart;
+    this.#parts = certified ? Infinity : spareParts + bytes.length / bytesPerPart;
   }
 
   message(schema: DescMessage, end: number, depth: number): void {

@@ -5,19 +5,26 @@ import { ascending } from "./cursor.js";
 import { describe } from "./errors.js";
 import { hex } from "./format.js";
 import type { SignedPermit } from "./gen/calltree/v1/api_pb.js";
+import type { Header } from "./gen/calltree/v1/block_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
 import * as limits from "./limits.js";
 import { signPermit } from "./permit.js";
 import type { Asker } from "./query.js";
 import { CalltreeError } from "./results.js";
+import { beginWait, staleness } from "./wait.js";
 
 /** How long one validator is waited for before another is asked as well. */
-const hedgeMs = 1000;
+export const hedgeMs = 1000;
+/** A reply is arriving while each such wait brings so much. For a time nobody else is then asked, lest copies fill the link. */
+const arrivingBytes = 2 << 10;
+const arrivalMs = 10_000;
 /** How long the last validators are waited for once five have pruned. The one that has kept it must read it from its disk. */
 const archiveMs = 10_000;
 const replyMs = 30_000;
 const pauseMs = 200;
 const patienceMs = 10_000;
+/** It allows for a retention that moves on. Without a bound, a liar could lead a reader through the past block by block. */
+const timesFollowed = 2;
 
 /** A validator has left something out. */
 export class Omitted extends Error {
@@ -38,6 +45,12 @@ export class Pruned extends CalltreeError {
   }
 }
 
+/** A validator says that it keeps nothing below a height. */
+interface Claim {
+  name: string;
+  oldest: bigint;
+}
+
 interface Source<Reply, T> {
   method: string;
   fetch(service: Connection["service"], permit: SignedPermit, signal: AbortSignal): Promise<Reply>;
@@ -52,6 +65,8 @@ export class Sources {
   readonly #connections = new Map<string, Connection>();
   /** The names of those that have failed or been outrun. They are asked last. */
   #failed: string[] = [];
+  /** How often each validator's word on where its history begins has been followed. */
+  readonly #followed = new Map<string, number>();
 
   constructor(private readonly asker: Asker) {}
 
@@ -69,6 +84,22 @@ export class Sources {
     }
   }
 
+  /** Has a validator locate some headers, which `take` must accept once they are known to be certified. */
+  headers<T>(wanted: { height: bigint; timeMs?: bigint }, take: (headers: Header[]) => T | undefined): Promise<T> {
+    const { trust, ledger } = this.asker.courier;
+    return this.consult({
+      method: "Locate",
+      fetch: (service, permit, signal) =>
+        service.locate({ permit, ...wanted, epoch: trust.validators(ledger).epoch }, { signal }),
+      check: ({ excerpts, oldest }) => {
+        if (excerpts.length === 0 && oldest > 1n) throw new Pruned(oldest, ledger);
+        const taken = take(excerpts.slice(0, 2).map((excerpt) => trust.openHeader(ledger, excerpt)));
+        if (taken === undefined) throw new Omitted();
+        return taken;
+      },
+    });
+  }
+
   close(): void {
     for (const connection of this.#connections.values()) connection.close();
   }
@@ -79,23 +110,26 @@ export class Sources {
    */
   async #consultEach<Reply, T>(source: Source<Reply, T>): Promise<T> {
     const { trust, ledger } = this.asker.courier;
+    const stale = staleness();
     const permit = await signPermit(this.asker, source.method);
     const unasked = trust
       .validators(ledger)
       .validators.map((validator) => ({ validator, rank: this.#failed.indexOf(validator.name) + Math.random() }))
       .sort((a, b) => b.rank - a.rank)
       .map(({ validator }) => validator);
-    const over = new AbortController();
-    const signal = AbortSignal.any([this.asker.signal, over.signal, AbortSignal.timeout(replyMs)]);
+    const { signal, end } = beginWait(this.asker.signal, replyMs);
     const asked = new Map<Validator, Promise<Validator>>();
     const replies = new Map<Validator, Promise<Reply>>();
-    const [pruned, denials]: [bigint[], string[]] = [[], []];
+    const [pruned, denials]: [Claim[], string[]] = [[], []];
     let trouble = "the ledger has not answered";
     let askedAt = performance.now();
     const gone = () => pruned.length >= limits.quorum && performance.now() - askedAt >= archiveMs;
+    const received = () => [...this.#connections.values()].reduce((bytes, connection) => bytes + connection.received, 0);
+    const began = askedAt;
+    let arriving = false;
     try {
       while (unasked.length > 0 || (asked.size > 0 && denials.length < limits.quorum && !gone())) {
-        const next = unasked.pop();
+        const next: Validator | undefined = arriving ? undefined : unasked.pop();
         if (next) {
           askedAt = performance.now();
           const reply = source.fetch(this.#connection(next).service, permit, signal);
@@ -105,8 +139,10 @@ export class Sources {
             Promise.allSettled([reply]).then(() => next),
           );
         }
-        const hedge = sleep(hedgeMs, undefined, { signal: over.signal }).catch(() => undefined);
+        const hedge = sleep(hedgeMs, undefined, { ref: false });
+        const before = received();
         const heard = await Promise.race([...asked.values(), hedge]);
+        arriving = !heard && received() - before >= arrivingBytes && performance.now() - began < arrivalMs;
         const failing = heard ?? next;
         try {
           const reply = heard && asked.delete(heard) && replies.get(heard);
@@ -114,21 +150,30 @@ export class Sources {
         } catch (error) {
           trouble = `validator ${heard?.name} at ${heard?.apiAddress}: ${describe(error)}`;
           if (error instanceof Omitted) this.refuted.push(trouble);
-          else if (error instanceof Pruned) pruned.push(error.oldest);
+          else if (heard && error instanceof Pruned) pruned.push({ name: heard.name, oldest: error.oldest });
           else if ([Code.Unauthenticated, Code.PermissionDenied].includes(ConnectError.from(error).code)) denials.push(trouble);
           else if (heard) this.#hangUp(heard);
         }
         if (failing) this.#failed = [...this.#failed.filter((name) => name !== failing.name), failing.name];
       }
     } finally {
-      over.abort();
+      end();
     }
     const denial = denials.at(limits.witnesses - 1);
-    if (denial !== undefined) throw new CalltreeError("rejected", "unauthorized", denial, { ledger });
-    // Five keep nothing below this.
-    const oldest = pruned.sort(ascending).at(-limits.quorum);
+    if (denial !== undefined && !stale()) throw new CalltreeError("rejected", "unauthorized", denial, { ledger });
+    const oldest = this.#keptFrom(pruned);
     if (oldest !== undefined && !this.asker.signal.aborted) throw new Pruned(oldest, ledger);
     throw new CalltreeError("refused", "unavailable", trouble, { ledger });
+  }
+
+  /** Once five have pruned, returns the lowest height from which one says that it keeps history, since any one will do. */
+  #keptFrom(claims: Claim[]): bigint | undefined {
+    const times = ({ name }: Claim) => this.#followed.get(name) ?? 0;
+    claims.sort((a, b) => ascending(a.oldest, b.oldest));
+    const fifth = claims.at(-limits.quorum);
+    const lowest = fifth && claims.find((claim) => claim === fifth || times(claim) < timesFollowed);
+    if (lowest) this.#followed.set(lowest.name, times(lowest) + 1);
+    return lowest?.oldest;
   }
 
   #connection({ nodeKey, apiAddress }: Validator): Connection {

@@ -32,7 +32,7 @@ export class CertifiedStatement implements Statement {
   constructor(block: Block, proof: Proof) {
     this.#block = block;
     this.proof = proof;
-    this.leaf = decode("statement", LeafSchema, proof.leaf).statement;
+    this.leaf = decode("statement", LeafSchema, proof.leaf, true).statement;
     this.ledger = block.header.ledger;
     this.epoch = block.header.epoch;
     this.height = block.header.height;

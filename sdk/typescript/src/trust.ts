@@ -12,6 +12,7 @@ import { GenesisSchema, type ValidatorSet } from "./gen/calltree/v1/consortium_p
 import { CheckpointSchema, ReceiptSchema } from "./gen/calltree/v1/receipt_pb.js";
 import * as limits from "./limits.js";
 import type { Statement } from "./results.js";
+import { checkSeats } from "./seats.js";
 import { type Block, CertifiedStatement } from "./statement.js";
 
 const rememberedCertificates = 4096;
@@ -151,6 +152,7 @@ export class Trust {
       }
       this.#block(ledger, handover);
       const successors = new Committee(next);
+      checkSeats(next, lineage.present.set);
       lineage.ended.push({ committee: lineage.present, certificate: handover, header });
       lineage.present = successors;
     }

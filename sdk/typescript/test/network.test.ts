@@ -293,15 +293,17 @@ for (const scheme of ["ed25519", "bls"]) {
       for (const id of ids) await write(id);
 
       const pruned = { kind: "rejected", code: "pruned" };
+      const listed = async (from?: string) =>
+        (await collect(client.history(carol, "away", { from }))).flatMap(({ outcome }) => outcome?.id ?? []);
       // A retention spares the blocks after the third-newest checkpoint, so it takes a few more of those.
       const follow = async () => {
         for (const end = Date.now() + patient.timeoutMs; Date.now() < end;) {
           await sleep(500);
-          await collect(client.history(carol, "away", { from: dropped.statement.next }));
+          assert.deepEqual(await listed(dropped.statement.next), ids);
         }
       };
       await assert.rejects(follow(), pruned);
-      const kept = (await collect(client.history(carol, "away"))).flatMap(({ outcome }) => outcome?.id ?? []);
+      const kept = await listed();
       assert.ok(kept.length >= 15 && kept.length < ids.length, `${kept.length} outcomes are kept`);
       assert.deepEqual(kept, ids.slice(-kept.length));
     });

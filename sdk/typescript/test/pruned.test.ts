@@ -4,6 +4,7 @@ import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { CalltreeError } from "../src/index.js";
 import { collect, Devnet } from "./devnet.js";
 
 const patient = { patienceMs: 120_000, timeoutMs: 120_000 };
@@ -22,10 +23,21 @@ test("history that four validators keep is neither skipped nor called pruned whi
   const args = { key: "filler", text: randomBytes(45_000).toString("base64") }; // It does not compress.
   const ids = Array.from({ length: 40 }, (_, n) => `filler-${n}`);
   for (const id of ids) await client.call({ id, method: "away/notes.write", args, signers: [alice] }, patient);
+  const listed = async (from?: string) => [
+    ...new Set((await collect(client.history(alice, "away", { from }))).flatMap(({ outcome }) => outcome?.id ?? [])),
+  ];
 
   for (const seat of "56") await devnet.cli("devnet", "kill", "away", seat);
   // A retention spares the blocks of the last few checkpoints, so the three drop the first block only some seconds later.
-  const served = (): Promise<boolean> => collect(client.history(alice, "away", { from: "1.0" })).then(Boolean, () => false);
+  const served = async (): Promise<boolean> => {
+    try {
+      assert.deepEqual(await listed("1.0"), ids);
+      return true;
+    } catch (error) {
+      if (error instanceof CalltreeError && error.kind === "refused" && error.code === "unavailable") return false;
+      throw error;
+    }
+  };
   while (ids.length < 160 && (await served())) {
     const id = `filler-${ids.length}`;
     ids.push(id);
@@ -38,6 +50,5 @@ test("history that four validators keep is neither skipped nor called pruned whi
   );
 
   await devnet.cli("devnet", "recover", "away");
-  const kept = (await collect(client.history(alice, "away"))).flatMap(({ outcome }) => outcome?.id ?? []);
-  assert.deepEqual([...new Set(kept)], ids);
+  assert.deepEqual(await listed(), ids);
 });

@@ -1,0 +1,72 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/batch"
+	"harbourline.example/calltree/internal/ops/view"
+)
+
+// These are tests of the client's callers that need a scripted ledger.
+
+func TestASplitThatIsLearntWhileWaitingIsInTheReceipt(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.with(func() { s.slowApply = true })
+	c := s.client()
+	must(c.Submit(pay("d", alice)).Saved(patient(t)))
+	s.with(func() { s.outcomes["alice/d"].DroppedBy = []string{"tax"} })
+	// This joins the wait of the first submission, whose outcome is from before the split.
+	shown, certified, _ := view.Follow(patient(t), c, pay("d", alice), true)
+	if proved := certified.Statement.GetOutcome(); shown.Outcome != view.Split || len(proved.DroppedBy) != 1 {
+		t.Errorf("the call is %s, and its receipt proves %v", shown.Outcome, proved)
+	}
+}
+
+func TestABatchNamesTheLedgersThatDroppedALine(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.with(func() { s.slowApply = true })
+	sender := batch.Sender{Client: s.client(), Keys: map[string]client.Signer{"alice": alice}, Parallel: 1}
+	sender.Progress = func() error {
+		s.with(func() {
+			if saved := s.outcomes["alice/d"]; saved != nil {
+				saved.DroppedBy = []string{"tax"}
+			}
+		})
+		return nil
+	}
+	lines := []*batch.Line{{Number: 1, ID: "d", Method: "cash/bank.pay", Signers: []string{"alice"}}}
+	err := sender.Send(patient(t), lines, func(r batch.Result) error {
+		if shown := view.OfCall(r.ID, r.Outcome, r.Err, r.Unapplied); shown.Outcome != view.Split || len(shown.DroppedBy) != 1 {
+			t.Errorf("the line is %s, and was dropped by %v", shown.Outcome, shown.DroppedBy)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestABlockedOutputIsNotTheLedgersSilence(t *testing.T) {
+	t.Parallel()
+	const silence = 5 * time.Second
+	var lines []*batch.Line
+	for n := range 3 {
+		lines = append(lines, &batch.Line{Number: n + 1, ID: fmt.Sprint(n), Method: "cash/bank.pay", Signers: []string{"alice"}})
+	}
+	keys := map[string]client.Signer{"alice": alice}
+	sender := batch.Sender{Client: newScript(t).client(), Keys: keys, Parallel: 1, Silence: silence}
+	err := sender.Send(patient(t), lines, func(r batch.Result) error {
+		if r.Number == 1 {
+			time.Sleep(silence)
+		}
+		return r.Err
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}

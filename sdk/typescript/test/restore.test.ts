@@ -1,0 +1,42 @@
+import assert from "node:assert/strict";
+import { rm } from "node:fs/promises";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { CalltreeError } from "../src/index.js";
+import { Devnet, inRepository, run } from "./devnet.js";
+
+const patient = { patienceMs: 120_000, timeoutMs: 120_000 };
+const program = inRepository("bin/calltree");
+const devnet = new Devnet();
+after(() => devnet.stop());
+
+test("a follower that has seen a lost entry, and stood still during the restore, is told so", async () => {
+  await devnet.start("--ledgers", "home", "--members", "alice", "--scheme", "ed25519");
+  const [client, alice] = await Promise.all([devnet.client(), devnet.signer("alice")]);
+  /** A rejected call is an entry too. It returns the height. */
+  const enter = async (id: string) => {
+    const error: unknown = await client.call({ id, method: "home/none.pay", signers: [alice] }, patient).catch((e: unknown) => e);
+    assert.ok(error instanceof CalltreeError && error.outcome);
+    return error.outcome.statement.height;
+  };
+  const folder = (seat: number) => join(devnet.dir, "validators", `home-v${seat}`);
+  const backup = join(devnet.scratch, "backup.tar.gz");
+  await enter("first");
+  await run(program, ["validator", "backup", folder(0), backup]);
+  let lost = 0n;
+  for (let n = 0; n < 5; n++) lost = await enter(`lost-${n}`);
+  const follower = client.history(alice, "home", { follow: true, signal: AbortSignal.timeout(300_000) });
+  while ((await follower.next()).value?.outcome?.id !== "lost-4");
+  const lapse = sleep(6500);
+
+  await devnet.cli("devnet", "kill", "home", "all");
+  for (let seat = 0; seat < 7; seat++) {
+    await rm(join(folder(seat), "data"), { recursive: true });
+    await run(program, ["validator", "restore", folder(seat), backup]);
+  }
+  await devnet.cli("devnet", "recover", "home");
+  for (let n = 0; (await enter(`new-${n}`)) < lost + 10n;) n++;
+  await lapse;
+  await assert.rejects(follower.next(), { code: "foreign_cursor" });
+});

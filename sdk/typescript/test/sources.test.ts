@@ -1,0 +1,30 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Courier } from "../src/courier.js";
+import { Pruned, Sources } from "../src/sources.js";
+import { foundingTrust, seededSigner } from "./vectors.js";
+
+test("a statement is sent to the longest history that any validator keeps, and a liar is followed only twice", async (t) => {
+  const courier = { trust: foundingTrust(), ledger: "cash" } as unknown as Courier;
+  const sources = new Sources({ courier, signer: seededSigner("alice"), signal: t.signal });
+  t.after(() => sources.close());
+  const seen: unknown[] = [];
+  const starts = [1n];
+  for (let served = false; !served;) {
+    const from = starts.at(-1) ?? 0n;
+    const fetch = (service: unknown) => {
+      if (!seen.includes(service)) seen.push(service);
+      return Promise.resolve([from + 1n, 20n][seen.indexOf(service)] ?? 35n);
+    };
+    const check = (oldest: bigint) => {
+      if (oldest > from) throw new Pruned(oldest, "cash");
+      return true;
+    };
+    served = await sources.consult({ method: "Postings", fetch, check }).catch((error: unknown) => {
+      assert.ok(error instanceof Pruned);
+      starts.push(error.oldest);
+      return false;
+    });
+  }
+  assert.deepEqual(starts, [1n, 2n, 3n, 20n]);
+});

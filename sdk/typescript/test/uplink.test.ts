@@ -1,0 +1,42 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type AddressInfo, createServer } from "node:net";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Courier } from "../src/courier.js";
+import { Trust } from "../src/index.js";
+import { type Item, Line } from "../src/line.js";
+import { foundingTrust } from "./vectors.js";
+
+test("a call is not copied while those ahead of it are answered, and is once a later one has been", async (t) => {
+  const server = createServer((socket) => socket.on("error", () => socket.destroy()).resume()).listen(0, "127.0.0.1");
+  t.after(() => server.close());
+  await once(server, "listening");
+  const address = `"apiAddress":"127.0.0.1:${(server.address() as AddressInfo).port}"`;
+  const checkpoint = foundingTrust().checkpoint();
+  const courier = new Courier(Trust.fromCheckpoint(checkpoint.replaceAll(/"apiAddress":"[^"]*"/g, address)), "cash", []);
+  t.after(() => courier.close());
+  t.mock.method(Line.prototype, "break", () => undefined); // Answers would show that the validator is not silent.
+  const sends = t.mock.method(Line.prototype, "send");
+  const signed: Item["signed"] = { case: "call", value: new Uint8Array(200_000) };
+  const over = new AbortController();
+  const delivering = courier.deliver({ signed, subject: "alice/a", settle: () => undefined }, over.signal).catch(() => undefined);
+  t.after(() => over.abort());
+  const [first] = sends.mock.calls;
+  const copies = () => sends.mock.calls.filter((call) => call.arguments[0] === first?.arguments[0]).length;
+  const answerFor = async (tenths: number, tag: bigint) => {
+    for (let n = 0; n < tenths && copies() === 1; n++) {
+      const [line, other] = [first?.this as Line, { tag, signed }];
+      line.send(other, () => undefined);
+      line.settle(other);
+      line.forget(other);
+      await sleep(100);
+    }
+  };
+  await answerFor(30, 0n);
+  assert.equal(copies(), 1);
+  await answerFor(100, 2n);
+  assert.equal(copies(), 2);
+  over.abort();
+  await delivering;
+});
