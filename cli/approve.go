@@ -173,11 +173,22 @@ func (s *session) approve(ctx context.Context, c motionCopy, asJSON bool, approv
 			return err
 		}
 	}
-	data, err := c.Marshal()
+	err := whileLocked(ctx, c.path, func() error {
+		// Other operators may have approved since the file was read.
+		saved, err := load(s, c.path, govern.Parse)
+		if err != nil {
+			return err
+		}
+		if err := c.Merge(saved); err != nil {
+			return fmt.Errorf("%s has changed since it was read: %w", c.path, err)
+		}
+		data, err := c.Marshal()
+		if err != nil {
+			return err
+		}
+		return durable.Replace(c.path, data, 0o644)
+	})
 	if err != nil {
-		return err
-	}
-	if err := durable.Replace(c.path, data, 0o644); err != nil {
 		return err
 	}
 	return s.showMotion(ctx, c.Motion, asJSON)

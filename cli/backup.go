@@ -113,7 +113,7 @@ back whole, and its last blocks are executed again.`,
 	}
 	asJSON = jsonFlag(command)
 	historyFromFlag(command, &trial.HistoryFrom)
-	command.Flags().StringVar(&exportTo, "export", "", "write its committed state to a new `file`, in the format of a first state")
+	command.Flags().StringVar(&exportTo, "export", "", "write its state and its used ids to a new `file`, as a first state")
 	return command
 }
 

@@ -36,7 +36,8 @@ run the same file again. Lines that were decided before are marked as repeats.
 An --id-prefix belongs to one file, whose lines may be in any order, and is used up once a run of that file has ended.
 
 The exit code is 0 if every line has committed. Otherwise it is the first that applies of 8 (split), 5 (not known),
-4 (refused), 6 (an id was used for another call) and 3 (rejected). After 5 or 4, run it again.`
+4 (refused), 6 (an id was used for another call) and 3 (rejected). After 5 or 4, run it again. It is 1 after any other
+failure, and the message then says what was sent and what to do.`
 
 type batchFlags struct {
 	batch.Defaults
@@ -72,10 +73,7 @@ func (app App) batchCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("check", "csv")
 	command.MarkFlagsMutuallyExclusive("check", "dry-run")
 	target := app.signerFlags(command, "the `members` who sign lines that name none, the submitter first")
-	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
-		if err := removeReport(b.csvFile); err != nil {
-			return usageError("%w\nNothing was sent", err)
-		}
+	run := target.run(func(ctx context.Context, s *session, args []string) error {
 		lines, err := b.read(s, args[0], command.InOrStdin())
 		switch {
 		case err != nil:
@@ -87,6 +85,12 @@ func (app App) batchCommand() *cobra.Command {
 		b.sender.Silence = orNever(b.sender.Silence)
 		return b.run(ctx, s, lines)
 	})
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if err := removeReport(b.csvFile); err != nil {
+			return usageError("%w\nNothing was sent", err)
+		}
+		return run(command, args)
+	}
 	return command
 }
 
@@ -102,11 +106,28 @@ func (b *batchFlags) run(ctx context.Context, s *session, lines []*batch.Line) (
 		return err
 	}
 	if count.isFinal() && !b.sender.Terms.DryRun {
-		if err := b.sender.End(ctx, prefix); err != nil && !errors.Is(err, batch.ErrPrefixUsed) {
-			fmt.Fprintf(s.notes, "The end of the run could not be recorded, so do not use its prefix again: %s\n", plain(err.Error()))
+		if err := b.end(ctx, prefix); err != nil && count.byOutcome[view.Split] == 0 {
+			return err
 		}
 	}
 	return count.verdict()
+}
+
+// end uses up the prefix, even after an interrupt. Until it has, next month's equal lines would pass for paid.
+func (b *batchFlags) end(ctx context.Context, prefix batch.Prefix) error {
+	err := b.sender.End(ctx, prefix)
+	if err != nil && ctx.Err() != nil {
+		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), client.DefaultPatience)
+		defer cancel()
+		err = b.sender.End(grace, prefix)
+	}
+	if err == nil || errors.Is(err, batch.ErrPrefixUsed) {
+		return nil
+	}
+	// The mark may yet arrive, so the exit code must not be one that says to run the same command again.
+	return fmt.Errorf("every line has its final outcome, but the end of the run may not have been recorded: %s\n"+
+		"Do not send these lines under a new prefix, nor use this one for other payments. "+
+		"To record the end, run the same file with --reuse-prefix, which pays nothing twice", err.Error())
 }
 
 var reportColumns = []string{"line", "id", "outcome", "repeat", "applied", "height", "code", "reason", "result"}
@@ -267,6 +288,8 @@ type noFlush struct{ io.Writer }
 
 // batchCount sums up the lines that have been reported.
 type batchCount struct {
+	// tooOld counts the lines whose outcomes are unknown for good.
+	tooOld               int
 	began                time.Time
 	lines, done, repeats int
 	byOutcome            map[string]int
@@ -285,6 +308,9 @@ func (c *batchCount) add(line lineOutcome, err error) {
 	c.done++
 	if line.Repeat {
 		c.repeats++
+	}
+	if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == client.CodeTooOld {
+		c.tooOld++
 	}
 	if c.byOutcome[line.Outcome.Outcome]++; err != nil && c.firsts[line.Outcome.Outcome] == nil {
 		c.firsts[line.Outcome.Outcome] = fmt.Errorf("line %d: %w", line.Line, err)
@@ -305,12 +331,16 @@ func (c *batchCount) String() string {
 }
 
 // isFinal reports whether running the file again could change no outcome.
-func (c *batchCount) isFinal() bool { return c.byOutcome[view.Unknown]+c.byOutcome[view.Refused] == 0 }
+func (c *batchCount) isFinal() bool {
+	return c.byOutcome[view.Unknown]+c.byOutcome[view.Refused] == c.tooOld
+}
 
 func (c *batchCount) verdict() error {
 	for _, outcome := range worstFirst {
 		switch first := c.firsts[outcome]; {
 		case first == nil:
+		case outcome == view.Unknown && c.isFinal():
+			return fmt.Errorf("%w\nAnother run would change nothing. Look in your own records for each line that is too_old", first)
 		case outcome == view.Unknown || outcome == view.Refused:
 			return fmt.Errorf("%w\nRun the same file again to finish it. No line can commit twice", first)
 		default:

@@ -24,9 +24,11 @@ func TestWaysIn(t *testing.T) {
 	testABatchWithFailures(u)
 	testGateway(u)
 	testAPrefixBelongsToOneRun(u)
+	testAnInterruptedRunEndsItsPrefix(u)
 	testReceiptsAreKept(u)
 	testADryRunProvesNoDeal(u)
 	testABatchWhoseLedgerGoes(u)
+	testARunWhoseEndIsNotRecordedFails(u)
 }
 
 const asAlice = "--method east/wallet.pay --as alice"
@@ -109,6 +111,7 @@ func testABatchWithFailures(u user) {
 	batch("id,ledger,amount\na,west,1", "--csv "+file).exits(2).says("would replace")
 	batch("id,ledger,amount\na,west,1", "--contract-version 2").exits(2).says("line 2", "version 2", "Nothing was sent")
 	u.try(`call east/wallet.pay {"ledger":"west","amount":1} --as alice --id=`).exits(2).says("--id", "empty")
+	u.try("propose contract east wallet --version 2 --source= --out %s.p", file).exits(2).says("--source", "empty")
 	batch("id,ledger,amount\na,west,1", "--check").exits(0).says(`"args":{"amount":1,"ledger":"west"}`)
 	batch("id,ledger,amount\na,west,1", "--dry-run").exits(0).says("2  a  rehearsed")
 	u.run("events east --as alice").says("dry run a of alice to east/wallet.pay: rejected").omits("call a of alice")
@@ -124,6 +127,10 @@ func testABatchWithFailures(u user) {
 	batch(strings.Replace(mixed, "c,west,4", "c,west,8", 1), "--csv "+report).exits(6).says("line 5")
 	result{T: u.T, stdout: read(u.T, report)}.
 		says("2,a,committed,true,true,", "3,'=b,rejected,true,", "5,c,invalid,false,false,,id_reused")
+	user{T: u.T}.try("batch %s --csv %s --network %s.missing", file, report, file).exits(1)
+	if _, err := os.Stat(report); err == nil {
+		u.Error("the earlier report has outlived a run that found no network")
+	}
 	batch("id,ledger,amount\na,west,x,y", "--csv "+report).exits(2)
 	if _, err := os.Stat(report); err == nil {
 		u.Errorf("an old report has survived a failed run")
@@ -155,6 +162,42 @@ func testAPrefixBelongsToOneRun(u user) {
 	batch("west,10000\nwest,3\n", "old").exits(2).says("for some of these lines")
 	if got := u.balance("west", "bob") - before; got != 11120 {
 		u.Errorf("bob got %d", got)
+	}
+}
+
+// afterTheLastCall does something once a run's calls have all ended, while a pipe holds up the outcomes of its many repeats.
+// It returns the run's command and its exit code.
+func afterTheLastCall(u user, prefix string, do func(*process)) (line string, code int) {
+	rows := "id,ledger,amount\n,west,1\n" + strings.Repeat(prefix+",west,1\n", 2000)
+	line = fmt.Sprintf("batch %s %s --id-prefix %s --json", write(u.T, filepath.Join(u.TempDir(), "f.csv"), rows), asAlice, prefix)
+	output, input := io.Pipe()
+	run := startProcess(u.T, input, strings.Fields(line+" --timeout 5s "+u.flags)...)
+	go func() {
+		<-run.ended
+		input.Close()
+	}()
+	lines := bufio.NewScanner(output)
+	for range 3 {
+		lines.Scan()
+	}
+	do(run)
+	_, err := io.Copy(io.Discard, output)
+	must(u.T, err)
+	return line, run.ProcessState.ExitCode()
+}
+
+func testAnInterruptedRunEndsItsPrefix(u user) {
+	line, code := afterTheLastCall(u, "interrupted", func(run *process) { must(u.T, run.Process.Signal(syscall.SIGTERM)) })
+	if code != 0 {
+		u.Errorf("exit code %d", code)
+	}
+	u.try("%s", line).exits(2).says("which has ended")
+}
+
+func testARunWhoseEndIsNotRecordedFails(u user) {
+	// The mark may still arrive, so 4 or 5 would promise a second run that is then refused.
+	if _, code := afterTheLastCall(u, "unended", func(*process) { u.run("devnet kill east all") }); code != 1 {
+		u.Errorf("exit code %d", code)
 	}
 }
 

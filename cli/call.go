@@ -125,7 +125,7 @@ func (d *delivery) submit(ctx context.Context, s *session, call client.Call) err
 	if call.Patience = d.patience; d.patience <= 0 {
 		call.Patience = client.OneAttempt
 	}
-	shown, outcome, err := view.Follow(ctx, s.Submit(call), !d.saved)
+	shown, outcome, err := view.Follow(ctx, s.Client, call, !d.saved)
 	if shown.Unapplied != "" {
 		fmt.Fprintf(s.notes, "The call has committed, but is not known to be applied: %s\n", plain(shown.Unapplied))
 	}

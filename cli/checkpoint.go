@@ -59,7 +59,7 @@ The exit code is 4 if some ledger could not be reached. What was learnt of the o
 
 // catchUp follows every ledger's handovers, and fails for each ledger that it has not reached when the context ends.
 func (s *session) catchUp(ctx context.Context) error {
-	ledgers := s.Trust().Ledgers()
+	ledgers := s.withoutGone(ctx, s.Trust().Ledgers())
 	failures := make([]error, len(ledgers))
 	var group sync.WaitGroup
 	for i, ledger := range ledgers {

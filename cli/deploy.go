@@ -42,7 +42,7 @@ func (app App) deployCommand() *cobra.Command {
 				ledger, twin, deployed.name)
 		}
 		proposal := &wire.Proposal{Ledger: ledger}
-		if err := deployed.fill(app, proposal, standing{now, s, ctx}); err != nil {
+		if err := deployed.fill(app, proposal, standing{Inspection: now, session: s, ctx: ctx}); err != nil {
 			return err
 		}
 		if err := govern.EnactAlone(ctx, s.Client, proposal, approvers); err != nil {

@@ -53,7 +53,11 @@ func (app App) prepareCommand() *cobra.Command {
 			return err
 		}
 		if call.ContractVersion == 0 {
-			call.ContractVersion = s.activeVersion(ctx, call.Method)
+			call.ContractVersion = s.activeVersion(ctx, call.Method, signers)
+		}
+		if call.ContractVersion == 0 {
+			fmt.Fprintln(s.notes, "The ledger has not said which version of the contract is active. If it has ever been upgraded, "+
+				"this draft will be rejected: prepare it again with --contract-version.")
 		}
 		call.Expires = time.Now().Add(lifetime)
 		for _, name := range signers {
@@ -71,20 +75,21 @@ func (app App) prepareCommand() *cobra.Command {
 	return command
 }
 
-// activeVersion lets a draft name the version that it binds. It returns 0 if the ledger does not say at once, and the
-// draft then binds the contract's first version.
-func (s *session) activeVersion(ctx context.Context, method string) uint32 {
+// activeVersion lets a draft name the version that it binds. It returns 0 if the ledger does not say in time, and the
+// draft then binds the contract's first version. Only a member of the ledger may ask, so it prefers the key of a party.
+func (s *session) activeVersion(ctx context.Context, method string, parties []string) uint32 {
 	names := s.network.Signers()
 	if len(names) == 0 {
 		return 0
 	}
-	key, err := s.network.Key(names[0])
+	name := names[max(0, slices.IndexFunc(names, func(name string) bool { return slices.Contains(parties, name) }))]
+	key, err := s.network.Key(name)
 	if err != nil {
 		return 0
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, view.VersionWait)
 	defer cancel()
-	return s.ContractVersion(ctx, client.Signer{Name: names[0], Key: key}, method)
+	return s.ContractVersion(ctx, client.Signer{Name: name, Key: key}, method)
 }
 
 func (app App) showCommand() *cobra.Command {
@@ -109,21 +114,24 @@ func (app App) signCommand() *cobra.Command {
 		Example: app.examples("sign sale.call --as inst01"), Args: cobra.ExactArgs(1),
 	}
 	asJSON, target := jsonFlag(command), app.signerFlags(command, "the `members` who sign")
-	command.RunE = target.run(func(_ context.Context, s *session, args []string) error {
-		draft, err := load(s, args[0], client.ParseDraft)
-		if err != nil {
-			return err
-		}
-		signers, err := s.signers()
-		if err != nil {
-			return err
-		}
-		for _, signer := range signers {
-			if err := draft.Sign(signer); err != nil {
+	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
+		var draft *client.Draft
+		err := whileLocked(ctx, args[0], func() (err error) {
+			if draft, err = load(s, args[0], client.ParseDraft); err != nil {
 				return err
 			}
-		}
-		if err := replace(args[0], draft); err != nil {
+			signers, err := s.signers()
+			if err != nil {
+				return err
+			}
+			for _, signer := range signers {
+				if err := draft.Sign(signer); err != nil {
+					return err
+				}
+			}
+			return replace(args[0], draft)
+		})
+		if err != nil {
 			return err
 		}
 		return s.printDraft(draft, *asJSON)

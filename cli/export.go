@@ -22,8 +22,8 @@ func (app App) exportCommand() *cobra.Command {
 		Short: "Print a ledger's committed state, in the format of a first state",
 		Long: `Print a ledger's committed state, in the format of a first state. It is for auditors and operators.
 
-The state is one validator's, as of one block, and is not certified. To found a ledger on it, compare the exports of three
-operators' own backups instead: see 'validator verify-backup --export'.`,
+The state is one validator's, as of one block, and is not certified. It does not say which ids have been used. To found a ledger
+again, compare the exports of three operators' own backups instead: see 'validator verify-backup --export'.`,
 		Example: app.examples("export cash > cash.jsonl"),
 		Args:    cobra.ExactArgs(1),
 	}

@@ -53,8 +53,12 @@ func refuseOctal(text string) error {
 	return nil
 }
 
-// neverEmpty names the flags whose default does something else: it makes a new id, keeps no file, or picks a network or a member.
-var neverEmpty = []string{"id", "id-prefix", "receipt", "csv", "network", "profile", "validator", "trust", "as", "submitter"}
+// neverEmpty names the flags whose default does something else: it makes a new id, keeps no file, picks a network or a member,
+// proposes a contract that is built in, or serves without TLS.
+var neverEmpty = []string{
+	"id", "id-prefix", "receipt", "csv", "network", "profile", "validator", "trust", "as", "submitter",
+	"source", "tls-cert", "tls-key", "token-file",
+}
 
 func refuseEmpty(text string) error {
 	if text == "" {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"crypto/x509"
+	"encoding/base64"
 	"encoding/json"
 	"encoding/pem"
 	"fmt"
@@ -189,6 +190,7 @@ func testGatewayCalls(c caller) {
 
 	receipt := text(first["receipt"])
 	c.want(at(c.post("/v1/verify", receipt, 200)["entries"].([]any)[0], "call", "id"), "g+1")
+	c.post("/v1/verify", strings.Replace(receipt, "{", "{"+strings.Repeat(" ", 2<<20), 1), 200) // Handovers can make it so long.
 	c.post("/v1/verify", strings.Replace(receipt, `"east"`, `"west"`, 1), 400)
 }
 
@@ -207,6 +209,13 @@ func testGatewayDrafts(alice, bob caller) {
 	rehearsed := alice.post("/v1/drafts/submit?receipt=true", file(dry), 200)
 	alice.post("/v1/drafts/verify", text(object{"draft": dry["draft"], "receipt": rehearsed["receipt"]}), 400)
 	bob.post("/v1/drafts/show", `{"draft":"AAAA"}`, 400)
+	// Arguments that would not be shown are neither prepared nor signed.
+	number, quoted := strings.Repeat("9", 700), `"`+strings.Repeat("9", 698)+`"`
+	bob.post("/v1/drafts", strings.Replace(terms, "9", number, 1), 400)
+	seen := bob.post("/v1/drafts", strings.Replace(terms, "9", quoted, 1), 200)
+	unseen, _ := base64.StdEncoding.DecodeString(seen["draft"].(string))
+	refusal := bob.post("/v1/drafts/sign", text(object{"draft": []byte(strings.Replace(string(unseen), quoted, number, 1))}), 400)
+	bob.want(strings.Contains(refusal["reason"].(string), "too long a number"), "true")
 	bob.post("/v1/drafts", strings.Replace(terms, "east/", "north/", 1), 400)
 }
 

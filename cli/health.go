@@ -42,7 +42,8 @@ but that of a disk which is filling.`,
 				return err
 			}
 		}
-		if len(ledgers) == 0 {
+		all := len(ledgers) == 0
+		if all {
 			ledgers = s.Trust().Ledgers()
 		}
 		asker, err := s.optionalAsker()
@@ -53,6 +54,10 @@ but that of a disk which is filling.`,
 		for pause := firstHealthPause; ; pause = min(2*pause, lastHealthPause) {
 			s.RefreshLedgers(ctx, ledgers...)
 			report := watch.Ledgers(ctx, s.Client, asker, ledgers)
+			if all && problems(report) != nil && slices.ContainsFunc(report, hasExpelled) {
+				ledgers = s.withoutGone(ctx, ledgers)
+				report = watch.Ledgers(ctx, s.Client, asker, ledgers)
+			}
 			if err := problems(report); err == nil || ctx.Err() != nil || time.Now().After(until) {
 				headings := []any{
 					"LEDGER", "READY", "LEADER", "EPOCH", "HEIGHT", "TREES", "HOLDS", "OLDEST", "BACKLOG", "QUEUED", "EXPELLED", "VERSION",
@@ -65,6 +70,8 @@ but that of a disk which is filling.`,
 	})
 	return command
 }
+
+func hasExpelled(h watch.Health) bool { return h.Flight != nil && len(h.Flight.Expelled) > 0 }
 
 // optionalAsker is nobody if the user has named no signer, and there is none to take by default.
 func (s *session) optionalAsker() (asker watch.Asker, err error) {

@@ -109,7 +109,7 @@ The root releases these holds by itself when it can be reached again. If it has 
 		s.Refresh(ctx)
 		var all []*watch.Doubt
 		var unanswered []error
-		for _, ledger := range ledgers {
+		for _, ledger := range s.withoutGone(ctx, ledgers) {
 			if ledger == root {
 				continue // A root is never in doubt about its own trees, and it may well be gone.
 			}

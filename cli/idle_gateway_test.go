@@ -1,9 +1,12 @@
 package cli_test
 
 import (
+	"net/http"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"harbourline.example/calltree/internal/protocol/genesis"
 )
 
 func TestAnIdleGatewayOutlastsAllTheValidatorsThatItKnew(t *testing.T) {
@@ -24,4 +27,25 @@ func TestAnIdleGatewayOutlastsAllTheValidatorsThatItKnew(t *testing.T) {
 		}
 	}
 	idle.get("/v1/status?ledger=east&id=x&timeout_ms=60000", 200)
+}
+
+func TestARunningGatewayLearnsOfALaterLedger(t *testing.T) {
+	c := found(t, genesis.DefaultEngine)
+	gateway := startGateway(c.alice, "alice")
+	const status = "/v1/status?ledger=west&id=x&timeout_ms=100"
+	gateway.get(status, http.StatusNotFound)
+	c.foundWest()
+	for deadline, code := time.Now().Add(patience), http.StatusNotFound; code == http.StatusNotFound; {
+		if time.Sleep(200 * time.Millisecond); time.Now().After(deadline) {
+			t.Fatal("the gateway still knows no such ledger")
+		}
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, gateway.url+status, nil)
+		must(t, err)
+		request.Header.Set("Authorization", "Bearer "+gateway.token)
+		response, err := gateway.client.Do(request)
+		must(t, err)
+		must(t, response.Body.Close())
+		code = response.StatusCode
+	}
+	gateway.get(status, http.StatusServiceUnavailable)
 }

@@ -28,7 +28,7 @@ func (app App) memberListCommand() *cobra.Command {
 	command.RunE = app.operatorFlags(command).waits(command).run(func(ctx context.Context, s *session, args []string) error {
 		ledgers, err := s.askable()
 		var rows []*membership
-		for _, ledger := range ledgers {
+		for _, ledger := range s.withoutGone(ctx, ledgers) {
 			now, unanswered := s.standing(ctx, ledger)
 			if err = errors.Join(err, unanswered); s.target.validator == "" {
 				err = errors.Join(err, now.checkFolder())

@@ -62,8 +62,8 @@ func (c *consortium) initValidator(name, ledger, flags string) {
 }
 
 // planLedger makes a ledger's validators, and returns its part of a plan.
-func (c *consortium) planLedger(ledger, engine, flags string) string {
-	write(c.T, c.path("shared", ledger+".jsonl"), firstState(ledger))
+func (c *consortium) planLedger(ledger, state, engine, flags string) string {
+	write(c.T, c.path("shared", ledger+".jsonl"), state)
 	var files string
 	for _, name := range seats(ledger) {
 		c.initValidator(name, ledger, "--state first.jsonl "+flags)
@@ -76,6 +76,10 @@ func (c *consortium) planLedger(ledger, engine, flags string) string {
 
 // found adds any settings to the plan of its ledger, east.
 func found(t *testing.T, engine string, settings ...string) *consortium {
+	return foundOn(t, firstState("east"), engine, settings...)
+}
+
+func foundOn(t *testing.T, state, engine string, settings ...string) *consortium {
 	c := &consortium{user: user{T: t}, root: t.TempDir(), running: map[string]*process{}}
 	t.Cleanup(c.ports.Release)
 	c.auditor, c.alice = user{t, "-n " + c.path("auditor")}, user{t, "-n " + c.path("alice")}
@@ -84,7 +88,7 @@ func found(t *testing.T, engine string, settings ...string) *consortium {
 		c.run("member init %s %s %s", name, c.path(name), c.sealKey(name))
 		c.pass(name+"/members/"+name+".json", "shared/"+name+".json")
 	}
-	plan := "name = 'wallets'\nmembers = ['alice.json']\nauditors = ['auditor.json']\n" + c.planLedger("east", engine, "")
+	plan := "name = 'wallets'\nmembers = ['alice.json']\nauditors = ['auditor.json']\n" + c.planLedger("east", state, engine, "")
 	plan += strings.Join(settings, "\n")
 	c.run("genesis assemble %s %s", write(t, c.path("shared/plan.toml"), plan), c.path("shared/genesis.pb"))
 	for _, name := range append(seats("east"), members...) {
@@ -95,7 +99,7 @@ func found(t *testing.T, engine string, settings ...string) *consortium {
 
 // foundWest makes a ledger that is to join, and returns its part of the plan.
 func (c *consortium) foundWest() (west string) {
-	west = c.planLedger("west", genesis.DefaultEngine, "--ledger-genesis west.pb")
+	west = c.planLedger("west", firstState("west"), genesis.DefaultEngine, "--ledger-genesis west.pb")
 	plan := write(c.T, c.path("shared/west.toml"), "auditors = ['auditor.json']\n"+west)
 	c.run("genesis assemble --joining %s %s", plan, c.path("shared/west.pb"))
 	for _, name := range seats("west") {

@@ -35,6 +35,8 @@ type standing struct {
 	*wire.Inspection
 	session *session
 	ctx     context.Context
+	// all is the ledgers that a proposal for every ledger goes to, and is otherwise nil.
+	all []string
 }
 
 func (now standing) member(name string) *wire.Member {
@@ -97,12 +99,14 @@ func (app App) proposal(use, short, example string, arguments int, fill change) 
 	asJSON := jsonFlag(command)
 	command.RunE = app.operatorFlags(command).waits(command).run(func(ctx context.Context, s *session, args []string) error {
 		ledgers := slices.Compact(slices.Sorted(strings.SplitSeq(args[0], ",")))
+		var all []string
 		if args[0] == everyLedger {
-			ledgers = s.Trust().Ledgers()
+			all = s.withoutGone(ctx, s.Trust().Ledgers())
+			ledgers = all
 		}
 		var motions []*govern.Motion
 		for _, ledger := range ledgers {
-			motion, err := s.propose(ctx, ledger, args[0] == everyLedger, args[1:], fill)
+			motion, err := s.propose(ctx, ledger, all, args[1:], fill)
 			switch {
 			case err == nil:
 				motions = append(motions, motion)
@@ -117,9 +121,9 @@ func (app App) proposal(use, short, example string, arguments int, fill change) 
 	return command
 }
 
-func (s *session) propose(ctx context.Context, ledger string, ofAll bool, args []string, fill change) (*govern.Motion, error) {
+func (s *session) propose(ctx context.Context, ledger string, all, args []string, fill change) (*govern.Motion, error) {
 	now, err := s.standing(ctx, ledger)
-	if err == nil && ofAll {
+	if now.all = all; err == nil && all != nil {
 		err = now.checkFolder()
 	}
 	if err != nil {
@@ -213,7 +217,7 @@ func (app App) proposeMember() *cobra.Command {
 				return err
 			}
 			known := now.member(member.Name)
-			if known == nil && command.Flags().Arg(0) == everyLedger {
+			if known == nil && now.all != nil {
 				if rekeying, err := now.hasOtherKey(member); rekeying || err != nil {
 					return cmp.Or(err, fmt.Errorf("%s is not a member, and a new key does not make it one, so %w", member.Name, errNoChange))
 				}
@@ -241,7 +245,7 @@ func (app App) proposeMember() *cobra.Command {
 // hasOtherKey reports whether any ledger knows a member without this key. A proposal for every ledger then replaces a key, and
 // must not also admit the member where it has been removed.
 func (now standing) hasOtherKey(member *wire.Member) (bool, error) {
-	for _, ledger := range now.session.Trust().Ledgers() {
+	for _, ledger := range now.all {
 		there, err := now.session.standing(now.ctx, ledger)
 		if err != nil {
 			return false, err

@@ -15,6 +15,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/jsonl"
 	"harbourline.example/calltree/internal/ops/view"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -81,7 +82,9 @@ receipt needs a connection. The genesis accepts any receipt as it is, on the wor
 		var split error
 		show := func(entry view.Entry) error {
 			deal.consider(entry)
-			split = cmp.Or(split, entry.Split())
+			if deal.mayConcern(entry) {
+				split = cmp.Or(split, entry.Split())
+			}
 			return printEntry(command.OutOrStdout(), entry, *asJSON)
 		}
 		verify := func(ctx context.Context, c *client.Client) error {
@@ -118,7 +121,7 @@ func readReceipts(path string, each func(*wire.Receipt) error) error {
 		return err
 	}
 	defer file.Close()
-	lines := jsonl.NewReader(path, file)
+	lines := jsonl.NewLongReader(path, file, limits.ReceiptBytes)
 	for count := 0; ; count++ {
 		var line jsontext.Value
 		err := lines.Read(&line)

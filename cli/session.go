@@ -29,7 +29,7 @@ type session struct {
 	out, notes io.Writer
 	// remembered counts the handovers that the folder is known to have.
 	remembered uint64
-	// recalled is the checkpoint as recall last found it. Checking all its handovers again would be costly.
+	// recalled is the checkpoint and the later ledgers as recall last found them. Checking them again would be costly.
 	recalled []byte
 }
 
@@ -94,20 +94,36 @@ func (s *session) remember() {
 	}
 }
 
-// recall learns the handovers that other commands have saved since this one began.
+// recall learns the ledgers and the handovers that other commands have saved since this one began.
 func (s *session) recall() {
-	file, err := os.ReadFile(filepath.Join(s.network.Dir, config.CheckpointFile))
-	if err != nil || bytes.Equal(file, s.recalled) {
+	// A folder need have neither.
+	file, _ := os.ReadFile(filepath.Join(s.network.Dir, config.CheckpointFile))
+	later, _ := os.ReadDir(filepath.Join(s.network.Dir, config.LedgersFolder))
+	for _, entry := range later {
+		if info, err := entry.Info(); err == nil {
+			file = fmt.Appendln(file, info.Name(), info.Size())
+		}
+	}
+	if bytes.Equal(file, s.recalled) {
 		return
 	}
 	s.recalled = file
-	saved, err := s.network.Trust()
-	if err == nil {
-		err = s.Trust().Merge(saved)
+	if err := s.mergeFolder(); err != nil {
+		fmt.Fprintf(s.notes, "The network folder has changed, but could not be followed: %v\n", err)
 	}
+}
+
+func (s *session) mergeFolder() error {
+	folder, err := config.OpenNetwork(s.network.Dir)
 	if err != nil {
-		fmt.Fprintf(s.notes, "The checkpoint has changed, but could not be followed: %v\n", err)
+		return err
 	}
+	folder.Genesis = s.network.Genesis // The consortium stays the one that the command began with.
+	saved, err := folder.Trust()
+	if err != nil {
+		return err
+	}
+	return s.Trust().Merge(saved)
 }
 
 // ledgerOf returns the ledger that a ledger's name, a method or a key begins with.
@@ -200,7 +216,7 @@ func (s *session) standing(ctx context.Context, ledger string) (standing, error)
 	}
 	s.RefreshLedgers(ctx, ledger)
 	charter, err := watch.Charter(ctx, s.Client, asker, ledger)
-	return standing{charter, s, ctx}, err
+	return standing{Inspection: charter, session: s, ctx: ctx}, err
 }
 
 // inspect finds an up-to-date validator of the ledger that a name begins with, and returns who asked it.

@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/ops/watch"
+	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
@@ -104,21 +105,37 @@ func (s *settler) investigate(tree watch.Tree, now standing) (*govern.Findings, 
 }
 
 // takeReceipt demands a receipt of this very attempt. An earlier attempt of an id that committed was aborted.
+//
+// The root's proof in it is judged by the ledger that holds for the tree, so only a receipt without one has to be verified.
+// That may take an anchor, which a root that is gone cannot give.
 func (s *settler) takeReceipt(now standing, tree *wire.HoldDetail, found *govern.Findings) error {
+	commitsTree := func(ledger string, o *wire.Outcome) bool {
+		return ledger == tree.Root && o.GetStatus() == wire.Status_STATUS_COMMITTED &&
+			o.Id == tree.Id && slices.Equal(o.Signers, tree.Signers) && o.StartedMs == found.Here.StartedMs
+	}
 	var matched bool
-	_, err := verifyFile(now.ctx, now.session.Client, s.receiptFile, func(entry view.Entry) error {
-		c := entry.Call
-		if c == nil || entry.Ledger != tree.Root || c.Certified.Status != wire.Status_STATUS_COMMITTED ||
-			c.ID != tree.Id || !slices.Equal(c.Signers, tree.Signers) || c.StartedMs != found.Here.StartedMs {
-			return nil
+	err := readReceipts(s.receiptFile, func(evidence *wire.Receipt) (err error) {
+		var leaf wire.Leaf
+		parsed := untrusted.Unmarshal(evidence.GetProof().GetLeaf(), &leaf) == nil
+		for _, outcome := range append(leaf.GetAnswer().GetOutcomes(), leaf.GetOutcome()) { // A status has an answer.
+			if parsed && commitsTree(evidence.Ledger, outcome) {
+				matched, err = true, errors.Join(err, found.Consider(outcome.Nonce)) // That of a commit is the root's proof.
+			}
 		}
-		matched, found.RootCommitted = true, true
-		return found.Consider(c.Certified.Nonce) // That of a commit is the root's proof.
+		return err
 	})
+	if err == nil && matched && found.Proof == nil {
+		matched = false
+		_, err = verifyFile(now.ctx, now.session.Client, s.receiptFile, func(entry view.Entry) error {
+			matched = matched || entry.Call != nil && commitsTree(entry.Ledger, entry.Call.Certified.Outcome)
+			return nil
+		})
+	}
 	if err == nil && !matched {
 		err = fmt.Errorf("%s has no receipt that %s committed the attempt of %s that began at %s",
 			s.receiptFile, tree.Root, tree.Id, timestamp(found.Here.StartedMs))
 	}
+	found.RootCommitted = found.RootCommitted || err == nil
 	return err
 }
 

@@ -3,8 +3,10 @@ package cli_test
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -113,15 +115,48 @@ func TestSettlingTheTreesOfARootThatIsGone(t *testing.T) {
 	u.try(`call shop/shop.sell {"ledgers":["tax"]} --as bob --id %s --saved --receipt %s/split`, lone.ID, files).
 		exits(8).says("SPLIT")
 	u.try("verify %s/split", files).exits(8).says("SPLIT")
+	var receipts string
+	for _, name := range []string{shared.ID, lone.ID, "split"} {
+		receipts += read(t, filepath.Join(files, name))
+	}
+	all := write(t, filepath.Join(files, "all"), receipts)
+	u.try(`verify %s shop/shop.sell {"ledgers":["bank","tax"]} --id %s --signers bob`, all, shared.ID).exits(0)
+	u.try(`verify %s shop/shop.sell {"ledgers":["tax"]} --id %s --signers bob`, all, lone.ID).exits(8)
 	line := fmt.Sprintf(`{"id":%q,"method":"shop/shop.sell","args":{"ledgers":["tax"]}}`, lone.ID)
 	u.try("batch %s --as bob --patience 0", write(t, filepath.Join(files, "deal.jsonl"), line)).exits(8).says("1 split")
+	u.try(`call shop/shop.sell {"ledgers":[]} --as bob --id %s --json`, lone.ID).exits(6).
+		says(`"standing":{"outcome":"split"`, "that call is SPLIT")
 	gateway := startGateway(u, "bob")
 	gateway.post("/v1/calls", line, http.StatusFailedDependency)
 	gateway.get("/v1/status?ledger=shop&id="+lone.ID, http.StatusFailedDependency)
 	gateway.post("/v1/verify", read(t, filepath.Join(files, "split")), http.StatusFailedDependency)
 	u.try("events shop --as bob").exits(8).says("call " + lone.ID + ` of bob: SPLIT {"dropped_by":"tax"}`)
+	testTheExplorerListsASplitAsAFailure(u, lone.ID)
 	u.await("applied on every ledger", "status shop "+shared.ID+" --as bob")
 	u.await("shop has decided its tree "+lone.Serial+" otherwise", "health tax").exits(1)
+}
+
+func testTheExplorerListsASplitAsAFailure(u user, id string) {
+	output, input := io.Pipe()
+	p := startProcess(u.T, input, strings.Fields("explorer --as bob "+u.flags)...)
+	go func() {
+		<-p.ended
+		input.Close()
+	}()
+	explorer := caller{T: u.T, client: http.DefaultClient}
+	_, err := fmt.Fscanf(output, "Explorer %s\n", &explorer.url)
+	must(u.T, err)
+	go func() { _, _ = io.Copy(io.Discard, output) }()
+	isIt := func(deal any) bool { return at(deal, "id") == id && at(deal, "status") == "split" }
+	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+		failures, _ := explorer.send(http.MethodGet, "state", "", http.StatusOK)["failures"].([]any)
+		if slices.ContainsFunc(failures, isIt) {
+			return
+		}
+		if time.Now().After(deadline) {
+			u.Fatalf("the explorer's failures are %v", failures)
+		}
+	}
 }
 
 // The root returns between the two ledgers' settlements, with a commit that neither has heard of.

@@ -70,6 +70,17 @@ func (d *deal) consider(entry view.Entry) {
 	}
 }
 
+// mayConcern reports whether an entry has the deal's id, or there are no terms. Another call's split is no verdict on the deal.
+func (d *deal) mayConcern(entry view.Entry) bool {
+	switch {
+	case d.draft == nil:
+		return true
+	case entry.Call != nil:
+		return entry.Call.ID == d.draft.Call().Id
+	}
+	return entry.Event != nil && entry.Event.ID == d.draft.Call().Id
+}
+
 func (d *deal) verdict(command *cobra.Command) error {
 	switch {
 	case d.draft == nil:

@@ -30,7 +30,8 @@ func (app App) validatorCommand() *cobra.Command {
 		Short: "Run one validator",
 		Long: `Run the validator whose validator.toml is in FOLDER, until SIGINT or SIGTERM. It logs JSON lines on standard error.
 
-It exits with 0 when it is stopped or has handed its seat over, and with 1 when it cannot safely go on.`,
+It exits with 0 when it is stopped, and with 1 when it cannot safely go on. Once it has handed its seat over, it exits with 0
+only when the others have its history.`,
 		Example: app.examples("validator /srv/calltree/cash"),
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -157,12 +158,12 @@ func (app App) validatorCheckCommand() *cobra.Command {
 			}
 			seat, seatErr := foundingSeat(cfg)
 			if errors.Is(dataErr, store.ErrInUse) {
-				fmt.Fprintf(out, "The data in %s is not checked, since a validator is running on it.\n", cfg.Dir)
+				fmt.Fprintf(out, "The data in %s is not checked, since a validator is running on it. Nor are the contracts.\n", cfg.Dir)
 				dataErr = nil
 			} else {
 				dataErr = errors.Join(dataErr, validator.CheckListeners(context.Background(), cfg))
 			}
-			if err := errors.Join(seatErr, dataErr, checkState(cfg), app.checkContracts(cfg.Ledger.Contracts)); err != nil {
+			if err := errors.Join(seatErr, dataErr, checkState(cfg)); err != nil {
 				return err
 			}
 			fmt.Fprintf(out, "Consortium %s, id %x\n", cfg.Genesis.Name, cfg.Genesis.ID)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/scenario/bench"
+	"harbourline.example/calltree/internal/scenario/workload"
 )
 
 const asProgram = "CALLTREE_TEST_AS_PROGRAM"
@@ -95,20 +96,41 @@ func TestBenchRunsFollowersUnderOtherLimits(t *testing.T) {
 	s.run("bench --rate 1 --limits lock:5", 1, "unknown field: lock")
 }
 
-func TestTwoDriversShareANetwork(t *testing.T) {
-	s := newShell(t)
+// startDevnet runs a network in the folder net, for the workload in the file w.
+func (s shell) startDevnet() {
 	s.write("w", s.run("workload --rate 20 --duration 1s --accounts 50", 0))
 	devnet := s.command("devnet --workload w --dir net --direct")
 	devnet.Cancel = func() error { return devnet.Process.Signal(os.Interrupt) }
 	said, err := devnet.StdoutPipe()
 	s.must(err)
 	s.must(devnet.Start())
-	t.Cleanup(func() { _ = devnet.Wait() })
+	s.Cleanup(func() { _ = devnet.Wait() })
 	for lines := bufio.NewScanner(said); !strings.Contains(lines.Text(), "are ready"); {
 		if !lines.Scan() {
-			t.Fatal("the devnet ended")
+			s.Fatal("the devnet ended")
 		}
 	}
+}
+
+func TestTheStateIsReadAfterARestartAndARotation(t *testing.T) {
+	s := newShell(t)
+	s.startDevnet()
+	text, err := os.ReadFile(filepath.Join(s.dir, "w"))
+	s.must(err)
+	w, err := workload.Read("w", bytes.NewReader(text), bytes.NewReader(text))
+	s.must(err)
+	network, err := bench.Open(filepath.Join(s.dir, "net"), w.Genesis)
+	s.must(err)
+	defer network.Close()
+	s.run("devnet kill cash all --network net", 0)
+	s.run("devnet recover cash --network net", 0)
+	s.run("devnet rotate cash 3 --network net", 0)
+	s.must(network.Export(t.Context(), filepath.Join(s.dir, "state")))
+}
+
+func TestTwoDriversShareANetwork(t *testing.T) {
+	s := newShell(t)
+	s.startDevnet()
 
 	s.run("bench --network net --rate 20 --duration 1s --accounts 60", 1, "not in the workload's first state")
 	drive := "bench --workload w --network net --start " + time.Now().Add(8*time.Second).Format(time.RFC3339)

@@ -96,8 +96,8 @@ func parseColumns(header []string) ([]column, error) {
 	return columns, nil
 }
 
-var errTotals = errors.New("this looks like a row of totals, which would be paid too: delete it, or if it is a call, " +
-	"send it in a file of its own")
+var errTotals = errors.New("this looks like a row of totals, by its label or as the sum of other rows, and would be paid too: " +
+	"delete it, or if it is a call, send it in a file of its own")
 
 func (f *file) readCSV(text []byte) {
 	t := findHeader(text)
@@ -121,7 +121,7 @@ func (f *file) readCSV(text []byte) {
 }
 
 func (f *file) readRows(t top, columns []column) {
-	sums := totals{columns: columns}
+	var summands []summand
 	for !f.hopeless() {
 		row := readRecord(t.rest)
 		if errors.Is(row.err, io.EOF) {
@@ -131,17 +131,17 @@ func (f *file) readRows(t top, columns []column) {
 			continue
 		}
 		line := &Line{Number: row.line}
-		switch err := cmp.Or(row.err, checkQuotes(row.cells, columns, t.rest.Comma), fill(line, columns, row.cells)); {
-		case err != nil:
+		if err := cmp.Or(row.err, checkQuotes(row.cells, columns, t.rest.Comma), fill(line, columns, row.cells)); err != nil {
 			f.fail(row.line, err)
-		case sums.add(row):
-			f.fail(row.line, errTotals)
-		default:
-			f.add(line)
+			continue
 		}
+		summands = append(summands, summandOf(row, columns))
+		f.add(line)
 	}
-	if number := sums.atEnds(); number != 0 && len(f.faults) == 0 {
-		f.fail(number, errTotals)
+	for _, number := range findTotals(summands, len(columns)) {
+		if !f.hopeless() {
+			f.fail(number, errTotals)
+		}
 	}
 }
 

@@ -1,12 +1,15 @@
 package batch
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 var defaults = Defaults{Method: "cash/bank.transfer", Signers: []string{"inst01"}}
@@ -139,6 +142,19 @@ func TestNoRowIsPassedOver(t *testing.T) {
 			t.Errorf("%q: got %q and %v, want %q", text, got, err, want)
 		}
 	}
+	// Two stray quotes in any two columns, with a later row that is whole or lacks its empty cells.
+	for open := range 5 {
+		for shut := range 5 {
+			for _, width := range []int{5, max(shut+1, 3)} {
+				first, second := strings.Split("p1,ben,200,,", ","), strings.Split("p2,cat,300,,", ",")[:width]
+				first[open], second[shut] = `"`+first[open], second[shut]+`"`
+				text := "id,payee:text,amount:text,ref:skip,note:skip\n" + strings.Join(first, ",") + "\n" + strings.Join(second, ",")
+				if got, err := read(text, named); err == nil {
+					t.Errorf("%q is read as %q", text, got)
+				}
+			}
+		}
+	}
 	if got, err := read(header+"p1,bob,100,\"rent,\nMarch\"\np2,bob,5,", named); len(got) != 2 {
 		t.Errorf("a remark of two lines: got %q, %v", got, err)
 	}
@@ -148,31 +164,68 @@ func TestARowOfTotalsIsNotACall(t *testing.T) {
 	named := defaults
 	named.IDPrefix = "p"
 	const payments = "payee,amount\nann,100\nben,200\n"
-	for text, line := range map[string]int{
-		payments + "Total,300":                                4,
-		payments + "Sum of March,300":                         4,
-		payments + ",300":                                     4,
-		payments + "\nGrand total:,299":                       5,
-		payments + "Subtotal,300\ncy,5":                       4,
-		"payee,amount\nann,100\nSumme,100\nben,5":             3,
-		"payee,amount\nTOTAL,300\nann,100\nben,200":           2,
-		"note,amount\nrent,100\n,200\n,300":                   4,
-		"id,payee,amount\na,ann,1\nb,ben,2\nTotal,,3":         4,
-		"id,payee,amount\na,ann,1\nb,ben,2\nc,Total,3":        4,
-		"payee,amount,currency\nann,1,USD\nben,2,USD\n,3,USD": 4,
+	for text, lines := range map[string][]int{
+		payments + "Total,300":                                {4},
+		payments + "Sum of March,300":                         {4},
+		payments + ",300":                                     {4},
+		payments + "\nGrand total:,299":                       {5},
+		payments + "Subtotal,300\ncy,5":                       {4},
+		"payee,amount\nann,100\nSumme,100\nben,5":             {3},
+		"payee,amount\nTOTAL,300\nann,100\nben,200":           {2},
+		"note,amount\nrent,100\n,200\n,300":                   {4},
+		"id,payee,amount\na,ann,1\nb,ben,2\nTotal,,3":         {4},
+		"id,payee,amount\na,ann,1\nb,ben,2\nc,Total,3":        {4},
+		"payee,amount,currency\nann,1,USD\nben,2,USD\n,3,USD": {4},
 
-		payments + "cy,300":                       0,
-		"payee,amount\nTotal,300":                 0,
-		"amount\n1\n1\n2":                         0,
-		"id,note,amount\na,x,1\nb,y,2\nc,,3":      0,
-		"id,payee,amount\na,ann,1\nb,Total,7":     0,
-		"kind,amount\ntotal,1\npart,2\ntotal,400": 0,
+		// The sheet has been sorted, or has subtotals.
+		payments + "Total,700\nzoe,400":                                {4},
+		payments + "cy,7\nSubtotal,500\nzoe,493":                       {5},
+		payments + "Sales Total,41\nSubtotal north,9\nzoe,5":           {4, 5},
+		payments + ",300\ncy,5\ndi,6\n,11\ned,1":                       {4, 7},
+		payments + "Sum north,300\ncy,5\ndi,6\nSum south,11\ned,1":     {4, 7},
+		"id,payee,amount\na,ann,1\nc,Total,3\nb,ben,2":                 {3},
+		"payee,amount\nTotal,299\nann,100\nben,200\nTotal,299\ncy,700": {2, 5},
+
+		// The label is not known.
+		"payee,amount\nann,1250\nben,990\nYhteensä,2240":           {4},
+		payments + "March,700\nzoe,400":                            {4},
+		payments + "North,300\ncy,5\ndi,6\nSouth,11":               {4, 7},
+		payments + "North,300\ncy,5\ndi,6\nSouth,11\nAll,311":      {4, 7, 8},
+		"id,payee,amount\n1,ann,10\n2,ben,20\n3,cy,7\n4,March,37":  {5},
+		"n,payee,amount\n1,ann,10\n2,ben,20\n3,cy,5\n4,Payroll,35": {5},
+
+		payments + "cy,300": nil,
+		"id,payee,amount\na,ann,1\nb,ben,2\nc,cy,1\nd,di,4": nil,
+		payments + "cy,300\ndi,7":                           nil,
+		payments + "cy,300\ndi,100\ned,200\nfay,300":        nil,
+		"payee,amount\nTotal,300":                           nil,
+		"payee,amount\nann,100\nben,100":                    nil,
+		"amount\n1\n1\n2":                                   nil,
+		"payee,amount\nTotal Energies,100\nben,5\ncy,7":     nil,
+		"n,payee,amount\n1,ann,10\n2,ben,20\n3,cy,5":        nil,
+		"id,note,amount\na,x,10\nb,y,20\nc,,30":             nil,
+		"id,payee,amount\na,ann,1\nb,Total,7":               nil,
+		"id,kind,amount\na,total,1\nb,part,2\nc,total,400":  nil,
+		"kind,amount\ntotal,1\ntotal,2\ntotal,400\ntotal,9": nil,
 	} {
-		_, err := read(text, named)
-		if want := fmt.Sprintf("f, line %d: %v", line, errTotals); (err == nil) != (line == 0) || err != nil && err.Error() != want {
-			t.Errorf("%q: got %v, want a fault on line %d", text, err, line)
+		var want []error
+		for _, line := range lines {
+			want = append(want, fmt.Errorf("f, line %d: %w", line, errTotals))
+		}
+		if _, err := read(text, named); fmt.Sprint(err) != fmt.Sprint(errors.Join(want...)) {
+			t.Errorf("%q: got %v, want faults on lines %v", text, err, lines)
 		}
 	}
+}
+
+func TestATotalOfTwoRoundPaymentsWithAnUnknownLabel(t *testing.T) {
+	named := defaults
+	named.IDPrefix = "p"
+	var verdict error
+	if got, err := read("payee,amount\nann,100\nben,200\nYhteensä,300", named); err == nil {
+		verdict = fmt.Errorf("the total is sent: %q", got)
+	}
+	knownbug.Expect(t, verdict, "the total is sent")
 }
 
 func TestAnIDIsOneCallWhateverItsRoot(t *testing.T) {

@@ -83,10 +83,13 @@ func (t top) checkTitle(row record, columns []column) error {
 }
 
 // checkQuotes refuses a cell that may hold whole rows, as it does when one stray quote is closed by another on a later line.
+// Whichever columns the quotes are in, the cell's separators and the row's own then add up to those of two rows. The later row
+// may have been short of cells, so half a row's separators in the cell are enough too.
 func checkQuotes(row []string, columns []column, separator rune) error {
 	for i, text := range row[:min(len(row), len(columns))] {
 		isJSON := columns[i].own == "args" || columns[i].kind == kindJSON
-		if !isJSON && strings.Contains(text, "\n") && strings.Count(text, string(separator)) >= len(columns)-1 {
+		inside := strings.Count(text, string(separator))
+		if !isJSON && strings.Contains(text, "\n") && (inside+len(row)-1 >= 2*(len(columns)-1) || inside >= len(columns)/2) {
 			return fmt.Errorf("the quoted cell %.80q runs over several lines, and may hold other rows: "+
 				"take out the stray quote, or the line break", text)
 		}

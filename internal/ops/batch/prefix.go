@@ -88,10 +88,14 @@ func (p Prefix) checkMarks(owner idKey, begun, ended *client.Outcome) error {
 	// The status of an old id does not say which call had it. Begin finds that out, by sending the mark again.
 	case len(begun.Intent) > 0 && !p.mark(owner, markBegun).isOf(begun):
 		return p.used(forAnotherFile)
-	case isKnown(ended):
-		return p.used("belongs to a run which has ended")
+	case !isKnown(ended):
+		return nil
+	case len(ended.Intent) == 0:
+		return p.used("belongs to a run which has ended, too long ago to say which lines it sent")
+	case !p.mark(owner, markEnded).isOf(ended):
+		return p.used("belongs to a run which has ended, and which had other lines, so some of these may be unpaid")
 	}
-	return nil
+	return p.used("belongs to a run which has ended, and which sent these same lines")
 }
 
 // checkUnsent looks for lines that were sent with no mark, as earlier releases sent them.
@@ -129,6 +133,8 @@ func (s Sender) leave(ctx context.Context, p Prefix, which string) (taken error)
 	err := s.send(ctx, marks, func(r Result) error {
 		if failure, ok := errors.AsType[*client.Error](r.Err); ok && failure.Code == client.CodeIDReused {
 			taken = p.used(forAnotherFile)
+		} else if ok && failure.Code == client.CodeTooOld {
+			taken = p.used("was used before the consortium was founded again")
 		} else if !errors.Is(r.Err, client.ErrRejected) {
 			return r.Err
 		}

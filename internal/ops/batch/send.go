@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -123,14 +124,18 @@ func (s Sender) send(ctx context.Context, lines []*Line, report func(Result) err
 	// A call says at most two things, so no callback ever waits.
 	arrivals := make(chan news, 2*len(lines))
 	var cut error
-	ticks, heardAt := time.Tick(time.Second), time.Now()
+	// Only waiting for the ledger counts as quiet, and not the time for which a blocked output or a pause holds this loop up.
+	var quiet time.Duration
+	ticks := time.Tick(time.Second)
 	for r.reported < len(lines) {
 		s.fill(ctx, r, arrivals)
 		if r.open > 0 || r.started < len(lines) {
+			began := time.Now()
 			select {
 			case arrival := <-arrivals:
+				quiet += min(time.Since(began), time.Second)
 				if r.take(arrival); !errors.Is(arrival.err, client.ErrRefused) {
-					heardAt = time.Now()
+					quiet = 0
 				}
 				if arrival.err == nil && arrival.outcome.Repeated {
 					r.doubted = s.Parallel
@@ -139,7 +144,8 @@ func (s Sender) send(ctx context.Context, lines []*Line, report func(Result) err
 				cut = context.Cause(ctx)
 			case now := <-ticks:
 				r.makeWay(now)
-				if s.Silence > 0 && len(arrivals) == 0 && time.Since(heardAt) > s.Silence {
+				quiet += min(time.Since(began), time.Second)
+				if s.Silence > 0 && len(arrivals) == 0 && quiet > s.Silence {
 					cut = errSilence
 				}
 				if s.Progress != nil {
@@ -196,7 +202,7 @@ func (s Sender) start(line *Line, place int, arrivals chan<- news) {
 func (r *run) take(arrival news) {
 	p := r.results[arrival.place]
 	if arrival.applied {
-		p.Unapplied = arrival.err
+		p.Outcome, p.Unapplied = cmp.Or(arrival.outcome, p.Outcome), arrival.err // The later one may show a split.
 	} else {
 		p.Outcome, p.Err, p.savedAt = arrival.outcome, arrival.err, time.Now()
 	}

@@ -123,7 +123,15 @@ func (l *lists) recent() (deals, failures []deal, unreadMs int64) {
 	} else if len(l.unread) > 0 {
 		unreadMs = l.unread[len(l.unread)-1].untilMs
 	}
-	return l.describe(l.deals), l.describe(l.failures), unreadMs
+	deals, failures = l.describe(l.deals), l.describe(l.failures)
+	for _, entry := range l.splits {
+		// The deal's own outcome may be long gone, so the event stands for it. That names no method.
+		event := entry.GetEvent()
+		d := describe(&client.Outcome{Outcome: &wire.Outcome{Id: event.Id, Signers: event.Signers}, Statement: entry.Statement})
+		d.Status, d.Tree = split, []segment{}
+		failures = append(failures, d)
+	}
+	return deals, failures, unreadMs
 }
 
 // describe allows for splits, since an outcome in history says only that the root has committed.

@@ -79,7 +79,7 @@ func (g *gateway) deliver(r *request, call client.Call) (any, error) {
 	if call.Draft == nil || slices.Contains(call.Draft.Call().Signers, g.Member.Name) {
 		call.Signers = []client.Signer{g.Member}
 	}
-	shown, certified, err := view.Follow(r.ctx, g.Client.Submit(call), !saved)
+	shown, certified, err := view.Follow(r.ctx, g.Client, call, !saved)
 	shown.ID = cmp.Or(shown.ID, call.ID)
 	return withReceipt(shown, certified, wantsReceipt), err
 }
@@ -100,9 +100,6 @@ func (g *gateway) status(r *request) (any, error) {
 	return withReceipt(shown, known, wantsReceipt), err
 }
 
-// versionWait is how long a draft waits to learn its contract's version by number. Otherwise it binds the same by its date.
-const versionWait = time.Second
-
 func (g *gateway) prepare(r *request) (any, error) {
 	var asked struct {
 		terms      `json:",inline"`
@@ -120,7 +117,7 @@ func (g *gateway) prepare(r *request) (any, error) {
 	}
 	lifetime := cmp.Or(time.Duration(asked.ValidForMs)*time.Millisecond, client.DraftLifetime)
 	if call.DryRun, call.Expires = asked.DryRun, time.Now().Add(lifetime); call.ContractVersion == 0 {
-		ctx, cancel := context.WithTimeout(r.ctx, versionWait)
+		ctx, cancel := context.WithTimeout(r.ctx, view.VersionWait)
 		defer cancel()
 		call.ContractVersion = g.Client.ContractVersion(ctx, g.Member, call.Method)
 	}
@@ -130,6 +127,9 @@ func (g *gateway) prepare(r *request) (any, error) {
 	}
 	if ledger, _, _ := strings.Cut(call.Method, "/"); g.Client.Trust().Validators(ledger) == nil {
 		return nil, invalid("there is no ledger %s", ledger)
+	}
+	if !view.Readable(d.Call().Args) {
+		return nil, errUnreadable
 	}
 	return view.OfDraft(d)
 }
@@ -150,13 +150,15 @@ func (g *gateway) parseDraft(r *request, file draftFile) (*client.Draft, error) 
 	return d, nil
 }
 
-// readDraft refuses arguments that could be read in two ways, since a program would then approve one and sign another.
+var errUnreadable = invalid("the draft: its arguments are not JSON, give a name twice, nest too deeply or have too long a number")
+
+// readDraft refuses arguments that are not shown, since a program would then sign what it may not have approved.
 func (g *gateway) readDraft(r *request) (*client.Draft, error) {
 	var file draftFile
 	r.decode(&file)
 	d, err := g.parseDraft(r, file)
-	if err == nil && !jsontext.Value(d.Call().Args).IsValid() {
-		return nil, invalid("the draft: its arguments are not JSON, or give a name twice")
+	if err == nil && !view.Readable(d.Call().Args) {
+		return nil, errUnreadable
 	}
 	return d, err
 }

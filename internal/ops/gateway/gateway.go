@@ -21,6 +21,7 @@ import (
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/jsonl"
 	"harbourline.example/calltree/internal/ops/view"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // Description is the OpenAPI description of the service.
@@ -29,7 +30,7 @@ import (
 var Description []byte
 
 const (
-	// bodyBytes is enough for the largest draft in base64, and for a receipt with hundreds of handovers.
+	// bodyBytes is enough for the largest draft in base64. A body with a receipt may be larger.
 	bodyBytes      = 1 << 20
 	defaultTimeout = 30 * time.Second
 	longestWait    = 10 * time.Minute
@@ -96,10 +97,17 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		header.Set("Allow", route.method)
 		turnAway(http.StatusMethodNotAllowed, contract.Invalid, "this path takes only "+route.method)
 	default:
-		r.Body = http.MaxBytesReader(w, r.Body, bodyBytes)
+		r.Body = http.MaxBytesReader(w, r.Body, bodyLimit(r.URL.Path))
 		body, err := g.serve(route, r, w)
 		answer(w, body, err)
 	}
+}
+
+func bodyLimit(path string) int64 {
+	if path == "/v1/verify" || path == "/v1/drafts/verify" {
+		return limits.ReceiptBytes
+	}
+	return bodyBytes
 }
 
 func (g *gateway) authorized(r *http.Request) bool {
@@ -192,8 +200,8 @@ func (r *request) flag(name string) bool { return r.is(name, "false", "true") }
 
 func (r *request) decode(value any) {
 	text, err := io.ReadAll(r.body)
-	if _, large := errors.AsType[*http.MaxBytesError](err); large {
-		r.fail("the body is larger than the limit of %d bytes", bodyBytes)
+	if over, large := errors.AsType[*http.MaxBytesError](err); large {
+		r.fail("the body is larger than the limit of %d bytes", over.Limit)
 	}
 	if err == nil {
 		text, err = config.Text(text)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -136,9 +137,16 @@ func (m *Motion) Enact(ctx context.Context, c *client.Client) error {
 	return c.Enact(ctx, encoded)
 }
 
+// startingTime is how long EnactAlone waits for a ledger whose validators may only just have been started.
+const startingTime = time.Minute
+
 // EnactAlone numbers, approves and enacts a proposal, for someone who holds a quorum of the node keys.
 func EnactAlone(ctx context.Context, c *client.Client, proposal *wire.Proposal, approvers []client.Signer) error {
 	inspection, err := watch.Inspect(ctx, c, approvers[0], proposal.Ledger)
+	for until := time.Now().Add(startingTime); errors.Is(err, client.ErrRefused) && ctx.Err() == nil && time.Now().Before(until); {
+		time.Sleep(startingTime / 500)
+		inspection, err = watch.Inspect(ctx, c, approvers[0], proposal.Ledger)
+	}
 	if err != nil {
 		return err
 	}

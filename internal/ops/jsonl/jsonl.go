@@ -12,11 +12,11 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// LineBytes is the longest line that a Reader takes.
+// LineBytes is the longest line that a Reader takes by default.
 const LineBytes = 1 << 20
 
 // ErrTooLong ends a file, since no more of it can be read.
-var ErrTooLong = fmt.Errorf("the line is longer than %d bytes", LineBytes)
+var ErrTooLong = errors.New("the line is longer")
 
 const bufferBytes = 256 << 10
 
@@ -26,13 +26,19 @@ type Reader struct {
 	scanner *bufio.Scanner
 	options []json.Options
 	number  int
+	limit   int
 }
 
 // NewReader reads from r, and calls it name in errors.
 func NewReader(name string, r io.Reader, options ...json.Options) *Reader {
+	return NewLongReader(name, r, LineBytes, options...)
+}
+
+// NewLongReader is NewReader for lines of up to a given number of bytes.
+func NewLongReader(name string, r io.Reader, limit int, options ...json.Options) *Reader {
 	scanner := bufio.NewScanner(r)
-	scanner.Buffer(make([]byte, bufferBytes), LineBytes)
-	return &Reader{name: name, scanner: scanner, options: options}
+	scanner.Buffer(make([]byte, bufferBytes), limit)
+	return &Reader{name: name, scanner: scanner, options: options, limit: limit}
 }
 
 // Read decodes the next line into value. After the last line it returns io.EOF.
@@ -47,7 +53,7 @@ func (r *Reader) Read(value any) error {
 		}
 	}
 	if errors.Is(r.scanner.Err(), bufio.ErrTooLong) {
-		return r.Blame(ErrTooLong)
+		return r.Blame(fmt.Errorf("%w than %d bytes", ErrTooLong, r.limit))
 	}
 	if err := r.scanner.Err(); err != nil {
 		return r.Blame(err)
@@ -115,7 +121,8 @@ type Writer struct {
 // NewWriter writes to w.
 func NewWriter(w io.Writer) *Writer {
 	buffer := bufio.NewWriterSize(w, bufferBytes)
-	return &Writer{buffer: buffer, encoder: jsontext.NewEncoder(buffer)}
+	// A contract of an earlier format may have stored a name twice, which must not keep the other lines from being written.
+	return &Writer{buffer: buffer, encoder: jsontext.NewEncoder(buffer, jsontext.AllowDuplicateNames(true))}
 }
 
 // Write writes one line, and reports whether everything so far has been written.

@@ -1,9 +1,12 @@
 package view
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"encoding/json"
+	"strconv"
+	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -19,6 +22,7 @@ type Draft struct {
 	ID     string `json:"id"`
 	Method string `json:"method"`
 	// Args is left out if the arguments are not JSON, or give a name twice, since programs would then read them differently.
+	// So it is if they nest so deeply, or have so long a number, that some programs could not read the reply at all.
 	Args            json.RawMessage `json:"args,omitempty"`
 	Signers         []string        `json:"signers"`
 	Missing         []string        `json:"missing"`
@@ -30,6 +34,9 @@ type Draft struct {
 	Fingerprint     string          `json:"fingerprint"`
 }
 
+// VersionWait is how long a new draft waits to learn its contract's version. Otherwise it binds the first.
+const VersionWait = 5 * time.Second
+
 // OfDraft describes a draft.
 func OfDraft(d *client.Draft) (Draft, error) {
 	file, err := d.Marshal()
@@ -40,10 +47,38 @@ func OfDraft(d *client.Draft) (Draft, error) {
 		PreparedMs: call.PreparedMs, DeadlineMs: cmp.Or(call.DeadlineMs, limits.DefaultDeadlineMs), ExpiresMs: call.ExpiresMs,
 		Fingerprint: hex.EncodeToString(digest[:]),
 	}
-	if jsontext.Value(call.Args).IsValid() {
+	if Readable(call.Args) {
 		view.Args = call.Args
 	}
 	return view, err
+}
+
+const (
+	// argsDepth is as deep as any contract takes, with the object around the arguments.
+	argsDepth   = 33
+	numberBytes = 640
+)
+
+// Readable reports whether a draft's arguments are shown in JSON.
+func Readable(args jsontext.Value) bool {
+	if !args.IsValid() {
+		return false
+	}
+	for decoder := jsontext.NewDecoder(bytes.NewReader(args)); ; {
+		token, err := decoder.ReadToken()
+		if err != nil {
+			return true // That is the end, since the whole is valid.
+		}
+		if decoder.StackDepth() > argsDepth || token.Kind() == '0' && !readableNumber(token.String()) {
+			return false
+		}
+	}
+}
+
+// readableNumber allows for readers that take every number for a float.
+func readableNumber(text string) bool {
+	_, err := strconv.ParseFloat(text, 64)
+	return err == nil && len(text) <= numberBytes
 }
 
 // SharedDraft is a draft in an inbox.

@@ -73,8 +73,9 @@ type Outcome struct {
 
 // Standing is what became of another call.
 type Standing struct {
-	Outcome string `json:"outcome"`
-	Height  uint64 `json:"height,omitempty"`
+	Outcome   string   `json:"outcome"`
+	Height    uint64   `json:"height,omitempty"`
+	DroppedBy []string `json:"dropped_by,omitempty"`
 }
 
 // Segment is one segment of a call's tree.
@@ -122,7 +123,10 @@ func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 	view.Height, view.StartedMs, view.DecidedMs = outcome.Height, outcome.StartedMs, outcome.DecidedMs
 	view.Brief, view.ContractVersion, view.DryRun = outcome.Brief, outcome.ContractVersion, outcome.DryRun
 	if standing := outcome.Standing; standing != nil {
-		view.Standing = &Standing{statusName(standing.Status), standing.Height}
+		view.Standing = &Standing{statusName(standing.Status), standing.Height, standing.DroppedBy}
+		if len(standing.DroppedBy) > 0 {
+			view.Standing.Outcome = Split
+		}
 	}
 	view.SignedBy, view.Certified = outcome.Statement.SignedBy(), outcome
 	if outcome.Status == wire.Status_STATUS_REHEARSED {
@@ -154,14 +158,26 @@ func OfCall(id string, outcome *client.Outcome, err, unapplied error) Outcome {
 	return view
 }
 
-// Follow waits until a call is saved, and perhaps until it is applied. After a commit, only a split is an error.
-func Follow(ctx context.Context, pending *client.Pending, untilApplied bool) (Outcome, *client.Outcome, error) {
+// Follow submits a call and waits until it is saved, and perhaps until it is applied. After a commit, only a split is an error.
+// It also returns the certified outcome, for its receipt.
+func Follow(ctx context.Context, c *client.Client, call client.Call, untilApplied bool) (Outcome, *client.Outcome, error) {
+	pending := c.Submit(call)
 	outcome, err := pending.Saved(ctx)
 	if err != nil || !untilApplied {
 		return OfOutcome(pending.ID(), outcome, err), outcome, err
 	}
 	outcome, unapplied := pending.Applied(ctx)
-	return OfCall(pending.ID(), outcome, nil, unapplied), outcome, outcome.Err()
+	shown, err := OfCall(pending.ID(), outcome, nil, unapplied), outcome.Err()
+	if shown.Outcome == Split && len(outcome.Statement.GetOutcome().GetDroppedBy()) == 0 {
+		// The deciding block's receipt says only that the call committed. That of a repeat shows the split.
+		if call.Draft == nil {
+			call.ID = pending.ID()
+		}
+		if repeat, err := c.Submit(call).Saved(ctx); errors.Is(err, client.ErrSplit) {
+			outcome = repeat
+		}
+	}
+	return shown, outcome, err
 }
 
 func ofSegment(label string, segment *trace.Segment) Segment {

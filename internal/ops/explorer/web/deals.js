@@ -8,6 +8,9 @@ const clock = (ms) => new Date(ms).toLocaleTimeString("en-GB");
 
 const keyOf = (deal) => [deal.method, deal.signers[0], deal.id, deal.attempt, deal.status, deal.atMs].join(" ");
 
+/** The list of failures shows a split by the root's notice of it, which says nothing of how the deal ran. */
+const isNotice = (deal) => deal.status === "split" && deal.attempt === 0;
+
 export function showDeals(deals, partial, chosen, choose) {
   const columns = [
     ["Time", (deal) => clock(deal.atMs)],
@@ -15,7 +18,7 @@ export function showDeals(deals, partial, chosen, choose) {
     ["Call", (deal) => deal.method, "code"],
     ["By", (deal) => deal.signers[0]],
     ["Outcome", status],
-    ["Took", (deal) => duration(deal.tookMs), "number"],
+    ["Took", (deal) => (isNotice(deal) ? "" : duration(deal.tookMs)), "number"],
   ];
   const row = (deal) => ({ "aria-current": chosen.some((other) => keyOf(other) === keyOf(deal)), onclick: () => choose(deal) });
   show(
@@ -62,7 +65,7 @@ function account(deal, ledgers) {
   const again = deal.decidedIn > 0 && deal.decidedIn !== deal.height ? " again" : "";
   const facts = [
     fact("Signed by", list(deal.signers)),
-    deal.status === "running"
+    deal.status === "running" || isNotice(deal)
       ? []
       : fact("Decided", `${block}at ${clock(deal.atMs)}, after ${duration(deal.tookMs)}, on attempt ${deal.attempt}`),
     fact(

@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"harbourline.example/calltree/internal/ops/watch"
+	"harbourline.example/calltree/wire"
+)
+
+// goneAfter is how long an expelled ledger has to answer before it is left out.
+const goneAfter = 3 * time.Second
+
+// withoutGone leaves out the ledgers that do not answer, and that every peer which does answer has expelled. A founder stays in
+// the genesis for good, so it would otherwise hold up whatever is asked of every ledger.
+func (s *session) withoutGone(ctx context.Context, ledgers []string) []string {
+	asker, err := s.asker()
+	if err != nil || len(ledgers) == 1 {
+		return ledgers
+	}
+	ctx, cancel := context.WithTimeout(ctx, goneAfter)
+	defer cancel()
+	charters := make([]*wire.Inspection, len(ledgers))
+	var asking sync.WaitGroup
+	for i, ledger := range ledgers {
+		asking.Go(func() {
+			s.RefreshLedgers(ctx, ledger)
+			charters[i], _ = watch.Charter(ctx, s.Client, asker, ledger)
+		})
+	}
+	asking.Wait()
+	expelled, trusted := map[string]bool{}, map[string]bool{}
+	for _, charter := range charters {
+		for _, peer := range charter.GetPeers() {
+			expelled[peer.Ledger], trusted[peer.Ledger] = expelled[peer.Ledger] || peer.Expelled, trusted[peer.Ledger] || !peer.Expelled
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(ledgers), func(ledger string) bool {
+		gone := charters[slices.Index(ledgers, ledger)] == nil && expelled[ledger] && !trusted[ledger]
+		if gone {
+			fmt.Fprintf(s.notes, "The ledger %s does not answer, and is left out, since the others have expelled it.\n", ledger)
+		}
+		return gone
+	})
+}
