@@ -11,31 +11,38 @@ test:
 
 CONCURRENT = ./client/... ./internal/budget ./internal/thread ./internal/ops/... ./internal/order/comet ./internal/order/simplex \
 	$(filter-out %/blockpath,$(shell go list ./internal/validator/...))
+CONCURRENT_COMMANDS = TestCoSigningThroughTheInbox|TestGoverningSeveralLedgers|TestAPayeeKeepsItsBooks
 
-# Runs the packages that have goroutines under the race detector. That makes them too slow for some tests' deadlines, so this
-# is judged by the detector's reports alone. make test judges the tests.
+# The race detector makes some tests too slow for their deadlines, so make test judges the tests. Here a package passes if it
+# gets as far as printing a verdict, which it does not after a panic, a crash or a timeout.
+RACE = go test -race -count 1 -timeout 15m -exec 'sh -c "$$0 $$@ 2>&1 | tee /dev/stderr | grep -xe PASS -e FAIL"'
+
+# Runs the packages that have goroutines under the race detector. Any report fails, even one from a child process.
 race:
-	go test -race -run '^$$' $(CONCURRENT) >/dev/null
-	dir=$$(mktemp -d) && trap 'rm -r $$dir' EXIT && \
-		{ GORACE=log_path=$$dir/race go test -race -count 1 -timeout 10m $(CONCURRENT) | grep -E '^(ok|FAIL|--- FAIL)'; ! grep -rh '' $$dir; }
+	dir=$$(mktemp -d) && trap 'rm -r $$dir' EXIT && export GORACE="log_path=$$dir/race atexit_sleep_ms=0" && \
+		$(RACE) $(CONCURRENT) && $(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
+		status=$$?; ! grep -rh '' $$dir && exit $$status
 
 FIRST = 1
 SEEDS = 100000
 # Seeds with whole validators take much longer.
 WHOLE = 10000
 BLS = 200
+BURSTS = 200
+FIVE = 1000
 # How long each of the six searches for costly inputs runs.
 SEARCH = 10m
 
 soak:
-	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run TestSeeds -first $(FIRST) -seeds $(SEEDS)
-	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run TestWholeValidators -first $(FIRST) -whole $(WHOLE) -bls $(BLS)
+	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run 'TestSeeds|TestSettlementSeeds' -first $(FIRST) -seeds $(SEEDS)
+	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run TestWholeValidators -first $(FIRST) -whole $(WHOLE) -bls $(BLS) -bursts $(BURSTS)
+	GOGC=400 go test ./internal/testing/fleet -count 1 -timeout 0 -run TestAnyFive -first $(FIRST) -seeds $(FIVE)
 	go test ./internal/order/simplex/replica -count 1 -timeout 0 -v -run TestSimulation -seed $(FIRST) -seeds $(SEEDS)
 	go test ./internal/scenario/cost -count 1 -timeout 0 -v -skip TakenOut -seed $(FIRST) -for $(SEARCH)
 
 # Also plants the bugs that the simulator needs thousands of seeds to catch.
 mutants:
-	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run 'LedgersSource|BlockPath' -seeds $(SEEDS) -whole $(WHOLE)
+	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run 'LedgersSource|BlockPath|StopALedger' -seeds $(SEEDS) -whole $(WHOLE)
 	go test ./internal/scenario/cost -count 1 -timeout 0 -v -run TakenOut -seed $(FIRST) -for $(SEARCH)
 
 # Renews the profile by which the compiler optimises cmd/calltree. A stale one only gains less.

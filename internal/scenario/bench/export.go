@@ -21,8 +21,20 @@ import (
 const exportsAtOnce = 6
 
 // Export writes the state of a network that is at rest to a file. It reads every key from every validator, and fails
-// unless all those of a ledger hold the same.
+// unless all those of a ledger hold the same. It begins again if one cannot be read, since its seat may be changing hands.
 func (n *Network) Export(ctx context.Context, path string) error {
+	retrying, cancel := context.WithTimeout(ctx, recoveryTime)
+	defer cancel()
+	for {
+		err := n.export(ctx, path)
+		if !errors.Is(err, client.ErrRefused) || !sleep(retrying, sampleEvery) {
+			return err
+		}
+		n.Client.Refresh(retrying)
+	}
+}
+
+func (n *Network) export(ctx context.Context, path string) error {
 	return writeFile(path, func(file io.Writer) error {
 		var mu sync.Mutex
 		out := jsonl.NewWriter(file)

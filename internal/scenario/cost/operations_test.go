@@ -4,6 +4,7 @@ package cost
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -253,18 +254,15 @@ func sequences(trees, keys int) target {
 		for n := range largeRecords {
 			s.store.Set("c/r/"+strconv.Itoa(n), hold.Record(filler))
 		}
+		// The store would otherwise write these out beside the input's blocks, and memory is counted for the whole process.
+		check(s.store.Commit(s.store.Freeze(), []byte("record")))
+		check(s.store.Settle(context.Background()))
 		funds := plan{Operations: [2]uint8{6, 9}, Keys: 1, Bytes: 1024}
 		s.submit(s.newCalls(1, func(int) []byte { return funds.encoded() }))
-		s.caused = work{} // The input begins here.
+		s.beginInput()
 		var story []string
 		for _, g := range in {
 			story = append(story, s.act(g))
-		}
-		for last := 0; last < s.caused.charged && s.caused.charged < sampleSteps; {
-			last = s.caused.charged
-			for _, g := range in {
-				s.act(g)
-			}
 		}
 		return s.end(strings.Join(story, "; "))
 	}

@@ -126,8 +126,10 @@ func TestState(t *testing.T)     { search(t, targets["State"]) }
 func TestMessages(t *testing.T)  { search(t, targets["Messages"]) }
 func TestHandlers(t *testing.T)  { search(t, targets["Handlers"]) }
 
-// confirm takes the least of several runs, since a busy machine or the collector can only add to one.
+// confirm takes the least of several runs, since a busy machine or the collector can only add to one. They run on one core,
+// because each core has its own pools of interpreters and of scratch space for regular expressions, which it fills on first use.
 func (run target) confirm(in input, c cost) cost {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for range 3 {
 		runtime.GC()
 		again := run(in)
@@ -217,7 +219,6 @@ func search(t *testing.T, run target) {
 		for range quickTrials {
 			in := randomInput(random)
 			if took := run(in); took.memory > limit {
-				// A run on another core finds the pool of interpreters empty, so a measurement is confirmed as the search does.
 				if took = run.confirm(in, took); took.memory > limit {
 					t.Errorf("-input %s: %v", in.encoded(), took)
 				}

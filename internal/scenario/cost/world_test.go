@@ -20,9 +20,6 @@ import (
 const (
 	// blockSteps is added to the charge of a block that is judged alone. It is a twentieth of the default budget.
 	blockSteps = 20_000
-	// A sequence is repeated until it has been charged sampleSteps, and is first judged then. What a ledger does only once, such
-	// as making a buffer, would otherwise seem the cost of whichever small call came first. No work is left out.
-	sampleSteps = 20_000
 	// patience is the CPU time after which a trial makes no more blocks.
 	patience = 2 * time.Second
 )
@@ -42,7 +39,8 @@ type world struct {
 	prepaid *int
 	// empty is what the first block took, which had no input, and caused is what the input's blocks have taken beyond that.
 	empty, caused work
-	worst         cost
+	// worst is the worst of the blocks alone, and worstTotal the worst that the running total has been.
+	worst, worstTotal cost
 }
 
 func newLedgers(program contract.Program) []*testbed.Ledger {
@@ -73,19 +71,19 @@ func newWorld(program contract.Program) *world {
 	first := w.newCalls(1, func(int) []byte { return nil })[0]
 	first.Method = "a/missing.run"
 	w.block(&wire.Payload{Calls: [][]byte{testbed.SignCall(first, 1)}})
-	w.caused = work{}
+	w.beginInput()
 	return w
 }
 
+// beginInput leaves the blocks so far out of the running total. Each has still been judged alone.
+func (w *world) beginInput() { w.caused, w.worstTotal = work{}, cost{} }
+
 func (w *world) end(what string) cost {
-	if check(w.store.Close()); w.caused.charged > 0 {
-		w.judgeTotal()
-	}
+	check(w.store.Close())
+	w.worst.raise(w.worstTotal)
 	w.worst.what = what
 	return w.worst
 }
-
-func (w *world) judgeTotal() { w.worst.raise(w.caused.against(standard().blocks)) }
 
 // block makes a block of a's, and more until nothing waits for its turn.
 func (w *world) block(payload *wire.Payload) {
@@ -93,9 +91,7 @@ func (w *world) block(payload *wire.Payload) {
 		payload.Readings = w.a.Readings(w.nowMs)
 		took, result := execute(w.a, payload)
 		w.caused.add(work{took.cpu - min(took.cpu, w.empty.cpu), took.allocated - min(took.allocated, w.empty.allocated), took.charged})
-		if w.caused.charged >= sampleSteps {
-			w.judgeTotal()
-		}
+		w.worstTotal.raise(w.caused.against(standard().blocks))
 		took.charged += blockSteps
 		lacking := int(float64(took.charged) * (took.against(standard().blocks).worst()/(limit/2) - 1))
 		drawn := min(max(lacking, 0), *w.prepaid)

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -17,6 +18,8 @@ type disk struct {
 	// The archive has the certificates after one height and through another. It is synced with each checkpoint, and was
 	// last synced without one at archiveSynced.
 	archivedAfter, archivedThrough, archiveSynced uint64
+	// slowArchive is added to each of those syncs.
+	slowArchive time.Duration
 	// restoredMs is when it was restored from a backup, until the other ledgers confirm that. firstNew is the first height
 	// that the backup lacked, or zero before the first start.
 	restoredMs int64

@@ -223,6 +223,26 @@ func (g *group) strand(leader *machine) {
 	g.After(min(3*g.near/2, lasts), func() { g.sever([]*machine{leader}, rest[1:], max(lasts-3*g.near/2, 0)) })
 }
 
+// HoldUpFinality parts the distant validators of one ledger from each other, once they have notarized a block that a tree waits
+// for. They still send their shares to the other ledgers, which may then act on a block that is final for nobody.
+func (f *Fleet) HoldUpFinality(lasts time.Duration) {
+	if 2*f.near >= order.FarTrip {
+		f.disturb(lasts)
+		f.unfinalUntil = f.Now() + lasts
+	}
+}
+
+// noteAhead is shown each block that an honest validator executes before any has seen it become final.
+func (g *group) noteAhead(payload []byte, result *ledger.Result) {
+	g.ahead = payload
+	urgent := slices.ContainsFunc(result.Batches, func(b ledger.Batch) bool { return b.Urgent })
+	if left := g.unfinalUntil - g.Now(); left > 0 && urgent {
+		g.unfinalUntil = 0
+		delay := min(g.about(g.near/2), left)
+		g.After(delay, func() { g.sever(g.seated(), g.seated(), left-delay) })
+	}
+}
+
 // Cut loses all that one ledger's validators send to another's.
 func (f *Fleet) Cut(from, to string, lasts time.Duration) {
 	f.disturb(lasts)

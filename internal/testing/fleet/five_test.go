@@ -31,8 +31,10 @@ type survivors struct {
 	calls  int
 }
 
-func newSurvivors(t *testing.T, seed uint64) *survivors {
-	s := &survivors{t: t, ledger: must(testbed.New(testbed.Config{Ledgers: []testbed.LedgerConfig{{Name: "cash"}}}))[0]}
+// newSurvivors may be given other ledgers, which are registered and have no validators running.
+func newSurvivors(t *testing.T, seed uint64, others ...testbed.LedgerConfig) *survivors {
+	ledgers := must(testbed.New(testbed.Config{Ledgers: append([]testbed.LedgerConfig{{Name: "cash"}}, others...)}))
+	s := &survivors{t: t, ledger: ledgers[0]}
 	own := s.ledger.Config
 	own.Store = maps.Clone(s.ledger.Store)
 	config := Config{
@@ -50,6 +52,10 @@ func newSurvivors(t *testing.T, seed uint64) *survivors {
 	t.Cleanup(s.Close)
 	s.calmAt, s.retention = 24*time.Hour, true
 	return s
+}
+
+func (s *survivors) makeQuick() {
+	s.near, s.unit, s.leastGap, s.uplink, s.keptCheckpoints = leastUnit, leastUnit, 5*time.Millisecond, 0, 1000
 }
 
 func (s *survivors) await(what string, within time.Duration, reached func() bool) {
@@ -70,15 +76,22 @@ func (s *survivors) up() []*machine {
 	return slices.DeleteFunc(s.seated(), func(m *machine) bool { return m.retired })
 }
 
-// commit demands that a new call is in a block, and that every seat which is not gone for good has its certificate.
-func (s *survivors) commit(within time.Duration) {
-	s.t.Helper()
+// submit sends a new call, and returns it.
+func (s *survivors) submit() []byte {
 	s.calls++
 	call := &wire.Call{
 		Method: "cash/none.none", Id: fmt.Sprint(s.calls), Signers: []string{testbed.Auditor},
 		ExpiresMs: s.wall().UnixMilli() + 240_000,
 	}
-	s.Submit(s.name, &wire.Payload{Calls: [][]byte{testbed.SignCall(call, 1)}})
+	signed := testbed.SignCall(call, 1)
+	s.Submit(s.name, &wire.Payload{Calls: [][]byte{signed}})
+	return signed
+}
+
+// commit demands that a new call is in a block, and that every seat which is not gone for good has its certificate.
+func (s *survivors) commit(within time.Duration) {
+	s.t.Helper()
+	s.submit()
 	began := s.Now()
 	s.await("a call is ordered", within, func() bool { return len(s.requests) == 0 })
 	height := s.tip().View.Height
@@ -103,15 +116,21 @@ func (s *survivors) age() {
 // replaceTheDead returns as soon as the newcomer has seen its handover sealed.
 func (s *survivors) replaceTheDead() {
 	seat := s.IntN(limits.Seats)
-	dead, newcomer := s.seated()[seat], testbed.Validator("newcomer")
+	dead := s.seated()[seat]
 	dead.retired = true
 	dead.kill(true)
+	newcomer := s.rotate(seat)
+	s.await("the newcomer knows it", time.Minute, func() bool { return len(s.chain[newcomer.published].View.Handovers) > 0 })
+}
+
+// rotate returns the newcomer as soon as its handover is sealed.
+func (s *survivors) rotate(seat int) *machine {
+	epoch := len(s.sets)
+	newcomer := testbed.Validator(fmt.Sprint("newcomer-", epoch))
 	rotation := &wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: uint32(seat), Newcomer: newcomer}}}
 	s.Submit(s.name, &wire.Payload{Decrees: [][]byte{s.ledger.Decree(rotation)}})
-	s.await("the handover is sealed", time.Minute, func() bool {
-		m := s.find(newcomer)
-		return m != nil && len(s.chain[m.published].View.Handovers) > 0
-	})
+	s.await("the handover is sealed", time.Minute, func() bool { return len(s.tip().View.Handovers) >= epoch })
+	return s.find(newcomer)
 }
 
 // leaveBehind stops a validator until the others' archives have dropped the block after its checkpoint.
@@ -170,7 +189,9 @@ func TestAnyFiveValidatorsMakeProgress(t *testing.T) {
 			slow, far := pick(s.Fleet, s.up()...), pick(s.Fleet, s.up()...)
 			slow.slowSync, far.distance = pick(s.Fleet, 0, 100*ms, 1000*ms, 3000*ms), pick(s.Fleet, 0, 100*ms)
 			s.tell("five are left: %s syncs in %v, and %s is %v away", slow.member.Name, slow.slowSync, far.member.Name, far.distance)
-			for range 2 { // One that needs a snapshot for the first then starts again, and abstains for two timeouts.
+			snapshots := s.Tally["snapshots"]
+			s.commit(30*time.Second + 40*slow.slowSync)
+			if s.Tally["snapshots"] > snapshots { // The validator that took one has started again, and abstains for two timeouts.
 				s.commit(30*time.Second + 40*slow.slowSync)
 			}
 

@@ -64,6 +64,8 @@ type Fleet struct {
 	calmAt time.Duration
 	// misledAt is when an honest validator last followed a liar.
 	misledAt time.Duration
+	// unfinalUntil is the end of a partition that waits for the next notarization.
+	unfinalUntil time.Duration
 	// trace is a checksum of every message and its time.
 	trace uint32
 	// coroutines are all that there are, and idle those that have no thread.
@@ -83,6 +85,8 @@ type climate struct {
 	leastGap time.Duration
 	// keptCheckpoints is how many checkpoints' worth of blocks a log keeps.
 	keptCheckpoints int
+	// checkpointSyncs is how many syncs it takes to write one.
+	checkpointSyncs int
 	// retention has archives keep only the certificates that a restart may need.
 	retention bool
 	// heavyBlocks counts all the time of executing a block as CPU time, and none as waiting for a core.
@@ -102,6 +106,8 @@ const (
 	checkUnits   = 6
 	syncUnits    = 10
 )
+
+const leastCheckpointSyncs, mostCheckpointSyncs = 4, 20
 
 // group is one ledger's validators, and its one true history.
 type group struct {
@@ -129,12 +135,14 @@ type group struct {
 	repeating int
 	// largestBlock is the size of the largest payload so far.
 	largestBlock int
-	// returns counts how often an honest validator has seen the first seat take the lead.
-	returns int
+	// returnsSeen counts how often any honest validator has seen the first seat take the lead.
+	returnsSeen int
 	// ambushes are the faults that wait for a step of a rotation. Each lasts for a time.
 	ambushes []time.Duration
 	// strandUntil is the end of a partition that waits for the next proposal.
 	strandUntil time.Duration
+	// sharesLost has the network lose every share and certificate, which is more than any liars could bring about.
+	sharesLost bool
 }
 
 type block struct {
@@ -154,6 +162,7 @@ func New(config Config) *Fleet {
 	f.unit = pick(f, 20*µs, 50*µs, 50*µs, 300*µs, ms, 3*ms)
 	f.skew, f.leastGap, f.keptCheckpoints = pick(f, 0, 5*ms, 100*ms), pick(f, 5*ms, 25*ms, 50*ms), pick(f, 1, 2, 1000)
 	f.heavyBlocks, f.uplink = f.chance(50), pick(f, 0, 1000*megabit, 100*megabit)
+	f.checkpointSyncs = leastCheckpointSyncs + f.IntN(mostCheckpointSyncs-leastCheckpointSyncs+1)
 	if f.Burst > 0 && !f.Siege {
 		f.uplink = 100 * megabit
 	}

@@ -85,7 +85,7 @@ type costly struct {
 
 func (c costly) Signatures(claims []identity.Claim) []bool {
 	if len(claims) > 0 {
-		c.threads.work(len(claims))
+		c.threads.work(max(checkUnits, len(claims)))
 	}
 	return c.Keys.Signatures(claims)
 }

@@ -74,6 +74,8 @@ type liar struct {
 	hoarder    hoarder
 	proposedAt time.Duration
 	misdate    func(height uint64) uint64
+	// plot, if it is set, changes each proposal in a way that a test has made up.
+	plot func(*wire.Payload)
 }
 
 // corrupt makes liars of up to two validators. They are often the first to lead, and often tell the same lies.
@@ -370,6 +372,9 @@ func (l *liar) tamper(encoded []byte, view *ledger.View) []byte {
 			payload.Readings = slices.DeleteFunc(payload.Readings, func(r *wire.Reading) bool {
 				return view.Validators.Seat(r.GetSignature().GetPublicKey()) < 0
 			})
+		}
+		if l.plot != nil {
+			l.plot(payload)
 		}
 		if l.forger != nil {
 			l.mutator.Remember(payload)

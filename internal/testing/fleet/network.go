@@ -127,7 +127,7 @@ func (n orderNetwork) Send(to order.NodeKey, message []byte) {
 
 func (m *machine) send(message mesh.Message) {
 	l := m.linkTo(message.To)
-	if l == nil {
+	if l == nil || m.sharesLost && message.Channel == mesh.Shares {
 		return
 	}
 	if m.honest() {

@@ -90,8 +90,8 @@ func (m *machine) fetch(atLeast uint64) {
 		m.process.threads.sleep(tick)
 		var held []uint64
 		for _, peer := range m.machines {
-			if m.links[peer.index] != nil && peer.replica != nil && peer.honest() && peer.disk.checkpoint >= atLeast &&
-				m.process.directory.Validators(m.name).Seat(peer.key[:]) >= 0 {
+			if m.links[peer.index] != nil && peer.replica != nil && peer.honest() &&
+				peer.disk.checkpoint >= max(atLeast, peer.replica.approved) && m.process.directory.Validators(m.name).Seat(peer.key[:]) >= 0 {
 				held = append(held, peer.disk.checkpoint)
 			}
 		}

@@ -39,6 +39,10 @@ type replica struct {
 	// certified is the last height that has been published, and saved are those of the checkpoints since the start.
 	certified uint64
 	saved     []uint64
+	// approved is the last height at which it has published a rotation's approval. It offers no older snapshot.
+	approved uint64
+	// finalAt is when its last block became final, and waitedForDisk how long checkpoints have held its blocks up in all.
+	finalAt, waitedForDisk time.Duration
 	// unusedBytes have been read from the log, and neither executed nor sent. reading is set during a read.
 	unusedBytes int
 	reading     bool
@@ -46,10 +50,10 @@ type replica struct {
 	beforeSync func()
 	term
 	// exiledAt is when it last saw the first seat lose the lead, unless it was catching up, and exiledFrom the height at
-	// which that term had begun. exiles counts how often it has gone.
-	exiledAt   time.Duration
-	exiledFrom uint64
-	exiles     int
+	// which that term had begun. exiles and returns count how often it has gone and come back.
+	exiledAt        time.Duration
+	exiledFrom      uint64
+	exiles, returns int
 }
 
 // term is what a replica has seen of its leader.
@@ -186,7 +190,7 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, _ time.Time) (*dr
 	}
 	result := must(r.ledger.Run(block))
 	if r.payload, r.block = payload, block; r.honest() && result.View.Height == uint64(len(r.chain)) {
-		r.ahead = payload
+		r.noteAhead(payload, result)
 	}
 	done := &driver.Executed{Result: result, Work: work, Contention: max(r.unit+r.starved-leastUnit, 0)}
 	if !r.heavyBlocks {
@@ -205,6 +209,7 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, _ time.Time) (*dr
 // Final implements driver.Host.
 func (r *replica) Final(done *driver.Executed) {
 	height := done.View.Height
+	r.finalAt = r.Now()
 	r.record(height, r.payload, r.block)
 	r.unsealed = append(r.unsealed, done.Result)
 	if _, saved := r.checkpoints[height]; done.Checkpoint && !saved {
@@ -222,15 +227,23 @@ func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate)
 		r.Violate(Certified, "%s published block %d in place of %d", r.member.Name, block.View.Height, r.certified)
 	}
 	r.published, r.disk.archivedThrough = r.certified, max(r.disk.archivedThrough, r.certified)
+	if block.View.Rotation != nil && r.chain[r.certified-1].View.Rotation == nil {
+		r.approved = r.certified
+	}
 	r.checkCertificate(r.certified, certificate)
 	return nil
 }
 
 // SyncPublished implements driver.Host.
-func (r *replica) SyncPublished() error {
-	r.threads.work(2 * syncUnits)
-	r.disk.archiveSynced = r.certified
-	return nil
+func (r *replica) SyncPublished() func() error {
+	certified := r.certified
+	return func() error {
+		if r.threads.work(2 * syncUnits); r.disk.slowArchive > 0 {
+			r.threads.sleep(r.disk.slowArchive)
+		}
+		r.disk.archiveSynced = max(r.disk.archiveSynced, certified)
+		return nil
+	}
 }
 
 func (r *replica) archived(from uint64, count int) (certificates []*wire.Certificate, _ int) {
@@ -247,22 +260,22 @@ type checkpoint struct {
 	height uint64
 }
 
-func (c checkpoint) Capture() (bytes int) { return len(c.checkpoints[c.height].Saved) }
+// Capture follows Final at once, unless too many checkpoints are unwritten.
+func (c checkpoint) Capture() (bytes int) {
+	c.waitedForDisk += c.Now() - c.finalAt
+	return len(c.checkpoints[c.height].Saved)
+}
 
 func (c checkpoint) Save() (driver.Retention, error) {
 	if c.height > c.certified {
 		c.Violate(Certified, "%s saves block %d, which it has not published", c.member.Name, c.height)
 	}
-	c.threads.work(4 * syncUnits)
+	c.threads.work(c.checkpointSyncs * syncUnits)
 	if d := c.disk; c.retention {
 		d.archivedAfter, d.previous = max(d.archivedAfter, min(d.previous, c.height)), d.checkpoint
 	}
 	c.disk.checkpoint, c.saved = c.height, append(c.saved, c.height)
-	oldest := max(len(c.saved)-c.keptCheckpoints, 0)
-	for oldest > 0 && c.Now()-c.chain[c.saved[oldest]].at < c.Usual() { // No real log is so short that a step outlasts it.
-		oldest--
-	}
-	return driver.Retention{Offered: c.saved[oldest]}, nil
+	return driver.Retention{Offered: c.saved[max(len(c.saved)-c.keptCheckpoints, 0)]}, nil
 }
 
 // proposer stands between an engine and its driver, where it sees what is proposed.
@@ -277,7 +290,6 @@ func (p proposer) Propose() []byte {
 		return nil
 	}
 	payload := p.Application.Propose()
-	r.largestBlock = max(r.largestBlock, len(payload)) // An engine reads a block before anyone has executed it.
 	if payload != nil && r.Now() < r.strandUntil {
 		r.strand(r.machine)
 	}

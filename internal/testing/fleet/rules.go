@@ -198,17 +198,20 @@ func (r *replica) unlessWelcomingBack(seat int, violate func()) {
 		violate()
 		return
 	}
-	returns := r.returns
+	own, anyones := r.returns, r.returnsSeen
 	r.threads.later(journey, func() {
-		if r.running() && r.calmAt == 0 && r.returns == returns {
+		returned := r.returns != own || r.returnsSeen != anyones && !r.seated()[0].honest()
+		if r.running() && r.calmAt == 0 && !returned {
 			violate()
 		}
 	})
 }
 
 func (r *replica) followFirstSeat(former, leader int) {
-	if leader == 0 && r.honest() {
-		r.returns++
+	if leader == 0 {
+		if r.returns++; r.honest() {
+			r.returnsSeen++
+		}
 	} else if former == 0 && r.driver.CaughtUp() && r.driver.Seat() >= 0 {
 		if r.changedHands(0, r.exiledFrom) {
 			r.exiles = 0

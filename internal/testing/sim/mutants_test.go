@@ -46,6 +46,12 @@ var rareMutants = []mutant{
 	{"a lapse does not move the horizon", Serializable, "sweep.go", "l.clock.Horizon = max(l.clock.Horizon, p.Tree.LeaseEnd)", ""},
 }
 
+// The seeds of settlements must catch these, within rareSeeds.
+var settlementMutants = []mutant{
+	{"a fence holds up no commit", Settled, "settle.go", "p != nil && p.Fenced && batch", "p != nil && false && batch"},
+	{"a split is not told", Settled, "decide.go", "l.announceSplit(c.committed, holder)", ""},
+}
+
 // TestBugsInTheLedgersSourceAreCaught compiles each mutant in through an overlay, and runs seeds until one catches it.
 func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
 	search := func(mutants []mutant, seeds uint64) {
@@ -57,6 +63,9 @@ func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
 	search(uncommonMutants, max(*seedCount, uncommonSeeds))
 	if *seedCount >= rareSeeds {
 		search(rareMutants, *seedCount)
+		plant(t, settlementMutants, "ledger", func(breaks string) []string {
+			return []string{"-run", "^TestSettlementSeeds$", "-until", breaks, "-seeds", strconv.Itoa(rareSeeds)}
+		})
 	}
 }
 

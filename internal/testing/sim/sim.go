@@ -57,6 +57,8 @@ type world struct {
 	keys  fleet.Keys
 	fleet *fleet.Fleet
 	story io.Writer
+	// sharpBurst asks for a world with no fault, whose clients send megabytes all at once. Few seeds draw one by themselves.
+	sharpBurst bool
 
 	// nodes are the healthy ledgers. ledgers adds the rogue's, if there is a rogue.
 	nodes, ledgers []*node

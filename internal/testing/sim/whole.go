@@ -47,6 +47,10 @@ func (w *world) drawWholePlan() plan {
 			p.callCount, p.padding = 1000, 2000
 		}
 	}
+	if w.sharpBurst {
+		p.healthyCount, p.loadMs, p.depth, p.transfers, p.stepCount, p.blockSteps = 2, 10, 0, 0, 0, 0
+		p.trial, p.siege, p.callCount, p.padding = false, false, 200, 60_000
+	}
 	p.longestMs = pick[int64](w, 500, 3000, 3000, 3000, 8000)
 	if !p.trial && p.padding == 0 && w.chance(5) { // Idle ledgers too must keep time, and hear of rotations.
 		p.callCount, p.longestMs = 0, 12_000
@@ -57,7 +61,7 @@ func (w *world) drawWholePlan() plan {
 		p.faults = []func(){sync.OnceFunc(func() { w.fleet.Forget(milliseconds(w.faultMs())) })}
 		return p
 	}
-	if p.trial || p.siege || w.chance(45) {
+	if p.trial || p.siege || w.sharpBurst || w.chance(45) {
 		if !p.trial && !p.siege && w.chance(30) {
 			p.faults = []func(){w.rotate}
 		}
@@ -69,6 +73,9 @@ func (w *world) drawWholePlan() plan {
 	}
 	for _, i := range w.Perm(len(faults))[:pick(w, 1, 1, 2, 3, 6)] {
 		p.faults = append(p.faults, faults[i])
+	}
+	if w.chance(40) {
+		p.faults = append(p.faults, func() { w.fleet.HoldUpFinality(milliseconds(w.faultMs())) })
 	}
 	return p
 }

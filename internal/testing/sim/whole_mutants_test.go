@@ -22,9 +22,7 @@ var commonPathMutants = []mutant{
 	breaking(fleet.InStep, "nobody asks for a missing certificate", "certify.go", "m.ask(oldest)", ""),
 }
 
-// Few worlds have a sharp burst, so the search for these begins at the first that does.
-const firstSharpBurst = "187"
-
+// The default seeds with a sharp burst must catch these.
 var burstMutants = []mutant{
 	breaking(fleet.Tenure, "a block takes a whole burst, whatever the links carry", "../pool/pool.go",
 		"LeastRoom = 32 << 10", "LeastRoom = 2 << 20"),
@@ -121,8 +119,43 @@ var scriptedPathMutants = []mutant{
 	{"every question is answered", "TestLiarGetsFewAnswers", "certify.go", "2 * budget.Lookup", "0 * budget.Lookup"},
 	{"a handover is shared too early", "TestLiarsWhoKeep", "replay.go", "r.height > m.certifier.height+1 {", "false {"},
 	{"a handover's certificate is not taken from the log", "TestLiarsWhoKeep", "certify.go", "len(handovers) > 0 {", "false {"},
-	{"a rollback goes unnoticed", "TestALedgerThatWasRolledBack", "rollback.go", "!m.timeline.excludes(header)", "true"},
+	{"a rollback goes unnoticed", "TestALedgerThatWasRolledBack", "rollback.go", "m.timeline.excludes(header)", "false"},
 	{"followers do not stand in for a leader", "TestALeaderThatCarriesNothing", "send.go", "< standInFor", "< 0"},
+}
+
+const fiveUp = "TestAnyFiveValidatorsMakeProgress"
+
+// Each of these was a real bug, and breaks a test of package fleet. Their files are named from the folder internal.
+var fleetMutants = []mutant{
+	{"only a later snapshot will do", fiveUp, driver + "/driver.go", "d.progress.height.Load() + 1", "d.View().Height"},
+	{"timeouts ignore a slow seat that is needed", fiveUp, engine + "/replica/lag.go", "len(lags) < limits.Quorum-1", "true"},
+	{
+		"a handover outlives the certificates before it", "TestASealedHandover", driver + "/execute.go",
+		"d.host.SyncPublished()()", "nil",
+	},
+	{
+		"a rotation's checkpoints wait to be written", "TestRotationsInARow", driver + "/publish.go",
+		"block.heavy || block.rotating", "block.heavy",
+	},
+	{
+		"a stamp excuses padding for as long as it waits", "TestLiarsCannotPadBlocks", blockPath + "/repeats.go",
+		"after.WaitsUntilMs != earlier.WaitsUntilMs && ", "",
+	},
+	{
+		"a stamp excuses any old batch", "TestLiarsCannotPadBlocks", blockPath + "/repeats.go",
+		"heldUp && at.sequence > earlier.Received", "(heldUp || after.WaitsUntilMs != 0) && at.sequence <= earlier.Received",
+	},
+	{
+		"late certificates excuse censorship for ever", "TestLiarsCannotLeaveACallOut", blockPath + "/judge.go",
+		"m.view.Height < oldest.Height+inexcusableBlocks", "true",
+	},
+}
+
+func TestBugsThatStopALedgerOrKeepALiarAreCaught(t *testing.T) {
+	if *wholeCount < rareWholeSeeds {
+		t.Skip("make mutants runs these")
+	}
+	plant(t, fleetMutants, "", func(test string) []string { return []string{"-run", test, "../fleet"} })
 }
 
 func TestBugsInTheBlockPathAreCaught(t *testing.T) {
@@ -130,7 +163,9 @@ func TestBugsInTheBlockPathAreCaught(t *testing.T) {
 		return []string{"-run", "^TestWholeValidators$", "-until", breaks, "-whole", strconv.FormatUint(*wholeCount, 10)}
 	}
 	plant(t, commonPathMutants, blockPath, search)
-	plant(t, burstMutants, blockPath, func(breaks string) []string { return append(search(breaks), "-first", firstSharpBurst) })
+	plant(t, burstMutants, blockPath, func(breaks string) []string {
+		return []string{"-run", "^TestWholeValidatorsUnderASharpBurst$", "-until", breaks}
+	})
 	if *wholeCount >= rareWholeSeeds {
 		plant(t, rarePathMutants, blockPath, search)
 		plant(t, rareEngineMutants, engine, search)
@@ -144,6 +179,7 @@ func TestBugsInTheBlockPathAreCaught(t *testing.T) {
 func TestEveryMutantOfAValidatorStillFits(t *testing.T) {
 	for folder, mutants := range map[string][]mutant{
 		blockPath: slices.Concat(rarePathMutants, scriptedPathMutants), engine: rareEngineMutants, driver: rareDriverMutants,
+		"": fleetMutants,
 	} {
 		for _, mutant := range mutants {
 			t.Run(mutant.name, func(t *testing.T) {

@@ -10,11 +10,13 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/internal/testing/fleet"
+	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 var (
 	wholeCount = flag.Uint64("whole", 60, "how many seeds to simulate with whole validators")
 	blsCount   = flag.Uint64("bls", 4, "how many seeds to simulate with whole validators that sign with BLS")
+	burstCount = flag.Uint64("bursts", 6, "how many seeds to simulate with whole validators and a sharp burst")
 	tellStory  = flag.Bool("story", false, "print the blocks, faults and changes of leader of whole validators")
 )
 
@@ -25,7 +27,7 @@ var wholeCases = []string{
 	"partitions", "changes of leader", "shunnings", "forged blocks", "skipped blocks", "a liar has a twin",
 	"blocks run while the last was being sealed", "restarts of a whole ledger", "crashes around a handover",
 	"a liar behaves until it leads", "a liar floods", "a liar pads messages", "a liar replays messages",
-	"hoards that were sent again", "abandoned blocks",
+	"hoards that were sent again", "abandoned blocks", "blocks that were delivered before they were final",
 }
 
 func runCheap(seed uint64) (Tally, error) { return RunWhole(seed, fleet.Cheap(), story()) }
@@ -44,6 +46,22 @@ func TestWholeValidators(t *testing.T) {
 		cases = append(cases, mutations(message.ProtoReflect().Descriptor())...)
 	}
 	runSeeds(t, *wholeCount, 1000, runCheap, cases)
+}
+
+func TestWholeValidatorsUnderASharpBurst(t *testing.T) {
+	runSeeds(t, *burstCount, 0, func(seed uint64) (Tally, error) {
+		return run(seed, &world{keys: fleet.Cheap(), story: story(), sharpBurst: true})
+	}, nil)
+}
+
+// Seeds shift with every change, so this takes the first that fails. About one in thirty does.
+func TestNoBurstHasASlowLedgerSuspected(t *testing.T) {
+	t.Parallel()
+	var verdict error
+	for seed := uint64(17); seed < 217 && verdict == nil; seed++ {
+		_, verdict = run(seed, &world{keys: fleet.Cheap(), story: story(), sharpBurst: true})
+	}
+	knownbug.Expect(t, verdict, "which is only slow")
 }
 
 func TestWholeValidatorsWithBLS(t *testing.T) { runSeeds(t, *blsCount, 1000, runBLS, wholeCases) }

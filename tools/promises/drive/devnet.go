@@ -33,8 +33,14 @@ type Devnet struct {
 	Trouble        Trouble
 }
 
-// longestTrouble is only for sizing the stock of cargoes, and for stopping a run that is stuck.
-const longestTrouble = 4 * time.Minute
+// longestTrouble is how long the faults may take, with the recovery from each. It also sizes the stock of cargoes.
+func (d Devnet) longestTrouble() time.Duration {
+	const lyingRound = 17 * time.Second
+	if d.Trouble == Liars {
+		return time.Duration(len(lyingKinds)) * lyingRound
+	}
+	return 2 * time.Minute
+}
 
 // Run starts the devnet in the setting's Network, which must be empty, and records it.
 func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
@@ -48,7 +54,7 @@ func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
 		return &record.Record{}, err
 	}
 	return s.record(ctx, func(ctx context.Context, r *run) error {
-		ctx, cancel := context.WithTimeout(ctx, longestTrouble)
+		ctx, cancel := context.WithTimeout(ctx, d.longestTrouble())
 		defer cancel()
 		a := newAuthor(s.Seed, "faults")
 		beats := map[Trouble]func() []beat{Crashes: a.crashes, Liars: a.lies, Changes: a.changes, Brief: a.brief}[d.Trouble]()
@@ -61,7 +67,7 @@ func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
 
 func (d Devnet) start(ctx context.Context, s Setting) (stop func(), err error) {
 	process := program(ctx, s.Binary, "devnet", "--dir", s.Network, "--engine", d.Engine, "--scheme", d.Scheme,
-		"--accounts", strconv.Itoa(accounts), "--cargoes", strconv.Itoa(s.Rate*int(longestTrouble.Seconds())/5))
+		"--accounts", strconv.Itoa(accounts), "--cargoes", strconv.Itoa(s.Rate*int(d.longestTrouble().Seconds())/5))
 	output, err := process.StdoutPipe()
 	if err != nil {
 		return nil, err

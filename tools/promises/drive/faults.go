@@ -2,7 +2,6 @@ package drive
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -118,10 +117,12 @@ func (a *author) brief() []beat {
 	}
 }
 
+var lyingKinds = []string{"equivocate", "forge", "censor", "garbage", "dawdle", "replay", "starve", "mislead"}
+
 // lies gives every ledger two liars of each kind in turn. The second takes the leader's seat, and so hands the lead to the
 // first. In each round something else goes wrong too.
 func (a *author) lies() (beats []beat) {
-	kinds := shuffled(a, "equivocate", "forge", "censor", "garbage", "dawdle", "replay", "starve", "mislead")
+	kinds := shuffled(a, lyingKinds...)
 	l := shuffled(a, ledgers...)
 	besides := shuffled(a, "isolate "+l[0], "cut "+l[1]+" "+l[2], "rotate "+l[3]+" "+afterLiars, "split "+l[0], slowLinks)
 	for round := range kinds {
@@ -191,10 +192,6 @@ func (r *run) inflict(ctx context.Context, beats []beat) error {
 }
 
 func (r *run) apply(ctx context.Context, words []string) error {
-	if words[0] == "rotate" {
-		// A ledger that has only just restarted cannot take the proposal yet.
-		_, _ = persist(ctx, func() ([]json.RawMessage, error) { return r.main.Read(ctx, r.signers[auditor], words[1]+"/probe/pot") })
-	}
 	if words[0] != "damage" {
 		return r.command(ctx, append([]string{"devnet"}, words...)...)
 	}

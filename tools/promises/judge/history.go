@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -70,8 +71,8 @@ func (j *judge) checkAttempts(call *record.Call, listed []*wire.Outcome) {
 		}
 	}
 	for _, outcome := range told {
-		// A call that takes a used id has no attempt that ran, and a dry run that ran again is listed only once.
-		rerun := call.DryRun && outcome.Repeated
+		// A call that takes a used id has no attempt that ran, and a dry run that ran again is listed only the first time.
+		rerun := call.DryRun && outcome.Repeated && slices.ContainsFunc(listed, endedBefore(outcome))
 		if !slices.ContainsFunc(listed, decidedAs(outcome)) && !call.Plan.Impostor && !rerun && !repeatsWithdrawal(call, outcome) {
 			j.fail(record.Durable, "the history lacks %v", outcome)
 		}
@@ -97,6 +98,14 @@ func repeatsWithdrawal(call *record.Call, outcome *wire.Outcome) bool {
 	certified := call.Withdrawal.Outcome
 	return certified.GetFault().GetCode() == withdrawnCode && certified.Attempt == 0 && certified.Height == outcome.Height &&
 		sameDecision(certified, outcome)
+}
+
+// endedBefore matches an earlier run of the same attempt that had ended when this one began. A run that is still under way must
+// answer a resend itself.
+func endedBefore(rerun *wire.Outcome) func(*wire.Outcome) bool {
+	return func(first *wire.Outcome) bool {
+		return first.Attempt == rerun.Attempt && bytes.Equal(first.Nonce, rerun.Nonce) && first.DecidedMs <= rerun.StartedMs
+	}
 }
 
 func decidedAs(outcome *wire.Outcome) func(*wire.Outcome) bool {

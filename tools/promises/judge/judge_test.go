@@ -168,6 +168,33 @@ func TestATrialMayBeRejectedButNotCommit(t *testing.T) {
 	}
 }
 
+// An attempt that comes after a withdrawal is only told of it, so the history need not list that attempt.
+func TestOnlyATrueRepeatOfAWithdrawalMayBeUnlisted(t *testing.T) {
+	for name, plant := range map[string]func(told *wire.Outcome){
+		"":                       func(*wire.Outcome) {},
+		"another height":         func(told *wire.Outcome) { told.Height++ },
+		"an attempt that ran":    func(told *wire.Outcome) { told.StartedMs = told.DecidedMs },
+		"an outcome that is new": func(told *wire.Outcome) { told.Repeated = false },
+	} {
+		w := newWorld(t, wire.Scheme_SCHEME_ED25519)
+		call := w.failure("6", record.Rejected, wire.Status_STATUS_REJECTED, withdrawnCode)
+		w.withdraw(call, wire.Status_STATUS_REJECTED)
+		told, certified := call.Sends[0].Outcome, call.Withdrawal.Outcome
+		told.Fault, told.Height, told.Repeated, told.StartedMs = &wire.Fault{Code: withdrawnCode}, 3, true, 0
+		certified.Fault, certified.Height, certified.Result = told.Fault, told.Height, []byte("{}")
+		plant(told)
+		w.events, w.first.Plan.Events = nil, nil // The last entry is then this call's.
+		r := w.sealed()
+		listed := r.History[:len(r.History)-1]
+		r.History, r.MemberHistory, r.MemberFollowed, r.Followed, r.Served = listed, listed, listed, listed, listed
+		if violations := Check(r).Violations; name == "" && len(violations) > 0 {
+			t.Errorf("a true repeat gave %v", violations)
+		} else if name != "" && (len(violations) != 1 || violations[0].Promise != record.Durable) {
+			t.Errorf("%s gave %v", name, violations)
+		}
+	}
+}
+
 func TestPlantedMisdeedsAreCaught(t *testing.T) {
 	for _, p := range misdeeds {
 		w := newWorld(t, wire.Scheme_SCHEME_ED25519)

@@ -1,0 +1,18 @@
+//go:build unix
+
+package cost
+
+import (
+	"slices"
+	"testing"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+)
+
+func TestABatchOfTinyProofsCostsNoMoreThanItIsCharged(t *testing.T) {
+	w := newWorld(planned{new(int)})
+	w.forge(&ledgerpb.Batch{Proofs: slices.Repeat([][]byte{{1}}, 60_000)})
+	if took := w.end("60,000 proofs"); took.memory > limit {
+		t.Error(took)
+	}
+}
