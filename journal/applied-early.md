@@ -48,3 +48,7 @@ On 42 validators at 300 deals a second, all 1,443 commits ended by the shortcut.
 ledger replaced a validator every 15 s, both at 60 a second. With one ledger cut off for 30 s, none fell back. A validator adds one leaf to a block that commits, and decodes one
 small leaf for each delivery. A client checks at most one more certificate for each block of a participant, and none if it has seen that block as a
 root's. These are counts, and the gain in latency is not timed here. The TypeScript SDK does not ask, since a pairing takes it 30 ms.
+
+## Since then
+
+The Go client no longer asks either, because [`status` could take its answer back](bugs/status-lags-applied.md). The API still offers it.

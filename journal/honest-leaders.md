@@ -59,7 +59,7 @@ Six failures were the simulator's own.
 - It demands that nothing waits behind a suspected root for more than a tick, but a lying leader's skipped blocks had moved the time without
   running anything. That check now waits for a block that runs.
 
-One cause is not mended, and showed in one of 2,000 worlds that were all bursts. A liar with an unlimited uplink left a notarized block of 2.3 MB that its successor lacked. Fetching it
+One cause was [mended only later](bugs/large-block-costs-successor-its-term.md), and showed in one of 2,000 worlds that were all bursts. A liar with an unlimited uplink left a notarized block of 2.3 MB that its successor lacked. Fetching it
 took longer than the new term's timeout. Followers could wait longer after a large block, but then so they would for every dead successor under a heavy load.
 
 Seed 1281 fails only if a checkpoint is made to cost 20 syncs, which is 0.6 s on its machines. Two rotations within a second call for three checkpoints, and all

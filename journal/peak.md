@@ -117,7 +117,7 @@ not compared on one set of machines.
 
 Overload feeds itself. More trees in flight make every one colder and every checkpoint longer, and clients send overdue calls again through other validators. At 30,000 the
 ledgers were deciding about 22,000 a second, which is less than the 25,000 that they could carry. Our raised floor on the limit on calls probably makes that worse, since with `trees = 400000` each root admits
-17,500 calls however slow it has become. The floor should lapse once a ledger has measured its own rate under load. That was not built or tried.
+17,500 calls however slow it has become. The floor should lapse once a ledger has measured its own rate under load. It [now does](bugs/raised-floor-feeds-overload.md).
 
 ## What did not work
 

@@ -61,4 +61,4 @@ participants cut off, it shows the silent clash on 93253d6, and a reported split
 - Withdrawing a draft does not take back the consent to rehearse it, which lasts until the draft expires.
 - With the marks taken out, 3,000 seeds of the simulator pass. Only the direct tests guard them.
 - Two liars and one honest validator that was upgraded early are three seats, and can put a payload of format 3 into a log that the others still run in format 2.
-  Their replay would then stop. This too was reasoned. The upgrade's steps avoid this by stopping every validator first.
+  Their replay would then stop. This too was reasoned. It has [since been fixed](bugs/early-upgrade-stops-replay.md).

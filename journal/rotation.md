@@ -104,5 +104,5 @@ rotations of `cash` took up to 20 s. The goal of 0.7 s is not met.
 ## Three hashers were taken out again
 
 With only three validators asked to vouch, an empty validator on a link of 4 Mbit/s began a snapshot of 60 MB three times, and had none after 380 s. With all of them asked, as before,
-it had the state after 162 s. Each is one run, on different machines, and we have not found the cause. A validator that cannot rejoin is worse than a slow rotation, so all are asked again.
+it had the state after 162 s. Each is one run, on different machines, and [the cause](bugs/slow-link-snapshot-never-ends.md) was found only later. A validator that cannot rejoin is worse than a slow rotation, so all are asked again.
 The figures above were taken with three.

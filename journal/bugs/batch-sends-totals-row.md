@@ -6,10 +6,15 @@
 
 **Cause.** Such a row is a well-formed call.
 
-**Fix.** A row is refused if its number is the sum of the others and it has a label such as `Total`, or lacks what the others have. A last row with such a
-label is refused whatever its number.
+**Fix.** A row is refused if it has a label such as `Total` and no id, or is a sum and lacks what the others have, or is a sum that is unlikely to be chance.
+[The manual](../../docs/batch.md#the-file) has the rules.
+
+**A fix that was too narrow.** The first compared a row only with those above it, and took a label alone only in the last row. A model that tested the fixes
+had `Total` paid once the sheet was sorted, and any subtotal but the first (`batch-pays-total-in-the-middle`). Every row is now judged against the whole file.
 
 **Test.** `TestARowOfTotalsIsNotACall` in `internal/ops/batch`.
 
-**Other designs.** Refusing every row that is a sum would refuse payments of 100, 200 and 300. So a total whose label is not a known word, and which
-fills every column, still cannot be told from a payment.
+**What stays open.** We tried refusing every row that is the sum of the others. That refused a payroll of 1000, 2000 and 3000, and a test's payments of 1, 2, 1 and 4.
+Nothing in the file tells the first from two payments and their total under an unknown word. `TestATotalOfTwoRoundPaymentsWithAnUnknownLabel` shows it.
+
+**Cost.** A real payment that looks like a total must be sent in a file of its own.

@@ -9,4 +9,4 @@ The test failed only if the validator had written a table by then.
 
 **Fix.** `ReadRecord` names the format in which states are written. There is no cost.
 
-**Test.** Only that test shows it, and not on every run.
+**Test.** `TestAClosedStoreThatHasATableCanBePeekedAt`.

@@ -10,6 +10,3 @@
 `rolled-back` and of `retired`.
 
 **Test.** `TestCheckRefusesWhatWouldStopAValidatorAtOnce`.
-
-**Cost and limits.** It still checks the genesis's contract versions, and not those that are active. `verify-backup` opens the state, and so checks
-those.

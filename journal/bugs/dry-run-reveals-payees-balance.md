@@ -14,3 +14,4 @@ takes the money and then converts, a sale waits for its payment before it binds 
 
 **Costs and limits.** A large deal takes one or two more round trips. Paying first in every deal would change the scenario's trees, so a smaller one can still measure a
 position or a capacity that has fallen below a million dollars. A member can also measure one that is less than what it could really pay, as a real deal would.
+`TestASmallDealTellsAPayerWithoutTheMoneyNothing` is expected to fail.

@@ -9,8 +9,8 @@ pointer last in the record, validators wrote different records and stopped. A `b
 tests used only types that are fit to be arguments. The new test found one more: a duration as a map's key was quoted twice, and could not be read.
 
 **Fix.** For trees that begin in format 4, the quick library gets only types that are built of structs, slices, maps, pointers and plain scalars. Any other,
-including one that holds an interface, is written by `go-json-experiment/json` with the rules of `encoding/json`. That package was preferred to `encoding/json`
-itself, which also writes `{}` for a `big.Int` in a map.
+including one that holds an interface, is [walked by the reader's own list of fields](go-tag-with-symbol-loses-field.md). `encoding/json` would not do, since it also
+writes `{}` for a `big.Int` in a map.
 
 **Tests.** `delicate_test.go` in `contract`, which also checks that what was written right keeps its bytes.
 

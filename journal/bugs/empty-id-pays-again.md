@@ -7,5 +7,6 @@
 **Cause.** An empty value was the same as no flag.
 
 **Fix.** It is a usage error. So is an empty value for the flags that choose a network, a signer, a receipt file or a report, whose defaults also do something else.
+A later tester noticed `propose contract --source ''`, which proposed a built-in version. That and the gateway's files for TLS and its token are refused too.
 
 **Test.** `testABatchWithFailures` in `cli`.

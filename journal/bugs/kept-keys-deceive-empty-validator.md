@@ -8,11 +8,11 @@ from four keys of a past epoch. A founder did not even wait, and voted with them
 **Cause.** Every trace of the handovers was in the folder that had been lost.
 
 **Fix.** With each first checkpoint of an epoch, a validator notes that epoch beside its node key. With an empty folder it takes no state until
-its peers have shown handovers that lead there, however long that takes. If only `state/` is gone it does not wait, since a ledger that has lost
+its peers have shown handovers that lead there, or [five other seats](epoch-note-blocks-restore.md) have answered. If only `state/` is gone it does not wait, since a ledger that has lost
 every state recovers from its own logs.
 
 Our first version could wait for ever. Handovers are shown only as a link is made, and a peer that is starting links before it has opened
-its state. So a waiting validator makes its links again every 2 s.
+its state. That peer now [makes the link again](starting-validator-confirms-past-epoch.md).
 
 **Test.** `TestAnEmptyValidatorDoesNotGoBackToAnEpochThatItHasLeft`.
 

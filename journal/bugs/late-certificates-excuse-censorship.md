@@ -9,3 +9,4 @@
 **Fix.** It no longer does once 64 blocks have left the input out. Pausing the wait instead would need every waiting request to be revised at each stall. There is no cost.
 
 **Test.** `TestLateCertificatesDoNotExcuseCensorshipForEver`. It was not shown on real processes.
+In the simulator, `TestLiarsCannotLeaveACallOutBehindLateCertificates` has two lying leaders try it, on a network that loses shares whenever they lead. They hold a call up for about 11 s.

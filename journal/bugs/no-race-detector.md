@@ -8,7 +8,14 @@
 
 **Fix.** The fakes are mended, and CI runs `make race` on the packages that have goroutines. It found no race in the product.
 
-Under the detector, on a machine with a load of 70, two other tests missed limits of time: seven rotations took 80 s of one's 90, and a follower's stalls made it ask again 40 times.
-Their limits are unchanged, and `make test` still judges them. `make race` fails only on the detector's reports. The command line's tests are left out, since they took over ten minutes.
+At first `make race` failed only on the detector's reports. It has since been [made stricter](tests-made-strict-again.md).
+
+Three other tests failed under the detector, because they depended on the machine's speed.
+
+| test | cause | now |
+| --- | --- | --- |
+| `TestNoBackupPassesWithHistoryThatIsDamagedOrYetToBeCopied` | It cut the seats off from history, but not the leaver. After about six seconds a validator asks that keeper, and its archive becomes whole | The leaver ends before it can lend anything |
+| `TestHistoryOutlastsRotationsThatAreQuickerThanCopying` | Seven rotations and the copying shared one deadline of 90 s. On a machine with a load of 70, the rotations took 80 s | Each rotation has that deadline, and so has the rest |
+| `TestAFollowerThatHasCaughtUpAsksForNothingMore` | A follower rightly asks again when one feed is 0.9 s behind another, as a stall of the machine can make it | It runs over pipes on a clock of its own, and allows no request, where it allowed 23 |
 
 **Cost.** About three minutes of CI.

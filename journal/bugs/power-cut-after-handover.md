@@ -10,7 +10,8 @@ certified.
 **Fix.** A validator signs a handover only once every earlier certificate is synced in its archive. At least two of the five signers are among
 any five of the new seats. A sync of the archive now also covers the files that a waiting checkpoint has yet to sync.
 
-**Tests.** `TestAnyFiveValidatorsMakeProgress` cuts the power in simulated time, at the moment when the handover is sealed.
+**Tests.** `TestAnyFiveValidatorsMakeProgress` cuts the power in simulated time, at the moment when the handover is sealed, and
+`TestASealedHandoverDoesNotOutliveTheCertificatesBeforeIt` does so with slow archives.
 `TestASyncCoversWhatAnEarlierOneHasYetToSync` covers the archive.
 
-**Cost.** A handover waits for two more syncs. Until it is sealed, it still needs five seats of the old set, as any change of seats must.
+**Cost.** A handover waits for two more syncs. Until it is certified, it still needs five seats of the old set, as any change of seats must.

@@ -15,4 +15,5 @@ the manual's commands.
 
 **Cost and limits.** A ledger is rolled back only if it has lost five disks or more, so three independent copies of its last state do not exist. Its
 export is the word of whoever made the backup, as a restore from that backup would have been. A header's digest is of the writes, and cannot prove a
-whole state.
+whole state. Nor can it be checked by executing the ledger again from its genesis, since blocks are pruned and history has no calls' arguments.
+Only a commitment to the whole state in every header could prove it, and none was ever signed for the blocks that a backup has.

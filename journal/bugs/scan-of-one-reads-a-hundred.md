@@ -7,7 +7,7 @@
 **Cause.** Every scan fetched pages of 100, and the tree paid for the whole page.
 
 **Fix.** For trees that begin in format 4, Starlark's `limit` goes down to the ledger, by way of `Records.ScanUpTo`. Go's `Scan` cannot know when its loop will stop,
-so its pages hold 2, 16 and then 100 records.
+so it fetches its first page [in pieces](upgrade-scan-pays-twice.md).
 
 **Test.** `TestAScanIsNotChargedForAHundredRecordsThatItDoesNotWant` in `contracttest`.
 

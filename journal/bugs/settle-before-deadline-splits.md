@@ -8,6 +8,6 @@
 
 **Fix.** The ledger refuses to abort a tree that has voted until its lease has lapsed, and so does the command.
 
-**Test.** `TestAnAbortNeedsConsentAndWaitsForTheDeadline` and `TestSettlementSeeds`.
+**Test.** `TestNoTreeIsGuessedAtBeforeItsDeadline` on real processes, `TestAnAbortNeedsConsentAndWaitsForTheDeadline` and `TestSettlementSeeds`.
 
 **Cost.** A guess waits for the deadline, which is at most ten minutes.

@@ -9,6 +9,6 @@
 **Fix.** A tree names the later ledgers that its root had registered, and the root commits with no others. The command asks those, the ledgers in
 the folder, and the peers of every holder. One that it cannot ask stops a guess. See [the design](../settlements.md).
 
-**Test.** `TestASettlementMustAgreeWithWhatIsKnown`, `TestATreeCommitsOnNoLedgerThatItDoesNotName` and `TestSettlementSeeds`.
+**Test.** `TestASettlementAsksALaterLedgerThatOnlyTheRootHasRegistered` on real processes, `TestASettlementMustAgreeWithWhatIsKnown`, `TestATreeCommitsOnNoLedgerThatItDoesNotName` and `TestSettlementSeeds`.
 
 **Cost.** Calls carry those names. A tree that began before its root registered a ledger, and then calls that ledger, is refused once as `conflict`.

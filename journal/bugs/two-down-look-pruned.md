@@ -20,4 +20,4 @@ A validator that wants more history says that it is still copying until every ot
 delays a statement's `pruned` by ten seconds. Where history is really lost, a validator that starts while a seat is silent answers `unavailable` for it until
 that seat speaks or is replaced.
 
-**What is left.** A keeper that is silent cannot be told from one that has exited, so history that all seven seats lack is `pruned` while its keepers are down.
+All three scripts passed again after the later changes to the retention.

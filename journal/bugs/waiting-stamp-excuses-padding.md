@@ -10,3 +10,4 @@
 A waiting stamp is an excuse for six blocks. It costs a little more work for a block that has batches which were not consumed.
 
 **Test.** `TestABatchThatWaitsForItsStampExcusesNoPadding`. The project's liars cannot stamp a batch, so this was not shown on real processes.
+In the simulator, `TestLiarsCannotPadBlocksBehindABatchThatWaitsForItsStamp` has two lying leaders try it with a faulty ledger's batches.

@@ -10,4 +10,7 @@
 known to have signed, and that it tells nothing of another call with the id. This also covers receipts that exist already. The ledger's answer is unchanged, since
 released SDKs match it with the draft by those names. In the SDKs, attempt 0 is now documented as the mark.
 
+The exit code of `verify` is no fault. With no terms, 0 has always meant that each receipt is genuine, even a rejection's, and a receipt does not show
+its call's arguments. Given the terms, a withdrawal exits with 3. The manual's list of commands now says so too.
+
 **Test.** `inbox_test.go` in `cli`.

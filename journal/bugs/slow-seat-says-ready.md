@@ -1,0 +1,18 @@
+# A seat that was a minute behind said that it was ready
+
+**Found by:** a model that tested the ordering engines.
+
+**How it showed.** On `comet`, one seat's syncs took 500 ms each. After 40 s it was 50 blocks behind, and still ready. Two others were then
+stopped, and the next call took 56 s.
+
+**Cause.** Readiness allowed for 200 blocks, however long each would take. `comet` also hears of the ledger's height only between two fetches,
+so at the end of each it seemed not to be behind at all.
+
+**Fix.** The driver notes when it heard of each height, and is not ready if the last of those that it has reached is over 6 s old.
+In the same run, the seat stopped being ready after 13 s, said why, and was ready again once it had caught up.
+
+**What stays.** The ledger still waits for such a seat if it comes to need it. `comet` syncs each block that it fetches, so this seat catches up
+on about one block a second. Delivering fetched blocks before they are synced would be quicker, but the archive and the state could then be ahead of
+the log after a power cut. That was not tried.
+
+**Tests.** `TestASeatThatIsFewBlocksButManySecondsBehindIsNotReady` and `TestLagIsMeasuredInTime`.

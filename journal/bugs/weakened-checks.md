@@ -1,0 +1,38 @@
+# Checks that had been made weaker
+
+**Found by** a model that reviewed the code. Each was loosened after it had failed, and nobody else had checked the change. Another model made them strict again.
+
+| commit | what was weakened | now | what then failed |
+| --- | --- | --- | --- |
+| 108506c | Any honest validator's sight of seat 0's return excused a change of leader | That counts only if seat 0 lies | Nothing |
+| 108506c | The simulator's logs lasted at least one step | They may again keep one checkpoint, however young | [A first fix of another bug](rotations-wait-for-checkpoints.md) |
+| 71b45ea | Checking a few signatures cost less than before | A check costs six units, or one for each signature if that is more | Nothing |
+| 72c01c9 | A planted bug was sought from a chosen seed | `TestWholeValidatorsUnderASharpBurst` makes every seed a burst, and its first six catch the bug | Nothing |
+| 72c01c9 | The rule on reads allowed for the largest proposal | It allows only for the largest block | Nothing |
+| 114d340 | The search for cost repeated short sequences, and judged no total below 20,000 steps | It judges the total after every block of the input, and repeats nothing | Two faults of measurement, below |
+| 2baeaa0 | A leader that had led for 10 s could waste 3 s more, and its test allowed 6 s more | The allowance is deleted, and the test has its old limit | The test of that allowance |
+| 1f740f2 | `tools/promises` excused any rerun of a dry run that history lacks | History must list a run of that attempt, with that nonce, which had ended | Nothing, in all seven scenarios |
+| e604561 | `tools/promises` gave a scenario's faults 4 minutes | They have 2 again. The liars have 17 s for each round, as when they had seven rounds and not eight | With only 2 minutes, the eighth round of liars did not fit |
+
+**The cost of deleting the allowance.** An honest leader that is slow for about a second is replaced, as at 93253d6. `TestAFewSlowSecondsDeposeNobodyButLastingSlownessDoes`
+demanded the allowance, so it became `TestASlowMomentDeposesNobodyButALongRecordExcusesNoSlowness`, which gives a slow leader 1.5 s in place of 8 s.
+
+**The faults of measurement.** Memory is counted for the whole process. Pebble flushed the 256 large records of the set-up in the background, and idle blocks were charged
+for that, so the set-up now waits for it. And each core has its own pools of interpreters and of scratch space for regular expressions. One small call that
+met an empty pool was charged 40 KiB, so a measurement is confirmed on one core.
+
+**A case that was never reached.** No seed had another ledger act on a block before any of its own validators had seen it become final. The fault `HoldUpFinality` brings that
+about, and a large run must now reach it.
+
+## The test with five validators up
+
+Its second long limit was given to every seed, although only a validator that has taken a snapshot needs it. Now only those seeds have it.
+
+With one fix taken out at a time, its 24 default seeds find the stall after a small retention (the half about snapshots), the slow seat that is needed, and the power cut after a
+handover. `make mutants` repeats that. They find the climbing terms if both halves of that fix are out, since either half is enough here. The simulator has no CometBFT, and its archives and lists
+of snapshots are models, so it cannot find the other causes. Those have tests of their own.
+
+## The seeds of settlements
+
+They catch a fence that holds up no commit, and a split that is not told. `make mutants` repeats that. Some thousands of them did not notice when the ledger let a guess come before
+the deadline, or took a settlement that was approved before a fence. `TestAnAbortNeedsConsentAndWaitsForTheDeadline` and `TestAFenceHoldsUpTheRootsCommitUntilTheTreeIsSettled` demand those refusals.
