@@ -1,6 +1,6 @@
 # Two leaders held back a probe and its answer until a slow ledger was suspected
 
-**Found by** a model that ran new seeds of the whole validators. It was seed 505126 at e722fd8.
+**Found by** a model that ran new seeds of the whole validators. It was seed 505126, on the code of that day.
 
 **How it showed.** With no fault, on the slowest machines, a call was refused as `unavailable` because of a ledger that was only slow. The refusal was true and retryable.
 

@@ -1,6 +1,6 @@
 # One liar could keep a newcomer from its seat for half a minute
 
-**Found by** a model that ran new seeds of the whole validators. It was seed 506929 at 57f7533. The fault came with the [fix for a slow seat that is needed](needed-slow-seat-churns-leaders.md).
+**Found by** a model that ran new seeds of the whole validators. It was seed 506929, on the code of that day. The fault came with the [fix for a slow seat that is needed](needed-slow-seat-churns-leaders.md).
 
 **How it showed.** A newcomer started while several seats were restarting. It sent no message to the engines for 23 s after they were back, and did not take its seat.
 
