@@ -32,6 +32,8 @@ func scatter(random *rand.Rand, message protoreflect.MessageDescriptor, depth in
 			one, times = protowire.AppendBytes(tag, scatter(random, field.Message(), depth-1, stray)), 1+random.IntN(2)
 		case field.Kind() == protoreflect.BytesKind || field.Kind() == protoreflect.StringKind:
 			one = protowire.AppendBytes(tag, []byte{byte(random.IntN(128)), 1})
+		case field.IsList() && field.Message() == nil && random.IntN(2) == 0:
+			one = protowire.AppendVarint(protowire.AppendTag(nil, field.Number(), protowire.VarintType), random.Uint64())
 		case field.IsList() && field.Message() == nil:
 			one = protowire.AppendBytes(tag, bytes.Repeat([]byte{byte(random.IntN(2))}, 8))
 		case field.Kind() == protoreflect.Uint64Kind || field.Kind() == protoreflect.BoolKind:

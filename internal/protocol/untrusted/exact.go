@@ -25,18 +25,7 @@ func Exact(encoded []byte, message proto.Message) error {
 // UnmarshalPeer decodes a message from another validator, which must be Exact. A peer is charged by the byte, and a run of tiny
 // fields that mean nothing would take ten times that to pass over.
 func UnmarshalPeer(encoded []byte, message proto.Message) error {
-	var in inspection
-	if err := in.walk(encoded, rulesOf(message), depth); err != nil {
-		return err
-	}
-	if (Options{}).swarm(in.survey, encoded) {
-		return ErrSwarm
-	}
-	if quick, ok := message.(Generated); ok && !in.garbled {
-		quick.Reset()
-		return quick.UnmarshalVT(encoded)
-	}
-	return proto.Unmarshal(encoded, message)
+	return Options{}.unmarshalInspected(&inspection{}, encoded, message)
 }
 
 // UnmarshalExact is Exact and Unmarshal, with one pass over the encoding for the checks of both.
@@ -57,9 +46,9 @@ type Generated interface {
 	Reset()
 }
 
-func (o Options) unmarshalInspected(in *inspection, encoded []byte, message Generated) error {
+func (o Options) unmarshalInspected(in *inspection, encoded []byte, message proto.Message) error {
 	err := in.walk(encoded, rulesOf(message), depth)
-	switch message.Reset(); {
+	switch {
 	case err != nil:
 		return err
 	case o.swarm(in.survey, encoded):
@@ -67,7 +56,7 @@ func (o Options) unmarshalInspected(in *inspection, encoded []byte, message Gene
 	case in.garbled:
 		return ErrMalformed
 	}
-	return o.decode(encoded, message)
+	return o.decode(in.survey, encoded, message)
 }
 
 // rules are what a descriptor says of an exact encoding, by field number.
@@ -102,12 +91,11 @@ func newRules(message protoreflect.MessageDescriptor, begun map[protoreflect.Ful
 	for i := range message.Fields().Len() {
 		field := message.Fields().Get(i)
 		f := rule{name: field.Name(), kind: field.Kind(), wire: wireType(field.Kind())}
-		if oneof := field.ContainingOneof(); oneof != nil {
-			f.once = 1 << oneof.Fields().Get(0).Index()
-		} else if field.IsPacked() {
-			f.once, f.wire = 1<<i, protowire.BytesType
-		} else if !field.IsList() {
-			f.once = 1 << i
+		if field.IsPacked() {
+			f.wire = protowire.BytesType
+		}
+		if field.IsPacked() || !field.IsList() {
+			f.once = 1 << slotOf(field)
 		}
 		if inner := field.Message(); inner != nil {
 			if f.message = begun[inner.FullName()]; f.message == nil {

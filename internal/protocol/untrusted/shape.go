@@ -18,6 +18,21 @@ type fieldShape struct {
 	message           *shape
 	// mapped is set for a map, whose entries are encoded as messages but cannot be reached as such.
 	mapped bool
+	slot   uint8
+}
+
+// slots is the most fields that a message may have.
+const slots = 64
+
+// slotOf numbers a message's fields from zero. The members of a oneof share the number of the first.
+func slotOf(field protoreflect.FieldDescriptor) uint8 {
+	if oneof := field.ContainingOneof(); oneof != nil {
+		field = oneof.Fields().Get(0)
+	}
+	if field.Index() >= slots {
+		panic("a message has too many fields")
+	}
+	return uint8(field.Index())
 }
 
 func (s *shape) field(number protowire.Number) fieldShape {
@@ -29,6 +44,17 @@ func (s *shape) field(number protowire.Number) fieldShape {
 
 // packable reports whether the field is a list of numbers.
 func (f fieldShape) packable() bool { return f.list && f.kind != protowire.BytesType }
+
+// takes reports whether a decoder reads a value of a wire type as this field, and not as an unknown one.
+func (f fieldShape) takes(kind protowire.Type) bool {
+	return f.known && (kind == f.kind || f.list && kind == protowire.BytesType)
+}
+
+// single reports whether the field is neither a list nor a map.
+func (f fieldShape) single() bool { return !f.list && !f.mapped }
+
+// joins reports whether the field's values, end to end, are the one value that they add up to.
+func (f fieldShape) joins() bool { return f.packable() || f.message != nil && f.single() }
 
 var shapes sync.Map // descriptor to *shape
 
@@ -50,7 +76,7 @@ func newShape(message protoreflect.MessageDescriptor, begun map[protoreflect.Ful
 	for i := range message.Fields().Len() {
 		field := message.Fields().Get(i)
 		f := fieldShape{known: true, list: field.IsList(), text: field.Kind() == protoreflect.StringKind, kind: wireType(field.Kind())}
-		if field.Message() != nil {
+		if f.slot = slotOf(field); field.Message() != nil {
 			f.message, f.mapped = newShape(field.Message(), begun), field.IsMap()
 		}
 		s.fields = append(s.fields, make([]fieldShape, max(0, int(field.Number())+1-len(s.fields)))...)
@@ -65,12 +91,15 @@ type survey struct {
 	words int
 	// unknown is set if there is a field that the message lacks, or has with another wire type.
 	unknown bool
-	// The runs of packed lists, and the numbers in all lists, packed or not.
-	packedRuns, listedNumbers int
+	// scattered is set if a message has a single field, a oneof or a list of numbers more than once.
+	scattered bool
+	// listedNumbers counts the numbers in all lists, packed or not.
+	listedNumbers int
 }
 
 // walk reports whether the library's decoder would accept an encoding.
 func (v *survey) walk(encoded []byte, s *shape, depth int) bool {
+	var seen uint64
 	for len(encoded) > 0 {
 		tag, size := varint(encoded)
 		number, kind := protowire.DecodeTag(tag)
@@ -79,6 +108,10 @@ func (v *survey) walk(encoded []byte, s *shape, depth int) bool {
 		}
 		encoded = encoded[size:]
 		field := s.field(number)
+		if field.known && (field.single() || field.packable()) {
+			v.scattered = v.scattered || seen&(1<<field.slot) != 0
+			seen |= 1 << field.slot
+		}
 		if kind == protowire.BytesType {
 			length, prefix := varint(encoded)
 			if prefix < 0 || length > uint64(len(encoded)-prefix) {
@@ -113,7 +146,7 @@ func (v *survey) run(value []byte, field fieldShape, depth int) bool {
 		}
 		return !field.text || utf8.Valid(value)
 	case field.list:
-		for v.packedRuns++; len(value) > 0; v.listedNumbers++ {
+		for ; len(value) > 0; v.listedNumbers++ {
 			size := protowire.ConsumeFieldValue(0, field.kind, value)
 			if size < 0 {
 				return false

@@ -44,43 +44,41 @@ type Options struct {
 // and are lax about malformed input. So they are given only what a survey has found to be regular.
 type generated interface{ UnmarshalVT([]byte) error }
 
-// decode gives a regular encoding to a generated decoder. Only some messages have one that borrows.
-func (o Options) decode(encoded []byte, message generated) error {
-	if borrower, ok := message.(interface{ UnmarshalVTUnsafe([]byte) error }); ok && o.Borrow {
-		return borrower.UnmarshalVTUnsafe(encoded)
-	}
-	return message.UnmarshalVT(encoded)
-}
-
 // Unmarshal decodes a message unless it is a swarm.
 func (o Options) Unmarshal(encoded []byte, message proto.Message) error {
 	var found survey
-	wellFormed := found.walk(encoded, shapeOf(message), depth)
-	quick, isGenerated := message.(generated)
-	switch {
+	switch wellFormed := found.walk(encoded, shapeOf(message), depth); {
 	case o.swarm(found, encoded):
 		return ErrSwarm
 	case !wellFormed:
 		return ErrMalformed
-	case found.dense(encoded):
-		if found.packedRuns > 1 {
-			encoded = found.unpacked(encoded, shapeOf(message))
-		}
-		proto.Reset(message)
-		return mergeDense(encoded, message, func(part []byte, into proto.Message) error {
-			if quick, ok := into.(generated); ok && isGenerated && !found.unknown {
-				return o.decode(part, quick)
-			}
-			return proto.UnmarshalOptions{DiscardUnknown: o.DiscardUnknown, RecursionLimit: depth, Merge: true}.Unmarshal(part, into)
-		})
-	case found.unknown || !isGenerated:
-		if found.copiesMuch(encoded) {
-			encoded = found.unpacked(encoded, shapeOf(message))
-		}
-		return proto.UnmarshalOptions{DiscardUnknown: o.DiscardUnknown, RecursionLimit: depth}.Unmarshal(encoded, message)
 	}
+	return o.decode(found, encoded, message)
+}
+
+// decode is the one way from a survey to a message. It makes each long list once, however the encoding is arranged.
+func (o Options) decode(found survey, encoded []byte, message proto.Message) error {
 	proto.Reset(message)
-	return o.decode(encoded, quick)
+	dense := found.dense(encoded)
+	if found.scattered {
+		encoded = found.tidied(encoded, shapeOf(message))
+	}
+	if dense {
+		return mergeDense(encoded, message, func(part []byte, into proto.Message) error { return o.merge(found, part, into) })
+	}
+	return o.merge(found, encoded, message)
+}
+
+// merge prefers a generated decoder. Only some messages have one that borrows.
+func (o Options) merge(found survey, encoded []byte, message proto.Message) error {
+	quick, ok := message.(generated)
+	if !ok || found.unknown {
+		return proto.UnmarshalOptions{DiscardUnknown: o.DiscardUnknown, RecursionLimit: depth, Merge: true}.Unmarshal(encoded, message)
+	}
+	if borrower, ok := message.(interface{ UnmarshalVTUnsafe([]byte) error }); ok && o.Borrow {
+		return borrower.UnmarshalVTUnsafe(encoded)
+	}
+	return quick.UnmarshalVT(encoded)
 }
 
 // Regular returns an encoding that the generated decoders of an empty message may be given, whole or field by field. It is the

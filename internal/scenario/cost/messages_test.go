@@ -37,13 +37,27 @@ type door struct {
 	name    string
 	message protoreflect.MessageDescriptor
 	decode  func(encoded []byte)
+	// asPeer is how it is decoded if it comes from another validator.
+	asPeer func(encoded []byte)
 }
 
-// doors has every message of the project as the general decoder reads it, and those that have decoders of their own.
+func (d door) cost(encoded []byte) cost {
+	c := decoding(encoded, d.decode)
+	if d.asPeer != nil {
+		c.raise(decoding(encoded, d.asPeer))
+	}
+	return c
+}
+
+// doors has every message of the project as the general decoders read it, and those that have decoders of their own.
 var doors = func() (all []door) {
 	protoregistry.GlobalTypes.RangeMessages(func(t protoreflect.MessageType) bool {
 		if name := string(t.Descriptor().FullName()); strings.HasPrefix(name, "calltree.") && t.Descriptor().Fields().Len() > 0 {
-			all = append(all, door{name, t.Descriptor(), func(encoded []byte) { _ = untrusted.Unmarshal(encoded, t.New().Interface()) }})
+			all = append(all, door{
+				name, t.Descriptor(),
+				func(encoded []byte) { _ = untrusted.Unmarshal(encoded, t.New().Interface()) },
+				func(encoded []byte) { _ = untrusted.UnmarshalPeer(encoded, t.New().Interface()) },
+			})
 		}
 		return true
 	})
@@ -51,13 +65,13 @@ var doors = func() (all []door) {
 	return append(all,
 		door{"a payload", new(wire.Payload).ProtoReflect().Descriptor(), func(encoded []byte) {
 			decodePayload(append(encoded, testbed.Encode(&wire.Payload{Version: limits.Format})...))
-		}},
+		}, nil},
 		door{"a call", new(wire.SignedCall).ProtoReflect().Descriptor(), func(encoded []byte) {
 			_, _ = request.ParseCall(testbed.Consortium, encoded)
-		}},
+		}, nil},
 		door{"a query", new(wire.Query).ProtoReflect().Descriptor(), func(encoded []byte) {
 			_, _ = request.ParseQuery(testbed.Consortium, testbed.Encode(&wire.SignedQuery{Query: encoded}))
-		}},
+		}, nil},
 	)
 }()
 
@@ -150,7 +164,7 @@ func messages(in input) cost {
 	}
 	d := doors[(int(in[0][1])<<8|int(in[0][0]))%len(doors)]
 	encoded, what := encodeInput(in, d.message)
-	c := decoding(encoded, d.decode)
+	c := d.cost(encoded)
 	c.what = d.name + what
 	return c
 }

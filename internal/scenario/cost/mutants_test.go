@@ -13,7 +13,7 @@ import (
 
 // faults have each stalled a ledger. The edit takes the fix out again.
 var faults = []struct{ name, search, file, text, wrong string }{
-	{"a list in many packed runs", "Messages", "internal/protocol/untrusted/untrusted.go", "found.copiesMuch(encoded)", "false"},
+	{"a list in many packed runs", "Messages", "internal/protocol/untrusted/untrusted.go", "if found.scattered {", "if false {"},
 	{
 		"arguments without commas", "Arguments", "contract/tokens.go", "reach(text)+1",
 		`max(reach(text), strings.IndexFunc(view(text), func(c rune) bool { return strings.ContainsRune("\",:[]{} ", c) }))+1`,
