@@ -81,21 +81,7 @@ func (c countedFiles) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 // newBank keeps so many bytes of history, or all of it.
 func newBank(t *testing.T, kept int64, accounts ...string) *bank {
 	b := &bank{script: newScript(t), format: limits.Format, nowMs: time.Now().Add(-24 * time.Hour).UnixMilli()}
-	if err := b.archive.Close(); err != nil {
-		t.Fatal(err)
-	}
-	b.archive = must(archive.OpenOn(countedFiles{vfs.Default, &b.reads}, t.TempDir(), 0, kept))
-	store := testbed.Store{}
-	for _, name := range append(accounts, "alice", "bob") {
-		if err := ledger.Import(store, "bank/of/"+name, fmt.Append(nil, firstBalance)); err != nil {
-			t.Fatal(err)
-		}
-	}
-	b.ledger = must(ledger.New(ledger.Config{
-		Consortium: b.genesis.ID, Genesis: b.genesis.Genesis, Store: store, Verifier: credulous{},
-		Ledger:    &wire.LedgerGenesis{Validators: b.committee.Set, Contracts: []*wire.ContractVersion{{Name: "bank", Version: 1}}},
-		Contracts: []contract.Definition{{Name: "bank", Version: 1, Program: bankProgram()}},
-	}))
+	b.found(kept, accounts...)
 	for _, d := range b.doors {
 		d.take = func(requests []pool.Request) bool {
 			payload := new(wire.Payload)
@@ -107,6 +93,26 @@ func newBank(t *testing.T, kept int64, accounts ...string) *bank {
 		}
 	}
 	return b
+}
+
+// found gives the bank an empty history.
+func (b *bank) found(kept int64, accounts ...string) {
+	t := b.t
+	if err := b.archive.Close(); err != nil {
+		t.Fatal(err)
+	}
+	b.archive, b.height = must(archive.OpenOn(countedFiles{vfs.Default, &b.reads}, t.TempDir(), 0, kept)), 0
+	store := testbed.Store{}
+	for _, name := range append(accounts, "alice", "bob") {
+		if err := ledger.Import(store, "bank/of/"+name, fmt.Append(nil, firstBalance)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	b.ledger = must(ledger.New(ledger.Config{
+		Consortium: b.genesis.ID, Genesis: b.genesis.Genesis, Store: store, Verifier: credulous{},
+		Ledger:    &wire.LedgerGenesis{Validators: b.committee.Set, Contracts: []*wire.ContractVersion{{Name: "bank", Version: 1}}},
+		Contracts: []contract.Definition{{Name: "bank", Version: 1, Program: bankProgram()}},
+	}))
 }
 
 func (b *bank) block(payload *wire.Payload) (header *wire.Header) {

@@ -45,6 +45,14 @@ func (c Cursor) String() string {
 
 func markOf(header *wire.Header) string { return hex.EncodeToString(request.Mark(header)) }
 
+// inLastBlock returns the same place, as one in the last block that it has passed any of. The next may not have been made yet.
+func (c Cursor) inLastBlock() Cursor {
+	if c.Index == 0 && c.Height > 1 {
+		return Cursor{Height: c.Height - 1, Index: request.EndOfBlock}
+	}
+	return c
+}
+
 // markBytes is for a cursor that is known to be well formed.
 func (c Cursor) markBytes() []byte {
 	mark, _ := hex.DecodeString(c.Mark)

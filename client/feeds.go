@@ -93,7 +93,11 @@ func (h *history) listen(ctx context.Context) (entries []Entry, ok bool) {
 			return nil, false
 		}
 	}
-	h.From = next
+	agreed, mark := agreeAt([]page{f.latest[0].page, f.latest[1].page, f.latest[2].page}, next)
+	if agreed == nil {
+		return nil, false
+	}
+	h.pass(entries, next, mark)
 	return entries, true
 }
 

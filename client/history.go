@@ -44,8 +44,7 @@ type Range struct {
 	// that has caught up is sent a stretch at most every 400 ms.
 	Pace time.Duration
 	// Reached, if set, is told each cursor up to which every entry has been yielded. It moves on where there are no entries,
-	// so a reader that resumes from it does not search that stretch again, and may go back a little after an outage. Pass it
-	// through Bookmark before storing it.
+	// so a reader that resumes from it does not search that stretch again, and goes back if a restore has undone that.
 	Reached func(Cursor)
 }
 
@@ -71,7 +70,7 @@ func (c *Client) History(ctx context.Context, signer Signer, ledger string, span
 		if h.anywhere {
 			h.From.Height = 1 // No ledger has an earlier block.
 		}
-		h.foothold, h.sources = foothold{h.From, h.anywhere, c.now()}, sources{client: c, signer: signer, ledger: ledger}
+		h.place, h.foothold = h.From, h.From
 		defer h.unsubscribe()
 		if err := h.run(ctx, yield); err != nil {
 			yield(Entry{}, err)
@@ -94,11 +93,11 @@ type history struct {
 	// pollSize is for the pages that every validator is asked for at once.
 	pollSize pageSize
 
-	foothold foothold
-	sources  sources
-	// asked is where the last request began. Its time is zero if it failed.
-	asked   Cursor
-	askedAt time.Time
+	// place is the same as From, with the mark that ties it to the history so far. foothold is just after the last entry, or
+	// else where the reader began.
+	place, foothold Cursor
+	// lastHeight, if set, is where pages are to end, because the last ones ended too far apart to be compared.
+	lastHeight uint64
 
 	permit   *wire.SignedPermit
 	signedAt time.Time
@@ -116,22 +115,17 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 		return h.foreign(fmt.Sprintf("it is ahead of the ledger, which is at height %d", present))
 	}
 	for furthest, progressAt := h.From, time.Now(); h.Follow || h.From.Height < present || h.From.Mark != ""; {
-		began := time.Now()
+		began, from := time.Now(), h.place
 		entries, err := h.advance(ctx, present)
-		if h.From != h.asked {
-			h.keepFoothold(ctx, entries)
-		} else {
-			h.askedAt = time.Time{}
-		}
 		for _, entry := range entries {
 			if !yield(entry, nil) {
 				return nil
 			}
 		}
 		switch {
-		case h.From != h.asked:
+		case h.place != from:
 			if h.Reached != nil {
-				h.Reached(h.From)
+				h.Reached(h.place)
 			}
 			if rest := h.rest(began, present); rest > 0 {
 				if err := h.pause(ctx, rest, nil); err != nil {
@@ -183,7 +177,7 @@ func (h *history) present(ctx context.Context) (height uint64, err error) {
 	}
 }
 
-func (h *history) foreign(why string) error { return foreign(h.ledger, h.From, why) }
+func (h *history) foreign(why string) error { return foreign(h.ledger, h.place, why) }
 
 func foreign(ledger string, cursor Cursor, why string) error {
 	err := fmt.Errorf("cursor %v is from another ledger, or from before a restore: %s", cursor, why)
@@ -209,17 +203,17 @@ type page struct {
 	count   uint64
 	// blockCounts are for the blocks just before next.
 	blockCounts []uint32
-	more        bool
-	next        Cursor
-	oldest      uint64
-	err         error
+	// marks are for the last blocks that it covers.
+	marks  [][]byte
+	more   bool
+	next   Cursor
+	oldest uint64
+	err    error
 }
 
 // tally is the pages of one round, by what they say.
 type tally struct {
 	covered []page
-	// senders are the validators that gave those pages.
-	senders []*Validator
 	pruned  []uint64
 	denied  []error
 	// unlike have another block than the cursor names, and behind have not executed the one before it.
@@ -229,7 +223,6 @@ type tally struct {
 
 // advance moves From as far as it safely can. It asks every validator, unless the panel can vouch for a stretch.
 func (h *history) advance(ctx context.Context, present uint64) ([]Entry, error) {
-	h.resume()
 	epoch := h.epoch()
 	validators, err := h.client.Validators(h.ledger)
 	if err != nil {
@@ -252,24 +245,35 @@ func (h *history) advance(ctx context.Context, present uint64) ([]Entry, error) 
 	if entries, ok := vouch(ctx); ok {
 		return entries, nil
 	}
-	h.resume()
+	return h.askAll(ctx, validators, epoch)
+}
+
+func (h *history) askAll(ctx context.Context, validators []*Validator, epoch uint64) ([]Entry, error) {
 	began := time.Now()
-	switch t := h.poll(ctx, validators); {
-	case len(t.covered) >= witnesses:
-		h.panel.choose(t.senders, epoch)
-		entries := h.merge(t.covered)
-		if h.more {
+	t := h.poll(ctx, validators)
+	switch agreed, next, mark := agree(t.covered); {
+	case agreed != nil:
+		var senders []*Validator
+		for _, p := range agreed {
+			senders = append(senders, p.from)
+		}
+		h.panel.choose(senders, epoch)
+		entries := union(agreed, h.From, next)
+		h.pass(entries, next, mark)
+		if h.more = agreed[witnesses-1].more; h.more {
 			h.pollSize.fit(time.Since(began), pageWait)
 		}
 		return entries, nil
+	case len(t.covered) >= witnesses && h.narrow(t.covered[witnesses-1].next):
+		return nil, errAskAgain
 	case len(t.denied) >= witnesses && !h.client.now.stale(h.signedAt):
 		return nil, t.denied[0]
 	case len(t.denied) >= witnesses:
 		return nil, errAskAgain
 	case t.unlike >= witnesses:
-		return nil, h.foreign("the ledger has another block at that height")
+		return nil, h.goBack("the ledger has another block at that height")
 	case t.behind >= limits.Quorum:
-		return nil, h.foreign("it is ahead of the ledger")
+		return nil, h.goBack("it is ahead of the ledger")
 	case len(t.pruned) >= limits.Quorum:
 		return nil, h.skipPruned(t)
 	case time.Since(began) >= pollTime && h.pollSize.shrink():
@@ -282,36 +286,51 @@ func (h *history) advance(ctx context.Context, present uint64) ([]Entry, error) 
 	}
 }
 
+// narrow has the next pages end in the same block as one that three have reached, and reports whether that is any shorter.
+func (h *history) narrow(end Cursor) bool {
+	last := end.inLastBlock().Height
+	if h.lastHeight > 0 && h.lastHeight <= last {
+		return false
+	}
+	h.lastHeight = last
+	return true
+}
+
 // skipPruned is for when five validators lack a stretch. Only then can three never vouch for it: a silent one may have it.
 func (h *history) skipPruned(t tally) error {
 	oldest := prunedBelow(t.pruned)
 	if h.anywhere {
-		h.From = Cursor{Height: oldest}
+		h.foothold = Cursor{Height: oldest}
+		h.moveTo(h.foothold)
 		return nil
 	}
-	return rejected(CodePruned, h.ledger, fmt.Errorf("history at %v is gone; it now begins at height %d", h.From, oldest))
+	return rejected(CodePruned, h.ledger, fmt.Errorf("history at %v is gone; it now begins at height %d", h.place, oldest))
 }
 
 func (h *history) poll(ctx context.Context, validators []*Validator) (t tally) {
 	ctx, cancel := context.WithTimeout(ctx, pollTime)
 	defer cancel()
-	pages, from := make(chan page, len(validators)), h.From
+	pages := make(chan page, len(validators))
 	for _, validator := range validators {
 		asked := h.request(pageWait)
-		asked.PageBytes = uint32(h.pollSize)
+		asked.PageBytes, asked.LastHeight = uint32(h.pollSize), h.lastHeight
 		go func() { pages <- h.fetch(ctx, validator, asked) }()
 	}
 	var grace <-chan time.Time
 	for range validators {
 		select {
 		case p := <-pages:
-			t.add(p, from)
+			t.add(p, h.From, h.place.Height)
 		case <-grace:
 			return t
 		}
+		enough := t.covered
+		if h.lastHeight > 0 { // The pages have disagreed once, which a quick liar could make them do every time.
+			enough, _, _ = agree(t.covered)
+		}
 		switch {
 		case grace != nil:
-		case max(len(t.covered), len(t.denied), t.unlike) >= witnesses:
+		case max(len(enough), len(t.denied), t.unlike) >= witnesses:
 			grace = time.After(pageGrace)
 		case len(t.pruned) >= limits.Quorum:
 			// Without the other two, quick liars could make a reader that skips what is pruned go one block at a time.
@@ -321,7 +340,7 @@ func (h *history) poll(ctx context.Context, validators []*Validator) (t tally) {
 	return t
 }
 
-func (t *tally) add(p page, from Cursor) {
+func (t *tally) add(p page, from Cursor, firstHeight uint64) {
 	switch {
 	case connect.CodeOf(p.err) == connect.CodeFailedPrecondition:
 		t.unlike++
@@ -332,8 +351,8 @@ func (t *tally) add(p page, from Cursor) {
 	case p.err != nil:
 		t.trouble = p.err
 	case p.next.Compare(from) > 0:
-		t.covered, t.senders = append(t.covered, p), append(t.senders, p.from)
-	case p.oldest > from.Height:
+		t.covered = append(t.covered, p)
+	case p.oldest > firstHeight:
 		t.pruned = append(t.pruned, p.oldest)
 	}
 }
@@ -343,11 +362,11 @@ func (h *history) epoch() uint64 { return h.client.Trust().Validators(h.ledger).
 func (h *history) request(wait time.Duration) *wire.HistoryRequest {
 	return &wire.HistoryRequest{
 		Permit:      h.permit,
-		From:        h.From.position(),
+		From:        h.place.position(),
 		Epoch:       h.epoch(),
 		WaitMs:      uint32(wait.Milliseconds()),
 		Everyone:    h.Everyone,
-		Mark:        h.From.markBytes(),
+		Mark:        h.place.markBytes(),
 		SharedPaths: true,
 		AsParty:     true,
 	}
@@ -367,22 +386,13 @@ func (h *history) open(v *Validator, reply *wire.HistoryResponse) page {
 		return page{err: v.failure(err)}
 	}
 	p := page{from: v, count: reply.Count, blockCounts: reply.BlockCounts, more: reply.More, oldest: reply.Oldest}
-	p.next = Cursor{Height: reply.Next.GetHeight(), Index: reply.Next.GetIndex()}
+	p.next, p.marks = Cursor{Height: reply.Next.GetHeight(), Index: reply.Next.GetIndex()}, reply.Marks
 	for _, statement := range statements {
 		if request.InHistory(statement.Leaf, h.signer.Name, h.Everyone) {
 			p.entries = append(p.entries, Entry{statement})
 		}
 	}
 	return p
-}
-
-// merge returns the union of the pages, as far as enough of them reach.
-func (h *history) merge(pages []page) []Entry {
-	slices.SortFunc(pages, func(a, b page) int { return b.next.Compare(a.next) })
-	shortest := pages[witnesses-1]
-	entries := union(pages, h.From, shortest.next)
-	h.From, h.more, h.anywhere = shortest.next, shortest.more, false
-	return entries
 }
 
 // union returns the pages' entries from one cursor up to another, in order and each once.

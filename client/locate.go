@@ -7,19 +7,15 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// endOfBlock is an index past every leaf of a block. Released TypeScript SDKs read no more than nine digits.
-const endOfBlock = 999_999_999
-
-// Bookmark returns a cursor for the same place as one that History has reached, with the mark that ties it to this ledger's
-// history. It also returns the header of the block that the mark is from.
+// Bookmark returns a cursor for the same place as another, with the mark that ties it to this ledger's history. It also returns
+// the header of the block that the mark is from.
 func (c *Client) Bookmark(ctx context.Context, signer Signer, ledger string, reached Cursor) (Cursor, *wire.Header, error) {
 	return (&sources{client: c, signer: signer, ledger: ledger}).bookmark(ctx, reached)
 }
 
 func (s *sources) bookmark(ctx context.Context, reached Cursor) (Cursor, *wire.Header, error) {
-	if reached.Index == 0 && reached.Height > 1 && reached.Mark == "" {
-		// That block may not have been made yet. The end of the one before is the same place.
-		reached = Cursor{Height: reached.Height - 1, Index: endOfBlock}
+	if reached.Mark == "" {
+		reached = reached.inLastBlock()
 	}
 	header, err := s.header(ctx, reached.Height)
 	if err != nil {

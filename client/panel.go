@@ -70,11 +70,15 @@ func (h *history) consult(ctx context.Context) (entries []Entry, ok bool) {
 		asked.CountUntil = &wire.Position{Height: sent.next.Height, Index: sent.next.Index}
 		go func() { counts <- h.fetch(ctx, counter, asked) }()
 	}
+	mark, _ := sent.markAt(sent.next)
 	for range witnesses - 1 {
-		if counted := <-counts; counted.err != nil || counted.next != sent.next || counted.count > uint64(len(entries)) {
+		counted := <-counts
+		its, _ := counted.markAt(sent.next)
+		if counted.err != nil || counted.next != sent.next || its != mark || counted.count > uint64(len(entries)) {
 			return nil, false
 		}
 	}
-	h.From, h.more, h.anywhere = sent.next, sent.more, false
+	h.pass(entries, sent.next, mark)
+	h.more = sent.more
 	return entries, true
 }

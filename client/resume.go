@@ -1,59 +1,72 @@
 package client
 
 import (
-	"context"
-	"time"
+	"encoding/hex"
+	"slices"
 )
 
-// A reader goes on by position alone, and a restore may meanwhile put other blocks under it. A restore stops every validator, so
-// the reader either sees a round fail, or stands still for a while. After either it goes back to its newest marked cursor. No
-// entry has been yielded since that, so nothing comes twice. If the mark is gone the reader is told, and otherwise it finds
-// whatever the restored ledger has after it.
-const (
-	// lapseAfter is less time than a ledger takes to be stopped, restored and run past its old height.
-	lapseAfter = 6 * time.Second
-	// markEvery bounds what a reader with no entries searches again.
-	markEvery = 10 * time.Second
-	markWait  = 5 * time.Second
-)
+// A restore may put other blocks under a reader at any moment. So a reader accepts a stretch only if three validators give the
+// same mark for the block in which it ends, and its next request has that mark, which each validator checks as it reads. One of
+// the three is honest, so every stretch is of the same history as the one before it, however long the reader has stood still.
+//
+// Validators of earlier releases give no marks. Three of those vouch for a stretch by its position alone.
 
-// foothold is where a reader can go back to.
-type foothold struct {
-	cursor   Cursor
-	anywhere bool
-	takenAt  time.Time
+// markAt returns the mark that a page gives for a place, and whether the page speaks for that place.
+func (p page) markAt(place Cursor) (mark string, ok bool) {
+	if p.next.Compare(place) < 0 || len(p.marks) == 0 {
+		return "", p.next.Compare(place) >= 0
+	}
+	back := p.next.inLastBlock().Height - place.inLastBlock().Height
+	if back >= uint64(len(p.marks)) {
+		return "", false
+	}
+	return hex.EncodeToString(p.marks[len(p.marks)-1-int(back)]), true
 }
 
-// resume is called before each request, and goes back to the foothold if there has been a lapse since the last.
-func (h *history) resume() {
-	now := h.client.now()
-	if now.Sub(h.askedAt).Abs() > lapseAfter && h.From != h.foothold.cursor {
-		h.unsubscribe()
-		if h.From, h.anywhere = h.foothold.cursor, h.foothold.anywhere; h.Reached != nil {
-			h.Reached(h.From)
+// agreeAt returns three or more pages that reach a place with the same mark, if there are such.
+func agreeAt(pages []page, place Cursor) (agreed []page, mark string) {
+	byMark := map[string][]page{}
+	for _, p := range pages {
+		if its, ok := p.markAt(place); ok {
+			if byMark[its] = append(byMark[its], p); len(byMark[its]) >= witnesses && (mark == "" || its != "") {
+				agreed, mark = byMark[its], its
+			}
 		}
 	}
-	h.asked, h.askedAt = h.From, now
+	return agreed, mark
 }
 
-// keepFoothold follows a stretch.
-func (h *history) keepFoothold(ctx context.Context, entries []Entry) {
-	now := h.client.now()
-	if h.foothold.anywhere && !h.anywhere { // From its first stretch on, a reader must pass over nothing that has been pruned.
-		h.foothold = foothold{cursor: h.asked}
-	}
-	switch {
-	case len(entries) > 0:
-		h.foothold = foothold{cursor: entries[len(entries)-1].Next(), takenAt: now}
-	case h.anywhere:
-		h.foothold = foothold{h.From, true, now}
-	case now.Sub(h.foothold.takenAt).Abs() > markEvery:
-		ctx, cancel := context.WithTimeout(ctx, markWait)
-		defer cancel()
-		cursor, _, err := h.sources.bookmark(ctx, h.From)
-		// After a longer time than a round and this can take, the mark may be of another history than the stretch.
-		if h.foothold.takenAt = now; err == nil && h.client.now().Sub(h.askedAt) < pollTime+markWait {
-			h.foothold = foothold{cursor: cursor, takenAt: now}
+// agree returns the furthest end of a page at which three or more agree. It sorts the pages, longest first.
+func agree(pages []page) (agreed []page, next Cursor, mark string) {
+	slices.SortFunc(pages, func(a, b page) int { return b.next.Compare(a.next) })
+	for _, p := range pages {
+		if agreed, mark = agreeAt(pages, p.next); agreed != nil {
+			return agreed, p.next, mark
 		}
 	}
+	return nil, Cursor{}, ""
+}
+
+// pass moves the reader to the end of a stretch.
+func (h *history) pass(entries []Entry, next Cursor, mark string) {
+	if len(entries) > 0 {
+		h.foothold = entries[len(entries)-1].Next()
+	}
+	h.moveTo(next)
+	if h.anywhere = false; mark != "" {
+		h.place = next.inLastBlock()
+		h.place.Mark = mark
+	}
+}
+
+func (h *history) moveTo(cursor Cursor) { h.From, h.place, h.lastHeight = cursor, cursor, 0 }
+
+// goBack is for when the reader's place is no longer in the ledger. It has yielded nothing since its foothold, so if that has
+// survived, it goes on from there and nothing comes twice. A foothold with no mark might itself lie past what was lost.
+func (h *history) goBack(why string) error {
+	if h.place == h.foothold || h.foothold.Mark == "" && h.foothold != (Cursor{Height: 1}) {
+		return h.foreign(why)
+	}
+	h.moveTo(h.foothold)
+	return nil
 }

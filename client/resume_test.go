@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,16 +9,19 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/testing/knownbug"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/api"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/wire"
+	"harbourline.example/calltree/wire/wireconnect"
 )
 
-func TestAFollowerThatStoodStillDuringARestoreMissesNothing(t *testing.T) {
+func TestAFollowerNoticesARestoreHoweverQuickItIs(t *testing.T) {
 	t.Parallel()
 	// Each history has a block for each id, which is empty for a dash.
 	for name, c := range map[string]struct {
@@ -25,26 +29,129 @@ func TestAFollowerThatStoodStillDuringARestoreMissesNothing(t *testing.T) {
 	}{
 		"it saw a lost one": {[]string{"first", "lost", "-"}, []string{"first", "new", "-"}, []string{"first", "lost", "foreign"}},
 		"it saw none":       {[]string{"first", "-", "-"}, []string{"first", "new", "-"}, []string{"first", "new", "later"}},
+		"it has no entries": {[]string{"-", "-", "-"}, []string{"-", "new", "-"}, []string{"new", "later"}},
+		"nothing was lost":  {[]string{"first", "-", "-"}, []string{"first", "-", "-"}, []string{"first", "later"}},
+	} {
+		for _, lapse := range []time.Duration{time.Nanosecond, 20 * time.Second} {
+			t.Run(fmt.Sprint(name, " in ", lapse), func(t *testing.T) {
+				if got := followThroughRestore(t, c.before, c.after, lapse); !slices.Equal(got, c.want) {
+					t.Errorf("got %v, want %v", got, c.want)
+				}
+			})
+		}
+	}
+}
+
+func TestAPlaceThatWasReachedBeforeARestoreIsForeignAfterIt(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.publish([]string{"-", "-"})
+	var reached client.Cursor
+	readHistory(t, s.client(), alice, client.Range{Reached: func(cursor client.Cursor) { reached = cursor }})
+	s.beginAgain()
+	s.publish([]string{"new", "-", "-", "-"})
+	_, _, err := s.client().Bookmark(patient(t), alice, "cash", reached)
+	wantError(t, err, client.ErrRejected, client.CodeForeignCursor)
+}
+
+func TestAStatementDoesNotGoOnInAnotherHistory(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, 0)
+	for range 3 {
+		b.credit("bob", 1)
+	}
+	b.meddle(limits.Seats, meddler{reply: func(r *wire.PostingsResponse) { r.Excerpts = r.Excerpts[:1] }})
+	var skew atomic.Int64
+	c := b.client()
+	c.SkewClock(&skew)
+	var err error
+	for _, err = range c.Statement(patient(t), bob, bobsBalance, client.Period{}) {
+		if skew.CompareAndSwap(0, int64(time.Hour)) {
+			b.with(func() { b.found(0) })
+			for range 5 {
+				b.credit("bob", 50)
+			}
+		}
+	}
+	wantError(t, err, client.ErrRejected, client.CodeForeignCursor)
+}
+
+// marker changes every page of history that it gives.
+type marker struct {
+	wireconnect.ValidatorServiceHandler
+	change func(*wire.HistoryResponse)
+	// wait lets other validators answer first.
+	wait time.Duration
+}
+
+func (m marker) History(
+	ctx context.Context, req *connect.Request[wire.HistoryRequest],
+) (*connect.Response[wire.HistoryResponse], error) {
+	time.Sleep(m.wait)
+	reply, err := m.ValidatorServiceHandler.History(ctx, req)
+	if err == nil {
+		m.change(reply.Msg)
+	}
+	return reply, err
+}
+
+func TestHistoryIsWholeWhateverMarksSomeValidatorsGive(t *testing.T) {
+	t.Parallel()
+	none := func(page *wire.HistoryResponse) { page.Marks = nil }
+	for name, c := range map[string]struct {
+		seats  int
+		change func(*wire.HistoryResponse)
+	}{
+		"two quick liars":           {2, func(page *wire.HistoryResponse) { page.Marks = [][]byte{[]byte("a false one")} }},
+		"two of an earlier release": {2, none},
+		"all of an earlier release": {limits.Seats, none},
 	} {
 		t.Run(name, func(t *testing.T) {
-			got := followThroughRestore(t, c.before, c.after, 20*time.Second)
-			if !slices.Equal(got, c.want) {
-				t.Errorf("got %v, want %v", got, c.want)
+			t.Parallel()
+			s := newScript(t)
+			s.publish([]string{"a", "-", "b"})
+			for seat, d := range s.doors {
+				role := marker{d.server, c.change, 0}
+				if seat >= c.seats {
+					role.change, role.wait = func(*wire.HistoryResponse) {}, time.Duration(seat)*100*time.Millisecond
+				}
+				d.become(role)
+			}
+			if got, _ := readHistory(t, s.client(), alice, client.Range{}); !slices.Equal(got, []string{"event a", "event b"}) {
+				t.Errorf("got %v", got)
 			}
 		})
 	}
 }
 
-func TestAFollowerNoticesARestoreHoweverQuickItIs(t *testing.T) {
+// stingy gives pages of its own size.
+type stingy struct {
+	wireconnect.ValidatorServiceHandler
+	bytes uint32
+}
+
+func (s stingy) History(
+	ctx context.Context, req *connect.Request[wire.HistoryRequest],
+) (*connect.Response[wire.HistoryResponse], error) {
+	req.Msg.PageBytes = s.bytes
+	return s.ValidatorServiceHandler.History(ctx, req)
+}
+
+func TestPagesThatEndFarApartAreAskedForAgainWithOneEnd(t *testing.T) {
 	t.Parallel()
-	var verdict error
-	for try := 0; try < 5 && verdict == nil; try++ { // A machine that stalls for seconds would hide the fault once.
-		got := followThroughRestore(t, []string{"first", "lost", "-"}, []string{"first", "new", "-"}, time.Nanosecond)
-		if !slices.Contains(got, "foreign") {
-			verdict = fmt.Errorf("the follower gave %v", got)
+	s := newScript(t)
+	for _, id := range []string{"a", "b"} {
+		s.publish(append([]string{id}, slices.Repeat([]string{"-"}, 200)...))
+	}
+	// Only three have the history. One's page ends with its first entry, and the others' at the present.
+	for seat, d := range s.doors {
+		if d.become(stingy{d.server, uint32(min(seat, 1)<<20 + 1)}); seat > 2 {
+			d.become(partial{ValidatorServiceHandler: d.server, oldest: 1000})
 		}
 	}
-	knownbug.Expect(t, verdict, "[first lost later]")
+	if got, _ := readHistory(t, s.client(), alice, client.Range{}); !slices.Equal(got, []string{"event a", "event b"}) {
+		t.Errorf("got %v", got)
+	}
 }
 
 func TestAYoungFollowerThatStoodStillSkipsNothingThatWasPruned(t *testing.T) {
@@ -55,7 +162,7 @@ func TestAYoungFollowerThatStoodStillSkipsNothingThatWasPruned(t *testing.T) {
 	follower := s.client()
 	follower.SkewClock(&skew)
 	span := client.Range{Follow: true, Pace: time.Millisecond, Reached: func(reached client.Cursor) {
-		if reached.Height > 2 && skew.CompareAndSwap(0, int64(20*time.Second)) {
+		if reached.Height >= 2 && skew.CompareAndSwap(0, int64(20*time.Second)) {
 			s.publish([]string{"missed"})
 			for _, d := range s.doors {
 				s.with(func() { d.become(partial{ValidatorServiceHandler: d.server, oldest: s.height + 1}) })
@@ -78,7 +185,7 @@ func followThroughRestore(t *testing.T, before, after []string, lapse time.Durat
 	follower := s.client()
 	follower.SkewClock(&skew)
 	span := client.Range{Follow: true, Reached: func(reached client.Cursor) {
-		if reached.Height > 3 && skew.CompareAndSwap(0, int64(lapse)) {
+		if reached.Height >= 3 && skew.CompareAndSwap(0, int64(lapse)) {
 			s.beginAgain()
 			s.publish(append(after, "-", "-", "-", "-", "later"))
 		}
@@ -102,7 +209,7 @@ func (s *script) beginAgain() {
 	s.with(func() {
 		lost := s.archive
 		s.t.Cleanup(func() { _ = lost.Close() })
-		s.archive, s.height, s.peaks = must(archive.Open(s.t.TempDir(), 0, 1<<30)), 0, anchor.Peaks{}
+		s.archive, s.height, s.peaks, s.seed = must(archive.Open(s.t.TempDir(), 0, 1<<30)), 0, anchor.Peaks{}, nil
 		for _, d := range s.doors {
 			d.server = api.New(api.Config{Consortium: s.genesis.ID, Ledger: "cash", Verifier: certify.NewVerifier(), Backend: backend{d}})
 			d.become(d.server)

@@ -60,6 +60,8 @@ type script struct {
 	attempts  int
 	queries   int
 	peaks     anchor.Peaks
+	// seed salts each block by those before it, as a ledger's does.
+	seed []byte
 	// decide gives an attempt's fault, or nil to commit it.
 	decide func(*request.Call) *wire.Fault
 	// slowApply leaves commits unapplied until apply is called.
@@ -307,13 +309,14 @@ func (s *script) seal(next *wire.ValidatorSet, leaves ...*wire.Leaf) *wire.Certi
 	archived := &nodepb.Archived{Height: s.height}
 	var hashes [][32]byte
 	for i, leaf := range leaves {
-		encoded, salt := must(proto.Marshal(leaf)), []byte{byte(i)}
+		encoded, salt := must(proto.Marshal(leaf)), append([]byte{byte(i)}, s.seed...)
 		result.Leaves = append(result.Leaves, ledger.Leaf{Leaf: leaf, Bytes: encoded, Salt: salt})
 		hashes = append(hashes, merkle.LeafHash(salt, encoded))
 		archived.Leaves, archived.Salts = append(archived.Leaves, encoded), append(archived.Salts, salt)
 	}
 	result.Tree = merkle.New(hashes)
 	root := result.Tree.Root()
+	s.seed = root[:4]
 	result.Header = &wire.Header{Height: s.height, LeafRoot: root[:], Next: next}
 	if result.Header.Joins = s.peaks.Joins(); next != nil {
 		result.Header.Earlier = s.peaks.Commitment(0)

@@ -122,10 +122,20 @@ type statement struct {
 func (s *statement) head() *wire.BalanceHead { return s.answer.GetAnswer().GetHead() }
 
 func (s *statement) renewHead(ctx context.Context) (err error) {
-	if s.client.now.stale(s.headAt) {
-		s.answer, err = s.client.query(ctx, s.ledger, s.signer, &wire.Query{Head: s.key})
-		s.headAt = s.client.now()
+	if !s.client.now.stale(s.headAt) {
+		return nil
 	}
+	old := s.answer
+	s.answer, err = s.client.query(ctx, s.ledger, s.signer, &wire.Query{Head: s.key})
+	if s.headAt = s.client.now(); err != nil || old.Leaf == nil {
+		return err
+	}
+	// The sheets so far, and the period's bounds, are of the old head's history, which a restore may have replaced.
+	before := Entry{old}.Next()
+	if before.Height > s.answer.Header().Height {
+		return foreign(s.ledger, before, "it is ahead of the ledger")
+	}
+	_, _, err = s.bookmark(ctx, before)
 	return err
 }
 

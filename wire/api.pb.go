@@ -1093,7 +1093,9 @@ type HistoryRequest struct {
 	// Instead of count_until: the validator only counts the entries of each block that it has.
 	CountBlocks bool `protobuf:"varint,10,opt,name=count_blocks,json=countBlocks,proto3" json:"count_blocks,omitempty"`
 	// The page ends with the entry that takes it to this size. The default, and the limit, is 2 MiB.
-	PageBytes     uint32 `protobuf:"varint,11,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
+	PageBytes uint32 `protobuf:"varint,11,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
+	// If set, a page of entries goes no further than this block.
+	LastHeight    uint64 `protobuf:"varint,12,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1205,7 +1207,14 @@ func (x *HistoryRequest) GetPageBytes() uint32 {
 	return 0
 }
 
-// Position is a leaf's place in its ledger, which is the same on every validator.
+func (x *HistoryRequest) GetLastHeight() uint64 {
+	if x != nil {
+		return x.LastHeight
+	}
+	return 0
+}
+
+// Position is a leaf's place in its ledger, which is the same on every validator. An index of 999,999,999 is the end of a block.
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -1270,7 +1279,9 @@ type HistoryResponse struct {
 	// The reply was full before it reached the validator's newest block.
 	More bool `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
 	// Instead of excerpts, for count_blocks: one count for each block before next.
-	BlockCounts   []uint32 `protobuf:"varint,6,rep,name=block_counts,json=blockCounts,proto3" json:"block_counts,omitempty"`
+	BlockCounts []uint32 `protobuf:"varint,6,rep,name=block_counts,json=blockCounts,proto3" json:"block_counts,omitempty"`
+	// The marks of the last blocks that the reply covers in whole or in part, oldest first, and at most 128.
+	Marks         [][]byte `protobuf:"bytes,7,rep,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,6 +1354,13 @@ func (x *HistoryResponse) GetMore() bool {
 func (x *HistoryResponse) GetBlockCounts() []uint32 {
 	if x != nil {
 		return x.BlockCounts
+	}
+	return nil
+}
+
+func (x *HistoryResponse) GetMarks() [][]byte {
+	if x != nil {
+		return x.Marks
 	}
 	return nil
 }
@@ -2075,7 +2093,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\"\\\n" +
 	"\fSignedPermit\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\fR\x06permit\x124\n" +
-	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\x85\x03\n" +
+	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xa6\x03\n" +
 	"\x0eHistoryRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12)\n" +
 	"\x04from\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04from\x12\x14\n" +
@@ -2090,17 +2108,20 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\fcount_blocks\x18\n" +
 	" \x01(\bR\vcountBlocks\x12\x1d\n" +
 	"\n" +
-	"page_bytes\x18\v \x01(\rR\tpageBytes\"8\n" +
+	"page_bytes\x18\v \x01(\rR\tpageBytes\x12\x1f\n" +
+	"\vlast_height\x18\f \x01(\x04R\n" +
+	"lastHeight\"8\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\xd7\x01\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\xed\x01\n" +
 	"\x0fHistoryResponse\x120\n" +
 	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x12)\n" +
 	"\x04next\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04next\x12\x16\n" +
 	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\x04R\x05count\x12\x12\n" +
 	"\x04more\x18\x05 \x01(\bR\x04more\x12%\n" +
-	"\fblock_counts\x18\x06 \x03(\rB\x02\x10\x00R\vblockCounts\"\xbd\x02\n" +
+	"\fblock_counts\x18\x06 \x03(\rB\x02\x10\x00R\vblockCounts\x12\x14\n" +
+	"\x05marks\x18\a \x03(\fR\x05marks\"\xbd\x02\n" +
 	"\x0fPostingsRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12&\n" +
 	"\x04head\x18\x02 \x01(\v2\x12.calltree.v1.ProofR\x04head\x12\x1f\n" +

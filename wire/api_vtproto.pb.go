@@ -981,6 +981,11 @@ func (m *HistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastHeight))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.PageBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageBytes))
 		i--
@@ -1148,6 +1153,15 @@ func (m *HistoryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Marks) > 0 {
+		for iNdEx := len(m.Marks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Marks[iNdEx])
+			copy(dAtA[i:], m.Marks[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Marks[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if len(m.BlockCounts) > 0 {
 		for iNdEx := len(m.BlockCounts) - 1; iNdEx >= 0; iNdEx-- {
@@ -2221,6 +2235,9 @@ func (m *HistoryRequest) SizeVT() (n int) {
 	if m.PageBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PageBytes))
 	}
+	if m.LastHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastHeight))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2269,6 +2286,12 @@ func (m *HistoryResponse) SizeVT() (n int) {
 	if len(m.BlockCounts) > 0 {
 		for _, e := range m.BlockCounts {
 			n += 1 + protohelpers.SizeOfVarint(uint64(e))
+		}
+	}
+	if len(m.Marks) > 0 {
+		for _, b := range m.Marks {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -5102,6 +5125,25 @@ func (m *HistoryRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastHeight", wireType)
+			}
+			m.LastHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5446,6 +5488,38 @@ func (m *HistoryResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field BlockCounts", wireType)
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Marks", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Marks = append(m.Marks, make([]byte, postIndex-iNdEx))
+			copy(m.Marks[len(m.Marks)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,14 +7,17 @@ showed a new one, and gave no error.
 
 **Cause.** A follower dropped its cursor's mark after the first page, and went on by position alone.
 
-**Fix.** It keeps its newest marked cursor: that of its last entry, or while it has none, one that it fetches every ten seconds. After a failed round, or six seconds
-between two requests, it goes back there. Nothing comes twice, since it has yielded nothing since. If the mark is gone it ends with `foreign_cursor`, and otherwise it finds
-what the restored ledger has. `Bookmark` no longer replaces a mark of another history, which would have hidden the restore from the gateway's stream.
+**Fix.** Each page of history has the marks of its last 128 blocks. A reader accepts a stretch only if three validators give the same mark for the block in which it
+ends, and sends that mark with its next request, so each stretch is tied to the one before it with no clock. If the mark is gone, the reader goes back to its last
+entry. It then ends with `foreign_cursor`, or finds what the restored ledger has. The places that `Reached` reports have the mark too, so the gateway cannot give
+one the mark of another history. A statement that renews its head now checks that the old head's block is still there, since it had the same fault.
 
-**Test.** `resume_test.go` in `client`, and `restore.test.ts` in the TypeScript SDK.
+**A first fix that failed.** It went back to a marked cursor after a failed round, or six seconds between two requests. A devnet can be restored in two, and
+`calltree events` and the gateway then kept the lost call and missed eight new ones.
 
-**Other designs.** A certified header for every stretch would need no clock, but costs each follower a request and a pairing every 400 ms. As it is, a restore could
-pass unnoticed only if the ledger were stopped, restored and past its old height within six seconds with no request failing, or within fifteen while a follower
-with no entries stood still just before it fetched a mark. That much is open, and `TestAFollowerNoticesARestoreHoweverQuickItIs` is expected to fail.
+**Test.** `resume_test.go` in `client`, and `restore.test.ts` and `marks.test.ts` in the TypeScript SDK.
 
-**Cost.** A follower with no entries asks for one header every ten seconds, and after a lapse searches about that much again.
+**Other designs.** A certified header for every stretch would cost each follower a pairing every 400 ms.
+
+**Cost.** A page is up to 1.3 KB longer, and a validator reads one more block for each request. If pages end far apart, or a quick liar gives a false mark, the round is
+repeated once. Validators of earlier releases give no marks, so a reader that relies on three of those goes by position alone, as it did in those releases.

@@ -4,10 +4,10 @@
 
 **How it showed.** Followers with no cursor were stopped 3 s after they began, and a payment was made and pruned. They showed later payments, and no error.
 
-**Cause.** After a lapse a follower goes back to its foothold. For its first ten seconds that was "the oldest that is kept", wherever that had since moved.
+**Cause.** After a lapse a follower went back to its foothold. For its first ten seconds that was "the oldest that is kept", wherever that had since moved.
 
-**Fix.** In Go and TypeScript, the foothold becomes a fixed place with the first stretch, and a mark is fetched at once.
+**Fix.** In Go and TypeScript, a follower never skips again once it has had a stretch. Lapses have since given way to marks.
 
-**Test.** `TestAYoungFollowerThatStoodStillSkipsNothingThatWasPruned` in `client`. TypeScript was checked only by the finder's script.
+**Test.** `TestAYoungFollowerThatStoodStillSkipsNothingThatWasPruned` in `client`, and `pruned.test.ts` in the TypeScript SDK.
 
-**Cost.** A reader whose first stretch has no entries asks for one more header.
+**Cost.** None.

@@ -8,6 +8,10 @@ import (
 
 const markBytes = 8
 
+// EndOfBlock is an index past every leaf of a block. A cursor there has the same place as the start of the next block, and can
+// have a mark before that block is made. Released TypeScript SDKs read no more than nine digits.
+const EndOfBlock = 999_999_999
+
 // Mark ties a cursor in a block to one history. It is the start of the block's leaf root. Every block with no leaves has a
 // root of zeros, so such a block is marked by its state digest, which covers all the blocks before it.
 func Mark(header *wire.Header) []byte {

@@ -28,6 +28,10 @@ const (
 	scannedBytes = 32 << 20
 )
 
+// lastMarks is how many marks a page ends with. Validators end their pages at different heights, and a reader needs one block
+// for which three give the same mark.
+const lastMarks = 128
+
 var errForeign = errors.New("the block at that height is not the one that the cursor names")
 
 // History implements the service.
@@ -82,6 +86,9 @@ func (s *Server) historyPage(ctx context.Context, who viewer, asked *wire.Histor
 		return nil, errNotReady()
 	}
 	needed := max(from, lastBlockBefore(asked.CountUntil))
+	if asked.From.GetIndex() >= request.EndOfBlock {
+		needed = max(needed, from+1)
+	}
 	s.awaitBlock(ctx, past, needed, waitFor(asked.WaitMs))
 	view := s.config.Backend.View()
 	if view == nil {
@@ -105,6 +112,9 @@ func (s *Server) historyPage(ctx context.Context, who viewer, asked *wire.Histor
 		case err != nil:
 			return nil, unavailable(err)
 		}
+	}
+	for _, header := range p.covered {
+		p.reply.Marks = append(p.reply.Marks, request.Mark(header))
 	}
 	return &p.reply, nil
 }
@@ -187,7 +197,9 @@ type page struct {
 	asked          *wire.HistoryRequest
 	reply          wire.HistoryResponse
 	shown, scanned int
-	err            error
+	// covered has the headers of the last blocks before the reply's next.
+	covered []*wire.Header
+	err     error
 }
 
 func (p *page) add(block *listing) (more bool) {
@@ -195,7 +207,14 @@ func (p *page) add(block *listing) (more bool) {
 		p.err = errForeign
 		return false
 	}
-	p.mark = nil
+	p.mark, more = nil, p.take(block)
+	if lastBlockBefore(p.reply.Next) == block.header.Height {
+		p.covered = append(p.covered[max(0, len(p.covered)+1-lastMarks):], block.header)
+	}
+	return more
+}
+
+func (p *page) take(block *listing) (more bool) {
 	next, entries := p.reply.Next, block.entries(p.member, p.asked)
 	entries = entries[before(entries, next.Index):]
 	if until := p.asked.CountUntil; until != nil {
@@ -221,7 +240,7 @@ func (p *page) add(block *listing) (more bool) {
 	} else {
 		next.Height, next.Index = block.header.Height+1, 0
 	}
-	p.reply.More = p.shown >= full || p.scanned >= scannedBytes
+	p.reply.More = p.shown >= full || p.scanned >= scannedBytes || block.header.Height == p.asked.LastHeight
 	return !p.reply.More
 }
 

@@ -97,7 +97,12 @@ export class Books {
       const [start, to] = await this.#resolve(head, period);
       let [from, anywhere] = [start, period.from === undefined];
       for (let more = true; more;) {
-        if (head.stale()) head = await this.#head();
+        if (head.stale()) {
+          const before = head.leaf.next;
+          head = await this.#head();
+          // The sheets so far, and the period's bounds, are of the old head's history, which a restore may have replaced.
+          await this.#locate(head, before);
+        }
         const postings = await this.#fetch(head, from, to).catch((error: unknown) => {
           if (!(error instanceof Pruned) || !anywhere || error.oldest > to.height) throw error;
           from = momentBefore(error.oldest);

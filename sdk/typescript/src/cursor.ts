@@ -11,6 +11,13 @@ export const heightOf = (place: Place) => place >> 32n;
 export const positionOf = (place: Place) => ({ height: heightOf(place), index: Number(BigInt.asUintN(32, place)) });
 export const ascending = (a: bigint, b: bigint) => Number(a > b) - Number(a < b);
 const markBytes = 8;
+const endOfBlock = 999_999_999;
+
+/** Returns the same place, as one in the last block that it has passed any of. The next may not have been made yet. */
+export function inLastBlock(place: Place): { height: bigint; index: number } {
+  const { height, index } = positionOf(place);
+  return index === 0 && height > 1n ? { height: height - 1n, index: endOfBlock } : { height, index };
+}
 
 /** Every block with no leaves has a root of zeros, so such a block is marked by its state digest, which covers all before it. */
 export const markOf = ({ leafRoot, stateDigest }: Header) =>

@@ -1,7 +1,8 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Connection } from "./connection.js";
-import { ascending } from "./cursor.js";
+import { ascending, placeOf } from "./cursor.js";
 import type { Excerpt, HistoryRequest, HistoryResponse } from "./gen/calltree/v1/api_pb.js";
+import { agreeAt } from "./marks.js";
 
 /** How long the other feeds have to cover what one has, and how long all may be silent. */
 const lateMs = 900;
@@ -23,6 +24,8 @@ export interface Stretch {
   excerpts: Excerpt[];
   next: bigint;
   count: number;
+  /** The mark that all three give for its last block. */
+  mark: string;
 }
 
 class Feed {
@@ -68,14 +71,19 @@ export class Feeds {
     this.#feeds = panel.map(({ service }, n) => new Feed(service.follow({ ...request, countBlocks: n > 0 }, options)));
   }
 
-  /** Returns the stretch that begins at a height, or nothing if a feed has ended or fallen behind. */
+  /** Returns the stretch that begins at a height, or nothing if a feed has ended, fallen behind or has another mark. */
   async next(height: bigint): Promise<Stretch | undefined> {
     const [sender, ...counters] = this.#feeds;
     const fresh = sender && sender.latest.next <= height;
     if (!(await this.#refill(height))) return undefined;
     const next = this.#feeds.map(({ latest }) => latest.next).sort(ascending)[0] ?? height;
     const excerpts = (fresh ? sender.latest.page?.excerpts : undefined) ?? [];
-    return { excerpts, next, count: Math.max(...counters.map((feed) => feed.count(height, next))) };
+    const endings = this.#feeds.map(({ latest }) => ({
+      next: placeOf({ height: latest.next, index: 0 }),
+      marks: latest.page?.marks ?? [],
+    }));
+    const agreed = agreeAt(endings, placeOf({ height: next, index: 0 }));
+    return agreed && { excerpts, next, count: Math.max(...counters.map((feed) => feed.count(height, next))), mark: agreed.mark };
   }
 
   close(): void {

@@ -2,7 +2,7 @@ import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import { Connection } from "./connection.js";
-import { ascending, foreignCursor, heightOf, markOf, parseCursor, type Place, placeOf, positionOf } from "./cursor.js";
+import { ascending, foreignCursor, heightOf, inLastBlock, parseCursor, type Place, placeOf, positionOf } from "./cursor.js";
 import { describe } from "./errors.js";
 import { Feeds } from "./feeds.js";
 import { decode, hex, same } from "./format.js";
@@ -10,10 +10,10 @@ import { type Excerpt, type HistoryRequest, HistoryRequestSchema } from "./gen/c
 import { HeaderSchema } from "./gen/calltree/v1/block_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
 import * as limits from "./limits.js";
+import { agree, type Ending } from "./marks.js";
 import { signPermit } from "./permit.js";
 import { ask, type Asker } from "./query.js";
 import { CalltreeError, type Statement } from "./results.js";
-import { Sources } from "./sources.js";
 import { staleness, within } from "./wait.js";
 
 const pageWaitMs = 5000;
@@ -28,20 +28,22 @@ const patienceMs = 10_000;
 /** A page has a fixed time to arrive, or a liar could hold a reader by sending slowly. So its size is fitted to the link. */
 const pollMs = 2 * pageWaitMs;
 const pageBytes = { least: 4 << 10, first: 64 << 10, most: 2 << 20 };
+const firstPlace = placeOf({ height: 1n, index: 0 });
 
-/** It is less time than a ledger takes to be stopped, restored and run past its old height. */
-const lapseMs = 6000;
-/** It bounds what a reader with no entries searches again. */
-const markEveryMs = 10_000;
-const markWaitMs = 5000;
+/** A place, with the mark that ties it to one history, or an empty one. */
+type Marked = [Place, mark: Uint8Array];
+
+/** One validator's account of a stretch. */
+interface Page extends Ending {
+  validator: Validator;
+  entries: Map<Place, Statement>;
+}
 
 /** What the validators said of the stretch that begins at one place. */
 interface Round {
-  /** The union of their pages, and where each page ends. */
-  entries: Map<Place, Statement>;
-  ends: Place[];
-  /** The validators that gave those pages. */
-  senders: Validator[];
+  pages: Page[];
+  /** What has been checked already, by its place and the root of its block. */
+  proved: Map<string, Statement>;
   /** The oldest heights of those that have not kept it. */
   pruned: bigint[];
   denials: string[];
@@ -62,24 +64,24 @@ interface Round {
 export class History {
   readonly #connections = new Map<string, Connection>();
   #place: Place;
-  #mark: Uint8Array;
+  /** The same place as validators are told it, with the mark that ties it to the history so far. */
+  #marked: Marked;
+  /** The place just after the last entry, or else where the reader began. */
+  #foothold: Marked;
   /** Set while the place may still move up to what the validators keep. */
   #anywhere: boolean;
+  /** If set, it is where pages are to end, because the last ones ended too far apart to be compared. */
+  #lastHeight = 0n;
   #pageBytes = pageBytes.first;
-  /** The newest marked place, after which no entry has been yielded. */
-  #foothold: { place: Place; mark: Uint8Array; anywhere: boolean };
-  #footholdAt = Date.now();
-  /** When the last request began, or zero if it failed. */
-  #askedAt = 0;
 
   constructor(
     private readonly asker: Asker,
     private readonly everyone: boolean,
     cursor = "0",
   ) {
-    [this.#place, this.#mark] = parseCursor(cursor);
+    this.#marked = this.#foothold = parseCursor(cursor);
+    [this.#place] = this.#marked;
     this.#anywhere = this.#place === 0n;
-    this.#foothold = { place: this.#place, mark: this.#mark, anywhere: this.#anywhere };
   }
 
   /** Yields the entries below a height, or with no height for ever. */
@@ -89,20 +91,17 @@ export class History {
     try {
       const present = height ?? (await this.#present());
       if (heightOf(this.#place) > present) throw this.#foreign(`it is ahead of the ledger, which is at height ${present}`);
-      const goesOn = () => height === undefined || heightOf(this.#place) < height || this.#mark.length > 0;
+      const unchecked = () => this.#marked === this.#foothold && this.#marked[1].length > 0;
+      const goesOn = () => height === undefined || heightOf(this.#place) < height || unchecked();
       for (let furthest = this.#place, progressAt = performance.now(); goesOn();) {
         if (signal.aborted) throw unavailable(describe(signal.reason));
-        this.#resume();
-        const from = this.#place;
+        const from = this.#marked;
         const began = performance.now();
         const round = await this.#poll();
-        const entries = this.#advance(round);
-        if (this.#place === from) this.#askedAt = 0;
-        else await this.#keepFoothold(entries);
-        yield* entries;
-        if (this.#place !== from) {
+        yield* this.#advance(round);
+        if (this.#marked !== from) {
           if (height === undefined && !round.more && heightOf(this.#place) >= present) {
-            yield* this.#listen(round.senders);
+            yield* this.#listen(round.pages.map(({ validator }) => validator));
             await sleep(Math.max(0, began + followGapMs - performance.now()));
           }
           if (this.#place > furthest) [furthest, progressAt] = [this.#place, performance.now()];
@@ -120,39 +119,26 @@ export class History {
     }
   }
 
-  /**
-   * A restore may put other blocks under a reader. It stops every validator, so the reader either sees a round fail, or stands
-   * still for a while. After either it goes back to its foothold, and this returns true. If that mark is gone the reader is
-   * then told, and otherwise it finds whatever the restored ledger has after it.
-   */
-  #resume(): boolean {
-    const lapsed = Math.abs(Date.now() - this.#askedAt) > lapseMs;
-    if (lapsed) [this.#place, this.#mark, this.#anywhere] = [this.#foothold.place, this.#foothold.mark, this.#foothold.anywhere];
-    this.#askedAt = Date.now();
-    return lapsed;
-  }
-
-  async #keepFoothold(entries: Statement[]): Promise<void> {
+  /** Moves to the end of a stretch. */
+  #pass(entries: Statement[], next: Place, mark: string): void {
     const last = entries.at(-1);
-    // From its first stretch on, a reader must pass over nothing that has been pruned.
-    if (this.#foothold.anywhere && !this.#anywhere) [this.#foothold.anywhere, this.#footholdAt] = [false, 0];
-    if (!last && !this.#anywhere && Math.abs(Date.now() - this.#footholdAt) <= markEveryMs) return;
-    this.#footholdAt = Date.now();
-    const cursor = last ? last.next : this.#anywhere ? `${heightOf(this.#place)}` : await this.#bookmark();
-    if (cursor === undefined) return;
-    const [place, mark] = parseCursor(cursor);
-    this.#foothold = { place, mark, anywhere: this.#anywhere };
+    if (last) this.#foothold = parseCursor(last.next);
+    this.#moveTo([mark ? placeOf(inLastBlock(next)) : next, Buffer.from(mark, "hex")]);
+    [this.#place, this.#anywhere] = [next, false];
   }
 
-  /** Returns a marked cursor for the present place, unless that takes so long that its mark may be of another history. */
-  async #bookmark(): Promise<string | undefined> {
-    // At the start of a block, which may not have been made yet, the end of the one before is the same place.
-    const { height, index } = positionOf(positionOf(this.#place).index > 0 ? this.#place : this.#place - 1n);
-    const header = await within(this.asker.signal, markWaitMs, (signal) => {
-      const sources = new Sources({ ...this.asker, signal });
-      return sources.headers({ height }, ([only]) => (only?.height === height ? only : undefined)).finally(() => sources.close());
-    }).catch(() => undefined);
-    return header && Date.now() - this.#askedAt < pollMs + markWaitMs ? `${height}.${index}.${markOf(header)}` : undefined;
+  #moveTo(marked: Marked): void {
+    [this.#marked, [this.#place], this.#lastHeight] = [marked, marked, 0n];
+  }
+
+  /**
+   * Is for when the reader's place is no longer in the ledger. It has yielded nothing since its foothold, so if that has survived,
+   * it goes on from there and nothing comes twice. A foothold with no mark might itself lie past what was lost.
+   */
+  #goBack(why: string): void {
+    const [place, mark] = this.#foothold;
+    if (this.#marked === this.#foothold || (mark.length === 0 && place > firstPlace)) throw this.#foreign(why);
+    this.#moveTo(this.#foothold);
   }
 
   /**
@@ -161,7 +147,7 @@ export class History {
    */
   async *#listen(candidates: Validator[]): AsyncGenerator<Statement, void> {
     const { trust, ledger } = this.asker.courier;
-    if (this.#resume() || positionOf(this.#place).index > 0) return;
+    if (positionOf(this.#place).index > 0) return;
     const request = await this.#request();
     const present = trust.validators(ledger).validators;
     const panel = candidates
@@ -185,10 +171,8 @@ export class History {
         const next = placeOf({ height: stretch.next, index: 0 });
         const entries = this.#upTo(next, sent);
         if (entries.length < stretch.count || trust.validators(ledger).epoch !== request.epoch) return;
-        this.#place = next;
-        await this.#keepFoothold(entries);
+        this.#pass(entries, next, stretch.mark);
         yield* entries;
-        if (this.#resume()) return;
       }
     } finally {
       feeds.close();
@@ -219,23 +203,36 @@ export class History {
     return foreignCursor(this.asker.courier.ledger, why);
   }
 
-  #advance({ entries, ends, pruned, denials, unlike, behind }: Round): Statement[] {
+  #advance(round: Round): Statement[] {
+    const { pages, pruned, denials, unlike, behind } = round;
     const { ledger } = this.asker.courier;
-    const from = this.#place;
-    const next = ends.sort(ascending).at(-limits.witnesses);
-    if (next !== undefined) {
-      const stretch = this.#upTo(next, entries);
-      [this.#place, this.#mark, this.#anywhere] = [next, new Uint8Array(), false];
+    const [from] = this.#marked;
+    const agreed = agree(pages);
+    if (agreed) {
+      const stretch = this.#upTo(agreed.next, new Map(agreed.pages.flatMap(({ entries }) => [...entries])));
+      this.#pass(stretch, agreed.next, agreed.mark);
+      round.pages = agreed.pages;
       return stretch;
+    }
+    const reached = pages
+      .map(({ next }) => inLastBlock(next).height)
+      .sort(ascending)
+      .at(-limits.witnesses);
+    if (reached !== undefined && (this.#lastHeight === 0n || reached < this.#lastHeight)) {
+      [this.#lastHeight, round.again] = [reached, true];
+      return [];
     }
     const denial = denials.at(limits.witnesses - 1);
     if (denial !== undefined) throw new CalltreeError("rejected", "unauthorized", denial, { ledger });
-    if (unlike >= limits.witnesses) throw this.#foreign("the ledger has another block at that height");
-    if (behind >= limits.quorum) throw this.#foreign("it is ahead of the ledger");
     // Only what five validators lack can never have three witnesses. A silent one may have it.
     const oldest = pruned.sort(ascending).at(-limits.quorum);
-    if (oldest !== undefined && this.#anywhere) {
-      this.#place = placeOf({ height: oldest, index: 0 });
+    if (unlike >= limits.witnesses) {
+      this.#goBack("the ledger has another block at that height");
+    } else if (behind >= limits.quorum) {
+      this.#goBack("it is ahead of the ledger");
+    } else if (oldest !== undefined && this.#anywhere) {
+      this.#foothold = [placeOf({ height: oldest, index: 0 }), new Uint8Array()];
+      this.#moveTo(this.#foothold);
     } else if (oldest !== undefined) {
       const reason = `history at height ${heightOf(from)} is gone; it now begins at height ${oldest}`;
       throw new CalltreeError("rejected", "pruned", reason, { ledger });
@@ -246,9 +243,9 @@ export class History {
   async #poll(): Promise<Round> {
     const { trust, ledger } = this.asker.courier;
     const stale = staleness();
-    const request = { ...(await this.#request()), pageBytes: this.#pageBytes };
+    const request = { ...(await this.#request()), pageBytes: this.#pageBytes, lastHeight: this.#lastHeight };
     const began = performance.now();
-    const round: Round = { entries: new Map(), ends: [], senders: [], pruned: [], denials: [], unlike: 0, behind: 0 };
+    const round: Round = { pages: [], proved: new Map(), pruned: [], denials: [], unlike: 0, behind: 0 };
     const over = new AbortController();
     const end = () => over.abort();
     const timers = [setTimeout(end, pollMs)];
@@ -256,7 +253,9 @@ export class History {
     await Promise.all(
       trust.validators(ledger).validators.map(async (validator) => {
         await this.#fetch(validator, request, round, over.signal);
-        const agreed = Math.max(round.ends.length, round.denials.length, round.unlike);
+        // Once the pages have disagreed, any three are not enough. A quick liar could make them disagree every time.
+        const enough = this.#lastHeight > 0n ? (agree(round.pages)?.pages ?? []) : round.pages;
+        const agreed = Math.max(enough.length, round.denials.length, round.unlike);
         if (agreed >= limits.witnesses) timers.push(setTimeout(end, graceMs));
         else if (round.pruned.length >= limits.quorum) timers.push(setTimeout(end, prunedGraceMs));
       }),
@@ -268,7 +267,7 @@ export class History {
   }
 
   #fitPages(round: Round, tookMs: number): void {
-    if (round.ends.length >= limits.witnesses) {
+    if (agree(round.pages)) {
       if (round.more && tookMs < pageWaitMs / 3) this.#pageBytes = Math.min(2 * this.#pageBytes, pageBytes.most);
     } else if (tookMs > pollMs - pauseMs) {
       round.again = this.#pageBytes > pageBytes.first;
@@ -280,11 +279,11 @@ export class History {
     const { trust, ledger } = this.asker.courier;
     return create(HistoryRequestSchema, {
       permit: await signPermit(this.asker, "History"),
-      from: positionOf(this.#place),
+      from: positionOf(this.#marked[0]),
       epoch: trust.validators(ledger).epoch,
       waitMs: pageWaitMs,
       everyone: this.everyone,
-      mark: this.#mark,
+      mark: this.#marked[1],
       asParty: true,
     });
   }
@@ -292,23 +291,23 @@ export class History {
   async #fetch(validator: Validator, request: HistoryRequest, round: Round, signal: AbortSignal): Promise<void> {
     const connection = this.#connection(validator);
     try {
-      const { excerpts, next, oldest, more } = await connection.service.history(request, { signal });
+      const { excerpts, next, marks, oldest, more } = await connection.service.history(request, { signal });
       if (next && placeOf(next) > this.#place) {
+        const entries = new Map<Place, Statement>();
         for (const excerpt of excerpts) {
-          this.#add(excerpt, round.entries);
+          this.#add(excerpt, entries, round.proved);
           // A page may hold thousands of certificates. The other pages, and the program, go on meanwhile.
           await setImmediate();
           if (this.asker.signal.aborted) return;
         }
-        round.ends.push(placeOf(next));
-        round.senders.push(validator);
+        round.pages.push({ validator, entries, next: placeOf(next), marks });
         if (more) round.more = true;
-      } else if (oldest > heightOf(this.#place)) {
+      } else if (oldest > heightOf(this.#marked[0])) {
         round.pruned.push(oldest);
       }
     } catch (error) {
       const { code, rawMessage } = ConnectError.from(error);
-      if (signal.aborted && round.ends.length >= limits.witnesses) return; // It was only not needed.
+      if (signal.aborted && round.pages.length >= limits.witnesses) return; // It was only not needed.
       round.trouble = `${validator.name} at ${validator.apiAddress}: ${rawMessage}`;
       if (code === Code.Unauthenticated || code === Code.PermissionDenied) round.denials.push(round.trouble);
       if (code === Code.FailedPrecondition) round.unlike++;
@@ -324,16 +323,19 @@ export class History {
     return connection;
   }
 
-  /** Checks only what was asked for, and no other validator has proved already. */
-  #add(excerpt: Excerpt, entries: Map<Place, Statement>): void {
+  /** Checks only what was asked for, and no other validator has proved already in the same block. */
+  #add(excerpt: Excerpt, entries: Map<Place, Statement>, proved = new Map<string, Statement>()): void {
     const { trust, ledger } = this.asker.courier;
-    const { height } = decode("header", HeaderSchema, excerpt.certificate?.header ?? new Uint8Array());
-    const proofs = excerpt.proofs.filter(({ index }) => {
-      const place = placeOf({ height, index });
-      return place >= this.#place && !entries.has(place);
-    });
-    if (proofs.length === 0) return;
-    for (const entry of trust.open(ledger, { ...excerpt, proofs })) entries.set(placeOf(entry), entry);
+    const { height, leafRoot } = decode("header", HeaderSchema, excerpt.certificate?.header ?? new Uint8Array());
+    const block = `${height}.${hex(leafRoot)}`;
+    const wanted = excerpt.proofs.filter(({ index }) => placeOf({ height, index }) >= this.#place);
+    const proofs = wanted.filter(({ index }) => !proved.has(`${block}.${index}`));
+    if (proofs.length > 0)
+      for (const entry of trust.open(ledger, { ...excerpt, proofs })) proved.set(`${block}.${entry.index}`, entry);
+    for (const { index } of wanted) {
+      const entry = proved.get(`${block}.${index}`);
+      if (entry) entries.set(placeOf(entry), entry);
+    }
   }
 
   #belongs({ leaf }: Statement): boolean {

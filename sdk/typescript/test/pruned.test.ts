@@ -2,25 +2,51 @@ import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { after, test } from "node:test";
+import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { CalltreeError } from "../src/index.js";
+import { Feeds } from "../src/feeds.js";
+import { CalltreeError, type Signer } from "../src/index.js";
 import { collect, Devnet } from "./devnet.js";
 
 const patient = { patienceMs: 120_000, timeoutMs: 120_000 };
 const devnet = new Devnet();
+before(() => devnet.startBridge());
 after(() => devnet.stop());
 
-test("history that four validators keep is neither skipped nor called pruned while two of them are down", async () => {
-  await devnet.startBridge();
-  const [client, alice] = await Promise.all([devnet.client(), devnet.signer("alice")]);
-  for (const seat of "012") {
-    const settings = join(devnet.dir, "validators", `away-v${seat}`, "validator.toml");
+const args = { key: "filler", text: randomBytes(45_000).toString("base64") }; // It does not compress.
+
+async function keepLittle(ledger: string, seats: string): Promise<void> {
+  for (const seat of seats) {
+    const settings = join(devnet.dir, "validators", `${ledger}-v${seat}`, "validator.toml");
     await writeFile(settings, (await readFile(settings, "utf8")).replace(/archive_mib = \d+/, "archive_mib = 1"));
   }
-  await devnet.cli("devnet", "kill", "away", "all");
-  await devnet.cli("devnet", "recover", "away");
-  const args = { key: "filler", text: randomBytes(45_000).toString("base64") }; // It does not compress.
+  await devnet.cli("devnet", "kill", ledger, "all");
+  await devnet.cli("devnet", "recover", ledger);
+}
+
+test("a follower that stood still soon after it began skips nothing that was pruned", async (t) => {
+  await keepLittle("home", "0123456");
+  const [client, alice, bob] = await Promise.all([devnet.client(), devnet.signer("alice"), devnet.signer("bob")]);
+  const write = (id: string, signer: Signer) => client.call({ id, method: "home/notes.write", args, signers: [signer] }, patient);
+  // It turns to its streams after its first stretch, which is empty. There it stands still, until they have ended.
+  const stopped = new Promise<() => void>((stop) => {
+    t.mock.method(Feeds.prototype, "next", () => new Promise<void>(stop), { times: 1 });
+  });
+  const next = client.history(bob, "home", { follow: true, signal: AbortSignal.timeout(300_000) }).next();
+  const resume = await stopped;
+
+  await write("missed", bob);
+  for (let n = 0; n < 40 || (await collect(client.history(bob, "home"))).length > 0; n++) {
+    await Promise.all([write(`filler-${n}`, alice), sleep(n < 40 ? 0 : 500)]);
+  }
+  await write("later", bob);
+  resume();
+  await assert.rejects(next, { code: "pruned" });
+});
+
+test("history that four validators keep is neither skipped nor called pruned while two of them are down", async () => {
+  const [client, alice] = await Promise.all([devnet.client(), devnet.signer("alice")]);
+  await keepLittle("away", "012");
   const ids = Array.from({ length: 40 }, (_, n) => `filler-${n}`);
   for (const id of ids) await client.call({ id, method: "away/notes.write", args, signers: [alice] }, patient);
   const listed = async (from?: string) => [

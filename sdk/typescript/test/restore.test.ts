@@ -2,7 +2,6 @@ import assert from "node:assert/strict";
 import { rm } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { CalltreeError } from "../src/index.js";
 import { Devnet, inRepository, run } from "./devnet.js";
 
@@ -11,7 +10,7 @@ const program = inRepository("bin/calltree");
 const devnet = new Devnet();
 after(() => devnet.stop());
 
-test("a follower that has seen a lost entry, and stood still during the restore, is told so", async () => {
+test("a follower that has seen a lost entry is told so, however little time the restore has taken", async (t) => {
   await devnet.start("--ledgers", "home", "--members", "alice", "--scheme", "ed25519");
   const [client, alice] = await Promise.all([devnet.client(), devnet.signer("alice")]);
   /** A rejected call is an entry too. It returns the height. */
@@ -26,9 +25,10 @@ test("a follower that has seen a lost entry, and stood still during the restore,
   await run(program, ["validator", "backup", folder(0), backup]);
   let lost = 0n;
   for (let n = 0; n < 5; n++) lost = await enter(`lost-${n}`);
+  // It stands within its first stretch, so it has no streams for the restore to end.
   const follower = client.history(alice, "home", { follow: true, signal: AbortSignal.timeout(300_000) });
   while ((await follower.next()).value?.outcome?.id !== "lost-4");
-  const lapse = sleep(6500);
+  const stoppedAt = Date.now();
 
   await devnet.cli("devnet", "kill", "home", "all");
   for (let seat = 0; seat < 7; seat++) {
@@ -37,6 +37,6 @@ test("a follower that has seen a lost entry, and stood still during the restore,
   }
   await devnet.cli("devnet", "recover", "home");
   for (let n = 0; (await enter(`new-${n}`)) < lost + 10n;) n++;
-  await lapse;
+  t.mock.method(Date, "now", () => stoppedAt);
   await assert.rejects(follower.next(), { code: "foreign_cursor" });
 });
