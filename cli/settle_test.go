@@ -75,7 +75,7 @@ func strandTwo(u user, receipts string) (shared, lone heldTree) {
 }
 
 func TestSettlingTheTreesOfARootThatIsGone(t *testing.T) {
-	_, dir := startDevnet(t, "--ledgers", "shop,bank,tax", "--members", "bob")
+	_, dir := startDevnet(t, "--ledgers", "shop,bank,tax", "--members", "bob,carol")
 	u, files := user{t, "-n " + dir}, t.TempDir()
 	deployShop(u, files)
 	shared, lone := strandTwo(u, files)
@@ -122,6 +122,7 @@ func TestSettlingTheTreesOfARootThatIsGone(t *testing.T) {
 	all := write(t, filepath.Join(files, "all"), receipts)
 	u.try(`verify %s shop/shop.sell {"ledgers":["bank","tax"]} --id %s --signers bob`, all, shared.ID).exits(0)
 	u.try(`verify %s shop/shop.sell {"ledgers":["tax"]} --id %s --signers bob`, all, lone.ID).exits(8)
+	testASplitIsNoVerdictOnAnotherCallWithItsID(u, all, lone.ID)
 	line := fmt.Sprintf(`{"id":%q,"method":"shop/shop.sell","args":{"ledgers":["tax"]}}`, lone.ID)
 	u.try("batch %s --as bob --patience 0", write(t, filepath.Join(files, "deal.jsonl"), line)).exits(8).says("1 split")
 	u.try(`call shop/shop.sell {"ledgers":[]} --as bob --id %s --json`, lone.ID).exits(6).
@@ -134,6 +135,22 @@ func TestSettlingTheTreesOfARootThatIsGone(t *testing.T) {
 	testTheExplorerListsASplitAsAFailure(u, lone.ID)
 	u.await("applied on every ledger", "status shop "+shared.ID+" --as bob")
 	u.await("shop has decided its tree "+lone.Serial+" otherwise", "health tax").exits(1)
+}
+
+// The file has the receipts of bob's split call on shop. The ids of another member, and of another root, are their own.
+func testASplitIsNoVerdictOnAnotherCallWithItsID(u user, file, id string) {
+	receipts := read(u.T, file) + u.try("events shop --as bob --receipts").stdout
+	const sale = `shop/shop.sell {"ledgers":[]}`
+	for _, call := range []struct {
+		terms, signer string
+		code          int
+	}{{sale, "carol", 0}, {"bank/none.sell", "bob", 3}} {
+		own := filepath.Join(u.TempDir(), "own")
+		u.try("call %s --as %s --id %s --receipt %s", call.terms, call.signer, id, own).exits(call.code)
+		write(u.T, own, read(u.T, own)+receipts)
+		u.try("verify %s %s --id %s --signers %s", own, call.terms, id, call.signer).exits(call.code)
+	}
+	u.try("verify %s %s --id %s --signers bob", file, sale, id).exits(1).says("other arguments")
 }
 
 func testTheExplorerListsASplitAsAFailure(u user, id string) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -70,15 +71,23 @@ func (d *deal) consider(entry view.Entry) {
 	}
 }
 
-// mayConcern reports whether an entry has the deal's id, or there are no terms. Another call's split is no verdict on the deal.
+// mayConcern reports whether an entry may be of the deal, or there are no terms. Another call's split is no verdict on the deal,
+// and an id names one call only for one submitter on one root.
 func (d *deal) mayConcern(entry view.Entry) bool {
-	switch {
-	case d.draft == nil:
+	if d.draft == nil {
 		return true
-	case entry.Call != nil:
-		return entry.Call.ID == d.draft.Call().Id
 	}
-	return entry.Event != nil && entry.Event.ID == d.draft.Call().Id
+	call := d.draft.Call()
+	root, _, _ := strings.Cut(call.Method, "/")
+	// A brief outcome does not say whose it is.
+	submitted := func(signers []string) bool { return len(signers) == 0 || signers[0] == call.Signers[0] }
+	switch {
+	case entry.Call == nil:
+		return entry.Event != nil && entry.Event.ID == call.Id && entry.Event.Root == root && submitted(entry.Event.Signers)
+	case len(entry.Call.Certified.Intent) > 0:
+		return d.draft.Match(entry.Call.Certified) == nil
+	}
+	return entry.Call.ID == call.Id && entry.Ledger == root && submitted(entry.Call.Certified.Signers)
 }
 
 func (d *deal) verdict(command *cobra.Command) error {
