@@ -21,13 +21,20 @@ func (s *session) withoutGone(ctx context.Context, ledgers []string) []string {
 	if err != nil || len(ledgers) == 1 {
 		return ledgers
 	}
-	ctx, cancel := context.WithTimeout(ctx, goneAfter)
+	wait := goneAfter
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, time.Until(deadline)/2) // The rest is for the command's own work.
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
+	// A refresh waits for every validator. One that hangs must not use up its ledger's time to answer.
+	refreshing, stop := context.WithTimeout(ctx, wait/2)
+	defer stop()
 	charters := make([]*wire.Inspection, len(ledgers))
 	var asking sync.WaitGroup
 	for i, ledger := range ledgers {
 		asking.Go(func() {
-			s.RefreshLedgers(ctx, ledger)
+			s.RefreshLedgers(refreshing, ledger)
 			charters[i], _ = watch.Charter(ctx, s.Client, asker, ledger)
 		})
 	}

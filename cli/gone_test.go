@@ -3,6 +3,7 @@ package cli_test
 import (
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 func TestALedgerThatHasGoneIsLeftOutOnlyOnceAllTheOthersHaveExpelledIt(t *testing.T) {
@@ -19,4 +20,19 @@ func TestALedgerThatHasGoneIsLeftOutOnlyOnceAllTheOthersHaveExpelledIt(t *testin
 	u.run("checkpoint")
 	u.decree("removal @all bob").says("of ledger bank", "of ledger tax").omits("of ledger shop")
 	u.try("health shop").exits(1)
+}
+
+func TestAGoneLedgerIsLeftOutThoughValidatorsHangAndTheTimeoutIsShort(t *testing.T) {
+	_, dir := startDevnet(t, "--ledgers", "shop,bank", "--members", "bob")
+	u := user{t, "-n " + dir}
+	u.decree("expel bank shop")
+	u.run("devnet pause shop all")
+	const hurried = "member list bob --timeout 3s"
+	r := u.try(hurried)
+	for deadline := time.Now().Add(patience); r.code != 0 && time.Now().Before(deadline); { // A slow machine may need more time.
+		r = u.try(hurried)
+	}
+	r.exits(0).says("shop does not answer, and is left out")
+	u.run("devnet pause bank 6")
+	u.await("shop does not answer, and is left out", "member list bob")
 }
