@@ -82,7 +82,8 @@ func (h *host) RawID() string { return h.segment.presence.Tree.Id }
 
 // checkOldKeys returns a fault if a method that has ended made a key from its id, found nothing there, and did not look under
 // the id's other form, where there is something.
-func (l *Ledger) checkOldKeys(s *segment) *wire.Fault {
+func (h *host) checkOldKeys() *wire.Fault {
+	l, s := h.ledger, h.segment
 	if l.oldContract(s.contract) == nil {
 		return nil
 	}
@@ -91,16 +92,28 @@ func (l *Ledger) checkOldKeys(s *segment) *wire.Fault {
 		return nil
 	}
 	owner, base := &s.presence.owner, s.contract+"/"
-	l.meter.spent += len(owner.Holds())
+	read := h.keysRead() // A peek leaves no hold.
+	l.meter.spent += len(owner.Holds()) + len(read)
+	var looked []hold.Target
 	for _, held := range owner.Holds() {
-		used := held.Target()
+		if held.TouchedBy(s.path) {
+			looked = append(looked, held.Target())
+		}
+	}
+	asked := map[hold.Target]bool{}
+	for _, key := range read {
+		if target := (hold.Target{Key: base + key}); !asked[target] {
+			looked, asked[target] = append(looked, target), true
+		}
+	}
+	for _, used := range looked {
 		key, ours := strings.CutPrefix(used.Key, base)
-		if !ours || !held.TouchedBy(s.path) || !strings.Contains(key, told) {
+		if !ours || !strings.Contains(key, told) {
 			continue
 		}
 		otherKey := strings.ReplaceAll(key, told, other)
 		switch twin := (hold.Target{Key: base + otherKey, Prefix: used.Prefix}); {
-		case owner.Has(twin) || l.isStored(used):
+		case owner.Has(twin) || asked[twin] || l.isStored(used):
 		case l.isStored(twin):
 			return l.fault(contract.Invalid, reason.KeyMissed, key, otherKey)
 		case l.holds.IsHeld(twin):
@@ -108,6 +121,20 @@ func (l *Ledger) checkOldKeys(s *segment) *wire.Fault {
 		}
 	}
 	return nil
+}
+
+// keysRead returns the key of each record that a segment has asked for, in this run or an earlier one.
+func (h *host) keysRead() (keys []string) {
+	for _, log := range [][]byte{h.segment.Log, h.written} {
+		for len(log) > 0 {
+			key, rest := cutField(log[1:])
+			if log[0] == 'g' {
+				keys = append(keys, string(key))
+			}
+			_, log = cutField(rest)
+		}
+	}
+	return keys
 }
 
 func (l *Ledger) isStored(target hold.Target) (found bool) {

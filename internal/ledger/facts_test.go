@@ -100,6 +100,23 @@ func TestAMethodCannotPassOverAKeyInTheOtherFormOfItsID(t *testing.T) {
 	}
 }
 
+func TestAPeekCountsAsLookingForAKey(t *testing.T) {
+	w := newWorld(t, "", nil)
+	w.restarts = true
+	w.runIn(2)
+	for _, id := range []string{"INV/1", "INV/2", "INV/3", "INV/4"} {
+		w.runAs("alice", id, "pay", "committed")
+	}
+	w.runIn(3)
+	w.runIn(limits.Format)
+	w.runAs("bob", "INV/1", "glance put again 1", "has used paid/INV/1")
+	w.runAs("bob", "INV/2", "glance call b [ put again 1 ]", "has used paid/INV/2")
+	w.runAs("bob", "INV/3", "glance peek paid/INV/3", "committed")
+	w.runAs("bob", "INV/4", "pay peek paid/INV/4", "committed")
+	w.runAs("bob", "INV/5", "glance", "committed")
+	w.wantKeys("b")
+}
+
 func TestAnIDCannotProbeAKeyThatNoRawIDMade(t *testing.T) {
 	w := newWorld(t, "", nil)
 	w.runIn(2)

@@ -61,7 +61,7 @@ func (l *Ledger) run(s *segment) ending {
 	}
 	value, panicked := h.call(program)
 	if !h.inside && h.fault == nil && (h.forward != nil || !h.over && panicked == nil) {
-		if fault := l.checkOldKeys(s); fault != nil {
+		if fault := h.checkOldKeys(); fault != nil {
 			return ending{fault: fault}
 		}
 	}

@@ -97,6 +97,10 @@ func (r *scriptRun) step(verb string) {
 			r.Reject("duplicate", "it has been paid")
 		}
 		r.Put("paid/"+r.ID(), []byte("{}"))
+	case "glance":
+		if r.Get("paid/"+r.ID(), contract.Unlocked) != nil {
+			r.Reject("duplicate", "it has been paid")
+		}
 	case "list":
 		r.see("%d", len(r.Scan("paid/"+r.ID(), "", 1)))
 	case "delete":
