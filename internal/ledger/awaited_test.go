@@ -72,6 +72,19 @@ func TestEachCommitAwaitsItsOwnParticipantsUntilTheyHaveAppliedIt(t *testing.T) 
 	}
 }
 
+func TestACommitAwaitsTheNewestEpochOfEachParticipant(t *testing.T) {
+	w := newWorld(t, "b f 0\nc f 0", nil)
+	for rotations := range uint64(3) {
+		id := fmt.Sprint("t", rotations)
+		w.submit(w.fresh(id, "a", "call b [ add f 1 ] call c [ add f 1 ]"))
+		w.settle()
+		if got := w.awaitedBy(id); len(got) != 2 || got[0].Epoch != rotations || got[1].Epoch != 0 {
+			t.Fatalf("after %d rotations of b, a commit awaits %v", rotations, got)
+		}
+		w.rotate(w.ledger("b"), uint32(rotations))
+	}
+}
+
 func TestALedgerThatDropsACommitNeverSaysThatItHasAppliedIt(t *testing.T) {
 	for _, commit := range []bool{false, true} {
 		w := newWorld(t, "b f 0\nc f 0", nil)
