@@ -35,6 +35,9 @@ func TestDescribeAndReviewShowWhatALedgerRuns(t *testing.T) {
 	u.decree("contract east greeter --source %s", file)
 	u.await("goodbye", "describe east --contract greeter")
 	u.run("review %s", proposal).says("the same as version 2")
+	u.decree("contract east greeter --source %s --height 1000000", file).says("greeter version 3")
+	u.decree("contract east greeter --source %s --version 2", file) // That calls version 3 off, and its number stays used.
+	u.decree("contract east greeter --source %s", file).says("greeter version 4")
 	u.run("devnet kill east all")
 	u.run("review %s", proposal).says("return 'goodbye'", "has not been compared")
 }

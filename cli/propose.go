@@ -381,14 +381,20 @@ type activation struct {
 	height           uint64
 }
 
-func (a activation) fill(app App, proposal *wire.Proposal, now standing) error {
-	var present uint32
-	for _, active := range now.Contracts {
-		if active.Name == a.name {
-			present = active.Version
-		}
+func versionAmong(versions []*wire.ContractVersion, name string) uint32 {
+	if i := slices.IndexFunc(versions, func(v *wire.ContractVersion) bool { return v.Name == name }); i >= 0 {
+		return versions[i].Version
 	}
-	contract := &wire.ContractVersion{Name: a.name, Version: cmp.Or(a.version.Value, present+1)}
+	return 0
+}
+
+func (a activation) fill(app App, proposal *wire.Proposal, now standing) error {
+	present := versionAmong(now.Contracts, a.name)
+	last := present
+	if a.sourceFile != "" { // A source needs a number that has never been enacted. A built-in version may be enacted again.
+		last = max(present, versionAmong(now.HighestVersions, a.name))
+	}
+	contract := &wire.ContractVersion{Name: a.name, Version: cmp.Or(a.version.Value, last+1)}
 	var source []byte
 	err := request.CheckName("contract name", a.name)
 	switch {

@@ -20,6 +20,13 @@ func (l *Ledger) Inspect() *wire.Inspection {
 		Validators: c.Validators, Rotation: c.Rotation, NextProposal: c.Enacted, Limits: c.Limits, Contracts: c.Contracts,
 		Undecided: uint32(l.undecided()), Unacknowledged: uint32(len(l.unapplied)), Queued: uint32(l.meter.queued), Members: c.Members,
 	}
+	highest := map[string]uint32{}
+	for _, known := range c.Known {
+		highest[known.Name] = max(highest[known.Name], known.Version)
+	}
+	for _, name := range slices.Sorted(maps.Keys(highest)) {
+		inspection.HighestVersions = append(inspection.HighestVersions, &wire.ContractVersion{Name: name, Version: highest[name]})
+	}
 	for _, p := range l.peers {
 		inspection.Peers = append(inspection.Peers, &wire.PeerState{
 			Ledger: p.Peer(), Epoch: p.Validators.Epoch, Suspected: p.Suspected, RoundTripMs: p.RoundTripMs,

@@ -42,7 +42,7 @@ func agreedCharter(reports []*wire.Inspection) *wire.Inspection {
 	for i, r := range reports {
 		charters[i] = &wire.Inspection{
 			Ledger: r.Ledger, NextProposal: r.NextProposal, Limits: r.Limits, Contracts: r.Contracts, Members: r.Members,
-			Rotation: r.Rotation,
+			Rotation: r.Rotation, HighestVersions: r.HighestVersions,
 		}
 		for _, peer := range r.Peers {
 			charters[i].Peers = append(charters[i].Peers, &wire.PeerState{Ledger: peer.Ledger, Epoch: peer.Epoch, Expelled: peer.Expelled})
