@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -32,6 +33,17 @@ func TestFilesThatPassBetweenParties(t *testing.T) {
 			draft := filepath.Join(folder, fmt.Sprint(n))
 			u.run("prepare %s --signers alice,bob,auditor --contract-version 1 --out %s", payWest, draft)
 			u.together("sign --as alice "+draft, "sign --as bob "+draft, "sign --as auditor "+draft)
+			u.run("show %s --json", draft).says(`"missing":[]`)
+		}
+	})
+
+	t.Run("a signature reaches the draft through a link", func(t *testing.T) {
+		u := user{t, u.flags}
+		for n := range 10 {
+			draft, link := filepath.Join(t.TempDir(), "draft"), filepath.Join(folder, fmt.Sprint("link", n))
+			u.run("prepare %s --signers alice,bob --contract-version 1 --out %s", payWest, draft)
+			must(t, os.Symlink(draft, link))
+			u.together("sign --as alice "+draft, "sign --as bob "+link)
 			u.run("show %s --json", draft).says(`"missing":[]`)
 		}
 	})

@@ -40,8 +40,17 @@ func WriteNew(path string, data []byte, mode fs.FileMode) error {
 	return SyncDir(filepath.Dir(path))
 }
 
-// Replace writes a file all at once, whether it exists or not.
+// Target returns the file that a path leads to through symbolic links, or the path itself if there is none.
+func Target(path string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		return target
+	}
+	return path
+}
+
+// Replace writes a file all at once, whether it exists or not. A symbolic link to it stays one.
 func Replace(path string, data []byte, mode fs.FileMode) error {
+	path = Target(path)
 	if err := maybe.WriteFile(path, data, mode); err != nil {
 		return err
 	}
