@@ -18,6 +18,7 @@ func TestALedgerThatHasGoneIsLeftOutOnlyOnceAllTheOthersHaveExpelledIt(t *testin
 	u.await("shop does not answer, and is left out", "health").exits(0)
 	u.run("in-doubt").says("None.")
 	u.run("checkpoint")
+	u.run("inbox --as bob").says("shop does not answer, and is left out", "No drafts wait for bob on bank, tax.")
 	u.decree("removal @all bob").says("of ledger bank", "of ledger tax").omits("of ledger shop")
 	u.try("health shop").exits(1)
 }

@@ -111,9 +111,9 @@ A DRAFT is named by its fingerprint as this lists it, or, except for signing, by
 		if err != nil {
 			return err
 		}
-		drafts, err := s.inboxes(ctx, member, *ledgers, ended, nil)
+		drafts, read, err := s.inboxes(ctx, member, *ledgers, ended, nil)
 		if len(drafts) == 0 && err == nil && !*asJSON {
-			fmt.Fprintf(s.notes, "No drafts wait for %s.\n", member.Name)
+			fmt.Fprintf(s.notes, "No drafts wait for %s on %s.\n", member.Name, strings.Join(read, ", "))
 		}
 		return errors.Join(s.listShared(drafts, *asJSON), err)
 	})
@@ -125,45 +125,52 @@ func ledgerFlag(command *cobra.Command) *[]string {
 	return command.Flags().StringSlice("ledger", nil, "look only on these root `ledgers` (default all)")
 }
 
-// inboxes asks ledgers side by side, and returns what it has along with any errors. It stops at a draft that is enough.
+// inboxes asks ledgers side by side, and returns what it has, and which have answered, along with any errors. It stops at a draft
+// that is enough.
 func (s *session) inboxes(
 	ctx context.Context, member client.Signer, ledgers []string, ended bool, enough func(*client.SharedDraft) bool,
-) (drafts []*client.SharedDraft, _ error) {
+) (drafts []*client.SharedDraft, read []string, _ error) {
 	type reply struct {
+		ledger string
 		drafts []*client.SharedDraft
 		err    error
 	}
 	if ledgers = slices.Compact(slices.Sorted(slices.Values(ledgers))); len(ledgers) == 0 {
-		ledgers = s.Trust().Ledgers()
+		ledgers = s.withoutGone(ctx, s.Trust().Ledgers())
 	}
 	replies := make(chan reply, len(ledgers))
 	for _, name := range ledgers {
 		ledger, err := s.ledgerOf(name)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		go func() {
 			drafts, err := s.Inbox(ctx, member, ledger, ended)
-			replies <- reply{drafts, err}
+			replies <- reply{ledger, drafts, err}
 		}()
 	}
 	var failures, strangerTo []error
 	for range ledgers {
 		r := <-replies
 		if failure, ok := errors.AsType[*client.Error](r.err); ok && failure.Code == contract.Unauthorized {
-			strangerTo = append(strangerTo, r.err)
-			continue
+			// Validators say which it is only in words. A member whose key is turned down may well have drafts there.
+			if strings.HasSuffix(failure.Reason, member.Name+" is not a member") {
+				strangerTo = append(strangerTo, r.err)
+				continue
+			}
+			r.err = notAsked(r.err)
 		}
-		drafts, failures = append(drafts, r.drafts...), append(failures, r.err)
+		drafts, read, failures = append(drafts, r.drafts...), append(read, r.ledger), append(failures, r.err)
 		if enough != nil && slices.ContainsFunc(r.drafts, enough) {
-			return drafts, nil
+			return drafts, read, nil
 		}
 	}
 	if len(strangerTo) == len(ledgers) {
-		return nil, notAsked(strangerTo[0])
+		return nil, nil, notAsked(strangerTo[0])
 	}
 	slices.SortStableFunc(drafts, func(a, b *client.SharedDraft) int { return a.Sent.Compare(b.Sent) })
-	return drafts, errors.Join(failures...)
+	slices.Sort(read)
+	return drafts, read, errors.Join(failures...)
 }
 
 func (s *session) listShared(drafts []*client.SharedDraft, asJSON bool) error {
@@ -215,7 +222,7 @@ func (app App) inInbox(
 		fingerprinted := func(d *client.SharedDraft) bool {
 			return len(name) >= fingerprintDigits && strings.HasPrefix(fmt.Sprintf("%x", d.Digest()), strings.ToLower(name))
 		}
-		drafts, err := s.inboxes(ctx, member, *ledgers, true, fingerprinted)
+		drafts, read, err := s.inboxes(ctx, member, *ledgers, true, fingerprinted)
 		if err != nil {
 			return notAsked(err)
 		}
@@ -224,7 +231,7 @@ func (app App) inInbox(
 		}
 		switch drafts = slices.DeleteFunc(drafts, func(d *client.SharedDraft) bool { return d.Call().Id != name }); {
 		case len(drafts) == 0:
-			return usageError("the inbox of %s has no draft %.80q", member.Name, name)
+			return usageError("the inbox of %s has no draft %.80q on %s", member.Name, name, strings.Join(read, ", "))
 		case !byID:
 			return usageError("name the draft by the fingerprint that you were shown, since another could have been sent under its id")
 		case len(drafts) > 1:

@@ -61,6 +61,17 @@ func TestCoSigningThroughTheInbox(t *testing.T) {
 		t.Errorf("two deals of 100 paid %d", got)
 	}
 	testVerifyAgainstTerms(bob, dir, path)
+
+	send("unseen", "alice,bob")
+	rekeyed := t.TempDir()
+	write(t, filepath.Join(rekeyed, "genesis.pb"), read(t, filepath.Join(dir, "genesis.pb")))
+	user{T: t}.run("member init bob %s", rekeyed)
+	u.decree("key west %s", filepath.Join(rekeyed, "members", "bob.json"))
+	bob = user{t, "-n " + rekeyed}
+	bob.await("No drafts wait for bob on west.", "inbox --as bob --ledger west")
+	bob.try("inbox --as bob").exits(5).says("east", "is not the key of bob").omits("No drafts")
+	u.decree("removal east bob")
+	bob.await("No drafts wait for bob on west.", "inbox --as bob").exits(0)
 }
 
 func testVerifyAgainstTerms(u user, dir string, path func(string) string) {

@@ -7,7 +7,7 @@
 **Cause.** Those commands ask every ledger in the network folder, and a founder is in the genesis.
 
 **Fix.** They leave out, with a note, a ledger that does not answer and that every peer which does answer has expelled. One that is named is still asked.
-A model that tested this found the same in `in-doubt` and `checkpoint`, which now do likewise.
+A model that tested this found the same in `in-doubt` and `checkpoint`, which now do likewise. So does `inbox`, in which another found it.
 
 **Test.** `TestALedgerThatHasGoneIsLeftOutOnlyOnceAllTheOthersHaveExpelledIt` in `cli`.
 
