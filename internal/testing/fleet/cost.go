@@ -95,7 +95,17 @@ func (r *replica) noteUsed(bytes int) {
 // checkReads allows for the blocks that the engine has read and that wait to be executed. A peer pays for what it is sent,
 // so any other read would be work that it can cause for nothing.
 func (r *replica) checkReads() {
-	if r.honest() && !r.reading && r.unusedBytes > 2*simplex.Deliveries*(r.largestBlock+smallBytes) {
+	if r.honest() && !r.reading && r.unusedBytes > 2*simplex.Deliveries*(r.largestBlock+smallBytes)+r.waitingBytes() {
 		r.Violate(Thrifty, "%s has read %d bytes of its log to no purpose", r.member.Name, r.unusedBytes)
 	}
+}
+
+// waitingBytes allows for waiting blocks that are larger than any that has been executed. A leader proposes only a few blocks
+// ahead, so the allowance soon lapses.
+func (g *group) waitingBytes() int {
+	largest := g.largestBlock
+	for _, b := range g.chain[max(len(g.chain)-1-simplex.Deliveries, 0):] {
+		largest = max(largest, b.proposed)
+	}
+	return simplex.Deliveries * (largest - g.largestBlock)
 }

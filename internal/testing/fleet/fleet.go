@@ -149,6 +149,8 @@ type block struct {
 	*ledger.Result
 	at     time.Duration
 	byLiar bool
+	// proposed is the size of the largest payload that was proposed while it was the last.
+	proposed int
 	// certificate is the first that an honest validator had.
 	certificate *wire.Certificate
 }

@@ -28,6 +28,8 @@ type machine struct {
 	retired   bool
 	// confirmedMs is when the last restore was made that it has had confirmed. A rewound disk may forget that.
 	confirmedMs int64
+	// signed is the highest block that it has executed, and so signed, while no restore held it back.
+	signed uint64
 	// While it is paused, what falls due waits in stalled.
 	pauses  int
 	stalled []func()

@@ -189,6 +189,9 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, _ time.Time) (*dr
 		r.Tally["blocks that others had checked"]++
 	}
 	result := must(r.ledger.Run(block))
+	if r.disk.restoredMs == 0 {
+		r.signed = max(r.signed, result.View.Height)
+	}
 	if r.payload, r.block = payload, block; r.honest() && result.View.Height == uint64(len(r.chain)) {
 		r.noteAhead(payload, result)
 	}
@@ -298,8 +301,9 @@ func (p proposer) Propose() []byte {
 		if r.liar.does(proposesForgeries) {
 			r.vouchFalsely(payload)
 		}
-		return payload
+	} else {
+		r.group.honest[sha256.Sum256(payload)] = true
 	}
-	r.group.honest[sha256.Sum256(payload)] = true
+	r.tip().proposed = max(r.tip().proposed, len(payload))
 	return payload
 }

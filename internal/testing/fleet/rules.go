@@ -104,9 +104,10 @@ func (r *replica) checkCertificate(height uint64, certificate *wire.Certificate)
 	b.certificate = certificate
 	for _, seat := range certify.Seats(certificate.Signers) {
 		signer := r.find(claim.Set.Validators[seat])
-		// A twin that was not restored may have kept shares from before.
+		// A twin that was not restored may have kept shares from before, and other clocks may have dated their block past the restore.
 		d, executedMs := signer.disk, testbed.StartMs+(b.at+signer.offset).Milliseconds()
-		isNew := b.View.TimeMs >= d.restoredMs || d.firstNew != 0 && height >= d.firstNew && executedMs > d.restoredMs
+		isNew := b.View.TimeMs >= d.restoredMs && height > signer.signed ||
+			d.firstNew != 0 && height >= d.firstNew && executedMs > d.restoredMs
 		if signer.honest() && d.restoredMs != 0 && d.restoredMs != signer.confirmedMs && isNew {
 			r.Violate(Restored, "%s has signed block %d", signer.member.Name, height)
 		}
