@@ -19,6 +19,8 @@ const (
 	// An offer is closed once it has this many requests or bytes.
 	offerRequests = 1024
 	offerBytes    = 256 << 10
+	// offersPerGap is how many a follower sends its leader in each gap. It can save up one gap's worth.
+	offersPerGap = 4
 )
 
 var errFalseRequest = errors.New("it forwarded a request whose signature is false")
@@ -40,9 +42,13 @@ func (m *Machine) Submit(now time.Time, requests []pool.Request) []bool {
 
 // passRequests gives the leader what a follower holds, once, and as fast as blocks take it. More would only wait there, and
 // the follower's votes would wait behind it on the way.
+//
+// The leader checks each offer before it reads on, and that has a fixed cost. So requests that come close together share offers.
 func (m *Machine) passRequests() {
-	for m.pool.Unproposed() && m.pool.Proposed() < m.links.window() && m.leader >= 0 && !m.leads() {
-		m.forward(m.pool.Propose(offerRequests, m.links.window()-m.pool.Proposed()), m.toLeader())
+	l := &m.links
+	for m.pool.Unproposed() && m.pool.Proposed() < l.window() && m.leader >= 0 && !m.leads() && m.due(l.passAt) {
+		m.forward(m.pool.Propose(offerRequests, l.window()-m.pool.Proposed()), m.toLeader())
+		l.passAt = later(l.passAt, m.now.Add(-m.Gap())).Add(m.Gap() / offersPerGap)
 	}
 }
 

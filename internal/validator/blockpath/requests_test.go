@@ -113,3 +113,22 @@ func TestQueuedWorkGoesOneBlockAtATimeWithNoGap(t *testing.T) {
 	}
 	w.wantNoComplaint()
 }
+
+// The leader checks one offer after another, and a follower's votes wait behind them.
+func TestCallsThatComeCloseTogetherShareOffers(t *testing.T) {
+	const calls, gaps = 100, 2
+	w := newWorld(t)
+	w.cash.await(w.cash.seat(3).submit("alice", "put"), crossing)
+	w.run(time.Second)
+	w.forget()
+	var last string
+	for n := range calls {
+		if last = w.cash.seat(3).submit("alice", "put"); n == 0 && w.messages[mesh.Pool] != 1 {
+			t.Error("the first call was held back")
+		}
+		w.run(gaps * leastGap / calls)
+	}
+	if w.cash.await(last, crossing); w.messages[mesh.Pool] > 16 {
+		t.Errorf("%d calls went in %d offers", calls, w.messages[mesh.Pool])
+	}
+}

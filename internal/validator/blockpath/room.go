@@ -36,8 +36,8 @@ type links struct {
 	latency, sending time.Duration
 	sent             int
 
-	// showAt is when late requests may next be shown to the other validators.
-	showAt time.Time
+	// passAt is when requests may next be passed to the leader, and showAt when late ones may be shown to the other validators.
+	passAt, showAt time.Time
 
 	// ordered is about how many bytes the present leader's blocks have had in the last two patiences, as of executedAt.
 	ordered    int
