@@ -13,6 +13,7 @@ import (
 func TestOnlyCommitsAreAcknowledgedAtOnceWhileAPeerIsInTouch(t *testing.T) {
 	w := newWorld(t, "", nil)
 	a, b := w.ledger("a"), w.ledger("b")
+	w.meet()
 	// A dry run ends with an abort.
 	play := func(id string) (answers int) {
 		before := len(b.Sent("a"))

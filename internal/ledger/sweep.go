@@ -124,7 +124,7 @@ func (l *Ledger) watchPeers() {
 		if other.Interest > 0 || doubt && other.Used() {
 			other.Probe(now)
 		}
-		if other.Watch(now) {
+		if other.Watch(l.format(), now) {
 			l.lose(other)
 		}
 	}

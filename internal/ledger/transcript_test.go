@@ -23,7 +23,9 @@ func TestTranscripts(t *testing.T) {
 			for i := range worlds {
 				if d.Cmd == "begin" {
 					worlds[i] = newWorld(t, d.Input, scanLimits(t, d))
-					worlds[i].restarts = i == 1
+					if worlds[i].restarts = i == 1; d.HasArg("met") {
+						worlds[i].meet()
+					}
 				} else {
 					worlds[i].log = nil
 					worlds[i].play(t, d)

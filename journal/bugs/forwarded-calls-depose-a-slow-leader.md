@@ -11,5 +11,5 @@ the link's next message, and each check took 18 ms however few calls it had. So 
 
 **Cost.** A call that reaches a follower just behind several others waits there for up to a quarter of a gap.
 
-**Test.** `TestCallsThatComeCloseTogetherShareOffers`. In a build that made every world such a burst on the slowest machines, 8 of the first 29 seeds lost an honest leader before the fix, and none of 120 after it.
+**Test.** `TestCallsThatComeCloseTogetherShareOffers` and `TestWholeValidatorsOnTheSlowestMachines`. In a build that made every world such a burst on the slowest machines, 8 of the first 29 seeds lost an honest leader before the fix, and none of 120 after it.
 The lost term was not reproduced on real processes.

@@ -67,9 +67,13 @@ func (s *Stream) Late(activeMs int64) bool {
 	return s.Silence(activeMs) > limits.StallMs+2*s.RoundTripMs
 }
 
-// Watch reports whether the peer has just become suspected.
-func (s *Stream) Watch(activeMs int64) bool {
-	if s.Suspected || s.Silence(activeMs) <= min(limits.SuspectAfterMs+2*s.RoundTripMs, limits.SuspectCapMs) {
+// Watch reports whether the peer has just become suspected. One whose round trip is not known may well be slow or distant.
+func (s *Stream) Watch(format uint32, activeMs int64) bool {
+	trip := s.RoundTripMs
+	if format >= 4 && trip == 0 {
+		trip = limits.UnknownRoundTrip
+	}
+	if s.Suspected || s.Silence(activeMs) <= min(limits.SuspectAfterMs+2*trip, limits.SuspectCapMs) {
 		return false
 	}
 	s.Suspected = true

@@ -122,6 +122,7 @@ const (
 	SuspectAfterMs    = 1400   // plus two round trips
 	SuspectCapMs      = 6000
 	SlowestRoundTrip  = 5000 // a slower acknowledgement is an outage, and teaches nothing
+	UnknownRoundTrip  = 800  // is assumed of a peer until one has been measured
 	CheckpointEveryMs = 4000
 	BusyCheckpointMs  = 12_000
 	OldHoldMs         = 2000

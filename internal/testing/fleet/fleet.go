@@ -44,6 +44,8 @@ type Config struct {
 	// Burst is how many bytes of large calls the clients will send at once. Siege has two liars flood each ledger.
 	Burst int
 	Siege bool
+	// Slowest makes every machine as slow as any can be.
+	Slowest bool
 	// Execute runs each block on the user's own copy of its ledger, just before the first validator does.
 	Execute func(name string, payload []byte, block *ledger.Block) *ledger.Result
 	// Violate reports a broken rule, and Tally counts the cases that were reached.
@@ -96,8 +98,8 @@ type climate struct {
 // megabit is a megabit a second, in bytes.
 const megabit = 125_000
 
-// leastUnit is the unit of a machine that never waits for a CPU.
-const leastUnit = 50 * time.Microsecond
+// leastUnit is the unit of a machine that never waits for a CPU, and greatestUnit that of the slowest.
+const leastUnit, greatestUnit = 50 * time.Microsecond, 3 * time.Millisecond
 
 // The work of a machine, in units.
 const (
@@ -161,12 +163,15 @@ func New(config Config) *Fleet {
 	const µs, ms = time.Microsecond, time.Millisecond
 	f.near = pick(f, 50*µs, 50*µs, ms, 3*ms, 12*ms, 40*ms)
 	f.across = max(f.near, pick(f, 0, 0, 10*ms, 60*ms))
-	f.unit = pick(f, 20*µs, 50*µs, 50*µs, 300*µs, ms, 3*ms)
+	f.unit = pick(f, 20*µs, 50*µs, 50*µs, 300*µs, ms, greatestUnit)
 	f.skew, f.leastGap, f.keptCheckpoints = pick(f, 0, 5*ms, 100*ms), pick(f, 5*ms, 25*ms, 50*ms), pick(f, 1, 2, 1000)
 	f.heavyBlocks, f.uplink = f.chance(50), pick(f, 0, 1000*megabit, 100*megabit)
 	f.checkpointSyncs = leastCheckpointSyncs + f.IntN(mostCheckpointSyncs-leastCheckpointSyncs+1)
 	if f.Burst > 0 && !f.Siege {
 		f.uplink = 100 * megabit
+	}
+	if f.Slowest {
+		f.unit = greatestUnit
 	}
 	if f.Trial {
 		f.near, f.unit, f.leastGap = 50*µs, leastUnit, 5*ms

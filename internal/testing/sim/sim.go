@@ -59,6 +59,8 @@ type world struct {
 	story io.Writer
 	// sharpBurst asks for a world with no fault, whose clients send megabytes all at once. Few seeds draw one by themselves.
 	sharpBurst bool
+	// slowest puts that burst, or one of many smaller calls, on the slowest machines, where nothing fails and nobody lies.
+	slowest bool
 
 	// nodes are the healthy ledgers. ledgers adds the rogue's, if there is a rogue.
 	nodes, ledgers []*node

@@ -57,6 +57,12 @@ func (w *world) drawWholePlan() plan {
 	}
 	p.calmMs = testbed.StartMs + p.loadMs + p.longestMs
 	p.lies, p.recoveryMs = p.trial || p.siege || w.chance(55), 3*60_000
+	if w.slowest {
+		if p.lies = false; w.chance(50) {
+			p.callCount, p.padding = 1000, 2000
+		}
+		return p
+	}
 	if p.lies && !p.trial && !p.siege && w.chance(15) {
 		p.faults = []func(){sync.OnceFunc(func() { w.fleet.Forget(milliseconds(w.faultMs())) })}
 		return p
@@ -148,7 +154,7 @@ func (w *world) startFleet() {
 	w.aheadMs = honestSkewMs
 	w.fleet = fleet.New(fleet.Config{
 		Rand: w.Rand, Agenda: &w.agenda, Keys: w.keys, Ledgers: configs, Lies: w.lies, Trial: w.trial,
-		Burst: w.callCount * w.padding, Siege: w.siege,
+		Burst: w.callCount * w.padding, Siege: w.siege, Slowest: w.slowest,
 		Tally: w.tally, Story: w.story,
 		Execute: func(name string, payload []byte, block *ledger.Block) *ledger.Result {
 			return w.nodeNamed(name).follow(payload, block)

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/internal/testing/fleet"
-	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 var (
@@ -54,14 +53,11 @@ func TestWholeValidatorsUnderASharpBurst(t *testing.T) {
 	}, nil)
 }
 
-// Seeds shift with every change, so this takes the first that fails. About one in thirty does.
-func TestNoBurstHasASlowLedgerSuspected(t *testing.T) {
-	t.Parallel()
-	var verdict error
-	for seed := uint64(17); seed < 217 && verdict == nil; seed++ {
-		_, verdict = run(seed, &world{keys: fleet.Cheap(), story: story(), sharpBurst: true})
-	}
-	knownbug.Expect(t, verdict, "which is only slow")
+// Such bursts are the likeliest to have a slow ledger suspected, or a slow leader deposed.
+func TestWholeValidatorsOnTheSlowestMachines(t *testing.T) {
+	runSeeds(t, 2**burstCount, 0, func(seed uint64) (Tally, error) {
+		return run(seed, &world{keys: fleet.Cheap(), story: story(), sharpBurst: true, slowest: true})
+	}, nil)
 }
 
 func TestWholeValidatorsWithBLS(t *testing.T) { runSeeds(t, *blsCount, 1000, runBLS, wholeCases) }
