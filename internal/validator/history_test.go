@@ -142,6 +142,27 @@ func TestHistoryOutlastsRotationsThatAreQuickerThanCopying(t *testing.T) {
 	c.wantHistory(client.Range{})
 }
 
+func TestAKeeperFinishesThoughEverySeatThatItKnewWasReplacedWhileItWasDown(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	c.start(c.seats...)
+	c.add(0)
+	keeper := c.rotate(0)
+	c.until("the leaver has erased its keys", keeper.erased.Load)
+	c.stop(keeper)
+	var leavers []*seated
+	for seat := range limits.Seats {
+		leavers = append(leavers, c.rotate(seat))
+	}
+	c.watchdog.Reset(patience)
+	for _, v := range leavers { // No seat then wants anything of a keeper.
+		c.must(v.wait())
+	}
+	keeper.Keys = certify.Keys{}
+	c.start(keeper)
+	c.must(keeper.wait())
+}
+
 func TestHistoryUpToACheckpointSurvivesAPowerCutOfAllSeven(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")

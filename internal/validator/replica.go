@@ -140,7 +140,7 @@ func (r *replica) run() {
 	view := r.driver.View()
 	r.Log.Info("starting", "height", view.Height, "epoch", view.Validators.GetEpoch(), "seat", view.Validators.Seat(r.self[:]))
 	r.current.Store(r)
-	r.driver.Run(r.watchSpace, r.backfill.Run, r.showHandovers, func(ctx context.Context) error {
+	r.driver.Run(r.watchSpace, r.backfill.Run, r.showHandovers, r.visitKeepers, func(ctx context.Context) error {
 		<-ctx.Done()
 		r.current.Store(nil)
 		return nil

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/keeper"
@@ -24,6 +25,8 @@ import (
 
 const (
 	retirementCheckEvery = 500 * time.Millisecond
+	// A seat calls on those who held it long ago ever more rarely, since most of them have finished.
+	firstVisit, lastVisit, visitTimeout = time.Second, 10 * time.Minute, 5 * time.Second
 	// retiredFile holds a nodepb.Retirement. It is written before the keys are erased, so that a restart needs none.
 	retiredFile = "retired"
 	// reservedFile becomes retiredFile. It takes its room beforehand, since the disk may be full by then.
@@ -178,4 +181,35 @@ func (r *replica) askKeeper(ctx context.Context, key mesh.Key, asked *nodepb.Pas
 		}
 	}
 	return nil
+}
+
+// visitKeepers shows the handovers to those who once had this validator's seat, if too few of the seats that they knew are left
+// to be sure of an answer. A keeper that was down meanwhile has no other way to find the ledger, and could never finish.
+func (r *replica) visitKeepers(ctx context.Context) error {
+	for began := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(min(firstVisit+time.Since(began)/3, lastVisit)):
+		}
+		now := r.driver.View().Validators
+		seat := now.Seat(r.self[:])
+		for epoch := uint64(0); seat >= 0 && epoch < now.GetEpoch() && ctx.Err() == nil; epoch++ {
+			held, known := r.validatorsOf(epoch).GetValidators()[seat], r.validatorsOf(epoch+1)
+			if known.Seat(held.GetNodeKey()) < 0 && sharedSeats(known, now) <= limits.Faulty {
+				ctx, cancel := context.WithTimeout(ctx, visitTimeout)
+				r.askKeeper(ctx, mesh.Key(held.GetNodeKey()), new(nodepb.Past))
+				cancel()
+			}
+		}
+	}
+}
+
+func sharedSeats(a, b *wire.ValidatorSet) (shared int) {
+	for _, v := range a.GetValidators() {
+		if b.Seat(v.GetNodeKey()) >= 0 {
+			shared++
+		}
+	}
+	return shared
 }
