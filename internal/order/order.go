@@ -32,8 +32,9 @@ type Block struct {
 	Signed []byte
 	// Packed is the size in which the payload was sent, or 0 if the engine does not compress.
 	Packed int
-	// Behind is how many later blocks are known to be final.
+	// Behind is how many later blocks are known to be final, and Age is how long that news has waited for this validator.
 	Behind uint64
+	Age    time.Duration
 }
 
 // Anticipation is the block after the last one that was delivered, before it is final. It is on this validator's disk.

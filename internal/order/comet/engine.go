@@ -147,7 +147,7 @@ func (e *engine) Receive(from order.NodeKey, data []byte) {
 		e.Log.Debug("bad ordering message", "error", err)
 	case message.GetFetch() != nil:
 		e.fetches.put(from, message.Height)
-	case !e.inbox.put(envelope{from, message, len(data)}):
+	case !e.inbox.put(envelope{from, message, len(data), time.Now()}):
 		e.Connected(from)
 	}
 }

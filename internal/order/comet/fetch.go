@@ -17,6 +17,11 @@ type fetch struct {
 	gained  int // decisions that it has sent
 	began   time.Time
 	timeout <-chan time.Time
+	// run has the decisions that are proved and not yet saved, and bytes is what they count for. They are saved together, since
+	// with a sync for each, a slow disk would fall ever further behind, and stop the ledger once it was needed.
+	run   []*cometpb.Decision
+	bytes int
+	epoch uint64 // whose set has proved the run
 }
 
 func (r *replica) isAhead(p *peer) bool { return p.height > r.chain.height }
@@ -53,31 +58,66 @@ func (r *replica) startFetch() {
 
 // endFetch rests the source in proportion to the time it took for each block, so that slow and lying peers waste little.
 // Its height is forgotten, unless it has just sent its last decision.
-func (r *replica) endFetch(height uint64) {
+func (r *replica) endFetch(height uint64) error {
 	source := r.fetch.source
 	perBlock := time.Since(r.fetch.began) / time.Duration(max(r.fetch.gained, 1))
+	if err := r.decideFetched(); err != nil {
+		return err
+	}
 	source.height, source.restUntil = height, time.Now().Add(slownessPenalty*perBlock)
 	r.fetch = fetch{}
 	r.startFetch()
+	return nil
 }
 
 func (r *replica) receiveDecision(from *peer, decision *cometpb.Decision) error {
 	if from != r.fetch.source {
 		return nil
 	}
-	if decision.Height == r.chain.height && r.chain.proves(decision) {
-		r.fetch.gained++
-		if err := r.decide(decision); err != nil {
+	taken := decision.Height < r.chain.height || r.gather(decision)
+	if !taken && len(r.fetch.run) > 0 { // The run may be full, or end with a handover.
+		if err := r.decideFetched(); err != nil {
 			return err
 		}
+		taken = decision.Height < r.chain.height || r.gather(decision)
 	}
 	switch {
-	case decision.Height >= r.chain.height:
-		r.endFetch(0)
+	case !taken:
+		return r.endFetch(0)
 	case decision.Last:
-		r.endFetch(from.height)
+		return r.endFetch(from.height)
 	}
 	return nil
+}
+
+// gather adds a decision to the run, if there is room, it is the next, and the present set proves it.
+func (r *replica) gather(decision *cometpb.Decision) bool {
+	c := r.chain
+	if c.height += uint64(len(r.undecided())); r.fetch.bytes >= fetchBytes || decision.Height != c.height || !c.proves(decision) {
+		return false
+	}
+	r.fetch.run, r.fetch.epoch = append(r.undecided(), decision), c.set.Epoch
+	r.fetch.gained, r.fetch.bytes = r.fetch.gained+1, r.fetch.bytes+fetchedBytes(decision)
+	return true
+}
+
+func fetchedBytes(decision *cometpb.Decision) int { return max(len(decision.Payload), leastBlockBytes) }
+
+// undecided returns the run without the blocks that the replica has meanwhile decided for itself, or that follow a handover.
+func (r *replica) undecided() []*cometpb.Decision {
+	run := r.fetch.run
+	for len(run) > 0 && (run[0].Height < r.chain.height || r.fetch.epoch != r.chain.set.Epoch) {
+		run = run[1:]
+	}
+	return run
+}
+
+func (r *replica) decideFetched() error {
+	run := r.undecided()
+	if r.fetch.run, r.fetch.bytes = nil, 0; len(run) == 0 {
+		return nil
+	}
+	return r.decide(run...)
 }
 
 // serveFetches has its own goroutine, so that serving and delivering do not wait for each other. Peers take turns.
@@ -107,7 +147,7 @@ func (e *engine) serveFetches(ctx context.Context, log *blockLog) {
 func (e *engine) serveFetch(log *blockLog, to order.NodeKey, height uint64) (bytes int) {
 	for decision := log.decision(height); decision != nil; {
 		var following *cometpb.Decision
-		if bytes += max(len(decision.Payload), leastBlockBytes); bytes < fetchBytes {
+		if bytes += fetchedBytes(decision); bytes < fetchBytes {
 			following = log.decision(decision.Height + 1)
 		}
 		decision.Last = following == nil

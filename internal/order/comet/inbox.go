@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -18,7 +19,8 @@ import (
 type envelope struct {
 	from order.NodeKey
 	*cometpb.Message
-	size int
+	size    int
+	arrived time.Time
 }
 
 func decode(data []byte) (*cometpb.Message, error) {

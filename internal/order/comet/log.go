@@ -203,13 +203,16 @@ func (l *blockLog) saveLock(height uint64, record *cometpb.Record, payload []byt
 	return l.sync(batch, l.setPayload(batch, height, payload), batch.Set(entryKey(height, recordEntry), encode(record), nil))
 }
 
-func (l *blockLog) saveDecision(d *cometpb.Decision) error {
-	bare := &cometpb.Decision{Height: d.Height, Author: d.Author, Votes: d.Votes}
+func (l *blockLog) saveDecision(run ...*cometpb.Decision) (err error) {
 	batch := l.db.NewBatch()
-	return l.sync(batch,
-		l.setPayload(batch, d.Height, d.Payload),
-		batch.Delete(entryKey(d.Height, recordEntry), nil),
-		batch.Set(entryKey(d.Height, decisionEntry), encode(bare), nil))
+	for _, d := range run {
+		bare := &cometpb.Decision{Height: d.Height, Author: d.Author, Votes: d.Votes}
+		err = errors.Join(err,
+			l.setPayload(batch, d.Height, d.Payload),
+			batch.Delete(entryKey(d.Height, recordEntry), nil),
+			batch.Set(entryKey(d.Height, decisionEntry), encode(bare), nil))
+	}
+	return l.sync(batch, err)
 }
 
 func (l *blockLog) setPayload(batch *pebble.Batch, height uint64, payload []byte) error {

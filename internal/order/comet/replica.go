@@ -33,6 +33,8 @@ type replica struct {
 	startup startup
 	stalls  int // since the last block
 	stall   <-chan time.Time
+	// newsAt is when the latest message that it has read arrived. Later ones may be waiting for its disk.
+	newsAt time.Time
 }
 
 func newReplica(e *engine, log *blockLog) *replica {
@@ -44,6 +46,7 @@ func newReplica(e *engine, log *blockLog) *replica {
 		leaderKnown: e.Height == 0,
 		peers:       map[order.NodeKey]*peer{},
 		startup:     newStartup(),
+		newsAt:      time.Now(),
 	}
 }
 
@@ -89,7 +92,7 @@ func (r *replica) step(ctx context.Context) error {
 	case <-r.stall:
 		return r.stalled()
 	case <-r.fetch.timeout:
-		r.endFetch(0)
+		return r.endFetch(0)
 	case <-r.startup.timeout:
 		return r.resumeVoting()
 	}
@@ -119,15 +122,19 @@ func (r *replica) replay(ctx context.Context) error {
 	return nil
 }
 
-func (r *replica) decide(decision *cometpb.Decision) error {
+// decide saves the next blocks with one sync, and delivers them. No instance may open in between, since it could write another
+// payload over a saved one. The present set has proved them, so a handover ends the run.
+func (r *replica) decide(run ...*cometpb.Decision) error {
 	r.closeInstance()
-	if err := r.log.saveDecision(decision); err != nil {
+	if err := r.log.saveDecision(run...); err != nil {
 		return err
 	}
-	if err := r.deliver(decision); err != nil {
-		return err
+	for epoch := r.chain.set.Epoch; len(run) > 0 && r.chain.set.Epoch == epoch; run = run[1:] {
+		if err := r.deliver(run[0]); err != nil {
+			return err
+		}
 	}
-	if err := r.log.prune(min(r.pruneBelow.Load(), decision.Height)); err != nil {
+	if err := r.log.prune(min(r.pruneBelow.Load(), r.chain.height-1)); err != nil {
 		return err
 	}
 	r.tellFollowers()
@@ -148,7 +155,8 @@ func (r *replica) deliver(decision *cometpb.Decision) error {
 	}
 	r.proposer.Store(int32(leader))
 	set, err := r.Application.Deliver(order.Block{
-		Height: decision.Height, Payload: decision.Payload, Signed: r.log.signedAt(decision.Height), Behind: r.behind(),
+		Height: decision.Height, Payload: decision.Payload, Signed: r.log.signedAt(decision.Height),
+		Behind: r.behind(), Age: time.Since(r.newsAt),
 	})
 	if err != nil {
 		return err
@@ -253,6 +261,9 @@ func (r *replica) broadcast(c chain, message []byte) {
 }
 
 func (r *replica) receive(e envelope) error {
+	if e.arrived.After(r.newsAt) {
+		r.newsAt = e.arrived
+	}
 	from := r.heardFrom(e)
 	if r.isEarly(e) {
 		r.early = append(r.early, e)

@@ -25,6 +25,9 @@ type driven struct {
 	*replica
 	t         testing.TB
 	delivered []string
+	// saved has the last height that the log had at each delivery.
+	saved []uint64
+	age   time.Duration
 	// handOver is the set that the next block begins.
 	handOver *wire.ValidatorSet
 
@@ -47,9 +50,9 @@ func (d *driven) Propose() []byte { return nil }
 func (d *driven) Preview([]byte)  {}
 
 func (d *driven) Deliver(block order.Block) (*wire.ValidatorSet, error) {
-	d.delivered = append(d.delivered, string(block.Payload))
+	d.delivered, d.saved = append(d.delivered, string(block.Payload)), append(d.saved, d.log.top(block.Height-1))
 	next := d.handOver
-	d.handOver = nil
+	d.handOver, d.age = nil, block.Age
 	return next, nil
 }
 
@@ -91,6 +94,15 @@ func (d *driven) agree() (voted bool) {
 	return d.votes.Load() > before
 }
 
+// serve has a seat answer a fetch.
+func (d *driven) serve(seat int, run ...*cometpb.Decision) {
+	last := run[len(run)-1]
+	last.Last = true
+	for _, decision := range run {
+		d.hearBytes(seat, seal(last.Height+1, &cometpb.Message{Body: &cometpb.Message_Decision{Decision: decision}}))
+	}
+}
+
 func TestStarterAbstainsForTwoHeights(t *testing.T) {
 	d := drive(t, 0)
 	for seat := range ourSeat {
@@ -102,7 +114,7 @@ func TestStarterAbstainsForTwoHeights(t *testing.T) {
 	if d.answer(2, &cometpb.Status{}, 3); d.CaughtUp() {
 		t.Fatal("caught up while behind the fourth answer")
 	}
-	d.hearBytes(3, seal(2, &cometpb.Message{Body: &cometpb.Message_Decision{Decision: chainAt(1).decision("fetched")}}))
+	d.serve(3, chainAt(1).decision("fetched"))
 	if !d.CaughtUp() {
 		t.Fatal("not caught up after fetching the tip")
 	}
@@ -160,10 +172,62 @@ func TestBlockThatTheLeaderWithholdsIsFetchedAtOnceButNotTwiceFromALiar(t *testi
 		t.Fatal("it waits for a stall")
 	}
 	d.fetch.began = d.fetch.began.Add(-fetchTimeout)
-	d.endFetch(0)
+	must(t, d.endFetch(0))
 	voteAhead(liar)
 	if voteAhead(honest); !asked(honest) {
 		t.Error("it waits for the peer that has just ignored it")
+	}
+}
+
+func TestFetchedBlocksAreSavedTogetherBeforeAnyIsDelivered(t *testing.T) {
+	const full = fetchBytes / leastBlockBytes
+	next := replacing(ourSeat)
+	for name, c := range map[string]struct {
+		blocks uint64
+		change func(d *driven, run []*cometpb.Decision)
+		want   []uint64
+	}{
+		"an answer":                  {3, nil, []uint64{3, 3, 3}},
+		"more than any answer":       {full + 1, nil, append(slices.Repeat([]uint64{full}, full), full+1)},
+		"an answer with a forgery":   {4, func(_ *driven, run []*cometpb.Decision) { run[2].Payload = nil }, []uint64{2, 2}},
+		"an answer with a gap":       {4, func(_ *driven, run []*cometpb.Decision) { run[2] = run[3] }, []uint64{2, 2}},
+		"old keys, after a handover": {3, func(d *driven, _ []*cometpb.Decision) { d.handOver = next }, []uint64{3}},
+		"an answer across a handover": {3, func(d *driven, run []*cometpb.Decision) {
+			d.handOver, run[1], run[2] = next, newChain(nil, next, 2, 0).decision("new"), newChain(nil, next, 3, 0).decision("new")
+		}, []uint64{1, 3, 3}},
+	} {
+		d, run := drive(t, 0), []*cometpb.Decision(nil)
+		for height := range c.blocks {
+			run = append(run, chainAt(height+1).decision("fetched"))
+		}
+		if d.answer(c.blocks+1, &cometpb.Status{}, 0); c.change != nil {
+			c.change(d, run)
+		}
+		if d.serve(0, run...); !slices.Equal(d.saved, c.want) {
+			t.Errorf("%s: at each delivery the log ended at %v, want %v", name, d.saved, c.want)
+		}
+	}
+}
+
+func TestABlockThatIsDecidedDuringAFetchIsDeliveredOnce(t *testing.T) {
+	d := drive(t, 0)
+	d.answer(3, &cometpb.Status{}, 0)
+	d.hearBytes(0, seal(3, &cometpb.Message{Body: &cometpb.Message_Decision{Decision: chainAt(1).decision("first")}}))
+	must(t, d.decide(chainAt(1).decision("first")))
+	if d.serve(0, chainAt(2).decision("second")); !slices.Equal(d.delivered, []string{"first", "second"}) {
+		t.Errorf("delivered %q", d.delivered)
+	}
+}
+
+func TestABlockSaysHowLongItsNewsWaitedInTheInbox(t *testing.T) {
+	d := drive(t, 0)
+	d.answer(2, &cometpb.Status{}, 0)
+	decision := chainAt(1).decision("first")
+	decision.Last, d.newsAt = true, d.newsAt.Add(-2*time.Hour)
+	message := &cometpb.Message{Height: 2, Body: &cometpb.Message_Decision{Decision: decision}}
+	must(t, d.receive(envelope{from: d.fetch.source.key, Message: message, arrived: time.Now().Add(-time.Hour)}))
+	if d.age < time.Hour || d.age >= 2*time.Hour {
+		t.Errorf("news that arrived an hour ago is %v old", d.age)
 	}
 }
 

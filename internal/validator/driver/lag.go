@@ -28,7 +28,7 @@ func (l *lag) after(block order.Block, now time.Time) time.Duration {
 	}
 	// Past behindBlocks it is not ready in any case, and that bounds the list.
 	if tip := block.Height + min(block.Behind, behindBlocks); tip > last.height {
-		l.ahead = append(l.ahead, sighting{tip, now})
+		l.ahead = append(l.ahead, sighting{tip, now.Add(-block.Age)})
 	}
 	for len(l.ahead) > 0 && l.ahead[0].height <= block.Height {
 		l.reached, l.ahead = l.ahead[0], l.ahead[1:]

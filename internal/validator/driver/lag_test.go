@@ -29,3 +29,10 @@ func TestLagIsMeasuredInTime(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLastKnownBlockLagsIfItsNewsIsOld(t *testing.T) {
+	var l lag
+	if got := l.after(order.Block{Height: 1, Age: time.Minute}, time.UnixMilli(1_800_000_000_000)); got != time.Minute {
+		t.Errorf("it lags by %v", got)
+	}
+}
