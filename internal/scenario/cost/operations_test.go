@@ -244,6 +244,18 @@ func (s *sequence) askAgain(g gene) (what string) {
 	return fmt.Sprintf("alice's calls come again %d times, %s", times, how)
 }
 
+// warmUp has trees of alice's and of d's scan, and leaves no hold. Writing the large records empties the processor's caches, and
+// filling them again takes longer than a small call may. That happens once, so no input could repeat it.
+func (s *sequence) warmUp() {
+	scan := func(int) []byte { return plan{Operations: [2]uint8{5, 12}, Keys: 1, Bytes: 1}.encoded() }
+	for range 2 {
+		s.submit(s.newCalls(1, scan))
+		s.startForeign(1, scan)
+		s.forge(&ledgerpb.Batch{Aborts: s.foreign})
+		s.foreign = nil
+	}
+}
+
 const largeRecords = 256
 
 func sequences(trees, keys int) target {
@@ -259,6 +271,7 @@ func sequences(trees, keys int) target {
 		check(s.store.Settle(context.Background()))
 		funds := plan{Operations: [2]uint8{6, 9}, Keys: 1, Bytes: 1024}
 		s.submit(s.newCalls(1, func(int) []byte { return funds.encoded() }))
+		s.warmUp()
 		s.beginInput()
 		var story []string
 		for _, g := range in {

@@ -214,6 +214,7 @@ func search(t *testing.T, run target) {
 	switch {
 	case *only != "":
 		in := decodeInput(*only)
+		run(in) // A process's first empty block is slow, and all later blocks of its world would be let off as much.
 		t.Log(run.confirm(in, run(in)))
 	case *searchFor == 0:
 		for range quickTrials {
