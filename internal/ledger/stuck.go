@@ -108,7 +108,9 @@ func (l *Ledger) onGiveUp(from string, p *presence, token []byte) {
 	}
 }
 
-// sendReport uses only half of a stream's window, since a faulty ledger can cause any number of reports.
+// sendReport leaves a quarter of a stream's window for calls, since a faulty ledger can cause any number of reports. It goes past
+// the half that heavy members fill, or they would fail the others' trees. A report that finds no room is never just dropped: its
+// tree is refused.
 func (l *Ledger) sendReport(from *segment, destination string, report *ledgerpb.Result) {
 	if destination == l.name {
 		l.onResult(l.name, report)
@@ -116,7 +118,7 @@ func (l *Ledger) sendReport(from *segment, destination string, report *ledgerpb.
 	}
 	switch to := l.reach(from, destination); {
 	case to == nil:
-	case to.Backlog() > to.Window/2:
+	case to.Backlog() > to.Window-to.Window/4:
 		l.failSegment(from, l.overloaded(reason.StreamFull, destination))
 	default:
 		from.presence.need(to)

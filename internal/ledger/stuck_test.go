@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/knownbug"
+	"harbourline.example/calltree/wire"
 )
 
 // settleIn delivers everything, in an order that the seed chooses.
@@ -56,6 +59,40 @@ func TestBranchesAddUpWhicheverComesFirst(t *testing.T) {
 			}
 			w.wantIdle()
 		}
+	}
+}
+
+func TestAHeavyMembersResultsLeaveRoomForReports(t *testing.T) {
+	w := newWorld(t, "b f 0", &wire.Limits{StreamWindowBytes: 8 << 20})
+	a, b := w.ledger("a"), w.ledger("b")
+	for n := range 8 {
+		w.submit(w.fresh(fmt.Sprint("heavy", n), "a", strings.Repeat("start b [ big 60000 ] ", limits.FanOut)))
+	}
+	w.deliver(a, b)
+	for range 200 {
+		w.block(b, &wire.Payload{})
+	}
+	small := w.fresh("small", "a", "start b [ add f -10 ] start b [ add f 10 ]")
+	small.Signers = []string{"bob"}
+	w.submit(small)
+	w.pass(3000)
+	w.wantCommitted("small")
+}
+
+// A short debit's report goes from b to a, and the word to give up comes back. Either stream may be too full for it.
+func TestAReportThatFindsNoRoomEndsItsTreeLongBeforeTheDeadline(t *testing.T) {
+	for from, to := range map[string]string{"b": "a", "a": "b"} {
+		w := newWorld(t, "b f 0", &wire.Limits{StreamWindowBytes: 50_000})
+		w.cut["c>b"] = true
+		w.submit(w.patient("t", "a", "start b [ put k 1 call c [ ] add f -10 ] start d [ ]"))
+		w.settle()
+		w.cut[from+">"+to] = true
+		w.submit(w.fresh("filler", from, "start "+to+" [ say "+strings.Repeat("x", 45_000)+" ]"))
+		delete(w.cut, "c>b")
+		w.settle()
+		w.heal()
+		w.wantEnding("t", "refused overloaded")
+		w.wantNoHolds()
 	}
 }
 
