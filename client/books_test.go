@@ -80,7 +80,11 @@ func (c countedFiles) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 
 // newBank keeps so many bytes of history, or all of it.
 func newBank(t *testing.T, kept int64, accounts ...string) *bank {
-	b := &bank{script: newScript(t), format: limits.Format, nowMs: time.Now().Add(-24 * time.Hour).UnixMilli()}
+	return newBankOn(newScript(t), kept, accounts...)
+}
+
+func newBankOn(s *script, kept int64, accounts ...string) *bank {
+	b := &bank{script: s, format: limits.Format, nowMs: time.Now().Add(-24 * time.Hour).UnixMilli()}
 	b.found(kept, accounts...)
 	for _, d := range b.doors {
 		d.take = func(requests []pool.Request) bool {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -64,8 +65,13 @@ func TestAStatementHasEveryChangeBetweenAnyTwoPlaces(t *testing.T) {
 	}
 }
 
+// A client asks for smaller sheets after a slow one, so this runs on a clock of its own.
 func TestALongStatementComesInSheetsEvenWithinOneBlock(t *testing.T) {
-	b := newBank(t, 0)
+	synctest.Test(t, readLongStatement)
+}
+
+func readLongStatement(t *testing.T) {
+	b := newBankOn(newScriptOn(t, listenInMemory), 0)
 	for range 600 {
 		b.credit("bob", 1)
 	}
