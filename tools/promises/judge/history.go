@@ -41,7 +41,7 @@ func (j *judge) checkHistory() {
 	}
 	for key, outcomes := range listed {
 		trial := strings.HasPrefix(key.id, record.TrialPrefix) && outcomes[0].Status == wire.Status_STATUS_REJECTED
-		if rehearsal := outcomes[0].DryRun && outcomes[0].Method == record.BatchMethod; !trial && !rehearsal {
+		if !trial && slices.ContainsFunc(outcomes, func(o *wire.Outcome) bool { return !o.DryRun || o.Method != record.BatchMethod }) {
 			j.fail(record.Certified, "nobody sent %v", outcomes[0])
 		}
 	}

@@ -1,7 +1,9 @@
 package judge
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -244,6 +246,22 @@ func TestPlantedForgeriesAreCaught(t *testing.T) {
 			w.sealed()
 			p.plant(w)
 			p.mustBeCaughtIn(t, &w.Record)
+		}
+	}
+}
+
+func TestARehearsalThatNobodyRecordedExcusesNoCommit(t *testing.T) {
+	for _, committed := range []bool{false, true} {
+		w := newWorld(t, wire.Scheme_SCHEME_ED25519)
+		call := w.failure("6", record.Accepted, wire.Status_STATUS_REHEARSED, "")
+		if call.Method, call.Sends[0].Outcome.DryRun = record.BatchMethod, true; committed {
+			w.resend(call, record.Accepted, wire.Status_STATUS_COMMITTED, 1)
+		}
+		r := w.sealed()
+		r.Calls = r.Calls[:len(r.Calls)-1]
+		unsent := func(v Violation) bool { return strings.Contains(fmt.Sprint(v), "nobody sent") }
+		if violations := Check(r).Violations; slices.ContainsFunc(violations, unsent) != committed {
+			t.Errorf("with a commit %t, it found %v", committed, violations)
 		}
 	}
 }
