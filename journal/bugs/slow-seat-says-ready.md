@@ -11,8 +11,6 @@ so at the end of each it seemed not to be behind at all.
 **Fix.** The driver notes when it heard of each height, and is not ready if the last of those that it has reached is over 6 s old.
 In the same run, the seat stopped being ready after 13 s, said why, and was ready again once it had caught up.
 
-**What stays.** The ledger still waits for such a seat if it comes to need it. `comet` syncs each block that it fetches, so this seat catches up
-on about one block a second. Delivering fetched blocks before they are synced would be quicker, but the archive and the state could then be ahead of
-the log after a power cut. That was not tried.
+**What stayed.** The ledger still waited for such a seat if it came to need it. That has [since been fixed](slow-comet-seat-stalls-ledger.md).
 
 **Tests.** `TestASeatThatIsFewBlocksButManySecondsBehindIsNotReady` and `TestLagIsMeasuredInTime`.
