@@ -35,6 +35,8 @@ const (
 	failureTrailer = "Calltree-Failure"
 	// backupRunBytes is how many bytes of keys go into one file of a backup.
 	backupRunBytes = 4 << 20
+	// staleAfter is how long a validator may have gone without a new block, and still give a backup.
+	staleAfter = time.Minute
 )
 
 // serveBackups does not stop the validator if it cannot begin, as on a full disk.
@@ -65,6 +67,9 @@ func (n *node) serveBackups(ctx context.Context) error {
 }
 
 func (n *node) sendBackup(w http.ResponseWriter, historyFrom uint64) {
+	// This is asked before the state is read, since a validator that is catching up passes many checkpoints in a moment.
+	r := n.current.Load()
+	caughtUp := r != nil && r.driver.KeptUpWithin(staleAfter)
 	// A checkpoint is of a certified block, so it does not matter whether the last one is final.
 	source, state, release, err := readState(n.peek, (*store.Store).Snapshot)
 	if err != nil {
@@ -82,6 +87,10 @@ func (n *node) sendBackup(w http.ResponseWriter, historyFrom uint64) {
 	if err = errors.Join(err, proto.Unmarshal(record, &last)); err == nil && about.historyFrom < holding.From {
 		err = fmt.Errorf("its history below block %d is missing or damaged, and it has yet to copy that from the others: "+
 			"try again later, or accept a backup without that with --history-from %[1]d", holding.From)
+	}
+	if err == nil && (!caughtUp || source != r) {
+		err = errors.New("it is not keeping up with its ledger, so this backup could be older than your last: " +
+			"try again once it is ready, or stop it if you need its data as it is")
 	}
 	if err != nil {
 		n.Log.Warn("a backup has failed", "error", err)

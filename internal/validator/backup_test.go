@@ -94,6 +94,27 @@ func TestALedgerComesBackFromTheBackupOfARunningValidator(t *testing.T) {
 	c.wantHistory(client.Range{})
 }
 
+func TestAValidatorOnANewDiskGivesNoBackupUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up, v := c.seats[1:], c.seats[0]
+	c.start(up...)
+	c.add(0)
+	c.stop(up...)
+	c.start(v)
+	c.until("it runs on its first state", func() bool { return v.health().Seat == 0 })
+	c.until("it refuses for that reason", func() bool {
+		taken, err := validator.Backup(c.ctx, v.Config, io.Discard, 0)
+		if err == nil {
+			t.Fatalf("it gave the backup %+v", taken)
+		}
+		return strings.Contains(err.Error(), "not keeping up")
+	})
+	c.start(up...)
+	c.ready(v)
+	c.backUp(v)
+}
+
 func TestARunningValidatorGivesNoBackupWithoutTheSecretInItsFolder(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")
