@@ -63,10 +63,14 @@ func Verify(config Config, in io.Reader, trial Trial) (found Verified, err error
 			return err
 		}
 		defer past.Close()
-		if found.HistoryFrom, err = readHistory(past, max(cmp.Or(about.historyFrom, listed.From), trial.HistoryFrom)); err != nil {
+		if found.HistoryFrom, err = readHistory(past); err != nil {
 			return err
 		}
-		if err := r.replayAgainst(f.path(orderDir), past); err != nil {
+		err = r.replayAgainst(f.path(orderDir), past)
+		if claim := max(cmp.Or(about.historyFrom, listed.From), trial.HistoryFrom); claim != 0 && found.HistoryFrom > claim {
+			return lacksHistory(claim, found.HistoryFrom, r.ledger.View().Height, err)
+		}
+		if err != nil {
 			return err
 		}
 		if found.Last = r.ledger.View().Height; trial.Export == nil {
@@ -89,24 +93,28 @@ func (r *replica) exportUsed(yield func(key string, json []byte) bool) (err erro
 	return nil
 }
 
-// readHistory reads an archive through, and returns the height from which it is whole. That must be no higher than a
-// claim, unless the claim is zero.
-func readHistory(past *archive.Archive, claim uint64) (from uint64, err error) {
+// readHistory reads an archive through, and returns the height from which it is whole.
+func readHistory(past *archive.Archive) (from uint64, err error) {
 	for {
 		from = past.Holding().From
 		err := past.Read(from, func(*nodepb.Archived) bool { return true })
 		if err == nil {
-			break
+			return from, nil
 		}
 		if past.Holding().From == from { // It has not found a damaged segment, above which there could be more.
 			return 0, err
 		}
 	}
-	if claim != 0 && from > claim {
-		return 0, fmt.Errorf("its history should be whole from block %d, but is damaged or missing below block %d: "+
-			"use another backup, or accept that with --history-from %[2]d", claim, from)
+}
+
+// lacksHistory says how far a backup reaches if history is all that it lacks, since it may be the only one with the last blocks.
+func lacksHistory(claim, from, last uint64, replay error) error {
+	lack := fmt.Errorf("its history should be whole from block %d, but is damaged or missing below block %d: "+
+		"use another backup, or accept that with --history-from %[2]d", claim, from)
+	if replay != nil {
+		return fmt.Errorf("%w. Besides, %w", lack, replay)
 	}
-	return from, nil
+	return fmt.Errorf("%w. It is otherwise sound, and its last block is %d: restore no backup that ends before that", lack, last)
 }
 
 // replayFolder gives a function a replica that has only its state.

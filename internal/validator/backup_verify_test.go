@@ -217,11 +217,15 @@ func TestNoBackupPassesWithHistoryThatIsDamagedOrYetToBeCopied(t *testing.T) {
 		}
 		c.stop(v)
 		_, backup := c.backUp(v)
-		if _, err := c.verify(backup, 0); err == nil || !strings.Contains(err.Error(), "--history-from") {
-			t.Errorf("the backup of the stopped %s: %v", v.Name, err)
-		}
-		if found, err := c.verify(backup, 1<<20); err != nil || found.HistoryFrom <= 1 {
+		found, err := c.verify(backup, 1<<20)
+		if err != nil || found.HistoryFrom <= 1 {
 			t.Errorf("with the loss accepted, the backup of %s holds %+v: %v", v.Name, found, err)
+		}
+		_, err = c.verify(backup, 0)
+		for _, want := range []string{"--history-from", fmt.Sprintf("its last block is %d:", found.Last)} {
+			if err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("the backup of the stopped %s: %v", v.Name, err)
+			}
 		}
 	}
 
