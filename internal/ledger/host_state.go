@@ -89,7 +89,7 @@ func (h *host) Open(key string) bool {
 func (h *host) Add(key string, amount int64) {
 	if _, replayed := h.begin('a', key); !replayed {
 		verdict := h.ledger.holds.Add(h.owner(), h.at, h.fullKey(key), amount)
-		h.awaitOtherBranches(verdict, key)
+		h.awaitOtherBranches(verdict, key, amount)
 		h.obey(verdict, key)
 		h.ledger.revive(h.segment, key)
 		h.end('a', key, nil, 0)

@@ -145,8 +145,8 @@ func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 func (l *Ledger) onResult(from string, result *ledgerpb.Result) {
 	switch p := l.presenceOf(result.Root, result.Serial); {
 	case p == nil || p.Failed:
-	case result.GiveUp:
-		l.onGiveUp(from, p, result.Token)
+	case result.GiveUp || result.Check:
+		l.onCallersWord(from, p, result)
 	case len(result.Path) > 0:
 		l.takeResult(from, p, result)
 	case p.isRoot() && !p.Attempt.Returned && answers(from, result, p.Attempt.Method, p.Attempt.Token):

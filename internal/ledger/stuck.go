@@ -17,7 +17,12 @@ import (
 // A call says whether another branch may run beside it. If none may, the rejection is immediate. Otherwise the segment is short,
 // and waits until its own tree changes that balance. A segment is stuck if it is short or waits for a call, and all its calls
 // are stuck. It reports that to its caller. The reports end at the top of the parallel work, which has nothing beside it. If that
-// segment is stuck too, it sends word down to give up, and a short segment fails with its own fault.
+// segment is stuck too, nothing in the tree can run again.
+//
+// A short segment holds nothing, so another tree may have covered it since, and its siblings may have seen that tree's writes.
+// The top therefore has every short segment check its balance again, now that the tree has all its locks. One that might fit
+// refuses the tree as a conflict. Once all have reported that they are still short, the top sends word down to give up, and one
+// of them fails with its own fault.
 //
 // A report goes stale when a segment is revived. The reviver and the revived therefore both take one random number, which each
 // passes up in all its later reports and its result. The top has heard from both ends of every revival exactly when the numbers
@@ -26,7 +31,7 @@ import (
 // Waiting for a fixed time is simpler, but a slow enough branch would still be too late, and every true rejection would wait too.
 
 // awaitOtherBranches does not return if another branch might yet make a change to a balance fit.
-func (h *host) awaitOtherBranches(verdict hold.Verdict, key string) {
+func (h *host) awaitOtherBranches(verdict hold.Verdict, key string, amount int64) {
 	s := h.segment
 	switch {
 	case !s.presence.Tree.Provable || !s.Call.Beside && s.Outstanding == 0: // Only a tree of format 4 is provable.
@@ -38,6 +43,7 @@ func (h *host) awaitOtherBranches(verdict hold.Verdict, key string) {
 	default:
 		return
 	}
+	s.ShortAmount = amount
 	h.unwind()
 }
 
@@ -46,7 +52,7 @@ func (l *Ledger) revive(by *segment, key string) {
 	for _, s := range by.presence.segments {
 		if s.Short != nil && s.contract == by.contract && s.Short.Details[0] == key {
 			revival := l.random.Uint64()
-			s.Short, s.Revivals, by.Revivals = nil, s.Revivals^revival, by.Revivals^revival
+			s.Short, s.ShortAmount, s.Revivals, by.Revivals = nil, 0, s.Revivals^revival, by.Revivals^revival
 			l.wake(s)
 		}
 	}
@@ -57,9 +63,10 @@ func (s *segment) runsAlone() bool {
 	return bits.OnesCount64(s.Outstanding) == 1 && (s.Returned || s.Needed != 0)
 }
 
+// stuck is false while the segment waits for its calls to check.
 func (s *segment) stuck() bool {
 	for calls := s.Outstanding; calls != 0; calls &= calls - 1 {
-		if s.Children[bits.TrailingZeros64(calls)].StuckAt == "" {
+		if child := s.Children[bits.TrailingZeros64(calls)]; child.StuckAt == "" || s.Checked && !child.StuckChecked {
 			return false
 		}
 	}
@@ -72,10 +79,13 @@ func (l *Ledger) reportIfStuck(s *segment) {
 	case !s.stuck():
 	case s.Call.Beside:
 		report := s.result()
-		report.Stuck, report.Value = true, nil
+		report.Stuck, report.Checked, report.Value = true, s.Checked, nil
 		l.sendReport(s, s.Call.ReplyTo, report)
-	case s.Revivals == 0:
+	case s.Revivals != 0:
+	case s.Checked:
 		l.giveUp(s)
+	default:
+		l.check(s)
 	}
 }
 
@@ -86,7 +96,23 @@ func (l *Ledger) takeReport(from string, s *segment, child *ledgerpb.Child, repo
 	}
 	s.Revivals ^= child.StuckRevivals ^ report.Revivals
 	child.StuckAt, child.StuckToken, child.StuckHops, child.StuckRevivals = from, slices.Clone(report.Token), hops, report.Revivals
+	child.StuckChecked = report.Checked
 	l.reportIfStuck(s)
+}
+
+func (l *Ledger) check(s *segment) {
+	p := s.presence
+	if s.Short != nil && !l.holds.CannotAdd(&p.owner, s.contract+"/"+s.Short.Details[0], s.ShortAmount) {
+		l.failSegment(s, l.fault(contract.Conflict, reason.FundsDepend, s.Short.Details[0]))
+		return
+	}
+	if s.Checked = true; s.Outstanding == 0 {
+		l.reportIfStuck(s)
+		return
+	}
+	for calls := s.Outstanding; calls != 0 && !p.Failed; calls &= calls - 1 {
+		l.tellStuck(s, bits.TrailingZeros64(calls), &ledgerpb.Result{Check: true})
+	}
 }
 
 func (l *Ledger) giveUp(s *segment) {
@@ -94,17 +120,26 @@ func (l *Ledger) giveUp(s *segment) {
 		l.failSegment(s, s.Short)
 		return
 	}
-	child, t := s.Children[bits.TrailingZeros64(s.Outstanding)], s.presence.Tree
-	l.sendReport(s, child.StuckAt, &ledgerpb.Result{Root: t.Root, Serial: t.Serial, Token: child.StuckToken, GiveUp: true})
+	l.tellStuck(s, bits.TrailingZeros64(s.Outstanding), &ledgerpb.Result{GiveUp: true})
 }
 
-// onGiveUp needs the token, which only the segment's caller and those who forwarded to it know.
-func (l *Ledger) onGiveUp(from string, p *presence, token []byte) {
+func (l *Ledger) tellStuck(s *segment, call int, word *ledgerpb.Result) {
+	child, t := s.Children[call], s.presence.Tree
+	word.Root, word.Serial, word.Token = t.Root, t.Serial, child.StuckToken
+	l.sendReport(s, child.StuckAt, word)
+}
+
+// onCallersWord needs the token, which only the segment's caller and those who forwarded to it know.
+func (l *Ledger) onCallersWord(from string, p *presence, word *ledgerpb.Result) {
 	named := func(s *segment) bool {
-		return s.Call.Beside && s.Call.ReplyTo == from && bytes.Equal(s.Call.Token, token)
+		return s.Call.Beside && s.Call.ReplyTo == from && bytes.Equal(s.Call.Token, word.Token)
 	}
-	if i := slices.IndexFunc(p.segments, named); i >= 0 && p.segments[i].stuck() {
+	switch i := slices.IndexFunc(p.segments, named); {
+	case i < 0 || !p.segments[i].stuck():
+	case word.GiveUp:
 		l.giveUp(p.segments[i])
+	case !p.segments[i].Checked:
+		l.check(p.segments[i])
 	}
 }
 

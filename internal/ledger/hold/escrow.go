@@ -35,6 +35,16 @@ func (t *Table) Add(owner *Owner, at tree.Position, key string, amount int64) Ve
 	return verdict
 }
 
+// CannotAdd reports whether a change to a balance is out of range however the undecided trees end. It takes no hold.
+func (t *Table) CannotAdd(owner *Owner, key string, amount int64) bool {
+	e, own := t.find(owner, Target{Key: key})
+	verdict := e.covers(own, amount)
+	if owner.Private {
+		verdict = t.foresee(owner, e, Reserved, own, amount)
+	}
+	return verdict == Insufficient || verdict == Overflow
+}
+
 // Amount returns a balance as the tree sees it, under a shared lock.
 func (t *Table) Amount(owner *Owner, at tree.Position, key string) (int64, Verdict) {
 	e, own := t.find(owner, Target{Key: key})

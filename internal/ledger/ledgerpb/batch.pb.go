@@ -592,7 +592,11 @@ type Result struct {
 	// This is no answer: the branch cannot go on unless another changes a balance for it.
 	Stuck bool `protobuf:"varint,14,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	// This is the caller's reply to that, with only the tree and the token: no branch is left that could.
-	GiveUp        bool `protobuf:"varint,15,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
+	GiveUp bool `protobuf:"varint,15,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
+	// The caller sends this before give_up, in the same way: the branch must judge its changes to balances again.
+	Check bool `protobuf:"varint,16,opt,name=check,proto3" json:"check,omitempty"`
+	// With stuck: it has done so, and they still do not fit.
+	Checked       bool `protobuf:"varint,17,opt,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +690,20 @@ func (x *Result) GetStuck() bool {
 func (x *Result) GetGiveUp() bool {
 	if x != nil {
 		return x.GiveUp
+	}
+	return false
+}
+
+func (x *Result) GetCheck() bool {
+	if x != nil {
+		return x.Check
+	}
+	return false
+}
+
+func (x *Result) GetChecked() bool {
+	if x != nil {
+		return x.Checked
 	}
 	return false
 }
@@ -895,7 +913,7 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"J\x04\b\v\x10\x0e\"5\n" +
 	"\x03Hop\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
-	"\x06fields\x18\x02 \x01(\fR\x06fields\"\xfe\x01\n" +
+	"\x06fields\x18\x02 \x01(\fR\x06fields\"\xae\x02\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x12\n" +
@@ -905,7 +923,9 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x1a\n" +
 	"\brevivals\x18\r \x01(\x06R\brevivals\x12\x14\n" +
 	"\x05stuck\x18\x0e \x01(\bR\x05stuck\x12\x17\n" +
-	"\agive_up\x18\x0f \x01(\bR\x06giveUpJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"b\n" +
+	"\agive_up\x18\x0f \x01(\bR\x06giveUp\x12\x14\n" +
+	"\x05check\x18\x10 \x01(\bR\x05check\x12\x18\n" +
+	"\achecked\x18\x11 \x01(\bR\acheckedJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"b\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x14\n" +
 	"\x05tally\x18\x02 \x01(\x06R\x05tally\x12\x14\n" +

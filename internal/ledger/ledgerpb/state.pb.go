@@ -1230,7 +1230,11 @@ type Segment struct {
 	// Why it cannot change a balance, while it waits for another branch of its tree to change that first.
 	Short *wire.Fault `protobuf:"bytes,25,opt,name=short,proto3" json:"short,omitempty"`
 	// The exclusive or of the revivals that it has had a part in, or has heard of from its calls.
-	Revivals      uint64 `protobuf:"fixed64,26,opt,name=revivals,proto3" json:"revivals,omitempty"`
+	Revivals uint64 `protobuf:"fixed64,26,opt,name=revivals,proto3" json:"revivals,omitempty"`
+	// The change that it is short for.
+	ShortAmount int64 `protobuf:"zigzag64,27,opt,name=short_amount,json=shortAmount,proto3" json:"short_amount,omitempty"`
+	// It has judged that change again, and has asked its calls to judge theirs.
+	Checked       bool `protobuf:"varint,28,opt,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1384,6 +1388,20 @@ func (x *Segment) GetRevivals() uint64 {
 	return 0
 }
 
+func (x *Segment) GetShortAmount() int64 {
+	if x != nil {
+		return x.ShortAmount
+	}
+	return 0
+}
+
+func (x *Segment) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
+}
+
 type Child struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Method    string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
@@ -1399,6 +1417,7 @@ type Child struct {
 	StuckToken    []byte `protobuf:"bytes,11,opt,name=stuck_token,json=stuckToken,proto3" json:"stuck_token,omitempty"`
 	StuckHops     uint32 `protobuf:"varint,12,opt,name=stuck_hops,json=stuckHops,proto3" json:"stuck_hops,omitempty"`
 	StuckRevivals uint64 `protobuf:"fixed64,13,opt,name=stuck_revivals,json=stuckRevivals,proto3" json:"stuck_revivals,omitempty"`
+	StuckChecked  bool   `protobuf:"varint,14,opt,name=stuck_checked,json=stuckChecked,proto3" json:"stuck_checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1501,6 +1520,13 @@ func (x *Child) GetStuckRevivals() uint64 {
 		return x.StuckRevivals
 	}
 	return 0
+}
+
+func (x *Child) GetStuckChecked() bool {
+	if x != nil {
+		return x.StuckChecked
+	}
+	return false
 }
 
 type Emitted struct {
@@ -2345,7 +2371,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05nonce\x18\x0f \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05rerun\x18\x10 \x01(\bR\x05rerun\x12\x1c\n" +
 	"\tpostponed\x18\x11 \x01(\bR\tpostponed\x12\x18\n" +
-	"\asecrets\x18\x19 \x03(\x06R\asecretsJ\x04\b\x06\x10\a\"\xcc\x04\n" +
+	"\asecrets\x18\x19 \x03(\x06R\asecretsJ\x04\b\x06\x10\a\"\x89\x05\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +
@@ -2365,8 +2391,10 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\twaited_ms\x18\x10 \x01(\rR\bwaitedMs\x12(\n" +
 	"\x10waiting_since_ms\x18\x11 \x01(\x03R\x0ewaitingSinceMs\x12(\n" +
 	"\x05short\x18\x19 \x01(\v2\x12.calltree.v1.FaultR\x05short\x12\x1a\n" +
-	"\brevivals\x18\x1a \x01(\x06R\brevivalsJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xa6\x02\n" +
+	"\brevivals\x18\x1a \x01(\x06R\brevivals\x12!\n" +
+	"\fshort_amount\x18\x1b \x01(\x12R\vshortAmount\x12\x18\n" +
+	"\achecked\x18\x1c \x01(\bR\acheckedJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xcb\x02\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1d\n" +
@@ -2381,7 +2409,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"stuckToken\x12\x1d\n" +
 	"\n" +
 	"stuck_hops\x18\f \x01(\rR\tstuckHops\x12%\n" +
-	"\x0estuck_revivals\x18\r \x01(\x06R\rstuckRevivalsJ\x04\b\x02\x10\x03\"}\n" +
+	"\x0estuck_revivals\x18\r \x01(\x06R\rstuckRevivals\x12#\n" +
+	"\rstuck_checked\x18\x0e \x01(\bR\fstuckCheckedJ\x04\b\x02\x10\x03\"}\n" +
 	"\aEmitted\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
