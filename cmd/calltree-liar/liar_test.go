@@ -61,7 +61,7 @@ func TestOnlyItsCertificateGivesAForgedDecisionAway(t *testing.T) {
 	for range 50 {
 		before := from.SentChain
 		from.Open(0).Aborts = []uint64{7}
-		batch := from.Seal(nil, limits.Format, 0, 0)[0]
+		batch := from.Seal(nil, limits.Format, 0, 0, 0)[0]
 		head := &wire.Proof{Leaf: encode(&wire.Leaf{Statement: &wire.Leaf_StreamHead{StreamHead: from.Head()}})}
 		root := merkle.New([][32]byte{merkle.LeafHash(nil, head.Leaf)}).Root()
 		d := &wire.Delivery{

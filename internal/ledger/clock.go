@@ -24,7 +24,8 @@ import (
 //
 // A batch waits while its stamp is ahead of the receiver's time. A faulty ledger can therefore end only leases whose trees
 // are past their deadlines anyway. Stamping batches with the sender's time would be simpler, but then the batches of a
-// ledger whose clocks had leapt would wait too, and with them the decisions that free its holds.
+// ledger whose clocks had leapt would wait too, and with them the decisions that free its holds. A peer whose clocks are behind
+// is spared the wait: see behind.go.
 
 // latestTime keeps sums of times far from overflow, whatever a seat reports.
 const latestTime = math.MaxInt64 / 4 / 1000

@@ -50,7 +50,7 @@ func (l *Ledger) conclude(p *presence) {
 	if !p.Attempt.Returned || p.Tally != 0 || len(p.segments) > 0 {
 		return
 	}
-	absent := slices.IndexFunc(p.peers, (*peer).absent)
+	absent, behind := slices.IndexFunc(p.peers, (*peer).absent), slices.IndexFunc(p.peers, l.behind)
 	unnamed := slices.IndexFunc(p.peers, func(other *peer) bool {
 		return p.Tree.Provable && !other.founder && !slices.Contains(p.Tree.Latecomers, other.Peer())
 	})
@@ -61,6 +61,8 @@ func (l *Ledger) conclude(p *presence) {
 		l.abort(p, l.fault(contract.Conflict, reason.RegisteredSince, l.name, p.peers[unnamed].Peer()), nil)
 	case l.overdue(p):
 		l.abort(p, l.deadlinePassed(), nil)
+	case behind >= 0:
+		l.abort(p, l.leftBehind(p.peers[behind]), nil)
 	case l.postpone(p):
 	case p.Tree.DryRun:
 		l.sendAborts(p)
@@ -134,6 +136,7 @@ func (l *Ledger) sendCommits(p *presence, outcome *wire.Outcome) {
 	c.Proof = p.commitProof()
 	p.Attempt.Nonce = c.Proof // Only a dry run has one, and the outcome has no other room for the proof.
 	for i, holder := range p.peers {
+		l.mayDepend(holder)
 		batch := holder.Open(serialBytes + len(c.Proof))
 		if l.format() >= 4 {
 			batch.Proofs = append(batch.Proofs, c.Proof)

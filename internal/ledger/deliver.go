@@ -22,6 +22,9 @@ func (l *Ledger) deliver(block *Block) {
 			l.meter.spent += decoded / bytesPerStep
 			from.NoteBacklog(parcel, before, l.clock.ActiveMs)
 		}
+		if l.format() >= 4 {
+			from.NoteTime(parcel, l.clock.TimeMs)
+		}
 	}
 	l.recoverFromJams()
 }

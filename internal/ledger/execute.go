@@ -141,7 +141,7 @@ func (l *Ledger) closeBlock(result *Result) {
 	for _, p := range l.peers {
 		p.makeUpForJam()
 		p.tellFates()
-		result.Batches = p.Seal(result.Batches, l.format(), l.clock.Horizon, l.clock.ActiveMs)
+		result.Batches = p.Seal(result.Batches, l.format(), l.takeStamp(p), l.clock.TimeMs, l.clock.ActiveMs)
 		if p.Used() {
 			l.emit(&wire.Leaf{Statement: &wire.Leaf_StreamHead{StreamHead: l.head(p)}})
 		}

@@ -101,16 +101,21 @@ func (l *Ledger) sendResult(ln *lane, from *segment, result *ledgerpb.Result) {
 
 // send sends a job's message, and charges for it.
 func (l *Ledger) send(to *peer, message *ledgerpb.Batch, hops int) {
+	if refusal := len(message.Failures) > 0 && contract.Retryable(message.Failures[0].Fault.Code); !refusal {
+		l.mayDepend(to)
+	}
 	l.meter.spent += to.Send(message, messageBytes+hopBytes*hops) / bytesPerStep
 }
 
-// reach returns a ledger that a segment must send to. If that is unknown or absent, the segment fails instead.
+// reach returns a ledger that a segment must send to. If that is unknown, absent or behind, the segment fails instead.
 func (l *Ledger) reach(from *segment, ledger string) *peer {
 	switch to := l.streams[ledger]; {
 	case to == nil:
 		l.failSegment(from, l.fault(contract.NotFound, reason.Unregistered, l.name, ledger))
 	case to.absent():
 		l.failSegment(from, l.unavailable(to))
+	case l.behind(to):
+		l.failSegment(from, l.leftBehind(to))
 	default:
 		return to
 	}
@@ -164,6 +169,10 @@ func (l *Ledger) tellRoot(p *presence, fault *wire.Fault, trace []byte) {
 func (l *Ledger) sendFailure(to *peer, failure *ledgerpb.Failure) {
 	if to.Backlog() > to.Window/4 {
 		failure.Trace = nil
+	}
+	if fault := failure.Fault; !contract.Retryable(fault.Code) && l.behind(to) {
+		failure.Fault = l.leftBehind(to)
+		failure.Fault.Method, failure.Fault.Path = fault.Method, fault.Path
 	}
 	if !l.withholds(to) {
 		l.send(to, &ledgerpb.Batch{Failures: []*ledgerpb.Failure{failure}}, 0)

@@ -44,12 +44,15 @@ func (l *Ledger) report() {
 			}
 		case l.withholds(root):
 			l.halt(p)
+		case l.behind(root):
+			l.failTree(p, l.leftBehind(root), nil)
 		default:
 			vote := &ledgerpb.Vote{Serial: p.Tree.Serial, Tally: p.Tally, Trace: p.Trace}
 			if l.format() >= 4 {
 				vote.Secret = l.random.Uint64()
 				p.Secrets = append(p.Secrets, vote.Secret)
 			}
+			l.mayDepend(root)
 			root.Send(&ledgerpb.Batch{Votes: []*ledgerpb.Vote{vote}}, messageBytes)
 			p.charge(-len(p.Trace))
 			p.Votes++

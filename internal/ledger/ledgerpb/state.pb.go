@@ -532,8 +532,10 @@ type Stream struct {
 	// What a jam has kept this ledger from sending, from format 4 on: an acknowledgement, and messages about trees.
 	OwesAcknowledgement bool `protobuf:"varint,31,opt,name=owes_acknowledgement,json=owesAcknowledgement,proto3" json:"owes_acknowledgement,omitempty"`
 	Withheld            bool `protobuf:"varint,32,opt,name=withheld,proto3" json:"withheld,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// How far the peer's time is behind this ledger's, from format 4 on.
+	LagMs         int64 `protobuf:"varint,33,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -692,6 +694,13 @@ func (x *Stream) GetWithheld() bool {
 	return false
 }
 
+func (x *Stream) GetLagMs() int64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
 type SentBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch []byte                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -699,8 +708,10 @@ type SentBatch struct {
 	SentMs               int64 `protobuf:"varint,2,opt,name=sent_ms,json=sentMs,proto3" json:"sent_ms,omitempty"`
 	WantsAcknowledgement bool  `protobuf:"varint,3,opt,name=wants_acknowledgement,json=wantsAcknowledgement,proto3" json:"wants_acknowledgement,omitempty"`
 	Patient              bool  `protobuf:"varint,4,opt,name=patient,proto3" json:"patient,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The ledger's own time when it was sent, from format 4 on.
+	TimeMs        int64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SentBatch) Reset() {
@@ -759,6 +770,13 @@ func (x *SentBatch) GetPatient() bool {
 		return x.Patient
 	}
 	return false
+}
+
+func (x *SentBatch) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 // Presence is one undecided tree on one ledger.
@@ -2288,7 +2306,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\aenacted\x18\n" +
 	" \x01(\x04R\aenacted\x122\n" +
 	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\x12:\n" +
-	"\tcancelled\x18\f \x03(\v2\x1c.calltree.v1.ContractVersionR\tcancelled\"\xcf\x05\n" +
+	"\tcancelled\x18\f \x03(\v2\x1c.calltree.v1.ContractVersionR\tcancelled\"\xe6\x05\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2312,12 +2330,14 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\rearly_commits\x18\x15 \x01(\rR\fearlyCommits\x126\n" +
 	"\thandovers\x18\x1e \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x121\n" +
 	"\x14owes_acknowledgement\x18\x1f \x01(\bR\x13owesAcknowledgement\x12\x1a\n" +
-	"\bwithheld\x18  \x01(\bR\bwithheld\"\x89\x01\n" +
+	"\bwithheld\x18  \x01(\bR\bwithheld\x12\x15\n" +
+	"\x06lag_ms\x18! \x01(\x03R\x05lagMs\"\xa2\x01\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
 	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
-	"\apatient\x18\x04 \x01(\bR\apatient\"\x95\a\n" +
+	"\apatient\x18\x04 \x01(\bR\apatient\x12\x17\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x95\a\n" +
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SegmentR\bsegments\x12.\n" +

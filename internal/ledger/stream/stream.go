@@ -45,6 +45,8 @@ type Stream struct {
 	backlog, estimated int
 	// In this block, the peer has asked for an acknowledgement, or this ledger is to ask for one.
 	owesAck, probing bool
+	// reachedMs is the time of the last batch that the parcel in hand has acknowledged, or 0.
+	reachedMs int64
 }
 
 // draft is an open batch. It holds only serials, since any other message is encoded at once: two encoded batches end to end
@@ -118,12 +120,15 @@ func (s *Stream) Filling() uint64 { return s.Sent + uint64(len(s.open)) }
 
 // Seal closes the block's batches, and appends them to sealed. An acknowledgement that may not be sent yet stays owed, since
 // the peer does not ask for it again.
-func (s *Stream) Seal(sealed []Batch, format uint32, stamp, activeMs int64) []Batch {
+func (s *Stream) Seal(sealed []Batch, format uint32, stamp, timeMs, activeMs int64) []Batch {
 	asks, owes := len(s.open) > 0 && s.asks(activeMs), s.owesAck || s.OwesAcknowledgement
 	if len(s.open) == 0 && owes && s.mayAcknowledge() {
 		s.open = append(s.open, &draft{})
 	}
 	s.OwesAcknowledgement = format >= 4 && owes && len(s.open) == 0
+	if format < 4 {
+		timeMs = 0
+	}
 	for i, batch := range s.open {
 		batch.Version, batch.Stamp = limits.Version, stamp
 		last := i == len(s.open)-1
@@ -141,7 +146,7 @@ func (s *Stream) Seal(sealed []Batch, format uint32, stamp, activeMs int64) []Ba
 		s.Sent++
 		s.SentChain = Link(s.SentChain, digest[:])
 		s.Unacknowledged = append(s.Unacknowledged, &ledgerpb.SentBatch{
-			Batch: encoded, SentMs: activeMs, WantsAcknowledgement: batch.WantsAcknowledgement, Patient: batch.Patient,
+			Batch: encoded, SentMs: activeMs, TimeMs: timeMs, WantsAcknowledgement: batch.WantsAcknowledgement, Patient: batch.Patient,
 		})
 		s.backlog += len(encoded)
 		sealed = append(sealed, Batch{s.Peer(), s.Sent, encoded, digest, !batch.Patient})
@@ -187,11 +192,22 @@ func (s *Stream) Acknowledge(sequence uint64, activeMs int64) bool {
 	done := s.Unacknowledged[:sequence-s.Acknowledged()]
 	s.Unacknowledged = s.Unacknowledged[len(done):]
 	s.heard(done, activeMs)
+	s.reachedMs = done[len(done)-1].TimeMs
 	for _, sent := range done {
 		s.backlog -= len(sent.Batch)
 	}
 	clear(done)
 	return true
+}
+
+// NoteTime corrects LagMs by a parcel that has just been taken. Its header was made after the batches that it acknowledges were
+// sent, and before now. The lag moves only as far as that proves, so no delay can make a peer seem behind.
+func (s *Stream) NoteTime(certified Certified, timeMs int64) {
+	theirsMs := max(certified.parcel.Header.TimeMs, 0)
+	if s.reachedMs != 0 {
+		s.LagMs, s.reachedMs = max(s.LagMs, s.reachedMs-theirsMs), 0
+	}
+	s.LagMs = min(s.LagMs, timeMs-theirsMs)
 }
 
 // Link returns the chain hash of a batch, from that of the batch before and its own digest.

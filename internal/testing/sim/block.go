@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -56,7 +57,7 @@ func (n *node) checkBlock(payload *wire.Payload, result *ledger.Result) {
 			events = nil
 		}
 	}
-	dateAttempts(w.committed[commitsBefore:], result.View)
+	dateAttempts(w.committed[commitsBefore:], result)
 	for _, missed := range n.reads {
 		w.violate(Isolated, "%s gave %s as %s, which is not its committed value", n.Name, missed.key, missed.value)
 	}
@@ -81,15 +82,26 @@ func (n *node) checkSplit(event *wire.Event) {
 }
 
 // dateAttempts notes a horizon for each tree that committed in this block. The horizon rises during a block, so that is
-// the latest one that the leases and the order of the commits allow.
-func dateAttempts(committed []*attempt, view *ledger.View) {
-	horizonMs := view.HorizonMs
+// the latest one that the leases, the stamps and the order of the commits allow.
+func dateAttempts(committed []*attempt, result *ledger.Result) {
+	horizonMs := result.View.HorizonMs
 	for _, a := range slices.Backward(committed) {
+		for _, sealed := range result.Batches {
+			batch := &ledgerpb.Batch{}
+			must(batch.UnmarshalVT(sealed.Bytes))
+			if len(batch.Commits) > 0 && a.ranOn(sealed.Destination) {
+				horizonMs = min(horizonMs, batch.Stamp)
+			}
+		}
 		if a.leased() {
 			horizonMs = min(horizonMs, a.leaseEndMs()-1)
 		}
 		a.horizonMs = horizonMs
 	}
+}
+
+func (a *attempt) ranOn(name string) bool {
+	return slices.ContainsFunc(a.history, func(done answered) bool { return done.node.Name == name && done.counts() })
 }
 
 func (n *node) checkUnforgeable(result *ledger.Result) {

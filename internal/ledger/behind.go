@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/wire"
+)
+
+// A peer whose clocks are behind cannot tell this ledger's horizon from a false stamp. It would leave the batch waiting, and with
+// it every decision that frees its holds. So the sender does not let it come to that.
+//
+// Only a call, a result, a vote, a commit or a rejection can depend on a write that a lapse let through. While a peer's time is
+// well short of the horizon, the trees that would send it one of those are refused instead. What is left, such as aborts and
+// acknowledgements, needs no stamp.
+//
+// Safety does not rest on knowing the peer's time. Whatever may depend on a lapse is stamped, and the receiver judges stamps as
+// ever. A peer that lies about its time has only its own trees refused.
+
+// longestWaitMs is how long clocks that agree as well as is assumed can keep a batch waiting.
+const longestWaitMs = limits.LeaseGraceMs
+
+// behind reports whether a peer would leave a batch with the horizon waiting for longer than that.
+func (l *Ledger) behind(p *peer) bool {
+	return l.format() >= 4 && l.clock.Horizon > l.clock.TimeMs-p.LagMs+limits.StampSlackMs+longestWaitMs
+}
+
+// leftBehind is why a tree is refused that needs such a peer. The probe will show whether its clocks have been put right.
+func (l *Ledger) leftBehind(p *peer) *wire.Fault {
+	p.Probe(l.clock.ActiveMs)
+	fault := l.fault(contract.Deadline, reason.ClocksDiffer, l.name, p.Peer())
+	fault.RetryAfterMs = limits.RetryAfterMs
+	return fault
+}
+
+// mayDepend notes that a message for a peer may depend on any lapse that this ledger has heard of.
+func (l *Ledger) mayDepend(to *peer) { to.leastStamp = l.clock.Horizon }
+
+// takeStamp returns the stamp of the block's batches for a peer.
+func (l *Ledger) takeStamp(to *peer) int64 {
+	least := to.leastStamp
+	if to.leastStamp = 0; l.behind(to) {
+		return least
+	}
+	return l.clock.Horizon
+}
