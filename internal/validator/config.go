@@ -46,6 +46,8 @@ type Config struct {
 	AdminListen string
 	// Proxy is a SOCKS5 proxy through which to dial other validators, or empty.
 	Proxy string
+	// Lineages, if it is set, returns the handovers that the validator's operator has seen by now. They are checked before use.
+	Lineages func() ([]*wire.Lineage, error)
 
 	Contracts []contract.Definition
 	Compile   func(name, source string) (contract.Program, error)

@@ -166,6 +166,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.awaitRetirement(ctx) })
 	group.Go(func() error { return n.logWarnings(ctx) })
 	group.Go(func() error { return n.watchReach(ctx) })
+	group.Go(func() error { return n.seekUnreachable(ctx) })
 	group.Go(func() error { return n.replicate(ctx) })
 	group.Go(func() error { return n.serveBackups(ctx) })
 	ended := make(chan error, 1)

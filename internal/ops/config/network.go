@@ -183,3 +183,13 @@ func (v *Validator) Network() (*Network, error) {
 	}
 	return network, err
 }
+
+// lineages reads the checkpoint of that view, if it has one.
+func (v *Validator) lineages() ([]*wire.Lineage, error) {
+	checkpoint := new(wire.Checkpoint)
+	err := readMessage(filepath.Join(filepath.Dir(v.Genesis), CheckpointFile), "a checkpoint", checkpoint)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return checkpoint.Ledgers, err
+}

@@ -24,7 +24,7 @@ func (v *Validator) Node(contracts []contract.Definition, log io.Writer) (valida
 	return validator.Config{
 		Name: v.Name, Dir: v.Data, Genesis: file, Ledger: ledger, StateFile: v.State,
 		Keys: keys, EraseKeys: v.EraseKeys, EpochFile: v.NodeKey + ".epoch",
-		PeerListen: v.PeerListen, APIListen: v.APIListen, AdminListen: v.AdminListen, Proxy: v.Proxy,
+		PeerListen: v.PeerListen, APIListen: v.APIListen, AdminListen: v.AdminListen, Proxy: v.Proxy, Lineages: v.lineages,
 		Contracts: contracts, Compile: script.Compile, Engines: engines,
 		CacheBytes: int64(v.CacheMiB) << 20, LogBytes: int64(v.BlockLogMiB) << 20, ArchiveBytes: int64(v.ArchiveMiB) << 20,
 		Log: slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: v.LogLevel})),

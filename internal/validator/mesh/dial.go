@@ -142,9 +142,7 @@ func (m *Mesh) dial(ctx context.Context, l *link, connectWithin time.Duration) e
 	if err != nil {
 		return err
 	}
-	config := pin.Client(l.Key[:])
-	config.Certificates = []tls.Certificate{m.certificate}
-	c := newConn(raw, tls.Client, config)
+	c := m.asClient(raw, l.Key)
 	keep := context.AfterFunc(ctx, c.close)
 	if err = c.Handshake(); err == nil {
 		err = m.introduce(c, l.Ledger)
@@ -166,6 +164,12 @@ func (m *Mesh) dial(ctx context.Context, l *link, connectWithin time.Duration) e
 		return errors.Join(err, ctx.Err())
 	}
 	return m.adopt(l, c, chosen)
+}
+
+func (m *Mesh) asClient(raw net.Conn, listener Key) *conn {
+	config := pin.Client(listener[:])
+	config.Certificates = []tls.Certificate{m.certificate}
+	return newConn(raw, tls.Client, config)
 }
 
 // socksDialer returns the system's own socket, which package proxy would hide in a wrapper.

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/untrusted"
@@ -80,6 +79,9 @@ func (m *Mesh) admit(c *conn, key Key) (Peer, error) {
 			}
 			// The dialler can tell from this hello whether the two differ in version or genesis.
 			return Peer{}, errors.Join(err, (&greeting{mesh: m, conn: c}).say(false))
+		}
+		if g.heard.GetSought() != "" {
+			return Peer{}, m.answerSeeker(c, g.heard)
 		}
 		var listed bool
 		if dialler, listed = m.directory.find(id{g.theirs.GetLedger(), key}); listed && !g.said.GetAdmitted() {
@@ -156,11 +158,15 @@ func (g *greeting) say(admitted bool) error {
 		missed := handovers[min(g.heard.GetYourEpoch(), g.said.GetEpoch()):]
 		g.said.Handovers = missed[:min(len(missed), helloHandovers)]
 	}
-	message, err := proto.Marshal(g.said)
+	return g.conn.sendHello(g.said)
+}
+
+func (c *conn) sendHello(hello *meshpb.Hello) error {
+	message, err := proto.Marshal(hello)
 	if err != nil {
 		return err
 	}
-	return g.conn.send(frame{ping, message})
+	return c.send(frame{ping, message})
 }
 
 func (g *greeting) hear() error {
@@ -209,13 +215,9 @@ func (g *greeting) take(message []byte) error {
 	if len(g.heard.GetHandovers()) > helloHandovers {
 		return fmt.Errorf("its hello has %d handovers, and the limit is %d", len(g.heard.GetHandovers()), helloHandovers)
 	}
-	return g.mesh.inTurn(func() (err error) {
-		g.theirs, err = certify.Follow(g.mesh.config.Verifier, g.mesh.config.Consortium, g.theirs, g.heard.GetHandovers())
-		if g.mesh.directory.learn(g.theirs) {
-			g.mesh.reconcile()
-		}
-		return err
-	})
+	var err error
+	g.theirs, err = g.mesh.follow(g.theirs, g.heard.GetHandovers())
+	return err
 }
 
 // inTurn checks a greeting's certificates, when no other greeting's are being checked.

@@ -48,7 +48,10 @@ type Hello struct {
 	// The dialler shows the newest that it has. The listener shows the handover that ended the dialler's epoch.
 	Seen *wire.Certificate `protobuf:"bytes,11,opt,name=seen,proto3" json:"seen,omitempty"`
 	// The digest of the own genesis of a ledger that joined later. Validators of one ledger must have the same.
-	Founding      []byte `protobuf:"bytes,12,opt,name=founding,proto3" json:"founding,omitempty"`
+	Founding []byte `protobuf:"bytes,12,opt,name=founding,proto3" json:"founding,omitempty"`
+	// From a dialler that wants no link: a third ledger that it cannot reach. Its your_epoch, and the handovers of the one answer,
+	// are then of that ledger.
+	Sought        string `protobuf:"bytes,13,opt,name=sought,proto3" json:"sought,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,11 +170,18 @@ func (x *Hello) GetFounding() []byte {
 	return nil
 }
 
+func (x *Hello) GetSought() string {
+	if x != nil {
+		return x.Sought
+	}
+	return ""
+}
+
 var File_calltree_mesh_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_calltree_mesh_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcalltree/mesh/v1/mesh.proto\x12\x10calltree.mesh.v1\x1a\x17calltree/v1/block.proto\"\x82\x03\n" +
+	"\x1bcalltree/mesh/v1/mesh.proto\x12\x10calltree.mesh.v1\x1a\x17calltree/v1/block.proto\"\x9a\x03\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -188,7 +198,8 @@ const file_calltree_mesh_v1_mesh_proto_rawDesc = "" +
 	"\funregistered\x18\n" +
 	" \x01(\bR\funregistered\x12,\n" +
 	"\x04seen\x18\v \x01(\v2\x18.calltree.v1.CertificateR\x04seen\x12\x1a\n" +
-	"\bfounding\x18\f \x01(\fR\bfoundingB=Z;harbourline.example/calltree/internal/validator/mesh/meshpbb\x06proto3"
+	"\bfounding\x18\f \x01(\fR\bfounding\x12\x16\n" +
+	"\x06sought\x18\r \x01(\tR\x06soughtB=Z;harbourline.example/calltree/internal/validator/mesh/meshpbb\x06proto3"
 
 var (
 	file_calltree_mesh_v1_mesh_proto_rawDescOnce sync.Once

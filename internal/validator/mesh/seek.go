@@ -1,0 +1,89 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/untrusted"
+	"harbourline.example/calltree/internal/validator/mesh/meshpb"
+	"harbourline.example/calltree/wire"
+)
+
+// Two ledgers that each replace all their seats while they are cut off have no address left at which to greet each other.
+// But handovers prove themselves, so they may come from anyone. Once one validator has the other ledger's, it dials the present
+// seats and shows them its own.
+
+var errOnlyAsked = errors.New("it only asked for another ledger's handovers")
+
+// Follow takes another ledger's handovers from any source, as far as they are genuine, and links to the set that they lead to.
+func (m *Mesh) Follow(ledger string, handovers []*wire.Certificate) error {
+	known := m.Validators(ledger)
+	if known == nil {
+		return nil
+	}
+	_, err := m.follow(known, handovers)
+	return err
+}
+
+func (m *Mesh) follow(from *wire.ValidatorSet, handovers []*wire.Certificate) (*wire.ValidatorSet, error) {
+	reached := from
+	err := m.inTurn(func() (err error) {
+		reached, err = certify.Follow(m.config.Verifier, m.config.Consortium, from, handovers)
+		if m.directory.learn(reached) {
+			m.reconcile()
+		}
+		return err
+	})
+	return reached, err
+}
+
+// Seek asks the validator in a seat of a third ledger for a ledger's next few handovers, and follows them.
+func (m *Mesh) Seek(ctx context.Context, ledger, third string, seat int) error {
+	seats := m.Validators(third).GetValidators()
+	if seat >= len(seats) {
+		return fmt.Errorf("%s is not registered here", third)
+	}
+	guide, listed := m.directory.find(id{third, Key(seats[seat].GetNodeKey())})
+	if !listed {
+		return fmt.Errorf("%s has just been replaced", seats[seat].GetName())
+	}
+	raw, err := m.reach(ctx, guide)
+	if err != nil {
+		return err
+	}
+	c := m.asClient(raw, guide.Key)
+	defer c.close()
+	defer context.AfterFunc(ctx, c.close)()
+	err = c.sendHello(&meshpb.Hello{
+		Version: limits.Format, Consortium: m.config.Consortium, Ledger: m.ledger,
+		Sought: ledger, YourEpoch: m.Validators(ledger).GetEpoch(),
+	})
+	if err != nil {
+		return err
+	}
+	f, err := c.frames.next(helloBytes)
+	if err != nil {
+		return err
+	}
+	answer := &meshpb.Hello{}
+	if err := untrusted.Unmarshal(f.message, answer); err != nil {
+		return fmt.Errorf("a malformed hello: %w", err)
+	}
+	return m.Follow(ledger, answer.Handovers[:min(len(answer.Handovers), helloHandovers)])
+}
+
+// answerSeeker is the listener's half.
+func (m *Mesh) answerSeeker(c *conn, asked *meshpb.Hello) error {
+	answer := &meshpb.Hello{}
+	for epoch := asked.GetYourEpoch(); m.config.Witness != nil && len(answer.Handovers) < helloHandovers; epoch++ {
+		handover := m.config.Witness.HandoverOf(asked.GetSought(), epoch)
+		if handover == nil {
+			break
+		}
+		answer.Handovers = append(answer.Handovers, handover)
+	}
+	return errors.Join(errOnlyAsked, c.sendHello(answer))
+}
