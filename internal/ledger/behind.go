@@ -10,12 +10,12 @@ import (
 // A peer whose clocks are behind cannot tell this ledger's horizon from a false stamp. It would leave the batch waiting, and with
 // it every decision that frees its holds. So the sender does not let it come to that.
 //
-// Only a call, a result, a vote, a commit or a rejection can depend on a write that a lapse let through. While a peer's time is
-// well short of the horizon, the trees that would send it one of those are refused instead. What is left, such as aborts and
-// acknowledgements, needs no stamp.
+// Only a call, a result, a vote, a commit or a rejection can depend on a write that a lapse let through. The rest, such as aborts
+// and acknowledgements, need no stamp. While a peer's time is well short of the horizon, the trees that would send it one of the
+// first kind are refused instead.
 //
-// Safety does not rest on knowing the peer's time. Whatever may depend on a lapse is stamped, and the receiver judges stamps as
-// ever. A peer that lies about its time has only its own trees refused.
+// Safety does not rest on knowing the peer's time. Whatever may depend on a lapse is stamped, and the receiver judges every stamp.
+// A peer that lies about its time has only the trees refused in which it takes part.
 
 // longestWaitMs is how long clocks that agree as well as is assumed can keep a batch waiting.
 const longestWaitMs = limits.LeaseGraceMs
@@ -34,13 +34,13 @@ func (l *Ledger) leftBehind(p *peer) *wire.Fault {
 }
 
 // mayDepend notes that a message for a peer may depend on any lapse that this ledger has heard of.
-func (l *Ledger) mayDepend(to *peer) { to.leastStamp = l.clock.Horizon }
+func (l *Ledger) mayDepend(to *peer) { to.stamp = l.clock.Horizon }
 
 // takeStamp returns the stamp of the block's batches for a peer.
 func (l *Ledger) takeStamp(to *peer) int64 {
-	least := to.leastStamp
-	if to.leastStamp = 0; l.behind(to) {
-		return least
+	stamp := to.stamp
+	if to.stamp = 0; l.format() < 4 {
+		return l.clock.Horizon
 	}
-	return l.clock.Horizon
+	return stamp
 }

@@ -121,3 +121,23 @@ func TestABatchThatWasHeldUpDoesNotMakeItsSenderSeemBehind(t *testing.T) {
 	w.settle()
 	w.wantCommitted("deal")
 }
+
+// Each tree takes the news from a to b in one kind of message.
+func TestWhateverMayDependOnALapseIsStamped(t *testing.T) {
+	for kind, tree := range map[string]struct{ root, script, held string }{
+		"call":      {"a", "call d [ ] call b [ ]", "d>a"},
+		"commit":    {"a", "call b [ ]", "b>a"},
+		"result":    {"d", "call b [ call a [ ] ]", "b>a"},
+		"vote":      {"b", "call d [ call a [ ] ]", "d>a"},
+		"rejection": {"b", "call a [ add missing 1 ]", "b>a"},
+	} {
+		w := beforeALapse(t, 0)
+		w.cut[tree.held] = true
+		w.submit(w.fresh("t", tree.root, tree.script))
+		w.pass(1200)
+		w.deliver(w.ledger(tree.held), w.ledger("a"))
+		if w.deliver(w.ledger("a"), w.ledger("b")); w.ledger("b").View().HorizonMs != testbed.StartMs+12_000 {
+			t.Errorf("a %s brought the horizon %d", kind, w.ledger("b").View().HorizonMs)
+		}
+	}
+}

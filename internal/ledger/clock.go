@@ -18,9 +18,9 @@ import (
 // Active time follows it, but skips this ledger's stalls and the leaps of its clocks. Waits and suspicion use it.
 //
 // The horizon makes leases safe under any clocks. A ledger that lets a tree's shared locks lapse moves its horizon up to
-// the end of that lease. Every batch is stamped with its sender's horizon, and moves the receiver's. So whatever depends on
-// a write that the lapse let through carries the news with it, and a root never commits a tree whose lease its horizon
-// has reached.
+// the end of that lease. A batch that may depend on a write that the lapse let through is stamped with its sender's horizon,
+// and moves the receiver's. So it carries the news with it, and a root never commits a tree whose lease its horizon has
+// reached.
 //
 // A batch waits while its stamp is ahead of the receiver's time. A faulty ledger can therefore end only leases whose trees
 // are past their deadlines anyway. Stamping batches with the sender's time would be simpler, but then the batches of a

@@ -132,8 +132,8 @@ type peer struct {
 	founder bool
 	// saidWithheld is set from when a batch says that the peer has withheld messages until the block has acted on that.
 	saidWithheld bool
-	// leastStamp is the horizon as of the block's last message for the peer that may depend on a lapse.
-	leastStamp int64
+	// stamp is the horizon as of the block's last message for the peer that may depend on a lapse.
+	stamp int64
 }
 
 func (c Config) firstMembers() []*wire.Member {

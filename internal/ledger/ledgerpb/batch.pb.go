@@ -29,7 +29,7 @@ type Batch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The sender's horizon: the latest end of a lease that it has let lapse, or has heard of another ledger letting lapse.
-	// It may be an earlier horizon, if nothing in the batch can depend on a later lapse.
+	// From format 4 it is as of the block's last message to this ledger that may depend on a lapse, or 0 if there was none.
 	Stamp int64 `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Serials of trees rooted at the sender, and for each, how many of the receiver's votes the root counted.
 	Commits []uint64 `protobuf:"fixed64,3,rep,packed,name=commits,proto3" json:"commits,omitempty"`
