@@ -1,6 +1,8 @@
 package config_test
 
 import (
+	"io"
+	"path/filepath"
 	"sync"
 	"testing"
 
@@ -51,5 +53,12 @@ func TestCommandsDoNotUndoEachOthersCheckpoints(t *testing.T) {
 		if got := saved.Validators(committee.Set.Ledger); got.Epoch != committee.Set.Epoch+1 {
 			t.Errorf("%s is at epoch %d", got.Ledger, got.Epoch)
 		}
+	}
+
+	// A validator whose genesis is in that folder can read them all. Its other files are missing.
+	node, _ := (&config.Validator{Genesis: filepath.Join(network.Dir, config.GenesisFile)}).Node(nil, io.Discard)
+	lineages, err := node.Lineages()
+	if check(err); len(lineages) != len(committees) || len(lineages[0].Handovers) != 1 {
+		t.Errorf("a validator reads %v", lineages)
 	}
 }
