@@ -24,7 +24,8 @@ Nobody asked what happens when the leap is chosen, and repeated. No test put a w
 The stamp only ever had one job, which is to tell a root that a lease has lapsed before anything that depends on the lapse reaches it. The
 horizon says just that. It is zero until a lease lapses, and it never says what time the sender thinks it is. So a ledger whose clocks leap stamps
 nothing unusual, and its aborts arrive, while a stamp from the future can safely be left waiting. A participant also asks its active time before it
-lets a lease lapse, so its own leap ends nothing early.
+lets a lease lapse, so its own leap ends nothing early. Format 4 stamps only the batches that may depend on a lapse, and
+[sends none to a ledger that is behind](bugs/slow-clock-keeps-holds.md).
 
 With leases off the ledger's own time, that time can go back. It does when five validators that have seen it are over two seconds behind it. Counting
 only readings signed since the time last changed matters: otherwise a lying leader could leave four honest readings stale, and pull the time back to them.

@@ -1,24 +1,31 @@
-# A ledger whose clocks are behind takes decisions late
+# A ledger whose clocks were behind took decisions late
 
-**Found by** the simulator, and then on real processes by a model that tried the known issues. It is open. Nothing is lost.
+**Found by** the simulator, and then on real processes by a model that tried the known issues. Nothing was lost.
 
 **How it showed.** One ledger's clocks were 20 s behind. A second let a third's lease lapse, and the first then applied none of the second's decisions for up to 20 s.
 
-The same cause explains a stall that was seen after two ledgers' clocks, 25 s ahead, had been put right. On real processes we saw that stall only when a lease had lapsed
-between those two while they were ahead. Deals were then refused until the true time had reached that lease's end.
+**Cause.** A lapse moves the horizon, which was stamped on every batch, and a batch waits while its stamp is ahead of its receiver's time. See [the design](../leases-and-the-horizon.md).
 
-**Cause.** A lapse moves the horizon, which is stamped on every batch, and a batch waits while its stamp is ahead of its receiver's time. See [the design](../leases-and-the-horizon.md).
+**Fix.** The receiver cannot tell its own slow clocks from a false stamp, so its rule is unchanged. But the sender can avoid the wait, and from format 4 it does.
 
-**Why it stays.** The receiver cannot tell its own slow clocks from a faulty sender's false stamp, and each way out breaks a promise that matters more than this delay.
+- Only a call, a result, a vote, a commit or a rejection can depend on a lapse. A block's batches are stamped with the horizon as of the last of those, so aborts and probes pass.
+- A ledger measures each peer's lag. A header was made after the batches that it acknowledges were sent, and before it arrived, and the lag moves only as far as that proves.
+- A tree that would send a peer a batch that must wait for over 2 s is refused as `clocks_differ`. So the root does not decide a commit that a participant cannot take.
 
-| option | what goes wrong |
+On real processes, the longest time from saved to applied fell from 19.6 s to 2.6 s, of which 2 s is the links' delay in that case.
+
+**Cost.** Deals between the two are refused until the slow ledger's time is near the horizon. Most were before too, as `unavailable`, but the few that were in flight used to commit.
+The state has one more number for each peer, and one for each batch that is unacknowledged.
+
+**What is left.** A ledger learns of a lag from the first acknowledgement after it began. A stamped batch that is sent before that still waits, with all behind it.
+If two ledgers' clocks were ahead when a lease lapsed between them, their deals are refused until the true time has reached that lease's end.
+
+| other option | why not |
 | --- | --- |
 | take the batch and its stamp | A faulty ledger can end all of the receiver's trees, again and again |
-| take its decisions without the stamp | A commit can depend on the write that the lapse let through, so trees are no longer serializable |
-| let only aborts pass | Commits still wait, and a stream is no longer consumed in order |
-| move the horizon only when a write passes the lapsed lock | That makes it rarer, but one such write brings it back |
+| take a commit without its stamp, since the receiver has voted | After that vote the tree may read the write that the lapse let through. The lapsed tree could then read what the commit wrote, and no serial order has both |
+| move the horizon only when a write passes the lapsed lock | It would make the refusals rarer, but one such write brings them back. It was not built |
 | let a lease lapse only once every peer's time has passed it | One missing or faulty ledger keeps every lease alive |
+| have the root ask again whether its leases hold, once it has every vote | It needs no horizon, but adds a round trip to every deal that reads on another ledger. It was not built |
 
-None was built. The delay is at most the clocks' error, and needs one that is well past the 2 s that are assumed.
-
-**Test.** `TestALedgerWhoseClocksAreBehindTakesDecisionsAtOnce`, which is expected to fail.
+**Tests.** `TestALedgerWhoseClocksAreBehindTakesDecisionsAtOnce` and the others in `internal/ledger/behind_test.go`. SOAK
