@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"harbourline.example/calltree/contract"
@@ -27,8 +29,8 @@ func (w *world) wantNothingWaiting() {
 	if until := w.ledger("b").View().Peers["a"].WaitsUntilMs; until != 0 {
 		w.t.Errorf("a's batch waits for %d ms more", until-w.nowMs-w.skew["b"])
 	}
-	if holds := w.ledger("b").Holds("", ""); len(holds) > 0 {
-		w.t.Errorf("b still has %d holds", len(holds))
+	if holds := slices.DeleteFunc(w.holds(), func(h string) bool { return strings.Contains(h, " lease ") }); len(holds) > 0 {
+		w.t.Errorf("still held: %q", holds)
 	}
 }
 

@@ -34,8 +34,11 @@ func (l *Ledger) touch(p *presence) {
 func (l *Ledger) report() {
 	for i, p := range l.touched {
 		warm.Record(l.touched[min(i+entriesLead, len(l.touched)-1)])
-		p.touched = false
-		switch root := p.forest.root; {
+		root := p.forest.root
+		if !p.left && !p.Failed && len(p.segments) == 0 && l.behind(root) {
+			l.failTree(p, l.leftBehind(root), nil)
+		}
+		switch p.touched = false; {
 		case p.left:
 			l.records.presences.Retire(p)
 		case p.Failed || len(p.segments) > 0:
@@ -44,8 +47,6 @@ func (l *Ledger) report() {
 			}
 		case l.withholds(root):
 			l.halt(p)
-		case l.behind(root):
-			l.failTree(p, l.leftBehind(root), nil)
 		default:
 			vote := &ledgerpb.Vote{Serial: p.Tree.Serial, Tally: p.Tally, Trace: p.Trace}
 			if l.format() >= 4 {
