@@ -14,7 +14,7 @@ import (
 // and acknowledgements, need no stamp. While a peer's time is well short of the horizon, the trees that would send it one of the
 // first kind are refused instead.
 //
-// Safety does not rest on knowing the peer's time. Whatever may depend on a lapse is stamped, and the receiver judges every stamp.
+// Safety does not rest on knowing the peer's time. Whatever may depend on a lapse is stamped, and the receiver judges that.
 // A peer that lies about its time has only the trees refused in which it takes part.
 
 // longestWaitMs is how long clocks that agree as well as is assumed can keep a batch waiting.

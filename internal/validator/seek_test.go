@@ -48,7 +48,7 @@ func (c *cluster) runMesh(v *wire.Validator, config mesh.Config) {
 	go func() { ended <- m.Run(ctx, deaf{}) }()
 	c.t.Cleanup(func() {
 		cancel()
-		<-ended
+		c.must(<-ended)
 	})
 }
 
