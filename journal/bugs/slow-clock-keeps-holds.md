@@ -28,4 +28,5 @@ If two ledgers' clocks were ahead when a lease lapsed between them, their deals 
 | let a lease lapse only once every peer's time has passed it | One missing or faulty ledger keeps every lease alive |
 | have the root ask again whether its leases hold, once it has every vote | It needs no horizon, but adds a round trip to every deal that reads on another ledger. It was not built |
 
-**Tests.** `TestALedgerWhoseClocksAreBehindTakesDecisionsAtOnce` and the others in `internal/ledger/behind_test.go`. SOAK
+**Tests.** `TestALedgerWhoseClocksAreBehindTakesDecisionsAtOnce` and the others in `internal/ledger/behind_test.go`. The simulator passed 30,000 seeds.
+An earlier run found a fault in the fix, first at seed 1163: a participant that failed a tree in place of its vote sent no notice, so the abort did not find it.
