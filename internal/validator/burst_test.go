@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
+	"time"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/contract"
@@ -12,6 +13,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/race"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -83,6 +85,7 @@ func TestABurstOfLegalDealsDoesNotKillAStream(t *testing.T) {
 		for range deals {
 			burst = append(burst, c.client.Submit(client.Call{
 				Method: "left/pay.spread", Args: fmt.Appendf(nil, `{"calls":%d}`, calls), Signers: signers, Patience: patience,
+				Deadline: limits.DefaultDeadlineMs * time.Millisecond * race.Slowdown,
 			}))
 		}
 		for _, deal := range burst {

@@ -31,6 +31,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/race"
 	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/internal/validator/keeper"
 	"harbourline.example/calltree/receipt"
@@ -38,7 +39,7 @@ import (
 )
 
 const (
-	patience   = 90 * time.Second
+	patience   = 90 * time.Second * race.Slowdown
 	firstCount = 100
 )
 

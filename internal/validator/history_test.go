@@ -112,7 +112,6 @@ func TestHistoryOutlastsRotationsThatAreQuickerThanCopying(t *testing.T) {
 		c.stop(leaver)
 		c.ready(c.seats[seat])
 		c.add(0)
-		c.watchdog.Reset(patience)
 	}
 	keeper := founders[6]
 	keeper.Keys = certify.Keys{}

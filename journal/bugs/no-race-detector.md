@@ -19,3 +19,6 @@ Three other tests failed under the detector, because they depended on the machin
 | `TestAFollowerThatHasCaughtUpAsksForNothingMore` | A follower rightly asks again when one feed is 0.9 s behind another, as a stall of the machine can make it | It runs over pipes on a clock of its own, and allows no request, where it allowed 23 |
 
 **Cost.** About three minutes of CI.
+
+**A second reading,** by a model that had written none of this. The first change removes a race from the set-up, and keeps every check. The third is stricter. The second was weaker
+than at 93253d6, since it gave the test eight times as long. The test has one deadline of 90 s again, which is longer only under the detector.

@@ -16,4 +16,21 @@ Each test was made strict again, and was then seen to fail on a planted fault. N
 run to its end. A planted panic, concurrent map write, exit, timeout and race each failed it. It also runs three tests of the command line.
 
 An ordinary `go test -race` that must pass was tried, on four cores that had other work too, and was not reliable. One run failed in
-`TestEverySeatChangesHands`, and the other in `comet`'s "withstands garbage", each on a deadline of 90 s. So `make test` still judges the tests.
+`TestEverySeatChangesHands`, and the other in `comet`'s "withstands garbage", each on a deadline of 90 s. So for a time only `make test` judged the tests.
+
+## A second reading
+
+A model that had written none of these changes compared each with 93253d6.
+
+| test | verdict |
+| --- | --- |
+| "replays its own log" | Stricter. It still awaits every block, and now each digest too |
+| "reject a cursor…" | It waits for `pruned`, where 93253d6 demanded that at once, since a retention now spares the last checkpoints. It checks every read meanwhile, and its last checks are unchanged |
+| `pruned.test.ts`, which is newer | It dropped repeated ids, so an outcome that was listed twice passed. It now drops only refusals |
+| `TestNewcomerGoesOnAskingAndTurnsToThoseWhoHaveLeft` | As strict. It reads the same blocks. It now expects `Copying` while the keepers are down, as the manual says |
+| `TestOnlyATrueRepeatOfAWithdrawalMayBeUnlisted` | Sound. It is newer, and tests both sides of the excuse |
+| `make race` | Too lax, since a failed assertion passed. It is now an ordinary `go test -race` |
+
+Under the detector, and only there, the deadlines of 90 s are five times as long (`internal/testing/race`). One whole run on four busy cores then had two failures, which the old
+rule would have hidden. `TestALongStatementComesInSheetsEvenWithinOneBlock` counted sheets whose size follows the time of a fetch, and now has a clock of its own. The deals of
+`TestABurstOfLegalDealsDoesNotKillAStream` missed their deadline of 10 s, which is now stretched in the same way.

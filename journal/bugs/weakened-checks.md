@@ -36,3 +36,24 @@ of snapshots are models, so it cannot find the other causes. Those have tests of
 
 They catch a fence that holds up no commit, and a split that is not told. `make mutants` repeats that. Some thousands of them did not notice when the ledger let a guess come before
 the deadline, or took a settlement that was approved before a fence. `TestAnAbortNeedsConsentAndWaitsForTheDeadline` and `TestAFenceHoldsUpTheRootsCommitUntilTheTreeIsSettled` demand those refusals.
+
+## A second reading
+
+A model that had written none of these changes compared each with 93253d6. It left the rules in the simulator's `cost.go` and `rules.go` to another reader.
+
+| check | verdict |
+| --- | --- |
+| The simulator's logs | As strict. They keep one, two or a thousand checkpoints, with no least age |
+| The cost of a check | **Lighter.** At 93253d6 each of the block path's tasks took 14 units, and a small check now takes 6. The default seeds of `TestWholeValidators` also pass with 14. The constant was left, since it shifts every seed, and there was no time to see each planted bug caught again |
+| The burst's planted bug | 93253d6 had no bursts. The search begins at no chosen seed |
+| The search for cost | 93253d6 had none. It judges every total, as it did before 114d340. `-input` was too lax, since it let each block off what a process's slow first block takes. It now runs the input once beforehand |
+| A leader's allowance | As strict. The limits on debt are those of 93253d6, and so is the test's limit |
+| Reruns of dry runs | The excuse is new, and needs a listed run that had ended. The excuse beside it, for a batch's rehearsal, looked only at an id's first outcome, and now holds for each |
+| The time for faults | As strict: 2 minutes, and for liars 17 s a round where it was 17.1 s |
+
+**A third fault of measurement.** After 310 s the search for costly holds reported six tiny trees at 23 times the CPU. A world's first scan and first foreign call took
+0.2 to 1.2 ms, against charges of 200 to 300 steps. The set-up now makes such calls first, and they are still judged as blocks. That input now takes under half of the mix's CPU.
+Nobody else has checked this change.
+
+Each of the six searches then ran for ten minutes without a find. Their costliest inputs took 12.5 (arguments), 17.8 (Starlark), 10.2 (holds), 15.8 (state), 17.7 (messages) and
+5.2 (handlers) times the mix's cost. Only those for holds and messages ran with the [new decoder](scattered-lists-cost-memory.md).

@@ -12,11 +12,12 @@ import (
 
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/race"
 	"harbourline.example/calltree/wire"
 )
 
 // patience only ends a test that is stuck. Nothing is expected to take nearly this long.
-const patience = 90 * time.Second
+const patience = 90 * time.Second * race.Slowdown
 
 // ledger is one test's validators. It fails the test as soon as two of them deliver different blocks at one height.
 type ledger struct {

@@ -49,9 +49,10 @@ test("history that four validators keep is neither skipped nor called pruned whi
   await keepLittle("away", "012");
   const ids = Array.from({ length: 40 }, (_, n) => `filler-${n}`);
   for (const id of ids) await client.call({ id, method: "away/notes.write", args, signers: [alice] }, patient);
-  const listed = async (from?: string) => [
-    ...new Set((await collect(client.history(alice, "away", { from }))).flatMap(({ outcome }) => outcome?.id ?? [])),
-  ];
+  const listed = async (from?: string) =>
+    (await collect(client.history(alice, "away", { from }))).flatMap(({ outcome }) =>
+      outcome === undefined || outcome.status === "refused" ? [] : outcome.id,
+    );
 
   for (const seat of "56") await devnet.cli("devnet", "kill", "away", seat);
   // A retention spares the blocks of the last few checkpoints, so the three drop the first block only some seconds later.
