@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -32,7 +33,7 @@ type Health struct {
 	Version string `json:"version"`
 	// Ready means that the validator has a seat and is keeping up with new blocks, so that the ledger can count on it.
 	Ready bool `json:"ready"`
-	// Stalled says why it is not ready, although it has a seat and had caught up.
+	// Stalled says why it is not ready. The API passes that on only if it has a seat and had caught up.
 	Stalled string `json:"stalled,omitempty"`
 	// Signing means that a header that it signed has been certified since it started.
 	Signing bool   `json:"signing"`
@@ -67,6 +68,19 @@ func (n *node) health() Health {
 	return health
 }
 
+// whyNotStarted is the reason of a validator that answers no clients yet.
+func (n *node) whyNotStarted() string {
+	switch r := n.current.Load(); {
+	case r == nil:
+		return "it is opening its data, or fetching a snapshot"
+	case r.driver.Seat() < 0:
+		return "it has no seat"
+	case n.folder.restoredMs.Load() != 0:
+		return "it has not caught up since it started, and is waiting for the other ledgers to confirm its restore"
+	}
+	return "it has not caught up since it started: it is replaying or fetching blocks, or the ledger is certifying none"
+}
+
 func (n *node) serveAdmin(ctx context.Context) error {
 	listener, err := listen(ctx, "health and metrics", n.AdminListen)
 	if err != nil {
@@ -77,6 +91,7 @@ func (n *node) serveAdmin(ctx context.Context) error {
 		health := n.health()
 		w.Header().Set("Content-Type", "application/json")
 		if !health.Ready {
+			health.Stalled = cmp.Or(health.Stalled, n.whyNotStarted())
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 		_ = json.NewEncoder(w).Encode(health) // Only the asker can make this fail.

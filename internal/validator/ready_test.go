@@ -24,6 +24,17 @@ func (m muted) Send(to mesh.Key, channel mesh.Channel, message []byte) {
 	}
 }
 
+func TestAValidatorThatHasNotCaughtUpSaysSo(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	alone := c.seats[0]
+	c.start(alone)
+	c.until("it has its seat", func() bool { health := alone.health(); return health.Name != "" && health.Seat == 0 })
+	if health := alone.health(); health.Ready || !strings.Contains(health.Stalled, "has not caught up") {
+		t.Errorf("its health is %+v", health)
+	}
+}
+
 func TestAValidatorThatIsCutOffOrWhoseDiskHangsIsNotReadyUntilThatEnds(t *testing.T) {
 	eachEngine(t, func(c *cluster) {
 		var cut atomic.Pointer[mesh.Key]

@@ -1,16 +1,23 @@
-# Two restored ledgers wait for each other if a validator of each restarts
-
-This bug is open.
+# Two restored ledgers waited for each other if a validator of each restarted
 
 **Found by** a model that tested the operator's tools.
 
 **How it showed.** Two ledgers each lost five disks and were restored while a third was down. One validator of each was restarted during the wait. When the third
 ledger returned, neither confirmed the other's restore. Starting the last two seats of each did not help, nor did restarting all fourteen. Nothing was lost.
+The restarted validators' `/health` said that they were not ready, and gave no reason.
 
-**Cause.** A validator's word counts only once it has executed a block after its engine caught up, which shows that it has reached the end of its log. A ledger that waits
-executes 66 blocks without a certificate and then stands still. A validator that restarts executes those again, and no later block can come.
+**Cause.** A validator's word counted only once it had executed a block after its engine caught up. A ledger that waits executes 66 blocks without a certificate and
+then stands still. A validator that restarts executes those again. Its engine is held at the last one, so it never catches up, and no later block can come.
 
-**Why it is open.** No fix has been tried. To count the word of every validator that is waiting would let one that is still replaying confirm a restore, which
-[can split a deal](replaying-peer-confirms-restore.md). A fix must show in another way that the validator has executed every block that may have been certified.
+**Fix.** With each answer about certificates, a seat says the first height that it has neither executed nor found in its log. A validator that has not caught up counts
+as current once it has stood still for five seconds, and five seats, itself among them, name no height past its own next one. Any certificate has an honest signer among
+those five, so it has executed every block that was ever certified. One that is [still replaying](replaying-peer-confirms-restore.md) fails that test on its own log.
+`/health` now gives a reason whenever a validator is not ready.
 
-**Test.** `TestTwoRestoredLedgersConfirmEachOtherAfterARestartDuringTheWait` is expected to fail with the restart, and passes without it.
+**Tests.** `TestTwoRestoredLedgersConfirmEachOtherAfterARestartDuringTheWait`, `TestAValidatorOfAWaitingLedgerIsNotCurrentWhileALaterBlockMayHaveBeenSigned` and
+`TestAValidatorThatHasNotCaughtUpSaysSo`. On real processes, both ledgers were confirmed under either engine, and also with two survivors and seven restarts.
+
+**Other designs.** To count a validator that stands at the limit, with no later certificate known to a quorum, would be wrong after a power cut. That can take the
+certificates of hundreds of blocks from every seat, and leave the blocks in their logs.
+
+**Cost.** One number in each answer, and five seconds after such a restart.

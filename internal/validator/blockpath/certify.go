@@ -32,6 +32,9 @@ import (
 const (
 	// Window is how many heights, from the oldest without a certificate, are worked on.
 	Window = 128
+	// MostUncertified is how many blocks a driver executes past the last certificate, if that takes it to the end of its log. It
+	// otherwise stops at about half a Window. The difference is for the empty blocks that changes of leader then add to the log.
+	MostUncertified = Window * 3 / 4
 
 	recentCertificates = 1024
 	// With this many headers waiting, the validator is replaying blocks whose shares were sent long ago.
@@ -60,7 +63,9 @@ type certifier struct {
 	recent   [recentCertificates]*wire.Certificate
 	// answeredAt is when each seat last answered a question about certificates.
 	answeredAt [limits.Seats]time.Time
-	checking   bool
+	// unreached is the first height that each seat then said it could not have signed, or zero.
+	unreached [limits.Seats]uint64
+	checking  bool
 	// anticipated is the last height whose share took the shortcut before its block was final.
 	anticipated uint64
 
@@ -131,7 +136,7 @@ func (m *Machine) beginRound(b Block, before *ledger.View) {
 }
 
 func (m *Machine) share(r *round, reading *wire.Reading) {
-	if r.own == nil || m.restoration.holding {
+	if r.own == nil || m.holdsBack(r.height) {
 		return
 	}
 	if r.keep(m.Self, r.own, m.now); !m.mayShowReadings() {
@@ -183,7 +188,7 @@ func (m *Machine) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
 	}
 	m.replay.noteAnswer(from.Key, min(notice.GetAnswered(), c.height+Window+1))
 	if seat := m.view.Validators.Seat(from.Key[:]); seat >= 0 && notice.GetAnswered() > 0 {
-		c.answeredAt[seat] = m.now
+		c.answeredAt[seat], c.unreached[seat] = m.now, notice.GetUnreached()
 	}
 	if notice.GetWanted() > 0 {
 		m.bill(2 * budget.Lookup)
@@ -202,7 +207,7 @@ func (m *Machine) answer(to mesh.Key, from uint64) {
 	for height := max(from, inMemory); height <= m.view.Height && height-from < Window; height++ {
 		if height <= c.height {
 			shares = append(shares, &nodepb.Share{Height: height, Certificate: c.recent[height%recentCertificates]})
-		} else if own := c.rounds[height].own; own != nil && !m.restoration.holding {
+		} else if own := c.rounds[height].own; own != nil && !m.holdsBack(height) {
 			shares = append(shares, own)
 		}
 	}
@@ -228,7 +233,7 @@ func (m *Machine) answer(to mesh.Key, from uint64) {
 		for ; len(shares) > each; shares = shares[each:] {
 			m.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares[:each]})
 		}
-		m.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares, Answered: from + Window})
+		m.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares, Answered: from + Window, Unreached: m.unreached()})
 	})
 }
 
@@ -310,7 +315,7 @@ func (m *Machine) ask(oldest *round) {
 // showShares sends everyone a notice, with this validator's shares of all the blocks that lack a certificate.
 func (m *Machine) showShares(notice *nodepb.Notice) {
 	for _, r := range m.certifier.executed {
-		if r.own != nil && !m.restoration.holding {
+		if r.own != nil && !m.holdsBack(r.height) {
 			notice.Shares = append(notice.Shares, r.own)
 		}
 	}

@@ -66,17 +66,19 @@ func TestARestoreThatHasBeenConfirmedStands(t *testing.T) {
 
 // The backup is of a ledger that had been restored before. Its log has blocks that were ordered while that restore waited.
 func TestASecondRestoreSignsNoBlockThatTheFirstHadOrdered(t *testing.T) {
-	w := newWorld(t)
-	l, rollBack := w.cash, w.cash.rollBack()
-	w.cross(crossing)
-	w.settle()
-	rollBack()
-	height := l.View().Height
-	w.tamper = partition
-	l.restart(w.now.Add(time.Hour).UnixMilli())
-	l.each(func(v *validator) { v.FirstNew = height + 1 + 66 })
-	if w.run(time.Second); l.View().Height == height || l.seat(1).certified > height {
-		t.Fatalf("from height %d, it has ordered to %d and certified to %d", height, l.View().Height, l.seat(1).certified)
+	for _, ordered := range []uint64{66, 69, 96} { // Each change of leader adds one to the 66 that were executed.
+		w := newWorld(t)
+		l, rollBack := w.cash, w.cash.rollBack()
+		w.cross(crossing)
+		w.settle()
+		rollBack()
+		height := l.View().Height
+		w.tamper = partition
+		l.restart(w.now.Add(time.Hour).UnixMilli())
+		l.each(func(v *validator) { v.FirstNew = height + 1 + ordered })
+		if w.run(time.Second); l.View().Height == height || l.seat(1).certified > height {
+			t.Errorf("with %d after %d, it has ordered to %d and certified to %d", ordered, height, l.View().Height, l.seat(1).certified)
+		}
 	}
 }
 
@@ -88,6 +90,6 @@ func TestARestoredLedgerSignsTheBlocksAfterAPauseThatIsFarFromTheEndOfItsLog(t *
 	height := l.View().Height
 	w.tamper = partition
 	l.restart(w.now.Add(time.Hour).UnixMilli())
-	l.each(func(v *validator) { v.FirstNew = height + 75 })
+	l.each(func(v *validator) { v.FirstNew = height + 1 + MostUncertified + 1 })
 	w.until("it has signed", 2*time.Second, func() bool { return l.seat(1).certified > height })
 }

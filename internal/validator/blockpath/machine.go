@@ -75,6 +75,8 @@ type Config struct {
 	// FirstNew is then the first height that the backup did not hold.
 	RestoredMs int64
 	FirstNew   uint64
+	// FirstUnlogged is the first height that the engine's log lacked at this start. It is zero until that log has been opened.
+	FirstUnlogged uint64
 	// SplitAt, if it is not zero, is the operator's word that the validators disagreed at that height and certified nothing.
 	SplitAt uint64
 	Log     *slog.Logger

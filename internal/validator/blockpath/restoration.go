@@ -12,8 +12,8 @@ import (
 )
 
 // restoration holds back the shares of a validator that was restored from a backup, from the first height that the backup
-// did not hold. The lost history may have used those heights. It goes by height because a lying leader can keep the time
-// where the backup left it.
+// may not have held. The lost history may have used those heights. It goes by height because a lying leader can keep the
+// time where the backup left it.
 //
 // The wait ends when a quorum of every other ledger has shown a position that is in this history, or has said that it never
 // registered this one. Any quorum has an honest validator that has executed its ledger's last certified block, and only
@@ -30,28 +30,51 @@ type restoration struct {
 const (
 	warnEvery        = 10 * time.Second
 	standsStillAfter = 2*heartbeatEvery + time.Second
-	// orderedWhileWaiting bounds the blocks that a ledger orders with no certificate. A driver queues half a Window, and has two
-	// more in hand. A restored validator can execute no more than that unless it signs, so there is little to spare.
-	orderedWhileWaiting = Window/2 + 4
 )
 
-// holdIfRestored also begins to hold at a new epoch. The old one may have ordered blocks past its end, which the backup's log
-// counted, so FirstNew may be too high. So it is if the backup was made while an earlier restore waited, since that went on
-// ordering blocks. Those follow a pause, and are the last of the log.
+// holdIfRestored begins to hold as far before the end of the backup's log as a driver can execute without signing. The backup may
+// have been made while an earlier restore waited, and nothing sure tells the blocks that were then ordered from older ones.
+// It also begins at a new epoch, since the old one may have ordered blocks past its end, which the backup's log counted.
 func (m *Machine) holdIfRestored(r *round, before *ledger.View) {
-	mayHaveWaited := m.timeline[len(m.timeline)-1].afterPause && r.height+orderedWhileWaiting >= m.FirstNew
-	isNew := r.height >= m.FirstNew || m.view.TimeMs >= m.RestoredMs || before.Unsealed != nil || mayHaveWaited
+	isNew := r.height+MostUncertified >= m.FirstNew || m.view.TimeMs >= m.RestoredMs || before.Unsealed != nil
 	if m.RestoredMs != 0 && !m.restoration.holding && isNew {
 		m.FirstNew, m.restoration = r.height, restoration{holding: true, warnedAt: m.now, shortAt: m.now}
 	}
 }
 
+// holdsBack lets the shares of earlier blocks go, since the end of the log may be out of reach without their certificates.
+func (m *Machine) holdsBack(height uint64) bool { return m.restoration.holding && height >= m.FirstNew }
+
 // Current reports whether this validator has executed again all that it had executed before it started, and its ledger
 // is making blocks. One that stands still may have a block under way with batches that this validator has never seen.
 // A ledger that is waiting after a restore of its own soon stands still, and two such must not wait for each other.
 func (m *Machine) Current() bool {
-	moving := m.now.Sub(m.judge.executedAt) < standsStillAfter
-	return m.caughtUp && !m.replay.behind && (moving || m.restoration.holding || m.lacksOnlyShares())
+	if m.caughtUp && !m.replay.behind {
+		return m.now.Sub(m.judge.executedAt) < standsStillAfter || m.restoration.holding || m.lacksOnlyShares()
+	}
+	waiting := m.certifier.executed
+	return m.lacksOnlyShares() && m.now.Sub(waiting[len(waiting)-1].at) >= standsStillAfter && m.passedEveryCertificate()
+}
+
+// passedEveryCertificate stands in for catching up, which takes a new block, on a ledger that can order no more. Five seats,
+// this one among them, have signed nothing that it has yet to execute. Any certificate has an honest signer among those.
+func (m *Machine) passedEveryCertificate() bool {
+	passed := func(unreached uint64) bool { return unreached != 0 && unreached <= m.view.Height+1 }
+	c, seats := &m.certifier, 1
+	for seat, at := range c.answeredAt {
+		if seat != m.seat && m.now.Sub(at) < standsStillAfter && passed(c.unreached[seat]) {
+			seats++
+		}
+	}
+	return m.seat >= 0 && passed(m.unreached()) && seats >= limits.Quorum
+}
+
+// unreached is a height from which this validator has never signed, or zero if it does not know one.
+func (m *Machine) unreached() uint64 {
+	if m.FirstUnlogged == 0 {
+		return 0
+	}
+	return max(m.FirstUnlogged, m.view.Height+1)
 }
 
 // lacksOnlyShares is how a seat that was not restored can tell that others are holding back: a quorum is in touch, and has

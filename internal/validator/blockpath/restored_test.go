@@ -183,7 +183,7 @@ func TestARestoredValidatorSignsNoBlockOfAnEpochThatBeginsAfterItsCheckpoint(t *
 	height := w.cash.View().Height
 	w.tamper = partition
 	w.cash.restart(w.now.Add(time.Hour).UnixMilli()) // As if its leader kept the time where the backup left it.
-	w.cash.each(func(v *validator) { v.FirstNew = height + 10 })
+	w.cash.each(func(v *validator) { v.FirstNew = height + 10 + MostUncertified })
 	w.cash.order(encode(&wire.Payload{Version: limits.Format, Handover: handover}))
 	if w.run(time.Second); w.cash.View().Height == height || w.cash.seat(1).certified > height {
 		t.Fatalf("from height %d, it has ordered to %d and certified to %d", height, w.cash.View().Height, w.cash.seat(1).certified)

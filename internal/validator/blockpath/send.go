@@ -193,7 +193,8 @@ func (m *Machine) tell(to mesh.Key, position *relaypb.Position) {
 func (m *Machine) takePosition(from mesh.Peer, p *peer, position *relaypb.Position) {
 	destination := m.Validators(p.name)
 	n := destination.Seat(from.Key[:])
-	if n < 0 || m.seat < 0 || position.GetLeader() >= limits.Seats {
+	// A restored leaver has to be confirmed before it signs its handover.
+	if n < 0 || m.seat < 0 && !m.restoration.holding || position.GetLeader() >= limits.Seats {
 		return
 	}
 	if offer := position.GetOffer(); offer != nil {

@@ -260,7 +260,7 @@ func (l *toy) start(name string, restoredMs int64) {
 		Starts:    l.Starts,
 		RoundTrip: func(mesh.Key) time.Duration { return 2 * w.delay },
 		Clock:     func() time.Time { return w.now.Add(v.skew) },
-		LeastGap:  leastGap, RestoredMs: restoredMs, FirstNew: l.View().Height + 1,
+		LeastGap:  leastGap, RestoredMs: restoredMs, FirstNew: l.View().Height + 1, FirstUnlogged: l.View().Height + 1,
 		Log: slog.New(slog.NewTextHandler(&w.log, nil)).With("name", name),
 	}, l.View(), l.Outbox())
 	if old := w.byKey[v.peer.Key]; old != nil {

@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// uncertifiedBlocks is how far execution may run ahead of certification.
-	uncertifiedBlocks = blockpath.Window / 2
+	// uncertifiedBlocks is how far execution usually runs ahead of certification, at most.
+	uncertifiedBlocks = blockpath.Window/2 + 2
 	// UnwrittenCheckpoints is how far it may run ahead of the disk, which bounds the memory of a validator that is replaying.
 	UnwrittenCheckpoints = 2
 	// outdatedAfter is how long a driver may make no progress while its ledger is known to be in a later epoch.
@@ -108,6 +108,8 @@ type Driver struct {
 	ahead         execution
 	cautiousUntil time.Time
 	lag           lag
+	// logged is the last block that the engine's log had when it was opened.
+	logged uint64
 
 	// sealing is the one block that may be being sealed behind the executor.
 	sealing  thread.Group
@@ -130,7 +132,7 @@ type Driver struct {
 func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *Driver, err error) {
 	d = &Driver{
 		host: config.Host, runtime: config.Runtime, config: config.Path, ctx: ctx, stop: stop,
-		executed: make(chan *Executed, uncertifiedBlocks), certified: make(chan *wire.Certificate, blockpath.Window),
+		executed: make(chan *Executed, blockpath.MostUncertified), certified: make(chan *wire.Certificate, blockpath.Window),
 		checkpoints: make(chan checkpoint, 1), unwritten: make(chan struct{}, UnwrittenCheckpoints),
 	}
 	d.progress.height.Store(config.View.Height)
@@ -152,15 +154,13 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 	engine.Kept = func(height uint64, bytes int64) {
 		d.marks = append(d.marks, mark{height, -bytes - int64(engine.Height-height)*blockOverhead})
 	}
-	if config.Path.RestoredMs != 0 {
-		engine.Opened = func(final uint64) (err error) {
-			first := final + 1
-			if config.FixFirstNew != nil {
-				first, err = config.FixFirstNew(first)
-			}
-			d.Look(func(m *blockpath.Machine) { m.FirstNew = first })
-			return err
+	engine.Opened = func(final uint64) (err error) {
+		first := final + 1
+		if d.logged = final; config.Path.RestoredMs != 0 && config.FixFirstNew != nil {
+			first, err = config.FixFirstNew(first)
 		}
+		d.Look(func(m *blockpath.Machine) { m.FirstNew, m.FirstUnlogged = first, final+1 })
+		return err
 	}
 	if d.engine, err = config.NewEngine(engine); err != nil {
 		d.path.timer.Stop()

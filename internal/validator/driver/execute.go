@@ -32,6 +32,8 @@ type Executed struct {
 	lags bool
 	// heavy says that its State is at least heavyState, and rotating that it was saved for a step of a rotation.
 	heavy, rotating bool
+	// extra says that its State does not count among the UnwrittenCheckpoints.
+	extra bool
 }
 
 // Propose implements order.Application.
@@ -84,23 +86,45 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	}
 	next := done.Header.GetNext()
 	if d.sealing.Wait(); done.Work < sealBehind || next != nil {
-		return next, d.seal(done, seen, signers)
-	}
-	d.sealing.Go(func() {
 		if err := d.seal(done, seen, signers); err != nil {
-			d.stop(err)
+			return nil, err
 		}
+	} else {
+		d.sealing.Go(func() {
+			if err := d.seal(done, seen, signers); err != nil {
+				d.stop(err)
+			}
+		})
+	}
+	return next, d.awaitRoom(done.View.Height, ordered.Behind)
+}
+
+// awaitRoom holds the engine at a block while too many lack their certificates. A validator that is catching up goes on to
+// the last final block, if that is near. A ledger that waits after a restore gets no certificates, and its validators must still
+// be able to compare that block with what their peers have seen. The engine is held there, so this makes it order no more.
+func (d *Driver) awaitRoom(height, behind uint64) error {
+	last := max(height+behind, d.logged)
+	return d.awaitPublished(func(published uint64) bool {
+		return height < published+uncertifiedBlocks ||
+			height < last && last <= published+blockpath.MostUncertified && !d.engine.CaughtUp()
 	})
-	return nil, nil
+}
+
+// awaitPublished waits until the height of the last published block is enough. Only the engine's thread may call it.
+func (d *Driver) awaitPublished(enough func(height uint64) bool) error {
+	for !enough(d.progress.height.Load()) {
+		if _, running := thread.Receive(d.ctx, d.runtime, d.progress.moved); !running {
+			return context.Cause(d.ctx)
+		}
+	}
+	return nil
 }
 
 // secure waits until the certificates up to a height are on disk. That comes before the signing of a handover, since
 // only the old set could make them again, and five of those may never be up together once it has ended.
 func (d *Driver) secure(height uint64) error {
-	for d.progress.height.Load() < height {
-		if _, running := thread.Receive(d.ctx, d.runtime, d.progress.moved); !running {
-			return context.Cause(d.ctx)
-		}
+	if err := d.awaitPublished(func(published uint64) bool { return published >= height }); err != nil {
+		return err
 	}
 	return d.host.SyncPublished()()
 }

@@ -71,8 +71,16 @@ func TestASlowHandoverStillEndsTheEnginesEpoch(t *testing.T) {
 
 func newDriver(t *testing.T, host driver.Host, view *ledger.View) *driver.Driver {
 	ctx, stop := context.WithCancelCause(t.Context())
+	d, err := driver.New(ctx, stop, configOf(host, view))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+func configOf(host driver.Host, view *ledger.View) driver.Config {
 	key := testbed.Key(view.Validators.GetValidators()[0].GetNodeKey())
-	d, err := driver.New(ctx, stop, driver.Config{
+	return driver.Config{
 		Host: host, View: view,
 		Path: blockpath.Config{
 			Consortium: testbed.Consortium, Self: mesh.Key(key), Keys: certify.Keys{Node: key}, Verifier: testbed.Verifier{},
@@ -80,11 +88,7 @@ func newDriver(t *testing.T, host driver.Host, view *ledger.View) *driver.Driver
 			Validators: func(string) *wire.ValidatorSet { return view.Validators }, RoundTrip: func(mesh.Key) time.Duration { return 0 },
 		},
 		NewEngine: func(order.Config) (order.Engine, error) { return idleEngine{}, nil },
-	})
-	if err != nil {
-		t.Fatal(err)
 	}
-	return d
 }
 
 // watchingHost notes whether a block's checks are put off.

@@ -188,7 +188,9 @@ type Notice struct {
 	// The sender leads, has found itself much slower than its followers, and asks to be replaced.
 	Resigns bool `protobuf:"varint,5,opt,name=resigns,proto3" json:"resigns,omitempty"`
 	// In the last part of an answer: it had every certificate that the sender holds, from the wanted height to below this one.
-	Answered      uint64 `protobuf:"varint,15,opt,name=answered,proto3" json:"answered,omitempty"`
+	Answered uint64 `protobuf:"varint,15,opt,name=answered,proto3" json:"answered,omitempty"`
+	// Beside that: the first height that the sender has neither executed nor found in its log, so that it cannot have signed it.
+	Unreached     uint64 `protobuf:"varint,16,opt,name=unreached,proto3" json:"unreached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,13 @@ func (x *Notice) GetResigns() bool {
 func (x *Notice) GetAnswered() uint64 {
 	if x != nil {
 		return x.Answered
+	}
+	return 0
+}
+
+func (x *Notice) GetUnreached() uint64 {
+	if x != nil {
+		return x.Unreached
 	}
 	return 0
 }
@@ -1119,14 +1128,15 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"contention\x18\x04 \x01(\rH\x00R\n" +
 	"contention\x88\x01\x01\x12\x14\n" +
 	"\x05large\x18\x05 \x01(\rR\x05largeB\r\n" +
-	"\v_contention\"\xcf\x01\n" +
+	"\v_contention\"\xed\x01\n" +
 	"\x06Notice\x12/\n" +
 	"\x06shares\x18\x01 \x03(\v2\x17.calltree.node.v1.ShareR\x06shares\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\x04R\x06wanted\x12.\n" +
 	"\areading\x18\x03 \x01(\v2\x14.calltree.v1.ReadingR\areading\x12\x16\n" +
 	"\x06prompt\x18\x04 \x01(\bR\x06prompt\x12\x18\n" +
 	"\aresigns\x18\x05 \x01(\bR\aresigns\x12\x1a\n" +
-	"\banswered\x18\x0f \x01(\x04R\banswered\"\xa5\x01\n" +
+	"\banswered\x18\x0f \x01(\x04R\banswered\x12\x1c\n" +
+	"\tunreached\x18\x10 \x01(\x04R\tunreached\"\xa5\x01\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
