@@ -28,8 +28,8 @@ type Executed struct {
 	signed       bool
 	// current says that the ledger was not far past this block when it was executed.
 	current bool
-	// lags says that it was executed more than stalledAfter behind the ledger.
-	lags bool
+	// levelAt is when the ledger was last seen to be no further than this block.
+	levelAt time.Time
 	// heavy says that its State is at least heavyState, and rotating that it was saved for a step of a rotation.
 	heavy, rotating bool
 	// extra says that its State does not count among the UnwrittenCheckpoints.
@@ -64,7 +64,7 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	d.host.Final(done)
 	done.PayloadBytes, done.signed = len(ordered.Payload), d.Seat() >= 0
 	done.current = ordered.Behind <= behindBlocks && d.engine.CaughtUp()
-	done.lags = d.lag.after(ordered, began) > stalledAfter
+	done.levelAt = began.Add(-d.lag.after(ordered, began))
 	if done.Header.GetNext() != nil {
 		if err := d.secure(done.View.Height - 1); err != nil {
 			return nil, err

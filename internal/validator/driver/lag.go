@@ -35,10 +35,3 @@ func (l *lag) after(block order.Block, now time.Time) time.Duration {
 	}
 	return now.Sub(l.reached.at)
 }
-
-// KeptUpWithin reports whether a new block has been published in so long. If none has, the state may be far older than the
-// ledger's, or even than one that this validator had on an earlier disk.
-func (d *Driver) KeptUpWithin(span time.Duration) bool {
-	at := d.progress.currentAt.Load()
-	return at != nil && d.runtime.Now().Sub(*at) <= span
-}

@@ -1,9 +1,12 @@
 package driver
 
 import (
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
 )
 
@@ -35,4 +38,16 @@ func TestTheLastKnownBlockLagsIfItsNewsIsOld(t *testing.T) {
 	if got := l.after(order.Block{Height: 1, Age: time.Minute}, time.UnixMilli(1_800_000_000_000)); got != time.Minute {
 		t.Errorf("it lags by %v", got)
 	}
+}
+
+func TestLagGrowsBetweenBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var d Driver
+		d.progress.note(&Executed{
+			Result: &ledger.Result{View: new(ledger.View)}, At: time.Now(), current: true, levelAt: time.Now().Add(-5 * time.Second),
+		})
+		if time.Sleep(2 * time.Second); !strings.Contains(d.Stalled(), "behind its ledger") {
+			t.Errorf("2 s after a block that was 5 s late, it says %q", d.Stalled())
+		}
+	})
 }

@@ -23,11 +23,11 @@ type progress struct {
 	moved  thread.Signal
 	// currentAt is when the last block that was current had been executed.
 	currentAt atomic.Pointer[time.Time]
-	lags      atomic.Bool
+	levelAt   atomic.Pointer[time.Time]
 }
 
 func (p *progress) note(block *Executed) {
-	p.lags.Store(block.lags)
+	p.levelAt.Store(new(block.levelAt))
 	if p.height.Store(block.View.Height); block.current {
 		at := block.At
 		p.currentAt.Store(&at)
@@ -36,9 +36,13 @@ func (p *progress) note(block *Executed) {
 }
 
 // KeepsUp reports whether a new block has lately been published.
-func (d *Driver) KeepsUp() bool {
+func (d *Driver) KeepsUp() bool { return d.KeptUpWithin(stalledAfter) }
+
+// KeptUpWithin reports whether a new block has been published in so long. If none has, the state may be far older than the
+// ledger's, or even than one that this validator had on an earlier disk.
+func (d *Driver) KeptUpWithin(span time.Duration) bool {
 	at := d.progress.currentAt.Load()
-	return at != nil && d.runtime.Now().Sub(*at) <= stalledAfter
+	return at != nil && d.runtime.Now().Sub(*at) <= span
 }
 
 // Stalled says why the ledger cannot count on this validator for its next block. It returns "" if it can.
@@ -50,7 +54,7 @@ func (d *Driver) Stalled() string {
 		return fmt.Sprintf("it has not kept up with a new block for over %v: it is cut off, its disk or its CPU is stuck, "+
 			"or the ledger has no quorum", stalledAfter)
 	}
-	if d.progress.lags.Load() {
+	if d.runtime.Now().Sub(*d.progress.levelAt.Load()) > stalledAfter {
 		return fmt.Sprintf("it is over %v behind its ledger: it is catching up, or its disk or its CPU is too slow", stalledAfter)
 	}
 	// Until a newcomer's handover is certified, the ledger needs five of the old set, and its signature is of no use.
