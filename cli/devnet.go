@@ -143,7 +143,7 @@ func (app App) runDevnet(ctx context.Context, cfg devnet.Config, out io.Writer) 
 	}
 	fmt.Fprintf(out, "Ledgers  %s\nMembers  %s\nFolder   %s\n",
 		strings.Join(network.Ledgers(), ", "), abridge(memberNames(network.Genesis)), network.Dir)
-	closeExplorer, err := exploreDevnet(network, out)
+	closeExplorer, err := exploreDevnet(ctx, network, out)
 	if err != nil {
 		return errors.Join(err, network.Close())
 	}

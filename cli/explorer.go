@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/explorer"
 	"harbourline.example/calltree/internal/testing/devnet"
 	"harbourline.example/calltree/wire"
@@ -37,6 +38,7 @@ It asks under one member's key, and so shows only what that member may see. Its 
 		}
 		defer server.Close()
 		fmt.Fprintf(s.out, "Explorer %s\nIt shows what %s may see. Ctrl-C stops it.\n", server.URL, viewer.Name)
+		defer s.keepUp(ctx)()
 		<-ctx.Done()
 		return nil
 	})
@@ -44,13 +46,17 @@ It asks under one member's key, and so shows only what that member may see. Its 
 }
 
 // exploreDevnet serves the explorer as a devnet's auditor, or else as its first member.
-func exploreDevnet(network *devnet.Network, out io.Writer) (stop func(), err error) {
+func exploreDevnet(ctx context.Context, network *devnet.Network, out io.Writer) (stop func(), err error) {
 	members := network.Genesis.Members
 	if len(members) == 0 {
 		return func() {}, nil
 	}
 	viewer := members[max(0, slices.IndexFunc(members, (*wire.Member).GetAuditor))].Name
 	trust, err := network.Trust()
+	if err != nil {
+		return nil, err
+	}
+	folder, err := config.OpenNetwork(network.Dir)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +69,9 @@ func exploreDevnet(network *devnet.Network, out io.Writer) (stop func(), err err
 		return nil, err
 	}
 	fmt.Fprintf(out, "Explorer %s\n", server.URL)
+	stopKeepingUp := (&session{Client: c, network: folder, notes: io.Discard, remembered: handovers(trust)}).keepUp(ctx)
 	return func() {
+		stopKeepingUp()
 		server.Close()
 		c.Close()
 	}, nil

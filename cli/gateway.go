@@ -25,11 +25,6 @@ import (
 
 const (
 	gatewayAddress = "127.0.0.1:7411"
-	// A gateway saves the handovers that it has seen this often, since it may never end in good order, and takes in those that
-	// other commands have saved.
-	rememberEvery = 10 * time.Second
-	// It also asks every ledger for its handovers this often, or one that it seldom uses could replace all the seats that it knows.
-	refreshEvery = time.Minute
 	// drainTime is how long a gateway that is stopped lets the requests that are under way finish.
 	drainTime = 5 * time.Second
 )
@@ -82,21 +77,15 @@ func (g *gatewayFlags) serve(ctx context.Context, s *session, _ []string) error 
 		scheme, listener.Addr(), tokenFile, signers[0].Name)
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
-	for ticks, refreshes := time.Tick(rememberEvery), time.Tick(refreshEvery); ; {
-		select {
-		case <-ticks:
-			s.recall()
-			s.remember()
-		case <-refreshes:
-			s.Refresh(ctx)
-		case err := <-failed:
-			return err
-		case <-ctx.Done():
-			draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime)
-			defer cancel()
-			_ = server.Shutdown(draining) // What is cut off can be sent again.
-			return server.Close()
-		}
+	defer s.keepUp(ctx)()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+		draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime)
+		defer cancel()
+		_ = server.Shutdown(draining) // What is cut off can be sent again.
+		return server.Close()
 	}
 }
 

@@ -3,6 +3,7 @@ package cli_test
 import (
 	"net/http"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 func TestAnIdleGatewayOutlastsAllTheValidatorsThatItKnew(t *testing.T) {
 	_, dir := startDevnet(t)
 	u := user{t, "-n " + dir}
-	idle := startGateway(u, "alice")
+	idle, explorer := startGateway(u, "alice"), startExplorer(u)
 	for seat := range 7 {
 		u.run("devnet rotate east %d", seat)
 	}
@@ -27,6 +28,20 @@ func TestAnIdleGatewayOutlastsAllTheValidatorsThatItKnew(t *testing.T) {
 		}
 	}
 	idle.get("/v1/status?ledger=east&id=x&timeout_ms=60000", 200)
+
+	// Nor has anyone had the explorer's page open.
+	answers := func(ledger any) bool {
+		return at(ledger, "name") == "east" && at(ledger, "condition") != "stopped" && at(ledger, "condition") != "asking"
+	}
+	for deadline := time.Now().Add(patience); ; time.Sleep(200 * time.Millisecond) {
+		ledgers, _ := explorer.send(http.MethodGet, "state", "", http.StatusOK)["ledgers"].([]any)
+		if slices.ContainsFunc(ledgers, answers) {
+			break
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("the explorer shows %v", ledgers)
+		}
+	}
 }
 
 func TestARunningGatewayLearnsOfALaterLedger(t *testing.T) {

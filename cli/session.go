@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -91,6 +92,37 @@ func (s *session) remember() {
 	s.remembered = seen
 	if err := s.network.Remember(s.Trust()); err != nil {
 		fmt.Fprintf(s.notes, "Validators have been replaced, but the checkpoint could not be saved: %v\n", err)
+	}
+}
+
+const (
+	// rememberEvery is how often a command that runs for long saves the handovers that it has seen, and learns those that other
+	// commands have saved.
+	rememberEvery = 10 * time.Second
+	// It also asks every ledger for its handovers this often, or one that it seldom uses could replace all the seats that it knows.
+	refreshEvery = time.Minute
+)
+
+// keepUp follows every ledger's rotations in the background, until it is stopped.
+func (s *session) keepUp(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var keeping sync.WaitGroup
+	keeping.Go(func() {
+		for ticks, refreshes := time.Tick(rememberEvery), time.Tick(refreshEvery); ; {
+			select {
+			case <-ticks:
+				s.recall()
+				s.remember()
+			case <-refreshes:
+				s.Refresh(ctx)
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	return func() {
+		cancel()
+		keeping.Wait()
 	}
 }
 

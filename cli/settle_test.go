@@ -153,7 +153,7 @@ func testASplitIsNoVerdictOnAnotherCallWithItsID(u user, file, id string) {
 	u.try("verify %s %s --id %s --signers bob", file, sale, id).exits(1).says("other arguments")
 }
 
-func testTheExplorerListsASplitAsAFailure(u user, id string) {
+func startExplorer(u user) caller {
 	output, input := io.Pipe()
 	p := startProcess(u.T, input, strings.Fields("explorer --as bob "+u.flags)...)
 	go func() {
@@ -164,6 +164,11 @@ func testTheExplorerListsASplitAsAFailure(u user, id string) {
 	_, err := fmt.Fscanf(output, "Explorer %s\n", &explorer.url)
 	must(u.T, err)
 	go func() { _, _ = io.Copy(io.Discard, output) }()
+	return explorer
+}
+
+func testTheExplorerListsASplitAsAFailure(u user, id string) {
+	explorer := startExplorer(u)
 	isIt := func(deal any) bool { return at(deal, "id") == id && at(deal, "status") == "split" }
 	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
 		failures, _ := explorer.send(http.MethodGet, "state", "", http.StatusOK)["failures"].([]any)

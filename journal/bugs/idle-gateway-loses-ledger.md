@@ -6,6 +6,7 @@
 
 **Cause.** It read the checkpoint once, and looked for handovers only when it had something to send.
 
-**Fix.** It takes in the folder's checkpoint every ten seconds, and asks every ledger each minute.
+**Fix.** It takes in the folder's checkpoint every ten seconds, and asks every ledger each minute. A model that tested the clients found the same in an explorer whose page was
+not open, which then called the ledger stopped for good. It now shares that loop.
 
 **Test.** `TestAnIdleGatewayOutlastsAllTheValidatorsThatItKnew` in `cli`.
