@@ -6,6 +6,7 @@ const (
 	firstPageBytes = 64 << 10
 	// The gateway gives one sheet of a statement for each request, so those begin larger.
 	firstSheetBytes = 256 << 10
+	leastSheetBytes = 16 << 10
 	leastPageBytes  = 4 << 10
 	mostPageBytes   = 2 << 20
 )
@@ -36,6 +37,6 @@ func (s *pageSize) keepWithin(took, wanted time.Duration) {
 	case took < wanted/2:
 		*s = min(*s*2, mostPageBytes)
 	case took > wanted:
-		*s = max(*s/2, leastPageBytes*4)
+		*s = max(pageSize(float64(*s)*wanted.Seconds()/took.Seconds()), leastSheetBytes)
 	}
 }

@@ -71,6 +71,21 @@ func TestPagesOfAStatementFitTheLink(t *testing.T) {
 	}
 }
 
+func TestAPageOfAStatementThatIsLateIsAskedForSmaller(t *testing.T) {
+	t.Parallel()
+	const blocks, carries = 20, 100 << 10
+	b := newBank(t, 0)
+	for range blocks {
+		b.credit("bob", slices.Repeat([]int64{1}, 100)...)
+	}
+	b.meddle(len(b.doors), meddler{hear: func(asked *wire.PostingsRequest) {
+		if asked.PageBytes > carries {
+			<-t.Context().Done()
+		}
+	}})
+	b.expect(b.client(), between(0, blocks), 0, blocks)
+}
+
 // trickling sends about 20 kB a second on each connection.
 type trickling struct{ net.Listener }
 

@@ -154,6 +154,9 @@ func (qs *queries) send(now time.Time, digest identity.Digest, item *wire.Item, 
 	if in == nil {
 		in = &inquiry{queries: qs, digest: digest}
 		in.errand = qs.route.courier.Send(now, item, in)
+		if alone := questions[0].alone; alone.GetList() != nil || alone.GetInbox().GetList() != nil {
+			in.errand.ExpectPage()
+		}
 		qs.inquiries[digest] = in
 	}
 	in.questions = append(in.questions, questions...)
@@ -241,7 +244,7 @@ func (qs *queries) sweep(now time.Time) {
 	}
 	for _, in := range qs.inquiries {
 		// A large answer on a slow link may take longer than a question has. A context's deadline still ends its own wait.
-		if in.errand.Arriving(now) && awaited(in.questions, now.Add(-courier.DownloadCap)) {
+		if in.errand.Arriving(now) && awaited(in.questions, now.Add(-in.errand.LongestDownload())) {
 			in.arrivingAt = now
 		}
 		if !awaited(in.questions, now) && now.Sub(in.arrivingAt) > arrivalStall {

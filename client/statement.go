@@ -206,6 +206,8 @@ func (s *statement) fetch(ctx context.Context) ([]receipt.Statement, error) {
 	s.size = size
 	defer func() { s.size.keepWithin(time.Since(began), hedgeAfter) }()
 	ask := func(ctx context.Context, v *Validator, permit *wire.SignedPermit) ([]receipt.Statement, error) {
+		size := size
+		size.keepWithin(max(time.Since(began), hedgeAfter), hedgeAfter) // If the link is what is slow, a copy must be smaller.
 		reply, err := unary(ctx, v, v.conn.Wary.Postings, &wire.PostingsRequest{
 			Permit: permit, Head: head, HeadHeight: height, From: from.position(), Until: until.position(), Epoch: s.epoch(),
 			SharedPaths: true, PageBytes: uint32(size),

@@ -46,6 +46,7 @@ type Owner interface {
 type Errand struct {
 	item  *wire.Item
 	owner Owner
+	pages int // 1 if its answer is a page
 
 	leftAt time.Time // when it began to be signed
 	holder *session  // nil while it waits for sendAt
@@ -101,6 +102,8 @@ type Courier struct {
 	trouble    error
 	// slowUntil is how long the client's own uplink is still known to be slow.
 	slowUntil time.Time
+	// busyAt is when more of a large update last arrived, on any session.
+	busyAt time.Time
 }
 
 // New returns a courier that connects when it first has an errand, and hangs up when the context ends.
@@ -162,6 +165,7 @@ func (e *Errand) release() {
 	if e.holder != nil {
 		e.queuedAt.Store(nil)
 		e.holder.owed--
+		e.holder.pages -= e.pages
 		e.holder = nil
 	}
 }
@@ -206,6 +210,7 @@ func (c *Courier) dispatch(now time.Time, e *Errand, seat int) {
 	}
 	e.holder = s
 	s.owed++
+	s.pages += e.pages
 	s.pending = append(s.pending, e)
 }
 

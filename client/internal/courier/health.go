@@ -33,7 +33,7 @@ func (c *Courier) listen(now time.Time, s *session) {
 		s.quiet = 0
 		return
 	}
-	if s.quiet++; s.greeted && !s.silent && (s.receiving(now) || c.uploading(now, s)) {
+	if s.quiet++; s.paging(now) || s.greeted && !s.silent && (s.receiving(now) || c.uploading(now, s)) {
 		s.quiet = 0
 	}
 	switch {

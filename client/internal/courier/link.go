@@ -17,6 +17,9 @@ const (
 	arrivingGap   = time.Second
 	// DownloadCap is how long such an update is waited for.
 	DownloadCap = 30 * time.Second
+	// A page of a listing or an inbox may have over a megabyte. On a link that it fills, lost packets stall it for seconds.
+	pageGap = 8 * time.Second
+	pageCap = 5 * time.Minute
 	// A writer is backed up once errands have waited for it for backedUpSweeps in a row. What it has written may take drainTime
 	// more to arrive.
 	backedUpSweeps = int(250 * time.Millisecond / Tick)
@@ -31,6 +34,10 @@ type link struct {
 	// counted is what had been received at the last whole update, or at arrivedAt if that is later.
 	counted   int64
 	arrivedAt time.Time
+	// pages counts the errands that wait for one here. busyAt is the latest arrivedAt that any session has had, since
+	// whatever fills the client's link holds up a page, and the greeting before it.
+	pages  int
+	busyAt time.Time
 
 	waited     int // sweeps for which the writer has had errands waiting
 	backedUpAt time.Time
@@ -42,8 +49,11 @@ func (l *link) finishUpdate() {
 	}
 }
 
-func (l *link) receiving(now time.Time) bool { return now.Sub(l.arrivedAt) < arrivingGap }
-func (l *link) draining(now time.Time) bool  { return now.Sub(l.backedUpAt) < drainTime }
+func (l *link) receiving(now time.Time) bool {
+	return now.Sub(l.arrivedAt) < arrivingGap || l.paging(now)
+}
+func (l *link) paging(now time.Time) bool   { return l.pages > 0 && now.Sub(l.busyAt) < pageGap }
+func (l *link) draining(now time.Time) bool { return now.Sub(l.backedUpAt) < drainTime }
 
 func (s *session) watchLink(now time.Time) {
 	if s.received != nil && s.received.Load()-s.counted >= arrivingBytes {
@@ -65,6 +75,10 @@ func (c *Courier) watchLinks(now time.Time) {
 			if s.watchLink(now); s.draining(now) {
 				backedUp++
 			}
+			if s.greeted && s.arrivedAt.After(c.busyAt) {
+				c.busyAt = s.arrivedAt
+			}
+			s.busyAt = c.busyAt
 		}
 	}
 	if backedUp > limits.Faulty {
@@ -84,5 +98,20 @@ func (c *Courier) inTransit(now time.Time, e *Errand) bool {
 
 // Arriving reports whether the answer to a query is probably on its way, and has not yet taken too long.
 func (e *Errand) Arriving(now time.Time) bool {
-	return e.holder != nil && e.item.GetQuery() != nil && e.holder.receiving(now) && now.Sub(e.since) < DownloadCap
+	return e.holder != nil && e.item.GetQuery() != nil && e.holder.receiving(now) && now.Sub(e.since) < e.LongestDownload()
+}
+
+// LongestDownload is how long the errand's answer is waited for while it arrives.
+func (e *Errand) LongestDownload() time.Duration {
+	if e.pages > 0 {
+		return pageCap
+	}
+	return DownloadCap
+}
+
+// ExpectPage says that the answer to a query which has just been sent is a page of a listing or an inbox.
+func (e *Errand) ExpectPage() {
+	if e.pages = 1; e.holder != nil {
+		e.holder.pages++
+	}
 }

@@ -44,6 +44,32 @@ func TestABacklogIsWaitedForOnlyIfAnHonestValidatorHasOneToo(t *testing.T) {
 	}
 }
 
+func TestAPageIsWaitedForThroughStallsButNotForEver(t *testing.T) {
+	for name, c := range map[string]struct{ stall, held time.Duration }{
+		"it stalls now and then": {3 * time.Second, pageCap},
+		"it has stopped":         {time.Hour, pageGap},
+	} {
+		courier, began := greetedCourier(t)
+		s := courier.seats.records[0].session
+		// The bytes are those of an earlier page, from another validator.
+		earlier := courier.session(began, 1)
+		earlier.greeted, earlier.received = true, new(atomic.Int64)
+		query := courier.Send(began, &wire.Item{Signed: &wire.Item_Query{Query: []byte("list")}}, nil)
+		query.ExpectPage()
+		var held time.Duration
+		for ; query.holder == s && held < time.Hour; held += Tick {
+			if held%c.stall == 0 {
+				earlier.received.Add(arrivingBytes)
+			}
+			courier.Sweep(began.Add(held))
+			earlier.finishUpdate()
+		}
+		if held < c.held || held > c.held+2*overdueAfter || s.pages != 0 {
+			t.Errorf("%s: it was waited for for %v, and %d pages are still expected", name, held, s.pages)
+		}
+	}
+}
+
 func TestALargeAnswerIsWaitedForWhileItArrives(t *testing.T) {
 	c, now := greetedCourier(t)
 	s := c.seats.records[0].session

@@ -4,8 +4,10 @@ package dial
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -24,8 +26,10 @@ const (
 	handshakeTimeout = 10 * time.Second
 	discoveryTimeout = 3 * time.Second
 	// A host that has lost power closes nothing, and TCP would go on trying its old connections for minutes.
+	// So a quiet connection is pinged, and ends if not one byte follows. On a slow link, the ping's own answer may wait far longer.
 	pingAfter   = 2 * time.Second
-	pingTimeout = 3 * time.Second
+	silenceTime = 3 * time.Second
+	pingTimeout = 10 * time.Minute
 	// Those pings cost both sides, so a connection that is not in use is closed.
 	idleTimeout = 10 * time.Second
 )
@@ -84,22 +88,33 @@ func dial(life context.Context, network, address string, received *atomic.Int64)
 	if err != nil {
 		return nil, err
 	}
-	return socket{conn, context.AfterFunc(life, func() { _ = conn.Close() }), received}, nil
+	return &socket{Conn: conn, untie: context.AfterFunc(life, func() { _ = conn.Close() }), received: received}, nil
 }
 
 type socket struct {
 	net.Conn
 	untie    func() bool
 	received *atomic.Int64
+	// heard is set by the first byte. Until then, the handshake's own timeout applies.
+	heard bool
 }
 
-func (s socket) Read(buffer []byte) (int, error) {
-	n, err := s.Conn.Read(buffer)
+// Read waits twice, so that a process which has itself stood still gives the ping its time.
+func (s *socket) Read(buffer []byte) (n int, err error) {
+	for _, wait := range []time.Duration{pingAfter, silenceTime} {
+		if s.heard {
+			_ = s.SetReadDeadline(time.Now().Add(wait)) // If the socket is closed, Read says so.
+		}
+		if n, err = s.Conn.Read(buffer); !errors.Is(err, os.ErrDeadlineExceeded) {
+			break
+		}
+	}
+	s.heard = s.heard || n > 0
 	s.received.Add(int64(n))
 	return n, err
 }
 
-func (s socket) Close() error {
+func (s *socket) Close() error {
 	s.untie()
 	return s.Conn.Close()
 }

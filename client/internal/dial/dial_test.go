@@ -40,6 +40,43 @@ func TestCloseHangsUpInTheMiddleOfAHandshake(t *testing.T) {
 	}
 }
 
+// A slow link delivers a TLS record, and so a frame, only long after its first byte.
+func TestAConnectionOutlastsAFrameThatIsStillArriving(t *testing.T) {
+	t.Parallel()
+	key := identity.GenerateKey()
+	certificate, err := pin.Certificate(key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	dribbled := make(chan error, 1)
+	go func() {
+		raw, err := listener.Accept()
+		if err != nil {
+			dribbled <- err
+			return
+		}
+		defer raw.Close()
+		err = tls.Server(raw, &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2"}}).Handshake()
+		record := append([]byte{23, 3, 3, 16, 0}, make([]byte, 70)...) // Its header promises 4,096 bytes.
+		for n := 0; n < len(record) && err == nil; n++ {
+			time.Sleep(100 * time.Millisecond)
+			_, err = raw.Write(record[n : n+1])
+		}
+		dribbled <- err
+	}()
+	conn := dial.Validator(&wire.Validator{ApiAddress: listener.Addr().String(), NodeKey: key.Public().(ed25519.PublicKey)})
+	defer conn.Close()
+	_, _ = conn.Health(t.Context(), connect.NewRequest(&wire.HealthRequest{}))
+	if err := <-dribbled; err != nil {
+		t.Errorf("the client hung up: %v", err)
+	}
+}
+
 func TestAConnectionToAHostThatHasFallenSilentEnds(t *testing.T) {
 	key := identity.GenerateKey()
 	certificate, err := pin.Certificate(key)

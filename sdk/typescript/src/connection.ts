@@ -15,8 +15,6 @@ import { wireKey } from "./signer.js";
 /** One HTTP/2 connection to a validator. It never keeps the process alive. */
 export class Connection {
   readonly service: Client<typeof ValidatorService>;
-  /** Counts the bytes of replies that have arrived. */
-  received = 0;
   readonly #socket = new Socket().unref();
 
   /** @param nodeKey The key that the server must hold, or null for answers that are public and prove themselves. */
@@ -32,10 +30,7 @@ export class Connection {
     const send = createNodeHttpClient({ httpVersion: "2", sessionProvider: () => sessions });
     const transport = createTransport({
       baseUrl: authority,
-      httpClient: screened(async (request) => {
-        const response = await send(request);
-        return { ...response, body: this.#counted(response.body) };
-      }),
+      httpClient: screened(send),
       useBinaryFormat: true,
       binaryOptions: { readUnknownFields: false },
       interceptors: [],
@@ -46,11 +41,9 @@ export class Connection {
     this.service = createClient(ValidatorService, transport);
   }
 
-  async *#counted(body: AsyncIterable<Uint8Array>): AsyncIterable<Uint8Array> {
-    for await (const chunk of body) {
-      this.received += chunk.length;
-      yield chunk;
-    }
+  /** Counts the bytes that have arrived, even of a TLS record that is not yet whole. */
+  get received(): number {
+    return this.#socket.bytesRead;
   }
 
   /** HTTP/2 is given the socket only once the key has been checked, so a stranger is sent nothing. */

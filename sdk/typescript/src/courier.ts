@@ -17,6 +17,8 @@ const longestWaitMs = 8000;
  */
 const slowLinkMs = 30_000;
 const fairBytesPerMs = 24;
+/** How long a page of a listing or an inbox is waited for while it arrives. */
+const pageMs = 5 * 60_000;
 const busyPauseMs = 50;
 /** The pause after a setback, once every validator has been tried. */
 const roundPauseMs = 100;
@@ -33,6 +35,7 @@ function subjectOf({ leaf }: Statement): string | undefined {
 /** A signed request, and how to know its answer. */
 export interface Errand<T> {
   signed: Item["signed"];
+  paged?: boolean;
   subject: string;
   /** Is shown each certified statement about the subject, until it returns something. */
   settle: (statement: Statement) => T | undefined;
@@ -68,8 +71,8 @@ export class Courier {
   }
 
   /** Fails only if three validators decline the request, or the signal ends the wait. */
-  deliver<T>({ signed, subject, settle }: Errand<T>, signal: AbortSignal): Promise<T> {
-    const item = { tag: ++this.#lastTag, signed };
+  deliver<T>({ signed, paged, subject, settle }: Errand<T>, signal: AbortSignal): Promise<T> {
+    const item = { tag: ++this.#lastTag, signed, paged };
     const isCall = signed.case === "call";
     const lines = new Set<Line>();
     const deniers = new Set<Seat>();
@@ -126,7 +129,8 @@ export class Courier {
         timer = setTimeout(() => {
           const queued = line.isNext(item) && line.settledBytes - settled >= fairBytesPerMs * overdueMs;
           settled = line.settledBytes;
-          if ((queued || (!isCall && line.receiving)) && performance.now() - began < slowLinkMs) return void timer?.refresh();
+          if ((queued || (!isCall && line.receiving)) && performance.now() - began < (paged ? pageMs : slowLinkMs))
+            return void timer?.refresh();
           overdueMs = Math.min(2 * overdueMs, longestWaitMs);
           line.recall(item);
           moveOn(seat, 0);

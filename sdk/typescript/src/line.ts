@@ -12,10 +12,14 @@ const tickMs = 100;
 /** An update is on its way, over a slow link, while each second brings so much more of it. */
 const arrivingBytes = 2 << 10;
 const arrivingMs = 1000;
+/** On a link that a page of a listing or an inbox fills, lost packets stall it for seconds. */
+const pageGapMs = 5000;
 
 export interface Item {
   tag: bigint;
   signed: { case: "call" | "query"; value: Uint8Array };
+  /** Its answer is a page, which may have over a megabyte. */
+  paged?: boolean;
 }
 
 /** Why a line will not answer an item. */
@@ -39,11 +43,14 @@ export class Line {
   readonly #hangUp = new AbortController();
   readonly #watchdog: NodeJS.Timeout;
   readonly #queue = new Set<Item>();
+  readonly #paged = new Set<bigint>();
   #wake?: () => void;
   #quietMs = 0;
   /** What had been received at the last whole update, or when more of the next one last arrived. */
   #counted = 0;
   #arrivedAt = -Infinity;
+  /** The same time, but it outlasts its update, since what was sent twice of one page holds up the start of the next. */
+  #busyAt = -Infinity;
   /** The size of the items that have been settled, and the newest of them. */
   settledBytes = 0;
   #newestSettled = 0n;
@@ -58,12 +65,14 @@ export class Line {
   /** Sends an item. Its answer comes as a statement; until it is forgotten, a setback comes to the callback. */
   send(item: Item, onSetback: (setback: Setback) => void): void {
     this.#owed.set(item.tag, onSetback);
+    if (item.paged) this.#paged.add(item.tag);
     this.#queue.add(item);
     this.#wake?.();
   }
 
   get receiving(): boolean {
-    return performance.now() - this.#arrivedAt < arrivingMs;
+    const now = performance.now();
+    return now - this.#arrivedAt < arrivingMs || (this.#paged.size > 0 && now - this.#busyAt < pageGapMs);
   }
 
   /** Takes back an item that has not left yet, so that a slow link is not filled with copies. */
@@ -85,6 +94,7 @@ export class Line {
 
   forget(item: Item): void {
     this.#owed.delete(item.tag);
+    this.#paged.delete(item.tag);
     this.#queue.delete(item);
   }
 
@@ -126,9 +136,11 @@ export class Line {
 
   #tick(): void {
     const { received } = this.#connection;
-    if (received - this.#counted >= arrivingBytes)
-      [this.#quietMs, this.#counted, this.#arrivedAt] = [0, received, performance.now()];
-    this.#quietMs = this.#owed.size > 0 ? this.#quietMs + tickMs : 0;
+    if (received - this.#counted >= arrivingBytes) {
+      [this.#quietMs, this.#counted] = [0, received];
+      this.#arrivedAt = this.#busyAt = performance.now();
+    }
+    this.#quietMs = this.#owed.size > 0 && !(this.#paged.size > 0 && this.receiving) ? this.#quietMs + tickMs : 0;
     if (this.#quietMs > this.#options.silenceMs) this.break(`it said nothing for ${this.#options.silenceMs} ms`, true);
   }
 

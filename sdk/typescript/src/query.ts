@@ -67,7 +67,8 @@ async function askOnce({ courier, signer, signal }: Asker, questions: Questions)
   const value = toBinary(SignedQuerySchema, create(SignedQuerySchema, { query, signature }));
   const settle = (statement: Statement) =>
     statement.leaf.case === "answer" ? { ...statement.leaf.value, statement } : undefined;
-  return courier.deliver({ signed: { case: "query", value }, subject: aboutQuery(asked), settle }, signal);
+  const paged = questions.list !== undefined || questions.inbox?.action?.case === "list";
+  return courier.deliver({ signed: { case: "query", value }, paged, subject: aboutQuery(asked), settle }, signal);
 }
 
 export function checkKey(key: string): void {
