@@ -8,12 +8,15 @@ TypeScript's `list` and `inbox` failed too.
 **Cause.** A page of a megabyte had 30 s to arrive. A lost packet stalls such a link for longer than the one second that counted as silence, and copies from all seven validators
 then filled it. A Go connection ended if a ping's answer was 3 s late, though it only waited behind data. TypeScript saw no byte until its TLS record was whole.
 
-**Fix.** A connection ends only when no byte arrives. A page of a listing or an inbox may stall for 5 s, and take five minutes. A page of a statement that is late is
+**Fix.** A connection ends only when no byte arrives. A page of a listing or an inbox may stall for 8 s, or 5 s in TypeScript, and take five minutes. A page of a statement that is late is
 asked of the next validator in a size that would have arrived.
+
+At first Go counted a stall on each session alone, and two listings in three still failed, since the next page could go to another validator while the link was full.
+Bytes on any session now count, and eight of eight were whole.
 
 **Tests.** `TestAPageIsWaitedForThroughStallsButNotForEver`, `TestAConnectionOutlastsAFrameThatIsStillArriving` and `TestAPageOfAStatementThatIsLateIsAskedForSmaller`
 in `client`, and `uplink.test.ts` in the TypeScript SDK.
 
-**Cost.** A liar that sends slowly can hold one page of a listing or an inbox for five minutes, where it had 30 s. A validator that freezes within a page is left after 5 s.
+**Cost.** A liar that sends slowly can hold one page of a listing or an inbox for five minutes, where it had 30 s. A validator that freezes within a page is left only after such a stall.
 
 **Limits.** A caller's own timeout still applies, and is 30 s by default for `inbox` and in TypeScript. `events` without `--follow` still needs about 0.5 Mbit/s.
