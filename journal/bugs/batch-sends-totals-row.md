@@ -12,9 +12,13 @@
 **A fix that was too narrow.** The first compared a row only with those above it, and took a label alone only in the last row. A model that tested the fixes
 had `Total` paid once the sheet was sorted, and any subtotal but the first (`batch-pays-total-in-the-middle`). Every row is now judged against the whole file.
 
+**Totals of rows that do not stand together.** A model that tested the fixes suspected, and a test confirmed, that `Total USD` and `Total EUR` under interleaved rows were paid.
+So were subtotals above their groups, or with ids. Rows are now also grouped by each cell that they share, and a word for a total beside another column's value is a label.
+
 **Test.** `TestARowOfTotalsIsNotACall` in `internal/ops/batch`.
 
 **What stays open.** We tried refusing every row that is the sum of the others. That refused a payroll of 1000, 2000 and 3000, and a test's payments of 1, 2, 1 and 4.
 Nothing in the file tells the first from two payments and their total under an unknown word. `TestATotalOfTwoRoundPaymentsWithAnUnknownLabel` shows it.
+We also tried refusing a lone subtotal of the first rows if it is not round. That refused up to 1% of random files of 6 to 300 payments between 10 and 1,000, so we took it out.
 
 **Cost.** A real payment that looks like a total must be sent in a file of its own.

@@ -164,6 +164,8 @@ func TestARowOfTotalsIsNotACall(t *testing.T) {
 	named := defaults
 	named.IDPrefix = "p"
 	const payments = "payee,amount\nann,100\nben,200\n"
+	const mixed = "payee,amount,currency\nann,100,USD\nben,50,EUR\ncy,200,USD\ndi,20,EUR\n"
+	const mixedWithIDs = "id,payee,amount,currency\na,ann,101,USD\nb,ben,50,EUR\nc,cy,200,USD\nd,di,20,EUR\n"
 	for text, lines := range map[string][]int{
 		payments + "Total,300":                                {4},
 		payments + "Sum of March,300":                         {4},
@@ -194,6 +196,30 @@ func TestARowOfTotalsIsNotACall(t *testing.T) {
 		"id,payee,amount\n1,ann,10\n2,ben,20\n3,cy,7\n4,March,37":  {5},
 		"n,payee,amount\n1,ann,10\n2,ben,20\n3,cy,5\n4,Payroll,35": {5},
 
+		"payee,amount\nNorth,300\nann,100\nben,200\nSouth,11\ncy,5\ndi,6":     {2, 5},
+		payments + "North,300\ncy,5\nEast,5\ndi,10\ned,20\nSouth,30":          {4, 6, 9},
+		"id,payee,amount\na,ann,1\nb,ben,2\nc,N,3\nd,cy,50\ne,di,61\nf,S,111": {4, 7},
+		payments + "Yhteensä,300":                                             {4},
+
+		// The rows of a total do not stand together.
+		mixed + "Total USD,300,USD\nTotal EUR,70,EUR":        {6, 7},
+		mixed + "Total (USD):,299,\nEUR total,71,":           {6, 7},
+		mixed + "Total of dollars,300,USD":                   {6},
+		mixed + "ed,9,CHF\nTotal of francs,9,CHF":            {7},
+		mixed + "ann,7,EUR\nTotal ann,107,CHF":               {7},
+		mixed + ",300,USD\n,70,EUR":                          {6, 7},
+		mixed + "Dollars,300,USD\nEuros,70,EUR\nAll,370,any": {6, 7},
+		mixedWithIDs + "e,Total USD,301,USD":                 {6},
+		mixedWithIDs + "e,Dollars,301,USD\nf,Euros,70,EUR":   {6, 7},
+
+		mixed + "ed,300,USD":                                 nil,
+		mixed + "Total Energies,301,USD":                     nil,
+		mixed + "Total Energies,5,USD\nTotal Energies,5,USD": nil,
+		"payee,amount\nann,5\nben,7\nann,5\nben,7":           nil,
+		"payee,amount\nann,5\nann,5\nben,7\nben,7":           nil,
+		"note,amount\nrefund,5\ntotal refund,70\nrent,9":     nil,
+		"payee,amount\na,1\nb,1\na,2\nb,2\na,3\nb,3":         nil,
+
 		payments + "cy,300": nil,
 		"id,payee,amount\na,ann,1\nb,ben,2\nc,cy,1\nd,di,4": nil,
 		payments + "cy,300\ndi,7":                           nil,
@@ -222,7 +248,7 @@ func TestATotalOfTwoRoundPaymentsWithAnUnknownLabel(t *testing.T) {
 	named := defaults
 	named.IDPrefix = "p"
 	var verdict error
-	if got, err := read("payee,amount\nann,100\nben,200\nYhteensä,300", named); err == nil {
+	if got, err := read("payee,amount\nann,100\nben,200\nMarch,300", named); err == nil {
 		verdict = fmt.Errorf("the total is sent: %q", got)
 	}
 	knownbug.Expect(t, verdict, "the total is sent")

@@ -15,17 +15,33 @@ import (
 const (
 	subtotalWords = `(grand |sub-? ?|sous-)total(s|e|es|t|en)?|zwischensumme|gesamt(summe|betrag)|小计|小計`
 	totalWords    = subtotalWords + `|total(s|e|es|t|en)?|totaal|totaux|sum|summe|summa|suma|somme|somma|soma|` +
-		`gesamt|insgesamt|ergebnis|razem|итого|всего|合计|合計|总计|總計|합계|Σ`
+		`gesamt|insgesamt|ergebnis|razem|итого|всего|合计|合計|总计|總計|総計|합계|총계|Σ|` +
+		`yhteensä|i alt|celkem|spolu|összesen|toplam|ukupno|skupaj|σύνολο|разом|усього|общо|jumlah|tổng cộng|المجموع|รวม`
 )
 
 var (
 	totalLabel   = regexp.MustCompile(`(?i)^((` + totalWords + `) ?:?$|(` + subtotalWords + `)\PL)`)
+	totalWord    = regexp.MustCompile(`(?i)^(` + totalWords + `)$`)
 	totalMention = regexp.MustCompile(`(?i)(^|\PL)(` + totalWords + `)($|\PL)`)
 )
 
 // isLabel also knows the label that a spreadsheet gives the subtotal of a group, such as Sales Total.
 func isLabel(text string) bool {
 	return strings.HasSuffix(text, " Total") || strings.HasSuffix(text, " Subtotal") || totalLabel.MatchString(text)
+}
+
+// subjectOf returns what a text would be the total of, such as USD for "Total (USD):" or "USD total", or else all of it.
+func subjectOf(text string) string {
+	const marks = " :()[]-–"
+	trimmed := strings.Trim(text, marks)
+	switch first, last := strings.IndexAny(trimmed, " :("), strings.LastIndexAny(trimmed, " :("); {
+	case first < 0:
+	case totalWord.MatchString(trimmed[:first]):
+		return strings.Trim(trimmed[first:], marks)
+	case totalWord.MatchString(trimmed[last+1:]):
+		return strings.Trim(trimmed[:last], marks)
+	}
+	return text
 }
 
 // summand is one row.
@@ -38,7 +54,7 @@ type summand struct {
 
 // part is one cell of a summand.
 type part struct {
-	text string
+	text, subject string
 	// number is zero unless it is a whole number in a column that is sent.
 	number          int64
 	isText, isLabel bool
@@ -50,6 +66,7 @@ func summandOf(row record, columns []column) summand {
 	for i, c := range columns {
 		p := &s.parts[i]
 		p.text = strings.TrimSpace(row.cells[i])
+		p.subject = subjectOf(p.text)
 		switch number, err := strconv.ParseInt(p.text, 10, 64); {
 		case p.text == "":
 		case err != nil || c.own == "id":
@@ -60,6 +77,37 @@ func summandOf(row record, columns []column) summand {
 		}
 	}
 	return s
+}
+
+func (s summand) mentionsTotal() bool {
+	return slices.ContainsFunc(s.parts, func(p part) bool { return totalMention.MatchString(p.text) })
+}
+
+// labelBySubject marks a cell such as "Total USD" as a label if another column has USD. "Total Energies" is only a name.
+func labelBySubject(rows []summand) {
+	bySubject := map[string]map[int][]*part{}
+	for _, s := range rows {
+		for i := range s.parts {
+			if p := &s.parts[i]; p.subject != p.text {
+				if bySubject[p.subject] == nil {
+					bySubject[p.subject] = map[int][]*part{}
+				}
+				bySubject[p.subject][i] = append(bySubject[p.subject][i], p)
+			}
+		}
+	}
+	for _, s := range rows {
+		for i, p := range s.parts {
+			for column, cells := range bySubject[p.text] {
+				if column != i && p.isText {
+					for _, cell := range cells {
+						cell.isLabel = true
+					}
+					delete(bySubject[p.text], column)
+				}
+			}
+		}
+	}
 }
 
 // tally sums up some rows, by column.
@@ -93,6 +141,7 @@ func (t *tally) add(s summand, sign int) {
 
 // findTotals returns the lines of the rows that may be totals.
 func findTotals(rows []summand, width int) (lines []int) {
+	labelBySubject(rows)
 	// run has the rows since the last total.
 	others, run := tally{columns: make([]columnTally, width)}, tally{columns: make([]columnTally, width)}
 	for _, s := range rows {
@@ -107,8 +156,8 @@ func findTotals(rows []summand, width int) (lines []int) {
 		}
 		others.add(s, 1)
 	}
-	for column := 0; column < width && lines == nil; column++ {
-		lines = findSubtotals(rows, column)
+	if lines == nil {
+		return findSubtotals(rows, width)
 	}
 	return lines
 }
@@ -137,7 +186,7 @@ func (s summand) isMarkedSum(others tally) bool {
 	case s.named || others.rows == 1:
 		return others.rows > 1 && slices.ContainsFunc(s.parts, func(p part) bool { return p.isLabel })
 	}
-	return lacks || slices.ContainsFunc(s.parts, func(p part) bool { return totalMention.MatchString(p.text) })
+	return lacks || s.mentionsTotal()
 }
 
 // isBareSum reports whether a row is the sum of all the others, and that is unlikely to be chance. It is less likely if there
@@ -145,8 +194,7 @@ func (s summand) isMarkedSum(others tally) bool {
 func (s summand) isBareSum(others tally, rows []summand) bool {
 	for i, p := range s.parts {
 		if c := others.columns[i]; p.number != 0 && p.number == c.sum && c.numbers >= 2 {
-			many, odd := c.numbers > 2, !isRound(p.number, rows, i)
-			if many && odd || !s.named && (many || odd) {
+			if isUnlikely(c.numbers > 2, !isRound(p.number, rows, i), s.named) {
 				return true
 			}
 		}
@@ -154,7 +202,9 @@ func (s summand) isBareSum(others tally, rows []summand) bool {
 	return false
 }
 
-// roundUnits is the most that a round sum has of the unit that a column's numbers share: 3000 has three of 1000.
+func isUnlikely(many, odd, named bool) bool { return many && odd || !named && (many || odd) }
+
+// roundUnits is the most that a round sum has of the unit that its numbers share: 3000 has three of 1000.
 const roundUnits = 20
 
 func isRound(sum int64, rows []summand, column int) bool {
@@ -164,27 +214,4 @@ func isRound(sum int64, rows []summand, column int) bool {
 	}
 	units := sum / unit.Int64()
 	return -roundUnits <= units && units <= roundUnits
-}
-
-// findSubtotals finds them under any label, if the whole file is groups that each end with their sum, and perhaps a grand total.
-// Groups that all have the same sum are taken for a pattern of payments.
-func findSubtotals(rows []summand, column int) (lines []int) {
-	var sums []int64
-	var run, grand int64
-	count := 0
-	for _, s := range rows {
-		if number := s.parts[column].number; count >= 2 && number != 0 && number == run && !s.named {
-			lines, sums, grand, run, count = append(lines, s.line), append(sums, run), grand+run, 0, 0
-		} else {
-			run, count = run+number, count+1
-		}
-	}
-	switch {
-	case len(slices.Compact(sums)) < 2:
-	case count == 0:
-		return lines
-	case count == 1 && run == grand:
-		return append(lines, rows[len(rows)-1].line)
-	}
-	return nil
 }
