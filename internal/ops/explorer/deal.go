@@ -24,6 +24,8 @@ type deal struct {
 	TookMs  int64    `json:"tookMs"`
 	Result  string   `json:"result,omitempty"`
 	Fault   *fault   `json:"fault,omitempty"`
+	// Applied is set if a commit is known to have reached every ledger, so that it can no longer be split.
+	Applied bool `json:"applied"`
 	// DecidedIn is the height of the block that decided it, if one has. Height is of the block that CertifiedBy signed, which
 	// is a later one if the deal was looked up.
 	DecidedIn   uint64    `json:"decidedIn"`
@@ -68,7 +70,7 @@ func describe(outcome *client.Outcome) deal {
 	header := outcome.Statement.Header()
 	d := deal{
 		ID: outcome.Id, Root: header.Ledger, Method: outcome.Method, Signers: outcome.Signers, Status: statusName(outcome.Status),
-		Attempt: outcome.Attempt, AtMs: outcome.DecidedMs, TookMs: took(outcome.Outcome),
+		Attempt: outcome.Attempt, AtMs: outcome.DecidedMs, TookMs: took(outcome.Outcome), Applied: outcome.Applied,
 		Result:    fmt.Sprintf("%.*s", resultRunes, outcome.Result),
 		DecidedIn: outcome.Height, Height: header.Height, Epoch: header.Epoch, CertifiedBy: outcome.Statement.SignedBy(),
 		blockMs: header.TimeMs, dryRun: outcome.DryRun || outcome.Status == wire.Status_STATUS_REHEARSED,

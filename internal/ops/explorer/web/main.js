@@ -7,7 +7,7 @@ const beatMs = 1000;
 /** The explorer gives its state from memory, so one that takes longer than this has hung. */
 const statePatienceMs = 5000;
 const findPatienceMs = 15_000;
-/** How often a deal that was searched for is looked up again while it may yet commit. */
+/** How often a deal that was searched for is looked up again while it may yet commit or be split. */
 const findAgainMs = 5000;
 const onlyFailures = document.getElementById("only-failures");
 const search = document.getElementById("search");
@@ -72,19 +72,24 @@ async function refresh() {
 }
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
-const mayCommit = (deal) => !deal.overtaken && (deal.status === "refused" || deal.status === "running");
+const maySplit = (deal) => deal.status === "committed" && !deal.applied;
+const mayChange = (deal) => !deal.overtaken && (deal.status === "refused" || deal.status === "running" || maySplit(deal));
 
 /** Returns how a picked attempt's deal stands now, and then that attempt if a later one has overtaken it. */
 function sequel(picked, found) {
   const same = (deal) => deal.root === picked.root && deal.signers[0] === picked.signers[0];
   const now = found.find((deal) => same(deal) && !deal.status.startsWith("rehearsed"));
+  if (now?.attempt === picked.attempt && maySplit(picked)) return [{ ...picked, status: now.status, applied: now.applied }];
   const later = now && (now.attempt !== picked.attempt || now.status !== picked.status);
   return later ? [now, { ...picked, overtaken: true }] : [picked];
 }
 
-/** Looks a choice up until the reader makes another, or its deals are final. A refused deal may commit when it is sent again. */
+/**
+ * Looks a choice up until the reader makes another, or its deals are final. A refused deal may commit when it is sent again,
+ * and a commit may be split until every ledger has applied it.
+ */
 async function follow(chosen) {
-  for (let waitMs = 0; chosen.deals.length === 0 || chosen.deals.some(mayCommit); waitMs = findAgainMs) {
+  for (let waitMs = 0; chosen.deals.length === 0 || chosen.deals.some(mayChange); waitMs = findAgainMs) {
     await sleep(waitMs);
     if (choice !== chosen) return;
     if (document.hidden && waitMs > 0) continue;
