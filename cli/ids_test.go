@@ -1,6 +1,8 @@
 package cli_test
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -27,4 +29,11 @@ func TestAnInvoiceIsPaidOnceLongAfterItsRetention(t *testing.T) {
 	if left := c.alice.balance("east", "alice"); left != firstBalance-101 || again != paid || paid.Height == 0 {
 		t.Errorf("alice has %d, and the payment of block %d is now said to be in block %d", left, paid.Height, again.Height)
 	}
+
+	// An old id keeps no version of the contract, so only the first outcome can prove a draft that names one.
+	repeat, history := filepath.Join(t.TempDir(), "repeat"), filepath.Join(t.TempDir(), "history")
+	c.alice.run("call %s --receipt %s --timeout %v", invoice, repeat, patience)
+	c.alice.try("verify %s --draft %s", repeat, draft).exits(1).says(fmt.Sprintf("history of block %d", paid.Height))
+	must(t, os.WriteFile(history, []byte(c.alice.run("events east --receipts").stdout), 0o600))
+	c.alice.run("verify %s --draft %s", history, draft)
 }

@@ -175,7 +175,11 @@ func (d *Draft) Match(outcome *Outcome) error {
 		return errors.New("it has other arguments, or only one of the two is a dry run")
 	case outcome.Status == wire.Status_STATUS_COMMITTED && d.call.ContractVersion != 0 &&
 		outcome.ContractVersion != d.call.ContractVersion:
-		return fmt.Errorf("it does not show that version %d of the contract ran", d.call.ContractVersion)
+		err := fmt.Errorf("it does not show that version %d of the contract ran", d.call.ContractVersion)
+		if outcome.Brief && outcome.ContractVersion == 0 {
+			return fmt.Errorf("%w, since the id is old; check the receipt in the history of block %d", err, outcome.Height)
+		}
+		return err
 	}
 	return nil
 }

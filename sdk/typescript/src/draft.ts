@@ -156,7 +156,9 @@ export class Draft implements Required<Terms> {
     const outcome = new CertifiedOutcome(own, statement);
     const committed = outcome.status === "committed" || outcome.status === "split";
     if (committed && this.contractVersion !== 0 && outcome.contractVersion !== this.contractVersion) {
-      throw new ProofError(`the receipt does not show that version ${this.contractVersion} of the contract ran`);
+      const old = outcome.brief && outcome.contractVersion === 0;
+      const why = old ? `, since the id is old; check the receipt in the history of block ${own.height}` : "";
+      throw new ProofError(`the receipt does not show that version ${this.contractVersion} of the contract ran${why}`);
     }
     return outcome;
   }
