@@ -26,6 +26,8 @@ const (
 	pageWait  = 5 * time.Second
 	pollTime  = 2 * pageWait
 	pagePause = 200 * time.Millisecond
+	// slowPollTime is how long small pages are waited for while they arrive. One large entry from seven validators may take that.
+	slowPollTime = 9 * pollTime
 )
 
 // errAskAgain ends a round that may have failed only because of how it asked.
@@ -260,7 +262,9 @@ func (h *history) askAll(ctx context.Context, validators []*Validator, epoch uin
 		h.panel.choose(senders, epoch)
 		entries := union(agreed, h.From, next)
 		h.pass(entries, next, mark)
-		if h.more = agreed[witnesses-1].more; h.more {
+		if h.more = agreed[witnesses-1].more; time.Since(began) >= pollTime {
+			h.pollSize.shrink()
+		} else if h.more {
 			h.pollSize.fit(time.Since(began), pageWait)
 		}
 		return entries, nil
@@ -308,8 +312,11 @@ func (h *history) skipPruned(t tally) error {
 }
 
 func (h *history) poll(ctx context.Context, validators []*Validator) (t tally) {
-	ctx, cancel := context.WithTimeout(ctx, pollTime)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	late := time.NewTicker(pollTime)
+	defer late.Stop()
+	began, before := time.Now(), received(validators)
 	pages := make(chan page, len(validators))
 	for _, validator := range validators {
 		asked := h.request(pageWait)
@@ -317,10 +324,17 @@ func (h *history) poll(ctx context.Context, validators []*Validator) (t tally) {
 		go func() { pages <- h.fetch(ctx, validator, asked) }()
 	}
 	var grace <-chan time.Time
-	for range validators {
+	for heard := 0; heard < len(validators); {
 		select {
 		case p := <-pages:
+			heard++
 			t.add(p, h.From, h.place.Height)
+		case <-late.C:
+			// Three honest pages end a poll, so one who sends slowly gains nothing by this. Large pages are better asked for again.
+			arrived := received(validators) - before
+			if before += arrived; arrived < firstPageBytes || h.pollSize > firstPageBytes || time.Since(began) >= slowPollTime {
+				cancel(context.DeadlineExceeded)
+			}
 		case <-grace:
 			return t
 		}
@@ -338,6 +352,14 @@ func (h *history) poll(ctx context.Context, validators []*Validator) (t tally) {
 		}
 	}
 	return t
+}
+
+// received adds up the bytes that have arrived from some validators.
+func received(validators []*Validator) (bytes int64) {
+	for _, v := range validators {
+		bytes += v.conn.Received.Load()
+	}
+	return bytes
 }
 
 func (t *tally) add(p page, from Cursor, firstHeight uint64) {

@@ -134,12 +134,6 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 	var denied []error
 	trouble := error(refused(contract.Unavailable, s.ledger, errNoAnswer))
 	began, askedAt, arriving := time.Now(), time.Now(), false
-	received := func() (bytes int64) {
-		for _, v := range validators[:asked] {
-			bytes += v.conn.Received.Load()
-		}
-		return bytes
-	}
 	for heard := 0; heard < len(validators); {
 		if asked < len(validators) && !arriving {
 			go func(v *Validator) {
@@ -148,7 +142,7 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 			}(validators[asked])
 			asked, askedAt = asked+1, time.Now()
 		}
-		before := received()
+		before := received(validators[:asked])
 		select {
 		case r := <-replies:
 			heard, arriving = heard+1, false
@@ -166,7 +160,7 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 				trouble = r.err
 			}
 		case <-time.After(hedgeAfter):
-			arriving = received()-before >= arrivingBytes && time.Since(began) < arrivalWait
+			arriving = received(validators[:asked])-before >= arrivingBytes && time.Since(began) < arrivalWait
 			gone := len(pruned) >= limits.Quorum && time.Since(askedAt) >= archiveWait
 			if asked == len(validators) && (gone || len(denied) >= limits.Quorum) {
 				heard = asked

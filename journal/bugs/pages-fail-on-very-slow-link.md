@@ -19,4 +19,4 @@ in `client`, and `uplink.test.ts` in the TypeScript SDK.
 
 **Cost.** A liar that sends slowly can hold one page of a listing or an inbox for five minutes, where it had 30 s. A validator that freezes within a page is left only after such a stall.
 
-**Limits.** A caller's own timeout still applies, and is 30 s by default for `inbox` and in TypeScript. `events` without `--follow` still needs about 0.5 Mbit/s.
+**Limits.** A caller's own timeout still applies, and is 30 s by default for `inbox` and in TypeScript.

@@ -27,6 +27,8 @@ const followGapMs = 400;
 const patienceMs = 10_000;
 /** A page has a fixed time to arrive, or a liar could hold a reader by sending slowly. So its size is fitted to the link. */
 const pollMs = 2 * pageWaitMs;
+/** How long small pages are waited for while they arrive. One large entry from seven validators may take that. */
+const slowPollMs = 9 * pollMs;
 const pageBytes = { least: 4 << 10, first: 64 << 10, most: 2 << 20 };
 const firstPlace = placeOf({ height: 1n, index: 0 });
 
@@ -248,7 +250,16 @@ export class History {
     const round: Round = { pages: [], proved: new Map(), pruned: [], denials: [], unlike: 0, behind: 0 };
     const over = new AbortController();
     const end = () => over.abort();
-    const timers = [setTimeout(end, pollMs)];
+    const connections = trust.validators(ledger).validators.map((validator) => this.#connection(validator));
+    const received = () => connections.reduce((bytes, connection) => bytes + connection.received, 0);
+    let before = received();
+    // Three honest pages end a poll, so one who sends slowly gains nothing by this. Large pages are better asked for again.
+    const endUnlessArriving = () => {
+      const arrived = received() - before;
+      before += arrived;
+      if (arrived < pageBytes.first || request.pageBytes > pageBytes.first || performance.now() - began >= slowPollMs) end();
+    };
+    const timers = [setInterval(endUnlessArriving, pollMs)];
     this.asker.signal.addEventListener("abort", end);
     await Promise.all(
       trust.validators(ledger).validators.map(async (validator) => {
@@ -267,11 +278,11 @@ export class History {
   }
 
   #fitPages(round: Round, tookMs: number): void {
-    if (agree(round.pages)) {
-      if (round.more && tookMs < pageWaitMs / 3) this.#pageBytes = Math.min(2 * this.#pageBytes, pageBytes.most);
-    } else if (tookMs > pollMs - pauseMs) {
+    if (tookMs > pollMs - pauseMs) {
       round.again = this.#pageBytes > pageBytes.first;
       this.#pageBytes = Math.max(Math.min(this.#pageBytes / 4, pageBytes.first), pageBytes.least);
+    } else if (round.more && tookMs < pageWaitMs / 3 && agree(round.pages)) {
+      this.#pageBytes = Math.min(2 * this.#pageBytes, pageBytes.most);
     }
   }
 
