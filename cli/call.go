@@ -126,7 +126,7 @@ func (d *delivery) submit(ctx context.Context, s *session, call client.Call) err
 		call.Patience = client.OneAttempt
 	}
 	shown, outcome, err := view.Follow(ctx, s.Client, call, !d.saved)
-	if shown.Unapplied != "" {
+	if shown.Unapplied != "" && shown.Outcome == view.Committed {
 		fmt.Fprintf(s.notes, "The call has committed, but is not known to be applied: %s\n", plain(shown.Unapplied))
 	}
 	switch {

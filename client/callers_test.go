@@ -2,12 +2,14 @@ package client_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/batch"
 	"harbourline.example/calltree/internal/ops/view"
+	"harbourline.example/calltree/wire"
 )
 
 // These are tests of the client's callers that need a scripted ledger.
@@ -34,7 +36,7 @@ func TestABatchNamesTheLedgersThatDroppedALine(t *testing.T) {
 	sender.Progress = func() error {
 		s.with(func() {
 			if saved := s.outcomes["alice/d"]; saved != nil {
-				saved.DroppedBy = []string{"tax"}
+				saved.DroppedBy, saved.Fault = []string{"tax"}, &wire.Fault{Details: []string{"bank"}}
 			}
 		})
 		return nil
@@ -43,6 +45,8 @@ func TestABatchNamesTheLedgersThatDroppedALine(t *testing.T) {
 	err := sender.Send(patient(t), lines, func(r batch.Result) error {
 		if shown := view.OfCall(r.ID, r.Outcome, r.Err, r.Unapplied); shown.Outcome != view.Split || len(shown.DroppedBy) != 1 {
 			t.Errorf("the line is %s, and was dropped by %v", shown.Outcome, shown.DroppedBy)
+		} else if !strings.Contains(shown.Unapplied, "bank") {
+			t.Errorf("the line does not name the ledger that has not answered: %q", shown.Unapplied)
 		}
 		return nil
 	})

@@ -177,7 +177,7 @@ func (c *calls) decided(now time.Time, statement receipt.Statement) {
 
 func (c *calls) applied(applied *wire.Applied) {
 	if f := c.applying[flightKey{applied.Submitter, applied.Id, ""}]; f != nil {
-		f.finish(applied.DroppedBy)
+		f.finish(applied.DroppedBy, nil)
 	}
 }
 

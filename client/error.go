@@ -114,8 +114,11 @@ func unknown(code, ledger string, cause error) *Error {
 	return newError(ErrUnknown, code, ledger, cause)
 }
 
-func splitError(droppedBy []string) *Error {
+func splitError(droppedBy, unheard []string) *Error {
 	cause := fmt.Errorf("the call committed, but was settled as an abort on %s", strings.Join(droppedBy, ", "))
+	if len(unheard) > 0 {
+		cause = fmt.Errorf("%w, and perhaps on %s, from which the root has not heard", cause, strings.Join(unheard, ", "))
+	}
 	return newError(ErrSplit, CodeSplit, droppedBy[0], cause)
 }
 

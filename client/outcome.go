@@ -55,6 +55,14 @@ func (o *Outcome) Err() error {
 	return nil
 }
 
+// Unheard names the ledgers of a split call from which the root has had no answer. They may have dropped it too.
+func (o *Outcome) Unheard() []string {
+	if len(o.DroppedBy) == 0 {
+		return nil
+	}
+	return o.Fault.GetDetails()
+}
+
 func (o *Outcome) failure() *Error {
 	var failure *Error
 	ledger := o.Statement.Header().Ledger
@@ -63,7 +71,7 @@ func (o *Outcome) failure() *Error {
 		if len(o.DroppedBy) == 0 {
 			return nil
 		}
-		failure = splitError(o.DroppedBy)
+		failure = splitError(o.DroppedBy, o.Unheard())
 	case wire.Status_STATUS_REJECTED, wire.Status_STATUS_REFUSED:
 		failure = o.faultError()
 	case wire.Status_STATUS_TOO_OLD:

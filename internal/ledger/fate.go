@@ -191,6 +191,15 @@ func (l *Ledger) announceSplit(c *committed, dropper *peer) {
 func (l *Ledger) noteApplied(key string, outcome *wire.Outcome) {
 	if c := l.unapplied[key]; c != nil {
 		outcome.Applied, outcome.DroppedBy = false, slices.Clone(c.DroppedBy)
+		if len(c.DroppedBy) > 0 && l.format() >= 4 {
+			// The others may have dropped it too. They are named in a fault, since released clients refuse a new field.
+			outcome.Fault = &wire.Fault{Ledger: l.name}
+			for i, holder := range c.Holders {
+				if c.Sequences[i] != 0 {
+					outcome.Fault.Details = append(outcome.Fault.Details, holder)
+				}
+			}
+		}
 		return
 	}
 	if l.format() >= 3 {

@@ -235,6 +235,31 @@ func TestAFaultyParticipantCannotBringBackATreeThatHasEnded(t *testing.T) {
 	}
 }
 
+func TestASplitNamesTheLedgersThatHaveYetToAnswer(t *testing.T) {
+	w := newWorld(t, "b f 0\nc f 0", nil)
+	const script = "call b [ add f 1 ] call c [ add f 1 ]"
+	w.submit(w.fresh("t", "a", script))
+	for !w.committed("t") {
+		for _, link := range []string{"ba", "ca", "ab", "ac"} {
+			if !w.committed("t") {
+				w.deliver(w.ledger(link), w.ledger(link[1:]))
+			}
+		}
+	}
+	w.cut["a>b"], w.cut["a>c"] = true, true
+	w.settle()
+	w.expelAndSettle("b", "a", w.ledger("b").Holds("", "a")[0].Serial, false)
+	w.cut["a>b"] = false
+	for _, unheard := range [][]string{{"c"}, nil} {
+		w.pass(10_000)
+		w.submit(w.fresh("t", "a", script))
+		if got := w.outcomes["t"]; !slices.Equal(got.DroppedBy, []string{"b"}) || !slices.Equal(got.Fault.GetDetails(), unheard) {
+			t.Errorf("with no word from %v, the root says %v", unheard, got)
+		}
+		w.cut["a>c"] = false
+	}
+}
+
 func TestAQuestionAboutATreeIsOfNoUseWithAnotherLedger(t *testing.T) {
 	w := newWorld(t, "b f 0\nc f 0", nil)
 	serial := w.strand("t")

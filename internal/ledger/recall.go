@@ -137,7 +137,9 @@ func brief(o *wire.Outcome) *wire.Outcome {
 		Brief: true,
 	}
 	short.DroppedBy = o.DroppedBy
-	if o.Fault != nil {
+	if len(o.DroppedBy) > 0 {
+		short.Fault = o.Fault
+	} else if o.Fault != nil {
 		short.Fault = &wire.Fault{Code: o.Fault.Code, Ledger: o.Fault.Ledger, RetryAfterMs: o.Fault.RetryAfterMs}
 	}
 	return short

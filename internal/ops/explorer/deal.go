@@ -87,7 +87,9 @@ func describe(outcome *client.Outcome) deal {
 	if len(d.Result) < len(outcome.Result) {
 		d.Result += "…"
 	}
-	if f := outcome.Fault; f != nil {
+	if len(outcome.Unheard()) > 0 {
+		d.Fault = &fault{Code: split, Ledger: outcome.DroppedBy[0], Reason: outcome.Err().Error()}
+	} else if f := outcome.Fault; f != nil {
 		d.Fault = &fault{f.Code, f.Ledger, f.Method, f.Reason}
 	}
 	spans, _ := outcome.Spans() // Of a damaged trace, what could be read is drawn.

@@ -46,7 +46,7 @@ type Outcome struct {
 	// Brief is set if the ledger gave only the status and the height.
 	Brief           bool   `json:"brief,omitempty"`
 	ContractVersion uint32 `json:"contract_version,omitempty"`
-	// Unapplied is why the wait for a commit to be applied ended first.
+	// Unapplied is why the wait for a commit to be applied ended first. For a split, it is set while DroppedBy may still grow.
 	Unapplied string `json:"unapplied,omitempty"`
 	// DroppedBy names the ledgers that will never apply this commit, because they have settled it as an abort.
 	DroppedBy []string `json:"dropped_by,omitempty"`
@@ -120,6 +120,9 @@ func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 		view.Signers, view.Named = nil, outcome.Signers
 	}
 	view.Result, view.Applied, view.DroppedBy = outcome.Result, outcome.Applied, outcome.DroppedBy
+	if unheard := outcome.Unheard(); len(unheard) > 0 {
+		view.Unapplied = "the root has not heard from " + strings.Join(unheard, ", ") + ", which may have dropped it too"
+	}
 	view.Height, view.StartedMs, view.DecidedMs = outcome.Height, outcome.StartedMs, outcome.DecidedMs
 	view.Brief, view.ContractVersion, view.DryRun = outcome.Brief, outcome.ContractVersion, outcome.DryRun
 	if standing := outcome.Standing; standing != nil {

@@ -36,6 +36,7 @@ export class CertifiedOutcome implements Outcome {
   readonly dryRun: boolean;
   readonly applied: boolean;
   readonly droppedBy: readonly string[];
+  readonly unheard: readonly string[];
   readonly decidedAt?: Date;
   readonly height: bigint;
   readonly contractVersion: number;
@@ -57,6 +58,7 @@ export class CertifiedOutcome implements Outcome {
     this.dryRun = certified.dryRun;
     this.applied = applied && this.status === "committed";
     this.droppedBy = certified.droppedBy;
+    this.unheard = this.status === "split" ? (certified.fault?.details ?? []) : [];
     this.decidedAt = certified.decidedMs ? new Date(Number(certified.decidedMs)) : undefined;
   }
 
@@ -81,7 +83,9 @@ export class CertifiedOutcome implements Outcome {
       outcome: this,
     };
     if (this.status === "split") {
-      const reason = `the call committed, but was settled as an abort on ${this.droppedBy.join(", ")}`;
+      const more =
+        this.unheard.length > 0 ? `, and perhaps on ${this.unheard.join(", ")}, from which the root has not heard` : "";
+      const reason = `the call committed, but was settled as an abort on ${this.droppedBy.join(", ")}${more}`;
       return new CalltreeError("split", "split", reason, { ...details, ledger: this.droppedBy[0] });
     }
     if (this.brief && (this.status === "rejected" || this.status === "refused")) {

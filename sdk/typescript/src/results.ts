@@ -55,6 +55,8 @@ export interface Outcome {
   readonly applied: boolean;
   /** The ledgers that will never apply the commit, because they have expelled its root and settled it as an abort. */
   readonly droppedBy: readonly string[];
+  /** For a split, the ledgers from which the root has had no answer. They may have dropped it too. */
+  readonly unheard: readonly string[];
   readonly decidedAt?: Date;
   /** The block that decided it, or 0. */
   readonly height: bigint;

@@ -72,13 +72,14 @@ test("a commit whose id has been forgotten since has been applied", async (t) =>
 });
 
 test("a commit that a ledger has dropped fails as split, whether that is known at once or later", async (t) => {
-  const dropped = { ...commit, droppedBy: ["tax"] };
+  const dropped = { ...commit, droppedBy: ["tax"], fault: { details: ["bank"] } };
   for (const outcomes of [[commit, dropped], [dropped]]) {
     await assert.rejects(
       flyAgainst(() => outcomes, t.signal),
       (error: CalltreeError) => {
         const { status, applied, droppedBy } = error.outcome ?? {};
         assert.deepEqual([error.kind, status, applied, droppedBy], ["split", "split", false, ["tax"]]);
+        assert.deepEqual(error.outcome?.unheard, ["bank"]);
         return true;
       },
     );
