@@ -109,7 +109,12 @@ func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 	outcome.Nonce, outcome.Repeated, outcome.DryRun = attempt.Nonce, attempt.Rerun, t.DryRun && l.format() >= 3
 	leaf := l.emitOutcome(outcome)
 	if !t.DryRun {
-		l.remember(p.key, &ledgerpb.Memo{Leaf: leaf, Priority: t.Priority, ExpiresMs: attempt.ExpiresMs})
+		priority := t.Priority
+		// It has waited for a tree that may be younger, and may need its locks. Retries that stayed ahead could starve that tree.
+		if l.format() >= 4 && outcome.Fault.GetCause() == string(reason.FundsDepend) {
+			priority = l.nextPriority()
+		}
+		l.remember(p.key, &ledgerpb.Memo{Leaf: leaf, Priority: priority, ExpiresMs: attempt.ExpiresMs})
 	}
 	var counted uint32
 	if outcome.Status == wire.Status_STATUS_COMMITTED {

@@ -92,6 +92,7 @@ func (h *host) Add(key string, amount int64) {
 		h.awaitOtherBranches(verdict, key, amount)
 		h.obey(verdict, key)
 		h.ledger.revive(h.segment, key)
+		h.noteRoom(key, amount)
 		h.end('a', key, nil, 0)
 	}
 }

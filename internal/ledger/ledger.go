@@ -100,6 +100,7 @@ type Ledger struct {
 	running     map[string]*presence
 	bySubmitter map[string]int
 	unapplied   map[string]*committed
+	shortfalls  shortfalls
 
 	// The rest lasts for one block.
 	random      *rand.ChaCha8

@@ -75,7 +75,7 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 		version: saved.Version, chain: saved.Chain, clock: saved.Clock, charter: saved.Charter, retention: saved.Retention,
 		programs: map[programKey]contract.Program{}, streams: map[string]*peer{}, rooted: newForest(nil),
 		running: map[string]*presence{}, bySubmitter: map[string]int{},
-		unapplied: map[string]*committed{},
+		unapplied: map[string]*committed{}, shortfalls: newShortfalls(),
 		meter:     meter{byName: map[hold.Payer]*lane{}, served: map[string]*int64{}}, requested: map[string]bool{},
 	}
 	l.latecomer = !slices.ContainsFunc(config.Genesis.Ledgers, func(g *wire.LedgerGenesis) bool {
@@ -127,6 +127,7 @@ func (l *Ledger) restorePresence(state *ledgerpb.Presence) {
 		if p.addSegment(s, saved.Call); s.Queued {
 			l.queueSegment(l.laneOf(s), s)
 		}
+		l.shortfalls.add(s)
 	}
 	unfill(state)
 }

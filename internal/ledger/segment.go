@@ -91,6 +91,7 @@ func (l *Ledger) startSegment(p *presence, call *ledgerpb.Call, source string) *
 // endSegment frees what a segment has taken.
 func (l *Ledger) endSegment(s *segment) {
 	s.ended = true
+	l.shortfalls.remove(s)
 	s.presence.charge(-int(s.BytesKept))
 	if l.records.segments.Retire(s); s.kept != nil {
 		l.records.calls.Retire(s.kept)

@@ -19,10 +19,10 @@ import (
 // are stuck. It reports that to its caller. The reports end at the top of the parallel work, which has nothing beside it. If that
 // segment is stuck too, nothing in the tree can run again.
 //
-// A short segment holds nothing, so another tree may have covered it since, and its siblings may have seen that tree's writes.
-// The top therefore has every short segment check its balance again, now that the tree has all its locks. One that might fit
-// refuses the tree as a conflict. Once all have reported that they are still short, the top sends word down to give up, and one
-// of them fails with its own fault.
+// A short segment holds nothing, so another tree may cover it for a while, and its siblings may see that tree's writes. The top
+// therefore asks whether every short segment has been short all along. One that has not refuses the tree as a conflict. Otherwise
+// they were all short at the moment when the tree got stuck, with all its locks. The top then sends word down to give up, and
+// one of them fails with its own fault.
 //
 // A report goes stale when a segment is revived. The reviver and the revived therefore both take one random number, which each
 // passes up in all its later reports and its result. The top has heard from both ends of every revival exactly when the numbers
@@ -43,7 +43,8 @@ func (h *host) awaitOtherBranches(verdict hold.Verdict, key string, amount int64
 	default:
 		return
 	}
-	s.ShortAmount = amount
+	s.ShortOf = h.owner().RoomNeeded(h.fullKey(key), amount)
+	h.ledger.shortfalls.add(s)
 	h.unwind()
 }
 
@@ -52,7 +53,8 @@ func (l *Ledger) revive(by *segment, key string) {
 	for _, s := range by.presence.segments {
 		if s.Short != nil && s.contract == by.contract && s.Short.Details[0] == key {
 			revival := l.random.Uint64()
-			s.Short, s.ShortAmount, s.Revivals, by.Revivals = nil, 0, s.Revivals^revival, by.Revivals^revival
+			l.shortfalls.remove(s)
+			s.Short, s.ShortOf, s.Revivals, by.Revivals = nil, 0, s.Revivals^revival, by.Revivals^revival
 			l.wake(s)
 		}
 	}
@@ -102,8 +104,8 @@ func (l *Ledger) takeReport(from string, s *segment, child *ledgerpb.Child, repo
 
 func (l *Ledger) check(s *segment) {
 	p := s.presence
-	if s.Short != nil && !l.holds.CannotAdd(&p.owner, s.contract+"/"+s.Short.Details[0], s.ShortAmount) {
-		l.failSegment(s, l.fault(contract.Conflict, reason.FundsDepend, s.Short.Details[0]))
+	if s.Short != nil && s.ShortOf == 0 {
+		l.failSegment(s, l.fault(contract.Conflict, reason.FundsDepend, s.shortKey()))
 		return
 	}
 	if s.Checked = true; s.Outstanding == 0 {

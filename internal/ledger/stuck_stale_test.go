@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"math"
 	"testing"
+
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
 )
 
 // Each tree has a slow branch on c. While that is under way, another tree changes a balance that the first is short on.
@@ -15,6 +18,12 @@ func TestAShortBranchIsJudgedAgainBeforeItsTreeIsRejected(t *testing.T) {
 		{"start b [ add full 10 ] start c [ ]", "call b [ add full -10 ]", conflict},
 		{"start d [ start a [ ] forward b [ add f -10 ] ] start c [ ]", "call b [ add f 10 ]", conflict},
 		{"start c [ ] add f -10", "add f 10", conflict},
+		{"start b [ add f 5 add f -3 add f -10 ] start c [ ]", "call b [ add f 7 ]", "rejected insufficient at b"},
+		{"start b [ add f 5 add f -3 add f -10 ] start c [ ]", "call b [ add f 8 ]", conflict},
+		{"start b [ add full -5 add full 3 add full 10 ] start c [ ]", "call b [ add full -7 ]", "rejected invalid at b"},
+		{"start b [ add full -5 add full 3 add full 10 ] start c [ ]", "call b [ add full -8 ]", conflict},
+		// The balance is low again by the time that it is checked. Another ledger's might have been low only meanwhile.
+		{"start b [ add f -10 ] start c [ ]", "call b [ add f 10 ] call b [ add f -10 ]", conflict},
 		// The first branch is still short, but the second would now go on to cover it.
 		{"start b [ add f -10 ] start d [ add f -10 call b [ add f 10 ] ] start c [ ]", "call d [ add f 10 ]", conflict},
 		{"start d [ add f -10 call a [ add f 10 ] ] start c [ ] add f -10", "call d [ add f 10 ]", conflict},
@@ -38,4 +47,26 @@ func TestAShortBranchIsJudgedAgainBeforeItsTreeIsRejected(t *testing.T) {
 			w.wantIdle()
 		}
 	}
+}
+
+// The debits take turns at a lock that the younger credit needs, and each waits for that credit.
+func TestDebitsThatWaitForACreditDoNotStarveIt(t *testing.T) {
+	w := newWorld(t, "b f 0", nil)
+	spends := []*wire.Call{
+		w.fresh("one", "a", "update order call c [ ] call b [ add f -10 ]"), w.fresh("two", "a", "update order call b [ add f -10 ]"),
+	}
+	w.cut["a>c"] = true
+	w.submit(spends...)
+	w.submit(w.fresh("fund", "a", "call b [ add f 20 ] update order"))
+	w.settle()
+	w.heal()
+	for range 200 {
+		w.pass(50)
+		for _, spend := range spends {
+			if last := w.outcomes[spend.Id]; last.GetStatus() == wire.Status_STATUS_REFUSED {
+				w.block(w.ledger("a"), &wire.Payload{Calls: [][]byte{testbed.SignCall(spend, last.Attempt+1)}})
+			}
+		}
+	}
+	w.wantCommitted("fund", "one", "two")
 }

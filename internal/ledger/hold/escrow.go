@@ -35,14 +35,28 @@ func (t *Table) Add(owner *Owner, at tree.Position, key string, amount int64) Ve
 	return verdict
 }
 
-// CannotAdd reports whether a change to a balance is out of range however the undecided trees end. It takes no hold.
-func (t *Table) CannotAdd(owner *Owner, key string, amount int64) bool {
+// Room returns the most that a balance may have for debits, or else for credits, however the undecided trees end. Only a change
+// in the other direction raises it.
+func (t *Table) Room(owner *Owner, key string, forDebits bool) uint64 {
 	e, own := t.find(owner, Target{Key: key})
-	verdict := e.covers(own, amount)
-	if owner.Private {
-		verdict = t.foresee(owner, e, Reserved, own, amount)
+	if forDebits {
+		return uint64(e.base(own).Amount() + e.high)
 	}
-	return verdict == Insufficient || verdict == Overflow
+	return uint64(math.MaxInt64 - (e.base(own).Amount() + e.low))
+}
+
+// RoomNeeded returns the least Room with which a change that is now out of range might fit.
+func (o *Owner) RoomNeeded(key string, amount int64) uint64 {
+	var net, low, high int64
+	if own := o.find(Target{Key: key}); own != nil {
+		if net = own.net; !o.Private { // Room counts no dry run's changes.
+			low, high = own.low, own.high
+		}
+	}
+	if amount < 0 { // The sums may wrap, but their true values fit the result.
+		return uint64(high - net - amount)
+	}
+	return uint64(net - low + amount)
 }
 
 // Amount returns a balance as the tree sees it, under a shared lock.

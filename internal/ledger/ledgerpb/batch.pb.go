@@ -594,9 +594,9 @@ type Result struct {
 	Stuck bool `protobuf:"varint,14,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	// This is the caller's reply to that, with only the tree and the token: no branch is left that could.
 	GiveUp bool `protobuf:"varint,15,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
-	// The caller sends this before give_up, in the same way: the branch must judge its changes to balances again.
+	// The caller sends this before give_up, in the same way: has the branch been short all along?
 	Check bool `protobuf:"varint,16,opt,name=check,proto3" json:"check,omitempty"`
-	// With stuck: it has done so, and they still do not fit.
+	// With stuck: it has.
 	Checked       bool `protobuf:"varint,17,opt,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1249,9 +1249,9 @@ type Segment struct {
 	Short *wire.Fault `protobuf:"bytes,25,opt,name=short,proto3" json:"short,omitempty"`
 	// The exclusive or of the revivals that it has had a part in, or has heard of from its calls.
 	Revivals uint64 `protobuf:"fixed64,26,opt,name=revivals,proto3" json:"revivals,omitempty"`
-	// The change that it is short for.
-	ShortAmount int64 `protobuf:"zigzag64,27,opt,name=short_amount,json=shortAmount,proto3" json:"short_amount,omitempty"`
-	// It has judged that change again, and has asked its calls to judge theirs.
+	// The room that its change needs in that balance, or 0 once other trees may have made as much.
+	ShortOf uint64 `protobuf:"varint,27,opt,name=short_of,json=shortOf,proto3" json:"short_of,omitempty"`
+	// It has been short all along, and has asked its calls whether they have.
 	Checked       bool `protobuf:"varint,28,opt,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1406,9 +1406,9 @@ func (x *Segment) GetRevivals() uint64 {
 	return 0
 }
 
-func (x *Segment) GetShortAmount() int64 {
+func (x *Segment) GetShortOf() uint64 {
 	if x != nil {
-		return x.ShortAmount
+		return x.ShortOf
 	}
 	return 0
 }
@@ -2391,7 +2391,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05nonce\x18\x0f \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05rerun\x18\x10 \x01(\bR\x05rerun\x12\x1c\n" +
 	"\tpostponed\x18\x11 \x01(\bR\tpostponed\x12\x18\n" +
-	"\asecrets\x18\x19 \x03(\x06R\asecretsJ\x04\b\x06\x10\a\"\x89\x05\n" +
+	"\asecrets\x18\x19 \x03(\x06R\asecretsJ\x04\b\x06\x10\a\"\x81\x05\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +
@@ -2411,8 +2411,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\twaited_ms\x18\x10 \x01(\rR\bwaitedMs\x12(\n" +
 	"\x10waiting_since_ms\x18\x11 \x01(\x03R\x0ewaitingSinceMs\x12(\n" +
 	"\x05short\x18\x19 \x01(\v2\x12.calltree.v1.FaultR\x05short\x12\x1a\n" +
-	"\brevivals\x18\x1a \x01(\x06R\brevivals\x12!\n" +
-	"\fshort_amount\x18\x1b \x01(\x12R\vshortAmount\x12\x18\n" +
+	"\brevivals\x18\x1a \x01(\x06R\brevivals\x12\x19\n" +
+	"\bshort_of\x18\x1b \x01(\x04R\ashortOf\x12\x18\n" +
 	"\achecked\x18\x1c \x01(\bR\acheckedJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\xcb\x02\n" +
 	"\x05Child\x12\x16\n" +

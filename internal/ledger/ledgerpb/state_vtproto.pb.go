@@ -1257,8 +1257,8 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.ShortAmount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ShortAmount)<<1)^uint64((m.ShortAmount>>63))))
+	if m.ShortOf != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShortOf))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2692,8 +2692,8 @@ func (m *Segment) SizeVT() (n int) {
 	if m.Revivals != 0 {
 		n += 10
 	}
-	if m.ShortAmount != 0 {
-		n += 2 + protohelpers.SizeOfZigzag(uint64(m.ShortAmount))
+	if m.ShortOf != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShortOf))
 	}
 	if m.Checked {
 		n += 3
@@ -6854,9 +6854,9 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 27:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShortAmount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortOf", wireType)
 			}
-			var v uint64
+			m.ShortOf = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6866,13 +6866,11 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= uint64(b&0x7F) << shift
+				m.ShortOf |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
-			m.ShortAmount = int64(v)
 		case 28:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checked", wireType)
