@@ -17,8 +17,7 @@ retryable `conflict` if one might now fit. It is rejected only when all have sai
 | refuse the short tree as soon as another covers it | that word can lose the race to the root with a sibling's rejection |
 | have a short segment lock the balance | any debit that is too large would then hold up every deal on a hot account |
 
-Segments on different ledgers check at slightly different times. Each is short both before and after the moment at which its tree got stuck, and we do not
-prove that it was short in between.
+Segments on different ledgers were judged again at different times, and that [was not enough](short-checks-mix-two-moments.md).
 
 **Test.** `TestAShortBranchIsJudgedAgainBeforeItsTreeIsRejected` in `internal/ledger`.
 

@@ -1,0 +1,14 @@
+# Two debits kept the credit that they waited for from its lock
+
+**Found by** a model that ran random parallel trees against a checker of serial orders. e5075f8 has it too.
+
+**How it showed.** Two deals each locked an order and then debited an empty account. A younger deal credited that account and then needed the order. It was refused
+at its deadline in four rounds of four, and the debits then ended as `insufficient` or `conflict`.
+
+**Cause.** A wait for funds is outside wound-wait: after 2 s the waiter is refused, even if it is the older. Its retry kept its age, so the two debits handed each other the lock.
+
+**Fix.** In format 4, the age of such a retry counts from its refusal. No credit of four was refused afterwards.
+
+**Test.** `TestDebitsThatWaitForACreditDoNotStarveIt` in `internal/ledger`.
+
+**Cost.** Such a retry queues for locks behind the trees that began before its refusal. The credit still waits 2 s for each older debit.
