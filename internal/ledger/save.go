@@ -76,7 +76,7 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 		programs: map[programKey]contract.Program{}, streams: map[string]*peer{}, rooted: newForest(nil),
 		running: map[string]*presence{}, bySubmitter: map[string]int{},
 		unapplied: map[string]*committed{}, shortfalls: newShortfalls(),
-		meter:     meter{byName: map[hold.Payer]*lane{}, served: map[string]*int64{}}, requested: map[string]bool{},
+		meter: meter{byName: map[hold.Payer]*lane{}, served: map[string]*int64{}}, requested: map[string]bool{},
 	}
 	l.latecomer = !slices.ContainsFunc(config.Genesis.Ledgers, func(g *wire.LedgerGenesis) bool {
 		return g.Validators.Ledger == l.name
