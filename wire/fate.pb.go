@@ -159,7 +159,7 @@ type FateResponse struct {
 	Proof []byte `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The tree can no longer vote here: its lease has ended by this ledger's time, and its root is expelled or not registered.
 	Closed bool `protobuf:"varint,8,opt,name=closed,proto3" json:"closed,omitempty"`
-	// For a commit: its proof, if it came with one.
+	// For a commit, even one that is held up: its proof, if it came with one.
 	CommitProof []byte `protobuf:"bytes,9,opt,name=commit_proof,json=commitProof,proto3" json:"commit_proof,omitempty"` // The rest is only for a tree in doubt whose root this ledger has expelled.
 	// The tree has finished here, so its root may have committed it.
 	Voted bool `protobuf:"varint,2,opt,name=voted,proto3" json:"voted,omitempty"`
@@ -171,6 +171,8 @@ type FateResponse struct {
 	// Its lease has lapsed here, so a root with sound clocks can no longer decide to commit it.
 	Lapsed bool `protobuf:"varint,11,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
 	Fenced bool `protobuf:"varint,12,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// The root's commit has come, and waits behind the fence of this tree or of another.
+	CommitHeld bool `protobuf:"varint,17,opt,name=commit_held,json=commitHeld,proto3" json:"commit_held,omitempty"`
 	// If its root has committed it, there is a proof of that. Trees from before format 4 have none.
 	Provable bool `protobuf:"varint,13,opt,name=provable,proto3" json:"provable,omitempty"`
 	// The request's proof is the root's, and counts a vote of this ledger's.
@@ -291,6 +293,13 @@ func (x *FateResponse) GetFenced() bool {
 	return false
 }
 
+func (x *FateResponse) GetCommitHeld() bool {
+	if x != nil {
+		return x.CommitHeld
+	}
+	return false
+}
+
 func (x *FateResponse) GetProvable() bool {
 	if x != nil {
 		return x.Provable
@@ -335,7 +344,7 @@ const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x12\n" +
 	"\x04clue\x18\x02 \x01(\fR\x04clue\x12\x1b\n" +
 	"\tlease_end\x18\x03 \x01(\x03R\bleaseEnd\x12!\n" +
-	"\fcommit_proof\x18\x04 \x01(\fR\vcommitProof\"\xcb\x03\n" +
+	"\fcommit_proof\x18\x04 \x01(\fR\vcommitProof\"\xec\x03\n" +
 	"\fFateResponse\x12%\n" +
 	"\x04fate\x18\x01 \x01(\x0e2\x11.calltree.v1.FateR\x04fate\x12\x1b\n" +
 	"\tforgot_ms\x18\x06 \x01(\x03R\bforgotMs\x12\x14\n" +
@@ -351,7 +360,9 @@ const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\tlease_end\x18\n" +
 	" \x01(\x03R\bleaseEnd\x12\x16\n" +
 	"\x06lapsed\x18\v \x01(\bR\x06lapsed\x12\x16\n" +
-	"\x06fenced\x18\f \x01(\bR\x06fenced\x12\x1a\n" +
+	"\x06fenced\x18\f \x01(\bR\x06fenced\x12\x1f\n" +
+	"\vcommit_held\x18\x11 \x01(\bR\n" +
+	"commitHeld\x12\x1a\n" +
 	"\bprovable\x18\r \x01(\bR\bprovable\x12\x16\n" +
 	"\x06proved\x18\x0e \x01(\bR\x06proved\x12\x14\n" +
 	"\x05peers\x18\x05 \x03(\tR\x05peers\x12\x1a\n" +

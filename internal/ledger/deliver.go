@@ -18,6 +18,9 @@ func (l *Ledger) deliver(block *Block) {
 		fits := func(batch *stream.Inbound) bool { return l.roomFor(from, batch) }
 		before := from.Received
 		decoded := from.Consume(parcel, l.latestStamp(), fits, func(batch *stream.Inbound) { l.receive(from, batch) })
+		if from.trees.fences > 0 {
+			decoded += from.Preview(parcel, from.noteHeldCommits)
+		}
 		if l.format() >= 3 {
 			l.meter.spent += decoded / bytesPerStep
 			from.NoteBacklog(parcel, before, l.clock.ActiveMs)

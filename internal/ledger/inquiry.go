@@ -89,6 +89,7 @@ func (l *Ledger) describeDoubt(p *presence, proof []byte) *wire.FateResponse {
 	doubt.Voted, doubt.Unrecorded, doubt.Fenced = p.mayHaveCommitted(), !p.Recorded, p.Fenced
 	doubt.StartedMs, doubt.LeaseEnd, doubt.Lapsed = p.Tree.StartedMs, p.Tree.LeaseEnd, p.LeaseOver
 	doubt.Provable, doubt.Proved, doubt.Latecomers = p.provable(), l.provedVotes(p, proof) > 0, p.Tree.Latecomers
+	doubt.CommitHeld, doubt.CommitProof = p.CommitHeld, p.HeldProof
 	for _, other := range l.peers {
 		if other.Expelled {
 			doubt.Expelled = append(doubt.Expelled, other.Peer())

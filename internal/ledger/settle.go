@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/stream"
@@ -49,10 +50,20 @@ func (l *Ledger) heldByFence(root *peer, batch *stream.Inbound) bool {
 	for i := 0; i < len(batch.Commits) && root.trees.fences > 0; i++ {
 		if p := root.trees.bySerial.Get(batch.Commits[i]); p != nil && p.Fenced && batch.Counted[i] > 0 {
 			root.WaitsUntilMs = l.latestStamp() + fenceRetryMs
+			root.noteHeldCommits(batch) // Decoding it may have left no room for a preview.
 			return true
 		}
 	}
 	return false
+}
+
+// noteHeldCommits keeps the commits of a batch that a fence holds up, so that nobody guesses at what the root has already said.
+func (p *peer) noteHeldCommits(batch *stream.Inbound) {
+	for i, serial := range batch.Commits {
+		if tree := p.trees.bySerial.Get(serial); tree != nil && !tree.CommitHeld && batch.Counted[i] > 0 {
+			tree.CommitHeld, tree.HeldProof = true, slices.Clone(batch.Proof(i))
+		}
+	}
 }
 
 // settleTree stands in for the decision of an expelled root.
@@ -92,6 +103,8 @@ func (l *Ledger) judgeSettlement(p *presence, s *wire.Settlement) (counted uint3
 		return p.Votes, ""
 	case !p.LeaseOver:
 		return 0, reason.RootMayAct
+	case !p.Fenced && l.provedVotes(p, p.HeldProof) > 0:
+		return 0, reason.CommitHeld
 	}
 	return 0, ""
 }

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -54,6 +55,42 @@ func TestAFenceHoldsUpTheRootsCommitUntilTheTreeIsSettled(t *testing.T) {
 	w.pass(2000)
 	if !slices.Contains(w.log, "a: t applied everywhere") || w.balance("c", "f") != 1 {
 		t.Errorf("c has %d after %q", w.balance("c", "f"), w.log)
+	}
+}
+
+func TestAFenceDoesNotHideTheCommitsThatItHoldsUp(t *testing.T) {
+	w := newWorld(t, "b f 0\nc f 0", nil)
+	w.restarts = true
+	// Both trees vote on c before a decides either, and their commits are in different batches.
+	ids := []string{"t", "u"}
+	for i, id := range ids {
+		w.submit(w.fresh(id, "a", "call c [ add f 1 ]"+strings.Repeat(" call b [ ]", i)))
+		w.deliver(w.ledger("a"), w.ledger("c"))
+	}
+	var serials []uint64
+	for _, hold := range w.ledger("c").Holds("", "a") {
+		serials = append(serials, hold.Serial)
+	}
+	w.cut["a>c"] = true
+	w.settle()
+	if len(serials) != 2 || !w.committed("t") || !w.committed("u") {
+		t.Fatalf("c holds %q after %q", w.holds(), w.log)
+	}
+	w.wantAnswer("c", expulsion("a"), "")
+	w.wantAnswer("c", fence("a", serials[0]), "")
+	w.cut["a>c"] = false
+	w.pass(leaseMs)
+	for i, id := range ids {
+		fate := fateOn(w.ledger("c"), "a", serials[i])
+		if fate.Fate != wire.Fate_FATE_IN_DOUBT || !fate.CommitHeld || !slices.Equal(fate.CommitProof, w.outcomes[id].Nonce) {
+			t.Errorf("c says of %s: %v", id, fate)
+		}
+	}
+	w.wantAnswer("c", settlement(&wire.Settlement{Root: "a", Serial: serials[1], Guess: true}), "has come here")
+	// The fenced tree must still be able to follow a ledger that has guessed.
+	w.wantAnswer("c", settlement(&wire.Settlement{Root: "a", Serial: serials[0], Guess: true, Fenced: true}), "")
+	if w.pass(2000); w.balance("c", "f") != 1 {
+		t.Errorf("c has %d", w.balance("c", "f"))
 	}
 }
 

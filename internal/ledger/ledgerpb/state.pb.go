@@ -826,7 +826,10 @@ type Presence struct {
 	// The root's commit does not end the tree here. Only its abort or a settlement does.
 	Fenced bool `protobuf:"varint,32,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// How much of the tree's time had passed when the presence began, as its first call said.
-	ElapsedMs     uint32 `protobuf:"varint,33,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	ElapsedMs uint32 `protobuf:"varint,33,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// The root's commit has come in a batch that a fence holds up, with this proof if it has one.
+	CommitHeld    bool   `protobuf:"varint,34,opt,name=commit_held,json=commitHeld,proto3" json:"commit_held,omitempty"`
+	HeldProof     []byte `protobuf:"bytes,35,opt,name=held_proof,json=heldProof,proto3" json:"held_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,6 +1065,20 @@ func (x *Presence) GetElapsedMs() uint32 {
 		return x.ElapsedMs
 	}
 	return 0
+}
+
+func (x *Presence) GetCommitHeld() bool {
+	if x != nil {
+		return x.CommitHeld
+	}
+	return false
+}
+
+func (x *Presence) GetHeldProof() []byte {
+	if x != nil {
+		return x.HeldProof
+	}
+	return nil
 }
 
 type Attempt struct {
@@ -2337,7 +2354,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
 	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
 	"\apatient\x18\x04 \x01(\bR\apatient\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x95\a\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xd5\a\n" +
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SegmentR\bsegments\x12.\n" +
@@ -2373,7 +2390,11 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\asecrets\x18\x1f \x03(\x06R\asecrets\x12\x16\n" +
 	"\x06fenced\x18  \x01(\bR\x06fenced\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18! \x01(\rR\telapsedMs\"\x84\x03\n" +
+	"elapsed_ms\x18! \x01(\rR\telapsedMs\x12\x1f\n" +
+	"\vcommit_held\x18\" \x01(\bR\n" +
+	"commitHeld\x12\x1d\n" +
+	"\n" +
+	"held_proof\x18# \x01(\fR\theldProof\"\x84\x03\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +

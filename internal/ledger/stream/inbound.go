@@ -217,12 +217,8 @@ func (s *Stream) Consume(certified Certified, latest int64, fits func(*Inbound) 
 		if s.Deferred = s.Room <= decoded; s.Deferred {
 			break
 		}
-		n := len(p.Batches) - len(links) + i
-		batch := p.decoded[n]
-		if batch == nil {
-			decoded += decodedBytes + denseFactor*len(p.Batches[n])
-			batch = cmp.Or(p.decode(p.Batches[n], true), ignored())
-		}
+		batch, cost := p.open(len(p.Batches) - len(links) + i)
+		decoded += cost
 		if batch.Stamp > latest {
 			s.WaitsUntilMs = batch.Stamp
 			break
@@ -236,4 +232,25 @@ func (s *Stream) Consume(certified Certified, latest int64, fits func(*Inbound) 
 	}
 	s.Room -= decoded
 	return decoded
+}
+
+// Preview shows the batches of a parcel that come next, without consuming them. It returns the room that it has spent on
+// decoding.
+func (s *Stream) Preview(certified Certified, see func(*Inbound)) (decoded int) {
+	p := certified.parcel
+	for n := len(p.Batches) - len(p.Links(s.Received, s.ReceivedChain)); n < len(p.Batches) && decoded < s.Room; n++ {
+		batch, cost := p.open(n)
+		decoded += cost
+		see(batch)
+	}
+	s.Room -= decoded
+	return decoded
+}
+
+// open returns a batch of a certified parcel, and the room that it took to decode it now.
+func (p *Parcel) open(n int) (batch *Inbound, cost int) {
+	if p.decoded[n] != nil {
+		return p.decoded[n], 0
+	}
+	return cmp.Or(p.decode(p.Batches[n], true), ignored()), decodedBytes + denseFactor*len(p.Batches[n])
 }

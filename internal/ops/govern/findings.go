@@ -51,7 +51,7 @@ type Findings struct {
 	Silence []error
 	// Proof is the root's proof of a commit, if this ledger has found that it counts one of its votes.
 	Proof []byte
-	// RootCommitted is set if the root says that it has committed the tree, or a receipt does.
+	// RootCommitted is set if the root says that it has committed the tree, or a receipt does, or a ledger that holds up the commit.
 	RootCommitted bool
 }
 
@@ -76,12 +76,17 @@ func (q Inquiry) Investigate() (*Findings, error) {
 		passed = append(passed, next...)
 		next = slices.DeleteFunc(f.askAll(next), isPassed)
 	}
+	words := []*wire.FateResponse{here}
 	for _, other := range slices.Sorted(maps.Keys(f.Others)) {
-		if err := f.Consider(f.Others[other].CommitProof); err != nil {
-			return nil, err
-		}
+		words = append(words, f.Others[other])
 	}
 	f.RootCommitted = f.Others[q.Root].GetFate() == wire.Fate_FATE_COMMITTED
+	for _, word := range words {
+		if err := f.Consider(word.CommitProof); err != nil {
+			return nil, err
+		}
+		f.RootCommitted = f.RootCommitted || word.CommitHeld
+	}
 	delete(f.Others, q.Root)
 	return f, nil
 }

@@ -35,6 +35,10 @@ func changed(fate *wire.FateResponse, change func(*wire.FateResponse)) *wire.Fat
 	return fate
 }
 
+func holdingUp(fate *wire.FateResponse, proof []byte) *wire.FateResponse {
+	return changed(fate, func(f *wire.FateResponse) { f.CommitHeld, f.CommitProof = true, proof })
+}
+
 func committed(proof []byte) *wire.FateResponse {
 	return &wire.FateResponse{Fate: wire.Fate_FATE_COMMITTED, CommitProof: proof}
 }
@@ -102,6 +106,12 @@ func TestASettlementMustAgreeWithWhatIsKnown(t *testing.T) {
 		"it is old, and was applied":     {fates{"fx": old, "tax": committed(nil)}, "- - guess -"},
 		"it is old, and was committed":   {fates{"fx": old, "shop": committed(nil)}, "- - guess -"},
 		"it is old, and is split anyway": {fates{"fx": old, "bank": aborted, "tax": committed(nil)}, "- - guess guess"},
+
+		"a later one holds up the commit":  {fates{"tax": holdingUp(fenced, proof)}, "commit - commit -"},
+		"a later one holds up a false one": {fates{"tax": holdingUp(fenced, forged)}, "- - - guess"},
+		"another tree's fence holds it up": {fates{"fx": holdingUp(holder, proof)}, "commit - commit -"},
+		"it came after the first guess":    {fates{"bank": aborted, "fx": holdingUp(fenced, proof)}, "- - - guess"},
+		"it is old, and is held up":        {fates{"fx": old, "tax": holdingUp(fenced, nil)}, "- - guess -"},
 	} {
 		var got []string
 		for _, choice := range []govern.Choice{{Commit: true}, {}, {Commit: true, Guess: true}, {Guess: true}} {

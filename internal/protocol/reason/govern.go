@@ -15,6 +15,7 @@ var (
 	RootMayAct  = define("root_may_act", "the tree's deadline has not passed, so its root may yet commit it")
 	NoProof     = define("no_proof", "nothing shows that the root committed the tree with a vote of this ledger's")
 	FencedSince = define("fenced_since", "the tree has been fenced here since this was proposed")
+	CommitHeld  = define("commit_held", "the root's commit of the tree has come here, so it cannot be aborted")
 	StillFenced = define("still_fenced", "a tree of ledger %s is fenced here, and must be settled before that ledger comes back")
 )
 

@@ -17,6 +17,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "call_too_late": "the call came after the tree's deadline",
   "caller_barred": "%s may not call this method",
   "clocks_differ": "the time of ledger %s is far ahead of that of ledger %s",
+  "commit_held": "the root's commit of the tree has come here, so it cannot be aborted",
   "deadline_passed": "the tree was not decided by its deadline",
   "disks_full": "the disks of %s's validators are nearly full",
   "does_not_compile": "the source of contract %s does not compile",

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/fate.proto.
  */
 export const file_calltree_v1_fate: GenFile = /*@__PURE__*/
-  fileDesc("ChZjYWxsdHJlZS92MS9mYXRlLnByb3RvEgtjYWxsdHJlZS52MSJSCgtGYXRlUmVxdWVzdBIMCgRyb290GAEgASgJEgwKBGNsdWUYAiABKAwSEQoJbGVhc2VfZW5kGAMgASgDEhQKDGNvbW1pdF9wcm9vZhgEIAEoDCK4AgoMRmF0ZVJlc3BvbnNlEh8KBGZhdGUYASABKA4yES5jYWxsdHJlZS52MS5GYXRlEhEKCWZvcmdvdF9tcxgGIAEoAxINCgVwcm9vZhgHIAEoDBIOCgZjbG9zZWQYCCABKAgSFAoMY29tbWl0X3Byb29mGAkgASgMEg0KBXZvdGVkGAIgASgIEhIKCnVucmVjb3JkZWQYAyABKAgSEgoKc3RhcnRlZF9tcxgEIAEoAxIRCglsZWFzZV9lbmQYCiABKAMSDgoGbGFwc2VkGAsgASgIEg4KBmZlbmNlZBgMIAEoCBIQCghwcm92YWJsZRgNIAEoCBIOCgZwcm92ZWQYDiABKAgSDQoFcGVlcnMYBSADKAkSEAoIZXhwZWxsZWQYDyADKAkSEgoKbGF0ZWNvbWVycxgQIAMoCSpVCgRGYXRlEhQKEEZBVEVfVU5TUEVDSUZJRUQQABIRCg1GQVRFX0lOX0RPVUJUEAESEgoORkFURV9DT01NSVRURUQQAhIQCgxGQVRFX0FCT1JURUQQA0IjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
+  fileDesc("ChZjYWxsdHJlZS92MS9mYXRlLnByb3RvEgtjYWxsdHJlZS52MSJSCgtGYXRlUmVxdWVzdBIMCgRyb290GAEgASgJEgwKBGNsdWUYAiABKAwSEQoJbGVhc2VfZW5kGAMgASgDEhQKDGNvbW1pdF9wcm9vZhgEIAEoDCLNAgoMRmF0ZVJlc3BvbnNlEh8KBGZhdGUYASABKA4yES5jYWxsdHJlZS52MS5GYXRlEhEKCWZvcmdvdF9tcxgGIAEoAxINCgVwcm9vZhgHIAEoDBIOCgZjbG9zZWQYCCABKAgSFAoMY29tbWl0X3Byb29mGAkgASgMEg0KBXZvdGVkGAIgASgIEhIKCnVucmVjb3JkZWQYAyABKAgSEgoKc3RhcnRlZF9tcxgEIAEoAxIRCglsZWFzZV9lbmQYCiABKAMSDgoGbGFwc2VkGAsgASgIEg4KBmZlbmNlZBgMIAEoCBITCgtjb21taXRfaGVsZBgRIAEoCBIQCghwcm92YWJsZRgNIAEoCBIOCgZwcm92ZWQYDiABKAgSDQoFcGVlcnMYBSADKAkSEAoIZXhwZWxsZWQYDyADKAkSEgoKbGF0ZWNvbWVycxgQIAMoCSpVCgRGYXRlEhQKEEZBVEVfVU5TUEVDSUZJRUQQABIRCg1GQVRFX0lOX0RPVUJUEAESEgoORkFURV9DT01NSVRURUQQAhIQCgxGQVRFX0FCT1JURUQQA0IjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
 
 /**
  * @generated from message calltree.v1.FateRequest
@@ -85,7 +85,7 @@ export type FateResponse = Message<"calltree.v1.FateResponse"> & {
   closed: boolean;
 
   /**
-   * For a commit: its proof, if it came with one.
+   * For a commit, even one that is held up: its proof, if it came with one.
    *
    * The rest is only for a tree in doubt whose root this ledger has expelled.
    *
@@ -130,6 +130,13 @@ export type FateResponse = Message<"calltree.v1.FateResponse"> & {
    * @generated from field: bool fenced = 12;
    */
   fenced: boolean;
+
+  /**
+   * The root's commit has come, and waits behind the fence of this tree or of another.
+   *
+   * @generated from field: bool commit_held = 17;
+   */
+  commitHeld: boolean;
 
   /**
    * If its root has committed it, there is a proof of that. Trees from before format 4 have none.
