@@ -9,6 +9,10 @@ at its deadline in four rounds of four, and the debits then ended as `insufficie
 
 **Fix.** In format 4, the age of such a retry counts from its refusal. No credit of four was refused afterwards.
 
+The manual promised that such a wait blocks nobody and ends in a refusal, that a retry keeps its age, and that nobody starves. This case shows that the three cannot
+all hold. We gave up the age, as after `unavailable`. The simulator's check of seniority then failed 8 of 40,000 seeds, the first being 3292. It now
+dates a wounded call from its last such refusal, and is unchanged for every other call.
+
 **Test.** `TestDebitsThatWaitForACreditDoNotStarveIt` in `internal/ledger`.
 
 **Cost.** Such a retry queues for locks behind the trees that began before its refusal. The credit still waits 2 s for each older debit.

@@ -34,8 +34,9 @@ type call struct {
 	outcomes []*wire.Outcome
 	attempts []*attempt
 
-	// priority is the root's time at the first attempt.
+	// priority is the root's time at the first attempt, and renewedMs at the last refusal after a wait for funds.
 	priority       int64
+	renewedMs      int64
 	final, applied bool
 	// decidedMs is the real time of the latest decision.
 	decidedMs int64

@@ -37,6 +37,9 @@ func (w *world) onOutcome(outcome *wire.Outcome) {
 func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	code := outcome.Fault.GetCode()
 	c.priority = cmp.Or(c.priority, outcome.StartedMs)
+	if outcome.Fault.GetCause() == string(reason.FundsDepend) {
+		c.renewedMs = outcome.DecidedMs
+	}
 	w.tally[outcome.Status.String()+" "+code]++
 	a := c.attemptAt(outcome.StartedMs)
 	if a != nil {
@@ -104,7 +107,8 @@ func (w *world) checkInTime(a *attempt, outcome *wire.Outcome) {
 // have not heard.
 func (w *world) checkWound(a *attempt) {
 	couldWound := func(c *call) bool {
-		return c != a.call && c.priority != 0 && c.priority <= a.priority && (!c.final || w.nowMs-c.decidedMs < 2*w.worstDelayMs())
+		older := c.priority != 0 && c.priority <= max(a.priority, a.renewedMs)
+		return c != a.call && older && (!c.final || w.nowMs-c.decidedMs < 2*w.worstDelayMs())
 	}
 	if a.priority != 0 && !slices.ContainsFunc(w.calls, couldWound) {
 		w.violate(Seniority, "%v was wounded, though its call is the oldest", a)

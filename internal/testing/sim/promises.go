@@ -22,7 +22,7 @@ const (
 	OneOutcome   Promise = "an attempt has one outcome, and an id at most one commit"
 	Rerun        Promise = "a segment that is run again gets the same answers from the same version"
 	Branches     Promise = "a tree is rejected if, and only if, its unordered branches clash"
-	Seniority    Promise = "only an older tree wounds another, and a retry keeps its age"
+	Seniority    Promise = "only an older tree wounds another, and a retry keeps its age unless it waited for funds"
 	Rejection    Promise = "a rejection does not depend on undecided trees"
 	Escrow       Promise = "a balance covers every step of the undecided trees, whichever of them commit"
 	Suspicion    Promise = "a silent ledger is suspected and does no more harm, and a slow one is not suspected"
