@@ -35,7 +35,8 @@ func anyJSON(encoded []byte) (value any) {
 	return value
 }
 
-// dropsFields reports whether one value has a field, at any depth, that the next lacks.
+// dropsFields reports whether one value has a field, at any depth, that the next lacks. A place in a list counts as one,
+// since a record may be kept as a list.
 func dropsFields(before, after any) bool {
 	switch before := before.(type) {
 	case map[string]any:
@@ -47,9 +48,8 @@ func dropsFields(before, after any) bool {
 		}
 	case []any:
 		elements, _ := after.([]any)
-		elements = append(elements, make([]any, max(len(before)-len(elements), 0))...)
 		for i, element := range before {
-			if dropsFields(element, elements[i]) {
+			if i >= len(elements) || dropsFields(element, elements[i]) {
 				return true
 			}
 		}

@@ -15,7 +15,11 @@ func TestAReplacedVersionCannotDropAField(t *testing.T) {
 		{`{"n":{"a":1,"frozen":true}}`, `store k {"n":{"a":2}}`, "refused conflict"},
 		{`[{"a":1},{"a":1,"frozen":true}]`, `store k [{"a":1},{"a":2}]`, "refused conflict"},
 		{`{"n":1,"frozen":true}`, `store moved {"n":1} delete k`, "refused conflict"},
-		{`{"n":1,"l":[1,2]}`, `store k {"n":2,"l":[1],"more":1} store new {}`, "committed"},
+		{`["bob",true]`, `store k ["eve"]`, "refused conflict"},
+		{`{"l":["bob",true]}`, `store k {"l":["eve"]}`, "refused conflict"},
+		{`["bob",true]`, `store k "eve"`, "refused conflict"},
+		{`["bob",true]`, `store moved ["bob"] delete k`, "refused conflict"},
+		{`{"n":1,"l":[1,2]}`, `store k {"n":2,"l":[2,1,3],"more":1} store new {}`, "committed"},
 	} {
 		w := newWorld(t, "", nil)
 		w.restarts = true
