@@ -29,7 +29,7 @@ func (l *Ledger) Inspect() *wire.Inspection {
 	}
 	for _, p := range l.peers {
 		inspection.Peers = append(inspection.Peers, &wire.PeerState{
-			Ledger: p.Peer(), Epoch: p.Validators.Epoch, Suspected: p.Suspected, RoundTripMs: p.RoundTripMs,
+			Ledger: p.Peer(), Epoch: p.Validators.Epoch, Suspected: p.Suspected && !l.excused(p), RoundTripMs: p.RoundTripMs,
 			Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received, BacklogBytes: uint64(p.Backlog()),
 			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), LastRoundTripMs: p.LastRoundTripMs,
 		})

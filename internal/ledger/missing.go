@@ -17,11 +17,15 @@ import (
 // absent reports whether trees cannot count on a peer.
 func (p *peer) absent() bool { return p.Suspected || p.Expelled || p.Jammed() }
 
-// outOfReach reports whether a root's decision could not be counted on to come. Every ledger registers the founders. It
+// outOfReach reports whether a root's decision could not be counted on to come.
+func (l *Ledger) outOfReach(root *peer) bool { return root.absent() || l.unheard(root) }
+
+// unheard reports whether a peer may never have registered this ledger. Every ledger registers the founders. It
 // hears a latecomer only once it has registered that one by a proposal, and then it sends a greeting.
-func (l *Ledger) outOfReach(root *peer) bool {
-	return root.absent() || l.latecomer && root.Received == 0
-}
+func (l *Ledger) unheard(p *peer) bool { return l.latecomer && p.Received == 0 }
+
+// excused reports whether a peer's silence is no sign of trouble, since it need never register this ledger.
+func (l *Ledger) excused(p *peer) bool { return l.format() >= 4 && l.unheard(p) }
 
 func (l *Ledger) unavailable(missing *peer) *wire.Fault {
 	cause := reason.NoAnswer
@@ -39,7 +43,7 @@ func (l *Ledger) unavailable(missing *peer) *wire.Fault {
 func (l *Ledger) rootUnavailable(root *peer) *wire.Fault {
 	fault := l.unavailable(root)
 	fault.Ledger = l.name
-	if l.latecomer && root.Received == 0 && !root.Expelled {
+	if l.unheard(root) && !root.Expelled {
 		fault.Cause = string(reason.NeverHeard)
 	}
 	return fault
@@ -71,6 +75,7 @@ func (l *Ledger) cutOff() bool {
 	silent := 0
 	for _, p := range l.peers {
 		switch {
+		case l.excused(p):
 		case l.silent(p):
 			silent++
 		case p.Used():
