@@ -25,7 +25,7 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
 	case known == nil:
 		fresh := stream.New(validators)
 		fresh.Ask() // The greeting that outOfReach waits for.
-		l.announceRegistration()
+		l.announceBlock()
 		l.addPeer(fresh)
 	case known.trees.fences > 0:
 		return l.fault(contract.Invalid, reason.StillFenced, validators.Ledger)
@@ -44,11 +44,12 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
 	return nil
 }
 
-// announceRegistration sends a batch to every peer that would take one. A backup from before this block does not know that it
-// must ask the new peer what that has seen, so the others must be able to tell it that it lacks this block.
-func (l *Ledger) announceRegistration() {
+// announceBlock sends a batch to every peer that would take one, so that they can tell a restored ledger that it lacks this block.
+// It is for what others rely on without having been sent anything. A backup from before a registration does not know that it must
+// ask the new peer what that has seen. One from before a settlement or a fence could take the root's commit after all.
+func (l *Ledger) announceBlock() {
 	for _, p := range l.peers {
-		if l.format() >= 4 && !l.outOfReach(p) {
+		if l.format() >= 4 && !p.Expelled && !p.Jammed() && !l.unheard(p) {
 			p.Ask()
 		}
 	}
