@@ -44,7 +44,7 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
 	return nil
 }
 
-// announceBlock sends a batch to every peer that would take one, so that they can tell a restored ledger that it lacks this block.
+// announceBlock sends a batch to every peer that would take one, so that each can show a restored ledger this block.
 // It is for what others rely on without having been sent anything. A backup from before a registration does not know that it must
 // ask the new peer what that has seen. One from before a settlement or a fence could take the root's commit after all.
 func (l *Ledger) announceBlock() {
