@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -35,8 +36,13 @@ func (p partial) History(
 	return p.ValidatorServiceHandler.History(ctx, req)
 }
 
+// A reader gives up after ten seconds without progress, so this runs on a clock of its own.
 func TestHistoryThatThreeValidatorsKeepIsWaitedFor(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, waitForHistoryThatThreeKeep)
+}
+
+func waitForHistoryThatThreeKeep(t *testing.T) {
 	// The last two validators keep everything, and are down for the first rounds. Each call makes one block.
 	for name, c := range map[string]struct {
 		oldest [limits.Quorum]uint64
@@ -47,7 +53,7 @@ func TestHistoryThatThreeValidatorsKeepIsWaitedFor(t *testing.T) {
 		"the same, at a cursor": {[...]uint64{3, 3, 3, 1, 1}, client.Cursor{Height: 1}, []string{"a", "b", "c"}},
 		"five, but not as far":  {[...]uint64{3, 3, 3, 3, 2}, client.Cursor{}, []string{"b", "c"}},
 	} {
-		s := newScript(t)
+		s := newScriptOn(t, listenInMemory)
 		for _, id := range []string{"a", "b", "c"} {
 			must(s.client().Do(patient(t), pay(id, alice)))
 		}

@@ -24,11 +24,14 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// wantHistory checks that the history lists every call that has committed, once and in order.
+// wantHistory checks that the history lists every call that has committed, once and in order. It begins with an ordered
+// query, so it waits as long as add does.
 func (c *cluster) wantHistory(span client.Range) {
 	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.ctx, patience)
+	defer cancel()
 	count := int64(firstCount)
-	for entry, err := range c.client.History(c.ctx, alice, "main", span) {
+	for entry, err := range c.client.History(ctx, alice, "main", span) {
 		c.must(err)
 		if outcome := entry.GetOutcome(); outcome.GetStatus() == wire.Status_STATUS_COMMITTED {
 			if count++; string(outcome.GetResult()) != fmt.Sprint(count) {

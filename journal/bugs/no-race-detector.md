@@ -10,13 +10,15 @@
 
 At first `make race` failed only on the detector's reports. It has since been [made stricter](tests-made-strict-again.md).
 
-Three other tests failed under the detector, because they depended on the machine's speed.
+Five other tests failed under the detector, because they depended on the machine's speed.
 
 | test | cause | now |
 | --- | --- | --- |
 | `TestNoBackupPassesWithHistoryThatIsDamagedOrYetToBeCopied` | It cut the seats off from history, but not the leaver. After about six seconds a validator asks that keeper, and its archive becomes whole | The leaver ends before it can lend anything |
 | `TestHistoryOutlastsRotationsThatAreQuickerThanCopying` | Seven rotations and the copying shared one deadline of 90 s. On a machine with a load of 70, the rotations took 80 s | Each rotation has that deadline, and so has the rest |
 | `TestAFollowerThatHasCaughtUpAsksForNothingMore` | A follower rightly asks again when one feed is 0.9 s behind another, as a stall of the machine can make it | It runs over pipes on a clock of its own, and allows no request, where it allowed 23 |
+| `TestHistoryThatThreeValidatorsKeepIsWaitedFor` | A reader gives up after 10 s without progress, and each failed round makes seven TLS handshakes. It failed again on a core that it shared with 36 busy loops | It runs over pipes on a clock of its own, with the same 10 s, and passed on that core |
+| `TestALedgerComesBackFromTheBackupOfARunningValidator` | Its read of history had no deadline, so the first query had 10 s, where calls have 90 s. With 1.5 or 3 s added to each sync after the restore, it failed in the same way. Starving it of CPU did not fail it | The query waits as long as a call. With the same slow syncs the ledger answers, and the history is whole |
 
 **Cost.** About three minutes of CI.
 
