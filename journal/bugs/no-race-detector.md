@@ -24,3 +24,6 @@ Five other tests failed under the detector, because they depended on the machine
 
 **A second reading,** by a model that had written none of this. The first change removes a race from the set-up, and keeps every check. The third is stricter. The second was weaker
 than at 93253d6, since it gave the test eight times as long. The test has one deadline of 90 s again, which is longer only under the detector.
+
+**The client tests' guard against hanging** was one minute in every build. Under the detector, `TestTwoLiarsCanHideNothingInTheirStreams` takes over 40 s of CPU time. On eight busy cores
+it ran out of that minute, and so did a test beside it. The minute is now longer under the detector, and only there, as the validator tests' deadline is.
