@@ -27,3 +27,7 @@ than at 93253d6, since it gave the test eight times as long. The test has one de
 
 **The client tests' guard against hanging** was one minute in every build. Under the detector, `TestTwoLiarsCanHideNothingInTheirStreams` takes over 40 s of CPU time. On eight busy cores
 it ran out of that minute, and so did a test beside it. The minute is now longer under the detector, and only there, as the validator tests' deadline is.
+
+**The engines' conformance test could wait for a former leader.** "Orders, then falls silent" noted who had made a block, and waited until all validators named that seat. On a starved
+machine the lead may move just after the block, on a timeout or back to the first seat. With twelve copies on two cores that happened after 6 of 48 blocks, and each time all seven named
+the same new leader. The test now waits for silence, requires that all name the same seat, and orders another block if that seat did not make the last one.

@@ -61,9 +61,12 @@ func ordersThenFallsSilent(l *ledger) {
 	l.settle()
 	l.order(1)
 	l.settle()
-	leader := l.leader()
-	l.awaitAll("name the leader", nil, func(v *validator) bool {
-		return v.engine().Leader() == leader
+	// The lead may move just after a block, on a timeout or to a seat that the engine prefers. Another block is then needed.
+	l.await("the seat that made the latest block to be named the leader", func() bool {
+		proposer, first := l.leader(), l.seats[0].engine()
+		l.settle()
+		l.awaitAll("name the same leader", nil, func(v *validator) bool { return v.engine().Leader() == first.Leader() })
+		return first.Leader() == proposer
 	})
 }
 
