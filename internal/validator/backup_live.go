@@ -37,6 +37,8 @@ const (
 	backupRunBytes = 4 << 20
 	// staleAfter is how long a validator may have gone without a new block, and still give a backup.
 	staleAfter = time.Minute
+	// savedPoll is how often a backup looks for the checkpoint that it awaits.
+	savedPoll = 50 * time.Millisecond
 )
 
 // serveBackups does not stop the validator if it cannot begin, as on a full disk.
@@ -62,14 +64,32 @@ func (n *node) serveBackups(ctx context.Context) error {
 			http.Error(w, "it runs a later release: use that binary", http.StatusBadRequest)
 			return
 		}
-		n.sendBackup(w, historyFrom)
+		n.sendBackup(request.Context(), w, historyFrom)
 	}))
 }
 
-func (n *node) sendBackup(w http.ResponseWriter, historyFrom uint64) {
+// awaitGovernance reports whether a checkpoint came to hold every proposal and handover that has been executed so far. Others
+// have seen those blocks, so even a ledger that takes no calls could not come back from an earlier one.
+func (r *replica) awaitGovernance(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, staleAfter)
+	defer cancel()
+	view := r.driver.View()
+	for r.savedDecrees.Load() < view.Enacted || r.savedEpoch.Load() < view.Validators.GetEpoch() {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-r.ctx.Done():
+			return false
+		case <-time.After(savedPoll):
+		}
+	}
+	return true
+}
+
+func (n *node) sendBackup(ctx context.Context, w http.ResponseWriter, historyFrom uint64) {
 	// This is asked before the state is read, since a validator that is catching up passes many checkpoints in a moment.
 	r := n.current.Load()
-	caughtUp := r != nil && r.driver.KeptUpWithin(staleAfter)
+	caughtUp := r != nil && r.driver.KeptUpWithin(staleAfter) && r.awaitGovernance(ctx)
 	// A checkpoint is of a certified block, so it does not matter whether the last one is final.
 	source, state, release, err := readState(n.peek, (*store.Store).Snapshot)
 	if err != nil {

@@ -3,6 +3,7 @@ package validator_test
 import (
 	"bytes"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"io"
@@ -16,7 +17,9 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/wire"
 )
 
 func (c *cluster) backUp(v *seated) (validator.Taken, []byte) {
@@ -92,6 +95,43 @@ func TestALedgerComesBackFromTheBackupOfARunningValidator(t *testing.T) {
 	c.start(up...)
 	c.add(0)
 	c.wantHistory(client.Range{})
+}
+
+func TestALiveBackupHoldsTheLastProposalAndHandover(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up := c.seats[:limits.Quorum] // Each block needs every vote.
+	c.start(up...)
+	c.ready(up...)
+	v := up[0]
+	var keys []crypto.Signer
+	for _, v := range up {
+		keys = append(keys, v.Keys.Node)
+	}
+	wantInBackup := func(what string, change func()) {
+		c.add(0)
+		before := v.health().Height
+		change()
+		if taken, _ := c.backUp(v); taken.Height <= before {
+			t.Errorf("the backup ends at block %d, and %s came after block %d", taken.Height, what, before)
+		}
+	}
+	for range 2 { // The first may fall on a checkpoint by chance.
+		wantInBackup("the proposal", func() {
+			decree, err := request.SignDecree(&wire.Proposal{
+				Version: limits.Version, Consortium: v.Genesis.ID, Ledger: "main", Number: c.decrees,
+				Change: &wire.Proposal_Limits{Limits: &wire.Limits{}},
+			}, keys...)
+			c.must(err)
+			c.enact(decree)
+			c.decrees++
+		})
+	}
+	newcomer := c.approve(6)
+	wantInBackup("the handover", func() {
+		c.start(newcomer)
+		c.until("the epoch has ended", func() bool { return v.health().Epoch == 1 })
+	})
 }
 
 func TestAValidatorOnANewDiskGivesNoBackupUntilItHasCaughtUp(t *testing.T) {
