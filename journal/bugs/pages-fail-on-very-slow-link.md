@@ -12,7 +12,7 @@ then filled it. A Go connection ended if a ping's answer was 3 s late, though it
 asked of the next validator in a size that would have arrived.
 
 At first Go counted a stall on each session alone, and two listings in three still failed, since the next page could go to another validator while the link was full.
-Bytes on any session now count, and eight of eight were whole.
+With bytes on any session counted, eight of eight were whole. That [pinned reads to a cut-off validator](page-pins-reads-to-cut-off-validator.md), and has been narrowed.
 
 **Tests.** `TestAPageIsWaitedForThroughStallsButNotForEver`, `TestAConnectionOutlastsAFrameThatIsStillArriving` and `TestAPageOfAStatementThatIsLateIsAskedForSmaller`
 in `client`, and `uplink.test.ts` in the TypeScript SDK.

@@ -102,7 +102,7 @@ type Courier struct {
 	trouble    error
 	// slowUntil is how long the client's own uplink is still known to be slow.
 	slowUntil time.Time
-	// busyAt is when more of a large update last arrived, on any session.
+	// busyAt is when more of a slow update last arrived, on any session.
 	busyAt time.Time
 }
 
@@ -157,6 +157,7 @@ func (c *Courier) Ran(ran time.Duration) {
 
 // End ends an errand.
 func (c *Courier) End(e *Errand) {
+	c.overtake(e)
 	e.release()
 	delete(c.errands, e.item.Tag)
 }
@@ -210,6 +211,9 @@ func (c *Courier) dispatch(now time.Time, e *Errand, seat int) {
 	}
 	e.holder = s
 	s.owed++
+	if s.pages == 0 {
+		s.newestTag, s.overtaken = c.tag, false
+	}
 	s.pages += e.pages
 	s.pending = append(s.pending, e)
 }

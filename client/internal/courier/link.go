@@ -20,6 +20,8 @@ const (
 	// A page of a listing or an inbox may have over a megabyte. On a link that it fills, lost packets stall it for seconds.
 	pageGap = 8 * time.Second
 	pageCap = 5 * time.Minute
+	// Only an update that is still growing after slowUpdate shows such a link.
+	slowUpdate = 250 * time.Millisecond
 	// A writer is backed up once errands have waited for it for backedUpSweeps in a row. What it has written may take drainTime
 	// more to arrive.
 	backedUpSweeps = int(250 * time.Millisecond / Tick)
@@ -34,10 +36,15 @@ type link struct {
 	// counted is what had been received at the last whole update, or at arrivedAt if that is later.
 	counted   int64
 	arrivedAt time.Time
-	// pages counts the errands that wait for one here. busyAt is the latest arrivedAt that any session has had, since
+	begunAt   time.Time // the first arrivedAt of the present update
+	// pages counts the errands that wait for one here. busyAt is the latest arrivedAt of a slow update on any session, since
 	// whatever fills the client's link holds up a page, and the greeting before it.
 	pages  int
 	busyAt time.Time
+	// newestTag was the courier's when the wait for pages began. If a later errand ends elsewhere, this session has been
+	// overtaken, and the link is not what holds it up.
+	newestTag uint64
+	overtaken bool
 
 	waited     int // sweeps for which the writer has had errands waiting
 	backedUpAt time.Time
@@ -52,11 +59,16 @@ func (l *link) finishUpdate() {
 func (l *link) receiving(now time.Time) bool {
 	return now.Sub(l.arrivedAt) < arrivingGap || l.paging(now)
 }
-func (l *link) paging(now time.Time) bool   { return l.pages > 0 && now.Sub(l.busyAt) < pageGap }
+func (l *link) paging(now time.Time) bool {
+	return l.pages > 0 && !l.overtaken && now.Sub(l.busyAt) < pageGap
+}
 func (l *link) draining(now time.Time) bool { return now.Sub(l.backedUpAt) < drainTime }
 
 func (s *session) watchLink(now time.Time) {
 	if s.received != nil && s.received.Load()-s.counted >= arrivingBytes {
+		if s.arrivedAt.IsZero() {
+			s.begunAt = now
+		}
 		s.counted, s.arrivedAt = s.received.Load(), now
 	}
 	s.mu.Lock()
@@ -75,7 +87,7 @@ func (c *Courier) watchLinks(now time.Time) {
 			if s.watchLink(now); s.draining(now) {
 				backedUp++
 			}
-			if s.greeted && s.arrivedAt.After(c.busyAt) {
+			if s.greeted && s.arrivedAt.After(c.busyAt) && s.arrivedAt.Sub(s.begunAt) >= slowUpdate {
 				c.busyAt = s.arrivedAt
 			}
 			s.busyAt = c.busyAt
@@ -83,6 +95,15 @@ func (c *Courier) watchLinks(now time.Time) {
 	}
 	if backedUp > limits.Faulty {
 		c.slowUntil = now.Add(slowLife)
+	}
+}
+
+// overtake notes that an errand has ended before the pages that other sessions owe.
+func (c *Courier) overtake(e *Errand) {
+	for seat := range c.seats.records {
+		if s := c.seats.records[seat].session; s != nil && s != e.holder && e.item.Tag > s.newestTag {
+			s.overtaken = true
+		}
 	}
 }
 

@@ -45,9 +45,14 @@ func TestABacklogIsWaitedForOnlyIfAnHonestValidatorHasOneToo(t *testing.T) {
 }
 
 func TestAPageIsWaitedForThroughStallsButNotForEver(t *testing.T) {
-	for name, c := range map[string]struct{ stall, held time.Duration }{
-		"it stalls now and then": {3 * time.Second, pageCap},
-		"it has stopped":         {time.Hour, pageGap},
+	for name, c := range map[string]struct {
+		stall, held     time.Duration
+		fast, overtaken bool
+	}{
+		"it stalls now and then":              {stall: 3 * time.Second, held: pageCap},
+		"it has stopped":                      {stall: time.Hour, held: pageGap},
+		"others' updates arrive at once":      {stall: Tick, fast: true},
+		"a later query is answered elsewhere": {stall: Tick, overtaken: true},
 	} {
 		courier, began := greetedCourier(t)
 		s := courier.seats.records[0].session
@@ -56,13 +61,23 @@ func TestAPageIsWaitedForThroughStallsButNotForEver(t *testing.T) {
 		earlier.greeted, earlier.received = true, new(atomic.Int64)
 		query := courier.Send(began, &wire.Item{Signed: &wire.Item_Query{Query: []byte("list")}}, nil)
 		query.ExpectPage()
+		if !c.fast {
+			earlier.begunAt, earlier.arrivedAt = began.Add(-slowUpdate), began
+		}
+		if c.overtaken {
+			later := courier.Send(began, &wire.Item{Signed: &wire.Item_Query{Query: []byte("read")}}, nil)
+			courier.dispatch(began, later, 1)
+			courier.End(later)
+		}
 		var held time.Duration
 		for ; query.holder == s && held < time.Hour; held += Tick {
 			if held%c.stall == 0 {
 				earlier.received.Add(arrivingBytes)
 			}
 			courier.Sweep(began.Add(held))
-			earlier.finishUpdate()
+			if c.fast {
+				earlier.finishUpdate()
+			}
 		}
 		if held < c.held || held > c.held+2*overdueAfter || s.pages != 0 {
 			t.Errorf("%s: it was waited for for %v, and %d pages are still expected", name, held, s.pages)
