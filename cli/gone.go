@@ -21,10 +21,7 @@ func (s *session) withoutGone(ctx context.Context, ledgers []string) []string {
 	if err != nil || len(ledgers) == 1 {
 		return ledgers
 	}
-	wait := goneAfter
-	if deadline, ok := ctx.Deadline(); ok {
-		wait = min(wait, time.Until(deadline)/2) // The rest is for the command's own work.
-	}
+	wait := patience(ctx)
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	// A refresh waits for every validator. One that hangs must not use up its ledger's time to answer.
@@ -52,4 +49,12 @@ func (s *session) withoutGone(ctx context.Context, ledgers []string) []string {
 		}
 		return gone
 	})
+}
+
+// patience is how long a ledger has to answer before it may have gone.
+func patience(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return min(goneAfter, time.Until(deadline)/2) // The rest is for the command's own work.
+	}
+	return goneAfter
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -131,12 +132,14 @@ func (s *session) inboxes(
 	ctx context.Context, member client.Signer, ledgers []string, ended bool, enough func(*client.SharedDraft) bool,
 ) (drafts []*client.SharedDraft, read []string, _ error) {
 	type reply struct {
-		ledger string
-		drafts []*client.SharedDraft
-		err    error
+		name, ledger string
+		drafts       []*client.SharedDraft
+		err          error
 	}
+	// The search for ledgers that have gone asks every validator, which fills a modest link. So it waits until one is late.
+	var late <-chan time.Time
 	if ledgers = slices.Compact(slices.Sorted(slices.Values(ledgers))); len(ledgers) == 0 {
-		ledgers = s.withoutGone(ctx, s.Trust().Ledgers())
+		ledgers, late = s.Trust().Ledgers(), time.After(patience(ctx))
 	}
 	replies := make(chan reply, len(ledgers))
 	for _, name := range ledgers {
@@ -146,12 +149,24 @@ func (s *session) inboxes(
 		}
 		go func() {
 			drafts, err := s.Inbox(ctx, member, ledger, ended)
-			replies <- reply{ledger, drafts, err}
+			replies <- reply{name, ledger, drafts, err}
 		}()
 	}
 	var failures, strangerTo []error
-	for range ledgers {
-		r := <-replies
+	for waiting := slices.Clone(ledgers); len(waiting) > 0; {
+		var r reply
+		select {
+		case r = <-replies:
+		case <-late:
+			present := s.withoutGone(ctx, ledgers)
+			waiting = slices.DeleteFunc(waiting, func(ledger string) bool { return !slices.Contains(present, ledger) })
+			continue
+		}
+		i := slices.Index(waiting, r.name)
+		if i < 0 {
+			continue
+		}
+		waiting = slices.Delete(waiting, i, i+1)
 		if failure, ok := errors.AsType[*client.Error](r.err); ok && failure.Code == contract.Unauthorized {
 			// Validators say which it is only in words. A member whose key is turned down may well have drafts there.
 			if strings.HasSuffix(failure.Reason, member.Name+" is not a member") {
@@ -165,7 +180,7 @@ func (s *session) inboxes(
 			return drafts, read, nil
 		}
 	}
-	if len(strangerTo) == len(ledgers) {
+	if len(strangerTo) > 0 && len(read) == 0 {
 		return nil, nil, notAsked(strangerTo[0])
 	}
 	slices.SortStableFunc(drafts, func(a, b *client.SharedDraft) int { return a.Sent.Compare(b.Sent) })
