@@ -10,9 +10,10 @@ import (
 // A peer whose clocks are behind cannot tell this ledger's horizon from a false stamp. It would leave the batch waiting, and with
 // it every decision that frees its holds. So the sender does not let it come to that.
 //
-// Only a call, a result, a vote, a commit or a rejection can depend on a write that a lapse let through. The rest, such as aborts
-// and acknowledgements, need no stamp. While a peer's time is well short of the horizon, the trees that would send it one of the
-// first kind are refused instead.
+// A call, a result, a vote, a commit or a rejection can depend on a write that a lapse let through. So can the abort of a tree
+// that was rejected or rehearsed: its answer counts, and whoever takes its locks next comes after it. Acknowledgements, refusals
+// and the aborts of refused trees need no stamp. While a peer's time is well short of the horizon, the trees that would send it
+// one of the first kind are refused instead.
 //
 // Safety does not rest on knowing the peer's time. Whatever may depend on a lapse is stamped, and the receiver judges that.
 // A peer that lies about its time has only the trees refused in which it takes part.
@@ -36,10 +37,30 @@ func (l *Ledger) leftBehind(p *peer) *wire.Fault {
 // mayDepend notes that a message for a peer may depend on any lapse that this ledger has heard of.
 func (l *Ledger) mayDepend(to *peer) { to.stamp = l.clock.Horizon }
 
+// stampAbort is for a tree that is being decided here.
+func (l *Ledger) stampAbort(to *peer, serial uint64, status wire.Status) {
+	if status != wire.Status_STATUS_REFUSED {
+		l.mayDepend(to)
+	} else if l.behind(to) {
+		if to.refused == nil {
+			to.refused = map[uint64]bool{}
+		}
+		to.refused[serial] = true
+	}
+}
+
+// stampLateAbort is for a tree that the root has forgotten. It may have been rejected for what it read on that peer, so the
+// abort is stamped even if it must then wait. A vote often comes with the result that has just had its tree refused.
+func (l *Ledger) stampLateAbort(to *peer, serial uint64) {
+	if !to.refused[serial] {
+		l.mayDepend(to)
+	}
+}
+
 // takeStamp returns the stamp of the block's batches for a peer.
 func (l *Ledger) takeStamp(to *peer) int64 {
 	stamp := to.stamp
-	if to.stamp = 0; l.format() < 4 {
+	if to.stamp, to.refused = 0, nil; l.format() < 4 {
 		return l.clock.Horizon
 	}
 	return stamp

@@ -1,22 +1,31 @@
 package ledger_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
 )
 
 // beforeALapse returns a world in which a has dealt with b, whose clocks are behind, and is a second from letting a lease of c's
 // on x lapse.
-func beforeALapse(t *testing.T, behindMs int64) *world {
+func beforeALapse(t *testing.T, behindMs int64) *world { return nearALapse(t, behindMs, true) }
+
+func nearALapse(t *testing.T, behindMs int64, dealt bool) *world {
 	w := newWorld(t, "a x \"old\"\nb y \"old\"", nil)
 	w.skew["b"], w.restarts = -behindMs, true
-	w.submit(w.fresh("earlier", "a", "call b [ ]"))
-	w.settle()
+	if dealt {
+		w.submit(w.fresh("earlier", "a", "call b [ ]"))
+		w.settle()
+	} else {
+		w.setBack("b")
+	}
 	w.submit(w.fresh("lease", "c", "call a [ get x ]"))
 	w.deliver(w.ledger("c"), w.ledger("a"))
 	w.stalled = w.ledger("c")
@@ -59,6 +68,67 @@ func TestALedgerWhoseClocksAreBehindTakesDecisionsAtOnce(t *testing.T) {
 			w.wantCommitted("deal")
 		}
 	}
+}
+
+func TestAFirstDealWithALedgerThatIsBehindLeavesNothingWaiting(t *testing.T) {
+	for _, script := range []string{"call b [ put k new ]", "call b [ put k new ] call b [ ]", "call b [ get y ] add missing 1"} {
+		w := nearALapse(t, 20_000, false)
+		w.cut["b>a"] = true
+		w.submit(w.fresh("deal", "a", script))
+		w.pass(1200)
+		w.cut["b>a"] = false
+		w.pass(3000)
+		w.wantLeftBehind("deal")
+		w.wantNothingWaiting()
+	}
+}
+
+// The abort frees y, which the tree read before the lapse. Its answer may rest on what it read on a afterwards.
+func TestTheAbortOfATreeWhoseAnswerCountsIsStamped(t *testing.T) {
+	for _, tree := range []struct {
+		script, held string
+		behindMs     int64
+		want         wire.Status
+	}{
+		{"call b [ get y ] add missing 1", "b>a", 0, wire.Status_STATUS_REJECTED},
+		{"call b [ get y ] get x", "b>a", 0, wire.Status_STATUS_REHEARSED},
+		{"call d [ call b [ get y ] ] add missing 1", "d>a", 0, wire.Status_STATUS_REJECTED},
+		{"call d [ call b [ get y ] ] add missing 1", "d>a", 20_000, wire.Status_STATUS_REJECTED},
+	} {
+		w := beforeALapse(t, tree.behindMs)
+		w.cut[tree.held], w.cut["b>a"] = true, true
+		call := w.fresh("t", "a", tree.script)
+		call.DryRun = tree.want == wire.Status_STATUS_REHEARSED
+		w.submit(call)
+		w.pass(1200)
+		w.cut[tree.held] = false
+		w.settle()
+		w.cut["b>a"] = false // If d called it, a learns only now that b took part.
+		w.settle()
+		if got := w.outcomes["t"]; got.GetStatus() != tree.want {
+			t.Errorf("%v: %v", tree, got)
+		}
+		if b := w.ledger("b").View(); max(b.HorizonMs, b.Peers["a"].WaitsUntilMs) != testbed.StartMs+12_000 {
+			t.Errorf("%v: the abort had no stamp", tree)
+		}
+	}
+}
+
+// The root has forgotten the tree when the vote comes, and cannot tell that it was only refused.
+func TestALateVoteOfALedgerThatIsBehindLeavesNothingWaiting(t *testing.T) {
+	w := beforeALapse(t, 20_000)
+	w.cut["b>a"] = true
+	call := w.fresh("deal", "a", "call b [ put k new ]")
+	call.DeadlineMs = 1500
+	w.submit(call)
+	w.pass(2000)
+	w.cut["b>a"] = false
+	w.pass(1000)
+	var verdict error
+	if until := w.ledger("b").View().Peers["a"].WaitsUntilMs; until != 0 {
+		verdict = fmt.Errorf("a's batch waits for %d ms more", until-w.nowMs-w.skew["b"])
+	}
+	knownbug.Expect(t, verdict, "batch waits")
 }
 
 func TestACommitIsNotStampedWithALapseThatFollowsItInItsBlock(t *testing.T) {

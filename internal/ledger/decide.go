@@ -65,7 +65,7 @@ func (l *Ledger) conclude(p *presence) {
 		l.abort(p, l.leftBehind(p.peers[behind]), nil)
 	case l.postpone(p):
 	case p.Tree.DryRun:
-		l.sendAborts(p)
+		l.sendAborts(p, wire.Status_STATUS_REHEARSED)
 		l.decide(p, &wire.Outcome{Status: wire.Status_STATUS_REHEARSED, Result: p.Attempt.Value, Trace: p.Trace})
 	default:
 		outcome := &wire.Outcome{
@@ -92,11 +92,14 @@ func (l *Ledger) abort(p *presence, fault *wire.Fault, trace []byte) {
 	if !contract.Retryable(fault.Code) && l.overdue(p) {
 		fault = l.deadlinePassed()
 	}
+	if behind := slices.IndexFunc(p.peers, l.behind); behind >= 0 && !contract.Retryable(fault.Code) {
+		fault = l.leftBehind(p.peers[behind])
+	}
 	outcome := &wire.Outcome{Status: wire.Status_STATUS_REJECTED, Fault: ownFault(fault), Trace: extendTrace(l.traceSoFar(p), trace)}
 	if contract.Retryable(fault.Code) {
 		outcome.Status = wire.Status_STATUS_REFUSED
 	}
-	l.sendAborts(p)
+	l.sendAborts(p, outcome.Status)
 	l.decide(p, outcome)
 }
 
@@ -123,8 +126,9 @@ func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 	l.leave(p, counted)
 }
 
-func (l *Ledger) sendAborts(p *presence) {
+func (l *Ledger) sendAborts(p *presence, status wire.Status) {
 	for _, other := range p.peers {
+		l.stampAbort(other, p.Tree.Serial, status)
 		l.sendAbort(other, p.Tree.Serial)
 	}
 }

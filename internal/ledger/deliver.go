@@ -17,7 +17,7 @@ func (l *Ledger) deliver(block *Block) {
 		from := l.streams[parcel.Source()]
 		fits := func(batch *stream.Inbound) bool { return l.roomFor(from, batch) }
 		before := from.Received
-		decoded := from.Consume(parcel, l.latestStamp(), fits, func(batch *stream.Inbound) { l.receive(from, batch) })
+		decoded := from.Consume(parcel, l.latestStamp(), fits, func(batch *stream.Inbound) { l.receive(from, parcel, batch) })
 		if from.trees.fences > 0 {
 			decoded += from.Preview(parcel, from.noteHeldCommits)
 		}

@@ -135,6 +135,8 @@ type peer struct {
 	saidWithheld bool
 	// stamp is the horizon as of the block's last message for the peer that may depend on a lapse.
 	stamp int64
+	// refused has the serials of the trees that this block has refused while the peer was behind.
+	refused map[uint64]bool
 }
 
 func (c Config) firstMembers() []*wire.Member {

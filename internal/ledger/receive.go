@@ -13,13 +13,16 @@ import (
 )
 
 // receive acts on one certified batch, whose every field is within its limits. Its sender may be lying about all the rest.
-func (l *Ledger) receive(from *peer, batch *stream.Inbound) {
+func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbound) {
 	// An expelled ledger's stamp matters only if something here is about to depend on it. It could delay others' batches.
 	inDoubt := func(serial uint64) bool { return from.trees.bySerial.Get(serial) != nil }
 	if !from.Expelled || l.format() < 3 || slices.ContainsFunc(batch.Commits, inDoubt) {
 		l.clock.Horizon = max(l.clock.Horizon, batch.Stamp)
 	}
 	acknowledged := from.Acknowledge(batch.Acknowledged, l.clock.ActiveMs)
+	if l.format() >= 4 {
+		from.NoteTime(parcel, l.clock.TimeMs) // Before this batch's votes decide anything.
+	}
 	l.takeCommits(from, batch)
 	from.fates.forget(batch.Finished)
 	for _, serial := range batch.Notices {

@@ -81,6 +81,7 @@ func (p *presence) notify() {
 func (l *Ledger) onNotice(from *peer, serial uint64) *presence {
 	p := l.rooted.bySerial.Get(serial)
 	if p == nil {
+		l.stampLateAbort(from, serial)
 		l.sendAbort(from, serial)
 		return nil
 	}
