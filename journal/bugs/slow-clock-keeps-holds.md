@@ -8,7 +8,7 @@
 
 **Fix.** The receiver cannot tell its own slow clocks from a false stamp, so its rule is unchanged. But the sender can avoid the wait, and from format 4 it does.
 
-- Only a call, a result, a vote, a commit or a rejection can depend on a lapse. A block's batches are stamped with the horizon as of the last of those, so aborts and probes pass.
+- Only a call, a result, a vote, a commit or a rejection can depend on a lapse. A block's batches are stamped with the horizon as of the last of those, so aborts and probes pass. That was [wrong for some aborts](rejection-sees-no-serial-state.md).
 - A ledger measures each peer's lag. A header was made after the batches that it acknowledges were sent, and before it arrived, and the lag moves only as far as that proves.
 - A tree that would send a peer a batch that must wait for over 2 s is refused as `clocks_differ`. So the root does not decide a commit that a participant cannot take.
 
