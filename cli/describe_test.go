@@ -36,6 +36,8 @@ func TestDescribeAndReviewShowWhatALedgerRuns(t *testing.T) {
 	u.await("goodbye", "describe east --contract greeter")
 	u.run("review %s", proposal).says("the same as version 2")
 	u.decree("contract east greeter --source %s --height 1000000", file).says("greeter version 3")
+	u.try("propose contract east greeter --source %s --height 2000000 --out %s.later", file, proposal).
+		exits(2).says("version 3 of greeter may still be due", "--version 3", "--version 4")
 	u.decree("contract east greeter --source %s --version 2", file) // That calls version 3 off, and its number stays used.
 	u.decree("contract east greeter --source %s", file).says("greeter version 4")
 	u.run("devnet kill east all")

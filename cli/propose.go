@@ -394,6 +394,10 @@ func (a activation) fill(app App, proposal *wire.Proposal, now standing) error {
 	if a.sourceFile != "" { // A source needs a number that has never been enacted. A built-in version may be enacted again.
 		last = max(present, versionAmong(now.HighestVersions, a.name))
 	}
+	if last > present && a.height > 0 && a.version.Value == 0 { // A new number would not put off a version that is due earlier.
+		return usageError("version %d of %s may still be due: give --version %[1]d with its source to move it, "+
+			"or --version %[3]d for a new one, which cancels none that is due earlier", last, a.name, last+1)
+	}
 	contract := &wire.ContractVersion{Name: a.name, Version: cmp.Or(a.version.Value, last+1)}
 	var source []byte
 	err := request.CheckName("contract name", a.name)
