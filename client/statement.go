@@ -183,6 +183,10 @@ func (s *statement) next(ctx context.Context) (*Sheet, error) {
 		if errors.Is(err, ErrRefused) && ctx.Err() == nil && s.headIsStale() {
 			continue
 		}
+		if denied, ok := errors.AsType[*Error](err); ok && denied.Code == contract.Unauthorized {
+			s.headAt = time.Time{} // Validators also deny a head that a restore has lost, and only a new one can show that.
+			err = cmp.Or(s.renewHead(ctx), err)
+		}
 		if err != nil {
 			return nil, err
 		}

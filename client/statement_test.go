@@ -261,6 +261,25 @@ func TestOnlyAFreshHeadOfItsOwnGetsAMemberPostings(t *testing.T) {
 	refuses("old", bobs.Permit, bobs.Head, bobs.HeadHeight)
 }
 
+func TestAStatementWhoseFreshHeadIsLostEndsAsForeign(t *testing.T) {
+	b := newBank(t, 0)
+	oneBlock := meddler{reply: func(r *wire.PostingsResponse) { r.Excerpts = r.Excerpts[:min(1, len(r.Excerpts))] }}
+	b.credit("bob", 1)
+	b.credit("bob", 2)
+	b.meddle(limits.Seats, oneBlock)
+	var last error
+	for _, err := range b.client().Statement(patient(t), bob, bobsBalance, client.Period{}) {
+		if last = err; err == nil {
+			b.beginAgain()
+			b.with(func() { b.found(0) })
+			for range 10 {
+				b.credit("alice", 1)
+			}
+		}
+	}
+	wantError(t, last, client.ErrRejected, client.CodeForeignCursor)
+}
+
 func TestAListingAndTheStatementAfterItAreExact(t *testing.T) {
 	var accounts, want []string
 	for n := range 9000 {

@@ -97,13 +97,10 @@ export class Books {
       const [start, to] = await this.#resolve(head, period);
       let [from, anywhere] = [start, period.from === undefined];
       for (let more = true; more;) {
-        if (head.stale()) {
-          const before = head.leaf.next;
-          head = await this.#head();
-          // The sheets so far, and the period's bounds, are of the old head's history, which a restore may have replaced.
-          await this.#locate(head, before);
-        }
-        const postings = await this.#fetch(head, from, to).catch((error: unknown) => {
+        if (head.stale()) head = await this.#renew(head);
+        const postings = await this.#fetch(head, from, to).catch(async (error: unknown) => {
+          // Validators also deny a head that a restore has lost, and only a new one can show that.
+          if (error instanceof CalltreeError && error.code === "unauthorized") await this.#renew(head);
           if (!(error instanceof Pruned) || !anywhere || error.oldest > to.height) throw error;
           from = momentBefore(error.oldest);
         });
@@ -123,6 +120,13 @@ export class Books {
     const { head, statement } = await within(this.asker.signal, headWaitMs, asking);
     if (!head) throw new ProofError("the ledger's answer holds no head");
     return { ...head, leaf: statement, stale: staleness() };
+  }
+
+  async #renew(old: Head): Promise<Head> {
+    const head = await this.#head();
+    // The sheets so far, and the period's bounds, are of the old head's history, which a restore may have replaced.
+    await this.#locate(head, old.leaf.next);
+    return head;
   }
 
   async #resolve(head: Head, period: { from?: Bound; to?: Bound }): Promise<[Moment, Moment]> {
