@@ -55,14 +55,15 @@ test("a statement whose head a restore has lost ends as foreign, though the head
   const devnet = new Devnet();
   t.after(() => devnet.stop());
   await devnet.start("--ledgers", "home", "--members", "alice", "--scheme", "ed25519");
-  await devnet.cli("devnet", "deploy", "home", inRepository("sdk/typescript/test/contracts/accounts.star"));
   const [client, alice] = await Promise.all([devnet.client(), devnet.signer("alice")]);
   let paid = 0;
   const pay = async () => {
     const call = { id: `${paid++}-`.padEnd(64, "x"), method: "home/accounts.pay", args: { to: "alice", amount: 1 } };
     return (await client.call({ ...call, signers: [alice] }, patient)).statement.height;
   };
+  const deploy = () => devnet.cli("devnet", "deploy", "home", inRepository("sdk/typescript/test/contracts/accounts.star"));
   const backup = await backUp(devnet);
+  await deploy();
   let statement;
   do {
     await Promise.all(Array.from({ length: 500 }, pay));
@@ -71,6 +72,8 @@ test("a statement whose head a restore has lost ends as foreign, though the head
   const [stoppedAt, lost] = [Date.now(), await pay()];
 
   await restore(devnet, backup);
+  await devnet.cli("health", "--wait", "1m");
+  await deploy();
   for (let height = 0n; height < lost;) height = await pay();
   t.mock.method(Date, "now", () => stoppedAt);
   await assert.rejects(statement.next(), { code: "foreign_cursor" });
