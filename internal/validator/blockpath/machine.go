@@ -152,7 +152,9 @@ type Machine struct {
 	tip         *certified
 	timeline    timeline
 	restoration restoration
-	skews       map[string]skew
+	// ahead is the highest certificate that a restored validator has been shown, until it is known to be in this history.
+	ahead *sighting
+	skews map[string]skew
 }
 
 // New returns a Machine for a ledger that has just been created or restored, with its unacknowledged batches.

@@ -2,6 +2,7 @@ package blockpath
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
@@ -19,12 +20,15 @@ import (
 // registered this one. Any quorum has an honest validator that has executed its ledger's last certified block, and only
 // those that have caught up since they started are counted. A ledger that the backup has as expelled is asked too, since a lost
 // block may have let it back. One that a lost block registered cannot be asked, but the others have been sent that block's news.
+// One seat's valid certificate of a block that has yet to be executed outweighs any quorum.
 type restoration struct {
 	holding         bool
 	askAt, warnedAt time.Time
 	// shortAt is when some ledger last lacked a quorum of answers. The other seats then get a moment more, since one of them
 	// may be alone in holding a batch.
 	shortAt time.Time
+	// handover is the header of one that has been executed, and is not signed until the blocks before it have certificates.
+	handover []byte
 }
 
 const (
@@ -45,6 +49,11 @@ func (m *Machine) holdIfRestored(r *round, before *ledger.View) {
 // holdsBack lets the shares of earlier blocks go, since the end of the log may be out of reach without their certificates.
 func (m *Machine) holdsBack(height uint64) bool { return m.restoration.holding && height >= m.FirstNew }
 
+// HandsOver gives the header of a handover that waits for the certificates before it. A peer may have seen that very block.
+func (m *Machine) HandsOver(now time.Time, header []byte) {
+	m.now, m.restoration.handover = now, header
+}
+
 // Current reports whether this validator has executed again all that it had executed before it started, and its ledger
 // is making blocks. One that stands still may have a block under way with batches that this validator has never seen.
 // A ledger that is waiting after a restore of its own soon stands still, and two such must not wait for each other.
@@ -52,6 +61,11 @@ func (m *Machine) Current() bool {
 	if m.caughtUp && !m.replay.behind {
 		return m.now.Sub(m.judge.executedAt) < standsStillAfter || m.restoration.holding || m.lacksOnlyShares()
 	}
+	return m.waitsAtEndOfLog()
+}
+
+// waitsAtEndOfLog reports whether the ledger stands still for want of shares, at a block that this validator has executed.
+func (m *Machine) waitsAtEndOfLog() bool {
 	waiting := m.certifier.executed
 	return m.lacksOnlyShares() && m.now.Sub(waiting[len(waiting)-1].at) >= standsStillAfter && m.passedEveryCertificate()
 }
@@ -75,6 +89,13 @@ func (m *Machine) unreached() uint64 {
 		return 0
 	}
 	return max(m.FirstUnlogged, m.view.Height+1)
+}
+
+// Reached is the highest block that an honest seat is known to have executed, or to have in its log.
+func (m *Machine) Reached() uint64 {
+	unreached := m.certifier.unreached
+	slices.Sort(unreached[:])
+	return max(unreached[limits.Seats-witnesses], 1) - 1
 }
 
 // lacksOnlyShares is how a seat that was not restored can tell that others are holding back: a quorum is in touch, and has
@@ -110,9 +131,10 @@ func (m *Machine) inHistory(latest *wire.Certificate) bool {
 
 func (m *Machine) confirmRestore() {
 	r := &m.restoration
+	m.compareAhead()
 	// No other ledger talks to a newcomer. It needs none, once the seats have certified a block that is newer than its restore.
 	if m.RestoredMs != 0 && m.seat < 0 && !r.holding && m.tip != nil && m.tip.Header.GetTimeMs() >= m.RestoredMs {
-		m.RestoredMs, m.out.Confirmed = 0, true
+		m.RestoredMs, m.ahead, m.out.Confirmed = 0, nil, true
 	}
 	if !r.holding || !m.due(r.askAt) {
 		return
@@ -136,9 +158,13 @@ func (m *Machine) confirmRestore() {
 	if len(silent) > 0 {
 		r.shortAt = m.now
 	}
-	if whole || m.now.Sub(r.shortAt) >= stragglersFor {
+	if m.ahead == nil && (whole || m.now.Sub(r.shortAt) >= stragglersFor) {
 		m.RestoredMs, r.holding, m.out.Confirmed = 0, false, true
 		m.shareAgain()
+	} else if s := m.ahead; s != nil && m.now.Sub(r.warnedAt) >= warnEvery {
+		r.warnedAt = m.now
+		m.Log.Warn("restored from a backup: signing nothing until it has a block that another ledger has seen",
+			"seen_by", s.ledger, "block", s.header.GetHeight(), "height", m.view.Height)
 	} else if len(silent) > 0 && m.now.Sub(r.warnedAt) >= warnEvery {
 		r.warnedAt = m.now
 		m.Log.Warn("restored from a backup: signing nothing until other ledgers have confirmed it", "silent", silent)

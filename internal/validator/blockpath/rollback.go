@@ -64,10 +64,20 @@ func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn f
 		goOn()
 		return
 	}
-	prove := func() { m.proveRollback(from, validators, latest, header, goOn) }
+	shown := &sighting{ledger: from.Ledger, certificate: latest, header: header}
+	prove := func() { m.verifyShown(from, validators, latest, func() { m.fail(shown.rolledBack()) }, goOn) }
 	switch p := m.peer(from.Ledger); {
 	case m.timeline.excludes(header):
 		prove()
+	case m.liesAhead(header):
+		m.verifyShown(from, validators, latest, func() {
+			if m.liesAhead(header) {
+				shown.at, m.ahead = m.now, shown
+				goOn()
+			} else { // It has been executed meanwhile, or a later one has been shown.
+				m.checkRollback(from, latest, goOn)
+			}
+		}, goOn)
 	case p == nil || header.GetHeight() > m.certifier.first || p.compared == certify.HeaderDigest(latest.GetHeader()):
 		goOn()
 	default: // The timeline begins at this validator's start, and a lost batch may have reached the peer since then.
@@ -84,22 +94,66 @@ func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn f
 	}
 }
 
-// proveRollback checks the certificate of a header that is not in this history.
-func (m *Machine) proveRollback(
-	from mesh.Peer, validators *wire.ValidatorSet, latest *wire.Certificate, header *wire.Header, goOn func(),
-) {
+// verifyShown checks a certificate that a peer has shown, and goes on with one of two functions.
+func (m *Machine) verifyShown(from mesh.Peer, validators *wire.ValidatorSet, latest *wire.Certificate, valid, forged func()) {
 	var err error
 	m.start(func() { _, err = certify.Open(m.Verifier, m.Consortium, validators, latest) }, func() {
-		if err != nil {
-			if from.Key != (mesh.Key{}) {
-				m.shun(from, err)
-			}
-			goOn()
+		if err == nil {
+			valid()
 			return
 		}
-		m.fail(fmt.Errorf("%w: %s has seen its block %d of %s, which is not in this history", ErrRolledBack,
-			from.Ledger, header.GetHeight(), time.UnixMilli(header.GetTimeMs()).UTC().Format(time.RFC3339)))
+		if from.Key != (mesh.Key{}) {
+			m.shun(from, err)
+		}
+		forged()
 	})
+}
+
+// sighting is a certificate of this ledger that another has shown.
+type sighting struct {
+	ledger      string
+	certificate *wire.Certificate
+	header      *wire.Header
+	at          time.Time
+}
+
+func (s *sighting) rolledBack() error {
+	return fmt.Errorf("%w: %s has seen its block %d of %s, which is not in this history", ErrRolledBack,
+		s.ledger, s.header.GetHeight(), time.UnixMilli(s.header.GetTimeMs()).UTC().Format(time.RFC3339))
+}
+
+// liesAhead reports whether a restored validator has yet to execute a header's height, and has been shown none as high.
+func (m *Machine) liesAhead(header *wire.Header) bool {
+	return m.RestoredMs != 0 && header.GetHeight() > m.view.Height &&
+		(m.ahead == nil || header.GetHeight() > m.ahead.header.GetHeight())
+}
+
+// compareAhead forgets the certificate that lay ahead once it is known to be in this history, and stops the machine if it is not.
+func (m *Machine) compareAhead() {
+	switch s := m.ahead; {
+	case s == nil:
+	case m.timeline.excludes(s.header) || m.neverReaches(s):
+		m.fail(s.rolledBack())
+	case s.header.GetHeight() <= m.view.Height && m.inHistory(s.certificate):
+		if m.ahead = nil; s.header.GetNext() != nil {
+			m.restoration.shortAt = m.now // Whoever showed it may have a certificate of the next epoch, which can only now be checked.
+		}
+	case m.holdsBack(m.view.Height) && bytes.Equal(m.restoration.handover, s.certificate.GetHeader()):
+		m.FirstNew = s.header.GetHeight() // It commits to every block before it, so none of those is new.
+		m.shareAgain()
+	}
+}
+
+// neverReaches is for a ledger that can order no new block to compare. Its log ends before the sighting, and so does that of
+// every seat that is in touch. Only answers that are newer than the sighting count.
+func (m *Machine) neverReaches(s *sighting) bool {
+	c, height := &m.certifier, s.header.GetHeight()
+	for seat, at := range c.answeredAt {
+		if m.now.Sub(at) < standsStillAfter && (c.unreached[seat] == 0 || c.unreached[seat] > height) {
+			return false
+		}
+	}
+	return height > m.view.Height && m.now.Sub(s.at) >= standsStillAfter && m.waitsAtEndOfLog()
 }
 
 // askAboutRollback asks a peer's seats in turn, from this validator's start until an honest one that has caught up has

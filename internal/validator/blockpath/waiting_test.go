@@ -1,6 +1,9 @@
 package blockpath
 
 import (
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +11,7 @@ import (
 
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
 )
 
@@ -121,4 +125,110 @@ func TestARestoredLeaverIsConfirmedAndSignsItsHandover(t *testing.T) {
 	}
 	w.tamper = nil
 	w.until("the handover is certified", 5*time.Second, func() bool { return l.seat(0).certified >= handover })
+}
+
+// mark returns a function that restores five seats from a backup of the ledger as it then is, whose checkpoint is of now.
+func (l *toy) mark() (restore func()) {
+	checkpoint, next := l.View(), len(l.blocks)
+	return func() {
+		l.restoreFive()
+		l.each(func(v *validator) {
+			v.Budget = nil
+			v.Machine, v.next, v.certified = New(v.Config, checkpoint, nil), next, checkpoint.Height
+			v.execute()
+		})
+	}
+}
+
+// The restored seats have blocks to replay, so they ask before they have made a new one. Six seats of fx have seen nothing.
+func TestOneSeatsCertificateOfALostBlockOutweighsAQuorum(t *testing.T) {
+	w := newWorld(t)
+	l, holder := w.cash, w.fx.seat((w.fx.leader+1)%limits.Seats)
+	restore := l.mark()
+	w.run(5 * time.Second)
+	rollBack, height := l.rollBack(), l.View().Height
+	w.tamper = partition
+	sender := l.seat(0)
+	sender.submit("alice", "fx put")
+	w.run(100 * ms)
+	lost := encode(sender.tip.message(sender.Machine.peer("fx"), &seat{}))
+	rollBack()
+	w.tamper = func(from, to *validator, _ proto.Message) bool {
+		return from.l != to.l || from != holder && to != holder
+	}
+	holder.busy = true
+	holder.hearFrom(sender, mesh.Relay, lost)
+	l.pause, l.proposedAt = time.Hour, w.now
+	restore()
+	if w.run(3 * time.Second); l.View().Height != height || !l.seat(0).restoration.holding || l.seat(0).confirmed {
+		t.Fatalf("at block %d of %d, whether it is confirmed is %v", l.View().Height, height, l.seat(0).confirmed)
+	}
+	l.order(encode(&wire.Payload{Version: limits.Format, Readings: l.Readings(w.now.UnixMilli())}))
+	if w.run(time.Second); l.rolledBack() != limits.Quorum || l.seat(0).certified > height {
+		t.Errorf("%d seats have stopped, at block %d of %d", l.rolledBack(), l.seat(0).certified, height)
+	}
+}
+
+// The backup's log has so many blocks without a certificate that no new one is ordered, and fx has seen a later one.
+func TestARestoredLedgerThatCanOrderNoMoreStopsIfNoSeatHasWhatAPeerHasSeen(t *testing.T) {
+	for logsMore, want := range map[bool]int{false: limits.Quorum, true: 0} {
+		w := newWorld(t)
+		l := w.cash
+		restore, certified := l.mark(), l.View().Height
+		for range leastWindow {
+			l.order(nil)
+		}
+		w.run(time.Second)
+		rollBack := l.rollBack()
+		w.cross(crossing)
+		w.settle()
+		rollBack()
+		maps.DeleteFunc(l.certificates, func(height uint64, _ *wire.Certificate) bool { return height > certified })
+		l.pause, l.proposedAt = time.Hour, w.now
+		if restore(); logsMore {
+			l.start(l.View().Validators.GetValidators()[5].GetName(), 0)
+			l.seat(5).FirstUnlogged += Window
+		}
+		l.each(func(v *validator) { v.busy = true })
+		if w.run(15 * time.Second); l.rolledBack() != want || l.seat(0).confirmed {
+			t.Errorf("with a longer log %v, %d seats have stopped, want %d", logsMore, l.rolledBack(), want)
+		}
+		if log := w.log.String(); strings.Contains(log, "silent") || logsMore && !strings.Contains(log, "seen_by=fx") {
+			t.Errorf("the log does not say what fx has seen:\n%s", log)
+		}
+	}
+}
+
+// The backup ends with a handover that fx has seen, and lacks the certificate before it. A driver passes it on only with that.
+func TestARestoredLedgerSignsTheBlocksBeforeAHandoverThatAPeerHasSeen(t *testing.T) {
+	for name, same := range map[string]bool{"it is the backup's": true, "it is another": false} {
+		w := newWorld(t)
+		l := w.cash
+		checkpoint, next, old := l.View(), len(l.blocks), l.View().Validators.GetValidators()
+		l.rotate(6)
+		w.run(time.Second)
+		at := slices.IndexFunc(l.blocks, func(b *Block) bool { return b.Result.Header.GetNext() != nil })
+		handover, blocks := l.blocks[at].Result, l.blocks
+		l.each(func(v *validator) { v.dead = true })
+		clear(l.certificates)
+		l.blocks, l.pause, l.proposedAt = blocks[:at], time.Hour, w.now
+		for _, seat := range old[:limits.Quorum] {
+			l.start(seat.GetName(), w.now.UnixMilli())
+			v := l.all[len(l.all)-1]
+			v.Budget, v.FirstNew = nil, handover.View.Height+1
+			v.Machine, v.next, v.certified = New(v.Config, checkpoint, nil), next, checkpoint.Height
+			v.execute()
+		}
+		if w.run(2 * time.Second); l.seat(0).certified != checkpoint.Height {
+			t.Fatal("it has signed before it could compare")
+		}
+		header, want := blocks[at+1].Result.HeaderBytes, checkpoint.Height
+		if same {
+			header, want = handover.HeaderBytes, handover.View.Height-1
+		}
+		l.each(func(v *validator) { v.step(func() { v.HandsOver(w.now, header) }) })
+		if w.run(2 * time.Second); l.seat(0).certified != want {
+			t.Errorf("%s, and block %d is certified, want %d", name, l.seat(0).certified, want)
+		}
+	}
 }

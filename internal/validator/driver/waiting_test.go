@@ -6,11 +6,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/internal/validator/driver"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
 
@@ -47,18 +51,23 @@ func (e startingEngine) CaughtUp() bool { return e.caughtUp }
 func TestHowFarAValidatorExecutesWithNoCertificate(t *testing.T) {
 	const usual, most = 66, blockpath.MostUncertified
 	for name, c := range map[string]struct {
-		logged, final, want             uint64
+		logged, final, theirs, want     uint64
+		others                          int
 		caughtUp, restored, checkpoints bool
 	}{
-		"new blocks":                       {want: usual},
-		"a short log":                      {logged: 10, restored: true, want: usual},
-		"a log that is one longer":         {logged: usual + 1, restored: true, want: usual + 1},
-		"the longest log in reach":         {logged: most, restored: true, want: most},
-		"a log that is out of reach":       {logged: most + 1, want: usual},
-		"blocks that it has to fetch":      {final: usual + 2, want: usual + 2},
-		"those, once it has caught up":     {final: usual + 2, caughtUp: true, want: usual},
-		"a backup with many checkpoints":   {logged: most, restored: true, checkpoints: true, want: most},
-		"its own log with as many of them": {logged: most, checkpoints: true, want: driver.UnwrittenCheckpoints + 1},
+		"new blocks":                          {want: usual},
+		"a short log":                         {logged: 10, restored: true, want: usual},
+		"a log that is one longer":            {logged: usual + 1, restored: true, want: usual + 1},
+		"the longest log in reach":            {logged: most, restored: true, want: most},
+		"a log that is out of reach":          {logged: most + 1, want: usual},
+		"blocks that it has to fetch":         {final: usual + 2, want: usual + 2},
+		"those, once it has caught up":        {final: usual + 2, caughtUp: true, want: usual},
+		"a log that ends before three others": {logged: usual + 1, theirs: usual + 5, others: 3, want: usual + 5},
+		"that, once it has caught up":         {theirs: usual + 5, others: 3, caughtUp: true, want: usual + 5},
+		"two others, who may lie":             {logged: usual + 1, theirs: usual + 5, others: 2, want: usual + 1},
+		"others that are out of reach":        {theirs: most + 1, others: 3, want: usual},
+		"a backup with many checkpoints":      {logged: most, restored: true, checkpoints: true, want: most},
+		"its own log with as many of them":    {logged: most, checkpoints: true, want: driver.UnwrittenCheckpoints + 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ledgers, err := testbed.New(testbed.Config{Ledgers: []testbed.LedgerConfig{{Name: "cash"}}})
@@ -85,6 +94,14 @@ func TestHowFarAValidatorExecutesWithNoCertificate(t *testing.T) {
 					_, err = d.Deliver(order.Block{Height: first.Height + n, Behind: max(c.final, n) - n})
 				}
 			}()
+			synctest.Wait() // It hears from the others only once it is held.
+			for _, v := range first.Validators.GetValidators()[1 : 1+c.others] {
+				answer, err := proto.Marshal(&nodepb.Notice{Answered: 1, Unreached: first.Height + c.theirs + 1})
+				if err != nil {
+					t.Fatal(err)
+				}
+				d.Receive(mesh.Peer{Key: mesh.Key(v.GetNodeKey()), Ledger: "cash"}, mesh.Shares, answer)
+			}
 			if synctest.Wait(); d.View().Height-first.Height != c.want {
 				t.Errorf("%s: it is held at block %d, want %d", name, d.View().Height-first.Height, c.want)
 			}
