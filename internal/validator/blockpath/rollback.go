@@ -98,14 +98,14 @@ func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn f
 func (m *Machine) verifyShown(from mesh.Peer, validators *wire.ValidatorSet, latest *wire.Certificate, valid, forged func()) {
 	var err error
 	m.start(func() { _, err = certify.Open(m.Verifier, m.Consortium, validators, latest) }, func() {
-		if err == nil {
-			valid()
+		if err != nil {
+			if from.Key != (mesh.Key{}) {
+				m.shun(from, err)
+			}
+			forged()
 			return
 		}
-		if from.Key != (mesh.Key{}) {
-			m.shun(from, err)
-		}
-		forged()
+		valid()
 	})
 }
 
