@@ -1,9 +1,9 @@
 package validator_test
 
 import (
+	"context"
 	"io"
 	"net"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,23 +18,40 @@ func TestStrangersLoseTheirPlacesAtEveryListenerAndKeepNobodyOut(t *testing.T) {
 	c.ready(c.seats[:limits.Quorum]...)
 	door := c.seats[0]
 	for _, address := range []string{door.APIListen, door.PeerListen, door.AdminListen} {
-		// A stranger that is merely silent is hung up on after ten seconds or more, so only earlier ends count.
-		var ended atomic.Int32
-		for range limits.StrangerConnections + surplus {
-			deadline := time.Now().Add(9 * time.Second)
-			conn, err := net.Dial("tcp", address)
-			c.must(err)
-			t.Cleanup(func() { _ = conn.Close() })
-			go func() {
-				if _, _ = io.Copy(io.Discard, conn); time.Now().Before(deadline) {
-					ended.Add(1)
-				}
-			}()
-		}
-		c.until("the surplus at "+address+" is gone", func() bool { return ended.Load() >= surplus })
+		c.until("the surplus at "+address+" is gone", func() bool { return c.crowdOut(address, surplus) })
 	}
 	c.stop(c.seats[1])
 	c.start(c.seats[1])
 	c.add(0)
 	c.ready(door)
+}
+
+// crowdOut opens more connections than a lobby has places, and reports whether that many lost theirs. A stranger that is merely
+// silent is hung up on after ten seconds or more, so only earlier ends count. A crowd that has proved nothing by then leaves.
+func (c *cluster) crowdOut(address string, surplus int) bool {
+	crowd := limits.StrangerConnections + surplus
+	ctx, leave := context.WithCancel(c.t.Context())
+	deadline, ended := time.Now().Add(9*time.Second), make(chan struct{}, crowd)
+	late := time.AfterFunc(time.Until(deadline), leave)
+	defer late.Stop()
+	for range crowd {
+		go func() {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			if err != nil {
+				return
+			}
+			context.AfterFunc(ctx, func() { _ = conn.Close() })
+			if _, _ = io.Copy(io.Discard, conn); time.Now().Before(deadline) {
+				ended <- struct{}{}
+			}
+		}()
+	}
+	for range surplus {
+		select {
+		case <-ended:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }

@@ -31,3 +31,6 @@ it ran out of that minute, and so did a test beside it. The minute is now longer
 **The engines' conformance test could wait for a former leader.** "Orders, then falls silent" noted who had made a block, and waited until all validators named that seat. On a starved
 machine the lead may move just after the block, on a timeout or back to the first seat. With twelve copies on two cores that happened after 6 of 48 blocks, and each time all seven named
 the same new leader. The test now waits for silence, requires that all name the same seat, and orders another block if that seat did not make the last one.
+
+**The test of strangers had one try.** It made 562 connections one after another, and the 50 oldest had to lose their places within 9 s of being made. On a starved machine it once
+waited in vain. The connections are now made together, and a crowd that proves nothing in those 9 s leaves before another comes.
