@@ -220,6 +220,10 @@ func TestARowOfTotalsIsNotACall(t *testing.T) {
 		"note,amount\nrefund,5\ntotal refund,70\nrent,9":     nil,
 		"payee,amount\na,1\nb,1\na,2\nb,2\na,3\nb,3":         nil,
 
+		// Two rows that share a cell are equal in some other number, such as their period.
+		"name,period,amount\nann,202701,410\nSuma Rao,202701,520\ncy,202701,520\ndi,202701,335":             nil,
+		"who,period,memo,amount\nann,202701,pay,410\nann,202701,lump sum,75\ncy,202701,pay,520\ndi,1,pay,9": nil,
+
 		payments + "cy,300": nil,
 		"id,payee,amount\na,ann,1\nb,ben,2\nc,cy,1\nd,di,4": nil,
 		payments + "cy,300\ndi,7":                           nil,

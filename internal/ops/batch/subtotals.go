@@ -40,7 +40,7 @@ func findSubtotals(rows []summand, width int) (lines []int) {
 		}
 		for _, column := range amounts {
 			if column != by && lines == nil {
-				lines = subtotalsOfAlike(alike, column)
+				lines = subtotalsOfAlike(alike, by, column)
 			}
 		}
 	}
@@ -70,7 +70,7 @@ func subtotalsOfRuns(rows []summand, column, least int) []int {
 }
 
 // subtotalsOfAlike finds a sum that alone in its group has a word for a total, or else a sum in every group.
-func subtotalsOfAlike(alike map[string][]summand, column int) (lines []int) {
+func subtotalsOfAlike(alike map[string][]summand, by, column int) (lines []int) {
 	var groups []group
 	single := 0
 	for _, rows := range alike {
@@ -88,7 +88,7 @@ func subtotalsOfAlike(alike map[string][]summand, column int) (lines []int) {
 			continue
 		}
 		worded := slices.DeleteFunc(slices.Clone(rows), func(s summand) bool { return !s.mentionsTotal() })
-		if len(worded) == 1 && isSum(worded[0]) && (len(rows) > 2 || !worded[0].named) {
+		if len(worded) == 1 && isSum(worded[0]) && (len(rows) > 2 || !worded[0].named && repeats(rows[0], rows[1], by)) {
 			lines = append(lines, worded[0].line)
 		}
 		if isSum(rows[len(rows)-1]) { // A lone payment equals its total, which is more often the later of the two.
@@ -101,6 +101,12 @@ func subtotalsOfAlike(alike map[string][]summand, column int) (lines []int) {
 		return unlessChance(groups, column)
 	}
 	return lines
+}
+
+// repeats reports whether two rows that share a cell could be a lone payment and its total. Any two have some number in
+// common, such as their period, and two that share only their amount are no group.
+func repeats(a, b summand, shared int) bool {
+	return a.parts[shared].isText && slices.EqualFunc(a.parts, b.parts, func(x, y part) bool { return x.number == y.number })
 }
 
 // unlessChance returns the lines of some groups' totals, if they are unlikely to be payments. Groups that all have the same sum
