@@ -5,6 +5,7 @@ import (
 	"math"
 	"testing"
 
+	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -49,18 +50,20 @@ func TestAShortBranchIsJudgedAgainBeforeItsTreeIsRejected(t *testing.T) {
 	}
 }
 
-// The debits take turns at a lock that the younger credit needs, and each waits for that credit.
-func TestDebitsThatWaitForACreditDoNotStarveIt(t *testing.T) {
+// creditBehindDebits has debits take turns at a lock that a younger credit needs, while each waits for that credit.
+func creditBehindDebits(t *testing.T, debits int) *world {
 	w := newWorld(t, "b f 0", nil)
-	spends := []*wire.Call{
-		w.fresh("one", "a", "update order call c [ ] call b [ add f -10 ]"), w.fresh("two", "a", "update order call b [ add f -10 ]"),
+	var spends []*wire.Call
+	for n := range debits {
+		spend := w.patient(fmt.Sprint("spend", n), "a", "update order call c [ ] call b [ add f -10 ]")
+		spends = append(spends, spend)
 	}
 	w.cut["a>c"] = true
 	w.submit(spends...)
-	w.submit(w.fresh("fund", "a", "call b [ add f 20 ] update order"))
+	w.submit(w.fresh("fund", "a", "call b [ add f 100 ] update order"))
 	w.settle()
 	w.heal()
-	for range 200 {
+	for range 300 {
 		w.pass(50)
 		for _, spend := range spends {
 			if last := w.outcomes[spend.Id]; last.GetStatus() == wire.Status_STATUS_REFUSED {
@@ -68,5 +71,17 @@ func TestDebitsThatWaitForACreditDoNotStarveIt(t *testing.T) {
 			}
 		}
 	}
-	w.wantCommitted("fund", "one", "two")
+	return w
+}
+
+func TestDebitsThatWaitForACreditDoNotStarveIt(t *testing.T) {
+	creditBehindDebits(t, 2).wantCommitted("fund", "spend0", "spend1")
+}
+
+func TestManyDebitsThatWaitForACreditDoNotUseUpItsDeadline(t *testing.T) {
+	var verdict error
+	if w := creditBehindDebits(t, 6); !w.committed("fund") {
+		verdict = fmt.Errorf("the credit ended as %s", w.outcomes["fund"].GetFault().GetCode())
+	}
+	knownbug.Expect(t, verdict, "the credit ended as deadline")
 }

@@ -38,8 +38,8 @@ type call struct {
 	priority       int64
 	renewedMs      int64
 	final, applied bool
-	// decidedMs is the real time of the latest decision.
-	decidedMs int64
+	// decidedMs is the real time of the latest decision, and renewedAtMs that of the refusal at renewedMs.
+	decidedMs, renewedAtMs int64
 }
 
 func (w *world) scheduleCalls() {

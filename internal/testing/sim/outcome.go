@@ -38,7 +38,7 @@ func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	code := outcome.Fault.GetCode()
 	c.priority = cmp.Or(c.priority, outcome.StartedMs)
 	if outcome.Fault.GetCause() == string(reason.FundsDepend) {
-		c.renewedMs = outcome.DecidedMs
+		c.renewedMs, c.renewedAtMs = outcome.DecidedMs, w.nowMs
 	}
 	w.tally[outcome.Status.String()+" "+code]++
 	a := c.attemptAt(outcome.StartedMs)
@@ -107,7 +107,11 @@ func (w *world) checkInTime(a *attempt, outcome *wire.Outcome) {
 // have not heard.
 func (w *world) checkWound(a *attempt) {
 	couldWound := func(c *call) bool {
-		older := c.priority != 0 && c.priority <= max(a.priority, a.renewedMs)
+		since := c.priority
+		if w.nowMs-c.renewedAtMs >= 2*w.worstDelayMs() {
+			since = max(since, c.renewedMs)
+		}
+		older := c.priority != 0 && since <= max(a.priority, a.renewedMs)
 		return c != a.call && older && (!c.final || w.nowMs-c.decidedMs < 2*w.worstDelayMs())
 	}
 	if a.priority != 0 && !slices.ContainsFunc(w.calls, couldWound) {
