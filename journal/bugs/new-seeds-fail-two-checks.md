@@ -1,6 +1,6 @@
 # New seeds of the whole validators failed two of the simulator's checks
 
-**Found by** a model that ran seeds from 700001 on 80a58dfd. A second model traced all four seeds, and agreed that the checks were wrong and the validators right.
+**Found by** a model that ran seeds from 700001. A second model traced all four seeds, and agreed that the checks were wrong and the validators right.
 
 **Seeds 700314, 702964 and 704253, "a validator reads its log only to execute a block or to send one".** In each, a validator that had restarted read a block of 60 kB in order to execute it.
 The check means to allow for four such blocks, but it went by the largest block that any validator of the ledger had executed, and this was the ledger's first. It now also allows for
