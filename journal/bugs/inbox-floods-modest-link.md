@@ -8,6 +8,7 @@
 
 **Fix.** It asks the inboxes first, and searches only if one has not answered after 3 s.
 
-**Test.** `TestALedgerThatHasGoneIsLeftOutOnlyOnceAllTheOthersHaveExpelledIt` in `cli` shows that such a ledger is still left out. The traffic was measured by hand.
+**Test.** `TestALedgerThatHasGoneIsLeftOutOnlyOnceAllTheOthersHaveExpelledIt` in `cli` shows that such a ledger is still left out. The traffic was measured on real processes.
 
 **Limits.** A ledger that has gone costs up to 3 s more. At 128 kbit/s, the connections that the client opens to replace silent ones can still fill the link, and `inbox` for six ledgers can time out.
+`TestAnInboxDoesNotPileConnectionsOntoAFullLink` counts those connections, and is expected to fail. No fix has been tried.
