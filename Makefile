@@ -14,12 +14,16 @@ CONCURRENT = ./client/... ./internal/budget ./internal/thread ./internal/ops/...
 CONCURRENT_COMMANDS = TestCoSigningThroughTheInbox|TestGoverningSeveralLedgers|TestAPayeeKeepsItsBooks
 
 RACE = go test -race -count 1 -timeout 30m
+# The timers of package synctest share one context of the detector, which can crash if two threads use it at once
+# (golang/go#78156). These tests fire very many, so they get one thread.
+MANY_TIMERS = TestAnHonestLeaderStaysWhenThePaceIsSlow|TestLiarIsServedFewBlocks
 
 # Runs the packages that have goroutines under the race detector. A test that fails there fails it, and so does any
 # report, even one from a child process.
 race:
 	dir=$$(mktemp -d) && trap 'rm -r $$dir' EXIT && export GORACE="log_path=$$dir/race atexit_sleep_ms=0" && \
-		$(RACE) $(CONCURRENT) && $(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
+		$(RACE) -skip '$(MANY_TIMERS)' $(CONCURRENT) && $(RACE) -cpu 1 -run '$(MANY_TIMERS)' ./internal/order/comet && \
+		$(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
 		status=$$?; ! grep -rh '' $$dir && exit $$status
 
 FIRST = 1

@@ -34,3 +34,7 @@ the same new leader. The test now waits for silence, requires that all name the 
 
 **The test of strangers had one try.** It made 562 connections one after another, and the 50 oldest had to lose their places within 9 s of being made. On a starved machine it once
 waited in vain. The connections are now made together, and a crowd that proves nothing in those 9 s leaves before another comes.
+
+**The detector itself once crashed** in `internal/order/comet`, with a failed check of its own and no report of a race. The Go runtime gives all the timers of a `synctest` bubble one
+context of the detector, and golang/go#78156 reports such a crash with that package. The two CometBFT tests on such a clock now run on one thread under the detector.
+Other packages use `synctest` too, and have not crashed so far.
