@@ -50,8 +50,10 @@ type script struct {
 	t       testing.TB
 	genesis *genesis.File
 	archive *archive.Archive
-	inbox   chan []pool.Request
-	view    atomic.Pointer[ledger.View]
+	// replacing is held to replace the archive while requests are being served.
+	replacing sync.RWMutex
+	inbox     chan []pool.Request
+	view      atomic.Pointer[ledger.View]
 
 	mu        sync.Mutex
 	committee *certifytest.Committee
@@ -356,7 +358,12 @@ type backend struct{ *door }
 func (backend) Health() *wire.HealthResponse   { return &wire.HealthResponse{Ready: true} }
 func (backend) HistoryRead(time.Duration) bool { return false }
 func (b backend) View() *ledger.View           { return b.view.Load() }
-func (b backend) Archive() *archive.Archive    { return b.archive }
+
+func (b backend) Archive() *archive.Archive {
+	b.replacing.RLock()
+	defer b.replacing.RUnlock()
+	return b.archive
+}
 
 func (b backend) Submit(requests []pool.Request) []bool {
 	var fitting []pool.Request

@@ -38,3 +38,5 @@ waited in vain. The connections are now made together, and a crowd that proves n
 **The detector itself once crashed** in `internal/order/comet`, with a failed check of its own and no report of a race. The Go runtime gives all the timers of a `synctest` bubble one
 context of the detector, and golang/go#78156 reports such a crash with that package. The two CometBFT tests on such a clock now run on one thread under the detector.
 Other packages use `synctest` too, and have not crashed so far.
+
+**A later run found one more race in a fake.** The client tests' scripted ledger replaced its archive while it was serving history. That now takes a lock.
