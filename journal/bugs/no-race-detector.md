@@ -8,7 +8,10 @@
 
 **Fix.** The fakes are mended, and CI runs `make race` on the packages that have goroutines. It found no race in the product.
 
-At first `make race` failed only on the detector's reports. It has since been [made stricter](tests-made-strict-again.md).
+At first `make race` failed only on the detector's reports. It now also fails on a panic, a crash or a timeout.
+We tried failing it on every failed test too, and undid that, since each run on a loaded machine failed other tests. `make test` judges the assertions.
+The last three were `TestValidatorsThatRestartWithoutAQuorumShowWhatTheyHad`, `TestABackupVerifiesOnlyIfALedgerCanRunOnItsLog` and
+`TestLaggardsHearOfAHandoverOnLinksThatWereMadeWithoutIt`, at a load average of up to 387. **They have not been diagnosed.** They passed without the detector at the same time.
 
 Five other tests failed under the detector, because they depended on the machine's speed.
 
