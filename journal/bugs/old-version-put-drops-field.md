@@ -13,5 +13,6 @@ Refusing all writes by a replaced version was simpler, but would refuse nearly e
 **Test.** `TestAReplacedVersionCannotDropAField` in `internal/ledger`.
 
 The script keeps its field, but ends as a failed set-up: its version 2 has no `move` method, so the retry is rejected as `not_found`.
+`tools/faults/old-version-put-drops-field.sh` replaces it. Its version 2 has that method, and the move must also commit once. It fails at e5075f8.
 
 **Cost.** A tree that is in flight at an activation, and deletes a record or empties an optional field, is retried once. If it binds the old version, the retry is rejected.

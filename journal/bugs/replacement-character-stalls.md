@@ -9,4 +9,5 @@
 **Fix.** One pass over the string does the same. No result and no charge changes.
 
 **Tests.** `scalar_test.go` in `contract` counts the allocations, and compares the new pass with the regular expression on 20,000 strings.
-The script no longer gets past its set-up, since `batch` now refuses a bare U+FFFD as damage. It was run with the character written as `\ufffd`, which takes the same path.
+The script no longer gets past its set-up, since `batch` now refuses a bare U+FFFD as damage. `tools/faults/replacement-character-stalls.sh` replaces it,
+with the same limit and the character written as `\ufffd`. At e5075f8 its slowest empty call took 4.0 s, and with the fix 0.7 s.
