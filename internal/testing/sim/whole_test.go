@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/internal/testing/fleet"
-	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 var (
@@ -59,12 +58,6 @@ func TestWholeValidatorsOnTheSlowestMachines(t *testing.T) {
 	runSeeds(t, 2**burstCount, 0, func(seed uint64) (Tally, error) {
 		return run(seed, &world{keys: fleet.Cheap(), story: story(), sharpBurst: true, slowest: true})
 	}, nil)
-}
-
-// Seeds shift when the validators change. If this one passes, that does not yet show that the stall has been fixed.
-func TestALedgerWithTwoLiarsGoesOnAfterARotation(t *testing.T) {
-	_, verdict := runCheap(902532)
-	knownbug.Expect(t, verdict, "l1 lacks batch 18 of l0")
 }
 
 func TestWholeValidatorsWithBLS(t *testing.T) { runSeeds(t, *blsCount, 1000, runBLS, wholeCases) }

@@ -13,7 +13,8 @@ import (
 // the fourth quickest of the other seats that are taking part.
 //
 // While five honest seats take part, the fourth quickest is no slower than an honest one, whatever two liars say. When fewer do,
-// the liars could stop the ledger anyway.
+// the liars can lengthen the timeout. A seat may have dropped out only because a question or its answer was lost, so asking again
+// never waits for that timeout.
 const (
 	// leastReported is the shortest sync that is worth telling of.
 	leastReported = 8 * time.Millisecond
@@ -34,10 +35,10 @@ func (r *Replica) reportedSyncMs() uint32 {
 	return 1 << bits.Len32(uint32(r.syncTime.Milliseconds()))
 }
 
-// measureLag returns how much longer than the usual round trip a quorum takes to vote. A guest deposes nobody, and its
-// timeout says only how often it asks. It hears nothing unasked, so it would never learn that a long wait had lost its reason.
+// measureLag returns how much longer than the usual round trip a quorum takes to vote. A guest deposes nobody, and nor
+// does a starter that lacks its answers. Their timeout says only how often they ask, and nothing but asking ends their wait.
 func (r *Replica) measureLag() time.Duration {
-	if r.seat == guest {
+	if r.seat == guest || !r.rejoin.proved {
 		return r.syncTime
 	}
 	lags := make([]time.Duration, 0, limits.Seats)

@@ -117,6 +117,7 @@ func (r *Replica) watch() {
 	case r.now < r.alarm:
 	case r.alarm != 0 && r.now < r.since+r.halfTimeout(): // The timeout is long, or has grown meanwhile.
 		r.arm(r.since, r.nudged)
+		r.nudgeAbsent()
 	case r.nudged && r.inStep() && r.delivered >= r.finalized.height:
 		r.skipWanted, r.expired = r.slot(), true
 		r.arm(r.now, false)
@@ -138,6 +139,15 @@ func (r *Replica) nudgeEveryone(missed bool) {
 		p.calledAt, p.answered = cmp.Or(p.calledAt, r.now), false
 	}
 	r.broadcast(r.nudge(missed))
+}
+
+// nudgeAbsent repeats the question to the seats that have not answered it. The wait may be long only because they have not.
+func (r *Replica) nudgeAbsent() {
+	for seat, key := range r.keys {
+		if r.isAbsent(seat) {
+			r.send(key, r.nudge(false))
+		}
+	}
 }
 
 // nudge asks for the proposal too only if messages may have been missed. One that is merely late is still on its way, and a
