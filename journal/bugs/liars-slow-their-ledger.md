@@ -25,4 +25,20 @@ The leader sends two followers no block, and it and an accomplice keep their sha
 
 No rule can replace that leader. Only the two followers know what happened, and two complaints must never be enough, since two liars could make them. The other three
 see exactly what they would see under an honest leader, if two liars kept their shares back while two followers were briefly cut off.
+
+We built two fixes, and tried them on whole validators in the simulator, for 8 s under load. In the attack, the leader and its accomplice kept their shares back for half of
+every second, and sent two followers nothing from their engines. In the counter-case the leader was honest. Two liars kept their shares back in the same way, and one honest
+follower's execution stalled for 0.4 s in every second.
+
+| fix | the attack, in 6 seeds | the counter-case, in 12 seeds |
+| --- | --- | --- |
+| none | The liar stayed. The longest wait for a certificate was 0.31 s | The honest leader always stayed |
+| a follower that had to ask for a certificate charges the whole wait to the leader, with no excuse | The liar stayed, since it wasted less than the tenth of the time that is allowed | The honest leader was deposed in every seed, within 3.4 s |
+| a follower that is asked about a block which it lacks has its engine question the asker at once | The liar stayed, and the longest wait was still 0.31 s | The rule makes no complaint, so we ran only four seeds of an earlier form of this case, where it changed nothing |
+
+So the first lets two liars depose an honest leader before it catches a lying one, and the second gains nothing that we could measure. We kept neither.
+
+It would not help to have the two followers say that they were kept in the dark. The other three would then see four prompt shares, two late ones that blame the leader, and one
+that is missing. Two liars can show them the same under an honest leader, whenever one honest follower is slow.
+
 **Test:** `TestALeaderThatKeepsBlocksFromTwoFollowersIsReplaced`, which is expected to fail.
