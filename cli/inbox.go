@@ -136,10 +136,12 @@ func (s *session) inboxes(
 		drafts       []*client.SharedDraft
 		err          error
 	}
-	// The search for ledgers that have gone asks every validator, which fills a modest link. So it waits until one is late.
+	// The search for ledgers that have gone asks every validator, which fills a modest link. It rests on the word of those that
+	// answer. So it is made once, when some have answered and the rest have then been silent for a while.
 	var late <-chan time.Time
-	if ledgers = slices.Compact(slices.Sorted(slices.Values(ledgers))); len(ledgers) == 0 {
-		ledgers, late = s.Trust().Ledgers(), time.After(patience(ctx))
+	mayHaveGone := len(ledgers) == 0
+	if ledgers = slices.Compact(slices.Sorted(slices.Values(ledgers))); mayHaveGone {
+		ledgers = s.Trust().Ledgers()
 	}
 	replies := make(chan reply, len(ledgers))
 	for _, name := range ledgers {
@@ -157,7 +159,11 @@ func (s *session) inboxes(
 		var r reply
 		select {
 		case r = <-replies:
+			if mayHaveGone {
+				late = time.After(patience(ctx))
+			}
 		case <-late:
+			mayHaveGone = false
 			present := s.withoutGone(ctx, ledgers)
 			waiting = slices.DeleteFunc(waiting, func(ledger string) bool { return !slices.Contains(present, ledger) })
 			continue

@@ -2,14 +2,14 @@ package client_test
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"harbourline.example/calltree/internal/testing/knownbug"
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
 
@@ -38,11 +38,27 @@ func TestAnInboxDoesNotPileConnectionsOntoAFullLink(t *testing.T) {
 		if _, err := s.client().Inbox(ctx, alice, "cash", false); err == nil {
 			t.Fatal("an inbox came through a link that carries nothing")
 		}
-		var verdict error
-		// One to ask each validator, and one to look for its handovers.
-		if n := int(opened.Load()); n > 2*len(s.doors) {
-			verdict = fmt.Errorf("it piled up %d connections", n)
+		if n := int(opened.Load()); n > len(s.doors) {
+			t.Errorf("it piled up %d connections", n)
 		}
-		knownbug.Expect(t, verdict, "it piled up")
+	})
+}
+
+func TestSilenceSendsAClientToItsSeedsOneSearchAtATime(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScriptOn(t, func(v *wire.Validator) net.Listener { return jammed{listenInMemory(v), new(atomic.Int64)} })
+		seed := new(wire.Validator)
+		door := jammed{listenInMemory(seed), new(atomic.Int64)}
+		defer door.Close()
+		go func() { _, _ = door.Accept() }()
+		seeds := map[string][]string{"cash": {seed.ApiAddress}}
+		c := client.New(client.Config{Trust: must(receipt.FromGenesis(s.genesis.Bytes)), Seeds: seeds})
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if _, err := c.Inbox(ctx, alice, "cash", false); err == nil || door.opened.Load() != 1 {
+			t.Errorf("the seed was tried %d times: %v", door.opened.Load(), err)
+		}
 	})
 }

@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harbourline.example/calltree/client/internal/dial"
 	"harbourline.example/calltree/client/internal/loop"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -30,7 +29,6 @@ const (
 	overdueCap   = 8 * time.Second
 	blameAfter   = overdueAfter / 2
 	busyCap      = time.Second
-	discoverGap  = time.Second
 )
 
 // Owner is told what becomes of an errand, short of its certified answer.
@@ -97,9 +95,9 @@ type Courier struct {
 	// tolerance is the sweeps of silence that false alarms have added to the usual allowance.
 	tolerance   int
 	toleratedAt time.Time
-	// discoverAt is when the ledger may next be asked for handovers.
-	discoverAt time.Time
-	trouble    error
+	// These look for handovers, at the seeds and at the known validators.
+	seedSearch, validatorSearch search
+	trouble                     error
 	// slowUntil is how long the client's own uplink is still known to be slow.
 	slowUntil time.Time
 	// busyAt is when more of a slow update last arrived, on any session.
@@ -308,13 +306,5 @@ func (c *Courier) followRotation(now time.Time) {
 	for _, s := range c.seats.update(c.Trust.Validators(c.Ledger)) {
 		s.hangUp()
 		c.reassign(now, s)
-	}
-}
-
-// discover looks for the ledger's handovers in the background, and then not again for a time.
-func (c *Courier) discover(now time.Time) {
-	if now.After(c.discoverAt) {
-		c.discoverAt = now.Add(discoverGap)
-		go dial.Discover(c.ctx, c.Trust, c.Ledger, c.Seeds[c.Ledger])
 	}
 }

@@ -108,6 +108,7 @@ func (c *Courier) fail(now time.Time, s *session, cause error) {
 	record.session = nil
 	if s.owed > 0 || !s.greeted || s.silent {
 		c.leave(now, s, cause)
+		c.searchValidators(now)
 	}
 }
 
@@ -116,5 +117,5 @@ func (c *Courier) leave(now time.Time, s *session, cause error) {
 	c.seats.records[s.seat].failed(now)
 	c.seats.shun(now, s.seat)
 	c.reassign(now, s)
-	c.discover(now) // It may have failed because it has retired.
+	c.searchSeeds(now)
 }

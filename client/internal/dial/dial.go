@@ -122,12 +122,17 @@ func (s *socket) Close() error {
 // Discover asks a ledger's known validators, and the seeds, for handovers that the trust lacks, and follows them. It
 // returns when a newer set is known or nobody has one.
 func Discover(ctx context.Context, trust *receipt.Trust, ledger string, seeds []string) {
-	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
-	defer cancel()
 	addresses := slices.Clone(seeds)
 	for _, validator := range trust.Validators(ledger).GetValidators() {
 		addresses = append(addresses, validator.ApiAddress)
 	}
+	DiscoverAt(ctx, trust, ledger, addresses)
+}
+
+// DiscoverAt is Discover for some addresses alone.
+func DiscoverAt(ctx context.Context, trust *receipt.Trust, ledger string, addresses []string) {
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
 	advanced := make(chan bool, len(addresses))
 	for _, address := range addresses {
 		go func() { advanced <- follow(ctx, trust, ledger, address) }()
