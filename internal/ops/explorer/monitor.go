@@ -30,33 +30,46 @@ type state struct {
 // monitor watches every ledger until its context ends.
 type monitor struct {
 	Config
-	feeds []*feed
+	ctx context.Context
 
-	mu      sync.Mutex
+	mu sync.Mutex
+	// feeds and ledgers are in the same order, and only grow.
+	feeds   []*feed
 	ledgers []ledger
 	pulses  []pulse
 }
 
 func startMonitor(ctx context.Context, config Config) *monitor {
-	m := &monitor{Config: config, pulses: []pulse{}}
-	for _, name := range config.Client.Trust().Ledgers() {
-		m.ledgers = append(m.ledgers, ledger{Name: name, Condition: unasked})
-		m.feeds = append(m.feeds, newFeed(config, name))
-	}
-	for i, f := range m.feeds {
-		go everyBeat(ctx, func() { f.follow(ctx) })
-		go everyBeat(ctx, func() { f.goBack(ctx) })
-		go everyBeat(ctx, func() {
-			surveyed := survey(ctx, config, f.ledger, f.seesAll.Load())
-			f.aheadMs.Store(surveyed.skewMs())
-			m.mu.Lock()
-			defer m.mu.Unlock()
-			surveyed.dropOldTrips(m.ledgers[i], time.Now())
-			m.ledgers[i] = surveyed
-		})
-	}
+	m := &monitor{Config: config, ctx: ctx, pulses: []pulse{}}
 	time.AfterFunc(2*beat, func() { everyBeat(ctx, m.takePulse) }) // Until then nothing has been measured.
 	return m
+}
+
+// watched returns a feed for every ledger that the client knows by now, since one may have joined.
+func (m *monitor) watched() []*feed {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, name := range m.Client.Trust().Ledgers() {
+		if !slices.ContainsFunc(m.feeds, func(f *feed) bool { return f.ledger == name }) {
+			m.watch(name)
+		}
+	}
+	return m.feeds
+}
+
+func (m *monitor) watch(name string) {
+	ctx, i, f := m.ctx, len(m.feeds), newFeed(m.Config, name)
+	m.feeds, m.ledgers = append(m.feeds, f), append(m.ledgers, ledger{Name: name, Condition: unasked})
+	go everyBeat(ctx, func() { f.follow(ctx) })
+	go everyBeat(ctx, func() { f.goBack(ctx) })
+	go everyBeat(ctx, func() {
+		surveyed := survey(ctx, m.Config, name, f.seesAll.Load())
+		f.aheadMs.Store(surveyed.skewMs())
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		surveyed.dropOldTrips(m.ledgers[i], time.Now())
+		m.ledgers[i] = surveyed
+	})
 }
 
 func everyBeat(ctx context.Context, work func()) {
@@ -68,7 +81,7 @@ func everyBeat(ctx context.Context, work func()) {
 // takePulse looks a beat back, since the feeds have yet to hear of the latest blocks.
 func (m *monitor) takePulse() {
 	var readings []reading
-	for _, f := range m.feeds {
+	for _, f := range m.watched() {
 		readings = append(readings, f.meter.read(time.Now().Add(-beat).UnixMilli()))
 	}
 	m.mu.Lock()
@@ -79,7 +92,7 @@ func (m *monitor) takePulse() {
 func (m *monitor) state() state {
 	s := state{Viewer: m.Viewer.Name}
 	var unreadMs int64
-	for _, f := range m.feeds {
+	for _, f := range m.watched() {
 		deals, failures, untilMs := f.lists.recent()
 		s.Deals, s.Failures, unreadMs = append(s.Deals, deals...), append(s.Failures, failures...), max(unreadMs, untilMs)
 		s.Auditor = s.Auditor || f.seesAll.Load()
@@ -94,7 +107,7 @@ func (m *monitor) state() state {
 
 // listed returns what the feeds have read of the calls with an id, newest first.
 func (m *monitor) listed(id string) (found []deal) {
-	for _, f := range m.feeds {
+	for _, f := range m.watched() {
 		deals, failures, _ := f.lists.recent()
 		found = append(found, slices.DeleteFunc(append(failures, deals...), func(d deal) bool { return d.ID != id })...)
 	}

@@ -8,9 +8,22 @@ export function showSummary(tone, text) {
   show("summary", text);
 }
 
+/** Returns the ledgers that others deal with, but that the explorer cannot ask. */
+function unknownPeers(ledgers) {
+  const peers = ledgers.flatMap(({ links = {} }) => Object.keys(links).filter((name) => links[name].state !== "expelled"));
+  return [...new Set(peers)].filter((peer) => !ledgers.some(({ name }) => name === peer));
+}
+
+const sentence = (names, state) => (names.length > 0 ? [`${list(names)} ${names.length > 1 ? "are" : "is"} ${state}.`] : []);
+
 function summarize(ledgers) {
+  const unknown = sentence(unknownPeers(ledgers), "not shown, for lack of a genesis in the network folder");
+  const [tone, text] = judge(ledgers, unknown.length > 0 ? "Every ledger that is shown" : "Every ledger");
+  return [tone === "good" && unknown.length > 0 ? "warning" : tone, [text, ...unknown].join(" ")];
+}
+
+function judge(ledgers, every) {
   const named = (condition) => ledgers.filter((ledger) => ledger.condition === condition).map((ledger) => ledger.name);
-  const sentence = (names, state) => (names.length > 0 ? [`${list(names)} ${names.length > 1 ? "are" : "is"} ${state}.`] : []);
   const grave = [
     ...sentence(named("cut off"), "cut off from the other ledgers"),
     ...sentence(named("stopped"), "stopped"),
@@ -18,8 +31,8 @@ function summarize(ledgers) {
   ];
   if (grave.length > 0) return ["bad", `${grave.join(" ")} Deals that need a missing ledger wait or are refused.`];
   if (named("asking").length > 0) return ["quiet", "Asking the validators…"];
-  if (named("troubled").length > 0) return ["warning", `Every ledger is running, but ${sentence(named("troubled"), "troubled")}`];
-  return ["good", "Every ledger is healthy."];
+  if (named("troubled").length > 0) return ["warning", `${every} is running, but ${sentence(named("troubled"), "troubled")}`];
+  return ["good", `${every} is healthy.`];
 }
 
 function card({ name, condition, height, trees, seats = [], problems = [] }) {
