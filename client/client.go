@@ -39,6 +39,7 @@ type Config struct {
 type Client struct {
 	config Config
 	now    wallClock
+	vigil  vigil
 	ctx    context.Context
 	cancel context.CancelFunc
 	loops  sync.WaitGroup
@@ -74,6 +75,7 @@ type route struct {
 	ledger     string
 	consortium []byte
 	now        wallClock
+	patientFor func(time.Duration) patience
 	loop       *loop.Loop
 	courier    *courier.Courier
 	calls      calls
@@ -115,7 +117,7 @@ func (c *Client) route(ledger string) (*route, *Error) {
 }
 
 func (c *Client) startRoute(ledger string) *route {
-	r := &route{ledger: ledger, consortium: c.Trust().Consortium(), now: c.now, loop: loop.New()}
+	r := &route{ledger: ledger, consortium: c.Trust().Consortium(), now: c.now, patientFor: c.patientFor, loop: loop.New()}
 	r.calls, r.queries = newCalls(r), newQueries(r)
 	r.courier = courier.New(c.ctx, courier.Config{
 		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds, Loop: r.loop, Deliver: r.deliver,

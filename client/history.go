@@ -64,7 +64,8 @@ func (e Entry) Next() Cursor {
 
 // History yields, in order and each once, the outcomes and events of the calls that a member signed, and the events that
 // name it as a party. It ends at the first error. A certificate cannot show that nothing was left out, so at least three
-// validators vouch that each stretch holds nothing more.
+// validators vouch that each stretch holds nothing more. Unless it follows, it waits for a stretch until the context's deadline,
+// or else for DefaultPatience.
 func (c *Client) History(ctx context.Context, signer Signer, ledger string, span Range) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		h := &history{client: c, signer: signer, ledger: ledger, Range: span, anywhere: span.From == Cursor{}}
@@ -116,7 +117,8 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 	if h.From.Height > present {
 		return h.foreign(fmt.Sprintf("it is ahead of the ledger, which is at height %d", present))
 	}
-	for furthest, progressAt := h.From, time.Now(); h.Follow || h.From.Height < present || h.From.Mark != ""; {
+	var trouble error
+	for furthest, wait := h.From, h.client.patience(ctx); h.Follow || h.From.Height < present || h.From.Mark != ""; {
 		began, from := time.Now(), h.place
 		entries, err := h.advance(ctx, present)
 		for _, entry := range entries {
@@ -135,18 +137,21 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 				}
 			}
 			if h.From.Compare(furthest) > 0 {
-				furthest, progressAt = h.From, time.Now()
+				furthest, wait, trouble = h.From, h.client.patience(ctx), nil
 			}
 		case errors.Is(err, ErrRejected):
 			return err
 		case h.client.ctx.Err() != nil:
 			return refused(contract.Unavailable, h.ledger, errClosed)
 		case errors.Is(err, errAskAgain):
-		case !h.Follow && time.Since(progressAt) > DefaultPatience:
+		case !h.Follow && ctx.Err() == nil && !wait.lasts(time.Now()):
 			return cmp.Or(err, error(refused(contract.Unavailable, h.ledger, errNoAnswer)))
 		default:
-			if err := h.pause(ctx, pagePause, err); err != nil {
-				return err
+			if ctx.Err() == nil { // Being stopped says less than the round before did.
+				trouble = err
+			}
+			if h.pause(ctx, pagePause, err) != nil {
+				return h.stopped(ctx, trouble)
 			}
 		}
 	}
@@ -194,8 +199,17 @@ func (h *history) pause(ctx context.Context, length time.Duration, trouble error
 	case <-time.After(length):
 		return nil
 	case <-ctx.Done():
-		return refused(contract.Unavailable, h.ledger, context.Cause(ctx))
+		return h.stopped(ctx, nil)
 	}
+}
+
+// stopped is the error for a context that has ended, with what held the reader up, if anything.
+func (h *history) stopped(ctx context.Context, trouble error) error {
+	cause := context.Cause(ctx)
+	if failure, ok := errors.AsType[*Error](trouble); ok {
+		cause = fmt.Errorf("%w; %s", cause, failure.Reason)
+	}
+	return refused(contract.Unavailable, h.ledger, cause)
 }
 
 // page is one validator's account of a stretch that begins at From.

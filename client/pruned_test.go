@@ -3,7 +3,10 @@ package client_test
 import (
 	"context"
 	"errors"
+	"iter"
+	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -36,7 +39,7 @@ func (p partial) History(
 	return p.ValidatorServiceHandler.History(ctx, req)
 }
 
-// A reader gives up after ten seconds without progress, so this runs on a clock of its own.
+// A reader gives up when its time is over, so this runs on a clock of its own.
 func TestHistoryThatThreeValidatorsKeepIsWaitedFor(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, waitForHistoryThatThreeKeep)
@@ -77,6 +80,40 @@ func waitForHistoryThatThreeKeep(t *testing.T) {
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}
+	}
+}
+
+func firstError[T any](items iter.Seq2[T, error]) error {
+	for _, err := range items {
+		return err
+	}
+	return errors.New("there is nothing")
+}
+
+func TestHistoryWaitsForAsLongAsItsContextAllows(t *testing.T) {
+	t.Parallel()
+	const outage = 3 * client.DefaultPatience
+	for limit, outlasts := range map[time.Duration]bool{0: false, outage / 2: false, 2 * outage: true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScriptOn(t, listenInMemory)
+			must(s.client().Do(patient(t), pay("a", alice)))
+			for _, d := range s.doors {
+				role := partial{ValidatorServiceHandler: d.server, failures: new(atomic.Int64)}
+				role.failures.Store(math.MaxInt64)
+				d.become(role)
+				time.AfterFunc(outage, func() { role.failures.Store(0) })
+			}
+			ctx, cancel := t.Context(), func() {}
+			if limit > 0 {
+				ctx, cancel = context.WithTimeout(ctx, limit)
+			}
+			defer cancel()
+			err := firstError(s.client().History(ctx, alice, "cash", client.Range{}))
+			gaveUp := errors.Is(err, client.ErrRefused) && strings.Contains(err.Error(), "down")
+			if outlasts && err != nil || !outlasts && !gaveUp {
+				t.Errorf("with a limit of %v: %v", limit, err)
+			}
+		})
 	}
 }
 

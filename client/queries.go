@@ -37,7 +37,7 @@ type question struct {
 	alone  *wire.Query
 	signer Signer
 	public string
-	until  time.Time
+	wait   patience
 	// retryAt is when it is asked again, after the ledger has said that it is overloaded, or that its query has expired.
 	retryAt time.Time
 	// done gets the answer, and the question's place among its values or its outcomes.
@@ -56,9 +56,9 @@ type inquiry struct {
 	errand  *courier.Errand
 	// signedAt is zero for a decree, which the client cannot sign again.
 	signedAt time.Time
-	// arrivingAt is when more of its answer last seemed to arrive.
-	arrivingAt time.Time
-	questions  []*question
+	// arrival began when more of its answer last seemed to arrive.
+	arrival   patience
+	questions []*question
 }
 
 // queries gathers one ledger's questions into signed queries, by signer.
@@ -220,7 +220,7 @@ func (in *inquiry) postpone(now time.Time, refusal *Error) {
 	pause := max(refusal.RetryAfter, backoffFirst)
 	retryAt := now.Add(pause + mathrand.N(pause))
 	for _, q := range in.questions {
-		if q.retryAt = retryAt; retryAt.Before(q.until) {
+		if q.retryAt = retryAt; q.wait.lasts(retryAt) {
 			in.queries.resting = append(in.queries.resting, q)
 		} else {
 			q.fail(refusal)
@@ -245,16 +245,16 @@ func (qs *queries) sweep(now time.Time) {
 	for _, in := range qs.inquiries {
 		// A large answer on a slow link may take longer than a question has. A context's deadline still ends its own wait.
 		if in.errand.Arriving(now) && awaited(in.questions, now.Add(-in.errand.LongestDownload())) {
-			in.arrivingAt = now
+			in.arrival = qs.route.patientFor(arrivalStall)
 		}
-		if !awaited(in.questions, now) && now.Sub(in.arrivingAt) > arrivalStall {
+		if !awaited(in.questions, now) && !in.arrival.lasts(now) {
 			in.abandon(errNoAnswer)
 		}
 	}
 }
 
 func awaited(questions []*question, now time.Time) bool {
-	return slices.ContainsFunc(questions, func(q *question) bool { return now.Before(q.until) })
+	return slices.ContainsFunc(questions, func(q *question) bool { return q.wait.lasts(now) })
 }
 
 func (qs *queries) close() {

@@ -19,7 +19,7 @@ import (
 // nil if there is no such key. Reads are ordered and certified, so they are fresh; those made close together travel as
 // one query. With no answer within DefaultPatience, the read is refused as unavailable.
 func (c *Client) GoRead(signer Signer, key string, done func(value json.RawMessage, err error)) {
-	c.read(signer, key, time.Now().Add(DefaultPatience), func(_ receipt.Statement, value json.RawMessage, err error) {
+	c.read(signer, key, c.patientFor(DefaultPatience), func(_ receipt.Statement, value json.RawMessage, err error) {
 		done(value, err)
 	})
 }
@@ -36,11 +36,11 @@ func (c *Client) Read(ctx context.Context, signer Signer, keys ...string) (texts
 
 // ReadValues is Read with the place in its ledger's history at which each value was read.
 func (c *Client) ReadValues(ctx context.Context, signer Signer, keys ...string) ([]Value, error) {
-	futures, until := make([]*future[Value], len(keys)), deadline(ctx)
+	futures, wait := make([]*future[Value], len(keys)), c.patience(ctx)
 	for i, key := range keys {
 		ledger, _, _ := strings.Cut(key, "/")
 		futures[i] = newFuture[Value](c, ledger)
-		c.read(signer, key, until, func(answer receipt.Statement, text json.RawMessage, err error) {
+		c.read(signer, key, wait, func(answer receipt.Statement, text json.RawMessage, err error) {
 			value := Value{Key: key, JSON: text}
 			if err == nil {
 				value.At = momentAfter(answer)
@@ -58,13 +58,6 @@ func (c *Client) ReadValues(ctx context.Context, signer Signer, keys ...string) 
 	return values, nil
 }
 
-func deadline(ctx context.Context) time.Time {
-	if at, ok := ctx.Deadline(); ok {
-		return at
-	}
-	return time.Now().Add(DefaultPatience)
-}
-
 func splitKey(key string) (ledger, rest string, _ error) {
 	ledger, rest, _ = strings.Cut(key, "/")
 	if err := request.CheckKey(rest); err != nil {
@@ -73,13 +66,13 @@ func splitKey(key string) (ledger, rest string, _ error) {
 	return ledger, rest, nil
 }
 
-func (c *Client) read(signer Signer, key string, until time.Time, done func(receipt.Statement, json.RawMessage, error)) {
+func (c *Client) read(signer Signer, key string, wait patience, done func(receipt.Statement, json.RawMessage, error)) {
 	ledger, rest, err := splitKey(key)
 	if err != nil {
 		done(receipt.Statement{}, nil, err)
 		return
 	}
-	c.ask(ledger, signer, &question{key: rest, until: until, done: func(answer receipt.Statement, n int, err error) {
+	c.ask(ledger, signer, &question{key: rest, wait: wait, done: func(answer receipt.Statement, n int, err error) {
 		if err != nil {
 			done(answer, nil, err)
 			return
@@ -133,7 +126,7 @@ func (c *Client) Statuses(ctx context.Context, signer Signer, ledger, submitter 
 func (c *Client) query(ctx context.Context, ledger string, signer Signer, alone *wire.Query) (receipt.Statement, error) {
 	result := newFuture[receipt.Statement](c, ledger)
 	done := func(answer receipt.Statement, _ int, err error) { result.resolve(answer, err) }
-	c.ask(ledger, signer, &question{alone: alone, until: deadline(ctx), done: done})
+	c.ask(ledger, signer, &question{alone: alone, wait: c.patience(ctx), done: done})
 	return result.wait(ctx)
 }
 
@@ -160,7 +153,7 @@ func (c *Client) Enact(ctx context.Context, decree []byte) error {
 		return rejected(contract.Invalid, "", err)
 	}
 	result := newFuture[struct{}](c, parsed.Ledger)
-	q := &question{until: deadline(ctx), done: func(_ receipt.Statement, _ int, err error) { result.resolve(struct{}{}, err) }}
+	q := &question{wait: c.patience(ctx), done: func(_ receipt.Statement, _ int, err error) { result.resolve(struct{}{}, err) }}
 	item := &wire.Item{Signed: &wire.Item_Decree{Decree: decree}}
 	send := func(r *route, now time.Time) { r.queries.send(now, parsed.Digest, item, []*question{q}) }
 	if err := c.post(parsed.Ledger, send); err != nil {

@@ -86,12 +86,12 @@ type source[T any] func(context.Context, *Validator, *wire.SignedPermit) (T, err
 
 // consult returns the first good answer. It goes on through outages, for as long as a read would.
 func consult[T any](ctx context.Context, s *sources, method string, ask source[T]) (_ T, err error) {
-	for until := deadline(ctx); ; {
+	for wait := s.client.patience(ctx); ; {
 		answer, failure := consultEach(ctx, s, method, ask)
 		if failure == nil || ctx.Err() == nil || err == nil { // Being stopped says less than the round before did.
 			err = failure
 		}
-		if err == nil || errors.Is(err, ErrRejected) || time.Now().After(until) || s.headIsStale() {
+		if err == nil || errors.Is(err, ErrRejected) || !wait.lasts(time.Now()) || s.headIsStale() {
 			return answer, err
 		}
 		s.client.discover(ctx, s.ledger)
@@ -133,7 +133,7 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 	pruned := map[string]uint64{}
 	var denied []error
 	trouble := error(refused(contract.Unavailable, s.ledger, errNoAnswer))
-	began, askedAt, arriving := time.Now(), time.Now(), false
+	began, askedAt, arriving := s.client.watchFromNow(), time.Now(), false
 	for heard := 0; heard < len(validators); {
 		if asked < len(validators) && !arriving {
 			go func(v *Validator) {
@@ -172,7 +172,8 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 	switch {
 	case len(denied) >= witnesses && !s.client.now.stale(signedAt):
 		return none, denied[0]
-	case len(pruned) >= limits.Quorum && ctx.Err() == nil:
+	case len(pruned) >= limits.Quorum && ctx.Err() == nil && !s.client.vigil.stoodStillSince(began):
+		// A standstill may have cost it the answer of one that has kept the history.
 		return none, rejected(CodePruned, s.ledger, prunedError{s.keptFrom(pruned)})
 	}
 	return none, trouble

@@ -293,7 +293,7 @@ export class Client {
 
   /** The work's signal ends with the user's, with the timeout, or when the client is closed. */
   async #within<T>(options: WaitOptions, work: (signal: AbortSignal) => Promise<T>): Promise<T> {
-    const wait = beginWait(options.signal, options.timeoutMs ?? defaultTimeoutMs);
+    const wait = beginWait(options.signal, options.timeoutMs ?? defaultTimeoutMs, options.timeoutMs === undefined);
     this.#waits.add(wait);
     try {
       return await work(wait.signal);

@@ -14,7 +14,7 @@ import { agree, type Ending } from "./marks.js";
 import { signPermit } from "./permit.js";
 import { ask, type Asker } from "./query.js";
 import { CalltreeError, type Statement } from "./results.js";
-import { staleness, within } from "./wait.js";
+import { patience, staleness, within } from "./wait.js";
 
 const pageWaitMs = 5000;
 /** How long more pages are awaited once there are enough, in case a liar's is short. */
@@ -95,7 +95,7 @@ export class History {
       if (heightOf(this.#place) > present) throw this.#foreign(`it is ahead of the ledger, which is at height ${present}`);
       const unchecked = () => this.#marked === this.#foothold && this.#marked[1].length > 0;
       const goesOn = () => height === undefined || heightOf(this.#place) < height || unchecked();
-      for (let furthest = this.#place, progressAt = performance.now(); goesOn();) {
+      for (let furthest = this.#place, exhausted = patience(patienceMs); goesOn();) {
         if (signal.aborted) throw unavailable(describe(signal.reason));
         const from = this.#marked;
         const began = performance.now();
@@ -106,11 +106,11 @@ export class History {
             yield* this.#listen(round.pages.map(({ validator }) => validator));
             await sleep(Math.max(0, began + followGapMs - performance.now()));
           }
-          if (this.#place > furthest) [furthest, progressAt] = [this.#place, performance.now()];
+          if (this.#place > furthest) [furthest, exhausted] = [this.#place, patience(patienceMs)];
           continue;
         }
         if (round.again) continue;
-        if (height !== undefined && performance.now() - progressAt > patienceMs) {
+        if (height !== undefined && exhausted()) {
           throw unavailable(round.trouble ?? "the ledger has not answered");
         }
         if (round.trouble) courier.discovery.prompt();

@@ -11,7 +11,7 @@ import * as limits from "./limits.js";
 import { signPermit } from "./permit.js";
 import type { Asker } from "./query.js";
 import { CalltreeError } from "./results.js";
-import { beginWait, staleness } from "./wait.js";
+import { beginWait, lastWoke, patience, staleness } from "./wait.js";
 
 /** How long one validator is waited for before another is asked as well. */
 export const hedgeMs = 1000;
@@ -72,12 +72,12 @@ export class Sources {
 
   /** Returns the first good answer. It goes on through outages, for as long as a call's refusals are retried. */
   async consult<Reply, T>(source: Source<Reply, T>): Promise<T> {
-    for (const until = performance.now() + patienceMs; ;) {
+    for (const exhausted = patience(patienceMs); ;) {
       try {
         return await this.#consultEach(source);
       } catch (error) {
         const passing = error instanceof CalltreeError && error.code === "unavailable";
-        if (!passing || this.asker.signal.aborted || performance.now() > until) throw error;
+        if (!passing || this.asker.signal.aborted || exhausted()) throw error;
       }
       this.asker.courier.discovery.prompt();
       await sleep(pauseMs);
@@ -161,7 +161,8 @@ export class Sources {
     }
     const denial = denials.at(limits.witnesses - 1);
     if (denial !== undefined && !stale()) throw new CalltreeError("rejected", "unauthorized", denial, { ledger });
-    const oldest = this.#keptFrom(pruned);
+    // A standstill may have cost it the answer of one that has kept the history.
+    const oldest = lastWoke() > began ? undefined : this.#keptFrom(pruned);
     if (oldest !== undefined && !this.asker.signal.aborted) throw new Pruned(oldest, ledger);
     throw new CalltreeError("refused", "unavailable", trouble, { ledger });
   }

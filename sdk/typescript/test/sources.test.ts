@@ -28,3 +28,20 @@ test("a statement is sent to the longest history that any validator keeps, and a
   }
   assert.deepEqual(starts, [1n, 2n, 3n, 20n]);
 });
+
+test("history is not called pruned because a standstill cost the answer of the one validator that keeps it", async (t) => {
+  const courier = { trust: foundingTrust(), ledger: "cash", discovery: { prompt: () => undefined } } as unknown as Courier;
+  const sources = new Sources({ courier, signer: seededSigner("alice"), signal: t.signal });
+  t.after(() => sources.close());
+  let asked = 0;
+  const fetch = () => {
+    if (++asked !== 7) return Promise.resolve(asked > 7);
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 3500);
+    return Promise.reject(new Error("the connection was lost"));
+  };
+  const check = (kept: boolean) => {
+    if (!kept) throw new Pruned(20n, "cash");
+    return kept;
+  };
+  assert.ok(await sources.consult({ method: "Postings", fetch, check }));
+});
