@@ -4,10 +4,6 @@ import (
 	"fmt"
 	"math"
 	"testing"
-
-	"harbourline.example/calltree/internal/testing/knownbug"
-	"harbourline.example/calltree/internal/testing/testbed"
-	"harbourline.example/calltree/wire"
 )
 
 // Each tree has a slow branch on c. While that is under way, another tree changes a balance that the first is short on.
@@ -48,40 +44,4 @@ func TestAShortBranchIsJudgedAgainBeforeItsTreeIsRejected(t *testing.T) {
 			w.wantIdle()
 		}
 	}
-}
-
-// creditBehindDebits has debits take turns at a lock that a younger credit needs, while each waits for that credit.
-func creditBehindDebits(t *testing.T, debits int) *world {
-	w := newWorld(t, "b f 0", nil)
-	var spends []*wire.Call
-	for n := range debits {
-		spend := w.patient(fmt.Sprint("spend", n), "a", "update order call c [ ] call b [ add f -10 ]")
-		spends = append(spends, spend)
-	}
-	w.cut["a>c"] = true
-	w.submit(spends...)
-	w.submit(w.fresh("fund", "a", "call b [ add f 100 ] update order"))
-	w.settle()
-	w.heal()
-	for range 300 {
-		w.pass(50)
-		for _, spend := range spends {
-			if last := w.outcomes[spend.Id]; last.GetStatus() == wire.Status_STATUS_REFUSED {
-				w.block(w.ledger("a"), &wire.Payload{Calls: [][]byte{testbed.SignCall(spend, last.Attempt+1)}})
-			}
-		}
-	}
-	return w
-}
-
-func TestDebitsThatWaitForACreditDoNotStarveIt(t *testing.T) {
-	creditBehindDebits(t, 2).wantCommitted("fund", "spend0", "spend1")
-}
-
-func TestManyDebitsThatWaitForACreditDoNotUseUpItsDeadline(t *testing.T) {
-	var verdict error
-	if w := creditBehindDebits(t, 6); !w.committed("fund") {
-		verdict = fmt.Errorf("the credit ended as %s", w.outcomes["fund"].GetFault().GetCode())
-	}
-	knownbug.Expect(t, verdict, "the credit ended as deadline")
 }

@@ -81,9 +81,10 @@ func (l *Ledger) checkTimers(p *presence) {
 // reviewSome reviews as many waiting trees as a budget covers. The oldest come first for half of it, and the rest goes to a
 // run that begins at random, so that none is passed over for good.
 func (l *Ledger) reviewSome(waiting []*hold.Owner) {
+	pressed := &hold.Group{Has: l.pressedForTime}
 	review := func(trees []*hold.Owner) (left []*hold.Owner) {
 		for end := l.spent() + l.meter.budget/2; len(trees) > 0 && l.spent() <= end; trees = trees[1:] {
-			l.reviewWaits(trees[0])
+			l.reviewWaits(trees[0], pressed)
 		}
 		return trees
 	}
@@ -167,7 +168,7 @@ func (l *Ledger) timeOut(p *presence) {
 }
 
 // reviewWaits also has a dry run look again, since nothing else wakes it.
-func (l *Ledger) reviewWaits(owner *hold.Owner) {
+func (l *Ledger) reviewWaits(owner *hold.Owner, pressed *hold.Group) {
 	if owner.Private {
 		for _, waiter := range owner.Waiters() {
 			l.wake(l.segmentOf(waiter))
@@ -175,7 +176,7 @@ func (l *Ledger) reviewWaits(owner *hold.Owner) {
 		l.holds.Cancel(owner)
 	}
 	for _, waiter := range slices.Clone(owner.Waiters()) {
-		if fault := l.reviewWait(waiter); fault != nil {
+		if fault := l.reviewWait(waiter, pressed); fault != nil {
 			l.failSegment(l.segmentOf(waiter), fault)
 			return
 		}
@@ -184,17 +185,17 @@ func (l *Ledger) reviewWaits(owner *hold.Owner) {
 
 // reviewWait wounds the younger trees that have kept a waiter too long, or returns why it should wait no longer.
 // Nothing waits behind a tree whose root is suspected, since one waiting writer would then block every reader.
-func (l *Ledger) reviewWait(waiter *hold.Waiter) *wire.Fault {
+func (l *Ledger) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Fault {
 	if l.holds.Recheck(waiter) {
 		return nil
 	}
-	waited := l.clock.ActiveMs - waiter.SinceMs
 	if waiter.ForFunds {
-		if waited > limits.FundsWaitMs {
+		if l.fundsWaitIsOver(waiter, pressed) {
 			return l.fault(contract.Conflict, reason.FundsDepend, waiter.Key())
 		}
 		return nil
 	}
+	waited := l.clock.ActiveMs - waiter.SinceMs
 	for _, blocker := range l.holds.Blockers(waiter) {
 		if root := l.streams[blocker.Root]; root != nil && root.absent() {
 			fault := l.unavailable(root)

@@ -103,15 +103,20 @@ func (h *Hold) reserve(net, low, high int64) {
 	h.net, h.low, h.high = net, low, high
 }
 
-// covers judges a change by the least and the most that the tree could find in the balance. Its own changes are certain.
-func (e *entry) covers(own *Hold, amount int64) Verdict {
+// bounds returns the least and the most that a tree could find in the balance. Its own changes are certain.
+func (e *entry) bounds(own *Hold) (least, most int64) {
 	base := e.base(own).Amount()
-	least, most := base+e.low, base+e.high
+	least, most = base+e.low, base+e.high
 	if own != nil {
 		least += own.net - own.low
 		most += own.net - own.high
 	}
-	switch {
+	return least, most
+}
+
+// covers judges a change by those bounds.
+func (e *entry) covers(own *Hold, amount int64) Verdict {
+	switch least, most := e.bounds(own); {
 	case most < least: // Only a dry run's credits, which others do not count, can overflow the sum.
 		return Uncertain
 	case amount < 0 && most+amount < 0:

@@ -1,0 +1,36 @@
+package ledger
+
+import (
+	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/protocol/limits"
+)
+
+// A wait for funds is outside wound-wait. The tree that it waits for may be younger, and may need a lock that the waiter has.
+// No ledger can see that cycle, so time breaks it: the waiter is refused, and its retry queues behind the trees that have begun.
+//
+// The waiter must be refused before its own deadline, or it would keep its age. And any number of waiters may be ahead in the
+// queue for that lock, so their waits must not add up to the other tree's deadline. Each of the two therefore gives such waits
+// no more than half of the time that it has.
+
+// fundsWaitIsOver is for a waiter that can still be neither granted nor rejected.
+func (l *Ledger) fundsWaitIsOver(waiter *hold.Waiter, pressed *hold.Group) bool {
+	waited := l.clock.ActiveMs - waiter.SinceMs
+	if waited > limits.FundsWaitMs || l.format() < 4 {
+		return waited > limits.FundsWaitMs
+	}
+	p := l.presenceOf(waiter.Owner.Root, waiter.Owner.Serial)
+	left := l.leftMs(p)
+	if !p.isRoot() {
+		left -= p.forest.root.RoundTripMs
+	}
+	return waited > left || l.holds.NeedsOneOf(waiter, pressed)
+}
+
+// pressedForTime reports whether a tree has used half of the time with which it came here, and may yet commit in the rest.
+func (l *Ledger) pressedForTime(owner *hold.Owner) bool {
+	p := l.presenceOf(owner.Root, owner.Serial)
+	left := l.leftMs(p)
+	return left > 0 && l.clock.ActiveMs-p.JoinedMs > left && (p.isRoot() || !p.forest.root.absent())
+}
+
+func (l *Ledger) leftMs(p *presence) int64 { return allowedMs(p.Tree) - int64(l.elapsedMs(p)) }

@@ -1,0 +1,103 @@
+package ledger_test
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+// passRetrying lets time pass, and sends each of the calls again as soon as it is refused.
+func (w *world) passRetrying(ms int64, calls []*wire.Call) {
+	sent := map[string]uint32{}
+	for range ms / 50 {
+		w.pass(50)
+		for _, call := range calls {
+			if last := w.outcomes[call.Id]; last.GetStatus() == wire.Status_STATUS_REFUSED && last.Attempt >= sent[call.Id] {
+				sent[call.Id] = last.Attempt + 1
+				w.block(w.ledger("a"), &wire.Payload{Calls: [][]byte{testbed.SignCall(call, last.Attempt+1)}})
+			}
+		}
+	}
+}
+
+// The older calls take turns at a lock that the younger one needs, while each waits for the younger one's change to a balance.
+// That one is sent only once.
+func TestDebitsThatWaitForACreditDoNotStarveIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		waiters              int
+		spend, fund          string
+		spendersMs, funderMs uint32
+	}{
+		"two":                      {2, "call b [ add f -10 ]", "call b [ add f 1000 ]", limits.DeadlineMs, 0},
+		"six":                      {6, "call b [ add f -10 ]", "call b [ add f 1000 ]", limits.DeadlineMs, 0},
+		"twenty":                   {20, "call b [ add f -10 ]", "call b [ add f 1000 ]", 0, 0},
+		"short deadlines":          {2, "call b [ add f -10 ]", "call b [ add f 1000 ]", 1500, 0},
+		"a short one for a credit": {2, "call b [ add f -10 ]", "call b [ add f 1000 ]", 0, 1500},
+		"on the root":              {6, "add f -10", "add f 1000", 0, 0},
+		"credits that need room":   {6, "call b [ add full 10 ]", "call b [ add full -1000 ]", 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, fmt.Sprintf("a f 0\nb f 0\nb full %d", math.MaxInt64), nil)
+			w.restarts = c.waiters < 10
+			var spends []*wire.Call
+			for n := range c.waiters {
+				spends = append(spends, w.fresh(fmt.Sprint("spend", n), "a", "update order call c [ ] "+c.spend))
+				spends[n].DeadlineMs = c.spendersMs
+			}
+			fund := w.fresh("fund", "a", c.fund+" update order")
+			fund.DeadlineMs = c.funderMs
+			w.cut["a>c"] = true
+			w.submit(spends[0])
+			w.pass(700) // The waiters must not all reach their deadlines together.
+			w.submit(spends[1:]...)
+			w.submit(fund)
+			w.settle()
+			clear(w.cut)
+			w.passRetrying(12_000, spends)
+			w.wantCommitted("fund")
+			for _, spend := range spends {
+				w.wantCommitted(spend.Id)
+			}
+		})
+	}
+}
+
+// Two credits of 10 stay undecided, since each of their calls to c takes a second. The later one begins just before the debit.
+func TestADebitWaitsItsWholeTimeUnlessItNeedsATreeThatIsShortOfTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		debit, afterSeconds int
+		waits               bool
+	}{
+		"both credits have time":    {15, 1, true},
+		"one has used half":         {15, 6, false},
+		"the other would be enough": {10, 6, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, "b f 0", nil)
+			w.restarts, w.cut["a>c"] = true, true
+			credit := "call b [ add f 10 ]" + strings.Repeat(" call c [ ]", 20)
+			w.submit(w.fresh("earlier", "a", credit))
+			for range c.afterSeconds {
+				w.pass(1000)
+				w.deliver(w.ledger("a"), w.ledger("c"))
+			}
+			w.submit(w.fresh("later", "a", credit))
+			w.submit(w.fresh("debit", "a", fmt.Sprintf("call b [ add f -%d ]", c.debit)))
+			for range 3 {
+				w.pass(1000)
+				w.deliver(w.ledger("a"), w.ledger("c"))
+			}
+			got := w.outcomes["debit"]
+			waited := got.GetDecidedMs() - got.GetStartedMs()
+			if got.GetFault().GetCause() != string(reason.FundsDepend) || (waited >= limits.FundsWaitMs) != c.waits {
+				t.Errorf("after %d ms: %v", waited, got)
+			}
+		})
+	}
+}
