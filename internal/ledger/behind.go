@@ -26,9 +26,15 @@ func (l *Ledger) behind(p *peer) bool {
 	return l.format() >= 4 && l.clock.Horizon > l.clock.TimeMs-p.LagMs+limits.StampSlackMs+longestWaitMs
 }
 
+// lagIsStale reports whether a lag that could refuse trees must be measured again, since the clocks may have been put right.
+// Each block of an idle ledger adds StallMs to its active time, so that one asks in every block.
+func (l *Ledger) lagIsStale(p *peer) bool {
+	return l.format() >= 4 && p.LagMs > longestWaitMs && !p.Expelled && l.clock.ActiveMs-p.HeardMs >= limits.StallMs
+}
+
 // leftBehind is why a tree is refused that needs such a peer. The probe will show whether its clocks have been put right.
 func (l *Ledger) leftBehind(p *peer) *wire.Fault {
-	p.Probe(l.clock.ActiveMs)
+	p.ProbeAgain(l.clock.ActiveMs)
 	fault := l.fault(contract.Deadline, reason.ClocksDiffer, l.name, p.Peer())
 	fault.RetryAfterMs = limits.RetryAfterMs
 	return fault

@@ -213,3 +213,20 @@ func TestWhateverMayDependOnALapseIsStamped(t *testing.T) {
 		}
 	}
 }
+
+// The clocks of b are put right after the last deal with it, and before a lets a lease lapse.
+func TestALagThatHasEndedRefusesNoDeal(t *testing.T) {
+	w := newWorld(t, "a x \"old\"", nil)
+	w.skew["b"], w.restarts = -20_000, true
+	w.submit(w.fresh("earlier", "a", "call b [ ]"))
+	w.settle()
+	w.submit(w.fresh("lease", "c", "call a [ get x ]"))
+	w.deliver(w.ledger("c"), w.ledger("a"))
+	w.stalled = w.ledger("c")
+	w.pass(9000)
+	w.skew["b"] = 0
+	w.pass(4000)
+	w.submit(w.fresh("deal", "a", "call b [ put k new ]"))
+	w.settle()
+	w.wantCommitted("deal")
+}

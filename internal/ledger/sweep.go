@@ -122,7 +122,7 @@ func (l *Ledger) watchPeers() {
 	now := l.clock.ActiveMs
 	doubt := slices.ContainsFunc(l.peers, func(p *peer) bool { return !p.Suspected && p.Late(now) })
 	for _, other := range l.peers {
-		if other.Interest > 0 || doubt && other.Used() {
+		if other.Interest > 0 || doubt && other.Used() || l.lagIsStale(other) {
 			other.Probe(now)
 		}
 		if other.Watch(l.format(), now) {

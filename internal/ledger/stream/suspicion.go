@@ -98,7 +98,14 @@ func (s *Stream) Ask() {
 
 // Probe asks for an acknowledgement, unless one is owed or has just come.
 func (s *Stream) Probe(activeMs int64) {
-	if s.quiet(activeMs) && !s.Jammed() {
+	if s.quiet(activeMs) {
+		s.ProbeAgain(activeMs)
+	}
+}
+
+// ProbeAgain asks for an acknowledgement even if one has just come.
+func (s *Stream) ProbeAgain(activeMs int64) {
+	if s.Silence(activeMs) < 0 && !s.Jammed() {
 		s.Ask()
 	}
 }
