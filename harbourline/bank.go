@@ -71,7 +71,7 @@ func (v version) finance(ctx contract.Context, deal Financing) (Financed, error)
 	}
 	requireTrade(ctx, deal.Seller, deal.Buyer, deal.Price)
 	unpaid := deal.Price - deal.Advance
-	if v.paysFirst(deal.Price) {
+	if v > 1 { // The buyer pays before the insurer's capacity is tried. See paysFirst.
 		balances.Debit(ctx, balanceKey(deal.Buyer, USD), unpaid)
 		unpaid = 0
 	}
@@ -178,7 +178,7 @@ func (v version) pay(ctx contract.Context, s settlement) conversion {
 	converting, quoted := routed(deskConvert, ctx.Ledger(), s.Route), false
 	switch {
 	case s.Currency == USD:
-	case v.paysFirst(s.Due):
+	case v.paysFirst(s.Due), v > 1 && !looksAffordable(ctx, s):
 		paid, quoted = routed(deskQuote, ctx.Ledger(), s.Route).Call(ctx, wanted), true
 	default:
 		paid = converting.Call(ctx, order{exchange: wanted})
@@ -188,6 +188,15 @@ func (v version) pay(ctx contract.Context, s settlement) conversion {
 		converting.Call(ctx, order{exchange: wanted, Paid: paid.Cost})
 	}
 	return paid
+}
+
+// dearest is the most minor units of any currency that a US cent is expected to cost.
+const dearest = 2
+
+// looksAffordable only chooses the order of a payment's steps, so it takes no lock and need not know the rate.
+func looksAffordable(ctx contract.Context, s settlement) bool {
+	balance, _ := peek(ctx, balances, balanceKey(s.Payer, s.Currency))
+	return balance/dearest >= s.Due
 }
 
 type charge struct {

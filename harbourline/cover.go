@@ -7,8 +7,8 @@ const (
 	capacities contract.Balances        = "capacity/"
 	premiums   contract.Balances        = "premiums/"
 
-	coverBind       contract.Remote[binding, underwriting] = "insurance/cover.bind"
-	coverUnderwrite contract.Remote[Policy, underwriting]  = "insurance/cover.underwrite"
+	coverBind       contract.Remote[application, bound]   = "insurance/cover.bind"
+	coverUnderwrite contract.Remote[Policy, underwriting] = "insurance/cover.underwrite"
 )
 
 // Policy is the record insurance/cover/policy/ROOT/SUBMITTER/ID.
@@ -19,12 +19,14 @@ type Policy struct {
 }
 
 func (v version) cover() contract.Program {
-	return contract.Native{
-		Methods: map[string]contract.Handler{
-			"underwrite": contract.Func(v.underwrite, anyRegion(Pool)),
-			"bind":       contract.Func(v.bind, anyRegion(Title)),
-		},
+	methods := map[string]contract.Handler{
+		"underwrite": contract.Func(v.underwrite, anyRegion(Pool)),
+		"bind":       contract.Func(v.bind, anyRegion(Title)),
 	}
+	if v > 1 {
+		methods["bind"] = contract.Func(v.consider, anyRegion(Title))
+	}
+	return contract.Native{Methods: methods}
 }
 
 type underwriting struct {
@@ -52,4 +54,27 @@ func (v version) bind(ctx contract.Context, b binding) (underwriting, error) {
 	insured := insure(ctx, v.deal(ctx, Title), b.Policy)
 	charging := routed(bankCharge, callerLedger(ctx), Route{})
 	return contract.ForwardWith[underwriting](ctx, charging, charge{Payer: b.Payer, Amount: insured.Premium}, insured)
+}
+
+// application is a binding for a sale whose price may not have been paid yet.
+type application struct {
+	binding
+	Unpaid bool `json:"unpaid,omitempty"`
+}
+
+type bound struct {
+	underwriting
+	// Later means that nothing has been done, and that the registry must apply again once the price is paid.
+	Later bool `json:"later,omitempty"`
+}
+
+// consider tries no unpaid sale against a capacity that it might exceed, since the rejection would measure that. See paysFirst.
+func (v version) consider(ctx contract.Context, a application) (bound, error) {
+	if a.Unpaid {
+		if capacity, found := peek(ctx, capacities, a.Insurer); found && capacity < largeAmount {
+			return bound{Later: true}, nil
+		}
+	}
+	insured, err := v.bind(ctx, a.binding)
+	return bound{underwriting: insured}, err
 }

@@ -108,13 +108,18 @@ func (v version) sell(ctx contract.Context, sale Sale) (Sold, error) {
 		return contract.ForwardWith[Sold](ctx, clearance, shipped, uninsured{Version: version})
 	}
 	clearing := clearance.Start(ctx, shipped)
-	if v.paysFirst(sale.Price) {
-		clearing.Wait()
-	}
-	insured := routed(coverBind, ctx.Ledger(), sale.Route).Call(ctx, binding{
+	insurer, cover := routed(coverBind, ctx.Ledger(), sale.Route), binding{
 		Policy: Policy{Cargo: sale.Cargo, Insurer: *sale.Insurer, Value: sale.Price},
 		Payer:  sale.Buyer,
-	})
+	}
+	insured := bound{Later: true}
+	if !v.paysFirst(sale.Price) {
+		insured = insurer.Call(ctx, application{binding: cover, Unpaid: v > 1})
+	}
+	if insured.Later {
+		clearing.Wait()
+		insured = insurer.Call(ctx, application{binding: cover})
+	}
 	cleared := clearing.Wait()
 	return Sold{version, cleared.Duty, cleared.Edition, cleared.Cost, cleared.Tick, insured.Premium}, nil
 }

@@ -1,6 +1,7 @@
 package harbourline_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"math"
@@ -8,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
+	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/contracttest"
 	"harbourline.example/calltree/harbourline"
-	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 func TestAnIDBelongsToOneSubmitterOnOneRoot(t *testing.T) {
@@ -70,19 +71,74 @@ func TestADutyThatNobodyCouldPayIsNotTriedInAFinancing(t *testing.T) {
 	}
 }
 
-func TestASmallDealTellsAPayerWithoutTheMoneyNothing(t *testing.T) {
+// nearlyEmpty has a position and a capacity of half a million dollars, and an account with no money.
+func nearlyEmpty(t *testing.T) *contracttest.Network {
 	network := start(t)
 	network.Call("cash/bank.open_account", with(`{"account":"b:none"}`), "b").MustCommit(nil)
-	remit := func(payer string, amount int) *contracttest.Submission {
-		return network.Call("fx/desk.remit", with(remittance, "b:1", payer, "50000", strconv.Itoa(amount)), "b")
+	network.Call("customs/office.set_tariff", with(`{"country":"NL","bps":0,"embargoed":false}`), "customs").MustCommit(nil)
+	network.Call("title/registry.register_cargo", with(`{"cargo":"c1","owner":"a:0"}`), "customs", "a").MustCommit(nil)
+	network.Call("title/registry.sell", with(sale, "1000001", strconv.Itoa(plenty/20*19)), "b", "a").MustCommit(nil)
+	return network
+}
+
+// measure has that account try an amount on either side of what is left, and says how the rejections differ.
+func measure(network *contracttest.Network, method, args string) error {
+	answer := func(amount int) string {
+		call := network.Call(method, with(args, "b:1", "b:none", "c0", "c1", ":N", ":"+strconv.Itoa(amount)), "b", "a")
+		return call.Code + " in " + call.Method + ": " + call.Reason
 	}
-	remit("b:1", plenty/10*9).MustCommit(nil)
-	remit("b:1", plenty/20).MustCommit(nil)
-	var verdict error
-	if below, above := remit("b:none", plenty/1000), remit("b:none", plenty/12); below.Reason != above.Reason {
-		verdict = fmt.Errorf("the rejections differ: %s; %s", below.Reason, above.Reason)
+	if below, above := answer(plenty/1000), answer(plenty/12); below != above {
+		return fmt.Errorf("the rejections differ: %s; %s", below, above)
 	}
-	knownbug.Expect(t, verdict, "position/USD is too low")
+	return nil
+}
+
+func TestASmallDealTellsAPayerWithoutTheMoneyNothing(t *testing.T) {
+	for method, args := range map[string]json.RawMessage{
+		"fx/desk.remit":       with(remittance, "50000", "N"),
+		"title/registry.sell": with(sale, "1000001", "N", `,"insurer":"ins1"`, ""),
+		"cash/bank.finance":   with(financing, "5000", "N"),
+	} {
+		if err := measure(nearlyEmpty(t), method, string(args)); err != nil {
+			t.Errorf("%s: %v", method, err)
+		}
+	}
+}
+
+// A rejection's tree shows how far each branch got, so what the insurer does before the payment must not depend on the price.
+func TestAnInsurerThatIsNearlyFullWaitsForThePayment(t *testing.T) {
+	for price, code := range map[int]string{plenty / 1000: "", plenty / 12: contract.Insufficient} {
+		network := nearlyEmpty(t)
+		release := network.HoldBack(contracttest.Message{Method: "customs/office.clear"})
+		args := with(sale, "c0", "c1", "1000001", strconv.Itoa(price), "EUR", "USD")
+		call := network.CallWithID("d1", "title/registry.sell", args, "b", "a")
+		if holds := network.Holds(); call.Decided || len(holds) != 1 {
+			t.Errorf("at %d, before the payment: %v, and %v", price, call, holds)
+		}
+		if release(); !call.Decided || call.Code != code {
+			t.Errorf("at %d: %v", price, call)
+		}
+		insured := network.State()["insurance/cover/policy/title/b/d1"] != "" && strings.Contains(string(call.Result), `"premium":3000`)
+		if insured != call.Committed() {
+			t.Errorf("at %d, insured is %t after %v", price, insured, call)
+		}
+	}
+}
+
+// The payer has too little for the bank to be sure of it, but enough.
+func TestADealThatItsPayerCanJustAffordCommits(t *testing.T) {
+	network := start(t)
+	network.Call("cash/bank.open_account", with(`{"account":"b:just"}`), "b").MustCommit(nil)
+	network.Call("cash/bank.transfer", with(`{"payer":"b:1","payee":"b:just","amount":46000,"currency":"EUR"}`), "b").MustCommit(nil)
+	network.Call("fx/desk.remit", with(remittance, "b:1", "b:just"), "b").MustCommit(nil)
+	for key, want := range map[string]int64{
+		"cash/bank/balance/b:just/EUR": 0, "cash/bank/balance/a:0/USD": plenty + 50_000,
+		"fx/desk/position/EUR": plenty + 46_000, "fx/desk/position/USD": plenty - 50_000,
+	} {
+		if got := network.Balance(key); got != want {
+			t.Errorf("%s is %d, and not %d", key, got, want)
+		}
+	}
 }
 
 func TestALargeDealMovesWhatVersion1Did(t *testing.T) {
