@@ -220,6 +220,9 @@ func TestTwoLedgersThatGuessEndOnOneSide(t *testing.T) {
 	u.await("trees of shop are fenced", "health tax").exits(1)
 	u.run("holds tax").says(tree.Serial, "a settlement, since it is fenced")
 	u.try("propose settle tax shop %s commit --out %s/p", tree.Serial, files).exits(1).says("settled as an abort on bank")
+	u.await("SPLIT", "status shop "+tree.ID+" --as bob")
+	u.try(`call shop/shop.sell {"ledgers":[]} --as bob --id %s --json`, tree.ID).exits(6).
+		says(`"dropped_by":["bank"],"unapplied":"the root has not heard from tax`, "abort on bank, and perhaps on tax")
 	guess("ABORT")
 	for _, ledger := range []string{"bank", "tax"} {
 		u.await(fmt.Sprintf(`SPLIT {"dropped_by":%q}`, ledger), "events shop --as bob").exits(8)

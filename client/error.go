@@ -115,11 +115,15 @@ func unknown(code, ledger string, cause error) *Error {
 }
 
 func splitError(droppedBy, unheard []string) *Error {
-	cause := fmt.Errorf("the call committed, but was settled as an abort on %s", strings.Join(droppedBy, ", "))
+	return newError(ErrSplit, CodeSplit, droppedBy[0], errors.New("the call committed, but "+droppedOn(droppedBy, unheard)))
+}
+
+func droppedOn(droppedBy, unheard []string) string {
+	where := "was settled as an abort on " + strings.Join(droppedBy, ", ")
 	if len(unheard) > 0 {
-		cause = fmt.Errorf("%w, and perhaps on %s, from which the root has not heard", cause, strings.Join(unheard, ", "))
+		where += fmt.Sprintf(", and perhaps on %s, from which the root has not heard", strings.Join(unheard, ", "))
 	}
-	return newError(ErrSplit, CodeSplit, droppedBy[0], cause)
+	return where
 }
 
 func faultError(fault *wire.Fault) *Error {

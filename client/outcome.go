@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -106,8 +105,8 @@ func describeStanding(standing *wire.Outcome) string {
 	switch standing.GetStatus() {
 	case wire.Status_STATUS_COMMITTED:
 		if len(standing.DroppedBy) > 0 {
-			const split = "that call is SPLIT: it committed in block %d, but was settled as an abort on %s"
-			return fmt.Sprintf(split, standing.Height, strings.Join(standing.DroppedBy, ", "))
+			where := droppedOn(standing.DroppedBy, standing.Fault.GetDetails())
+			return fmt.Sprintf("that call is SPLIT: it committed in block %d, but %s", standing.Height, where)
 		}
 		return fmt.Sprintf("that call committed in block %d", standing.Height)
 	case wire.Status_STATUS_REJECTED:

@@ -76,6 +76,8 @@ type Standing struct {
 	Outcome   string   `json:"outcome"`
 	Height    uint64   `json:"height,omitempty"`
 	DroppedBy []string `json:"dropped_by,omitempty"`
+	// Unapplied is set while DroppedBy may still grow.
+	Unapplied string `json:"unapplied,omitempty"`
 }
 
 // Segment is one segment of a call's tree.
@@ -120,15 +122,13 @@ func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 		view.Signers, view.Named = nil, outcome.Signers
 	}
 	view.Result, view.Applied, view.DroppedBy = outcome.Result, outcome.Applied, outcome.DroppedBy
-	if unheard := outcome.Unheard(); len(unheard) > 0 {
-		view.Unapplied = "the root has not heard from " + strings.Join(unheard, ", ") + ", which may have dropped it too"
-	}
+	view.Unapplied = unheardOf(outcome)
 	view.Height, view.StartedMs, view.DecidedMs = outcome.Height, outcome.StartedMs, outcome.DecidedMs
 	view.Brief, view.ContractVersion, view.DryRun = outcome.Brief, outcome.ContractVersion, outcome.DryRun
 	if standing := outcome.Standing; standing != nil {
-		view.Standing = &Standing{statusName(standing.Status), standing.Height, standing.DroppedBy}
+		view.Standing = &Standing{Outcome: statusName(standing.Status), Height: standing.Height, DroppedBy: standing.DroppedBy}
 		if len(standing.DroppedBy) > 0 {
-			view.Standing.Outcome = Split
+			view.Standing.Outcome, view.Standing.Unapplied = Split, unheardOf(&client.Outcome{Outcome: standing})
 		}
 	}
 	view.SignedBy, view.Certified = outcome.Statement.SignedBy(), outcome
@@ -141,6 +141,13 @@ func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 		})
 	}
 	return view
+}
+
+func unheardOf(outcome *client.Outcome) string {
+	if unheard := outcome.Unheard(); len(unheard) > 0 {
+		return "the root has not heard from " + strings.Join(unheard, ", ") + ", which may have dropped it too"
+	}
+	return ""
 }
 
 func statusName(status wire.Status) string {

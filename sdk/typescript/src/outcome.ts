@@ -83,9 +83,7 @@ export class CertifiedOutcome implements Outcome {
       outcome: this,
     };
     if (this.status === "split") {
-      const more =
-        this.unheard.length > 0 ? `, and perhaps on ${this.unheard.join(", ")}, from which the root has not heard` : "";
-      const reason = `the call committed, but was settled as an abort on ${this.droppedBy.join(", ")}${more}`;
+      const reason = `the call committed, but ${droppedOn(this)}`;
       return new CalltreeError("split", "split", reason, { ...details, ledger: this.droppedBy[0] });
     }
     if (this.brief && (this.status === "rejected" || this.status === "refused")) {
@@ -125,9 +123,14 @@ export class CertifiedOutcome implements Outcome {
   }
 }
 
+function droppedOn({ droppedBy, unheard }: Outcome): string {
+  const more = unheard.length > 0 ? `, and perhaps on ${unheard.join(", ")}, from which the root has not heard` : "";
+  return `was settled as an abort on ${droppedBy.join(", ")}${more}`;
+}
+
 function describeStanding(standing?: Outcome): string {
   if (!standing) return "that call may have committed, which its submitter can ask";
-  if (standing.status === "split") return `that call is SPLIT: it committed in block ${standing.height}, but not on every ledger`;
+  if (standing.status === "split") return `that call is SPLIT: it committed in block ${standing.height}, but ${droppedOn(standing)}`;
   if (standing.status === "committed") return `that call committed in block ${standing.height}`;
   if (standing.status === "rejected") return `that call was rejected in block ${standing.height}`;
   return "that call may yet commit, unless it has been withdrawn";

@@ -122,3 +122,12 @@ test("a cause is worded from its details, or else shown by its name", () => {
   assert.equal(worded("no_contract", "c", "s", "d", "b"), "ledger c has no contract s, says ledger d, says ledger b");
   assert.equal(worded("constructor", "a", "b"), "constructor: a: b");
 });
+
+test("a reused id is told which ledgers have dropped the call that has it, and which have yet to answer", async (t) => {
+  const standing = { ...commit, droppedBy: ["tax"], fault: { details: ["bank"] } };
+  const clash = { status: Status.REJECTED, attempt: 1, fault: { code: "id_reused", cause: "id_reused" }, standing };
+  await assert.rejects(
+    flyAgainst(() => [clash], t.signal),
+    { code: "id_reused", message: /abort on tax, and perhaps on bank/ },
+  );
+});
