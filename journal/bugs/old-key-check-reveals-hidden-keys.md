@@ -10,4 +10,17 @@
 only by time. Keys carry no format either. Skipping the check in dry runs would make them disagree with real calls, which show the same. Dropping the check would bring back the
 double payment, which is worse. Ledgers that were founded on e5075f8 or later, and contracts that are first deployed in format 4, are not affected.
 
+**Why the ledger cannot fix it.** Take three pasts of one ledger, and then a call with the id `LC1/approved` to a contract that pays each id once.
+
+1. On 93253d6, a tree of another root with that id was paid, and wrote `lc/LC1/approved`.
+2. A tree of that root with the id `LC1` wrote the same key and value, as its approval.
+3. Neither happened.
+
+A participant keeps no ids, so its state after the first two is the same, and it must answer them alike. After the first it must not pay. So it does not pay after the second,
+and hides the key only if it does not pay after the third either. That means refusing every id with a mark on every old contract, which would stop those that are right,
+and which e5075f8 runs. Wording the rejection differently hides nothing, since the caller sees whether the call commits.
+
+The roots do remember the ids, by a hash of each with its submitter. To use that, a ledger would have to ask every ledger about every member, past and present, during the call.
+A ledger that is gone could not answer, and a faulty one could have the invoice paid twice. That was not built.
+
 **Test.** `TestAnIDCannotProbeAKeyThatNoRawIDMade` in `internal/ledger` is expected to fail.
