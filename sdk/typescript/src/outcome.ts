@@ -130,7 +130,8 @@ function droppedOn({ droppedBy, unheard }: Outcome): string {
 
 function describeStanding(standing?: Outcome): string {
   if (!standing) return "that call may have committed, which its submitter can ask";
-  if (standing.status === "split") return `that call is SPLIT: it committed in block ${standing.height}, but ${droppedOn(standing)}`;
+  if (standing.status === "split")
+    return `that call is SPLIT: it committed in block ${standing.height}, but ${droppedOn(standing)}`;
   if (standing.status === "committed") return `that call committed in block ${standing.height}`;
   if (standing.status === "rejected") return `that call was rejected in block ${standing.height}`;
   return "that call may yet commit, unless it has been withdrawn";
