@@ -309,7 +309,7 @@ func (c *batchCount) add(line lineOutcome, err error) {
 	if line.Repeat {
 		c.repeats++
 	}
-	if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == client.CodeTooOld {
+	if line.IsTooOld() {
 		c.tooOld++
 	}
 	if c.byOutcome[line.Outcome.Outcome]++; err != nil && c.firsts[line.Outcome.Outcome] == nil {

@@ -24,6 +24,7 @@ func TestWaysIn(t *testing.T) {
 	testABatchWithFailures(u)
 	testGateway(u)
 	testAPrefixBelongsToOneRun(u)
+	testAContractsCodeIsNotTakenForTheLedgers(u)
 	testAnInterruptedRunEndsItsPrefix(u)
 	testReceiptsAreKept(u)
 	testADryRunProvesNoDeal(u)
@@ -140,6 +141,13 @@ func testABatchWithFailures(u user) {
 	if got := u.balance("west", "bob") - before; got != 5 {
 		u.Errorf("bob got %d", got)
 	}
+}
+
+func testAContractsCodeIsNotTakenForTheLedgers(u user) {
+	file := write(u.T, filepath.Join(u.TempDir(), "f.csv"), "ledger,amount,memo\nwest,5,reject:too_old\n")
+	u.try("batch %s %s --id-prefix stale", file, asAlice).exits(3).says("too_old")
+	u.try("batch %s %s --id-prefix stale", file, asAlice).exits(2).says("which has ended")
+	u.try(`call east/wallet.pay {"ledger":"west","amount":5,"memo":"reject:too_old"} --as alice`).exits(3).omits("To find out")
 }
 
 func testAPrefixBelongsToOneRun(u user) {

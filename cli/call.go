@@ -130,7 +130,7 @@ func (d *delivery) submit(ctx context.Context, s *session, call client.Call) err
 		fmt.Fprintf(s.notes, "The call has committed, but is not known to be applied: %s\n", plain(shown.Unapplied))
 	}
 	switch {
-	case shown.Code == client.CodeTooOld:
+	case shown.IsTooOld():
 		err = fmt.Errorf("%w\nTo find out, look for %s in the ledger's history, with the events command", err, shown.ID)
 	case errors.Is(err, client.ErrUnknown):
 		err = fmt.Errorf("%w\nTo find out, send the same call again under its id, %s. It cannot commit twice", err, shown.ID)

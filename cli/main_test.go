@@ -113,6 +113,9 @@ func wallet(version uint32) contract.Definition {
 		return paid{fee}, nil
 	}
 	receive := func(ctx contract.Context, p payment) (struct{}, error) {
+		if code, ok := strings.CutPrefix(p.Memo, "reject:"); ok {
+			ctx.Reject(code, "as was asked")
+		}
 		if p.Memo != "" {
 			ctx.Reject("unwanted", "no memos, such as %s", p.Memo)
 		}

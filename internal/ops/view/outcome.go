@@ -106,6 +106,9 @@ type Hold struct {
 	Amount int64  `json:"amount,omitempty"`
 }
 
+// IsTooOld reports whether the ledger can never tell if the call ran. A contract may reject with the same code.
+func (o Outcome) IsTooOld() bool { return o.Outcome == Unknown && o.Code == client.CodeTooOld }
+
 // OfOutcome describes what the client returned for a call. The outcome is nil if none was certified.
 func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 	view := Outcome{ID: id, Outcome: Committed}
