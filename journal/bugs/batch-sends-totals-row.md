@@ -15,6 +15,10 @@ had `Total` paid once the sheet was sorted, and any subtotal but the first (`bat
 **Totals of rows that do not stand together.** A model that tested the fixes suspected, and a test confirmed, that `Total USD` and `Total EUR` under interleaved rows were paid.
 So were subtotals above their groups, or with ids. Rows are now also grouped by each cell that they share, and a word for a total beside another column's value is a label.
 
+**Labelled totals with ids.** A model that tested the clients had `Subtotal north`, `Total USD` and `Grand Total` paid from numbered sheets (`batch-pays-labelled-total-with-id`),
+since a row with an id was compared with too few groups. A labelled row is now compared with every run of rows beside it, and with the rows that its label names.
+We first refused every labelled row, but that also refused a column whose values are `total` and `part`.
+
 **Test.** `TestARowOfTotalsIsNotACall` in `internal/ops/batch`.
 
 **What stays open.** We tried refusing every row that is the sum of the others. That refused a payroll of 1000, 2000 and 3000, and a test's payments of 1, 2, 1 and 4.

@@ -212,6 +212,14 @@ func TestARowOfTotalsIsNotACall(t *testing.T) {
 		mixedWithIDs + "e,Total USD,301,USD":                 {6},
 		mixedWithIDs + "e,Dollars,301,USD\nf,Euros,70,EUR":   {6, 7},
 
+		// A row with an id has a label, and is the sum of only some others.
+		"id,payee,amount\na,cy,91\nb,ann,4117\nc,ben,733\nd,Subtotal north,4850":                     {5},
+		"id,payee,amount\na,Subtotal north,4850\nb,ann,4117\nc,ben,733\nd,cy,91":                     {2},
+		"id,payee,amount\na,ann,4117\nb,Grand Total,4117":                                            {3},
+		"id,payee,amount,currency\na,ann,41,USD\nb,ben,7,EUR\nc,Total USD,41,USD\nd,Total EUR,7,EUR": {4, 5},
+		mixedWithIDs + "e,Total USD,301,\nf,Total EUR,70,":                                           {6, 7},
+		"id,payee,period,amount\na,ann,202701,1\nb,Total,202701,7":                                   nil,
+
 		mixed + "ed,300,USD":                                 nil,
 		mixed + "Total Energies,301,USD":                     nil,
 		mixed + "Total Energies,5,USD\nTotal Energies,5,USD": nil,

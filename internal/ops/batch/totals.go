@@ -121,6 +121,8 @@ type columnTally struct {
 	filled, numbers, labels int
 }
 
+func newTally(width int) tally { return tally{columns: make([]columnTally, width)} }
+
 // add counts a row in, or with a sign of -1 out again.
 func (t *tally) add(s summand, sign int) {
 	count := func(counter *int, counts bool) {
@@ -143,14 +145,15 @@ func (t *tally) add(s summand, sign int) {
 func findTotals(rows []summand, width int) (lines []int) {
 	labelBySubject(rows)
 	// run has the rows since the last total.
-	others, run := tally{columns: make([]columnTally, width)}, tally{columns: make([]columnTally, width)}
+	others, run := newTally(width), newTally(width)
 	for _, s := range rows {
 		others.add(s, 1)
 	}
-	for _, s := range rows {
+	sums := findLabelledSums(rows, others)
+	for n, s := range rows {
 		others.add(s, -1)
-		if s.isLabelled(others) || s.isMarkedSum(run) || s.isMarkedSum(others) || s.isBareSum(others, rows) {
-			lines, run = append(lines, s.line), tally{columns: make([]columnTally, width)}
+		if s.hasLabel(others) && !s.named || sums[n] || s.isMarkedSum(run) || s.isMarkedSum(others) || s.isBareSum(others, rows) {
+			lines, run = append(lines, s.line), newTally(width)
 		} else {
 			run.add(s, 1)
 		}
@@ -162,11 +165,11 @@ func findTotals(rows []summand, width int) (lines []int) {
 	return lines
 }
 
-// isLabelled takes no notice of the number, since rows may have been added, deleted or moved after the sum was taken. A word
+// hasLabel is enough for a row with no id, since rows may have been added, deleted or moved after the sum was taken. A word
 // that every row has is no label.
-func (s summand) isLabelled(others tally) bool {
+func (s summand) hasLabel(others tally) bool {
 	for i, p := range s.parts {
-		if p.isLabel && !s.named && others.columns[i].labels < others.rows {
+		if p.isLabel && others.columns[i].labels < others.rows {
 			return true
 		}
 	}
