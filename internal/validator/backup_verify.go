@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/validator/archive"
@@ -119,6 +120,9 @@ func lacksHistory(claim, from, last uint64, replay error) error {
 
 // replayFolder gives a function a replica that has only its state.
 func replayFolder(config Config, dir string, use func(*replica) error) (err error) {
+	if config.Keys.Node == nil { // A leaver has erased its own, and a replay signs nothing.
+		config.Keys.Node = identity.GenerateKey()
+	}
 	n, err := newNode(config)
 	if err != nil {
 		return err
