@@ -160,7 +160,11 @@ type FateResponse struct {
 	// The tree can no longer vote here: its lease has ended by this ledger's time, and its root is expelled or not registered.
 	Closed bool `protobuf:"varint,8,opt,name=closed,proto3" json:"closed,omitempty"`
 	// For a commit, even one that is held up: its proof, if it came with one.
-	CommitProof []byte `protobuf:"bytes,9,opt,name=commit_proof,json=commitProof,proto3" json:"commit_proof,omitempty"` // The rest is only for a tree in doubt whose root this ledger has expelled.
+	CommitProof []byte `protobuf:"bytes,9,opt,name=commit_proof,json=commitProof,proto3" json:"commit_proof,omitempty"`
+	// For a tree that is fenced, or was settled as an abort: the ledgers that have acknowledged a batch from that block or a later
+	// one, and so would stop a restore that lacks it, and the others that exchange batches with this one.
+	Witnesses []string `protobuf:"bytes,18,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Awaited   []string `protobuf:"bytes,19,rep,name=awaited,proto3" json:"awaited,omitempty"` // The rest is only for a tree in doubt whose root this ledger has expelled.
 	// The tree has finished here, so its root may have committed it.
 	Voted bool `protobuf:"varint,2,opt,name=voted,proto3" json:"voted,omitempty"`
 	// It came here before format 3, so another ledger may have applied it and kept no record of that.
@@ -173,6 +177,8 @@ type FateResponse struct {
 	Fenced bool `protobuf:"varint,12,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// The root's commit has come, and waits behind the fence of this tree or of another.
 	CommitHeld bool `protobuf:"varint,17,opt,name=commit_held,json=commitHeld,proto3" json:"commit_held,omitempty"`
+	// The root's commit may be among batches that a fence has held up, and that this ledger has been unable to read so far.
+	Unread bool `protobuf:"varint,20,opt,name=unread,proto3" json:"unread,omitempty"`
 	// If its root has committed it, there is a proof of that. Trees from before format 4 have none.
 	Provable bool `protobuf:"varint,13,opt,name=provable,proto3" json:"provable,omitempty"`
 	// The request's proof is the root's, and counts a vote of this ledger's.
@@ -251,6 +257,20 @@ func (x *FateResponse) GetCommitProof() []byte {
 	return nil
 }
 
+func (x *FateResponse) GetWitnesses() []string {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *FateResponse) GetAwaited() []string {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
 func (x *FateResponse) GetVoted() bool {
 	if x != nil {
 		return x.Voted
@@ -300,6 +320,13 @@ func (x *FateResponse) GetCommitHeld() bool {
 	return false
 }
 
+func (x *FateResponse) GetUnread() bool {
+	if x != nil {
+		return x.Unread
+	}
+	return false
+}
+
 func (x *FateResponse) GetProvable() bool {
 	if x != nil {
 		return x.Provable
@@ -344,13 +371,15 @@ const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x12\n" +
 	"\x04clue\x18\x02 \x01(\fR\x04clue\x12\x1b\n" +
 	"\tlease_end\x18\x03 \x01(\x03R\bleaseEnd\x12!\n" +
-	"\fcommit_proof\x18\x04 \x01(\fR\vcommitProof\"\xec\x03\n" +
+	"\fcommit_proof\x18\x04 \x01(\fR\vcommitProof\"\xbc\x04\n" +
 	"\fFateResponse\x12%\n" +
 	"\x04fate\x18\x01 \x01(\x0e2\x11.calltree.v1.FateR\x04fate\x12\x1b\n" +
 	"\tforgot_ms\x18\x06 \x01(\x03R\bforgotMs\x12\x14\n" +
 	"\x05proof\x18\a \x01(\fR\x05proof\x12\x16\n" +
 	"\x06closed\x18\b \x01(\bR\x06closed\x12!\n" +
-	"\fcommit_proof\x18\t \x01(\fR\vcommitProof\x12\x14\n" +
+	"\fcommit_proof\x18\t \x01(\fR\vcommitProof\x12\x1c\n" +
+	"\twitnesses\x18\x12 \x03(\tR\twitnesses\x12\x18\n" +
+	"\aawaited\x18\x13 \x03(\tR\aawaited\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x1e\n" +
 	"\n" +
 	"unrecorded\x18\x03 \x01(\bR\n" +
@@ -362,7 +391,8 @@ const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\x06lapsed\x18\v \x01(\bR\x06lapsed\x12\x16\n" +
 	"\x06fenced\x18\f \x01(\bR\x06fenced\x12\x1f\n" +
 	"\vcommit_held\x18\x11 \x01(\bR\n" +
-	"commitHeld\x12\x1a\n" +
+	"commitHeld\x12\x16\n" +
+	"\x06unread\x18\x14 \x01(\bR\x06unread\x12\x1a\n" +
 	"\bprovable\x18\r \x01(\bR\bprovable\x12\x16\n" +
 	"\x06proved\x18\x0e \x01(\bR\x06proved\x12\x14\n" +
 	"\x05peers\x18\x05 \x03(\tR\x05peers\x12\x1a\n" +

@@ -19,7 +19,7 @@ func (l *Ledger) deliver(block *Block) {
 		before := from.Received
 		decoded := from.Consume(parcel, l.latestStamp(), fits, func(batch *stream.Inbound) { l.receive(from, parcel, batch) })
 		if from.trees.fences > 0 {
-			decoded += from.Preview(parcel, from.noteHeldCommits)
+			decoded += from.readBehindFence(parcel)
 		}
 		if l.format() >= 3 {
 			l.meter.spent += decoded / bytesPerStep

@@ -127,6 +127,7 @@ func (l *Ledger) executeInputs(block *Block) (started, repeatedBytes int) {
 	for _, decree := range block.Decrees {
 		l.govern(decree)
 	}
+	l.seekWitnesses()
 	l.settle()
 	l.runQueued()
 	l.report()

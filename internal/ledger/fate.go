@@ -123,10 +123,10 @@ func (l *Ledger) compareWithSettlement(root *peer, serial uint64, commit bool) {
 }
 
 // rememberSettlement passes over a tree that has not voted here, since no commit can count on this ledger then.
-func (l *Ledger) rememberSettlement(p *presence, s *wire.Settlement) {
+func (l *Ledger) rememberSettlement(p *presence, s *wire.Settlement, height uint64) {
 	f := &p.forest.root.fates
 	if place, found := f.findSettled(p.Tree.Serial); !found && p.Votes > 0 && l.format() >= 3 {
-		settled := &ledgerpb.Settled{Serial: p.Tree.Serial, Commit: s.Commit, Proof: slices.Clone(s.Proof)}
+		settled := &ledgerpb.Settled{Serial: p.Tree.Serial, Commit: s.Commit, Proof: slices.Clone(s.Proof), Height: height}
 		f.Settled = slices.Insert(f.Settled, place, settled)
 	}
 }

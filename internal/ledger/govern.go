@@ -63,17 +63,9 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 	case *wire.Proposal_Expulsion:
 		return l.expel(change.Expulsion)
 	case *wire.Proposal_Settlement:
-		return l.announced(l.settleTree(change.Settlement))
+		return l.settleTree(change.Settlement)
 	case *wire.Proposal_Fence:
-		return l.announced(l.fence(change.Fence))
+		return l.fence(change.Fence)
 	}
 	return l.fault(contract.Invalid, reason.NoChange)
-}
-
-// announced lets the peers witness a change, unless it was refused.
-func (l *Ledger) announced(refusal *wire.Fault) *wire.Fault {
-	if refusal == nil {
-		l.announceBlock()
-	}
-	return refusal
 }

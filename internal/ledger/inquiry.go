@@ -54,6 +54,9 @@ func (l *Ledger) fateOf(asked *wire.FateRequest, serial uint64) *wire.FateRespon
 		fate := &wire.FateResponse{Fate: root.fates.of(serial), CommitProof: []byte(root.fates.applied.Get(serial).proof)}
 		if place, settled := root.fates.findSettled(serial); settled {
 			fate.CommitProof = root.fates.Settled[place].Proof
+			if fate.Fate == wire.Fate_FATE_ABORTED {
+				l.nameWitnesses(fate, root.fates.Settled[place].Height)
+			}
 		}
 		return fate
 	}
@@ -89,7 +92,10 @@ func (l *Ledger) describeDoubt(p *presence, proof []byte) *wire.FateResponse {
 	doubt.Voted, doubt.Unrecorded, doubt.Fenced = p.mayHaveCommitted(), !p.Recorded, p.Fenced
 	doubt.StartedMs, doubt.LeaseEnd, doubt.Lapsed = p.Tree.StartedMs, p.Tree.LeaseEnd, p.LeaseOver
 	doubt.Provable, doubt.Proved, doubt.Latecomers = p.provable(), l.provedVotes(p, proof) > 0, p.Tree.Latecomers
-	doubt.CommitHeld, doubt.CommitProof = p.CommitHeld, p.HeldProof
+	doubt.CommitHeld, doubt.CommitProof, doubt.Unread = p.CommitHeld, p.HeldProof, doubt.Voted && l.mayHideCommit(p)
+	if p.Fenced {
+		l.nameWitnesses(doubt, p.FencedAt)
+	}
 	for _, other := range l.peers {
 		if other.Expelled {
 			doubt.Expelled = append(doubt.Expelled, other.Peer())

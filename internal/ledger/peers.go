@@ -25,7 +25,7 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
 	case known == nil:
 		fresh := stream.New(validators)
 		fresh.Ask() // The greeting that outOfReach waits for.
-		l.announceBlock()
+		l.announceRegistration()
 		l.addPeer(fresh)
 	case known.trees.fences > 0:
 		return l.fault(contract.Invalid, reason.StillFenced, validators.Ledger)
@@ -42,17 +42,6 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
 		f.AdmittedMs = max(f.AdmittedMs, l.clock.TimeMs)
 	}
 	return nil
-}
-
-// announceBlock sends a batch to every peer that would take one, so that each can show a restored ledger this block.
-// It is for what others rely on without having been sent anything. A backup from before a registration does not know that it must
-// ask the new peer what that has seen. One from before a settlement or a fence could take the root's commit after all.
-func (l *Ledger) announceBlock() {
-	for _, p := range l.peers {
-		if l.format() >= 4 && !p.Expelled && !p.Jammed() && !l.unheard(p) {
-			p.Ask()
-		}
-	}
 }
 
 // expel stops all business with a ledger. It decides none of that ledger's trees, since it may have committed them

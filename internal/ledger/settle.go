@@ -25,6 +25,10 @@ import (
 // fenceRetryMs is how often a batch that a fence holds up is delivered again.
 const fenceRetryMs = 1000
 
+// drainMs is how long the batches that a fence has held up are given to be consumed, once it is gone. A root that is gone too may
+// never send the rest, and a faulty one must not put off a guess for ever by sending them slowly.
+const drainMs = 60_000
+
 // orphan returns a tree whose root has been expelled, or why governance may not touch it.
 func (l *Ledger) orphan(root string, serial uint64) (*presence, *wire.Fault) {
 	if other := l.streams[root]; other == nil || !other.Expelled {
@@ -39,7 +43,7 @@ func (l *Ledger) orphan(root string, serial uint64) (*presence, *wire.Fault) {
 func (l *Ledger) fence(fence *wire.Fence) *wire.Fault {
 	p, fault := l.orphan(fence.Root, fence.Serial)
 	if fault == nil && !p.Fenced {
-		p.Fenced = true
+		p.Fenced, p.FencedAt = true, l.noteSettling()
 		p.forest.fences++
 	}
 	return fault
@@ -49,7 +53,7 @@ func (l *Ledger) fence(fence *wire.Fence) *wire.Fault {
 func (l *Ledger) heldByFence(root *peer, batch *stream.Inbound) bool {
 	for i := 0; i < len(batch.Commits) && root.trees.fences > 0; i++ {
 		if p := root.trees.bySerial.Get(batch.Commits[i]); p != nil && p.Fenced && batch.Counted[i] > 0 {
-			root.WaitsUntilMs = l.latestStamp() + fenceRetryMs
+			root.WaitsUntilMs, root.HeldBy = l.latestStamp()+fenceRetryMs, p.Tree.Serial
 			root.noteHeldCommits(batch) // Decoding it may have left no room for a preview.
 			return true
 		}
@@ -66,6 +70,29 @@ func (p *peer) noteHeldCommits(batch *stream.Inbound) {
 	}
 }
 
+// readBehindFence notes the commits of a parcel that could not be consumed, and how many more batches its certificate covers. It
+// returns the room that it has spent on decoding.
+func (p *peer) readBehindFence(parcel stream.Certified) (decoded int) {
+	if p.isHeldUp() {
+		p.HeldThrough = max(p.HeldThrough, parcel.Head())
+	}
+	return p.Preview(parcel, p.noteHeldCommits)
+}
+
+func (p *peer) isHeldBy(tree *presence) bool {
+	return tree != nil && tree.Fenced && tree.CommitHeld && tree.Tree.Serial == p.HeldBy
+}
+
+func (p *peer) isHeldUp() bool { return p.isHeldBy(p.trees.bySerial.Get(p.HeldBy)) }
+
+// mayHideCommit reports whether a tree's commit may lie further behind a fence than the blocks so far could show. That never goes
+// for the tree that holds up the rest, so settling that one is always a way out.
+func (l *Ledger) mayHideCommit(p *presence) bool {
+	root := p.forest.root
+	return !p.CommitHeld && root.HeldThrough > max(root.Received, root.Previewed) &&
+		(root.isHeldUp() || l.clock.ActiveMs < root.FreedMs+drainMs)
+}
+
 // settleTree stands in for the decision of an expelled root.
 func (l *Ledger) settleTree(settlement *wire.Settlement) *wire.Fault {
 	p, fault := l.orphan(settlement.Root, settlement.Serial)
@@ -76,7 +103,10 @@ func (l *Ledger) settleTree(settlement *wire.Settlement) *wire.Fault {
 	if cause != "" {
 		return l.fault(contract.Invalid, cause)
 	}
-	l.rememberSettlement(p, settlement)
+	if root := p.forest.root; root.isHeldBy(p) {
+		root.FreedMs = l.clock.ActiveMs
+	}
+	l.rememberSettlement(p, settlement, l.noteSettling())
 	l.leave(p, counted)
 	return nil
 }
@@ -105,6 +135,8 @@ func (l *Ledger) judgeSettlement(p *presence, s *wire.Settlement) (counted uint3
 		return 0, reason.RootMayAct
 	case !p.Fenced && l.provedVotes(p, p.HeldProof) > 0:
 		return 0, reason.CommitHeld
+	case !p.Fenced && l.mayHideCommit(p):
+		return 0, reason.Unread
 	}
 	return 0, ""
 }

@@ -58,16 +58,15 @@ func TestAFenceHoldsUpTheRootsCommitUntilTheTreeIsSettled(t *testing.T) {
 	}
 }
 
-func TestAFenceDoesNotHideTheCommitsThatItHoldsUp(t *testing.T) {
-	w := newWorld(t, "b f 0\nc f 0", nil)
+// fenceFirstOfTwo has two trees vote on c before a decides either. Their commits are in different batches, which c has yet to get.
+func fenceFirstOfTwo(t *testing.T) (w *world, ids []string, serials []uint64) {
+	w = newWorld(t, "b f 0\nc f 0", nil)
 	w.restarts = true
-	// Both trees vote on c before a decides either, and their commits are in different batches.
-	ids := []string{"t", "u"}
+	ids = []string{"t", "u"}
 	for i, id := range ids {
 		w.submit(w.fresh(id, "a", "call c [ add f 1 ]"+strings.Repeat(" call b [ ]", i)))
 		w.deliver(w.ledger("a"), w.ledger("c"))
 	}
-	var serials []uint64
 	for _, hold := range w.ledger("c").Holds("", "a") {
 		serials = append(serials, hold.Serial)
 	}
@@ -78,6 +77,59 @@ func TestAFenceDoesNotHideTheCommitsThatItHoldsUp(t *testing.T) {
 	}
 	w.wantAnswer("c", expulsion("a"), "")
 	w.wantAnswer("c", fence("a", serials[0]), "")
+	return w, ids, serials
+}
+
+// hideSecond delivers to c only as far as the commit of its fenced tree, as if no more fitted in a block.
+func hideSecond(t *testing.T) (w *world, serials []uint64) {
+	w, _, serials = fenceFirstOfTwo(t)
+	w.pass(leaseMs)
+	a, c := w.ledger("a"), w.ledger("c")
+	for !fateOn(c, "a", serials[0]).CommitHeld {
+		next := c.Received("a") + 1
+		w.block(c, &wire.Payload{Deliveries: []*wire.Delivery{a.Delivery(c, next, next)}})
+	}
+	w.pass(120_000)
+	if first, second := fateOn(c, "a", serials[0]), fateOn(c, "a", serials[1]); first.Unread || !second.Unread || second.CommitHeld {
+		t.Fatalf("c says %v and %v", first, second)
+	}
+	w.wantAnswer("c", settlement(&wire.Settlement{Root: "a", Serial: serials[1], Guess: true}), "may be among the batches")
+	return w, serials
+}
+
+func TestNoGuessIsMadeWhileAFenceMayHideTheCommit(t *testing.T) {
+	for _, restComes := range []bool{true, false} {
+		w, serials := hideSecond(t)
+		guess := settlement(&wire.Settlement{Root: "a", Serial: serials[1], Guess: true})
+		commit := &wire.Settlement{Root: "a", Serial: serials[0], Commit: true, Fenced: true, Proof: w.outcomes["t"].Nonce}
+		w.wantAnswer("c", settlement(commit), "")
+		w.pass(1000)
+		w.wantAnswer("c", guess, "may be among the batches")
+		w.cut["a>c"] = !restComes
+		if w.pass(60_000); !restComes {
+			w.wantAnswer("c", guess, "")
+		} else if w.balance("c", "f") != 2 {
+			t.Errorf("c has %d", w.balance("c", "f"))
+		}
+	}
+}
+
+func TestAGuessMayBeMadeOnceAllBehindAFenceHasBeenRead(t *testing.T) {
+	w := newWorld(t, "", nil)
+	d := newRogue(w)
+	d.start(d.call(d.tree(1), "c/s.run", "put k v", 0))
+	d.start(d.call(d.tree(2), "c/s.run", "put l v", 0))
+	w.pass(leaseMs)
+	w.wantAnswer("c", expulsion("d"), "")
+	w.wantAnswer("c", fence("d", 1), "")
+	if d.offer("c", &ledgerpb.Batch{Commits: []uint64{1}, Counted: []uint32{1}}) || d.offer("c", &ledgerpb.Batch{}) {
+		t.Fatal("the fence holds up nothing")
+	}
+	w.wantAnswer("c", settlement(&wire.Settlement{Root: "d", Serial: 2, Guess: true}), "")
+}
+
+func TestAFenceDoesNotHideTheCommitsThatItHoldsUp(t *testing.T) {
+	w, ids, serials := fenceFirstOfTwo(t)
 	w.cut["a>c"] = false
 	w.pass(leaseMs)
 	for i, id := range ids {

@@ -1,8 +1,10 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 
@@ -28,5 +30,57 @@ func TestPeersWitnessFencesAndSettlements(t *testing.T) {
 				t.Errorf("%s has seen nothing of the block with %v", name, change)
 			}
 		}
+	}
+}
+
+func (w *world) wantWitnesses(serial uint64, want string) {
+	w.t.Helper()
+	fate := fateOn(w.ledger("c"), "a", serial)
+	if got := fmt.Sprint(fate.Witnesses, fate.Awaited); got != want {
+		w.t.Fatalf("the witnesses and the awaited are %s, want %s", got, want)
+	}
+}
+
+func TestAStepIsWitnessedOnlyByThoseWhoHaveAcknowledgedIt(t *testing.T) {
+	w := newWorld(t, "b f 0\nc f 0", nil)
+	w.restarts = true
+	serial := w.strand("t")
+	w.wantAnswer("c", expulsion("a"), "")
+	w.pass(leaseMs)
+	w.cut["c>b"], w.cut["c>d"] = true, true
+	w.wantAnswer("c", fence("a", serial), "")
+	w.pass(1000)
+	w.wantWitnesses(serial, "[] [b d]")
+	w.cut["c>d"] = false
+	w.pass(1000)
+	w.wantWitnesses(serial, "[d] [b]")
+
+	// b acknowledges the fence only once the guess has been made, which says nothing of that.
+	w.cut["c>d"] = true
+	w.deliver(w.ledger("c"), w.ledger("b"))
+	w.wantAnswer("c", settlement(&wire.Settlement{Root: "a", Serial: serial, Guess: true, Fenced: true}), "")
+	w.pass(1000)
+	w.wantWitnesses(serial, "[] [b d]")
+	w.cut["c>b"] = false
+	w.pass(1000)
+	w.wantWitnesses(serial, "[b] [d]")
+}
+
+func TestAPeerThatIsLetBackWitnessesAnEarlierGuess(t *testing.T) {
+	for _, format := range []uint32{3, limits.Format} {
+		w := newWorld(t, "b f 0\nc f 0", nil)
+		w.upgrade(format)
+		serial := w.strand("t")
+		for _, name := range []string{"a", "b", "d"} {
+			w.wantAnswer("c", expulsion(name), "")
+		}
+		w.pass(leaseMs)
+		w.wantAnswer("c", settlement(&wire.Settlement{Root: "a", Serial: serial, Guess: format > 3}), "")
+		w.upgrade(limits.Format)
+		w.pass(1000)
+		w.wantWitnesses(serial, "[] []")
+		w.wantAnswer("c", registration(w.ledger("b").View().Validators), "")
+		w.pass(1000)
+		w.wantWitnesses(serial, "[b] []")
 	}
 }

@@ -144,8 +144,10 @@ type Settled struct {
 	Serial uint64                 `protobuf:"fixed64,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	Commit bool                   `protobuf:"varint,2,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The root's own decision has come since.
-	Answered      bool   `protobuf:"varint,3,opt,name=answered,proto3" json:"answered,omitempty"`
-	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	Answered bool   `protobuf:"varint,3,opt,name=answered,proto3" json:"answered,omitempty"`
+	Proof    []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The block that settled it, from format 4 on.
+	Height        uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +210,13 @@ func (x *Settled) GetProof() []byte {
 	return nil
 }
 
+func (x *Settled) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 var File_calltree_ledger_v1_fate_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
@@ -223,12 +232,13 @@ const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
 	"\tforgot_ms\x18\a \x01(\x03R\bforgotMs\x12\x16\n" +
 	"\x06proofs\x18\b \x03(\fR\x06proofs\x12\x1f\n" +
 	"\vadmitted_ms\x18\t \x01(\x03R\n" +
-	"admittedMs\"k\n" +
+	"admittedMs\"\x83\x01\n" +
 	"\aSettled\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12\x1a\n" +
 	"\banswered\x18\x03 \x01(\bR\banswered\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proofB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\x05proof\x18\x04 \x01(\fR\x05proof\x12\x16\n" +
+	"\x06height\x18\x05 \x01(\x04R\x06heightB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_fate_proto_rawDescOnce sync.Once

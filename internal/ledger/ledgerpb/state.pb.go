@@ -385,7 +385,9 @@ type Charter struct {
 	// Every version that the genesis or a decree has named.
 	Known []*wire.ContractVersion `protobuf:"bytes,11,rep,name=known,proto3" json:"known,omitempty"`
 	// The activations that were put off or called off before they were due, from format 4.
-	Cancelled     []*wire.ContractVersion `protobuf:"bytes,12,rep,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Cancelled []*wire.ContractVersion `protobuf:"bytes,12,rep,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// The last block that enacted a fence or a settlement, from format 4.
+	SettledAt     uint64 `protobuf:"varint,13,opt,name=settled_at,json=settledAt,proto3" json:"settled_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +506,13 @@ func (x *Charter) GetCancelled() []*wire.ContractVersion {
 	return nil
 }
 
+func (x *Charter) GetSettledAt() uint64 {
+	if x != nil {
+		return x.SettledAt
+	}
+	return 0
+}
+
 // Stream is both directions between this ledger and one peer.
 type Stream struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -533,7 +542,18 @@ type Stream struct {
 	OwesAcknowledgement bool `protobuf:"varint,31,opt,name=owes_acknowledgement,json=owesAcknowledgement,proto3" json:"owes_acknowledgement,omitempty"`
 	Withheld            bool `protobuf:"varint,32,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	// How far the peer's time is behind this ledger's, from format 4 on.
-	LagMs         int64 `protobuf:"varint,33,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	LagMs int64 `protobuf:"varint,33,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// From format 4 on: the last block that asked the peer to witness a fence or a settlement, the batch that asked, and the last
+	// such block before it that the peer had acknowledged.
+	ShownAt     uint64 `protobuf:"varint,40,opt,name=shown_at,json=shownAt,proto3" json:"shown_at,omitempty"`
+	ShownIn     uint64 `protobuf:"varint,41,opt,name=shown_in,json=shownIn,proto3" json:"shown_in,omitempty"`
+	WitnessedAt uint64 `protobuf:"varint,42,opt,name=witnessed_at,json=witnessedAt,proto3" json:"witnessed_at,omitempty"`
+	// The fenced tree whose commit last held up the peer's batches, and when it was settled, by the active clock.
+	HeldBy  uint64 `protobuf:"fixed64,43,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
+	FreedMs int64  `protobuf:"varint,44,opt,name=freed_ms,json=freedMs,proto3" json:"freed_ms,omitempty"`
+	// The last batch that was then known to be certified, and the last that has been read without being consumed.
+	HeldThrough   uint64 `protobuf:"varint,45,opt,name=held_through,json=heldThrough,proto3" json:"held_through,omitempty"`
+	Previewed     uint64 `protobuf:"varint,46,opt,name=previewed,proto3" json:"previewed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +721,55 @@ func (x *Stream) GetLagMs() int64 {
 	return 0
 }
 
+func (x *Stream) GetShownAt() uint64 {
+	if x != nil {
+		return x.ShownAt
+	}
+	return 0
+}
+
+func (x *Stream) GetShownIn() uint64 {
+	if x != nil {
+		return x.ShownIn
+	}
+	return 0
+}
+
+func (x *Stream) GetWitnessedAt() uint64 {
+	if x != nil {
+		return x.WitnessedAt
+	}
+	return 0
+}
+
+func (x *Stream) GetHeldBy() uint64 {
+	if x != nil {
+		return x.HeldBy
+	}
+	return 0
+}
+
+func (x *Stream) GetFreedMs() int64 {
+	if x != nil {
+		return x.FreedMs
+	}
+	return 0
+}
+
+func (x *Stream) GetHeldThrough() uint64 {
+	if x != nil {
+		return x.HeldThrough
+	}
+	return 0
+}
+
+func (x *Stream) GetPreviewed() uint64 {
+	if x != nil {
+		return x.Previewed
+	}
+	return 0
+}
+
 type SentBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch []byte                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -828,8 +897,10 @@ type Presence struct {
 	// How much of the tree's time had passed when the presence began, as its first call said.
 	ElapsedMs uint32 `protobuf:"varint,33,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// The root's commit has come in a batch that a fence holds up, with this proof if it has one.
-	CommitHeld    bool   `protobuf:"varint,34,opt,name=commit_held,json=commitHeld,proto3" json:"commit_held,omitempty"`
-	HeldProof     []byte `protobuf:"bytes,35,opt,name=held_proof,json=heldProof,proto3" json:"held_proof,omitempty"`
+	CommitHeld bool   `protobuf:"varint,34,opt,name=commit_held,json=commitHeld,proto3" json:"commit_held,omitempty"`
+	HeldProof  []byte `protobuf:"bytes,35,opt,name=held_proof,json=heldProof,proto3" json:"held_proof,omitempty"`
+	// The block that fenced it.
+	FencedAt      uint64 `protobuf:"varint,36,opt,name=fenced_at,json=fencedAt,proto3" json:"fenced_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1150,13 @@ func (x *Presence) GetHeldProof() []byte {
 		return x.HeldProof
 	}
 	return nil
+}
+
+func (x *Presence) GetFencedAt() uint64 {
+	if x != nil {
+		return x.FencedAt
+	}
+	return 0
 }
 
 type Attempt struct {
@@ -2307,7 +2385,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\ahorizon\x18\b \x01(\x03R\ahorizon\x12\x1a\n" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
-	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xdf\x04\n" +
+	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xfe\x04\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2323,7 +2401,9 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\aenacted\x18\n" +
 	" \x01(\x04R\aenacted\x122\n" +
 	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\x12:\n" +
-	"\tcancelled\x18\f \x03(\v2\x1c.calltree.v1.ContractVersionR\tcancelled\"\xe6\x05\n" +
+	"\tcancelled\x18\f \x03(\v2\x1c.calltree.v1.ContractVersionR\tcancelled\x12\x1d\n" +
+	"\n" +
+	"settled_at\x18\r \x01(\x04R\tsettledAt\"\xb4\a\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2348,13 +2428,20 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\thandovers\x18\x1e \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x121\n" +
 	"\x14owes_acknowledgement\x18\x1f \x01(\bR\x13owesAcknowledgement\x12\x1a\n" +
 	"\bwithheld\x18  \x01(\bR\bwithheld\x12\x15\n" +
-	"\x06lag_ms\x18! \x01(\x03R\x05lagMs\"\xa2\x01\n" +
+	"\x06lag_ms\x18! \x01(\x03R\x05lagMs\x12\x19\n" +
+	"\bshown_at\x18( \x01(\x04R\ashownAt\x12\x19\n" +
+	"\bshown_in\x18) \x01(\x04R\ashownIn\x12!\n" +
+	"\fwitnessed_at\x18* \x01(\x04R\vwitnessedAt\x12\x17\n" +
+	"\aheld_by\x18+ \x01(\x06R\x06heldBy\x12\x19\n" +
+	"\bfreed_ms\x18, \x01(\x03R\afreedMs\x12!\n" +
+	"\fheld_through\x18- \x01(\x04R\vheldThrough\x12\x1c\n" +
+	"\tpreviewed\x18. \x01(\x04R\tpreviewed\"\xa2\x01\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
 	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
 	"\apatient\x18\x04 \x01(\bR\apatient\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xd5\a\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xf2\a\n" +
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SegmentR\bsegments\x12.\n" +
@@ -2394,7 +2481,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\vcommit_held\x18\" \x01(\bR\n" +
 	"commitHeld\x12\x1d\n" +
 	"\n" +
-	"held_proof\x18# \x01(\fR\theldProof\"\x84\x03\n" +
+	"held_proof\x18# \x01(\fR\theldProof\x12\x1b\n" +
+	"\tfenced_at\x18$ \x01(\x04R\bfencedAt\"\x84\x03\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +

@@ -376,6 +376,11 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SettledAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettledAt))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.Cancelled) > 0 {
 		for iNdEx := len(m.Cancelled) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Cancelled[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -532,6 +537,56 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Previewed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Previewed))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.HeldThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldThrough))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.FreedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.HeldBy != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HeldBy))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd9
+	}
+	if m.WitnessedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessedAt))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.ShownIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShownIn))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ShownAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShownAt))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.LagMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMs))
@@ -795,6 +850,13 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FencedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencedAt))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.HeldProof) > 0 {
 		i -= len(m.HeldProof)
@@ -2361,6 +2423,9 @@ func (m *Charter) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SettledAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettledAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2438,6 +2503,27 @@ func (m *Stream) SizeVT() (n int) {
 	}
 	if m.LagMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagMs))
+	}
+	if m.ShownAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShownAt))
+	}
+	if m.ShownIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShownIn))
+	}
+	if m.WitnessedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WitnessedAt))
+	}
+	if m.HeldBy != 0 {
+		n += 10
+	}
+	if m.FreedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FreedMs))
+	}
+	if m.HeldThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldThrough))
+	}
+	if m.Previewed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Previewed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2589,6 +2675,9 @@ func (m *Presence) SizeVT() (n int) {
 	l = len(m.HeldProof)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FencedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FencedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4450,6 +4539,25 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledAt", wireType)
+			}
+			m.SettledAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettledAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4973,6 +5081,130 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LagMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShownAt", wireType)
+			}
+			m.ShownAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShownAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShownIn", wireType)
+			}
+			m.ShownIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShownIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessedAt", wireType)
+			}
+			m.WitnessedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldBy", wireType)
+			}
+			m.HeldBy = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreedMs", wireType)
+			}
+			m.FreedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FreedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldThrough", wireType)
+			}
+			m.HeldThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldThrough |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Previewed", wireType)
+			}
+			m.Previewed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Previewed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5990,6 +6222,25 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 				m.HeldProof = []byte{}
 			}
 			iNdEx = postIndex
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedAt", wireType)
+			}
+			m.FencedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -180,6 +180,9 @@ type Certified struct{ parcel *Parcel }
 // Source is the ledger that sent the parcel.
 func (c Certified) Source() string { return c.parcel.Header.Ledger }
 
+// Head is the number of the last batch that the source has certified with it.
+func (c Certified) Head() uint64 { return c.parcel.Head() }
+
 // Directory returns a ledger's current validators, or nil if it is not registered.
 type Directory func(ledger string) *wire.ValidatorSet
 
@@ -242,6 +245,7 @@ func (s *Stream) Preview(certified Certified, see func(*Inbound)) (decoded int) 
 		batch, cost := p.open(n)
 		decoded += cost
 		see(batch)
+		s.Previewed = max(s.Previewed, p.First+uint64(n))
 	}
 	s.Room -= decoded
 	return decoded

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/config"
@@ -28,14 +29,23 @@ type Inquiry struct {
 	Ask func(ledger string, question *wire.FateRequest) (*wire.FateResponse, error)
 }
 
+// witnessTime is how long an inquiry waits for a step that has only just been enacted to be acknowledged.
+const witnessTime = 5 * time.Second
+
 // NewInquiry asks over the network, and asks every ledger that the client knows.
 func NewInquiry(ctx context.Context, c *client.Client, ledger string, tree watch.Tree) Inquiry {
 	c.Refresh(ctx)
-	ask := func(ledger string, question *wire.FateRequest) (*wire.FateResponse, error) {
-		if c.Trust().Validators(ledger) == nil {
-			return nil, fmt.Errorf("this folder does not know the ledger %.80q: put its genesis in %s/", ledger, config.LedgersFolder)
+	ask := func(asked string, question *wire.FateRequest) (*wire.FateResponse, error) {
+		if c.Trust().Validators(asked) == nil {
+			return nil, fmt.Errorf("this folder does not know the ledger %.80q: put its genesis in %s/", asked, config.LedgersFolder)
 		}
-		return watch.Fate(ctx, c, ledger, question, tree.Serial)
+		for until := time.Now().Add(witnessTime); ; time.Sleep(witnessTime / 25) {
+			fate, err := watch.Fate(ctx, c, asked, question, tree.Serial)
+			awaited := slices.Contains(fate.GetAwaited(), ledger) || len(fate.GetWitnesses()) == 0 && len(fate.GetAwaited()) > 0
+			if !awaited || asked == ledger || time.Now().After(until) {
+				return fate, err
+			}
+		}
 	}
 	return Inquiry{Tree: tree, Ledger: ledger, Known: c.Trust().Ledgers(), Ask: ask}
 }

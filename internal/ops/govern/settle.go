@@ -21,8 +21,9 @@ import (
 //     because neither can then have seen what the other's guess needs.
 //
 // Each of those facts is permanent, apart from "not fenced", which the ledger checks when it enacts. So a proposal that was
-// safe when it was written is safe whenever it is enacted. The word of another ledger can only hold a settlement up: a commit
-// rests on the root's proof, and an abort on the approvers' consent.
+// safe when it was written is safe whenever it is enacted. A fence or a guess counts only once it has a witness, since a restore
+// could undo it until then. The word of another ledger can only hold a settlement up: a commit rests on the root's proof, and an
+// abort on the approvers' consent.
 //
 // It would take fewer rounds to let the fenced ledgers all follow the first at once. But a faulty first ledger could then tell
 // them different things.
@@ -71,7 +72,34 @@ func (f *Findings) Step(choice Choice, proposal *wire.Proposal) error {
 	if unfenced := f.holders(func(ledger string) bool { return !f.Others[ledger].Fenced }); len(unfenced) > 0 {
 		return fmt.Errorf("%w: the tree must first be fenced on %s", ErrNotYet, list(unfenced))
 	}
+	if unwitnessed := f.where(f.lacksWitness); len(unwitnessed) > 0 {
+		return f.unwitnessed(unwitnessed[0])
+	}
+	if f.Here.Unread && !f.Here.Fenced {
+		return f.unread([]string{f.Ledger})
+	}
 	return nil
+}
+
+// lacksWitness reports whether a restore could still take back a ledger's fence or guess unnoticed. A third ledger might be
+// faulty, so it will do only where this one is sent no batches.
+func (f *Findings) lacksWitness(ledger string, other *wire.FateResponse) bool {
+	trusted := func(witness string) bool { return !slices.Contains(f.Here.Expelled, witness) }
+	return (other.Fenced && other.Voted || other.Fate == wire.Fate_FATE_ABORTED && f.isCounted(ledger)) &&
+		(slices.Contains(other.Awaited, f.Ledger) || !slices.ContainsFunc(other.Witnesses, trusted))
+}
+
+// hiders returns the ledgers behind whose fences the root's commit may lie unread. That no longer matters once one has guessed,
+// or has found a commit: a sound root sends them all the same.
+func (f *Findings) hiders() []string {
+	if len(f.aborted()) > 0 || f.RootCommitted {
+		return nil
+	}
+	hiders := f.where(func(_ string, other *wire.FateResponse) bool { return other.Unread })
+	if f.Here.Unread {
+		hiders = append(hiders, f.Ledger)
+	}
+	return hiders
 }
 
 func (f *Findings) checkCommit(choice Choice) error {
@@ -124,6 +152,8 @@ func (f *Findings) checkAbort(choice Choice) error {
 		return errors.New("the tree's deadline has not passed, so its root may yet commit it")
 	case len(open) > 0:
 		return fmt.Errorf("%s could still take part in the tree: each must expel %s, and see its deadline pass", list(open), f.Root)
+	case len(f.hiders()) > 0:
+		return f.unread(f.hiders())
 	}
 	return nil
 }
@@ -175,6 +205,19 @@ func (f *Findings) silent() error {
 func (f *Findings) unproved(committed []string) error {
 	return fmt.Errorf("%s claims to have applied the tree, but has no proof from the root, so one of them is faulty: "+
 		"bring a receipt of the commit, or expel that ledger too", list(committed))
+}
+
+func (f *Findings) unread(ledgers []string) error {
+	return fmt.Errorf("the root's commit may be among the batches that a fence has held up on %s: "+
+		"first settle the fenced trees whose commits have come, and then allow up to a minute for the rest to be read", list(ledgers))
+}
+
+func (f *Findings) unwitnessed(ledger string) error {
+	remedy := fmt.Sprintf("a ledger that %s has not expelled must register %s and be in touch with it", f.Ledger, ledger)
+	if slices.Contains(f.Others[ledger].Awaited, f.Ledger) {
+		remedy = fmt.Sprintf("%s and %s must be in touch", ledger, f.Ledger)
+	}
+	return fmt.Errorf("the step that %s has taken has no witness yet, so a restore from a backup could undo it: %s", ledger, remedy)
 }
 
 func list(ledgers []string) string { return strings.Join(ledgers, ", ") }

@@ -21,11 +21,11 @@ var (
 	forged = request.CommitProof([]string{"bank", "fx", "tax"}, []uint64{1, 0, 3})
 
 	absent  = &wire.FateResponse{Closed: true}
-	aborted = &wire.FateResponse{Fate: wire.Fate_FATE_ABORTED}
+	aborted = &wire.FateResponse{Fate: wire.Fate_FATE_ABORTED, Witnesses: []string{"fx"}}
 	holder  = &wire.FateResponse{
 		Fate: wire.Fate_FATE_IN_DOUBT, Closed: true, Voted: true, Lapsed: true, Provable: true, StartedMs: 1, LeaseEnd: 2,
 	}
-	fenced = changed(holder, func(f *wire.FateResponse) { f.Fenced = true })
+	fenced = changed(holder, func(f *wire.FateResponse) { f.Fenced, f.Witnesses = true, []string{"fx"} })
 	old    = changed(holder, func(f *wire.FateResponse) { f.Provable = false })
 )
 
@@ -37,6 +37,16 @@ func changed(fate *wire.FateResponse, change func(*wire.FateResponse)) *wire.Fat
 
 func holdingUp(fate *wire.FateResponse, proof []byte) *wire.FateResponse {
 	return changed(fate, func(f *wire.FateResponse) { f.CommitHeld, f.CommitProof = true, proof })
+}
+
+func seenBy(fate *wire.FateResponse, witnesses, awaited string) *wire.FateResponse {
+	return changed(fate, func(f *wire.FateResponse) {
+		f.Witnesses, f.Awaited = strings.Fields(witnesses), strings.Fields(awaited)
+	})
+}
+
+func hiding(fate *wire.FateResponse) *wire.FateResponse {
+	return changed(fate, func(f *wire.FateResponse) { f.Unread = true })
 }
 
 func committed(proof []byte) *wire.FateResponse {
@@ -75,6 +85,7 @@ func step(said fates, choice govern.Choice) string {
 func TestASettlementMustAgreeWithWhatIsKnown(t *testing.T) {
 	naming := changed(holder, func(f *wire.FateResponse) { f.Latecomers = []string{"late"} })
 	expelling := changed(holder, func(f *wire.FateResponse) { f.Expelled = []string{"tax"} })
+	fencedExpelling := changed(expelling, func(f *wire.FateResponse) { f.Fenced = true })
 	for name, c := range map[string]struct {
 		said fates
 		// The steps towards a commit and an abort, and then towards each with consent to a guess.
@@ -112,6 +123,20 @@ func TestASettlementMustAgreeWithWhatIsKnown(t *testing.T) {
 		"another tree's fence holds it up": {fates{"fx": holdingUp(holder, proof)}, "commit - commit -"},
 		"it came after the first guess":    {fates{"bank": aborted, "fx": holdingUp(fenced, proof)}, "- - - guess"},
 		"it is old, and is held up":        {fates{"fx": old, "tax": holdingUp(fenced, nil)}, "- - guess -"},
+
+		"nobody has seen the first guess":    {fates{"bank": seenBy(aborted, "", ""), "fx": fenced}, "- - - -"},
+		"only a third has seen it so far":    {fates{"bank": seenBy(aborted, "tax", "fx"), "fx": fenced}, "- - - -"},
+		"only a third is sent batches":       {fates{"bank": seenBy(aborted, "tax", ""), "fx": fenced}, "- - - guess"},
+		"a third has yet to see it":          {fates{"bank": seenBy(aborted, "fx", "tax"), "fx": fenced}, "- - - guess"},
+		"nobody has seen the later's fence":  {fates{"tax": seenBy(fenced, "", "bank fx")}, "- - - -"},
+		"only an expelled one saw the guess": {fates{"bank": seenBy(aborted, "tax", ""), "fx": fencedExpelling}, "- - - -"},
+		"a commit needs no witness":          {fates{"tax": holdingUp(seenBy(fenced, "", "fx"), proof)}, "commit - commit -"},
+
+		"a later one may hide the commit":  {fates{"tax": hiding(fenced)}, "- - - -"},
+		"this one may hide the commit":     {fates{"fx": hiding(holder)}, "- - - -"},
+		"one hides it, and one has it":     {fates{"fx": hiding(holder), "tax": holdingUp(fenced, proof)}, "commit - commit -"},
+		"one hides what another has false": {fates{"bank": holdingUp(holder, forged), "fx": hiding(holder)}, "- - - fence"},
+		"it may hide it after a guess":     {fates{"bank": aborted, "fx": hiding(fenced)}, "- - - guess"},
 	} {
 		var got []string
 		for _, choice := range []govern.Choice{{Commit: true}, {}, {Commit: true, Guess: true}, {Guess: true}} {

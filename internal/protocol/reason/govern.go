@@ -17,6 +17,7 @@ var (
 	FencedSince = define("fenced_since", "the tree has been fenced here since this was proposed")
 	CommitHeld  = define("commit_held", "the root's commit of the tree has come here, so it cannot be aborted")
 	StillFenced = define("still_fenced", "a tree of ledger %s is fenced here, and must be settled before that ledger comes back")
+	Unread      = define("unread", "the root's commit of the tree may be among the batches that a fence has held up here")
 )
 
 // RegisteredSince refuses a tree that reaches a ledger which its root had not registered when the tree began.

@@ -161,8 +161,12 @@ func (s *settling) finish() {
 		s.expel(l)
 	}
 	s.pass(settlingDeadlineMs + 2*limits.LeaseGraceMs)
-	for range 2 * len(s.others) {
+	for round := range 4 * len(s.others) {
+		if round == 2*len(s.others) { // The latecomer's steps have no witness until a founder has registered it.
+			s.decree(s.others[1], &wire.Proposal{Change: &wire.Proposal_Peer{Peer: s.others[0].View().Validators}})
+		}
 		for _, l := range s.others {
+			s.exchange()
 			clear(s.answers)
 			if s.propose(l, govern.Choice{Commit: true}, false) || s.propose(l, govern.Choice{Guess: true}, false) {
 				s.enact(len(s.proposals) - 1)
@@ -273,6 +277,19 @@ func (s *settling) deliverAll() {
 	for _, from := range s.all() {
 		for _, to := range s.all() {
 			s.deliver(from, to)
+		}
+	}
+}
+
+// exchange has the ledgers besides the root send and acknowledge whatever they have for each other.
+func (s *settling) exchange() {
+	for range 2 {
+		for _, from := range s.others {
+			for _, to := range s.others {
+				if to.View().Peers[from.Name] != nil {
+					s.deliver(from, to)
+				}
+			}
 		}
 	}
 }

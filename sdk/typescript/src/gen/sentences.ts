@@ -179,6 +179,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "tree_too_large": "the tree uses more than %s bytes on one ledger",
   "unfit_result_type": "the type in which the contract awaits the result of %s cannot cross ledgers",
   "unordered": "two branches of the tree touch %s, and no call or awaited result orders them",
+  "unread": "the root's commit of the tree may be among the batches that a fence has held up here",
   "unregistered": "ledger %s has not registered ledger %s",
   "unwritable": "a %s cannot be written as JSON",
   "upgraded_since": "contract %s is at version %s, which became active after the call was prepared",

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/fate.proto.
  */
 export const file_calltree_v1_fate: GenFile = /*@__PURE__*/
-  fileDesc("ChZjYWxsdHJlZS92MS9mYXRlLnByb3RvEgtjYWxsdHJlZS52MSJSCgtGYXRlUmVxdWVzdBIMCgRyb290GAEgASgJEgwKBGNsdWUYAiABKAwSEQoJbGVhc2VfZW5kGAMgASgDEhQKDGNvbW1pdF9wcm9vZhgEIAEoDCLNAgoMRmF0ZVJlc3BvbnNlEh8KBGZhdGUYASABKA4yES5jYWxsdHJlZS52MS5GYXRlEhEKCWZvcmdvdF9tcxgGIAEoAxINCgVwcm9vZhgHIAEoDBIOCgZjbG9zZWQYCCABKAgSFAoMY29tbWl0X3Byb29mGAkgASgMEg0KBXZvdGVkGAIgASgIEhIKCnVucmVjb3JkZWQYAyABKAgSEgoKc3RhcnRlZF9tcxgEIAEoAxIRCglsZWFzZV9lbmQYCiABKAMSDgoGbGFwc2VkGAsgASgIEg4KBmZlbmNlZBgMIAEoCBITCgtjb21taXRfaGVsZBgRIAEoCBIQCghwcm92YWJsZRgNIAEoCBIOCgZwcm92ZWQYDiABKAgSDQoFcGVlcnMYBSADKAkSEAoIZXhwZWxsZWQYDyADKAkSEgoKbGF0ZWNvbWVycxgQIAMoCSpVCgRGYXRlEhQKEEZBVEVfVU5TUEVDSUZJRUQQABIRCg1GQVRFX0lOX0RPVUJUEAESEgoORkFURV9DT01NSVRURUQQAhIQCgxGQVRFX0FCT1JURUQQA0IjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
+  fileDesc("ChZjYWxsdHJlZS92MS9mYXRlLnByb3RvEgtjYWxsdHJlZS52MSJSCgtGYXRlUmVxdWVzdBIMCgRyb290GAEgASgJEgwKBGNsdWUYAiABKAwSEQoJbGVhc2VfZW5kGAMgASgDEhQKDGNvbW1pdF9wcm9vZhgEIAEoDCKBAwoMRmF0ZVJlc3BvbnNlEh8KBGZhdGUYASABKA4yES5jYWxsdHJlZS52MS5GYXRlEhEKCWZvcmdvdF9tcxgGIAEoAxINCgVwcm9vZhgHIAEoDBIOCgZjbG9zZWQYCCABKAgSFAoMY29tbWl0X3Byb29mGAkgASgMEhEKCXdpdG5lc3NlcxgSIAMoCRIPCgdhd2FpdGVkGBMgAygJEg0KBXZvdGVkGAIgASgIEhIKCnVucmVjb3JkZWQYAyABKAgSEgoKc3RhcnRlZF9tcxgEIAEoAxIRCglsZWFzZV9lbmQYCiABKAMSDgoGbGFwc2VkGAsgASgIEg4KBmZlbmNlZBgMIAEoCBITCgtjb21taXRfaGVsZBgRIAEoCBIOCgZ1bnJlYWQYFCABKAgSEAoIcHJvdmFibGUYDSABKAgSDgoGcHJvdmVkGA4gASgIEg0KBXBlZXJzGAUgAygJEhAKCGV4cGVsbGVkGA8gAygJEhIKCmxhdGVjb21lcnMYECADKAkqVQoERmF0ZRIUChBGQVRFX1VOU1BFQ0lGSUVEEAASEQoNRkFURV9JTl9ET1VCVBABEhIKDkZBVEVfQ09NTUlUVEVEEAISEAoMRkFURV9BQk9SVEVEEANCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM");
 
 /**
  * @generated from message calltree.v1.FateRequest
@@ -87,11 +87,24 @@ export type FateResponse = Message<"calltree.v1.FateResponse"> & {
   /**
    * For a commit, even one that is held up: its proof, if it came with one.
    *
-   * The rest is only for a tree in doubt whose root this ledger has expelled.
-   *
    * @generated from field: bytes commit_proof = 9;
    */
   commitProof: Uint8Array;
+
+  /**
+   * For a tree that is fenced, or was settled as an abort: the ledgers that have acknowledged a batch from that block or a later
+   * one, and so would stop a restore that lacks it, and the others that exchange batches with this one.
+   *
+   * @generated from field: repeated string witnesses = 18;
+   */
+  witnesses: string[];
+
+  /**
+   * The rest is only for a tree in doubt whose root this ledger has expelled.
+   *
+   * @generated from field: repeated string awaited = 19;
+   */
+  awaited: string[];
 
   /**
    * The tree has finished here, so its root may have committed it.
@@ -137,6 +150,13 @@ export type FateResponse = Message<"calltree.v1.FateResponse"> & {
    * @generated from field: bool commit_held = 17;
    */
   commitHeld: boolean;
+
+  /**
+   * The root's commit may be among batches that a fence has held up, and that this ledger has been unable to read so far.
+   *
+   * @generated from field: bool unread = 20;
+   */
+  unread: boolean;
 
   /**
    * If its root has committed it, there is a proof of that. Trees from before format 4 have none.
