@@ -37,7 +37,7 @@ const (
 	backupRunBytes = 4 << 20
 	// staleAfter is how long a validator may have gone without a new block, and still give a backup.
 	staleAfter = time.Minute
-	// savedPoll is how often a backup looks for the checkpoint that it awaits.
+	// savedPoll is how often a backup looks for what it awaits.
 	savedPoll = 50 * time.Millisecond
 )
 
@@ -68,13 +68,22 @@ func (n *node) serveBackups(ctx context.Context) error {
 	}))
 }
 
-// awaitGovernance reports whether a checkpoint came to hold every proposal and handover that has been executed so far. Others
-// have seen those blocks, so even a ledger that takes no calls could not come back from an earlier one.
+// awaitGovernance reports whether a checkpoint came to hold every proposal and handover that the ledger has certified so far.
+// Others have seen those blocks, so even a ledger that takes no calls could not come back from an earlier one.
 func (r *replica) awaitGovernance(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, staleAfter)
 	defer cancel()
+	if !r.poll(ctx, r.driver.CallRoll()) {
+		return false
+	}
 	view := r.driver.View()
-	for r.savedDecrees.Load() < view.Enacted || r.savedEpoch.Load() < view.Validators.GetEpoch() {
+	return r.poll(ctx, func() bool {
+		return r.savedDecrees.Load() >= view.Enacted && r.savedEpoch.Load() >= view.Validators.GetEpoch()
+	})
+}
+
+func (r *replica) poll(ctx context.Context, holds func() bool) bool {
+	for !holds() {
 		select {
 		case <-ctx.Done():
 			return false

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
 )
 
@@ -132,6 +134,33 @@ func TestALiveBackupHoldsTheLastProposalAndHandover(t *testing.T) {
 		c.start(newcomer)
 		c.until("the epoch has ended", func() bool { return v.health().Epoch == 1 })
 	})
+}
+
+func TestALiveBackupOfALaggardHoldsTheLastProposal(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up, v := c.seats[:limits.Quorum], c.seats[6]
+	var cut atomic.Pointer[mesh.Key]
+	var keys []crypto.Signer
+	for _, other := range up {
+		other.WrapNetwork = func(s mesh.Sender) mesh.Sender { return muted{s, mesh.Key(other.public.GetNodeKey()), &cut} }
+		keys = append(keys, other.Keys.Node)
+	}
+	c.start(v)
+	c.start(up...)
+	c.ready(v)
+	cut.Store(new(mesh.Key(v.public.GetNodeKey())))
+	c.add(0)
+	decree, err := request.SignDecree(&wire.Proposal{
+		Version: limits.Version, Consortium: v.Genesis.ID, Ledger: "main", Change: &wire.Proposal_Limits{Limits: &wire.Limits{}},
+	}, keys...)
+	c.must(err)
+	before := up[0].health().Height
+	c.enact(decree)
+	defer time.AfterFunc(time.Second, func() { cut.Store(nil) }).Stop()
+	if taken, _ := c.backUp(v); taken.Height <= before {
+		t.Errorf("the backup ends at block %d, and the proposal came after block %d", taken.Height, before)
+	}
 }
 
 func TestAValidatorOnANewDiskGivesNoBackupUntilItHasCaughtUp(t *testing.T) {

@@ -190,7 +190,10 @@ type Notice struct {
 	// In the last part of an answer: it had every certificate that the sender holds, from the wanted height to below this one.
 	Answered uint64 `protobuf:"varint,15,opt,name=answered,proto3" json:"answered,omitempty"`
 	// Beside that: the first height that the sender has neither executed nor found in its log, so that it cannot have signed it.
-	Unreached     uint64 `protobuf:"varint,16,opt,name=unreached,proto3" json:"unreached,omitempty"`
+	Unreached uint64 `protobuf:"varint,16,opt,name=unreached,proto3" json:"unreached,omitempty"`
+	// A random number that asks for unreached alone, and the same number beside the answer.
+	RollCall      uint64 `protobuf:"fixed64,17,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	RollAnswer    uint64 `protobuf:"fixed64,18,opt,name=roll_answer,json=rollAnswer,proto3" json:"roll_answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +273,20 @@ func (x *Notice) GetAnswered() uint64 {
 func (x *Notice) GetUnreached() uint64 {
 	if x != nil {
 		return x.Unreached
+	}
+	return 0
+}
+
+func (x *Notice) GetRollCall() uint64 {
+	if x != nil {
+		return x.RollCall
+	}
+	return 0
+}
+
+func (x *Notice) GetRollAnswer() uint64 {
+	if x != nil {
+		return x.RollAnswer
 	}
 	return 0
 }
@@ -1128,7 +1145,7 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"contention\x18\x04 \x01(\rH\x00R\n" +
 	"contention\x88\x01\x01\x12\x14\n" +
 	"\x05large\x18\x05 \x01(\rR\x05largeB\r\n" +
-	"\v_contention\"\xed\x01\n" +
+	"\v_contention\"\xab\x02\n" +
 	"\x06Notice\x12/\n" +
 	"\x06shares\x18\x01 \x03(\v2\x17.calltree.node.v1.ShareR\x06shares\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\x04R\x06wanted\x12.\n" +
@@ -1136,7 +1153,10 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x06prompt\x18\x04 \x01(\bR\x06prompt\x12\x18\n" +
 	"\aresigns\x18\x05 \x01(\bR\aresigns\x12\x1a\n" +
 	"\banswered\x18\x0f \x01(\x04R\banswered\x12\x1c\n" +
-	"\tunreached\x18\x10 \x01(\x04R\tunreached\"\xa5\x01\n" +
+	"\tunreached\x18\x10 \x01(\x04R\tunreached\x12\x1b\n" +
+	"\troll_call\x18\x11 \x01(\x06R\brollCall\x12\x1f\n" +
+	"\vroll_answer\x18\x12 \x01(\x06R\n" +
+	"rollAnswer\"\xa5\x01\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
