@@ -89,7 +89,7 @@ A guess with several holders takes one round of approvals more than there are ho
 
 - A guess can differ from a root that saved a commit and told no healthy ledger. No protocol closes that, and it is reported as a split.
 - The secrets are known to the validators of the root and of the voter, as the votes' shares are. One liar among them can help a faulty ledger to a proof for that voter.
-- A holder that loses five disks or more can forget its guess, [if no peer has heard of that block](bugs/restore-forgets-guess.md).
+- A holder that loses five disks or more can forget a guess that [no other ledger has yet acted on](bugs/restore-forgets-guess.md).
 - A faulty caller can describe a tree to a ledger without a latecomer's name. The latecomer is still asked if the folder, or any holder, knows it.
 - A faulty root that sends one ledger a commit with a false proof holds up the others until they expel that ledger, since they cannot tell which of the two lies.
 - A tree that began while both its root's and a holder's clocks were far ahead cannot be guessed at until that time, unless the other ledgers are expelled.

@@ -58,7 +58,7 @@ func TestAFenceHoldsUpTheRootsCommitUntilTheTreeIsSettled(t *testing.T) {
 	}
 }
 
-// fenceFirstOfTwo has two trees vote on c before a decides either. Their commits are in different batches, which c has yet to get.
+// fenceFirstOfTwo has two trees vote on c before a decides either. Their commits are in two batches that c has yet to get.
 func fenceFirstOfTwo(t *testing.T) (w *world, ids []string, serials []uint64) {
 	w = newWorld(t, "b f 0\nc f 0", nil)
 	w.restarts = true

@@ -14,5 +14,19 @@ before the abort is enacted. A fenced tree can still be aborted, since it must f
 
 **Tests.** `TestAFenceDoesNotHideTheCommitsThatItHoldsUp`, and five cases of `TestASettlementMustAgreeWithWhatIsKnown`. On real processes the abort is now refused.
 
-**Cost.** A tree that is held up keeps its proof, and the batches behind a fence are decoded on each retry, within the block's room for that root. Only as much of the stream is
-seen as one block can take, so a commit further behind has not yet arrived.
+**Cost.** A tree that is held up keeps its proof, and the batches behind a fence are decoded on each retry, within the block's room for that root.
+
+## When the commit lay further behind
+
+**How it showed.** Only as much of the stream is read as one block can take. With 11 MB of calls between a fenced tree's commit and another's, the second was aborted as a guess.
+
+**Fix.** A delivery's certificate says how many batches there are. While some that a fence has held up are unread, the ledger says so of every tree whose commit it has not found.
+The command then refuses a first guess on any holder, and the ledger itself refuses one for an unfenced tree.
+
+This must not let a faulty root keep its holds for ever. So it never applies to the tree that holds up the stream, which can always be settled, and it ends a minute after that
+settlement. By then the ledger has consumed what its validators held, and what a root that is gone has not sent has not arrived.
+
+**Tests.** `TestNoGuessIsMadeWhileAFenceMayHideTheCommit`, `TestAGuessMayBeMadeOnceAllBehindAFenceHasBeenRead`, and five more cases of `TestASettlementMustAgreeWithWhatIsKnown`. On validator
+processes the guess was refused, and both ledgers later committed the tree.
+
+**Cost and limits.** Such trees are settled in the order of the stream, with up to a minute's wait. A backlog that is still on its way after that minute does not stop a guess.

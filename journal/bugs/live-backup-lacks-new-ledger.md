@@ -11,4 +11,15 @@ lost every disk. Restored, it stopped as rolled back, although it had taken no c
 
 **Test.** `TestALiveBackupHoldsTheLastProposalAndHandover`.
 
-**Cost and limits.** Such a backup waits some seconds, and fails if no checkpoint comes in a minute. A validator that has yet to execute the proposal does not wait for it.
+**Cost and limits.** Such a backup waits some seconds, and fails if no checkpoint comes in a minute.
+
+## When the validator lagged
+
+**How it showed.** A validator that had been paused or cut off for less than a minute had yet to execute the proposal, and gave its checkpoint at once.
+
+**Fix.** It first asks the other seats how far they have got, with a random number that their answers repeat, and waits until it has passed four of them. Five seats always include
+an honest signer of any certified block. Comparing the ledger's time with its own clock would be shorter, but is wrong by as much as that clock is.
+
+**Tests.** `TestALiveBackupOfALaggardHoldsTheLastProposal` and `TestALaggardIsNotLevelOnOldAnswersOrOnTheWordOfTwoLiars`.
+
+**Cost.** One round trip for each backup. A validator that is out of touch with a quorum gives none while it runs, where it used to for a minute.

@@ -26,7 +26,20 @@ It now compares an older header with its archive. The runbook exports such a led
   a leader must owe, and a way out for a ledger with fewer than three restored seats. And the holder's certificate would still prove that a height had been
   certified twice, so the restored ledger would have to learn to overlook that proof.
 
-So a fix must either hear from all seven, or throw away a true proof that a certified block was lost. The stop keeps the deals, and leaves that proof with the operators.
+**Why no fix is possible.** A fix would have to keep three promises: a ledger makes progress while two validators of any ledger are faulty, a saved decision is applied, and
+a restore that has been confirmed stands. Take two runs in which one validator of a peer says nothing during the restore. In the first it is dead, and nothing was lost. In the
+second it holds a batch with a commit, from a block that five seats certified before their disks were lost.
+
+1. Every other process has the same disk and gets the same messages in both runs. The first must be confirmed in the end, so the second is too. Waiting for all seven would
+   not even do at the price of progress, since a liar can answer that it holds nothing.
+2. The restored ledger then certifies other blocks at those heights, and may spend what the lost commit spent.
+3. The holder shows its certificate. That commit was saved, and its client may have the receipt. It cannot be applied, since the root no longer has its own part. It cannot be
+   refused without breaking the second promise, and the ledger cannot stop without breaking the third.
+
+So only the choice of what to break is left. Dropping the batch would split a deal in silence, while the stop keeps the deals and leaves the proof with the operators.
+
+Nor can the second run be ruled out beforehand. Five seats of the peer could be made to store each block before it counts as saved, which would cost every deal a round trip between
+ledgers and stop a ledger whenever one peer is away. That is a promise to survive the loss of five disks, which calltree does not make.
 
 **Cost.** A restore waits for a peer that has no quorum.
 

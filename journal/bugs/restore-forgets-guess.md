@@ -15,5 +15,21 @@ one with a backup from after the guess ran on.
 
 **Cost.** One empty batch to each peer, for each fence and settlement. A backup from before one can no longer restore a whole ledger.
 
-**What is left.** If no peer has taken that batch when the disks are lost, because all were cut off, expelled or had not registered the ledger, the restore is still confirmed.
-The command could make the next holder wait until some peer has acknowledged the batch. That was not tried.
+## When no peer had taken that batch
+
+**How it showed.** `bank` was cut off from the other ledgers when it guessed, and `tax` followed it on the word of its validators. `bank` was then restored, was confirmed, and
+applied the root's commit. A lost fence does the same harm the other way round.
+
+**Fix.** A ledger notes the height of each fence and settlement, and how far each peer has acknowledged the batches that announce them. It sends that batch later to a peer
+that was jammed, expelled or had not registered it. Its answer about a tree names the witnesses, and the command takes no guess on a step that lacks one. The witness must be the
+ledger that relies on the step, since a third might be faulty and deny it during the restore. A third will do only where the two exchange no batches. A commit needs no witness,
+because whoever has followed it keeps the proof, and that stops a guess.
+
+**Tests.** `TestAStepIsWitnessedOnlyByThoseWhoHaveAcknowledgedIt`, `TestAPeerThatIsLetBackWitnessesAnEarlierGuess`, and seven cases of `TestASettlementMustAgreeWithWhatIsKnown`. On validator
+processes `tax` was refused, and after the restore both ledgers committed.
+
+**Cost.** Two holders that are cut off from each other cannot finish a guess until they meet. A holder that only the root had registered must first be registered by another ledger,
+which the simulator's careful operators now do. The command waits up to 5 s for an acknowledgement that is on its way.
+
+**Limits.** An operator who deletes `data/restored` waives the wait for every witness. Nor does a restore wait for a witness that was [registered after the backup](restore-misses-later-peer.md).
+In both cases the ledger stops once the witness reaches it.
