@@ -17,8 +17,9 @@ lost every disk. Restored, it stopped as rolled back, although it had taken no c
 
 **How it showed.** A validator that had been paused or cut off for less than a minute had yet to execute the proposal, and gave its checkpoint at once.
 
-**Fix.** It first asks the other seats how far they have got, with a random number that their answers repeat, and waits until it has passed four of them. Five seats always include
+**Fix.** It first asks the other seats how many proposals and handovers they have executed, with a random number that their answers repeat, and waits until it has as many as four of them. Five seats always include
 an honest signer of any certified block. Comparing the ledger's time with its own clock would be shorter, but is wrong by as much as that clock is.
+A first attempt compared heights, and so refused the backup of a stuck validator that lacked no proposal.
 
 **Tests.** `TestALiveBackupOfALaggardHoldsTheLastProposal` and `TestALaggardIsNotLevelOnOldAnswersOrOnTheWordOfTwoLiars`.
 

@@ -6,8 +6,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/wire"
 )
 
 func TestALaggardIsNotLevelOnOldAnswersOrOnTheWordOfTwoLiars(t *testing.T) {
@@ -19,10 +21,14 @@ func TestALaggardIsNotLevelOnOldAnswersOrOnTheWordOfTwoLiars(t *testing.T) {
 		return level
 	}
 	answer := func(seat int, number uint64) {
-		v.hearFrom(l.seat(seat), mesh.Shares, encode(&nodepb.Notice{RollAnswer: number, Unreached: 1}))
+		v.hearFrom(l.seat(seat), mesh.Shares, encode(&nodepb.Notice{RollAnswer: number}))
 	}
-	v.busy = true
-	w.cross(time.Second)
+	v.busy, l.seat(5).busy, l.seat(3).busy = true, true, true
+	l.order(encode(&wire.Payload{Version: limits.Format, Readings: l.Readings(w.now.UnixMilli()), Decrees: [][]byte{
+		l.Decree(&wire.Proposal{Change: &wire.Proposal_Limits{Limits: &wire.Limits{}}}),
+	}}))
+	w.run(100 * ms)
+	l.seat(3).FirstUnlogged = l.View().Height + 1 // It has restarted, and has yet to replay the proposal.
 	v.CallRoll(2)
 	for seat := range 6 {
 		answer(seat, 1)
@@ -38,7 +44,6 @@ func TestALaggardIsNotLevelOnOldAnswersOrOnTheWordOfTwoLiars(t *testing.T) {
 		}
 		w.tamper = nil
 	}
-	v.busy = false
-	v.execute()
+	l.each(func(v *validator) { v.busy = false; v.execute() })
 	w.until("it is level", time.Second, level)
 }

@@ -191,9 +191,10 @@ type Notice struct {
 	Answered uint64 `protobuf:"varint,15,opt,name=answered,proto3" json:"answered,omitempty"`
 	// Beside that: the first height that the sender has neither executed nor found in its log, so that it cannot have signed it.
 	Unreached uint64 `protobuf:"varint,16,opt,name=unreached,proto3" json:"unreached,omitempty"`
-	// A random number that asks for unreached alone, and the same number beside the answer.
+	// A random number that asks how many proposals and handovers the receiver has executed. The answer repeats it.
 	RollCall      uint64 `protobuf:"fixed64,17,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	RollAnswer    uint64 `protobuf:"fixed64,18,opt,name=roll_answer,json=rollAnswer,proto3" json:"roll_answer,omitempty"`
+	Changes       uint64 `protobuf:"varint,19,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +288,13 @@ func (x *Notice) GetRollCall() uint64 {
 func (x *Notice) GetRollAnswer() uint64 {
 	if x != nil {
 		return x.RollAnswer
+	}
+	return 0
+}
+
+func (x *Notice) GetChanges() uint64 {
+	if x != nil {
+		return x.Changes
 	}
 	return 0
 }
@@ -1145,7 +1153,7 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"contention\x18\x04 \x01(\rH\x00R\n" +
 	"contention\x88\x01\x01\x12\x14\n" +
 	"\x05large\x18\x05 \x01(\rR\x05largeB\r\n" +
-	"\v_contention\"\xab\x02\n" +
+	"\v_contention\"\xc5\x02\n" +
 	"\x06Notice\x12/\n" +
 	"\x06shares\x18\x01 \x03(\v2\x17.calltree.node.v1.ShareR\x06shares\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\x04R\x06wanted\x12.\n" +
@@ -1156,7 +1164,8 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\tunreached\x18\x10 \x01(\x04R\tunreached\x12\x1b\n" +
 	"\troll_call\x18\x11 \x01(\x06R\brollCall\x12\x1f\n" +
 	"\vroll_answer\x18\x12 \x01(\x06R\n" +
-	"rollAnswer\"\xa5\x01\n" +
+	"rollAnswer\x12\x18\n" +
+	"\achanges\x18\x13 \x01(\x04R\achanges\"\xa5\x01\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
