@@ -49,12 +49,16 @@ var (
 )
 
 // counter is a contract whose one method adds a step to a record. The padding only makes blocks large.
-func counter(step int64) []contract.Definition {
+func counter(step int64) []contract.Definition { return counterThat(step, func() {}) }
+
+// counterThat is a counter that calls a function before each step.
+func counterThat(step int64, before func()) []contract.Definition {
 	const counts contract.Records[int64] = "count/"
 	type args struct {
 		Padding string `json:"padding"`
 	}
 	add := func(ctx contract.Context, _ args) (int64, error) {
+		before()
 		count, _ := counts.GetForUpdate(ctx, "main")
 		counts.Put(ctx, "main", count+step)
 		return count + step, nil

@@ -154,7 +154,7 @@ func (n *node) run(ctx context.Context) error {
 	}
 	n.api = api.New(api.Config{
 		Consortium: n.consortium, Ledger: n.ledgerName, Verifier: n.verifier, Backend: backend{n}, NextBlock: n.nextBlock,
-		Fate: n.fate,
+		Fate: n.fate, Stranded: n.stranded,
 	})
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -255,6 +255,11 @@ func (n *node) nextBlock() (at time.Time, gap time.Duration) {
 		return r.driver.NextBlock()
 	}
 	return at, 0
+}
+
+func (n *node) stranded() bool {
+	r := n.current.Load()
+	return r != nil && r.driver.Stranded(r.archive.Highest())
 }
 
 // channel is the mesh as one of its users sees it.

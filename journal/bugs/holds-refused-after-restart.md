@@ -6,7 +6,7 @@
 
 **Cause.** A validator answered only once it had caught up, which needs five.
 
-**Fix.** `Inspect`, `Holds` and `Export` are also answered by a validator that has executed a block, and has published none for 6 s. It then has what
+**Fix.** `Inspect`, `Holds` and `Export` are also answered by a validator that has [replayed its log](slow-start-exports-old-state.md), and has executed no block for 6 s. It then has what
 it had before the restart, when it would have answered as a stalled one. `export` says on standard error if the state is old. `Fate` and history still
 wait for a quorum.
 

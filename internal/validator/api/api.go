@@ -7,7 +7,6 @@ package api
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -53,6 +52,8 @@ type Config struct {
 	NextBlock func() (at time.Time, gap time.Duration)
 	// Fate says what became of a tree on this ledger.
 	Fate func(*wire.FateRequest) (*wire.FateResponse, error)
+	// Stranded, if set, reports whether the validator has replayed its own blocks, and has had no other for some time.
+	Stranded func() bool
 }
 
 // Server implements wireconnect.ValidatorServiceHandler.
@@ -65,22 +66,16 @@ type Server struct {
 	reading, following, inspecting *turns
 	// A key has one list of holds, or one export, at a time, since each pins a copy of the past.
 	listing places
-	// movedAt is when the last block was published, or the server was made.
-	movedAt atomic.Pointer[time.Time]
 }
 
 // New returns a server that has published nothing.
 func New(config Config) *Server {
-	s := &Server{config: config, watchers: newWatchers(), reading: newTurns(), following: newTurns(), inspecting: newTurns()}
-	s.movedAt.Store(new(time.Now()))
-	return s
+	return &Server{config: config, watchers: newWatchers(), reading: newTurns(), following: newTurns(), inspecting: newTurns()}
 }
 
 // Publish shows a certified block's leaves to those who wait for them. Blocks come in order of height.
 func (s *Server) Publish(result *ledger.Result, certificate *wire.Certificate) {
-	now := time.Now()
-	s.movedAt.Store(&now)
-	s.recent.add(now, result, certificate)
+	s.recent.add(time.Now(), result, certificate)
 	s.watchers.publish(result, certificate)
 }
 
@@ -122,14 +117,11 @@ func (s *Server) ready() (*ledger.View, error) {
 	return view, nil
 }
 
-// strandedAfter is three times as long as an idle ledger leaves between blocks.
-const strandedAfter = 6 * time.Second
-
 // lastKnown is ready for the questions of operators, who must be able to look at a ledger that has no quorum. It also returns
 // the view of a validator that has replayed its own blocks after a restart, and can get no more. That is as far on as it
 // was before it stopped, when it would have answered as a stalled one.
 func (s *Server) lastKnown() (*ledger.View, error) {
-	if view := s.config.Backend.View(); view != nil && view.Height > 0 && time.Since(*s.movedAt.Load()) > strandedAfter {
+	if view := s.config.Backend.View(); view != nil && view.Height > 0 && s.config.Stranded != nil && s.config.Stranded() {
 		return view, nil
 	}
 	return s.ready()

@@ -108,7 +108,7 @@ type Driver struct {
 	ahead         execution
 	cautiousUntil time.Time
 	lag           lag
-	// logged is the last block that the engine's log had when it was opened.
+	// logged is the last block that the engine's log had when it was opened. Any thread may read it once executedAt is set.
 	logged uint64
 
 	// sealing is the one block that may be being sealed behind the executor.
@@ -159,6 +159,7 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 		if d.logged = final; config.Path.RestoredMs != 0 && config.FixFirstNew != nil {
 			first, err = config.FixFirstNew(first)
 		}
+		d.progress.executedAt.Store(new(d.runtime.Now()))
 		d.Look(func(m *blockpath.Machine) { m.FirstNew, m.FirstUnlogged = first, final+1 })
 		return err
 	}

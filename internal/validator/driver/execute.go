@@ -62,6 +62,7 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	}
 	done, decoded := e.Executed, e.decoded
 	d.host.Final(done)
+	d.progress.executedAt.Store(new(d.runtime.Now()))
 	done.PayloadBytes, done.signed = len(ordered.Payload), d.Seat() >= 0
 	done.current = ordered.Behind <= behindBlocks && d.engine.CaughtUp()
 	done.levelAt = began.Add(-d.lag.after(ordered, began))

@@ -24,6 +24,8 @@ type progress struct {
 	// currentAt is when the last block that was current had been executed.
 	currentAt atomic.Pointer[time.Time]
 	levelAt   atomic.Pointer[time.Time]
+	// executedAt is when the last block had been executed, or else when the engine had opened its log. It is nil until then.
+	executedAt atomic.Pointer[time.Time]
 }
 
 func (p *progress) note(block *Executed) {
@@ -43,6 +45,14 @@ func (d *Driver) KeepsUp() bool { return d.KeptUpWithin(stalledAfter) }
 func (d *Driver) KeptUpWithin(span time.Duration) bool {
 	at := d.progress.currentAt.Load()
 	return at != nil && d.runtime.Now().Sub(*at) <= span
+}
+
+// Stranded reports whether the driver has replayed its log as far as a height that was certified, and has had no block for some
+// time. Time alone would not tell that from a slow replay, and the blocks after that height may wait for certificates for ever.
+func (d *Driver) Stranded(certified uint64) bool {
+	height := d.View().Height // This is read first, since it changes after the time.
+	at := d.progress.executedAt.Load()
+	return at != nil && height >= min(d.logged, certified) && d.runtime.Since(*at) > stalledAfter
 }
 
 // Stalled says why the ledger cannot count on this validator for its next block. It returns "" if it can.
