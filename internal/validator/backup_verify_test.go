@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -29,15 +30,15 @@ func (c *cluster) copyPart(v *seated, part string) (putBack func()) {
 	return func() { c.must(errors.Join(os.RemoveAll(path), os.CopyFS(path, os.DirFS(copied)))) }
 }
 
-// rot flips a bit in each file of a part, at the offset that a function finds in it, unless that is negative.
-func (c *cluster) rot(v *seated, part string, find func(data []byte) int) {
+// rot flips a bit in each file of a part, at each offset that a function finds in it.
+func (c *cluster) rot(v *seated, part string, find func(data []byte) []int) {
 	c.t.Helper()
 	paths, _ := filepath.Glob(filepath.Join(v.Dir, part, "0*"))
 	flipped := false
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
 		c.must(err)
-		if at := find(data); 0 <= at && at < len(data) {
+		for _, at := range find(data) {
 			file, err := os.OpenFile(path, os.O_WRONLY, 0)
 			c.must(err)
 			_, err = file.WriteAt([]byte{data[at] ^ 1}, int64(at))
@@ -50,7 +51,21 @@ func (c *cluster) rot(v *seated, part string, find func(data []byte) int) {
 	}
 }
 
-func firstBlock([]byte) int { return 100 }
+func firstBlock(data []byte) []int {
+	if len(data) <= 100 {
+		return nil
+	}
+	return []int{100}
+}
+
+// everyLostID finds more than one copy if the lead moved while the call was being ordered. The first may then be in a block that
+// was abandoned, whose loss costs nothing.
+func everyLostID(data []byte) (offsets []int) {
+	for _, span := range regexp.MustCompile(lostID).FindAllIndex(data, -1) {
+		offsets = append(offsets, span[0])
+	}
+	return offsets
+}
 
 // awaitCheckpoint waits until a validator has saved a state after all the calls so far.
 func (c *cluster) awaitCheckpoint(v *seated) {
@@ -113,7 +128,7 @@ func TestABackupVerifiesOnlyIfALedgerCanRunOnItsLog(t *testing.T) {
 		c.must(os.Mkdir(filepath.Join(v.Dir, "order"), 0o700))
 		wantUnsound("a log that has been lost")
 		wholeLog()
-		c.rot(v, "order", func(data []byte) int { return bytes.Index(data, []byte(lostID)) })
+		c.rot(v, "order", everyLostID)
 		damaged := wantUnsound("a damaged block")
 
 		for _, v := range up {

@@ -6,7 +6,20 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/mesh"
 )
+
+// snapshotCut keeps a validator from talking of snapshots with those for which a function holds.
+type snapshotCut struct {
+	mesh.Sender
+	from func(mesh.Key) bool
+}
+
+func (s snapshotCut) Send(to mesh.Key, channel mesh.Channel, message []byte) {
+	if channel != mesh.Snapshot || !s.from(to) {
+		s.Sender.Send(to, channel, message)
+	}
+}
 
 // Two seats have missed a handover, and the blocks that they lack are pruned. Of the three others that are up, one is the
 // newcomer, so only two seats that they know can say so. All three make their links before they have read their states.
@@ -24,11 +37,22 @@ func TestLaggardsHearOfAHandoverOnLinksThatWereMadeWithoutIt(t *testing.T) {
 	for _, v := range c.seats {
 		v.Clock = clock
 	}
+	// A founder that is slow to replay the handover asks for a snapshot. Its pin would keep the laggards' blocks at the newcomer.
+	var level atomic.Bool
+	founders := map[mesh.Key]bool{}
+	for _, v := range c.seats[:5] {
+		founders[mesh.Key(v.public.GetNodeKey())] = true
+		v.WrapNetwork = func(network mesh.Sender) mesh.Sender {
+			return snapshotCut{network, func(to mesh.Key) bool { return level.Load() && founders[to] }}
+		}
+	}
 	c.start(c.seats...)
 	c.ready(c.seats...)
 	leaver, newcomer, laggards := c.seats[0], c.approve(0), c.seats[5:]
 	passCheckpoints(5) // The laggards save the approval, so they admit the newcomer whatever it shows.
 	c.stop(laggards...)
+	c.add(0) // Every block now needs all five, so none of them can come to need a snapshot.
+	level.Store(true)
 	c.seats[0], newcomer.Clock = newcomer, clock
 	c.start(newcomer)
 	c.ready(newcomer)
