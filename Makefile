@@ -9,7 +9,8 @@ build:
 test:
 	go test -timeout 30m ./...
 
-CONCURRENT = ./client/... ./internal/budget ./internal/thread ./internal/ops/... ./internal/order/comet ./internal/order/simplex \
+ENGINES = ./internal/order/comet ./internal/order/simplex
+CONCURRENT = ./client/... ./internal/budget ./internal/thread ./internal/ops/... $(ENGINES) \
 	$(filter-out %/blockpath,$(shell go list ./internal/validator/...))
 CONCURRENT_COMMANDS = TestCoSigningThroughTheInbox|TestGoverningSeveralLedgers|TestAPayeeKeepsItsBooks
 
@@ -18,12 +19,12 @@ CONCURRENT_COMMANDS = TestCoSigningThroughTheInbox|TestGoverningSeveralLedgers|T
 RACE = go test -race -count 1 -timeout 30m -exec 'sh -c "$$0 $$@ 2>&1 | tee /dev/stderr | grep -xe PASS -e FAIL"'
 # The timers of package synctest share one context of the detector, which can crash if two threads use it at once
 # (golang/go#78156). These tests fire very many, so they get one thread.
-MANY_TIMERS = TestAnHonestLeaderStaysWhenThePaceIsSlow|TestLiarIsServedFewBlocks
+MANY_TIMERS = TestAnHonestLeaderStaysWhenThePaceIsSlow|TestLiarIsServedFewBlocks|TestAnUndisturbedLeaderStays
 
 # Runs the packages that have goroutines under the race detector. Any report fails, even one from a child process.
 race:
 	dir=$$(mktemp -d) && trap 'rm -r $$dir' EXIT && export GORACE="log_path=$$dir/race atexit_sleep_ms=0" && \
-		$(RACE) -skip '$(MANY_TIMERS)' $(CONCURRENT) && $(RACE) -cpu 1 -run '$(MANY_TIMERS)' ./internal/order/comet && \
+		$(RACE) -skip '$(MANY_TIMERS)' $(CONCURRENT) && $(RACE) -cpu 1 -run '$(MANY_TIMERS)' $(ENGINES) && \
 		$(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
 		status=$$?; ! grep -rh '' $$dir && exit $$status
 

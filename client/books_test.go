@@ -105,7 +105,7 @@ func (b *bank) found(kept int64, accounts ...string) {
 	if err := b.archive.Close(); err != nil {
 		t.Fatal(err)
 	}
-	b.archive, b.height = must(archive.OpenOn(countedFiles{vfs.Default, &b.reads}, t.TempDir(), 0, kept)), 0
+	b.replaceArchive(must(archive.OpenOn(countedFiles{vfs.Default, &b.reads}, t.TempDir(), 0, kept)), 0)
 	store := testbed.Store{}
 	for _, name := range append(accounts, "alice", "bob") {
 		if err := ledger.Import(store, "bank/of/"+name, fmt.Append(nil, firstBalance)); err != nil {

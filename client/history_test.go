@@ -104,7 +104,7 @@ func TestAPrunedCursorIsAnErrorNotAGap(t *testing.T) {
 	s := newScript(t)
 	s.with(func() {
 		_ = s.archive.Close()
-		s.height, s.archive = 99, must(archive.Open(t.TempDir(), 99, 1<<30))
+		s.replaceArchive(must(archive.Open(t.TempDir(), 99, 1<<30)), 99)
 	})
 	c := s.client()
 	must(c.Do(patient(t), pay("a", alice)))

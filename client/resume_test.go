@@ -209,9 +209,8 @@ func (s *script) beginAgain() {
 	s.with(func() {
 		lost := s.archive
 		s.t.Cleanup(func() { _ = lost.Close() })
-		s.replacing.Lock()
-		s.archive, s.height, s.peaks, s.seed = must(archive.Open(s.t.TempDir(), 0, 1<<30)), 0, anchor.Peaks{}, nil
-		s.replacing.Unlock()
+		s.replaceArchive(must(archive.Open(s.t.TempDir(), 0, 1<<30)), 0)
+		s.peaks, s.seed = anchor.Peaks{}, nil
 		for _, d := range s.doors {
 			d.server = api.New(api.Config{Consortium: s.genesis.ID, Ledger: "cash", Verifier: certify.NewVerifier(), Backend: backend{d}})
 			d.become(d.server)

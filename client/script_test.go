@@ -359,6 +359,12 @@ func (backend) Health() *wire.HealthResponse   { return &wire.HealthResponse{Rea
 func (backend) HistoryRead(time.Duration) bool { return false }
 func (b backend) View() *ledger.View           { return b.view.Load() }
 
+func (s *script) replaceArchive(next *archive.Archive, height uint64) {
+	s.replacing.Lock()
+	defer s.replacing.Unlock()
+	s.archive, s.height = next, height
+}
+
 func (b backend) Archive() *archive.Archive {
 	b.replacing.RLock()
 	defer b.replacing.RUnlock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -34,17 +35,22 @@ func (c *cluster) crowdOut(address string, surplus int) bool {
 	deadline, ended := time.Now().Add(9*time.Second), make(chan struct{}, crowd)
 	late := time.AfterFunc(time.Until(deadline), leave)
 	defer late.Stop()
+	var strangers sync.WaitGroup
+	c.t.Cleanup(strangers.Wait)
 	for range crowd {
-		go func() {
+		strangers.Go(func() {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 			if err != nil {
+				if ctx.Err() == nil {
+					c.t.Error("a stranger could not connect:", err)
+				}
 				return
 			}
 			context.AfterFunc(ctx, func() { _ = conn.Close() })
 			if _, _ = io.Copy(io.Discard, conn); time.Now().Before(deadline) {
 				ended <- struct{}{}
 			}
-		}()
+		})
 	}
 	for range surplus {
 		select {

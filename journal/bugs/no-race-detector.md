@@ -11,7 +11,15 @@
 At first `make race` failed only on the detector's reports. It now also fails on a panic, a crash or a timeout.
 We tried failing it on every failed test too, and undid that, since each run on a loaded machine failed other tests. `make test` judges the assertions.
 The last three were `TestValidatorsThatRestartWithoutAQuorumShowWhatTheyHad`, `TestABackupVerifiesOnlyIfALedgerCanRunOnItsLog` and
-`TestLaggardsHearOfAHandoverOnLinksThatWereMadeWithoutIt`, at a load average of up to 387. **They have not been diagnosed.** They passed without the detector at the same time.
+`TestLaggardsHearOfAHandoverOnLinksThatWereMadeWithoutIt`, at a load average of up to 387.
+
+Steady load did not fail those three again, but pausing the test's process for some seconds did.
+
+| test | cause | now |
+| --- | --- | --- |
+| restart without a quorum | [A fault in the product](slow-start-exports-old-state.md). It showed in 1 of 30 runs that were paused at the restart | The product is fixed, and the test checks what it did |
+| backup | The test's fault, in 1 of 70 runs. The log had two copies of the call, as after a change of leader, and the test damaged only the first. Salvage rightly kept all four calls, which is the count of 104 | It damages every copy, and expects the same count |
+| laggards | The test's fault, in 1 of 65 runs. That was the only run in which a slow founder fetched a snapshot, whose pin keeps old blocks. The laggards then caught up from blocks, and needed no snapshot | The founders cannot pin each other's snapshots once all of them are needed. With that fetch forced, the old test failed 8 of 8 runs and this one none. It still fails if handovers are not shown again |
 
 Five other tests failed under the detector, because they depended on the machine's speed.
 
@@ -43,3 +51,19 @@ context of the detector, and golang/go#78156 reports such a crash with that pack
 Other packages use `synctest` too, and have not crashed so far.
 
 **A later run found one more race in a fake.** The client tests' scripted ledger replaced its archive while it was serving history. That now takes a lock.
+
+## A second reading of the later changes
+
+A model that had written none of them compared each test with what it was before.
+
+| change | verdict |
+| --- | --- |
+| The test of strangers | Weaker, since a connection that failed no longer failed the test. It does again. Each crowd has less time than before |
+| "Orders, then falls silent" | Weaker, since a wrong leader only led to another try. `TestAnUndisturbedLeaderStays` makes the old check once, for each engine, on a clock of its own |
+| The client tests' guard | As strict. It is longer only under the detector |
+| History that three validators keep | As strict |
+| The first query for history | It has 90 s in place of the client's default of 10 s, like every call in those tests. What it checks is the same |
+| Two debits that wait for a credit | Weaker, since the debits got the longest deadline, the credit five times the money, and the run 15 s in place of 10 s. The old case is back as `TestTwoOrdinaryDebitsAndTheirExactCreditAllCommitInTenSeconds` |
+| The simulator's check of seniority | Stricter |
+| One thread for tests with many timers | As strict. `make test` still gives them every thread |
+| The lock on the scripted archive | As strict, but two other places replaced the archive without the lock. All three now take it |

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"harbourline.example/calltree/internal/order"
@@ -40,6 +41,20 @@ func Run(t *testing.T, factory order.Factory) {
 		running.Go(func() { t.Run(name, func(t *testing.T) { run(newLedger(t, factory)) }) })
 	}
 	running.Wait()
+}
+
+// RunUndisturbed tests that every validator names the seat that made the latest block as the leader, at the first try. It runs on
+// a clock of its own, so that no stall of the machine can move the lead.
+func RunUndisturbed(t *testing.T, factory order.Factory) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLedger(t, factory)
+		l.order(20)
+		l.settle()
+		l.order(1)
+		l.settle()
+		leader := l.leader()
+		l.awaitAll("name the leader", nil, func(v *validator) bool { return v.engine().Leader() == leader })
+	})
 }
 
 // Benchmark times one block after another, for all seven validators together.

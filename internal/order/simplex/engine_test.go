@@ -9,4 +9,6 @@ import (
 
 func TestConformance(t *testing.T) { ordertest.Run(t, simplex.New) }
 
+func TestAnUndisturbedLeaderStays(t *testing.T) { ordertest.RunUndisturbed(t, simplex.New) }
+
 func BenchmarkBlock(b *testing.B) { ordertest.Benchmark(b, simplex.New) }
