@@ -13,7 +13,7 @@ import (
 func TestAnIdleGatewayOutlastsAllTheValidatorsThatItKnew(t *testing.T) {
 	_, dir := startDevnet(t)
 	u := user{t, "-n " + dir}
-	idle, explorer := startGateway(u, "alice"), startExplorer(u)
+	idle, explorer := startGateway(u, "alice"), startExplorer(u, "bob")
 	for seat := range 7 {
 		u.run("devnet rotate east %d", seat)
 	}

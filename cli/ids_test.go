@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -20,6 +21,10 @@ func TestAnInvoiceIsPaidOnceLongAfterItsRetention(t *testing.T) {
 	var paid, again struct{ Height uint64 }
 	c.alice.run("submit %s --json", draft).decode(&paid)
 	c.alice.await(`"brief":true`, "status east INV/2027/0001.1 --json")
+	found, _ := startExplorer(c.alice, "alice").send(http.MethodGet, "find?id=INV/2027/0001.1", "", http.StatusOK)["deals"].([]any)
+	if len(found) != 1 || at(found[0], "brief") != true || fmt.Sprint(at(found[0], "atMs")) != "0" {
+		t.Errorf("the explorer cannot know when it was decided, and shows %v", found)
+	}
 
 	c.kill(east...)
 	c.loseDisks(east[:2]...)

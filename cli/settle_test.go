@@ -153,9 +153,9 @@ func testASplitIsNoVerdictOnAnotherCallWithItsID(u user, file, id string) {
 	u.try("verify %s %s --id %s --signers bob", file, sale, id).exits(1).says("other arguments")
 }
 
-func startExplorer(u user) caller {
+func startExplorer(u user, member string) caller {
 	output, input := io.Pipe()
-	p := startProcess(u.T, input, strings.Fields("explorer --as bob "+u.flags)...)
+	p := startProcess(u.T, input, strings.Fields("explorer --as "+member+" "+u.flags)...)
 	go func() {
 		<-p.ended
 		input.Close()
@@ -168,7 +168,7 @@ func startExplorer(u user) caller {
 }
 
 func testTheExplorerListsASplitAsAFailure(u user, id string) {
-	explorer := startExplorer(u)
+	explorer := startExplorer(u, "bob")
 	isIt := func(deal any) bool { return at(deal, "id") == id && at(deal, "status") == "split" }
 	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
 		failures, _ := explorer.send(http.MethodGet, "state", "", http.StatusOK)["failures"].([]any)

@@ -1,6 +1,7 @@
 package explorer
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -26,6 +27,10 @@ type deal struct {
 	Fault   *fault   `json:"fault,omitempty"`
 	// Applied is set if a commit is known to have reached every ledger, so that it can no longer be split.
 	Applied bool `json:"applied"`
+	// Unheard is set for a split until the root has been asked which ledgers dropped it, and all of them have answered.
+	Unheard bool `json:"unheard"`
+	// Brief is set if the ledger gave no times or tree, and perhaps only the first of the signers.
+	Brief bool `json:"brief"`
 	// DecidedIn is the height of the block that decided it, if one has. Height is of the block that CertifiedBy signed, which
 	// is a later one if the deal was looked up.
 	DecidedIn   uint64    `json:"decidedIn"`
@@ -71,6 +76,7 @@ func describe(outcome *client.Outcome) deal {
 	d := deal{
 		ID: outcome.Id, Root: header.Ledger, Method: outcome.Method, Signers: outcome.Signers, Status: statusName(outcome.Status),
 		Attempt: outcome.Attempt, AtMs: outcome.DecidedMs, TookMs: took(outcome.Outcome), Applied: outcome.Applied,
+		Unheard: len(outcome.Unheard()) > 0, Brief: outcome.Brief,
 		Result:    fmt.Sprintf("%.*s", resultRunes, outcome.Result),
 		DecidedIn: outcome.Height, Height: header.Height, Epoch: header.Epoch, CertifiedBy: outcome.Statement.SignedBy(),
 		blockMs: header.TimeMs, dryRun: outcome.DryRun || outcome.Status == wire.Status_STATUS_REHEARSED,
@@ -81,14 +87,14 @@ func describe(outcome *client.Outcome) deal {
 	if outcome.DryRun && outcome.Fault != nil {
 		d.Status = "rehearsed, " + d.Status
 	}
-	if d.AtMs == 0 {
+	if d.AtMs == 0 && !d.Brief {
 		d.AtMs = header.TimeMs
 	}
 	if len(d.Result) < len(outcome.Result) {
 		d.Result += "…"
 	}
-	if len(outcome.Unheard()) > 0 {
-		d.Fault = &fault{Code: split, Ledger: outcome.DroppedBy[0], Reason: outcome.Err().Error()}
+	if failure, ok := errors.AsType[*client.Error](outcome.Err()); ok && (d.Status == split || outcome.Brief) {
+		d.Fault = &fault{failure.Code, failure.Ledger, failure.Method, failure.Reason}
 	} else if f := outcome.Fault; f != nil {
 		d.Fault = &fault{f.Code, f.Ledger, f.Method, f.Reason}
 	}

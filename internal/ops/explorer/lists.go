@@ -128,7 +128,7 @@ func (l *lists) recent() (deals, failures []deal, unreadMs int64) {
 		// The deal's own outcome may be long gone, so the event stands for it. That names no method.
 		event := entry.GetEvent()
 		d := describe(&client.Outcome{Outcome: &wire.Outcome{Id: event.Id, Signers: event.Signers}, Statement: entry.Statement})
-		d.Status, d.Tree = split, []segment{}
+		d.Status, d.Unheard, d.Tree = split, true, []segment{}
 		failures = append(failures, d)
 	}
 	return deals, failures, unreadMs
@@ -142,7 +142,7 @@ func (l *lists) describe(entries []client.Entry) (deals []deal) {
 		if outcome.Status == wire.Status_STATUS_COMMITTED && slices.ContainsFunc(l.splits, func(s client.Entry) bool {
 			return s.GetEvent().Id == outcome.Id && slices.Equal(s.GetEvent().Signers, outcome.Signers)
 		}) {
-			d.Status = split
+			d.Status, d.Unheard = split, true
 		}
 		deals = append(deals, d)
 	}

@@ -54,8 +54,11 @@ test("the explorer shows the split of a deal that was picked or found while it w
   await devnet.cli("devnet", "recover", "home");
 
   pages.push(await open(`#deal=${id}`, "split"));
-  for (const page of pages) {
+  const late = await open("", "");
+  await late.getByRole("button", { name: id }).first().click();
+  for (const page of [...pages, late]) {
     await page.locator("#deal h2", { hasText: /^Deal torn.*split/ }).waitFor();
     assert.equal(await page.locator("#deal h2").count(), 1);
+    await page.locator("#deal .failure", { hasText: /split at away.*abort on away$/ }).waitFor();
   }
 });

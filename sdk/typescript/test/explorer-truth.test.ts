@@ -116,6 +116,18 @@ describe("what the explorer says is so, in Chromium", () => {
     await sees("#summary", "Every ledger is healthy");
   });
 
+  test("gives no time, tree or list of signers for a deal that its ledger knows only in brief", async () => {
+    await write("aged");
+    // A devnet keeps whole outcomes for an hour, so the answer is aged on its way.
+    await page.route("**/find?id=aged", async (route) => {
+      const { deals } = (await (await route.fetch()).json()) as { deals: object[] };
+      await route.fulfill({ json: { deals: deals.map((deal) => ({ ...deal, brief: true, atMs: 0, tookMs: 0 })) } });
+    });
+    await search("aged");
+    await sees("#deal", /Deal aged.*Submitted by.*alice.*in block [\d,]+, where the ledger's history has the rest/);
+    assert.doesNotMatch(await page.locator("#deal").innerText(), /Signed by| ms/);
+  });
+
   test("does not call a ledger healthy whose clocks are wrong, or which has been expelled", async () => {
     const skew = (ms: number) =>
       Promise.all([0, 1, 2, 3, 4, 5, 6].map((seat) => devnet.cli("devnet", "skew", "away", `${seat}`, `${ms}`)));

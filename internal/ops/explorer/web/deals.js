@@ -63,11 +63,10 @@ function account(deal, ledgers) {
   const fact = (term, ...details) => [html("dt", {}, term), html("dd", {}, details)];
   const block = deal.decidedIn > 0 ? `in block ${count(deal.decidedIn)}, ` : "";
   const again = deal.decidedIn > 0 && deal.decidedIn !== deal.height ? " again" : "";
+  const when = deal.brief ? "where the ledger's history has the rest" : `at ${clock(deal.atMs)}, after ${duration(deal.tookMs)}`;
   const facts = [
-    fact("Signed by", list(deal.signers)),
-    deal.status === "running" || isNotice(deal)
-      ? []
-      : fact("Decided", `${block}at ${clock(deal.atMs)}, after ${duration(deal.tookMs)}, on attempt ${deal.attempt}`),
+    deal.brief ? fact("Submitted by", deal.signers[0]) : fact("Signed by", list(deal.signers)),
+    deal.status === "running" || isNotice(deal) ? [] : fact("Decided", `${block}${when}, on attempt ${deal.attempt}`),
     fact(
       "Certified by",
       deal.certifiedBy.join(", "),
@@ -76,7 +75,8 @@ function account(deal, ledgers) {
     deal.result ? fact("Result", html("code", {}, html("bdi", {}, deal.result))) : [],
   ];
   const heading = html("h2", {}, deal.overtaken ? "Earlier attempt of " : "Deal ", html("code", {}, deal.id), status(deal));
-  return html("article", {}, heading, deal.fault && failure(deal.fault), timeline(deal, ledgers), html("dl", {}, facts.flat()));
+  const tree = deal.brief ? [] : timeline(deal, ledgers);
+  return html("article", {}, heading, deal.fault && failure(deal.fault), tree, html("dl", {}, facts.flat()));
 }
 
 export function showChosen(deals, ledgers, otherwise) {

@@ -72,14 +72,18 @@ async function refresh() {
 }
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
-const maySplit = (deal) => deal.status === "committed" && !deal.applied;
+const maySplit = (deal) => (deal.status === "committed" && !deal.applied) || deal.unheard;
 const mayChange = (deal) => !deal.overtaken && (deal.status === "refused" || deal.status === "running" || maySplit(deal));
 
 /** Returns how a picked attempt's deal stands now, and then that attempt if a later one has overtaken it. */
 function sequel(picked, found) {
   const same = (deal) => deal.root === picked.root && deal.signers[0] === picked.signers[0];
   const now = found.find((deal) => same(deal) && !deal.status.startsWith("rehearsed"));
-  if (now?.attempt === picked.attempt && maySplit(picked)) return [{ ...picked, status: now.status, applied: now.applied }];
+  if (now?.status === "split" && picked.attempt === 0) return [now]; // What was picked is only the notice of that split.
+  if (now?.attempt === picked.attempt && maySplit(picked)) {
+    const { status, applied, unheard, fault } = now;
+    return [{ ...picked, status, applied, unheard, fault }];
+  }
   const later = now && (now.attempt !== picked.attempt || now.status !== picked.status);
   return later ? [now, { ...picked, overtaken: true }] : [picked];
 }
