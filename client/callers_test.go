@@ -36,7 +36,7 @@ func TestABatchNamesTheLedgersThatDroppedALine(t *testing.T) {
 	sender.Progress = func() error {
 		s.with(func() {
 			if saved := s.outcomes["alice/d"]; saved != nil {
-				saved.DroppedBy, saved.Fault = []string{"tax"}, &wire.Fault{Details: []string{"bank"}}
+				saved.DroppedBy, saved.Standing = []string{"tax"}, &wire.Outcome{DroppedBy: []string{"bank"}}
 			}
 		})
 		return nil

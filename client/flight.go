@@ -127,7 +127,7 @@ func (f *flight) decided(now time.Time, outcome *Outcome) {
 	}
 	if f.stage == applying && f.finishedBy(outcome) {
 		f.calls.route.courier.Progress(now, f.errand, 0)
-		f.finish(outcome.DroppedBy, outcome.Fault)
+		f.finish(outcome.DroppedBy, outcome.Standing)
 	}
 	stale := outcome.Attempt < f.attempt || f.nonce != nil && !bytes.Equal(outcome.Nonce, f.nonce)
 	if f.stage != deciding || outcome.Status == wire.Status_STATUS_REFUSED && stale {
@@ -166,7 +166,7 @@ func (f *flight) save() {
 		waiter.saved(f.outcome, nil)
 	}
 	if f.finishedBy(f.outcome) || f.outcome.Status == wire.Status_STATUS_REHEARSED {
-		f.finish(f.outcome.DroppedBy, f.outcome.Fault)
+		f.finish(f.outcome.DroppedBy, f.outcome.Standing)
 	}
 }
 
@@ -178,11 +178,11 @@ func (f *flight) finishedBy(outcome *Outcome) bool {
 	return outcome.Applied || forgotten || len(outcome.DroppedBy) > 0
 }
 
-func (f *flight) finish(droppedBy []string, unheard *wire.Fault) {
+func (f *flight) finish(droppedBy []string, unheard *wire.Outcome) {
 	if len(droppedBy) > 0 {
 		split := *f.outcome
 		split.Outcome = proto.CloneOf(split.Outcome)
-		split.DroppedBy, split.Fault, f.outcome = droppedBy, unheard, &split
+		split.DroppedBy, split.Standing, f.outcome = droppedBy, unheard, &split
 	}
 	f.end(f.outcome, f.outcome.failure())
 }

@@ -59,7 +59,7 @@ func (o *Outcome) Unheard() []string {
 	if len(o.DroppedBy) == 0 {
 		return nil
 	}
-	return o.Fault.GetDetails()
+	return o.Standing.GetDroppedBy()
 }
 
 func (o *Outcome) failure() *Error {
@@ -105,7 +105,7 @@ func describeStanding(standing *wire.Outcome) string {
 	switch standing.GetStatus() {
 	case wire.Status_STATUS_COMMITTED:
 		if len(standing.DroppedBy) > 0 {
-			where := droppedOn(standing.DroppedBy, standing.Fault.GetDetails())
+			where := droppedOn(standing.DroppedBy, standing.Standing.GetDroppedBy())
 			return fmt.Sprintf("that call is SPLIT: it committed in block %d, but %s", standing.Height, where)
 		}
 		return fmt.Sprintf("that call committed in block %d", standing.Height)

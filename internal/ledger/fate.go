@@ -192,13 +192,7 @@ func (l *Ledger) noteApplied(key string, outcome *wire.Outcome) {
 	if c := l.unapplied[key]; c != nil {
 		outcome.Applied, outcome.DroppedBy = false, slices.Clone(c.DroppedBy)
 		if len(c.DroppedBy) > 0 && l.format() >= 4 {
-			// The others may have dropped it too. They are named in a fault, since released clients refuse a new field.
-			outcome.Fault = &wire.Fault{Ledger: l.name}
-			for i, holder := range c.Holders {
-				if c.Sequences[i] != 0 {
-					outcome.Fault.Details = append(outcome.Fault.Details, holder)
-				}
-			}
+			outcome.Standing = unanswered(c)
 		}
 		return
 	}
@@ -227,3 +221,18 @@ type Clash struct {
 }
 
 func (f *fates) clash() Clash { return Clash{f.Clashes, f.ClashSerial, f.ClashMs} }
+
+// unanswered names the holders that may have dropped a commit too, or is nil. It takes the form of an outcome that is not
+// known, since released clients refuse a new field, and take a fault for a rejection.
+func unanswered(c *committed) *wire.Outcome {
+	var silent []string
+	for i, holder := range c.Holders {
+		if c.Sequences[i] != 0 {
+			silent = append(silent, holder)
+		}
+	}
+	if silent == nil {
+		return nil
+	}
+	return &wire.Outcome{Status: wire.Status_STATUS_UNKNOWN, DroppedBy: silent}
+}

@@ -253,8 +253,12 @@ func TestASplitNamesTheLedgersThatHaveYetToAnswer(t *testing.T) {
 	for _, unheard := range [][]string{{"c"}, nil} {
 		w.pass(10_000)
 		w.submit(w.fresh("t", "a", script))
-		if got := w.outcomes["t"]; !slices.Equal(got.DroppedBy, []string{"b"}) || !slices.Equal(got.Fault.GetDetails(), unheard) {
+		got := w.outcomes["t"]
+		if !slices.Equal(got.DroppedBy, []string{"b"}) || !slices.Equal(got.Standing.GetDroppedBy(), unheard) {
 			t.Errorf("with no word from %v, the root says %v", unheard, got)
+		}
+		if got.Fault != nil {
+			t.Errorf("the commit has a fault, which e5075f8's TypeScript SDK takes for a rejection: %v", got.Fault)
 		}
 		w.cut["a>c"] = false
 	}

@@ -138,8 +138,9 @@ func brief(o *wire.Outcome) *wire.Outcome {
 	}
 	short.DroppedBy = o.DroppedBy
 	if len(o.DroppedBy) > 0 {
-		short.Fault = o.Fault
-	} else if o.Fault != nil {
+		short.Standing = o.Standing
+	}
+	if o.Fault != nil {
 		short.Fault = &wire.Fault{Code: o.Fault.Code, Ledger: o.Fault.Ledger, RetryAfterMs: o.Fault.RetryAfterMs}
 	}
 	return short

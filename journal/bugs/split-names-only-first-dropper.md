@@ -8,8 +8,11 @@
 **Cause.** The root gave the ledgers that had dropped the commit so far in the same form as the final list.
 
 **Fix.** From format 4, a split's outcome also names the holders that have not acknowledged the commit, and the clients show them. Released clients refuse a new field,
-so the names are the details of a fault with no code, which they ignore in a commit.
+so the names are in the outcome's `standing`, which those read only for a reused id.
+
+**A fix that gave a wrong answer.** The names were first the details of a fault. We had checked only that e5075f8's Go SDK ignores a fault in a commit. A model that tested the clients found that
+its TypeScript SDK reports such a call as rejected (`old-ts-sdk-calls-split-rejected`). The ledger's test now demands that a commit has no fault.
 
 **Tests.** `TestASplitNamesTheLedgersThatHaveYetToAnswer` in `internal/ledger`, `TestABatchNamesTheLedgersThatDroppedALine` in `client`, and `flight.test.ts` in the TypeScript SDK.
 
-**Cost.** A committed outcome can now have a fault. Programs that were built with earlier SDKs still see only the list so far.
+**Cost.** Programs that were built with earlier SDKs still see only the list so far.

@@ -128,7 +128,7 @@ func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 	view.Unapplied = unheardOf(outcome)
 	view.Height, view.StartedMs, view.DecidedMs = outcome.Height, outcome.StartedMs, outcome.DecidedMs
 	view.Brief, view.ContractVersion, view.DryRun = outcome.Brief, outcome.ContractVersion, outcome.DryRun
-	if standing := outcome.Standing; standing != nil {
+	if standing := outcome.Standing; standing != nil && len(outcome.DroppedBy) == 0 {
 		view.Standing = &Standing{Outcome: statusName(standing.Status), Height: standing.Height, DroppedBy: standing.DroppedBy}
 		if len(standing.DroppedBy) > 0 {
 			view.Standing.Outcome, view.Standing.Unapplied = Split, unheardOf(&client.Outcome{Outcome: standing})

@@ -119,7 +119,7 @@ async function decide(
     if (saved) {
       // A ledger forgets an id only once every participant has acknowledged its commit.
       const forgotten = certified.status === Status.TOO_OLD && statement.height > saved.statement.height;
-      return finished || forgotten ? finish(saved, certified.droppedBy, certified.fault) : undefined;
+      return finished || forgotten ? finish(saved, certified.droppedBy, certified.standing) : undefined;
     }
     const decision = { certified, statement, applied: certified.applied };
     if (certified.status !== Status.COMMITTED || finished || until === "saved") return decision;
@@ -136,6 +136,6 @@ async function decide(
   }
 }
 
-function finish(saved: Decision, droppedBy: string[], fault?: Decision["certified"]["fault"]): Decision {
-  return { ...saved, certified: { ...saved.certified, droppedBy, fault }, applied: droppedBy.length === 0 };
+function finish(saved: Decision, droppedBy: string[], standing?: Certified): Decision {
+  return { ...saved, certified: { ...saved.certified, droppedBy, standing }, applied: droppedBy.length === 0 };
 }

@@ -58,7 +58,7 @@ export class CertifiedOutcome implements Outcome {
     this.dryRun = certified.dryRun;
     this.applied = applied && this.status === "committed";
     this.droppedBy = certified.droppedBy;
-    this.unheard = this.status === "split" ? (certified.fault?.details ?? []) : [];
+    this.unheard = this.status === "split" ? (certified.standing?.droppedBy ?? []) : [];
     this.decidedAt = certified.decidedMs ? new Date(Number(certified.decidedMs)) : undefined;
   }
 
@@ -72,7 +72,7 @@ export class CertifiedOutcome implements Outcome {
 
   get standing(): Outcome | undefined {
     const { standing } = this.#certified;
-    return standing && new CertifiedOutcome(standing, this.#statement);
+    return standing && this.status !== "split" ? new CertifiedOutcome(standing, this.#statement) : undefined;
   }
 
   get error(): CalltreeError | undefined {

@@ -72,7 +72,7 @@ test("a commit whose id has been forgotten since has been applied", async (t) =>
 });
 
 test("a commit that a ledger has dropped fails as split, whether that is known at once or later", async (t) => {
-  const dropped = { ...commit, droppedBy: ["tax"], fault: { details: ["bank"] } };
+  const dropped = { ...commit, droppedBy: ["tax"], standing: { droppedBy: ["bank"] } };
   for (const outcomes of [[commit, dropped], [dropped]]) {
     await assert.rejects(
       flyAgainst(() => outcomes, t.signal),
@@ -124,7 +124,7 @@ test("a cause is worded from its details, or else shown by its name", () => {
 });
 
 test("a reused id is told which ledgers have dropped the call that has it, and which have yet to answer", async (t) => {
-  const standing = { ...commit, droppedBy: ["tax"], fault: { details: ["bank"] } };
+  const standing = { ...commit, droppedBy: ["tax"], standing: { droppedBy: ["bank"] } };
   const clash = { status: Status.REJECTED, attempt: 1, fault: { code: "id_reused", cause: "id_reused" }, standing };
   await assert.rejects(
     flyAgainst(() => [clash], t.signal),
