@@ -103,6 +103,7 @@ func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 			Archived: r.archivedCertificates, Validators: r.mesh.Validators, RoundTrip: r.mesh.RoundTrip, Clock: r.Clock,
 			LeastGap: r.BlockInterval, RestoredMs: r.folder.restoredMs.Load(), DiskFull: r.space.refusing.Load, Log: r.Log,
 			SplitAt: r.SplitAt, Observe: r.metrics.record, Starts: r.starts, Unregistered: r.mesh.Unregistered,
+			Followed: r.mesh.Followed,
 		},
 		FixFirstNew: r.folder.fixFirstNew, Role: r.noteRole, Overhear: r.api.Overhear, CautiousUntil: r.cautiousUntil,
 		NewEngine: r.newEngine, Order: order.Config{

@@ -58,6 +58,8 @@ type Config struct {
 	Starts func(*request.Call) bool
 	// Validators returns the newest known set of this ledger or of a registered one.
 	Validators func(ledger string) *wire.ValidatorSet
+	// Followed returns a handover of another ledger that has been checked outside any block, or nil. It may be nil.
+	Followed func(ledger string, epoch uint64) *wire.Certificate
 	// RoundTrip returns the least recent round trip to a validator, or zero.
 	RoundTrip func(mesh.Key) time.Duration
 	// Unregistered reports whether a validator of another ledger has lately said that its ledger never registered this one.

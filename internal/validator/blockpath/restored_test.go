@@ -156,6 +156,25 @@ func TestALedgerThatWasPutBackToBeforeARotationStops(t *testing.T) {
 	w.cash.wantRolledBack(math.MaxUint64)
 }
 
+// The peer was cut off during the rotation, and its validators have the handover only from their operators' checkpoint.
+func TestAHandoverThatNoBlockOfAPeerHasStopsARestore(t *testing.T) {
+	w := newWorld(t)
+	rollBack := w.cash.rollBack()
+	w.tamper = partition
+	w.cash.rotate(6)
+	lost := w.cash.View().Handovers[0]
+	w.fx.each(func(v *validator) {
+		v.Followed = func(_ string, epoch uint64) *wire.Certificate { return map[uint64]*wire.Certificate{0: lost}[epoch] }
+	})
+	rollBack()
+	w.run(3 * time.Second)
+	w.tamper = nil
+	w.cash.restart(w.now.UnixMilli())
+	height := w.cash.View().Height
+	w.run(5 * time.Second)
+	w.cash.wantRolledBack(height)
+}
+
 func TestALedgerThatWasPutBackToBeforeItsFirstBatchStops(t *testing.T) {
 	w := newWorld(t)
 	first, err := testbed.New(testbed.Config{Members: members, Ledgers: []testbed.LedgerConfig{{Name: "cash"}, {Name: "fx"}}})

@@ -192,12 +192,17 @@ func (m *Machine) LatestOf(ledger string) *wire.Certificate {
 // to that epoch can check no later certificate.
 func (m *Machine) HandoverOf(ledger string, epoch uint64) *wire.Certificate {
 	p := m.peer(ledger)
-	if p == nil || epoch >= p.in.validators.GetEpoch() {
+	if p == nil {
 		return nil
 	}
-	kept := slices.Concat(p.in.executed.Handovers, p.in.handovers)
-	if back := p.in.validators.GetEpoch() - epoch; back <= uint64(len(kept)) {
-		return kept[uint64(len(kept))-back]
+	if newest := p.in.validators.GetEpoch(); epoch < newest {
+		kept := slices.Concat(p.in.executed.Handovers, p.in.handovers)
+		if back := newest - epoch; back <= uint64(len(kept)) {
+			return kept[uint64(len(kept))-back]
+		}
+	}
+	if m.Followed != nil {
+		return m.Followed(ledger, epoch)
 	}
 	return nil
 }

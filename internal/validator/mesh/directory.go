@@ -42,10 +42,20 @@ type directory struct {
 	listed  map[string]*wire.ValidatorSet // by the roster
 	proven  map[string]*wire.ValidatorSet // the same, or newer
 	entries map[Key][]entry               // one for each ledger that lists the key
+	// ended has the last few handovers that have led past the roster, for each ledger.
+	ended map[string][]ending
+}
+
+// ending is the handover that ended an epoch.
+type ending struct {
+	epoch    uint64
+	handover *wire.Certificate
 }
 
 func newDirectory() *directory {
-	return &directory{listed: map[string]*wire.ValidatorSet{}, proven: map[string]*wire.ValidatorSet{}}
+	return &directory{
+		listed: map[string]*wire.ValidatorSet{}, proven: map[string]*wire.ValidatorSet{}, ended: map[string][]ending{},
+	}
 }
 
 // update reports whether the entries may have changed.
@@ -107,6 +117,28 @@ func (d *directory) learn(set *wire.ValidatorSet) bool {
 		d.index()
 	}
 	return newer
+}
+
+// keep takes a handover that has been checked, unless the set that it ended is no longer the newest.
+func (d *directory) keep(ended *wire.ValidatorSet, handover *wire.Certificate) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	ledger, epoch := ended.GetLedger(), ended.GetEpoch()
+	if epoch >= d.proven[ledger].GetEpoch() {
+		kept := d.ended[ledger]
+		d.ended[ledger] = append(kept[max(len(kept)+1-helloHandovers, 0):], ending{epoch, handover})
+	}
+}
+
+func (d *directory) handoverOf(ledger string, epoch uint64) *wire.Certificate {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for _, e := range d.ended[ledger] {
+		if e.epoch == epoch {
+			return e.handover
+		}
+	}
+	return nil
 }
 
 func (d *directory) newest(ledger string) *wire.ValidatorSet {

@@ -28,10 +28,20 @@ func (m *Mesh) Follow(ledger string, handovers []*wire.Certificate) error {
 	return err
 }
 
+// Followed returns the handover that ended an epoch of a ledger, if it is among the last few that the mesh has followed, or nil.
+func (m *Mesh) Followed(ledger string, epoch uint64) *wire.Certificate {
+	return m.directory.handoverOf(ledger, epoch)
+}
+
 func (m *Mesh) follow(from *wire.ValidatorSet, handovers []*wire.Certificate) (*wire.ValidatorSet, error) {
 	reached := from
 	err := m.inTurn(func() (err error) {
-		reached, err = certify.Follow(m.config.Verifier, m.config.Consortium, from, handovers)
+		for i := 0; i < len(handovers) && err == nil; i++ {
+			before := reached
+			if reached, err = certify.Follow(m.config.Verifier, m.config.Consortium, before, handovers[i:i+1]); reached != before {
+				m.directory.keep(before, handovers[i])
+			}
+		}
 		if m.directory.learn(reached) {
 			m.reconcile()
 		}

@@ -39,5 +39,25 @@ func TestAThirdLedgerCannotMakeUpAnothersValidators(t *testing.T) {
 		if err := left.Seek(t.Context(), "fx", "title", 0); err == nil || left.Validators("fx").GetEpoch() != 1 {
 			t.Errorf("it has followed fx to epoch %d: %v", left.Validators("fx").GetEpoch(), err)
 		}
+		if left.Followed("fx", 0) == nil || left.Followed("fx", 1) != nil {
+			t.Error("it has not kept just the genuine handover")
+		}
+	})
+}
+
+func TestTheLastHandoversThatWereFollowedAreKept(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		cash, fx := newHistory("cash", 0), newHistory("fx", helloHandovers+2)
+		v := n.start(cash.seat(0, 0, fx.set(0)))
+		for _, handovers := range [][]*wire.Certificate{fx.handovers[:3], fx.handovers, fx.handovers} {
+			if err := v.Follow("fx", handovers); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for epoch, handover := range fx.handovers {
+			if kept := v.Followed("fx", uint64(epoch)) == handover; kept != (epoch >= 2) {
+				t.Errorf("the handover of epoch %d is kept: %t", epoch, kept)
+			}
+		}
 	})
 }
