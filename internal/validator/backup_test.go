@@ -171,7 +171,7 @@ func TestAValidatorOnANewDiskGivesNoBackupUntilItHasCaughtUp(t *testing.T) {
 	c.add(0)
 	c.stop(up...)
 	c.start(v)
-	c.until("it runs on its first state", func() bool { return v.health().Seat == 0 })
+	c.until("it runs on its first state", func() bool { health := v.health(); return health.Name != "" && health.Seat == 0 })
 	c.until("it refuses for that reason", func() bool {
 		taken, err := validator.Backup(c.ctx, v.Config, io.Discard, 0)
 		if err == nil {
