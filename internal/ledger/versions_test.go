@@ -19,6 +19,8 @@ func TestAReplacedVersionCannotDropAField(t *testing.T) {
 		{`{"l":["bob",true]}`, `store k {"l":["eve"]}`, "refused conflict"},
 		{`["bob",true]`, `store k "eve"`, "refused conflict"},
 		{`["bob",true]`, `store moved ["bob"] delete k`, "refused conflict"},
+		{`["bob",true]`, `store k ["eve",false]`, "committed"},
+		{`{"l":[{"a":1},{"a":1}]}`, `store k {"l":[{"a":1},{"a":2}]}`, "committed"},
 		{`{"n":1,"l":[1,2]}`, `store k {"n":2,"l":[2,1,3],"more":1} store new {}`, "committed"},
 	} {
 		w := newWorld(t, "", nil)

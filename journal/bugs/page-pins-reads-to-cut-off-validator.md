@@ -9,6 +9,6 @@ TypeScript counts only a line's own bytes, so its wait ends 5 s after the last o
 
 **Fix.** Only an update that is still growing after 250 ms shows a full link. A session also loses the excuse once a later request has ended at another validator.
 
-**Test.** `TestAPageIsWaitedForThroughStallsButNotForEver` in `client/internal/courier`.
+**Tests.** `TestAPageIsWaitedForThroughStallsButNotForEver` and `TestAPageLosesItsExcuseOnlyIfALaterQueryIsAnsweredElsewhere` in `client/internal/courier`.
 
 **Cost.** A session that has been overtaken may stall for only 1 s, until it owes no page.

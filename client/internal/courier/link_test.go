@@ -44,44 +44,105 @@ func TestABacklogIsWaitedForOnlyIfAnHonestValidatorHasOneToo(t *testing.T) {
 	}
 }
 
+// pageWait is a courier whose first validator is asked for a page, while an earlier update from the second is on the link.
+type pageWait struct {
+	*Courier
+	now  time.Time
+	page *Errand
+}
+
+func (w *pageWait) ask(seat int) *Errand {
+	w.seats.current = seat
+	defer func() { w.seats.current = 0 }()
+	return w.Send(w.now, &wire.Item{Signed: &wire.Item_Query{Query: []byte("query")}}, nil)
+}
+
+func (w *pageWait) askForPage() {
+	w.page = w.ask(0)
+	w.page.ExpectPage()
+}
+
+// wantHeld checks how long the page is waited for. The other update grows steadily for a while, and then once in each stall.
+// With no stall it is whole after that while, and the next begins.
+func (w *pageWait) wantHeld(t *testing.T, steady, stall, want time.Duration) {
+	t.Helper()
+	s, other := w.seats.records[0].session, w.seats.records[1].session
+	other.received = new(atomic.Int64)
+	var held time.Duration
+	for ; w.page.holder == s && held < time.Hour; held += Tick {
+		if stall == 0 && held%(steady+Tick) == 0 {
+			other.finishUpdate()
+		}
+		if held <= steady || stall == 0 || held%stall == 0 {
+			other.received.Add(arrivingBytes)
+		}
+		w.Sweep(w.now.Add(held))
+	}
+	if held < want || held > want+2*overdueAfter || s.pages != 0 {
+		t.Errorf("it was waited for for %v, and %d pages are still expected", held, s.pages)
+	}
+}
+
 func TestAPageIsWaitedForThroughStallsButNotForEver(t *testing.T) {
-	for name, c := range map[string]struct {
-		stall, held     time.Duration
-		fast, overtaken bool
-	}{
-		"it stalls now and then":              {stall: 3 * time.Second, held: pageCap},
-		"it has stopped":                      {stall: time.Hour, held: pageGap},
-		"others' updates arrive at once":      {stall: Tick, fast: true},
-		"a later query is answered elsewhere": {stall: Tick, overtaken: true},
+	for name, c := range map[string]struct{ steady, stall, held time.Duration }{
+		"it stalls now and then":         {250 * time.Millisecond, 3 * time.Second, 5 * time.Minute},
+		"it has stopped":                 {250 * time.Millisecond, time.Hour, 8 * time.Second},
+		"others' updates are each slow":  {250 * time.Millisecond, 0, 5 * time.Minute},
+		"others' updates are each quick": {225 * time.Millisecond, 0, 0},
+		"others' updates arrive at once": {0, 0, 0},
 	} {
-		courier, began := greetedCourier(t)
-		s := courier.seats.records[0].session
-		// The bytes are those of an earlier page, from another validator.
-		earlier := courier.session(began, 1)
-		earlier.greeted, earlier.received = true, new(atomic.Int64)
-		query := courier.Send(began, &wire.Item{Signed: &wire.Item_Query{Query: []byte("list")}}, nil)
-		query.ExpectPage()
-		if !c.fast {
-			earlier.begunAt, earlier.arrivedAt = began.Add(-slowUpdate), began
-		}
-		if c.overtaken {
-			later := courier.Send(began, &wire.Item{Signed: &wire.Item_Query{Query: []byte("read")}}, nil)
-			courier.dispatch(began, later, 1)
-			courier.End(later)
-		}
-		var held time.Duration
-		for ; query.holder == s && held < time.Hour; held += Tick {
-			if held%c.stall == 0 {
-				earlier.received.Add(arrivingBytes)
-			}
-			courier.Sweep(began.Add(held))
-			if c.fast {
-				earlier.finishUpdate()
-			}
-		}
-		if held < c.held || held > c.held+2*overdueAfter || s.pages != 0 {
-			t.Errorf("%s: it was waited for for %v, and %d pages are still expected", name, held, s.pages)
-		}
+		t.Run(name, func(t *testing.T) {
+			var w pageWait
+			w.Courier, w.now = greetedCourier(t)
+			w.askForPage()
+			w.wantHeld(t, c.steady, c.stall, c.held)
+		})
+	}
+}
+
+func TestAPageLosesItsExcuseOnlyIfALaterQueryIsAnsweredElsewhere(t *testing.T) {
+	for name, c := range map[string]struct {
+		held  time.Duration
+		steps func(*pageWait)
+	}{
+		"a later one elsewhere": {0, func(w *pageWait) {
+			w.askForPage()
+			w.End(w.ask(1))
+		}},
+		"a later one elsewhere, and then another page is asked for": {0, func(w *pageWait) {
+			w.askForPage()
+			w.End(w.ask(1))
+			w.askForPage()
+		}},
+		"a later one at the same validator": {pageCap, func(w *pageWait) {
+			w.askForPage()
+			w.End(w.ask(0))
+		}},
+		"an earlier one elsewhere": {pageCap, func(w *pageWait) {
+			earlier := w.ask(1)
+			w.askForPage()
+			w.End(earlier)
+		}},
+		"one elsewhere that began before the page moved here": {pageCap, func(w *pageWait) {
+			w.page = w.ask(2)
+			w.page.ExpectPage()
+			earlier := w.ask(1)
+			w.dispatch(w.now, w.page, 0)
+			w.End(earlier)
+		}},
+		"one that overtook a page which has since come": {pageCap, func(w *pageWait) {
+			w.askForPage()
+			w.End(w.ask(1))
+			w.End(w.page)
+			w.askForPage()
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var w pageWait
+			w.Courier, w.now = greetedCourier(t)
+			c.steps(&w)
+			w.wantHeld(t, 250*time.Millisecond, 3*time.Second, c.held)
+		})
 	}
 }
 
