@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/contracttest"
 	"harbourline.example/calltree/harbourline"
+	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 func TestAnIDBelongsToOneSubmitterOnOneRoot(t *testing.T) {
@@ -71,12 +72,18 @@ func TestADutyThatNobodyCouldPayIsNotTriedInAFinancing(t *testing.T) {
 	}
 }
 
-// nearlyEmpty has a position and a capacity of half a million dollars, and an account with no money.
-func nearlyEmpty(t *testing.T) *contracttest.Network {
+// withEmptyAccount has an account with no money, and a second cargo for it to buy.
+func withEmptyAccount(t *testing.T) *contracttest.Network {
 	network := start(t)
 	network.Call("cash/bank.open_account", with(`{"account":"b:none"}`), "b").MustCommit(nil)
 	network.Call("customs/office.set_tariff", with(`{"country":"NL","bps":0,"embargoed":false}`), "customs").MustCommit(nil)
 	network.Call("title/registry.register_cargo", with(`{"cargo":"c1","owner":"a:0"}`), "customs", "a").MustCommit(nil)
+	return network
+}
+
+// nearlyEmpty also has a position and a capacity of half a million dollars.
+func nearlyEmpty(t *testing.T) *contracttest.Network {
+	network := withEmptyAccount(t)
 	network.Call("title/registry.sell", with(sale, "1000001", strconv.Itoa(plenty/20*19)), "b", "a").MustCommit(nil)
 	return network
 }
@@ -123,6 +130,23 @@ func TestAnInsurerThatIsNearlyFullWaitsForThePayment(t *testing.T) {
 			t.Errorf("at %d, insured is %t after %v", price, insured, call)
 		}
 	}
+}
+
+// A rejection's tree lists its calls. A sale that has to wait for the charge of a premium has that call in its tree.
+func TestASaleDoesNotShowThatItsInsurerIsNearlyFull(t *testing.T) {
+	charges := func(network *contracttest.Network) bool {
+		release := network.HoldBack(contracttest.Message{Method: "cash/bank.charge"})
+		call := network.Call("title/registry.sell", with(sale, "b:1", "b:none", "c0", "c1"), "b", "a")
+		waits := !call.Decided
+		release()
+		call.MustAbort(contract.Insufficient)
+		return waits
+	}
+	var verdict error
+	if ample, low := charges(withEmptyAccount(t)), charges(nearlyEmpty(t)); ample != low {
+		verdict = fmt.Errorf("the tree has a charge: %t with ample capacity, and %t with little", ample, low)
+	}
+	knownbug.Expect(t, verdict, "true with ample capacity, and false with little")
 }
 
 // The payer has too little for the bank to be sure of it, but enough.

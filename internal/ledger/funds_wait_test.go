@@ -8,6 +8,7 @@ import (
 
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -26,14 +27,36 @@ func (w *world) passRetrying(ms int64, calls []*wire.Call) {
 	}
 }
 
-// The older calls take turns at a lock that the younger one needs, while each waits for the younger one's change to a balance.
-// That one is sent only once.
+// fundsQueue has older calls take turns at a lock that a younger one needs, while each waits for the younger one's change to a
+// balance. That one is sent only once.
+type fundsQueue struct {
+	waiters              int
+	spend, fund          string
+	spendersMs, funderMs uint32
+}
+
+func (c fundsQueue) run(t *testing.T) (w *world, fund *wire.Call, spends []*wire.Call) {
+	w = newWorld(t, fmt.Sprintf("a f 0\nb f 0\nb full %d", math.MaxInt64), nil)
+	w.restarts = c.waiters < 10
+	for n := range c.waiters {
+		spends = append(spends, w.fresh(fmt.Sprint("spend", n), "a", "update order call c [ ] "+c.spend))
+		spends[n].DeadlineMs = c.spendersMs
+	}
+	fund = w.fresh("fund", "a", c.fund+" update order")
+	fund.DeadlineMs = c.funderMs
+	w.cut["a>c"] = true
+	w.submit(spends[0])
+	w.pass(700) // The waiters must not all reach their deadlines together.
+	w.submit(spends[1:]...)
+	w.submit(fund)
+	w.settle()
+	clear(w.cut)
+	w.passRetrying(12_000, spends)
+	return w, fund, spends
+}
+
 func TestDebitsThatWaitForACreditDoNotStarveIt(t *testing.T) {
-	for name, c := range map[string]struct {
-		waiters              int
-		spend, fund          string
-		spendersMs, funderMs uint32
-	}{
+	for name, c := range map[string]fundsQueue{
 		"two":                      {2, "call b [ add f -10 ]", "call b [ add f 1000 ]", limits.DeadlineMs, 0},
 		"six":                      {6, "call b [ add f -10 ]", "call b [ add f 1000 ]", limits.DeadlineMs, 0},
 		"twenty":                   {20, "call b [ add f -10 ]", "call b [ add f 1000 ]", 0, 0},
@@ -43,29 +66,24 @@ func TestDebitsThatWaitForACreditDoNotStarveIt(t *testing.T) {
 		"credits that need room":   {6, "call b [ add full 10 ]", "call b [ add full -1000 ]", 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, fmt.Sprintf("a f 0\nb f 0\nb full %d", math.MaxInt64), nil)
-			w.restarts = c.waiters < 10
-			var spends []*wire.Call
-			for n := range c.waiters {
-				spends = append(spends, w.fresh(fmt.Sprint("spend", n), "a", "update order call c [ ] "+c.spend))
-				spends[n].DeadlineMs = c.spendersMs
-			}
-			fund := w.fresh("fund", "a", c.fund+" update order")
-			fund.DeadlineMs = c.funderMs
-			w.cut["a>c"] = true
-			w.submit(spends[0])
-			w.pass(700) // The waiters must not all reach their deadlines together.
-			w.submit(spends[1:]...)
-			w.submit(fund)
-			w.settle()
-			clear(w.cut)
-			w.passRetrying(12_000, spends)
+			w, _, spends := c.run(t)
 			w.wantCommitted("fund")
 			for _, spend := range spends {
 				w.wantCommitted(spend.Id)
 			}
 		})
 	}
+}
+
+func TestFortyDebitsThatWaitForACreditDoNotUseUpItsDeadline(t *testing.T) {
+	w, fund, spends := fundsQueue{waiters: 40, spend: "call b [ add f -10 ]", fund: "call b [ add f 1000 ]"}.run(t)
+	var verdict error
+	if !w.committed("fund") {
+		verdict = fmt.Errorf("the credit ended as %s", w.outcomes["fund"].GetFault().GetCode())
+	}
+	knownbug.Expect(t, verdict, "the credit ended as deadline")
+	w.passRetrying(12_000, append(spends, fund))
+	w.wantCommitted("fund")
 }
 
 // Two credits of 10 stay undecided, since each of their calls to c takes a second. The later one begins just before the debit.

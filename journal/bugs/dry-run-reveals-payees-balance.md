@@ -24,3 +24,6 @@ On real processes, dry runs on either side of a low position or capacity differe
 **Costs and limits.** A deal that pays first takes one or two more round trips, and other payments and insured sales take one more read. Insurers must move to version 2
 before registries do, as desks must before banks. A sale's tree shows whether its insurer has less than a million dollars left. If a rate rose above two minor units
 for a cent, a payer could try that much more than it has. A member can measure a position or a capacity that is less than what it could really pay or borrow, as a real deal would.
+
+**Still open.** Paying first in every insured sale would hide that one fact about the insurer, at the cost of more round trips in each. We have not tried it.
+`TestASaleDoesNotShowThatItsInsurerIsNearlyFull` is expected to fail.
