@@ -17,9 +17,23 @@ const goneAfter = 3 * time.Second
 // withoutGone leaves out the ledgers that do not answer, and that every peer which does answer has expelled. A founder stays in
 // the genesis for good, so it would otherwise hold up whatever is asked of every ledger.
 func (s *session) withoutGone(ctx context.Context, ledgers []string) []string {
-	asker, err := s.asker()
-	if err != nil || len(ledgers) == 1 {
+	if len(ledgers) == 1 {
 		return ledgers
+	}
+	found := charters{}
+	s.askCharters(ctx, found, ledgers, true)
+	return s.leaveOutGone(found, ledgers)
+}
+
+// charters has those of the ledgers that have answered, by name.
+type charters map[string]*wire.Inspection
+
+// askCharters asks the ledgers that are not in found, and adds those that answer in time. A refresh first asks all their
+// validators for handovers.
+func (s *session) askCharters(ctx context.Context, found charters, ledgers []string, refresh bool) {
+	asker, err := s.asker()
+	if err != nil {
+		return
 	}
 	wait := patience(ctx)
 	ctx, cancel := context.WithTimeout(ctx, wait)
@@ -27,23 +41,36 @@ func (s *session) withoutGone(ctx context.Context, ledgers []string) []string {
 	// A refresh waits for every validator. One that hangs must not use up its ledger's time to answer.
 	refreshing, stop := context.WithTimeout(ctx, wait/2)
 	defer stop()
-	charters := make([]*wire.Inspection, len(ledgers))
+	answers := make([]*wire.Inspection, len(ledgers))
 	var asking sync.WaitGroup
 	for i, ledger := range ledgers {
+		if found[ledger] != nil {
+			continue
+		}
 		asking.Go(func() {
-			s.RefreshLedgers(refreshing, ledger)
-			charters[i], _ = watch.Charter(ctx, s.Client, asker, ledger)
+			if refresh {
+				s.RefreshLedgers(refreshing, ledger)
+			}
+			answers[i], _ = watch.Charter(ctx, s.Client, asker, ledger)
 		})
 	}
 	asking.Wait()
+	for i, charter := range answers {
+		if charter != nil {
+			found[ledgers[i]] = charter
+		}
+	}
+}
+
+func (s *session) leaveOutGone(found charters, ledgers []string) []string {
 	expelled, trusted := map[string]bool{}, map[string]bool{}
-	for _, charter := range charters {
+	for _, charter := range found {
 		for _, peer := range charter.GetPeers() {
 			expelled[peer.Ledger], trusted[peer.Ledger] = expelled[peer.Ledger] || peer.Expelled, trusted[peer.Ledger] || !peer.Expelled
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(ledgers), func(ledger string) bool {
-		gone := charters[slices.Index(ledgers, ledger)] == nil && expelled[ledger] && !trusted[ledger]
+		gone := found[ledger] == nil && expelled[ledger] && !trusted[ledger]
 		if gone {
 			fmt.Fprintf(s.notes, "The ledger %s does not answer, and is left out, since the others have expelled it.\n", ledger)
 		}

@@ -37,3 +37,18 @@ func TestAGoneLedgerIsLeftOutThoughValidatorsHangAndTheTimeoutIsShort(t *testing
 	u.run("devnet pause bank 6")
 	u.await("shop does not answer, and is left out", "member list bob")
 }
+
+// The bank gives its inbox at once, and is then silent from before the search for ledgers that have gone until after it.
+func TestAnInboxLeavesOutAGoneLedgerThoughTheOthersMissTheSearch(t *testing.T) {
+	_, dir := startDevnet(t, "--ledgers", "shop,bank", "--members", "bob")
+	u := user{t, "-n " + dir}
+	u.decree("expel bank shop")
+	u.run("devnet kill shop all")
+	listed := make(chan result, 1)
+	go func() { listed <- u.try("inbox --as bob --timeout %v", patience/3) }()
+	time.Sleep(1500 * time.Millisecond)
+	u.run("devnet pause bank all")
+	time.Sleep(6 * time.Second)
+	u.run("devnet recover bank")
+	(<-listed).exits(0).says("shop does not answer, and is left out", "No drafts wait for bob on bank.")
+}

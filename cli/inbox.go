@@ -137,8 +137,10 @@ func (s *session) inboxes(
 		err          error
 	}
 	// The search for ledgers that have gone asks every validator, which fills a modest link. It rests on the word of those that
-	// answer. So it is made once, when some have answered and the rest have then been silent for a while.
+	// answer. So it is made once, when some have answered and the rest have then been silent for a while. After that, only those
+	// that gave their inboxes and missed the search are asked again, on the connections that they have.
 	var late <-chan time.Time
+	found, searched := charters{}, false
 	mayHaveGone := len(ledgers) == 0
 	if ledgers = slices.Compact(slices.Sorted(slices.Values(ledgers))); mayHaveGone {
 		ledgers = s.Trust().Ledgers()
@@ -163,9 +165,12 @@ func (s *session) inboxes(
 				late = time.After(patience(ctx))
 			}
 		case <-late:
-			mayHaveGone = false
-			present := s.withoutGone(ctx, ledgers)
-			waiting = slices.DeleteFunc(waiting, func(ledger string) bool { return !slices.Contains(present, ledger) })
+			if searched {
+				s.askCharters(ctx, found, read, false)
+			} else {
+				s.askCharters(ctx, found, ledgers, true)
+			}
+			searched, waiting, late = true, s.leaveOutGone(found, waiting), time.After(goneAfter)
 			continue
 		}
 		i := slices.Index(waiting, r.name)

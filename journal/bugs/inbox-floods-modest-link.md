@@ -36,3 +36,14 @@ one `htb` class for each direction, with a `pfifo` queue. Connections are the ri
 **Cost.** A ledger that has gone is left out 3 s after the last answer of another. A search for handovers that a frozen validator holds up delays the next by up to 2 s.
 
 **Limits.** On such a link the client still tries most validators of each ledger, where one would do.
+
+## One search was not always enough
+
+**How it showed.** A model that read that fix saw that the other ledgers could give their inboxes, and then be silent for the few seconds of the search. `inbox` then waited for
+the ledger that had gone until its timeout, and exited with 5.
+
+**Fix.** While it still waits, it asks again every 3 s, but only the ledgers that gave their inboxes and missed the search. That is one question to each, and no search for handovers.
+
+**Test.** `TestAnInboxLeavesOutAGoneLedgerThoughTheOthersMissTheSearch` in `cli`, on validator processes.
+
+**Limits.** The other commands that leave out such a ledger search once, at their start. If no other ledger answers then, they fail and must be run again.
