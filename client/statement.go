@@ -183,18 +183,28 @@ func (s *statement) next(ctx context.Context) (*Sheet, error) {
 		if errors.Is(err, ErrRefused) && ctx.Err() == nil && s.headIsStale() {
 			continue
 		}
-		if denied, ok := errors.AsType[*Error](err); ok && denied.Code == contract.Unauthorized {
-			s.headAt = time.Time{} // Validators also deny a head that a restore has lost, and only a new one can show that.
-			err = cmp.Or(s.renewHead(ctx), err)
-		}
 		if err != nil {
-			return nil, err
+			return nil, s.explain(ctx, err)
 		}
 		if sheet := s.sheet(postings); !sheet.More || len(sheet.Changes) > 0 {
 			sheet.Refuted, s.refuted, s.from, s.anywhere = s.refuted, nil, sheet.To, false
 			return sheet, nil
 		}
 	}
+}
+
+// explain returns the error with which to end. If a restore has lost the head, validators deny it, or say that they are catching
+// up while the ledger is lower than it. Only a new head can show that.
+func (s *statement) explain(ctx context.Context, err error) error {
+	failure, ok := errors.AsType[*Error](err)
+	if !ok || ctx.Err() != nil || failure.Code != contract.Unauthorized && failure.Code != contract.Unavailable {
+		return err
+	}
+	s.headAt = time.Time{}
+	if renewal := s.renewHead(ctx); errors.Is(renewal, ErrRejected) {
+		return renewal
+	}
+	return err
 }
 
 // fetch returns the next postings, or none if the head shows that the balance has not changed since the period began.

@@ -280,6 +280,24 @@ func TestAStatementWhoseFreshHeadIsLostEndsAsForeign(t *testing.T) {
 	wantError(t, last, client.ErrRejected, client.CodeForeignCursor)
 }
 
+func TestAStatementWhoseHeadIsAboveARestoredLedgerEndsAsForeign(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBankOn(newScriptOn(t, listenInMemory), 0)
+		for range 10 {
+			b.credit("bob", 1)
+		}
+		b.meddle(limits.Seats, meddler{reply: func(r *wire.PostingsResponse) { r.Excerpts = r.Excerpts[:min(1, len(r.Excerpts))] }})
+		var last error
+		for _, err := range b.client().Statement(t.Context(), bob, bobsBalance, client.Period{}) {
+			if last = err; err == nil {
+				b.beginAgain()
+				b.with(func() { b.found(0) })
+			}
+		}
+		wantError(t, last, client.ErrRejected, client.CodeForeignCursor)
+	})
+}
+
 func TestAListingAndTheStatementAfterItAreExact(t *testing.T) {
 	var accounts, want []string
 	for n := range 9000 {

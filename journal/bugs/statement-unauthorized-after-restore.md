@@ -8,6 +8,10 @@
 
 **Fix.** After a denial, both clients get a new head and look for the old one's block. If it is gone, the statement ends with `foreign_cursor`.
 
-**Tests.** `TestAStatementWhoseFreshHeadIsLostEndsAsForeign` in `client`, and one in the TypeScript client's `restore.test.ts`.
+A model that tested this fix found that it missed a restored ledger which was still lower than the head. Validators then say that they are catching up,
+and the statement ended as `unavailable`. The clients now make the same check before they end in that way.
 
-**Cost.** A statement that is denied makes one more query.
+**Tests.** `TestAStatementWhoseHeadIsAboveARestoredLedgerEndsAsForeign` and `TestAStatementWhoseFreshHeadIsLostEndsAsForeign` in `client`, and two in the TypeScript client's `restore.test.ts`.
+
+**Cost.** A statement that is denied or gets no answer makes one more query. If its ledger is down, it ends later by that query's wait,
+which is 10 s in Go and 30 s in TypeScript.

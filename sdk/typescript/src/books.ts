@@ -99,9 +99,7 @@ export class Books {
       for (let more = true; more;) {
         if (head.stale()) head = await this.#renew(head);
         const postings = await this.#fetch(head, from, to).catch(async (error: unknown) => {
-          // Validators also deny a head that a restore has lost, and only a new one can show that.
-          if (error instanceof CalltreeError && error.code === "unauthorized") await this.#renew(head);
-          if (!(error instanceof Pruned) || !anywhere || error.oldest > to.height) throw error;
+          if (!(error instanceof Pruned) || !anywhere || error.oldest > to.height) throw await this.#explain(head, error);
           from = momentBefore(error.oldest);
         });
         const sheet = postings && this.#sheet(head, postings, from, to);
@@ -127,6 +125,17 @@ export class Books {
     // The sheets so far, and the period's bounds, are of the old head's history, which a restore may have replaced.
     await this.#locate(head, old.leaf.next);
     return head;
+  }
+
+  /**
+   * Returns the error with which to end. If a restore has lost the head, validators deny it, or say that they are catching up
+   * while the ledger is lower than it. Only a new head can show that.
+   */
+  async #explain(head: Head, error: unknown): Promise<unknown> {
+    const maybeLost = error instanceof CalltreeError && ["unauthorized", "unavailable"].includes(error.code);
+    if (!maybeLost || this.asker.signal.aborted) return error;
+    const renewal = await this.#renew(head).catch((failure: unknown) => failure);
+    return renewal instanceof CalltreeError && renewal.kind === "rejected" ? renewal : error;
   }
 
   async #resolve(head: Head, period: { from?: Bound; to?: Bound }): Promise<[Moment, Moment]> {

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { rm } from "node:fs/promises";
 import { join } from "node:path";
-import { after, test } from "node:test";
+import { after, test, type TestContext } from "node:test";
 import { CalltreeError } from "../src/index.js";
 import { Devnet, inRepository, run } from "./devnet.js";
 
@@ -51,7 +51,7 @@ test("a follower that has seen a lost entry is told so, however little time the 
   await assert.rejects(follower.next(), { code: "foreign_cursor" });
 });
 
-test("a statement whose head a restore has lost ends as foreign, though the head is fresh", async (t) => {
+async function loseHead(t: TestContext, passed: boolean) {
   const devnet = new Devnet();
   t.after(() => devnet.stop());
   await devnet.start("--ledgers", "home", "--members", "alice", "--scheme", "ed25519");
@@ -64,6 +64,8 @@ test("a statement whose head a restore has lost ends as foreign, though the head
   const deploy = () => devnet.cli("devnet", "deploy", "home", inRepository("sdk/typescript/test/contracts/accounts.star"));
   const backup = await backUp(devnet);
   await deploy();
+  // The restored ledger makes a few blocks of its own, which must not take it to the head.
+  for (let n = 0; !passed && n < 100; n++) await pay();
   let statement;
   do {
     await Promise.all(Array.from({ length: 500 }, pay));
@@ -74,7 +76,11 @@ test("a statement whose head a restore has lost ends as foreign, though the head
   await restore(devnet, backup);
   await devnet.cli("health", "--wait", "1m");
   await deploy();
-  for (let height = 0n; height < lost;) height = await pay();
+  for (let height = await pay(); passed && height < lost;) height = await pay();
   t.mock.method(Date, "now", () => stoppedAt);
   await assert.rejects(statement.next(), { code: "foreign_cursor" });
-});
+}
+
+test("a statement whose head a restore has lost ends as foreign, though the head is fresh", (t) => loseHead(t, true));
+
+test("a statement ends as foreign while the restored ledger is still lower than its head", (t) => loseHead(t, false));
