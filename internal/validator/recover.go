@@ -28,18 +28,22 @@ const quickImportBytes = 128 << 20
 func (n *node) replicate(ctx context.Context) error {
 	var missing ledger.MissingContract
 	var fetched uint64
-	snapshots := map[ledger.MissingContract]int{}
+	tries := map[ledger.MissingContract]int{}
 	for ctx.Err() == nil {
 		height, err := n.advance(ctx)
 		// The first snapshots may have been made before the version was replaced, but a later one is made after they were fetched.
-		// A version that it still needs is in use, and its lack is fatal.
-		if errors.As(err, &missing) && snapshots[missing] < 2+driver.UnwrittenCheckpoints && n.hasLater(missing) {
-			n.Log.Warn("cannot replay blocks with a version that this binary has dropped", "height", height, "reason", err)
+		// A version that it still needs is in use, and its lack is fatal. Its number cannot tell, since a ledger may go back to a
+		// lower one, or on to one that is deployed as source.
+		if errors.As(err, &missing) && tries[missing] < 2+driver.UnwrittenCheckpoints {
+			n.Log.Warn("this binary lacks a version of a contract, so it looks for a snapshot that does not need it",
+				"height", height, "reason", err)
 			err = n.install(func(state *store.Store) (*nodepb.Checkpoint, error) {
 				checkpoint, err := n.fetcher.Fetch(ctx, max(height, fetched)+1, state)
 				if err == nil {
 					fetched = checkpoint.GetHeight()
-					snapshots[missing]++
+				}
+				if err == nil || !n.hasLater(missing) {
+					tries[missing]++
 				}
 				return checkpoint, err
 			})
@@ -51,7 +55,8 @@ func (n *node) replicate(ctx context.Context) error {
 	return nil
 }
 
-// hasLater tells a binary that has dropped an old version from one that has not been given a new one.
+// hasLater reports whether a snapshot is worth waiting for. Without a later version, the binary may never have been given the
+// missing one. If other validators lack it too, the ledger stands still and no snapshot comes.
 func (n *node) hasLater(missing ledger.MissingContract) bool {
 	return slices.ContainsFunc(n.Contracts, func(d contract.Definition) bool {
 		return d.Name == missing.Name && d.Version > missing.Version

@@ -73,6 +73,47 @@ func TestBinaryThatHasDroppedAnOldVersionRecoversFromAnEmptyDisk(t *testing.T) {
 	})
 }
 
+func TestBinaryThatHasDroppedAVersionWhichWasTakenBackRecovers(t *testing.T) {
+	eachEngine(t, func(c *cluster) {
+		var lead atomic.Int64
+		for _, v := range c.seats {
+			v.Contracts, v.LogBytes = counterVersions(1, 2), validator.DefaultLogBytes
+			v.Clock = func() time.Time { return time.Now().Add(time.Duration(lead.Load())) }
+		}
+		c.start(c.seats...)
+		c.ready(c.seats...)
+		// One is only down meanwhile, and the other loses its disk.
+		away := c.seats[5:]
+		c.stop(away...)
+		for _, version := range []uint32{2, 1} {
+			c.activate(version)
+			c.add(0)
+		}
+		lead.Add(int64(limits.CheckpointEveryMs * time.Millisecond)) // It brings a checkpoint.
+		c.add(0)
+
+		c.must(os.RemoveAll(away[0].Dir))
+		for _, v := range away {
+			v.Contracts = counterVersions(1)
+		}
+		c.start(away...)
+		c.ready(away...)
+		c.stop(c.seats[:2]...)
+		c.add(0)
+	})
+}
+
+func TestBinaryThatLacksTheVersionInUseStopsWhenNoSnapshotIsOnOffer(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	v := c.seats[0]
+	v.Contracts = nil
+	c.start(v)
+	if err := v.wait(); err == nil || !strings.Contains(err.Error(), "needs version 1 of contract counter") {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
 func TestBinaryThatLacksTheVersionInUseStopsAndNamesIt(t *testing.T) {
 	eachEngine(t, func(c *cluster) {
 		for _, v := range c.seats {
