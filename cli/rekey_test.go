@@ -77,6 +77,7 @@ func TestAKeyIsReplacedUnderLoadWithNoFailedDeal(t *testing.T) {
 	if renewed.run("batch %s", calls); u.balance("west", "alice") != before {
 		t.Error("a line of a batch was paid under each key")
 	}
+	sign(bob, "during").says("committed")
 	sign(bob, "after").lineWith("Yet to sign").says("alice")
 	sign(renewed, "after").says("committed")
 

@@ -7,6 +7,7 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/google/uuid"
@@ -103,6 +104,9 @@ func (c *Client) launch(call Call, callbacks Callbacks) *waiter {
 		return nil
 	}
 	w := &waiter{callbacks, f.draft.call, time.Now().Add(cmp.Or(call.Patience, DefaultPatience))}
+	if len(call.Signers) > 0 && slices.Contains(f.keys, nil) && !f.draft.call.DryRun {
+		w.Callbacks = c.orStatus(callbacks, f.draft, call.Signers[0])
+	}
 	f.waiters = []*waiter{w}
 	if err := c.post(f.draft.ledger(), func(r *route, now time.Time) { r.calls.add(now, f) }); err != nil {
 		if errors.Is(err, ErrRejected) {

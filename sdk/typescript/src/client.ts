@@ -3,6 +3,7 @@ import pLimit, { type LimitFunction } from "p-limit";
 import { type Sign, signTogether } from "./batch.js";
 import { Books, type Bound, type Sheet } from "./books.js";
 import { Courier } from "./courier.js";
+import { orStatus } from "./denied.js";
 import { type Description, readDescription } from "./description.js";
 import { Draft, type Terms } from "./draft.js";
 import { describe, invalid, noVerdict, quote } from "./errors.js";
@@ -126,7 +127,8 @@ export class Client {
       windows.set(submitter, window);
       return await this.#within({ ...options, timeoutMs }, (signal) => {
         const admit = (run: () => Promise<Outcome>) => admitTo(window, signal, run);
-        return fly({ courier, draft: draft.clone(), signers, sign, admit, until, retryUntil, signal, newId });
+        const flight = { courier, draft: draft.clone(), signers, sign, admit, until, retryUntil, signal, newId };
+        return fly(flight).catch((error: unknown) => orStatus(flight, error));
       });
     } catch (cause) {
       const error = noVerdict(cause);

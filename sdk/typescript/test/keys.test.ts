@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
-import { type Client, loadSigner, type Signer } from "../src/index.js";
+import { type Client, Draft, type Json, loadSigner, type Signer } from "../src/index.js";
 import { Devnet, inRepository, run } from "./devnet.js";
 
 const patient = { patienceMs: 120_000, timeoutMs: 120_000 };
@@ -45,10 +45,25 @@ describe("deals across two ledgers", () => {
     assert.match(contracts.find(({ name }) => name === "notes")?.source ?? "", /def copy/);
     assert.deepEqual(peers, [{ ledger: "away", expelled: false }]);
     const first = await copy(old, "once");
+    const bob = await devnet.signer("bob");
+    const signedWithOld = async (id: string, args: Json) => {
+      const draft = Draft.prepare(client.trust, { id, method: "home/notes.copy", args, signers: ["bob", "alice"] });
+      await draft.sign(old);
+      return draft;
+    };
+    const args = { key: "joint", text: "joint", to: "away/notes.write" };
+    const [committed, rejected] = [await signedWithOld("joint", args), await signedWithOld("malformed", {})];
+    const [unsent, rival] = [await signedWithOld("unsent", args), await signedWithOld("joint", { ...args, text: "other" })];
+    const { height } = await client.submit(committed, [bob], patient);
+    await assert.rejects(client.submit(rejected, [bob], patient), { kind: "rejected" });
     assert.equal((await copy(renewed, "once")).height, first.height);
     for (const ledger of ["away", "home"]) await dealWhile(renewed, enact("retirement", ledger, "alice"));
     await assert.rejects(copy(old, "stolen"), { code: "unauthorized" });
     await assert.rejects(client.describe(old, "home"), { kind: "rejected", code: "unauthorized" });
+    // A draft that has the retired signature still gets its own outcome, and no other.
+    assert.equal((await client.submit(committed, [bob], patient)).height, height);
+    await assert.rejects(client.submit(rejected, [bob], patient), { kind: "rejected" });
+    for (const draft of [unsent, rival]) await assert.rejects(client.submit(draft, [bob], patient), { kind: "unknown" });
     client.trust.verify(first.statement.receipt());
   });
 
