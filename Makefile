@@ -14,14 +14,13 @@ CONCURRENT = ./client/... ./internal/budget ./internal/thread ./internal/ops/...
 	$(filter-out %/blockpath,$(shell go list ./internal/validator/...))
 CONCURRENT_COMMANDS = TestCoSigningThroughTheInbox|TestGoverningSeveralLedgers|TestAPayeeKeepsItsBooks
 
-# The race detector makes some tests too slow for their deadlines, so make test judges the tests. Here a package passes if it
-# gets as far as printing a verdict, which it does not after a panic, a crash or a timeout.
-RACE = go test -race -count 1 -timeout 30m -exec 'sh -c "$$0 $$@ 2>&1 | tee /dev/stderr | grep -xe PASS -e FAIL"'
+RACE = go test -race -count 1 -timeout 30m
 # The timers of package synctest share one context of the detector, which can crash if two threads use it at once
 # (golang/go#78156). These tests fire very many, so they get one thread.
 MANY_TIMERS = TestAnHonestLeaderStaysWhenThePaceIsSlow|TestLiarIsServedFewBlocks|TestAnUndisturbedLeaderStays
 
-# Runs the packages that have goroutines under the race detector. Any report fails, even one from a child process.
+# Runs the packages that have goroutines under the race detector. A test that fails there fails it, and so does any
+# report, even one from a child process.
 race:
 	dir=$$(mktemp -d) && trap 'rm -r $$dir' EXIT && export GORACE="log_path=$$dir/race atexit_sleep_ms=0" && \
 		$(RACE) -skip '$(MANY_TIMERS)' $(CONCURRENT) && $(RACE) -cpu 1 -run '$(MANY_TIMERS)' $(ENGINES) && \

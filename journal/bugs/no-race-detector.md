@@ -8,8 +8,8 @@
 
 **Fix.** The fakes are mended, and CI runs `make race` on the packages that have goroutines. It found no race in the product.
 
-At first `make race` failed only on the detector's reports. It now also fails on a panic, a crash or a timeout.
-We tried failing it on every failed test too, and undid that, since each run on a loaded machine failed other tests. `make test` judges the assertions.
+At first `make race` failed only on the detector's reports. It now fails on every failed test too.
+We undid that for a time, since each run on a loaded machine failed other tests.
 The last three were `TestValidatorsThatRestartWithoutAQuorumShowWhatTheyHad`, `TestABackupVerifiesOnlyIfALedgerCanRunOnItsLog` and
 `TestLaggardsHearOfAHandoverOnLinksThatWereMadeWithoutIt`, at a load average of up to 387.
 

@@ -29,7 +29,7 @@ A model that had written none of these changes compared each with 93253d6.
 | `pruned.test.ts`, which is newer | It dropped repeated ids, so an outcome that was listed twice passed. It now drops only refusals |
 | `TestNewcomerGoesOnAskingAndTurnsToThoseWhoHaveLeft` | As strict. It reads the same blocks. It now expects `Copying` while the keepers are down, as the manual says |
 | `TestOnlyATrueRepeatOfAWithdrawalMayBeUnlisted` | Sound. It is newer, and tests both sides of the excuse |
-| `make race` | Too lax, since a failed assertion passed. An ordinary `go test -race` was [tried and undone](no-race-detector.md) |
+| `make race` | Too lax, since a failed assertion passed. It is now an [ordinary `go test -race`](no-race-detector.md) |
 
 Under the detector, and only there, the deadlines of 90 s are five times as long (`internal/testing/race`). One whole run on four busy cores then had two failures, which the old
 rule would have hidden. `TestALongStatementComesInSheetsEvenWithinOneBlock` counted sheets whose size follows the time of a fetch, and now has a clock of its own. The deals of
