@@ -284,6 +284,12 @@ func TestALedgerRestoredFromAnOldBackupStaysStopped(t *testing.T) {
 	c.auditor.awaitHealth()
 	c.govern("ledger east %s", c.path("shared/west.pb"))
 	c.govern("member west %s", c.path("shared/alice.json"))
+	c.alice.run(`call east/wallet.pay {"ledger":"east","amount":7}`)
+	kept := fmt.Sprintf(`{"key":"east/wallet/of/alice","value":%d}
+{"key":"east/wallet/of/bob","value":%d}
+{"key":"east/wallet/of/fees","value":1}
+`, firstBalance-8, firstBalance+7)
+	c.auditor.await(kept, "export east --validator "+c.path("east0"))
 	backup := c.path("backup.tar.gz")
 	c.running["east0"].stop(syscall.SIGTERM)
 	c.run("validator backup %s %s", c.path("east0"), backup)
@@ -314,7 +320,8 @@ func TestALedgerRestoredFromAnOldBackupStaysStopped(t *testing.T) {
 		c.run("validator verify-backup %s %s --export %s", c.path(name), backup, c.path(name+".jsonl"))
 		return read(t, c.path(name+".jsonl"))
 	}
-	if state := export("east1", backup); state != export("east2", backup) || state != firstState("east") {
+	state := export("east1", backup)
+	if used, rest, _ := strings.Cut(state, "\n"); !strings.Contains(used, "#used/") || rest != kept || state != export("east2", backup) {
 		t.Errorf("east exports %s", state)
 	}
 	c.try("validator verify-backup %s %s --export %[2]s", c.path("east1"), backup).exits(1).says("exists already")

@@ -11,7 +11,7 @@ uncertified word.
 is used only if three get the same hash.
 
 **Test.** `TestALedgerRestoredFromAnOldBackupStaysStopped` in `cli`, in place of the script, which asks the stopped validators. `TestOperating` runs
-the manual's commands.
+the manual's commands. A second reader found that the test exported only the genesis state of the stopped ledger. Like the script, it now looks for a call that was confirmed before the backup.
 
 **Cost and limits.** A ledger is rolled back only if it has lost five disks or more, so three independent copies of its last state do not exist. Its
 export is the word of whoever made the backup, as a restore from that backup would have been. A header's digest is of the writes, and cannot prove a
