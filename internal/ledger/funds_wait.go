@@ -11,6 +11,10 @@ import (
 // The waiter must be refused before its own deadline, or it would keep its age. And any number of waiters may be ahead in the
 // queue for that lock, so their waits must not add up to the other tree's deadline. Each of the two therefore gives such waits
 // no more than half of the time that it has.
+//
+// It is not enough that waiters give way to a tree that they need. Beside a second credit they need neither, and yet they wait
+// for both. So a waiter also gives way to a younger tree that has a reservation on the balance. An older one can wound the waiter
+// instead, and so a slow tree cuts short no more than one wait of a call that does not need it.
 
 // fundsWaitIsOver is for a waiter that can still be neither granted nor rejected.
 func (l *Ledger) fundsWaitIsOver(waiter *hold.Waiter, pressed *hold.Group) bool {
@@ -23,7 +27,7 @@ func (l *Ledger) fundsWaitIsOver(waiter *hold.Waiter, pressed *hold.Group) bool 
 	if !p.isRoot() {
 		left -= p.forest.root.RoundTripMs
 	}
-	return waited > left || l.holds.NeedsOneOf(waiter, pressed)
+	return waited > left || l.holds.NeedsOneOf(waiter, pressed) || l.holds.IsAheadOfOneOf(waiter, pressed)
 }
 
 // pressedForTime reports whether a tree has used half of the time with which it came here, and may yet commit in the rest.

@@ -35,7 +35,8 @@ type fundsQueue struct {
 	spendersMs, funderMs uint32
 }
 
-func (c fundsQueue) run(t *testing.T) (w *world, fund *wire.Call, spends []*wire.Call) {
+// run also sends the other changes, which have long deadlines and then need the same lock.
+func (c fundsQueue) run(t *testing.T, others ...string) (w *world, fund *wire.Call, spends []*wire.Call) {
 	w = newWorld(t, fmt.Sprintf("a f 0\nb f 0\nb full %d", math.MaxInt64), nil)
 	w.restarts = c.waiters < 10
 	for n := range c.waiters {
@@ -49,6 +50,9 @@ func (c fundsQueue) run(t *testing.T) (w *world, fund *wire.Call, spends []*wire
 	w.pass(700) // The waiters must not all reach their deadlines together.
 	w.submit(spends[1:]...)
 	w.submit(fund)
+	for n, other := range others {
+		w.submit(w.patient(fmt.Sprint("other", n), "a", other+" update order"))
+	}
 	w.settle()
 	clear(w.cut)
 	w.passRetrying(12_000, spends)
@@ -67,6 +71,26 @@ func TestDebitsThatWaitForACreditDoNotStarveIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, _, spends := c.run(t)
+			w.wantCommitted("fund")
+			for _, spend := range spends {
+				w.wantCommitted(spend.Id)
+			}
+		})
+	}
+}
+
+// A second tree, which has plenty of time, would be enough for any one waiter. So none of them needs the first.
+func TestASecondCreditDoesNotLetDebitsStarveTheFirst(t *testing.T) {
+	for name, c := range map[string]struct {
+		spend, fund, second string
+	}{
+		"either is enough":       {"call b [ add f -10 ]", "call b [ add f 1000 ]", "call b [ add f 10 ]"},
+		"the first is too small": {"call b [ add f -10 ]", "call b [ add f 5 ]", "call b [ add f 1000 ]"},
+		"on the root":            {"add f -10", "add f 1000", "add f 10"},
+		"credits that need room": {"call b [ add full 10 ]", "call b [ add full -1000 ]", "call b [ add full -10 ]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, _, spends := fundsQueue{waiters: 8, spend: c.spend, fund: c.fund, spendersMs: limits.DeadlineMs}.run(t, c.second)
 			w.wantCommitted("fund")
 			for _, spend := range spends {
 				w.wantCommitted(spend.Id)
@@ -117,5 +141,33 @@ func TestADebitWaitsItsWholeTimeUnlessItNeedsATreeThatIsShortOfTime(t *testing.T
 				t.Errorf("after %d ms: %v", waited, got)
 			}
 		})
+	}
+}
+
+// A slow credit of 1 has used half of its time when an older debit arrives, which needs only another credit. The debit cannot
+// know whether it is in the slow one's way. Its retry is the younger, and so it is in nobody's way for long.
+func TestADebitGivesWayOnlyOnceToATreeThatItDoesNotNeed(t *testing.T) {
+	w := newWorld(t, "b f 0", nil)
+	w.restarts, w.cut["a>c"] = true, true
+	crawl := func(seconds int) {
+		for range seconds {
+			w.pass(1000)
+			w.deliver(w.ledger("a"), w.ledger("c"))
+			w.settle()
+		}
+	}
+	slow := strings.Repeat(" call c [ ]", 30)
+	debit := w.patient("debit", "a", "get gate call b [ add f -10 ]")
+	w.submit(w.patient("gate", "a", "update gate"+strings.Repeat(" call c [ ]", 6)), debit)
+	w.submit(w.fresh("small", "a", "call b [ add f 1 ]"+slow), w.patient("large", "a", "call b [ add f 10 ]"+slow))
+	crawl(7)
+	first := w.outcomes["debit"]
+	if first.GetFault().GetCause() != string(reason.FundsDepend) || first.DecidedMs-w.outcomes["gate"].DecidedMs > limits.TickMs {
+		t.Fatalf("the first attempt: %v", first)
+	}
+	w.block(w.ledger("a"), &wire.Payload{Calls: [][]byte{testbed.SignCall(debit, 2)}})
+	crawl(3)
+	if got := w.outcomes["debit"]; got.Attempt != 2 || got.DecidedMs-got.StartedMs < limits.FundsWaitMs {
+		t.Errorf("the retry: %v", got)
 	}
 }
