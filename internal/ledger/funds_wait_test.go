@@ -144,8 +144,8 @@ func TestADebitWaitsItsWholeTimeUnlessItNeedsATreeThatIsShortOfTime(t *testing.T
 	}
 }
 
-// A slow credit of 1 has used half of its time when an older debit arrives, which needs only another credit. The debit cannot
-// know whether it is in the slow one's way. Its retry is the younger, and so it is in nobody's way for long.
+// Two slow credits of 1 have used half of their time when a debit arrives that needs only a third credit. It is older than one of
+// the two, and may be in its way. Its retry is younger than both.
 func TestADebitGivesWayOnlyOnceToATreeThatItDoesNotNeed(t *testing.T) {
 	w := newWorld(t, "b f 0", nil)
 	w.restarts, w.cut["a>c"] = true, true
@@ -158,6 +158,7 @@ func TestADebitGivesWayOnlyOnceToATreeThatItDoesNotNeed(t *testing.T) {
 	}
 	slow := strings.Repeat(" call c [ ]", 30)
 	debit := w.patient("debit", "a", "get gate call b [ add f -10 ]")
+	w.submit(w.fresh("oldest", "a", "call b [ add f 1 ]"+slow))
 	w.submit(w.patient("gate", "a", "update gate"+strings.Repeat(" call c [ ]", 6)), debit)
 	w.submit(w.fresh("small", "a", "call b [ add f 1 ]"+slow), w.patient("large", "a", "call b [ add f 10 ]"+slow))
 	crawl(7)
