@@ -16,7 +16,7 @@ had `Total` paid once the sheet was sorted, and any subtotal but the first (`bat
 So were subtotals above their groups, or with ids. Rows are now also grouped by each cell that they share, and a word for a total beside another column's value is a label.
 
 **Labelled totals with ids.** A model that tested the clients had `Subtotal north`, `Total USD` and `Grand Total` paid from numbered sheets (`batch-pays-labelled-total-with-id`),
-since a row with an id was compared with too few groups. A labelled row is now compared with every run of rows beside it, and with the rows that its label names.
+since a row with an id was compared with too few groups. That fix [depended on spelling](batch-pays-subtotals-by-spelling.md) and [refused honest files](batch-refuses-total-part-column.md).
 We first refused every labelled row, but that also refused a column whose values are `total` and `part`.
 
 **Test.** `TestARowOfTotalsIsNotACall` in `internal/ops/batch`.
@@ -24,5 +24,6 @@ We first refused every labelled row, but that also refused a column whose values
 **What stays open.** We tried refusing every row that is the sum of the others. That refused a payroll of 1000, 2000 and 3000, and a test's payments of 1, 2, 1 and 4.
 Nothing in the file tells the first from two payments and their total under an unknown word. `TestATotalOfTwoRoundPaymentsWithAnUnknownLabel` shows it.
 We also tried refusing a lone subtotal of the first rows if it is not round. That refused up to 1% of random files of 6 to 300 payments between 10 and 1,000, so we took it out.
+A row with an id that says only `Total`, and is no longer the sum of anything, reads just as a payment to Suma does. `TestATotalWithAnIDThatNoLongerAddsUp` shows it.
 
-**Cost.** A real payment that looks like a total must be sent in a file of its own.
+**Cost.** A real payment that looks like a total must be sent in a file of its own, or as JSON Lines.

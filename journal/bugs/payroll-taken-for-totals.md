@@ -7,6 +7,7 @@
 **Cause.** In a group of two rows, "is the sum" means only "is equal", which a period or an employee's number always is.
 
 **Fix.** Two rows count as a payment and its total only if all their numbers are equal, and the cell that they share is not a number.
+That is now part of [the one rule for rows with a word for a total](batch-pays-subtotals-by-spelling.md).
 
 **Test.** Two cases of `TestARowOfTotalsIsNotACall`.
 

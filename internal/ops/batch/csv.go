@@ -97,7 +97,7 @@ func parseColumns(header []string) ([]column, error) {
 }
 
 var errTotals = errors.New("this looks like a row of totals, by its label or as the sum of other rows, and would be paid too: " +
-	"delete it, or if it is a call, send it in a file of its own")
+	"delete it, or if it is a call, send it in a file of its own, or write the file as JSON Lines")
 
 func (f *file) readCSV(text []byte) {
 	t := findHeader(text)

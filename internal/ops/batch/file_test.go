@@ -220,6 +220,16 @@ func TestARowOfTotalsIsNotACall(t *testing.T) {
 		mixedWithIDs + "e,Total USD,301,\nf,Total EUR,70,":                                           {6, 7},
 		"id,payee,period,amount\na,ann,202701,1\nb,Total,202701,7":                                   nil,
 
+		// The label is spelled in another way than the rows' cell, or the word is a value beside an equal payment.
+		mixedWithIDs + "e,Grand Total usd,301,\nf,Total in EUR,70,":                   {6, 7},
+		"id,payee,amount\na,ann,4117\nb,Total,4117":                                   {3},
+		"id,payee,amount\na,ann,41\nb,Total,41\nc,ben,7\nd,Total,7":                   {3, 5},
+		"id,payee,amount\na,ann,41\nb,Total,41\nc,ben,7\nd,cy,7\ne,Total,14":          {3, 6},
+		"id,n,payee,amount\na,1,ann,19\nb,2,ben,45\nc,3,cy,29\nd,4,Sum,74":            {5},
+		mixedWithIDs + "e,Sub total USD,299,":                                         {6},
+		"id,payee,amount\na,ann,410\nb,Suma,410\nc,ben,75":                            nil,
+		"id,kind,count,amount\na,part,1,410\nb,part,2,75\nc,total,3,900\nd,part,4,60": nil,
+
 		mixed + "ed,300,USD":                                 nil,
 		mixed + "Total Energies,301,USD":                     nil,
 		mixed + "Total Energies,5,USD\nTotal Energies,5,USD": nil,

@@ -1,53 +1,184 @@
 package batch
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
-// findLabelledSums marks each row that has a label, and is the sum of some rows without one: of those just above it, of those
-// just below it, or of those that have the label's subject. The tally is of all the rows.
-func findLabelledSums(rows []summand, all tally) []bool {
-	width, sums := len(all.columns), make([]bool, len(rows))
-	labelled, bySubject := make([]bool, len(rows)), map[string]*tally{}
-	for n, s := range rows {
-		labelled[n] = s.hasLabel(all)
+// A word for a total may be a label, or just a value, such as the name Suma or the kind "total" beside "part". Spelling cannot
+// tell which, so the numbers do. The rows that use such a word alike are taken out, and are compared with the sums of groups
+// of the remaining rows. Among many payments a few are sums by chance, but among totals most are.
+
+const (
+	// largeGroups limits the groups of a column that are tried without being named: each has this share of the rows, or more.
+	largeGroups = 20
+	// smallSum is the bound below which numbers, such as quantities, often add up by chance.
+	smallSum = 100
+	// nameWords is the length of the longest name that is looked for in a label.
+	nameWords = 4
+)
+
+// wording is a way in which a column uses words for a total.
+type wording struct {
+	column int
+	// word is set if the cells have nothing else.
+	word string
+	// names is set if the cells have another cell's value in them, as "Total in USD" does.
+	names bool
+	// isExplicit is set if they can hardly be anything but labels, so that one sum is enough.
+	isExplicit bool
+}
+
+// findWordedSums marks each row that has a word for a total, and is the sum of some others.
+func findWordedSums(rows []summand, width int) []bool {
+	sums := make([]bool, len(rows))
+	if !slices.ContainsFunc(rows, summand.mentionsTotal) {
+		return sums
+	}
+	values, byWording := map[string]bool{}, map[wording][]int{}
+	for _, s := range rows {
 		for _, p := range s.parts {
-			if p.isLabel && p.subject != p.text {
-				bySubject[p.subject] = new(newTally(width))
+			if !p.mentionsTotal {
+				values[p.words] = true
 			}
 		}
 	}
 	for n, s := range rows {
-		for _, p := range s.parts {
-			if alike := bySubject[p.text]; alike != nil && !labelled[n] {
-				alike.add(s, 1)
+		for i, p := range s.parts {
+			if !p.mentionsTotal {
+				continue
 			}
+			w := wording{column: i}
+			switch {
+			case p.isExplicit():
+				w.isExplicit = true
+			case p.subject == p.words:
+				w.word = p.words
+			default:
+				w.names = slices.ContainsFunc(p.names(), func(name string) bool { return values[name] })
+			}
+			byWording[w] = append(byWording[w], n)
 		}
 	}
-	for n, s := range rows {
-		if !labelled[n] {
-			continue
-		}
-		sums[n] = slices.ContainsFunc(s.parts, func(p part) bool {
-			return p.isLabel && bySubject[p.subject] != nil && s.sumsUp(*bySubject[p.subject])
-		})
-		for _, step := range []int{-1, 1} {
-			run := newTally(width)
-			for at := n + step; 0 <= at && at < len(rows) && !labelled[at]; at += step {
-				run.add(rows[at], 1)
-				sums[n] = sums[n] || s.sumsUp(run)
-			}
+	for w, worded := range byWording {
+		for _, n := range sumsAmong(rows, width, w, worded) {
+			sums[n] = true
 		}
 	}
 	return sums
 }
 
-// sumsUp reports whether a row has the sum of some others in any column. Of a lone row it must repeat every number that it
-// has, since any two rows may have one in common, such as their period.
-func (s summand) sumsUp(others tally) bool {
-	same, differs := false, false
-	for i, p := range s.parts {
-		if p.number != 0 {
-			same, differs = same || p.number == others.columns[i].sum, differs || p.number != others.columns[i].sum
+// sumsAmong returns those of the rows with one wording that are totals.
+func sumsAmong(rows []summand, width int, w wording, worded []int) (sums []int) {
+	isPayment := make([]bool, len(rows))
+	for n, s := range rows {
+		_, isWorded := slices.BinarySearch(worded, n)
+		isPayment[n] = !isWorded && !slices.ContainsFunc(s.parts, part.isExplicit)
+	}
+	all, byValue, large := tallyGroups(rows, width, isPayment)
+	var equal []int
+	for _, n := range worded {
+		s := rows[n]
+		isSum, isEqual := false, false
+		// meant is set if the row points to that group, so that even a group of one row makes it a sum.
+		compare := func(group tally, meant bool) {
+			exact, partly := s.sumsUp(group, all, w.isExplicit)
+			if exact || partly && (group.rows > 1 || meant && (w.names || w.isExplicit)) {
+				isEqual, isSum = true, isSum || group.rows > 1 || meant || w.isExplicit
+			}
+		}
+		compare(all, true)
+		for _, group := range large {
+			compare(group, false)
+		}
+		for _, p := range s.parts {
+			for _, name := range p.names() {
+				for _, group := range byValue[name] {
+					compare(group, p.isText && (p.mentionsTotal || !s.named))
+				}
+			}
+		}
+		for _, step := range []int{-1, 1} {
+			run := newTally(width)
+			for at := n + step; 0 <= at && at < len(rows) && isPayment[at]; at += step {
+				run.add(rows[at], 1)
+				compare(run, false)
+			}
+		}
+		if isSum {
+			sums = append(sums, n)
+		}
+		if isEqual {
+			equal = append(equal, n)
 		}
 	}
-	return same && (others.rows > 1 || !differs)
+	// A row that equals one other row counts neither way, since equal payments are common, and so are groups of one.
+	if len(sums) == 0 || !w.isExplicit && len(sums) < len(worded)-len(equal) {
+		return nil
+	}
+	return equal
+}
+
+// tallyGroups sums up the payments that have one value in one column.
+func tallyGroups(rows []summand, width int, isPayment []bool) (all tally, byValue map[string][]tally, large []tally) {
+	all, byValue = newTally(width), map[string][]tally{}
+	for column := range width {
+		groups := map[string]*tally{}
+		for n, s := range rows {
+			if value := s.parts[column].words; isPayment[n] && value != "" {
+				if groups[value] == nil {
+					groups[value] = new(newTally(width))
+				}
+				groups[value].add(s, 1)
+			}
+			if isPayment[n] && column == 0 {
+				all.add(s, 1)
+			}
+		}
+		for value, group := range groups {
+			if byValue[value] = append(byValue[value], *group); group.rows > 1 && group.rows*largeGroups >= len(rows) {
+				large = append(large, *group)
+			}
+		}
+	}
+	return all, byValue, large
+}
+
+// names returns the values whose rows a cell may be the total of: its own, or any few words in a row if it mentions a total.
+func (p part) names() []string {
+	names := []string{p.words}
+	if p.mentionsTotal {
+		words := strings.Fields(p.words)
+		for start := range words {
+			for end := start + 1; end <= min(start+nameWords, len(words)); end++ {
+				names = append(names, strings.Join(words[start:end], " "))
+			}
+		}
+	}
+	return names
+}
+
+// isExplicit is true of a label such as "Subtotal" or "Total USD", but not of a bare "Total" or "Suma".
+func (p part) isExplicit() bool {
+	return p.isLabel && p.subject != p.words || p.saysSubtotal()
+}
+
+// sumsUp reports whether a row has the sum of a group. It has it exactly if each of its other numbers is common to the group,
+// as a period is. Otherwise it has it partly, unless that is just a number that all the payments have, or a small number beside
+// a larger one that is no sum.
+func (s summand) sumsUp(group, all tally, evenSmall bool) (exactly, partly bool) {
+	var same bool
+	var largestSum, largestOther int64
+	for i, p := range s.parts {
+		switch sum, size := group.columns[i].sum, max(p.number, -p.number); {
+		case p.number == 0:
+		case p.number == sum:
+			if same = true; group.rows > 1 || sum*int64(all.rows) != all.columns[i].sum {
+				largestSum = max(largestSum, size)
+			}
+		case p.number*int64(group.rows) != sum:
+			largestOther = max(largestOther, size)
+		}
+	}
+	return same && largestOther == 0, largestSum > 0 && (evenSmall || largestSum >= min(smallSum, largestOther))
 }

@@ -40,7 +40,7 @@ func findSubtotals(rows []summand, width int) (lines []int) {
 		}
 		for _, column := range amounts {
 			if column != by && lines == nil {
-				lines = subtotalsOfAlike(alike, by, column)
+				lines = subtotalsOfAlike(alike, column)
 			}
 		}
 	}
@@ -69,8 +69,8 @@ func subtotalsOfRuns(rows []summand, column, least int) []int {
 	return nil
 }
 
-// subtotalsOfAlike finds a sum that alone in its group has a word for a total, or else a sum in every group.
-func subtotalsOfAlike(alike map[string][]summand, by, column int) (lines []int) {
+// subtotalsOfAlike finds them if every group of the rows that share a cell has its sum.
+func subtotalsOfAlike(alike map[string][]summand, column int) []int {
 	var groups []group
 	single := 0
 	for _, rows := range alike {
@@ -87,42 +87,32 @@ func subtotalsOfAlike(alike map[string][]summand, by, column int) (lines []int) 
 		if at < 0 {
 			continue
 		}
-		worded := slices.DeleteFunc(slices.Clone(rows), func(s summand) bool { return !s.mentionsTotal() })
-		if len(worded) == 1 && isSum(worded[0]) && (len(rows) > 2 || !worded[0].named && repeats(rows[0], rows[1], by)) {
-			lines = append(lines, worded[0].line)
-		}
 		if isSum(rows[len(rows)-1]) { // A lone payment equals its total, which is more often the later of the two.
 			at = len(rows) - 1
 		}
 		groups = append(groups, group{rows[at], slices.Delete(slices.Clone(rows), at, at+1)})
 	}
 	// A grand total may be a group by itself.
-	if lines == nil && len(groups)+min(single, 1) == len(alike) {
+	if len(groups)+min(single, 1) == len(alike) {
 		return unlessChance(groups, column)
 	}
-	return lines
-}
-
-// repeats reports whether two rows that share a cell could be a lone payment and its total. Any two have some number in
-// common, such as their period, and two that share only their amount are no group.
-func repeats(a, b summand, shared int) bool {
-	return a.parts[shared].isText && slices.EqualFunc(a.parts, b.parts, func(x, y part) bool { return x.number == y.number })
+	return nil
 }
 
 // unlessChance returns the lines of some groups' totals, if they are unlikely to be payments. Groups that all have the same sum
 // are taken for a pattern of payments.
 func unlessChance(groups []group, column int) (lines []int) {
 	var differ, odd, named bool
-	sums := 0
+	sums, worded := 0, true
 	for _, g := range groups {
 		number := g.total.parts[column].number
 		if len(g.rows) > 1 {
 			sums, odd = sums+1, odd || !isRound(number, g.rows, column)
 		}
 		differ, named = differ || number != groups[0].total.parts[column].number, named || g.total.named
-		lines = append(lines, g.total.line)
+		lines, worded = append(lines, g.total.line), worded && g.total.mentionsTotal()
 	}
-	if differ && isUnlikely(sums > 1, odd, named) {
+	if differ && (worded || isUnlikely(sums > 1, odd, named)) {
 		return lines
 	}
 	return nil

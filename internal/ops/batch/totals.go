@@ -1,11 +1,13 @@
 package batch
 
 import (
+	"cmp"
 	"math/big"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 )
 
 // A spreadsheet's row of totals can read as a well-formed call, and sorting the sheet can put it anywhere. It is told by its
@@ -21,8 +23,8 @@ const (
 
 var (
 	totalLabel   = regexp.MustCompile(`(?i)^((` + totalWords + `) ?:?$|(` + subtotalWords + `)\PL)`)
-	totalWord    = regexp.MustCompile(`(?i)^(` + totalWords + `)$`)
-	totalMention = regexp.MustCompile(`(?i)(^|\PL)(` + totalWords + `)($|\PL)`)
+	subtotalWord = regexp.MustCompile(`(?i)^(` + subtotalWords + `)`)
+	leadingTotal = regexp.MustCompile(`^(` + strings.ToLower(strings.ReplaceAll(totalWords, "-", " ")) + `)($|\PL)`)
 )
 
 // isLabel also knows the label that a spreadsheet gives the subtotal of a group, such as Sales Total.
@@ -30,34 +32,36 @@ func isLabel(text string) bool {
 	return strings.HasSuffix(text, " Total") || strings.HasSuffix(text, " Subtotal") || totalLabel.MatchString(text)
 }
 
-// subjectOf returns what a text would be the total of, such as USD for "Total (USD):" or "USD total", or else all of it.
-func subjectOf(text string) string {
-	const marks = " :()[]-–"
-	trimmed := strings.Trim(text, marks)
-	switch first, last := strings.IndexAny(trimmed, " :("), strings.LastIndexAny(trimmed, " :("); {
-	case first < 0:
-	case totalWord.MatchString(trimmed[:first]):
-		return strings.Trim(trimmed[first:], marks)
-	case totalWord.MatchString(trimmed[last+1:]):
-		return strings.Trim(trimmed[:last], marks)
+// wordsOf drops the case and the punctuation of a text, and leaves one space between its words.
+func wordsOf(text string) string {
+	isGap := func(r rune) bool { return !unicode.In(r, unicode.Letter, unicode.Mark, unicode.Number, unicode.Sc) }
+	return strings.Join(strings.FieldsFunc(strings.ToLower(text), isGap), " ")
+}
+
+// subjectOf returns what some words would be the total of, such as "usd" for "grand total usd", or else all of them.
+func subjectOf(words string) (subject string, mentionsTotal bool) {
+	for rest := words; rest != ""; _, rest, _ = strings.Cut(rest, " ") {
+		if match := leadingTotal.FindString(rest); match != "" {
+			return cmp.Or(strings.TrimSpace(strings.TrimSuffix(words, rest)+rest[len(match):]), words), true
+		}
 	}
-	return text
+	return words, false
 }
 
 // summand is one row.
 type summand struct {
 	line  int
 	parts []part
-	// named is set if the row has an id.
+	// named is set if the row has an id, and does not say outright that it is a subtotal or a grand total.
 	named bool
 }
 
 // part is one cell of a summand.
 type part struct {
-	text, subject string
+	text, words, subject string
 	// number is zero unless it is a whole number in a column that is sent.
-	number          int64
-	isText, isLabel bool
+	number                         int64
+	isText, isLabel, mentionsTotal bool
 }
 
 // summandOf takes a row that has a cell for each column.
@@ -66,21 +70,25 @@ func summandOf(row record, columns []column) summand {
 	for i, c := range columns {
 		p := &s.parts[i]
 		p.text = strings.TrimSpace(row.cells[i])
-		p.subject = subjectOf(p.text)
+		p.words = wordsOf(p.text)
+		p.subject, p.mentionsTotal = subjectOf(p.words)
 		switch number, err := strconv.ParseInt(p.text, 10, 64); {
 		case p.text == "":
 		case err != nil || c.own == "id":
-			p.isText, p.isLabel = true, isLabel(p.text)
+			p.isText, p.isLabel = true, p.mentionsTotal && isLabel(p.text)
 			s.named = s.named || c.own == "id" && !p.isLabel
 		case c.kind != kindSkip:
 			p.number = number
 		}
 	}
+	s.named = s.named && !slices.ContainsFunc(s.parts, part.saysSubtotal)
 	return s
 }
 
+func (p part) saysSubtotal() bool { return p.isLabel && subtotalWord.MatchString(p.text) }
+
 func (s summand) mentionsTotal() bool {
-	return slices.ContainsFunc(s.parts, func(p part) bool { return totalMention.MatchString(p.text) })
+	return slices.ContainsFunc(s.parts, func(p part) bool { return p.mentionsTotal })
 }
 
 // labelBySubject marks a cell such as "Total USD" as a label if another column has USD. "Total Energies" is only a name.
@@ -88,7 +96,7 @@ func labelBySubject(rows []summand) {
 	bySubject := map[string]map[int][]*part{}
 	for _, s := range rows {
 		for i := range s.parts {
-			if p := &s.parts[i]; p.subject != p.text {
+			if p := &s.parts[i]; p.subject != p.words {
 				if bySubject[p.subject] == nil {
 					bySubject[p.subject] = map[int][]*part{}
 				}
@@ -98,12 +106,12 @@ func labelBySubject(rows []summand) {
 	}
 	for _, s := range rows {
 		for i, p := range s.parts {
-			for column, cells := range bySubject[p.text] {
+			for column, cells := range bySubject[p.words] {
 				if column != i && p.isText {
 					for _, cell := range cells {
 						cell.isLabel = true
 					}
-					delete(bySubject[p.text], column)
+					delete(bySubject[p.words], column)
 				}
 			}
 		}
@@ -149,10 +157,11 @@ func findTotals(rows []summand, width int) (lines []int) {
 	for _, s := range rows {
 		others.add(s, 1)
 	}
-	sums := findLabelledSums(rows, others)
+	sums := findWordedSums(rows, width)
 	for n, s := range rows {
 		others.add(s, -1)
-		if s.hasLabel(others) && !s.named || sums[n] || s.isMarkedSum(run) || s.isMarkedSum(others) || s.isBareSum(others, rows) {
+		isMarked := !s.named && (s.hasLabel(others) || s.isMarkedSum(run))
+		if isMarked || sums[n] || s.isMarkedSum(others) || s.isBareSum(others, rows) {
 			lines, run = append(lines, s.line), newTally(width)
 		} else {
 			run.add(s, 1)
