@@ -113,6 +113,8 @@ func (l *Ledger) turnAway(call *request.Call, stranger string) *wire.Fault {
 	case call.ExpiresMs > l.clock.TimeMs+limits.LifetimeMs:
 		// The ledger's time may be stale after a long idle spell, so this cannot be final.
 		return l.fault(contract.Deadline, reason.ExpiresTooLate, limits.LifetimeMs/3600_000)
+	case l.outlivesDraft(call):
+		return l.fault(contract.Unauthorized, reason.DraftEnded)
 	case l.undecided() > places, l.undecided() > places/2 && l.bySubmitter[call.Signers[0]] > places/8:
 		return l.overloaded(reason.TooManyTrees, l.undecided()-1)
 	}

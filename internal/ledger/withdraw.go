@@ -17,6 +17,9 @@ import (
 // withdrawal and leaves no memo, so the id stays free for corrected terms.
 //
 // A withdrawal is kept for good, as an id is, so that the promise rests on no clock.
+//
+// Whoever signs a draft also lets its other signers rehearse it, which tells them about that signer's state. That consent ends
+// with the draft, however it ends.
 
 const withdrawnPrefix = "#w/"
 
@@ -31,14 +34,26 @@ func (l *Ledger) withdrawal(call *request.Call) *wire.Outcome {
 	if higherID(call.Id, l.party(call.Signers[0]).GetHighestWithdrawn()) && higherID(call.Id, l.retention.HighestWithdrawn) {
 		return nil
 	}
-	if call.DryRun && l.format() >= 4 { // Consent to a rehearsal ends with the draft.
-		call = &request.Call{Call: &wire.Call{Id: call.Id, Method: call.Method, Args: call.Args, Signers: call.Signers}}
-		call.Intent = request.Intent(call.Call)
+	if call.DryRun && l.format() >= 4 {
+		call = realCall(call)
 	}
 	if stored := l.store.Get(withdrawnKey(call)); stored != nil {
 		return decodeStored(stored, &wire.Outcome{})
 	}
 	return nil
+}
+
+// realCall returns the call that a dry run tries out, as far as is needed to look that up.
+func realCall(dry *request.Call) *request.Call {
+	call := &wire.Call{Version: dry.Version, Id: dry.Id, Method: dry.Method, Args: dry.Args, Signers: dry.Signers, ExpiresMs: dry.ExpiresMs}
+	return &request.Call{Call: call, Intent: request.Intent(call)}
+}
+
+// outlivesDraft reports whether a call rehearses a joint draft that has ended. A dry run with a sealing key was signed as such,
+// and not along with a draft, so it runs whatever has become of its id.
+func (l *Ledger) outlivesDraft(call *request.Call) bool {
+	ofDraft := call.DryRun && len(call.Signers) > 1 && len(call.SealingKey) == 0
+	return ofDraft && l.format() >= 4 && request.Over(l.standing(realCall(call)).outcome)
 }
 
 // isWithdrawn reports whether an attempt is of a withdrawn call that has no final outcome of its own.
@@ -57,26 +72,34 @@ func (l *Ledger) withdraw(member string, draft sharedDraft) *wire.Answer {
 	if stranger && l.format() < 4 {
 		return &wire.Answer{Fault: l.fault(contract.Unauthorized, reason.NotAMember, submitter)}
 	}
-	if before := l.standing(call); !request.Over(before.outcome) {
+	switch before := l.standing(call); {
+	case !request.Over(before.outcome):
 		// There is no end to the drafts that a member can make up. None of them can begin to run while disks are full.
 		if l.format() >= 4 && l.meter.disksFull && before.running == nil && l.store.Get(draftPrefix+draft.digest) == nil {
 			return &wire.Answer{Fault: l.overloaded(reason.DisksFull, l.name)}
 		}
-		fault := l.fault(request.Withdrawn, reason.Withdrawn, member)
-		fault.Method = call.Method
-		l.store.Set(withdrawnKey(call), encode(&wire.Outcome{Fault: fault, Height: l.chain.Height, DecidedMs: l.clock.TimeMs}))
-		highest := &l.retention.HighestWithdrawn // Made-up names must not each take a party, which is kept in memory.
-		if !stranger {
-			highest = &l.enrolParty(strings.Clone(submitter)).HighestWithdrawn
-		}
-		if higherID(call.Id, *highest) {
-			*highest = strings.Clone(call.Id)
-		}
-		if before.running != nil {
+		if fault := l.noteWithdrawal(member, call, stranger); before.running != nil {
 			l.abort(before.running, fault, nil)
 		}
+	case l.format() >= 4 && before.outcome.Status == wire.Status_STATUS_REJECTED && l.withdrawal(call) == nil:
+		// The note bars its dry runs. A call that may have committed gets none, since that would stand once its id is forgotten.
+		l.noteWithdrawal(member, call, stranger)
 	}
 	return &wire.Answer{Outcomes: []*wire.Outcome{l.wholeOutcome(l.standing(call))}}
+}
+
+func (l *Ledger) noteWithdrawal(member string, call *request.Call, stranger bool) *wire.Fault {
+	fault := l.fault(request.Withdrawn, reason.Withdrawn, member)
+	fault.Method = call.Method
+	l.store.Set(withdrawnKey(call), encode(&wire.Outcome{Fault: fault, Height: l.chain.Height, DecidedMs: l.clock.TimeMs}))
+	highest := &l.retention.HighestWithdrawn // Made-up names must not each take a party, which is kept in memory.
+	if !stranger {
+		highest = &l.enrolParty(strings.Clone(call.Signers[0])).HighestWithdrawn
+	}
+	if higherID(call.Id, *highest) {
+		*highest = strings.Clone(call.Id)
+	}
+	return fault
 }
 
 // standing returns what is known of one call. Another call with its id counts for nothing, so that nobody learns of that.

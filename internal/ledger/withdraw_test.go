@@ -1,7 +1,10 @@
 package ledger_test
 
 import (
+	"bytes"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
@@ -40,6 +43,72 @@ func TestAWithdrawnDraftNeitherRunsNorRehearsesNorUsesUpItsID(t *testing.T) {
 	if got := w.balance("a", "f"); got != 10 {
 		t.Errorf("the balance is %d", got)
 	}
+}
+
+// asDryRun returns a call's dry run. One that was signed as such has a sealing key, which the rehearsal of a draft cannot have.
+func asDryRun(call *wire.Call, sealed bool) *wire.Call {
+	call = proto.CloneOf(call)
+	if call.DryRun = true; sealed {
+		call.SealingKey = bytes.Repeat([]byte{9}, limits.SealingKeyBytes)
+	}
+	return call
+}
+
+func (w *world) wantDryRun(call *wire.Call, want string) {
+	w.t.Helper()
+	delete(w.outcomes, call.Id)
+	w.submit(call)
+	w.wantEnding(call.Id, want)
+}
+
+func TestConsentToARehearsalEndsWithTheDraft(t *testing.T) {
+	for script, runs := range map[string]string{"add f 1": "rehearsed", "add f -5": "rejected insufficient"} {
+		for format, ended := range map[uint32]string{3: runs, limits.Format: "rejected unauthorized"} {
+			w := newWorld(t, "a f 0", nil)
+			w.upgrade(format)
+			call := w.joint("t", script)
+			w.wantDryRun(asDryRun(call, false), runs)
+			w.submit(call)
+			w.wantDryRun(asDryRun(call, false), ended)
+			w.wantDryRun(asDryRun(call, true), runs)
+			w.wantDryRun(asDryRun(w.joint("t", "add f 2"), false), "rehearsed") // Other terms learn nothing of the id.
+		}
+	}
+}
+
+func TestADraftThatIsTooOldToWithdrawIsNotRehearsed(t *testing.T) {
+	w := newIDWorld(t)
+	id := w.ripeID(1)
+	w.idle(10_000)
+	w.wantDryRun(asDryRun(w.joint(id, "add f -1"), false), "rejected unauthorized")
+}
+
+func TestARefusedDraftCanStillBeRehearsed(t *testing.T) {
+	w := newWorld(t, "b f 0", nil)
+	call := w.joint("t", "call b [ add f 1 ]")
+	w.cut["a>b"] = true
+	w.submit(call)
+	w.pass(12_000)
+	w.wantEnding("t", "refused")
+	w.cut["a>b"] = false
+	w.pass(2000)
+	w.submit(asDryRun(call, false))
+	w.settle()
+	w.wantEnding("t", "rehearsed")
+}
+
+func TestAWithdrawalAfterARejectionBarsEveryDryRun(t *testing.T) {
+	w := newWorld(t, "a f 0", nil)
+	w.restarts = true
+	call := w.joint("t", "add f -5")
+	w.submit(call)
+	for _, member := range []string{"bob", "alice"} {
+		w.does(member, withdrawing(call), "t#1 rejected insufficient")
+		w.wantDryRun(asDryRun(call, false), "rejected withdrawn at a: bob")
+		w.wantDryRun(asDryRun(call, true), "rejected withdrawn at a: bob")
+	}
+	w.submit(call)
+	w.wantEnding("t", "rejected insufficient")
 }
 
 func TestACoSignerWithdrawsADraftWhoseSubmitterIsNoMember(t *testing.T) {

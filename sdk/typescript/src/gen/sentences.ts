@@ -21,6 +21,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "deadline_passed": "the tree was not decided by its deadline",
   "disks_full": "the disks of %s's validators are nearly full",
   "does_not_compile": "the source of contract %s does not compile",
+  "draft_ended": "the draft has ended, and with it its signers' consent to a rehearsal",
   "draft_signature": "the signature of %s is not of this draft, or is not by that member's key",
   "dry_undecided": "what a dry run finds in %s depends on an undecided tree",
   "early_result": "ledger %s answered while a call beneath it was still running",
