@@ -10,22 +10,22 @@ const (
 	balances contract.Balances = "balance/"
 
 	bankSettle contract.Remote[settlement, conversion] = "cash/bank.settle"
-	bankCharge contract.Remote[charge, none]           = "cash/bank.charge"
+	bankCharge contract.Remote[chargeBeside, charged]  = "cash/bank.charge"
 )
 
 func (v version) bank() contract.Program {
-	return contract.Native{
-		Methods: map[string]contract.Handler{
-			"finance":      contract.Func(v.finance, contract.AnyMember),
-			"transfer":     contract.Func(transfer, contract.AnyMember),
-			"open_account": contract.Func(openAccount, contract.AnyMember),
-			"deposit":      contract.Func(deposit, contract.SignedBy(Treasury)),
-			"settle":       contract.Func(v.settle, anyRegion(Customs), ownRegion(Title)),
-			"charge":       contract.Func(collect, anyRegion(Insurance)),
-		},
-		Readable:   ownAccount,
-		Statements: ownAccount,
+	methods := map[string]contract.Handler{
+		"finance":      contract.Func(v.finance, contract.AnyMember),
+		"transfer":     contract.Func(transfer, contract.AnyMember),
+		"open_account": contract.Func(openAccount, contract.AnyMember),
+		"deposit":      contract.Func(deposit, contract.SignedBy(Treasury)),
+		"settle":       contract.Func(v.settle, anyRegion(Customs), ownRegion(Title)),
+		"charge":       contract.Func(collect, anyRegion(Insurance)),
 	}
+	if v > 1 {
+		methods["charge"] = contract.Func(collectBeside, anyRegion(Insurance))
+	}
+	return contract.Native{Methods: methods, Readable: ownAccount, Statements: ownAccount}
 }
 
 func ownAccount(member, key string) bool { return strings.HasPrefix(key, string(balances)+member+":") }
@@ -70,10 +70,20 @@ func (v version) finance(ctx contract.Context, deal Financing) (Financed, error)
 		ctx.Reject(contract.Invalid, "the advance of %d is above the price of %d", deal.Advance, deal.Price)
 	}
 	requireTrade(ctx, deal.Seller, deal.Buyer, deal.Price)
-	unpaid := deal.Price - deal.Advance
+	buyer, share := balanceKey(deal.Buyer, USD), deal.Price-deal.Advance
+	office, assessing := routed(officeAssess, ctx.Ledger(), deal.Route), contract.Pending[assessment]{}
+	paid, dutyFirst := int64(0), false
 	if v > 1 { // The buyer pays before the insurer's capacity is tried. See paysFirst.
-		balances.Debit(ctx, balanceKey(deal.Buyer, USD), unpaid)
-		unpaid = 0
+		balance, _ := peek(ctx, balances, buyer)
+		paid = sum(ctx, share, premiumOn(ctx, deal.Price))
+		balances.Debit(ctx, buyer, paid)
+		dutyFirst = balance-paid < deal.Price // The duty can be as much as the price.
+	}
+	if dutyFirst {
+		assessing = office.Start(ctx, goods{deal.Country, deal.Price})
+		duty := assessing.Wait().Duty
+		balances.Debit(ctx, buyer, duty)
+		paid = sum(ctx, paid, duty)
 	}
 
 	pledging := routed(registryPledge, ctx.Ledger(), deal.Route).Start(ctx, pledge{
@@ -84,10 +94,12 @@ func (v version) finance(ctx contract.Context, deal Financing) (Financed, error)
 			Route: deal.Route,
 		},
 	})
-	assessing := routed(officeAssess, ctx.Ledger(), deal.Route).Start(ctx, goods{deal.Country, deal.Price})
+	if !dutyFirst {
+		assessing = office.Start(ctx, goods{deal.Country, deal.Price})
+	}
 	pledged, assessed := pledging.Wait(), assessing.Wait()
 
-	balances.Debit(ctx, balanceKey(deal.Buyer, USD), sum(ctx, unpaid, pledged.Premium, assessed.Duty))
+	balances.Debit(ctx, buyer, sum(ctx, share, pledged.Premium, assessed.Duty)-paid)
 	balances.Credit(ctx, balanceKey(deal.Seller, USD), deal.Price)
 	Paid{deal.Buyer, deal.Seller, deal.Price, USD}.announce(ctx)
 	return Financed{pledged.Version, assessed.Duty, assessed.Edition, pledged.Premium}, nil
@@ -178,7 +190,7 @@ func (v version) pay(ctx contract.Context, s settlement) conversion {
 	converting, quoted := routed(deskConvert, ctx.Ledger(), s.Route), false
 	switch {
 	case s.Currency == USD:
-	case v.paysFirst(s.Due), v > 1 && !looksAffordable(ctx, s):
+	case v.paysFirst(s.Due), v > 1 && !looksAffordable(ctx, s.Payer, wanted):
 		paid, quoted = routed(deskQuote, ctx.Ledger(), s.Route).Call(ctx, wanted), true
 	default:
 		paid = converting.Call(ctx, order{exchange: wanted})
@@ -194,9 +206,12 @@ func (v version) pay(ctx contract.Context, s settlement) conversion {
 const dearest = 2
 
 // looksAffordable only chooses the order of a payment's steps, so it takes no lock and need not know the rate.
-func looksAffordable(ctx contract.Context, s settlement) bool {
-	balance, _ := peek(ctx, balances, balanceKey(s.Payer, s.Currency))
-	return balance/dearest >= s.Due
+func looksAffordable(ctx contract.Context, payer string, e exchange) bool {
+	balance, _ := peek(ctx, balances, balanceKey(payer, e.Currency))
+	if e.Currency != USD {
+		balance /= dearest
+	}
+	return balance >= e.Due
 }
 
 type charge struct {
@@ -207,4 +222,23 @@ type charge struct {
 func collect(ctx contract.Context, c charge) (none, error) {
 	balances.Debit(ctx, balanceKey(c.Payer, USD), c.Amount)
 	return none{}, nil
+}
+
+// chargeBeside is a charge for a sale whose price may not have been paid yet.
+type chargeBeside struct {
+	charge
+	Unpaid *exchange `json:"unpaid,omitempty"`
+}
+
+type charged struct {
+	// Short means that the payer seems to lack the price, and has not been charged.
+	Short bool `json:"short,omitempty"`
+}
+
+func collectBeside(ctx contract.Context, c chargeBeside) (charged, error) {
+	if c.Unpaid != nil && !looksAffordable(ctx, c.Payer, *c.Unpaid) {
+		return charged{Short: true}, nil
+	}
+	_, err := collect(ctx, c.charge)
+	return charged{}, err
 }

@@ -37,8 +37,12 @@ func (v version) underwrite(ctx contract.Context, policy Policy) (underwriting, 
 	return insure(ctx, v.deal(ctx, Cash), policy), nil
 }
 
+func premiumOn(ctx contract.Context, value int64) int64 {
+	return up(ctx, value, premiumBps, basisPoints)
+}
+
 func insure(ctx contract.Context, deal string, policy Policy) underwriting {
-	premium := up(ctx, policy.Value, premiumBps, basisPoints)
+	premium := premiumOn(ctx, policy.Value)
 	capacities.Debit(ctx, policy.Insurer, policy.Value)
 	premiums.Credit(ctx, policy.Insurer, premium)
 	policies.Insert(ctx, deal, policy)
@@ -52,14 +56,14 @@ type binding struct {
 
 func (v version) bind(ctx contract.Context, b binding) (underwriting, error) {
 	insured := insure(ctx, v.deal(ctx, Title), b.Policy)
-	charging := routed(bankCharge, callerLedger(ctx), Route{})
-	return contract.ForwardWith[underwriting](ctx, charging, charge{Payer: b.Payer, Amount: insured.Premium}, insured)
+	charging, premium := routed(bankCharge, callerLedger(ctx), Route{}), charge{Payer: b.Payer, Amount: insured.Premium}
+	return contract.ForwardWith[underwriting](ctx, charging, chargeBeside{charge: premium}, insured)
 }
 
 // application is a binding for a sale whose price may not have been paid yet.
 type application struct {
 	binding
-	Unpaid bool `json:"unpaid,omitempty"`
+	Unpaid *exchange `json:"unpaid,omitempty"`
 }
 
 type bound struct {
@@ -68,13 +72,16 @@ type bound struct {
 	Later bool `json:"later,omitempty"`
 }
 
-// consider tries no unpaid sale against a capacity that it might exceed, since the rejection would measure that. See paysFirst.
+// consider tries an unpaid sale against the capacity only once the bank has taken the premium, and has seen that the buyer has
+// the price. Until then nothing that it does depends on the capacity, since the tree would show that. See paysFirst.
 func (v version) consider(ctx contract.Context, a application) (bound, error) {
-	if a.Unpaid {
-		if capacity, found := peek(ctx, capacities, a.Insurer); found && capacity < largeAmount {
-			return bound{Later: true}, nil
-		}
+	if a.Unpaid == nil {
+		insured, err := v.bind(ctx, a.binding)
+		return bound{underwriting: insured}, err
 	}
-	insured, err := v.bind(ctx, a.binding)
-	return bound{underwriting: insured}, err
+	premium := charge{Payer: a.Payer, Amount: premiumOn(ctx, a.Value)}
+	if routed(bankCharge, callerLedger(ctx), Route{}).Call(ctx, chargeBeside{premium, a.Unpaid}).Short {
+		return bound{Later: true}, nil
+	}
+	return bound{underwriting: insure(ctx, v.deal(ctx, Title), a.Policy)}, nil
 }

@@ -56,8 +56,7 @@ const largeAmount = 100_000_000
 
 // paysFirst reports whether a deal must take its payer's money before it draws on an FX position or an insurer's capacity.
 // Whether those suffice shows in the rejection, so a member could otherwise measure them with dry runs of any size. Paying
-// first costs a round trip, and a smaller deal can show only that one of them is nearly empty. So a smaller one pays first
-// only where that is free, where its payer seems to lack the money, or where the insurer asks for it.
+// first costs a round trip, so a smaller deal does so only where that is free, or where its payer seems to lack the money.
 func (v version) paysFirst(amount int64) bool { return v > 1 && amount > largeAmount }
 
 // peek returns a balance as it was last committed, and holds up no deal.

@@ -113,8 +113,11 @@ func (v version) sell(ctx contract.Context, sale Sale) (Sold, error) {
 		Payer:  sale.Buyer,
 	}
 	insured := bound{Later: true}
-	if !v.paysFirst(sale.Price) {
-		insured = insurer.Call(ctx, application{binding: cover, Unpaid: v > 1})
+	switch {
+	case v == 1:
+		insured = insurer.Call(ctx, application{binding: cover})
+	case !v.paysFirst(sale.Price):
+		insured = insurer.Call(ctx, application{binding: cover, Unpaid: &exchange{Due: sale.Price, Currency: sale.Currency}})
 	}
 	if insured.Later {
 		clearing.Wait()

@@ -12,7 +12,6 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/contracttest"
 	"harbourline.example/calltree/harbourline"
-	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 func TestAnIDBelongsToOneSubmitterOnOneRoot(t *testing.T) {
@@ -66,7 +65,8 @@ func TestADutyThatNobodyCouldPayIsNotTriedInAFinancing(t *testing.T) {
 	network := start(t)
 	network.Call("customs/office.set_tariff", with(`{"country":"BR","bps":10000,"embargoed":false}`), "customs").MustCommit(nil)
 	price := strconv.Itoa(math.MaxInt64 - 2000)
-	call := network.Call("cash/bank.finance", with(financing, "NL", "BR", "5000", price, "4000", price), "b", "a")
+	args := with(financing, "NL", "BR", "5000", price, "4000", price, "a:0", "b:1", "b:1", "a:full") // That buyer has the premium.
+	call := network.Call("cash/bank.finance", args, "b", "a")
 	if call.Ledger != "customs" {
 		t.Errorf("customs took the duty, and then %v", call)
 	}
@@ -112,12 +112,35 @@ func TestASmallDealTellsAPayerWithoutTheMoneyNothing(t *testing.T) {
 	}
 }
 
-// A rejection's tree shows how far each branch got, so what the insurer does before the payment must not depend on the price.
-func TestAnInsurerThatIsNearlyFullWaitsForThePayment(t *testing.T) {
+// The buyer borrows the whole price. It has nothing, or the premium and too little for the duty.
+func TestAFullAdvanceTellsABuyerWithoutTheMoneyNothing(t *testing.T) {
+	for _, cash := range []int{0, plenty / 1000} {
+		network := nearlyEmpty(t)
+		network.Call("customs/office.set_tariff", with(`{"country":"NL","bps":10000,"embargoed":false}`), "customs").MustCommit(nil)
+		fund(network, cash)
+		if err := measure(network, "cash/bank.finance", string(with(financing, "5000", "N", "4000", "N"))); err != nil {
+			t.Errorf("with %d: %v", cash, err)
+		}
+	}
+}
+
+// fund gives the empty account some USD.
+func fund(network *contracttest.Network, amount int) {
+	if amount > 0 {
+		deposit := harbourline.Deposit{Account: "b:none", Amount: int64(amount), Currency: harbourline.USD}
+		network.Call("cash/bank.deposit", deposit, "b", harbourline.Treasury).MustCommit(nil)
+	}
+}
+
+// A rejection's tree shows how far each branch got. Both buyers have the premium, and neither can be seen to have the price.
+func TestAnInsurerWaitsForThePaymentOfABuyerThatSeemsShort(t *testing.T) {
 	for price, code := range map[int]string{plenty / 1000: "", plenty / 12: contract.Insufficient} {
 		network := nearlyEmpty(t)
+		fund(network, plenty/1000)
+		euros := harbourline.Deposit{Account: "b:none", Amount: int64(price), Currency: "EUR"}
+		network.Call("cash/bank.deposit", euros, "b", harbourline.Treasury).MustCommit(nil)
 		release := network.HoldBack(contracttest.Message{Method: "customs/office.clear"})
-		args := with(sale, "c0", "c1", "1000001", strconv.Itoa(price), "EUR", "USD")
+		args := with(sale, "b:1", "b:none", "c0", "c1", "1000001", strconv.Itoa(price))
 		call := network.CallWithID("d1", "title/registry.sell", args, "b", "a")
 		if holds := network.Holds(); call.Decided || len(holds) != 1 {
 			t.Errorf("at %d, before the payment: %v, and %v", price, call, holds)
@@ -126,8 +149,8 @@ func TestAnInsurerThatIsNearlyFullWaitsForThePayment(t *testing.T) {
 			t.Errorf("at %d: %v", price, call)
 		}
 		insured := network.State()["insurance/cover/policy/title/b/d1"] != "" && strings.Contains(string(call.Result), `"premium":3000`)
-		if insured != call.Committed() {
-			t.Errorf("at %d, insured is %t after %v", price, insured, call)
+		if charged := network.Balance("cash/bank/balance/b:none/USD") == plenty/1000-3000; insured != call.Committed() || charged != insured {
+			t.Errorf("at %d, insured is %t and charged is %t after %v", price, insured, charged, call)
 		}
 	}
 }
@@ -142,11 +165,49 @@ func TestASaleDoesNotShowThatItsInsurerIsNearlyFull(t *testing.T) {
 		call.MustAbort(contract.Insufficient)
 		return waits
 	}
-	var verdict error
 	if ample, low := charges(withEmptyAccount(t)), charges(nearlyEmpty(t)); ample != low {
-		verdict = fmt.Errorf("the tree has a charge: %t with ample capacity, and %t with little", ample, low)
+		t.Errorf("the tree has a charge: %t with ample capacity, and %t with little", ample, low)
 	}
-	knownbug.Expect(t, verdict, "true with ample capacity, and false with little")
+}
+
+func TestASaleThatIsPaidForRunsAlikeWhateverItsInsurerHasLeft(t *testing.T) {
+	holds := func(network *contracttest.Network) int {
+		defer network.HoldBack(contracttest.Message{Method: "customs/office.clear"})()
+		network.Call("title/registry.sell", with(sale, "c0", "c1"), "b", "a")
+		return len(network.Holds())
+	}
+	if ample, low := holds(withEmptyAccount(t)), holds(nearlyEmpty(t)); ample != low || ample < 2 {
+		t.Errorf("before the payment, there are %d holds with ample capacity, and %d with little", ample, low)
+	}
+}
+
+// The buyer's share is 1,000, the premium 15 and the duty 125.
+func TestAFinancingThatItsBuyerCanJustAffordCommits(t *testing.T) {
+	network := start(t)
+	network.Call("cash/bank.open_account", with(`{"account":"b:none"}`), "b").MustCommit(nil)
+	fund(network, 1139)
+	network.Call("cash/bank.finance", with(financing, "b:1", "b:none"), "b", "a").MustAbort(contract.Insufficient)
+	fund(network, 1)
+	network.Call("cash/bank.finance", with(financing, "b:1", "b:none"), "b", "a").MustCommit(nil)
+	if left := network.Balance("cash/bank/balance/b:none/USD"); left != 0 {
+		t.Errorf("the buyer has %d left", left)
+	}
+}
+
+func TestDealsCommitAtEachStepOfTheUpgrade(t *testing.T) {
+	order := []string{harbourline.FX, harbourline.Insurance, harbourline.Cash, harbourline.Title, harbourline.Customs}
+	for done := range order {
+		for _, deal := range deals[:4] {
+			network := start(t)
+			for _, kind := range order[done:] {
+				network.Activate(kind, harbourline.ContractOf(kind), 1)
+			}
+			call := network.Call(deal.method, with(deal.args), everybody...)
+			if !call.Committed() || !sameJSON(t, call.Result, deal.result) {
+				t.Errorf("after %v: %v", order[:done], call)
+			}
+		}
+	}
 }
 
 // The payer has too little for the bank to be sure of it, but enough.
