@@ -149,7 +149,8 @@ func TestAnInsurerWaitsForThePaymentOfABuyerThatSeemsShort(t *testing.T) {
 			t.Errorf("at %d: %v", price, call)
 		}
 		insured := network.State()["insurance/cover/policy/title/b/d1"] != "" && strings.Contains(string(call.Result), `"premium":3000`)
-		if charged := network.Balance("cash/bank/balance/b:none/USD") == plenty/1000-3000; insured != call.Committed() || charged != insured {
+		charged := network.Balance("cash/bank/balance/b:none/USD") == plenty/1000-3000
+		if insured != call.Committed() || charged != insured {
 			t.Errorf("at %d, insured is %t and charged is %t after %v", price, insured, charged, call)
 		}
 	}

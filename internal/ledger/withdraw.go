@@ -45,7 +45,9 @@ func (l *Ledger) withdrawal(call *request.Call) *wire.Outcome {
 
 // realCall returns the call that a dry run tries out, as far as is needed to look that up.
 func realCall(dry *request.Call) *request.Call {
-	call := &wire.Call{Version: dry.Version, Id: dry.Id, Method: dry.Method, Args: dry.Args, Signers: dry.Signers, ExpiresMs: dry.ExpiresMs}
+	call := &wire.Call{
+		Version: dry.Version, Id: dry.Id, Method: dry.Method, Args: dry.Args, Signers: dry.Signers, ExpiresMs: dry.ExpiresMs,
+	}
 	return &request.Call{Call: call, Intent: request.Intent(call)}
 }
 

@@ -13,17 +13,16 @@ takes the money and then converts, a sale waits for its payment before it binds 
 **Smaller deals.** Those could still measure a position or a capacity that had fallen below a million dollars. Paying first in every deal would add round trips to
 the usual ones, so a small deal now pays first only where that is free or needed.
 
-- A financing always debits the buyer's share at its start, which is on its root.
+- A financing always debits the buyer's share and the premium at its start, which is on its root.
 - The bank peeks at the payer's balance, and gets a quote first unless that is at least twice the amount. It cannot know the rate, and the dearest currency costs 1.5 minor units for a cent.
-- A sale tells its insurer that it is unpaid. One with less than a million dollars left does nothing, and is asked again after the payment.
+- A sale tells its insurer that it is unpaid. If the buyer seems to lack the price, the insurer does nothing, and is asked again after the payment.
 
 On real processes, dry runs on either side of a low position or capacity differed in their reason or their tree before, and are now the same in all three kinds of deal.
 
 **Tests.** `versions_test.go` in `harbourline`.
 
-**Costs and limits.** A deal that pays first takes one or two more round trips, and other payments and insured sales take one more read. Insurers must move to version 2
-before registries do, as desks must before banks. A sale's tree shows whether its insurer has less than a million dollars left. If a rate rose above two minor units
+**Costs and limits.** A deal that pays first takes one or two more round trips, and other payments and insured sales take one more read. Insurers and banks must move to version 2
+before registries do, as desks must before banks. If a rate rose above two minor units
 for a cent, a payer could try that much more than it has. A member can measure a position or a capacity that is less than what it could really pay or borrow, as a real deal would.
 
-**Still open.** Paying first in every insured sale would hide that one fact about the insurer, at the cost of more round trips in each. We have not tried it.
-`TestASaleDoesNotShowThatItsInsurerIsNearlyFull` is expected to fail.
+**What this missed.** The first fix left [two ways to learn about a capacity](full-advance-measures-capacity.md), which are closed now.
