@@ -19,5 +19,6 @@ in `harbourline`. On real processes, the reasons and the trees differed on eithe
 **Ways not taken.** Taking only the premium first would let a buyer try about 330 times what it has. Paying first in every insured sale would put its two branches end to end.
 
 **Cost.** The result of a premium's charge now returns through the insurer, which is one more message, on the shorter branch unless the sale is in USD. With 50 ms between ledgers,
-one run of the standard mix before and one after showed no rise in any deal's median. A financing whose buyer has little cash takes one more round trip. Banks must move to version 2 before registries do.
+one run of the standard mix before and one after showed no rise in any deal's median. On three overloaded cores, under faults, the median was about a tenth higher in three pairs of runs.
+A financing whose buyer has little cash takes one more round trip. Banks must move to version 2 before registries do.
 The order of a deal's steps shows the seller whether the buyer has about the price, on terms that the buyer has signed.
