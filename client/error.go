@@ -28,7 +28,8 @@ var (
 	ErrSplit = errors.New("done only in part")
 )
 
-// Codes that no contract gives. The others are in package contract, or are a contract's own.
+// Codes that the client or a ledger gives. The others are in package contract, or are a contract's own. A contract may reject a
+// call with any of these but CodeIDReused, so look at an Error's Kind before its Code.
 const (
 	// CodeSigner refuses a request because a key failed to sign it.
 	CodeSigner = "signer"
