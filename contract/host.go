@@ -45,7 +45,7 @@ type Host interface {
 	Wait(call int) []byte
 	// Forward ends the segment with a last call, whose result goes straight to whoever waits for this segment's. If
 	// fields is not nil, it and that result must be JSON objects, and they are joined. The called ledger sees the
-	// fields. Forward does not return.
+	// fields. Forward does not return, and any later operation but Wait, such as a deferred Put, fails the tree.
 	Forward(method string, args, fields []byte)
 
 	// Emit records an event, which appears only if the tree commits.

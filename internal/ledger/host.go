@@ -46,9 +46,6 @@ type ending struct {
 	suspended bool
 }
 
-// unwinding is the panic that ends a run early.
-type unwinding struct{}
-
 func (l *Ledger) run(s *segment) ending {
 	h := &l.host
 	*h = host{ledger: l, segment: s, unread: s.Log, written: h.written[:0], ending: ending{calls: h.calls[:0]}}
@@ -60,6 +57,9 @@ func (l *Ledger) run(s *segment) ending {
 		return ending{fault: l.fault(contract.Failed, reason.NoContract, l.name, s.contract)}
 	}
 	value, panicked := h.call(program)
+	if h.hasForwarded() && panicked != nil && panicked != (unwinding{}) {
+		h.fault = l.panicked(s, panicked)
+	}
 	if !h.inside && h.fault == nil && (h.forward != nil || !h.over && panicked == nil) {
 		if fault := h.checkOldKeys(); fault != nil {
 			return ending{fault: fault}
@@ -116,27 +116,13 @@ func (l *Ledger) panicked(s *segment, value any) *wire.Fault {
 	return l.fault(contract.Failed, reason.Panicked)
 }
 
-func (h *host) unwind() {
-	h.over, h.inside = true, false
-	panic(unwinding{})
-}
-
-func (h *host) fail(fault *wire.Fault) {
-	if !h.over {
-		h.fault = fault
-	}
-	h.unwind()
-}
-
 func (h *host) reject(code string, cause reason.Cause, details ...any) {
 	h.fail(h.ledger.fault(code, cause, details...))
 }
 
 // begin starts an operation. If an earlier run did it, begin returns its answer. Otherwise end must follow.
 func (h *host) begin(kind byte, subject string) (answer []byte, replayed bool) {
-	if h.over {
-		h.unwind()
-	}
+	h.stopIfOver()
 	if h.operations++; h.operations > limits.Operations {
 		h.reject(contract.Failed, reason.TooManyOperations, limits.Operations)
 	}
@@ -235,16 +221,16 @@ func (h *host) Wait(call int) []byte {
 	if call < 0 || call >= h.at.Started {
 		h.reject(contract.Failed, reason.NotStarted)
 	}
-	h.await(1 << call)
+	if !h.hasForwarded() { // A Forward has waited for every call.
+		h.await(1 << call)
+	}
 	value := h.segment.Children[call].Value
 	h.ledger.meter.spent += replaySteps + len(value)/bytesPerStep
 	return value
 }
 
 func (h *host) await(calls uint64) {
-	if h.over {
-		h.unwind()
-	}
+	h.stopIfOver()
 	if h.segment.Outstanding&calls != 0 {
 		h.segment.Needed = calls
 		h.unwind()
@@ -256,6 +242,9 @@ func (h *host) Forward(method string, args, fields []byte) {
 	h.await(1<<h.at.Started - 1)
 	if h.Replaying() {
 		h.reject(contract.Failed, reason.NotDeterministic)
+	}
+	if h.ledger.format() >= 4 && isPanicking() {
+		h.reject(contract.Failed, reason.Panicked)
 	}
 	var lineage uint64
 	if h.ledger.format() >= 3 {

@@ -63,12 +63,16 @@ func (r *scriptRun) call() (method string, args []byte) {
 	if !strings.Contains(method, "/") {
 		method += "/s.run"
 	}
+	return method, r.bracketed()
+}
+
+func (r *scriptRun) bracketed() []byte {
 	var inner []string
 	for depth := 0; ; {
 		word := r.word()
 		depth += strings.Count(word, "[") - strings.Count(word, "]")
 		if depth == 0 {
-			return method, []byte(strings.Join(inner[1:], " "))
+			return []byte(strings.Join(inner[1:], " "))
 		}
 		inner = append(inner, word)
 	}
@@ -146,6 +150,11 @@ func (r *scriptRun) step(verb string) {
 	case "swallow":
 		defer func() { _ = recover() }()
 		r.step(r.word())
+	case "finally":
+		defer script{}.Run(r.Host, r.bracketed())
+		for len(r.words) > 0 {
+			r.step(r.word())
+		}
 	default:
 		panic("no verb " + verb)
 	}

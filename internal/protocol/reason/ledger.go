@@ -50,6 +50,7 @@ var (
 	Panicked          = define("panicked", "the contract panicked")
 	PanickedWith      = define("panicked_with", "the contract panicked: %s")
 	NotDeterministic  = define("not_deterministic", "the contract is not deterministic: it did something else when it was run again")
+	AfterForward      = define("after_forward", "the method used its context after Forward, for example in a deferred function")
 	ResultTooLarge    = define("result_too_large", "the result is larger than %s bytes")
 	ArgumentsTooLarge = define("arguments_too_large", "the arguments for %s are larger than %s bytes")
 	TooManyOperations = define("too_many_operations", "the method does more than %s operations")

@@ -1,0 +1,21 @@
+# A tree committed without what its method had deferred past `Forward`
+
+**Found by** a model that tested the ledger's rules. Fixing it showed the two cases with a panic.
+
+**How it showed.** A Go method deferred a `Put`, an event, a rejection or a panic, and ended with `Forward`. The tree committed without it. A method that
+deferred `Forward` itself and then panicked committed the writes that it had made so far.
+
+**Cause.** The host ends a run by a panic, and ignores whatever the contract does afterwards. That is right after a wait, since the method runs again, and after a
+failure, since the tree aborts. After `Forward` neither happens. And in Go a new panic replaces the one that is under way.
+
+**Fix.** In format 4, an operation or a rejection after `Forward` fails the tree with the cause `after_forward`, and a panic fails it as any panic does. `Wait` still
+returns, since every call has answered by then. `Forward` looks at the stack, and fails the tree if a panic is under way. Starlark can neither defer nor catch.
+
+**Tests.** `unwind_test.go` in `internal/ledger`, which also holds format 3 to its old results, `deferred_test.go` in `contract`, and
+`tools/faults/forward-skips-deferred-write.sh`.
+
+**Cost.** About a microsecond for each `Forward`. A method that recovers from `Forward` and returns an error now fails; the manual has always forbidden recovering.
+
+**Still open.** An error that is only in the method's results is lost, whether a deferred function sets it after `Forward` or the method returns it before a deferred `Forward`.
+Go does not show the results of a function that ends by a panic. Letting `Forward` return would show them, but would run code that the manual says never runs, and
+could not tell a deferred error from the `return` after `if found { Forward }`. `TestAnErrorBesideAForwardFailsTheTree` is expected to fail.
