@@ -54,9 +54,6 @@ func readAs[T any](r *reader, layout *layout) (value T, err *fault.Fault) {
 }
 
 func encode[T any](ctx Context, value T) []byte {
-	if text, ok := any(value).(verbatim.JSON); ok {
-		return text
-	}
 	if p := layoutOf(reflect.TypeFor[T]()).plain; p != nil {
 		return bytes.Clone(p.write(make([]byte, 0, 4*usualBytes), unsafe.Pointer(&value)))
 	}
@@ -92,5 +89,5 @@ func operand[T any](ctx Context, value T) []byte {
 	if ctx.host.Replaying() {
 		return nil
 	}
-	return encode(ctx, value)
+	return encodeExactly(ctx, value)
 }

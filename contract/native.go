@@ -57,5 +57,5 @@ func (f *function[A, R]) Run(host Host, encoded []byte) []byte {
 	} else if err != nil {
 		ctx.Reject(Failed, "%v", err)
 	}
-	return encode(ctx, result)
+	return encodeExactly(ctx, result)
 }

@@ -28,10 +28,10 @@ func (r Records[T]) Peek(ctx Context, key string) (record T, found bool) {
 	return r.get(ctx, key, Unlocked)
 }
 
-// Put writes a record under an exclusive lock.
+// Put writes a record under an exclusive lock. It rejects the call as failed if Get could not read the record again.
 func (r Records[T]) Put(ctx Context, key string, record T) {
 	key = ctx.changing(string(r) + key)
-	ctx.host.Put(key, operand(ctx, record))
+	ctx.host.Put(key, readable(ctx, key, record))
 }
 
 // Insert writes a new record, and rejects the call as invalid if the key is taken.
@@ -40,7 +40,7 @@ func (r Records[T]) Insert(ctx Context, key string, record T) {
 	if ctx.host.Get(key, ForUpdate) != nil {
 		ctx.fail(Invalid, reason.KeyTaken, key)
 	}
-	ctx.host.Put(key, operand(ctx, record))
+	ctx.host.Put(key, readable(ctx, key, record))
 }
 
 // Delete removes a record under an exclusive lock.

@@ -21,16 +21,17 @@ func (r Remote[A, R]) Start(ctx Context, args A) Pending[R] {
 }
 
 // Forward ends the method with a call whose result becomes the method's own. The result skips this ledger on its way
-// back, which saves a block. Forward does not return; its results only let a method end in a return statement.
+// back, which saves a block. Forward does not return; its results only let a method end in a return statement. The
+// tree fails if a deferred function then reads, writes, calls, emits, rejects or panics. Do not defer Forward itself.
 func (r Remote[A, R]) Forward(ctx Context, args A) (result R, err error) {
-	ctx.host.Forward(string(r), encode(ctx, args), nil)
+	ctx.host.Forward(string(r), encodeExactly(ctx, args), nil)
 	return result, nil
 }
 
 // ForwardWith is Forward for a method that adds fields of its own. Its result, Joined, is the fields of own together
 // with those of the call's result. The called ledger sees own.
 func ForwardWith[Joined, A, R, Own any](ctx Context, r Remote[A, R], args A, own Own) (result Joined, err error) {
-	ctx.host.Forward(string(r), encode(ctx, args), encode(ctx, own))
+	ctx.host.Forward(string(r), encodeExactly(ctx, args), encodeExactly(ctx, own))
 	return result, nil
 }
 

@@ -69,8 +69,11 @@ type layout struct {
 	// quicker library does not always choose between them as Go does.
 	rivals bool
 	// delicate is set if it holds, or might hold, something else that the quicker library gets wrong: an embedded pointer, an
-	// array, an interface, a duration as a map's key, or a type with methods of its own for JSON or text.
+	// array, an interface, a duration or a time as a map's key, a quoted value that is no plain integer, or a type with
+	// methods of its own for JSON or text.
 	delicate bool
+	// unchecked is set if it holds a time or a json.Number, which the quicker library writes without a look at whether it can.
+	unchecked bool
 	// format2 is the layout by which format 2 read a type that has rivals. It took the first of the least deeply embedded.
 	format2 *layout
 }
@@ -151,9 +154,9 @@ func (b *shaper) of(t reflect.Type) *shape {
 		s.kind = scalarKind
 		b.refuse("JSON libraries disagree on a time.Duration; use an integer, and name its unit")
 	case t == reflect.TypeFor[time.Time]():
-		s.kind = timeKind
+		s.kind, b.unchecked = timeKind, true
 	case t == reflect.TypeFor[json.Number]():
-		s.kind = scalarKind
+		s.kind, b.unchecked = scalarKind, true
 	case t.Kind() == reflect.Interface:
 		s.kind = anyKind
 	case pointer.Implements(reflect.TypeFor[json.Unmarshaler]()):
@@ -172,7 +175,7 @@ func (b *shaper) of(t reflect.Type) *shape {
 		s.kind, s.element = listKind, b.of(t.Elem())
 	case t.Kind() == reflect.Map:
 		s.kind, s.key, s.element = mapKind, b.inString(t.Key()), b.of(t.Elem())
-		b.delicate = b.delicate || s.key.kind == scalarKind || isDelicate(t.Key(), s.key.kind)
+		b.delicate = b.delicate || s.key.kind == scalarKind || s.key.kind == timeKind || isDelicate(t.Key(), s.key.kind)
 	case t.Kind() == reflect.Struct:
 		s.kind, s.fields = structKind, b.distinct(t, b.fields(t, nil))
 	default:
@@ -243,6 +246,7 @@ func (b *shaper) fields(t reflect.Type, outer []reflect.Type) (fields []field) {
 			each := field{name: name, index: f.Index, optional: slices.Contains(options, "omitempty"), tagged: name == tag[0]}
 			if slices.Contains(options, "string") && quotable(inner) {
 				each.shape = &shape{kind: quotedKind, element: b.inString(f.Type)}
+				b.delicate = b.delicate || each.shape.element.kind != integerKind || isDelicate(inner, integerKind)
 			} else {
 				each.shape = b.of(f.Type)
 			}

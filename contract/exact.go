@@ -1,0 +1,123 @@
+package contract
+
+import (
+	"bytes"
+	"encoding"
+	standard "encoding/json"
+	"fmt"
+	"reflect"
+	"time"
+	"unicode/utf8"
+
+	"harbourline.example/calltree/contract/internal/fault"
+	"harbourline.example/calltree/contract/internal/verbatim"
+	"harbourline.example/calltree/internal/protocol/reason"
+)
+
+// JSON libraries write some values that cannot be read, or are read as others. They put U+FFFD for each byte that is not UTF-8,
+// write any year, drop the seconds of a zone's offset, and look only at the start of a json.Number. From format 4 such a value
+// fails the tree. Reading every text back would more than double the cost of a write and still miss what was altered, so the
+// value is searched instead, and only if its type or its text leaves room for doubt.
+
+// replacement is how a byte that is not UTF-8 is written. A true U+FFFD is not escaped.
+var replacement = []byte(`\ufffd`)
+
+// encodeExactly is encode for a value that a method hands to its host.
+func encodeExactly[T any](ctx Context, value T) []byte {
+	if text, ok := any(value).(verbatim.JSON); ok {
+		return text
+	}
+	encoded, layout := encode(ctx, value), layoutOf(reflect.TypeFor[T]())
+	if layout.kind == anyKind && any(value) != nil {
+		layout = layoutOf(reflect.TypeOf(value))
+	}
+	if layout.unchecked || layout.delicate || layout.rivals || bytes.Contains(encoded, replacement) {
+		requireExact(ctx, value, encoded)
+	}
+	return encoded
+}
+
+// requireExact is a function of its own so that only a value which is searched moves to the heap.
+func requireExact[T any](ctx Context, value T, encoded []byte) {
+	if !fault.BeforeFormat4(ctx.host) && (!utf8.Valid(encoded) || !isExact(reflect.ValueOf(&value))) {
+		ctx.fail(Failed, reason.Inexact, fmt.Sprintf("%T", value))
+	}
+}
+
+// readable is operand for a record. Only reading it shows whether a type's own methods agree, or an interface can be filled.
+func readable[T any](ctx Context, key string, record T) []byte {
+	encoded, t := operand(ctx, record), reflect.TypeFor[T]()
+	if layout := layoutOf(t); encoded == nil || !layout.delicate && !layout.rivals || fault.BeforeFormat4(ctx.host) {
+		return encoded
+	}
+	if _, err := decode[T](ctx.host, encoded, fromStore); err != nil {
+		fault.Tell(ctx.host, fault.At(key, err).Error())
+		ctx.fail(Failed, reason.UnreadableRecord, key, t)
+	}
+	return encoded
+}
+
+// isExact reports whether a value was written unchanged. It has been written, so it does not hold itself. The answer is no more
+// than yes or no, since which fault comes first depends on the order of a map.
+func isExact(v reflect.Value) bool {
+	kind := v.Kind()
+	if kind == reflect.Pointer || kind == reflect.Interface {
+		return v.IsNil() || isExact(v.Elem())
+	}
+	if v.CanInterface() && (kind == reflect.Struct || v.Type().PkgPath() != "") { // No other type has methods.
+		switch own := pointerTo(v).Interface().(type) {
+		case *time.Time:
+			return isExactTime(*own)
+		case *standard.Number:
+			return *own == "" || standard.Valid([]byte(*own))
+		case standard.Marshaler:
+			return true
+		case encoding.TextMarshaler:
+			text, _ := own.MarshalText()
+			return utf8.Valid(text)
+		}
+	}
+	switch kind {
+	case reflect.String:
+		return utf8.ValidString(v.String())
+	case reflect.Struct:
+		return isExactStruct(v)
+	case reflect.Map:
+		return isExactMap(v)
+	case reflect.Array, reflect.Slice:
+		for i := 0; i < v.Len() && v.Type().Elem().Kind() != reflect.Uint8; i++ {
+			if !isExact(v.Index(i)) {
+				return false
+			}
+		}
+	default:
+	}
+	return true
+}
+
+func isExactStruct(v reflect.Value) bool {
+	for _, f := range fieldsOf(v.Type()) {
+		member, behindNil := v.FieldByIndexErr(f.index)
+		if behindNil == nil && (!f.optional || !isEmpty(member)) && !isExact(member) {
+			return false
+		}
+	}
+	return true
+}
+
+func isExactMap(v reflect.Value) bool {
+	for key, element := range v.Seq2() {
+		name, _ := keyText(key)
+		if t, isTime := reflect.TypeAssert[time.Time](key); isTime && !isExactTime(t) || !utf8.ValidString(name) || !isExact(element) {
+			return false
+		}
+	}
+	return true
+}
+
+// isExactTime reports whether RFC 3339 has room for a time's year and offset.
+func isExactTime(t time.Time) bool {
+	const lastYear, minute, day = 9999, 60, 24 * 60 * 60
+	_, offset := t.Zone()
+	return t.Year() >= 0 && t.Year() <= lastYear && offset%minute == 0 && -day < offset && offset < day
+}
