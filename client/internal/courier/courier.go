@@ -95,9 +95,9 @@ type Courier struct {
 	// tolerance is the sweeps of silence that false alarms have added to the usual allowance.
 	tolerance   int
 	toleratedAt time.Time
-	// These look for handovers, at the seeds and at the known validators.
-	seedSearch, validatorSearch search
-	trouble                     error
+	// These look for handovers, at the seeds, at the known validators, and at those that have answered a session.
+	seedSearch, validatorSearch, sessionSearch search
+	trouble                                    error
 	// slowUntil is how long the client's own uplink is still known to be slow.
 	slowUntil time.Time
 	// busyAt is when more of a slow update last arrived, on any session.
@@ -258,6 +258,7 @@ func (c *Courier) Sweep(now time.Time) {
 			e.slow |= 1 << e.seat
 			e.overdueAt = now.Add(c.overdue(e.rescues))
 			c.resend(now, e, 1<<e.seat)
+			c.searchSessions(now)
 		case e.holder == nil && !now.Before(e.sendAt):
 			c.resend(now, e, 0)
 		default:

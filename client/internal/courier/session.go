@@ -30,6 +30,7 @@ type stream = connect.BidiStreamForClient[wire.SubmitRequest, wire.Update]
 type session struct {
 	seat      int
 	validator *wire.Validator
+	conn      *dial.Conn
 	hangUp    context.CancelFunc
 
 	// These belong to the loop.
@@ -62,7 +63,7 @@ func (c *Courier) open(seat int) *session {
 	s := &session{seat: seat, validator: c.seats.set.Validators[seat], hangUp: hangUp, wake: make(chan struct{}, 1)}
 	epoch := c.seats.set.Epoch
 	conn := dial.Validator(s.validator)
-	s.received = conn.Received
+	s.conn, s.received = conn, conn.Received
 	go func() {
 		defer conn.Close()
 		stream := conn.Wary.Session(ctx)

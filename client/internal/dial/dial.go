@@ -131,23 +131,31 @@ func Discover(ctx context.Context, trust *receipt.Trust, ledger string, seeds []
 
 // DiscoverAt is Discover for some addresses alone.
 func DiscoverAt(ctx context.Context, trust *receipt.Trust, ledger string, addresses []string) {
+	conns := make([]*Conn, len(addresses))
+	for i, address := range addresses {
+		// No key is pinned: handovers are public and prove themselves, and a newcomer may have taken over the address.
+		conns[i] = open(address, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true})
+		defer conns[i].Close()
+	}
+	DiscoverOn(ctx, trust, ledger, conns)
+}
+
+// DiscoverOn is Discover over some connections, which it leaves open.
+func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns []*Conn) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
-	advanced := make(chan bool, len(addresses))
-	for _, address := range addresses {
-		go func() { advanced <- follow(ctx, trust, ledger, address) }()
+	advanced := make(chan bool, len(conns))
+	for _, conn := range conns {
+		go func() { advanced <- follow(ctx, trust, ledger, conn) }()
 	}
-	for range addresses {
+	for range conns {
 		if <-advanced {
 			return
 		}
 	}
 }
 
-// follow pins no key: handovers are public and prove themselves, and a newcomer may have taken over the address.
-func follow(ctx context.Context, trust *receipt.Trust, ledger, address string) (advanced bool) {
-	conn := open(address, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true})
-	defer conn.Close()
+func follow(ctx context.Context, trust *receipt.Trust, ledger string, conn *Conn) (advanced bool) {
 	for {
 		epoch := trust.Validators(ledger).Epoch
 		reply, err := conn.Wary.Handovers(ctx, connect.NewRequest(&wire.HandoversRequest{Epoch: epoch}))
