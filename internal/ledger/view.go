@@ -42,6 +42,16 @@ type View struct {
 	Undecided map[string]int
 }
 
+// Changes counts what others may have seen of the ledger even if it has had no call: its proposals, its handovers, and the batches
+// that it has sealed. No block lowers the count, so a state with as many lacks none of those.
+func (v *View) Changes() uint64 {
+	changes := v.Enacted + v.Validators.GetEpoch()
+	for _, p := range v.Peers {
+		changes += p.Sent
+	}
+	return changes
+}
+
 // Peer is the state of the two streams with another ledger.
 type Peer struct {
 	Validators                   *wire.ValidatorSet

@@ -20,6 +20,7 @@ import (
 	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/store"
 )
@@ -37,6 +38,9 @@ const (
 	backupRunBytes = 4 << 20
 	// staleAfter is how long a validator may have gone without a new block, and still give a backup.
 	staleAfter = time.Minute
+	// acknowledgedWithin is how long a backup allows for a batch that a peer has just sealed to arrive and be acknowledged. Nothing
+	// here shows that one is on its way. A peer that has yet to measure a round trip waits as long before it suspects this ledger.
+	acknowledgedWithin = (limits.SuspectAfterMs + 2*limits.UnknownRoundTrip) * time.Millisecond
 	// savedPoll is how often a backup looks for what it awaits.
 	savedPoll = 50 * time.Millisecond
 )
@@ -68,18 +72,24 @@ func (n *node) serveBackups(ctx context.Context) error {
 	}))
 }
 
-// awaitGovernance reports whether a checkpoint came to hold every proposal and handover that the ledger has certified so far.
-// Others have seen those blocks, so even a ledger that takes no calls could not come back from an earlier one.
-func (r *replica) awaitGovernance(ctx context.Context) bool {
+// awaitChanges reports whether a checkpoint came to hold every proposal, handover and batch that the ledger has certified so far.
+// Others have seen those blocks, so even a ledger that takes no calls could not come back from an earlier one. The count that it
+// waits for is fixed before the checkpoint comes, so calls that keep coming do not prolong the wait.
+func (r *replica) awaitChanges(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, staleAfter)
 	defer cancel()
+	if len(r.driver.View().Peers) > 0 {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(acknowledgedWithin):
+		}
+	}
 	if !r.poll(ctx, r.driver.CallRoll()) {
 		return false
 	}
-	view := r.driver.View()
-	return r.poll(ctx, func() bool {
-		return r.savedDecrees.Load() >= view.Enacted && r.savedEpoch.Load() >= view.Validators.GetEpoch()
-	})
+	changes := r.driver.View().Changes()
+	return r.poll(ctx, func() bool { return r.savedChanges.Load() >= changes })
 }
 
 func (r *replica) poll(ctx context.Context, holds func() bool) bool {
@@ -98,7 +108,7 @@ func (r *replica) poll(ctx context.Context, holds func() bool) bool {
 func (n *node) sendBackup(ctx context.Context, w http.ResponseWriter, historyFrom uint64) {
 	// This is asked before the state is read, since a validator that is catching up passes many checkpoints in a moment.
 	r := n.current.Load()
-	caughtUp := r != nil && r.driver.KeptUpWithin(staleAfter) && r.awaitGovernance(ctx)
+	caughtUp := r != nil && r.driver.KeptUpWithin(staleAfter) && r.awaitChanges(ctx)
 	// A checkpoint is of a certified block, so it does not matter whether the last one is final.
 	source, state, release, err := readState(n.peek, (*store.Store).Snapshot)
 	if err != nil {

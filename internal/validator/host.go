@@ -57,7 +57,7 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, delivered time.Ti
 	r.store.Crowded(r.driver.Crowding())
 	if result.Checkpoint {
 		done.State = &checkpoint{
-			replica: r, writes: r.store.Freeze(), handovers: len(result.View.Handovers), decrees: result.View.Enacted,
+			replica: r, writes: r.store.Freeze(), handovers: len(result.View.Handovers), changes: result.View.Changes(),
 			record: &nodepb.Checkpoint{Consortium: r.consortium, Ledger: r.ledgerName, Height: result.View.Height},
 		}
 	}
@@ -121,7 +121,7 @@ type checkpoint struct {
 	writes      *store.Frozen
 	syncArchive func() error
 	handovers   int
-	decrees     uint64
+	changes     uint64
 }
 
 // Capture implements driver.State.
@@ -146,7 +146,7 @@ func (c *checkpoint) Save() (keep driver.Retention, err error) {
 	}
 	c.record.Saved = nil // The block may be referred to for some time yet.
 	c.savedEpoch.Store(uint64(c.handovers))
-	c.savedDecrees.Store(c.decrees)
+	c.savedChanges.Store(c.changes)
 	if c.handovers > c.epochNoted {
 		c.epochNoted = c.handovers
 		c.noteEpoch(uint64(c.handovers))

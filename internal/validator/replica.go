@@ -37,8 +37,8 @@ type replica struct {
 
 	// savedEpoch counts the handovers in the last checkpoint that is on disk.
 	savedEpoch atomic.Uint64
-	// savedDecrees counts the enacted proposals in that checkpoint.
-	savedDecrees atomic.Uint64
+	// savedChanges is the View.Changes of that checkpoint.
+	savedChanges atomic.Uint64
 	// epochNoted is the last epoch that was noted beside the keys. Only Save uses it.
 	epochNoted int
 	// newcomer is the last one whose approval has been published. Only Publish uses it.
@@ -92,7 +92,7 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 	view := r.ledger.View()
 	r.savedEpoch.Store(uint64(len(view.Handovers)))
-	r.savedDecrees.Store(view.Enacted)
+	r.savedChanges.Store(view.Changes())
 	r.newcomer = view.Rotation.GetNewcomer().GetNodeKey()
 	r.space.fullAt, r.space.due = map[mesh.Key]time.Time{}, thread.NewSignal()
 	r.driver, err = driver.New(r.ctx, stop, driver.Config{

@@ -2,7 +2,7 @@ package driver
 
 import "time"
 
-// CallRoll returns a test of whether this validator has executed every proposal and handover that has a certificate by now.
+// CallRoll returns a test of whether this validator has executed every proposal, handover and batch that is certified by now.
 func (d *Driver) CallRoll() (level func() bool) {
 	d.step(func(time.Time) { d.path.machine.CallRoll(d.runtime.Uint64() | 1) })
 	return func() (level bool) {

@@ -1,0 +1,85 @@
+package validator_test
+
+import (
+	"crypto"
+	"fmt"
+	"testing"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+// anotherLedger returns validators on ports of their own. They have no genesis yet.
+func (c *cluster) anotherLedger(name string) (seats []*seated, set *wire.ValidatorSet) {
+	ports := &cluster{t: c.t}
+	ports.reservePorts()
+	set = &wire.ValidatorSet{Ledger: name, Scheme: wire.Scheme_SCHEME_ED25519}
+	for seat := range limits.Seats {
+		seats = append(seats, ports.newValidator(fmt.Sprint(name, seat)))
+		set.Validators = append(set.Validators, seats[seat].public)
+	}
+	return seats, set
+}
+
+// foundWithPeer puts a second ledger into the genesis, and returns its validators.
+func (c *cluster) foundWithPeer() []*seated {
+	seats, set := c.anotherLedger("peer")
+	ledger, first := &wire.LedgerGenesis{Validators: set, Engine: "simplex"}, c.seats[0]
+	file, err := genesis.Assemble("test", first.Genesis.GetMembers(), []*wire.LedgerGenesis{first.Ledger, ledger})
+	c.must(err)
+	for seat, v := range seats {
+		v.Genesis, v.Ledger, c.seats[seat].Genesis = file, ledger, file
+	}
+	trust, err := receipt.FromGenesis(file.Bytes)
+	c.must(err)
+	c.client = client.New(client.Config{Trust: trust})
+	c.t.Cleanup(c.client.Close)
+	return seats
+}
+
+func TestALedgerComesBackFromALiveBackupThatFollowsAPeersProposal(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up, peers := c.seats[:limits.Quorum], c.foundWithPeer()[:limits.Quorum]
+	c.start(up...)
+	c.start(peers...)
+	c.ready(up...)
+	c.ready(peers...)
+	var keys []crypto.Signer
+	for _, v := range up {
+		keys = append(keys, v.Keys.Node)
+	}
+	_, third := c.anotherLedger("third")
+	decree, err := request.SignDecree(&wire.Proposal{
+		Version: limits.Version, Consortium: up[0].Genesis.ID, Ledger: "main", Change: &wire.Proposal_Peer{Peer: third},
+	}, keys...)
+	c.must(err)
+	c.enact(decree)
+	_, backup := c.backUp(peers[0])
+
+	witness, err := c.client.Validators("main")
+	c.must(err)
+	for _, v := range witness[:limits.Quorum] {
+		c.until("the peer has acknowledged the registration", func() bool {
+			inspection, err := v.Inspect(c.ctx, alice)
+			return err == nil && inspection.GetPeers()[0].GetAcknowledged() > 0
+		})
+	}
+	c.stop(peers...)
+	c.restore(backup, peers...)
+	c.start(peers...)
+	for _, v := range peers {
+		c.until("the restored ledger runs", func() bool {
+			select {
+			case <-v.ended:
+				t.Fatal(v.err)
+			default:
+			}
+			return v.health().Ready
+		})
+	}
+}
