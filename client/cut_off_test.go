@@ -39,15 +39,7 @@ func TestAValidatorThatIsCutOffIsAskedForHandoversOnItsOwnConnection(t *testing.
 		})
 		c := s.client()
 		s.doors[last].take = func([]pool.Request) bool { return true }
-		s.with(func() { // The first leaver's address stays silent.
-			next := s.committee.Rotate(0)
-			listener := listenInMemory(next.Set.Validators[0])
-			view := *s.view.Load()
-			view.Validators, view.Handovers = next.Set, append(view.Handovers, s.seal(next.Set))
-			s.view.Store(&view)
-			s.committee = next
-			s.open(0, listener)
-		})
+		s.seat(0, listenInMemory)
 		ctx, cancel := context.WithTimeout(t.Context(), client.DefaultPatience*3/4)
 		defer cancel()
 		if _, err := c.Read(ctx, alice, "cash/bank/alice"); err != nil || opened.Load() != 1 {

@@ -8,17 +8,17 @@ import (
 
 	"connectrpc.com/connect"
 
+	"harbourline.example/calltree/client/internal/dial"
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
 
-const anchorPatience = 10 * time.Second
-
 // Renew adds to each receipt whose epoch has ended, in place, the anchor that shows that it was signed before then. A
 // Trust that has seen the handover demands that. A renewed receipt never needs renewing again. Renew needs no key, and
-// shows validators only the headers of their own blocks.
+// shows validators only the headers of their own blocks. It waits for each answer until the context's deadline, or else
+// for DefaultPatience.
 //
 // A receipt that cannot be renewed is left as it was, and the others are still tried. The error is then that of the first.
 func (c *Client) Renew(ctx context.Context, receipts ...*wire.Receipt) error {
@@ -108,7 +108,8 @@ func (r *Renewer) renew(ctx context.Context, saved *wire.Receipt) *Error {
 	return nil
 }
 
-// reach follows a ledger's handovers. It fails if no validator answers, since the epoch may then have ended unseen.
+// reach follows a ledger's handovers. It fails if no validator gives them, since the epoch may then have ended unseen. The
+// search is short and may have heard nobody, so it does not count as an answer.
 func (r *Renewer) reach(ctx context.Context, ledger string) *Error {
 	err, tried := r.reached[ledger]
 	if tried {
@@ -116,8 +117,8 @@ func (r *Renewer) reach(ctx context.Context, ledger string) *Error {
 	}
 	if _, err = r.client.validators(ledger); err == nil {
 		r.client.discover(ctx, ledger)
-		_, err = askAll(ctx, r.client, ledger, func(ctx context.Context, v *Validator) (any, error) {
-			return v.conn.Wary.Health(ctx, connect.NewRequest(&wire.HealthRequest{}))
+		_, err = askAll(ctx, r.client, ledger, func(ctx context.Context, v *Validator) (bool, error) {
+			return dial.Follow(ctx, r.client.Trust(), ledger, v.conn)
 		})
 	}
 	r.reached[ledger] = err
@@ -125,7 +126,18 @@ func (r *Renewer) reach(ctx context.Context, ledger string) *Error {
 }
 
 // askAll returns the first good answer from any of a known ledger's validators. If three call the question invalid, it is.
-func askAll[T any](
+// They are asked again if this process stood still meanwhile, since they could not be heard then.
+func askAll[T any](ctx context.Context, c *Client, ledger string, ask func(context.Context, *Validator) (T, error)) (T, *Error) {
+	for {
+		began := c.watchFromNow()
+		value, err := askAllOnce(ctx, c, ledger, ask)
+		if err == nil || errors.Is(err, ErrRejected) || ctx.Err() != nil || !c.vigil.stoodStillSince(began) {
+			return value, err
+		}
+	}
+}
+
+func askAllOnce[T any](
 	ctx context.Context, c *Client, ledger string, ask func(context.Context, *Validator) (T, error),
 ) (none T, _ *Error) {
 	type answer struct {
@@ -133,7 +145,7 @@ func askAll[T any](
 		value T
 		err   error
 	}
-	ctx, cancel := context.WithTimeout(ctx, anchorPatience)
+	ctx, cancel := context.WithDeadline(ctx, c.patience(ctx).until)
 	defer cancel()
 	validators, _ := c.Validators(ledger)
 	answers := make(chan answer, len(validators))
@@ -145,7 +157,10 @@ func askAll[T any](
 	}
 	var trouble *Error
 	denials := 0
-	for range validators {
+	for heard := range validators {
+		if heard == limits.Quorum { // The last two may be faulty, and must not use up the time of the other receipts.
+			defer time.AfterFunc(DefaultPatience, cancel).Stop()
+		}
 		a := <-answers
 		if a.err == nil {
 			return a.value, nil

@@ -104,6 +104,12 @@ func (d *door) Follow(
 	return (*d.role.Load()).Follow(ctx, req, stream)
 }
 
+func (d *door) Handovers(
+	ctx context.Context, req *connect.Request[wire.HandoversRequest],
+) (*connect.Response[wire.HandoversResponse], error) {
+	return (*d.role.Load()).Handovers(ctx, req)
+}
+
 func (d *door) Anchor(
 	ctx context.Context, req *connect.Request[wire.AnchorRequest],
 ) (*connect.Response[wire.AnchorResponse], error) {
@@ -340,6 +346,12 @@ func (s *script) seal(next *wire.ValidatorSet, leaves ...*wire.Leaf) *wire.Certi
 // rotate replaces a validator by one at a new address.
 func (s *script) rotate(seat int) {
 	leaver := s.doors[seat]
+	s.seat(seat, listen)
+	leaver.stop()
+}
+
+// seat hands a seat over, and leaves the leaver's address as it is.
+func (s *script) seat(seat int, listen func(*wire.Validator) net.Listener) {
 	s.with(func() {
 		next := s.committee.Rotate(seat)
 		listener := listen(next.Set.Validators[seat])
@@ -349,7 +361,6 @@ func (s *script) rotate(seat int) {
 		s.committee = next
 		s.open(seat, listener)
 	})
-	leaver.stop()
 }
 
 // backend names seat 0 as the leader, so that a client is drawn to it.

@@ -146,7 +146,10 @@ func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns 
 	defer cancel()
 	advanced := make(chan bool, len(conns))
 	for _, conn := range conns {
-		go func() { advanced <- follow(ctx, trust, ledger, conn) }()
+		go func() {
+			moved, _ := Follow(ctx, trust, ledger, conn) // Another may have what this one could not give.
+			advanced <- moved
+		}()
 	}
 	for range conns {
 		if <-advanced {
@@ -155,12 +158,16 @@ func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns 
 	}
 }
 
-func follow(ctx context.Context, trust *receipt.Trust, ledger string, conn *Conn) (advanced bool) {
+// Follow follows every handover that one server has, and reports whether a newer set is then known.
+func Follow(ctx context.Context, trust *receipt.Trust, ledger string, conn *Conn) (advanced bool, _ error) {
 	for {
 		epoch := trust.Validators(ledger).Epoch
 		reply, err := conn.Wary.Handovers(ctx, connect.NewRequest(&wire.HandoversRequest{Epoch: epoch}))
-		if err != nil || trust.Follow(ledger, reply.Msg.Handovers) != nil || trust.Validators(ledger).Epoch == epoch {
-			return advanced
+		if err == nil {
+			err = trust.Follow(ledger, reply.Msg.Handovers)
+		}
+		if err != nil || trust.Validators(ledger).Epoch == epoch {
+			return advanced, err
 		}
 		advanced = true
 	}
