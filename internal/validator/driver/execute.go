@@ -56,6 +56,7 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	began := d.runtime.Now()
 	before := d.View()
 	signers := before.Validators
+	d.progress.executedAt.Store(nil)
 	e, err := d.execute(ordered.Payload, began)
 	if err != nil {
 		return nil, err

@@ -24,7 +24,8 @@ type progress struct {
 	// currentAt is when the last block that was current had been executed.
 	currentAt atomic.Pointer[time.Time]
 	levelAt   atomic.Pointer[time.Time]
-	// executedAt is when the last block had been executed, or else when the engine had opened its log. It is nil until then.
+	// executedAt is when the last block had been executed, or else when the engine had opened its log. It is nil until then,
+	// and while a block is being executed.
 	executedAt atomic.Pointer[time.Time]
 }
 
@@ -49,10 +50,16 @@ func (d *Driver) KeptUpWithin(span time.Duration) bool {
 
 // Stranded reports whether the driver has replayed its log as far as a height that was certified, and has had no block for some
 // time. Time alone would not tell that from a slow replay, and the blocks after that height may wait for certificates for ever.
+//
+// A power cut takes the certificates since the last checkpoint. The replay may then be held for lack of them at a block far
+// before the last that was confirmed, and only the end of the log will do.
 func (d *Driver) Stranded(certified uint64) bool {
 	height := d.View().Height // This is read first, since it changes after the time.
 	at := d.progress.executedAt.Load()
-	return at != nil && height >= min(d.logged, certified) && d.runtime.Since(*at) > stalledAfter
+	if at == nil || d.runtime.Since(*at) <= stalledAfter {
+		return false
+	}
+	return height >= d.logged || height >= certified && height < certified+uncertifiedBlocks
 }
 
 // Stalled says why the ledger cannot count on this validator for its next block. It returns "" if it can.
