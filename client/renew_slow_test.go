@@ -97,6 +97,8 @@ func scriptWithOldReceipt(t *testing.T) (*script, *wire.Receipt) {
 	s := newScriptOn(t, listenInMemory)
 	saved := must(s.client().Do(patient(t), pay("a", alice))).Statement.Receipt()
 	must(s.client().Do(patient(t), pay("b", alice))) // The only block of an epoch needs no anchor.
+	leaver := s.doors[6]
 	s.seat(6, listenInMemory)
+	leaver.stop()
 	return s, saved
 }

@@ -42,8 +42,8 @@ type View struct {
 	Undecided map[string]int
 }
 
-// Changes counts what others may have seen of the ledger even if it has had no call: its proposals, its handovers, and the batches
-// that it has sealed. No block lowers the count, so a state with as many lacks none of those.
+// Changes counts what others may have seen of the ledger even if it has had no call: its proposals, its handovers, and the
+// batches that it has sealed. No block lowers the count, so a state with as many lacks none of those.
 func (v *View) Changes() uint64 {
 	changes := v.Enacted + v.Validators.GetEpoch()
 	for _, p := range v.Peers {
