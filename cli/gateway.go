@@ -116,11 +116,10 @@ var tokenPattern = regexp.MustCompile(`^[!-~]{16,}$`)
 func loadToken(path string) (string, error) {
 	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		token := rand.Text()
-		if err := durable.WriteNew(path, []byte(token+"\n"), 0o600); err != nil {
+		if err := makeToken(path); err != nil {
 			return "", fmt.Errorf("%w; name another file with --token-file", err)
 		}
-		return token, nil
+		info, err = os.Stat(path)
 	}
 	if err != nil {
 		return "", err
@@ -134,4 +133,17 @@ func loadToken(path string) (string, error) {
 		err = fmt.Errorf("%s must hold one token of at least 16 ASCII characters; delete it to have one made", path)
 	}
 	return token, err
+}
+
+// makeToken gives the file its name only once it is whole, so that gateways which start together all read the first one's.
+func makeToken(path string) error {
+	whole := path + "." + rand.Text()
+	if err := durable.WriteNew(whole, []byte(rand.Text()+"\n"), 0o600); err != nil {
+		return err
+	}
+	err := os.Link(whole, path)
+	if errors.Is(err, fs.ErrExist) {
+		err = nil
+	}
+	return errors.Join(err, os.Remove(whole), durable.SyncDir(filepath.Dir(path)))
 }
