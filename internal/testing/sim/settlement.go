@@ -161,10 +161,10 @@ func (s *settling) finish() {
 		s.expel(l)
 	}
 	s.pass(settlingDeadlineMs + 2*limits.LeaseGraceMs)
-	for round := range 4 * len(s.others) {
-		if round == 2*len(s.others) { // The latecomer's steps have no witness until a founder has registered it.
-			s.decree(s.others[1], &wire.Proposal{Change: &wire.Proposal_Peer{Peer: s.others[0].View().Validators}})
-		}
+	if s.segments[settlingLatecomer] > 0 { // The latecomer's steps have no witness until a founder has registered it.
+		s.decree(s.others[1], &wire.Proposal{Change: &wire.Proposal_Peer{Peer: s.others[0].View().Validators}})
+	}
+	for range 2 * len(s.others) {
 		for _, l := range s.others {
 			s.exchange()
 			clear(s.answers)
