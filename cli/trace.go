@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +21,10 @@ func (app App) traceCommand() *cobra.Command {
 		Short: "Find a call on any ledger, and draw its tree",
 		Long: `Find a call on any ledger, and draw its tree, with who certified the decision or where and why it failed.
 
-Only its signers and auditors are told. If several members have used the id, each of their calls is drawn.`,
+Only its signers and auditors are told. If several members have used the id, each of their calls is drawn.
+
+The id may have been used on several roots, so every ledger is asked. If one is down, what the others know is drawn at once, and
+that ledger is awaited until --timeout. If it has not answered by then, it is named, and the exit code is 5.`,
 		Example: app.examples("trace sale-17", "trace sale-17 --as inst01 --json"),
 		Args:    cobra.ExactArgs(1),
 	}
@@ -29,19 +35,36 @@ Only its signers and auditors are told. If several members have used the id, eac
 		if err != nil {
 			return err
 		}
-		found, err := watch.Find(ctx, s.Client, asker, append(submitters, memberNames(s.network.Genesis)...), args[0])
-		if err == nil && len(found) == 0 {
-			reason := fmt.Sprintf("no ledger remembers a call %s that %s may see, of any present or founding member", args[0], asker.Name)
-			return &client.Error{Kind: client.ErrUnknown, Code: client.CodeNoRecord, Reason: reason}
-		}
-		for n, outcome := range found {
-			if err := s.showTrace(view.OfOutcome(outcome.Id, outcome, outcome.Err()), *asJSON, n == 0); err != nil {
-				return err
-			}
-		}
-		return notAsked(err)
+		return s.trace(ctx, asker, append(submitters, memberNames(s.network.Genesis)...), args[0], *asJSON)
 	})
 	return command
+}
+
+func (s *session) trace(ctx context.Context, asker client.Signer, submitters []string, id string, asJSON bool) (err error) {
+	drawn := map[*client.Outcome]bool{}
+	draw := func(found watch.Findings) {
+		for _, outcome := range found.Calls {
+			if !drawn[outcome] && err == nil {
+				err = s.showTrace(view.OfOutcome(outcome.Id, outcome, outcome.Err()), asJSON, len(drawn) == 0)
+				drawn[outcome] = true
+			}
+		}
+	}
+	found := watch.Find(ctx, s.Client, asker, submitters, id, func(found watch.Findings) bool {
+		if draw(found); len(found.Silent) > 0 {
+			fmt.Fprintf(s.notes, "Waiting for %s, where the id may have been used too.\n", strings.Join(found.Silent, ", "))
+		}
+		return err == nil
+	})
+	if draw(found); len(found.Calls) == 0 {
+		reason := fmt.Sprintf("no ledger remembers a call %s that %s may see, of any present or founding member", id, asker.Name)
+		var none error = &client.Error{Kind: client.ErrUnknown, Code: client.CodeNoRecord, Reason: reason}
+		return cmp.Or(errors.Join(found.Incomplete, found.TurnedAway), none)
+	}
+	if found.TurnedAway != nil { // One need not be a member of every ledger, so this is no failure.
+		fmt.Fprintln(s.notes, plain(found.TurnedAway.Error()))
+	}
+	return cmp.Or(err, found.Incomplete)
 }
 
 func (s *session) showTrace(shown view.Outcome, asJSON, first bool) error {

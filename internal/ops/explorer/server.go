@@ -130,16 +130,23 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), findPatience)
 	defer cancel()
 	var answer struct {
-		Deals   []deal `json:"deals"`
-		Trouble string `json:"trouble,omitempty"`
+		Deals []deal `json:"deals"`
+		// Trouble names the ledgers that have not answered, and TurnedAway those that do not know the viewer.
+		Trouble    string `json:"trouble,omitempty"`
+		TurnedAway string `json:"turnedAway,omitempty"`
 	}
 	id, submitters := r.FormValue("id"), slices.Clone(s.config.Members)
 	for _, d := range s.monitor().listed(id) {
 		submitters = append(submitters, d.Signers[0])
 	}
-	found, err := watch.Find(ctx, s.config.Client, s.config.Viewer, submitters, id)
-	if answer.Deals = describeAll(found); err != nil {
-		answer.Trouble = err.Error()
+	// A page first takes what is known soon. If that leaves a ledger out, it asks again with patience.
+	patient := r.Form.Has("patient")
+	found := watch.Find(ctx, s.config.Client, s.config.Viewer, submitters, id, func(watch.Findings) bool { return patient })
+	if answer.Deals = describeAll(found.Calls); found.Incomplete != nil {
+		answer.Trouble = found.Incomplete.Error()
+	}
+	if found.TurnedAway != nil {
+		answer.TurnedAway = found.TurnedAway.Error()
 	}
 	// A ledger keeps nothing under the id of a dry run. The lists are read again, since a page that has just opened had none.
 	answer.Deals = append(answer.Deals, slices.DeleteFunc(s.monitor().listed(id), func(d deal) bool { return !d.dryRun })...)

@@ -116,6 +116,24 @@ describe("what the explorer says is so, in Chromium", () => {
     await sees("#summary", "Every ledger is healthy");
   });
 
+  test("names a ledger that has not answered a search, and shows its deal once it has", async () => {
+    await assert.rejects(copy("two-roots", "away/notes.refuse"));
+    const paid = { id: "two-roots", method: "away/notes.write", args: { key: "two-roots", text: "" } };
+    await client.call({ ...paid, signers: [alice] }, { patienceMs });
+    await devnet.cli("devnet", "kill", "away", "all");
+    try {
+      await search("two-roots");
+      await sees("#deal h2", /two-roots.*rejected/);
+      assert.match(await page.locator("#deal").innerText(), /no answer from away/);
+    } finally {
+      await devnet.cli("devnet", "recover", "away");
+    }
+    await sees("#deal h2", /two-roots.*committed/);
+    await sees("#deal h2", /two-roots.*rejected/);
+    await page.locator("#deal .gap").waitFor({ state: "detached" });
+    await sees("#summary", "Every ledger is healthy");
+  });
+
   test("gives no time, tree or list of signers for a deal that its ledger knows only in brief", async () => {
     await write("aged");
     // A devnet keeps whole outcomes for an hour, so the answer is aged on its way.

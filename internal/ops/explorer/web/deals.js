@@ -79,6 +79,8 @@ function account(deal, ledgers) {
   return html("article", {}, heading, deal.fault && failure(deal.fault), tree, html("dl", {}, facts.flat()));
 }
 
-export function showChosen(deals, ledgers, otherwise) {
-  show("deal", deals.length > 0 ? deals.map((deal) => account(deal, ledgers)) : [html("h2", {}, "Deal"), note(otherwise)]);
+export function showChosen(deals, ledgers, otherwise, gaps) {
+  const caution = gaps.map((gap) => html("p", { class: "gap warning" }, `This may not be all. ${gap}`));
+  const drawn = deals.map((deal) => account(deal, ledgers));
+  show("deal", deals.length > 0 ? [...caution, ...drawn] : [html("h2", {}, "Deal"), note(otherwise)]);
 }

@@ -13,7 +13,10 @@ const onlyFailures = document.getElementById("only-failures");
 const search = document.getElementById("search");
 
 let state = { ledgers: [], deals: [], failures: [], dealsPartial: true, failuresPartial: true };
-/** The deals that are drawn, and what to say if there are none. Until the reader chooses, it is the newest. */
+/**
+ * The deals that are drawn, the gaps in the search for them, and what to say if there are none. Until the reader chooses, it is
+ * the newest.
+ */
 let choice;
 
 async function get(path, patienceMs) {
@@ -49,12 +52,13 @@ function pick(deal) {
 
 function showDealPanels() {
   const [listed, partial] = onlyFailures.checked ? [state.failures, state.failuresPartial] : [state.deals, state.dealsPartial];
-  const { deals, otherwise } = choice ?? { deals: listed.slice(0, 1), otherwise: "A deal is drawn here as its call tree." };
+  const { deals, otherwise, gaps } = choice ?? { deals: listed.slice(0, 1), otherwise: "A deal is drawn here as its call tree." };
   showDeals(listed, partial, deals, pick);
   showChosen(
     deals,
     state.ledgers.map((ledger) => ledger.name),
     otherwise,
+    gaps ?? [],
   );
 }
 
@@ -88,22 +92,34 @@ function sequel(picked, found) {
   return later ? [now, { ...picked, overtaken: true }] : [picked];
 }
 
+/** Returns what a look has found, and after a troubled one also what was known of the roots that it has nothing from. */
+function gathered(known, found, trouble) {
+  return [...found, ...known.filter((old) => trouble && !found.some((deal) => deal.root === old.root))];
+}
+
 /**
- * Looks a choice up until the reader makes another, or its deals are final. A refused deal may commit when it is sent again,
- * and a commit may be split until every ledger has applied it.
+ * Looks a choice up until the reader makes another, or its deals are final and every ledger has answered. A refused deal may
+ * commit when it is sent again, a commit may be split until every ledger has applied it, and any root may have the id too.
  */
 async function follow(chosen) {
-  for (let waitMs = 0; chosen.deals.length === 0 || chosen.deals.some(mayChange); waitMs = findAgainMs) {
+  let patient = false;
+  for (let waitMs = 0; patient || chosen.deals.length === 0 || chosen.deals.some(mayChange); waitMs = findAgainMs) {
     await sleep(waitMs);
     if (choice !== chosen) return;
     if (document.hidden && waitMs > 0) continue;
-    const { deals, trouble } = await get(`find?${new URLSearchParams({ id: chosen.id })}`, findPatienceMs).catch((error) => ({
+    const query = new URLSearchParams({ id: chosen.id, ...(patient && { patient }) });
+    const { deals, trouble, turnedAway } = await get(`find?${query}`, findPatienceMs).catch((error) => ({
       deals: [],
       trouble: error.message,
     }));
-    if (deals.length > 0) chosen.deals = chosen.picked ? sequel(chosen.picked, deals) : deals;
+    const { picked } = chosen;
+    if (deals.length > 0) chosen.deals = picked ? sequel(picked, deals) : gathered(chosen.deals, deals, trouble);
+    // A deal that was picked from the list is of one root, and the others do not matter.
+    const enough = picked && deals.some((deal) => deal.root === picked.root);
+    patient = Boolean(trouble) && !enough;
+    chosen.gaps = enough ? [] : [trouble, turnedAway].filter(Boolean);
     const none = `No ledger remembers a deal ${chosen.id} that ${state.viewer} may see, of any present or founding member.`;
-    chosen.otherwise = trouble ?? `${none} A dry run is found only while it is listed.`;
+    chosen.otherwise = chosen.gaps.join(". ") || `${none} A dry run is found only while it is listed.`;
     showDealPanels();
     if (chosen.deals.length === 0 && !trouble && waitMs > 0) return; // The first look may come before the lists are read.
   }
