@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -132,6 +133,8 @@ func (d *delivery) submit(ctx context.Context, s *session, call client.Call) err
 	switch {
 	case shown.IsTooOld():
 		err = fmt.Errorf("%w\nTo find out, look for %s in the ledger's history, with the events command", err, shown.ID)
+	case errors.Is(err, client.ErrUnknown) && shown.Code == contract.Unauthorized:
+		err = fmt.Errorf("%w\nSigned with present keys, the same call can be sent again under its id, %s. It cannot commit twice", err, shown.ID)
 	case errors.Is(err, client.ErrUnknown):
 		err = fmt.Errorf("%w\nTo find out, send the same call again under its id, %s. It cannot commit twice", err, shown.ID)
 	}

@@ -104,8 +104,8 @@ func (c *Client) launch(call Call, callbacks Callbacks) *waiter {
 		return nil
 	}
 	w := &waiter{callbacks, f.draft.call, time.Now().Add(cmp.Or(call.Patience, DefaultPatience))}
-	if len(call.Signers) > 0 && slices.Contains(f.keys, nil) && !f.draft.call.DryRun {
-		w.Callbacks = c.orStatus(callbacks, f.draft, call.Signers[0])
+	if slices.Contains(f.keys, nil) && !f.draft.call.DryRun {
+		w.Callbacks = c.orStatus(callbacks, f.draft, call.Signers)
 	}
 	f.waiters = []*waiter{w}
 	if err := c.post(f.draft.ledger(), func(r *route, now time.Time) { r.calls.add(now, f) }); err != nil {

@@ -1,30 +1,44 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
+// retiredAdvice is for a denied draft whose outcome was not learnt, since repeating that as it is will never help.
+const retiredAdvice = ". It may also have ended already. If a signer's key has been replaced, have that signer sign the draft " +
+	"again, or have any signer withdraw it, which gives the outcome that stands"
+
 // orStatus returns the callbacks for a draft that has a signature which this client cannot make again. Validators deny it once
 // that key is retired, even if it has run, so no repeat could ever learn its outcome. One of its signers then asks for that.
-func (c *Client) orStatus(callbacks Callbacks, draft *Draft, asker Signer) Callbacks {
+func (c *Client) orStatus(callbacks Callbacks, draft *Draft, signers []Signer) Callbacks {
 	saved := func(outcome *Outcome, err error) {
-		denial, ok := errors.AsType[*Error](err)
-		if !ok || outcome != nil || denial.Code != contract.Unauthorized && denial.Code != contract.Invalid {
+		denied, ok := errors.AsType[*Error](err)
+		if !ok || outcome != nil || denied.Code != contract.Unauthorized && denied.Code != contract.Invalid {
 			callbacks.saved(outcome, err)
 			return
 		}
+		denial := *denied
+		if denial.Code == contract.Unauthorized {
+			denial.Reason += retiredAdvice
+		}
+		if len(signers) == 0 {
+			callbacks.saved(nil, &denial)
+			return
+		}
 		c.loops.Go(func() {
-			stands, err := c.Status(c.ctx, asker, draft.ledger(), draft.call.Signers[0], draft.call.Id)
+			ended, clash := c.lastOutcome(signers[0], draft)
 			report := func(*route, time.Time) {
-				if err == nil && draft.endedAs(stands) {
-					callbacks.report(draft, stands, denial)
+				if ended != nil {
+					callbacks.report(draft, ended, &denial)
 				} else {
-					callbacks.saved(nil, denial)
+					callbacks.saved(nil, cmp.Or(clash, &denial))
 				}
 			}
 			if c.post(draft.ledger(), report) != nil {
@@ -33,6 +47,28 @@ func (c *Client) orStatus(callbacks Callbacks, draft *Draft, asker Signer) Callb
 		})
 	}
 	return Callbacks{Saved: saved, Applied: callbacks.Applied}
+}
+
+// lastOutcome returns how a draft has ended, or that another call has ended under its id, or neither. The status of an id is all
+// that a ledger of format 3 will tell. It shows no withdrawal, nor which call had an old id, so the draft is then looked up.
+func (c *Client) lastOutcome(asker Signer, draft *Draft) (*Outcome, *Error) {
+	ofID, err := c.Status(c.ctx, asker, draft.ledger(), draft.call.Signers[0], draft.call.Id)
+	if err != nil {
+		return nil, nil
+	}
+	if draft.endedAs(ofID) {
+		return ofID, nil
+	}
+	own, err := c.standing(c.ctx, asker, draft, &wire.InboxQuery{Action: &wire.InboxQuery_LookUp{LookUp: draft.encoded}})
+	switch {
+	case err != nil:
+	case request.Over(own.Outcome):
+		return own, nil
+	case own.Status == wire.Status_STATUS_UNKNOWN && request.Over(ofID.Outcome): // The id was asked about first, so this is no race.
+		cause := fmt.Errorf("%s has used the id %s for another call; %s", draft.call.Signers[0], ofID.Id, describeStanding(ofID.Outcome))
+		return nil, newError(ErrInvalid, CodeIDReused, draft.ledger(), cause).about(draft.call)
+	}
+	return nil, nil
 }
 
 // endedAs reports whether an outcome is the draft's last. As in a flight, a rejection counts only if the ledger has seen the expiry.

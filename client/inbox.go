@@ -92,7 +92,12 @@ func (c *Client) share(ctx context.Context, signer Signer, draft *Draft) (*Share
 // if the withdrawal came too late. Only for a UUIDv7 that the ledger may have forgotten can it be neither.
 // The error is about asking. After an error the draft may still commit, so ask again.
 func (c *Client) Withdraw(ctx context.Context, signer Signer, draft *Draft) (*Outcome, error) {
-	answer, err := c.change(ctx, signer, draft, &wire.InboxQuery{Action: &wire.InboxQuery_Withdraw{Withdraw: draft.encoded}})
+	return c.standing(ctx, signer, draft, &wire.InboxQuery{Action: &wire.InboxQuery_Withdraw{Withdraw: draft.encoded}})
+}
+
+// standing returns the outcome that stands for a draft after a withdrawal or a look-up.
+func (c *Client) standing(ctx context.Context, signer Signer, draft *Draft, action *wire.InboxQuery) (*Outcome, error) {
+	answer, err := c.change(ctx, signer, draft, action)
 	if err != nil {
 		return nil, err
 	}

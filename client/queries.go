@@ -203,7 +203,7 @@ func (in *inquiry) fits(answer *wire.Answer) bool {
 	values, outcomes := len(answer.Values), len(answer.Outcomes)
 	for _, q := range in.questions {
 		switch {
-		case q.alone.GetInbox().GetWithdraw() != nil:
+		case q.alone.GetInbox().GetWithdraw() != nil, q.alone.GetInbox().GetLookUp() != nil:
 			outcomes--
 		case q.alone != nil:
 			outcomes -= len(answer.Inbox.GetDrafts()) + len(q.alone.Calls)

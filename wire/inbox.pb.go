@@ -31,6 +31,7 @@ type InboxQuery struct {
 	//	*InboxQuery_Send
 	//	*InboxQuery_Withdraw
 	//	*InboxQuery_List
+	//	*InboxQuery_LookUp
 	Action        isInboxQuery_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -100,6 +101,15 @@ func (x *InboxQuery) GetList() *InboxListing {
 	return nil
 }
 
+func (x *InboxQuery) GetLookUp() []byte {
+	if x != nil {
+		if x, ok := x.Action.(*InboxQuery_LookUp); ok {
+			return x.LookUp
+		}
+	}
+	return nil
+}
+
 type isInboxQuery_Action interface {
 	isInboxQuery_Action()
 }
@@ -118,11 +128,18 @@ type InboxQuery_List struct {
 	List *InboxListing `protobuf:"bytes,3,opt,name=list,proto3,oneof"`
 }
 
+type InboxQuery_LookUp struct {
+	// An encoded Call that the query's signer is a signer of. The answer is the outcome that stands for its id and intent. From format 4.
+	LookUp []byte `protobuf:"bytes,4,opt,name=look_up,json=lookUp,proto3,oneof"`
+}
+
 func (*InboxQuery_Send) isInboxQuery_Action() {}
 
 func (*InboxQuery_Withdraw) isInboxQuery_Action() {}
 
 func (*InboxQuery_List) isInboxQuery_Action() {}
+
+func (*InboxQuery_LookUp) isInboxQuery_Action() {}
 
 // SharedDraft is a call that its signers have been sent.
 type SharedDraft struct {
@@ -319,12 +336,13 @@ var File_calltree_v1_inbox_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_inbox_proto_rawDesc = "" +
 	"\n" +
-	"\x17calltree/v1/inbox.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\x95\x01\n" +
+	"\x17calltree/v1/inbox.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xb0\x01\n" +
 	"\n" +
 	"InboxQuery\x12.\n" +
 	"\x04send\x18\x01 \x01(\v2\x18.calltree.v1.SharedDraftH\x00R\x04send\x12\x1c\n" +
 	"\bwithdraw\x18\x02 \x01(\fH\x00R\bwithdraw\x12/\n" +
-	"\x04list\x18\x03 \x01(\v2\x19.calltree.v1.InboxListingH\x00R\x04listB\b\n" +
+	"\x04list\x18\x03 \x01(\v2\x19.calltree.v1.InboxListingH\x00R\x04list\x12\x19\n" +
+	"\alook_up\x18\x04 \x01(\fH\x00R\x06lookUpB\b\n" +
 	"\x06action\"\xc0\x01\n" +
 	"\vSharedDraft\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\fR\x04call\x126\n" +
@@ -384,6 +402,7 @@ func file_calltree_v1_inbox_proto_init() {
 		(*InboxQuery_Send)(nil),
 		(*InboxQuery_Withdraw)(nil),
 		(*InboxQuery_List)(nil),
+		(*InboxQuery_LookUp)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -71,7 +71,7 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 	if in.Version < 3 {
 		parseCall, parseQuery, parseDecree = request.ParseLoggedCall, format2.ParseQuery, format2.ParseDecree
 	} else if in.Version == 3 {
-		parseDecree = format3.Fields.ParseDecree
+		parseQuery, parseDecree = format3.Fields.ParseQuery, format3.Fields.ParseDecree
 	}
 	items = parseAll(items, consortium, in.Calls, parseCall, func(c *request.Call) bool { return c.Ledger == ledger })
 	items = parseAll(items, consortium, in.Queries, parseQuery, func(q *request.Query) bool { return q.Ledger == ledger })

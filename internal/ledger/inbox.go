@@ -58,6 +58,9 @@ func (l *Ledger) useInbox(query *request.Query) (answer *wire.Answer) {
 		answer = l.sendDraft(query.Signer, l.openDraft(inbox.GetSend()))
 	case inbox.GetList() != nil:
 		answer = l.listDrafts(query.Signer, inbox.GetList())
+	case inbox.GetLookUp() != nil:
+		call := l.openDraft(&wire.SharedDraft{Call: inbox.GetLookUp()}).call
+		answer = &wire.Answer{Outcomes: []*wire.Outcome{l.wholeOutcome(l.standing(call))}}
 	default:
 		answer = l.withdraw(query.Signer, l.openDraft(&wire.SharedDraft{Call: inbox.GetWithdraw()}))
 	}

@@ -251,6 +251,26 @@ func TestEachSenderHasAQuotaThatEndedDraftsDoNotUse(t *testing.T) {
 	}
 }
 
+func TestLookingADraftUpChangesNothingAndShowsOnlyItsOwnOutcome(t *testing.T) {
+	w := newWorld(t, "a f 0", nil)
+	lookUp := func(call *wire.Call) *wire.InboxQuery {
+		return &wire.InboxQuery{Action: &wire.InboxQuery_LookUp{LookUp: testbed.Encode(call)}}
+	}
+	call, other := w.joint("t", "add f 1"), w.joint("t", "add f 2")
+	w.upgrade(3)
+	w.does("bob", lookUp(call), "nothing")
+	w.upgrade(limits.Format)
+	w.does("bob", lookUp(call), "t#0 unknown")
+	w.wantInbox("bob", true)
+	w.submit(call)
+	w.wantCommitted("t")
+	w.does("bob", lookUp(call), "t#1 committed")
+	w.does("carol", lookUp(call), "nothing")
+	w.does("bob", lookUp(other), "t#0 unknown")
+	w.does("alice", withdrawing(other), "t#0 rejected withdrawn")
+	w.does("bob", lookUp(other), "t#0 rejected withdrawn")
+}
+
 func TestOnlyFormatThreeHasAnInbox(t *testing.T) {
 	w := newWorld(t, "a f 0", nil)
 	w.upgrade(2)

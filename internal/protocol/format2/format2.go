@@ -79,13 +79,18 @@ func putPadded(room []byte, value uint64) {
 
 // ParseQuery is request.ParseQuery, but it refuses a query that has a later field, even an empty one.
 func ParseQuery(consortium, raw []byte) (*request.Query, error) {
+	return lastField.ParseQuery(consortium, raw)
+}
+
+// ParseQuery does the same for any format.
+func (f LastFields) ParseQuery(consortium, raw []byte) (*request.Query, error) {
 	query, err := request.ParseQuery(consortium, raw)
 	if err != nil {
 		return nil, err
 	}
 	var signed wire.SignedQuery
-	if signed.UnmarshalVT(raw) != nil || !bytes.Equal(Hide(signed.Query, query.Query), signed.Query) {
-		return nil, errors.New("the query has a field that format 2 does not know")
+	if signed.UnmarshalVT(raw) != nil || !bytes.Equal(f.Hide(signed.Query, query.Query), signed.Query) {
+		return nil, errors.New("the query has a field that its format does not know")
 	}
 	return query, nil
 }

@@ -33,6 +33,9 @@ func CheckInbox(query *wire.Query) error {
 	case *wire.InboxQuery_Withdraw:
 		_, err := openOwnDraft(query, action.Withdraw)
 		return err
+	case *wire.InboxQuery_LookUp:
+		_, err := openOwnDraft(query, action.LookUp)
+		return err
 	case *wire.InboxQuery_List:
 		if size := len(action.List.GetCursor()); size > limits.InboxCursorBytes {
 			return fmt.Errorf("the inbox's cursor has %d bytes, and the limit is %d", size, limits.InboxCursorBytes)

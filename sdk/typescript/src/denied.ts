@@ -1,6 +1,16 @@
 import type { Flight } from "./flight.js";
+import { hex } from "./format.js";
+import { standing } from "./inbox.js";
+import { describeStanding } from "./outcome.js";
 import { readStatus } from "./query.js";
 import { CalltreeError, type Outcome } from "./results.js";
+
+/** For a denied draft whose outcome was not learnt, since repeating that as it is will never help. */
+const retiredAdvice =
+  "It may also have ended already. If a signer's key has been replaced, have that signer sign the draft again, " +
+  "or have any signer withdraw it, which gives the outcome that stands";
+
+const isDecided = ({ status }: Outcome) => status === "committed" || status === "split" || status === "rejected";
 
 /**
  * Ends a flight that has failed. A draft may have a signature which this client cannot make again. Validators deny it once that
@@ -10,18 +20,37 @@ export async function orStatus(flight: Flight, error: unknown): Promise<Outcome>
   const { draft, signers } = flight;
   const denied = error instanceof CalltreeError && error.kind === "unknown" && ["unauthorized", "invalid"].includes(error.code);
   const signedElsewhere = draft.signers.some((name) => !signers.some((signer) => signer.name === name));
-  const outcome = denied && signedElsewhere && !draft.dryRun ? await lastOutcome(flight).catch(() => undefined) : undefined;
-  if (!outcome) throw error;
-  if (outcome.error) throw outcome.error;
-  return outcome;
+  if (!denied || !signedElsewhere || draft.dryRun) throw error;
+  const ended = await lastOutcome(flight).catch(() => undefined);
+  if (ended instanceof CalltreeError) throw ended;
+  if (ended?.error) throw ended.error;
+  if (ended) return ended;
+  if (error.code !== "unauthorized") throw error;
+  throw new CalltreeError("unknown", error.code, `${error.reason}. ${retiredAdvice}`, { ledger: error.ledger });
 }
 
-/** It throws if the id belongs to another call. As in a flight, a rejection counts only if the ledger has seen the expiry. */
-async function lastOutcome({ courier, draft, signers: [signer], signal }: Flight): Promise<Outcome | undefined> {
+/**
+ * Returns how a draft has ended, or that another call has ended under its id, or neither. The status of an id is all that a
+ * ledger of format 3 will tell. It shows no withdrawal, nor which call had an old id, so the draft is then looked up.
+ */
+async function lastOutcome(flight: Flight): Promise<Outcome | CalltreeError | undefined> {
+  const { courier, draft, signal } = flight;
+  const [signer, submitter] = [flight.signers[0], draft.signers[0] ?? ""];
   if (!signer) return undefined;
-  const { statement } = await readStatus({ courier, signer, signal }, draft.signers[0] ?? "", draft.id);
-  const outcome = draft.verify(courier.trust, statement.receipt());
-  const expiresMs = statement.leaf.case === "answer" ? statement.leaf.value.outcomes[0]?.expiresMs : undefined;
-  const rejected = outcome.status === "rejected" && (expiresMs ?? 0n) >= BigInt(draft.expires.getTime());
-  return rejected || outcome.status === "committed" || outcome.status === "split" ? outcome : undefined;
+  const ofId = await readStatus({ courier, signer, signal }, submitter, draft.id);
+  if (endedAs(flight, ofId)) return ofId;
+  const own = await standing({ courier, signer, signal }, draft, "lookUp");
+  if (isDecided(own) || own.status === "too_old") return own;
+  if (own.status !== "unknown" || !isDecided(ofId)) return undefined;
+  // The id was asked about first, so this is no race.
+  const reason = `${submitter} has used the id ${draft.id} for another call; ${describeStanding(ofId)}`;
+  return new CalltreeError("invalid", "id_reused", reason, { ledger: courier.ledger });
+}
+
+/** Whether an id's status is the draft's last outcome. As in a flight, a rejection counts only if the ledger has seen the expiry. */
+function endedAs({ draft }: Flight, outcome: Outcome): boolean {
+  const { leaf } = outcome.statement;
+  const certified = leaf.case === "answer" ? leaf.value.outcomes[0] : undefined;
+  if (!certified || hex(certified.intent) !== draft.intent || !isDecided(outcome)) return false;
+  return outcome.status !== "rejected" || certified.expiresMs >= BigInt(draft.expires.getTime());
 }

@@ -61,9 +61,12 @@ export async function share(asker: Asker, draft: Draft, sign: boolean): Promise<
   return shared;
 }
 
-export async function withdraw(asker: Asker, draft: Draft): Promise<Outcome> {
+export const withdraw = (asker: Asker, draft: Draft) => standing(asker, draft, "withdraw");
+
+/** Returns the outcome that stands for a draft after a withdrawal or a look-up. */
+export async function standing(asker: Asker, draft: Draft, action: "withdraw" | "lookUp"): Promise<Outcome> {
   const { outcomes, statement } = await change(asker, draft, () =>
-    Promise.resolve({ inbox: { action: { case: "withdraw", value: draft.parts.call } } }),
+    Promise.resolve({ inbox: { action: { case: action, value: draft.parts.call } } }),
   );
   if (!outcomes[0]) throw new ProofError("the ledger's answer holds no outcome");
   return new CertifiedOutcome(outcomes[0], statement);

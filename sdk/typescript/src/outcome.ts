@@ -128,7 +128,7 @@ function droppedOn({ droppedBy, unheard }: Outcome): string {
   return `was settled as an abort on ${droppedBy.join(", ")}${more}`;
 }
 
-function describeStanding(standing?: Outcome): string {
+export function describeStanding(standing?: Outcome): string {
   if (!standing) return "that call may have committed, which its submitter can ask";
   if (standing.status === "split")
     return `that call is SPLIT: it committed in block ${standing.height}, but ${droppedOn(standing)}`;

@@ -54,6 +54,8 @@ describe("deals across two ledgers", () => {
     const args = { key: "joint", text: "joint", to: "away/notes.write" };
     const [committed, rejected] = [await signedWithOld("joint", args), await signedWithOld("malformed", {})];
     const [unsent, rival] = [await signedWithOld("unsent", args), await signedWithOld("joint", { ...args, text: "other" })];
+    const withdrawn = await signedWithOld("withdrawn", args);
+    await client.withdraw(bob, withdrawn);
     const { height } = await client.submit(committed, [bob], patient);
     await assert.rejects(client.submit(rejected, [bob], patient), { kind: "rejected" });
     assert.equal((await copy(renewed, "once")).height, first.height);
@@ -63,7 +65,17 @@ describe("deals across two ledgers", () => {
     // A draft that has the retired signature still gets its own outcome, and no other.
     assert.equal((await client.submit(committed, [bob], patient)).height, height);
     await assert.rejects(client.submit(rejected, [bob], patient), { kind: "rejected" });
-    for (const draft of [unsent, rival]) await assert.rejects(client.submit(draft, [bob], patient), { kind: "unknown" });
+    await assert.rejects(client.submit(withdrawn, [bob], patient), { kind: "rejected", code: "withdrawn" });
+    await assert.rejects(client.submit(rival, [bob], patient), {
+      kind: "invalid",
+      code: "id_reused",
+      reason: /that call committed/,
+    });
+    await assert.rejects(client.submit(unsent, [bob], patient), {
+      kind: "unknown",
+      reason: /have that signer sign the draft again/,
+    });
+    assert.equal((await client.submit(unsent, [bob, renewed], patient)).status, "committed");
     client.trust.verify(first.statement.receipt());
   });
 

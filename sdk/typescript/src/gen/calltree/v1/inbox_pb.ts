@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/inbox.proto.
  */
 export const file_calltree_v1_inbox: GenFile = /*@__PURE__*/
-  fileDesc("ChdjYWxsdHJlZS92MS9pbmJveC5wcm90bxILY2FsbHRyZWUudjEifwoKSW5ib3hRdWVyeRIoCgRzZW5kGAEgASgLMhguY2FsbHRyZWUudjEuU2hhcmVkRHJhZnRIABISCgh3aXRoZHJhdxgCIAEoDEgAEikKBGxpc3QYAyABKAsyGS5jYWxsdHJlZS52MS5JbmJveExpc3RpbmdIAEIICgZhY3Rpb24ikwEKC1NoYXJlZERyYWZ0EgwKBGNhbGwYASABKAwSKgoKc2lnbmF0dXJlcxgCIAMoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZRIpCglyZWhlYXJzYWwYAyADKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUSDgoGc2VuZGVyGAQgASgJEg8KB3NlbnRfbXMYBSABKAMiLQoMSW5ib3hMaXN0aW5nEg4KBmN1cnNvchgBIAEoCRINCgVlbmRlZBgCIAEoCCJFCglJbmJveFBhZ2USKAoGZHJhZnRzGAEgAygLMhguY2FsbHRyZWUudjEuU2hhcmVkRHJhZnQSDgoGY3Vyc29yGAIgASgJQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_consortium]);
+  fileDesc("ChdjYWxsdHJlZS92MS9pbmJveC5wcm90bxILY2FsbHRyZWUudjEikgEKCkluYm94UXVlcnkSKAoEc2VuZBgBIAEoCzIYLmNhbGx0cmVlLnYxLlNoYXJlZERyYWZ0SAASEgoId2l0aGRyYXcYAiABKAxIABIpCgRsaXN0GAMgASgLMhkuY2FsbHRyZWUudjEuSW5ib3hMaXN0aW5nSAASEQoHbG9va191cBgEIAEoDEgAQggKBmFjdGlvbiKTAQoLU2hhcmVkRHJhZnQSDAoEY2FsbBgBIAEoDBIqCgpzaWduYXR1cmVzGAIgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlEikKCXJlaGVhcnNhbBgDIAMoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZRIOCgZzZW5kZXIYBCABKAkSDwoHc2VudF9tcxgFIAEoAyItCgxJbmJveExpc3RpbmcSDgoGY3Vyc29yGAEgASgJEg0KBWVuZGVkGAIgASgIIkUKCUluYm94UGFnZRIoCgZkcmFmdHMYASADKAsyGC5jYWxsdHJlZS52MS5TaGFyZWREcmFmdBIOCgZjdXJzb3IYAiABKAlCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_consortium]);
 
 /**
  * InboxQuery is the one kind of query that may change something. Repeating it changes nothing more.
@@ -47,6 +47,14 @@ export type InboxQuery = Message<"calltree.v1.InboxQuery"> & {
      */
     value: InboxListing;
     case: "list";
+  } | {
+    /**
+     * An encoded Call that the query's signer is a signer of. The answer is the outcome that stands for its id and intent. From format 4.
+     *
+     * @generated from field: bytes look_up = 4;
+     */
+    value: Uint8Array;
+    case: "lookUp";
   } | { case: undefined; value?: undefined };
 };
 
