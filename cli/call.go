@@ -134,7 +134,7 @@ func (d *delivery) submit(ctx context.Context, s *session, call client.Call) err
 	case shown.IsTooOld():
 		err = fmt.Errorf("%w\nTo find out, look for %s in the ledger's history, with the events command", err, shown.ID)
 	case errors.Is(err, client.ErrUnknown) && shown.Code == contract.Unauthorized:
-		err = fmt.Errorf("%w\nSigned with present keys, the same call can be sent again under its id, %s. It cannot commit twice", err, shown.ID)
+		err = fmt.Errorf("%w\nWith present keys, it can be sent again under its id, %s. It cannot commit twice", err, shown.ID)
 	case errors.Is(err, client.ErrUnknown):
 		err = fmt.Errorf("%w\nTo find out, send the same call again under its id, %s. It cannot commit twice", err, shown.ID)
 	}

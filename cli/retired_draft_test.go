@@ -14,7 +14,8 @@ func TestADraftThatHasEndedIsKnownAfterItsCoSignersKeyIsRetired(t *testing.T) {
 	u.await("", "read east/wallet/of/alice")
 	draft := func(name, id, flags string, amount int) string {
 		path := filepath.Join(scratch, name)
-		u.run(`prepare east/wallet.pay {"ledger":"east","amount":%d} --signers alice,auditor --id %s --out %s %s`, amount, id, path, flags)
+		const terms = `east/wallet.pay {"ledger":"east","amount":%d} --signers alice,auditor`
+		u.run("prepare "+terms+" --id %s --out %s %s", amount, id, path, flags)
 		u.run("sign %s", path)
 		c.auditor.run("sign %s", path)
 		return path

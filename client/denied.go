@@ -65,13 +65,15 @@ func (c *Client) lastOutcome(asker Signer, draft *Draft) (*Outcome, *Error) {
 	case request.Over(own.Outcome):
 		return own, nil
 	case own.Status == wire.Status_STATUS_UNKNOWN && request.Over(ofID.Outcome): // The id was asked about first, so this is no race.
-		cause := fmt.Errorf("%s has used the id %s for another call; %s", draft.call.Signers[0], ofID.Id, describeStanding(ofID.Outcome))
+		cause := fmt.Errorf("%s has used the id %s for another call; %s",
+			draft.call.Signers[0], ofID.Id, describeStanding(ofID.Outcome))
 		return nil, newError(ErrInvalid, CodeIDReused, draft.ledger(), cause).about(draft.call)
 	}
 	return nil, nil
 }
 
-// endedAs reports whether an outcome is the draft's last. As in a flight, a rejection counts only if the ledger has seen the expiry.
+// endedAs reports whether an outcome is the draft's last. As in a flight, a rejection counts only if the ledger has seen
+// the expiry.
 func (d *Draft) endedAs(outcome *Outcome) bool {
 	rejected := outcome.Status == wire.Status_STATUS_REJECTED && outcome.ExpiresMs >= d.call.ExpiresMs
 	return (rejected || outcome.Status == wire.Status_STATUS_COMMITTED) && d.Match(outcome) == nil

@@ -35,9 +35,11 @@ type Findings struct {
 }
 
 // Find asks every ledger for an id of the asker's, of any of that ledger's members, or of any of the former members, until all
-// have answered or the context ends. If some keep it waiting after it has found a call, it tells soFar all that it has, and goes on
-// only if that returns true.
-func Find(ctx context.Context, c *client.Client, asker client.Signer, former []string, id string, soFar func(Findings) bool) Findings {
+// have answered or the context ends. If some keep it waiting after it has found a call, it tells soFar all that it has, and
+// goes on only if that returns true.
+func Find(
+	ctx context.Context, c *client.Client, asker client.Signer, former []string, id string, soFar func(Findings) bool,
+) Findings {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s := &search{client: c, asker: asker, id: id, hit: make(chan struct{}, 1), failures: map[string]error{}}

@@ -120,6 +120,7 @@ describe("what the explorer says is so, in Chromium", () => {
     await assert.rejects(copy("two-roots", "away/notes.refuse"));
     const paid = { id: "two-roots", method: "away/notes.write", args: { key: "two-roots", text: "" } };
     await client.call({ ...paid, signers: [alice] }, { patienceMs });
+    await page.goto(url);
     await devnet.cli("devnet", "kill", "away", "all");
     try {
       await search("two-roots");
