@@ -868,7 +868,9 @@ type Decline struct {
 	Code   string `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// For busy: when to send the same item again.
-	RetryAfterMs  uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// For busy: the cause is this validator's own disk, and not the ledger's load, so another validator may take the call at once.
+	TryAnother    bool `protobuf:"varint,5,opt,name=try_another,json=tryAnother,proto3" json:"try_another,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,6 +931,13 @@ func (x *Decline) GetRetryAfterMs() uint32 {
 		return x.RetryAfterMs
 	}
 	return 0
+}
+
+func (x *Decline) GetTryAnother() bool {
+	if x != nil {
+		return x.TryAnother
+	}
+	return false
 }
 
 // Permit shows who is asking, for the methods that are not ordered.
@@ -2075,12 +2084,14 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"SharedPath\x12\x14\n" +
 	"\x05depth\x18\x01 \x01(\rR\x05depth\x12\x1a\n" +
-	"\bsiblings\x18\x02 \x01(\fR\bsiblings\"m\n" +
+	"\bsiblings\x18\x02 \x01(\fR\bsiblings\"\x8e\x01\n" +
 	"\aDecline\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xa9\x01\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1f\n" +
+	"\vtry_another\x18\x05 \x01(\bR\n" +
+	"tryAnother\"\xa9\x01\n" +
 	"\x06Permit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +

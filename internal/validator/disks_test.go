@@ -2,18 +2,25 @@ package validator_test
 
 import (
 	"log/slog"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/pin"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
+	"harbourline.example/calltree/wire/wireconnect"
 )
 
 // fullPart has one part of a folder on a disk of its own, which is full.
@@ -38,6 +45,40 @@ func TestTheDiskOfEachPartIsWatched(t *testing.T) {
 		c.start(v)
 		c.until("it refuses for its "+part, func() bool { return v.reports("disk_refusing") })
 	}
+}
+
+func TestABusyValidatorSaysToTryAnotherOnlyForItsOwnDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	var disks []*disk
+	for _, v := range c.seats {
+		disks = append(disks, v.giveDisk(vfs.Default, roomy))
+	}
+	disks[0].free.Store(full)
+	c.start(c.seats...)
+	signed, err := request.SignCall(&wire.Call{
+		Version: limits.Version, Consortium: c.client.Trust().Consortium(), Method: "main/counter.add", Signers: []string{alice.Name},
+		Id: "one", ExpiresMs: time.Now().Add(time.Hour).UnixMilli(),
+	}, 1, alice.Key)
+	c.must(err)
+	says := func(v *seated, tryAnother bool) func() bool {
+		transport := &http.Transport{TLSClientConfig: pin.Client(v.public.NodeKey), ForceAttemptHTTP2: true}
+		t.Cleanup(transport.CloseIdleConnections)
+		door := wireconnect.NewValidatorServiceClient(&http.Client{Transport: transport}, "https://"+v.public.ApiAddress)
+		return func() bool {
+			reply, err := door.Submit(c.ctx, connect.NewRequest(&wire.SubmitRequest{Items: []*wire.Item{{Signed: &wire.Item_Call{Call: signed}}}}))
+			return err == nil && slices.ContainsFunc(reply.Msg.Declines, func(d *wire.Decline) bool {
+				return d.Code == request.Busy && d.TryAnother == tryAnother
+			})
+		}
+	}
+	c.until("the one that is full says to try another", says(c.seats[0], true))
+
+	for _, d := range disks[1:][:limits.Faulty+1] {
+		d.free.Store(full)
+	}
+	c.until("it says that the ledger is busy", says(c.seats[0], false))
+	c.until("so does one that has room", says(c.seats[limits.Seats-1], false))
 }
 
 func TestALedgerWithThreeFullDisksRefusesWhatItsValidatorsCannot(t *testing.T) {

@@ -33,6 +33,8 @@ const (
 // ledger cannot do without them all, and two liars are not enough to claim it.
 type space struct {
 	filling, full, refusing atomic.Bool
+	// othersFull is set while three other seats are full.
+	othersFull atomic.Bool
 	// steps is the work published since the last measurement, and due is raised when the next should not wait.
 	steps atomic.Int64
 	due   thread.Signal
@@ -76,6 +78,11 @@ func (s *space) countFull(seats []mesh.Key) int {
 	return len(slices.DeleteFunc(seats, func(seat mesh.Key) bool { return time.Since(s.fullAt[seat]) > fullFor }))
 }
 
+func (n *node) ownDiskFull() bool {
+	r := n.current.Load()
+	return r != nil && r.space.full.Load() && !r.space.othersFull.Load()
+}
+
 // disks measures the disk of each part of the folder. They may be one and the same.
 func (n *node) disks() (disks []vfs.DiskUsage, err error) {
 	for _, part := range parts {
@@ -99,9 +106,11 @@ func (r *replica) measureSpace() error {
 		reserve := min(wanted, usage.TotalBytes/10)
 		full, filling = full || usage.AvailBytes < reserve, filling || usage.AvailBytes < max(4*reserve, usage.TotalBytes/10)
 	}
+	othersFull := r.space.countFull(r.otherSeats()) > limits.Faulty
+	r.space.othersFull.Store(othersFull)
 	r.space.filling.Store(filling)
 	r.space.full.Store(full)
-	r.space.refusing.Store(full || r.space.countFull(r.otherSeats()) > limits.Faulty)
+	r.space.refusing.Store(full || othersFull)
 	if full {
 		notice, _ := proto.Marshal(&nodepb.Past{DiskFull: true}) // It has no strings, which alone can make this fail.
 		for _, seat := range r.otherSeats() {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
@@ -28,6 +29,43 @@ func TestThePauseAfterABounceGrowsOnlyWhileNothingIsAnswered(t *testing.T) {
 	}
 	if want := (pauses{Tick, 2 * Tick, 4 * Tick, Tick, Tick}); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func tryAnother(e *Errand) []*wire.Decline {
+	return []*wire.Decline{{Tag: e.item.Tag, Code: request.Busy, TryAnother: true}}
+}
+
+func TestALeaderWithAFullDiskIsLeftAtOnceAndSlowsNobody(t *testing.T) {
+	var got pauses
+	c, now := greetedCourier(t)
+	leader, next := c.seats.records[0].session, c.seats.records[1].session
+	e := c.Send(now, new(wire.Item), &got)
+	c.Flush()
+	c.heard(now, leader, &wire.Update{Leader: 0, Declines: tryAnother(e)}, nil)
+	if c.Flush(); e.holder != next || len(got) > 0 || e.Resent() {
+		t.Fatalf("the errand is with seat %d after the pauses %v, and counts as resent: %v", e.seat, got, e.Resent())
+	}
+	if c.heard(now, next, &wire.Update{Leader: 0}, nil); c.Send(now, new(wire.Item), &got).holder != next {
+		t.Error("a new errand goes to the leader again")
+	}
+	c.heard(now, next, &wire.Update{Declines: []*wire.Decline{{Tag: e.item.Tag, Code: request.Busy}}}, nil)
+	if e.holder != nil || len(got) != 1 {
+		t.Errorf("the ledger is busy as well, and the pauses are %v", got)
+	}
+}
+
+func TestNoSeatPassesAnErrandOnTwiceWithoutAPause(t *testing.T) {
+	var got pauses
+	c, now := greetedCourier(t)
+	e := c.Send(now, new(wire.Item), &got)
+	for range limits.Seats + 1 {
+		if e.holder != nil {
+			c.heard(now, e.holder, &wire.Update{Leader: -1, Declines: tryAnother(e)}, nil)
+		}
+	}
+	if e.holder != nil || len(got) != 1 {
+		t.Errorf("every seat says to try another, and the pauses are %v", got)
 	}
 }
 

@@ -59,8 +59,9 @@ type Errand struct {
 	// stalls counts the bounces since the ledger last answered any errand, and bouncedAt is the time of the last.
 	stalls    int
 	bouncedAt time.Time
-	// Bitmaps of seats. The slow ones have had it in the present wait, and let it become overdue.
-	sent, denied, slow uint8
+	// Bitmaps of seats. The slow ones have had it in the present wait, and let it become overdue. Those that it has
+	// passed said to try another.
+	sent, denied, slow, passed uint8
 }
 
 // Resent reports whether more than one block may have seen the request.
@@ -273,6 +274,16 @@ func (c *Courier) decline(now time.Time, s *session, decline *wire.Decline) {
 		return
 	}
 	e.release()
+	if decline.Code == request.Busy && decline.TryAnother {
+		// This says nothing about the ledger's load, so the owner is not told. Each seat is believed once for an errand, or
+		// two liars could pass it back and forth with no pause.
+		c.seats.shun(now, s.seat)
+		if seat := uint8(1) << s.seat; e.passed&seat == 0 {
+			e.passed, e.bounces = e.passed|seat, e.bounces+1
+			c.resend(now, e, seat)
+			return
+		}
+	}
 	if decline.Code == request.Busy {
 		// While the ledger is working a backlog off, a growing pause would only make the oldest errands the last to be taken.
 		if c.progressAt.After(e.bouncedAt) {

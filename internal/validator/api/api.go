@@ -54,6 +54,8 @@ type Config struct {
 	Fate func(*wire.FateRequest) (*wire.FateResponse, error)
 	// Stranded, if set, reports whether the validator has replayed its own blocks, and has had no other for some time.
 	Stranded func() bool
+	// OwnDiskFull, if set, reports whether the validator refuses calls for its own disk alone, so that others may take them.
+	OwnDiskFull func() bool
 }
 
 // Server implements wireconnect.ValidatorServiceHandler.

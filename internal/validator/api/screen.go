@@ -62,20 +62,26 @@ func (s *Server) admit(sn *session, items []*wire.Item) error {
 		sn.visitor.vouch(entrants[0].claims[0].Signature.PublicKey)
 	}
 	if busy := s.watchers.watch(sn, entrants, s.config.Backend.Submit); len(busy) > 0 {
-		why := s.whyBusy()
+		why, tryAnother := s.whyBusy()
 		for _, e := range busy {
-			declines = append(declines, &wire.Decline{Tag: e.tag, Code: request.Busy, Reason: why, RetryAfterMs: busyForMs})
+			declines = append(declines, &wire.Decline{
+				Tag: e.tag, Code: request.Busy, Reason: why, RetryAfterMs: busyForMs,
+				TryAnother: tryAnother && e.request.Kind == pool.Call,
+			})
 		}
 	}
 	s.watchers.decline(sn, declines)
 	return nil
 }
 
-func (s *Server) whyBusy() string {
-	if s.config.Backend.Health().GetDiskFull() {
-		return "the validators' disks are nearly full, so the ledger takes no new calls"
+func (s *Server) whyBusy() (why string, tryAnother bool) {
+	if s.config.OwnDiskFull != nil && s.config.OwnDiskFull() {
+		return "this validator's disk is nearly full, so it takes no new calls", true
 	}
-	return "the submitter's queue is full"
+	if s.config.Backend.Health().GetDiskFull() {
+		return "the validators' disks are nearly full, so the ledger takes no new calls", false
+	}
+	return "the submitter's queue is full", false
 }
 
 func decline(tag uint64, err error) *wire.Decline {
