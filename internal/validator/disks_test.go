@@ -61,12 +61,13 @@ func TestABusyValidatorSaysToTryAnotherOnlyForItsOwnDisk(t *testing.T) {
 		Id: "one", ExpiresMs: time.Now().Add(time.Hour).UnixMilli(),
 	}, 1, alice.Key)
 	c.must(err)
+	batch := &wire.SubmitRequest{Items: []*wire.Item{{Signed: &wire.Item_Call{Call: signed}}}}
 	says := func(v *seated, tryAnother bool) func() bool {
 		transport := &http.Transport{TLSClientConfig: pin.Client(v.public.NodeKey), ForceAttemptHTTP2: true}
 		t.Cleanup(transport.CloseIdleConnections)
 		door := wireconnect.NewValidatorServiceClient(&http.Client{Transport: transport}, "https://"+v.public.ApiAddress)
 		return func() bool {
-			reply, err := door.Submit(c.ctx, connect.NewRequest(&wire.SubmitRequest{Items: []*wire.Item{{Signed: &wire.Item_Call{Call: signed}}}}))
+			reply, err := door.Submit(c.ctx, connect.NewRequest(batch))
 			return err == nil && slices.ContainsFunc(reply.Msg.Declines, func(d *wire.Decline) bool {
 				return d.Code == request.Busy && d.TryAnother == tryAnother
 			})
