@@ -321,7 +321,8 @@ func TestALedgerRestoredFromAnOldBackupStaysStopped(t *testing.T) {
 		return read(t, c.path(name+".jsonl"))
 	}
 	state := export("east1", backup)
-	if used, rest, _ := strings.Cut(state, "\n"); !strings.Contains(used, "#used/") || rest != kept || state != export("east2", backup) {
+	used, rest, _ := strings.Cut(state, "\n")
+	if !strings.Contains(used, "#used/") || rest != kept || state != export("east2", backup) {
 		t.Errorf("east exports %s", state)
 	}
 	c.try("validator verify-backup %s %s --export %[2]s", c.path("east1"), backup).exits(1).says("exists already")
