@@ -14,5 +14,7 @@ A withdrawal after a rejection is noted too, so it also bars a dry run of those 
 would stop a batch that is run again, since that rehearses a line under its own id.
 
 **Tests.** `TestConsentToARehearsalEndsWithTheDraft`, `TestADraftThatIsTooOldToWithdrawIsNotRehearsed` and `TestAWithdrawalAfterARejectionBarsEveryDryRun` in `internal/ledger`.
+The simulator took every `unauthorized` for a fault unless a signer had been dismissed, so about one seed in 2,000 failed. It now accepts `draft_ended` only for a joint
+dry run whose id may be too old.
 
 **Cost.** A rehearsal looks up its id once. One that is under way when its draft ends still finishes.

@@ -18,7 +18,7 @@ func (w *world) onOutcome(outcome *wire.Outcome) {
 		return // An impostor's.
 	case outcome.Status == wire.Status_STATUS_TOO_OLD:
 		w.tally["too old"]++
-		if c.final = true; c.datedMs == 0 || w.nowMs+w.aheadMs < c.datedMs+limits.IDGraceMs {
+		if c.final = true; !w.mayBeTooOld(c) {
 			w.violate(OneOutcome, "%s is too old before its time", c.id)
 		}
 	case int(outcome.Attempt) <= len(c.outcomes):
@@ -32,6 +32,10 @@ func (w *world) onOutcome(outcome *wire.Outcome) {
 		c.outcomes, c.decidedMs = append(c.outcomes, outcome), w.nowMs
 		w.onDecision(c, outcome)
 	}
+}
+
+func (w *world) mayBeTooOld(c *call) bool {
+	return c.datedMs != 0 && w.nowMs+w.aheadMs >= c.datedMs+limits.IDGraceMs
 }
 
 func (w *world) onDecision(c *call, outcome *wire.Outcome) {
@@ -50,6 +54,11 @@ func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	case outcome.Status == wire.Status_STATUS_COMMITTED:
 		w.onCommit(a, outcome)
 	case c.exposed:
+	case outcome.Fault.GetCause() == string(reason.DraftEnded):
+		// No id here is both rehearsed and called, so a draft can end only by growing too old.
+		if !c.signed.DryRun || len(c.signed.Signers) == 1 || !w.mayBeTooOld(c) {
+			w.violate(Trust, "%s was rejected, though it rehearses no joint draft that has ended: %v", c.id, outcome.Fault)
+		}
 	case code == contract.Unauthorized && (w.nodes[0].dismissedMs == 0 || !slices.Contains(c.signed.Signers, dismissed)):
 		w.violate(Trust, "%s was rejected, though all its signers are members: %v", c.id, outcome.Fault)
 	case code == contract.Unavailable && w.quiet() && (!w.faulty || !slices.Contains(outcome.Fault.Details, w.rogue.Name)):
