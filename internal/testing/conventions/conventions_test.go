@@ -48,6 +48,8 @@ func breaches(pkg string, file *ast.File) (found []string) {
 	for _, spec := range file.Imports {
 		imported, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module)
 		switch {
+		case imported == "runtime" && pkg == "internal/ledger" && spec.Name == nil:
+			// It may see whether a contract is panicking, which the contract alone decides. Any other use is an impurity.
 		case !ours && within(pkg, pure...) && slices.Contains(impureImports, imported):
 			found = append(found, "a pure package imports "+imported)
 		case !ours:
@@ -72,7 +74,8 @@ func impurities(file *ast.File) (found []string) {
 			found = append(found, "a pure package uses goroutines")
 		case *ast.SelectorExpr:
 			from, name := fmt.Sprint(node.X), node.Sel.Name
-			if from == "time" && slices.Contains(clockCalls, name) || from == "rand" && !strings.Contains(name, "ChaCha8") {
+			if from == "time" && slices.Contains(clockCalls, name) || from == "rand" && !strings.Contains(name, "ChaCha8") ||
+				from == "runtime" && name != "Callers" {
 				found = append(found, "a pure package uses "+from+"."+name)
 			}
 		}
@@ -104,7 +107,10 @@ func TestConventions(t *testing.T) {
 
 func TestEachBreachIsFound(t *testing.T) {
 	for source, pkg := range map[string]string{
-		`import "os"`:                                         "internal/ledger/hold",
+		`import "os"`:        "internal/ledger/hold",
+		`import "runtime"`:   "contract",
+		`import r "runtime"`: "internal/ledger",
+		`import "runtime"; var n = runtime.NumCPU()`:          "internal/ledger",
 		`var now = time.Now()`:                                "contract",
 		`var n = rand.IntN(2)`:                                "internal/ledger",
 		`func f() { select {} }`:                              "internal/validator/driver",
