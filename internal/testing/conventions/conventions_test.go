@@ -68,6 +68,7 @@ func breaches(pkg string, file *ast.File) (found []string) {
 }
 
 func impurities(file *ast.File) (found []string) {
+	hasRuntime := slices.ContainsFunc(file.Imports, func(spec *ast.ImportSpec) bool { return spec.Path.Value == `"runtime"` })
 	for node := range ast.Preorder(file) {
 		switch node := node.(type) {
 		case *ast.GoStmt, *ast.SelectStmt:
@@ -75,7 +76,7 @@ func impurities(file *ast.File) (found []string) {
 		case *ast.SelectorExpr:
 			from, name := fmt.Sprint(node.X), node.Sel.Name
 			if from == "time" && slices.Contains(clockCalls, name) || from == "rand" && !strings.Contains(name, "ChaCha8") ||
-				from == "runtime" && name != "Callers" {
+				from == "runtime" && hasRuntime && name != "Callers" {
 				found = append(found, "a pure package uses "+from+"."+name)
 			}
 		}
