@@ -72,18 +72,13 @@ func (v version) finance(ctx contract.Context, deal Financing) (Financed, error)
 	requireTrade(ctx, deal.Seller, deal.Buyer, deal.Price)
 	buyer, share := balanceKey(deal.Buyer, USD), deal.Price-deal.Advance
 	office, assessing := routed(officeAssess, ctx.Ledger(), deal.Route), contract.Pending[assessment]{}
-	paid, dutyFirst := int64(0), false
-	if v > 1 { // The buyer pays before the insurer's capacity is tried. See paysFirst.
-		balance, _ := peek(ctx, balances, buyer)
-		paid = sum(ctx, share, premiumOn(ctx, deal.Price))
-		balances.Debit(ctx, buyer, paid)
-		dutyFirst = balance-paid < deal.Price // The duty can be as much as the price.
-	}
+	// The buyer pays in one debit. Were it to reserve one part and then wait for another, many financings at once could each
+	// keep the others from finishing. One that pays before the insurer's capacity is tried therefore needs the duty first.
+	paid, dutyFirst := int64(0), v > 1 && (v.paysFirst(deal.Price) || !looksFinanceable(ctx, deal))
 	if dutyFirst {
 		assessing = office.Start(ctx, goods{deal.Country, deal.Price})
-		duty := assessing.Wait().Duty
-		balances.Debit(ctx, buyer, duty)
-		paid = sum(ctx, paid, duty)
+		paid = sum(ctx, share, premiumOn(ctx, deal.Price), assessing.Wait().Duty)
+		balances.Debit(ctx, buyer, paid)
 	}
 
 	pledging := routed(registryPledge, ctx.Ledger(), deal.Route).Start(ctx, pledge{
@@ -103,6 +98,12 @@ func (v version) finance(ctx contract.Context, deal Financing) (Financed, error)
 	balances.Credit(ctx, balanceKey(deal.Seller, USD), deal.Price)
 	Paid{deal.Buyer, deal.Seller, deal.Price, USD}.announce(ctx)
 	return Financed{pledged.Version, assessed.Duty, assessed.Edition, pledged.Premium}, nil
+}
+
+// looksFinanceable is looksAffordable for a financing, whose duty can be as much as its price.
+func looksFinanceable(ctx contract.Context, deal Financing) bool {
+	balance, _ := peek(ctx, balances, balanceKey(deal.Buyer, USD))
+	return balance-deal.Price >= sum(ctx, deal.Price-deal.Advance, premiumOn(ctx, deal.Price))
 }
 
 // Transfer is the arguments of cash/bank.transfer.

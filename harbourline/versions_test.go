@@ -132,26 +132,34 @@ func fund(network *contracttest.Network, amount int) {
 	}
 }
 
-// A rejection's tree shows how far each branch got. Both buyers have the premium, and neither can be seen to have the price.
+// A rejection's tree shows how far each branch got. Every buyer has the premium, and none can be seen to have the price.
 func TestAnInsurerWaitsForThePaymentOfABuyerThatSeemsShort(t *testing.T) {
-	for price, code := range map[int]string{plenty / 1000: "", plenty / 12: contract.Insufficient} {
+	for _, c := range []struct {
+		price          int
+		currency, code string
+	}{
+		{plenty / 1000, "EUR", ""},
+		{plenty / 12, "EUR", contract.Insufficient},
+		{plenty/1000 + 1, "USD", contract.Insufficient},
+		{plenty / 12, "USD", contract.Insufficient},
+	} {
 		network := nearlyEmpty(t)
 		fund(network, plenty/1000)
-		euros := harbourline.Deposit{Account: "b:none", Amount: int64(price), Currency: "EUR"}
+		euros := harbourline.Deposit{Account: "b:none", Amount: int64(c.price), Currency: "EUR"}
 		network.Call("cash/bank.deposit", euros, "b", harbourline.Treasury).MustCommit(nil)
 		release := network.HoldBack(contracttest.Message{Method: "customs/office.clear"})
-		args := with(sale, "b:1", "b:none", "c0", "c1", "1000001", strconv.Itoa(price))
+		args := with(sale, "b:1", "b:none", "c0", "c1", "1000001", strconv.Itoa(c.price), "EUR", c.currency)
 		call := network.CallWithID("d1", "title/registry.sell", args, "b", "a")
 		if holds := network.Holds(); call.Decided || len(holds) != 1 {
-			t.Errorf("at %d, before the payment: %v, and %v", price, call, holds)
+			t.Errorf("at %d %s, before the payment: %v, and %v", c.price, c.currency, call, holds)
 		}
-		if release(); !call.Decided || call.Code != code {
-			t.Errorf("at %d: %v", price, call)
+		if release(); !call.Decided || call.Code != c.code {
+			t.Errorf("at %d %s: %v", c.price, c.currency, call)
 		}
 		insured := network.State()["insurance/cover/policy/title/b/d1"] != "" && strings.Contains(string(call.Result), `"premium":3000`)
 		charged := network.Balance("cash/bank/balance/b:none/USD") == plenty/1000-3000
 		if insured != call.Committed() || charged != insured {
-			t.Errorf("at %d, insured is %t and charged is %t after %v", price, insured, charged, call)
+			t.Errorf("at %d %s, insured is %t and charged is %t after %v", c.price, c.currency, insured, charged, call)
 		}
 	}
 }
@@ -182,6 +190,17 @@ func TestASaleThatIsPaidForRunsAlikeWhateverItsInsurerHasLeft(t *testing.T) {
 	}
 }
 
+// Twice the amount is wanted only of a currency whose rate the bank does not know.
+func TestAnInsurerDoesNotWaitForABuyerThatHasThePriceInUSD(t *testing.T) {
+	network := withEmptyAccount(t)
+	fund(network, 1000001)
+	defer network.HoldBack(contracttest.Message{Method: "customs/office.clear"})()
+	network.Call("title/registry.sell", with(sale, "b:1", "b:none", "EUR", "USD"), "b", "a")
+	if holds := network.Holds(); len(holds) < 2 {
+		t.Errorf("before the payment, the only holds are %v", holds)
+	}
+}
+
 // The buyer's share is 1,000, the premium 15 and the duty 125.
 func TestAFinancingThatItsBuyerCanJustAffordCommits(t *testing.T) {
 	network := start(t)
@@ -192,6 +211,52 @@ func TestAFinancingThatItsBuyerCanJustAffordCommits(t *testing.T) {
 	network.Call("cash/bank.finance", with(financing, "b:1", "b:none"), "b", "a").MustCommit(nil)
 	if left := network.Balance("cash/bank/balance/b:none/USD"); left != 0 {
 		t.Errorf("the buyer has %d left", left)
+	}
+}
+
+// All the financings begin before any of them learns its duty. The first buyer seems short of the price, and the second does not.
+func TestFinancingsOfOneBuyerDoNotStarveEachOther(t *testing.T) {
+	for _, c := range []struct {
+		advance, affordable int
+	}{{5000, 2}, {4000, 10}} {
+		network := start(t)
+		network.Call("cash/bank.open_account", with(`{"account":"b:none"}`), "b").MustCommit(nil)
+		fund(network, c.affordable*(5000-c.advance+15+125))
+		release := network.HoldBack(contracttest.Message{From: "cash"})
+		calls := make([]*contracttest.Submission, 30)
+		for i := range calls {
+			cargo := "new" + strconv.Itoa(i)
+			registration := with(`{"cargo":"c0","owner":"a:0"}`, "c0", cargo)
+			network.Call("title/registry.register_cargo", registration, "customs", "a").MustCommit(nil)
+			args := with(financing, "b:1", "b:none", "c0", cargo, "4000", strconv.Itoa(c.advance))
+			calls[i] = network.Call("cash/bank.finance", args, "b", "a")
+		}
+		release()
+		outcomes := map[string]int{}
+		for _, call := range calls {
+			if call.Decided {
+				outcomes[call.Code]++
+			}
+		}
+		if want := map[string]int{"": c.affordable, contract.Insufficient: len(calls) - c.affordable}; !maps.Equal(outcomes, want) {
+			t.Errorf("with an advance of %d, the outcomes are %v, and not %v", c.advance, outcomes, want)
+		}
+	}
+}
+
+// The charges are 1,015 and a duty, which might be the whole price of 5,000. A large deal waits whatever its buyer has.
+func TestAFinancingPledgesBeforeItIsPaidOnlyIfItsBuyerHasTheMostThatItCanCost(t *testing.T) {
+	for _, c := range []struct {
+		price, cash int
+		early       bool
+	}{{5000, 6014, false}, {5000, 6015, true}, {plenty / 5, plenty, false}} {
+		network := withEmptyAccount(t)
+		fund(network, c.cash)
+		network.HoldBack(contracttest.Message{Method: "customs/office.assess"})
+		network.Call("cash/bank.finance", with(financing, "b:1", "b:none", "5000", strconv.Itoa(c.price)), "b", "a")
+		if holds := network.Holds(); len(holds) > 0 != c.early {
+			t.Errorf("at %d with %d, the holds before the duty is known are %v", c.price, c.cash, holds)
+		}
 	}
 }
 

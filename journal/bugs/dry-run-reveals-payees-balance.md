@@ -8,12 +8,12 @@
 
 **Fix.** In version 2, `settle` debits the payer before it credits the payee, and customs checks that a bill is a possible amount before it credits the duty. The position
 and the capacity are on other ledgers, which a deal reaches before it knows its cost. A deal of over a million dollars therefore pays first: `settle` gets a quote,
-takes the money and then converts, a sale waits for its payment before it binds cover, and a financing debits the buyer's share at its start.
+takes the money and then converts, a sale waits for its payment before it binds cover, and a financing debits the buyer before it pledges.
 
 **Smaller deals.** Those could still measure a position or a capacity that had fallen below a million dollars. Paying first in every deal would add round trips to
 the usual ones, so a small deal now pays first only where that is free or needed.
 
-- A financing always debits the buyer's share and the premium at its start, which is on its root.
+- A financing debits the buyer before it pledges if the buyer seems short.
 - The bank peeks at the payer's balance, and gets a quote first unless that is at least twice the amount. It cannot know the rate, and the dearest currency costs 1.5 minor units for a cent.
 - A sale tells its insurer that it is unpaid. If the buyer seems to lack the price, the insurer does nothing, and is asked again after the payment.
 

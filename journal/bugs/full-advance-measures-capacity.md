@@ -9,7 +9,8 @@ buyer's balance below it. Apart from that, the tree of an insured sale showed wh
 
 **Fix.** Both changes are in version 2 of the contracts, which has not been released. Version 1 does what it did.
 
-- A financing takes the share and the premium at its start. Unless the buyer then still has the price, which is the most that a duty can be, it also pays the duty before it pledges.
+- A financing is paid for before it pledges, unless the buyer has its share, the premium and the price, which is the most that a duty can be. At first it paid in two debits,
+  which made [financings starve each other](financings-starve-each-other.md).
 - An insurer first has the bank take the premium of an unpaid sale. The bank declines if the buyer seems to lack the price, and the registry then applies again after the payment.
   Nothing before the debit of the capacity depends on the capacity.
 
