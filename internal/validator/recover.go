@@ -28,6 +28,7 @@ const quickImportBytes = 128 << 20
 func (n *node) replicate(ctx context.Context) error {
 	var missing ledger.MissingContract
 	var fetched uint64
+	var answered bool
 	tries := map[ledger.MissingContract]int{}
 	for ctx.Err() == nil {
 		height, err := n.advance(ctx)
@@ -42,7 +43,9 @@ func (n *node) replicate(ctx context.Context) error {
 				if err == nil {
 					fetched = checkpoint.GetHeight()
 				}
-				if err == nil || !n.hasLater(missing) {
+				// Once the others have answered that they have none, their silence may mean that they have stopped for the same lack.
+				answered = answered || errors.Is(err, snapshot.ErrNoneMade)
+				if err == nil || answered || !n.hasLater(missing) {
 					tries[missing]++
 				}
 				return checkpoint, err
@@ -55,8 +58,8 @@ func (n *node) replicate(ctx context.Context) error {
 	return nil
 }
 
-// hasLater reports whether a snapshot is worth waiting for. Without a later version, the binary may never have been given the
-// missing one. If other validators lack it too, the ledger stands still and no snapshot comes.
+// hasLater reports whether a validator that is cut off should wait for the others. Without a later version, the binary may never
+// have been given the missing one.
 func (n *node) hasLater(missing ledger.MissingContract) bool {
 	return slices.ContainsFunc(n.Contracts, func(d contract.Definition) bool {
 		return d.Name == missing.Name && d.Version > missing.Version

@@ -3,6 +3,7 @@ package validator_test
 import (
 	"crypto"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/wire"
 )
 
@@ -111,6 +113,54 @@ func TestBinaryThatLacksTheVersionInUseStopsWhenNoSnapshotIsOnOffer(t *testing.T
 	c.start(v)
 	if err := v.wait(); err == nil || !strings.Contains(err.Error(), "needs version 1 of contract counter") {
 		t.Errorf("it ended with %v", err)
+	}
+}
+
+// The ledger stands still, so no snapshot comes.
+func TestBinariesThatAllHaveOnlyALaterVersionStop(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	for _, v := range c.seats {
+		v.Contracts = counterVersions(2)
+	}
+	c.start(c.seats...)
+	for _, v := range c.seats {
+		c.until(v.Name+" has stopped", v.hasEnded)
+		if err := v.wait(); err == nil || !strings.Contains(err.Error(), "needs version 1 of contract counter") {
+			t.Errorf("%s ended with %v", v.Name, err)
+		}
+	}
+}
+
+// It cannot learn whether the ledger still uses the version.
+func TestBinaryThatHasOnlyALaterVersionWaitsWhileItIsCutOff(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	v, tries := c.seats[0], &searches{}
+	v.Contracts, v.Log = counterVersions(2), slog.New(slog.NewTextHandler(tries, nil))
+	c.start(v)
+	c.until("it has tried more often than one that stops", func() bool {
+		return tries.Load() > 2+driver.UnwrittenCheckpoints || v.hasEnded()
+	})
+	if v.hasEnded() {
+		t.Errorf("it ended with %v", v.wait())
+	}
+}
+
+// searches is a log that counts how often a validator has looked for a snapshot in place of a version.
+type searches struct{ atomic.Int64 }
+
+func (s *searches) Write(line []byte) (int, error) {
+	s.Add(int64(strings.Count(string(line), "this binary lacks a version")))
+	return len(line), nil
+}
+
+func (v *seated) hasEnded() bool {
+	select {
+	case <-v.ended:
+		return true
+	default:
+		return false
 	}
 }
 

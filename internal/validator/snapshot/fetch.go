@@ -39,6 +39,9 @@ const (
 // ErrUnavailable means that no checkpoint could be had this time.
 var ErrUnavailable = errors.New("too few validators offer a snapshot")
 
+// ErrNoneMade is the ErrUnavailable of an asker that is not cut off: with the seats that have answered, it makes a quorum.
+var ErrNoneMade = fmt.Errorf("%w", ErrUnavailable)
+
 // Fetcher gets checkpoints from the other validators.
 type Fetcher struct {
 	Config
@@ -136,7 +139,10 @@ func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 				return unanswered[seat] > forgetAfter && vouches[seat] == nil
 			})
 			common := commonHeights(held, living, atLeast)
-			if waited := time.Since(began); len(common) == 0 && waited > listPatience || waited > vouchPatience {
+			switch waited := time.Since(began); {
+			case len(common) == 0 && waited > listPatience && len(held)+1 >= limits.Quorum:
+				return nil, ErrNoneMade
+			case len(common) == 0 && waited > listPatience, waited > vouchPatience:
 				return nil, ErrUnavailable
 			}
 			if len(common) > 0 && !f.confirmed(held, seats) {
