@@ -26,7 +26,7 @@ func (app App) checkpointCommand() *cobra.Command {
 		Long: `Follow every ledger's handovers, and save them in the network folder. Other commands save those that they meet.
 
 If every validator that the folder knows has retired, name a current one with --seed. A seed is not trusted.
-The exit code is 4 if some ledger could not be reached. What was learnt of the others is saved.`,
+The exit code is 4 unless five validators of every ledger confirm its epoch. Whatever was learnt is saved all the same.`,
 		Example: app.examples("checkpoint", "checkpoint --seed cash=cash.inst09.example:7001"),
 		Args:    cobra.NoArgs,
 	}
@@ -79,7 +79,8 @@ func (s *session) catchUp(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
-// isCurrent reports whether three validators of the newest known epoch, and so an honest one, still have their seats in it.
+// isCurrent reports whether a quorum of the newest known epoch's validators are still in it. Fewer would not do, since two
+// may have missed a handover, and two more may lie.
 func (s *session) isCurrent(ctx context.Context, ledger string) bool {
 	ctx, cancel := context.WithTimeout(ctx, client.DefaultPatience)
 	defer cancel()
@@ -96,7 +97,7 @@ func (s *session) isCurrent(ctx context.Context, ledger string) bool {
 		if <-answers {
 			agreed++
 		}
-		if agreed > limits.Faulty {
+		if agreed >= limits.Quorum {
 			return true
 		}
 	}

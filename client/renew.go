@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,7 +19,7 @@ import (
 // Renew adds to each receipt whose epoch has ended, in place, the anchor that shows that it was signed before then. A
 // Trust that has seen the handover demands that. A renewed receipt never needs renewing again. Renew needs no key, and
 // shows validators only the headers of their own blocks. It waits for each answer until the context's deadline, or else
-// for DefaultPatience.
+// for DefaultPatience. It takes five validators to say that a receipt's epoch has not ended.
 //
 // A receipt that cannot be renewed is left as it was, and the others are still tried. The error is then that of the first.
 func (c *Client) Renew(ctx context.Context, receipts ...*wire.Receipt) error {
@@ -47,12 +48,18 @@ func (c *Client) Renew(ctx context.Context, receipts ...*wire.Receipt) error {
 type Renewer struct {
 	client  *Client
 	reached map[string]*Error
+	settled map[ledgerEpoch]*Error
 	anchors map[string][]byte // by header
+}
+
+type ledgerEpoch struct {
+	ledger string
+	epoch  uint64
 }
 
 // NewRenewer returns a Renewer that has asked nothing yet.
 func (c *Client) NewRenewer() *Renewer {
-	return &Renewer{client: c, reached: map[string]*Error{}, anchors: map[string][]byte{}}
+	return &Renewer{client: c, reached: map[string]*Error{}, settled: map[ledgerEpoch]*Error{}, anchors: map[string][]byte{}}
 }
 
 // Renew is Client.Renew for one receipt.
@@ -80,6 +87,15 @@ func (r *Renewer) renew(ctx context.Context, saved *wire.Receipt) *Error {
 		anchor = r.anchors[string(header)]
 	}
 	statement, err := verify(anchor)
+	if err == nil && len(anchor) == 0 {
+		ended, failure := r.hasEnded(ctx, ledgerEpoch{ledger, statement.Header().Epoch})
+		if failure != nil {
+			return failure
+		}
+		if ended {
+			statement, err = verify(anchor)
+		}
+	}
 	if errors.Is(err, receipt.ErrUnanchored) {
 		var failure *Error
 		anchor, failure = askAll(ctx, r.client, ledger, func(ctx context.Context, v *Validator) ([]byte, error) {
@@ -108,7 +124,7 @@ func (r *Renewer) renew(ctx context.Context, saved *wire.Receipt) *Error {
 	return nil
 }
 
-// reach follows a ledger's handovers. It fails if no validator gives them, since the epoch may then have ended unseen. The
+// reach follows a ledger's handovers as far as one validator has them, which is usually enough to find who has the anchors. The
 // search is short and may have heard nobody, so it does not count as an answer.
 func (r *Renewer) reach(ctx context.Context, ledger string) *Error {
 	err, tried := r.reached[ledger]
@@ -123,6 +139,40 @@ func (r *Renewer) reach(ctx context.Context, ledger string) *Error {
 	}
 	r.reached[ledger] = err
 	return err
+}
+
+// hasEnded reports whether an epoch has ended. A handover proves itself, but that there is none takes the word of a quorum:
+// two validators may have missed it, and two more may lie.
+func (r *Renewer) hasEnded(ctx context.Context, at ledgerEpoch) (bool, *Error) {
+	trust := r.client.Trust()
+	ended := func() bool { return trust.Validators(at.ledger).Epoch > at.epoch }
+	if _, tried := r.settled[at]; !tried && !ended() {
+		var mu sync.Mutex
+		heard := map[string]bool{} // A validator may be asked twice.
+		_, failure := askAll(ctx, r.client, at.ledger, func(ctx context.Context, v *Validator) (bool, error) {
+			if _, err := dial.Follow(ctx, trust, at.ledger, v.conn); err != nil || ended() {
+				return ended(), err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if heard[string(v.NodeKey)] = true; len(heard) < limits.Quorum {
+				return false, errors.New("its word is not enough")
+			}
+			return false, nil
+		})
+		if failure != nil {
+			mu.Lock()
+			failure = refused(contract.Unavailable, at.ledger, fmt.Errorf(
+				"only %d of its validators have answered, and it takes %d to know that epoch %d has not ended",
+				len(heard), limits.Quorum, at.epoch))
+			mu.Unlock()
+		}
+		r.settled[at] = failure
+	}
+	if ended() {
+		return true, nil
+	}
+	return false, r.settled[at]
 }
 
 // askAll returns the first good answer from any of a known ledger's validators. If three call the question invalid, it is.

@@ -102,3 +102,49 @@ func scriptWithOldReceipt(t *testing.T) (*script, *wire.Receipt) {
 	leaver.stop()
 	return s, saved
 }
+
+// noHandovers has missed every rotation, or says that it has.
+type noHandovers struct {
+	wireconnect.ValidatorServiceHandler
+}
+
+func (noHandovers) Handovers(
+	context.Context, *connect.Request[wire.HandoversRequest],
+) (*connect.Response[wire.HandoversResponse], error) {
+	return connect.NewResponse(new(wire.HandoversResponse)), nil
+}
+
+func TestTwoStaleValidatorsAndTwoLiarsCannotHideAHandover(t *testing.T) {
+	t.Parallel()
+	for othersTake, want := range map[time.Duration]error{5 * time.Second: nil, time.Hour: client.ErrRefused} {
+		synctest.Test(t, func(t *testing.T) {
+			s, saved := scriptWithOldReceipt(t)
+			for seat, d := range s.doors {
+				if d.become(slowAnswers{ValidatorServiceHandler: d.server, handovers: othersTake}); seat < limits.Quorum-1 {
+					d.become(noHandovers{d.server})
+				}
+			}
+			if err := s.client().Renew(patient(t), saved); !errors.Is(err, want) || err == nil && len(saved.Anchor) == 0 {
+				t.Errorf("the others take %v, and the anchor has %d bytes: %v", othersTake, len(saved.Anchor), err)
+			}
+		})
+	}
+}
+
+func TestRenewNeedsAQuorumOnlyToLeaveAReceiptAsItIs(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, old := scriptWithOldReceipt(t)
+		present := must(s.client().Do(patient(t), pay("c", alice))).Statement.Receipt()
+		for up := limits.Seats; up > 0; up-- {
+			if err := s.client().Renew(patient(t), present); errors.Is(err, client.ErrRefused) != (up < limits.Quorum) {
+				t.Errorf("with %d validators, a receipt of the present epoch gives %v", up, err)
+			}
+			old.Anchor = nil
+			if err := s.client().Renew(patient(t), old); err != nil || len(old.Anchor) == 0 {
+				t.Errorf("with %d validators, the anchor has %d bytes: %v", up, len(old.Anchor), err)
+			}
+			s.doors[up-1].stop()
+		}
+	})
+}

@@ -4,7 +4,7 @@ import { UnanchoredError } from "./anchor.js";
 import { Connection } from "./connection.js";
 import { followAt } from "./discovery.js";
 import { describe, invalid } from "./errors.js";
-import { decodeText } from "./format.js";
+import { decodeText, hex } from "./format.js";
 import { type Receipt, ReceiptSchema } from "./gen/calltree/v1/receipt_pb.js";
 import * as limits from "./limits.js";
 import { CalltreeError } from "./results.js";
@@ -13,7 +13,7 @@ import { within } from "./wait.js";
 
 const searchMs = 3000;
 
-/** Returns a receipt with its anchor, or as it was if it needs none. Handovers and anchors prove themselves, so no key is pinned. */
+/** Returns a receipt with its anchor, or as it was if it needs none. Anchors prove themselves, so anyone may give one. */
 export async function renew(
   trust: Trust,
   text: string,
@@ -30,20 +30,17 @@ export async function renew(
   const { ledger, certificate } = receipt;
   const known = () => trust.validators(ledger).validators.map((validator) => validator.apiAddress);
   const connections = new Map<string, Connection>();
-  const at = (address: string) => {
-    const connection = connections.get(address) ?? new Connection(address, null);
-    connections.set(address, connection);
+  const at = (address: string, nodeKey: Uint8Array | null = null) => {
+    const name = nodeKey ? `${address} ${hex(nodeKey)}` : address;
+    const connection = connections.get(name) ?? new Connection(address, nodeKey);
+    connections.set(name, connection);
     return connection;
   };
   try {
     const addresses = [...(seeds.get(ledger) ?? []), ...known()];
     if (verifies(trust, text)) {
-      // One liar must not hide a handover, so all are heard unless they are slow.
-      await within(signal, searchMs, async (brief) => {
-        const searches = addresses.map((address) => followAt(trust, ledger, at(address), brief));
-        await Promise.allSettled(searches);
-        await Promise.any(searches);
-      });
+      const { epoch } = trust.verify(text);
+      await within(signal, searchMs, (brief) => settle(trust, ledger, epoch, seeds.get(ledger) ?? [], at, brief));
       if (verifies(trust, text)) return text;
     }
     const ask = async (address: string) => {
@@ -60,6 +57,35 @@ export async function renew(
   } finally {
     for (const connection of connections.values()) connection.close();
   }
+}
+
+/**
+ * Learns whether an epoch has ended, or throws. A handover proves itself, whoever has it. That there is none takes the word of a
+ * quorum, with their keys pinned: two validators may have missed it, and two more may lie.
+ */
+async function settle(
+  trust: Trust,
+  ledger: string,
+  epoch: bigint,
+  seeds: readonly string[],
+  at: (address: string, nodeKey?: Uint8Array) => Connection,
+  signal: AbortSignal,
+): Promise<void> {
+  const ended = () => trust.validators(ledger).epoch > epoch;
+  if (ended()) return;
+  const follow = (connection: Connection) => followAt(trust, ledger, connection, signal);
+  const failures: unknown[] = [];
+  const seats = trust.validators(ledger).validators.map(({ apiAddress, nodeKey }) =>
+    follow(at(apiAddress, nodeKey)).catch((failure: unknown) => {
+      failures.push(failure);
+      return follow(at(apiAddress)); // A newcomer may have taken over the address.
+    }),
+  );
+  await Promise.allSettled([...seats, ...seeds.map((address) => follow(at(address)))]);
+  const heard = seats.length - failures.length;
+  if (ended() || heard >= limits.quorum) return;
+  const lack = `only ${heard} of its validators have answered, and it takes ${limits.quorum} to know that epoch ${epoch} has not ended`;
+  throw new Error(`${lack}: ${describe(failures[0])}`);
 }
 
 /** Reports whether a receipt verifies as it is. It throws if anything but an anchor is lacking. */
