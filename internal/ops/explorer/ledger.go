@@ -3,6 +3,7 @@ package explorer
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ const (
 const (
 	unasked  = "asking"
 	healthy  = "healthy"
+	unseen   = "running" // Nothing is known to be wrong, but the viewer is not shown enough to call it healthy.
 	troubled = "troubled"
 	cutOff   = "cut off"
 	stopped  = "stopped"
@@ -48,6 +50,8 @@ type ledger struct {
 	Abridged bool `json:"abridged"`
 	// Inspected is set if a validator has said what the ledger holds.
 	Inspected bool `json:"inspected"`
+	// TurnedAway says why the ledger does not accept the viewer's key, if it does not.
+	TurnedAway string `json:"turnedAway,omitempty"`
 	// KeysKnown is set if its keys have been listed, or it holds none. MoreKeys counts those that Keys has no room for.
 	KeysKnown  bool     `json:"keysKnown"`
 	MoreKeys   int      `json:"moreKeys"`
@@ -109,6 +113,9 @@ func survey(ctx context.Context, config Config, name string, auditor bool) ledge
 	l := ledger{
 		Name: name, Condition: healthy, Problems: health.Problems, Height: health.Height, Trees: inspection.GetUndecided(),
 		Epochs: epochs(trust, name), Links: links(inspection, health.Unreachable), Inspected: inspection != nil,
+	}
+	if health.TurnedAway != nil {
+		l.TurnedAway = fmt.Sprintf("%.400s", health.TurnedAway)
 	}
 	if health.TimeMs != 0 {
 		l.aheadMs = new(health.TimeMs - asked.UnixMilli())

@@ -118,6 +118,8 @@ func judge(surveyed []ledger) []ledger {
 			l.Condition = cutOff
 		case lost > 0 || len(l.Problems) > 0:
 			l.Condition = troubled
+		case l.TurnedAway != "":
+			l.Condition = unseen
 		}
 	}
 	return judged

@@ -50,6 +50,8 @@ type Health struct {
 	// Seats says which validators are ready. Inspection is there whenever Flight is.
 	Seats      [limits.Seats]bool `json:"-"`
 	Inspection *wire.Inspection   `json:"-"`
+	// TurnedAway is set if the ledger does not accept the asker's key. That is no problem of the ledger's.
+	TurnedAway error `json:"-"`
 
 	answers bool
 }
@@ -73,14 +75,17 @@ type Asker struct {
 	Validates string
 }
 
-// Ledgers reports on several ledgers, in as much depth as the asker is allowed.
+// Ledgers reports on several ledgers, in as much depth as the asker is allowed. A key that is turned away counts as a problem,
+// since the checks that it was given for have not been made.
 func Ledgers(ctx context.Context, c *client.Client, asker Asker, ledgers []string) []Health {
 	report := make([]Health, len(ledgers))
 	var asking sync.WaitGroup
 	for i, ledger := range ledgers {
 		asking.Go(func() {
 			health := &report[i]
-			*health = Ledger(ctx, c, asker, ledger)
+			if *health = Ledger(ctx, c, asker, ledger); health.TurnedAway != nil {
+				health.problem("%v", health.TurnedAway)
+			}
 			if asker.Key != nil && asker.Validates == "" && health.Ready >= limits.Quorum {
 				health.probe(ctx, c, asker.Signer)
 			}
@@ -242,12 +247,14 @@ func (h *Health) probe(ctx context.Context, c *client.Client, member client.Sign
 }
 
 func (h *Health) addFlight(ctx context.Context, c *client.Client, signer client.Signer) {
-	inspection, err := Inspect(ctx, c, signer, h.Ledger)
-	if err != nil {
+	switch inspection, err := Inspect(ctx, c, signer, h.Ledger); {
+	case errors.Is(err, errTurnedAway):
+		h.TurnedAway = err
+	case err != nil:
 		h.problem("%v", err)
-		return
+	default:
+		h.judgeFlight(inspection.Inspection)
 	}
-	h.judgeFlight(inspection.Inspection)
 }
 
 func (h *Health) judgeFlight(inspection *wire.Inspection) {

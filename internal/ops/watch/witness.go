@@ -3,6 +3,7 @@ package watch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"harbourline.example/calltree/client"
@@ -25,16 +26,25 @@ func Inspect(ctx context.Context, c *client.Client, signer client.Signer, ledger
 		return v.Inspect(ctx, signer)
 	})
 	var witnesses []Witness
+	var denials []error
 	for _, reply := range replies {
 		if err = cmp.Or(err, reply.err); reply.err == nil {
 			witnesses = append(witnesses, Witness{Inspection: reply.value, Validator: reply.from})
+		} else if errors.Is(reply.err, client.ErrRejected) {
+			denials = append(denials, reply.err)
 		}
 	}
-	if len(witnesses) == 0 {
-		return Witness{}, fmt.Errorf("no validator of %s answered: %w", ledger, err)
+	switch {
+	case len(witnesses) > 0:
+		return choose(witnesses), nil
+	case len(denials) > limits.Faulty:
+		return Witness{}, fmt.Errorf("%s is %w by %s: %w", signer.Name, errTurnedAway, ledger, denials[0])
 	}
-	return choose(witnesses), nil
+	return Witness{}, fmt.Errorf("no validator of %s answered: %w", ledger, err)
 }
+
+// errTurnedAway says that so many validators do not accept the asker's key that an honest one does not.
+var errTurnedAway = errors.New("turned away")
 
 // choose takes the third highest clock for the present, as the ledger's next block would.
 func choose(witnesses []Witness) Witness {

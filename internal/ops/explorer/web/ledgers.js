@@ -1,6 +1,14 @@
 import { badge, count, duration, html, list, note, show, table } from "./dom.js";
 
-const tones = { asking: "quiet", healthy: "good", troubled: "warning", "cut off": "bad", stopped: "bad", expelled: "bad" };
+const tones = {
+  asking: "quiet",
+  healthy: "good",
+  running: "quiet",
+  troubled: "warning",
+  "cut off": "bad",
+  stopped: "bad",
+  expelled: "bad",
+};
 const oldMs = 2000;
 
 export function showSummary(tone, text) {
@@ -32,10 +40,11 @@ function judge(ledgers, every) {
   if (grave.length > 0) return ["bad", `${grave.join(" ")} Deals that need a missing ledger wait or are refused.`];
   if (named("asking").length > 0) return ["quiet", "Asking the validators…"];
   if (named("troubled").length > 0) return ["warning", `${every} is running, but ${sentence(named("troubled"), "troubled")}`];
+  if (named("running").length > 0) return ["quiet", `${every} is running.`];
   return ["good", `${every} is healthy.`];
 }
 
-function card({ name, condition, height, trees, seats = [], problems = [] }) {
+function card({ name, condition, height, trees, inspected, turnedAway, seats = [], problems = [] }) {
   const dot = ({ name, ready, leader }) =>
     html("i", { class: ready ? (leader ? "leader" : "") : "missing", title: name + (leader ? ", the leader" : "") });
   const ready = `${seats.filter((seat) => seat.ready).length} of ${seats.length} ready`;
@@ -44,7 +53,9 @@ function card({ name, condition, height, trees, seats = [], problems = [] }) {
     { class: tones[condition], "aria-label": name },
     html("h2", {}, name, badge(tones[condition], condition)),
     html("p", { class: "seats" }, seats.map(dot), html("span", {}, ready)),
-    html("p", {}, `block ${count(height)} · ${count(trees)} open`),
+    html("p", {}, `block ${count(height)}`, inspected && ` · ${count(trees)} open`),
+    turnedAway &&
+      html("p", { class: "note", title: turnedAway }, "It turns your key away, so its deals, links and holds are not shown."),
     problems.length > 0 && html("p", { class: "problems", title: problems.join("\n") }, problems.join("; ")),
   );
 }

@@ -1,6 +1,6 @@
 import { showCharts } from "./charts.js";
 import { showChosen, showDeals } from "./deals.js";
-import { html, show } from "./dom.js";
+import { html, list, show } from "./dom.js";
 import { showLedgers, showSummary } from "./ledgers.js";
 
 const beatMs = 1000;
@@ -69,7 +69,9 @@ async function refresh() {
   const { deals, failures, dealsPartial, failuresPartial } = picking ? state : next;
   state = { ...next, deals, failures, dealsPartial, failuresPartial };
   const sight = state.auditor ? "every member's deals" : "only the deals that it signed";
-  show("viewer", "Viewing as ", html("strong", {}, state.viewer), `, who sees ${sight}`);
+  const closed = state.ledgers.filter((ledger) => ledger.turnedAway).map((ledger) => ledger.name);
+  const exception = closed.length > 0 ? `, but none on ${list(closed)}` : "";
+  show("viewer", "Viewing as ", html("strong", {}, state.viewer), `, who sees ${sight}${exception}`);
   showLedgers(state);
   showCharts(state);
   showDealPanels();
