@@ -116,6 +116,9 @@ var tokenPattern = regexp.MustCompile(`^[!-~]{16,}$`)
 func loadToken(path string) (string, error) {
 	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
+		if target, err := os.Readlink(path); err == nil {
+			return "", fmt.Errorf("%s is a link to %s, which leads to no file; put the token there, or delete the link", path, target)
+		}
 		if err := makeToken(path); err != nil {
 			return "", fmt.Errorf("%w; name another file with --token-file", err)
 		}

@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 )
@@ -34,5 +35,22 @@ func TestGatewaysThatStartTogetherShareOneToken(t *testing.T) {
 		if files, _ := os.ReadDir(dir); len(files) != 1 {
 			t.Fatalf("the folder holds %v", files)
 		}
+	}
+}
+
+func TestATokenFileThatLinksToNothingIsNamedAsSuch(t *testing.T) {
+	link, target := filepath.Join(t.TempDir(), "token"), filepath.Join(t.TempDir(), "secret")
+	if err := os.Symlink(target, link); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := loadToken(link); err == nil || !strings.Contains(err.Error(), "is a link to "+target) {
+		t.Errorf("got %v", err)
+	}
+	want, err := loadToken(target)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := loadToken(link); got != want {
+		t.Errorf("once the target is there, the link gives %q, %v", got, err)
 	}
 }
