@@ -66,11 +66,16 @@ func TestAnotherLedgersCallIsRefusedWhileDisksAreFull(t *testing.T) {
 }
 
 func TestMadeUpWithdrawalsCannotFillDisksThatAreFull(t *testing.T) {
-	w := newWorld(t, "", nil)
+	w := newWorld(t, "a f 0", nil)
 	sent, running := w.joint("sent", "put k 1"), w.joint("running", "call b [ ]")
 	w.does("alice", sending(sent, "alice"), "sent#0")
 	w.submit(running)
-	for call, refused := range map[*wire.Call]bool{sent: false, running: false, w.joint("made-up", ""): true} {
+	rejected, noted := w.joint("rejected", "add f -5"), w.joint("noted", "add f -5")
+	w.submit(rejected)
+	w.submit(noted)
+	w.does("bob", withdrawing(noted), "noted#1 rejected insufficient")
+	refusals := map[*wire.Call]bool{sent: false, running: false, w.joint("made-up", ""): true, rejected: true, noted: false}
+	for call, refused := range refusals {
 		payload := &wire.Payload{Readings: w.fullReadings("a", 3, 0), Queries: [][]byte{w.inboxQuery("bob", withdrawing(call))}}
 		var answer *wire.Answer
 		for _, leaf := range w.block(w.ledger("a"), payload).Leaves {

@@ -74,18 +74,18 @@ func (l *Ledger) withdraw(member string, draft sharedDraft) *wire.Answer {
 	if stranger && l.format() < 4 {
 		return &wire.Answer{Fault: l.fault(contract.Unauthorized, reason.NotAMember, submitter)}
 	}
-	switch before := l.standing(call); {
-	case !request.Over(before.outcome):
-		// There is no end to the drafts that a member can make up. None of them can begin to run while disks are full.
+	before := l.standing(call)
+	open := !request.Over(before.outcome)
+	// After a rejection, the note bars dry runs. A call that may have committed gets none, since that would stand once its id is
+	// forgotten.
+	if open || l.format() >= 4 && before.outcome.Status == wire.Status_STATUS_REJECTED && l.withdrawal(call) == nil {
+		// There is no end to the drafts that a member can make up, or have had rejected. None can begin to run while disks are full.
 		if l.format() >= 4 && l.meter.disksFull && before.running == nil && l.store.Get(draftPrefix+draft.digest) == nil {
 			return &wire.Answer{Fault: l.overloaded(reason.DisksFull, l.name)}
 		}
-		if fault := l.noteWithdrawal(member, call, stranger); before.running != nil {
+		if fault := l.noteWithdrawal(member, call, stranger); open && before.running != nil {
 			l.abort(before.running, fault, nil)
 		}
-	case l.format() >= 4 && before.outcome.Status == wire.Status_STATUS_REJECTED && l.withdrawal(call) == nil:
-		// The note bars its dry runs. A call that may have committed gets none, since that would stand once its id is forgotten.
-		l.noteWithdrawal(member, call, stranger)
 	}
 	return &wire.Answer{Outcomes: []*wire.Outcome{l.wholeOutcome(l.standing(call))}}
 }
