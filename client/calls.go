@@ -87,11 +87,13 @@ func (f *flight) join(second *flight) {
 }
 
 // succeed passes a flight's failure on to the submissions that were waiting for it, or begins them.
-func (c *calls) succeed(successors []*flight, outcome *Outcome, err error) {
+func (c *calls) succeed(f *flight, outcome *Outcome, err error) {
 	// A rejection from before the contract ran, as for a wrong key, may have been about the submission and not the call.
 	final := outcome != nil && errors.Is(err, ErrRejected) && outcome.ContractVersion != 0
-	for _, next := range successors {
-		if now := time.Now(); final || c.closed || errors.Is(err, ErrRefused) && !next.patientAt(now) {
+	for i, next := range f.successors {
+		// The ledger's refusal may be older than a submission that came after it was asked for, and the call may have committed since.
+		shared := errors.Is(err, ErrRefused) && (outcome == nil || i < f.askedFor)
+		if now := time.Now(); final || c.closed || shared && !next.patientAt(now) {
 			next.waiters[0].saved(outcome, err)
 		} else {
 			next.rival = false

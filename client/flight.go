@@ -63,6 +63,8 @@ type flight struct {
 	waiters []*waiter
 	// successors are later submissions of the same call, which wait for this one until it commits or ends.
 	successors []*flight
+	// askedFor counts the successors that had joined when the flight last sent anything.
+	askedFor int
 	// number counts the flights to its ledger, so an older one has a lower number.
 	number uint64
 	// rival is set if a different call was under way with the same id.
@@ -242,6 +244,7 @@ func newNonce() []byte {
 
 func (f *flight) send(now time.Time, signed []byte) {
 	f.enter(deciding)
+	f.askedFor = len(f.successors)
 	f.errand = f.calls.route.courier.Send(now, &wire.Item{Signed: &wire.Item_Call{Call: signed}}, f)
 }
 
@@ -286,5 +289,5 @@ func (f *flight) end(outcome *Outcome, failure *Error) {
 			waiter.saved(outcome, err)
 		}
 	}
-	f.calls.succeed(f.successors, outcome, err)
+	f.calls.succeed(f, outcome, err)
 }

@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"bytes"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -82,5 +84,69 @@ func TestACommitIsNotTakenBackWhenItsKeyIsRetired(t *testing.T) {
 	outcome, err := pending.Applied(patient(t))
 	if outcome.Status != wire.Status_STATUS_COMMITTED || err == nil || !strings.Contains(err.Error(), "has committed") {
 		t.Errorf("got %v, %v", outcome, err)
+	}
+}
+
+func TestASubmissionIsNotGivenARefusalThatIsOlderThanItself(t *testing.T) {
+	t.Parallel()
+	s, confirmed := newScript(t), make(chan []*wire.Leaf, 1)
+	s.decide = func(call *request.Call) *wire.Fault {
+		if call.Id == "d" {
+			return &wire.Fault{Code: "conflict"}
+		}
+		return nil
+	}
+	// The ledger confirms the refusal, but the certificate of that is slow to reach the client.
+	var held []byte
+	for _, d := range s.doors {
+		d.take = func(requests []pool.Request) bool {
+			for _, r := range requests {
+				nonce := must(request.ParseCall(s.genesis.ID, r.Raw)).Nonce
+				s.with(func() {
+					if len(nonce) > 0 && held == nil {
+						held = nonce
+						confirmed <- s.execute(r)
+					} else if len(nonce) == 0 || !bytes.Equal(nonce, held) {
+						s.order([]pool.Request{r})
+					}
+				})
+			}
+			return true
+		}
+	}
+	c, once := s.client(), pay("d", alice)
+	once.Patience = client.OneAttempt
+	first := c.Submit(once)
+	slow := <-confirmed
+	s.with(func() { // Another program's retry commits, and the news of that is slower still.
+		known := s.outcomes["alice/d"]
+		known.Status, known.Fault, known.Attempt, known.Applied = wire.Status_STATUS_COMMITTED, nil, 2, true
+	})
+	second := c.Submit(once)
+	must(c.Do(patient(t), pay("after-the-join", bob)))
+	s.with(func() { s.seal(nil, slow...) })
+	if _, err := first.Saved(patient(t)); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("the first submission got %v", err)
+	}
+	if _, err := second.Saved(patient(t)); err != nil {
+		t.Errorf("a submission that was made after the commit got %v", err)
+	}
+}
+
+func TestImpatientSubmissionsShareARefusalThatIsNewerThanThey(t *testing.T) {
+	t.Parallel()
+	s, joined := newScript(t), make(chan struct{})
+	s.decide = func(*request.Call) *wire.Fault {
+		<-joined
+		return &wire.Fault{Code: "conflict"}
+	}
+	c, once := s.client(), pay("d", alice)
+	once.Patience = client.OneAttempt
+	all := []*client.Pending{c.Submit(once), c.Submit(once), c.Submit(once)}
+	close(joined)
+	for _, pending := range all {
+		if outcome, err := pending.Saved(patient(t)); !errors.Is(err, client.ErrRefused) || outcome.Attempt != 1 {
+			t.Errorf("got %v, %v", outcome, err)
+		}
 	}
 }
