@@ -99,6 +99,8 @@ func parseColumns(header []string) ([]column, error) {
 var errTotals = errors.New("this looks like a row of totals, by its label or as the sum of other rows, and would be paid too: " +
 	"delete it, or if it is a call, send it in a file of its own, or write the file as JSON Lines")
 
+var errNoName = errors.New("a column with no name; a cell that holds the separator needs quotes")
+
 func (f *file) readCSV(text []byte) {
 	t := findHeader(text)
 	if len(t.header.cells) == 0 {
@@ -132,6 +134,9 @@ func (f *file) readRows(t top, columns []column) {
 		}
 		line := &Line{Number: row.line}
 		if err := cmp.Or(row.err, checkQuotes(row.cells, columns, t.rest.Comma), fill(line, columns, row.cells)); err != nil {
+			if errors.Is(err, errNoName) && !slices.ContainsFunc(t.header.cells, isOwn) {
+				err = fmt.Errorf("%w; or delete line %d if it is a title, since it is read as the header", err, t.header.line)
+			}
 			f.fail(row.line, err)
 			continue
 		}
@@ -154,7 +159,7 @@ func fill(line *Line, columns []column, row []string) (err error) {
 		switch text = strings.TrimSpace(text); {
 		case text == "":
 		case i >= len(columns) || columns[i].own+columns[i].argument == "":
-			return fmt.Errorf("%.80q is in a column with no name; a cell that holds the separator needs quotes", text)
+			return fmt.Errorf("%.80q is in %w", text, errNoName)
 		case columns[i].own == "id":
 			line.ID = text
 		case columns[i].own == "method":

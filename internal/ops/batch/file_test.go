@@ -3,6 +3,7 @@ package batch
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -230,6 +231,28 @@ func TestARowOfTotalsIsNotACall(t *testing.T) {
 		"id,payee,amount\na,ann,410\nb,Suma,410\nc,ben,75":                            nil,
 		"id,kind,count,amount\na,part,1,410\nb,part,2,75\nc,total,3,900\nd,part,4,60": nil,
 
+		// The word ends the label, and the number is out of date.
+		mixedWithIDs + "e,North Subtotal,299,":        {6},
+		mixedWithIDs + "e,north (sub-total):,299,":    {6},
+		mixedWithIDs + "e,invoice 7 grand total,299,": nil,
+
+		// Payments have a word for a total too.
+		"id,payee,amount\na,ann,4117\nb,Total Energies,733\nc,Total payable,4850":                       {4},
+		"id,payee,amount\na,ann,41\nb,ben,7\nc,Total payable,48\nd,Total Energies,9\ne,Total Wine,17":   {4},
+		"id,payee,amount\na,ann,4117\nb,Clinica Total,733\nc,North Total,4850\nd,cy,91":                 {4},
+		"id,payee,memo,amount\na,ann,Invoice Total,41\nb,ben,Invoice Total,7\nc,Total,,48\nd,cy,rent,9": {4},
+		"id,memo,amount\na,May Total,41\nb,June Total,7\nc,Subtotal,48\nd,July Total,9\ne,Fee Total,2":  {4},
+
+		// The subtotals have no label, so the grand total is half the sum of the other rows.
+		"id,payee,amount\na,ann,887\nb,,887\nc,ben,279\nd,cy,69\ne,,348\nf,Total,1235": {7},
+
+		// Groups differ only in their punctuation.
+		"id,grade,amount\na,A+,4117\nb,A-,733\nc,A+,91\nd,A-,58\ne,Total A+,4208\nf,Total A-,791":    {6, 7},
+		"payee,grade,amount\nann,A+,4117\nben,A-,733\ncy,A+,91\ndi,A-,58\nBest,A+,4208\nNext,A-,791": {6, 7},
+		"id,unit,amount\na,usd,4117\nb,EUR,733\nc,USD,91\nd,EUR,58\ne,Total USD,4208":                {6},
+
+		"id,memo,amount\na,May 1 Subtotal,10\nb,May 2 Subtotal,20\nc,May 3 Subtotal,30\nd,May 4 Subtotal,7": nil,
+
 		mixed + "ed,300,USD":                                 nil,
 		mixed + "Total Energies,301,USD":                     nil,
 		mixed + "Total Energies,5,USD\nTotal Energies,5,USD": nil,
@@ -263,6 +286,17 @@ func TestARowOfTotalsIsNotACall(t *testing.T) {
 		if _, err := read(text, named); fmt.Sprint(err) != fmt.Sprint(errors.Join(want...)) {
 			t.Errorf("%q: got %v, want faults on lines %v", text, err, lines)
 		}
+		// A memo that every row has changes nothing.
+		for _, memo := range []string{"Invoice Total", "Invoice Subtotal", "Subtotal due", "lump sum"} {
+			header, rows, _ := strings.Cut(text, "\n")
+			withMemo := func(memo string) error {
+				_, err := read(header+",remark\n"+regexp.MustCompile(`(?m).$`).ReplaceAllString(rows, "$0,"+memo), named)
+				return err
+			}
+			if got, want := withMemo(memo), withMemo("rent"); fmt.Sprint(got) != fmt.Sprint(want) {
+				t.Errorf("%q with the memo %q: got %v, want %v", text, memo, got, want)
+			}
+		}
 	}
 }
 
@@ -274,6 +308,17 @@ func TestATotalOfTwoRoundPaymentsWithAnUnknownLabel(t *testing.T) {
 		verdict = fmt.Errorf("the total is sent: %q", got)
 	}
 	knownbug.Expect(t, verdict, "the total is sent")
+}
+
+func TestATitleThatIsTakenForTheHeaderIsNamed(t *testing.T) {
+	named := defaults
+	named.IDPrefix = "p"
+	for _, title := range []string{"March payroll,", "March payroll", "sep=,"} {
+		_, err := read("\n"+title+"\npayee,amount\nann,5", named)
+		if !strings.Contains(fmt.Sprint(err), "delete line 2 if it is a title") {
+			t.Errorf("%q: got %v", title, err)
+		}
+	}
 }
 
 func TestAnIDIsOneCallWhateverItsRoot(t *testing.T) {

@@ -16,6 +16,9 @@ const (
 	smallSum = 100
 	// nameWords is the length of the longest name that is looked for in a label.
 	nameWords = 4
+	// fewPhrases is the most phrases that a wording may have for each to be judged by itself too. Among more, one is too often
+	// a sum by chance.
+	fewPhrases = 4
 )
 
 // wording is a way in which a column uses words for a total.
@@ -61,7 +64,18 @@ func findWordedSums(rows []summand, width int) []bool {
 		}
 	}
 	for w, worded := range byWording {
-		for _, n := range sumsAmong(rows, width, w, worded) {
+		found, byPhrase := sumsAmong(rows, width, w, worded), map[string][]int{}
+		for _, n := range worded {
+			phrase := rows[n].parts[w.column].phrase()
+			byPhrase[phrase] = append(byPhrase[phrase], n)
+		}
+		// "Total payable" is worded just as the payee "Total Energies" is, whose payments it may be the sum of.
+		if 1 < len(byPhrase) && len(byPhrase) <= fewPhrases {
+			for _, same := range byPhrase {
+				found = append(found, sumsAmong(rows, width, w, same)...)
+			}
+		}
+		for _, n := range found {
 			sums[n] = true
 		}
 	}
@@ -71,11 +85,15 @@ func findWordedSums(rows []summand, width int) []bool {
 // sumsAmong returns those of the rows with one wording that are totals.
 func sumsAmong(rows []summand, width int, w wording, worded []int) (sums []int) {
 	isPayment := make([]bool, len(rows))
-	for n, s := range rows {
+	for n := range rows {
 		_, isWorded := slices.BinarySearch(worded, n)
-		isPayment[n] = !isWorded && !slices.ContainsFunc(s.parts, part.isExplicit)
+		isPayment[n] = !isWorded
 	}
 	all, byValue, large := tallyGroups(rows, width, isPayment)
+	// A grand total is half of everything else if the subtotals have passed for payments. That takes two groups, of two rows.
+	if all.rows >= 4 {
+		large = append(large, all.half())
+	}
 	var equal []int
 	for _, n := range worded {
 		s := rows[n]
@@ -94,7 +112,7 @@ func sumsAmong(rows []summand, width int, w wording, worded []int) (sums []int) 
 		for _, p := range s.parts {
 			for _, name := range p.names() {
 				for _, group := range byValue[name] {
-					compare(group, p.isText && (p.mentionsTotal || !s.named))
+					compare(group, p.isText && (p.mentionsTotal || !s.named()))
 				}
 			}
 		}
@@ -119,29 +137,45 @@ func sumsAmong(rows []summand, width int, w wording, worded []int) (sums []int) 
 	return equal
 }
 
-// tallyGroups sums up the payments that have one value in one column.
+// tallyGroups sums up the payments, and each group of them that has one value in one column.
 func tallyGroups(rows []summand, width int, isPayment []bool) (all tally, byValue map[string][]tally, large []tally) {
-	all, byValue = newTally(width), map[string][]tally{}
-	for column := range width {
-		groups := map[string]*tally{}
-		for n, s := range rows {
-			if value := s.parts[column].words; isPayment[n] && value != "" {
-				if groups[value] == nil {
-					groups[value] = new(newTally(width))
-				}
-				groups[value].add(s, 1)
-			}
-			if isPayment[n] && column == 0 {
-				all.add(s, 1)
-			}
+	var payments []summand
+	for n, s := range rows {
+		if isPayment[n] {
+			payments = append(payments, s)
 		}
-		for value, group := range groups {
-			if byValue[value] = append(byValue[value], *group); group.rows > 1 && group.rows*largeGroups >= len(rows) {
-				large = append(large, *group)
+	}
+	byValue = map[string][]tally{}
+	add := func(value string, alike []summand) {
+		group := tallyOf(alike, width)
+		if byValue[value] = append(byValue[value], group); group.rows > 1 && group.rows*largeGroups >= len(rows) {
+			large = append(large, group)
+		}
+	}
+	for column := range width {
+		for value, alike := range groupBy(payments, column, func(p part) string { return p.words }) {
+			add(value, alike)
+			// Spellings may be one value, as usd and USD are, or several, as A+ and A- are.
+			if slices.ContainsFunc(alike, func(s summand) bool { return s.parts[column].text != alike[0].parts[column].text }) {
+				for _, same := range groupBy(alike, column, part.spelling) {
+					add(value, same)
+				}
 			}
 		}
 	}
-	return all, byValue, large
+	return tallyOf(payments, width), byValue, large
+}
+
+// half leaves out the columns whose sums are odd.
+func (t tally) half() tally {
+	half := newTally(len(t.columns))
+	half.rows = t.rows / 2
+	for i, c := range t.columns {
+		if c.sum%2 == 0 {
+			half.columns[i].sum = c.sum / 2
+		}
+	}
+	return half
 }
 
 // names returns the values whose rows a cell may be the total of: its own, or any few words in a row if it mentions a total.
@@ -160,7 +194,7 @@ func (p part) names() []string {
 
 // isExplicit is true of a label such as "Subtotal" or "Total USD", but not of a bare "Total" or "Suma".
 func (p part) isExplicit() bool {
-	return p.isLabel && p.subject != p.words || p.saysSubtotal()
+	return p.isLabel && p.subject != p.words || p.saysSubtotal
 }
 
 // sumsUp reports whether a row has the sum of a group. It has it exactly if each of its other numbers is common to the group,

@@ -32,20 +32,30 @@ func findSubtotals(rows []summand, width int) (lines []int) {
 		}
 	}
 	for by := 0; by < width && amounts != nil; by++ {
-		alike := map[string][]summand{}
-		for _, s := range rows {
-			if subject := s.parts[by].subject; subject != "" {
-				alike[subject] = append(alike[subject], s)
-			}
-		}
-		for _, column := range amounts {
-			if column != by && lines == nil {
-				lines = subtotalsOfAlike(alike, column)
+		for _, key := range []func(part) string{func(p part) string { return p.subject }, part.spelling} {
+			alike := groupBy(rows, by, key)
+			for _, column := range amounts {
+				if column != by && lines == nil {
+					lines = subtotalsOfAlike(alike, column)
+				}
 			}
 		}
 	}
 	return slices.Sorted(slices.Values(lines))
 }
+
+// groupBy sorts rows by a key of their cell in one column. It leaves out those whose key is empty.
+func groupBy(rows []summand, column int, key func(part) string) map[string][]summand {
+	groups := map[string][]summand{}
+	for _, s := range rows {
+		if k := key(s.parts[column]); k != "" {
+			groups[k] = append(groups[k], s)
+		}
+	}
+	return groups
+}
+
+func (p part) spelling() string { return p.text }
 
 // subtotalsOfRuns finds them if the whole file is runs, of some least length, that each end with their sum.
 // A grand total may follow.
@@ -109,7 +119,7 @@ func unlessChance(groups []group, column int) (lines []int) {
 		if len(g.rows) > 1 {
 			sums, odd = sums+1, odd || !isRound(number, g.rows, column)
 		}
-		differ, named = differ || number != groups[0].total.parts[column].number, named || g.total.named
+		differ, named = differ || number != groups[0].total.parts[column].number, named || g.total.named()
 		lines, worded = append(lines, g.total.line), worded && g.total.mentionsTotal()
 	}
 	if differ && (worded || isUnlikely(sums > 1, odd, named)) {

@@ -15,22 +15,19 @@ import (
 // an id was probably meant as a call, and it takes more to refuse it.
 
 const (
-	subtotalWords = `(grand |sub-? ?|sous-)total(s|e|es|t|en)?|zwischensumme|gesamt(summe|betrag)|小计|小計`
-	totalWords    = subtotalWords + `|total(s|e|es|t|en)?|totaal|totaux|sum|summe|summa|suma|somme|somma|soma|` +
-		`gesamt|insgesamt|ergebnis|razem|итого|всего|合计|合計|总计|總計|総計|합계|총계|Σ|` +
+	subtotalWords = `(sub ?|sous )total(s|e|es|t|en)?|zwischensumme|小计|小計`
+	grandWords    = `grand total(s|e|es|t|en)?|gesamt(summe|betrag)`
+	totalWords    = subtotalWords + `|` + grandWords + `|total(s|e|es|t|en)?|totaal|totaux|sum|summe|summa|suma|` +
+		`somme|somma|soma|gesamt|insgesamt|ergebnis|razem|итого|всего|合计|合計|总计|總計|総計|합계|총계|Σ|` +
 		`yhteensä|i alt|celkem|spolu|összesen|toplam|ukupno|skupaj|σύνολο|разом|усього|общо|jumlah|tổng cộng|المجموع|รวม`
 )
 
 var (
-	totalLabel   = regexp.MustCompile(`(?i)^((` + totalWords + `) ?:?$|(` + subtotalWords + `)\PL)`)
-	subtotalWord = regexp.MustCompile(`(?i)^(` + subtotalWords + `)`)
-	leadingTotal = regexp.MustCompile(`^(` + strings.ToLower(strings.ReplaceAll(totalWords, "-", " ")) + `)($|\PL)`)
+	bareLabel    = regexp.MustCompile(`(?i)^(` + totalWords + `) ?:?$`)
+	leadingTotal = regexp.MustCompile(`^(` + strings.ToLower(totalWords) + `)($|\PL)`)
+	// A payment's memo may well end as "invoice 7 grand total" does, but hardly with a subtotal.
+	subtotalLabel = regexp.MustCompile(`^(` + subtotalWords + `|` + grandWords + `)($|\PL)| (` + subtotalWords + `)$`)
 )
-
-// isLabel also knows the label that a spreadsheet gives the subtotal of a group, such as Sales Total.
-func isLabel(text string) bool {
-	return strings.HasSuffix(text, " Total") || strings.HasSuffix(text, " Subtotal") || totalLabel.MatchString(text)
-}
 
 // wordsOf drops the case and the punctuation of a text, and leaves one space between its words.
 func wordsOf(text string) string {
@@ -52,8 +49,7 @@ func subjectOf(words string) (subject string, mentionsTotal bool) {
 type summand struct {
 	line  int
 	parts []part
-	// named is set if the row has an id, and does not say outright that it is a subtotal or a grand total.
-	named bool
+	hasID bool
 }
 
 // part is one cell of a summand.
@@ -62,6 +58,8 @@ type part struct {
 	// number is zero unless it is a whole number in a column that is sent.
 	number                         int64
 	isText, isLabel, mentionsTotal bool
+	// saysSubtotal is set if it says outright that its row is a subtotal or a grand total.
+	saysSubtotal bool
 }
 
 // summandOf takes a row that has a cell for each column.
@@ -75,17 +73,21 @@ func summandOf(row record, columns []column) summand {
 		switch number, err := strconv.ParseInt(p.text, 10, 64); {
 		case p.text == "":
 		case err != nil || c.own == "id":
-			p.isText, p.isLabel = true, p.mentionsTotal && isLabel(p.text)
-			s.named = s.named || c.own == "id" && !p.isLabel
+			p.isText, p.saysSubtotal = true, p.mentionsTotal && subtotalLabel.MatchString(p.words)
+			// A spreadsheet labels the subtotal of a group as in Sales Total.
+			p.isLabel = p.saysSubtotal || p.mentionsTotal && (strings.HasSuffix(p.text, " Total") || bareLabel.MatchString(p.text))
+			s.hasID = s.hasID || c.own == "id" && !p.isLabel
 		case c.kind != kindSkip:
 			p.number = number
 		}
 	}
-	s.named = s.named && !slices.ContainsFunc(s.parts, part.saysSubtotal)
 	return s
 }
 
-func (p part) saysSubtotal() bool { return p.isLabel && subtotalWord.MatchString(p.text) }
+// named reports whether the row has an id, and does not say outright that it is a subtotal or a grand total.
+func (s summand) named() bool {
+	return s.hasID && !slices.ContainsFunc(s.parts, func(p part) bool { return p.saysSubtotal })
+}
 
 func (s summand) mentionsTotal() bool {
 	return slices.ContainsFunc(s.parts, func(p part) bool { return p.mentionsTotal })
@@ -118,6 +120,25 @@ func labelBySubject(rows []summand) {
 	}
 }
 
+var digits = regexp.MustCompile(`\d+`)
+
+// phrase is the same for "total of invoice 7" and "total of invoice 8".
+func (p part) phrase() string { return digits.ReplaceAllString(p.words, "0") }
+
+// forgetCommonWords drops the words of a column that has one phrase for a total in every row, such as the memo "Invoice Total".
+func forgetCommonWords(rows []summand, width int) {
+	for i := range width {
+		differs := func(s summand) bool {
+			return !s.parts[i].mentionsTotal || s.parts[i].phrase() != rows[0].parts[i].phrase()
+		}
+		if !slices.ContainsFunc(rows, differs) {
+			for _, s := range rows {
+				s.parts[i] = part{text: s.parts[i].text, isText: true}
+			}
+		}
+	}
+}
+
 // tally sums up some rows, by column.
 type tally struct {
 	rows, texts int
@@ -130,6 +151,14 @@ type columnTally struct {
 }
 
 func newTally(width int) tally { return tally{columns: make([]columnTally, width)} }
+
+func tallyOf(rows []summand, width int) tally {
+	t := newTally(width)
+	for _, s := range rows {
+		t.add(s, 1)
+	}
+	return t
+}
 
 // add counts a row in, or with a sign of -1 out again.
 func (t *tally) add(s summand, sign int) {
@@ -151,16 +180,14 @@ func (t *tally) add(s summand, sign int) {
 
 // findTotals returns the lines of the rows that may be totals.
 func findTotals(rows []summand, width int) (lines []int) {
+	forgetCommonWords(rows, width)
 	labelBySubject(rows)
 	// run has the rows since the last total.
-	others, run := newTally(width), newTally(width)
-	for _, s := range rows {
-		others.add(s, 1)
-	}
+	others, run := tallyOf(rows, width), newTally(width)
 	sums := findWordedSums(rows, width)
 	for n, s := range rows {
 		others.add(s, -1)
-		isMarked := !s.named && (s.hasLabel(others) || s.isMarkedSum(run))
+		isMarked := !s.named() && (s.hasLabel(others) || s.isMarkedSum(run))
 		if isMarked || sums[n] || s.isMarkedSum(others) || s.isBareSum(others, rows) {
 			lines, run = append(lines, s.line), newTally(width)
 		} else {
@@ -195,7 +222,7 @@ func (s summand) isMarkedSum(others tally) bool {
 	switch {
 	case !isSum:
 		return false
-	case s.named || others.rows == 1:
+	case s.named() || others.rows == 1:
 		return others.rows > 1 && slices.ContainsFunc(s.parts, func(p part) bool { return p.isLabel })
 	}
 	return lacks || s.mentionsTotal()
@@ -206,7 +233,7 @@ func (s summand) isMarkedSum(others tally) bool {
 func (s summand) isBareSum(others tally, rows []summand) bool {
 	for i, p := range s.parts {
 		if c := others.columns[i]; p.number != 0 && p.number == c.sum && c.numbers >= 2 {
-			if isUnlikely(c.numbers > 2, !isRound(p.number, rows, i), s.named) {
+			if isUnlikely(c.numbers > 2, !isRound(p.number, rows, i), s.named()) {
 				return true
 			}
 		}

@@ -121,6 +121,31 @@ func TestASubtotalNeedNotNameItsRows(t *testing.T) {
 	}
 }
 
+func TestPaymentsWithWordsForATotalHideNoSubtotal(t *testing.T) {
+	for name, edit := range map[string]func(*sheet){
+		"memos": func(s *sheet) {
+			for n := range s.rows {
+				s.rows[n].memo = "Invoice Total"
+			}
+		},
+		"payees": func(s *sheet) {
+			s.any().payee, s.any().payee, s.any().payee = "Total Energies", "Total Energies", "Suma Rao"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if count := refusals(t, func(s *sheet) {
+				for n, region := range slices.Concat(regions, regions) {
+					s.rows = append(s.rows, sheetRow{fmt.Sprint("other", n), region, "part", 1, s.any().amount})
+				}
+				edit(s)
+				s.subtotals(func(string) string { return "Total payable" }, s.IntN(2) == 0)
+			}); count != sheetsOfAKind {
+				t.Errorf("%d files have their totals paid", sheetsOfAKind-count)
+			}
+		})
+	}
+}
+
 // Some are refused all the same, since a payment to Suma that is the sum of its neighbours reads just as a total does.
 func TestHonestFilesWithWordsForATotalAreSeldomRefused(t *testing.T) {
 	memos := func(memo func(n int) string) func(*sheet) {
@@ -156,6 +181,15 @@ func TestHonestFilesWithWordsForATotalAreSeldomRefused(t *testing.T) {
 func TestATotalWithAnIDThatNoLongerAddsUp(t *testing.T) {
 	var verdict error
 	if got, err := read("id,payee,amount\na,ann,4117\nb,ben,733\nc,Total,4941", defaults); err == nil {
+		verdict = fmt.Errorf("the total is sent: %q", got)
+	}
+	knownbug.Expect(t, verdict, "the total is sent")
+}
+
+func TestATotalAmongManyPayeesWithSuchAWord(t *testing.T) {
+	var verdict error
+	if got, err := read("id,payee,amount\na,ann,4117\nb,ben,733\nc,Total payable,4850\n"+
+		"d,Total Energies,9\ne,Total Wine,17\nf,Total Gym,61\ng,Suma Rao,38", defaults); err == nil {
 		verdict = fmt.Errorf("the total is sent: %q", got)
 	}
 	knownbug.Expect(t, verdict, "the total is sent")
