@@ -153,7 +153,7 @@ func (r *Replica) isNews(s statement) bool {
 		return s.slot >= r.slot() && s.since <= r.provedNotarized() && !r.isPending(s)
 	default:
 		_, known := r.log.Final(r.at(s.height))
-		return s.slot > r.finalized.slot || s.height > r.tip && !known
+		return (s.slot > r.finalized.slot || s.height > r.tip && !known) && !r.isPending(s)
 	}
 }
 

@@ -11,10 +11,13 @@ import (
 // and a ledger that built on that block could never execute it. A replica therefore adopts a notarization only when it
 // holds the block, and each of its ancestors that is not yet final. Until then the notarization is pending: the replica
 // asks for the blocks, and is still free to skip the slot. A skip that starts from a pending notarization waits with it.
+//
+// A finalization is adopted at once, and its blocks are fetched afterwards, so for a moment the log has a gap. A leaver may
+// stop for good in that moment, and no backup of its data could then be restored. So its finalizations are pending too.
 
 // admit takes a certificate that has been checked, and is news.
 func (r *Replica) admit(c certificate) {
-	if c.kind == finalize {
+	if c.kind == finalize && !r.hasLeft() {
 		r.adopt(c)
 	} else {
 		r.expect(c.slot)
@@ -29,8 +32,8 @@ func (r *Replica) admit(c certificate) {
 func (r *Replica) adoptPending() {
 	for i := 0; i < len(r.pending); {
 		c := r.pending[i]
-		overtaken := c.slot <= r.notarized.slot || c.kind == skip && c.slot < r.slot()
-		if !overtaken && (c.kind == skip && c.since > r.notarized.slot || c.kind == notarize && !r.holds(c)) {
+		overtaken := c.kind != finalize && c.slot <= r.notarized.slot || c.kind == skip && c.slot < r.slot()
+		if !overtaken && (c.kind == skip && c.since > r.notarized.slot || c.kind != skip && !r.holds(c)) {
 			i++
 			continue
 		}
@@ -40,6 +43,8 @@ func (r *Replica) adoptPending() {
 		}
 	}
 }
+
+func (r *Replica) hasLeft() bool { return r.hadSeat && r.seat == guest }
 
 func (r *Replica) isPending(s statement) bool {
 	return slices.ContainsFunc(r.pending, func(c certificate) bool { return c.statement == s })

@@ -89,6 +89,8 @@ type Replica struct {
 	// announced is what everyone was last told of this replica.
 	announced standing
 	caughtUp  bool
+	// hadSeat says that it has had a seat in some epoch since it started.
+	hadSeat bool
 	epoch
 }
 
@@ -167,6 +169,7 @@ func (r *Replica) enter(set *wire.ValidatorSet) {
 		r.preference = preference{movedAt: r.now}
 	}
 	r.seat = r.seatOf(r.config.Self)
+	r.hadSeat = r.hadSeat || r.seat != guest
 	r.handed, r.tip = r.delivered, r.delivered
 	r.recall(r.log.Pledge())
 	if r.finalized.slot > r.notarized.slot {
