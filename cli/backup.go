@@ -25,9 +25,9 @@ func (app App) backupCommand() *cobra.Command {
 		Long: `Write a validator's data to a file, and say up to which block it goes. The folder is not changed.
 
 A running validator gives its last checkpoint, which is a few seconds old, and the history up to there. If it is not keeping
-up, or any of that history is missing or damaged, the command fails and leaves FILE as it was. A stopped validator's data is
-copied as it is, with the blocks after the checkpoint, so its backup has everything that it has signed. Check every backup with
-verify-backup.
+up, cannot reach another ledger, or has any of that history missing or damaged, the command fails and leaves FILE as it was. A
+stopped validator's data is copied as it is, with the blocks after the checkpoint, so its backup has everything that it has
+signed. Check every backup with verify-backup.
 
 The file holds all of the ledger's business, and none of the validator's keys.`,
 		Example: app.examples("validator backup /srv/calltree/cash /backups/cash.tar.gz"),

@@ -3,6 +3,7 @@ package validator
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
@@ -38,12 +39,14 @@ const (
 	backupRunBytes = 4 << 20
 	// staleAfter is how long a validator may have gone without a new block, and still give a backup.
 	staleAfter = time.Minute
-	// acknowledgedWithin is how long a backup allows for a batch that a peer has just sealed to arrive and be acknowledged. Nothing
-	// here shows that one is on its way. A peer that has yet to measure a round trip waits as long before it suspects this ledger.
-	acknowledgedWithin = (limits.SuspectAfterMs + 2*limits.UnknownRoundTrip) * time.Millisecond
+	// expelledHeardWithin is how long a backup allows for the last batch of an expelled ledger, which it cannot rely on to answer.
+	expelledHeardWithin = (limits.SuspectAfterMs + 2*limits.UnknownRoundTrip) * time.Millisecond
 	// savedPoll is how often a backup looks for what it awaits.
 	savedPoll = 50 * time.Millisecond
 )
+
+var errNotKeepingUp = errors.New("it is not keeping up with its ledger, so this backup could be older than your last: " +
+	"try again once it is ready, or stop it if you need its data as it is")
 
 // serveBackups does not stop the validator if it cannot begin, as on a full disk.
 func (n *node) serveBackups(ctx context.Context) error {
@@ -72,24 +75,33 @@ func (n *node) serveBackups(ctx context.Context) error {
 	}))
 }
 
-// awaitChanges reports whether a checkpoint came to hold every proposal, handover and batch that the ledger has certified so far.
-// Others have seen those blocks, so even a ledger that takes no calls could not come back from an earlier one. The count that it
-// waits for is fixed before the checkpoint comes, so calls that keep coming do not prolong the wait.
-func (r *replica) awaitChanges(ctx context.Context) bool {
+// awaitChanges waits until a checkpoint holds every proposal, handover and batch that the ledger has certified so far, and the
+// acknowledgement of every batch that its peers have. Others see those blocks, so even a ledger that takes no calls could not
+// come back from an earlier one. Each count that it waits for is fixed beforehand, so new calls do not prolong the wait.
+func (r *replica) awaitChanges(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, staleAfter)
 	defer cancel()
-	if len(r.driver.View().Peers) > 0 {
-		select {
-		case <-ctx.Done():
-			return false
-		case <-time.After(acknowledgedWithin):
+	for _, peer := range r.driver.View().Peers {
+		if peer.Expelled {
+			until := time.Now().Add(expelledHeardWithin)
+			r.poll(ctx, func() bool { return time.Now().After(until) })
+			break
 		}
 	}
-	if !r.poll(ctx, r.driver.CallRoll()) {
-		return false
+	level, unread := r.driver.CallRoll()
+	if !r.poll(ctx, level) {
+		return errNotKeepingUp
+	}
+	var peers []string
+	if !r.poll(ctx, func() bool { peers = unread(); return len(peers) == 0 }) {
+		return fmt.Errorf("it cannot make sure that it has every batch from %s, and a backup that lacks one could not be restored: "+
+			"try again once `calltree health` passes, or stop it if you need its data as it is", strings.Join(peers, ", "))
 	}
 	changes := r.driver.View().Changes()
-	return r.poll(ctx, func() bool { return r.savedChanges.Load() >= changes })
+	if !r.poll(ctx, func() bool { return r.savedChanges.Load() >= changes }) {
+		return errNotKeepingUp
+	}
+	return nil
 }
 
 func (r *replica) poll(ctx context.Context, holds func() bool) bool {
@@ -107,8 +119,10 @@ func (r *replica) poll(ctx context.Context, holds func() bool) bool {
 
 func (n *node) sendBackup(ctx context.Context, w http.ResponseWriter, historyFrom uint64) {
 	// This is asked before the state is read, since a validator that is catching up passes many checkpoints in a moment.
-	r := n.current.Load()
-	caughtUp := r != nil && r.driver.KeptUpWithin(staleAfter) && r.awaitChanges(ctx)
+	r, stale := n.current.Load(), errNotKeepingUp
+	if r != nil && r.driver.KeptUpWithin(staleAfter) {
+		stale = r.awaitChanges(ctx)
+	}
 	// A checkpoint is of a certified block, so it does not matter whether the last one is final.
 	source, state, release, err := readState(n.peek, (*store.Store).Snapshot)
 	if err != nil {
@@ -127,11 +141,10 @@ func (n *node) sendBackup(ctx context.Context, w http.ResponseWriter, historyFro
 		err = fmt.Errorf("its history below block %d is missing or damaged, and it has yet to copy that from the others: "+
 			"try again later, or accept a backup without that with --history-from %[1]d", holding.From)
 	}
-	if err == nil && (!caughtUp || source != r) {
-		err = errors.New("it is not keeping up with its ledger, so this backup could be older than your last: " +
-			"try again once it is ready, or stop it if you need its data as it is")
+	if source != r {
+		stale = errNotKeepingUp
 	}
-	if err != nil {
+	if err = cmp.Or(err, stale); err != nil {
 		n.Log.Warn("a backup has failed", "error", err)
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return

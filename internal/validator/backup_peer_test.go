@@ -3,12 +3,15 @@ package validator_test
 import (
 	"crypto"
 	"fmt"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -41,10 +44,35 @@ func (c *cluster) foundWithPeer() []*seated {
 	return seats
 }
 
+// unrelaying loses all that is sent to other ledgers before some time.
+type unrelaying struct {
+	mesh.Sender
+	until *atomic.Int64
+}
+
+func (u unrelaying) Send(to mesh.Key, channel mesh.Channel, message []byte) {
+	if channel != mesh.Relay || time.Now().UnixMilli() >= u.until.Load() {
+		u.Sender.Send(to, channel, message)
+	}
+}
+
 func TestALedgerComesBackFromALiveBackupThatFollowsAPeersProposal(t *testing.T) {
 	t.Parallel()
+	restoreAfterAPeersProposal(t, 0)
+}
+
+func TestALiveBackupWaitsForAPeersBatchThatIsSlowToArrive(t *testing.T) {
+	t.Parallel()
+	restoreAfterAPeersProposal(t, 8*time.Second)
+}
+
+func restoreAfterAPeersProposal(t *testing.T, delay time.Duration) {
 	c := newCluster(t, "simplex")
 	up, peers := c.seats[:limits.Quorum], c.foundWithPeer()[:limits.Quorum]
+	var silentUntil atomic.Int64
+	for _, v := range up {
+		v.WrapNetwork = func(s mesh.Sender) mesh.Sender { return unrelaying{s, &silentUntil} }
+	}
 	c.start(up...)
 	c.start(peers...)
 	c.ready(up...)
@@ -58,6 +86,7 @@ func TestALedgerComesBackFromALiveBackupThatFollowsAPeersProposal(t *testing.T) 
 		Version: limits.Version, Consortium: up[0].Genesis.ID, Ledger: "main", Change: &wire.Proposal_Peer{Peer: third},
 	}, keys...)
 	c.must(err)
+	silentUntil.Store(time.Now().Add(delay).UnixMilli())
 	c.enact(decree)
 	_, backup := c.backUp(peers[0])
 

@@ -62,9 +62,9 @@ type Config struct {
 	Followed func(ledger string, epoch uint64) *wire.Certificate
 	// RoundTrip returns the least recent round trip to a validator, or zero.
 	RoundTrip func(mesh.Key) time.Duration
-	// Unregistered reports whether a validator of another ledger has lately said that its ledger never registered this one.
-	// It may be nil.
-	Unregistered func(ledger string, validator mesh.Key) bool
+	// Unregistered reports whether a validator of another ledger has lately said that its ledger never registered this one,
+	// and was asked no earlier than some time. It may be nil.
+	Unregistered func(ledger string, validator mesh.Key, since time.Time) bool
 	// Clock is the time that this validator reports. Waits are measured by the time that the inputs carry.
 	Clock func() time.Time
 	// Budget is charged for the work that peers' messages cause. If it is nil, the machine keeps accounts of its own.

@@ -146,7 +146,7 @@ func (m *Machine) confirmRestore() {
 		unheard, destination := 0, m.Validators(p.name)
 		for n := range limits.Seats {
 			s := p.out.seat(destination, n)
-			if !s.confirms && (m.Unregistered == nil || !m.Unregistered(p.name, s.key)) {
+			if !s.confirms && (m.Unregistered == nil || !m.Unregistered(p.name, s.key, time.Time{})) {
 				unheard++
 				m.offer(p, n)
 			}

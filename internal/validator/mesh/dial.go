@@ -131,8 +131,8 @@ func (l *link) connectWithin() time.Duration {
 func (m *Mesh) dial(ctx context.Context, l *link, connectWithin time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
-	known := l.lastToken()
-	giveUpAt := time.Now().Add(connectWithin)
+	known, began := l.lastToken(), time.Now()
+	giveUpAt := began.Add(connectWithin)
 	connecting, connected := context.WithDeadline(ctx, giveUpAt)
 	defer connected()
 	raw, err := m.reach(connecting, l.entry)
@@ -148,7 +148,7 @@ func (m *Mesh) dial(ctx context.Context, l *link, connectWithin time.Duration) e
 		err = m.introduce(c, l.Ledger)
 	}
 	if errors.Is(err, errUnregistered) {
-		l.noteUnregistered()
+		l.noteUnregistered(began)
 	}
 	var chosen token
 	if err == nil && !m.chooses(l) {

@@ -41,13 +41,16 @@ func TestOnlyAValidatorThatHasCaughtUpSaysThatALedgerIsUnregistered(t *testing.T
 			a.Send(b.self, Relay, []byte("offer"))
 			time.Sleep(time.Second)
 			expect(t, b)
-			return a.Unregistered("cash", b.self)
+			return a.Unregistered("cash", b.self, time.Time{})
 		}
 		if ask() {
 			t.Error("it has believed a validator that may yet replay the registration")
 		}
 		if founder.current.Store(true); !ask() {
 			t.Error("it has not heard that it is unregistered")
+		}
+		if a.Unregistered("cash", b.self, time.Now().Add(time.Nanosecond)) {
+			t.Error("it has taken an earlier answer for a later one")
 		}
 		if heard := a.Sound("cash", 6, time.Now().Add(-5*time.Second)); time.Since(heard) > 5*time.Second {
 			t.Error("a ledger that answers counts as silent")
@@ -56,7 +59,7 @@ func TestOnlyAValidatorThatHasCaughtUpSaysThatALedgerIsUnregistered(t *testing.T
 			t.Error("it has not learnt whom else to ask")
 		}
 		b.Update(cash.seat(3, 6, later.set(0)).Roster)
-		if time.Sleep(5 * time.Second); a.Unregistered("cash", b.self) {
+		if time.Sleep(5 * time.Second); a.Unregistered("cash", b.self, time.Time{}) {
 			t.Error("it still counts as unregistered")
 		}
 	})

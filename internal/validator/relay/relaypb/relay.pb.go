@@ -30,6 +30,7 @@ type Message struct {
 	//
 	//	*Message_Delivery
 	//	*Message_Position
+	//	*Message_Roll
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// Only on a delivery that is passed on: the ledger that it is from.
 	Source string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
@@ -96,6 +97,15 @@ func (x *Message) GetPosition() *Position {
 	return nil
 }
 
+func (x *Message) GetRoll() *Roll {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Roll); ok {
+			return x.Roll
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetSource() string {
 	if x != nil {
 		return x.Source
@@ -130,9 +140,77 @@ type Message_Position struct {
 	Position *Position `protobuf:"bytes,2,opt,name=position,proto3,oneof"`
 }
 
+type Message_Roll struct {
+	Roll *Roll `protobuf:"bytes,6,opt,name=roll,proto3,oneof"`
+}
+
 func (*Message_Delivery) isMessage_Body() {}
 
 func (*Message_Position) isMessage_Body() {}
+
+func (*Message_Roll) isMessage_Body() {}
+
+// Roll asks, or says, how many batches a ledger has sealed for another. A backup of that other ledger waits for them.
+type Roll struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random number that asks. The answer repeats it.
+	Call          uint64 `protobuf:"fixed64,1,opt,name=call,proto3" json:"call,omitempty"`
+	Answer        uint64 `protobuf:"fixed64,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	Sent          uint64 `protobuf:"varint,3,opt,name=sent,proto3" json:"sent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roll) Reset() {
+	*x = Roll{}
+	mi := &file_calltree_relay_v1_relay_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roll) ProtoMessage() {}
+
+func (x *Roll) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_relay_v1_relay_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roll.ProtoReflect.Descriptor instead.
+func (*Roll) Descriptor() ([]byte, []int) {
+	return file_calltree_relay_v1_relay_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Roll) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+func (x *Roll) GetAnswer() uint64 {
+	if x != nil {
+		return x.Answer
+	}
+	return 0
+}
+
+func (x *Roll) GetSent() uint64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
 
 type Share struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -144,7 +222,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_calltree_relay_v1_relay_proto_msgTypes[1]
+	mi := &file_calltree_relay_v1_relay_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -156,7 +234,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_relay_v1_relay_proto_msgTypes[1]
+	mi := &file_calltree_relay_v1_relay_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -169,7 +247,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_calltree_relay_v1_relay_proto_rawDescGZIP(), []int{1}
+	return file_calltree_relay_v1_relay_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Share) GetDigest() []byte {
@@ -197,7 +275,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_calltree_relay_v1_relay_proto_msgTypes[2]
+	mi := &file_calltree_relay_v1_relay_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +287,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_relay_v1_relay_proto_msgTypes[2]
+	mi := &file_calltree_relay_v1_relay_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +300,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_calltree_relay_v1_relay_proto_rawDescGZIP(), []int{2}
+	return file_calltree_relay_v1_relay_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Progress) GetSequence() uint64 {
@@ -264,7 +342,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_calltree_relay_v1_relay_proto_msgTypes[3]
+	mi := &file_calltree_relay_v1_relay_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +354,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_relay_v1_relay_proto_msgTypes[3]
+	mi := &file_calltree_relay_v1_relay_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +367,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_calltree_relay_v1_relay_proto_rawDescGZIP(), []int{3}
+	return file_calltree_relay_v1_relay_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Position) GetReceived() *Progress {
@@ -352,14 +430,19 @@ var File_calltree_relay_v1_relay_proto protoreflect.FileDescriptor
 
 const file_calltree_relay_v1_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1dcalltree/relay/v1/relay.proto\x12\x11calltree.relay.v1\x1a\x17calltree/v1/block.proto\"\xe3\x01\n" +
+	"\x1dcalltree/relay/v1/relay.proto\x12\x11calltree.relay.v1\x1a\x17calltree/v1/block.proto\"\x92\x02\n" +
 	"\aMessage\x123\n" +
 	"\bdelivery\x18\x01 \x01(\v2\x15.calltree.v1.DeliveryH\x00R\bdelivery\x129\n" +
-	"\bposition\x18\x02 \x01(\v2\x1b.calltree.relay.v1.PositionH\x00R\bposition\x12\x16\n" +
+	"\bposition\x18\x02 \x01(\v2\x1b.calltree.relay.v1.PositionH\x00R\bposition\x12-\n" +
+	"\x04roll\x18\x06 \x01(\v2\x17.calltree.relay.v1.RollH\x00R\x04roll\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\tR\x06source\x12\x18\n" +
 	"\apatient\x18\x04 \x01(\bR\apatient\x12.\n" +
 	"\x05share\x18\x05 \x01(\v2\x18.calltree.relay.v1.ShareR\x05shareB\x06\n" +
-	"\x04body\"=\n" +
+	"\x04body\"F\n" +
+	"\x04Roll\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x16\n" +
+	"\x06answer\x18\x02 \x01(\x06R\x06answer\x12\x12\n" +
+	"\x04sent\x18\x03 \x01(\x04R\x04sent\"=\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"<\n" +
@@ -390,28 +473,30 @@ func file_calltree_relay_v1_relay_proto_rawDescGZIP() []byte {
 	return file_calltree_relay_v1_relay_proto_rawDescData
 }
 
-var file_calltree_relay_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_calltree_relay_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_calltree_relay_v1_relay_proto_goTypes = []any{
 	(*Message)(nil),          // 0: calltree.relay.v1.Message
-	(*Share)(nil),            // 1: calltree.relay.v1.Share
-	(*Progress)(nil),         // 2: calltree.relay.v1.Progress
-	(*Position)(nil),         // 3: calltree.relay.v1.Position
-	(*wire.Delivery)(nil),    // 4: calltree.v1.Delivery
-	(*wire.Certificate)(nil), // 5: calltree.v1.Certificate
+	(*Roll)(nil),             // 1: calltree.relay.v1.Roll
+	(*Share)(nil),            // 2: calltree.relay.v1.Share
+	(*Progress)(nil),         // 3: calltree.relay.v1.Progress
+	(*Position)(nil),         // 4: calltree.relay.v1.Position
+	(*wire.Delivery)(nil),    // 5: calltree.v1.Delivery
+	(*wire.Certificate)(nil), // 6: calltree.v1.Certificate
 }
 var file_calltree_relay_v1_relay_proto_depIdxs = []int32{
-	4, // 0: calltree.relay.v1.Message.delivery:type_name -> calltree.v1.Delivery
-	3, // 1: calltree.relay.v1.Message.position:type_name -> calltree.relay.v1.Position
-	1, // 2: calltree.relay.v1.Message.share:type_name -> calltree.relay.v1.Share
-	2, // 3: calltree.relay.v1.Position.received:type_name -> calltree.relay.v1.Progress
-	5, // 4: calltree.relay.v1.Position.latest:type_name -> calltree.v1.Certificate
-	2, // 5: calltree.relay.v1.Position.offer:type_name -> calltree.relay.v1.Progress
-	5, // 6: calltree.relay.v1.Position.handover:type_name -> calltree.v1.Certificate
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 0: calltree.relay.v1.Message.delivery:type_name -> calltree.v1.Delivery
+	4, // 1: calltree.relay.v1.Message.position:type_name -> calltree.relay.v1.Position
+	1, // 2: calltree.relay.v1.Message.roll:type_name -> calltree.relay.v1.Roll
+	2, // 3: calltree.relay.v1.Message.share:type_name -> calltree.relay.v1.Share
+	3, // 4: calltree.relay.v1.Position.received:type_name -> calltree.relay.v1.Progress
+	6, // 5: calltree.relay.v1.Position.latest:type_name -> calltree.v1.Certificate
+	3, // 6: calltree.relay.v1.Position.offer:type_name -> calltree.relay.v1.Progress
+	6, // 7: calltree.relay.v1.Position.handover:type_name -> calltree.v1.Certificate
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_calltree_relay_v1_relay_proto_init() }
@@ -422,15 +507,16 @@ func file_calltree_relay_v1_relay_proto_init() {
 	file_calltree_relay_v1_relay_proto_msgTypes[0].OneofWrappers = []any{
 		(*Message_Delivery)(nil),
 		(*Message_Position)(nil),
+		(*Message_Roll)(nil),
 	}
-	file_calltree_relay_v1_relay_proto_msgTypes[3].OneofWrappers = []any{}
+	file_calltree_relay_v1_relay_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_relay_v1_relay_proto_rawDesc), len(file_calltree_relay_v1_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
