@@ -50,11 +50,14 @@ func TestOperating(t *testing.T) {
 	}
 	var pool ports.Pool
 	defer pool.Release()
-	root, variables := t.TempDir(), map[string]string{}
+	root, variables, nightly := t.TempDir(), map[string]string{}, ""
 	script := `go build -o "$SHARED/bin/" ../cmd/calltree; PATH=$SHARED/bin:$PATH` + machines
 	for _, block := range codeBlock.FindAllStringSubmatch(string(page), -1) {
 		if block[1] != "sh" {
 			continue
+		}
+		if strings.Contains(block[2], "nightly.tar.gz") {
+			nightly = block[2]
 		}
 		for _, party := range parties(block[2]) {
 			if variables[party] == "" {
@@ -73,6 +76,11 @@ func TestOperating(t *testing.T) {
 
 	// A leaver erases its keys only once it has seen the handover on three seats' disks, which no command waits for.
 	script += `for _ in $(seq 600); do [[ -e $TMPDIR/inst07/cash/node.key ]] || break; sleep 0.1; done`
+	// A stopped validator may be half rebuilt, so the nightly job must keep its last backup.
+	script += fmt.Sprintf(`
+export %s XDG_CONFIG_HOME=; cd; cp nightly.tar.gz kept.tar.gz; systemctl stop calltree@cash
+(%s) || true
+cmp nightly.tar.gz kept.tar.gz`, variables["inst03"], nightly)
 
 	shell := exec.CommandContext(t.Context(), "bash", "-e", "-c", script)
 	shell.Env = append(os.Environ(), "TMPDIR="+root, "SHARED="+t.TempDir())

@@ -12,3 +12,9 @@ block 6. A ledger that was restored from it lacked a confirmed sale.
 **Test.** `TestAValidatorOnANewDiskGivesNoBackupUntilItHasCaughtUp`.
 
 **Cost and limits.** A validator whose ledger has had no quorum for a minute must be stopped to be backed up. A stopped validator's folder is still copied however old it is.
+
+## When the validator had stopped
+
+A model that tested backups noted that the job still accepted a validator that had stopped half way through a rebuild. That folder must be copied, since it may be
+all that is left, and it is sound. So the manual's job now goes on only if `backup --json` says that the validator was running. `TestOperating` runs the job again on a
+stopped validator, and failed before the change because the last backup was replaced.
