@@ -12,29 +12,41 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/segmentio/encoding/json"
+
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // A type that the quicker library gets wrong is walked here, by the fields that the reader will look for. That library writes
 // only its leaves. Another library would read more or less of a tag or a type than the reader does, and lose fields.
 
-// deepestWrite stops a value that holds itself.
-const deepestWrite = 1000
+// isEndless stops a value that holds itself, and none that could be stored. Such a value either soon outgrows any record, or is a
+// ring of pointers, which goes deeper without writing anything.
+func isEndless(depth, written int) bool {
+	const usualDepth, levelsPerByte = 1000, 4
+	return depth > usualDepth && (written > limits.ValueBytes || depth > usualDepth+levelsPerByte*written)
+}
 
 var errUnwritable = errors.New("the value cannot be written")
 
 func encodeDelicate(pointer any) ([]byte, error) {
 	written, err := appendValue(nil, reflect.ValueOf(pointer), 0)
 	// A type's own method may have named a field twice, and that could never be read.
-	if err == nil && !jsontext.Value(written).IsValid(jsontext.AllowInvalidUTF8(true)) {
+	if err == nil && !jsontext.Value(written).IsValid(jsontext.AllowInvalidUTF8(true)) && !isReadable(written) {
 		err = errUnwritable
 	}
 	return written, err
 }
 
+// isReadable is slower than the library's check, which however refuses whatever is nested more than 10,000 deep.
+func isReadable(text []byte) bool {
+	_, err := readAs[any](&reader{tokens: tokens{text: text}, from: fromStore}, layoutOf(reflect.TypeFor[any]()))
+	return err == nil
+}
+
 func appendValue(to []byte, v reflect.Value, depth int) ([]byte, error) {
 	kind := v.Kind()
 	switch {
-	case depth > deepestWrite:
+	case isEndless(depth, len(to)):
 		return nil, errUnwritable
 	case (kind == reflect.Pointer || kind == reflect.Interface) && v.IsNil():
 		return append(to, "null"...), nil

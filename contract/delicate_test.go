@@ -4,8 +4,12 @@ import (
 	"encoding/json"
 	"math/big"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 type Lien struct {
@@ -73,4 +77,52 @@ func TestWhatWasWrittenRightKeepsItsBytes(t *testing.T) {
 	if writtenAndRead(now, written); string(now.record) != string(before.record) {
 		t.Errorf("format 3 wrote\n%s, and format 4\n%s", before.record, now.record)
 	}
+}
+
+func TestARecordOfAnyDepthThatFitsIsPutAgain(t *testing.T) {
+	for _, depth := range []int{600, limits.ValueBytes / 2} {
+		text := strings.Repeat("[", depth) + strings.Repeat("]", depth)
+		wantPutAgain[any](t, text)
+		wantPutAgain[json.RawMessage](t, text)
+	}
+	type link struct{ Next any }
+	wantPutAgain[link](t, strings.Repeat(`{"Next":`, 7000)+"null"+strings.Repeat("}", 7000))
+}
+
+func wantPutAgain[T any](t *testing.T, text string) {
+	t.Helper()
+	old := format3Host{&oneRecordHost{record: []byte(text)}}
+	for _, host := range []contract.Host{old, old.oneRecordHost} {
+		method(func(ctx contract.Context) none {
+			record, _ := contract.Records[T]("").Get(ctx, "k")
+			contract.Records[T]("").Put(ctx, "k", record)
+			return none{}
+		}).Run(host, []byte("{}"))
+		if string(old.record) != text {
+			t.Errorf("a record of %d bytes was put again as one of %d", len(text), len(old.record))
+		}
+	}
+}
+
+func TestAValueThatHoldsItselfIsSoonGivenUp(t *testing.T) {
+	var bare any
+	bare = &bare
+	written := 0
+	wide := []any{counted{&written}, nil}
+	wide[1] = wide
+	for _, value := range []any{&bare, wide} {
+		if failure := failureOf(false, waysOut([]any{value})["put"]); !strings.Contains(failure, "cannot be written") {
+			t.Errorf("got %q", failure)
+		}
+	}
+	if written > 1000 {
+		t.Errorf("a large element was written %d times", written)
+	}
+}
+
+type counted struct{ times *int }
+
+func (c counted) MarshalText() ([]byte, error) {
+	*c.times++
+	return []byte(strings.Repeat("x", 1000)), nil
 }

@@ -6,6 +6,7 @@ import (
 	standard "encoding/json"
 	"fmt"
 	"reflect"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -39,7 +40,7 @@ func encodeExactly[T any](ctx Context, value T) []byte {
 
 // requireExact is a function of its own so that only a value which is searched moves to the heap.
 func requireExact[T any](ctx Context, value T, encoded []byte) {
-	if !fault.BeforeFormat4(ctx.host) && (!utf8.Valid(encoded) || !isExact(reflect.ValueOf(&value))) {
+	if !fault.BeforeFormat4(ctx.host) && (!utf8.Valid(encoded) || !isExact(reflect.ValueOf(&value), encoded)) {
 		ctx.fail(Failed, reason.Inexact, fmt.Sprintf("%T", value))
 	}
 }
@@ -57,36 +58,36 @@ func readable[T any](ctx Context, key string, record T) []byte {
 	return encoded
 }
 
-// isExact reports whether a value was written unchanged. It has been written, so it does not hold itself. The answer is no more
-// than yes or no, since which fault comes first depends on the order of a map.
-func isExact(v reflect.Value) bool {
+// isExact reports whether a value was written unchanged in a text. It has been written, so it does not hold itself. The answer is
+// no more than yes or no, since which fault comes first depends on the order of a map.
+func isExact(v reflect.Value, text []byte) bool {
 	kind := v.Kind()
 	if kind == reflect.Pointer || kind == reflect.Interface {
-		return v.IsNil() || isExact(v.Elem())
+		return v.IsNil() || isExact(v.Elem(), text)
 	}
 	if v.CanInterface() && (kind == reflect.Struct || v.Type().PkgPath() != "") { // No other type has methods.
 		switch own := pointerTo(v).Interface().(type) {
 		case *time.Time:
 			return isExactTime(*own)
 		case *standard.Number:
-			return *own == "" || standard.Valid([]byte(*own))
+			return *own == "" || standard.Valid([]byte(*own)) && strings.TrimSpace(string(*own)) == string(*own)
 		case standard.Marshaler:
-			return true
+			return keepsWhatItHolds(v, asValue, text)
 		case encoding.TextMarshaler:
-			text, _ := own.MarshalText()
-			return utf8.Valid(text)
+			written, _ := own.MarshalText()
+			return utf8.Valid(written) && keepsWhatItHolds(v, asValue, text)
 		}
 	}
 	switch kind {
 	case reflect.String:
 		return utf8.ValidString(v.String())
 	case reflect.Struct:
-		return isExactStruct(v)
+		return isExactStruct(v, text)
 	case reflect.Map:
-		return isExactMap(v)
+		return isExactMap(v, text)
 	case reflect.Array, reflect.Slice:
 		for i := 0; i < v.Len() && v.Type().Elem().Kind() != reflect.Uint8; i++ {
-			if !isExact(v.Index(i)) {
+			if !isExact(v.Index(i), text) {
 				return false
 			}
 		}
@@ -95,20 +96,26 @@ func isExact(v reflect.Value) bool {
 	return true
 }
 
-func isExactStruct(v reflect.Value) bool {
+func isExactStruct(v reflect.Value, text []byte) bool {
+	if holdsOpaque(v, -1) { // Two embedded types have a method of one name, so the struct has inherited neither.
+		return false
+	}
 	for _, f := range fieldsOf(v.Type()) {
 		member, behindNil := v.FieldByIndexErr(f.index)
-		if behindNil == nil && (!f.optional || !isEmpty(member)) && !isExact(member) {
+		if behindNil == nil && (!f.optional || !isEmpty(member)) && !isExact(member, text) {
 			return false
 		}
 	}
 	return true
 }
 
-func isExactMap(v reflect.Value) bool {
+func isExactMap(v reflect.Value, text []byte) bool {
 	for key, element := range v.Seq2() {
 		name, _ := keyText(key)
-		if t, isTime := reflect.TypeAssert[time.Time](key); isTime && !isExactTime(t) || !utf8.ValidString(name) || !isExact(element) {
+		if t, isTime := reflect.TypeAssert[time.Time](key); isTime && !isExactTime(t) {
+			return false
+		}
+		if !utf8.ValidString(name) || key.Kind() == reflect.Struct && !keepsWhatItHolds(key, asKey, text) || !isExact(element, text) {
 			return false
 		}
 	}

@@ -114,7 +114,7 @@ func TestAValueThatJSONCannotCarryIsNotWritten(t *testing.T) {
 		wantWritten(t, map[time.Time]int{when: 1}, inexact)
 	}
 	wantWritten(t, map[time.Time]int{noon: 1, noon.In(time.FixedZone("GMT", 0)): 2}, inexact)
-	for _, number := range []json.Number{"1,5", "1x", "007", `1,"Owner":"mallory"`} {
+	for _, number := range []json.Number{"1,5", "1x", "007", "1 ", "1\n", `1,"Owner":"mallory"`} {
 		wantWrittenAnywhere(t, number, inexact)
 	}
 	wantWrittenAnywhere(t, halfLetter, inexact)

@@ -72,7 +72,8 @@ type layout struct {
 	// array, an interface, a duration or a time as a map's key, a quoted value that is no plain integer, or a type with
 	// methods of its own for JSON or text.
 	delicate bool
-	// unchecked is set if it holds a time or a json.Number, which the quicker library writes without a look at whether it can.
+	// unchecked is set if it holds a time or a json.Number, which the quicker library writes without a look at whether it can,
+	// or embeds a type that writes itself.
 	unchecked bool
 	// format2 is the layout by which format 2 read a type that has rivals. It took the first of the least deeply embedded.
 	format2 *layout
@@ -187,10 +188,7 @@ func (b *shaper) of(t reflect.Type) *shape {
 }
 
 func isDelicate(t reflect.Type, k kind) bool {
-	pointer := reflect.PointerTo(t)
-	writesItself := pointer.Implements(reflect.TypeFor[json.Marshaler]()) ||
-		pointer.Implements(reflect.TypeFor[encoding.TextMarshaler]())
-	return writesItself && k != timeKind || k == anyKind || k == customKind || k == textKind || t.Kind() == reflect.Array
+	return writesItself(t) && k != timeKind || k == anyKind || k == customKind || k == textKind || t.Kind() == reflect.Array
 }
 
 func isOwnElement(t reflect.Type) bool {
@@ -231,6 +229,7 @@ func (b *shaper) fields(t reflect.Type, outer []reflect.Type) (fields []field) {
 				b.delicate = true
 				b.refuse("%v embeds a pointer; embed %v itself", t, inner)
 			}
+			b.unchecked = b.unchecked || writesItself(inner)
 			if slices.Contains(outer, inner) {
 				continue
 			}

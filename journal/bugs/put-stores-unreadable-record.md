@@ -16,3 +16,4 @@ fails with `unreadable_record` if `Get` would. Starlark already refused text tha
 **Costs and limits.** In `BenchmarkPut`, a record of strings, integers and lists costs a search of its text, which is lost in the noise. One with a time takes about 1 µs in place of 0.4 µs,
 and one with a `big.Int`, which is read back, about 4.5 µs in place of 1.6 µs.
 A type that has a method to write itself but none to read that can no longer be put as that type. What a type's own methods choose to leave out is not noticed.
+[More cases](put-alters-self-writing-values.md) were found later.

@@ -8,7 +8,8 @@ must "$calltree" call shop/desk.look '{"key": "a"}' --as bob
 [[ -z ${CONTROL:-} ]] || exit 0
 
 fault=0 key=0
-for terms in '"years": 8000' '"holders": ["Émile", "Łucja"]' '"rate": "1,5"' '"note": "café"' '"offset": 1172'; do
+for terms in '"years": 8000' '"holders": ["Émile", "Łucja"]' '"rate": "1,5"' '"note": "café"' '"offset": 1172' \
+  '"rate": "1 "' '"paid": 5' '"paid_in": 1172'; do
   key=$((key + 1))
   "$calltree" call shop/desk.lend "{\"key\": \"$key\", $terms}" --as bob --json 2>/dev/null
   case $? in
@@ -20,5 +21,9 @@ for terms in '"years": 8000' '"holders": ["Émile", "Łucja"]' '"rate": "1,5"' '
   3) ;;
   *) give_up "$terms was neither committed nor rejected" ;;
   esac
+done
+for depth in 600 0 30000 0; do
+  "$calltree" call shop/desk.wrap "{\"key\": \"a\", \"depth\": $depth}" --as bob >/dev/null 2>&1 ||
+    { echo "FAULT: a deep record was not put" && fault=1; }
 done
 exit $fault

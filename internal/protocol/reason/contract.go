@@ -13,7 +13,7 @@ var (
 	MistypedRecord   = define("mistyped_record", "the record %s is not of the type that the contract expects")
 	Unwritable       = define("unwritable", "a %s cannot be written as JSON")
 	Inexact          = define("inexact", "a %s cannot be written as JSON, since it holds text that is not UTF-8, "+
-		"a malformed number, or a time that RFC 3339 cannot express")
+		"a malformed number, a time that RFC 3339 cannot express, or a field that an embedded type's method would drop")
 	UnreadableRecord = define("unreadable_record", "the record %s cannot be written, since it could not be read again as a %s")
 	UnfitResultType  = define("unfit_result_type", "the type in which the contract awaits the result of %s cannot cross ledgers")
 )

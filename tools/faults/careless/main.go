@@ -18,6 +18,11 @@ type (
 		Note  string         `json:"note"`
 		Marks map[string]int `json:"marks"`
 		Rate  json.Number    `json:"rate"`
+		Paid  payment        `json:"paid"`
+	}
+	payment struct {
+		time.Time
+		Sum int
 	}
 	request struct {
 		Key     string   `json:"key"`
@@ -26,22 +31,45 @@ type (
 		Note    string   `json:"note,omitempty"`
 		Holders []string `json:"holders,omitempty"`
 		Rate    string   `json:"rate,omitempty"`
+		Paid    int      `json:"paid,omitempty"`
+		PaidIn  int      `json:"paid_in,omitempty"`
+		Depth   int      `json:"depth,omitempty"`
 	}
 )
 
 const (
-	loans contract.Records[loan]      = "loan/"
-	pay   contract.Remote[none, none] = "bank/desk.pay"
+	loans   contract.Records[loan]      = "loan/"
+	parcels contract.Records[any]       = "parcel/"
+	pay     contract.Remote[none, none] = "bank/desk.pay"
 )
 
 // lend cuts its texts by bytes, and so perhaps in the middle of a character.
 func lend(ctx contract.Context, r request) {
 	record := loan{Note: r.Note[:min(len(r.Note), 4)], Marks: map[string]int{}, Rate: json.Number(r.Rate)}
 	record.Due = ctx.Time().AddDate(r.Years, 0, 0).In(time.FixedZone("", r.Offset))
+	record.Paid = payment{ctx.Time().In(time.FixedZone("", r.PaidIn)), r.Paid}
 	for _, holder := range r.Holders {
 		record.Marks[holder[:1]]++
 	}
 	loans.Put(ctx, r.Key, record)
+}
+
+// wrap puts a record again, within so many more lists.
+func wrap(ctx contract.Context, r request) {
+	record, _ := parcels.GetForUpdate(ctx, r.Key)
+	for range r.Depth {
+		record = []any{record}
+	}
+	parcels.Put(ctx, r.Key, record)
+}
+
+// sink forwards from beneath so many frames.
+func sink(ctx contract.Context, r request) {
+	if r.Depth--; r.Depth < 0 {
+		_, _ = pay.Forward(ctx, none{})
+	} else {
+		sink(ctx, r)
+	}
 }
 
 func method(run func(contract.Context, request)) contract.Handler {
@@ -62,6 +90,8 @@ func forwarding(deferred func(contract.Context, request)) contract.Handler {
 var methods = map[string]contract.Handler{
 	"pay":  contract.Func(func(contract.Context, none) (none, error) { return none{}, nil }, contract.CalledBy("shop/desk")),
 	"lend": method(lend),
+	"wrap": method(wrap),
+	"sink": method(sink),
 	"look": method(func(ctx contract.Context, r request) { loans.Get(ctx, r.Key) }),
 
 	"put_after_call":       method(func(ctx contract.Context, r request) { defer lend(ctx, r); pay.Call(ctx, none{}) }),

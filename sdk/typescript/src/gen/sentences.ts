@@ -39,7 +39,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "has_left": "%s has already given up its seat, and needs new keys to come back",
   "holds_capped": "trees rooted at %s hold too much here",
   "id_reused": "%s has already used the id %s for a call with another method, arguments or signers",
-  "inexact": "a %s cannot be written as JSON, since it holds text that is not UTF-8, a malformed number, or a time that RFC 3339 cannot express",
+  "inexact": "a %s cannot be written as JSON, since it holds text that is not UTF-8, a malformed number, a time that RFC 3339 cannot express, or a field that an embedded type's method would drop",
   "json_encoding": "%s: not UTF-8",
   "json_field_case": "%s: %s differs from the field %s only in letter case",
   "json_half_character": "%s: has a \\u escape that is half of a surrogate pair",

@@ -1,0 +1,143 @@
+package contract_test
+
+import (
+	"encoding/json"
+	"math/big"
+	"net/netip"
+	"testing"
+	"time"
+)
+
+type (
+	stamp   struct{ time.Time }
+	created struct{ time.Time }
+	dueSum  struct {
+		time.Time
+		Sum int64
+	}
+	// These four have methods of their own, and lose nothing.
+	nullTime struct {
+		time.Time
+		Valid bool
+	}
+	givenTime struct {
+		time.Time
+		Given bool
+	}
+	zonedTime struct {
+		time.Time
+		Zone *time.Location
+	}
+	accountDay struct {
+		time.Time
+		Account string
+	}
+	// memo has JSON's library write most of it, and hides the rest.
+	memo struct {
+		Text string
+		Due  time.Time
+		More any
+		Hex  string `json:"-"`
+		Top  *memo  `json:"-"`
+	}
+)
+
+func (n nullTime) MarshalJSON() ([]byte, error) {
+	if !n.Valid {
+		return []byte("null"), nil
+	}
+	return n.Time.MarshalJSON()
+}
+
+func (g *givenTime) UnmarshalJSON(text []byte) error {
+	g.Given = true
+	return g.Time.UnmarshalJSON(text)
+}
+
+func (z zonedTime) MarshalJSON() ([]byte, error) { return z.In(z.Zone).MarshalJSON() }
+
+func (a accountDay) MarshalText() ([]byte, error) {
+	return []byte(a.Format(time.DateOnly) + a.Account), nil
+}
+
+func (a *accountDay) UnmarshalText(text []byte) (err error) {
+	a.Time, err = time.Parse(time.DateOnly, string(text[:len(time.DateOnly)]))
+	a.Account = string(text[len(time.DateOnly):])
+	return err
+}
+
+func (m memo) MarshalJSON() ([]byte, error) {
+	type fields memo
+	return json.Marshal(struct {
+		fields
+		Bytes []byte
+	}{fields(m), []byte(m.Hex)})
+}
+
+var (
+	evenNoon = time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
+	oddNoon  = evenNoon.In(time.FixedZone("", 1172))
+)
+
+func TestWhatATypesOwnMethodAltersIsNotWritten(t *testing.T) {
+	wantWrittenAnywhere(t, stamp{oddNoon}, inexact)
+	wantWrittenAnywhere(t, struct{ stamp }{stamp{oddNoon}}, inexact)
+	wantWrittenAnywhere(t, struct{ *time.Time }{&oddNoon}, inexact)
+	wantWrittenAnywhere(t, nullTime{oddNoon, true}, inexact)
+	wantWritten(t, map[stamp]int{{oddNoon}: 1}, inexact)
+	for _, altered := range []any{halfLetter, oddNoon, []string{halfLetter}, map[string]int{halfLetter: 1}, &memo{Due: oddNoon}} {
+		wantWrittenAnywhere(t, memo{More: altered}, inexact)
+	}
+	wantWrittenAnywhere(t, memo{Text: halfLetter}, inexact)
+}
+
+func TestAFieldThatAnEmbeddedTypeHidesIsNotDropped(t *testing.T) {
+	host := netip.IPv6Loopback()
+	wantWrittenAnywhere(t, dueSum{evenNoon, 5}, inexact)
+	wantWrittenAnywhere(t, struct{ dueSum }{dueSum{evenNoon, 5}}, inexact)
+	wantWrittenAnywhere(t, struct{ *dueSum }{&dueSum{evenNoon, 5}}, inexact)
+	wantWrittenAnywhere(t, accountDay{evenNoon, "a"}, inexact)
+	wantWritten(t, map[dueSum]int{{evenNoon, 5}: 1}, inexact)
+	wantWrittenAnywhere(t, struct {
+		stamp
+		Lien
+	}{Lien: Lien{Holder: "bank"}}, inexact)
+	wantWrittenAnywhere(t, struct {
+		*big.Int
+		Currency string
+	}{big.NewInt(7), "usd"}, inexact)
+	wantWrittenAnywhere(t, struct {
+		level
+		Sum int64
+	}{1, 5}, inexact)
+	wantWrittenAnywhere(t, struct {
+		time.Time
+		netip.Addr
+	}{evenNoon, host}, inexact)
+	wantWrittenAnywhere(t, struct {
+		stamp
+		created
+	}{created: created{evenNoon}}, inexact)
+}
+
+func TestATypeThatLosesNothingIsStillWritten(t *testing.T) {
+	wantKeptEverywhere(t, stamp{evenNoon})
+	wantKeptEverywhere(t, dueSum{Time: evenNoon})
+	wantKeptEverywhere(t, givenTime{evenNoon, true})
+	wantKept(t, map[accountDay]int{{evenNoon.Truncate(24 * time.Hour), "a"}: 1})
+	wantWrittenAnywhere(t, nullTime{evenNoon, true}, "")
+	wantWrittenAnywhere(t, nullTime{oddNoon, false}, "")
+	wantWrittenAnywhere(t, zonedTime{oddNoon, time.UTC}, "")
+	wantWrittenAnywhere(t, zonedTime{evenNoon, time.UTC}, "")
+	wantWrittenAnywhere(t, struct {
+		time.Time
+		Skipped int `json:"-"`
+		hidden  int
+	}{evenNoon, 1, 1}, "")
+
+	ring := &memo{Hex: halfLetter}
+	ring.Top = ring
+	wantWrittenAnywhere(t, ring, "")
+	ring.Hex, ring.More = "", json.RawMessage(`"\ufffd"`)
+	wantWrittenAnywhere(t, ring, "")
+}
