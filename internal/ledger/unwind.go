@@ -44,12 +44,14 @@ func (h *host) hasForwarded() bool {
 
 // isPanicking reports whether its caller runs beneath a function that a panic has called. Unwinding from there would replace
 // that panic, and Go keeps no trace of one that was replaced, so a deferred Forward would commit half of a method.
-func isPanicking() bool {
-	var callers [32]uintptr
-	for skip := 0; ; skip += len(callers) {
-		found := runtime.Callers(skip, callers[:])
-		if panicking := slices.Contains(callers[:found], panicSite); panicking || found < len(callers) {
-			return panicking
+func isPanicking() bool { return slices.Contains(wholeStack(runtime.Callers), panicSite) }
+
+// wholeStack doubles its buffer until the stack fits. Fetching it in pieces would walk all the earlier frames for each piece.
+func wholeStack(callers func(skip int, to []uintptr) int) []uintptr {
+	for size := 64; ; size *= 2 {
+		stack := make([]uintptr, size)
+		if found := callers(0, stack); found < size {
+			return stack[:found]
 		}
 	}
 }

@@ -17,4 +17,6 @@ for method in {put,emit,reject,panic}_after_forward forward_after_panic; do
   *) give_up "$method was neither committed nor rejected" ;;
   esac
 done
+"$calltree" call shop/desk.sink '{"key": "c", "depth": 200000}' --as bob --timeout 20s >/dev/null 2>&1 ||
+  { echo "FAULT: a Forward from a deep stack did not commit" && fault=1; }
 exit $fault
