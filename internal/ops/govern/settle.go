@@ -84,10 +84,11 @@ func (f *Findings) Step(choice Choice, proposal *wire.Proposal) error {
 // lacksWitness reports whether a restore could still take back a ledger's fence or guess unnoticed. A third ledger might be
 // faulty, so it will do only where this one is sent no batches.
 func (f *Findings) lacksWitness(ledger string, other *wire.FateResponse) bool {
-	trusted := func(witness string) bool { return !slices.Contains(f.Here.Expelled, witness) }
 	return (other.Fenced && other.Voted || other.Fate == wire.Fate_FATE_ABORTED && f.isCounted(ledger)) &&
-		(slices.Contains(other.Awaited, f.Ledger) || !slices.ContainsFunc(other.Witnesses, trusted))
+		(slices.Contains(other.Awaited, f.Ledger) || !slices.ContainsFunc(other.Witnesses, f.isTrusted))
 }
+
+func (f *Findings) isTrusted(witness string) bool { return !slices.Contains(f.Here.Expelled, witness) }
 
 // hiders returns the ledgers behind whose fences the root's commit may lie unread. That no longer matters once one has guessed,
 // or has found a commit: a sound root sends them all the same.
@@ -213,9 +214,12 @@ func (f *Findings) unread(ledgers []string) error {
 }
 
 func (f *Findings) unwitnessed(ledger string) error {
-	remedy := fmt.Sprintf("a ledger that %s has not expelled must register %s and be in touch with it", f.Ledger, ledger)
-	if slices.Contains(f.Others[ledger].Awaited, f.Ledger) {
+	remedy := fmt.Sprintf("%s and a ledger that %s has not expelled must each have registered the other, and be in touch",
+		ledger, f.Ledger)
+	if awaited := f.Others[ledger].Awaited; slices.Contains(awaited, f.Ledger) {
 		remedy = fmt.Sprintf("%s and %s must be in touch", ledger, f.Ledger)
+	} else if i := slices.IndexFunc(awaited, f.isTrusted); i >= 0 {
+		remedy = fmt.Sprintf("%s and %s must be in touch", ledger, awaited[i])
 	}
 	return fmt.Errorf("the step that %s has taken has no witness yet, so a restore from a backup could undo it: %s", ledger, remedy)
 }

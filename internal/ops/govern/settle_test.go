@@ -147,3 +147,19 @@ func TestASettlementMustAgreeWithWhatIsKnown(t *testing.T) {
 		}
 	}
 }
+
+func TestAStepWithNoWitnessNamesWhoCouldBeOne(t *testing.T) {
+	const nobody = "bank and a ledger that fx has not expelled must each have registered the other"
+	for awaited, want := range map[string]string{
+		"fx tax": "bank and fx must be in touch", "old tax": "bank and tax must be in touch", "old": nobody, "": nobody,
+	} {
+		found := govern.Findings{
+			Here:   changed(fenced, func(f *wire.FateResponse) { f.Expelled = []string{"old"} }),
+			Others: fates{"bank": seenBy(aborted, "", awaited), "tax": absent},
+		}
+		found.Ledger = "fx"
+		if err := found.Step(govern.Choice{Guess: true}, &wire.Proposal{}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("when bank awaits %q: %v", awaited, err)
+		}
+	}
+}
