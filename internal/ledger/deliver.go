@@ -27,6 +27,7 @@ func (l *Ledger) deliver(block *Block) {
 		}
 		if l.format() >= 4 {
 			from.NoteTime(parcel, l.clock.TimeMs)
+			from.NoteUnconsumed(parcel)
 		}
 	}
 	l.recoverFromJams()

@@ -65,7 +65,7 @@ type Peer struct {
 	RoundTripMs int64
 	// Chain is the chain hash of the last batch received.
 	Chain []byte
-	// Latest is the peer's certificate for the last batch received.
+	// Latest is the peer's certificate for the last batch received, or for a later one that waits to be.
 	Latest *wire.Certificate
 	// Handovers are the last few that the peer has made.
 	Handovers []*wire.Certificate

@@ -4,7 +4,11 @@ import (
 	"fmt"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
@@ -82,5 +86,49 @@ func TestAPeerThatIsLetBackWitnessesAnEarlierGuess(t *testing.T) {
 		w.wantAnswer("c", registration(w.ledger("b").View().Validators), "")
 		w.pass(1000)
 		w.wantWitnesses(serial, "[b] []")
+	}
+}
+
+func TestALedgerKeepsTheCertificateOfACommitThatItHasOnlyRead(t *testing.T) {
+	w := newWorld(t, "", nil)
+	d, c := newRogue(w), w.ledger("c")
+	d.start(d.call(d.tree(1), "c/s.run", "put k v", 0))
+	w.pass(leaseMs)
+	w.wantAnswer("c", expulsion("d"), "")
+	w.wantAnswer("c", fence("d", 1), "")
+	w.restarts = true
+	commit := testbed.Encode(&ledgerpb.Batch{Version: limits.Version, Commits: []uint64{1}, Counted: []uint32{1}})
+	first, both := c.Forged("d", [][]byte{commit}), c.Forged("d", [][]byte{commit, testbed.Encode(&ledgerpb.Batch{Stamp: 1})})
+	deliver := func(delivery, want *wire.Delivery) {
+		t.Helper()
+		w.block(c, &wire.Payload{Deliveries: []*wire.Delivery{delivery}})
+		if !proto.Equal(c.View().Peers["d"].Latest, want.Certificate) {
+			t.Errorf("c has not kept the certificate of the last batch that it has read")
+		}
+	}
+	deliver(first, first)
+	deliver(both, both)
+	deliver(first, both)
+	w.wantAnswer("c", settlement(&wire.Settlement{Root: "d", Serial: 1, Guess: true, Fenced: true}), "")
+	deliver(first, both)
+}
+
+func TestALedgerKeepsTheCertificateOfABatchThatItHasAppliedInPart(t *testing.T) {
+	w := newWorld(t, "", nil)
+	d, b := newRogue(w), w.ledger("b")
+	commits := &ledgerpb.Batch{Version: limits.Version}
+	for serial := range uint64(heavyTrees) {
+		d.start(d.call(d.tree(serial), "b/s.run", heavyScript, 0))
+		w.drain(b, &wire.Payload{})
+		commits.Commits, commits.Counted = append(commits.Commits, serial), append(commits.Counted, 1)
+	}
+	w.restarts = true
+	delivery := b.Forged("d", [][]byte{testbed.Encode(commits)})
+	w.block(b, &wire.Payload{Deliveries: []*wire.Delivery{delivery}})
+	if b.Received("d") >= delivery.First {
+		t.Fatal("one block had room for all the commits")
+	}
+	if !proto.Equal(b.View().Peers["d"].Latest, delivery.Certificate) {
+		t.Error("b has not kept the certificate")
 	}
 }

@@ -229,7 +229,8 @@ func (s *Stream) Consume(certified Certified, latest int64, fits func(*Inbound) 
 		if s.Deferred = !fits(batch); s.Deferred {
 			break
 		}
-		s.Received, s.ReceivedChain, s.Latest, s.WaitsUntilMs = s.Received+1, link.Chain, p.Certificate, 0
+		s.Received, s.ReceivedChain, s.WaitsUntilMs = s.Received+1, link.Chain, 0
+		s.keepCertificate(p)
 		s.owesAck = s.owesAck || batch.WantsAcknowledgement
 		receive(batch)
 	}
@@ -249,6 +250,21 @@ func (s *Stream) Preview(certified Certified, see func(*Inbound)) (decoded int) 
 	}
 	s.Room -= decoded
 	return decoded
+}
+
+// NoteUnconsumed keeps the certificate of batches that come next and have had to wait. Some of their commits may have been
+// applied already, and a settlement may apply others, so a source that is restored without them must learn of that.
+func (s *Stream) NoteUnconsumed(certified Certified) {
+	if p := certified.parcel; len(p.Links(s.Received, s.ReceivedChain)) > 0 {
+		s.keepCertificate(p)
+	}
+}
+
+// keepCertificate never gives up the certificate of a batch that has been previewed for an earlier one.
+func (s *Stream) keepCertificate(p *Parcel) {
+	if p.Head() >= s.Previewed {
+		s.Latest = p.Certificate
+	}
 }
 
 // open returns a batch of a certified parcel, and the room that it took to decode it now.
