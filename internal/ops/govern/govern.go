@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -120,12 +121,26 @@ func (m *Motion) Enact(ctx context.Context, c *client.Client) error {
 	if len(m.Approvers(c.Trust().Validators(m.Ledger))) < limits.Quorum {
 		c.RefreshLedgers(ctx, m.Ledger)
 	}
+	for {
+		set := c.Trust().Validators(m.Ledger)
+		err := m.submit(ctx, c, set)
+		if failure, ok := errors.AsType[*client.Error](err); !ok || failure.Code != contract.Unauthorized {
+			return err
+		}
+		// Validators turn down the approvals of an earlier epoch, whether or not the proposal was enacted in it.
+		if c.RefreshLedgers(ctx, m.Ledger); c.Trust().Validators(m.Ledger).GetEpoch() == set.GetEpoch() {
+			return err
+		}
+	}
+}
+
+func (m *Motion) submit(ctx context.Context, c *client.Client, set *wire.ValidatorSet) error {
 	decree := &wire.Decree{Proposal: m.decree.Proposal}
-	for _, approver := range m.Approvers(c.Trust().Validators(m.Ledger)) {
+	for _, approver := range m.Approvers(set) {
 		decree.Approvals = append(decree.Approvals, m.approvalBy(approver.NodeKey))
 	}
 	if len(decree.Approvals) < limits.Quorum {
-		return fmt.Errorf("%d of the validators of %s have approved, and it takes %d", len(decree.Approvals), m.Ledger, limits.Quorum)
+		return m.tooFew(c, set)
 	}
 	encoded, err := proto.Marshal(decree)
 	if err != nil {
@@ -135,6 +150,22 @@ func (m *Motion) Enact(ctx context.Context, c *client.Client) error {
 		return err
 	}
 	return c.Enact(ctx, encoded)
+}
+
+// tooFew explains why the ledger cannot be asked. If the approvals were enough in an earlier epoch, the proposal may be in force.
+func (m *Motion) tooFew(c *client.Client, set *wire.ValidatorSet) error {
+	approvals := len(m.Approvers(set))
+	sets, _ := c.Trust().Epochs(m.Ledger)
+	sufficed := func(past *wire.ValidatorSet) bool {
+		return past.Epoch < set.Epoch && len(m.Approvers(past)) >= limits.Quorum
+	}
+	if !slices.ContainsFunc(sets, sufficed) {
+		return fmt.Errorf("%d of the validators of %s have approved, and it takes %d", approvals, m.Ledger, limits.Quorum)
+	}
+	reason := fmt.Sprintf("proposal %d may have been enacted before one of its approvers was replaced. "+
+		"%d of the present validators have approved, and the ledger answers only if %d have: add approvals, and enact it again",
+		m.Number, approvals, limits.Quorum)
+	return &client.Error{Kind: client.ErrUnknown, Code: contract.Unauthorized, Ledger: m.Ledger, Reason: reason}
 }
 
 // startingTime is how long EnactAlone waits for a ledger whose validators may only just have been started.
