@@ -58,6 +58,9 @@ but that of a disk which is filling.`,
 				ledgers = s.withoutGone(ctx, ledgers)
 				report = watch.Ledgers(ctx, s.Client, asker, ledgers)
 			}
+			if all && asker.Validates == "" { // A validator's folder has no other later ledger.
+				s.noteLacking(report)
+			}
 			if err := problems(report); err == nil || ctx.Err() != nil || time.Now().After(until) {
 				headings := []any{
 					"LEDGER", "READY", "LEADER", "EPOCH", "HEIGHT", "TREES", "HOLDS", "OLDEST", "BACKLOG", "QUEUED", "EXPELLED", "VERSION",
@@ -69,6 +72,15 @@ but that of a disk which is filling.`,
 		}
 	})
 	return command
+}
+
+// noteLacking makes it a problem of a ledger's that it has a peer whose health cannot be asked from this folder.
+func (s *session) noteLacking(report []watch.Health) {
+	for i, health := range report {
+		if err := s.checkFolder(health.Inspection); err != nil {
+			report[i].Problems = append(report[i].Problems, strings.Split(err.Error(), "\n")...)
+		}
+	}
 }
 
 func hasExpelled(h watch.Health) bool { return h.Flight != nil && len(h.Flight.Expelled) > 0 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -108,8 +109,12 @@ The root releases these holds by itself when it can be reached again. If it has 
 		}
 		s.Refresh(ctx)
 		var all []*watch.Doubt
-		var unanswered []error
-		for _, ledger := range s.withoutGone(ctx, ledgers) {
+		found := charters{}
+		if target.validator == "" { // A validator speaks only for its own ledger.
+			s.askCharters(ctx, found, ledgers, true)
+		}
+		unanswered := []error{s.checkFolder(slices.Collect(maps.Values(found))...)}
+		for _, ledger := range s.leaveOutGone(found, ledgers) {
 			if ledger == root {
 				continue // A root is never in doubt about its own trees, and it may well be gone.
 			}

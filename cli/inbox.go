@@ -123,7 +123,7 @@ A DRAFT is named by its fingerprint as this lists it, or, except for signing, by
 }
 
 func ledgerFlag(command *cobra.Command) *[]string {
-	return command.Flags().StringSlice("ledger", nil, "look only on these root `ledgers` (default all)")
+	return command.Flags().StringSlice("ledger", nil, "look only on these root `ledgers` (default all that the network folder has)")
 }
 
 // inboxes asks ledgers side by side, and returns what it has, and which have answered, along with any errors. It stops at a draft

@@ -31,7 +31,7 @@ func (app App) memberListCommand() *cobra.Command {
 		for _, ledger := range s.withoutGone(ctx, ledgers) {
 			now, unanswered := s.standing(ctx, ledger)
 			if err = errors.Join(err, unanswered); s.target.validator == "" {
-				err = errors.Join(err, now.checkFolder())
+				err = errors.Join(err, s.checkFolder(now.Inspection))
 			}
 			for _, member := range now.GetMembers() {
 				if len(args) > 0 && args[0] != member.Name {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"harbourline.example/calltree/contract/script"
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/govern"
+	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -54,14 +56,16 @@ func (now standing) peer(name string) (*wire.PeerState, error) {
 }
 
 // checkFolder refuses to speak of every ledger if this one trades with a ledger that the network folder does not know.
-func (now standing) checkFolder() error {
-	for _, peer := range now.GetPeers() {
-		if !peer.Expelled && now.session.Trust().Validators(peer.Ledger) == nil {
-			return fmt.Errorf("%s has registered the ledger %s, which this folder does not know: put its genesis in %s/",
-				now.Ledger, peer.Ledger, config.LedgersFolder)
-		}
+func (s *session) checkFolder(charters ...*wire.Inspection) error {
+	lacking := map[string]error{}
+	for _, charter := range charters {
+		maps.Copy(lacking, watch.Lacking(charter, s.Trust().Ledgers()))
 	}
-	return nil
+	var errs []error
+	for _, ledger := range slices.Sorted(maps.Keys(lacking)) {
+		errs = append(errs, lacking[ledger])
+	}
+	return errors.Join(errs...)
 }
 
 func (now standing) note(format string, args ...any) {
@@ -124,7 +128,7 @@ func (app App) proposal(use, short, example string, arguments int, fill change) 
 func (s *session) propose(ctx context.Context, ledger string, all, args []string, fill change) (*govern.Motion, error) {
 	now, err := s.standing(ctx, ledger)
 	if now.all = all; err == nil && all != nil {
-		err = now.checkFolder()
+		err = s.checkFolder(now.Inspection)
 	}
 	if err != nil {
 		return nil, err

@@ -24,7 +24,8 @@ func (app App) traceCommand() *cobra.Command {
 Only its signers and auditors are told. If several members have used the id, each of their calls is drawn.
 
 The id may have been used on several roots, so every ledger is asked. If one is down, what the others know is drawn at once, and
-that ledger is awaited until --timeout. If it has not answered by then, it is named, and the exit code is 5.`,
+that ledger is awaited until --timeout. If it has not answered by then, it is named, and the exit code is 5.
+The same goes, with no wait, for a ledger that another has registered and that the network folder lacks.`,
 		Example: app.examples("trace sale-17", "trace sale-17 --as inst01 --json"),
 		Args:    cobra.ExactArgs(1),
 	}

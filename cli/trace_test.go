@@ -1,6 +1,12 @@
 package cli_test
 
-import "testing"
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"harbourline.example/calltree/internal/protocol/genesis"
+)
 
 func TestTraceLeavesNoLedgerOutInSilence(t *testing.T) {
 	_, dir := startDevnet(t)
@@ -19,4 +25,39 @@ func TestTraceLeavesNoLedgerOutInSilence(t *testing.T) {
 	u.decree("member east %s", public)
 	dave.try("call east/wallet.receive {} --id own").exits(3)
 	dave.run("trace own").says("signed by dave", "turned away by west")
+}
+
+func TestAnAnswerForEveryLedgerNamesOneThatTheFolderLacks(t *testing.T) {
+	c := found(t, genesis.DefaultEngine)
+	c.foundWest()
+	c.start(append(seats("east"), seats("west")...)...)
+	c.auditor.run("health east --wait %v", patience/2)
+	c.pass("shared/genesis.pb", "stale/genesis.pb")
+	c.pass("auditor/members/auditor.key", "stale/members/auditor.key")
+	stale := user{t, "-n " + c.path("stale")}
+	c.alice.try("call east/wallet.receive {} --id twice").exits(3)
+	stale.run("trace twice").omits("west")
+
+	c.govern("ledger east %s", c.path("shared/west.pb"))
+	c.auditor.awaitHealth()
+	c.auditor.try("call west/wallet.receive {} --id twice").exits(3)
+	const lacks = "east has registered the ledger west, which this folder does not know"
+	stale.try("trace twice").exits(5).says("east/wallet.receive", lacks).omits("Waiting for west")
+	stale.try("trace never").exits(5).says(lacks).omits("no_record")
+	stale.try("in-doubt").exits(1).says(lacks).omits("None.")
+	stale.try("health").exits(1).says(lacks)
+	trouble := text(startExplorer(stale, "auditor").get("find?id=twice&patient", http.StatusOK))
+	if !strings.Contains(trouble, lacks) {
+		t.Errorf("the explorer's search answered %s", trouble)
+	}
+
+	// These do not speak for every ledger.
+	stale.run("health east --wait %v", patience/2)
+	c.run("health --wait %v --validator %s", patience/2, c.path("east6"))
+	c.run("in-doubt --validator %s", c.path("east6"))
+
+	c.auditor.run("trace twice").says("east/wallet.receive", "west/wallet.receive")
+	c.auditor.run("in-doubt").says("None.")
+	c.govern("expel east west")
+	stale.await("no_record", "trace never")
 }

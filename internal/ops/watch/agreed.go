@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -35,6 +37,19 @@ func Charter(ctx context.Context, c *client.Client, signer client.Signer, ledger
 		case <-time.After(pause):
 		}
 	}
+}
+
+// Lacking returns an error for each ledger that a charter has registered, and has not expelled, but that is not among the known
+// ones. An answer that leaves such a ledger out must not pass for that of every ledger. The charter may be nil.
+func Lacking(charter *wire.Inspection, known []string) map[string]error {
+	lacking := map[string]error{}
+	for _, peer := range charter.GetPeers() {
+		if !peer.Expelled && !slices.Contains(known, peer.Ledger) {
+			lacking[peer.Ledger] = fmt.Errorf("%s has registered the ledger %s, which this folder does not know: put its genesis in %s/",
+				charter.Ledger, peer.Ledger, config.LedgersFolder)
+		}
+	}
+	return lacking
 }
 
 func agreedCharter(reports []*wire.Inspection) *wire.Inspection {

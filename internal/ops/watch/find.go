@@ -28,7 +28,8 @@ type Findings struct {
 	Calls []*client.Outcome
 	// Silent names the ledgers that have not answered every question.
 	Silent []string
-	// Incomplete is nil only if there are no such ledgers. It names them, with the first one's cause.
+	// Incomplete is nil only if there are no such ledgers, and none that another has registered but the client does not know.
+	// It names them, with the first cause of each kind.
 	Incomplete error
 	// TurnedAway names the ledgers that have answered that they do not know the asker's key, if there are any.
 	TurnedAway error
@@ -42,8 +43,11 @@ func Find(
 ) Findings {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s := &search{client: c, asker: asker, id: id, hit: make(chan struct{}, 1), failures: map[string]error{}}
 	ledgers := c.Trust().Ledgers()
+	s := &search{
+		client: c, asker: asker, id: id, ledgers: ledgers, hit: make(chan struct{}, 1),
+		failures: map[string]error{}, lacking: map[string]error{},
+	}
 	for _, ledger := range ledgers {
 		s.failures[ledger] = errAwaited
 	}
@@ -76,15 +80,18 @@ func Find(
 var errAwaited = errors.New("it may be down or slow")
 
 type search struct {
-	client *client.Client
-	asker  client.Signer
-	id     string
-	hit    chan struct{}
+	client  *client.Client
+	asker   client.Signer
+	id      string
+	ledgers []string
+	hit     chan struct{}
 
 	mu    sync.Mutex
 	calls []*client.Outcome
 	// failures has each ledger until it has answered in full.
 	failures map[string]error
+	// lacking has the ledgers that cannot be asked, since the client does not know them.
+	lacking map[string]error
 }
 
 // askLedger asks about the known submitters at once, and about the ledger's other members when it has learnt who they are.
@@ -114,20 +121,21 @@ func (s *search) askLedger(ctx context.Context, ledger string, known []string) e
 	for _, submitter := range known {
 		ask(submitter)
 	}
-	members, err := s.awaitMembers(sound, ledger)
-	for _, member := range members {
+	charter, err := s.awaitCharter(sound, ledger)
+	s.lack(Lacking(charter, s.ledgers))
+	for _, member := range charter.GetMembers() {
 		ask(member.Name)
 	}
 	asking.Wait()
 	return cmp.Or(failure, err)
 }
 
-// awaitMembers outlasts a restart. It does not give up on a refusal, which may be a single validator's.
-func (s *search) awaitMembers(ctx context.Context, ledger string) ([]*wire.Member, error) {
+// awaitCharter outlasts a restart. It does not give up on a refusal, which may be a single validator's.
+func (s *search) awaitCharter(ctx context.Context, ledger string) (*wire.Inspection, error) {
 	for {
 		charter, err := Charter(ctx, s.client, s.asker, ledger)
 		if err == nil {
-			return charter.Members, nil
+			return charter, nil
 		}
 		select {
 		case <-ctx.Done():
@@ -145,6 +153,12 @@ func (s *search) add(outcome *client.Outcome) {
 	case s.hit <- struct{}{}:
 	default:
 	}
+}
+
+func (s *search) lack(ledgers map[string]error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.Copy(s.lacking, ledgers)
 }
 
 func (s *search) end(ledger string, err error) {
@@ -168,16 +182,19 @@ func (s *search) findings() Findings {
 			found.Silent = append(found.Silent, ledger)
 		}
 	}
-	found.Incomplete, found.TurnedAway = s.leftOut(found.Silent, "no answer from"), s.leftOut(closed, "turned away by")
+	found.Incomplete = errors.Join(
+		leftOut("no answer from", found.Silent, s.failures),
+		leftOut("could not ask", slices.Sorted(maps.Keys(s.lacking)), s.lacking))
+	found.TurnedAway = leftOut("turned away by", closed, s.failures)
 	return found
 }
 
-func (s *search) leftOut(ledgers []string, how string) error {
+func leftOut(how string, ledgers []string, causes map[string]error) error {
 	if len(ledgers) == 0 {
 		return nil
 	}
-	code, cause := contract.Unavailable, s.failures[ledgers[0]].Error()
-	if failure, ok := errors.AsType[*client.Error](s.failures[ledgers[0]]); ok {
+	code, cause := contract.Unavailable, causes[ledgers[0]].Error()
+	if failure, ok := errors.AsType[*client.Error](causes[ledgers[0]]); ok {
 		code, cause = failure.Code, failure.Reason
 	}
 	reason := fmt.Sprintf("%s %s, where a call with this id may have committed: %s", how, strings.Join(ledgers, ", "), cause)
