@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/batch"
 	"harbourline.example/calltree/internal/ops/view"
+	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
 )
 
@@ -57,16 +59,28 @@ func TestABatchNamesTheLedgersThatDroppedALine(t *testing.T) {
 
 func TestABlockedOutputIsNotTheLedgersSilence(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, blockTheOutputOfABatch)
+}
+
+func blockTheOutputOfABatch(t *testing.T) {
 	const silence = 5 * time.Second
 	var lines []*batch.Line
 	for n := range 3 {
 		lines = append(lines, &batch.Line{Number: n + 1, ID: fmt.Sprint(n), Method: "cash/bank.pay", Signers: []string{"alice"}})
 	}
 	keys := map[string]client.Signer{"alice": alice}
-	sender := batch.Sender{Client: newScript(t).client(), Keys: keys, Parallel: 1, Silence: silence}
+	s := newScriptOn(t, listenInMemory)
+	// An answer takes a moment, so that the batch looks at its clock before the next one comes.
+	for _, d := range s.doors {
+		d.take = func(requests []pool.Request) bool {
+			time.AfterFunc(10*time.Millisecond, func() { s.order(requests) })
+			return true
+		}
+	}
+	sender := batch.Sender{Client: s.client(), Keys: keys, Parallel: 1, Silence: silence}
 	err := sender.Send(patient(t), lines, func(r batch.Result) error {
 		if r.Number == 1 {
-			time.Sleep(silence)
+			time.Sleep(silence + time.Millisecond)
 		}
 		return r.Err
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -202,8 +203,12 @@ func (s skimmer) History(
 
 func TestAFollowerIsSentEachEntryOnceAndStillMissesNoneToLiars(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, followPastSkimmers)
+}
+
+func followPastSkimmers(t *testing.T) {
 	const honestBlocks, blocks = 30, 100
-	s := newScript(t)
+	s := newScriptOn(t, listenInMemory)
 	var armed, never atomic.Bool
 	var pages, counts atomic.Int64
 	for seat, d := range s.doors {
@@ -226,7 +231,7 @@ func TestAFollowerIsSentEachEntryOnceAndStillMissesNoneToLiars(t *testing.T) {
 			break
 		}
 		if seen == honestBlocks {
-			if armed.Store(true); pages.Load() > 2*honestBlocks || counts.Load() < honestBlocks {
+			if armed.Store(true); pages.Load() != honestBlocks || counts.Load() != 2*honestBlocks {
 				t.Errorf("%d blocks took %d pages and %d counts", honestBlocks, pages.Load(), counts.Load())
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -86,19 +87,34 @@ func TestAPageOfAStatementThatIsLateIsAskedForSmaller(t *testing.T) {
 	b.expect(b.client(), between(0, blocks), 0, blocks)
 }
 
-// trickling sends about 20 kB a second on each connection.
-type trickling struct{ net.Listener }
+// trickling sends about 20 kB a second on each connection. On a real clock, a busy machine would make that far less.
+type trickling struct {
+	net.Listener
+	// over ends the delays with the test, since a server closes its connections under a lock, which stops synctest's clock.
+	over <-chan struct{}
+}
+
+func newTricklingScript(t *testing.T) *script {
+	t.Helper()
+	return newScriptOn(t, func(v *wire.Validator) net.Listener { return trickling{listenInMemory(v), t.Context().Done()} })
+}
 
 func (l trickling) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return trickle{conn}, err
+	return trickle{conn, l.over}, err
 }
 
-type trickle struct{ net.Conn }
+type trickle struct {
+	net.Conn
+	over <-chan struct{}
+}
 
 func (c trickle) Write(data []byte) (written int, err error) {
 	for part := range slices.Chunk(data, 1000) {
-		time.Sleep(time.Duration(len(part)) * 50 * time.Microsecond)
+		select {
+		case <-time.After(time.Duration(len(part)) * 50 * time.Microsecond):
+		case <-c.over:
+		}
 		n, err := c.Conn.Write(part)
 		if written += n; err != nil {
 			return written, err
@@ -109,7 +125,11 @@ func (c trickle) Write(data []byte) (written int, err error) {
 
 func TestAnAnswerThatIsArrivingOutlastsTheUsualPatience(t *testing.T) {
 	t.Parallel()
-	s := newScriptOn(t, func(v *wire.Validator) net.Listener { return trickling{listen(v)} })
+	synctest.Test(t, awaitATricklingAnswer)
+}
+
+func awaitATricklingAnswer(t *testing.T) {
+	s := newTricklingScript(t)
 	s.with(func() { s.outcomes["alice/large"] = &wire.Outcome{Result: make([]byte, 220_000)} })
 	if _, err := s.client().Status(t.Context(), alice, "cash", "alice", "large"); err != nil {
 		t.Error(err)

@@ -48,6 +48,7 @@ func must[T any](value T, err error) T {
 // script is a ledger whose decisions a test dictates, behind seven real API servers with real certificates.
 type script struct {
 	t       testing.TB
+	listen  func(*wire.Validator) net.Listener
 	genesis *genesis.File
 	archive *archive.Archive
 	// replacing is held to replace the archive while requests are being served.
@@ -138,6 +139,7 @@ func newScriptOn(t testing.TB, listen func(*wire.Validator) net.Listener) *scrip
 	t.Helper()
 	s := &script{
 		t:         t,
+		listen:    listen,
 		committee: certifytest.New("cash", wire.Scheme_SCHEME_ED25519),
 		archive:   must(archive.Open(t.TempDir(), 0, 1<<30)),
 		inbox:     make(chan []pool.Request, 1<<16),
@@ -346,7 +348,7 @@ func (s *script) seal(next *wire.ValidatorSet, leaves ...*wire.Leaf) *wire.Certi
 // rotate replaces a validator by one at a new address.
 func (s *script) rotate(seat int) {
 	leaver := s.doors[seat]
-	s.seat(seat, listen)
+	s.seat(seat, s.listen)
 	leaver.stop()
 }
 

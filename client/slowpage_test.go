@@ -2,8 +2,8 @@ package client_test
 
 import (
 	"math/rand/v2"
-	"net"
 	"testing"
+	"testing/synctest"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/wire"
@@ -11,7 +11,11 @@ import (
 
 func TestAnEntryThatIsArrivingOutlastsAPoll(t *testing.T) {
 	t.Parallel()
-	s := newScriptOn(t, func(v *wire.Validator) net.Listener { return trickling{listen(v)} })
+	synctest.Test(t, awaitATricklingEntry)
+}
+
+func awaitATricklingEntry(t *testing.T) {
+	s := newTricklingScript(t)
 	data := make([]byte, 220_000)
 	must(rand.NewChaCha8([32]byte{}).Read(data))
 	event := &wire.Event{Signers: []string{"alice"}, Id: "large", Data: data}
