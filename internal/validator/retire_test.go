@@ -151,11 +151,20 @@ func TestALeaverKeepsItsKeysUntilItsHandoverIsOnDisk(t *testing.T) {
 	slow(newcomer)
 	c.start(newcomer)
 	c.until("the epoch has changed", func() bool { return c.seats[0].health().Epoch > 0 })
-	c.add(0)
+	// A ledger runs only two checkpoints ahead of its disks, which is a few seconds. A slower call must wait for them.
+	ended := make(chan error, 1)
+	go func() {
+		_, err := c.client.Do(c.ctx, client.Call{
+			Method: "main/counter.add", Signers: []client.Signer{alice}, Args: []byte(`{"padding": ""}`), Patience: patience,
+		})
+		ended <- err
+	}()
+	c.until("the ledger has run the call, or has stopped", func() bool { return len(ended) > 0 || !c.seats[0].health().Ready })
 	if time.Sleep(1500 * time.Millisecond); leaver.erased.Load() {
 		t.Error("the leaver erased its keys while no seat had the handover on disk")
 	}
 	unblock()
+	c.must(<-ended)
 	c.until("the leaver has erased its keys", leaver.erased.Load)
 }
 

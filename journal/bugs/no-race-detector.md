@@ -67,3 +67,23 @@ A model that had written none of them compared each test with what it was before
 | The simulator's check of seniority | Stricter |
 | One thread for tests with many timers | As strict. `make test` still gives them every thread |
 | The lock on the scripted archive | As strict, but two other places replaced the archive without the lock. All three now take it |
+
+## Eight failures at a load average of 270
+
+Three were in `client`. In each the product did what it promises, and the test depended on real time. All three now run over pipes on a clock of their own, and so does
+`TestAnEntryThatIsArrivingOutlastsAPoll`, which has the same slow link. Sixty busy loops on one core did not fail the old tests again, so each cause was shown with delays on that clock.
+
+| test | cause | the new test fails when |
+| --- | --- | --- |
+| `TestABlockedOutputIsNotTheLedgersSilence` | The batch's first query has the same 5 s as its silence, and those had to cover the TLS handshakes. No line had been sent. With handshakes of 4.8 s the query is answered, and with 5.2 s it fails with "it has stopped answering" | Silence is the time since the last answer again |
+| `TestAnAnswerThatIsArrivingOutlastsTheUsualPatience` | The link slept 220 times, and each sleep could end late. An answer is waited for for 30 s while it arrives. With 80 ms added to each sleep it comes in time, and with 100 ms the test fails with the same error | A query ends after 10 s although its answer is arriving |
+| `TestAFollowerIsSentEachEntryOnceAndStillMissesNoneToLiars` | A panel that takes over 0.5 s is rightly replaced by a page from all seven. With every eleventh page late, 30 blocks took 65 pages and 50 counts, where the failure had 69 and 49. The test now requires exactly 30 and 60, where it allowed up to 60 pages and as few as 30 counts | There is no panel, or the counts are ignored |
+
+Five were in `internal/validator`. The four ledgers that were running at the time all made almost no blocks for the same two minutes, and then went on.
+
+| test | cause | now |
+| --- | --- | --- |
+| `TestALedgerComesBackFromALiveBackupThatFollowsAPeersProposal` | It failed as [a fault in the product](live-backup-outruns-slow-acknowledgement.md) does: the restored ledger stopped as rolled back | The product is fixed |
+| `TestALeaverKeepsItsKeysUntilItsHandoverIsOnDisk` | It blocked every disk and then waited for a call. A ledger runs only two checkpoints ahead of its disks, so the call had a few seconds, and after those it waited for ever. A pause of 14 s before the call fails the old test | It waits until the call has run or the ledger has stopped, and the call must commit once the disks are free. It passes with that pause, and fails if a seat reports the handover before it is on disk |
+| `TestALiveBackupOfALaggardHoldsTheLastProposal` | The laggard is cut off for one call and one proposal, which took three minutes. A validator that has had no block for a minute rightly refuses a backup | Unchanged. It fails again if those two take over a minute |
+| `TestHistoryOutlastsRotationsThatAreQuickerThanCopying` and `TestAKeeperFinishesThoughEverySeatThatItKnewWasReplacedWhileItWasDown` | Neither was stuck. Their first rotation took three minutes and later ones up to two, so the deadline of 450 s came in the fifth and the sixth | Unchanged. They run on real sockets and disks, and a longer deadline would only be weaker |
