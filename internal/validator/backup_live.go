@@ -89,7 +89,7 @@ func (r *replica) awaitChanges(ctx context.Context) error {
 		}
 	}
 	level, unread := r.driver.CallRoll()
-	if !r.poll(ctx, level) {
+	if !r.poll(ctx, level) || !r.poll(ctx, func() bool { return !r.driver.View().Greeting() }) {
 		return errNotKeepingUp
 	}
 	var peers []string

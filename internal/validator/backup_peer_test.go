@@ -7,11 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/relay/relaypb"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -56,22 +59,44 @@ func (u unrelaying) Send(to mesh.Key, channel mesh.Channel, message []byte) {
 	}
 }
 
+// ungreeting sends one ledger nothing but the roll, until it is told to stop.
+type ungreeting struct {
+	mesh.Sender
+	ledger *wire.ValidatorSet
+	over   *atomic.Bool
+}
+
+func (u ungreeting) Send(to mesh.Key, channel mesh.Channel, message []byte) {
+	var relayed relaypb.Message
+	if u.over.Load() || u.ledger.Seat(to[:]) < 0 || proto.Unmarshal(message, &relayed) == nil && relayed.GetRoll() != nil {
+		u.Sender.Send(to, channel, message)
+	}
+}
+
 func TestALedgerComesBackFromALiveBackupThatFollowsAPeersProposal(t *testing.T) {
 	t.Parallel()
-	restoreAfterAPeersProposal(t, 0)
+	restoreAfterAProposal(t, "peer", 0)
+}
+
+func TestALedgerComesBackFromALiveBackupThatFollowsItsOwnProposal(t *testing.T) {
+	t.Parallel()
+	restoreAfterAProposal(t, "main", 0)
 }
 
 func TestALiveBackupWaitsForAPeersBatchThatIsSlowToArrive(t *testing.T) {
 	t.Parallel()
-	restoreAfterAPeersProposal(t, 8*time.Second)
+	restoreAfterAProposal(t, "peer", 8*time.Second)
 }
 
-func restoreAfterAPeersProposal(t *testing.T, delay time.Duration) {
+// restoreAfterAProposal has main register a ledger that does not acknowledge its greeting.
+func restoreAfterAProposal(t *testing.T, lostLedger string, delay time.Duration) {
 	c := newCluster(t, "simplex")
 	up, peers := c.seats[:limits.Quorum], c.foundWithPeer()[:limits.Quorum]
+	joiners, third := c.anotherLedger("third")
 	var silentUntil atomic.Int64
+	var greeted atomic.Bool
 	for _, v := range up {
-		v.WrapNetwork = func(s mesh.Sender) mesh.Sender { return unrelaying{s, &silentUntil} }
+		v.WrapNetwork = func(s mesh.Sender) mesh.Sender { return ungreeting{unrelaying{s, &silentUntil}, third, &greeted} }
 	}
 	c.start(up...)
 	c.start(peers...)
@@ -81,27 +106,36 @@ func restoreAfterAPeersProposal(t *testing.T, delay time.Duration) {
 	for _, v := range up {
 		keys = append(keys, v.Keys.Node)
 	}
-	_, third := c.anotherLedger("third")
+	if lostLedger == "main" { // It gives no backup unless the new ledger answers the roll.
+		for _, v := range joiners {
+			v.Genesis, v.Ledger = up[0].Genesis, &wire.LedgerGenesis{Validators: third, Engine: "simplex"}
+		}
+		c.start(joiners[:limits.Quorum]...)
+		c.ready(joiners[:limits.Quorum]...)
+	}
 	decree, err := request.SignDecree(&wire.Proposal{
 		Version: limits.Version, Consortium: up[0].Genesis.ID, Ledger: "main", Change: &wire.Proposal_Peer{Peer: third},
 	}, keys...)
 	c.must(err)
 	silentUntil.Store(time.Now().Add(delay).UnixMilli())
 	c.enact(decree)
-	_, backup := c.backUp(peers[0])
+	lost := map[string][]*seated{"main": up, "peer": peers}[lostLedger]
+	_, backup := c.backUp(lost[0])
 
 	witness, err := c.client.Validators("main")
 	c.must(err)
 	for _, v := range witness[:limits.Quorum] {
-		c.until("the peer has acknowledged the registration", func() bool {
+		c.until("the peer has acknowledged the registration, and the probes that followed it", func() bool {
 			inspection, err := v.Inspect(c.ctx, alice)
-			return err == nil && inspection.GetPeers()[0].GetAcknowledged() > 0
+			known := inspection.GetPeers()
+			return err == nil && len(known) == 2 && known[1].Suspected && known[0].Sent > 0 && known[0].Acknowledged == known[0].Sent
 		})
 	}
-	c.stop(peers...)
-	c.restore(backup, peers...)
-	c.start(peers...)
-	for _, v := range peers {
+	c.stop(lost...)
+	greeted.Store(true)
+	c.restore(backup, lost...)
+	c.start(lost...)
+	for _, v := range lost {
 		c.until("the restored ledger runs", func() bool {
 			select {
 			case <-v.ended:

@@ -19,3 +19,8 @@ says so on a connection that was begun after the roll was called. Without those 
 result changes. A backup no longer waits 3 s when there is nothing to wait for.
 
 **Limits.** An expelled ledger is not asked, since one that is gone or lying could then prevent live backups for good. Its last batch still gets 3 s.
+
+**What that missed.** Under the race detector, `TestALedgerComesBackFromALiveBackupThatFollowsAPeersProposal` then ended as rolled back in 6 of 12 runs. A ledger that has just been
+registered may not be running. Until the proposer suspects it, which takes about 3 s, the proposer probes its other peers, and they acknowledge each probe. The fixed wait had
+covered those batches, and the roll was answered before them. Now a validator that awaits the first word of an unsuspected peer answers no peer's roll, and gives no backup yet.
+The test now waits for the probes before it restores, and `TestALedgerComesBackFromALiveBackupThatFollowsItsOwnProposal` does the same for the proposer.

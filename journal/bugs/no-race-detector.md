@@ -83,7 +83,7 @@ Five were in `internal/validator`. The four ledgers that were running at the tim
 
 | test | cause | now |
 | --- | --- | --- |
-| `TestALedgerComesBackFromALiveBackupThatFollowsAPeersProposal` | It failed as [a fault in the product](live-backup-outruns-slow-acknowledgement.md) does: the restored ledger stopped as rolled back | The product is fixed |
+| `TestALedgerComesBackFromALiveBackupThatFollowsAPeersProposal` | [A fault in the product](live-backup-outruns-slow-acknowledgement.md). The restored ledger stopped as rolled back | The product is fixed, at the second try, and the test is stricter |
 | `TestALeaverKeepsItsKeysUntilItsHandoverIsOnDisk` | It blocked every disk and then waited for a call. A ledger runs only two checkpoints ahead of its disks, so the call had a few seconds, and after those it waited for ever. A pause of 14 s before the call fails the old test | It waits until the call has run or the ledger has stopped, and the call must commit once the disks are free. It passes with that pause, and fails if a seat reports the handover before it is on disk |
 | `TestALiveBackupOfALaggardHoldsTheLastProposal` | The laggard is cut off for one call and one proposal, which took three minutes. A validator that has had no block for a minute rightly refuses a backup | Unchanged. It fails again if those two take over a minute |
 | `TestHistoryOutlastsRotationsThatAreQuickerThanCopying` and `TestAKeeperFinishesThoughEverySeatThatItKnewWasReplacedWhileItWasDown` | Neither was stuck. Their first rotation took three minutes and later ones up to two, so the deadline of 450 s came in the fifth and the sixth | Unchanged. They run on real sockets and disks, and a longer deadline would only be weaker |
