@@ -24,28 +24,33 @@ import (
 // quickImportBytes is a first state that takes about as long to import as it takes to learn that there is no snapshot.
 const quickImportBytes = 128 << 20
 
+// fruitlessTries is how many searches in a row may find no snapshot before none is expected. Each takes 3 s, so a busy ledger
+// makes two checkpoints meanwhile.
+const fruitlessTries = 10
+
 // replicate keeps a replica running, and finds it a new state whenever the one on disk will not do.
 func (n *node) replicate(ctx context.Context) error {
 	var missing ledger.MissingContract
 	var fetched uint64
-	var answered bool
+	var fruitless int
 	tries := map[ledger.MissingContract]int{}
 	for ctx.Err() == nil {
 		height, err := n.advance(ctx)
 		// The first snapshots may have been made before the version was replaced, but a later one is made after they were fetched.
 		// A version that it still needs is in use, and its lack is fatal. Its number cannot tell, since a ledger may go back to a
 		// lower one, or on to one that is deployed as source.
-		if errors.As(err, &missing) && tries[missing] < 2+driver.UnwrittenCheckpoints {
+		if errors.As(err, &missing) && tries[missing] < 2+driver.UnwrittenCheckpoints && fruitless < fruitlessTries {
 			n.Log.Warn("this binary lacks a version of a contract, so it looks for a snapshot that does not need it",
 				"height", height, "reason", err)
 			err = n.install(func(state *store.Store) (*nodepb.Checkpoint, error) {
 				checkpoint, err := n.fetcher.Fetch(ctx, max(height, fetched)+1, state)
-				if err == nil {
-					fetched = checkpoint.GetHeight()
-				}
 				// Once the others have answered that they have none, their silence may mean that they have stopped for the same lack.
-				answered = answered || errors.Is(err, snapshot.ErrNoneMade)
-				if err == nil || answered || !n.hasLater(missing) {
+				if err == nil {
+					fetched, fruitless = checkpoint.GetHeight(), 0
+				} else if fruitless > 0 || errors.Is(err, snapshot.ErrNoneMade) {
+					fruitless++
+				}
+				if err == nil || !n.hasLater(missing) {
 					tries[missing]++
 				}
 				return checkpoint, err
@@ -58,8 +63,8 @@ func (n *node) replicate(ctx context.Context) error {
 	return nil
 }
 
-// hasLater reports whether a validator that is cut off should wait for the others. Without a later version, the binary may never
-// have been given the missing one.
+// hasLater reports whether a snapshot is worth waiting for. Without a later version, the binary may never have been given the
+// missing one.
 func (n *node) hasLater(missing ledger.MissingContract) bool {
 	return slices.ContainsFunc(n.Contracts, func(d contract.Definition) bool {
 		return d.Name == missing.Name && d.Version > missing.Version

@@ -15,7 +15,6 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator"
-	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/wire"
 )
 
@@ -120,14 +119,18 @@ func TestBinaryThatLacksTheVersionInUseStopsWhenNoSnapshotIsOnOffer(t *testing.T
 func TestBinariesThatAllHaveOnlyALaterVersionStop(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")
-	for _, v := range c.seats {
-		v.Contracts = counterVersions(2)
+	var tries [limits.Seats]searches
+	for seat, v := range c.seats {
+		v.Contracts, v.Log = counterVersions(2), slog.New(slog.NewTextHandler(&tries[seat], nil))
 	}
 	c.start(c.seats...)
-	for _, v := range c.seats {
+	for seat, v := range c.seats {
 		c.until(v.Name+" has stopped", v.hasEnded)
 		if err := v.wait(); err == nil || !strings.Contains(err.Error(), "needs version 1 of contract counter") {
 			t.Errorf("%s ended with %v", v.Name, err)
+		}
+		if made := tries[seat].Load(); made*3000 < 2*limits.BusyCheckpointMs {
+			t.Errorf("%s gave up after %d searches of 3 s, before a busy ledger would have made two checkpoints", v.Name, made)
 		}
 	}
 }
@@ -140,7 +143,7 @@ func TestBinaryThatHasOnlyALaterVersionWaitsWhileItIsCutOff(t *testing.T) {
 	v.Contracts, v.Log = counterVersions(2), slog.New(slog.NewTextHandler(tries, nil))
 	c.start(v)
 	c.until("it has tried more often than one that stops", func() bool {
-		return tries.Load() > 2+driver.UnwrittenCheckpoints || v.hasEnded()
+		return tries.Load() > validator.FruitlessTries || v.hasEnded()
 	})
 	if v.hasEnded() {
 		t.Errorf("it ended with %v", v.wait())

@@ -8,7 +8,7 @@ never exited, though the manual says that they stop.
 **Cause.** A validator with a later version took the missing one for replaced, and counted only the snapshots that it had fetched towards giving up. If three or more lack the
 version, the ledger stands still and makes no new snapshot.
 
-**Fix.** Once four other validators have answered, and have no newer snapshot to offer, every try counts. The validator then stops and names the version, as the manual says.
+**Fix.** Once four other validators have answered, and have no newer snapshot to offer, every try counts, [up to ten](rebuilt-validator-blames-its-binary.md). The validator then stops and names the version, as the manual says.
 
 **Tests.** `TestBinariesThatAllHaveOnlyALaterVersionStop`, and `TestBinaryThatHasOnlyALaterVersionWaitsWhileItIsCutOff` for what must not change.
 

@@ -1,0 +1,3 @@
+package validator
+
+const FruitlessTries = fruitlessTries
