@@ -12,17 +12,6 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// Greeting reports whether the ledger awaits the first word of a peer that it has written to, and does not suspect it yet.
-// A ledger that has just been registered may not be running. For those few seconds, watchPeers probes all the others.
-func (v *View) Greeting() bool {
-	for _, p := range v.Peers {
-		if p.Sent > 0 && p.Received == 0 && !p.Suspected && !p.Expelled {
-			return true
-		}
-	}
-	return false
-}
-
 // registerPeer admits another ledger, brings its validators up to date, or lets it back after an expulsion.
 func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
 	misaddressed := func(v *wire.Validator) bool { return certify.CheckAddresses(v) != nil }

@@ -40,6 +40,8 @@ type View struct {
 	Peers   map[string]*Peer
 	// Undecided counts the trees rooted here that have no decision, by submitter.
 	Undecided map[string]int
+	// Doubting says that a peer may be about to go missing, so that the ledger may probe all of them even if it has no call.
+	Doubting bool
 }
 
 // Changes counts what others may have seen of the ledger even if it has had no call: its proposals, its handovers, and the
@@ -86,6 +88,7 @@ func (l *Ledger) View() *View {
 	}
 	peers := make([]Peer, len(l.peers))
 	for i, p := range l.peers {
+		view.Doubting = view.Doubting || !p.Expelled && p.Doubtful(l.clock.ActiveMs)
 		view.Peers[p.Peer()] = &peers[i]
 		peers[i] = Peer{
 			Validators: p.Validators, Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received,

@@ -39,8 +39,9 @@ const (
 	backupRunBytes = 4 << 20
 	// staleAfter is how long a validator may have gone without a new block, and still give a backup.
 	staleAfter = time.Minute
-	// expelledHeardWithin is how long a backup allows for the last batch of an expelled ledger, which it cannot rely on to answer.
-	expelledHeardWithin = (limits.SuspectAfterMs + 2*limits.UnknownRoundTrip) * time.Millisecond
+	// quietWithin is how long a backup allows for what no answer tells it of: the last batch of an expelled ledger, which it cannot
+	// rely on to answer, and the probes that begin if a peer turns out to be late with an acknowledgement.
+	quietWithin = (limits.SuspectAfterMs + 2*limits.UnknownRoundTrip) * time.Millisecond
 	// savedPoll is how often a backup looks for what it awaits.
 	savedPoll = 50 * time.Millisecond
 )
@@ -81,15 +82,12 @@ func (n *node) serveBackups(ctx context.Context) error {
 func (r *replica) awaitChanges(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, staleAfter)
 	defer cancel()
-	for _, peer := range r.driver.View().Peers {
-		if peer.Expelled {
-			until := time.Now().Add(expelledHeardWithin)
-			r.poll(ctx, func() bool { return time.Now().After(until) })
-			break
-		}
+	if len(r.driver.View().Peers) > 0 {
+		until := time.Now().Add(quietWithin)
+		r.poll(ctx, func() bool { return time.Now().After(until) })
 	}
 	level, unread := r.driver.CallRoll()
-	if !r.poll(ctx, level) || !r.poll(ctx, func() bool { return !r.driver.View().Greeting() }) {
+	if !r.poll(ctx, func() bool { return level() && !r.driver.View().Doubting }) {
 		return errNotKeepingUp
 	}
 	var peers []string

@@ -17,4 +17,4 @@ wait, so load does not prolong that. A batch may still be on its way when `enact
 A stuck validator whose checkpoint lacks a batch gives no backup while it runs.
 
 **Limits.** A ledger that is out of touch with the proposer acknowledges the batch when they meet again, and needs a new backup then.
-The 3 s were [later replaced](live-backup-outruns-slow-acknowledgement.md) by asking the peers.
+The 3 s [were not enough](live-backup-outruns-slow-acknowledgement.md), so a backup now asks the peers too.

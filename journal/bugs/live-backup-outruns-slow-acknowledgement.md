@@ -16,11 +16,6 @@ says so on a connection that was begun after the roll was called. Without those 
 `internal/validator/blockpath/roll_test.go` covers old answers, liars, and peers that are silent, expelled or have not registered the ledger.
 
 **Cost.** A running validator gives no backup while another ledger is down or out of touch. A stopped one still does. The relay has one new message, and no block's
-result changes. A backup no longer waits 3 s when there is nothing to wait for.
+result changes. This fix also dropped the 3 s, which [was a mistake](live-backup-misses-peers-probes.md).
 
 **Limits.** An expelled ledger is not asked, since one that is gone or lying could then prevent live backups for good. Its last batch still gets 3 s.
-
-**What that missed.** Under the race detector, `TestALedgerComesBackFromALiveBackupThatFollowsAPeersProposal` then ended as rolled back in 6 of 12 runs. A ledger that has just been
-registered may not be running. Until the proposer suspects it, which takes about 3 s, the proposer probes its other peers, and they acknowledge each probe. The fixed wait had
-covered those batches, and the roll was answered before them. Now a validator that awaits the first word of an unsuspected peer answers no peer's roll, and gives no backup yet.
-The test now waits for the probes before it restores, and `TestALedgerComesBackFromALiveBackupThatFollowsItsOwnProposal` does the same for the proposer.

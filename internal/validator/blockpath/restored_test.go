@@ -117,9 +117,8 @@ func TestARestoredLedgerWaitsForAPeerThatItsBackupHasAsExpelled(t *testing.T) {
 	w.until("it is confirmed", time.Second, func() bool { return w.cash.seat(0).confirmed })
 }
 
-func TestABackupFromBeforeARegistrationDoesNotRunOn(t *testing.T) {
-	w := newWorld(t)
-	rollBack := w.cash.rollBack()
+// registerLater has cash register a ledger that never runs.
+func (w *world) registerLater(t *testing.T) {
 	later := &wire.ValidatorSet{Ledger: "later", Scheme: w.fx.View().Validators.GetScheme()}
 	for seat := range limits.Seats {
 		later.Validators = append(later.Validators, testbed.Validator(fmt.Sprint("later", seat)))
@@ -137,6 +136,12 @@ func TestABackupFromBeforeARegistrationDoesNotRunOn(t *testing.T) {
 	if w.cash.View().Peers["later"] == nil {
 		t.Fatal("the ledger was not registered")
 	}
+}
+
+func TestABackupFromBeforeARegistrationDoesNotRunOn(t *testing.T) {
+	w := newWorld(t)
+	rollBack := w.cash.rollBack()
+	w.registerLater(t)
 	rollBack()
 	height := w.cash.View().Height
 	w.cash.restart(w.now.UnixMilli())

@@ -99,9 +99,10 @@ func (m *Machine) takeRoll(from mesh.Key, notice *nodepb.Notice) {
 	}
 }
 
-// takePeersRoll hears from a validator of a registered ledger. The answer waits for the probes that follow a registration.
+// takePeersRoll hears from a validator of a registered ledger. It gives no count while probes may follow, since each of those
+// will be acknowledged too.
 func (m *Machine) takePeersRoll(from mesh.Peer, heard *relaypb.Roll) {
-	if number := heard.GetCall(); number != 0 && m.pastLog() && !m.view.Greeting() {
+	if number := heard.GetCall(); number != 0 && m.pastLog() && !m.view.Doubting {
 		answer := &relaypb.Roll{Answer: number, Sent: m.view.Peers[from.Ledger].Sent}
 		m.send([]mesh.Key{from.Key}, mesh.Relay, &relaypb.Message{Body: &relaypb.Message_Roll{Roll: answer}})
 	}

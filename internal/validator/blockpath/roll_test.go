@@ -91,6 +91,21 @@ func TestAPeersBatchIsUnreadUntilItIsConsumedWhateverOldAnswersAndTwoLiarsSay(t 
 	w.until("it has read the stream", 5*time.Second, func() bool { return len(v.unread()) == 0 })
 }
 
+func TestAPeerAnswersTheRollOnlyWhenItHasStoppedProbing(t *testing.T) {
+	w := newWorld(t)
+	v := w.fx.seat(6)
+	w.cash.seat(w.cash.leader).submit("alice", "fx put")
+	w.run(time.Second)
+	w.registerLater(t)
+	v.CallRoll(w.now, 2)
+	w.until("it has read the stream", 10*time.Second, func() bool { return len(v.unread()) == 0 })
+	read := v.view.Peers["cash"].Received
+	w.run(10 * time.Second)
+	if sent := w.cash.View().Peers["fx"].Sent; sent != read {
+		t.Errorf("the roll ended after %d batches of %d", read, sent)
+	}
+}
+
 func TestAPeerThatHasNotRegisteredTheLedgerMustSaySoAfterTheRollIsCalled(t *testing.T) {
 	w := newWorld(t)
 	v, askedAt := w.fx.seat(6), w.now
