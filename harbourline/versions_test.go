@@ -260,6 +260,16 @@ func TestAFinancingPledgesBeforeItIsPaidOnlyIfItsBuyerHasTheMostThatItCanCost(t 
 	}
 }
 
+func TestVersionOneOfAFinancingStillPledgesForABuyerThatSeemsShort(t *testing.T) {
+	network := withEmptyAccount(t)
+	network.Activate(harbourline.Cash, harbourline.ContractOf(harbourline.Cash), 1)
+	network.HoldBack(contracttest.Message{Method: "customs/office.assess"})
+	network.Call("cash/bank.finance", with(financing, "b:1", "b:none"), "b", "a")
+	if len(network.Holds()) == 0 {
+		t.Error("nothing is held before the duty is known")
+	}
+}
+
 func TestDealsCommitAtEachStepOfTheUpgrade(t *testing.T) {
 	order := []string{harbourline.FX, harbourline.Insurance, harbourline.Cash, harbourline.Title, harbourline.Customs}
 	for done := range order {

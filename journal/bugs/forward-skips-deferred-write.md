@@ -13,7 +13,7 @@ returns, since every call has answered by then. `Forward` looks at the stack, an
 
 **Tests.** `unwind_test.go` in `internal/ledger`, which also holds format 3 to its old results, `deferred_test.go` in `contract`, and
 `tools/faults/forward-skips-deferred-write.sh`.
-The test of conventions forbade package `runtime` in the ledger. It now allows `runtime.Callers` there and nothing else, since Go has no other way to see a panic without ending it.
+The test of conventions forbade package `runtime` in the ledger. It now allows `runtime.Callers` in `unwind.go` and nothing else, since Go has no other way to see a panic without ending it.
 
 **Cost.** About a microsecond for each `Forward`. A method that recovers from `Forward` and returns an error now fails; the manual has always forbidden recovering.
 

@@ -26,7 +26,7 @@ var pure = []string{
 var simulated = []string{"internal/order/simplex", "internal/validator/driver"}
 
 var (
-	impureImports = []string{"crypto/rand", "math/rand", "net", "net/http", "os", "os/exec", "runtime", "syscall"}
+	impureImports = []string{"crypto/rand", "math/rand", "net", "net/http", "os", "os/exec", "syscall"}
 	clockCalls    = []string{"After", "AfterFunc", "NewTicker", "NewTimer", "Now", "Since", "Sleep", "Tick", "Until"}
 )
 
@@ -44,13 +44,14 @@ func within(name string, folders ...string) bool {
 }
 
 // breaches returns the rules that a file of a package breaks.
-func breaches(pkg string, file *ast.File) (found []string) {
+func breaches(name string, file *ast.File) (found []string) {
+	pkg := path.Dir(name)
 	for _, spec := range file.Imports {
 		imported, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module)
 		switch {
-		case imported == "runtime" && pkg == "internal/ledger" && spec.Name == nil:
+		case imported == "runtime" && name == "internal/ledger/unwind.go" && spec.Name == nil:
 			// It may see whether a contract is panicking, which the contract alone decides. Any other use is an impurity.
-		case !ours && within(pkg, pure...) && slices.Contains(impureImports, imported):
+		case !ours && within(pkg, pure...) && (slices.Contains(impureImports, imported) || within(imported, "runtime")):
 			found = append(found, "a pure package imports "+imported)
 		case !ours:
 		case within(pkg, "harbourline", "examples") && within(imported, "internal"):
@@ -95,7 +96,7 @@ func TestConventions(t *testing.T) {
 		}
 		source, err := fs.ReadFile(repository, name)
 		if err == nil {
-			for _, breach := range breaches(path.Dir(name), parse(t, string(source))) {
+			for _, breach := range breaches(name, parse(t, string(source))) {
 				t.Errorf("%s: %s", name, breach)
 			}
 		}
@@ -112,6 +113,7 @@ func TestEachBreachIsFound(t *testing.T) {
 		`import "runtime"`:   "contract",
 		`import r "runtime"`: "internal/ledger",
 		`import "runtime"; var n = runtime.NumCPU()`:          "internal/ledger",
+		`import "runtime/debug"`:                              "internal/ledger",
 		`var now = time.Now()`:                                "contract",
 		`var n = rand.IntN(2)`:                                "internal/ledger",
 		`func f() { select {} }`:                              "internal/validator/driver",
@@ -120,7 +122,7 @@ func TestEachBreachIsFound(t *testing.T) {
 		`import "` + module + `internal/scenario/workload"`:   "internal/validator",
 		`import "` + module + `internal/validator/mesh/peer"`: "internal/ledger",
 	} {
-		if found := breaches(pkg, parse(t, "package p\n"+source)); len(found) != 1 {
+		if found := breaches(pkg+"/unwind.go", parse(t, "package p\n"+source)); len(found) != 1 {
 			t.Errorf("%s in %s: found %q", source, pkg, found)
 		}
 	}

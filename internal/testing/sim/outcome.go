@@ -54,7 +54,7 @@ func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	case outcome.Status == wire.Status_STATUS_COMMITTED:
 		w.onCommit(a, outcome)
 	case c.exposed:
-	case outcome.Fault.GetCause() == string(reason.DraftEnded):
+	case code == contract.Unauthorized && outcome.Fault.Cause == string(reason.DraftEnded):
 		// No id here is both rehearsed and called, so a draft can end only by growing too old.
 		if !c.signed.DryRun || len(c.signed.Signers) == 1 || !w.mayBeTooOld(c) {
 			w.violate(Trust, "%s was rejected, though it rehearses no joint draft that has ended: %v", c.id, outcome.Fault)
