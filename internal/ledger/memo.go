@@ -39,14 +39,26 @@ func (l *Ledger) mayBeForgotten(submitter, id string) bool {
 	return ok && dateMs <= l.party(submitter).GetForgottenMs()
 }
 
-// tooOld reports whether an id of which nothing is remembered may have run all the same.
+// pastHorizon returns the date of an id that would be due to be forgotten, had it been used.
+func (l *Ledger) pastHorizon(id string) (dateMs int64, past bool) {
+	dateMs, ok := l.forgettable(id)
+	return dateMs, ok && dateMs+limits.IDGraceMs <= l.retention.HorizonMs
+}
+
+// tooOld reports whether an id of which nothing is remembered must not run.
 func (l *Ledger) tooOld(call *request.Call) bool {
+	_, past := l.pastHorizon(call.Id)
+	return past || l.mayHaveRun(call)
+}
+
+// mayHaveRun reports whether an id of which nothing is remembered may have run all the same.
+func (l *Ledger) mayHaveRun(call *request.Call) bool {
 	r := l.retention
 	if call.ExpiresMs <= r.LostMs || l.usedByPredecessor(call.Signers[0], call.Id) {
 		return true
 	}
-	if dateMs, ok := l.forgettable(call.Id); ok {
-		return l.mayBeForgotten(call.Signers[0], call.Id) || dateMs+limits.IDGraceMs <= r.HorizonMs
+	if _, ok := l.forgettable(call.Id); ok {
+		return l.mayBeForgotten(call.Signers[0], call.Id)
 	}
 	dateMs, dated := request.IDDate(call.Id)
 	// Only a block of format 2 has calls of format 1.
@@ -174,7 +186,7 @@ func (l *Ledger) retire(m expired) {
 	}
 	l.store.Delete(key)
 	l.dropBulk(key, m.Memo)
-	if dateMs, ok := l.forgettable(id); ok && dateMs+limits.IDGraceMs <= l.retention.HorizonMs {
+	if dateMs, past := l.pastHorizon(id); past {
 		party := l.enrolParty(submitter)
 		party.ForgottenMs = max(party.ForgottenMs, dateMs)
 	} else {

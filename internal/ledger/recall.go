@@ -7,7 +7,6 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
@@ -114,7 +113,7 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 
 // declareTooOld counts an id as forgotten from now on, so that it stays too old if the horizon goes back.
 func (l *Ledger) declareTooOld(call *request.Call) *wire.Outcome {
-	if dateMs, ok := l.forgettable(call.Id); ok && l.format() >= 3 && dateMs+limits.IDGraceMs <= l.retention.HorizonMs {
+	if dateMs, past := l.pastHorizon(call.Id); past && l.format() >= 3 {
 		party := l.enrolParty(strings.Clone(call.Signers[0]))
 		party.ForgottenMs = max(party.ForgottenMs, dateMs)
 	}

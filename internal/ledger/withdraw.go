@@ -67,10 +67,13 @@ func (l *Ledger) isWithdrawn(call *request.Call) bool {
 	return used == nil || !used.isOf(call) || !request.Over(used.outcome)
 }
 
+// isStranger reports whether a name may be made up.
+func (l *Ledger) isStranger(name string) bool { return l.members[name] == nil && l.party(name) == nil }
+
 // withdraw answers with the outcome that stands afterwards, which no later one can replace.
 func (l *Ledger) withdraw(member string, draft sharedDraft) *wire.Answer {
 	call, submitter := draft.call, draft.call.Signers[0]
-	stranger := l.members[submitter] == nil && l.party(submitter) == nil
+	stranger := l.isStranger(submitter)
 	if stranger && l.format() < 4 {
 		return &wire.Answer{Fault: l.fault(contract.Unauthorized, reason.NotAMember, submitter)}
 	}
@@ -120,6 +123,11 @@ func (l *Ledger) standing(call *request.Call) *usedID {
 		outcome := unstarted(call, wire.Status_STATUS_REJECTED)
 		outcome.Fault, outcome.Height, outcome.DecidedMs = withdrawal.Fault, withdrawal.Height, withdrawal.DecidedMs
 		return &usedID{outcome: outcome}
+	case l.format() >= 4 && l.isStranger(call.Signers[0]):
+		// Declaring the id too old would take a party. Without one, the horizon has made the ledger forget none of its ids.
+		if l.mayHaveRun(call) {
+			return &usedID{outcome: unstarted(call, wire.Status_STATUS_TOO_OLD)}
+		}
 	case l.tooOld(call):
 		return &usedID{outcome: l.declareTooOld(call)}
 	}

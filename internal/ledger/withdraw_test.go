@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -23,6 +24,21 @@ func TestADraftThatWasTooOldToWithdrawNeverRuns(t *testing.T) {
 	w.idle(2000)
 	w.send(joint, 1, wire.Status_STATUS_TOO_OLD)
 	w.wantPaid(0)
+}
+
+func TestAnOldDraftOfAMadeUpSubmitterTakesNoParty(t *testing.T) {
+	w := newIDWorld(t)
+	draft := w.joint(w.ripeID(1), "add f -1")
+	w.idle(10_000)
+	draft.Signers[0] = "made-up"
+	lookUp := &wire.InboxQuery{Action: &wire.InboxQuery_LookUp{LookUp: testbed.Encode(draft)}}
+	for _, action := range []*wire.InboxQuery{lookUp, withdrawing(draft)} {
+		w.answerTo(w.inboxQuery("bob", action))
+		if strings.Contains(string(w.ledger("a").Checkpoint().Saved), "made-up") {
+			t.Fatal("the name is kept in memory")
+		}
+	}
+	w.does("bob", lookUp, draft.Id+"#0 rejected withdrawn")
 }
 
 func TestAWithdrawnDraftNeitherRunsNorRehearsesNorUsesUpItsID(t *testing.T) {
