@@ -17,6 +17,8 @@ func TestTraceLeavesNoLedgerOutInSilence(t *testing.T) {
 	u.run("devnet kill west all")
 	u.try("trace twice --as alice --timeout 5s").exits(5).says("unwanted", "Waiting for west", "no answer from west")
 	u.try("trace never --as alice --timeout 2s").exits(5).says("no answer from west").omits("no_record")
+	u.try("trace INVé17 --as alice").exits(2).says("INVé17").omits("no answer")
+	u.try("trace twice --as alice --submitter No#body").exits(2).says("No#body").omits("no answer")
 	u.run("devnet recover west")
 	u.run("trace twice --as alice --timeout %v", patience/2).says("unwanted", "committed").omits("no answer")
 

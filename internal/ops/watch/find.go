@@ -13,6 +13,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
@@ -31,7 +32,8 @@ type Findings struct {
 	// Incomplete is nil only if there are no such ledgers, and none that another has registered but the client does not know.
 	// It names them, with the first cause of each kind.
 	Incomplete error
-	// TurnedAway names the ledgers that have answered that they do not know the asker's key, if there are any.
+	// TurnedAway names the ledgers that have answered that they do not know the asker's key, if there are any. If the id
+	// or a name is malformed, no ledger is asked, and it says so instead.
 	TurnedAway error
 }
 
@@ -41,6 +43,12 @@ type Findings struct {
 func Find(
 	ctx context.Context, c *client.Client, asker client.Signer, former []string, id string, soFar func(Findings) bool,
 ) Findings {
+	known := append([]string{asker.Name}, former...)
+	for _, submitter := range known {
+		if err := request.CheckCallRef(&wire.CallRef{Submitter: submitter, Id: id}); err != nil {
+			return Findings{TurnedAway: &client.Error{Kind: client.ErrInvalid, Code: contract.Invalid, Reason: err.Error()}}
+		}
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ledgers := c.Trust().Ledgers()
@@ -53,7 +61,7 @@ func Find(
 	}
 	var asking sync.WaitGroup
 	for _, ledger := range ledgers {
-		asking.Go(func() { s.end(ledger, s.askLedger(ctx, ledger, append([]string{asker.Name}, former...))) })
+		asking.Go(func() { s.end(ledger, s.askLedger(ctx, ledger, known)) })
 	}
 	done := make(chan struct{})
 	go func() {
