@@ -313,6 +313,9 @@ func (app App) inboxSignCommand() *cobra.Command {
 	delivery := deliveryFlags(command)
 	return app.inInbox(command, false, func(ctx context.Context, s *session, who client.Signer, shared *client.SharedDraft) error {
 		signed, err := s.Send(ctx, who, shared.Draft)
+		if err != nil && shared.Ended() { // Its outcome stands, even if the ledger would no longer take it.
+			signed, err = shared, nil
+		}
 		switch {
 		case err != nil:
 			return err

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"harbourline.example/calltree/internal/protocol/genesis"
@@ -31,8 +32,29 @@ func TestADraftThatHasEndedIsKnownAfterItsCoSignersKeyIsRetired(t *testing.T) {
 	u.run("submit %s", old).says("committed")
 	u.try("submit %s", withdrawn).exits(3).says("withdrawn")
 	u.try("submit %s", rival).exits(6).says("that call committed")
-	u.try("submit %s --json", rival).exits(6).says(`"code":"id_reused"`)
+	u.try("submit %s --json", rival).exits(6).says(`"code":"id_reused"`, `"standing":{"outcome":"committed","height":`)
 	u.try("submit %s", open).exits(5).says("have that signer sign the draft again", "withdraw it")
 	u.run("withdraw %s", open)
 	u.try("submit %s", open).exits(3).says("withdrawn")
+}
+
+func TestSigningADraftThatHasEndedGivesItsOutcomeAfterItsCoSignerIsRemoved(t *testing.T) {
+	_, dir := startDevnet(t)
+	u, scratch := user{t, "-n " + dir}, t.TempDir()
+	send := func(id string) (fingerprint string) {
+		path := filepath.Join(scratch, id)
+		u.run(`prepare east/wallet.pay {"ledger":"east","amount":1} --signers alice,bob --id %s --out %s`, id, path)
+		return regexp.MustCompile(`[0-9a-f]{32,}`).FindString(u.run("send %s --as bob", path).stdout)
+	}
+	committed, withdrawn, open := send("committed"), send("withdrawn"), send("open")
+	u.run("inbox sign %s --as alice", committed)
+	u.run("inbox decline %s --as alice", withdrawn)
+	proposal := filepath.Join(scratch, "removal")
+	u.run("propose removal east bob --out %s", proposal)
+	u.run("devnet approve %s", proposal)
+	u.run("enact %s", proposal)
+
+	u.run("inbox sign %s --as alice", committed).says("committed")
+	u.try("inbox sign %s --as alice", withdrawn).exits(3).says("withdrawn")
+	u.try("inbox sign %s --as alice", open).exits(2).says("bob is not a member")
 }

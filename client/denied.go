@@ -1,10 +1,11 @@
 package client
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -33,12 +34,12 @@ func (c *Client) orStatus(callbacks Callbacks, draft *Draft, signers []Signer) C
 			return
 		}
 		c.loops.Go(func() {
-			ended, clash := c.lastOutcome(signers[0], draft)
+			ended := c.lastOutcome(signers[0], draft)
 			report := func(*route, time.Time) {
 				if ended != nil {
 					callbacks.report(draft, ended, &denial)
 				} else {
-					callbacks.saved(nil, cmp.Or(clash, &denial))
+					callbacks.saved(nil, &denial)
 				}
 			}
 			if c.post(draft.ledger(), report) != nil {
@@ -51,25 +52,25 @@ func (c *Client) orStatus(callbacks Callbacks, draft *Draft, signers []Signer) C
 
 // lastOutcome returns how a draft has ended, or that another call has ended under its id, or neither. The status of an id is all
 // that a ledger of format 3 will tell. It shows no withdrawal, nor which call had an old id, so the draft is then looked up.
-func (c *Client) lastOutcome(asker Signer, draft *Draft) (*Outcome, *Error) {
+func (c *Client) lastOutcome(asker Signer, draft *Draft) *Outcome {
 	ofID, err := c.Status(c.ctx, asker, draft.ledger(), draft.call.Signers[0], draft.call.Id)
 	if err != nil {
-		return nil, nil
+		return nil
 	}
 	if draft.endedAs(ofID) {
-		return ofID, nil
+		return ofID
 	}
 	own, err := c.standing(c.ctx, asker, draft, &wire.InboxQuery{Action: &wire.InboxQuery_LookUp{LookUp: draft.encoded}})
 	switch {
 	case err != nil:
 	case request.Over(own.Outcome):
-		return own, nil
+		return own
 	case own.Status == wire.Status_STATUS_UNKNOWN && request.Over(ofID.Outcome): // The id was asked about first, so this is no race.
-		cause := fmt.Errorf("%s has used the id %s for another call; %s",
-			draft.call.Signers[0], ofID.Id, describeStanding(ofID.Outcome))
-		return nil, newError(ErrInvalid, CodeIDReused, draft.ledger(), cause).about(draft.call)
+		clash := proto.CloneOf(own.Outcome)
+		clash.Standing = ofID.Outcome
+		return &Outcome{Outcome: clash, Statement: own.Statement}
 	}
-	return nil, nil
+	return nil
 }
 
 // endedAs reports whether an outcome is the draft's last. As in a flight, a rejection counts only if the ledger has seen

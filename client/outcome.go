@@ -79,6 +79,10 @@ func (o *Outcome) failure() *Error {
 		failure = unknown(CodePending, ledger, errors.New("the call has begun and is not decided"))
 	default:
 		failure = unknown(CodeNoRecord, ledger, errors.New("the ledger remembers no such call that this signer may see"))
+		if o.Standing != nil { // See lastOutcome.
+			cause := fmt.Errorf("the submitter has used the id %s for another call; %s", o.Id, describeStanding(o.Standing))
+			failure = newError(ErrInvalid, CodeIDReused, ledger, cause)
+		}
 	}
 	failure.Attempts = int(o.Attempt)
 	return failure

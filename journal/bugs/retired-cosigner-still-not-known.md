@@ -17,4 +17,4 @@ Blocks of format 3 refuse the new query, as they did.
 **Tests.** `TestADraftThatHasEndedIsKnownAfterItsCoSignersKeyIsRetired` in `cli`, `TestLookingADraftUpChangesNothingAndShowsOnlyItsOwnOutcome` in
 `internal/ledger`, and the TypeScript client's `keys.test.ts`.
 
-**Cost.** One more field in the protocol, and one more query after such a denial. This `id_reused` has no certified outcome, so only its reason tells of the other call.
+**Cost.** One more field in the protocol, and one more query after such a denial.

@@ -1,7 +1,6 @@
 import type { Flight } from "./flight.js";
 import { hex } from "./format.js";
 import { standing } from "./inbox.js";
-import { describeStanding } from "./outcome.js";
 import { readStatus } from "./query.js";
 import { CalltreeError, type Outcome } from "./results.js";
 
@@ -22,7 +21,6 @@ export async function orStatus(flight: Flight, error: unknown): Promise<Outcome>
   const signedElsewhere = draft.signers.some((name) => !signers.some((signer) => signer.name === name));
   if (!denied || !signedElsewhere || draft.dryRun) throw error;
   const ended = await lastOutcome(flight).catch(() => undefined);
-  if (ended instanceof CalltreeError) throw ended;
   if (ended?.error) throw ended.error;
   if (ended) return ended;
   if (error.code !== "unauthorized") throw error;
@@ -33,7 +31,7 @@ export async function orStatus(flight: Flight, error: unknown): Promise<Outcome>
  * Returns how a draft has ended, or that another call has ended under its id, or neither. The status of an id is all that a
  * ledger of format 3 will tell. It shows no withdrawal, nor which call had an old id, so the draft is then looked up.
  */
-async function lastOutcome(flight: Flight): Promise<Outcome | CalltreeError | undefined> {
+async function lastOutcome(flight: Flight): Promise<Outcome | undefined> {
   const { courier, draft, signal } = flight;
   const [signer, submitter] = [flight.signers[0], draft.signers[0] ?? ""];
   if (!signer) return undefined;
@@ -43,8 +41,7 @@ async function lastOutcome(flight: Flight): Promise<Outcome | CalltreeError | un
   if (isDecided(own) || own.status === "too_old") return own;
   if (own.status !== "unknown" || !isDecided(ofId)) return undefined;
   // The id was asked about first, so this is no race.
-  const reason = `${submitter} has used the id ${draft.id} for another call; ${describeStanding(ofId)}`;
-  return new CalltreeError("invalid", "id_reused", reason, { ledger: courier.ledger });
+  return own.displacedBy(ofId);
 }
 
 /** Whether an id's status is the draft's last outcome. As in a flight, a rejection counts only if the ledger has seen the expiry. */

@@ -61,10 +61,10 @@ export async function share(asker: Asker, draft: Draft, sign: boolean): Promise<
   return shared;
 }
 
-export const withdraw = (asker: Asker, draft: Draft) => standing(asker, draft, "withdraw");
+export const withdraw = (asker: Asker, draft: Draft): Promise<Outcome> => standing(asker, draft, "withdraw");
 
 /** Returns the outcome that stands for a draft after a withdrawal or a look-up. */
-export async function standing(asker: Asker, draft: Draft, action: "withdraw" | "lookUp"): Promise<Outcome> {
+export async function standing(asker: Asker, draft: Draft, action: "withdraw" | "lookUp"): Promise<CertifiedOutcome> {
   const { outcomes, statement } = await change(asker, draft, () =>
     Promise.resolve({ inbox: { action: { case: action, value: draft.parts.call } } }),
   );

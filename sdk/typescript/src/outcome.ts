@@ -27,6 +27,7 @@ export class CertifiedOutcome implements Outcome {
   readonly #certified: Certified;
   readonly #statement: Statement;
   readonly #openingKey?: Uint8Array;
+  #rival?: Outcome;
   readonly status: Outcome["status"];
   readonly id: string;
   readonly method: string;
@@ -62,6 +63,13 @@ export class CertifiedOutcome implements Outcome {
     this.decidedAt = certified.decidedMs ? new Date(Number(certified.decidedMs)) : undefined;
   }
 
+  /** For a draft that has no outcome of its own: the same, with the other call that has ended under its id as the standing one. */
+  displacedBy(rival: Outcome): Outcome {
+    const displaced = new CertifiedOutcome(this.#certified, this.#statement);
+    displaced.#rival = rival;
+    return displaced;
+  }
+
   get statement(): Statement {
     return this.#statement;
   }
@@ -72,7 +80,7 @@ export class CertifiedOutcome implements Outcome {
 
   get standing(): Outcome | undefined {
     const { standing } = this.#certified;
-    return standing && this.status !== "split" ? new CertifiedOutcome(standing, this.#statement) : undefined;
+    return standing && this.status !== "split" ? new CertifiedOutcome(standing, this.#statement) : this.#rival;
   }
 
   get error(): CalltreeError | undefined {
@@ -92,6 +100,10 @@ export class CertifiedOutcome implements Outcome {
     }
     if (fault?.cause === "id_reused") {
       return new CalltreeError("invalid", fault.code, `${reasonOf(fault)}; ${describeStanding(this.standing)}`, details);
+    }
+    if (this.#rival) {
+      const reason = `the submitter has used the id ${this.id} for another call; ${describeStanding(this.#rival)}`;
+      return new CalltreeError("invalid", "id_reused", reason, details);
     }
     if (fault) return faultError(fault, this);
     if (this.status !== "too_old" && this.status !== "running" && this.status !== "unknown") return undefined;
@@ -128,7 +140,7 @@ function droppedOn({ droppedBy, unheard }: Outcome): string {
   return `was settled as an abort on ${droppedBy.join(", ")}${more}`;
 }
 
-export function describeStanding(standing?: Outcome): string {
+function describeStanding(standing?: Outcome): string {
   if (!standing) return "that call may have committed, which its submitter can ask";
   if (standing.status === "split")
     return `that call is SPLIT: it committed in block ${standing.height}, but ${droppedOn(standing)}`;

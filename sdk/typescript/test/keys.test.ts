@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
-import { type Client, Draft, type Json, loadSigner, type Signer } from "../src/index.js";
+import { type CalltreeError, type Client, Draft, type Json, loadSigner, type Signer } from "../src/index.js";
 import { Devnet, inRepository, run } from "./devnet.js";
 
 const patient = { patienceMs: 120_000, timeoutMs: 120_000 };
@@ -70,6 +70,10 @@ describe("deals across two ledgers", () => {
       kind: "invalid",
       code: "id_reused",
       reason: /that call committed/,
+    });
+    await assert.rejects(client.submit(rival, [bob], patient), ({ outcome }: CalltreeError) => {
+      assert.deepEqual([outcome?.standing?.status, outcome?.standing?.height], ["committed", height]);
+      return outcome?.error?.code === "id_reused";
     });
     await assert.rejects(client.submit(unsent, [bob], patient), {
       kind: "unknown",
