@@ -247,3 +247,22 @@ func TestAnUnreachableLedgerIsNamed(t *testing.T) {
 	}
 	t.Error("the error never named a validator")
 }
+
+func TestAPendingCallSaysWhyTheValidatorsAreBusy(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	for _, d := range s.doors {
+		d.room = func(pool.Request) bool { return false }
+	}
+	pending, ctx := s.client().Submit(pay("a", alice)), patient(t)
+	for {
+		soon, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
+		_, err := pending.Saved(soon)
+		cancel()
+		if wantError(t, err, client.ErrUnknown, client.CodePending); strings.Contains(err.Error(), "queue is full") {
+			return
+		} else if ctx.Err() != nil {
+			t.Fatal(err)
+		}
+	}
+}

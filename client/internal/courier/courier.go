@@ -10,6 +10,7 @@ package courier
 
 import (
 	"context"
+	"fmt"
 	"math/bits"
 	"sync/atomic"
 	"time"
@@ -116,7 +117,7 @@ func New(ctx context.Context, config Config) *Courier {
 // Busy reports whether there are errands.
 func (c *Courier) Busy() bool { return len(c.errands) > 0 }
 
-// Trouble returns the last failure of a connection, unless the ledger has certified something since.
+// Trouble returns the last failure of a connection or reason to be busy, unless the ledger has certified something since.
 func (c *Courier) Trouble() error { return c.trouble }
 
 // Send begins an errand, which goes on until it is ended or denied.
@@ -274,6 +275,9 @@ func (c *Courier) decline(now time.Time, s *session, decline *wire.Decline) {
 		return
 	}
 	e.release()
+	if decline.Code == request.Busy {
+		c.trouble = fmt.Errorf("validator %s said: %.1024s", s.validator.GetName(), decline.Reason)
+	}
 	if decline.Code == request.Busy && decline.TryAnother {
 		// This says nothing about the ledger's load, so the owner is not told. Each seat is believed once for an errand, or
 		// two liars could pass it back and forth with no pause.
