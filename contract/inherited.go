@@ -16,7 +16,9 @@ import (
 
 // keepsWhatItHolds reports whether a value that writes itself has neither fault. The text is all that has been handed over.
 func keepsWhatItHolds(v reflect.Value, as form, text []byte) bool {
-	return !dropsField(v, as) && !(&alterations{text: text}).findIn(v)
+	shows := func(text []byte) bool { return (&alterations{text: text}).findIn(v) }
+	altered := shows(text) && shows([]byte(as.write(v))) // The first is cheap, but may have found another value's text.
+	return !altered && !dropsField(v, as)
 }
 
 // form is how a value is written and read. Each gives no sign of an error, which only matters as a difference.

@@ -1,11 +1,15 @@
 package contract_test
 
 import (
+	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"math/big"
 	"net/netip"
 	"testing"
 	"time"
+
+	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 type (
@@ -140,4 +144,44 @@ func TestATypeThatLosesNothingIsStillWritten(t *testing.T) {
 	wantWrittenAnywhere(t, ring, "")
 	ring.Hex, ring.More = "", json.RawMessage(`"\ufffd"`)
 	wantWrittenAnywhere(t, ring, "")
+}
+
+type hexHash string
+
+func (h hexHash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, []byte(h)), nil }
+
+func (h *hexHash) UnmarshalText(text []byte) error {
+	raw, err := hex.DecodeString(string(text))
+	*h = hexHash(raw)
+	return err
+}
+
+func TestATypeIsNotBlamedForTheTextBesideIt(t *testing.T) {
+	wantKeptEverywhere(t, struct {
+		Sum  hexHash
+		Memo string
+	}{hexHash(halfLetter), `\ufffd`})
+}
+
+type roundedTime struct {
+	time.Time
+	Precision time.Duration
+}
+
+func (r roundedTime) MarshalJSON() ([]byte, error) { return r.Truncate(r.Precision).MarshalJSON() }
+
+// Reflection cannot tell a declared method from an inherited one that writes the same.
+func TestATypeWhoseOwnMethodRoundsATimeIsAlwaysWritten(t *testing.T) {
+	wantWritten(t, roundedTime{evenNoon.Add(time.Millisecond), time.Second}, "")
+	wantWritten(t, struct {
+		time.Time
+		Precision time.Duration `json:"-"`
+	}{evenNoon, time.Second}, "")
+	for _, run := range waysOut(roundedTime{evenNoon, time.Second}) {
+		var verdict error
+		if failure := failureOf(false, run); failure != "" {
+			verdict = errors.New(failure)
+		}
+		knownbug.Expect(t, verdict, inexact)
+	}
 }
