@@ -3,6 +3,7 @@ package validator_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -154,9 +155,12 @@ func TestALeaverKeepsItsKeysUntilItsHandoverIsOnDisk(t *testing.T) {
 	// A ledger runs only two checkpoints ahead of its disks, which is a few seconds. A slower call must wait for them.
 	ended := make(chan error, 1)
 	go func() {
-		_, err := c.client.Do(c.ctx, client.Call{
+		outcome, err := c.client.Do(c.ctx, client.Call{
 			Method: "main/counter.add", Signers: []client.Signer{alice}, Args: []byte(`{"padding": ""}`), Patience: patience,
 		})
+		if err == nil && string(outcome.GetResult()) != fmt.Sprint(c.count+1) {
+			err = fmt.Errorf("the count is %s", outcome.GetResult())
+		}
 		ended <- err
 	}()
 	c.until("the ledger has run the call, or has stopped", func() bool { return len(ended) > 0 || !c.seats[0].health().Ready })
