@@ -188,6 +188,9 @@ func describeSettlement(t table, ledger string, settlement *wire.Settlement) {
 	if len(settlement.Proof) > 0 {
 		t.row("  root's proof", fmt.Sprintf("%x, which the ledger checks", settlement.Proof))
 	}
+	if len(settlement.Certificate) > 0 {
+		t.row("  certificate", "a receipt's, which the ledger checks, and keeps to show to a root that has lost that block")
+	}
 	if settlement.Guess {
 		t.row("  A GUESS", guessRisk)
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/ops/view"
@@ -120,6 +121,7 @@ func (s *settler) takeReceipt(now standing, tree *wire.HoldDetail, found *govern
 		for _, outcome := range append(leaf.GetAnswer().GetOutcomes(), leaf.GetOutcome()) { // A status has an answer.
 			if parsed && commitsTree(evidence.Ledger, outcome) {
 				matched, err = true, errors.Join(err, found.Consider(outcome.Nonce)) // That of a commit is the root's proof.
+				found.Certificate, _ = proto.Marshal(evidence.Certificate)
 			}
 		}
 		return err

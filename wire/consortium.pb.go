@@ -862,7 +862,10 @@ type Settlement struct {
 	// Whether the tree is fenced on this ledger. What the other ledgers had to have done first depends on that.
 	Fenced bool `protobuf:"varint,6,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// Ledgers that may have taken part and were not asked, since they are gone and this ledger has never registered them.
-	Without       []string `protobuf:"bytes,7,rep,name=without,proto3" json:"without,omitempty"`
+	Without []string `protobuf:"bytes,7,rep,name=without,proto3" json:"without,omitempty"`
+	// For a commit that a receipt shows: the receipt's encoded Certificate. If it is of the root's validators as this ledger knows
+	// them, the ledger keeps it, and shows it to a root that has been restored without that block.
+	Certificate   []byte `protobuf:"bytes,8,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -942,6 +945,13 @@ func (x *Settlement) GetFenced() bool {
 func (x *Settlement) GetWithout() []string {
 	if x != nil {
 		return x.Without
+	}
+	return nil
+}
+
+func (x *Settlement) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
 	}
 	return nil
 }
@@ -1297,7 +1307,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"successors\x18\f \x01(\v2\x19.calltree.v1.ValidatorSetH\x00R\n" +
 	"successors\x12*\n" +
 	"\x05fence\x18\r \x01(\v2\x12.calltree.v1.FenceH\x00R\x05fenceB\b\n" +
-	"\x06change\"\xae\x01\n" +
+	"\x06change\"\xd0\x01\n" +
 	"\n" +
 	"Settlement\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
@@ -1306,7 +1316,8 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x05proof\x18\x04 \x01(\fR\x05proof\x12\x14\n" +
 	"\x05guess\x18\x05 \x01(\bR\x05guess\x12\x16\n" +
 	"\x06fenced\x18\x06 \x01(\bR\x06fenced\x12\x18\n" +
-	"\awithout\x18\a \x03(\tR\awithout\"3\n" +
+	"\awithout\x18\a \x03(\tR\awithout\x12 \n" +
+	"\vcertificate\x18\b \x01(\fR\vcertificate\"3\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\"R\n" +

@@ -6,8 +6,10 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
@@ -106,9 +108,23 @@ func (l *Ledger) settleTree(settlement *wire.Settlement) *wire.Fault {
 	if root := p.forest.root; root.isHeldBy(p) {
 		root.FreedMs = l.clock.ActiveMs
 	}
+	l.keepRootsCertificate(p.forest.root, settlement.Certificate)
 	l.rememberSettlement(p, settlement, l.noteSettling())
 	l.leave(p, counted)
 	return nil
+}
+
+// keepRootsCertificate is for a commit that no batch has brought. A root that was restored without it would run the call again.
+// The settlement rests on its proof, so it stands even if the certificate is of an epoch that is not known here.
+func (l *Ledger) keepRootsCertificate(root *peer, encoded []byte) {
+	certificate := new(wire.Certificate)
+	if len(encoded) == 0 || untrusted.Unmarshal(encoded, certificate) != nil {
+		return
+	}
+	_, err := certify.Open(l.config.Verifier, l.config.Consortium, root.Validators, certificate)
+	if err == nil && certify.Later(root.Latest, certificate) == certificate {
+		root.Settled = certify.Later(root.Settled, certificate)
+	}
 }
 
 // judgeSettlement returns how many votes a settlement commits, or why it is refused.

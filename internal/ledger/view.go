@@ -69,6 +69,8 @@ type Peer struct {
 	Chain []byte
 	// Latest is the peer's certificate for the last batch received, or for a later one that waits to be.
 	Latest *wire.Certificate
+	// Settled is a later one that came with a settlement, or nil.
+	Settled *wire.Certificate
 	// Handovers are the last few that the peer has made.
 	Handovers []*wire.Certificate
 	Clash     Clash
@@ -94,7 +96,7 @@ func (l *Ledger) View() *View {
 			Validators: p.Validators, Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received,
 			Suspected: p.Suspected, RoundTripMs: p.RoundTripMs, Chain: p.ReceivedChain, Latest: p.Latest, Handovers: p.Handovers,
 			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), Deferred: p.Deferred, Clash: p.fates.clash(),
-			Fences: p.trees.fences,
+			Fences: p.trees.fences, Settled: p.Settled,
 		}
 	}
 	return view

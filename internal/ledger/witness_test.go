@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -130,5 +132,58 @@ func TestALedgerKeepsTheCertificateOfABatchThatItHasAppliedInPart(t *testing.T) 
 	}
 	if !proto.Equal(b.View().Peers["d"].Latest, delivery.Certificate) {
 		t.Error("b has not kept the certificate")
+	}
+}
+
+// settleWithCertificate commits a stranded tree of a on c by its proof, and returns what c then shows to a.
+func settleWithCertificate(t *testing.T, certificate func(*wire.ValidatorSet) *wire.Certificate) (sent, kept *wire.Certificate) {
+	w := newWorld(t, "c f 0", nil)
+	w.restarts = true
+	d, c := newRogue(w), w.ledger("c")
+	w.submit(w.fresh("t", "a", "start c [ add f 1 ] start d [ ] join 0 join 1"))
+	w.settle()
+	w.cut["a>c"] = true
+	call := d.calls("a")[0]
+	d.answer(call)
+	w.wantAnswer("c", expulsion("a"), "")
+	sent = certificate(c.View().Peers["a"].Validators)
+	w.wantAnswer("c", settlement(&wire.Settlement{
+		Root: "a", Serial: call.Tree.Serial, Commit: true, Proof: w.outcomes["t"].Nonce, Certificate: testbed.Encode(sent),
+	}), "")
+	if w.balance("c", "f") != 1 {
+		t.Fatal("the tree was not committed")
+	}
+	w.restart("c")
+	return sent, w.ledger("c").View().Peers["a"].Settled
+}
+
+func certificateOfA(set *wire.ValidatorSet, signers uint32, epoch uint64) *wire.Certificate {
+	header := &wire.Header{Version: limits.Version, Consortium: testbed.Consortium, Ledger: "a", Epoch: epoch, Height: 1000}
+	return testbed.Certify(set, signers, testbed.Encode(header))
+}
+
+func TestASettlementKeepsTheCertificateOfItsReceiptOnlyIfTheRootSignedIt(t *testing.T) {
+	sent, kept := settleWithCertificate(t, func(set *wire.ValidatorSet) *wire.Certificate {
+		return certificateOfA(set, testbed.Quorum, 0)
+	})
+	if !proto.Equal(sent, kept) {
+		t.Errorf("c has kept %v", kept)
+	}
+	_, kept = settleWithCertificate(t, func(set *wire.ValidatorSet) *wire.Certificate { return certificateOfA(set, 0b1111, 0) })
+	if kept != nil {
+		t.Errorf("c has kept a certificate of four seats")
+	}
+}
+
+func TestEverySettledCommitLeavesSomethingToShowARestoredRoot(t *testing.T) {
+	for name, certificate := range map[string]func(*wire.ValidatorSet) *wire.Certificate{
+		"the root's own answer": func(*wire.ValidatorSet) *wire.Certificate { return nil },
+		"an unknown epoch":      func(set *wire.ValidatorSet) *wire.Certificate { return certificateOfA(set, testbed.Quorum, 1) },
+	} {
+		var verdict error
+		if _, kept := settleWithCertificate(t, certificate); kept == nil {
+			verdict = errors.New(name + " leaves nothing to show")
+		}
+		knownbug.Expect(t, verdict, "leaves nothing to show")
 	}
 }

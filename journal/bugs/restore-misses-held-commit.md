@@ -17,5 +17,4 @@ On validator processes the restored root then stopped as rolled back.
 
 **Cost.** The chain of a delivery that has to wait is hashed once more.
 
-**Limit.** A settlement carries the commit's proof and no certificate. If that proof came only from a receipt, or from the root's own answer, no other ledger has seen the block, and
-nothing stops a restore that lacks it.
+A proof that no batch has brought is [another case](restore-after-settlement-by-receipt.md).

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A root's commit reaches only a fenced ledger, which reads it and leaves it unconsumed. That ledger restarts, and the tree is
 # settled by the commit's proof. The root is then restored from a backup that lacks the commit, and must stop as rolled back.
+# With RECEIPT=1 the commit reaches no ledger, and the proof comes from the client's receipt.
 # The control restores a backup that has the commit.
 source "$(dirname "$0")/devnet.inc"
 
@@ -41,7 +42,7 @@ run call shop/shop.sell {} --as bob
 # Seat 6 stops while the calls are on their way, and the root is cut off while its commit is.
 run devnet delay 700 ledgers
 sleep 3
-"$calltree" call shop/shop.sell {} --as bob --id sale --saved >"$work/sale" 2>&1 &
+"$calltree" call shop/shop.sell {} --as bob --id sale --saved --receipt "$work/receipt" >"$work/sale" 2>&1 &
 sleep 0.8
 run devnet kill shop 6
 wait $! || give_up "the sale said: $(cat "$work/sale")"
@@ -54,17 +55,22 @@ await sale holds bank --json
 serial=$(sed -E 's/.*"serial":"([^"]*)".*/\1/' "$work/out")
 
 decree step expel bank,tax shop
-decree 'must first be fenced on tax' settle bank,tax shop "$serial" abort --guess
-run devnet kill bank all
-run devnet heal
-run devnet recover shop
-sleep 15
-run devnet kill shop all
-run devnet kill tax all
-run devnet recover tax
-run devnet recover bank
-decree 'bank must settle the tree first' settle bank,tax shop "$serial" commit
-decree COMMIT settle tax shop "$serial" commit
+if [[ ${RECEIPT:-} ]]; then
+  decree COMMIT settle bank,tax shop "$serial" commit --receipt "$work/receipt"
+  run devnet heal
+else
+  decree 'must first be fenced on tax' settle bank,tax shop "$serial" abort --guess
+  run devnet kill bank all
+  run devnet heal
+  run devnet recover shop
+  sleep 15
+  run devnet kill shop all
+  run devnet kill tax all
+  run devnet recover tax
+  run devnet recover bank
+  decree 'bank must settle the tree first' settle bank,tax shop "$serial" commit
+  decree COMMIT settle tax shop "$serial" commit
+fi
 await '{}' read tax/leg/paid/sale --as auditor
 
 [[ -z ${CONTROL:-} ]] || { rm "$work/backup.tar.gz" && run validator backup "${shop}0" "$work/backup.tar.gz"; }

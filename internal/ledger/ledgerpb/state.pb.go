@@ -538,6 +538,8 @@ type Stream struct {
 	EarlyCommits uint32 `protobuf:"varint,21,opt,name=early_commits,json=earlyCommits,proto3" json:"early_commits,omitempty"`
 	// The peer's last few handovers, oldest first, from format 4 on. They show it the way if it is put back to before one.
 	Handovers []*wire.Certificate `protobuf:"bytes,30,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	// The peer's certificate that came with a settlement, until `latest` has caught up with it. From format 4 on.
+	Settled *wire.Certificate `protobuf:"bytes,60,opt,name=settled,proto3" json:"settled,omitempty"`
 	// What a jam has kept this ledger from sending, from format 4 on: an acknowledgement, and messages about trees.
 	OwesAcknowledgement bool `protobuf:"varint,31,opt,name=owes_acknowledgement,json=owesAcknowledgement,proto3" json:"owes_acknowledgement,omitempty"`
 	Withheld            bool `protobuf:"varint,32,opt,name=withheld,proto3" json:"withheld,omitempty"`
@@ -696,6 +698,13 @@ func (x *Stream) GetEarlyCommits() uint32 {
 func (x *Stream) GetHandovers() []*wire.Certificate {
 	if x != nil {
 		return x.Handovers
+	}
+	return nil
+}
+
+func (x *Stream) GetSettled() *wire.Certificate {
+	if x != nil {
+		return x.Settled
 	}
 	return nil
 }
@@ -2403,7 +2412,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\x12:\n" +
 	"\tcancelled\x18\f \x03(\v2\x1c.calltree.v1.ContractVersionR\tcancelled\x12\x1d\n" +
 	"\n" +
-	"settled_at\x18\r \x01(\x04R\tsettledAt\"\xb4\a\n" +
+	"settled_at\x18\r \x01(\x04R\tsettledAt\"\xe8\a\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2425,7 +2434,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"answeredAt\x12/\n" +
 	"\x05fates\x18\x14 \x01(\v2\x19.calltree.ledger.v1.FatesR\x05fates\x12#\n" +
 	"\rearly_commits\x18\x15 \x01(\rR\fearlyCommits\x126\n" +
-	"\thandovers\x18\x1e \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x121\n" +
+	"\thandovers\x18\x1e \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x122\n" +
+	"\asettled\x18< \x01(\v2\x18.calltree.v1.CertificateR\asettled\x121\n" +
 	"\x14owes_acknowledgement\x18\x1f \x01(\bR\x13owesAcknowledgement\x12\x1a\n" +
 	"\bwithheld\x18  \x01(\bR\bwithheld\x12\x15\n" +
 	"\x06lag_ms\x18! \x01(\x03R\x05lagMs\x12\x19\n" +
@@ -2671,23 +2681,24 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	5,  // 20: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
 	26, // 21: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
 	21, // 22: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
-	27, // 23: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	8,  // 24: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	11, // 25: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	14, // 26: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	10, // 27: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	7,  // 28: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	28, // 29: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	9,  // 30: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	29, // 31: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
-	13, // 32: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	12, // 33: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	17, // 34: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	21, // 23: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
+	27, // 24: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	8,  // 25: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	11, // 26: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	14, // 27: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	10, // 28: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	7,  // 29: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	28, // 30: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	9,  // 31: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	29, // 32: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	13, // 33: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	12, // 34: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	17, // 35: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }

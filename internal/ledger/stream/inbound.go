@@ -265,6 +265,9 @@ func (s *Stream) keepCertificate(p *Parcel) {
 	if p.Head() >= s.Previewed {
 		s.Latest = p.Certificate
 	}
+	if certify.Later(s.Latest, s.Settled) == s.Latest {
+		s.Settled = nil
+	}
 }
 
 // open returns a batch of a certified parcel, and the room that it took to decode it now.

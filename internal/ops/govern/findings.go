@@ -61,6 +61,8 @@ type Findings struct {
 	Silence []error
 	// Proof is the root's proof of a commit, if this ledger has found that it counts one of its votes.
 	Proof []byte
+	// Certificate is the encoded one of a receipt of the commit, if one was given.
+	Certificate []byte
 	// RootCommitted is set if the root says that it has committed the tree, or a receipt does, or a ledger that holds up the commit.
 	RootCommitted bool
 }

@@ -56,7 +56,7 @@ func (f *Findings) Step(choice Choice, proposal *wire.Proposal) error {
 	case !f.Here.Voted:
 		return nil
 	case choice.Commit:
-		settlement.Proof, settlement.Guess = f.Proof, f.Proof == nil
+		settlement.Proof, settlement.Certificate, settlement.Guess = f.Proof, f.Certificate, f.Proof == nil
 		return f.checkCommit(choice)
 	}
 	if err := f.checkAbort(choice); err != nil {

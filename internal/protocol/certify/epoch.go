@@ -29,6 +29,19 @@ func ParseHeader(consortium []byte, ledger string, encoded []byte) (*wire.Header
 	return header, nil
 }
 
+// Later returns the higher of two checked certificates of one ledger, or else the first. Either may be nil.
+func Later(a, b *wire.Certificate) *wire.Certificate {
+	height := func(c *wire.Certificate) uint64 {
+		var header wire.Header
+		_ = proto.Unmarshal(c.GetHeader(), &header)
+		return header.Height
+	}
+	if b != nil && (a == nil || height(b) > height(a)) {
+		return b
+	}
+	return a
+}
+
 // Open returns a certificate's header if a quorum of the set signed it, for the set's own ledger and epoch.
 func Open(c Checker, consortium []byte, set *wire.ValidatorSet, certificate *wire.Certificate) (*wire.Header, error) {
 	header, err := ParseHeader(consortium, set.Ledger, certificate.GetHeader())

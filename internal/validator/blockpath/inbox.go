@@ -9,6 +9,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
@@ -54,7 +55,7 @@ func (in *inbox) held() progress {
 
 // latest is the source's newest certificate that has been checked here.
 func (in *inbox) latest() *wire.Certificate {
-	return cmp.Or(in.evidence.certificate, in.executed.Latest)
+	return certify.Later(cmp.Or(in.evidence.certificate, in.executed.Latest), in.executed.Settled)
 }
 
 func (in *inbox) holding() bool {
