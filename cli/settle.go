@@ -13,7 +13,9 @@ import (
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/ops/watch"
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/untrusted"
+	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
 
@@ -107,7 +109,7 @@ func (s *settler) investigate(tree watch.Tree, now standing) (*govern.Findings, 
 
 // takeReceipt demands a receipt of this very attempt. An earlier attempt of an id that committed was aborted.
 //
-// The root's proof in it is judged by the ledger that holds for the tree, so only a receipt without one has to be verified.
+// The root's proof in it is judged by the ledger that holds for the tree, so only a receipt without one has to be verified whole.
 // That may take an anchor, which a root that is gone cannot give.
 func (s *settler) takeReceipt(now standing, tree *wire.HoldDetail, found *govern.Findings) error {
 	commitsTree := func(ledger string, o *wire.Outcome) bool {
@@ -115,17 +117,24 @@ func (s *settler) takeReceipt(now standing, tree *wire.HoldDetail, found *govern
 			o.Id == tree.Id && slices.Equal(o.Signers, tree.Signers) && o.StartedMs == found.Here.StartedMs
 	}
 	var matched bool
+	var earliest *wire.Certificate
 	err := readReceipts(s.receiptFile, func(evidence *wire.Receipt) (err error) {
 		var leaf wire.Leaf
 		parsed := untrusted.Unmarshal(evidence.GetProof().GetLeaf(), &leaf) == nil
 		for _, outcome := range append(leaf.GetAnswer().GetOutcomes(), leaf.GetOutcome()) { // A status has an answer.
 			if parsed && commitsTree(evidence.Ledger, outcome) {
 				matched, err = true, errors.Join(err, found.Consider(outcome.Nonce)) // That of a commit is the root's proof.
-				found.Certificate, _ = proto.Marshal(evidence.Certificate)
+				err = errors.Join(err, checkCertificate(now.session.Trust(), evidence))
+				if earliest == nil || certify.Later(evidence.Certificate, earliest) == earliest {
+					earliest = evidence.Certificate
+				}
 			}
 		}
 		return err
 	})
+	if err == nil {
+		found.Certificate, err = proto.Marshal(earliest)
+	}
 	if err == nil && matched && found.Proof == nil {
 		matched = false
 		_, err = verifyFile(now.ctx, now.session.Client, s.receiptFile, func(entry view.Entry) error {
@@ -138,6 +147,16 @@ func (s *settler) takeReceipt(now standing, tree *wire.HoldDetail, found *govern
 			s.receiptFile, tree.Root, tree.Id, timestamp(found.Here.StartedMs))
 	}
 	found.RootCommitted = found.RootCommitted || err == nil
+	return err
+}
+
+// checkCertificate refuses one that the ledger would drop as damaged, since a settlement is final. It needs no anchor.
+func checkCertificate(trust *receipt.Trust, evidence *wire.Receipt) error {
+	block := &wire.Excerpt{Handovers: evidence.Handovers, Certificate: evidence.Certificate}
+	_, err := trust.Clone().OpenHeader(evidence.Ledger, block)
+	if errors.Is(err, receipt.ErrUnanchored) {
+		return nil
+	}
 	return err
 }
 

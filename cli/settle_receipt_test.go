@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"path/filepath"
+	"regexp"
 	"testing"
 )
 
@@ -21,6 +22,29 @@ func TestAReceiptSettlesATreeWhoseRootRotatedBeforeItDied(t *testing.T) {
 	const settle = "settle tax shop %s commit --receipt %s"
 	u.try("propose "+settle+" --out %s", lone.Serial, filepath.Join(files, shared.ID), filepath.Join(files, "p")).exits(1)
 	u.run("propose "+settle+" --out %s", lone.Serial, status, filepath.Join(files, "by-status"))
+	damaged := filepath.Join(files, "damaged")
+	write(t, damaged, withDamagedSignature(t, read(t, filepath.Join(files, lone.ID))))
+	u.try("propose "+settle+" --out %s", lone.Serial, damaged, filepath.Join(files, "p")).exits(1).says("not signed by")
+
+	both := filepath.Join(files, "both")
+	write(t, both, read(t, filepath.Join(files, lone.ID))+read(t, status))
+	proposal := func(receipts, out string) string {
+		u.run("propose "+settle+" --out %s", lone.Serial, receipts, filepath.Join(files, out))
+		return read(t, filepath.Join(files, out))
+	}
+	if proposal(both, "by-both") != proposal(filepath.Join(files, lone.ID), "by-own") {
+		t.Error("the settlement does not carry the certificate of the earliest receipt")
+	}
 	u.decree(settle, lone.Serial, filepath.Join(files, lone.ID))
 	u.run("read tax/leg/paid/%s", lone.ID).says("{}")
+}
+
+func withDamagedSignature(t *testing.T, receipt string) string {
+	at := regexp.MustCompile(`"signature": ?"`).FindStringIndex(receipt)
+	if at == nil {
+		t.Fatalf("there is no signature in %s", receipt)
+	}
+	damaged, i := []byte(receipt), at[1]+20
+	damaged[i] = map[bool]byte{true: 'B', false: 'A'}[damaged[i] == 'A']
+	return string(damaged)
 }
