@@ -322,10 +322,28 @@ func (app App) inboxSignCommand() *cobra.Command {
 		case len(signed.Missing()) == 0:
 			return delivery.submit(ctx, s, client.Call{Draft: signed.Draft, Signers: []client.Signer{who}})
 		case signed.Ended():
+			if path := delivery.report.receiptFile; path != "" {
+				s.saveStatus(ctx, who, signed, path)
+			}
 			return errors.Join(s.showShared(signed, delivery.report.asJSON), signed.Outcome.Err())
 		}
 		return s.showShared(signed, delivery.report.asJSON)
 	})
+}
+
+// saveStatus gets a receipt for a draft that has ended but cannot be submitted. That of the inbox would show other drafts too.
+func (s *session) saveStatus(ctx context.Context, who client.Signer, ended *client.SharedDraft, path string) {
+	call := ended.Call()
+	stands, err := s.Status(ctx, who, ended.Outcome.Statement.Header().Ledger, call.Signers[0], call.Id)
+	if err == nil {
+		err = ended.Match(stands)
+	}
+	if err == nil {
+		err = appendReceipt(path, stands.Statement)
+	}
+	if err != nil {
+		fmt.Fprintf(s.notes, "Call %s has ended, but no receipt of that was saved: %v\n", call.Id, err)
+	}
 }
 
 func (app App) inboxDeclineCommand() *cobra.Command {

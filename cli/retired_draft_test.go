@@ -49,12 +49,17 @@ func TestSigningADraftThatHasEndedGivesItsOutcomeAfterItsCoSignerIsRemoved(t *te
 	committed, withdrawn, open := send("committed"), send("withdrawn"), send("open")
 	u.run("inbox sign %s --as alice", committed)
 	u.run("inbox decline %s --as alice", withdrawn)
+	aside, receipt := send("aside"), filepath.Join(scratch, "receipt")
+	u.run("submit %s --as alice,bob", filepath.Join(scratch, "aside")) // The inbox never gets alice's signature.
 	proposal := filepath.Join(scratch, "removal")
 	u.run("propose removal east bob --out %s", proposal)
 	u.run("devnet approve %s", proposal)
 	u.run("enact %s", proposal)
 
 	u.run("inbox sign %s --as alice", committed).says("committed")
+	u.run("inbox sign %s --as alice --receipt %s", aside, receipt).says("committed")
+	u.run("verify %s --draft %s", receipt, filepath.Join(scratch, "aside")).says("these very terms")
 	u.try("inbox sign %s --as alice", withdrawn).exits(3).says("withdrawn")
+	u.try("inbox sign %s --as alice --receipt %s", withdrawn, receipt).exits(3).says("no receipt of that was saved")
 	u.try("inbox sign %s --as alice", open).exits(2).says("bob is not a member")
 }
