@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/internal/testing/fleet"
+	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 var (
@@ -75,4 +76,10 @@ func TestWholeSeedRepeatsEveryMessage(t *testing.T) {
 			t.Errorf("seed %d gave %v and then %v: %v", seed, first, second, err)
 		}
 	}
+}
+
+// Seeds shift when the validators change. If this one passes, that does not yet show that the bug has been fixed.
+func TestAnHonestLeaderStaysThroughTwoQuickRotations(t *testing.T) {
+	_, verdict := runCheap(7372)
+	knownbug.Expect(t, verdict, "l0-3 no longer follows l0-2")
 }
