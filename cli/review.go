@@ -189,7 +189,8 @@ func describeSettlement(t table, ledger string, settlement *wire.Settlement) {
 		t.row("  root's proof", fmt.Sprintf("%x, which the ledger checks", settlement.Proof))
 	}
 	if len(settlement.Certificate) > 0 {
-		t.row("  certificate", "a receipt's, which the ledger checks, and keeps to show to a root that has lost that block")
+		digest := sha256.Sum256(settlement.Certificate)
+		t.row("  certificate", fmt.Sprintf("a receipt's, with the hash %x, to show to a root that has lost that block", digest))
 	}
 	if settlement.Guess {
 		t.row("  A GUESS", guessRisk)
