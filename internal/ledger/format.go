@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -17,6 +18,9 @@ const oldestFormat = 2
 
 func (l *Ledger) format() uint32 { return l.version }
 
+// has reports whether the ledger follows a rule.
+func (l *Ledger) has(r rule.Rule) bool { return r.In(l.version) }
+
 // followFormat raises the format if a block shows that it is time to, and returns what is to be executed. A payload of
 // any other format than the ledger's is foreign, and runs as an empty one.
 func (l *Ledger) followFormat(block *Block) (_ *Block, foreign bool) {
@@ -24,7 +28,7 @@ func (l *Ledger) followFormat(block *Block) (_ *Block, foreign bool) {
 		if l.version < 3 && l.clock.TimeMs > 0 {
 			l.chain.PostingsFrom = l.chain.Height + 1
 		}
-		if l.version < 4 && block.Format >= 4 {
+		if !l.has(rule.OldContractsNoted) && rule.OldContractsNoted.In(block.Format) {
 			l.noteOldContracts()
 		}
 		l.version = block.Format

@@ -9,7 +9,7 @@ import (
 
 // Format is the newest edition of a ledger's rules, and the version of what only validators read: payloads, saved
 // ledgers, snapshots and links. A ledger follows the rules of the format that it is in until its validators raise that.
-const Format = 4
+const Format = 5
 
 // Version is the version of the messages that clients and other ledgers read: genesis files, requests, headers, batches
 // and receipts. What was signed under an earlier one, back to FirstVersion, is still read.
