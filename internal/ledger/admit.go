@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -27,7 +28,7 @@ func (l *Ledger) admit(call *request.Call) (started bool) {
 		return false
 	}
 	p := l.startTree(call, memo.Priority, memo.ExpiresMs)
-	rerun := call.DryRun && l.format() >= 3 && l.noteDryRun(call)
+	rerun := call.DryRun && l.has(rule.DryRunsNoted) && l.noteDryRun(call)
 	p.Attempt.Rerun = rerun
 	fault := l.turnAway(call, stranger)
 	if fault == nil && rerun {
@@ -62,7 +63,7 @@ func (l *Ledger) checkSigners(call *request.Call) (stranger string, genuine bool
 	for i, name := range call.Signers {
 		switch {
 		case l.signedBy(name, call.Claims[i].Signature):
-		case i > 0 && l.members[name] == nil && l.format() < 4:
+		case i > 0 && l.members[name] == nil && !l.has(rule.CosignersAreMembers):
 			stranger = name
 		default:
 			return "", false
@@ -92,7 +93,7 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 	a := p.Attempt
 	a.Number, a.DeadlineMs, a.ExpiresMs = call.Attempt, deadline, expiresMs
 	a.Token = appendRandom(a.Token, l.random, limits.TokenBytes)
-	if call.DryRun && l.format() >= 3 {
+	if call.DryRun && l.has(rule.DryRunsNoted) {
 		a.Nonce = call.Nonce
 	}
 	l.join(p)

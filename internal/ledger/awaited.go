@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -21,7 +22,7 @@ func (l *Ledger) emitAwaited() {
 	sent := l.rooted.sent
 	l.rooted.sent = sent[:0]
 	defer clear(sent)
-	if len(sent) == 0 || l.format() < 3 {
+	if len(sent) == 0 || !l.has(rule.AppliedInHeads) {
 		return
 	}
 	awaited := &wire.Awaited{}
@@ -50,7 +51,7 @@ func (l *Ledger) emitAwaited() {
 // batch no longer means applying all of it, and only the root can say what became of each commit.
 func (l *Ledger) head(p *peer) *wire.StreamHead {
 	head := p.Head()
-	if l.format() >= 3 && p.fates.Clashes == 0 {
+	if l.has(rule.AppliedInHeads) && p.fates.Clashes == 0 {
 		head.Applied = p.Received
 	}
 	return head

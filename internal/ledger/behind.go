@@ -4,6 +4,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -23,13 +24,13 @@ const longestWaitMs = limits.LeaseGraceMs
 
 // behind reports whether a peer would leave a batch with the horizon waiting for longer than that.
 func (l *Ledger) behind(p *peer) bool {
-	return l.format() >= 4 && l.clock.Horizon > l.clock.TimeMs-p.LagMs+limits.StampSlackMs+longestWaitMs
+	return l.has(rule.LagsMeasured) && l.clock.Horizon > l.clock.TimeMs-p.LagMs+limits.StampSlackMs+longestWaitMs
 }
 
 // lagIsStale reports whether a lag that could refuse trees must be measured again, since the clocks may have been put right.
 // Each block of an idle ledger adds StallMs to its active time, so that one asks in every block.
 func (l *Ledger) lagIsStale(p *peer) bool {
-	return l.format() >= 4 && p.LagMs > longestWaitMs && !p.Expelled && l.clock.ActiveMs-p.HeardMs >= limits.StallMs
+	return l.has(rule.LagsMeasured) && p.LagMs > longestWaitMs && !p.Expelled && l.clock.ActiveMs-p.HeardMs >= limits.StallMs
 }
 
 // leftBehind is why a tree is refused that needs such a peer. The probe will show whether its clocks have been put right.
@@ -66,7 +67,7 @@ func (l *Ledger) stampLateAbort(to *peer, serial uint64) {
 // takeStamp returns the stamp of the block's batches for a peer.
 func (l *Ledger) takeStamp(to *peer) int64 {
 	stamp := to.stamp
-	if to.stamp, to.refused = 0, nil; l.format() < 4 {
+	if to.stamp, to.refused = 0, nil; !l.has(rule.LagsMeasured) {
 		return l.clock.Horizon
 	}
 	return stamp

@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/format3"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
@@ -68,9 +69,9 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 		}
 	}
 	parseCall, parseQuery, parseDecree := request.ParseCall, request.ParseQuery, request.ParseDecree
-	if in.Version < 3 {
+	if !rule.FieldsOfFormat3.In(in.Version) {
 		parseCall, parseQuery, parseDecree = request.ParseLoggedCall, format2.ParseQuery, format2.ParseDecree
-	} else if in.Version == 3 {
+	} else if !rule.FieldsOfFormat4.In(in.Version) {
 		parseQuery, parseDecree = format3.Fields.ParseQuery, format3.Fields.ParseDecree
 	}
 	items = parseAll(items, consortium, in.Calls, parseCall, func(c *request.Call) bool { return c.Ledger == ledger })

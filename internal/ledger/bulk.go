@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -15,7 +16,7 @@ func bulkKey(idKey string) string { return bulkPrefix + idKey[len(memoPrefix):] 
 
 // setBulkAside makes a large memo small. Like a page, the bulk passes the state digest by.
 func (l *Ledger) setBulkAside(key string, m *ledgerpb.Memo) {
-	if len(m.Leaf) <= smallOutcome || m.Bulky || l.format() < 3 {
+	if len(m.Leaf) <= smallOutcome || m.Bulky || !l.has(rule.BulkSetAside) {
 		return
 	}
 	outcome := memoOutcome(m)

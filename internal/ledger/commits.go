@@ -5,6 +5,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // A tree pays for its writes and events in the blocks that run it, but they reach the store and the leaves all at once, when
@@ -21,7 +22,7 @@ const lightBytes = 4 << 10
 // makeRoom gives each root its room in a new block.
 func (l *Ledger) makeRoom() {
 	room := limits.CommittedBytes
-	if l.format() < 3 {
+	if !l.has(rule.RoomForCommits) {
 		room = math.MaxInt
 	}
 	l.rooted.room = room
@@ -107,7 +108,7 @@ func (l *Ledger) concludePostponed() {
 
 // chargeCommit counts the work of applying what a tree has held.
 func (l *Ledger) chargeCommit(p *presence) {
-	if p.BytesUsed > lightBytes && l.format() >= 3 {
+	if p.BytesUsed > lightBytes && l.has(rule.WorkIsMetered) {
 		l.meter.spent += int(p.BytesUsed) / bytesPerStep
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -92,7 +93,7 @@ func (l *Ledger) compile(name, source string) (contract.Program, error) {
 		l.broken = errors.New("this binary cannot run deployed contracts")
 		return nil, l.broken
 	}
-	if l.format() < 3 {
+	if !l.has(rule.ScriptConversions) {
 		return script.CompileFormat2(name, source)
 	}
 	return l.config.Compile(name, source)
@@ -108,7 +109,7 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) *wire.Fault {
 	}
 	key := programKey{name: activation.Contract.Name, version: activation.Contract.Version}
 	sameContract := func(a *wire.Activation) bool { return a.Contract.Name == key.name }
-	if l.format() >= 4 && activation.Height > l.chain.Height && key.is(l.activeVersion(key.name)) &&
+	if l.has(rule.ActivationsChecked) && activation.Height > l.chain.Height && key.is(l.activeVersion(key.name)) &&
 		!slices.ContainsFunc(l.charter.Activations, sameContract) {
 		return l.fault(contract.Invalid, reason.RunsAlready, key.version, key.name)
 	}
@@ -116,16 +117,17 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) *wire.Fault {
 		if fault := l.deploy(key, activation.Source); fault != nil {
 			return fault
 		}
-	} else if l.format() >= 4 && l.store.Get(key.sourceKey()) != nil { // That source would run, and not what was approved.
+	} else if l.has(rule.ActivationsChecked) && l.store.Get(key.sourceKey()) != nil {
+		// That source would run, and not what was approved.
 		return l.fault(contract.Invalid, reason.VersionExists, key.name, key.version)
 	}
 	// The new version runs from its height on, so it replaces what was due then or later, and its own earlier schedule.
 	c := l.charter
 	c.Known = append(c.Known, activation.Contract)
 	c.Activations = slices.DeleteFunc(c.Activations, func(a *wire.Activation) bool {
-		stands := l.format() >= 4 && a.Height < activation.Height && a.Contract.Version != key.version
+		stands := l.has(rule.ActivationsChecked) && a.Height < activation.Height && a.Contract.Version != key.version
 		replaced := a.Contract.Name == key.name && !stands
-		if replaced && l.format() >= 4 {
+		if replaced && l.has(rule.ActivationsChecked) {
 			c.Cancelled = append(c.Cancelled, a.Contract)
 		}
 		return replaced
@@ -139,7 +141,8 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) *wire.Fault {
 // One that is running or due may be named again with the same source, to call another off or to put itself off.
 func (l *Ledger) deploy(key programKey, source string) *wire.Fault {
 	due := slices.ContainsFunc(l.charter.Activations, func(a *wire.Activation) bool { return key.is(a.Contract) })
-	if l.format() >= 4 && (due || key.is(l.activeVersion(key.name))) && string(l.store.Get(key.sourceKey())) == source {
+	if l.has(rule.ActivationsChecked) && (due || key.is(l.activeVersion(key.name))) &&
+		string(l.store.Get(key.sourceKey())) == source {
 		return nil
 	}
 	if slices.ContainsFunc(l.charter.Known, key.is) {
@@ -164,7 +167,7 @@ func (l *Ledger) activateContracts() {
 	for _, activation := range c.Activations {
 		// A version that is running already is left as it is, so that the drafts which were prepared for it stay valid.
 		next := activation.Contract
-		if due(activation) && (l.format() < 4 || !proto.Equal(next, l.activeVersion(next.Name))) {
+		if due(activation) && (!l.has(rule.ActivationsChecked) || !proto.Equal(next, l.activeVersion(next.Name))) {
 			replaced := func(old *wire.ContractVersion) bool { return old.Name == next.Name }
 			c.Contracts = append(slices.DeleteFunc(slices.Clone(c.Contracts), replaced), next)
 			// A segment that still needs an old version has it compiled again.

@@ -6,6 +6,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/warm"
 	"harbourline.example/calltree/wire"
 )
@@ -109,12 +110,12 @@ func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 	outcome.Signers, outcome.Id, outcome.Intent, outcome.Method = t.Signers, t.Id, attempt.Intent, attempt.Method
 	outcome.Attempt, outcome.StartedMs, outcome.ExpiresMs = attempt.Number, t.StartedMs, attempt.ExpiresMs
 	outcome.DecidedMs, outcome.Height, outcome.ContractVersion = l.clock.TimeMs, l.chain.Height, attempt.ContractVersion
-	outcome.Nonce, outcome.Repeated, outcome.DryRun = attempt.Nonce, attempt.Rerun, t.DryRun && l.format() >= 3
+	outcome.Nonce, outcome.Repeated, outcome.DryRun = attempt.Nonce, attempt.Rerun, t.DryRun && l.has(rule.DryRunsNoted)
 	leaf := l.emitOutcome(outcome)
 	if !t.DryRun {
 		priority := t.Priority
 		// It has waited for a tree that may be younger, and may need its locks. Retries that stayed ahead could starve that tree.
-		if l.format() >= 4 && outcome.Fault.GetCause() == string(reason.FundsDepend) {
+		if l.has(rule.DependentsRetryLast) && outcome.Fault.GetCause() == string(reason.FundsDepend) {
 			priority = l.nextPriority()
 		}
 		l.remember(p.key, &ledgerpb.Memo{Leaf: leaf, Priority: priority, ExpiresMs: attempt.ExpiresMs})
@@ -147,7 +148,7 @@ func (l *Ledger) sendCommits(p *presence, outcome *wire.Outcome) {
 	for i, holder := range p.peers {
 		l.mayDepend(holder)
 		batch := holder.Open(serialBytes + len(c.Proof))
-		if l.format() >= 4 {
+		if l.has(rule.ProvableCommits) {
 			batch.Proofs = append(batch.Proofs, c.Proof)
 		}
 		batch.Commits, batch.Counted = append(batch.Commits, t.Serial), append(batch.Counted, p.counted(i))
@@ -180,7 +181,7 @@ func (l *Ledger) onAcknowledged(holder *peer, dropped []uint64) {
 	for i, c := range holder.owed[:done] {
 		warm.Record(holder.owed[min(i+partsLead, done-1)].committed)
 		c.Sequences[c.holder] = 0
-		if _, found := slices.BinarySearch(dropped, c.Serial); found && l.format() >= 3 {
+		if _, found := slices.BinarySearch(dropped, c.Serial); found && l.has(rule.DroppedCommits) {
 			c.DroppedBy = append(c.DroppedBy, holder.Peer())
 			l.announceSplit(c.committed, holder)
 		}

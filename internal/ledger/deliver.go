@@ -6,6 +6,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
@@ -21,11 +22,11 @@ func (l *Ledger) deliver(block *Block) {
 		if from.trees.fences > 0 {
 			decoded += from.readBehindFence(parcel)
 		}
-		if l.format() >= 3 {
+		if l.has(rule.WorkIsMetered) {
 			l.meter.spent += decoded / bytesPerStep
 			from.NoteBacklog(parcel, before, l.clock.ActiveMs)
 		}
-		if l.format() >= 4 {
+		if l.has(rule.LagsMeasured) {
 			from.NoteTime(parcel, l.clock.TimeMs)
 			from.NoteUnconsumed(parcel)
 		}
@@ -80,7 +81,7 @@ func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {
 				if err != nil || next != from.Validators {
 					followed[from]++
 				}
-				if next != from.Validators && l.format() >= 4 {
+				if next != from.Validators && l.has(rule.HandoversKept) {
 					from.keepHandover(handover)
 				}
 				from.Validators = next

@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -68,7 +69,7 @@ func (l *Ledger) Run(block *Block) (*Result, error) {
 	seed := identity.Hash("calltree seed", l.chain.Seed, block.Hash[:])
 	l.chain.Seed, l.random = seed[:], rand.NewChaCha8(identity.Hash("calltree random", seed[:]))
 	rotation := l.charter.Rotation
-	l.passed = block.passed && l.format() >= 3
+	l.passed = block.passed && l.has(rule.ChecksRemembered)
 
 	sealed := l.sealHandover(block.Handover)
 	result := &Result{Skipped: true}
@@ -107,7 +108,7 @@ func (l *Ledger) executeInputs(block *Block) (started, repeatedBytes int) {
 	}
 	l.holds.Work, l.holds.Allowance, l.holds.Format = 0, int(set.BlockSteps)/searchPart, l.format()
 	l.meter.beginBlock(int(set.BlockSteps), l.heldBack)
-	l.meter.disksFull = l.format() >= 3 && l.disksFull(block.Readings)
+	l.meter.disksFull = l.has(rule.FullDisks) && l.disksFull(block.Readings)
 	l.activateContracts()
 	l.makeRoom()
 	l.concludePostponed()
@@ -179,19 +180,19 @@ func (l *Ledger) emit(leaf *wire.Leaf) []byte {
 func (l *Ledger) checkpoint(wanted bool) bool {
 	l.chain.BlocksSinceCheckpoint++
 	beatMs := int64(limits.CheckpointEveryMs)
-	if l.format() >= 3 && l.chain.BytesSinceCheckpoint >= limits.BusyBytes {
+	if l.has(rule.RestingCheckpoints) && l.chain.BytesSinceCheckpoint >= limits.BusyBytes {
 		beatMs = limits.BusyCheckpointMs
 	}
 	// Each ledger has its own beat, since validators of several may share a machine.
 	offsetMs := int64(crc32.ChecksumIEEE([]byte(l.name)))
-	resting := l.format() >= 3 && l.clock.TimeMs < l.chain.CheckpointMs
+	resting := l.has(rule.RestingCheckpoints) && l.clock.TimeMs < l.chain.CheckpointMs
 	due := !resting && (l.clock.TimeMs+offsetMs)/beatMs != (l.chain.CheckpointMs+offsetMs)/beatMs ||
 		l.chain.BlocksSinceCheckpoint >= limits.CheckpointBlocks || l.chain.BytesSinceCheckpoint >= limits.CheckpointBytes
 	if l.charter.Unsealed != nil || !wanted && !due {
 		return false
 	}
 	l.chain.CheckpointMs, l.chain.BlocksSinceCheckpoint, l.chain.BytesSinceCheckpoint = l.clock.TimeMs, 0, 0
-	if wanted && l.format() >= 3 && l.chain.Height > 1 {
+	if wanted && l.has(rule.RestingCheckpoints) && l.chain.Height > 1 {
 		l.chain.CheckpointMs += limits.CheckpointEveryMs
 	}
 	return true

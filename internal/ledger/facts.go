@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -28,7 +29,7 @@ func (l *Ledger) noteOldContracts() {
 	if !l.hasRunFormat2() {
 		return
 	}
-	inFormat2 := l.version == 2
+	inFormat2 := !l.has(rule.EscapedIDs)
 	for _, known := range l.charter.Known {
 		old := l.oldContract(known.Name)
 		if old == nil {
@@ -44,7 +45,7 @@ func (l *Ledger) noteOldContracts() {
 
 // hasRunFormat2 is for a ledger that has yet to come into format 4.
 func (l *Ledger) hasRunFormat2() bool {
-	if l.version == 2 {
+	if !l.has(rule.EscapedIDs) {
 		return l.retention.MovedMs > 0 // One that comes straight from format 1 has never moved its horizon.
 	}
 	return l.chain.PostingsFrom != 0
@@ -62,7 +63,7 @@ func (l *Ledger) oldContract(name string) *ledgerpb.OldContract {
 // idForms returns a tree's id in the form that a segment is told, and in the other.
 func (l *Ledger) idForms(s *segment) (told, other string) {
 	raw := s.presence.Tree.Id
-	if s.presence.Format < 3 || slices.Contains(l.oldContract(s.contract).GetUnescaped(), s.ContractVersion) {
+	if !rule.EscapedIDs.In(s.presence.Format) || slices.Contains(l.oldContract(s.contract).GetUnescaped(), s.ContractVersion) {
 		return raw, contract.KeyPart(raw)
 	}
 	return contract.KeyPart(raw), raw
@@ -148,7 +149,7 @@ func (l *Ledger) isStored(target hold.Target) (found bool) {
 
 // BeforeFormat3 reports whether the tree came to this ledger in an earlier format. Its contracts then see ids and records
 // as they did in that format until the tree ends, so that a segment which is run again does what it did before.
-func (h *host) BeforeFormat3() bool { return h.segment.presence.Format < 3 }
+func (h *host) BeforeFormat3() bool { return !rule.EscapedIDs.In(h.segment.presence.Format) }
 
 // BeforeFormat4 is the same for the pages of a scan.
-func (h *host) BeforeFormat4() bool { return h.segment.presence.Format < 4 }
+func (h *host) BeforeFormat4() bool { return !rule.ExactValues.In(h.segment.presence.Format) }

@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -98,7 +99,7 @@ func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32, proof []b
 		l.compareWithSettlement(root, serial, counted > 0)
 		return
 	}
-	if counted = min(counted, p.Votes); counted > 0 && l.format() >= 3 {
+	if counted = min(counted, p.Votes); counted > 0 && l.has(rule.FatesRecorded) {
 		root.fates.remember(p.Tree, proof)
 	}
 	l.leave(p, counted)
@@ -125,7 +126,7 @@ func (l *Ledger) compareWithSettlement(root *peer, serial uint64, commit bool) {
 // rememberSettlement passes over a tree that has not voted here, since no commit can count on this ledger then.
 func (l *Ledger) rememberSettlement(p *presence, s *wire.Settlement, height uint64) {
 	f := &p.forest.root.fates
-	if place, found := f.findSettled(p.Tree.Serial); !found && p.Votes > 0 && l.format() >= 3 {
+	if place, found := f.findSettled(p.Tree.Serial); !found && p.Votes > 0 && l.has(rule.FatesRecorded) {
 		settled := &ledgerpb.Settled{Serial: p.Tree.Serial, Commit: s.Commit, Proof: slices.Clone(s.Proof), Height: height}
 		f.Settled = slices.Insert(f.Settled, place, settled)
 	}
@@ -167,7 +168,7 @@ func (l *Ledger) finishCommit(c *committed) {
 	leaf, statement := newLeaf[wire.Leaf_Applied]()
 	leaf.Statement, statement.Applied = statement, applied
 	l.emit(leaf)
-	if l.format() < 3 {
+	if !l.has(rule.DroppedCommits) {
 		return
 	}
 	if len(c.DroppedBy) > 0 {
@@ -181,7 +182,7 @@ func (l *Ledger) finishCommit(c *committed) {
 
 // announceSplit puts a split in the history of the call's signers, which otherwise says only that the call committed.
 func (l *Ledger) announceSplit(c *committed, dropper *peer) {
-	if l.format() >= 4 {
+	if l.has(rule.SplitsAnnounced) {
 		t := &ledgerpb.Tree{Root: l.name, Id: c.Id, Signers: l.lookUp(c.Submitter, c.Id).outcome.Signers}
 		l.emitEvent(t, &ledgerpb.Emitted{Name: request.SplitEvent, Data: fmt.Appendf(nil, `{"dropped_by":%q}`, dropper.Peer())})
 	}
@@ -191,12 +192,12 @@ func (l *Ledger) announceSplit(c *committed, dropper *peer) {
 func (l *Ledger) noteApplied(key string, outcome *wire.Outcome) {
 	if c := l.unapplied[key]; c != nil {
 		outcome.Applied, outcome.DroppedBy = false, slices.Clone(c.DroppedBy)
-		if len(c.DroppedBy) > 0 && l.format() >= 4 {
+		if len(c.DroppedBy) > 0 && l.has(rule.SplitsAnnounced) {
 			outcome.Standing = unanswered(c)
 		}
 		return
 	}
-	if l.format() >= 3 {
+	if l.has(rule.DroppedCommits) {
 		outcome.DroppedBy = decodeStored(l.store.Get(droppedPrefix+key), &wire.Applied{}).DroppedBy
 	}
 	outcome.Applied = len(outcome.DroppedBy) == 0

@@ -25,7 +25,7 @@ func (l *Ledger) has(r rule.Rule) bool { return r.In(l.version) }
 // any other format than the ledger's is foreign, and runs as an empty one.
 func (l *Ledger) followFormat(block *Block) (_ *Block, foreign bool) {
 	if block.Format > l.version && block.Vouched(l.charter.Validators) {
-		if l.version < 3 && l.clock.TimeMs > 0 {
+		if !l.has(rule.Postings) && l.clock.TimeMs > 0 {
 			l.chain.PostingsFrom = l.chain.Height + 1
 		}
 		if !l.has(rule.OldContractsNoted) && rule.OldContractsNoted.In(block.Format) {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // A wait for funds is outside wound-wait. The tree that it waits for may be younger, and may need a lock that the waiter has.
@@ -19,7 +20,7 @@ import (
 // fundsWaitIsOver is for a waiter that can still be neither granted nor rejected.
 func (l *Ledger) fundsWaitIsOver(waiter *hold.Waiter, pressed *hold.Group) bool {
 	waited := l.clock.ActiveMs - waiter.SinceMs
-	if waited > limits.FundsWaitMs || l.format() < 4 {
+	if waited > limits.FundsWaitMs || !l.has(rule.FundsWaitsEnd) {
 		return waited > limits.FundsWaitMs
 	}
 	p := l.presenceOf(waiter.Owner.Root, waiter.Owner.Serial)

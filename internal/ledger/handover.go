@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -28,17 +29,17 @@ func (l *Ledger) approveRotation(rotation *wire.Rotation) *wire.Fault {
 	if rotation.Seat >= limits.Seats {
 		return l.fault(contract.Invalid, reason.NoSeat, rotation.Seat)
 	}
-	if waiting := l.charter.Rotation; waiting != nil && waiting.Seat != rotation.Seat && l.format() >= 4 {
+	if waiting := l.charter.Rotation; waiting != nil && waiting.Seat != rotation.Seat && l.has(rule.RotationsChecked) {
 		return l.fault(contract.Invalid, reason.RotationWaits, waiting.Seat, waiting.Newcomer.GetName())
 	}
 	if certify.CheckSet(l.config.Verifier, l.rotated(rotation)) != nil || certify.CheckAddresses(rotation.Newcomer) != nil {
 		return l.fault(contract.Invalid, reason.BadValidators)
 	}
-	if l.format() >= 4 && l.hasLeft(rotation.Newcomer.NodeKey) {
+	if l.has(rule.RotationsChecked) && l.hasLeft(rotation.Newcomer.NodeKey) {
 		return l.fault(contract.Invalid, reason.HasLeft, rotation.Newcomer.Name)
 	}
 	holder := l.charter.Validators.Validators[rotation.Seat]
-	if l.charter.Rotation != nil && l.format() >= 4 && proto.Equal(rotation.Newcomer, holder) {
+	if l.charter.Rotation != nil && l.has(rule.RotationsChecked) && proto.Equal(rotation.Newcomer, holder) {
 		rotation = nil // It is called off, which must not wait for a holder that may be dead.
 	}
 	l.charter.Rotation = rotation

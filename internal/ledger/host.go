@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -211,7 +212,7 @@ func (h *host) newCall(method string, args []byte, lineage uint64) *callRecord {
 	call.Caller = s.Call.Method[:len(s.Call.Method)-len(s.method)-1]
 	call.Path = append(call.Path, byte(h.at.Started))
 	call.Awaited, call.Lineage = append(call.Awaited, h.at.Awaited), append(call.Lineage, lineage)
-	if h.ledger.format() >= 3 {
+	if h.ledger.has(rule.ProvenLineage) {
 		call.Marks = s.appendMarks(call.Marks, h.at.Awaited)
 	}
 	return call
@@ -243,11 +244,11 @@ func (h *host) Forward(method string, args, fields []byte) {
 	if h.Replaying() {
 		h.reject(contract.Failed, reason.NotDeterministic)
 	}
-	if h.ledger.format() >= 4 && isPanicking() {
+	if h.ledger.has(rule.ForwardUnwinds) && isPanicking() {
 		h.reject(contract.Failed, reason.Panicked)
 	}
 	var lineage uint64
-	if h.ledger.format() >= 3 {
+	if h.ledger.has(rule.ProvenLineage) {
 		lineage = h.ledger.random.Uint64()
 	}
 	h.forward, h.fields = h.newCall(method, args, lineage), fields

@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 func (h *host) Get(key string, lock contract.Lock) []byte {
@@ -144,7 +145,7 @@ func (h *host) obey(verdict hold.Verdict, key string) {
 	switch verdict {
 	case hold.Granted:
 	case hold.Queued, hold.Uncertain:
-		if h.ledger.format() >= 3 {
+		if h.ledger.has(rule.WaitsTimed) {
 			h.segment.WaitingSinceMs = h.ledger.clock.TimeMs
 		}
 		h.unwind()

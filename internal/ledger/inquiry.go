@@ -6,6 +6,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -32,7 +33,8 @@ func AnswerFate(asked *wire.FateRequest, look func(func(*Ledger)) error) (*wire.
 // describeRoot adds what holds for any tree of the root.
 func (l *Ledger) describeRoot(asked *wire.FateRequest, answer *wire.FateResponse) {
 	root := l.streams[asked.Root]
-	answer.Closed = asked.LeaseEnd > 0 && l.clock.TimeMs >= asked.LeaseEnd && l.format() >= 4 && (root == nil || root.Expelled)
+	answer.Closed = asked.LeaseEnd > 0 && l.clock.TimeMs >= asked.LeaseEnd && l.has(rule.ClosedTrees) &&
+		(root == nil || root.Expelled)
 	if root != nil {
 		answer.ForgotMs = root.fates.ForgotMs
 	}

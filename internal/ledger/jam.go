@@ -1,5 +1,7 @@
 package ledger
 
+import "harbourline.example/calltree/internal/protocol/rule"
+
 // A jammed stream takes no more aborts, notices, votes or failures, so that a peer which never acknowledges cannot make this
 // ledger keep more and more. But each of those would have ended a hold somewhere, and a list of them would grow too.
 //
@@ -10,7 +12,7 @@ package ledger
 // withholds reports whether a message must be left out of a stream, and if so remembers that.
 func (l *Ledger) withholds(to *peer) bool {
 	jammed := to.Jammed()
-	to.Withheld = to.Withheld || jammed && l.format() >= 4
+	to.Withheld = to.Withheld || jammed && l.has(rule.WithholdingNoted)
 	return jammed
 }
 

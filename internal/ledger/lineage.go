@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -95,7 +96,7 @@ func (l *Ledger) checkPlace(p *presence, call *ledgerpb.Call, source string) *wi
 	switch {
 	case !p.fits(call):
 		return l.fault(contract.Failed, reason.FalseCall, source)
-	case l.format() >= 3 && p.SegmentsRun > 0 && !l.proves(p, call):
+	case l.has(rule.ProvenLineage) && p.SegmentsRun > 0 && !l.proves(p, call):
 		return l.fault(contract.Conflict, reason.Misplaced, l.name)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -97,7 +98,7 @@ func (l *Ledger) prolong(key string, m *memo, expiresMs int64) {
 func (l *Ledger) moveHorizon() {
 	r := l.retention
 	horizon := l.clock.TimeMs - l.charter.Limits.IdRetentionMs
-	if l.format() >= 4 {
+	if l.has(rule.HorizonRemembered) {
 		r.ReachedMs = max(r.ReachedMs, r.HorizonMs)
 	}
 	if r.MovedMs > 0 {

@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/reuse"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -149,7 +150,7 @@ func (l *Ledger) ownRequest(p *presence, call *request.Call) {
 	a.Method, a.Intent, a.Token, a.Votes = call.Method, a.intent[:], a.token[:0], a.votes[:0]
 	t.Id, t.Signers, t.SealingKey = call.Id, append(a.signers[:0], call.Signers...), call.SealingKey
 	p.Attempt, p.Trace, a.Secrets = &a.Attempt, a.trace[:0], a.secrets[:0]
-	if l.format() >= 4 {
+	if l.has(rule.ProvableCommits) {
 		t.Provable, t.Latecomers = true, l.latecomers
 	}
 	texts := append(make([]*string, 0, 8), &t.Id, &a.Method)

@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // A block is final before it runs, so its work must be bounded by the ledger itself, and alike on every validator.
@@ -156,7 +157,7 @@ func (l *Ledger) prompt(ln *lane) bool {
 // heldBack reports whether a lane must wait for room in the stream that takes its results.
 func (l *Ledger) heldBack(ln *lane) bool {
 	source := l.streams[ln.Source]
-	return source != nil && l.format() >= 4 && l.full(ln, source)
+	return source != nil && l.has(rule.FullStreamsHoldBack) && l.full(ln, source)
 }
 
 func (l *Ledger) runnable(ln *lane) bool { return len(ln.jobs) > 0 && !l.heldBack(ln) }

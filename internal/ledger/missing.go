@@ -6,6 +6,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -25,7 +26,7 @@ func (l *Ledger) outOfReach(root *peer) bool { return root.absent() || l.unheard
 func (l *Ledger) unheard(p *peer) bool { return l.latecomer && p.Received == 0 }
 
 // excused reports whether a peer's silence is no sign of trouble, since it need never register this ledger.
-func (l *Ledger) excused(p *peer) bool { return l.format() >= 4 && l.unheard(p) }
+func (l *Ledger) excused(p *peer) bool { return l.has(rule.LatecomersExcused) && l.unheard(p) }
 
 func (l *Ledger) unavailable(missing *peer) *wire.Fault {
 	cause := reason.NoAnswer

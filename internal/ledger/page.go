@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // Memos are most of what a ledger stores, and few are ever read. Under their ids they would be sorted and rewritten many
@@ -149,7 +150,7 @@ func (l *Ledger) readMemo(key string) *memo {
 	at, encoded := l.findMemo(key)
 	if at.height > 0 {
 		rest := l.readPage(at)
-		if l.format() >= 3 {
+		if l.has(rule.WorkIsMetered) {
 			l.meter.spent += len(rest) / replayedBytesPerStep
 		}
 		for range at.line + 1 {

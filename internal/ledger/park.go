@@ -5,6 +5,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // A tree whose root is missing may keep thousands of holds for hours, and they would be most of every checkpoint. So the
@@ -26,7 +27,7 @@ func (l *Ledger) park(p *presence) {
 		l.store.Set(key, stored)
 		l.parkedBytes += len(key) + len(stored)
 		p.Parked = true
-		if l.format() >= 3 {
+		if l.has(rule.WorkIsMetered) {
 			l.meter.spent += len(stored) / bytesPerStep
 		}
 	}
@@ -34,7 +35,7 @@ func (l *Ledger) park(p *presence) {
 
 // parkSoon brings the parking of a very heavy tree forward to the next sweep, since every checkpoint until then would copy it.
 func (l *Ledger) parkSoon(p *presence) {
-	if p.BytesUsed >= veryHeavyBytes && l.format() >= 3 {
+	if p.BytesUsed >= veryHeavyBytes && l.has(rule.HeavyTreesParked) {
 		p.ParkAtMs = l.clock.ActiveMs
 		l.setAlarm(p)
 	}

@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -31,14 +32,14 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
 		return l.fault(contract.Invalid, reason.StillFenced, validators.Ledger)
 	case validators.Epoch > known.Validators.Epoch:
 		known.Validators, known.Handovers, known.Expelled = validators, nil, false
-	case known.Expelled && l.format() >= 4 && !proto.Equal(validators, known.Validators):
+	case known.Expelled && l.has(rule.ReadmissionsChecked) && !proto.Equal(validators, known.Validators):
 		return l.fault(contract.Invalid, reason.OtherPeer, validators.Ledger, known.Validators.Epoch)
 	case known.Expelled:
 		known.Expelled = false
 	default:
 		return l.fault(contract.Invalid, reason.Registered, validators.Ledger, known.Validators.Epoch)
 	}
-	if f := &l.streams[validators.Ledger].fates; l.format() >= 4 {
+	if f := &l.streams[validators.Ledger].fates; l.has(rule.ReadmissionsChecked) {
 		f.AdmittedMs = max(f.AdmittedMs, l.clock.TimeMs)
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -87,7 +88,7 @@ var (
 
 // post notes a committed change to a balance, and returns the balance's new value.
 func (l *Ledger) post(key string, before hold.Value, amount int64) hold.Value {
-	if l.format() < 3 {
+	if !l.has(rule.Postings) {
 		return hold.Balance(before.Amount() + amount)
 	}
 	ps, linked := &l.postings, before.Links()

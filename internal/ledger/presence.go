@@ -7,6 +7,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // presence is one undecided tree on this ledger: its segments, its holds, and at the root its attempt. Only the root's
@@ -46,7 +47,7 @@ func (l *Ledger) newPresence(payer string) *presence {
 	p := l.records.presences.New()
 	p.Presence = &p.room.state
 	p.Tree, p.Trace, p.Payer, p.JoinedMs = &p.room.tree, p.room.span[:0], payer, l.clock.ActiveMs
-	if l.format() >= 3 {
+	if l.has(rule.TreesKeepFormat) {
 		p.Format = l.format()
 	}
 	p.Finished, p.Secrets = p.room.finished[:0], p.room.secrets[:0]

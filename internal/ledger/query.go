@@ -10,6 +10,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -46,7 +47,7 @@ func (l *Ledger) answer(r *pendingRequest) (done bool) {
 		}
 		l.judge(r)
 	}
-	if l.format() >= 3 && (len(query.Keys) > 0 || query.AsksForBooks()) {
+	if l.has(rule.ReadsFollowCommits) && (len(query.Keys) > 0 || query.AsksForBooks()) {
 		l.answered = append(l.answered, answered{r, len(l.leaves), l.commits})
 	}
 	l.emitAnswer(l.compose(r))

@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -113,7 +114,7 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 
 // declareTooOld counts an id as forgotten from now on, so that it stays too old if the horizon goes back.
 func (l *Ledger) declareTooOld(call *request.Call) *wire.Outcome {
-	if dateMs, past := l.pastHorizon(call.Id); past && l.format() >= 3 {
+	if dateMs, past := l.pastHorizon(call.Id); past && l.has(rule.TooOldStaysSo) {
 		party := l.enrolParty(strings.Clone(call.Signers[0]))
 		party.ForgottenMs = max(party.ForgottenMs, dateMs)
 	}

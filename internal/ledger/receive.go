@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -16,11 +17,11 @@ import (
 func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbound) {
 	// An expelled ledger's stamp matters only if something here is about to depend on it. It could delay others' batches.
 	inDoubt := func(serial uint64) bool { return from.trees.bySerial.Get(serial) != nil }
-	if !from.Expelled || l.format() < 3 || slices.ContainsFunc(batch.Commits, inDoubt) {
+	if !from.Expelled || !l.has(rule.ExpelledStampsIgnored) || slices.ContainsFunc(batch.Commits, inDoubt) {
 		l.clock.Horizon = max(l.clock.Horizon, batch.Stamp)
 	}
 	acknowledged := from.Acknowledge(batch.Acknowledged, l.clock.ActiveMs)
-	if l.format() >= 4 {
+	if l.has(rule.LagsMeasured) {
 		from.NoteTime(parcel, l.clock.TimeMs) // Before this batch's votes decide anything.
 	}
 	l.takeCommits(from, batch)
@@ -37,7 +38,7 @@ func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbo
 		if !from.Expelled {
 			l.onResult(from.Peer(), result)
 			l.settle()
-		} else if p := l.presenceOf(result.Root, result.Serial); p != nil && !p.Failed && l.format() >= 4 {
+		} else if p := l.presenceOf(result.Root, result.Serial); p != nil && !p.Failed && l.has(rule.ForwardedCallsFail) {
 			l.failTree(p, l.unavailable(from), nil) // A third ledger has forwarded the call, and no other answer will come.
 		}
 	}
@@ -125,7 +126,7 @@ func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 		p.ElapsedMs = uint32(min(int64(call.ElapsedMs), allowedMs(t)))
 		p.AskAtMs = p.JoinedMs - int64(p.ElapsedMs) + t.LeaseEnd - t.StartedMs + limits.AskEveryMs
 		p.ParkAtMs = p.JoinedMs + limits.CheckpointEveryMs
-		p.Recorded = l.format() >= 3
+		p.Recorded = l.has(rule.FatesRecorded)
 		l.ownTree(p, t)
 		l.join(p)
 		p.need(p.forest.root)
@@ -160,7 +161,7 @@ func (l *Ledger) onResult(from string, result *ledgerpb.Result) {
 // onFailure fails a tree in which this ledger takes part. Only those that take part know a tree's serial.
 func (l *Ledger) onFailure(from *peer, failure *ledgerpb.Failure) {
 	if p := l.presenceOf(failure.Root, failure.Serial); p != nil && !p.Failed {
-		if l.format() >= 3 {
+		if l.has(rule.FaultsDoubted) {
 			failure.Fault = l.allowForKeyChange(p, l.believe(from.Peer(), failure.Fault, p.isRoot()))
 		}
 		l.blameIfSilent(l.streams[failure.Root], failure.Fault)

@@ -9,6 +9,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -92,7 +93,7 @@ func (l *Ledger) ExportUsed(yield func(key string, value []byte) bool) {
 	}
 	var keys []string
 	for _, known := range l.charter.Known {
-		if l.oldContract(known.Name) != nil || l.format() < 4 && l.hasRunFormat2() {
+		if l.oldContract(known.Name) != nil || !l.has(rule.OldContractsNoted) && l.hasRunFormat2() {
 			keys = append(keys, rawIDsPrefix+known.Name)
 		}
 	}

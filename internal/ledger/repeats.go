@@ -3,6 +3,7 @@ package ledger
 import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -14,7 +15,7 @@ func (l *Ledger) Starts(call *request.Call) bool {
 	}
 	if call.DryRun {
 		key := dryRunKey(call.ExpiresMs, call.Intent[:], call.Id, call.SealingKey, call.Attempt)
-		return l.format() < 3 || l.isInLifetime(call) && l.store.Get(key) == nil
+		return !l.has(rule.DryRunsNoted) || l.isInLifetime(call) && l.store.Get(key) == nil
 	}
 	spent := l.meter.spent
 	used, withdrawn := l.lookUp(call.Signers[0], call.Id), l.isWithdrawn(call)

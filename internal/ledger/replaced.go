@@ -7,6 +7,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // A segment finishes on the version that it began with, and a version writes only the fields that it knows. So a segment whose
@@ -16,7 +17,7 @@ import (
 // keepFields returns only if a write, or with no value a deletion, cannot lose what a later version wrote.
 func (h *host) keepFields(key string, value []byte) {
 	l, s := h.ledger, h.segment
-	if l.format() < 4 || l.activeVersion(s.contract).GetVersion() == s.ContractVersion {
+	if !l.has(rule.FieldsKept) || l.activeVersion(s.contract).GetVersion() == s.ContractVersion {
 		return
 	}
 	present, verdict := l.holds.Read(h.owner(), h.at, h.fullKey(key), hold.Exclusive)

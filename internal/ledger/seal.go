@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -37,7 +38,7 @@ func (l *Ledger) beginSeal(result *Result, next *wire.ValidatorSet) {
 	}
 	writes := l.store.writes
 	result.seal = &seal{ledger: l, previous: l.store.last, random: l.random, seed: l.chain.Seed, writes: writes}
-	if l.format() >= 3 {
+	if l.has(rule.SaltSeeds) {
 		seed := identity.Hash("calltree salts", l.chain.Seed)
 		result.SaltSeed = &seed
 	}

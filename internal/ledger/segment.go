@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -244,7 +245,7 @@ func (l *Ledger) takeResult(from string, p *presence, result *ledgerpb.Result) {
 // finish ends a segment that has nothing outstanding, or only the call that it forwards to.
 func (l *Ledger) finish(s *segment, forward *ledgerpb.Call) {
 	p := s.presence
-	if l.format() >= 3 {
+	if l.has(rule.ProvenLineage) {
 		p.noteFinished(s, forward)
 	}
 	p.segments = slices.DeleteFunc(p.segments, func(other *segment) bool { return other == s })

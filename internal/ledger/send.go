@@ -6,6 +6,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -45,7 +46,7 @@ func (l *Ledger) full(ln *lane, to *peer) bool {
 // crowdsRoot is full for the votes and failures of a tree that a third ledger has called. That ledger named the root, and
 // may have made the tree up only to fill the stream to it.
 func (l *Ledger) crowdsRoot(p *presence) bool {
-	if root := p.forest.root; root == nil || root.Backlog() <= root.Window/2 || l.format() < 3 {
+	if root := p.forest.root; root == nil || root.Backlog() <= root.Window/2 || !l.has(rule.RootsUncrowded) {
 		return false
 	}
 	served := l.meter.served[p.Via]
@@ -73,7 +74,7 @@ func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 	p.need(to)
 	call.Share = l.random.Uint64()
 	p.Tally ^= call.Share
-	if l.format() >= 4 {
+	if l.has(rule.ElapsedTimeSent) {
 		call.ElapsedMs = l.elapsedMs(p)
 	}
 	l.send(to, &ledgerpb.Batch{Calls: []*ledgerpb.Call{call}}, len(call.Hops))
@@ -90,7 +91,7 @@ func (l *Ledger) sendResult(ln *lane, from *segment, result *ledgerpb.Result) {
 	}
 	switch to := l.reach(from, destination); {
 	case to == nil:
-	case destination != from.Source && (l.format() >= 4 || l.meter.heavy(ln)) && l.full(ln, to):
+	case destination != from.Source && (l.has(rule.FullStreamsHoldBack) || l.meter.heavy(ln)) && l.full(ln, to):
 		l.failSegment(from, l.overloaded(reason.StreamFull, destination))
 	default:
 		l.finish(from, nil)
@@ -153,7 +154,8 @@ func (l *Ledger) tellRoot(p *presence, fault *wire.Fault, trace []byte) {
 		}
 		to = via
 	} else if via != nil && l.outOfReach(to) && !via.absent() {
-		if l.format() >= 3 && !mayBePassedOn(fault) { // The tree could not have been decided anyway, and a retry finds the fault again.
+		if l.has(rule.FaultsDoubted) && !mayBePassedOn(fault) {
+			// The tree could not have been decided anyway, and a retry finds the fault again.
 			missing := l.rootUnavailable(to)
 			missing.Method, missing.Path = fault.Method, fault.Path
 			fault = missing

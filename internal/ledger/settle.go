@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
@@ -132,9 +133,9 @@ func (l *Ledger) judgeSettlement(p *presence, s *wire.Settlement) (counted uint3
 	switch {
 	case s.Commit && p.Votes == 0:
 		return 0, reason.NeverVoted
-	case s.Commit && l.format() < 4:
+	case s.Commit && !l.has(rule.ProvableCommits):
 		return p.Votes, ""
-	case !s.Commit && (l.format() < 4 || !p.mayHaveCommitted()):
+	case !s.Commit && (!l.has(rule.ProvableCommits) || !p.mayHaveCommitted()):
 		return 0, ""
 	case s.Fenced != p.Fenced:
 		return 0, reason.FencedSince

@@ -4,6 +4,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // A lane runs its oldest tree first. Under lasting overload each tree would therefore begin just before its deadline and miss
@@ -15,7 +16,7 @@ import (
 
 // takeTurn runs a segment that has waited in its lane, or refuses it.
 func (l *Ledger) takeTurn(ln *lane, s *segment) {
-	if l.format() >= 3 && l.tooLateToBegin(ln, s) {
+	if l.has(rule.LateSegmentsShed) && l.tooLateToBegin(ln, s) {
 		ln.OutlastedMs = max(ln.OutlastedMs, allowedMs(s.presence.Tree))
 		defer l.charge(ln, l.spent())
 		l.failSegment(s, l.overloaded(reason.QueueFull, s.presence.Tree.Signers[0]))

@@ -8,6 +8,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -93,7 +94,7 @@ func (l *Ledger) readStub(submitter, id string) *stub {
 	}
 	// A refusal can grow old while its retry is running. If the retry has since been forgotten, the stub is out of date.
 	s := decodeStub(value)
-	if s.status == wire.Status_STATUS_REFUSED && l.format() >= 3 && l.mayBeForgotten(submitter, id) {
+	if s.status == wire.Status_STATUS_REFUSED && l.has(rule.TooOldStaysSo) && l.mayBeForgotten(submitter, id) {
 		return nil
 	}
 	return s

@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -217,7 +218,7 @@ func (l *Ledger) patience(holder *presence) int64 {
 	for _, other := range holder.peers {
 		slowest = max(slowest, other.RoundTripMs)
 	}
-	if l.format() >= 3 {
+	if l.has(rule.PromptWounds) {
 		return max(slowest, limits.SweepMs)
 	}
 	return limits.WoundAfterMs + 2*slowest

@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -39,7 +40,7 @@ func (l *Ledger) checkTerms(call *request.Call) *wire.Fault {
 		fault.Details = append(fault.Details, strconv.FormatUint(uint64(call.ContractVersion), 10))
 	case call.PreparedMs != 0 && slices.ContainsFunc(l.retention.Activated, since):
 		fault.Cause = string(reason.UpgradedSince)
-	case call.ContractVersion == 0 && l.format() >= 4 && l.hasBeenUpgraded(name, active):
+	case call.ContractVersion == 0 && l.has(rule.VersionsNamed) && l.hasBeenUpgraded(name, active):
 		fault.Cause = string(reason.NoVersion)
 	default:
 		return nil

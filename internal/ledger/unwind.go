@@ -6,6 +6,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -39,7 +40,7 @@ func (h *host) stopIfOver() {
 
 // hasForwarded reports whether the run has ended with a Forward that still stands. Before format 4, nothing could undo one.
 func (h *host) hasForwarded() bool {
-	return h.forward != nil && h.fault == nil && h.ledger.format() >= 4
+	return h.forward != nil && h.fault == nil && h.ledger.has(rule.ForwardUnwinds)
 }
 
 // isPanicking reports whether its caller runs beneath a function that a panic has called. Unwinding from there would replace

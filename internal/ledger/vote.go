@@ -5,6 +5,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/warm"
 )
 
@@ -49,7 +50,7 @@ func (l *Ledger) report() {
 			l.halt(p)
 		default:
 			vote := &ledgerpb.Vote{Serial: p.Tree.Serial, Tally: p.Tally, Trace: p.Trace}
-			if l.format() >= 4 {
+			if l.has(rule.ProvableCommits) {
 				vote.Secret = l.random.Uint64()
 				p.Secrets = append(p.Secrets, vote.Secret)
 			}

@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -34,7 +35,7 @@ func (l *Ledger) withdrawal(call *request.Call) *wire.Outcome {
 	if higherID(call.Id, l.party(call.Signers[0]).GetHighestWithdrawn()) && higherID(call.Id, l.retention.HighestWithdrawn) {
 		return nil
 	}
-	if call.DryRun && l.format() >= 4 {
+	if call.DryRun && l.has(rule.WithdrawalsStand) {
 		call = realCall(call)
 	}
 	if stored := l.store.Get(withdrawnKey(call)); stored != nil {
@@ -55,12 +56,12 @@ func realCall(dry *request.Call) *request.Call {
 // and not along with a draft, so it runs whatever has become of its id.
 func (l *Ledger) outlivesDraft(call *request.Call) bool {
 	ofDraft := call.DryRun && len(call.Signers) > 1 && len(call.SealingKey) == 0
-	return ofDraft && l.format() >= 4 && request.Over(l.standing(realCall(call)).outcome)
+	return ofDraft && l.has(rule.WithdrawalsStand) && request.Over(l.standing(realCall(call)).outcome)
 }
 
 // isWithdrawn reports whether an attempt is of a withdrawn call that has no final outcome of its own.
 func (l *Ledger) isWithdrawn(call *request.Call) bool {
-	if call.DryRun || l.format() < 4 || l.withdrawal(call) == nil {
+	if call.DryRun || !l.has(rule.WithdrawalsStand) || l.withdrawal(call) == nil {
 		return false
 	}
 	used := l.lookUp(call.Signers[0], call.Id)
@@ -74,16 +75,16 @@ func (l *Ledger) isStranger(name string) bool { return l.members[name] == nil &&
 func (l *Ledger) withdraw(member string, draft sharedDraft) *wire.Answer {
 	call, submitter := draft.call, draft.call.Signers[0]
 	stranger := l.isStranger(submitter)
-	if stranger && l.format() < 4 {
+	if stranger && !l.has(rule.WithdrawalsStand) {
 		return &wire.Answer{Fault: l.fault(contract.Unauthorized, reason.NotAMember, submitter)}
 	}
 	before := l.standing(call)
 	open := !request.Over(before.outcome)
 	// After a rejection, the note bars dry runs. A call that may have committed gets none, since that would stand once its id is
 	// forgotten.
-	if open || l.format() >= 4 && before.outcome.Status == wire.Status_STATUS_REJECTED && l.withdrawal(call) == nil {
+	if open || l.has(rule.WithdrawalsStand) && before.outcome.Status == wire.Status_STATUS_REJECTED && l.withdrawal(call) == nil {
 		// There is no end to the drafts that a member can make up, or have had rejected. None can begin to run while disks are full.
-		if l.format() >= 4 && l.meter.disksFull && before.running == nil && l.store.Get(draftPrefix+draft.digest) == nil {
+		if l.has(rule.WithdrawalsStand) && l.meter.disksFull && before.running == nil && l.store.Get(draftPrefix+draft.digest) == nil {
 			return &wire.Answer{Fault: l.overloaded(reason.DisksFull, l.name)}
 		}
 		if fault := l.noteWithdrawal(member, call, stranger); open && before.running != nil {
@@ -123,7 +124,7 @@ func (l *Ledger) standing(call *request.Call) *usedID {
 		outcome := unstarted(call, wire.Status_STATUS_REJECTED)
 		outcome.Fault, outcome.Height, outcome.DecidedMs = withdrawal.Fault, withdrawal.Height, withdrawal.DecidedMs
 		return &usedID{outcome: outcome}
-	case l.format() >= 4 && l.isStranger(call.Signers[0]):
+	case l.has(rule.WithdrawalsStand) && l.isStranger(call.Signers[0]):
 		// Declaring the id too old would take a party. Without one, the horizon has made the ledger forget none of its ids.
 		if l.mayHaveRun(call) {
 			return &usedID{outcome: unstarted(call, wire.Status_STATUS_TOO_OLD)}

@@ -1,6 +1,9 @@
 package ledger
 
-import "harbourline.example/calltree/wire"
+import (
+	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/wire"
+)
 
 // A restored ledger learns that its backup lacks a block only from a peer that holds a certificate of it. So a block that others
 // rely on, without having been sent anything, sends every peer a batch.
@@ -9,7 +12,9 @@ import "harbourline.example/calltree/wire"
 // a guess could take the root's commit after all, so no other ledger acts on those until the batch has been acknowledged.
 
 // mayWitness reports whether a peer would take a batch.
-func (l *Ledger) mayWitness(p *peer) bool { return l.format() >= 4 && !p.Expelled && !l.unheard(p) }
+func (l *Ledger) mayWitness(p *peer) bool {
+	return l.has(rule.Witnesses) && !p.Expelled && !l.unheard(p)
+}
 
 func (l *Ledger) announceRegistration() {
 	for _, p := range l.peers {
@@ -21,7 +26,7 @@ func (l *Ledger) announceRegistration() {
 
 // noteSettling returns the height of a block that fences or settles a tree, or zero if its format keeps none.
 func (l *Ledger) noteSettling() uint64 {
-	if l.format() >= 4 {
+	if l.has(rule.Witnesses) {
 		l.charter.SettledAt = l.chain.Height
 	}
 	return l.charter.SettledAt

@@ -14,6 +14,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/migrate/format1"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -77,7 +78,7 @@ func (l *Ledger) converted(format uint32) (*ledger.Ledger, error) {
 	if err != nil {
 		return nil, fmt.Errorf("converting the ledger from format 1: %w", err)
 	}
-	if format >= 4 { // A ledger that joins an old consortium may set the limits that format 1 did not have.
+	if rule.PlannedLimits.In(format) { // A ledger that joins an old consortium may set the limits that format 1 did not have.
 		planned := limits.WithDefaults(l.config.Ledger.GetLimits())
 		saved.Charter.Limits.BytesPerRoot, saved.Charter.Limits.BlockSteps = planned.BytesPerRoot, planned.BlockSteps
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // A dry run must see every commit that its client could have heard of, and a tree that holds a key may have committed at its
@@ -24,7 +25,7 @@ func (t *Table) rehearse(owner *Owner, private *entry, own *Hold, mode Mode, amo
 // refresh brings up to date a balance that a dry run has changed and is about to read. A reservation waits for no other, so
 // trees that came earlier may have committed since. It fails if the dry run's changes no longer fit, as they then would have.
 func (t *Table) refresh(h *Hold) Verdict {
-	if !h.owner.Private || t.Format < 4 {
+	if !h.owner.Private || !rule.DryBalancesFresh.In(t.Format) {
 		return Granted
 	}
 	h.entry.committed = t.store.Get(h.Key())
@@ -36,7 +37,7 @@ func (t *Table) refresh(h *Hold) Verdict {
 }
 
 func (t *Table) foresee(owner *Owner, private *entry, mode Mode, own *Hold, amount int64) Verdict {
-	if mode == Reserved && own != nil && own.modes&Shared != 0 && t.Format >= 4 {
+	if mode == Reserved && own != nil && own.modes&Shared != 0 && rule.DryBalancesFresh.In(t.Format) {
 		return private.covers(own, amount) // It has read the balance, and goes on from what it saw.
 	}
 	others := &entry{}

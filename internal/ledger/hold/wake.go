@@ -1,5 +1,7 @@
 package hold
 
+import "harbourline.example/calltree/internal/protocol/rule"
+
 // When a holder or a waiter leaves, the table looks for waiters that can now go on. That happens outside any job, so nobody
 // pays for it, and it must not grow with the number of waiters.
 //
@@ -26,7 +28,7 @@ type wakeState struct {
 }
 
 // paying reports whether the rules of format 3 apply, under which all the table's work is counted or bounded.
-func (t *Table) paying() bool { return t.Format >= 3 }
+func (t *Table) paying() bool { return rule.WorkIsMetered.In(t.Format) }
 
 // count adds work that format 2 did not count.
 func (t *Table) count(work int) {

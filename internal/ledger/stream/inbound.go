@@ -15,6 +15,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/format3"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
@@ -84,9 +85,9 @@ func (p *Parcel) decode(encoded []byte, certified bool) *Inbound {
 // inFormat returns a message without the fields that are newer than the payload.
 func (p *Parcel) inFormat(encoded []byte, message proto.Message) []byte {
 	switch {
-	case p.format < 3:
+	case !rule.FieldsOfFormat3.In(p.format):
 		return format2.Hide(encoded, message)
-	case p.format == 3:
+	case !rule.FieldsOfFormat4.In(p.format):
 		return format3.Fields.Hide(encoded, message)
 	}
 	return encoded
@@ -110,7 +111,8 @@ func prove(format uint32, delivery *wire.Delivery, consortium []byte, destinatio
 	switch {
 	case !limits.Readable(p.Header.Version) || !bytes.Equal(p.Header.Consortium, consortium):
 		return nil, errors.New("header of another version or consortium")
-	case len(delivery.Certificate.Header) > limits.HeaderBytes, format >= 3 && len(delivery.Head.GetLeaf()) > limits.HeadBytes:
+	case len(delivery.Certificate.Header) > limits.HeaderBytes,
+		rule.BoundedBatches.In(format) && len(delivery.Head.GetLeaf()) > limits.HeadBytes:
 		return nil, errors.New("a larger header or head than any sound ledger signs")
 	case p.head == nil || p.head.Destination != destination || !merkle.Verify(p.Header.LeafRoot, delivery.Head):
 		return nil, errors.New("the head is not that of a stream to this ledger")
@@ -139,7 +141,7 @@ var oldBatchStart = []byte{1 << 3, limits.FirstVersion}
 // soundSize refuses an empty batch because thousands of them would make the whole payload too dense to decode.
 func soundSize(format uint32, batch []byte) bool {
 	switch {
-	case format < 3:
+	case !rule.BoundedBatches.In(format):
 		return len(batch) <= limits.LargestBatch
 	case bytes.HasPrefix(batch, oldBatchStart):
 		return len(batch) <= limits.LargestOldBatch

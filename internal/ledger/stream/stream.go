@@ -9,6 +9,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -125,8 +126,8 @@ func (s *Stream) Seal(sealed []Batch, format uint32, stamp, timeMs, activeMs int
 	if len(s.open) == 0 && owes && s.mayAcknowledge() {
 		s.open = append(s.open, &draft{})
 	}
-	s.OwesAcknowledgement = format >= 4 && owes && len(s.open) == 0
-	if format < 4 {
+	s.OwesAcknowledgement = rule.OwedAcknowledgements.In(format) && owes && len(s.open) == 0
+	if !rule.LagsMeasured.In(format) {
 		timeMs = 0
 	}
 	for i, batch := range s.open {

@@ -5,6 +5,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // A peer is suspected when it has owed an acknowledgement, and given none, for much longer than its usual round trip.
@@ -75,7 +76,7 @@ func (s *Stream) Doubtful(activeMs int64) bool {
 // Watch reports whether the peer has just become suspected. One whose round trip is not known may well be slow or distant.
 func (s *Stream) Watch(format uint32, activeMs int64) bool {
 	trip := s.RoundTripMs
-	if format >= 4 && trip == 0 {
+	if rule.UnknownTripsAreLong.In(format) && trip == 0 {
 		trip = limits.UnknownRoundTrip
 	}
 	if s.Suspected || s.Silence(activeMs) <= min(limits.SuspectAfterMs+2*trip, limits.SuspectCapMs) {

@@ -14,6 +14,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
@@ -72,7 +73,7 @@ func ReadingDigestIn(format uint32, consortium []byte, ledger string, height uin
 // DigestOfReading is ReadingDigestIn, for a reading that may also say that disks are full.
 func DigestOfReading(format uint32, consortium []byte, ledger string, reading *wire.Reading) identity.Digest {
 	digest := ReadingDigestIn(format, consortium, ledger, reading.GetHeight(), reading.GetTimeMs())
-	if format >= 3 && reading.GetDiskFull() {
+	if rule.FullDisks.In(format) && reading.GetDiskFull() {
 		return identity.Hash("calltree/v3/disk-full", digest[:])
 	}
 	return digest

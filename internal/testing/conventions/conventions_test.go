@@ -6,9 +6,11 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"go/types"
 	"io/fs"
 	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -65,6 +67,35 @@ func breaches(name string, file *ast.File) (found []string) {
 	if within(pkg, pure...) || slices.Contains(simulated, pkg) {
 		found = append(found, impurities(file)...)
 	}
+	if pkg != "internal/protocol/rule" {
+		found = append(found, comparedFormats(file)...)
+	}
+	return found
+}
+
+// namesFormat matches the ways in which code holds a ledger's format.
+var namesFormat = regexp.MustCompile(`(?i)format(\(\))?$|^(l|ledger|h\.ledger|in|payload|saved)\.(Get)?version(\(\))?$`)
+
+// comparedFormats finds comparisons of a format with a number. Zero is no format, but the lack of one.
+func comparedFormats(file *ast.File) (found []string) {
+	isNumber := func(e ast.Expr) bool {
+		literal, ok := e.(*ast.BasicLit)
+		return ok && literal.Kind == token.INT && literal.Value != "0"
+	}
+	isFormat := func(e ast.Expr) bool { return e != nil && namesFormat.MatchString(types.ExprString(e)) }
+	for node := range ast.Preorder(file) {
+		switch node := node.(type) {
+		case *ast.BinaryExpr:
+			compares := node.Op.Precedence() == token.EQL.Precedence()
+			if compares && (isFormat(node.X) && isNumber(node.Y) || isNumber(node.X) && isFormat(node.Y)) {
+				found = append(found, types.ExprString(node)+" needs a name in package rule")
+			}
+		case *ast.SwitchStmt:
+			if isFormat(node.Tag) {
+				found = append(found, "a switch on "+types.ExprString(node.Tag)+" needs names in package rule")
+			}
+		}
+	}
 	return found
 }
 
@@ -114,6 +145,9 @@ func TestEachBreachIsFound(t *testing.T) {
 		`import r "runtime"`: "internal/ledger",
 		`import "runtime"; var n = runtime.NumCPU()`:          "internal/ledger",
 		`import "runtime/debug"`:                              "internal/ledger",
+		`var b = l.format() >= 5`:                             "internal/ledger",
+		`var b = 4 < p.Format`:                                "client",
+		`func f() { switch format {} }`:                       "cli",
 		`var now = time.Now()`:                                "contract",
 		`var n = rand.IntN(2)`:                                "internal/ledger",
 		`func f() { select {} }`:                              "internal/validator/driver",
