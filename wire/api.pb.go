@@ -104,7 +104,13 @@ type HealthResponse struct {
 	// How many bytes of history its operator has chosen to keep, or 0 for all.
 	HistoryLimit int64 `protobuf:"varint,18,opt,name=history_limit,json=historyLimit,proto3" json:"history_limit,omitempty"`
 	// It has read its archive through as lately as the request asks, and history_from allows for any damage that it found.
-	HistoryRead   bool `protobuf:"varint,19,opt,name=history_read,json=historyRead,proto3" json:"history_read,omitempty"`
+	HistoryRead bool `protobuf:"varint,19,opt,name=history_read,json=historyRead,proto3" json:"history_read,omitempty"`
+	// It is an observer. It is then ready while it keeps up with new blocks, though the ledger counts on it for nothing.
+	Observer bool `protobuf:"varint,30,opt,name=observer,proto3" json:"observer,omitempty"`
+	// The ledger's observers, as of that height.
+	Observers []*Validator `protobuf:"bytes,31,rep,name=observers,proto3" json:"observers,omitempty"`
+	// How long ago the ledger was last known to be no further than that height.
+	BehindMs      int64 `protobuf:"varint,32,opt,name=behind_ms,json=behindMs,proto3" json:"behind_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +276,27 @@ func (x *HealthResponse) GetHistoryRead() bool {
 		return x.HistoryRead
 	}
 	return false
+}
+
+func (x *HealthResponse) GetObserver() bool {
+	if x != nil {
+		return x.Observer
+	}
+	return false
+}
+
+func (x *HealthResponse) GetObservers() []*Validator {
+	if x != nil {
+		return x.Observers
+	}
+	return nil
+}
+
+func (x *HealthResponse) GetBehindMs() int64 {
+	if x != nil {
+		return x.BehindMs
+	}
+	return 0
 }
 
 type HandoversRequest struct {
@@ -2020,7 +2047,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"D\n" +
 	"\rHealthRequest\x123\n" +
-	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\"\xb8\x04\n" +
+	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\"\xa7\x05\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -2042,7 +2069,10 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\aversion\x18\x10 \x01(\tR\aversion\x12 \n" +
 	"\vunreachable\x18\x11 \x03(\tR\vunreachable\x12#\n" +
 	"\rhistory_limit\x18\x12 \x01(\x03R\fhistoryLimit\x12!\n" +
-	"\fhistory_read\x18\x13 \x01(\bR\vhistoryRead\"(\n" +
+	"\fhistory_read\x18\x13 \x01(\bR\vhistoryRead\x12\x1a\n" +
+	"\bobserver\x18\x1e \x01(\bR\bobserver\x124\n" +
+	"\tobservers\x18\x1f \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\x12\x1b\n" +
+	"\tbehind_ms\x18  \x01(\x03R\bbehindMs\"(\n" +
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"K\n" +
 	"\x11HandoversResponse\x126\n" +
@@ -2233,81 +2263,83 @@ var file_calltree_v1_api_proto_goTypes = []any{
 	(*HoldsResponse)(nil),     // 24: calltree.v1.HoldsResponse
 	(*ExportRequest)(nil),     // 25: calltree.v1.ExportRequest
 	(*ExportResponse)(nil),    // 26: calltree.v1.ExportResponse
-	(*Certificate)(nil),       // 27: calltree.v1.Certificate
-	(*Proof)(nil),             // 28: calltree.v1.Proof
-	(*Signature)(nil),         // 29: calltree.v1.Signature
-	(*HoldDetail)(nil),        // 30: calltree.v1.HoldDetail
-	(*StateEntry)(nil),        // 31: calltree.v1.StateEntry
-	(*AnchorRequest)(nil),     // 32: calltree.v1.AnchorRequest
-	(*FateRequest)(nil),       // 33: calltree.v1.FateRequest
-	(*AnchorResponse)(nil),    // 34: calltree.v1.AnchorResponse
-	(*FateResponse)(nil),      // 35: calltree.v1.FateResponse
-	(*Inspection)(nil),        // 36: calltree.v1.Inspection
+	(*Validator)(nil),         // 27: calltree.v1.Validator
+	(*Certificate)(nil),       // 28: calltree.v1.Certificate
+	(*Proof)(nil),             // 29: calltree.v1.Proof
+	(*Signature)(nil),         // 30: calltree.v1.Signature
+	(*HoldDetail)(nil),        // 31: calltree.v1.HoldDetail
+	(*StateEntry)(nil),        // 32: calltree.v1.StateEntry
+	(*AnchorRequest)(nil),     // 33: calltree.v1.AnchorRequest
+	(*FateRequest)(nil),       // 34: calltree.v1.FateRequest
+	(*AnchorResponse)(nil),    // 35: calltree.v1.AnchorResponse
+	(*FateResponse)(nil),      // 36: calltree.v1.FateResponse
+	(*Inspection)(nil),        // 37: calltree.v1.Inspection
 }
 var file_calltree_v1_api_proto_depIdxs = []int32{
-	27, // 0: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
-	5,  // 1: calltree.v1.SubmitRequest.items:type_name -> calltree.v1.Item
-	8,  // 2: calltree.v1.Update.excerpts:type_name -> calltree.v1.Excerpt
-	10, // 3: calltree.v1.Update.declines:type_name -> calltree.v1.Decline
-	7,  // 4: calltree.v1.Update.acknowledgements:type_name -> calltree.v1.Acknowledgement
-	27, // 5: calltree.v1.Acknowledgement.certificate:type_name -> calltree.v1.Certificate
-	28, // 6: calltree.v1.Acknowledgement.head:type_name -> calltree.v1.Proof
-	27, // 7: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
-	27, // 8: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
-	28, // 9: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
-	9,  // 10: calltree.v1.Excerpt.shared:type_name -> calltree.v1.SharedPath
-	29, // 11: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
-	12, // 12: calltree.v1.HistoryRequest.permit:type_name -> calltree.v1.SignedPermit
-	14, // 13: calltree.v1.HistoryRequest.from:type_name -> calltree.v1.Position
-	14, // 14: calltree.v1.HistoryRequest.count_until:type_name -> calltree.v1.Position
-	8,  // 15: calltree.v1.HistoryResponse.excerpts:type_name -> calltree.v1.Excerpt
-	14, // 16: calltree.v1.HistoryResponse.next:type_name -> calltree.v1.Position
-	12, // 17: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
-	28, // 18: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
-	14, // 19: calltree.v1.PostingsRequest.from:type_name -> calltree.v1.Position
-	14, // 20: calltree.v1.PostingsRequest.until:type_name -> calltree.v1.Position
-	8,  // 21: calltree.v1.PostingsResponse.excerpts:type_name -> calltree.v1.Excerpt
-	12, // 22: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
-	8,  // 23: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
-	12, // 24: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
-	12, // 25: calltree.v1.SourceRequest.permit:type_name -> calltree.v1.SignedPermit
-	12, // 26: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
-	30, // 27: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
-	12, // 28: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
-	31, // 29: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
-	0,  // 30: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
-	2,  // 31: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
-	32, // 32: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
-	33, // 33: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
-	4,  // 34: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
-	4,  // 35: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
-	13, // 36: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
-	13, // 37: calltree.v1.ValidatorService.Follow:input_type -> calltree.v1.HistoryRequest
-	16, // 38: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
-	18, // 39: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
-	20, // 40: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
-	21, // 41: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
-	23, // 42: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
-	25, // 43: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
-	1,  // 44: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
-	3,  // 45: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
-	34, // 46: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
-	35, // 47: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
-	6,  // 48: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
-	6,  // 49: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
-	15, // 50: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
-	15, // 51: calltree.v1.ValidatorService.Follow:output_type -> calltree.v1.HistoryResponse
-	17, // 52: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
-	19, // 53: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
-	36, // 54: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
-	22, // 55: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
-	24, // 56: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
-	26, // 57: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
-	44, // [44:58] is the sub-list for method output_type
-	30, // [30:44] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	27, // 0: calltree.v1.HealthResponse.observers:type_name -> calltree.v1.Validator
+	28, // 1: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
+	5,  // 2: calltree.v1.SubmitRequest.items:type_name -> calltree.v1.Item
+	8,  // 3: calltree.v1.Update.excerpts:type_name -> calltree.v1.Excerpt
+	10, // 4: calltree.v1.Update.declines:type_name -> calltree.v1.Decline
+	7,  // 5: calltree.v1.Update.acknowledgements:type_name -> calltree.v1.Acknowledgement
+	28, // 6: calltree.v1.Acknowledgement.certificate:type_name -> calltree.v1.Certificate
+	29, // 7: calltree.v1.Acknowledgement.head:type_name -> calltree.v1.Proof
+	28, // 8: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
+	28, // 9: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
+	29, // 10: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
+	9,  // 11: calltree.v1.Excerpt.shared:type_name -> calltree.v1.SharedPath
+	30, // 12: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
+	12, // 13: calltree.v1.HistoryRequest.permit:type_name -> calltree.v1.SignedPermit
+	14, // 14: calltree.v1.HistoryRequest.from:type_name -> calltree.v1.Position
+	14, // 15: calltree.v1.HistoryRequest.count_until:type_name -> calltree.v1.Position
+	8,  // 16: calltree.v1.HistoryResponse.excerpts:type_name -> calltree.v1.Excerpt
+	14, // 17: calltree.v1.HistoryResponse.next:type_name -> calltree.v1.Position
+	12, // 18: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
+	29, // 19: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
+	14, // 20: calltree.v1.PostingsRequest.from:type_name -> calltree.v1.Position
+	14, // 21: calltree.v1.PostingsRequest.until:type_name -> calltree.v1.Position
+	8,  // 22: calltree.v1.PostingsResponse.excerpts:type_name -> calltree.v1.Excerpt
+	12, // 23: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
+	8,  // 24: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
+	12, // 25: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
+	12, // 26: calltree.v1.SourceRequest.permit:type_name -> calltree.v1.SignedPermit
+	12, // 27: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
+	31, // 28: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
+	12, // 29: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
+	32, // 30: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
+	0,  // 31: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
+	2,  // 32: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
+	33, // 33: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
+	34, // 34: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
+	4,  // 35: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
+	4,  // 36: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
+	13, // 37: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
+	13, // 38: calltree.v1.ValidatorService.Follow:input_type -> calltree.v1.HistoryRequest
+	16, // 39: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
+	18, // 40: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
+	20, // 41: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
+	21, // 42: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
+	23, // 43: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
+	25, // 44: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
+	1,  // 45: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
+	3,  // 46: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
+	35, // 47: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
+	36, // 48: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
+	6,  // 49: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
+	6,  // 50: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
+	15, // 51: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
+	15, // 52: calltree.v1.ValidatorService.Follow:output_type -> calltree.v1.HistoryResponse
+	17, // 53: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
+	19, // 54: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
+	37, // 55: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
+	22, // 56: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
+	24, // 57: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
+	26, // 58: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
+	45, // [45:59] is the sub-list for method output_type
+	31, // [31:45] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_api_proto_init() }

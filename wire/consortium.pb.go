@@ -634,6 +634,7 @@ type Proposal struct {
 	//	*Proposal_Settlement
 	//	*Proposal_Successors
 	//	*Proposal_Fence
+	//	*Proposal_Observer
 	Change        isProposal_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -785,6 +786,15 @@ func (x *Proposal) GetFence() *Fence {
 	return nil
 }
 
+func (x *Proposal) GetObserver() *Validator {
+	if x != nil {
+		if x, ok := x.Change.(*Proposal_Observer); ok {
+			return x.Observer
+		}
+	}
+	return nil
+}
+
 type isProposal_Change interface {
 	isProposal_Change()
 }
@@ -830,6 +840,11 @@ type Proposal_Fence struct {
 	Fence *Fence `protobuf:"bytes,13,opt,name=fence,proto3,oneof"`
 }
 
+type Proposal_Observer struct {
+	// Admits an observer, or replaces the one of that name. With no node key, removes it. From format 5.
+	Observer *Validator `protobuf:"bytes,20,opt,name=observer,proto3,oneof"`
+}
+
 func (*Proposal_Rotation) isProposal_Change() {}
 
 func (*Proposal_Member) isProposal_Change() {}
@@ -847,6 +862,8 @@ func (*Proposal_Settlement) isProposal_Change() {}
 func (*Proposal_Successors) isProposal_Change() {}
 
 func (*Proposal_Fence) isProposal_Change() {}
+
+func (*Proposal_Observer) isProposal_Change() {}
 
 // Settlement decides, on this ledger alone, one tree whose root has been expelled.
 type Settlement struct {
@@ -1283,7 +1300,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x13stream_window_bytes\x18\x05 \x01(\rR\x11streamWindowBytes\x12\x1f\n" +
 	"\vblock_steps\x18\x06 \x01(\rR\n" +
 	"blockSteps\x12$\n" +
-	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xc1\x04\n" +
+	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xf7\x04\n" +
 	"\bProposal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1306,7 +1323,8 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\n" +
 	"successors\x18\f \x01(\v2\x19.calltree.v1.ValidatorSetH\x00R\n" +
 	"successors\x12*\n" +
-	"\x05fence\x18\r \x01(\v2\x12.calltree.v1.FenceH\x00R\x05fenceB\b\n" +
+	"\x05fence\x18\r \x01(\v2\x12.calltree.v1.FenceH\x00R\x05fence\x124\n" +
+	"\bobserver\x18\x14 \x01(\v2\x16.calltree.v1.ValidatorH\x00R\bobserverB\b\n" +
 	"\x06change\"\xd0\x01\n" +
 	"\n" +
 	"Settlement\x12\x12\n" +
@@ -1390,14 +1408,15 @@ var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	9,  // 13: calltree.v1.Proposal.settlement:type_name -> calltree.v1.Settlement
 	5,  // 14: calltree.v1.Proposal.successors:type_name -> calltree.v1.ValidatorSet
 	10, // 15: calltree.v1.Proposal.fence:type_name -> calltree.v1.Fence
-	4,  // 16: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
-	6,  // 17: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
-	14, // 18: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 16: calltree.v1.Proposal.observer:type_name -> calltree.v1.Validator
+	4,  // 17: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
+	6,  // 18: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
+	14, // 19: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_consortium_proto_init() }
@@ -1415,6 +1434,7 @@ func file_calltree_v1_consortium_proto_init() {
 		(*Proposal_Settlement)(nil),
 		(*Proposal_Successors)(nil),
 		(*Proposal_Fence)(nil),
+		(*Proposal_Observer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

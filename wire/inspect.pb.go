@@ -49,8 +49,10 @@ type Inspection struct {
 	ClockMs int64 `protobuf:"varint,16,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// The highest version of each contract that has ever been enacted, even if it is yet to run or was called off.
 	HighestVersions []*ContractVersion `protobuf:"bytes,17,rep,name=highest_versions,json=highestVersions,proto3" json:"highest_versions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Those who may follow the ledger without a seat.
+	Observers     []*Validator `protobuf:"bytes,30,rep,name=observers,proto3" json:"observers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inspection) Reset() {
@@ -198,6 +200,13 @@ func (x *Inspection) GetClockMs() int64 {
 func (x *Inspection) GetHighestVersions() []*ContractVersion {
 	if x != nil {
 		return x.HighestVersions
+	}
+	return nil
+}
+
+func (x *Inspection) GetObservers() []*Validator {
+	if x != nil {
+		return x.Observers
 	}
 	return nil
 }
@@ -585,7 +594,7 @@ var File_calltree_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xc1\x05\n" +
+	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xf7\x05\n" +
 	"\n" +
 	"Inspection\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
@@ -607,7 +616,8 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\x06queued\x18\x0e \x01(\rR\x06queued\x12-\n" +
 	"\amembers\x18\x0f \x03(\v2\x13.calltree.v1.MemberR\amembers\x12\x19\n" +
 	"\bclock_ms\x18\x10 \x01(\x03R\aclockMs\x12G\n" +
-	"\x10highest_versions\x18\x11 \x03(\v2\x1c.calltree.v1.ContractVersionR\x0fhighestVersions\"\xe3\x02\n" +
+	"\x10highest_versions\x18\x11 \x03(\v2\x1c.calltree.v1.ContractVersionR\x0fhighestVersions\x124\n" +
+	"\tobservers\x18\x1e \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\"\xe3\x02\n" +
 	"\tPeerState\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
@@ -670,6 +680,7 @@ var file_calltree_v1_inspect_proto_goTypes = []any{
 	(*Limits)(nil),          // 7: calltree.v1.Limits
 	(*ContractVersion)(nil), // 8: calltree.v1.ContractVersion
 	(*Member)(nil),          // 9: calltree.v1.Member
+	(*Validator)(nil),       // 10: calltree.v1.Validator
 }
 var file_calltree_v1_inspect_proto_depIdxs = []int32{
 	5,  // 0: calltree.v1.Inspection.validators:type_name -> calltree.v1.ValidatorSet
@@ -680,13 +691,14 @@ var file_calltree_v1_inspect_proto_depIdxs = []int32{
 	2,  // 5: calltree.v1.Inspection.roots:type_name -> calltree.v1.RootHolds
 	9,  // 6: calltree.v1.Inspection.members:type_name -> calltree.v1.Member
 	8,  // 7: calltree.v1.Inspection.highest_versions:type_name -> calltree.v1.ContractVersion
-	3,  // 8: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
-	3,  // 9: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 8: calltree.v1.Inspection.observers:type_name -> calltree.v1.Validator
+	3,  // 9: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
+	3,  // 10: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_inspect_proto_init() }

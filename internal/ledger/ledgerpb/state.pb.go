@@ -387,7 +387,9 @@ type Charter struct {
 	// The activations that were put off or called off before they were due, from format 4.
 	Cancelled []*wire.ContractVersion `protobuf:"bytes,12,rep,name=cancelled,proto3" json:"cancelled,omitempty"`
 	// The last block that enacted a fence or a settlement, from format 4.
-	SettledAt     uint64 `protobuf:"varint,13,opt,name=settled_at,json=settledAt,proto3" json:"settled_at,omitempty"`
+	SettledAt uint64 `protobuf:"varint,13,opt,name=settled_at,json=settledAt,proto3" json:"settled_at,omitempty"`
+	// Those who may follow the ledger without a seat, in the order of their names. From format 5.
+	Observers     []*wire.Validator `protobuf:"bytes,20,rep,name=observers,proto3" json:"observers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +513,13 @@ func (x *Charter) GetSettledAt() uint64 {
 		return x.SettledAt
 	}
 	return 0
+}
+
+func (x *Charter) GetObservers() []*wire.Validator {
+	if x != nil {
+		return x.Observers
+	}
+	return nil
 }
 
 // Stream is both directions between this ledger and one peer.
@@ -2394,7 +2403,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\ahorizon\x18\b \x01(\x03R\ahorizon\x12\x1a\n" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
-	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xfe\x04\n" +
+	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xb4\x05\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2412,7 +2421,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\x12:\n" +
 	"\tcancelled\x18\f \x03(\v2\x1c.calltree.v1.ContractVersionR\tcancelled\x12\x1d\n" +
 	"\n" +
-	"settled_at\x18\r \x01(\x04R\tsettledAt\"\xe8\a\n" +
+	"settled_at\x18\r \x01(\x04R\tsettledAt\x124\n" +
+	"\tobservers\x18\x14 \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\"\xe8\a\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2652,10 +2662,11 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*wire.Limits)(nil),          // 23: calltree.v1.Limits
 	(*wire.ContractVersion)(nil), // 24: calltree.v1.ContractVersion
 	(*wire.Activation)(nil),      // 25: calltree.v1.Activation
-	(*Fates)(nil),                // 26: calltree.ledger.v1.Fates
-	(*Tree)(nil),                 // 27: calltree.ledger.v1.Tree
-	(*Call)(nil),                 // 28: calltree.ledger.v1.Call
-	(*wire.Fault)(nil),           // 29: calltree.v1.Fault
+	(*wire.Validator)(nil),       // 26: calltree.v1.Validator
+	(*Fates)(nil),                // 27: calltree.ledger.v1.Fates
+	(*Tree)(nil),                 // 28: calltree.ledger.v1.Tree
+	(*Call)(nil),                 // 29: calltree.ledger.v1.Call
+	(*wire.Fault)(nil),           // 30: calltree.v1.Fault
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	1,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
@@ -2676,29 +2687,30 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	25, // 15: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
 	24, // 16: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
 	24, // 17: calltree.ledger.v1.Charter.cancelled:type_name -> calltree.v1.ContractVersion
-	19, // 18: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	21, // 19: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
-	5,  // 20: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	26, // 21: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
-	21, // 22: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
-	21, // 23: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
-	27, // 24: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	8,  // 25: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	11, // 26: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	14, // 27: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	10, // 28: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	7,  // 29: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	28, // 30: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	9,  // 31: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	29, // 32: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
-	13, // 33: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	12, // 34: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	17, // 35: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	26, // 18: calltree.ledger.v1.Charter.observers:type_name -> calltree.v1.Validator
+	19, // 19: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	21, // 20: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	5,  // 21: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
+	27, // 22: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
+	21, // 23: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
+	21, // 24: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
+	28, // 25: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	8,  // 26: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	11, // 27: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	14, // 28: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	10, // 29: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	7,  // 30: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	29, // 31: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	9,  // 32: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	30, // 33: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	13, // 34: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	12, // 35: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	17, // 36: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }
