@@ -110,7 +110,10 @@ type HealthResponse struct {
 	// The ledger's observers, as of that height.
 	Observers []*Validator `protobuf:"bytes,31,rep,name=observers,proto3" json:"observers,omitempty"`
 	// How long ago the ledger was last known to be no further than that height.
-	BehindMs      int64 `protobuf:"varint,32,opt,name=behind_ms,json=behindMs,proto3" json:"behind_ms,omitempty"`
+	BehindMs int64 `protobuf:"varint,32,opt,name=behind_ms,json=behindMs,proto3" json:"behind_ms,omitempty"`
+	// The format that its ledger is in, and the newest that its binary knows. A binary of format 4 or earlier says neither.
+	Format        uint32 `protobuf:"varint,40,opt,name=format,proto3" json:"format,omitempty"`
+	NewestFormat  uint32 `protobuf:"varint,41,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +298,20 @@ func (x *HealthResponse) GetObservers() []*Validator {
 func (x *HealthResponse) GetBehindMs() int64 {
 	if x != nil {
 		return x.BehindMs
+	}
+	return 0
+}
+
+func (x *HealthResponse) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *HealthResponse) GetNewestFormat() uint32 {
+	if x != nil {
+		return x.NewestFormat
 	}
 	return 0
 }
@@ -2047,7 +2064,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"D\n" +
 	"\rHealthRequest\x123\n" +
-	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\"\xa7\x05\n" +
+	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\"\xe4\x05\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -2072,7 +2089,9 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\fhistory_read\x18\x13 \x01(\bR\vhistoryRead\x12\x1a\n" +
 	"\bobserver\x18\x1e \x01(\bR\bobserver\x124\n" +
 	"\tobservers\x18\x1f \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\x12\x1b\n" +
-	"\tbehind_ms\x18  \x01(\x03R\bbehindMs\"(\n" +
+	"\tbehind_ms\x18  \x01(\x03R\bbehindMs\x12\x16\n" +
+	"\x06format\x18( \x01(\rR\x06format\x12#\n" +
+	"\rnewest_format\x18) \x01(\rR\fnewestFormat\"(\n" +
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"K\n" +
 	"\x11HandoversResponse\x126\n" +

@@ -199,7 +199,7 @@ type Header struct {
 	Height     uint64                 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
 	TimeMs     int64                  `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// A salted, running digest of every block and every write so far. From format 3, a hash of the block's payload follows it
-	// if every signature and certificate there was genuine.
+	// if every signature and certificate there was genuine. From format 5, one more byte ends it: the ledger's format.
 	StateDigest []byte `protobuf:"bytes,7,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
 	// The Merkle root of the block's leaves.
 	LeafRoot []byte `protobuf:"bytes,8,opt,name=leaf_root,json=leafRoot,proto3" json:"leaf_root,omitempty"`

@@ -155,7 +155,9 @@ type LedgerGenesis struct {
 	StateHash []byte  `protobuf:"bytes,4,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	Limits    *Limits `protobuf:"bytes,5,opt,name=limits,proto3" json:"limits,omitempty"`
 	// Only for a ledger that joins later, in place of the Genesis's, some of whom may have been removed or re-keyed.
-	Members       []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	// The format in which the ledger begins, from format 5 on. Without it, the ledger is in format 4 until it enacts another.
+	Format        uint32 `protobuf:"varint,16,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *LedgerGenesis) GetMembers() []*Member {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *LedgerGenesis) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 // Member is an institution, or another party that signs calls.
@@ -634,6 +643,7 @@ type Proposal struct {
 	//	*Proposal_Settlement
 	//	*Proposal_Successors
 	//	*Proposal_Fence
+	//	*Proposal_Upgrade
 	//	*Proposal_Observer
 	Change        isProposal_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
@@ -786,6 +796,15 @@ func (x *Proposal) GetFence() *Fence {
 	return nil
 }
 
+func (x *Proposal) GetUpgrade() *Upgrade {
+	if x != nil {
+		if x, ok := x.Change.(*Proposal_Upgrade); ok {
+			return x.Upgrade
+		}
+	}
+	return nil
+}
+
 func (x *Proposal) GetObserver() *Validator {
 	if x != nil {
 		if x, ok := x.Change.(*Proposal_Observer); ok {
@@ -840,6 +859,10 @@ type Proposal_Fence struct {
 	Fence *Fence `protobuf:"bytes,13,opt,name=fence,proto3,oneof"`
 }
 
+type Proposal_Upgrade struct {
+	Upgrade *Upgrade `protobuf:"bytes,30,opt,name=upgrade,proto3,oneof"`
+}
+
 type Proposal_Observer struct {
 	// Admits an observer, or replaces the one of that name. With no node key, removes it. From format 5.
 	Observer *Validator `protobuf:"bytes,20,opt,name=observer,proto3,oneof"`
@@ -863,7 +886,63 @@ func (*Proposal_Successors) isProposal_Change() {}
 
 func (*Proposal_Fence) isProposal_Change() {}
 
+func (*Proposal_Upgrade) isProposal_Change() {}
+
 func (*Proposal_Observer) isProposal_Change() {}
+
+// Upgrade puts a ledger into a later format, at the end of the block that enacts it.
+type Upgrade struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	// The validators that the switch need not wait for, by name. They have no part in the ledger until they run a newer binary.
+	Without       []string `protobuf:"bytes,2,rep,name=without,proto3" json:"without,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Upgrade) Reset() {
+	*x = Upgrade{}
+	mi := &file_calltree_v1_consortium_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Upgrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Upgrade) ProtoMessage() {}
+
+func (x *Upgrade) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_consortium_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
+func (*Upgrade) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Upgrade) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *Upgrade) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
 
 // Settlement decides, on this ledger alone, one tree whose root has been expelled.
 type Settlement struct {
@@ -889,7 +968,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[8]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +980,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[8]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +993,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{8}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settlement) GetRoot() string {
@@ -984,7 +1063,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1075,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1088,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{9}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fence) GetRoot() string {
@@ -1037,7 +1116,7 @@ type Rotation struct {
 
 func (x *Rotation) Reset() {
 	*x = Rotation{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1128,7 @@ func (x *Rotation) String() string {
 func (*Rotation) ProtoMessage() {}
 
 func (x *Rotation) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1141,7 @@ func (x *Rotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rotation.ProtoReflect.Descriptor instead.
 func (*Rotation) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{10}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rotation) GetSeat() uint32 {
@@ -1093,7 +1172,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1184,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1197,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{11}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Activation) GetContract() *ContractVersion {
@@ -1153,7 +1232,7 @@ type Decree struct {
 
 func (x *Decree) Reset() {
 	*x = Decree{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1244,7 @@ func (x *Decree) String() string {
 func (*Decree) ProtoMessage() {}
 
 func (x *Decree) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1257,7 @@ func (x *Decree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decree.ProtoReflect.Descriptor instead.
 func (*Decree) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{12}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Decree) GetProposal() []byte {
@@ -1206,7 +1285,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1297,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1310,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{13}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Signature) GetPublicKey() []byte {
@@ -1257,7 +1336,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
 	"\amembers\x18\x03 \x03(\v2\x13.calltree.v1.MemberR\amembers\x124\n" +
-	"\aledgers\x18\x04 \x03(\v2\x1a.calltree.v1.LedgerGenesisR\aledgers\"\x99\x02\n" +
+	"\aledgers\x18\x04 \x03(\v2\x1a.calltree.v1.LedgerGenesisR\aledgers\"\xb1\x02\n" +
 	"\rLedgerGenesis\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -1267,7 +1346,8 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\n" +
 	"state_hash\x18\x04 \x01(\fR\tstateHash\x12+\n" +
 	"\x06limits\x18\x05 \x01(\v2\x13.calltree.v1.LimitsR\x06limits\x12-\n" +
-	"\amembers\x18\x06 \x03(\v2\x13.calltree.v1.MemberR\amembers\"n\n" +
+	"\amembers\x18\x06 \x03(\v2\x13.calltree.v1.MemberR\amembers\x12\x16\n" +
+	"\x06format\x18\x10 \x01(\rR\x06format\"n\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1300,7 +1380,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x13stream_window_bytes\x18\x05 \x01(\rR\x11streamWindowBytes\x12\x1f\n" +
 	"\vblock_steps\x18\x06 \x01(\rR\n" +
 	"blockSteps\x12$\n" +
-	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xf7\x04\n" +
+	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xa9\x05\n" +
 	"\bProposal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1323,9 +1403,13 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\n" +
 	"successors\x18\f \x01(\v2\x19.calltree.v1.ValidatorSetH\x00R\n" +
 	"successors\x12*\n" +
-	"\x05fence\x18\r \x01(\v2\x12.calltree.v1.FenceH\x00R\x05fence\x124\n" +
+	"\x05fence\x18\r \x01(\v2\x12.calltree.v1.FenceH\x00R\x05fence\x120\n" +
+	"\aupgrade\x18\x1e \x01(\v2\x14.calltree.v1.UpgradeH\x00R\aupgrade\x124\n" +
 	"\bobserver\x18\x14 \x01(\v2\x16.calltree.v1.ValidatorH\x00R\bobserverB\b\n" +
-	"\x06change\"\xd0\x01\n" +
+	"\x06change\";\n" +
+	"\aUpgrade\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
+	"\awithout\x18\x02 \x03(\tR\awithout\"\xd0\x01\n" +
 	"\n" +
 	"Settlement\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
@@ -1373,7 +1457,7 @@ func file_calltree_v1_consortium_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_v1_consortium_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_calltree_v1_consortium_proto_goTypes = []any{
 	(Scheme)(0),             // 0: calltree.v1.Scheme
 	(*Genesis)(nil),         // 1: calltree.v1.Genesis
@@ -1384,12 +1468,13 @@ var file_calltree_v1_consortium_proto_goTypes = []any{
 	(*ContractVersion)(nil), // 6: calltree.v1.ContractVersion
 	(*Limits)(nil),          // 7: calltree.v1.Limits
 	(*Proposal)(nil),        // 8: calltree.v1.Proposal
-	(*Settlement)(nil),      // 9: calltree.v1.Settlement
-	(*Fence)(nil),           // 10: calltree.v1.Fence
-	(*Rotation)(nil),        // 11: calltree.v1.Rotation
-	(*Activation)(nil),      // 12: calltree.v1.Activation
-	(*Decree)(nil),          // 13: calltree.v1.Decree
-	(*Signature)(nil),       // 14: calltree.v1.Signature
+	(*Upgrade)(nil),         // 9: calltree.v1.Upgrade
+	(*Settlement)(nil),      // 10: calltree.v1.Settlement
+	(*Fence)(nil),           // 11: calltree.v1.Fence
+	(*Rotation)(nil),        // 12: calltree.v1.Rotation
+	(*Activation)(nil),      // 13: calltree.v1.Activation
+	(*Decree)(nil),          // 14: calltree.v1.Decree
+	(*Signature)(nil),       // 15: calltree.v1.Signature
 }
 var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	3,  // 0: calltree.v1.Genesis.members:type_name -> calltree.v1.Member
@@ -1400,23 +1485,24 @@ var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	3,  // 5: calltree.v1.LedgerGenesis.members:type_name -> calltree.v1.Member
 	0,  // 6: calltree.v1.ValidatorSet.scheme:type_name -> calltree.v1.Scheme
 	4,  // 7: calltree.v1.ValidatorSet.validators:type_name -> calltree.v1.Validator
-	11, // 8: calltree.v1.Proposal.rotation:type_name -> calltree.v1.Rotation
+	12, // 8: calltree.v1.Proposal.rotation:type_name -> calltree.v1.Rotation
 	3,  // 9: calltree.v1.Proposal.member:type_name -> calltree.v1.Member
 	5,  // 10: calltree.v1.Proposal.peer:type_name -> calltree.v1.ValidatorSet
 	7,  // 11: calltree.v1.Proposal.limits:type_name -> calltree.v1.Limits
-	12, // 12: calltree.v1.Proposal.activation:type_name -> calltree.v1.Activation
-	9,  // 13: calltree.v1.Proposal.settlement:type_name -> calltree.v1.Settlement
+	13, // 12: calltree.v1.Proposal.activation:type_name -> calltree.v1.Activation
+	10, // 13: calltree.v1.Proposal.settlement:type_name -> calltree.v1.Settlement
 	5,  // 14: calltree.v1.Proposal.successors:type_name -> calltree.v1.ValidatorSet
-	10, // 15: calltree.v1.Proposal.fence:type_name -> calltree.v1.Fence
-	4,  // 16: calltree.v1.Proposal.observer:type_name -> calltree.v1.Validator
-	4,  // 17: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
-	6,  // 18: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
-	14, // 19: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 15: calltree.v1.Proposal.fence:type_name -> calltree.v1.Fence
+	9,  // 16: calltree.v1.Proposal.upgrade:type_name -> calltree.v1.Upgrade
+	4,  // 17: calltree.v1.Proposal.observer:type_name -> calltree.v1.Validator
+	4,  // 18: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
+	6,  // 19: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
+	15, // 20: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_consortium_proto_init() }
@@ -1434,6 +1520,7 @@ func file_calltree_v1_consortium_proto_init() {
 		(*Proposal_Settlement)(nil),
 		(*Proposal_Successors)(nil),
 		(*Proposal_Fence)(nil),
+		(*Proposal_Upgrade)(nil),
 		(*Proposal_Observer)(nil),
 	}
 	type x struct{}
@@ -1442,7 +1529,7 @@ func file_calltree_v1_consortium_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_consortium_proto_rawDesc), len(file_calltree_v1_consortium_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

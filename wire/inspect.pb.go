@@ -50,7 +50,9 @@ type Inspection struct {
 	// The highest version of each contract that has ever been enacted, even if it is yet to run or was called off.
 	HighestVersions []*ContractVersion `protobuf:"bytes,17,rep,name=highest_versions,json=highestVersions,proto3" json:"highest_versions,omitempty"`
 	// Those who may follow the ledger without a seat.
-	Observers     []*Validator `protobuf:"bytes,30,rep,name=observers,proto3" json:"observers,omitempty"`
+	Observers []*Validator `protobuf:"bytes,30,rep,name=observers,proto3" json:"observers,omitempty"`
+	// The format that the ledger is in, from format 5 on, and otherwise 0.
+	Format        uint32 `protobuf:"varint,40,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (x *Inspection) GetObservers() []*Validator {
 	return nil
 }
 
+func (x *Inspection) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 type PeerState struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Ledger    string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -227,8 +236,10 @@ type PeerState struct {
 	WaitsUntilMs int64 `protobuf:"varint,10,opt,name=waits_until_ms,json=waitsUntilMs,proto3" json:"waits_until_ms,omitempty"`
 	// The last round trip that this validator has seen since it started, or 0.
 	LastRoundTripMs int64 `protobuf:"varint,11,opt,name=last_round_trip_ms,json=lastRoundTripMs,proto3" json:"last_round_trip_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The latest format that the peer has certified, or 0 if it has not been heard. Before format 5 it is always 0.
+	Format        uint32 `protobuf:"varint,16,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerState) Reset() {
@@ -334,6 +345,13 @@ func (x *PeerState) GetWaitsUntilMs() int64 {
 func (x *PeerState) GetLastRoundTripMs() int64 {
 	if x != nil {
 		return x.LastRoundTripMs
+	}
+	return 0
+}
+
+func (x *PeerState) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
 	}
 	return 0
 }
@@ -594,7 +612,7 @@ var File_calltree_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xf7\x05\n" +
+	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\x8f\x06\n" +
 	"\n" +
 	"Inspection\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
@@ -617,7 +635,8 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\amembers\x18\x0f \x03(\v2\x13.calltree.v1.MemberR\amembers\x12\x19\n" +
 	"\bclock_ms\x18\x10 \x01(\x03R\aclockMs\x12G\n" +
 	"\x10highest_versions\x18\x11 \x03(\v2\x1c.calltree.v1.ContractVersionR\x0fhighestVersions\x124\n" +
-	"\tobservers\x18\x1e \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\"\xe3\x02\n" +
+	"\tobservers\x18\x1e \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\x12\x16\n" +
+	"\x06format\x18( \x01(\rR\x06format\"\xfb\x02\n" +
 	"\tPeerState\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
@@ -630,7 +649,8 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\bexpelled\x18\t \x01(\bR\bexpelled\x12$\n" +
 	"\x0ewaits_until_ms\x18\n" +
 	" \x01(\x03R\fwaitsUntilMs\x12+\n" +
-	"\x12last_round_trip_ms\x18\v \x01(\x03R\x0flastRoundTripMs\"\x92\x01\n" +
+	"\x12last_round_trip_ms\x18\v \x01(\x03R\x0flastRoundTripMs\x12\x16\n" +
+	"\x06format\x18\x10 \x01(\rR\x06format\"\x92\x01\n" +
 	"\tRootHolds\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12)\n" +
 	"\x03all\x18\x02 \x01(\v2\x17.calltree.v1.HoldCountsR\x03all\x12)\n" +

@@ -563,8 +563,10 @@ type Stream struct {
 	HeldBy  uint64 `protobuf:"fixed64,43,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
 	FreedMs int64  `protobuf:"varint,44,opt,name=freed_ms,json=freedMs,proto3" json:"freed_ms,omitempty"`
 	// The last batch that was then known to be certified, and the last that has been read without being consumed.
-	HeldThrough   uint64 `protobuf:"varint,45,opt,name=held_through,json=heldThrough,proto3" json:"held_through,omitempty"`
-	Previewed     uint64 `protobuf:"varint,46,opt,name=previewed,proto3" json:"previewed,omitempty"`
+	HeldThrough uint64 `protobuf:"varint,45,opt,name=held_through,json=heldThrough,proto3" json:"held_through,omitempty"`
+	Previewed   uint64 `protobuf:"varint,46,opt,name=previewed,proto3" json:"previewed,omitempty"`
+	// The latest format that the peer has certified, from format 5 on.
+	Format        uint32 `protobuf:"varint,50,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +786,13 @@ func (x *Stream) GetHeldThrough() uint64 {
 func (x *Stream) GetPreviewed() uint64 {
 	if x != nil {
 		return x.Previewed
+	}
+	return 0
+}
+
+func (x *Stream) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
 	}
 	return 0
 }
@@ -2422,7 +2431,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\tcancelled\x18\f \x03(\v2\x1c.calltree.v1.ContractVersionR\tcancelled\x12\x1d\n" +
 	"\n" +
 	"settled_at\x18\r \x01(\x04R\tsettledAt\x124\n" +
-	"\tobservers\x18\x14 \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\"\xe8\a\n" +
+	"\tobservers\x18\x14 \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\"\x80\b\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2455,7 +2464,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\aheld_by\x18+ \x01(\x06R\x06heldBy\x12\x19\n" +
 	"\bfreed_ms\x18, \x01(\x03R\afreedMs\x12!\n" +
 	"\fheld_through\x18- \x01(\x04R\vheldThrough\x12\x1c\n" +
-	"\tpreviewed\x18. \x01(\x04R\tpreviewed\"\xa2\x01\n" +
+	"\tpreviewed\x18. \x01(\x04R\tpreviewed\x12\x16\n" +
+	"\x06format\x182 \x01(\rR\x06format\"\xa2\x01\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +

@@ -26,9 +26,10 @@ const (
 
 // Hello is sent by the dialler and answered by the listener, in turns, until neither has a handover that the other lacks.
 type Hello struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Version    uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Consortium []byte                 `protobuf:"bytes,2,opt,name=consortium,proto3" json:"consortium,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The oldest format whose binary the sender will talk to.
+	Version    uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Consortium []byte `protobuf:"bytes,2,opt,name=consortium,proto3" json:"consortium,omitempty"`
 	// The sender's ledger, and how many of its handovers the sender can show.
 	Ledger string `protobuf:"bytes,3,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	Epoch  uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -51,7 +52,9 @@ type Hello struct {
 	Founding []byte `protobuf:"bytes,12,opt,name=founding,proto3" json:"founding,omitempty"`
 	// From a dialler that wants no link: a third ledger that it cannot reach. Its your_epoch, and the handovers of the one answer,
 	// are then of that ledger.
-	Sought        string `protobuf:"bytes,13,opt,name=sought,proto3" json:"sought,omitempty"`
+	Sought string `protobuf:"bytes,13,opt,name=sought,proto3" json:"sought,omitempty"`
+	// The newest format that the sender's binary knows, from format 5 on.
+	NewestFormat  uint32 `protobuf:"varint,20,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,11 +180,18 @@ func (x *Hello) GetSought() string {
 	return ""
 }
 
+func (x *Hello) GetNewestFormat() uint32 {
+	if x != nil {
+		return x.NewestFormat
+	}
+	return 0
+}
+
 var File_calltree_mesh_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_calltree_mesh_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcalltree/mesh/v1/mesh.proto\x12\x10calltree.mesh.v1\x1a\x17calltree/v1/block.proto\"\x9a\x03\n" +
+	"\x1bcalltree/mesh/v1/mesh.proto\x12\x10calltree.mesh.v1\x1a\x17calltree/v1/block.proto\"\xbf\x03\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -199,7 +209,8 @@ const file_calltree_mesh_v1_mesh_proto_rawDesc = "" +
 	" \x01(\bR\funregistered\x12,\n" +
 	"\x04seen\x18\v \x01(\v2\x18.calltree.v1.CertificateR\x04seen\x12\x1a\n" +
 	"\bfounding\x18\f \x01(\fR\bfounding\x12\x16\n" +
-	"\x06sought\x18\r \x01(\tR\x06soughtB=Z;harbourline.example/calltree/internal/validator/mesh/meshpbb\x06proto3"
+	"\x06sought\x18\r \x01(\tR\x06sought\x12#\n" +
+	"\rnewest_format\x18\x14 \x01(\rR\fnewestFormatB=Z;harbourline.example/calltree/internal/validator/mesh/meshpbb\x06proto3"
 
 var (
 	file_calltree_mesh_v1_mesh_proto_rawDescOnce sync.Once

@@ -151,7 +151,7 @@ export type Header = Message<"calltree.v1.Header"> & {
 
   /**
    * A salted, running digest of every block and every write so far. From format 3, a hash of the block's payload follows it
-   * if every signature and certificate there was genuine.
+   * if every signature and certificate there was genuine. From format 5, one more byte ends it: the ledger's format.
    *
    * @generated from field: bytes state_digest = 7;
    */

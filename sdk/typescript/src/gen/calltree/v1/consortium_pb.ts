@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/consortium.proto.
  */
 export const file_calltree_v1_consortium: GenFile = /*@__PURE__*/
-  fileDesc("ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIt4BCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIkCgdtZW1iZXJzGAYgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyIkwKBk1lbWJlchIMCgRuYW1lGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSDwoHYXVkaXRvchgDIAEoCBIPCgdvbGRfa2V5GAQgASgMIn8KCVZhbGlkYXRvchIMCgRuYW1lGAEgASgJEhAKCG5vZGVfa2V5GAIgASgMEg8KB2Jsc19rZXkYAyABKAwSFgoOYmxzX3Bvc3Nlc3Npb24YBCABKAwSFAoMcGVlcl9hZGRyZXNzGAUgASgJEhMKC2FwaV9hZGRyZXNzGAYgASgJIn4KDFZhbGlkYXRvclNldBIOCgZsZWRnZXIYASABKAkSDQoFZXBvY2gYAiABKAQSIwoGc2NoZW1lGAMgASgOMhMuY2FsbHRyZWUudjEuU2NoZW1lEioKCnZhbGlkYXRvcnMYBCADKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3IiMAoPQ29udHJhY3RWZXJzaW9uEgwKBG5hbWUYASABKAkSDwoHdmVyc2lvbhgCIAEoDSKqAQoGTGltaXRzEhcKD2lkX3JldGVudGlvbl9tcxgBIAEoAxINCgV0cmVlcxgCIAEoDRIWCg5sb2Nrc19wZXJfcm9vdBgDIAEoDRIWCg5ob2xkc19wZXJfcm9vdBgEIAEoDRIbChNzdHJlYW1fd2luZG93X2J5dGVzGAUgASgNEhMKC2Jsb2NrX3N0ZXBzGAYgASgNEhYKDmJ5dGVzX3Blcl9yb290GAcgASgNIvIDCghQcm9wb3NhbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBm51bWJlchgEIAEoBBIpCghyb3RhdGlvbhgFIAEoCzIVLmNhbGx0cmVlLnYxLlJvdGF0aW9uSAASJQoGbWVtYmVyGAYgASgLMhMuY2FsbHRyZWUudjEuTWVtYmVySAASKQoEcGVlchgHIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldEgAEiUKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0c0gAEi0KCmFjdGl2YXRpb24YCSABKAsyFy5jYWxsdHJlZS52MS5BY3RpdmF0aW9uSAASEwoJZXhwdWxzaW9uGAogASgJSAASLQoKc2V0dGxlbWVudBgLIAEoCzIXLmNhbGx0cmVlLnYxLlNldHRsZW1lbnRIABIvCgpzdWNjZXNzb3JzGAwgASgLMhkuY2FsbHRyZWUudjEuVmFsaWRhdG9yU2V0SAASIwoFZmVuY2UYDSABKAsyEi5jYWxsdHJlZS52MS5GZW5jZUgAEioKCG9ic2VydmVyGBQgASgLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9ySABCCAoGY2hhbmdlIo4BCgpTZXR0bGVtZW50EgwKBHJvb3QYASABKAkSDgoGc2VyaWFsGAIgASgGEg4KBmNvbW1pdBgDIAEoCBINCgVwcm9vZhgEIAEoDBINCgVndWVzcxgFIAEoCBIOCgZmZW5jZWQYBiABKAgSDwoHd2l0aG91dBgHIAMoCRITCgtjZXJ0aWZpY2F0ZRgIIAEoDCIlCgVGZW5jZRIMCgRyb290GAEgASgJEg4KBnNlcmlhbBgCIAEoBiJCCghSb3RhdGlvbhIMCgRzZWF0GAEgASgNEigKCG5ld2NvbWVyGAIgASgLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yIlwKCkFjdGl2YXRpb24SLgoIY29udHJhY3QYASABKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SDgoGaGVpZ2h0GAIgASgEEg4KBnNvdXJjZRgDIAEoCSJFCgZEZWNyZWUSEAoIcHJvcG9zYWwYASABKAwSKQoJYXBwcm92YWxzGAIgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlIjIKCVNpZ25hdHVyZRISCgpwdWJsaWNfa2V5GAEgASgMEhEKCXNpZ25hdHVyZRgCIAEoDCpECgZTY2hlbWUSFgoSU0NIRU1FX1VOU1BFQ0lGSUVEEAASDgoKU0NIRU1FX0JMUxABEhIKDlNDSEVNRV9FRDI1NTE5EAJCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM");
+  fileDesc("ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIu4BCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIkCgdtZW1iZXJzGAYgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEg4KBmZvcm1hdBgQIAEoDSJMCgZNZW1iZXISDAoEbmFtZRgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEg8KB2F1ZGl0b3IYAyABKAgSDwoHb2xkX2tleRgEIAEoDCJ/CglWYWxpZGF0b3ISDAoEbmFtZRgBIAEoCRIQCghub2RlX2tleRgCIAEoDBIPCgdibHNfa2V5GAMgASgMEhYKDmJsc19wb3NzZXNzaW9uGAQgASgMEhQKDHBlZXJfYWRkcmVzcxgFIAEoCRITCgthcGlfYWRkcmVzcxgGIAEoCSJ+CgxWYWxpZGF0b3JTZXQSDgoGbGVkZ2VyGAEgASgJEg0KBWVwb2NoGAIgASgEEiMKBnNjaGVtZRgDIAEoDjITLmNhbGx0cmVlLnYxLlNjaGVtZRIqCgp2YWxpZGF0b3JzGAQgAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yIjAKD0NvbnRyYWN0VmVyc2lvbhIMCgRuYW1lGAEgASgJEg8KB3ZlcnNpb24YAiABKA0iqgEKBkxpbWl0cxIXCg9pZF9yZXRlbnRpb25fbXMYASABKAMSDQoFdHJlZXMYAiABKA0SFgoObG9ja3NfcGVyX3Jvb3QYAyABKA0SFgoOaG9sZHNfcGVyX3Jvb3QYBCABKA0SGwoTc3RyZWFtX3dpbmRvd19ieXRlcxgFIAEoDRITCgtibG9ja19zdGVwcxgGIAEoDRIWCg5ieXRlc19wZXJfcm9vdBgHIAEoDSKbBAoIUHJvcG9zYWwSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZudW1iZXIYBCABKAQSKQoIcm90YXRpb24YBSABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbkgAEiUKBm1lbWJlchgGIAEoCzITLmNhbGx0cmVlLnYxLk1lbWJlckgAEikKBHBlZXIYByABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXRIABIlCgZsaW1pdHMYCCABKAsyEy5jYWxsdHJlZS52MS5MaW1pdHNIABItCgphY3RpdmF0aW9uGAkgASgLMhcuY2FsbHRyZWUudjEuQWN0aXZhdGlvbkgAEhMKCWV4cHVsc2lvbhgKIAEoCUgAEi0KCnNldHRsZW1lbnQYCyABKAsyFy5jYWxsdHJlZS52MS5TZXR0bGVtZW50SAASLwoKc3VjY2Vzc29ycxgMIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldEgAEiMKBWZlbmNlGA0gASgLMhIuY2FsbHRyZWUudjEuRmVuY2VIABInCgd1cGdyYWRlGB4gASgLMhQuY2FsbHRyZWUudjEuVXBncmFkZUgAEioKCG9ic2VydmVyGBQgASgLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9ySABCCAoGY2hhbmdlIioKB1VwZ3JhZGUSDgoGZm9ybWF0GAEgASgNEg8KB3dpdGhvdXQYAiADKAkijgEKClNldHRsZW1lbnQSDAoEcm9vdBgBIAEoCRIOCgZzZXJpYWwYAiABKAYSDgoGY29tbWl0GAMgASgIEg0KBXByb29mGAQgASgMEg0KBWd1ZXNzGAUgASgIEg4KBmZlbmNlZBgGIAEoCBIPCgd3aXRob3V0GAcgAygJEhMKC2NlcnRpZmljYXRlGAggASgMIiUKBUZlbmNlEgwKBHJvb3QYASABKAkSDgoGc2VyaWFsGAIgASgGIkIKCFJvdGF0aW9uEgwKBHNlYXQYASABKA0SKAoIbmV3Y29tZXIYAiABKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3IiXAoKQWN0aXZhdGlvbhIuCghjb250cmFjdBgBIAEoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhIOCgZoZWlnaHQYAiABKAQSDgoGc291cmNlGAMgASgJIkUKBkRlY3JlZRIQCghwcm9wb3NhbBgBIAEoDBIpCglhcHByb3ZhbHMYAiADKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUiMgoJU2lnbmF0dXJlEhIKCnB1YmxpY19rZXkYASABKAwSEQoJc2lnbmF0dXJlGAIgASgMKkQKBlNjaGVtZRIWChJTQ0hFTUVfVU5TUEVDSUZJRUQQABIOCgpTQ0hFTUVfQkxTEAESEgoOU0NIRU1FX0VEMjU1MTkQAkIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
 
 /**
  * Genesis founds a consortium. The consortium's id is the SHA-256 of these bytes as distributed.
@@ -93,6 +93,13 @@ export type LedgerGenesis = Message<"calltree.v1.LedgerGenesis"> & {
    * @generated from field: repeated calltree.v1.Member members = 6;
    */
   members: Member[];
+
+  /**
+   * The format in which the ledger begins, from format 5 on. Without it, the ledger is in format 4 until it enacts another.
+   *
+   * @generated from field: uint32 format = 16;
+   */
+  format: number;
 };
 
 /**
@@ -411,6 +418,12 @@ export type Proposal = Message<"calltree.v1.Proposal"> & {
     case: "fence";
   } | {
     /**
+     * @generated from field: calltree.v1.Upgrade upgrade = 30;
+     */
+    value: Upgrade;
+    case: "upgrade";
+  } | {
+    /**
      * Admits an observer, or replaces the one of that name. With no node key, removes it. From format 5.
      *
      * @generated from field: calltree.v1.Validator observer = 20;
@@ -426,6 +439,32 @@ export type Proposal = Message<"calltree.v1.Proposal"> & {
  */
 export const ProposalSchema: GenMessage<Proposal> = /*@__PURE__*/
   messageDesc(file_calltree_v1_consortium, 7);
+
+/**
+ * Upgrade puts a ledger into a later format, at the end of the block that enacts it.
+ *
+ * @generated from message calltree.v1.Upgrade
+ */
+export type Upgrade = Message<"calltree.v1.Upgrade"> & {
+  /**
+   * @generated from field: uint32 format = 1;
+   */
+  format: number;
+
+  /**
+   * The validators that the switch need not wait for, by name. They have no part in the ledger until they run a newer binary.
+   *
+   * @generated from field: repeated string without = 2;
+   */
+  without: string[];
+};
+
+/**
+ * Describes the message calltree.v1.Upgrade.
+ * Use `create(UpgradeSchema)` to create a new message.
+ */
+export const UpgradeSchema: GenMessage<Upgrade> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 8);
 
 /**
  * Settlement decides, on this ledger alone, one tree whose root has been expelled.
@@ -492,7 +531,7 @@ export type Settlement = Message<"calltree.v1.Settlement"> & {
  * Use `create(SettlementSchema)` to create a new message.
  */
 export const SettlementSchema: GenMessage<Settlement> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 8);
+  messageDesc(file_calltree_v1_consortium, 9);
 
 /**
  * Fence keeps this ledger from applying an expelled root's commit of one tree, so that another ledger can guess how it ended.
@@ -516,7 +555,7 @@ export type Fence = Message<"calltree.v1.Fence"> & {
  * Use `create(FenceSchema)` to create a new message.
  */
 export const FenceSchema: GenMessage<Fence> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 9);
+  messageDesc(file_calltree_v1_consortium, 10);
 
 /**
  * Rotation gives a seat to a newcomer, as soon as the newcomer reports that it has caught up.
@@ -540,7 +579,7 @@ export type Rotation = Message<"calltree.v1.Rotation"> & {
  * Use `create(RotationSchema)` to create a new message.
  */
 export const RotationSchema: GenMessage<Rotation> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 10);
+  messageDesc(file_calltree_v1_consortium, 11);
 
 /**
  * Activation makes a contract version the one that new segments run.
@@ -573,7 +612,7 @@ export type Activation = Message<"calltree.v1.Activation"> & {
  * Use `create(ActivationSchema)` to create a new message.
  */
 export const ActivationSchema: GenMessage<Activation> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 11);
+  messageDesc(file_calltree_v1_consortium, 12);
 
 /**
  * Decree is a proposal with its approvals, which are signatures by node keys.
@@ -597,7 +636,7 @@ export type Decree = Message<"calltree.v1.Decree"> & {
  * Use `create(DecreeSchema)` to create a new message.
  */
 export const DecreeSchema: GenMessage<Decree> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 12);
+  messageDesc(file_calltree_v1_consortium, 13);
 
 /**
  * Signature is a signature with the key that made it.
@@ -621,7 +660,7 @@ export type Signature = Message<"calltree.v1.Signature"> & {
  * Use `create(SignatureSchema)` to create a new message.
  */
 export const SignatureSchema: GenMessage<Signature> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 13);
+  messageDesc(file_calltree_v1_consortium, 14);
 
 /**
  * Scheme is how a validator set signs headers.
