@@ -892,6 +892,8 @@ func (x *Fault) GetDetails() []string {
 }
 
 // Trace is the segments of a tree that its root heard of. A path may appear twice; the later span is the fuller one.
+// If a dry run that would commit has left balances unjudged, its first span has only holds, which say so. Each has a ledger's name as
+// its key, and the mode "unjudged debit" or "unjudged credit". Earlier SDKs would refuse an outcome with a further field.
 type Trace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`

@@ -55,7 +55,9 @@ type Batch struct {
 	// For each of the commits, its proof, which the receiver keeps for the other participants. Format 3 sent none.
 	Proofs [][]byte `protobuf:"bytes,21,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	// The stream has been jammed, and the sender has left out aborts, votes or failures. This stands for them all.
-	Withheld      bool `protobuf:"varint,22,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	Withheld bool `protobuf:"varint,22,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	// From format 5 on. They take effect after the calls.
+	Loans         []*Loan `protobuf:"bytes,40,rep,name=loans,proto3" json:"loans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +209,13 @@ func (x *Batch) GetWithheld() bool {
 		return x.Withheld
 	}
 	return false
+}
+
+func (x *Batch) GetLoans() []*Loan {
+	if x != nil {
+		return x.Loans
+	}
+	return nil
 }
 
 // Tree is what every segment knows of its tree.
@@ -378,7 +387,11 @@ type Call struct {
 	// Another branch of the tree may run while this one does.
 	Beside bool `protobuf:"varint,25,opt,name=beside,proto3" json:"beside,omitempty"`
 	// In a forward, the revivals of the segment that it ends.
-	Revivals      uint64 `protobuf:"fixed64,26,opt,name=revivals,proto3" json:"revivals,omitempty"`
+	Revivals uint64 `protobuf:"fixed64,26,opt,name=revivals,proto3" json:"revivals,omitempty"`
+	// The lowest format of the ledgers on the way from the root to here, or 0 if that is below 5.
+	Format uint32 `protobuf:"varint,40,opt,name=format,proto3" json:"format,omitempty"`
+	// The tree's branches take turns at changing balances.
+	InTurn        bool `protobuf:"varint,41,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +538,20 @@ func (x *Call) GetRevivals() uint64 {
 	return 0
 }
 
+func (x *Call) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *Call) GetInTurn() bool {
+	if x != nil {
+		return x.InTurn
+	}
+	return false
+}
+
 // Hop is one forward: the ledger that was to answer instead, and the fields that were added to its answer.
 type Hop struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -597,7 +624,10 @@ type Result struct {
 	// The caller sends this before give_up, in the same way: has the branch been short all along?
 	Check bool `protobuf:"varint,16,opt,name=check,proto3" json:"check,omitempty"`
 	// With stuck: it has.
-	Checked       bool `protobuf:"varint,17,opt,name=checked,proto3" json:"checked,omitempty"`
+	Checked bool `protobuf:"varint,17,opt,name=checked,proto3" json:"checked,omitempty"`
+	// With stuck: some part of the branch waits only for its turn. The caller may then send turn, in the same way as give_up.
+	WantsTurn     bool `protobuf:"varint,30,opt,name=wants_turn,json=wantsTurn,proto3" json:"wants_turn,omitempty"`
+	Turn          bool `protobuf:"varint,31,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +739,20 @@ func (x *Result) GetChecked() bool {
 	return false
 }
 
+func (x *Result) GetWantsTurn() bool {
+	if x != nil {
+		return x.WantsTurn
+	}
+	return false
+}
+
+func (x *Result) GetTurn() bool {
+	if x != nil {
+		return x.Turn
+	}
+	return false
+}
+
 // Vote tells a root that every segment that the sender has run for a tree has finished.
 type Vote struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -718,9 +762,12 @@ type Vote struct {
 	// The spans of those segments.
 	Trace []byte `protobuf:"bytes,3,opt,name=trace,proto3" json:"trace,omitempty"`
 	// A random number that only the sender and the root know. The root makes the commit's proof from it.
-	Secret        uint64 `protobuf:"fixed64,4,opt,name=secret,proto3" json:"secret,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Secret uint64 `protobuf:"fixed64,4,opt,name=secret,proto3" json:"secret,omitempty"`
+	// From format 5 on: this dry run has debited, or credited, a balance that none of its signers may read.
+	UnjudgedDebit  bool `protobuf:"varint,10,opt,name=unjudged_debit,json=unjudgedDebit,proto3" json:"unjudged_debit,omitempty"`
+	UnjudgedCredit bool `protobuf:"varint,11,opt,name=unjudged_credit,json=unjudgedCredit,proto3" json:"unjudged_credit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Vote) Reset() {
@@ -779,6 +826,20 @@ func (x *Vote) GetSecret() uint64 {
 		return x.Secret
 	}
 	return 0
+}
+
+func (x *Vote) GetUnjudgedDebit() bool {
+	if x != nil {
+		return x.UnjudgedDebit
+	}
+	return false
+}
+
+func (x *Vote) GetUnjudgedCredit() bool {
+	if x != nil {
+		return x.UnjudgedCredit
+	}
+	return false
 }
 
 // Failure asks a root to abort a tree. A participant passes it on to the root.
@@ -850,11 +911,72 @@ func (x *Failure) GetTrace() []byte {
 	return nil
 }
 
+// Loan gives a tree the age of an older one that waits for it to end. A participant sends it to the root, and the root to all.
+type Loan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Root          string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Serial        uint64                 `protobuf:"fixed64,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Priority      int64                  `protobuf:"varint,3,opt,name=priority,proto3" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loan) Reset() {
+	*x = Loan{}
+	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loan) ProtoMessage() {}
+
+func (x *Loan) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loan.ProtoReflect.Descriptor instead.
+func (*Loan) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_batch_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Loan) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
+func (x *Loan) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Loan) GetPriority() int64 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
 var File_calltree_ledger_v1_batch_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\xc9\x04\n" +
+	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\xf9\x04\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +
@@ -873,7 +995,8 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\bfinished\x18\x0f \x03(\x06R\bfinished\x12\x18\n" +
 	"\adropped\x18\x14 \x03(\x06R\adropped\x12\x16\n" +
 	"\x06proofs\x18\x15 \x03(\fR\x06proofs\x12\x1a\n" +
-	"\bwithheld\x18\x16 \x01(\bR\bwithheld\"\xbe\x02\n" +
+	"\bwithheld\x18\x16 \x01(\bR\bwithheld\x12.\n" +
+	"\x05loans\x18( \x03(\v2\x18.calltree.ledger.v1.LoanR\x05loans\"\xbe\x02\n" +
 	"\x04Tree\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x0e\n" +
@@ -891,7 +1014,7 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\bprovable\x18\v \x01(\bR\bprovable\x12\x1e\n" +
 	"\n" +
 	"latecomers\x18\f \x03(\tR\n" +
-	"latecomers\"\xc5\x03\n" +
+	"latecomers\"\xf6\x03\n" +
 	"\x04Call\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +
@@ -910,11 +1033,13 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x13 \x01(\rR\telapsedMs\x12\x16\n" +
 	"\x06beside\x18\x19 \x01(\bR\x06beside\x12\x1a\n" +
-	"\brevivals\x18\x1a \x01(\x06R\brevivalsJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\brevivals\x18\x1a \x01(\x06R\brevivals\x12\x16\n" +
+	"\x06format\x18( \x01(\rR\x06format\x12\x17\n" +
+	"\ain_turn\x18) \x01(\bR\x06inTurnJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\v\x10\x0e\"5\n" +
 	"\x03Hop\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
-	"\x06fields\x18\x02 \x01(\fR\x06fields\"\xae\x02\n" +
+	"\x06fields\x18\x02 \x01(\fR\x06fields\"\xe1\x02\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x12\n" +
@@ -926,17 +1051,27 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x05stuck\x18\x0e \x01(\bR\x05stuck\x12\x17\n" +
 	"\agive_up\x18\x0f \x01(\bR\x06giveUp\x12\x14\n" +
 	"\x05check\x18\x10 \x01(\bR\x05check\x12\x18\n" +
-	"\achecked\x18\x11 \x01(\bR\acheckedJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"b\n" +
+	"\achecked\x18\x11 \x01(\bR\achecked\x12\x1d\n" +
+	"\n" +
+	"wants_turn\x18\x1e \x01(\bR\twantsTurn\x12\x12\n" +
+	"\x04turn\x18\x1f \x01(\bR\x04turnJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xb2\x01\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x14\n" +
 	"\x05tally\x18\x02 \x01(\x06R\x05tally\x12\x14\n" +
 	"\x05trace\x18\x03 \x01(\fR\x05trace\x12\x16\n" +
-	"\x06secret\x18\x04 \x01(\x06R\x06secret\"u\n" +
+	"\x06secret\x18\x04 \x01(\x06R\x06secret\x12%\n" +
+	"\x0eunjudged_debit\x18\n" +
+	" \x01(\bR\runjudgedDebit\x12'\n" +
+	"\x0funjudged_credit\x18\v \x01(\bR\x0eunjudgedCredit\"u\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12(\n" +
 	"\x05fault\x18\x03 \x01(\v2\x12.calltree.v1.FaultR\x05fault\x12\x14\n" +
-	"\x05trace\x18\x04 \x01(\fR\x05traceB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\x05trace\x18\x04 \x01(\fR\x05trace\"N\n" +
+	"\x04Loan\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x1a\n" +
+	"\bpriority\x18\x03 \x01(\x03R\bpriorityB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_batch_proto_rawDescOnce sync.Once
@@ -950,7 +1085,7 @@ func file_calltree_ledger_v1_batch_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_batch_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_calltree_ledger_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_calltree_ledger_v1_batch_proto_goTypes = []any{
 	(*Batch)(nil),      // 0: calltree.ledger.v1.Batch
 	(*Tree)(nil),       // 1: calltree.ledger.v1.Tree
@@ -959,22 +1094,24 @@ var file_calltree_ledger_v1_batch_proto_goTypes = []any{
 	(*Result)(nil),     // 4: calltree.ledger.v1.Result
 	(*Vote)(nil),       // 5: calltree.ledger.v1.Vote
 	(*Failure)(nil),    // 6: calltree.ledger.v1.Failure
-	(*wire.Fault)(nil), // 7: calltree.v1.Fault
+	(*Loan)(nil),       // 7: calltree.ledger.v1.Loan
+	(*wire.Fault)(nil), // 8: calltree.v1.Fault
 }
 var file_calltree_ledger_v1_batch_proto_depIdxs = []int32{
 	2, // 0: calltree.ledger.v1.Batch.calls:type_name -> calltree.ledger.v1.Call
 	4, // 1: calltree.ledger.v1.Batch.results:type_name -> calltree.ledger.v1.Result
 	5, // 2: calltree.ledger.v1.Batch.votes:type_name -> calltree.ledger.v1.Vote
 	6, // 3: calltree.ledger.v1.Batch.failures:type_name -> calltree.ledger.v1.Failure
-	1, // 4: calltree.ledger.v1.Call.tree:type_name -> calltree.ledger.v1.Tree
-	3, // 5: calltree.ledger.v1.Call.hops:type_name -> calltree.ledger.v1.Hop
-	3, // 6: calltree.ledger.v1.Result.hops:type_name -> calltree.ledger.v1.Hop
-	7, // 7: calltree.ledger.v1.Failure.fault:type_name -> calltree.v1.Fault
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	7, // 4: calltree.ledger.v1.Batch.loans:type_name -> calltree.ledger.v1.Loan
+	1, // 5: calltree.ledger.v1.Call.tree:type_name -> calltree.ledger.v1.Tree
+	3, // 6: calltree.ledger.v1.Call.hops:type_name -> calltree.ledger.v1.Hop
+	3, // 7: calltree.ledger.v1.Result.hops:type_name -> calltree.ledger.v1.Hop
+	8, // 8: calltree.ledger.v1.Failure.fault:type_name -> calltree.v1.Fault
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_batch_proto_init() }
@@ -988,7 +1125,7 @@ func file_calltree_ledger_v1_batch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_batch_proto_rawDesc), len(file_calltree_ledger_v1_batch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -416,7 +416,9 @@ type Memo struct {
 	Priority  int64  `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
 	ExpiresMs int64  `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	// The outcome's result and trace are stored apart from it.
-	Bulky         bool `protobuf:"varint,4,opt,name=bulky,proto3" json:"bulky,omitempty"`
+	Bulky bool `protobuf:"varint,4,opt,name=bulky,proto3" json:"bulky,omitempty"`
+	// The branches of a retry are to take turns at changing balances.
+	InTurn        bool `protobuf:"varint,10,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +477,13 @@ func (x *Memo) GetExpiresMs() int64 {
 func (x *Memo) GetBulky() bool {
 	if x != nil {
 		return x.Bulky
+	}
+	return false
+}
+
+func (x *Memo) GetInTurn() bool {
+	if x != nil {
+		return x.InTurn
 	}
 	return false
 }
@@ -565,13 +574,15 @@ const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\x11highest_withdrawn\x18\a \x01(\tR\x10highestWithdrawn\x12\x16\n" +
 	"\x06drafts\x18\b \x01(\rR\x06drafts\x12\x1f\n" +
 	"\vdraft_bytes\x18\t \x01(\x04R\n" +
-	"draftBytes\"k\n" +
+	"draftBytes\"\x84\x01\n" +
 	"\x04Memo\x12\x12\n" +
 	"\x04leaf\x18\x01 \x01(\fR\x04leaf\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\x12\x14\n" +
-	"\x05bulky\x18\x04 \x01(\bR\x05bulky\" \n" +
+	"\x05bulky\x18\x04 \x01(\bR\x05bulky\x12\x17\n" +
+	"\ain_turn\x18\n" +
+	" \x01(\bR\x06inTurn\" \n" +
 	"\n" +
 	"ExpiryList\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keysB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"

@@ -24,6 +24,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Turn int32
+
+const (
+	Turn_TURN_UNSPECIFIED Turn = 0
+	Turn_TURN_WANTED      Turn = 1
+	// It is the turn of this ledger's segments, and this one waits only for those before it.
+	Turn_TURN_PROMISED Turn = 2
+	Turn_TURN_HELD     Turn = 3
+)
+
+// Enum value maps for Turn.
+var (
+	Turn_name = map[int32]string{
+		0: "TURN_UNSPECIFIED",
+		1: "TURN_WANTED",
+		2: "TURN_PROMISED",
+		3: "TURN_HELD",
+	}
+	Turn_value = map[string]int32{
+		"TURN_UNSPECIFIED": 0,
+		"TURN_WANTED":      1,
+		"TURN_PROMISED":    2,
+		"TURN_HELD":        3,
+	}
+)
+
+func (x Turn) Enum() *Turn {
+	p := new(Turn)
+	*p = x
+	return p
+}
+
+func (x Turn) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Turn) Descriptor() protoreflect.EnumDescriptor {
+	return file_calltree_ledger_v1_state_proto_enumTypes[0].Descriptor()
+}
+
+func (Turn) Type() protoreflect.EnumType {
+	return &file_calltree_ledger_v1_state_proto_enumTypes[0]
+}
+
+func (x Turn) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Turn.Descriptor instead.
+func (Turn) EnumDescriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{0}
+}
+
 // Saved is everything that a ledger keeps in memory between two blocks.
 type Saved struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -927,9 +980,15 @@ type Presence struct {
 	CommitHeld bool   `protobuf:"varint,34,opt,name=commit_held,json=commitHeld,proto3" json:"commit_held,omitempty"`
 	HeldProof  []byte `protobuf:"bytes,35,opt,name=held_proof,json=heldProof,proto3" json:"held_proof,omitempty"`
 	// The block that fenced it.
-	FencedAt      uint64 `protobuf:"varint,36,opt,name=fenced_at,json=fencedAt,proto3" json:"fenced_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FencedAt uint64 `protobuf:"varint,36,opt,name=fenced_at,json=fencedAt,proto3" json:"fenced_at,omitempty"`
+	// The priority that the tree goes by here in place of its own, and the last that this ledger has asked its root to lend it.
+	LentPriority  int64 `protobuf:"varint,50,opt,name=lent_priority,json=lentPriority,proto3" json:"lent_priority,omitempty"`
+	AskedPriority int64 `protobuf:"varint,51,opt,name=asked_priority,json=askedPriority,proto3" json:"asked_priority,omitempty"`
+	// As in a vote.
+	UnjudgedDebit  bool `protobuf:"varint,52,opt,name=unjudged_debit,json=unjudgedDebit,proto3" json:"unjudged_debit,omitempty"`
+	UnjudgedCredit bool `protobuf:"varint,53,opt,name=unjudged_credit,json=unjudgedCredit,proto3" json:"unjudged_credit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Presence) Reset() {
@@ -1186,6 +1245,34 @@ func (x *Presence) GetFencedAt() uint64 {
 	return 0
 }
 
+func (x *Presence) GetLentPriority() int64 {
+	if x != nil {
+		return x.LentPriority
+	}
+	return 0
+}
+
+func (x *Presence) GetAskedPriority() int64 {
+	if x != nil {
+		return x.AskedPriority
+	}
+	return 0
+}
+
+func (x *Presence) GetUnjudgedDebit() bool {
+	if x != nil {
+		return x.UnjudgedDebit
+	}
+	return false
+}
+
+func (x *Presence) GetUnjudgedCredit() bool {
+	if x != nil {
+		return x.UnjudgedCredit
+	}
+	return false
+}
+
 type Attempt struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Number     uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1208,7 +1295,13 @@ type Attempt struct {
 	// The tree is ready to commit, and waits for a block with room for that.
 	Postponed bool `protobuf:"varint,17,opt,name=postponed,proto3" json:"postponed,omitempty"`
 	// The secret of each peer's last vote, from format 4 on. It may be shorter than they are.
-	Secrets       []uint64 `protobuf:"fixed64,25,rep,packed,name=secrets,proto3" json:"secrets,omitempty"`
+	Secrets []uint64 `protobuf:"fixed64,25,rep,packed,name=secrets,proto3" json:"secrets,omitempty"`
+	// Its branches take turns at changing balances.
+	InTurn bool `protobuf:"varint,40,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
+	// How many of the peers have been told of the lent priority.
+	LentTo uint32 `protobuf:"varint,41,opt,name=lent_to,json=lentTo,proto3" json:"lent_to,omitempty"`
+	// What the votes of a dry run have said was not judged, as it goes into the trace.
+	Unjudged      []*wire.PlannedHold `protobuf:"bytes,42,rep,name=unjudged,proto3" json:"unjudged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1341,6 +1434,27 @@ func (x *Attempt) GetSecrets() []uint64 {
 	return nil
 }
 
+func (x *Attempt) GetInTurn() bool {
+	if x != nil {
+		return x.InTurn
+	}
+	return false
+}
+
+func (x *Attempt) GetLentTo() uint32 {
+	if x != nil {
+		return x.LentTo
+	}
+	return 0
+}
+
+func (x *Attempt) GetUnjudged() []*wire.PlannedHold {
+	if x != nil {
+		return x.Unjudged
+	}
+	return nil
+}
+
 // Segment is a method that has not sent its result.
 type Segment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1374,7 +1488,11 @@ type Segment struct {
 	// The room that its change needs in that balance, or 0 once other trees may have made as much.
 	ShortOf uint64 `protobuf:"varint,27,opt,name=short_of,json=shortOf,proto3" json:"short_of,omitempty"`
 	// It has been short all along, and has asked its calls whether they have.
-	Checked       bool `protobuf:"varint,28,opt,name=checked,proto3" json:"checked,omitempty"`
+	Checked bool `protobuf:"varint,28,opt,name=checked,proto3" json:"checked,omitempty"`
+	// Its turn at changing balances, which is good until it has started or awaited more calls than these.
+	Turn          Turn   `protobuf:"varint,40,opt,name=turn,proto3,enum=calltree.ledger.v1.Turn" json:"turn,omitempty"`
+	TurnStarted   uint32 `protobuf:"varint,41,opt,name=turn_started,json=turnStarted,proto3" json:"turn_started,omitempty"`
+	TurnAwaited   uint64 `protobuf:"varint,42,opt,name=turn_awaited,json=turnAwaited,proto3" json:"turn_awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1542,6 +1660,27 @@ func (x *Segment) GetChecked() bool {
 	return false
 }
 
+func (x *Segment) GetTurn() Turn {
+	if x != nil {
+		return x.Turn
+	}
+	return Turn_TURN_UNSPECIFIED
+}
+
+func (x *Segment) GetTurnStarted() uint32 {
+	if x != nil {
+		return x.TurnStarted
+	}
+	return 0
+}
+
+func (x *Segment) GetTurnAwaited() uint64 {
+	if x != nil {
+		return x.TurnAwaited
+	}
+	return 0
+}
+
 type Child struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Method    string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
@@ -1558,6 +1697,7 @@ type Child struct {
 	StuckHops     uint32 `protobuf:"varint,12,opt,name=stuck_hops,json=stuckHops,proto3" json:"stuck_hops,omitempty"`
 	StuckRevivals uint64 `protobuf:"fixed64,13,opt,name=stuck_revivals,json=stuckRevivals,proto3" json:"stuck_revivals,omitempty"`
 	StuckChecked  bool   `protobuf:"varint,14,opt,name=stuck_checked,json=stuckChecked,proto3" json:"stuck_checked,omitempty"`
+	WantsTurn     bool   `protobuf:"varint,20,opt,name=wants_turn,json=wantsTurn,proto3" json:"wants_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1669,6 +1809,13 @@ func (x *Child) GetStuckChecked() bool {
 	return false
 }
 
+func (x *Child) GetWantsTurn() bool {
+	if x != nil {
+		return x.WantsTurn
+	}
+	return false
+}
+
 type Emitted struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Contract string                 `protobuf:"bytes,1,opt,name=contract,proto3" json:"contract,omitempty"`
@@ -1762,8 +1909,11 @@ type Hold struct {
 	// The committed value that a dry run saw. Nothing keeps it from changing.
 	Seen []byte `protobuf:"bytes,11,opt,name=seen,proto3" json:"seen,omitempty"`
 	// The votes that had been cast when it was last changed, and what it was before later votes, oldest first.
-	Votes         uint32    `protobuf:"varint,12,opt,name=votes,proto3" json:"votes,omitempty"`
-	Earlier       []*Change `protobuf:"bytes,13,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Votes   uint32    `protobuf:"varint,12,opt,name=votes,proto3" json:"votes,omitempty"`
+	Earlier []*Change `protobuf:"bytes,13,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// From format 5 on.
+	Debits        *Flow `protobuf:"bytes,20,opt,name=debits,proto3" json:"debits,omitempty"`
+	Credits       *Flow `protobuf:"bytes,21,opt,name=credits,proto3" json:"credits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1889,6 +2039,90 @@ func (x *Hold) GetEarlier() []*Change {
 	return nil
 }
 
+func (x *Hold) GetDebits() *Flow {
+	if x != nil {
+		return x.Debits
+	}
+	return nil
+}
+
+func (x *Hold) GetCredits() *Flow {
+	if x != nil {
+		return x.Credits
+	}
+	return nil
+}
+
+// Flow is all of a tree's changes to a balance in one direction.
+type Flow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Total uint64                 `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
+	// Where the latest was made, and whether any two were made by branches that run side by side.
+	Path          []byte `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Started       uint32 `protobuf:"varint,3,opt,name=started,proto3" json:"started,omitempty"`
+	Parallel      bool   `protobuf:"varint,4,opt,name=parallel,proto3" json:"parallel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Flow) Reset() {
+	*x = Flow{}
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Flow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Flow) ProtoMessage() {}
+
+func (x *Flow) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Flow.ProtoReflect.Descriptor instead.
+func (*Flow) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Flow) GetTotal() uint64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *Flow) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Flow) GetStarted() uint32 {
+	if x != nil {
+		return x.Started
+	}
+	return 0
+}
+
+func (x *Flow) GetParallel() bool {
+	if x != nil {
+		return x.Parallel
+	}
+	return false
+}
+
 // Change is what a tree had done to a key when it cast a vote.
 type Change struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1902,7 +2136,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2148,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2161,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Change) GetVotes() uint32 {
@@ -1969,7 +2203,7 @@ type Touch struct {
 
 func (x *Touch) Reset() {
 	*x = Touch{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2215,7 @@ func (x *Touch) String() string {
 func (*Touch) ProtoMessage() {}
 
 func (x *Touch) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2228,7 @@ func (x *Touch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Touch.ProtoReflect.Descriptor instead.
 func (*Touch) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Touch) GetPath() []byte {
@@ -2033,7 +2267,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2279,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2292,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Wait) GetKey() string {
@@ -2130,7 +2364,7 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[15]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2376,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[15]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2389,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Committed) GetSerial() uint64 {
@@ -2230,7 +2464,7 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2476,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2489,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Lane) GetSource() string {
@@ -2310,7 +2544,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2556,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2569,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Request) GetPriority() int64 {
@@ -2471,7 +2705,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
 	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
 	"\apatient\x18\x04 \x01(\bR\apatient\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xf2\a\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x8e\t\n" +
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SegmentR\bsegments\x12.\n" +
@@ -2512,7 +2746,11 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"commitHeld\x12\x1d\n" +
 	"\n" +
 	"held_proof\x18# \x01(\fR\theldProof\x12\x1b\n" +
-	"\tfenced_at\x18$ \x01(\x04R\bfencedAt\"\x84\x03\n" +
+	"\tfenced_at\x18$ \x01(\x04R\bfencedAt\x12#\n" +
+	"\rlent_priority\x182 \x01(\x03R\flentPriority\x12%\n" +
+	"\x0easked_priority\x183 \x01(\x03R\raskedPriority\x12%\n" +
+	"\x0eunjudged_debit\x184 \x01(\bR\runjudgedDebit\x12'\n" +
+	"\x0funjudged_credit\x185 \x01(\bR\x0eunjudgedCredit\"\xec\x03\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +
@@ -2530,7 +2768,10 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05nonce\x18\x0f \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05rerun\x18\x10 \x01(\bR\x05rerun\x12\x1c\n" +
 	"\tpostponed\x18\x11 \x01(\bR\tpostponed\x12\x18\n" +
-	"\asecrets\x18\x19 \x03(\x06R\asecretsJ\x04\b\x06\x10\a\"\x81\x05\n" +
+	"\asecrets\x18\x19 \x03(\x06R\asecrets\x12\x17\n" +
+	"\ain_turn\x18( \x01(\bR\x06inTurn\x12\x17\n" +
+	"\alent_to\x18) \x01(\rR\x06lentTo\x124\n" +
+	"\bunjudged\x18* \x03(\v2\x18.calltree.v1.PlannedHoldR\bunjudgedJ\x04\b\x06\x10\a\"\xf5\x05\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +
@@ -2552,8 +2793,11 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05short\x18\x19 \x01(\v2\x12.calltree.v1.FaultR\x05short\x12\x1a\n" +
 	"\brevivals\x18\x1a \x01(\x06R\brevivals\x12\x19\n" +
 	"\bshort_of\x18\x1b \x01(\x04R\ashortOf\x12\x18\n" +
-	"\achecked\x18\x1c \x01(\bR\acheckedJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xcb\x02\n" +
+	"\achecked\x18\x1c \x01(\bR\achecked\x12,\n" +
+	"\x04turn\x18( \x01(\x0e2\x18.calltree.ledger.v1.TurnR\x04turn\x12!\n" +
+	"\fturn_started\x18) \x01(\rR\vturnStarted\x12!\n" +
+	"\fturn_awaited\x18* \x01(\x04R\vturnAwaitedJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xea\x02\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1d\n" +
@@ -2569,13 +2813,15 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"stuck_hops\x18\f \x01(\rR\tstuckHops\x12%\n" +
 	"\x0estuck_revivals\x18\r \x01(\x06R\rstuckRevivals\x12#\n" +
-	"\rstuck_checked\x18\x0e \x01(\bR\fstuckCheckedJ\x04\b\x02\x10\x03\"}\n" +
+	"\rstuck_checked\x18\x0e \x01(\bR\fstuckChecked\x12\x1d\n" +
+	"\n" +
+	"wants_turn\x18\x14 \x01(\bR\twantsTurnJ\x04\b\x02\x10\x03\"}\n" +
 	"\aEmitted\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
 	"\x05votes\x18\x04 \x01(\rR\x05votes\x12\x18\n" +
-	"\aparties\x18\x05 \x03(\tR\aparties\"\xde\x02\n" +
+	"\aparties\x18\x05 \x03(\tR\aparties\"\xc4\x03\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\bR\x06prefix\x12\x14\n" +
@@ -2590,7 +2836,14 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	" \x03(\v2\x19.calltree.ledger.v1.TouchR\atouches\x12\x12\n" +
 	"\x04seen\x18\v \x01(\fR\x04seen\x12\x14\n" +
 	"\x05votes\x18\f \x01(\rR\x05votes\x124\n" +
-	"\aearlier\x18\r \x03(\v2\x1a.calltree.ledger.v1.ChangeR\aearlier\"`\n" +
+	"\aearlier\x18\r \x03(\v2\x1a.calltree.ledger.v1.ChangeR\aearlier\x120\n" +
+	"\x06debits\x18\x14 \x01(\v2\x18.calltree.ledger.v1.FlowR\x06debits\x122\n" +
+	"\acredits\x18\x15 \x01(\v2\x18.calltree.ledger.v1.FlowR\acredits\"f\n" +
+	"\x04Flow\x12\x14\n" +
+	"\x05total\x18\x01 \x01(\x04R\x05total\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +
+	"\astarted\x18\x03 \x01(\rR\astarted\x12\x1a\n" +
+	"\bparallel\x18\x04 \x01(\bR\bparallel\"`\n" +
 	"\x06Change\x12\x14\n" +
 	"\x05votes\x18\x01 \x01(\rR\x05votes\x12\x18\n" +
 	"\awritten\x18\x02 \x01(\bR\awritten\x12\x14\n" +
@@ -2630,7 +2883,12 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05query\x18\x02 \x01(\fR\x05query\x12\x18\n" +
 	"\aallowed\x18\x03 \x03(\bR\aallowed\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x16\n" +
-	"\x06judged\x18\x05 \x03(\fR\x06judgedB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\x06judged\x18\x05 \x03(\fR\x06judged*O\n" +
+	"\x04Turn\x12\x14\n" +
+	"\x10TURN_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vTURN_WANTED\x10\x01\x12\x11\n" +
+	"\rTURN_PROMISED\x10\x02\x12\r\n" +
+	"\tTURN_HELD\x10\x03B7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_state_proto_rawDescOnce sync.Once
@@ -2644,83 +2902,91 @@ func file_calltree_ledger_v1_state_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_state_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_calltree_ledger_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_calltree_ledger_v1_state_proto_goTypes = []any{
-	(*Saved)(nil),                // 0: calltree.ledger.v1.Saved
-	(*Chain)(nil),                // 1: calltree.ledger.v1.Chain
-	(*Clock)(nil),                // 2: calltree.ledger.v1.Clock
-	(*Charter)(nil),              // 3: calltree.ledger.v1.Charter
-	(*Stream)(nil),               // 4: calltree.ledger.v1.Stream
-	(*SentBatch)(nil),            // 5: calltree.ledger.v1.SentBatch
-	(*Presence)(nil),             // 6: calltree.ledger.v1.Presence
-	(*Attempt)(nil),              // 7: calltree.ledger.v1.Attempt
-	(*Segment)(nil),              // 8: calltree.ledger.v1.Segment
-	(*Child)(nil),                // 9: calltree.ledger.v1.Child
-	(*Emitted)(nil),              // 10: calltree.ledger.v1.Emitted
-	(*Hold)(nil),                 // 11: calltree.ledger.v1.Hold
-	(*Change)(nil),               // 12: calltree.ledger.v1.Change
-	(*Touch)(nil),                // 13: calltree.ledger.v1.Touch
-	(*Wait)(nil),                 // 14: calltree.ledger.v1.Wait
-	(*Committed)(nil),            // 15: calltree.ledger.v1.Committed
-	(*Lane)(nil),                 // 16: calltree.ledger.v1.Lane
-	(*Request)(nil),              // 17: calltree.ledger.v1.Request
-	(*Retention)(nil),            // 18: calltree.ledger.v1.Retention
-	(*wire.ValidatorSet)(nil),    // 19: calltree.v1.ValidatorSet
-	(*wire.Rotation)(nil),        // 20: calltree.v1.Rotation
-	(*wire.Certificate)(nil),     // 21: calltree.v1.Certificate
-	(*wire.Member)(nil),          // 22: calltree.v1.Member
-	(*wire.Limits)(nil),          // 23: calltree.v1.Limits
-	(*wire.ContractVersion)(nil), // 24: calltree.v1.ContractVersion
-	(*wire.Activation)(nil),      // 25: calltree.v1.Activation
-	(*wire.Validator)(nil),       // 26: calltree.v1.Validator
-	(*Fates)(nil),                // 27: calltree.ledger.v1.Fates
-	(*Tree)(nil),                 // 28: calltree.ledger.v1.Tree
-	(*Call)(nil),                 // 29: calltree.ledger.v1.Call
-	(*wire.Fault)(nil),           // 30: calltree.v1.Fault
+	(Turn)(0),                    // 0: calltree.ledger.v1.Turn
+	(*Saved)(nil),                // 1: calltree.ledger.v1.Saved
+	(*Chain)(nil),                // 2: calltree.ledger.v1.Chain
+	(*Clock)(nil),                // 3: calltree.ledger.v1.Clock
+	(*Charter)(nil),              // 4: calltree.ledger.v1.Charter
+	(*Stream)(nil),               // 5: calltree.ledger.v1.Stream
+	(*SentBatch)(nil),            // 6: calltree.ledger.v1.SentBatch
+	(*Presence)(nil),             // 7: calltree.ledger.v1.Presence
+	(*Attempt)(nil),              // 8: calltree.ledger.v1.Attempt
+	(*Segment)(nil),              // 9: calltree.ledger.v1.Segment
+	(*Child)(nil),                // 10: calltree.ledger.v1.Child
+	(*Emitted)(nil),              // 11: calltree.ledger.v1.Emitted
+	(*Hold)(nil),                 // 12: calltree.ledger.v1.Hold
+	(*Flow)(nil),                 // 13: calltree.ledger.v1.Flow
+	(*Change)(nil),               // 14: calltree.ledger.v1.Change
+	(*Touch)(nil),                // 15: calltree.ledger.v1.Touch
+	(*Wait)(nil),                 // 16: calltree.ledger.v1.Wait
+	(*Committed)(nil),            // 17: calltree.ledger.v1.Committed
+	(*Lane)(nil),                 // 18: calltree.ledger.v1.Lane
+	(*Request)(nil),              // 19: calltree.ledger.v1.Request
+	(*Retention)(nil),            // 20: calltree.ledger.v1.Retention
+	(*wire.ValidatorSet)(nil),    // 21: calltree.v1.ValidatorSet
+	(*wire.Rotation)(nil),        // 22: calltree.v1.Rotation
+	(*wire.Certificate)(nil),     // 23: calltree.v1.Certificate
+	(*wire.Member)(nil),          // 24: calltree.v1.Member
+	(*wire.Limits)(nil),          // 25: calltree.v1.Limits
+	(*wire.ContractVersion)(nil), // 26: calltree.v1.ContractVersion
+	(*wire.Activation)(nil),      // 27: calltree.v1.Activation
+	(*wire.Validator)(nil),       // 28: calltree.v1.Validator
+	(*Fates)(nil),                // 29: calltree.ledger.v1.Fates
+	(*Tree)(nil),                 // 30: calltree.ledger.v1.Tree
+	(*wire.PlannedHold)(nil),     // 31: calltree.v1.PlannedHold
+	(*Call)(nil),                 // 32: calltree.ledger.v1.Call
+	(*wire.Fault)(nil),           // 33: calltree.v1.Fault
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
-	1,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
-	2,  // 1: calltree.ledger.v1.Saved.clock:type_name -> calltree.ledger.v1.Clock
-	3,  // 2: calltree.ledger.v1.Saved.charter:type_name -> calltree.ledger.v1.Charter
-	18, // 3: calltree.ledger.v1.Saved.retention:type_name -> calltree.ledger.v1.Retention
-	4,  // 4: calltree.ledger.v1.Saved.streams:type_name -> calltree.ledger.v1.Stream
-	6,  // 5: calltree.ledger.v1.Saved.presences:type_name -> calltree.ledger.v1.Presence
-	15, // 6: calltree.ledger.v1.Saved.committed:type_name -> calltree.ledger.v1.Committed
-	16, // 7: calltree.ledger.v1.Saved.lanes:type_name -> calltree.ledger.v1.Lane
-	19, // 8: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
-	20, // 9: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
-	19, // 10: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
-	21, // 11: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
-	22, // 12: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
-	23, // 13: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
-	24, // 14: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
-	25, // 15: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
-	24, // 16: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
-	24, // 17: calltree.ledger.v1.Charter.cancelled:type_name -> calltree.v1.ContractVersion
-	26, // 18: calltree.ledger.v1.Charter.observers:type_name -> calltree.v1.Validator
-	19, // 19: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	21, // 20: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
-	5,  // 21: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	27, // 22: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
-	21, // 23: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
-	21, // 24: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
-	28, // 25: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	8,  // 26: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	11, // 27: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	14, // 28: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	10, // 29: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	7,  // 30: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	29, // 31: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	9,  // 32: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	30, // 33: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
-	13, // 34: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	12, // 35: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	17, // 36: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	2,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
+	3,  // 1: calltree.ledger.v1.Saved.clock:type_name -> calltree.ledger.v1.Clock
+	4,  // 2: calltree.ledger.v1.Saved.charter:type_name -> calltree.ledger.v1.Charter
+	20, // 3: calltree.ledger.v1.Saved.retention:type_name -> calltree.ledger.v1.Retention
+	5,  // 4: calltree.ledger.v1.Saved.streams:type_name -> calltree.ledger.v1.Stream
+	7,  // 5: calltree.ledger.v1.Saved.presences:type_name -> calltree.ledger.v1.Presence
+	17, // 6: calltree.ledger.v1.Saved.committed:type_name -> calltree.ledger.v1.Committed
+	18, // 7: calltree.ledger.v1.Saved.lanes:type_name -> calltree.ledger.v1.Lane
+	21, // 8: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
+	22, // 9: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
+	21, // 10: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
+	23, // 11: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
+	24, // 12: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
+	25, // 13: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
+	26, // 14: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
+	27, // 15: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
+	26, // 16: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
+	26, // 17: calltree.ledger.v1.Charter.cancelled:type_name -> calltree.v1.ContractVersion
+	28, // 18: calltree.ledger.v1.Charter.observers:type_name -> calltree.v1.Validator
+	21, // 19: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	23, // 20: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	6,  // 21: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
+	29, // 22: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
+	23, // 23: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
+	23, // 24: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
+	30, // 25: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	9,  // 26: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	12, // 27: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	16, // 28: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	11, // 29: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	8,  // 30: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	31, // 31: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
+	32, // 32: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	10, // 33: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	33, // 34: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	0,  // 35: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
+	15, // 36: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	14, // 37: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	13, // 38: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
+	13, // 39: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
+	19, // 40: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }
@@ -2736,13 +3002,14 @@ func file_calltree_ledger_v1_state_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_state_proto_rawDesc), len(file_calltree_ledger_v1_state_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   18,
+			NumEnums:      1,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_calltree_ledger_v1_state_proto_goTypes,
 		DependencyIndexes: file_calltree_ledger_v1_state_proto_depIdxs,
+		EnumInfos:         file_calltree_ledger_v1_state_proto_enumTypes,
 		MessageInfos:      file_calltree_ledger_v1_state_proto_msgTypes,
 	}.Build()
 	File_calltree_ledger_v1_state_proto = out.File

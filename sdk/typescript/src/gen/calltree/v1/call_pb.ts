@@ -509,6 +509,8 @@ export const FaultSchema: GenMessage<Fault> = /*@__PURE__*/
 
 /**
  * Trace is the segments of a tree that its root heard of. A path may appear twice; the later span is the fuller one.
+ * If a dry run that would commit has left balances unjudged, its first span has only holds, which say so. Each has a ledger's name as
+ * its key, and the mode "unjudged debit" or "unjudged credit". Earlier SDKs would refuse an outcome with a further field.
  *
  * @generated from message calltree.v1.Trace
  */
