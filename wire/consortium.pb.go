@@ -961,7 +961,9 @@ type Settlement struct {
 	Without []string `protobuf:"bytes,7,rep,name=without,proto3" json:"without,omitempty"`
 	// For a commit that a receipt shows: the receipt's encoded Certificate. If it is of the root's validators as this ledger knows
 	// them, the ledger keeps it, and shows it to a root that has been restored without that block.
-	Certificate   []byte `protobuf:"bytes,8,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Certificate []byte `protobuf:"bytes,8,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// From format 5 on, the ledger goes by this, and takes no notice of proof, fenced, without and certificate.
+	Evidence      *SettlementEvidence `protobuf:"bytes,9,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1052,6 +1054,77 @@ func (x *Settlement) GetCertificate() []byte {
 	return nil
 }
 
+func (x *Settlement) GetEvidence() *SettlementEvidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
+// SettlementEvidence is what justifies a settlement. Every validator of the ledger checks it.
+type SettlementEvidence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What other ledgers say of the tree, as encoded FateStatement messages.
+	Statements [][]byte `protobuf:"bytes,1,rep,name=statements,proto3" json:"statements,omitempty"`
+	// An encoded Receipt of the root's commit.
+	Receipt []byte `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// The ledgers that say that they kept no record have looked for the tree in their books.
+	Checked       bool `protobuf:"varint,3,opt,name=checked,proto3" json:"checked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettlementEvidence) Reset() {
+	*x = SettlementEvidence{}
+	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettlementEvidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettlementEvidence) ProtoMessage() {}
+
+func (x *SettlementEvidence) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettlementEvidence.ProtoReflect.Descriptor instead.
+func (*SettlementEvidence) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SettlementEvidence) GetStatements() [][]byte {
+	if x != nil {
+		return x.Statements
+	}
+	return nil
+}
+
+func (x *SettlementEvidence) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *SettlementEvidence) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
+}
+
 // Fence keeps this ledger from applying an expelled root's commit of one tree, so that another ledger can guess how it ended.
 type Fence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1063,7 +1136,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1148,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1161,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{10}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fence) GetRoot() string {
@@ -1116,7 +1189,7 @@ type Rotation struct {
 
 func (x *Rotation) Reset() {
 	*x = Rotation{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1201,7 @@ func (x *Rotation) String() string {
 func (*Rotation) ProtoMessage() {}
 
 func (x *Rotation) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1214,7 @@ func (x *Rotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rotation.ProtoReflect.Descriptor instead.
 func (*Rotation) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{11}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Rotation) GetSeat() uint32 {
@@ -1172,7 +1245,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1257,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1270,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{12}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Activation) GetContract() *ContractVersion {
@@ -1232,7 +1305,7 @@ type Decree struct {
 
 func (x *Decree) Reset() {
 	*x = Decree{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1317,7 @@ func (x *Decree) String() string {
 func (*Decree) ProtoMessage() {}
 
 func (x *Decree) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1330,7 @@ func (x *Decree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decree.ProtoReflect.Descriptor instead.
 func (*Decree) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{13}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Decree) GetProposal() []byte {
@@ -1285,7 +1358,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1370,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1383,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{14}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Signature) GetPublicKey() []byte {
@@ -1409,7 +1482,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x06change\";\n" +
 	"\aUpgrade\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
-	"\awithout\x18\x02 \x03(\tR\awithout\"\xd0\x01\n" +
+	"\awithout\x18\x02 \x03(\tR\awithout\"\x8d\x02\n" +
 	"\n" +
 	"Settlement\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
@@ -1419,7 +1492,14 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x05guess\x18\x05 \x01(\bR\x05guess\x12\x16\n" +
 	"\x06fenced\x18\x06 \x01(\bR\x06fenced\x12\x18\n" +
 	"\awithout\x18\a \x03(\tR\awithout\x12 \n" +
-	"\vcertificate\x18\b \x01(\fR\vcertificate\"3\n" +
+	"\vcertificate\x18\b \x01(\fR\vcertificate\x12;\n" +
+	"\bevidence\x18\t \x01(\v2\x1f.calltree.v1.SettlementEvidenceR\bevidence\"h\n" +
+	"\x12SettlementEvidence\x12\x1e\n" +
+	"\n" +
+	"statements\x18\x01 \x03(\fR\n" +
+	"statements\x12\x18\n" +
+	"\areceipt\x18\x02 \x01(\fR\areceipt\x12\x18\n" +
+	"\achecked\x18\x03 \x01(\bR\achecked\"3\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\"R\n" +
@@ -1457,24 +1537,25 @@ func file_calltree_v1_consortium_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_v1_consortium_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_calltree_v1_consortium_proto_goTypes = []any{
-	(Scheme)(0),             // 0: calltree.v1.Scheme
-	(*Genesis)(nil),         // 1: calltree.v1.Genesis
-	(*LedgerGenesis)(nil),   // 2: calltree.v1.LedgerGenesis
-	(*Member)(nil),          // 3: calltree.v1.Member
-	(*Validator)(nil),       // 4: calltree.v1.Validator
-	(*ValidatorSet)(nil),    // 5: calltree.v1.ValidatorSet
-	(*ContractVersion)(nil), // 6: calltree.v1.ContractVersion
-	(*Limits)(nil),          // 7: calltree.v1.Limits
-	(*Proposal)(nil),        // 8: calltree.v1.Proposal
-	(*Upgrade)(nil),         // 9: calltree.v1.Upgrade
-	(*Settlement)(nil),      // 10: calltree.v1.Settlement
-	(*Fence)(nil),           // 11: calltree.v1.Fence
-	(*Rotation)(nil),        // 12: calltree.v1.Rotation
-	(*Activation)(nil),      // 13: calltree.v1.Activation
-	(*Decree)(nil),          // 14: calltree.v1.Decree
-	(*Signature)(nil),       // 15: calltree.v1.Signature
+	(Scheme)(0),                // 0: calltree.v1.Scheme
+	(*Genesis)(nil),            // 1: calltree.v1.Genesis
+	(*LedgerGenesis)(nil),      // 2: calltree.v1.LedgerGenesis
+	(*Member)(nil),             // 3: calltree.v1.Member
+	(*Validator)(nil),          // 4: calltree.v1.Validator
+	(*ValidatorSet)(nil),       // 5: calltree.v1.ValidatorSet
+	(*ContractVersion)(nil),    // 6: calltree.v1.ContractVersion
+	(*Limits)(nil),             // 7: calltree.v1.Limits
+	(*Proposal)(nil),           // 8: calltree.v1.Proposal
+	(*Upgrade)(nil),            // 9: calltree.v1.Upgrade
+	(*Settlement)(nil),         // 10: calltree.v1.Settlement
+	(*SettlementEvidence)(nil), // 11: calltree.v1.SettlementEvidence
+	(*Fence)(nil),              // 12: calltree.v1.Fence
+	(*Rotation)(nil),           // 13: calltree.v1.Rotation
+	(*Activation)(nil),         // 14: calltree.v1.Activation
+	(*Decree)(nil),             // 15: calltree.v1.Decree
+	(*Signature)(nil),          // 16: calltree.v1.Signature
 }
 var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	3,  // 0: calltree.v1.Genesis.members:type_name -> calltree.v1.Member
@@ -1485,24 +1566,25 @@ var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	3,  // 5: calltree.v1.LedgerGenesis.members:type_name -> calltree.v1.Member
 	0,  // 6: calltree.v1.ValidatorSet.scheme:type_name -> calltree.v1.Scheme
 	4,  // 7: calltree.v1.ValidatorSet.validators:type_name -> calltree.v1.Validator
-	12, // 8: calltree.v1.Proposal.rotation:type_name -> calltree.v1.Rotation
+	13, // 8: calltree.v1.Proposal.rotation:type_name -> calltree.v1.Rotation
 	3,  // 9: calltree.v1.Proposal.member:type_name -> calltree.v1.Member
 	5,  // 10: calltree.v1.Proposal.peer:type_name -> calltree.v1.ValidatorSet
 	7,  // 11: calltree.v1.Proposal.limits:type_name -> calltree.v1.Limits
-	13, // 12: calltree.v1.Proposal.activation:type_name -> calltree.v1.Activation
+	14, // 12: calltree.v1.Proposal.activation:type_name -> calltree.v1.Activation
 	10, // 13: calltree.v1.Proposal.settlement:type_name -> calltree.v1.Settlement
 	5,  // 14: calltree.v1.Proposal.successors:type_name -> calltree.v1.ValidatorSet
-	11, // 15: calltree.v1.Proposal.fence:type_name -> calltree.v1.Fence
+	12, // 15: calltree.v1.Proposal.fence:type_name -> calltree.v1.Fence
 	9,  // 16: calltree.v1.Proposal.upgrade:type_name -> calltree.v1.Upgrade
 	4,  // 17: calltree.v1.Proposal.observer:type_name -> calltree.v1.Validator
-	4,  // 18: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
-	6,  // 19: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
-	15, // 20: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	11, // 18: calltree.v1.Settlement.evidence:type_name -> calltree.v1.SettlementEvidence
+	4,  // 19: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
+	6,  // 20: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
+	16, // 21: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_consortium_proto_init() }
@@ -1529,7 +1611,7 @@ func file_calltree_v1_consortium_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_consortium_proto_rawDesc), len(file_calltree_v1_consortium_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -86,7 +86,9 @@ type FateRequest struct {
 	// The end of the tree's lease, by the root's time.
 	LeaseEnd int64 `protobuf:"varint,3,opt,name=lease_end,json=leaseEnd,proto3" json:"lease_end,omitempty"`
 	// A commit's proof, for a ledger that has the tree in doubt to judge.
-	CommitProof   []byte `protobuf:"bytes,4,opt,name=commit_proof,json=commitProof,proto3" json:"commit_proof,omitempty"`
+	CommitProof []byte `protobuf:"bytes,4,opt,name=commit_proof,json=commitProof,proto3" json:"commit_proof,omitempty"`
+	// The validator is to sign its answer.
+	Signed        bool `protobuf:"varint,5,opt,name=signed,proto3" json:"signed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +151,13 @@ func (x *FateRequest) GetCommitProof() []byte {
 	return nil
 }
 
+func (x *FateRequest) GetSigned() bool {
+	if x != nil {
+		return x.Signed
+	}
+	return false
+}
+
 // FateResponse is one validator's own word.
 type FateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -164,7 +173,9 @@ type FateResponse struct {
 	// For a tree that is fenced, or was settled as an abort: the ledgers that have acknowledged a batch from that block or a later
 	// one, and so would stop a restore that lacks it, and the others that exchange batches with this one.
 	Witnesses []string `protobuf:"bytes,18,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
-	Awaited   []string `protobuf:"bytes,19,rep,name=awaited,proto3" json:"awaited,omitempty"` // The rest is only for a tree in doubt whose root this ledger has expelled.
+	Awaited   []string `protobuf:"bytes,19,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	// If that was asked for: this same answer, with the validator's signature.
+	Statement *FateStatement `protobuf:"bytes,21,opt,name=statement,proto3" json:"statement,omitempty"` // The rest is only for a tree in doubt whose root this ledger has expelled.
 	// The tree has finished here, so its root may have committed it.
 	Voted bool `protobuf:"varint,2,opt,name=voted,proto3" json:"voted,omitempty"`
 	// It came here before format 3, so another ledger may have applied it and kept no record of that.
@@ -187,7 +198,11 @@ type FateResponse struct {
 	Peers    []string `protobuf:"bytes,5,rep,name=peers,proto3" json:"peers,omitempty"`
 	Expelled []string `protobuf:"bytes,15,rep,name=expelled,proto3" json:"expelled,omitempty"`
 	// The ledgers besides the founders that the tree says its root had registered.
-	Latecomers    []string `protobuf:"bytes,16,rep,name=latecomers,proto3" json:"latecomers,omitempty"`
+	Latecomers []string `protobuf:"bytes,16,rep,name=latecomers,proto3" json:"latecomers,omitempty"`
+	// The ledger checks a settlement's evidence itself, as it does from format 5 on.
+	ChecksEvidence bool `protobuf:"varint,22,opt,name=checks_evidence,json=checksEvidence,proto3" json:"checks_evidence,omitempty"`
+	// The peers whose answers it then takes unsigned, since they are in a format whose validators may be unable to sign.
+	Unsigning     []string `protobuf:"bytes,23,rep,name=unsigning,proto3" json:"unsigning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +282,13 @@ func (x *FateResponse) GetWitnesses() []string {
 func (x *FateResponse) GetAwaited() []string {
 	if x != nil {
 		return x.Awaited
+	}
+	return nil
+}
+
+func (x *FateResponse) GetStatement() *FateStatement {
+	if x != nil {
+		return x.Statement
 	}
 	return nil
 }
@@ -362,16 +384,174 @@ func (x *FateResponse) GetLatecomers() []string {
 	return nil
 }
 
+func (x *FateResponse) GetChecksEvidence() bool {
+	if x != nil {
+		return x.ChecksEvidence
+	}
+	return false
+}
+
+func (x *FateResponse) GetUnsigning() []string {
+	if x != nil {
+		return x.Unsigning
+	}
+	return nil
+}
+
+// FateStatement is an answer in a form that another ledger can check. It is certified once a quorum has signed it.
+type FateStatement struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ledger string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// An encoded FateResponse, without a statement.
+	Answer     []byte           `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	Signatures []*FateSignature `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// Of a block at or above every signature's height. Its epoch says whose node keys count.
+	Certificate *Certificate `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// Those that lead to that epoch, oldest first.
+	Handovers     []*Certificate `protobuf:"bytes,5,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FateStatement) Reset() {
+	*x = FateStatement{}
+	mi := &file_calltree_v1_fate_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FateStatement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FateStatement) ProtoMessage() {}
+
+func (x *FateStatement) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_fate_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FateStatement.ProtoReflect.Descriptor instead.
+func (*FateStatement) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_fate_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FateStatement) GetLedger() string {
+	if x != nil {
+		return x.Ledger
+	}
+	return ""
+}
+
+func (x *FateStatement) GetAnswer() []byte {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+func (x *FateStatement) GetSignatures() []*FateSignature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+func (x *FateStatement) GetCertificate() *Certificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *FateStatement) GetHandovers() []*Certificate {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
+// FateSignature covers the consortium, the ledger, the question's root, clue and lease, the answer and the height.
+type FateSignature struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last block that the signer had executed when it answered.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Seat   uint32 `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
+	// By that seat's node key.
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FateSignature) Reset() {
+	*x = FateSignature{}
+	mi := &file_calltree_v1_fate_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FateSignature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FateSignature) ProtoMessage() {}
+
+func (x *FateSignature) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_fate_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FateSignature.ProtoReflect.Descriptor instead.
+func (*FateSignature) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_fate_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FateSignature) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *FateSignature) GetSeat() uint32 {
+	if x != nil {
+		return x.Seat
+	}
+	return 0
+}
+
+func (x *FateSignature) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 var File_calltree_v1_fate_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\n" +
-	"\x16calltree/v1/fate.proto\x12\vcalltree.v1\"u\n" +
+	"\x16calltree/v1/fate.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\"\x8d\x01\n" +
 	"\vFateRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x12\n" +
 	"\x04clue\x18\x02 \x01(\fR\x04clue\x12\x1b\n" +
 	"\tlease_end\x18\x03 \x01(\x03R\bleaseEnd\x12!\n" +
-	"\fcommit_proof\x18\x04 \x01(\fR\vcommitProof\"\xbc\x04\n" +
+	"\fcommit_proof\x18\x04 \x01(\fR\vcommitProof\x12\x16\n" +
+	"\x06signed\x18\x05 \x01(\bR\x06signed\"\xbd\x05\n" +
 	"\fFateResponse\x12%\n" +
 	"\x04fate\x18\x01 \x01(\x0e2\x11.calltree.v1.FateR\x04fate\x12\x1b\n" +
 	"\tforgot_ms\x18\x06 \x01(\x03R\bforgotMs\x12\x14\n" +
@@ -379,7 +559,8 @@ const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\x06closed\x18\b \x01(\bR\x06closed\x12!\n" +
 	"\fcommit_proof\x18\t \x01(\fR\vcommitProof\x12\x1c\n" +
 	"\twitnesses\x18\x12 \x03(\tR\twitnesses\x12\x18\n" +
-	"\aawaited\x18\x13 \x03(\tR\aawaited\x12\x14\n" +
+	"\aawaited\x18\x13 \x03(\tR\aawaited\x128\n" +
+	"\tstatement\x18\x15 \x01(\v2\x1a.calltree.v1.FateStatementR\tstatement\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x1e\n" +
 	"\n" +
 	"unrecorded\x18\x03 \x01(\bR\n" +
@@ -399,7 +580,21 @@ const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\bexpelled\x18\x0f \x03(\tR\bexpelled\x12\x1e\n" +
 	"\n" +
 	"latecomers\x18\x10 \x03(\tR\n" +
-	"latecomers*U\n" +
+	"latecomers\x12'\n" +
+	"\x0fchecks_evidence\x18\x16 \x01(\bR\x0echecksEvidence\x12\x1c\n" +
+	"\tunsigning\x18\x17 \x03(\tR\tunsigning\"\xef\x01\n" +
+	"\rFateStatement\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
+	"\x06answer\x18\x02 \x01(\fR\x06answer\x12:\n" +
+	"\n" +
+	"signatures\x18\x03 \x03(\v2\x1a.calltree.v1.FateSignatureR\n" +
+	"signatures\x12:\n" +
+	"\vcertificate\x18\x04 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x126\n" +
+	"\thandovers\x18\x05 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"Y\n" +
+	"\rFateSignature\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature*U\n" +
 	"\x04Fate\x12\x14\n" +
 	"\x10FATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rFATE_IN_DOUBT\x10\x01\x12\x12\n" +
@@ -419,19 +614,26 @@ func file_calltree_v1_fate_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_v1_fate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_calltree_v1_fate_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_calltree_v1_fate_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_calltree_v1_fate_proto_goTypes = []any{
-	(Fate)(0),            // 0: calltree.v1.Fate
-	(*FateRequest)(nil),  // 1: calltree.v1.FateRequest
-	(*FateResponse)(nil), // 2: calltree.v1.FateResponse
+	(Fate)(0),             // 0: calltree.v1.Fate
+	(*FateRequest)(nil),   // 1: calltree.v1.FateRequest
+	(*FateResponse)(nil),  // 2: calltree.v1.FateResponse
+	(*FateStatement)(nil), // 3: calltree.v1.FateStatement
+	(*FateSignature)(nil), // 4: calltree.v1.FateSignature
+	(*Certificate)(nil),   // 5: calltree.v1.Certificate
 }
 var file_calltree_v1_fate_proto_depIdxs = []int32{
 	0, // 0: calltree.v1.FateResponse.fate:type_name -> calltree.v1.Fate
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: calltree.v1.FateResponse.statement:type_name -> calltree.v1.FateStatement
+	4, // 2: calltree.v1.FateStatement.signatures:type_name -> calltree.v1.FateSignature
+	5, // 3: calltree.v1.FateStatement.certificate:type_name -> calltree.v1.Certificate
+	5, // 4: calltree.v1.FateStatement.handovers:type_name -> calltree.v1.Certificate
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_fate_proto_init() }
@@ -439,13 +641,14 @@ func file_calltree_v1_fate_proto_init() {
 	if File_calltree_v1_fate_proto != nil {
 		return
 	}
+	file_calltree_v1_block_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_fate_proto_rawDesc), len(file_calltree_v1_fate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

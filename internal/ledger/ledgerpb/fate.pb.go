@@ -11,6 +11,7 @@ package ledgerpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	wire "harbourline.example/calltree/wire"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -41,7 +42,9 @@ type Fates struct {
 	// The proof of each commit in applied, from format 4 on. It may be shorter than that list.
 	Proofs [][]byte `protobuf:"bytes,8,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	// When a proposal last registered the peer or let it back, from format 4 on.
-	AdmittedMs    int64 `protobuf:"varint,9,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
+	AdmittedMs int64 `protobuf:"varint,9,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
+	// The validators that the proposal named, from format 5 on.
+	Admitted      *wire.ValidatorSet `protobuf:"bytes,10,opt,name=admitted,proto3" json:"admitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,6 +142,13 @@ func (x *Fates) GetAdmittedMs() int64 {
 	return 0
 }
 
+func (x *Fates) GetAdmitted() *wire.ValidatorSet {
+	if x != nil {
+		return x.Admitted
+	}
+	return nil
+}
+
 type Settled struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Serial uint64                 `protobuf:"fixed64,1,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -147,7 +157,10 @@ type Settled struct {
 	Answered bool   `protobuf:"varint,3,opt,name=answered,proto3" json:"answered,omitempty"`
 	Proof    []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The block that settled it, from format 4 on.
-	Height        uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
+	Height uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
+	// For a commit, from format 5 on: whose call it was. No other tree of the root may run here under that id.
+	Submitter     string `protobuf:"bytes,6,opt,name=submitter,proto3" json:"submitter,omitempty"`
+	Id            string `protobuf:"bytes,7,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,11 +230,25 @@ func (x *Settled) GetHeight() uint64 {
 	return 0
 }
 
+func (x *Settled) GetSubmitter() string {
+	if x != nil {
+		return x.Submitter
+	}
+	return ""
+}
+
+func (x *Settled) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 var File_calltree_ledger_v1_fate_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dcalltree/ledger/v1/fate.proto\x12\x12calltree.ledger.v1\"\xa2\x02\n" +
+	"\x1dcalltree/ledger/v1/fate.proto\x12\x12calltree.ledger.v1\x1a\x1ccalltree/v1/consortium.proto\"\xd9\x02\n" +
 	"\x05Fates\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\x06R\aapplied\x125\n" +
 	"\asettled\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SettledR\asettled\x12\x1a\n" +
@@ -232,13 +259,17 @@ const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
 	"\tforgot_ms\x18\a \x01(\x03R\bforgotMs\x12\x16\n" +
 	"\x06proofs\x18\b \x03(\fR\x06proofs\x12\x1f\n" +
 	"\vadmitted_ms\x18\t \x01(\x03R\n" +
-	"admittedMs\"\x83\x01\n" +
+	"admittedMs\x125\n" +
+	"\badmitted\x18\n" +
+	" \x01(\v2\x19.calltree.v1.ValidatorSetR\badmitted\"\xb1\x01\n" +
 	"\aSettled\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12\x1a\n" +
 	"\banswered\x18\x03 \x01(\bR\banswered\x12\x14\n" +
 	"\x05proof\x18\x04 \x01(\fR\x05proof\x12\x16\n" +
-	"\x06height\x18\x05 \x01(\x04R\x06heightB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\x06height\x18\x05 \x01(\x04R\x06height\x12\x1c\n" +
+	"\tsubmitter\x18\x06 \x01(\tR\tsubmitter\x12\x0e\n" +
+	"\x02id\x18\a \x01(\tR\x02idB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_fate_proto_rawDescOnce sync.Once
@@ -254,16 +285,18 @@ func file_calltree_ledger_v1_fate_proto_rawDescGZIP() []byte {
 
 var file_calltree_ledger_v1_fate_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_calltree_ledger_v1_fate_proto_goTypes = []any{
-	(*Fates)(nil),   // 0: calltree.ledger.v1.Fates
-	(*Settled)(nil), // 1: calltree.ledger.v1.Settled
+	(*Fates)(nil),             // 0: calltree.ledger.v1.Fates
+	(*Settled)(nil),           // 1: calltree.ledger.v1.Settled
+	(*wire.ValidatorSet)(nil), // 2: calltree.v1.ValidatorSet
 }
 var file_calltree_ledger_v1_fate_proto_depIdxs = []int32{
 	1, // 0: calltree.ledger.v1.Fates.settled:type_name -> calltree.ledger.v1.Settled
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: calltree.ledger.v1.Fates.admitted:type_name -> calltree.v1.ValidatorSet
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_fate_proto_init() }

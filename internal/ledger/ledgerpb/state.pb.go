@@ -441,6 +441,8 @@ type Charter struct {
 	Cancelled []*wire.ContractVersion `protobuf:"bytes,12,rep,name=cancelled,proto3" json:"cancelled,omitempty"`
 	// The last block that enacted a fence or a settlement, from format 4.
 	SettledAt uint64 `protobuf:"varint,13,opt,name=settled_at,json=settledAt,proto3" json:"settled_at,omitempty"`
+	// The ledgers that have been expelled without having been registered, in order, from format 5.
+	Barred []string `protobuf:"bytes,25,rep,name=barred,proto3" json:"barred,omitempty"`
 	// Those who may follow the ledger without a seat, in the order of their names. From format 5.
 	Observers     []*wire.Validator `protobuf:"bytes,20,rep,name=observers,proto3" json:"observers,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -566,6 +568,13 @@ func (x *Charter) GetSettledAt() uint64 {
 		return x.SettledAt
 	}
 	return 0
+}
+
+func (x *Charter) GetBarred() []string {
+	if x != nil {
+		return x.Barred
+	}
+	return nil
 }
 
 func (x *Charter) GetObservers() []*wire.Validator {
@@ -2646,7 +2655,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\ahorizon\x18\b \x01(\x03R\ahorizon\x12\x1a\n" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
-	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xb4\x05\n" +
+	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xcc\x05\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2664,7 +2673,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05known\x18\v \x03(\v2\x1c.calltree.v1.ContractVersionR\x05known\x12:\n" +
 	"\tcancelled\x18\f \x03(\v2\x1c.calltree.v1.ContractVersionR\tcancelled\x12\x1d\n" +
 	"\n" +
-	"settled_at\x18\r \x01(\x04R\tsettledAt\x124\n" +
+	"settled_at\x18\r \x01(\x04R\tsettledAt\x12\x16\n" +
+	"\x06barred\x18\x19 \x03(\tR\x06barred\x124\n" +
 	"\tobservers\x18\x14 \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\"\x80\b\n" +
 	"\x06Stream\x129\n" +
 	"\n" +

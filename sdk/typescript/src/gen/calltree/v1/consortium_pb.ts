@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/consortium.proto.
  */
 export const file_calltree_v1_consortium: GenFile = /*@__PURE__*/
-  fileDesc("ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIu4BCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIkCgdtZW1iZXJzGAYgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEg4KBmZvcm1hdBgQIAEoDSJMCgZNZW1iZXISDAoEbmFtZRgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEg8KB2F1ZGl0b3IYAyABKAgSDwoHb2xkX2tleRgEIAEoDCJ/CglWYWxpZGF0b3ISDAoEbmFtZRgBIAEoCRIQCghub2RlX2tleRgCIAEoDBIPCgdibHNfa2V5GAMgASgMEhYKDmJsc19wb3NzZXNzaW9uGAQgASgMEhQKDHBlZXJfYWRkcmVzcxgFIAEoCRITCgthcGlfYWRkcmVzcxgGIAEoCSJ+CgxWYWxpZGF0b3JTZXQSDgoGbGVkZ2VyGAEgASgJEg0KBWVwb2NoGAIgASgEEiMKBnNjaGVtZRgDIAEoDjITLmNhbGx0cmVlLnYxLlNjaGVtZRIqCgp2YWxpZGF0b3JzGAQgAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yIjAKD0NvbnRyYWN0VmVyc2lvbhIMCgRuYW1lGAEgASgJEg8KB3ZlcnNpb24YAiABKA0iqgEKBkxpbWl0cxIXCg9pZF9yZXRlbnRpb25fbXMYASABKAMSDQoFdHJlZXMYAiABKA0SFgoObG9ja3NfcGVyX3Jvb3QYAyABKA0SFgoOaG9sZHNfcGVyX3Jvb3QYBCABKA0SGwoTc3RyZWFtX3dpbmRvd19ieXRlcxgFIAEoDRITCgtibG9ja19zdGVwcxgGIAEoDRIWCg5ieXRlc19wZXJfcm9vdBgHIAEoDSKbBAoIUHJvcG9zYWwSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZudW1iZXIYBCABKAQSKQoIcm90YXRpb24YBSABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbkgAEiUKBm1lbWJlchgGIAEoCzITLmNhbGx0cmVlLnYxLk1lbWJlckgAEikKBHBlZXIYByABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXRIABIlCgZsaW1pdHMYCCABKAsyEy5jYWxsdHJlZS52MS5MaW1pdHNIABItCgphY3RpdmF0aW9uGAkgASgLMhcuY2FsbHRyZWUudjEuQWN0aXZhdGlvbkgAEhMKCWV4cHVsc2lvbhgKIAEoCUgAEi0KCnNldHRsZW1lbnQYCyABKAsyFy5jYWxsdHJlZS52MS5TZXR0bGVtZW50SAASLwoKc3VjY2Vzc29ycxgMIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldEgAEiMKBWZlbmNlGA0gASgLMhIuY2FsbHRyZWUudjEuRmVuY2VIABInCgd1cGdyYWRlGB4gASgLMhQuY2FsbHRyZWUudjEuVXBncmFkZUgAEioKCG9ic2VydmVyGBQgASgLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9ySABCCAoGY2hhbmdlIioKB1VwZ3JhZGUSDgoGZm9ybWF0GAEgASgNEg8KB3dpdGhvdXQYAiADKAkijgEKClNldHRsZW1lbnQSDAoEcm9vdBgBIAEoCRIOCgZzZXJpYWwYAiABKAYSDgoGY29tbWl0GAMgASgIEg0KBXByb29mGAQgASgMEg0KBWd1ZXNzGAUgASgIEg4KBmZlbmNlZBgGIAEoCBIPCgd3aXRob3V0GAcgAygJEhMKC2NlcnRpZmljYXRlGAggASgMIiUKBUZlbmNlEgwKBHJvb3QYASABKAkSDgoGc2VyaWFsGAIgASgGIkIKCFJvdGF0aW9uEgwKBHNlYXQYASABKA0SKAoIbmV3Y29tZXIYAiABKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3IiXAoKQWN0aXZhdGlvbhIuCghjb250cmFjdBgBIAEoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhIOCgZoZWlnaHQYAiABKAQSDgoGc291cmNlGAMgASgJIkUKBkRlY3JlZRIQCghwcm9wb3NhbBgBIAEoDBIpCglhcHByb3ZhbHMYAiADKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUiMgoJU2lnbmF0dXJlEhIKCnB1YmxpY19rZXkYASABKAwSEQoJc2lnbmF0dXJlGAIgASgMKkQKBlNjaGVtZRIWChJTQ0hFTUVfVU5TUEVDSUZJRUQQABIOCgpTQ0hFTUVfQkxTEAESEgoOU0NIRU1FX0VEMjU1MTkQAkIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
+  fileDesc("ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIu4BCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIkCgdtZW1iZXJzGAYgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEg4KBmZvcm1hdBgQIAEoDSJMCgZNZW1iZXISDAoEbmFtZRgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEg8KB2F1ZGl0b3IYAyABKAgSDwoHb2xkX2tleRgEIAEoDCJ/CglWYWxpZGF0b3ISDAoEbmFtZRgBIAEoCRIQCghub2RlX2tleRgCIAEoDBIPCgdibHNfa2V5GAMgASgMEhYKDmJsc19wb3NzZXNzaW9uGAQgASgMEhQKDHBlZXJfYWRkcmVzcxgFIAEoCRITCgthcGlfYWRkcmVzcxgGIAEoCSJ+CgxWYWxpZGF0b3JTZXQSDgoGbGVkZ2VyGAEgASgJEg0KBWVwb2NoGAIgASgEEiMKBnNjaGVtZRgDIAEoDjITLmNhbGx0cmVlLnYxLlNjaGVtZRIqCgp2YWxpZGF0b3JzGAQgAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yIjAKD0NvbnRyYWN0VmVyc2lvbhIMCgRuYW1lGAEgASgJEg8KB3ZlcnNpb24YAiABKA0iqgEKBkxpbWl0cxIXCg9pZF9yZXRlbnRpb25fbXMYASABKAMSDQoFdHJlZXMYAiABKA0SFgoObG9ja3NfcGVyX3Jvb3QYAyABKA0SFgoOaG9sZHNfcGVyX3Jvb3QYBCABKA0SGwoTc3RyZWFtX3dpbmRvd19ieXRlcxgFIAEoDRITCgtibG9ja19zdGVwcxgGIAEoDRIWCg5ieXRlc19wZXJfcm9vdBgHIAEoDSKbBAoIUHJvcG9zYWwSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZudW1iZXIYBCABKAQSKQoIcm90YXRpb24YBSABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbkgAEiUKBm1lbWJlchgGIAEoCzITLmNhbGx0cmVlLnYxLk1lbWJlckgAEikKBHBlZXIYByABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXRIABIlCgZsaW1pdHMYCCABKAsyEy5jYWxsdHJlZS52MS5MaW1pdHNIABItCgphY3RpdmF0aW9uGAkgASgLMhcuY2FsbHRyZWUudjEuQWN0aXZhdGlvbkgAEhMKCWV4cHVsc2lvbhgKIAEoCUgAEi0KCnNldHRsZW1lbnQYCyABKAsyFy5jYWxsdHJlZS52MS5TZXR0bGVtZW50SAASLwoKc3VjY2Vzc29ycxgMIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldEgAEiMKBWZlbmNlGA0gASgLMhIuY2FsbHRyZWUudjEuRmVuY2VIABInCgd1cGdyYWRlGB4gASgLMhQuY2FsbHRyZWUudjEuVXBncmFkZUgAEioKCG9ic2VydmVyGBQgASgLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9ySABCCAoGY2hhbmdlIioKB1VwZ3JhZGUSDgoGZm9ybWF0GAEgASgNEg8KB3dpdGhvdXQYAiADKAkiwQEKClNldHRsZW1lbnQSDAoEcm9vdBgBIAEoCRIOCgZzZXJpYWwYAiABKAYSDgoGY29tbWl0GAMgASgIEg0KBXByb29mGAQgASgMEg0KBWd1ZXNzGAUgASgIEg4KBmZlbmNlZBgGIAEoCBIPCgd3aXRob3V0GAcgAygJEhMKC2NlcnRpZmljYXRlGAggASgMEjEKCGV2aWRlbmNlGAkgASgLMh8uY2FsbHRyZWUudjEuU2V0dGxlbWVudEV2aWRlbmNlIkoKElNldHRsZW1lbnRFdmlkZW5jZRISCgpzdGF0ZW1lbnRzGAEgAygMEg8KB3JlY2VpcHQYAiABKAwSDwoHY2hlY2tlZBgDIAEoCCIlCgVGZW5jZRIMCgRyb290GAEgASgJEg4KBnNlcmlhbBgCIAEoBiJCCghSb3RhdGlvbhIMCgRzZWF0GAEgASgNEigKCG5ld2NvbWVyGAIgASgLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yIlwKCkFjdGl2YXRpb24SLgoIY29udHJhY3QYASABKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SDgoGaGVpZ2h0GAIgASgEEg4KBnNvdXJjZRgDIAEoCSJFCgZEZWNyZWUSEAoIcHJvcG9zYWwYASABKAwSKQoJYXBwcm92YWxzGAIgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlIjIKCVNpZ25hdHVyZRISCgpwdWJsaWNfa2V5GAEgASgMEhEKCXNpZ25hdHVyZRgCIAEoDCpECgZTY2hlbWUSFgoSU0NIRU1FX1VOU1BFQ0lGSUVEEAASDgoKU0NIRU1FX0JMUxABEhIKDlNDSEVNRV9FRDI1NTE5EAJCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM");
 
 /**
  * Genesis founds a consortium. The consortium's id is the SHA-256 of these bytes as distributed.
@@ -524,6 +524,13 @@ export type Settlement = Message<"calltree.v1.Settlement"> & {
    * @generated from field: bytes certificate = 8;
    */
   certificate: Uint8Array;
+
+  /**
+   * From format 5 on, the ledger goes by this, and takes no notice of proof, fenced, without and certificate.
+   *
+   * @generated from field: calltree.v1.SettlementEvidence evidence = 9;
+   */
+  evidence?: SettlementEvidence | undefined;
 };
 
 /**
@@ -532,6 +539,41 @@ export type Settlement = Message<"calltree.v1.Settlement"> & {
  */
 export const SettlementSchema: GenMessage<Settlement> = /*@__PURE__*/
   messageDesc(file_calltree_v1_consortium, 9);
+
+/**
+ * SettlementEvidence is what justifies a settlement. Every validator of the ledger checks it.
+ *
+ * @generated from message calltree.v1.SettlementEvidence
+ */
+export type SettlementEvidence = Message<"calltree.v1.SettlementEvidence"> & {
+  /**
+   * What other ledgers say of the tree, as encoded FateStatement messages.
+   *
+   * @generated from field: repeated bytes statements = 1;
+   */
+  statements: Uint8Array[];
+
+  /**
+   * An encoded Receipt of the root's commit.
+   *
+   * @generated from field: bytes receipt = 2;
+   */
+  receipt: Uint8Array;
+
+  /**
+   * The ledgers that say that they kept no record have looked for the tree in their books.
+   *
+   * @generated from field: bool checked = 3;
+   */
+  checked: boolean;
+};
+
+/**
+ * Describes the message calltree.v1.SettlementEvidence.
+ * Use `create(SettlementEvidenceSchema)` to create a new message.
+ */
+export const SettlementEvidenceSchema: GenMessage<SettlementEvidence> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 10);
 
 /**
  * Fence keeps this ledger from applying an expelled root's commit of one tree, so that another ledger can guess how it ended.
@@ -555,7 +597,7 @@ export type Fence = Message<"calltree.v1.Fence"> & {
  * Use `create(FenceSchema)` to create a new message.
  */
 export const FenceSchema: GenMessage<Fence> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 10);
+  messageDesc(file_calltree_v1_consortium, 11);
 
 /**
  * Rotation gives a seat to a newcomer, as soon as the newcomer reports that it has caught up.
@@ -579,7 +621,7 @@ export type Rotation = Message<"calltree.v1.Rotation"> & {
  * Use `create(RotationSchema)` to create a new message.
  */
 export const RotationSchema: GenMessage<Rotation> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 11);
+  messageDesc(file_calltree_v1_consortium, 12);
 
 /**
  * Activation makes a contract version the one that new segments run.
@@ -612,7 +654,7 @@ export type Activation = Message<"calltree.v1.Activation"> & {
  * Use `create(ActivationSchema)` to create a new message.
  */
 export const ActivationSchema: GenMessage<Activation> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 12);
+  messageDesc(file_calltree_v1_consortium, 13);
 
 /**
  * Decree is a proposal with its approvals, which are signatures by node keys.
@@ -636,7 +678,7 @@ export type Decree = Message<"calltree.v1.Decree"> & {
  * Use `create(DecreeSchema)` to create a new message.
  */
 export const DecreeSchema: GenMessage<Decree> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 13);
+  messageDesc(file_calltree_v1_consortium, 14);
 
 /**
  * Signature is a signature with the key that made it.
@@ -660,7 +702,7 @@ export type Signature = Message<"calltree.v1.Signature"> & {
  * Use `create(SignatureSchema)` to create a new message.
  */
 export const SignatureSchema: GenMessage<Signature> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 14);
+  messageDesc(file_calltree_v1_consortium, 15);
 
 /**
  * Scheme is how a validator set signs headers.

@@ -6,13 +6,15 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { Certificate } from "./block_pb.js";
+import { file_calltree_v1_block } from "./block_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file calltree/v1/fate.proto.
  */
 export const file_calltree_v1_fate: GenFile = /*@__PURE__*/
-  fileDesc("ChZjYWxsdHJlZS92MS9mYXRlLnByb3RvEgtjYWxsdHJlZS52MSJSCgtGYXRlUmVxdWVzdBIMCgRyb290GAEgASgJEgwKBGNsdWUYAiABKAwSEQoJbGVhc2VfZW5kGAMgASgDEhQKDGNvbW1pdF9wcm9vZhgEIAEoDCKBAwoMRmF0ZVJlc3BvbnNlEh8KBGZhdGUYASABKA4yES5jYWxsdHJlZS52MS5GYXRlEhEKCWZvcmdvdF9tcxgGIAEoAxINCgVwcm9vZhgHIAEoDBIOCgZjbG9zZWQYCCABKAgSFAoMY29tbWl0X3Byb29mGAkgASgMEhEKCXdpdG5lc3NlcxgSIAMoCRIPCgdhd2FpdGVkGBMgAygJEg0KBXZvdGVkGAIgASgIEhIKCnVucmVjb3JkZWQYAyABKAgSEgoKc3RhcnRlZF9tcxgEIAEoAxIRCglsZWFzZV9lbmQYCiABKAMSDgoGbGFwc2VkGAsgASgIEg4KBmZlbmNlZBgMIAEoCBITCgtjb21taXRfaGVsZBgRIAEoCBIOCgZ1bnJlYWQYFCABKAgSEAoIcHJvdmFibGUYDSABKAgSDgoGcHJvdmVkGA4gASgIEg0KBXBlZXJzGAUgAygJEhAKCGV4cGVsbGVkGA8gAygJEhIKCmxhdGVjb21lcnMYECADKAkqVQoERmF0ZRIUChBGQVRFX1VOU1BFQ0lGSUVEEAASEQoNRkFURV9JTl9ET1VCVBABEhIKDkZBVEVfQ09NTUlUVEVEEAISEAoMRkFURV9BQk9SVEVEEANCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM");
+  fileDesc("ChZjYWxsdHJlZS92MS9mYXRlLnByb3RvEgtjYWxsdHJlZS52MSJiCgtGYXRlUmVxdWVzdBIMCgRyb290GAEgASgJEgwKBGNsdWUYAiABKAwSEQoJbGVhc2VfZW5kGAMgASgDEhQKDGNvbW1pdF9wcm9vZhgEIAEoDBIOCgZzaWduZWQYBSABKAgi3AMKDEZhdGVSZXNwb25zZRIfCgRmYXRlGAEgASgOMhEuY2FsbHRyZWUudjEuRmF0ZRIRCglmb3Jnb3RfbXMYBiABKAMSDQoFcHJvb2YYByABKAwSDgoGY2xvc2VkGAggASgIEhQKDGNvbW1pdF9wcm9vZhgJIAEoDBIRCgl3aXRuZXNzZXMYEiADKAkSDwoHYXdhaXRlZBgTIAMoCRItCglzdGF0ZW1lbnQYFSABKAsyGi5jYWxsdHJlZS52MS5GYXRlU3RhdGVtZW50Eg0KBXZvdGVkGAIgASgIEhIKCnVucmVjb3JkZWQYAyABKAgSEgoKc3RhcnRlZF9tcxgEIAEoAxIRCglsZWFzZV9lbmQYCiABKAMSDgoGbGFwc2VkGAsgASgIEg4KBmZlbmNlZBgMIAEoCBITCgtjb21taXRfaGVsZBgRIAEoCBIOCgZ1bnJlYWQYFCABKAgSEAoIcHJvdmFibGUYDSABKAgSDgoGcHJvdmVkGA4gASgIEg0KBXBlZXJzGAUgAygJEhAKCGV4cGVsbGVkGA8gAygJEhIKCmxhdGVjb21lcnMYECADKAkSFwoPY2hlY2tzX2V2aWRlbmNlGBYgASgIEhEKCXVuc2lnbmluZxgXIAMoCSK7AQoNRmF0ZVN0YXRlbWVudBIOCgZsZWRnZXIYASABKAkSDgoGYW5zd2VyGAIgASgMEi4KCnNpZ25hdHVyZXMYAyADKAsyGi5jYWxsdHJlZS52MS5GYXRlU2lnbmF0dXJlEi0KC2NlcnRpZmljYXRlGAQgASgLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSKwoJaGFuZG92ZXJzGAUgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUiQAoNRmF0ZVNpZ25hdHVyZRIOCgZoZWlnaHQYASABKAQSDAoEc2VhdBgCIAEoDRIRCglzaWduYXR1cmUYAyABKAwqVQoERmF0ZRIUChBGQVRFX1VOU1BFQ0lGSUVEEAASEQoNRkFURV9JTl9ET1VCVBABEhIKDkZBVEVfQ09NTUlUVEVEEAISEAoMRkFURV9BQk9SVEVEEANCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_block]);
 
 /**
  * @generated from message calltree.v1.FateRequest
@@ -43,6 +45,13 @@ export type FateRequest = Message<"calltree.v1.FateRequest"> & {
    * @generated from field: bytes commit_proof = 4;
    */
   commitProof: Uint8Array;
+
+  /**
+   * The validator is to sign its answer.
+   *
+   * @generated from field: bool signed = 5;
+   */
+  signed: boolean;
 };
 
 /**
@@ -100,11 +109,18 @@ export type FateResponse = Message<"calltree.v1.FateResponse"> & {
   witnesses: string[];
 
   /**
-   * The rest is only for a tree in doubt whose root this ledger has expelled.
-   *
    * @generated from field: repeated string awaited = 19;
    */
   awaited: string[];
+
+  /**
+   * If that was asked for: this same answer, with the validator's signature.
+   *
+   * The rest is only for a tree in doubt whose root this ledger has expelled.
+   *
+   * @generated from field: calltree.v1.FateStatement statement = 21;
+   */
+  statement?: FateStatement | undefined;
 
   /**
    * The tree has finished here, so its root may have committed it.
@@ -190,6 +206,20 @@ export type FateResponse = Message<"calltree.v1.FateResponse"> & {
    * @generated from field: repeated string latecomers = 16;
    */
   latecomers: string[];
+
+  /**
+   * The ledger checks a settlement's evidence itself, as it does from format 5 on.
+   *
+   * @generated from field: bool checks_evidence = 22;
+   */
+  checksEvidence: boolean;
+
+  /**
+   * The peers whose answers it then takes unsigned, since they are in a format whose validators may be unable to sign.
+   *
+   * @generated from field: repeated string unsigning = 23;
+   */
+  unsigning: string[];
 };
 
 /**
@@ -198,6 +228,84 @@ export type FateResponse = Message<"calltree.v1.FateResponse"> & {
  */
 export const FateResponseSchema: GenMessage<FateResponse> = /*@__PURE__*/
   messageDesc(file_calltree_v1_fate, 1);
+
+/**
+ * FateStatement is an answer in a form that another ledger can check. It is certified once a quorum has signed it.
+ *
+ * @generated from message calltree.v1.FateStatement
+ */
+export type FateStatement = Message<"calltree.v1.FateStatement"> & {
+  /**
+   * @generated from field: string ledger = 1;
+   */
+  ledger: string;
+
+  /**
+   * An encoded FateResponse, without a statement.
+   *
+   * @generated from field: bytes answer = 2;
+   */
+  answer: Uint8Array;
+
+  /**
+   * @generated from field: repeated calltree.v1.FateSignature signatures = 3;
+   */
+  signatures: FateSignature[];
+
+  /**
+   * Of a block at or above every signature's height. Its epoch says whose node keys count.
+   *
+   * @generated from field: calltree.v1.Certificate certificate = 4;
+   */
+  certificate?: Certificate | undefined;
+
+  /**
+   * Those that lead to that epoch, oldest first.
+   *
+   * @generated from field: repeated calltree.v1.Certificate handovers = 5;
+   */
+  handovers: Certificate[];
+};
+
+/**
+ * Describes the message calltree.v1.FateStatement.
+ * Use `create(FateStatementSchema)` to create a new message.
+ */
+export const FateStatementSchema: GenMessage<FateStatement> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_fate, 2);
+
+/**
+ * FateSignature covers the consortium, the ledger, the question's root, clue and lease, the answer and the height.
+ *
+ * @generated from message calltree.v1.FateSignature
+ */
+export type FateSignature = Message<"calltree.v1.FateSignature"> & {
+  /**
+   * The last block that the signer had executed when it answered.
+   *
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * @generated from field: uint32 seat = 2;
+   */
+  seat: number;
+
+  /**
+   * By that seat's node key.
+   *
+   * @generated from field: bytes signature = 3;
+   */
+  signature: Uint8Array;
+};
+
+/**
+ * Describes the message calltree.v1.FateSignature.
+ * Use `create(FateSignatureSchema)` to create a new message.
+ */
+export const FateSignatureSchema: GenMessage<FateSignature> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_fate, 3);
 
 /**
  * @generated from enum calltree.v1.Fate
